@@ -1,0 +1,71 @@
+// Package counter counts protocol events. No counter depends on whether the
+// node itself sends, so a node's metrics never mark it as a sender.
+package counter
+
+// Event is a kind of counted occurrence.
+type Event uint8
+
+// The counted events. Describe explains each.
+const (
+	TreeEmitted Event = iota
+	CellAccepted
+	CellForwarded
+	CellDroppedLate
+	CellDroppedEarly
+	CellDroppedMisrouted
+	CellDroppedInvalid
+	CellDroppedReplay
+	CellDroppedOverLimit
+	CellDroppedUnsent
+	ReleaseShed
+	MessageDelivered
+	MessageDuplicate
+	MessageRejected
+	OrphanEvicted
+	GapRecorded
+	RequestTimedOut
+	LinkOpened
+	LinkRefused
+	LinkClosedUnresponsive
+	LinkClosedProtocolError
+	ProbeSent
+	ProbeAnswered
+	EventCount
+)
+
+var descriptions = [EventCount][2]string{
+	TreeEmitted:             {"trees_emitted", "Relay trees emitted, cover included."},
+	CellAccepted:            {"cells_accepted", "Cells accepted into a batch."},
+	CellForwarded:           {"cells_forwarded", "Cells sent to the next layer as a relay."},
+	CellDroppedLate:         {"cells_dropped_late", "Cells that arrived after their slot."},
+	CellDroppedEarly:        {"cells_dropped_early", "Cells that arrived long before their slot."},
+	CellDroppedMisrouted:    {"cells_dropped_misrouted", "Cells whose parent, relay or child is not in the scheduled pool."},
+	CellDroppedInvalid:      {"cells_dropped_invalid", "Cells that were malformed or failed authentication."},
+	CellDroppedReplay:       {"cells_dropped_replay", "Cells that were already in the batch."},
+	CellDroppedOverLimit:    {"cells_dropped_over_limit", "Cells beyond the limit of one parent or one batch."},
+	CellDroppedUnsent:       {"cells_dropped_unsent", "Cells that this node could not send within their slot."},
+	ReleaseShed:             {"releases_shed", "Messages that this leaf withheld from gossip under overload."},
+	MessageDelivered:        {"messages_delivered", "Messages appended to the inbox log."},
+	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},
+	MessageRejected:         {"messages_rejected", "Messages that were invalid, expired or behind a channel gap."},
+	OrphanEvicted:           {"orphans_evicted", "Messages dropped from memory while awaiting their predecessor."},
+	GapRecorded:             {"gaps_recorded", "Gaps appended to the inbox log."},
+	RequestTimedOut:         {"requests_timed_out", "Body requests repeated to another neighbor after a timeout."},
+	LinkOpened:              {"links_opened", "Gossip links established."},
+	LinkRefused:             {"links_refused", "Inbound links refused at the link limit."},
+	LinkClosedUnresponsive:  {"links_closed_unresponsive", "Links closed because the neighbor was silent or stalled."},
+	LinkClosedProtocolError: {"links_closed_protocol_error", "Links closed because the neighbor broke the protocol."},
+	ProbeSent:               {"probes_sent", "Reachability probes sent."},
+	ProbeAnswered:           {"probes_answered", "Reachability probes answered in time."},
+}
+
+// Describe returns the event's metric name and a sentence that explains it.
+func (event Event) Describe() (name, help string) {
+	return descriptions[event][0], descriptions[event][1]
+}
+
+// Set holds one count per Event.
+type Set [EventCount]uint64
+
+// Increment adds one to the count of event.
+func (set *Set) Increment(event Event) { set[event]++ }

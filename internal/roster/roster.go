@@ -1,0 +1,101 @@
+// Package roster reads and writes the operator-signed list of members.
+//
+// A Roster is a view of its encoded bytes, which the daemon maps from a file:
+// members are decoded on access and never copied to the heap.
+package roster
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"treecast/internal/keys"
+)
+
+// Index identifies a member by its position in the roster.
+type Index uint32
+
+// Domain identifies a group of members that can fail together, such as a host.
+type Domain uint32
+
+// Member is one roster entry.
+type Member struct {
+	Keys keys.MemberPublic
+	// Address is the TCP and UDP address of a relay. Other members may omit it.
+	Address netip.AddrPort
+	Domain  Domain
+	// IsRelay marks a member that accepts inbound traffic and has the upload to
+	// forward cells. Only relays are dialed, probed and placed in pools.
+	IsRelay bool
+}
+
+// Header is the part of a roster that precedes the members.
+type Header struct {
+	// Serial orders the rosters of one network.
+	Serial uint64
+	// ActivationRound is the first round that uses this roster.
+	ActivationRound uint64
+	// Seed keys the schedule. The operator draws it after all keys are fixed.
+	Seed       [keys.Size]byte
+	Parameters Parameters
+}
+
+// Roster is a verified roster. It is immutable and safe for concurrent use.
+type Roster struct {
+	Header
+	operator  keys.OperatorPublic
+	networkID keys.NetworkID
+	encoded   []byte
+	members   []byte // memberSize bytes per member
+	relays    []byte // the ascending indexes of all relays, 4 bytes each
+}
+
+// Operator returns the key that signed the roster.
+func (roster *Roster) Operator() keys.OperatorPublic { return roster.operator }
+
+// NetworkID returns the ID of the roster's network.
+func (roster *Roster) NetworkID() keys.NetworkID { return roster.networkID }
+
+// Bytes returns the signed encoding. The caller must not modify it.
+func (roster *Roster) Bytes() []byte { return roster.encoded }
+
+// MemberCount returns the number of members.
+func (roster *Roster) MemberCount() int { return len(roster.members) / memberSize }
+
+// RelayCount returns the number of members that are relays.
+func (roster *Roster) RelayCount() int { return len(roster.relays) / 4 }
+
+// Contains reports whether index names a member.
+func (roster *Roster) Contains(index Index) bool { return int64(index) < int64(roster.MemberCount()) }
+
+// Member returns the entry at index, for which Contains must hold.
+func (roster *Roster) Member(index Index) Member { return decodeMember(roster.getEntry(index)) }
+
+// Relay returns the member index of the relay with the given rank, which must
+// be below RelayCount.
+func (roster *Roster) Relay(rank int) Index {
+	return Index(binary.BigEndian.Uint32(roster.relays[4*rank:]))
+}
+
+// RelayRank is the inverse of Relay. It returns false if index is not a relay.
+func (roster *Roster) RelayRank(index Index) (int, bool) {
+	if !roster.Contains(index) {
+		return 0, false
+	}
+	rank := binary.BigEndian.Uint32(roster.getEntry(index)[rankOffset:])
+	return int(rank), rank != noRank
+}
+
+// FindMember returns the index of the member with the given identity key. It
+// scans the whole roster.
+func (roster *Roster) FindMember(identity keys.IdentityPublic) (Index, bool) {
+	for index := range Index(roster.MemberCount()) {
+		if keys.IdentityPublic(roster.getEntry(index)) == identity {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+func (roster *Roster) getEntry(index Index) []byte {
+	return roster.members[int(index)*memberSize:][:memberSize]
+}

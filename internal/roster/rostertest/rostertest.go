@@ -1,0 +1,47 @@
+// Package rostertest builds deterministic rosters for tests.
+package rostertest
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"treecast/internal/keys"
+	"treecast/internal/roster"
+)
+
+// Network is a roster together with all of its private keys.
+type Network struct {
+	Roster   *roster.Roster
+	Operator keys.OperatorPrivate
+	Keys     []keys.MemberPrivate
+}
+
+// NewNetwork returns a network of memberCount relays with default parameters,
+// each in its own failure domain. edit, if not nil, may change the parameters
+// and members before they are signed.
+func NewNetwork(t testing.TB, memberCount int, edit func(*roster.Parameters, []roster.Member)) Network {
+	t.Helper()
+	network := Network{Operator: keys.NewOperatorPrivate(sha256.Sum256([]byte("operator")))}
+	members := make([]roster.Member, memberCount)
+	for index := range members {
+		private := keys.NewMemberPrivate(sha256.Sum256(fmt.Appendf(nil, "member %d", index)))
+		network.Keys = append(network.Keys, private)
+		members[index] = roster.Member{
+			Keys:    private.Public(),
+			Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(1+index%65535)),
+			Domain:  roster.Domain(index),
+			IsRelay: true,
+		}
+	}
+	header := roster.Header{Serial: 1, Seed: sha256.Sum256([]byte("seed")), Parameters: roster.NewDefaultParameters(memberCount)}
+	if edit != nil {
+		edit(&header.Parameters, members)
+	}
+	var err error
+	if network.Roster, err = roster.Sign(network.Operator, header, members); err != nil {
+		t.Fatal(err)
+	}
+	return network
+}

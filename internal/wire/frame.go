@@ -1,0 +1,124 @@
+// Package wire defines what nodes send to each other, and its encoding: packets
+// for the datagram transport and frames for gossip links. The core works on the
+// structs, so a simulator may pass them on without encoding them.
+package wire
+
+import (
+	"treecast/internal/clock"
+	"treecast/internal/message"
+)
+
+// Version is the version of the packet and frame encodings. The transport puts
+// it in every datagram and negotiates it for every link.
+const Version = 1
+
+// Limits on one Frame. ParseFrame enforces them.
+const (
+	MaxFrameSize = 256 << 10
+	// MaxAnnouncedCount bounds the runs, and the short IDs of all runs together.
+	MaxAnnouncedCount = 4096
+	// MaxRequestCount bounds Requests, and also Bodies.
+	MaxRequestCount = 48
+	// MaxQueryCount bounds Queries, and also Answers.
+	MaxQueryCount = 64
+)
+
+// LinkID identifies one gossip connection. The driver assigns it and never
+// reuses it within a process.
+type LinkID uint64
+
+// Stream is one of the ordered announcement sequences in each direction of a link.
+type Stream uint8
+
+// The streams, in the order in which their bodies are requested.
+const (
+	// StreamLive announces the log from where it ended when the link was set up.
+	StreamLive Stream = iota
+	// StreamOrphan announces messages that still await their predecessor. Its
+	// positions number the announcer's orphans, not its log.
+	StreamOrphan
+	// StreamHistory announces the part of the log before StreamLive.
+	StreamHistory
+	StreamCount
+)
+
+// Frame is everything that a node has for one neighbor at one moment, so that it
+// all shares one write. It is immutable once it has been handed over.
+type Frame struct {
+	// Hello is set in the first frame in each direction.
+	Hello *Hello
+	// Range is set once, in answer to the neighbor's Hello.
+	Range *Range
+	// Status is set periodically, and whenever Runs is not empty.
+	Status *Status
+	Runs   []Run
+	// Requests ask for announced bodies.
+	Requests []Request
+	// Bodies answer Requests in order. Nil means no longer available.
+	Bodies []*message.Message
+	// Queries ask about missing predecessors.
+	Queries []message.Fingerprint
+	// Answers answer Queries in order.
+	Answers []Answer
+}
+
+// Hello tells a neighbor how and from when to announce.
+type Hello struct {
+	Salt          message.Salt
+	CompleteUntil clock.Network
+}
+
+// Range gives the first position of each stream. StreamHistory ends where
+// StreamLive starts.
+type Range struct {
+	First [StreamCount]uint64
+	// MissedUntil: the announcer lacks messages delivered before this time.
+	MissedUntil clock.Network
+}
+
+// Status reports the sender's progress on the link.
+type Status struct {
+	// Settled is, for each stream that the sender receives, the position before
+	// which it needs nothing more and has synced what it took.
+	Settled [StreamCount]uint64
+	// AnnouncedUntil: with this frame, StreamLive covers all that the sender logged
+	// before this time.
+	AnnouncedUntil clock.Network
+	// HopSuccess is the sender's own estimate of the share of cells that survive a
+	// hop, scaled to 1..255, or 0 if it has none.
+	HopSuccess uint8
+}
+
+// Run announces messages of one hour at consecutive positions from First.
+// Positions that a stream skips hold no message; a Run without ShortIDs only skips.
+type Run struct {
+	Stream   Stream
+	First    uint64
+	Hour     message.Hour
+	ShortIDs []message.ShortID
+}
+
+// Request names an announced message by its position.
+type Request struct {
+	Stream   Stream
+	Position uint64
+}
+
+// Presence says whether a node can serve a message.
+type Presence uint8
+
+// The values of Presence.
+const (
+	// PresenceUnknown: the node has not delivered the message.
+	PresenceUnknown Presence = iota
+	// PresenceRemoved: the node has delivered past the message and has no body.
+	PresenceRemoved
+	// PresenceLogged: the body is at Answer.Position of the node's log.
+	PresenceLogged
+)
+
+// Answer answers one query.
+type Answer struct {
+	Presence Presence
+	Position uint64
+}

@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"treecast/internal/clock"
+	"treecast/internal/message"
+)
+
+// CellBodySize is the size of every cell body: a two-byte length and a message
+// padded to the largest size.
+const CellBodySize = 2 + message.MaxEncodedSize
+
+// MaxPacketSize bounds the encoding of a Packet.
+const MaxPacketSize = 48 << 10
+
+// Packet is what the datagram transport carries whole or not at all. Exactly one
+// field is set. Its contents are immutable once it has been handed over.
+type Packet struct {
+	Cell       *Cell
+	Probe      *Probe
+	ProbeReply *ProbeReply
+}
+
+// Cell is one hop of a relay tree.
+type Cell struct {
+	Round uint64
+	// Layer is the layer of the relay that receives the cell.
+	Layer  uint8
+	Header []byte
+	// Body has CellBodySize bytes. Siblings share it.
+	Body []byte
+}
+
+// Probe asks a relay for a ProbeReply.
+type Probe struct{ Nonce uint64 }
+
+// ProbeReply proves that its sender is reachable and reports its clocks.
+type ProbeReply struct {
+	Nonce uint64
+	Time  clock.Instant
+}
+
+const (
+	kindCell byte = iota + 1
+	kindProbe
+	kindProbeReply
+
+	cellPrefixSize = 1 + 8 + 1
+	// A probe is padded to the size of its reply, so a replayed one amplifies nothing.
+	probeSize = 1 + 8 + 8 + 8
+)
+
+// Size returns the length of the packet's encoding.
+func (packet Packet) Size() int {
+	if packet.Cell != nil {
+		return cellPrefixSize + len(packet.Cell.Header) + len(packet.Cell.Body)
+	}
+	return probeSize
+}
+
+// AppendPacket appends the encoding of packet to encoded.
+func AppendPacket(encoded []byte, packet Packet) []byte {
+	switch {
+	case packet.Cell != nil:
+		encoded = binary.BigEndian.AppendUint64(append(encoded, kindCell), packet.Cell.Round)
+		return append(append(append(encoded, packet.Cell.Layer), packet.Cell.Header...), packet.Cell.Body...)
+	case packet.Probe != nil:
+		return appendProbe(encoded, kindProbe, ProbeReply{Nonce: packet.Probe.Nonce})
+	default:
+		return appendProbe(encoded, kindProbeReply, *packet.ProbeReply)
+	}
+}
+
+func appendProbe(encoded []byte, kind byte, fields ProbeReply) []byte {
+	encoded = binary.BigEndian.AppendUint64(append(encoded, kind), fields.Nonce)
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Local))
+	return binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Network))
+}
+
+// ParsePacket is the inverse of AppendPacket. A Cell refers to encoded, which
+// must not change afterwards.
+func ParsePacket(encoded []byte) (Packet, error) {
+	switch size := len(encoded); {
+	case size > cellPrefixSize+CellBodySize && size <= MaxPacketSize && encoded[0] == kindCell:
+		return Packet{Cell: &Cell{
+			Round:  binary.BigEndian.Uint64(encoded[1:]),
+			Layer:  encoded[cellPrefixSize-1],
+			Header: encoded[cellPrefixSize : size-CellBodySize],
+			Body:   encoded[size-CellBodySize:],
+		}}, nil
+	case size == probeSize:
+		fields := ProbeReply{Nonce: binary.BigEndian.Uint64(encoded[1:]), Time: clock.Instant{
+			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
+			Network: clock.Network(binary.BigEndian.Uint64(encoded[17:])),
+		}}
+		if encoded[0] == kindProbeReply {
+			return Packet{ProbeReply: &fields}, nil
+		}
+		if encoded[0] == kindProbe && fields.Time == (clock.Instant{}) {
+			return Packet{Probe: &Probe{Nonce: fields.Nonce}}, nil
+		}
+	}
+	return Packet{}, fmt.Errorf("packet of %d bytes is not a cell, a probe or a probe reply", len(encoded))
+}
