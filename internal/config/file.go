@@ -1,0 +1,153 @@
+package config
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"treecast/internal/keys"
+)
+
+// document is the TOML form of a Node.
+type document struct {
+	DataDir              string  `toml:"data_dir"`
+	KeyFile              string  `toml:"key_file"`
+	RosterFile           string  `toml:"roster_file"`
+	OperatorKey          string  `toml:"operator_key"`
+	ListenAddress        string  `toml:"listen_address,omitempty"`
+	APIAddress           string  `toml:"api_address"`
+	APIToken             string  `toml:"api_token"`
+	RetentionAge         string  `toml:"retention_age"`
+	RetentionSize        string  `toml:"retention_size"`
+	UploadMbitsPerSecond float64 `toml:"upload_mbit_s"`
+	LogLevel             string  `toml:"log_level"`
+}
+
+// Load reads and validates a configuration file. It resolves relative paths
+// against the file's directory, and returns them as absolute paths.
+func Load(path string) (Node, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Node{}, fmt.Errorf("read configuration: %w", err)
+	}
+	node, err := parseNode(text)
+	if err != nil {
+		return Node{}, fmt.Errorf("%s: %w", path, err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Node{}, fmt.Errorf("resolve the directory of %s: %w", path, err)
+	}
+	for _, setting := range []*string{&node.DataDir, &node.KeyFile, &node.RosterFile} {
+		if !filepath.IsAbs(*setting) {
+			*setting = filepath.Join(directory, *setting)
+		}
+	}
+	return node, nil
+}
+
+// Save writes a configuration file that only its owner can read, because it
+// contains the API token.
+func Save(path string, node Node) error {
+	if err := node.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	text, err := toml.Marshal(newDocument(node))
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, text, secretFileMode)
+}
+
+func parseNode(text []byte) (Node, error) {
+	decoded := newDocument(NewDefaultNode())
+	err := toml.NewDecoder(bytes.NewReader(trimByteOrderMark(text))).DisallowUnknownFields().Decode(&decoded)
+	if err != nil {
+		return Node{}, describeDecodeError(err)
+	}
+	node, err := decoded.toNode()
+	if err != nil {
+		return Node{}, err
+	}
+	return node, node.Validate()
+}
+
+func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
+
+func describeDecodeError(err error) error {
+	if strictErr, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := &strictErr.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
+	}
+	if decodeErr, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := decodeErr.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+func newDocument(node Node) document {
+	encoded := document{
+		DataDir: node.DataDir, KeyFile: node.KeyFile, RosterFile: node.RosterFile,
+		OperatorKey:          hex.EncodeToString(node.OperatorKey[:]),
+		APIToken:             node.APIToken,
+		RetentionAge:         node.RetentionAge.String(),
+		RetentionSize:        formatSize(node.RetentionBytes),
+		UploadMbitsPerSecond: node.UploadMbitsPerSecond,
+		LogLevel:             strings.ToLower(node.LogLevel.String()),
+	}
+	if node.ListenAddress.IsValid() {
+		encoded.ListenAddress = node.ListenAddress.String()
+	}
+	if node.APIAddress.IsValid() {
+		encoded.APIAddress = node.APIAddress.String()
+	}
+	return encoded
+}
+
+func (decoded document) toNode() (Node, error) {
+	node := Node{
+		DataDir: decoded.DataDir, KeyFile: decoded.KeyFile, RosterFile: decoded.RosterFile,
+		APIToken: decoded.APIToken, UploadMbitsPerSecond: decoded.UploadMbitsPerSecond,
+	}
+	const addressExample = `an IP address and port such as "127.0.0.1:7400"`
+	return node, errors.Join(
+		parseSetting(&node.OperatorKey, "operator_key", decoded.OperatorKey, parseOperatorKey, "64 hexadecimal digits"),
+		parseSetting(&node.ListenAddress, "listen_address", decoded.ListenAddress, parseOptionalAddress, addressExample),
+		parseSetting(&node.APIAddress, "api_address", decoded.APIAddress, parseOptionalAddress, addressExample),
+		parseSetting(&node.RetentionAge, "retention_age", decoded.RetentionAge, time.ParseDuration, `a duration such as "24h"`),
+		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, parseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
+		parseSetting(&node.LogLevel, "log_level", decoded.LogLevel, parseLogLevel, `"debug", "info", "warn" or "error"`),
+	)
+}
+
+func parseSetting[Value any](setting *Value, key, text string, parse func(string) (Value, error), expected string) error {
+	value, err := parse(text)
+	if err != nil {
+		return fmt.Errorf("%s is %q; expected %s", key, text, expected)
+	}
+	*setting = value
+	return nil
+}
+
+func parseOperatorKey(text string) (keys.OperatorPublic, error) { return parseHexKey(text) }
+
+func parseOptionalAddress(text string) (address netip.AddrPort, err error) {
+	err = address.UnmarshalText([]byte(text))
+	return address, err
+}
+
+func parseLogLevel(text string) (level slog.Level, err error) {
+	err = level.UnmarshalText([]byte(text))
+	return level, err
+}
