@@ -1,0 +1,27 @@
+package datagram
+
+import (
+	"errors"
+
+	"treecast/internal/keys"
+	"treecast/internal/roster"
+)
+
+// The reasons for which a datagram is dropped or a packet cannot be sealed.
+var (
+	ErrMalformed      = errors.New("datagram has an invalid size or fragment index")
+	ErrVersion        = errors.New("datagram has an unsupported version")
+	ErrUnknownMember  = errors.New("index is not in the roster")
+	ErrLowOrderKey    = errors.New("member's transport key is a low-order point")
+	ErrAuthentication = errors.New("datagram failed authentication")
+)
+
+// NewEndpoint returns the sending and the receiving half for member self, whose
+// transport key is private. The halves share a key cache. Each is used by one
+// goroutine at a time, and the two may run concurrently.
+func NewEndpoint(members *roster.Roster, self roster.Index, private keys.TransportPrivate) (*Sealer, *Opener) {
+	cache := newKeyCache(members, self, private)
+	parityFragments := int(members.Parameters.ParityFragments)
+	return &Sealer{self: self, keys: cache, parityFragments: parityFragments},
+		&Opener{keys: cache, parityFragments: parityFragments, reassembler: newReassembler()}
+}
