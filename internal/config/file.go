@@ -121,7 +121,7 @@ func (decoded document) toNode() (Node, error) {
 		APIToken: decoded.APIToken, UploadMbitsPerSecond: decoded.UploadMbitsPerSecond,
 	}
 	const addressExample = `an IP address and port such as "127.0.0.1:7400"`
-	return node, errors.Join(
+	err := errors.Join(
 		parseSetting(&node.OperatorKey, "operator_key", decoded.OperatorKey, parseOperatorKey, "64 hexadecimal digits"),
 		parseSetting(&node.ListenAddress, "listen_address", decoded.ListenAddress, parseOptionalAddress, addressExample),
 		parseSetting(&node.APIAddress, "api_address", decoded.APIAddress, parseOptionalAddress, addressExample),
@@ -129,6 +129,7 @@ func (decoded document) toNode() (Node, error) {
 		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, parseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
 		parseSetting(&node.LogLevel, "log_level", decoded.LogLevel, parseLogLevel, `"debug", "info", "warn" or "error"`),
 	)
+	return node, err
 }
 
 func parseSetting[Value any](setting *Value, key, text string, parse func(string) (Value, error), expected string) error {

@@ -1,0 +1,107 @@
+// Package client calls the HTTP API of a local Treecast node.
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// retryInterval is the delay before a reconnection, and between polls.
+const retryInterval = 200 * time.Millisecond
+
+// Client calls one node. It is safe for concurrent use.
+type Client struct {
+	baseURL    string
+	token      string
+	httpClient *http.Client
+}
+
+// New returns a client for the API at baseURL, such as "http://127.0.0.1:7401".
+// It ignores proxy settings and redirects: a third party that saw a submission
+// would know its sender.
+func New(baseURL, token string) *Client {
+	return &Client{
+		baseURL: strings.TrimSuffix(baseURL, "/"),
+		token:   token,
+		httpClient: &http.Client{
+			Transport:     &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	}
+}
+
+// CloseIdleConnections releases the connections that no request is using.
+func (client *Client) CloseIdleConnections() { client.httpClient.CloseIdleConnections() }
+
+func (client *Client) newRequest(ctx context.Context, method, path string, query url.Values, body io.Reader) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, client.baseURL+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.URL.RawQuery = query.Encode()
+	request.Header.Set("Authorization", "Bearer "+client.token)
+	return request, nil
+}
+
+// sendRequest returns the body of a response that carries a result, and an
+// *Error for any other response.
+func (client *Client) sendRequest(request *http.Request) (io.ReadCloser, error) {
+	response, err := client.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	switch response.StatusCode {
+	case http.StatusOK, http.StatusCreated, http.StatusGatewayTimeout:
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	apiErr := &Error{StatusCode: response.StatusCode}
+	if err := json.NewDecoder(response.Body).Decode(apiErr); err != nil || apiErr.Code == "" {
+		return nil, fmt.Errorf("%s answered %s without a Treecast error body", client.baseURL, response.Status)
+	}
+	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
+		apiErr.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return nil, apiErr
+}
+
+func fetchJSON[Result any](client *Client, request *http.Request) (result Result, err error) {
+	body, err := client.sendRequest(request)
+	if err != nil {
+		return result, err
+	}
+	defer body.Close()
+	encoded, err := io.ReadAll(body)
+	if err == nil {
+		err = json.Unmarshal(encoded, &result)
+	}
+	if err != nil {
+		return result, fmt.Errorf("read the response to %s %s: %w", request.Method, request.URL.Path, err)
+	}
+	return result, nil
+}
+
+func getJSON[Result any](ctx context.Context, client *Client, path string, query url.Values) (result Result, err error) {
+	request, err := client.newRequest(ctx, http.MethodGet, path, query, nil)
+	if err != nil {
+		return result, err
+	}
+	return fetchJSON[Result](client, request)
+}
+
+// waitForRetry sleeps for retryInterval, or returns the error of ctx.
+func waitForRetry(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(retryInterval):
+		return nil
+	}
+}

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrorCode is the stable identifier of an API error.
+type ErrorCode string
+
+// The error codes of the API.
+const (
+	CodeInvalidRequest   ErrorCode = "invalid_request"
+	CodeUnauthorized     ErrorCode = "unauthorized"
+	CodeNotFound         ErrorCode = "not_found"
+	CodeMethodNotAllowed ErrorCode = "method_not_allowed"
+	CodeChannelExhausted ErrorCode = "channel_exhausted"
+	CodeUnknownCursor    ErrorCode = "unknown_cursor"
+	CodePayloadTooLarge  ErrorCode = "payload_too_large"
+	CodeBusy             ErrorCode = "busy"
+	// CodeBroadcastFailed: the broadcast expired before it was accepted.
+	CodeBroadcastFailed ErrorCode = "broadcast_failed"
+	// CodeStorageFailed: the node could not write its outbox or read its log.
+	CodeStorageFailed ErrorCode = "storage_failed"
+	// CodeUnavailable: the node is stopping. It is the only code after which a
+	// submission may or may not have been stored.
+	CodeUnavailable ErrorCode = "unavailable"
+)
+
+// Error is an error response of the API.
+type Error struct {
+	Code       ErrorCode `json:"error"`
+	Message    string    `json:"message"`
+	StatusCode int       `json:"-"`
+	// RetryAfter is set with CodeBusy.
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (err *Error) Error() string { return string(err.Code) + ": " + err.Message }
+
+// GetErrorCode returns the code of the *Error that err wraps, or "" if there is none.
+func GetErrorCode(err error) ErrorCode {
+	if apiErr, ok := errors.AsType[*Error](err); ok {
+		return apiErr.Code
+	}
+	return ""
+}
+
+// isDefinitive reports whether err is the node's decision about a request,
+// rather than a failure to obtain one.
+func isDefinitive(err error) bool {
+	code := GetErrorCode(err)
+	return code != "" && code != CodeUnavailable
+}

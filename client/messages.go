@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// Entry is one record of a node's delivery log: a message, or a gap if Gap is
+// not nil. ID and Tag are hexadecimal.
+type Entry struct {
+	// Cursor resumes reading after this entry. It is valid only on the same node.
+	Cursor   string `json:"cursor"`
+	ID       string `json:"id,omitempty"`
+	Tag      string `json:"tag,omitempty"`
+	Sequence uint32 `json:"sequence,omitempty"`
+	Gap      *Gap   `json:"gap,omitempty"`
+	// Payload is untrusted: any member can send any bytes.
+	Payload []byte `json:"payload,omitempty"`
+}
+
+// GapKind tells why messages are missing.
+type GapKind string
+
+// The kinds of gap.
+const (
+	// GapChannel: the entry's Tag lacks messages up to the entry's Sequence, and
+	// they will not be delivered later.
+	GapChannel GapKind = "channel"
+	// GapTime: the node may lack messages that the network delivered between From
+	// and Until.
+	GapTime GapKind = "time"
+	// GapRetention: the node removed entries before this reader had read them.
+	GapRetention GapKind = "retention"
+)
+
+// Gap stands for messages that the node cannot deliver.
+type Gap struct {
+	Kind GapKind `json:"kind"`
+	// From and Until are zero where they are unknown or do not apply.
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+}
+
+// Page is a run of entries in delivery order.
+type Page struct {
+	// Entries is empty at the end of the log.
+	Entries    []Entry `json:"messages"`
+	NextCursor string  `json:"next_cursor"`
+}
+
+// ReadPage returns at most limit entries that follow the cursor after. An empty
+// after is the start of the log, and limit 0 is the node's default.
+func (client *Client) ReadPage(ctx context.Context, after string, limit int) (Page, error) {
+	query := url.Values{}
+	if after != "" {
+		query.Set("after", after)
+	}
+	if limit != 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	return getJSON[Page](ctx, client, "/v1/messages", query)
+}
+
+// ReadToEnd calls handle for each entry from the cursor after to the current end
+// of the log, and returns the cursor of that end. It stops at handle's first error.
+func (client *Client) ReadToEnd(ctx context.Context, after string, handle func(Entry) error) (endCursor string, err error) {
+	for {
+		page, err := client.ReadPage(ctx, after, 0)
+		if err != nil {
+			return "", err
+		}
+		if len(page.Entries) == 0 {
+			return page.NextCursor, nil
+		}
+		for _, entry := range page.Entries {
+			if err := handle(entry); err != nil {
+				return "", err
+			}
+		}
+		after = page.NextCursor
+	}
+}

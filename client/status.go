@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// Status is a node's health.
+type Status struct {
+	// IsReady is false while the node refuses all submissions as busy.
+	IsReady      bool      `json:"ready"`
+	IsCatchingUp bool      `json:"catching_up"`
+	Warnings     []Warning `json:"warnings"`
+
+	// Index is the node's position in the roster.
+	Index        uint32 `json:"index"`
+	IsRelay      bool   `json:"relay"`
+	MemberCount  int    `json:"member_count"`
+	RosterSerial uint64 `json:"roster_serial"`
+
+	// NetworkTime is the time that members agree on, and ClockOffsetSeconds is
+	// that time minus the node's own.
+	NetworkTime        time.Time `json:"network_time"`
+	ClockOffsetSeconds float64   `json:"clock_offset_s"`
+	OutboundLinkCount  int       `json:"outbound_link_count"`
+	InboundLinkCount   int       `json:"inbound_link_count"`
+	// ReachableShare is the share of recent probes that were answered.
+	ReachableShare float64 `json:"reachable_share"`
+	// HopSuccess is the estimated share of cells that survive one hop, and
+	// BurstSize the number of attempts per burst that follows from it.
+	HopSuccess float64 `json:"hop_success"`
+	BurstSize  int     `json:"burst_size"`
+	// BroadcastRate is the network's recent broadcasts per second, and
+	// AdmissionProbability the share of submissions admitted at that load.
+	BroadcastRate        float64 `json:"broadcast_rate"`
+	AdmissionProbability float64 `json:"admission_probability"`
+	PendingCount         int     `json:"pending_count"`
+
+	// EndCursor is the cursor after which only future deliveries follow.
+	EndCursor string `json:"end_cursor"`
+	// Counters holds the event counts since the process started, by metric name
+	// without the "treecast_" prefix and the "_total" suffix.
+	Counters map[string]uint64 `json:"counters"`
+}
+
+// Warning is a health problem, with a stable code and an explanation.
+type Warning struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// GetStatus returns the node's health.
+func (client *Client) GetStatus(ctx context.Context) (Status, error) {
+	return getJSON[Status](ctx, client, "/v1/status", nil)
+}

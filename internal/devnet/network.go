@@ -1,0 +1,253 @@
+// Package devnet runs a network of node processes on one host.
+//
+// Generate and Open give a Network: a directory of keys, configurations and a
+// signed roster, with its ports reserved. A Cluster runs that network's processes.
+package devnet
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"treecast/client"
+	"treecast/internal/config"
+	"treecast/internal/keys"
+	"treecast/internal/roster"
+)
+
+// Limits on Spec.NodeCount.
+const (
+	MinNodeCount = roster.MinRelayCount
+	MaxNodeCount = 10_000
+)
+
+// Names within a network's directory, and within a node's directory nodes/INDEX.
+const (
+	rosterFileName      = "roster.bin"
+	operatorKeyFileName = "operator.key"
+	configFileName      = "node.toml"
+	keyFileName         = "node.key"
+	logFileName         = "node.log"
+	dataDirName         = "data"
+)
+
+// loopbackMbitsPerSecond effectively turns off upload pacing.
+const loopbackMbitsPerSecond = 10_000
+
+// Spec describes a network to generate.
+type Spec struct {
+	NodeCount int
+	// BasePort is the first of 2*NodeCount ports: node i has BasePort+2i for peers
+	// and BasePort+2i+1 for its API. If it is 0, Generate finds free ports.
+	BasePort int
+	// EditRoster, if not nil, may change the default parameters and each member's
+	// address, domain and relay flag before the roster is signed.
+	EditRoster func(*roster.Parameters, []roster.Member)
+	// EditConfig, if not nil, may change a node's configuration before it is saved.
+	EditConfig func(index int, node *config.Node)
+}
+
+// Network is a generated directory. It reserves its ports until Close.
+type Network struct {
+	// Directory is absolute.
+	Directory string
+	Roster    *roster.Roster
+	// Nodes is in roster order.
+	Nodes []Node
+
+	ports *reservation
+}
+
+// Node locates one member's files and API.
+type Node struct {
+	Index      int
+	ConfigFile string
+	LogFile    string
+	Config     config.Node
+	Client     *client.Client
+}
+
+// Exists reports whether directory holds a completely generated network.
+func Exists(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, rosterFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Generate creates a network in directory. By default every member is a relay
+// in its own failure domain.
+func Generate(directory string, spec Spec) (*Network, error) {
+	if spec.NodeCount < MinNodeCount || spec.NodeCount > MaxNodeCount {
+		return nil, fmt.Errorf("node count is %d; expected %d to %d", spec.NodeCount, MinNodeCount, MaxNodeCount)
+	}
+	if _, err := os.Stat(filepath.Join(getNodeDirectory(directory, 0), dataDirName)); err == nil || Exists(directory) {
+		return nil, fmt.Errorf("%s already holds a roster or node data; a new network needs another directory", directory)
+	}
+	ports, err := reserveRange(spec.BasePort, spec.NodeCount)
+	if err != nil {
+		return nil, err
+	}
+	var network *Network
+	if err = writeNetwork(directory, spec, ports.endpoints); err == nil {
+		network, err = loadNetwork(directory)
+	}
+	if err != nil {
+		ports.release()
+		return nil, err
+	}
+	network.ports = ports
+	return network, nil
+}
+
+// Open resumes a generated network. It fails if another process uses its ports.
+func Open(directory string) (*Network, error) {
+	network, err := loadNetwork(directory)
+	if err != nil {
+		return nil, err
+	}
+	endpoints := make([]endpoint, len(network.Nodes))
+	for index, node := range network.Nodes {
+		endpoints[index] = endpoint{peer: node.Config.ListenAddress, api: node.Config.APIAddress}
+		if !node.Config.ListenAddress.IsValid() {
+			endpoints[index].peer = network.GetPeerAddress(index)
+		}
+	}
+	if network.ports, err = reserveWhenFree(endpoints); err != nil {
+		return nil, fmt.Errorf("resume %s (is it, or one of its nodes, already running?): %w", directory, err)
+	}
+	return network, nil
+}
+
+// GetPeerAddress returns the TCP and UDP address that the roster lists for a node.
+func (network *Network) GetPeerAddress(index int) netip.AddrPort {
+	return network.Roster.Member(roster.Index(index)).Address
+}
+
+// Close releases the network's ports and API connections.
+func (network *Network) Close() {
+	for _, node := range network.Nodes {
+		node.Client.CloseIdleConnections()
+	}
+	network.ports.release()
+}
+
+// writeNetwork writes the roster last, so that its presence marks completion.
+func writeNetwork(directory string, spec Spec, endpoints []endpoint) error {
+	operatorSeed := drawSeed()
+	operator := keys.NewOperatorPrivate(operatorSeed)
+	memberSeeds := make([][keys.Size]byte, spec.NodeCount)
+	members := make([]roster.Member, spec.NodeCount)
+	for index := range members {
+		memberSeeds[index] = drawSeed()
+		members[index] = roster.Member{
+			Keys:    keys.NewMemberPrivate(memberSeeds[index]).Public(),
+			Address: endpoints[index].peer,
+			Domain:  roster.Domain(index),
+			IsRelay: true,
+		}
+	}
+	parameters := roster.NewDefaultParameters(spec.NodeCount)
+	if spec.EditRoster != nil {
+		spec.EditRoster(&parameters, members)
+	}
+	signed, err := roster.Sign(operator, roster.Header{Serial: 1, Seed: drawSeed(), Parameters: parameters}, members)
+	if err != nil {
+		return err
+	}
+	for index, seed := range memberSeeds {
+		settings := newNodeConfig(operator.Public(), endpoints[index].api)
+		if spec.EditConfig != nil {
+			spec.EditConfig(index, &settings)
+		}
+		if err := writeNode(getNodeDirectory(directory, index), settings, seed); err != nil {
+			return err
+		}
+	}
+	if err := config.WriteOperatorKey(filepath.Join(directory, operatorKeyFileName), operatorSeed); err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(directory, rosterFileName), signed.Bytes())
+}
+
+// newNodeConfig uses relative paths, so that the directory can be moved.
+func newNodeConfig(operator keys.OperatorPublic, apiAddress netip.AddrPort) config.Node {
+	settings := config.NewDefaultNode()
+	settings.DataDir, settings.KeyFile, settings.RosterFile = dataDirName, keyFileName, "../../"+rosterFileName
+	settings.OperatorKey = operator
+	settings.APIAddress, settings.APIToken = apiAddress, rand.Text()
+	settings.UploadMbitsPerSecond = loopbackMbitsPerSecond
+	return settings
+}
+
+func writeNode(nodeDirectory string, settings config.Node, seed [keys.Size]byte) error {
+	if err := os.MkdirAll(nodeDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := config.WriteMemberKey(filepath.Join(nodeDirectory, keyFileName), seed); err != nil {
+		return err
+	}
+	return config.Save(filepath.Join(nodeDirectory, configFileName), settings)
+}
+
+func loadNetwork(directory string) (*Network, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	first, err := loadNode(directory, 0)
+	if err != nil {
+		return nil, err
+	}
+	rosterFile := filepath.Join(directory, rosterFileName)
+	encoded, err := os.ReadFile(rosterFile)
+	if err != nil {
+		return nil, err
+	}
+	network := &Network{Directory: directory, Nodes: []Node{first}}
+	if network.Roster, err = roster.Parse(encoded, first.Config.OperatorKey); err != nil {
+		return nil, fmt.Errorf("%s: %w", rosterFile, err)
+	}
+	for index := 1; index < network.Roster.MemberCount(); index++ {
+		node, err := loadNode(directory, index)
+		if err != nil {
+			return nil, err
+		}
+		network.Nodes = append(network.Nodes, node)
+	}
+	return network, nil
+}
+
+func loadNode(directory string, index int) (Node, error) {
+	nodeDirectory := getNodeDirectory(directory, index)
+	configFile := filepath.Join(nodeDirectory, configFileName)
+	settings, err := config.Load(configFile)
+	if err != nil {
+		return Node{}, err
+	}
+	return Node{
+		Index: index, ConfigFile: configFile, LogFile: filepath.Join(nodeDirectory, logFileName),
+		Config: settings, Client: client.New(settings.APIURL(), settings.APIToken),
+	}, nil
+}
+
+func getNodeDirectory(directory string, index int) string {
+	return filepath.Join(directory, "nodes", strconv.Itoa(index))
+}
+
+func drawSeed() (seed [keys.Size]byte) {
+	rand.Read(seed[:])
+	return seed
+}
+
+// replaceFile writes path so that no reader sees partial content.
+func replaceFile(path string, content []byte) error {
+	temporaryPath := path + ".tmp"
+	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
+}
