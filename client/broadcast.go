@@ -56,7 +56,7 @@ type Submission struct {
 }
 
 // ErrOutcomeUnknown is wrapped by an error after which the broadcast may still
-// be delivered. After any other error of Submit or Broadcast, nothing was stored.
+// be delivered. After any other error, the node does not send the submission.
 var ErrOutcomeUnknown = errors.New("the broadcast may or may not be delivered")
 
 // Submit sends one request, which the node answers when the broadcast is accepted,
@@ -97,10 +97,7 @@ func (client *Client) GetReceipt(ctx context.Context, id string) (Receipt, error
 // failed, across restarts of the node. If ctx ends first, it returns the pending
 // receipt and no error.
 func (client *Client) Broadcast(ctx context.Context, submission Submission) (Receipt, error) {
-	if submission.IdempotencyKey == "" {
-		submission.IdempotencyKey = rand.Text()
-	}
-	receipt, err := client.storeSubmission(ctx, submission)
+	receipt, err := client.StoreSubmission(ctx, submission)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -122,9 +119,13 @@ func (client *Client) WaitUntilFinal(ctx context.Context, receipt Receipt) (Rece
 	return receipt, nil
 }
 
-// storeSubmission repeats a request whose answer was lost. From then on a refusal
-// describes only the repeat, so it does not prove that nothing was stored.
-func (client *Client) storeSubmission(ctx context.Context, submission Submission) (Receipt, error) {
+// StoreSubmission returns once the node has stored submission. If an answer is
+// lost, it repeats the request under one idempotency key until ctx ends. A refusal
+// of a repeat does not prove that nothing was stored, so it is ErrOutcomeUnknown.
+func (client *Client) StoreSubmission(ctx context.Context, submission Submission) (Receipt, error) {
+	if submission.IdempotencyKey == "" {
+		submission.IdempotencyKey = rand.Text()
+	}
 	requestTime := time.Now()
 	receipt, firstErr := client.Submit(ctx, submission, 0)
 	if !errors.Is(firstErr, ErrOutcomeUnknown) {
