@@ -1,0 +1,55 @@
+// Command treecast-lab models, simulates and load-tests Treecast networks.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Exit codes.
+const (
+	exitBrokenPromise = 1
+	exitBadInput      = 2
+	exitInterrupted   = 130
+)
+
+// commands lists the subcommands. Each has a Run method, which may take a
+// context.Context that SIGINT and SIGTERM cancel.
+type commands struct {
+}
+
+func main() { os.Exit(runCommandLine(os.Args[1:])) }
+
+func runCommandLine(arguments []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// The first signal asks the command to clean up, and a second one ends the process.
+	context.AfterFunc(ctx, stop)
+
+	parser := kong.Must(&commands{}, kong.Name("treecast-lab"),
+		kong.Description("Model, simulate and load-test Treecast networks."), kong.BindTo(ctx, (*context.Context)(nil)))
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	if err == nil {
+		err = command.Run()
+	}
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "treecast-lab:", err)
+	switch {
+	case errors.Is(err, errBrokenPromise):
+		return exitBrokenPromise
+	case ctx.Err() != nil:
+		return exitInterrupted
+	}
+	return exitBadInput
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"treecast/internal/checker"
+	"treecast/internal/scenario"
+	"treecast/internal/shape"
+)
+
+var errBrokenPromise = errors.New("a promise was broken")
+
+// scenarioFlags are the arguments that sim and run share.
+type scenarioFlags struct {
+	Scenario  string  `arg:"" help:"Scenario file (TOML)."`
+	Peers     *int    `placeholder:"N" help:"Number of peers, instead of the scenario's."`
+	Seed      *uint64 `placeholder:"S" help:"Seed, instead of the scenario's."`
+	Fanout    string  `placeholder:"LIST" help:"Tree shape, such as 2,1,1,1,2,2, instead of the scenario's."`
+	Report    string  `placeholder:"FILE" help:"Write the JSON report to this file."`
+	ExportDir string  `placeholder:"DIR" help:"Write the adversary's observations and the truth to this directory."`
+}
+
+// loadPlan reads the scenario, applies the flags and expands it.
+func (flags *scenarioFlags) loadPlan() (*scenario.Plan, error) {
+	overrides := scenario.Overrides{PeerCount: flags.Peers, Seed: flags.Seed}
+	if flags.Fanout != "" {
+		var err error
+		if overrides.Fanout, err = shape.ParseFanout(flags.Fanout); err != nil {
+			return nil, err
+		}
+	}
+	loaded, err := scenario.Load(flags.Scenario, overrides)
+	if err != nil {
+		return nil, err
+	}
+	if flags.Report != "" {
+		// A bad path must not be discovered only after a long run.
+		if err := os.MkdirAll(filepath.Dir(flags.Report), 0o750); err != nil {
+			return nil, fmt.Errorf("create the directory of --report: %w", err)
+		}
+	}
+	return loaded.Expand()
+}
+
+// publishReport prints the summary and writes the report file. It returns
+// errBrokenPromise if the report has a violation.
+func (flags *scenarioFlags) publishReport(report *checker.Report) error {
+	fmt.Print(report.FormatSummary())
+	if flags.Report != "" {
+		encoded, err := json.MarshalIndent(report, "", "  ")
+		if err != nil {
+			return fmt.Errorf("encode report: %w", err)
+		}
+		if err := os.WriteFile(flags.Report, append(encoded, '\n'), 0o600); err != nil {
+			return fmt.Errorf("write report: %w", err)
+		}
+	}
+	if len(report.Violations) > 0 {
+		return errBrokenPromise
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package checker
+
+import "time"
+
+// IsDrained reports whether the run can end at now: plan.DrainStart has passed,
+// no present sender still works on a submission, and every present honest peer
+// has each accepted broadcast, shows a gap for it, or has missed its deadline.
+// A peer that was away has no deadline, so the run waits for it to catch up.
+func (checker *Checker) IsDrained(now time.Duration) bool {
+	if now < checker.plan.DrainStart {
+		return false
+	}
+	for number := range checker.broadcasts {
+		if checker.isInProgress(number) {
+			return false
+		}
+	}
+	accepted := checker.listAccepted()
+	for index := range checker.recorders {
+		recorder := &checker.recorders[index]
+		if !recorder.isHonest || recorder.absentFor != 0 {
+			continue
+		}
+		for _, number := range accepted {
+			record := &checker.broadcasts[number]
+			if recorder.hasLogged(number) || recorder.hasGapFor(record) {
+				continue
+			}
+			if now < record.acceptedAt+DeliveryDeadline || recorder.mustCatchUpOn(record) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mustCatchUpOn reports whether the peer was away around the acceptance of a
+// broadcast or has lost its log since.
+func (recorder *Recorder) mustCatchUpOn(record *broadcast) bool {
+	return !recorder.countsFor(record) || recorder.hasResetLog(interval{record.acceptedAt, forever})
+}
+
+// isInProgress reports whether the sender is present and still owes the
+// submission a final answer.
+func (checker *Checker) isInProgress(number int) bool {
+	record, sender := &checker.broadcasts[number], checker.getSender(number)
+	sinceSubmit := interval{record.submittedAt, forever}
+	if record.outcome == outcomeUnanswered {
+		return sender.isPresentThroughout(sinceSubmit)
+	}
+	return record.outcome == outcomePending && sender.absentFor == 0 && !sender.hasResetLog(sinceSubmit)
+}
+
+func (checker *Checker) getSender(number int) *Recorder {
+	return &checker.recorders[checker.plan.Submissions[number].Sender]
+}
+
+func (checker *Checker) listAccepted() []int {
+	var numbers []int
+	for number := range checker.broadcasts {
+		if checker.broadcasts[number].outcome == outcomeAccepted {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}

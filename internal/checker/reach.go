@@ -1,0 +1,110 @@
+package checker
+
+import (
+	"runtime"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// blockSize is the number of broadcasts analyzed in one pass over the recorders:
+// one cache line of each recorder's delays.
+const blockSize = 32
+
+// reach summarizes the deliveries of one broadcast at honest peers.
+type reach struct {
+	// deliveredCount counts first deliveries, and measuredCount those within the
+	// plan's measurement interval.
+	deliveredCount, measuredCount int
+	// The remaining fields are set for an accepted broadcast only. countedCount is
+	// the number of peers that count for it, of which missedCount never delivered.
+	countedCount, missedCount int
+	// reachedAt is when ReachPercent of them had delivered, or forever.
+	reachedAt time.Duration
+}
+
+// forEachInParallel calls work for each index below count, on all cores. Each
+// goroutine gets its own work function from newWork.
+func forEachInParallel(count int, newWork func() func(index int)) {
+	var next atomic.Int64
+	var group sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		group.Go(func() {
+			work := newWork()
+			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+				work(index)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// computeReaches returns the reach of every submission.
+func (checker *Checker) computeReaches() []reach {
+	reaches := make([]reach, len(checker.broadcasts))
+	forEachInParallel((len(reaches)+blockSize-1)/blockSize, func() func(int) {
+		var countedDelays [blockSize][]uint32
+		return func(block int) {
+			first := block * blockSize
+			checker.computeBlock(first, reaches[first:min(first+blockSize, len(reaches))], &countedDelays)
+		}
+	})
+	return reaches
+}
+
+func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *[blockSize][]uint32) {
+	plan := checker.plan
+	for index := range checker.recorders {
+		recorder := &checker.recorders[index]
+		if !recorder.isHonest {
+			continue
+		}
+		for offset := range reaches {
+			number, result := first+offset, &reaches[offset]
+			delay := recorder.getDelay(number)
+			if delay != neverDelivered {
+				result.deliveredCount++
+				if at := checker.toTime(number, delay); at > plan.MeasureFrom && at <= plan.MeasureUntil {
+					result.measuredCount++
+				}
+			}
+			if record := &checker.broadcasts[number]; record.outcome == outcomeAccepted && recorder.countsFor(record) {
+				countedDelays[offset] = append(countedDelays[offset], delay)
+			}
+		}
+	}
+	for offset := range reaches {
+		delays, result := countedDelays[offset], &reaches[offset]
+		result.countedCount, result.missedCount = len(delays), len(delays)-countUpTo(delays, neverDelivered-1)
+		result.reachedAt = forever
+		if requiredCount := (len(delays)*ReachPercent + 99) / 100; len(delays)-result.missedCount >= requiredCount {
+			result.reachedAt = checker.toTime(first+offset, findSmallest(delays, requiredCount))
+		}
+		countedDelays[offset] = delays[:0]
+	}
+}
+
+func (checker *Checker) toTime(number int, delay uint32) time.Duration {
+	return checker.plan.Submissions[number].At + time.Duration(delay)*tick
+}
+
+// findSmallest returns the rank-th smallest delay, counted from 1, by a search
+// over values. That takes about 13 sequential passes, far less than a sort.
+func findSmallest(delays []uint32, rank int) uint32 {
+	limit := uint32(DeliveryDeadline / tick)
+	for countUpTo(delays, limit) < rank {
+		limit *= 2
+	}
+	return uint32(sort.Search(int(limit), func(delay int) bool { return countUpTo(delays, uint32(delay)) >= rank }))
+}
+
+func countUpTo(delays []uint32, limit uint32) int {
+	count := 0
+	for _, delay := range delays {
+		if delay <= limit {
+			count++
+		}
+	}
+	return count
+}
