@@ -1,0 +1,224 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+)
+
+const (
+	// largeBatchSize of unsynced entries starts a commit before the commit
+	// interval has passed, which bounds memory while the node catches up.
+	largeBatchSize = 3 * ioBufferSize / 4
+	// retryInterval is the pause after a failed write.
+	retryInterval = time.Second
+)
+
+// segmentWriter holds the open files of the last segment.
+type segmentWriter struct {
+	segment        segment
+	records, index file
+	creationTime   time.Time
+}
+
+// runCommits commits at once after a quiet period, and otherwise once per interval.
+func (log *diskLog) runCommits() {
+	for {
+		select {
+		case <-log.stopped:
+			return
+		case <-log.commitSignal:
+		}
+		pause, interruption := time.After(log.options.CommitInterval), log.largeBatchSignal
+		if err := log.commit(); err != nil {
+			pause, interruption = time.After(retryInterval), nil
+			log.commitSignal.send()
+		}
+		select {
+		case <-log.stopped:
+			return
+		case <-interruption:
+		case <-pause:
+		}
+	}
+}
+
+// commit makes every entry durable that was appended before the call.
+func (log *diskLog) commit() error {
+	log.writerMutex.Lock()
+	defer log.writerMutex.Unlock()
+
+	log.mutex.Lock()
+	batch, progress, progressEnd := log.getUnsyncedLocked(), log.progress, log.progressEnd
+	select {
+	case <-log.largeBatchSignal:
+	default:
+	}
+	log.mutex.Unlock()
+
+	var err error
+	for len(batch) > 0 && err == nil {
+		var count int
+		count, err = log.writeBatch(batch)
+		batch = batch[count:]
+	}
+	if err != nil {
+		err = fmt.Errorf("write the inbox: %w", err)
+	}
+	log.setFailure(&log.commitErr, err)
+
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if progressEnd <= log.root.getSyncedEnd() && log.progressEnd > log.root.getSyncedEnd() {
+		log.root.Progress = progress
+	}
+	if log.unsyncedSize > 0 {
+		log.commitSignal.send()
+	}
+	return err
+}
+
+// writeBatch syncs as many entries as fit into the last segment and returns their
+// count. After a failure, the next call writes the same bytes to the same offsets
+// again: a failed sync may leave pages that look clean but are not on the disk.
+func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
+	if log.writer != nil && (log.isSegmentFull(log.writer.segment) || log.isWriterOld()) {
+		log.sealSegment()
+	}
+	if log.writer == nil {
+		if err := log.startSegment(); err != nil {
+			return 0, err
+		}
+	}
+	updated := log.writer.segment
+	first, offset, output := updated.getEnd(), updated.Size, log.writeBuffer[:0]
+	if updated.Count == 0 {
+		offset, output = 0, byteOrder.AppendUint32(appendFileHeader(output, segmentMagic), updated.Seed)
+	}
+	index := make([]indexEntry, 0, len(batch))
+	for _, entry := range batch {
+		if len(output)+maxRecordSize > ioBufferSize {
+			if _, err := log.writer.records.WriteAt(output, offset); err != nil {
+				return 0, err
+			}
+			offset, output = updated.Size, output[:0]
+		}
+		start := len(output)
+		output = record{entry, updated.getEnd(), first}.appendTo(output, updated.Seed)
+		index = append(index, newIndexEntry(entry, updated.Size, len(output)-start))
+		updated.Count++
+		updated.Size, updated.LastAppendTime = offset+int64(len(output)), entry.appendTime
+		if log.isSegmentFull(updated) {
+			break
+		}
+	}
+	log.writeBuffer = output
+	if err := writeAndSync(log.writer.records, output, offset); err != nil {
+		return 0, err
+	}
+	if err := updated.writeIndex(log.writer.index, first, index); err != nil {
+		return 0, err
+	}
+	updated.LastWriteTime = time.Now().UnixNano()
+	log.writer.segment = updated
+	log.publishBatch(updated, batch[:len(index)])
+	return len(index), nil
+}
+
+func (log *diskLog) isSegmentFull(listed segment) bool {
+	return listed.Count >= maxSegmentEntryCount || (listed.Count > 0 && listed.Size >= log.options.segmentSize)
+}
+
+// isWriterOld bounds how long a segment's first entry outlives RetentionAge.
+func (log *diskLog) isWriterOld() bool {
+	return log.options.RetentionAge > 0 && log.writer.segment.Count > 0 &&
+		time.Since(log.writer.creationTime) >= log.options.RetentionAge/retentionGranularity
+}
+
+// publishBatch advances the synced end past batch and trims the tail.
+func (log *diskLog) publishBatch(updated segment, batch []logEntry) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.root.segments[len(log.root.segments)-1] = updated
+	log.root.channelGaps = appendChannelGaps(log.root.channelGaps, batch)
+	for _, entry := range batch {
+		log.unsyncedSize -= entry.getMemorySize()
+	}
+	log.trimTailLocked()
+	if log.syncNotification != nil {
+		close(log.syncNotification)
+		log.syncNotification = nil
+	}
+	log.maintenanceSignal.send()
+}
+
+// trimTailLocked releases removed entries, and synced ones beyond the tail's size.
+func (log *diskLog) trimTailLocked() {
+	syncedEnd := log.root.getSyncedEnd()
+	for log.tailFirst < log.root.Start || (log.tailSize > log.options.tailSize && log.tailFirst < syncedEnd) {
+		log.tailSize -= log.tail[0].getMemorySize()
+		log.tail[0] = logEntry{}
+		log.tail, log.tailFirst = log.tail[1:], log.tailFirst+1
+	}
+}
+
+// startSegment creates a segment and lists it in the durable manifest, along with
+// the current epoch, before any record is written to it.
+func (log *diskLog) startSegment() error {
+	log.mutex.Lock()
+	// A failed call leaves its empty segment in the list.
+	if count := len(log.root.segments); count == 0 || log.root.segments[count-1].Count > 0 {
+		lastAppendTime := log.root.RemovedUntil
+		if count > 0 {
+			lastAppendTime = log.root.segments[count-1].LastAppendTime
+		}
+		log.root.segments = append(log.root.segments, segment{
+			First: log.root.getSyncedEnd(), Seed: uint32(generateRandomID()), Size: segmentHeaderSize, LastAppendTime: lastAppendTime,
+		})
+	}
+	writer := &segmentWriter{segment: log.root.segments[len(log.root.segments)-1], creationTime: time.Now()}
+	log.mutex.Unlock()
+
+	const flag = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
+	var err error
+	if writer.records, err = log.files.openFile(log.getPath(writer.segment.getName(segmentSuffix)), flag, fileMode); err != nil {
+		return err
+	}
+	if writer.index, err = log.files.openFile(log.getPath(writer.segment.getName(indexSuffix)), flag, fileMode); err != nil {
+		return errors.Join(err, writer.records.Close())
+	}
+	// This also syncs the directory entries of the new files.
+	if err := log.writeManifest(); err != nil {
+		return errors.Join(err, writer.records.Close(), writer.index.Close())
+	}
+	log.writer = writer
+	return nil
+}
+
+// sealSegment closes the last segment for good. writerMutex must be held.
+func (log *diskLog) sealSegment() {
+	if log.writer == nil {
+		return
+	}
+	if err := log.writer.index.syncData(); err != nil {
+		log.options.Logger.Warn("cannot sync an inbox index; it will be rebuilt if it is damaged", "error", err)
+	}
+	closeQuietly(log.writer.index)
+	closeQuietly(log.writer.records)
+	log.writer = nil
+}
+
+// setFailure stores err in failure, a field of log, and logs a change of state.
+func (log *diskLog) setFailure(failure *error, err error) {
+	log.mutex.Lock()
+	previous := *failure
+	*failure = err
+	log.mutex.Unlock()
+	switch {
+	case err != nil && previous == nil:
+		log.options.Logger.Error("storage failed; retrying", "error", err)
+	case err == nil && previous != nil:
+		log.options.Logger.Info("storage recovered", "previous_error", previous)
+	}
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"treecast/internal/keys"
+	"treecast/internal/message"
+	"treecast/internal/outbox"
+)
+
+const outboxName = "outbox"
+
+// storedChannel is the fixed-size part of an outbox.Channel. The name follows it.
+type storedChannel struct {
+	Key         message.ChannelKey
+	IsUnlimited bool
+	Last        message.Reference
+}
+
+// storedRecord is the fixed-size part of an outbox.Record. The message follows it.
+type storedRecord struct {
+	ID                                  message.ID
+	Tag                                 message.Tag
+	Sequence                            uint32
+	Remaining                           int64
+	State                               outbox.State
+	IdempotencyDigest, SubmissionDigest [sha256.Size]byte
+}
+
+// ReadOutbox returns the stored snapshot, which is empty if none was ever
+// written. A damaged file is an error that wraps ErrCorrupt.
+func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	path := filepath.Join(store.directory, outboxName)
+	data, err := readFile(store.log.files, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return outbox.Snapshot{}, nil
+	}
+	if err != nil {
+		return outbox.Snapshot{}, err
+	}
+	snapshot, err := decodeOutbox(store.log.options.Network, data)
+	if err != nil {
+		return outbox.Snapshot{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return snapshot, nil
+}
+
+// WriteOutbox durably replaces the stored snapshot. After an error the previous
+// snapshot is still the stored one, unless the error wraps ErrOutcomeUnknown.
+func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if store.isClosed {
+		return ErrClosed
+	}
+	data := encodeOutbox(store.log.options.Network, snapshot)
+	if err := replaceFile(store.log.files, filepath.Join(store.directory, outboxName), data, fileMode); err != nil {
+		return fmt.Errorf("write the outbox: %w", err)
+	}
+	return nil
+}
+
+func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot) []byte {
+	body := byteOrder.AppendUint32(nil, uint32(len(snapshot.Channels)))
+	for _, channel := range snapshot.Channels {
+		body = appendList(appendValue(body, storedChannel{channel.Key, channel.IsUnlimited, channel.Last}), []byte(channel.Name))
+	}
+	body = byteOrder.AppendUint32(body, uint32(len(snapshot.Records)))
+	for _, stored := range snapshot.Records {
+		receipt := stored.Receipt
+		body = appendValue(body, storedRecord{
+			receipt.ID, receipt.Tag, receipt.Sequence, int64(receipt.Remaining), receipt.State,
+			stored.IdempotencyDigest, stored.SubmissionDigest,
+		})
+		var encoded []byte
+		if stored.Message != nil {
+			encoded = stored.Message.Bytes()
+		}
+		body = appendList(body, encoded)
+	}
+	return encodeDocument(outboxMagic, network, body)
+}
+
+func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) {
+	body, err := decodeDocument(outboxMagic, network, data)
+	if err != nil {
+		return outbox.Snapshot{}, err
+	}
+	var snapshot outbox.Snapshot
+	input := &decoder{remaining: body}
+	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
+		stored, name := decodeValue[storedChannel](input), string(decodeList[byte](input))
+		snapshot.Channels = append(snapshot.Channels, outbox.Channel{Name: name, Key: stored.Key, IsUnlimited: stored.IsUnlimited, Last: stored.Last})
+	}
+	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
+		stored := decodeValue[storedRecord](input)
+		decoded := outbox.Record{
+			Receipt:           outbox.Receipt{ID: stored.ID, Tag: stored.Tag, Sequence: stored.Sequence, Remaining: int(stored.Remaining), State: stored.State},
+			IdempotencyDigest: stored.IdempotencyDigest, SubmissionDigest: stored.SubmissionDigest,
+		}
+		if encoded := decodeList[byte](input); encoded != nil {
+			decoded.Message, input.err = message.ParseTrusted(network, encoded)
+		}
+		if stored.State > outbox.StateRefused {
+			input.err = fmt.Errorf("a record has the unknown state %d", uint8(stored.State))
+		}
+		snapshot.Records = append(snapshot.Records, decoded)
+	}
+	if err := input.finish(); err != nil {
+		return outbox.Snapshot{}, err
+	}
+	return snapshot, nil
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package store
+
+func (opened osFile) syncData() error { return opened.Sync() }
