@@ -47,7 +47,7 @@ const (
 type Frame struct {
 	// Hello is set in the first frame in each direction.
 	Hello *Hello
-	// Range is set once, in answer to the neighbor's Hello.
+	// Range answers the neighbor's Hello, and is repeated when MissedUntil rises.
 	Range *Range
 	// Status is set periodically, and whenever Runs is not empty.
 	Status *Status
@@ -81,12 +81,14 @@ type Status struct {
 	// Settled is, for each stream that the sender receives, the position before
 	// which it needs nothing more and has synced what it took.
 	Settled [StreamCount]uint64
-	// AnnouncedUntil: with this frame, StreamLive covers all that the sender logged
+	// AnnouncedUntil: with this frame, the streams cover all that the sender logged
 	// before this time.
 	AnnouncedUntil clock.Network
 	// HopSuccess is the sender's own estimate of the share of cells that survive a
 	// hop, scaled to 1..255, or 0 if it has none.
 	HopSuccess uint8
+	// IsCaughtUp: the sender believes that its own log is complete.
+	IsCaughtUp bool
 }
 
 // Run announces messages of one hour at consecutive positions from First.

@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/message"
+	"treecast/internal/onion"
+	"treecast/internal/roster"
+	"treecast/internal/schedule"
+	"treecast/internal/wire"
+)
+
+// A batch, and one parent's part of it, may hold limitFactor times its mean plus
+// limitSlack cells. Honest traffic exceeds that with negligible probability.
+const (
+	limitFactor = 3
+	limitSlack  = 12
+)
+
+// batch collects the cells of one duty: one layer of one round.
+type batch struct {
+	round         uint64
+	layer         int
+	slot          schedule.Slot
+	countByParent map[roster.Index]int
+	headerIDs     map[onion.HeaderID]struct{}
+	children      []wire.AddressedPacket
+	messages      []*message.Message
+}
+
+// Release is the result of a leaf duty.
+type Release struct {
+	Round uint64
+	// Messages are in random order. The other CellCount - len(Messages) cells
+	// were cover.
+	Messages  []*message.Message
+	CellCount int
+}
+
+// openBatches creates this node's batches of round. A slot that has already
+// begun gets none, because an earlier process may have forwarded its cells. So
+// each batch exists once, and the replay check needs no state on disk.
+func (relay *Relay) openBatches(now clock.Network, round uint64) {
+	for layer := 1; layer <= relay.Roster.Parameters.Fanout.LayerCount(); layer++ {
+		if slot := relay.Schedule.GetSlot(round, layer); slot.Start >= now && relay.Schedule.IsOnDuty(relay.Self, round, layer) {
+			relay.batches = append(relay.batches, &batch{
+				round: round, layer: layer, slot: slot,
+				countByParent: map[roster.Index]int{}, headerIDs: map[onion.HeaderID]struct{}{},
+			})
+		}
+	}
+}
+
+// HandleCell adds a cell to its batch, or counts why it was dropped. The parent
+// gets no feedback either way.
+func (relay *Relay) HandleCell(now clock.Instant, parent roster.Index, cell *wire.Cell) {
+	relay.Counters.Increment(relay.admitCell(now.Network, parent, cell))
+}
+
+func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire.Cell) counter.Event {
+	layer := int(cell.Layer)
+	if layer < 1 || layer > relay.Roster.Parameters.Fanout.LayerCount() {
+		return counter.CellDroppedInvalid
+	}
+	if cell.Round >= relay.nextOpenRound {
+		return counter.CellDroppedEarly
+	}
+	if now >= relay.Schedule.GetSlot(cell.Round, layer).End {
+		return counter.CellDroppedLate
+	}
+	batchIndex := slices.IndexFunc(relay.batches, func(b *batch) bool { return b.round == cell.Round && b.layer == layer })
+	if batchIndex < 0 || !relay.Schedule.IsOnDuty(parent, cell.Round, layer-1) {
+		return counter.CellDroppedMisrouted
+	}
+	target := relay.batches[batchIndex]
+	batchLimit, parentLimit := relay.getCellLimits(layer)
+	if len(target.headerIDs) >= batchLimit || target.countByParent[parent] >= parentLimit {
+		return counter.CellDroppedOverLimit
+	}
+	target.countByParent[parent]++
+	peeled, err := relay.codec.Peel(cell)
+	if err != nil {
+		return counter.CellDroppedInvalid
+	}
+	if _, isReplay := target.headerIDs[peeled.HeaderID]; isReplay {
+		return counter.CellDroppedReplay
+	}
+	for _, child := range peeled.Children {
+		if !relay.Schedule.IsOnDuty(child.To, cell.Round, layer+1) {
+			return counter.CellDroppedMisrouted
+		}
+	}
+	if len(peeled.Content) > 0 {
+		content, err := message.Parse(relay.Roster.NetworkID(), bytes.Clone(peeled.Content))
+		if err != nil {
+			return counter.CellDroppedInvalid
+		}
+		target.messages = append(target.messages, content)
+	}
+	target.headerIDs[peeled.HeaderID] = struct{}{}
+	target.children = append(target.children, peeled.Children...)
+	return counter.CellAccepted
+}
+
+func (relay *Relay) getCellLimits(layer int) (batchLimit, parentLimit int) {
+	parameters, mean := relay.Roster.Parameters, relay.Schedule.GetMeanBatchSize(layer)
+	batchLimit = int(limitFactor*mean) + limitSlack
+	if layer == 1 {
+		return batchLimit, int(parameters.TreesPerRound) * parameters.Fanout.ChildCount(0)
+	}
+	return batchLimit, int(limitFactor*mean/float64(relay.Schedule.GetPoolSize(layer-1))) + limitSlack
+}
+
+// closeBatches ends the duties whose slot is over: it schedules their cells for
+// the next slot and returns what the leaf duties release.
+func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release {
+	var releases []Release
+	relay.batches = slices.DeleteFunc(relay.batches, func(closed *batch) bool {
+		if now.Network < closed.slot.End {
+			return false
+		}
+		if isMeasuring {
+			relay.fill.record(now.Local, closed.layer, len(closed.headerIDs), relay.Schedule.GetMeanBatchSize(closed.layer))
+		}
+		if closed.layer < relay.Roster.Parameters.Fanout.LayerCount() {
+			relay.scheduleCells(now, relay.Schedule.GetSlot(closed.round, closed.layer+1), closed.children)
+			return true
+		}
+		messages := closed.messages
+		relay.random.Shuffle(len(messages), func(i, j int) { messages[i], messages[j] = messages[j], messages[i] })
+		releases = append(releases, Release{closed.round, messages, len(closed.headerIDs)})
+		return true
+	})
+	return releases
+}

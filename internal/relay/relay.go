@@ -1,0 +1,120 @@
+// Package relay emits a node's trees and mixes the cells of others.
+//
+// A cell passes through these stages: HandleCell checks and peels it into the
+// batch of its slot (batch.go); at the end of the slot the batch is shuffled and
+// paced over the next slot (pacer.go), or released if this node is a leaf.
+package relay
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/message"
+	"treecast/internal/onion"
+	"treecast/internal/roster"
+	"treecast/internal/schedule"
+	"treecast/internal/uplink"
+	"treecast/internal/wire"
+)
+
+// maxClockRetreat is the largest backward step of network time after which the
+// relay waits for rounds that it has not used yet. After a larger one, its old
+// time was wrong, and no other node used those rounds.
+const maxClockRetreat = time.Minute
+
+// Config connects a Relay to the rest of its node.
+type Config struct {
+	Roster       *roster.Roster
+	Schedule     *schedule.Schedule
+	Self         roster.Index
+	HeaderCipher onion.HeaderCipher
+	Random       *rand.ChaCha8
+	Uplink       *uplink.Budget
+	Output       *wire.Output
+	Counters     *counter.Set
+	// TakeContent returns the message for the next tree, or nil for cover.
+	// releaseAt is when the tree's leaves release it.
+	TakeContent func(releaseAt clock.Local) *message.Message
+}
+
+// Relay is the relay-tree side of a node.
+type Relay struct {
+	Config
+	codec  *onion.Codec
+	random *rand.Rand
+
+	nextEmitRound uint64
+	nextOpenRound uint64
+	batches       []*batch
+	groups        []group // ordered by sendAt
+	fill          fillEstimator
+}
+
+// New returns a Relay that starts its duties at its first Tick.
+func New(config Config) *Relay {
+	return &Relay{Config: config, codec: onion.NewCodec(config.Roster, config.HeaderCipher), random: rand.New(config.Random)}
+}
+
+// Tick runs the slots that are due and returns what this node releases as a
+// leaf. isMeasuring says that batch sizes reflect the network's state, and not
+// this node's isolation.
+func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
+	round := relay.Schedule.GetRound(now.Network)
+	if relay.nextEmitRound > relay.Schedule.GetRound(now.Network.Add(maxClockRetreat))+1 {
+		relay.nextEmitRound, relay.nextOpenRound, relay.batches = 0, 0, nil
+	}
+	releases := relay.closeBatches(now, isMeasuring)
+	// Send before building, so that the time to build never delays a batch.
+	relay.sendDueCells(now.Local)
+
+	// The next round is open already, for parents whose clocks are ahead.
+	oldestActiveRound := relay.Schedule.GetRound(now.Network.Add(-relay.Schedule.TreeDuration()))
+	for relay.nextOpenRound = max(relay.nextOpenRound, oldestActiveRound); relay.nextOpenRound <= round+1; relay.nextOpenRound++ {
+		relay.openBatches(now.Network, relay.nextOpenRound)
+	}
+	if round >= relay.nextEmitRound {
+		relay.nextEmitRound = round + 1
+		relay.emitTrees(now, round)
+		relay.sendDueCells(now.Local)
+	}
+	return releases
+}
+
+// NextTick returns when Tick is next due.
+func (relay *Relay) NextTick(now clock.Instant) clock.Local {
+	due := relay.Schedule.GetRoundStart(relay.nextEmitRound)
+	for _, open := range relay.batches {
+		due = min(due, open.slot.End)
+	}
+	if len(relay.groups) > 0 {
+		return min(now.ToLocal(due), relay.groups[0].sendAt)
+	}
+	return now.ToLocal(due)
+}
+
+// GetHopSuccess returns this node's own estimate of the share of cells that
+// survive one hop, or false before its first measured duty.
+func (relay *Relay) GetHopSuccess() (float64, bool) {
+	return relay.fill.hopSuccess, relay.fill.hasEstimate
+}
+
+// emitTrees builds the trees of round. Their number, sizes and timing do not
+// depend on whether they carry a message.
+func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
+	slot := relay.Schedule.GetSlot(round, 1)
+	if now.Network >= slot.SendEnd {
+		return // the node has just started, or was paused
+	}
+	sampleChildren := func(layer int, parent roster.Index) []roster.Index {
+		return relay.Schedule.SampleChildren(relay.random, round, layer, relay.Self, parent)
+	}
+	releaseAt := now.ToLocal(slot.Start.Add(relay.Schedule.TreeDuration()))
+	var cells []wire.AddressedPacket
+	for range relay.Roster.Parameters.TreesPerRound {
+		cells = append(cells, relay.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt), sampleChildren)...)
+		relay.Counters.Increment(counter.TreeEmitted)
+	}
+	relay.scheduleCells(now, slot, cells)
+}

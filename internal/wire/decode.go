@@ -1,0 +1,181 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"treecast/internal/clock"
+	"treecast/internal/keys"
+	"treecast/internal/message"
+)
+
+// maxPosition keeps arithmetic on a neighbor's positions from overflowing.
+const maxPosition = 1 << 62
+
+var errTruncated = errors.New("truncated")
+
+// ParseFrame is the inverse of AppendFrame, and accepts no other encoding of a
+// frame. It verifies the signature of every body, and copies what it keeps.
+func ParseFrame(network keys.NetworkID, encoded []byte) (*Frame, error) {
+	if len(encoded) > MaxFrameSize {
+		return nil, fmt.Errorf("frame has %d bytes; the limit is %d", len(encoded), MaxFrameSize)
+	}
+	reader := frameReader{remaining: encoded}
+	frame := reader.readFrame(network)
+	if reader.err == nil && len(reader.remaining) > 0 {
+		reader.err = fmt.Errorf("%d trailing bytes", len(reader.remaining))
+	}
+	if reader.err != nil {
+		return nil, fmt.Errorf("malformed frame: %w", reader.err)
+	}
+	return frame, nil
+}
+
+// frameReader keeps its first error, and reads zeros from then on.
+type frameReader struct {
+	remaining []byte
+	err       error
+}
+
+func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
+	frame := &Frame{}
+	parts := reader.readByte("parts", math.MaxUint8)
+	if parts&hasHello != 0 {
+		frame.Hello = &Hello{Salt: message.Salt(reader.readFixed()), CompleteUntil: reader.readTime()}
+	}
+	if parts&hasRange != 0 {
+		frame.Range = &Range{First: reader.readPositions(), MissedUntil: reader.readTime()}
+	}
+	if parts&hasStatus != 0 {
+		frame.Status = &Status{
+			Settled:        reader.readPositions(),
+			AnnouncedUntil: reader.readTime(),
+			HopSuccess:     reader.readByte("hop success", math.MaxUint8),
+			IsCaughtUp:     reader.readByte("caught-up flag", 1) == 1,
+		}
+	}
+	shortIDLimit := uint64(MaxAnnouncedCount)
+	frame.Runs = readList(reader, parts&hasRuns, "run count", MaxAnnouncedCount, func() Run {
+		run := Run{Stream: reader.readStream(), First: reader.readPosition(), Hour: reader.readHour()}
+		if count := reader.readVarint("short ID count", shortIDLimit); count > 0 {
+			shortIDLimit -= count
+			run.ShortIDs = make([]message.ShortID, count)
+		}
+		for index := range run.ShortIDs {
+			run.ShortIDs[index] = message.ShortID(reader.readFixed())
+		}
+		return run
+	})
+	frame.Requests = readList(reader, parts&hasRequests, "request count", MaxRequestCount, func() Request {
+		return Request{Stream: reader.readStream(), Position: reader.readPosition()}
+	})
+	frame.Bodies = readList(reader, parts&hasBodies, "body count", MaxRequestCount, func() *message.Message {
+		return reader.readBody(network)
+	})
+	frame.Queries = readList(reader, parts&hasQueries, "query count", MaxQueryCount, func() message.Fingerprint {
+		return message.Fingerprint{Hour: reader.readHour(), High: reader.readFixed(), Low: reader.readFixed()}
+	})
+	frame.Answers = readList(reader, parts&hasAnswers, "answer count", MaxQueryCount, func() Answer {
+		return Answer{Presence: Presence(reader.readByte("presence", byte(PresenceLogged))), Position: reader.readPosition()}
+	})
+	return frame
+}
+
+func readList[Item any](reader *frameReader, partBit byte, name string, maxCount uint64, readItem func() Item) []Item {
+	if partBit == 0 {
+		return nil
+	}
+	items := make([]Item, reader.readVarint(name, maxCount))
+	if len(items) == 0 {
+		reader.fail(fmt.Errorf("%s is 0 in a part that is marked present", name))
+	}
+	for index := range items {
+		items[index] = readItem()
+	}
+	return items
+}
+
+func (reader *frameReader) readBody(network keys.NetworkID) *message.Message {
+	encoded := reader.readBytes(int(reader.readVarint("body size", uint64(message.MaxEncodedSize))))
+	if len(encoded) == 0 {
+		return nil
+	}
+	body, err := message.Parse(network, bytes.Clone(encoded))
+	if err != nil {
+		reader.fail(err)
+	}
+	return body
+}
+
+func (reader *frameReader) readPositions() (positions [StreamCount]uint64) {
+	for stream := range positions {
+		positions[stream] = reader.readPosition()
+	}
+	return positions
+}
+
+func (reader *frameReader) readPosition() uint64 { return reader.readVarint("position", maxPosition) }
+
+func (reader *frameReader) readStream() Stream {
+	return Stream(reader.readByte("stream", byte(StreamCount-1)))
+}
+
+func (reader *frameReader) readHour() message.Hour {
+	return message.Hour(reader.readVarint("hour", math.MaxUint32))
+}
+
+func (reader *frameReader) readTime() clock.Network {
+	return clock.Network(reader.checkLimit("time", reader.readFixed(), math.MaxInt64))
+}
+
+func (reader *frameReader) readByte(name string, maxValue byte) byte {
+	if encoded := reader.readBytes(1); encoded != nil {
+		return byte(reader.checkLimit(name, uint64(encoded[0]), uint64(maxValue)))
+	}
+	return 0
+}
+
+func (reader *frameReader) readFixed() uint64 {
+	if encoded := reader.readBytes(8); encoded != nil {
+		return binary.BigEndian.Uint64(encoded)
+	}
+	return 0
+}
+
+func (reader *frameReader) readVarint(name string, maxValue uint64) uint64 {
+	value, size := binary.Uvarint(reader.remaining)
+	if size != getVarintSize(value) {
+		reader.fail(fmt.Errorf("%s is not a minimal varint", name))
+		return 0
+	}
+	reader.remaining = reader.remaining[size:]
+	return reader.checkLimit(name, value, maxValue)
+}
+
+func (reader *frameReader) readBytes(size int) []byte {
+	if len(reader.remaining) < size {
+		reader.fail(errTruncated)
+		return nil
+	}
+	value := reader.remaining[:size]
+	reader.remaining = reader.remaining[size:]
+	return value
+}
+
+func (reader *frameReader) checkLimit(name string, value, maxValue uint64) uint64 {
+	if value > maxValue {
+		reader.fail(fmt.Errorf("%s is %d; the limit is %d", name, value, maxValue))
+		return 0
+	}
+	return value
+}
+
+func (reader *frameReader) fail(err error) {
+	if reader.err == nil {
+		reader.err = err
+	}
+	reader.remaining = nil
+}

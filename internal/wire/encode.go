@@ -1,0 +1,148 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// The first byte of a frame has one bit for each part that is present.
+const (
+	hasHello = 1 << iota
+	hasRange
+	hasStatus
+	hasRuns
+	hasRequests
+	hasBodies
+	hasQueries
+	hasAnswers
+)
+
+// AppendFrame appends the encoding of frame to encoded.
+func AppendFrame(encoded []byte, frame *Frame) []byte {
+	writer := frameWriter{encoded: encoded}
+	writer.writeFrame(frame)
+	return writer.encoded
+}
+
+// Size returns the length of the frame's encoding.
+func (frame *Frame) Size() int {
+	writer := frameWriter{isCounting: true}
+	writer.writeFrame(frame)
+	return writer.size
+}
+
+// frameWriter appends to encoded or, if isCounting is set, only adds up size.
+type frameWriter struct {
+	encoded    []byte
+	size       int
+	isCounting bool
+}
+
+func (writer *frameWriter) writeFrame(frame *Frame) {
+	var parts byte
+	for bit, isPresent := range [...]bool{
+		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
+		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
+	} {
+		if isPresent {
+			parts |= 1 << bit
+		}
+	}
+	writer.writeByte(parts)
+	if hello := frame.Hello; hello != nil {
+		writer.writeFixed(uint64(hello.Salt))
+		writer.writeFixed(uint64(hello.CompleteUntil))
+	}
+	if streamRange := frame.Range; streamRange != nil {
+		writer.writePositions(streamRange.First)
+		writer.writeFixed(uint64(streamRange.MissedUntil))
+	}
+	if status := frame.Status; status != nil {
+		writer.writePositions(status.Settled)
+		writer.writeFixed(uint64(status.AnnouncedUntil))
+		writer.writeByte(status.HopSuccess)
+		writer.writeBool(status.IsCaughtUp)
+	}
+	writer.writeCount(len(frame.Runs))
+	for _, run := range frame.Runs {
+		writer.writeByte(byte(run.Stream))
+		writer.writeVarint(run.First)
+		writer.writeVarint(uint64(run.Hour))
+		writer.writeVarint(uint64(len(run.ShortIDs)))
+		for _, short := range run.ShortIDs {
+			writer.writeFixed(uint64(short))
+		}
+	}
+	writer.writeCount(len(frame.Requests))
+	for _, request := range frame.Requests {
+		writer.writeByte(byte(request.Stream))
+		writer.writeVarint(request.Position)
+	}
+	writer.writeCount(len(frame.Bodies))
+	for _, body := range frame.Bodies {
+		var encoded []byte
+		if body != nil {
+			encoded = body.Bytes()
+		}
+		writer.writeVarint(uint64(len(encoded)))
+		writer.writeBytes(encoded)
+	}
+	writer.writeCount(len(frame.Queries))
+	for _, query := range frame.Queries {
+		writer.writeVarint(uint64(query.Hour))
+		writer.writeFixed(query.High)
+		writer.writeFixed(query.Low)
+	}
+	writer.writeCount(len(frame.Answers))
+	for _, answer := range frame.Answers {
+		writer.writeByte(byte(answer.Presence))
+		writer.writeVarint(answer.Position)
+	}
+}
+
+// writeCount writes the length of a list. An empty list is an absent part.
+func (writer *frameWriter) writeCount(count int) {
+	if count > 0 {
+		writer.writeVarint(uint64(count))
+	}
+}
+
+func (writer *frameWriter) writePositions(positions [StreamCount]uint64) {
+	for _, position := range positions {
+		writer.writeVarint(position)
+	}
+}
+
+func (writer *frameWriter) writeBool(value bool) {
+	if value {
+		writer.writeByte(1)
+	} else {
+		writer.writeByte(0)
+	}
+}
+
+func (writer *frameWriter) writeByte(value byte) {
+	if writer.size++; !writer.isCounting {
+		writer.encoded = append(writer.encoded, value)
+	}
+}
+
+func (writer *frameWriter) writeBytes(value []byte) {
+	if writer.size += len(value); !writer.isCounting {
+		writer.encoded = append(writer.encoded, value...)
+	}
+}
+
+func (writer *frameWriter) writeFixed(value uint64) {
+	if writer.size += 8; !writer.isCounting {
+		writer.encoded = binary.BigEndian.AppendUint64(writer.encoded, value)
+	}
+}
+
+func (writer *frameWriter) writeVarint(value uint64) {
+	if writer.size += getVarintSize(value); !writer.isCounting {
+		writer.encoded = binary.AppendUvarint(writer.encoded, value)
+	}
+}
+
+func getVarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
