@@ -33,11 +33,15 @@ const (
 	GapTime GapKind = "time"
 	// GapRetention: the node removed entries before this reader had read them.
 	GapRetention GapKind = "retention"
+	// GapUnreadable: an entry is damaged on the node's disk.
+	GapUnreadable GapKind = "unreadable"
 )
 
 // Gap stands for messages that the node cannot deliver.
 type Gap struct {
 	Kind GapKind `json:"kind"`
+	// EntryCount is the number of entries that a GapRetention or GapUnreadable replaces.
+	EntryCount uint64 `json:"entry_count,omitempty"`
 	// From and Until are zero where they are unknown or do not apply.
 	From  time.Time `json:"from,omitzero"`
 	Until time.Time `json:"until,omitzero"`

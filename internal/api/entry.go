@@ -1,0 +1,56 @@
+package api
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"strconv"
+
+	"treecast/client"
+	"treecast/internal/store"
+)
+
+// appendEvents appends entries as server-sent events, or a keep-alive comment if
+// there are none.
+func appendEvents(buffer []byte, entries []store.Entry) []byte {
+	if len(entries) == 0 {
+		return append(buffer, ": keep-alive\n\n"...)
+	}
+	for _, entry := range entries {
+		buffer = append(append(append(buffer, "id: "...), entry.Cursor...), "\ndata: "...)
+		buffer = append(appendEntry(buffer, entry), "\n\n"...)
+	}
+	return buffer
+}
+
+// appendEntry appends the JSON of a client.Entry. It runs for every delivery, so
+// it encodes a message by hand; cursors are URL-safe base64 and need no escaping.
+// The payload is last, which lets package client decode it without a JSON scan.
+func appendEntry(buffer []byte, entry store.Entry) []byte {
+	if entry.Gap != nil {
+		encoded, _ := json.Marshal(convertGap(entry.Cursor, entry.Gap)) // Every clock.Network has a valid year.
+		return append(buffer, encoded...)
+	}
+	id, tag := entry.Message.ID(), entry.Message.Tag()
+	buffer = append(append(buffer, `{"cursor":"`...), entry.Cursor...)
+	buffer = hex.AppendEncode(append(buffer, `","id":"`...), id[:])
+	buffer = hex.AppendEncode(append(buffer, `","tag":"`...), tag[:])
+	buffer = strconv.AppendUint(append(buffer, `","sequence":`...), uint64(entry.Message.Sequence()), 10)
+	buffer = base64.StdEncoding.AppendEncode(append(buffer, `,"payload":"`...), entry.Message.Payload())
+	return append(buffer, `"}`...)
+}
+
+func convertGap(cursor string, gap *store.Gap) client.Entry {
+	entry := client.Entry{Cursor: cursor, Gap: &client.Gap{EntryCount: gap.EntryCount}}
+	switch missed := gap.Missed; {
+	case gap.Reason == store.GapRetention:
+		entry.Gap.Kind = client.GapRetention
+	case gap.Reason == store.GapUnreadable:
+		entry.Gap.Kind = client.GapUnreadable
+	case missed.IsChannelGap():
+		entry.Gap.Kind, entry.Tag, entry.Sequence = client.GapChannel, missed.Tag.String(), missed.Sequence
+	default:
+		entry.Gap.Kind, entry.Gap.From, entry.Gap.Until = client.GapTime, convertTime(missed.From), convertTime(missed.Until)
+	}
+	return entry
+}
