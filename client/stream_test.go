@@ -1,0 +1,71 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestReadEventsSkipsCommentsAndTruncatedLine(t *testing.T) {
+	stream := ": keep-alive\n\nid: a\ndata: {\"cursor\":\"a\"}\n\nid: b\ndata: {\"cursor\":\"b\"}\n\nid: c\ndata: {\"cursor\":"
+	var cursors []string
+	err := readEvents(strings.NewReader(stream), func(entry Entry) error {
+		cursors = append(cursors, entry.Cursor)
+		return nil
+	})
+	if err != nil || !slices.Equal(cursors, []string{"a", "b"}) {
+		t.Errorf("read cursors %v with error %v; expected a and b", cursors, err)
+	}
+}
+
+func TestReadEventsRefusesMalformedLines(t *testing.T) {
+	for _, stream := range []string{"data: {\n", strings.Repeat("x", 2*streamBufferSize)} {
+		if err := readEvents(strings.NewReader(stream), func(Entry) error { return nil }); err == nil {
+			t.Errorf("readEvents accepted %.20q", stream)
+		}
+	}
+}
+
+func TestFollowReturnsRefusal(t *testing.T) {
+	client := newScriptedClient(t, []scriptedResponse{disconnection, stoppingResponse, {410, `{"error":"unknown_cursor"}`}})
+	if err := client.Follow(t.Context(), "c", nil); GetErrorCode(err) != CodeUnknownCursor {
+		t.Errorf("Follow returned %v; expected %s", err, CodeUnknownCursor)
+	}
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	f.Add([]byte(`{"cursor":"c","sequence":1,"payload":"dGlw"}`))
+	f.Add([]byte(`{"cursor":"c","payload":"\/\/\/\/"}`))
+	f.Add([]byte(`{"cursor":"c","payload":"dGlw","id":"01"}`))
+	f.Add([]byte(`{"cursor":"c","gap":{"kind":"time"}}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entry, err := decodeEntry(data)
+		var expected Entry
+		if json.Unmarshal(data, &expected) == nil && (err != nil || !reflect.DeepEqual(entry, expected)) {
+			t.Errorf("decodeEntry(%q) = %+v, %v; expected %+v", data, entry, err, expected)
+		}
+	})
+}
+
+func BenchmarkDecodeEntry(b *testing.B) {
+	digits := strings.Repeat("a", 64)
+	data, err := json.Marshal(Entry{Cursor: digits[:28], ID: digits, Tag: digits, Sequence: 1, Payload: bytes.Repeat([]byte{7}, MaxPayloadSize)})
+	if err != nil {
+		b.Fatal(err)
+	}
+	for name, decode := range map[string]func([]byte) (Entry, error){
+		"decodeEntry":    decodeEntry,
+		"json.Unmarshal": func(data []byte) (entry Entry, err error) { err = json.Unmarshal(data, &entry); return entry, err },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := decode(data); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
