@@ -22,6 +22,9 @@ const (
 // commands lists the subcommands. Each has a Run method, which may take a
 // context.Context that SIGINT and SIGTERM cancel.
 type commands struct {
+	Model modelCommand `cmd:"" help:"Print the published model's probabilities for one tree shape."`
+	Plan  planCommand  `cmd:"" help:"Search shapes, batch sizes and burst sizes, and recommend one."`
+	Run   runCommand   `cmd:"" help:"Run a scenario on real node processes on loopback."`
 }
 
 func main() { os.Exit(runCommandLine(os.Args[1:])) }

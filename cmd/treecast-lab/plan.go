@@ -1,0 +1,137 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"treecast/internal/model"
+	"treecast/internal/shape"
+)
+
+// planCommand searches shapes, batch sizes and burst sizes.
+type planCommand struct {
+	Peers     int     `group:"Conditions" default:"50000" help:"Number of peers."`
+	Adversary float64 `group:"Conditions" default:"0.2" help:"Share of peers that are adversarial."`
+	Offline   float64 `group:"Conditions" default:"0.1" help:"Share of peers that are honest and offline."`
+	Excluded  float64 `group:"Conditions" default:"0.9" help:"Share of offline peers that are left out of relay sampling."`
+	Revealed  float64 `group:"Conditions" default:"0.5" help:"Share of honest leaves that the adversary locates through gossip."`
+	Rate      float64 `group:"Conditions" default:"200" help:"Broadcasts per second in the network."`
+	Zipf      float64 `group:"Conditions" default:"0.5" help:"Zipf exponent of the senders' rates."`
+	Gossip    float64 `group:"Conditions" default:"2.5" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
+	Uplink    float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
+
+	CellMbps    float64 `group:"Limits" default:"1.1" help:"Idle cell traffic each way, in Mbit/s."`
+	P99         float64 `group:"Limits" default:"20" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything."`
+	Named       float64 `group:"Limits" default:"0.02" help:"Share of one-shot broadcasts named."`
+	LinkedNamed float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`
+
+	Fanout     []string `group:"Search" sep:"none" placeholder:"LIST" help:"Search only this shape, such as 2,1,1,2. Repeatable."`
+	BatchSizes []int    `group:"Search" default:"32,48,64,96,128" help:"Batch sizes to search."`
+	BurstSizes []int    `group:"Search" default:"1,2,3,4,5,6,7,8" help:"Burst sizes to search."`
+	Trials     int      `group:"Search" default:"50000" help:"Monte Carlo trials per estimate."`
+	Seed       uint64   `group:"Search" default:"1" help:"Seed of the Monte Carlo trials."`
+
+	JSON bool `help:"Print JSON."`
+}
+
+// Run prints the plan to standard output.
+func (command *planCommand) Run() error { return command.writeReport(os.Stdout) }
+
+func (command *planCommand) writeReport(output io.Writer) error {
+	request := model.Request{
+		Network: model.Network{
+			PeerCount:      command.Peers,
+			AdversaryShare: command.Adversary,
+			OfflineShare:   command.Offline,
+			ExcludedShare:  command.Excluded,
+			RevealedShare:  command.Revealed,
+			BroadcastRate:  command.Rate,
+			ZipfExponent:   command.Zipf,
+			GossipSeconds:  command.Gossip,
+		},
+		MaxCellMbps:         command.CellMbps,
+		UplinkMbps:          command.Uplink,
+		MaxP99Seconds:       command.P99,
+		MaxNamedShare:       command.Named,
+		MaxLinkedNamedShare: command.LinkedNamed,
+		BatchSizes:          command.BatchSizes,
+		BurstSizes:          command.BurstSizes,
+		TrialCount:          command.Trials,
+		Seed:                command.Seed,
+	}
+	for _, text := range command.Fanout {
+		fanout, err := shape.ParseFanout(text)
+		if err != nil {
+			return err
+		}
+		request.Fanouts = append(request.Fanouts, fanout)
+	}
+	plan, err := model.SearchPlan(request)
+	if err != nil {
+		return err
+	}
+	return writeModelOutput(output, planReport{plan}, command.JSON)
+}
+
+// planReport is the output of planCommand.
+type planReport struct{ model.Plan }
+
+// String returns the ranking and the recommendation as text.
+func (report planReport) String() string {
+	var text strings.Builder
+	if len(report.Candidates) > 0 {
+		report.writeRanking(&text)
+	}
+	if report.Recommended != nil {
+		writeRecommendation(&text, report.Recommended)
+	}
+	text.WriteString(strings.Join(report.Reasons, "\n") + "\n")
+	return text.String()
+}
+
+func (report planReport) writeRanking(text *strings.Builder) {
+	fmt.Fprintf(text, "Shapes within the latency and bandwidth limits: %d. Model figures for the best of each family.\n"+
+		"The last four columns are for the selective adversary; \"retried\" has three bursts forced to fail.\n\n",
+		report.FeasibleShapeCount)
+	fmt.Fprintf(text, "%-21s %-8s %5s %5s %6s %7s %8s %5s %13s %13s %13s %7s\n",
+		"fan-out", "family", "batch", "burst", "Mbit/s", "success", "attempts", "p99 s", "one-shot", "retried", "channel of 8", "longest")
+	for _, candidate := range report.Candidates {
+		note := ""
+		if !candidate.MeetsLimits {
+			note = "  exceeds an exposure limit"
+		}
+		fmt.Fprintf(text, "%-21s %-8s %5d %5d %6.2f %6.0f%% %8.1f %5.1f %13s %13s %13s %7d%s\n",
+			candidate.Fanout, candidate.Family, candidate.BatchSize, candidate.MaxBurstSize, candidate.CellMbps,
+			100*candidate.AttemptSuccess, candidate.MeanAttemptCount, candidate.P99Seconds,
+			formatEstimate(candidate.NamedByBehavior[model.BehaviorSelective]), formatEstimate(candidate.NamedRetried[2]),
+			formatEstimate(candidate.NamedChannel), candidate.MaxChannelLength, note)
+	}
+	text.WriteString("\n")
+}
+
+func writeRecommendation(text *strings.Builder, candidate *model.Candidate) {
+	fmt.Fprintf(text, "Recommended: fanout %s, batch_size %d, slot_ms %d, branch_slot_ms %d, max_burst_size %d, max_channel_length %d, burst failure target %g\n",
+		candidate.Fanout, candidate.BatchSize, candidate.SlotMs, candidate.BranchSlotMs, candidate.MaxBurstSize,
+		candidate.MaxChannelLength, candidate.BurstFailureTarget)
+	unfiltered := fmt.Sprintf("%.1f s", candidate.P99UnfilteredSeconds)
+	if candidate.P99UnfilteredSeconds >= model.MaxLatencySeconds {
+		unfiltered = "above " + unfiltered
+	}
+	fmt.Fprintf(text, "  Latency: p50 %.1f s, p99 %.1f s; p99 %s if no offline peer is left out of sampling\n",
+		candidate.P50Seconds, candidate.P99Seconds, unfiltered)
+	text.WriteString("  Named, by behavior:")
+	for _, behavior := range model.ListBehaviors() {
+		fmt.Fprintf(text, "  %s %s", behavior, formatEstimate(candidate.NamedByBehavior[behavior]))
+	}
+	text.WriteString("\n  Named, after 1, 2 and 3 failed bursts:")
+	for _, estimate := range candidate.NamedRetried {
+		text.WriteString("  " + formatEstimate(estimate))
+	}
+	text.WriteString("\n\n")
+}
+
+func formatEstimate(estimate model.Estimate) string {
+	return fmt.Sprintf("%.2f±%.2f%%", 100*estimate.Share, 100*estimate.Margin)
+}
