@@ -26,6 +26,7 @@ const (
 	RequestTimedOut
 	LinkOpened
 	LinkRefused
+	LinkReplaced
 	LinkClosedUnresponsive
 	LinkClosedProtocolError
 	ProbeSent
@@ -52,7 +53,8 @@ var descriptions = [EventCount][2]string{
 	GapRecorded:             {"gaps_recorded", "Gaps appended to the inbox log."},
 	RequestTimedOut:         {"requests_timed_out", "Body requests repeated to another neighbor after a timeout."},
 	LinkOpened:              {"links_opened", "Gossip links established."},
-	LinkRefused:             {"links_refused", "Inbound links refused at the link limit."},
+	LinkRefused:             {"links_refused", "Links refused at the link limit or before the clock was synchronized."},
+	LinkReplaced:            {"links_replaced", "Links closed to make way for a fresh one."},
 	LinkClosedUnresponsive:  {"links_closed_unresponsive", "Links closed because the neighbor was silent or stalled."},
 	LinkClosedProtocolError: {"links_closed_protocol_error", "Links closed because the neighbor broke the protocol."},
 	ProbeSent:               {"probes_sent", "Reachability probes sent."},

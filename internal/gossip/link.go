@@ -1,0 +1,152 @@
+package gossip
+
+import (
+	"slices"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/inbox"
+	"treecast/internal/roster"
+	"treecast/internal/wire"
+)
+
+// link is one connection. Two members may have one in each direction.
+type link struct {
+	id         wire.LinkID
+	peer       roster.Index
+	isOutbound bool
+	// isUniform: this node dialed the link and has had a majority ever since, so
+	// the peer is a uniform sample of the relays. Only such links are evidence.
+	isUniform  bool
+	openedAt   clock.Local
+	heardAt    clock.Local
+	hopSuccess uint8
+	pending    *wire.Frame
+
+	announcer announcer
+	receiver  receiver
+	puller    puller
+	server    server
+	audit     audit
+	queries   []*repair // unanswered, oldest first
+}
+
+// audit compares what an outbound neighbor announces with what this node logs.
+type audit struct {
+	dueAt          clock.Local
+	announcedCount uint64
+	// The log grew from startEnd to checkedEnd between the start of the audit and
+	// one stallTimeout ago.
+	startEnd, checkedEnd inbox.Position
+}
+
+// HandleLinkUp adds a link and greets the neighbor.
+func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.Index, isOutbound bool) {
+	added := &link{id: id, peer: peer, isOutbound: isOutbound, openedAt: now, heardAt: now}
+	added.puller.window = initialInboundWindow
+	if isOutbound {
+		added.isUniform = gossip.dialer.finishDial(peer) && gossip.environment.HasMajority
+		added.puller.window = initialOutboundWindow
+	} else if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.peer == peer && !l.isOutbound }); index >= 0 {
+		gossip.closeLink(gossip.links[index], counter.LinkReplaced)
+	}
+	if _, inboundCount := gossip.CountLinks(); !gossip.environment.IsClockSynchronized || !isOutbound && inboundCount >= maxInboundLinkCount {
+		gossip.Counters.Increment(counter.LinkRefused)
+		gossip.Output.Closes = append(gossip.Output.Closes, id)
+		return
+	}
+	gossip.links = append(gossip.links, added)
+	gossip.Counters.Increment(counter.LinkOpened)
+	gossip.getFrame(added).Hello = &wire.Hello{
+		Salt:          gossip.Log.Salt(),
+		CompleteUntil: max(gossip.Log.Progress().CompleteUntil.Add(-historyMargin), 0),
+	}
+}
+
+// HandleLinkDown removes a link that the transport has lost.
+func (gossip *Gossip) HandleLinkDown(id wire.LinkID) {
+	if neighbor := gossip.findLink(id); neighbor != nil {
+		gossip.removeLink(neighbor)
+	}
+}
+
+// CountLinks returns the number of links in each direction.
+func (gossip *Gossip) CountLinks() (outboundCount, inboundCount int) {
+	for _, neighbor := range gossip.links {
+		if neighbor.isOutbound {
+			outboundCount++
+		}
+	}
+	return outboundCount, len(gossip.links) - outboundCount
+}
+
+func (gossip *Gossip) findLink(id wire.LinkID) *link {
+	for _, neighbor := range gossip.links {
+		if neighbor.id == id {
+			return neighbor
+		}
+	}
+	return nil
+}
+
+func (gossip *Gossip) closeLink(neighbor *link, reason counter.Event) {
+	gossip.Counters.Increment(reason)
+	gossip.Output.Closes = append(gossip.Output.Closes, neighbor.id)
+	gossip.removeLink(neighbor)
+}
+
+func (gossip *Gossip) removeLink(neighbor *link) {
+	gossip.links = slices.DeleteFunc(gossip.links, func(other *link) bool { return other == neighbor })
+	neighbor.pending = nil
+	for _, sent := range neighbor.puller.requests {
+		sent.want.abandonRequest(neighbor)
+	}
+	for queue := range neighbor.receiver.queues {
+		for _, queued := range neighbor.receiver.queues[queue].getOffers() {
+			gossip.dropOffer(queued.want)
+		}
+	}
+}
+
+// auditLinks closes the links that are dead, useless or no longer a uniform sample.
+func (gossip *Gossip) auditLinks(now clock.Instant) {
+	for _, neighbor := range slices.Clone(gossip.links) {
+		neighbor.isUniform = neighbor.isUniform && gossip.environment.HasMajority
+		switch {
+		case neighbor.isUnresponsive(now.Local) || neighbor.isOutbound && gossip.isWithholding(now.Local, neighbor):
+			gossip.closeLink(neighbor, counter.LinkClosedUnresponsive)
+		case !gossip.environment.IsClockSynchronized,
+			neighbor.isOutbound && !neighbor.isUniform && gossip.environment.HasMajority:
+			// After a partition, this is what joins the two overlays again.
+			gossip.closeLink(neighbor, counter.LinkReplaced)
+		}
+	}
+}
+
+func (neighbor *link) isUnresponsive(now clock.Local) bool {
+	requests := neighbor.puller.requests
+	return !neighbor.receiver.hasRange && now.Sub(neighbor.openedAt) > helloTimeout ||
+		now.Sub(neighbor.heardAt) > silenceTimeout ||
+		len(requests) > 0 && now.Sub(requests[0].sentAt) > stallTimeout
+}
+
+// isWithholding reports whether a neighbor has stopped acknowledging, or announces
+// less than half of what this node logs. An honest one announces all of it.
+func (gossip *Gossip) isWithholding(now clock.Local, neighbor *link) bool {
+	if !neighbor.announcer.hasUnsettled() {
+		neighbor.announcer.settledAt = now
+	} else if now.Sub(neighbor.announcer.settledAt) > stallTimeout {
+		return true
+	}
+	state := &neighbor.audit
+	if state.dueAt == 0 || gossip.progress.isCatchingUp {
+		*state = audit{dueAt: now.Add(stallTimeout), startEnd: gossip.Log.End(), checkedEnd: gossip.Log.End()}
+	}
+	if now < state.dueAt {
+		return false
+	}
+	loggedCount := uint64(state.checkedEnd - state.startEnd)
+	state.dueAt, state.checkedEnd = now.Add(stallTimeout), gossip.Log.End()
+	// A few of the logged messages were announced before the audit started.
+	return 2*state.announcedCount+4 < loggedCount
+}

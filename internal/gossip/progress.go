@@ -1,0 +1,129 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/inbox"
+)
+
+// maxCheckpointCount bounds the checkpoints that await probes.
+const maxCheckpointCount = 64
+
+// progress turns the neighbors' acknowledgements into inbox.Progress.
+type progress struct {
+	// completeUntil: this node has all that a quorum of neighbors logged earlier.
+	completeUntil clock.Network
+	isCatchingUp  bool
+	isBacklogged  bool
+	// isStalled: the neighbors have given no recent evidence in one direction.
+	isStalled   bool
+	checkpoints []checkpoint
+}
+
+// checkpoint is what a quorum of neighbors vouched for at one time. It counts once
+// probes sent after that time have found a majority, which rules out that those
+// neighbors were a minority partition.
+type checkpoint struct {
+	takenAt       clock.Local
+	completeUntil clock.Network
+	spreadEnd     inbox.Position
+}
+
+// IsCatchingUp reports whether the log may lack messages that others delivered.
+func (gossip *Gossip) IsCatchingUp() bool { return gossip.progress.isCatchingUp }
+
+// IsBacklogged reports whether this node is behind its neighbors.
+func (gossip *Gossip) IsBacklogged() bool { return gossip.progress.isBacklogged }
+
+// IsStalled reports whether too few neighbors announce or acknowledge.
+func (gossip *Gossip) IsStalled() bool { return gossip.progress.isStalled }
+
+func (gossip *Gossip) updateProgress(now clock.Instant) {
+	p, quorum := &gossip.progress, gossip.dialer.getQuorum()
+	if p.isCatchingUp {
+		gossip.recordTimeGap(now.Network, max(quorum-1, 1))
+	}
+	// A link that still supplies history proves that the log is incomplete,
+	// whatever a quorum claims.
+	limit := now.Network
+	for _, neighbor := range gossip.links {
+		if neighbor.isUniform && now.Local.Sub(neighbor.receiver.historyBodyAt) < historyActiveDuration {
+			limit = min(limit, neighbor.receiver.completeUntil)
+		}
+	}
+	completeUntil := min(limit, selectRank(gossip.links, quorum, func(l *link) clock.Network { return l.receiver.completeUntil }))
+	p.completeUntil = min(max(p.completeUntil, completeUntil), now.Network)
+	lag := now.Network.Sub(p.completeUntil)
+	p.isBacklogged = lag > backlogLag
+	p.isCatchingUp = lag > catchUpLag || p.isCatchingUp && p.isBacklogged
+
+	taken := checkpoint{takenAt: now.Local}
+	taken.completeUntil = min(limit, selectRank(gossip.links, quorum, func(l *link) clock.Network {
+		if !l.receiver.isPeerCaughtUp {
+			return 0 // it will log older messages later, and a future link would skip them
+		}
+		return l.receiver.completeUntil
+	}))
+	heldEnd := selectRank(gossip.links, quorum, func(l *link) inbox.Position { return l.announcer.getHeldEnd() })
+	taken.spreadEnd = min(heldEnd, gossip.Log.SyncedEnd())
+	p.isStalled = gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
+		heldEnd < gossip.Log.End() && heldEnd < gossip.Log.FindFirstAfter(now.Network.Add(-catchUpLag)))
+	gossip.confirmCheckpoints(taken)
+}
+
+func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
+	p := &gossip.progress
+	if !gossip.environment.HasMajority {
+		p.checkpoints = nil
+		return
+	}
+	if len(p.checkpoints) < maxCheckpointCount {
+		p.checkpoints = append(p.checkpoints, taken)
+	}
+	confirmed, confirmedCount := gossip.Log.Progress(), 0
+	for _, candidate := range p.checkpoints {
+		if candidate.takenAt > gossip.environment.MajorityConfirmedAt {
+			break
+		}
+		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
+		confirmed.SpreadEnd = max(confirmed.SpreadEnd, candidate.spreadEnd)
+		confirmedCount++
+	}
+	if confirmedCount > 0 {
+		p.checkpoints = slices.Delete(p.checkpoints, 0, confirmedCount)
+		gossip.Log.SetProgress(confirmed)
+	}
+}
+
+// recordTimeGap tells readers about an interval that witnessCount neighbors can
+// no longer supply.
+func (gossip *Gossip) recordTimeGap(now clock.Network, witnessCount int) {
+	missedUntil := min(now, selectRank(gossip.links, witnessCount, func(l *link) clock.Network { return l.receiver.missedUntil }))
+	stored := gossip.Log.Progress()
+	if from := max(stored.CompleteUntil, stored.MissedUntil); missedUntil > from {
+		gossip.Log.AppendGap(inbox.Gap{From: from, Until: missedUntil}, now)
+		gossip.Counters.Increment(counter.GapRecorded)
+		stored.MissedUntil = missedUntil
+		gossip.Log.SetProgress(stored)
+	}
+}
+
+// selectRank returns the rank-th highest value among the uniform links, or the
+// zero value if there are fewer. Fewer than rank liars cannot raise it.
+func selectRank[Value cmp.Ordered](links []*link, rank int, getValue func(*link) Value) Value {
+	values := make([]Value, 0, outboundLinkTarget)
+	for _, neighbor := range links {
+		if neighbor.isUniform && neighbor.receiver.hasRange {
+			values = append(values, getValue(neighbor))
+		}
+	}
+	if len(values) < rank {
+		var zero Value
+		return zero
+	}
+	slices.Sort(values)
+	return values[len(values)-rank]
+}

@@ -1,0 +1,82 @@
+package gossip
+
+import (
+	"errors"
+	"slices"
+
+	"treecast/internal/clock"
+	"treecast/internal/inbox"
+	"treecast/internal/message"
+	"treecast/internal/wire"
+)
+
+// serveTurnSize is the bodies that one link gets before the next link's turn,
+// while the uplink is the limit.
+const serveTurnSize = 4
+
+// server is the answering side of a link.
+type server struct {
+	requests []wire.Request // unanswered, oldest first
+	// credit bounds the bodies that the neighbor may still request, so that one
+	// that only downloads costs a bounded number of copies.
+	credit int
+}
+
+func (gossip *Gossip) handleRequests(neighbor *link, requests []wire.Request) error {
+	s := &neighbor.server
+	unsentCount := len(s.requests)
+	if neighbor.pending != nil {
+		unsentCount += len(neighbor.pending.Bodies)
+	}
+	if s.credit -= len(requests); s.credit < 0 || unsentCount+len(requests) > wire.MaxRequestCount {
+		return errors.New("requests exceed the credit or the window")
+	}
+	s.requests = append(s.requests, requests...)
+	return nil
+}
+
+// serveAll lets the links take turns, from a random one on, until the requests or
+// the uplink's budget run out.
+func (gossip *Gossip) serveAll(now clock.Local) {
+	if len(gossip.links) == 0 {
+		return
+	}
+	for index, idleCount := gossip.Random.IntN(len(gossip.links)), 0; idleCount < len(gossip.links); index++ {
+		if idleCount++; gossip.serve(now, gossip.links[index%len(gossip.links)], serveTurnSize) > 0 {
+			idleCount = 0
+		}
+	}
+}
+
+// serve answers up to maxCount requests and returns their number. History always
+// waits for the uplink's budget; live traffic does so only while cells are due.
+func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
+	s, count := &neighbor.server, 0
+	for ; count < min(len(s.requests), maxCount); count++ {
+		next := s.requests[count]
+		if !gossip.Uplink.HasSpare(now) && (next.Stream == wire.StreamHistory || gossip.Uplink.IsReserved(now)) {
+			gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
+			break
+		}
+		body := gossip.readBody(neighbor, next)
+		if body != nil {
+			gossip.Uplink.Spend(now, len(body.Bytes()))
+		}
+		frame := gossip.getFrame(neighbor)
+		frame.Bodies = append(slices.Grow(frame.Bodies, len(s.requests)-count), body)
+	}
+	s.requests = slices.Delete(s.requests, 0, count)
+	return count
+}
+
+func (gossip *Gossip) readBody(neighbor *link, requested wire.Request) *message.Message {
+	if requested.Stream == wire.StreamOrphan {
+		return gossip.Inbox.ReadOrphan(requested.Position)
+	}
+	position := inbox.Position(requested.Position)
+	body := gossip.Log.ReadMessage(position)
+	if body == nil && position < gossip.Log.Start() {
+		gossip.sendRange(neighbor) // retention removed it after it was announced
+	}
+	return body
+}

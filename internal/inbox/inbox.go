@@ -1,0 +1,180 @@
+// Package inbox decides which messages are delivered, and in which order: each
+// at most once, only before it expires, and after its predecessor.
+package inbox
+
+import (
+	"slices"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/message"
+	"treecast/internal/roster"
+)
+
+// maxChannelGapCount bounds the unexpired channel gaps. At the limit, orphans
+// wait for their predecessor to expire instead of skipping it.
+const maxChannelGapCount = 1 << 15
+
+// Result is what became of a message that was added.
+type Result uint8
+
+// The values of Result.
+const (
+	// ResultDelivered: the message is in the log.
+	ResultDelivered Result = iota
+	// ResultOrphaned: the message is in memory until its predecessor is delivered.
+	ResultOrphaned
+	// ResultDuplicate: the message was already in the log or in memory.
+	ResultDuplicate
+	// ResultRejected: the message can never be delivered.
+	ResultRejected
+	// ResultDeferred: the message was dropped, but may be added again later.
+	ResultDeferred
+)
+
+// Inbox orders messages into a Log.
+type Inbox struct {
+	log           Log
+	salt          message.Salt
+	lifetimeHours message.Hour
+	counters      *counter.Set
+	orphans       orphanSet
+	channelGaps   map[message.Tag]Gap
+	sweptHour     message.Hour
+}
+
+// New returns an Inbox that appends to log.
+func New(log Log, parameters roster.Parameters, counters *counter.Set) *Inbox {
+	inbox := &Inbox{
+		log: log, salt: log.Salt(), lifetimeHours: message.Hour(parameters.MessageLifetimeHours),
+		counters: counters, orphans: newOrphanSet(), channelGaps: map[message.Tag]Gap{},
+	}
+	for _, gap := range log.ReadChannelGaps() {
+		if gap.Sequence > inbox.channelGaps[gap.Tag].Sequence {
+			inbox.channelGaps[gap.Tag] = gap
+		}
+	}
+	return inbox
+}
+
+// GetKey returns this node's key for a fingerprint.
+func (inbox *Inbox) GetKey(fingerprint message.Fingerprint) message.Key {
+	return fingerprint.Key(inbox.salt)
+}
+
+// GetExpiry returns when the messages of hour expire.
+func (inbox *Inbox) GetExpiry(hour message.Hour) clock.Network {
+	return (hour + 1 + inbox.lifetimeHours).Start()
+}
+
+// IsExpired reports whether the messages of hour can no longer be delivered. An
+// hour whose keys are forgotten stays expired even if the clock steps back.
+func (inbox *Inbox) IsExpired(now clock.Network, hour message.Hour) bool {
+	return hour < max(inbox.getFirstLiveHour(now), inbox.log.FirstIndexedHour())
+}
+
+func (inbox *Inbox) getFirstLiveHour(now clock.Network) message.Hour {
+	return max(message.GetHour(now), inbox.lifetimeHours) - inbox.lifetimeHours
+}
+
+// Add delivers added, and the orphans that it unblocks, or holds it as an orphan.
+func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
+	key := inbox.GetKey(added.Fingerprint())
+	if _, isLogged := inbox.log.Find(key); isLogged || inbox.HasOrphan(key) {
+		return ResultDuplicate
+	}
+	if added.Hour() > message.GetHour(now.Network)+1 {
+		return ResultDeferred // this node's clock may be the wrong one
+	}
+	if !inbox.isDeliverable(now.Network, added) {
+		inbox.counters.Increment(counter.MessageRejected)
+		return ResultRejected
+	}
+	if !inbox.resolvePredecessor(now.Network, added) {
+		return inbox.addOrphan(now.Local, key, added)
+	}
+	inbox.deliver(now.Network, []*message.Message{added})
+	return ResultDelivered
+}
+
+// SkipMessage gives up on a message that orphans are waiting for: it records a
+// gap and delivers the orphans.
+func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) {
+	if len(inbox.channelGaps) >= maxChannelGapCount {
+		return
+	}
+	successors := inbox.orphans.takeSuccessors(key)
+	for _, successor := range successors {
+		if successor.Sequence()-1 > inbox.channelGaps[successor.Tag()].Sequence {
+			inbox.channelGaps[successor.Tag()] = inbox.recordChannelGap(now, successor)
+		}
+	}
+	inbox.deliver(now, successors)
+}
+
+// Expire applies a change of the hour. Call it only while network time is trusted.
+func (inbox *Inbox) Expire(now clock.Network) {
+	firstLiveHour := inbox.getFirstLiveHour(now)
+	if firstLiveHour == inbox.sweptHour {
+		return
+	}
+	inbox.sweptHour = firstLiveHour
+	// Keys outlive their messages by another lifetime, so that a successor can tell
+	// an expired predecessor that was delivered from one that was not.
+	inbox.log.ForgetHoursBefore(max(firstLiveHour, inbox.lifetimeHours) - inbox.lifetimeHours)
+	for tag, gap := range inbox.channelGaps {
+		if inbox.IsExpired(now, gap.Hour) {
+			delete(inbox.channelGaps, tag)
+		}
+	}
+	for _, held := range slices.Clone(inbox.orphans.byAge) {
+		if inbox.HasOrphan(held.key) && inbox.IsExpired(now, held.predecessor.Hour) {
+			inbox.orphans.remove(held)
+			inbox.Add(clock.Instant{Local: held.addedAt, Network: now}, held.message)
+		}
+	}
+}
+
+// isDeliverable reports whether a message is unexpired and not behind a gap.
+func (inbox *Inbox) isDeliverable(now clock.Network, candidate *message.Message) bool {
+	return !inbox.IsExpired(now, candidate.Hour()) && candidate.Sequence() > inbox.channelGaps[candidate.Tag()].Sequence
+}
+
+// resolvePredecessor reports whether successor need not wait. It records a gap
+// for a predecessor that expired without being delivered.
+func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Message) bool {
+	if !successor.HasPredecessor() || successor.Sequence()-1 == inbox.channelGaps[successor.Tag()].Sequence {
+		return true
+	}
+	predecessor := successor.PredecessorFingerprint()
+	if _, isLogged := inbox.log.Find(inbox.GetKey(predecessor)); isLogged {
+		return true
+	}
+	if !inbox.IsExpired(now, predecessor.Hour) {
+		return false
+	}
+	if predecessor.Hour >= inbox.log.FirstIndexedHour() {
+		inbox.recordChannelGap(now, successor)
+	}
+	return true
+}
+
+func (inbox *Inbox) recordChannelGap(now clock.Network, successor *message.Message) Gap {
+	gap := Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour}
+	inbox.log.AppendGap(gap, now)
+	inbox.counters.Increment(counter.GapRecorded)
+	return gap
+}
+
+// deliver appends messages whose predecessors are resolved, and their orphans.
+func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
+	for ; len(queue) > 0; queue = queue[1:] {
+		if !inbox.isDeliverable(now, queue[0]) {
+			inbox.counters.Increment(counter.MessageRejected)
+			continue
+		}
+		inbox.log.AppendMessage(queue[0], now)
+		inbox.counters.Increment(counter.MessageDelivered)
+		queue = append(queue, inbox.orphans.takeSuccessors(inbox.GetKey(queue[0].Fingerprint()))...)
+	}
+}

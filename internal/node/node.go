@@ -1,0 +1,226 @@
+// Package node is the protocol core: one single-threaded state machine without
+// goroutines, clock, sockets, files or global randomness. The daemon and the
+// simulator are its two drivers.
+package node
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"treecast/internal/admission"
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/gossip"
+	"treecast/internal/inbox"
+	"treecast/internal/message"
+	"treecast/internal/onion"
+	"treecast/internal/outbox"
+	"treecast/internal/probe"
+	"treecast/internal/relay"
+	"treecast/internal/roster"
+	"treecast/internal/schedule"
+	"treecast/internal/uplink"
+	"treecast/internal/wire"
+)
+
+// defaultHopSuccess is assumed until some neighbor has measured a batch.
+const defaultHopSuccess = 0.95
+
+// Config is everything that a Node starts from.
+type Config struct {
+	Roster       *roster.Roster
+	Self         roster.Index
+	HeaderCipher onion.HeaderCipher
+	Log          inbox.Log
+	// Outbox is the snapshot that was last stored.
+	Outbox outbox.Snapshot
+	// Seed is the node's only source of randomness. It must be secret, and new for
+	// every start.
+	Seed [32]byte
+	// UploadMbitPerSecond is the rate that cells and gossip share while cells are due.
+	UploadMbitPerSecond float64
+}
+
+// Node implements Core.
+type Node struct {
+	roster   *roster.Roster
+	self     roster.Index
+	now      clock.Instant // of the latest event
+	output   wire.Output
+	counters counter.Set
+
+	clock  clock.Estimator
+	prober *probe.Prober
+	relay  *relay.Relay
+	inbox  *inbox.Inbox
+	gossip *gossip.Gossip
+	outbox *outbox.Outbox
+	meter  *admission.Meter
+
+	// hopSuccess is in the scale of wire.Status, and burstSize follows from it.
+	hopSuccess uint8
+	burstSize  int
+}
+
+// New returns a Node that has not yet contacted the network.
+func New(config Config, now clock.Local) *Node {
+	node := &Node{roster: config.Roster, self: config.Self}
+	node.now = node.clock.GetInstant(now)
+	// Each part has its own generator, so that what one draws tells nothing about
+	// how much another has drawn.
+	seeds := rand.NewChaCha8(config.Seed)
+	newGenerator := func() *rand.ChaCha8 {
+		var seed [32]byte
+		_, _ = seeds.Read(seed[:]) // ChaCha8.Read never fails
+		return rand.NewChaCha8(seed)
+	}
+	duties, budget := schedule.New(config.Roster), uplink.NewBudget(config.UploadMbitPerSecond)
+
+	node.inbox = inbox.New(config.Log, config.Roster.Parameters, &node.counters)
+	node.meter = admission.NewMeter(config.Roster, duties.TreeDuration())
+	node.prober = probe.New(probe.Config{
+		Roster: config.Roster, Self: config.Self, Random: rand.New(newGenerator()),
+		Clock: &node.clock, Output: &node.output, Counters: &node.counters,
+	}, now)
+	node.gossip = gossip.New(gossip.Config{
+		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Log: config.Log, Random: rand.New(newGenerator()),
+		Uplink: budget, Output: &node.output, Counters: &node.counters,
+	}, now)
+	node.outbox = outbox.New(outbox.Config{Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator()},
+		config.Outbox, now, now.Add(duties.TreeDuration()))
+	node.relay = relay.New(relay.Config{
+		Roster: config.Roster, Schedule: duties, Self: config.Self, HeaderCipher: config.HeaderCipher, Random: newGenerator(),
+		Uplink: budget, Output: &node.output, Counters: &node.counters, TakeContent: node.outbox.TakeAttempt,
+	})
+	return node
+}
+
+// Tick implements Core.
+func (node *Node) Tick(now clock.Local) {
+	node.prober.Tick(now)
+	instant := node.advanceTime(now)
+	isSynchronized, hasMajority := node.clock.IsSynchronized(), node.prober.HasMajority()
+	if isSynchronized && hasMajority {
+		node.inbox.Expire(instant.Network)
+	}
+	node.updateConditions(now)
+	node.outbox.Tick(instant)
+	if isSynchronized {
+		for _, release := range node.relay.Tick(instant, node.isReady()) {
+			node.release(release)
+		}
+	}
+	node.gossip.Tick(instant, gossip.Environment{
+		IsClockSynchronized: isSynchronized,
+		HasMajority:         hasMajority,
+		MajorityConfirmedAt: node.prober.GetConfirmedAt(),
+		HopSuccess:          node.getOwnHopSuccess(),
+	})
+}
+
+// NextTick implements Core.
+func (node *Node) NextTick() clock.Local {
+	due := min(node.prober.NextTick(), node.gossip.NextTick())
+	if node.clock.IsSynchronized() {
+		due = min(due, node.relay.NextTick(node.clock.GetInstant(node.now.Local)))
+	}
+	return max(due, node.now.Local)
+}
+
+// HandlePacket implements Core.
+func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	switch instant := node.advanceTime(now); {
+	case packet.Cell != nil:
+		node.relay.HandleCell(instant, from, packet.Cell)
+	case packet.Probe != nil:
+		node.prober.HandleProbe(instant, from, packet.Probe)
+	case packet.ProbeReply != nil:
+		node.prober.HandleReply(now, from, packet.ProbeReply)
+	}
+}
+
+// HandleLinkUp implements Core.
+func (node *Node) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
+	node.gossip.HandleLinkUp(node.advanceTime(now).Local, link, peer, isOutbound)
+}
+
+// HandleDialFailure implements Core.
+func (node *Node) HandleDialFailure(_ clock.Local, peer roster.Index) {
+	node.gossip.HandleDialFailure(peer)
+}
+
+// HandleFrame implements Core.
+func (node *Node) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	node.gossip.HandleFrame(node.advanceTime(now), link, frame)
+}
+
+// HandleLinkDown implements Core.
+func (node *Node) HandleLinkDown(_ clock.Local, link wire.LinkID) { node.gossip.HandleLinkDown(link) }
+
+// Submit implements Core.
+func (node *Node) Submit(now clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
+	node.updateConditions(now)
+	return node.outbox.Submit(node.advanceTime(now).Network, submission)
+}
+
+// HandleOutboxWritten implements Core.
+func (node *Node) HandleOutboxWritten(now clock.Local, isStored bool) {
+	node.outbox.HandleWritten(node.advanceTime(now).Local, isStored)
+}
+
+// GetReceipt implements Core.
+func (node *Node) GetReceipt(id message.ID) (outbox.Receipt, bool) { return node.outbox.GetReceipt(id) }
+
+// TakeActions implements Core.
+func (node *Node) TakeActions() Actions {
+	node.gossip.Flush()
+	output := node.output.Take()
+	return Actions{
+		Packets: output.Packets, Frames: output.Frames, Closes: output.Closes, Dials: output.Dials,
+		OutboxWrite: node.outbox.TakeWrite(node.now.Local), Receipts: node.outbox.TakeReceipts(),
+	}
+}
+
+func (node *Node) advanceTime(now clock.Local) clock.Instant {
+	node.now = node.clock.GetInstant(now)
+	return node.now
+}
+
+// updateConditions passes the public state of the network to the outbox.
+func (node *Node) updateConditions(now clock.Local) {
+	node.meter.Update(now, node.gossip.GetLiveCount(), node.gossip.IsBacklogged())
+	if hopSuccess := node.gossip.GetHopSuccess(node.getOwnHopSuccess()); hopSuccess != node.hopSuccess || node.burstSize == 0 {
+		node.hopSuccess = hopSuccess
+		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, node.getHopSuccess())
+	}
+	conditions := outbox.Conditions{
+		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
+	}
+	if obstacle, exists := node.findObstacle(); exists {
+		conditions.NotReadyReason = obstacle.Message
+	}
+	node.outbox.SetConditions(conditions)
+}
+
+func (node *Node) getOwnHopSuccess() uint8 {
+	if hopSuccess, exists := node.relay.GetHopSuccess(); exists {
+		return uint8(max(math.Round(hopSuccess*math.MaxUint8), 1))
+	}
+	return 0
+}
+
+func (node *Node) getHopSuccess() float64 {
+	if node.hopSuccess == 0 {
+		return defaultHopSuccess
+	}
+	return float64(node.hopSuccess) / math.MaxUint8
+}
+
+func (node *Node) release(release relay.Release) {
+	receivedCount := len(release.Messages)
+	selected := node.meter.SelectReleases(release.Round, release.Messages, release.CellCount, node.burstSize)
+	node.counters[counter.ReleaseShed] += uint64(receivedCount - len(selected))
+	for _, released := range selected {
+		node.gossip.Release(node.now, released)
+	}
+}

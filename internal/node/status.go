@@ -1,0 +1,73 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/roster"
+)
+
+// maxQuietClockOffset is the clock error beyond which the user is told.
+const maxQuietClockOffset = time.Minute
+
+// The warnings that keep a node from being ready.
+var (
+	warningClockUnsynchronized = Warning{"clock_unsynchronized", "too few members have answered to agree on the network's time"}
+	warningNoMajority          = Warning{"no_majority", "this node cannot reach a majority of the relays: it is cut off, or too many are down"}
+	warningCatchingUp          = Warning{"catching_up", "this node is catching up with the messages that it missed"}
+)
+
+// GetStatus implements Core.
+func (node *Node) GetStatus(now clock.Local) Status {
+	_, isRelay := node.roster.RelayRank(node.self)
+	status := Status{
+		IsReady: node.isReady(), IsCatchingUp: node.gossip.IsCatchingUp(),
+		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.MemberCount(), RosterSerial: node.roster.Serial,
+		Time:           node.clock.GetInstant(now),
+		ReachableShare: node.prober.GetReachableShare(),
+		HopSuccess:     node.getHopSuccess(), BurstSize: node.burstSize,
+		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability(),
+		PendingCount: node.outbox.CountPending(), Counters: node.counters,
+	}
+	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
+	warn := func(applies bool, code, message string) {
+		if applies {
+			status.Warnings = append(status.Warnings, Warning{code, message})
+		}
+	}
+	obstacle, hasObstacle := node.findObstacle()
+	warn(hasObstacle, obstacle.Code, obstacle.Message)
+	warn(status.IsReady && node.gossip.IsBacklogged(), "backlogged",
+		"this node is behind its neighbors; broadcasts stay pending until it has caught up")
+	warn(status.IsReady && node.gossip.IsStalled(), "neighbors_unresponsive",
+		"too few neighbors confirm what they receive; broadcasts stay pending while they are replaced")
+	warn(status.AdmissionProbability < 1, "network_overloaded",
+		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
+	warn(status.IsReady && status.HopSuccess < 1-node.roster.Parameters.FaultBound, "fault_bound_exceeded",
+		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
+	offset := time.Duration(status.Time.Network) - time.Duration(status.Time.Local)
+	warn(offset.Abs() > maxQuietClockOffset, "clock_offset",
+		fmt.Sprintf("this machine's clock is off by %v; the node uses the network's time instead", offset.Abs().Round(time.Second)))
+	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
+		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
+	return status
+}
+
+// findObstacle returns the first reason why the node is not ready.
+func (node *Node) findObstacle() (Warning, bool) {
+	switch {
+	case !node.clock.IsSynchronized():
+		return warningClockUnsynchronized, true
+	case !node.prober.HasMajority():
+		return warningNoMajority, true
+	case node.gossip.IsCatchingUp():
+		return warningCatchingUp, true
+	}
+	return Warning{}, false
+}
+
+func (node *Node) isReady() bool {
+	_, hasObstacle := node.findObstacle()
+	return !hasObstacle
+}

@@ -1,0 +1,113 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/message"
+	"treecast/internal/roster"
+)
+
+const (
+	// After promptBurstCount bursts the retry delay doubles with each burst, up to
+	// maxRetryDelay. Every attempt adds exposure, and so many failures mean that
+	// the network is beyond its fault bound.
+	promptBurstCount = 4
+	maxRetryDelay    = 5 * time.Minute
+	// expiryMargin is how long before its expiry a broadcast fails, so that an
+	// accepted one has time to reach every node.
+	expiryMargin = 10 * time.Minute
+)
+
+// TakeAttempt returns the message for a tree that is released at releaseAt, or
+// nil for cover. A burst that has begun comes first, and is never cancelled.
+func (outbox *Outbox) TakeAttempt(releaseAt clock.Local) *message.Message {
+	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
+	if index < 0 {
+		index = slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.isBurstDue && !e.isStoring() })
+		if index < 0 || outbox.conditions.NotReadyReason != "" || outbox.random.Float64() >= outbox.conditions.AdmissionProbability {
+			return nil
+		}
+		started := outbox.entries[index]
+		started.attemptsLeft, started.isBurstDue = outbox.conditions.BurstSize, false
+		started.burstCount++
+	}
+	sent := outbox.entries[index]
+	sent.attemptsLeft--
+	outbox.setDeadlines(sent, releaseAt)
+	return sent.Message
+}
+
+// setDeadlines fixes the next decisions relative to the node's own schedule. The
+// time at which the message comes back must not show in when the node retries or
+// answers, because neighbors know that time.
+func (outbox *Outbox) setDeadlines(sent *entry, releaseAt clock.Local) {
+	retryDelay := roster.ToDuration(outbox.Roster.Parameters.RetryDelayMs)
+	if doublingCount := min(sent.burstCount-promptBurstCount, 16); doublingCount > 0 {
+		retryDelay = max(retryDelay, min(retryDelay<<doublingCount, maxRetryDelay))
+	}
+	sent.retryAt = releaseAt.Add(retryDelay)
+	sent.acceptAt = releaseAt.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs))
+}
+
+// deadlineTolerance lets a deadline that falls on the start of a round apply to
+// that round, although the clock's offset has moved since it was set.
+const deadlineTolerance = 100 * time.Millisecond
+
+// Tick makes the decisions whose deadlines have passed. Call it before the trees
+// of a round are built, and several times a second.
+func (outbox *Outbox) Tick(now clock.Instant) {
+	for index, pending := range outbox.entries {
+		if pending.Receipt.State == StatePending && pending.attemptsLeft == 0 {
+			outbox.decide(now, pending, outbox.entries[:index])
+		}
+	}
+	outbox.entries = slices.DeleteFunc(outbox.entries, func(candidate *entry) bool {
+		isForgotten := candidate.isFinal() && now.Local >= candidate.forgetAt
+		outbox.writer.isDirty = outbox.writer.isDirty || isForgotten
+		return isForgotten
+	})
+}
+
+func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry) {
+	parameters, isReady := outbox.Roster.Parameters, outbox.conditions.NotReadyReason == ""
+	key := outbox.Inbox.GetKey(pending.Message.Fingerprint())
+	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
+		pending.retryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs))
+		// A message that has come back needs no more trees: gossip offers it to every
+		// neighbor until a quorum has it. A node that is not ready cannot tell yet.
+		_, isLogged := outbox.Log.Find(key)
+		pending.isBurstDue = !isLogged && !outbox.Inbox.HasOrphan(key) && (isReady || pending.isBurstDue)
+	}
+	if now.Local < pending.acceptAt {
+		return
+	}
+	pending.acceptAt = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs))
+	position, isLogged := outbox.Log.Find(key)
+	isSpread := isLogged && position < outbox.Log.Progress().SpreadEnd
+	switch {
+	case !isReady:
+	case now.Network.Add(expiryMargin) >= outbox.Inbox.GetExpiry(key.Hour), isLogged && !isSpread && position < outbox.Log.Start():
+		// The second case: retention removed the message before neighbors had it.
+		outbox.finish(now.Local, pending, StateFailed)
+	case isSpread && !outbox.conditions.IsBacklogged &&
+		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
+		outbox.finish(now.Local, pending, StateAccepted)
+	}
+}
+
+// finish erases the message and leaves only its receipt.
+func (outbox *Outbox) finish(now clock.Local, finished *entry, state State) {
+	finished.Receipt.State, finished.Message, finished.isBurstDue = state, nil, false
+	finished.forgetAt = now.Add(getReceiptLifetime(state))
+	outbox.writer.finished = append(outbox.writer.finished, finished.Receipt)
+	outbox.writer.isDirty = true
+}
+
+func getReceiptLifetime(state State) time.Duration {
+	if state == StateFailed {
+		return FailedReceiptLifetime
+	}
+	return AcceptedReceiptLifetime
+}

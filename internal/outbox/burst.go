@@ -1,0 +1,23 @@
+package outbox
+
+import (
+	"math"
+
+	"treecast/internal/roster"
+)
+
+// targetBurstFailure is the share of bursts that may fail. A lower target sends
+// more attempts that turn out unneeded, and each adds exposure; a higher one makes
+// more broadcasts wait for a second burst.
+const targetBurstFailure = 0.1
+
+// ComputeBurstSize returns the least number of attempts that meets the target when
+// each hop succeeds with probability hopSuccess, up to max_burst_size.
+func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
+	attemptFailure := 1 - parameters.Fanout.PathProbability(hopSuccess)
+	size := 1
+	for size < int(parameters.MaxBurstSize) && math.Pow(attemptFailure, float64(size)) > targetBurstFailure {
+		size++
+	}
+	return size
+}

@@ -1,0 +1,110 @@
+// Package outbox holds a node's own broadcasts from submission to acceptance.
+//
+// A broadcast is stored (submit.go, snapshot.go) and then sent in bursts until
+// the evidence for acceptance holds (attempt.go). The outbox reads the inbox and
+// fills trees that would be emitted anyway. Nothing else reads the outbox, so
+// nothing else can behave differently at a sender.
+package outbox
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"treecast/internal/clock"
+	"treecast/internal/inbox"
+	"treecast/internal/message"
+	"treecast/internal/roster"
+)
+
+// Config connects an Outbox to the rest of its node.
+type Config struct {
+	Roster *roster.Roster
+	Inbox  *inbox.Inbox
+	Log    inbox.Log
+	Random *rand.ChaCha8
+}
+
+// Conditions is the state of the network, derived from public evidence alone.
+type Conditions struct {
+	// NotReadyReason is empty if the node is ready to send.
+	NotReadyReason string
+	IsBacklogged   bool
+	BurstSize      int
+	// AdmissionProbability applies to submissions and to the start of bursts.
+	AdmissionProbability float64
+}
+
+// Outbox is the sending side of a node.
+type Outbox struct {
+	Config
+	random     *rand.Rand
+	conditions Conditions
+	channels   []Channel
+	entries    []*entry // in submission order
+	writer     writer
+	receipts   []Receipt // changes that the driver has not taken yet
+}
+
+// entry is one broadcast: its durable Record and its place in the retry schedule.
+type entry struct {
+	Record
+	// A pending entry is in one of three phases: sending a burst, while
+	// attemptsLeft > 0; due for a burst, while isBurstDue; or awaiting a deadline.
+	attemptsLeft int
+	isBurstDue   bool
+	burstCount   int
+	retryAt      clock.Local
+	acceptAt     clock.Local
+	// forgetAt is when a final entry is erased.
+	forgetAt clock.Local
+}
+
+// New returns an Outbox that resumes from a stored snapshot. Attempts from before
+// the restart may be released until releaseAt, so their deadlines count from then.
+func New(config Config, snapshot Snapshot, now, releaseAt clock.Local) *Outbox {
+	outbox := &Outbox{
+		Config: config, random: rand.New(config.Random),
+		conditions: Conditions{NotReadyReason: "the node is starting"},
+		channels:   slices.Clone(snapshot.Channels),
+		writer:     writer{storedChannels: snapshot.Channels},
+	}
+	for _, record := range snapshot.Records {
+		resumed := &entry{Record: record, forgetAt: now.Add(getReceiptLifetime(record.Receipt.State))}
+		outbox.setDeadlines(resumed, releaseAt)
+		outbox.entries = append(outbox.entries, resumed)
+	}
+	return outbox
+}
+
+// SetConditions updates what the outbox knows of the network.
+func (outbox *Outbox) SetConditions(conditions Conditions) { outbox.conditions = conditions }
+
+// GetReceipt returns the receipt of a broadcast that has not been erased yet.
+func (outbox *Outbox) GetReceipt(id message.ID) (Receipt, bool) {
+	for _, candidate := range outbox.entries {
+		if candidate.Receipt.ID == id {
+			return candidate.Receipt, true
+		}
+	}
+	return Receipt{}, false
+}
+
+// CountPending returns the number of broadcasts that are not final.
+func (outbox *Outbox) CountPending() int {
+	count := 0
+	for _, candidate := range outbox.entries {
+		if !candidate.isFinal() {
+			count++
+		}
+	}
+	return count
+}
+
+// TakeReceipts returns the changes of state since the last call.
+func (outbox *Outbox) TakeReceipts() []Receipt {
+	receipts := outbox.receipts
+	outbox.receipts = nil
+	return receipts
+}
+
+func (e *entry) isFinal() bool { return e.Receipt.State > StatePending }

@@ -1,0 +1,104 @@
+package outbox
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/message"
+	"treecast/internal/roster"
+)
+
+const (
+	// maxQueueRoundCount is the rounds of attempts that may wait for a tree. More
+	// would admit more from a busy desk, and make its broadcasts later.
+	maxQueueRoundCount = 12
+	// The pending broadcasts are bounded per tree and round, and in total.
+	maxPendingPerTree = 64
+	maxPendingCount   = 2048
+	// busyRetryDelay is suggested when the cause of busy has no known end.
+	busyRetryDelay = 2 * time.Second
+)
+
+// Submit signs a submission and stages it for the next write. A repeated
+// idempotency key returns the earlier broadcast, even while the node is busy.
+func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt, error) {
+	if err := submission.validate(); err != nil {
+		return Receipt{}, err
+	}
+	var record Record
+	if submission.IdempotencyKey != "" {
+		record.IdempotencyDigest = sha256.Sum256([]byte(submission.IdempotencyKey))
+		record.SubmissionDigest = sha256.Sum256(append(fmt.Appendf(nil, "%q", submission.Channel), submission.Payload...))
+		if index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.IdempotencyDigest == record.IdempotencyDigest }); index >= 0 {
+			if outbox.entries[index].SubmissionDigest != record.SubmissionDigest {
+				return Receipt{}, fmt.Errorf("%w: the idempotency key was used for another payload or channel", ErrInvalidSubmission)
+			}
+			return outbox.entries[index].Receipt, nil
+		}
+	}
+	channel, err := outbox.openChannel(submission)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if err := outbox.checkCapacity(); err != nil {
+		return Receipt{}, err
+	}
+	signed, err := message.Sign(outbox.Roster.NetworkID(), channel.Key, channel.Last, message.GetHour(now), submission.Payload)
+	if err != nil {
+		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
+	}
+	record.Message = signed
+	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
+	if channel.Name != "" {
+		channel.Last = signed.Reference()
+		record.Receipt.Remaining = outbox.countRemaining(channel)
+		outbox.saveChannel(channel)
+	}
+	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true})
+	outbox.writer.isDirty = true
+	return record.Receipt, nil
+}
+
+func (submission Submission) validate() error {
+	switch {
+	case len(submission.Payload) > message.MaxPayloadSize:
+		return fmt.Errorf("%w: %d bytes; the limit is %d", ErrPayloadTooLarge, len(submission.Payload), message.MaxPayloadSize)
+	case len(submission.Payload) == 0:
+		return fmt.Errorf("%w: the payload is empty", ErrInvalidSubmission)
+	case len(submission.Channel) > MaxChannelNameSize:
+		return fmt.Errorf("%w: the channel name has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.Channel), MaxChannelNameSize)
+	case len(submission.IdempotencyKey) > MaxIdempotencyKeySize:
+		return fmt.Errorf("%w: the idempotency key has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.IdempotencyKey), MaxIdempotencyKeySize)
+	case submission.IsUnlimited && submission.Channel == "":
+		return fmt.Errorf("%w: unlimited applies only to a named channel", ErrInvalidSubmission)
+	}
+	return nil
+}
+
+// checkCapacity returns a *BusyError if a new broadcast could not be sent in time.
+func (outbox *Outbox) checkCapacity() error {
+	conditions, parameters := outbox.conditions, outbox.Roster.Parameters
+	if conditions.NotReadyReason != "" {
+		return &BusyError{conditions.NotReadyReason, busyRetryDelay}
+	}
+	treeCount, queuedCount := int(parameters.TreesPerRound), 0
+	for _, queued := range outbox.entries {
+		if queuedCount += queued.attemptsLeft; queued.isBurstDue {
+			queuedCount += conditions.BurstSize
+		}
+	}
+	if excess := queuedCount + conditions.BurstSize - treeCount*maxQueueRoundCount; excess > 0 && queuedCount > 0 {
+		roundCount := (excess + treeCount - 1) / treeCount
+		return &BusyError{"this node's send queue is full", time.Duration(roundCount) * roster.ToDuration(parameters.RoundMs)}
+	}
+	if outbox.CountPending() >= min(treeCount*maxPendingPerTree, maxPendingCount) {
+		return &BusyError{"too many of this node's broadcasts are pending", busyRetryDelay}
+	}
+	if outbox.random.Float64() >= conditions.AdmissionProbability {
+		return &BusyError{"the network is at its maximum broadcast rate", busyRetryDelay}
+	}
+	return nil
+}
