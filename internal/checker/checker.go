@@ -112,6 +112,9 @@ func (checker *Checker) RecordSubmit(number int, at time.Duration) {
 	checker.broadcasts[number].outcome, checker.broadcasts[number].submittedAt = outcomeUnanswered, at
 }
 
+// RecordSkip undoes RecordSubmit for a submission that never reached its sender.
+func (checker *Checker) RecordSkip(number int) { checker.broadcasts[number].outcome = outcomeSkipped }
+
 // RecordRefusal records that the sender refused a submission.
 func (checker *Checker) RecordRefusal(number int, refusal Refusal) {
 	checker.broadcasts[number].outcome, checker.broadcasts[number].refusal = outcomeRefused, refusal

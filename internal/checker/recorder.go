@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"treecast/internal/message"
 	"treecast/internal/scenario"
 )
@@ -69,13 +71,17 @@ type Recorder struct {
 	longDelays map[int]uint32
 
 	// These describe the current log.
-	isLogged    []uint64
-	heads       []channelHead
-	timeGaps    []interval
-	channelGaps []channelGap
+	isLogged        []uint64
+	heads           []channelHead
+	timeGaps        []interval
+	channelGaps     []channelGap
+	hasRetentionGap bool
 
 	inversions                                                       []inversion
 	deliveryCount, duplicateCount, corruptCount, skipCount, gapCount int
+
+	// Neighbors in Checker.recorders are written by different cores.
+	_ cpu.CacheLinePad
 }
 
 // BeginAbsence records that cause holds from at on.
@@ -101,7 +107,7 @@ func (recorder *Recorder) BeginLog(at time.Duration) {
 	recorder.logResets = append(recorder.logResets, at)
 	clear(recorder.isLogged)
 	clear(recorder.heads)
-	recorder.timeGaps, recorder.channelGaps = nil, nil
+	recorder.timeGaps, recorder.channelGaps, recorder.hasRetentionGap = nil, nil, false
 }
 
 // RecordDelivery records the next entry of the peer's log, when it is readable.
@@ -145,7 +151,8 @@ func (recorder *Recorder) recordChannelOrder(delivered *Message) {
 		recorder.inversions = append(recorder.inversions, inversion{int32(delivered.Number), head.number})
 		return
 	}
-	isAfterSilentGap := delivered.sequence > head.sequence+1 && !recorder.hasChannelGap(delivered.tag, delivered.sequence-1)
+	isAfterSilentGap := delivered.sequence > head.sequence+1 && !recorder.hasRetentionGap &&
+		!recorder.hasChannelGap(delivered.tag, delivered.sequence-1)
 	if isAfterSilentGap || recorder.hasChannelGap(delivered.tag, delivered.sequence) {
 		recorder.skipCount++
 	}
@@ -159,6 +166,13 @@ func (recorder *Recorder) RecordTimeGap(from, until time.Duration) {
 	if until > 0 { // a peer that starts during the warm-up has missed nothing
 		recorder.gapCount++
 	}
+}
+
+// RecordRetentionGap records that the node removed entries that the application
+// had not read by at.
+func (recorder *Recorder) RecordRetentionGap(at time.Duration) {
+	recorder.RecordTimeGap(-forever, at)
+	recorder.hasRetentionGap = true
 }
 
 // RecordChannelGap records an entry which says that the messages of tag up to

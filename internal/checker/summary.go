@@ -10,9 +10,9 @@ func (report *Report) FormatSummary() string {
 	lines := []string{
 		fmt.Sprintf("%s %s: %d peers, seed %d, fanout %s, %.1f s in %.1f s of wall time",
 			report.Driver, report.Scenario, report.Peers, report.Seed, report.Fanout, report.SimulatedS, report.WallS),
-		fmt.Sprintf("  submitted %d: accepted %d, busy %d, otherwise refused %d, failed %d, pending %d, unanswered %d",
+		fmt.Sprintf("  submitted %d: accepted %d, busy %d, otherwise refused %d, failed %d, pending %d, unanswered %d; skipped %d",
 			report.Submitted, report.Accepted, report.Busy, report.ChannelExhausted+report.RefusedOther,
-			report.Failed, report.Pending, report.Unanswered),
+			report.Failed, report.Pending, report.Unanswered, report.Skipped),
 		fmt.Sprintf("  deliveries %d: lost %d, late %d, duplicates %d, corrupt %d, reordered %d, gaps %d",
 			report.Deliveries, report.Lost, report.Late, report.Duplicates, report.Corrupt, report.Reordered, report.Gaps),
 	}
