@@ -124,6 +124,10 @@ func (recorder *Recorder) RecordDelivery(at time.Duration, delivered *Message) {
 	if recorder.delays == nil {
 		recorder.delays = make([]uint16, len(recorder.plan.Submissions))
 		recorder.isLogged = make([]uint64, len(recorder.delays)/64+1)
+		// Write the fresh pages first: a read would map the shared zero page, and
+		// replacing that interrupts every core.
+		clear(recorder.delays)
+		clear(recorder.isLogged)
 		recorder.heads = make([]channelHead, recorder.plan.ChannelCount)
 		recorder.longDelays = map[int]uint32{}
 	}
