@@ -24,6 +24,7 @@ const (
 type commands struct {
 	Model modelCommand `cmd:"" help:"Print the published model's probabilities for one tree shape."`
 	Plan  planCommand  `cmd:"" help:"Search shapes, batch sizes and burst sizes, and recommend one."`
+	Sim   simCommand   `cmd:"" help:"Simulate a scenario."`
 	Run   runCommand   `cmd:"" help:"Run a scenario on real node processes on loopback."`
 }
 

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"runtime/pprof"
+
+	"treecast/internal/counter"
+	"treecast/internal/sim"
+)
+
+// The default soft memory limit is memoryPerPeer for each peer, and at least minMemoryLimit.
+const (
+	memoryPerPeer  = 900 << 10
+	minMemoryLimit = 16 << 30
+)
+
+// simCommand simulates a scenario.
+type simCommand struct {
+	scenarioFlags
+	Workers    uint16 `placeholder:"N" help:"Number of worker threads; the default is one per core. It does not change the report."`
+	Counters   bool   `help:"Also print the honest nodes' counters and traffic."`
+	CPUProfile string `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile to this file."`
+}
+
+// Run carries out the command.
+func (command *simCommand) Run(ctx context.Context) error {
+	if command.ExportDir != "" {
+		return errors.New("--export-dir needs an adversary that records observations, and this build has none")
+	}
+	plan, err := command.loadPlan()
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(minMemoryLimit, int64(plan.PeerCount)*memoryPerPeer))
+	}
+	if command.CPUProfile != "" {
+		profile, err := os.Create(command.CPUProfile)
+		if err != nil {
+			return fmt.Errorf("create --cpu-profile: %w", err)
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return fmt.Errorf("start the CPU profile: %w", err)
+		}
+		defer pprof.StopCPUProfile()
+	}
+	result, err := sim.Run(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr})
+	if err != nil {
+		return err
+	}
+	if command.Counters {
+		printCounters(result)
+	}
+	return command.publishReport(result.Report)
+}
+
+func printCounters(result *sim.Result) {
+	printCount := func(name string, count uint64) { fmt.Printf("%-32s %d\n", name, count) }
+	for event := range counter.EventCount {
+		name, _ := event.Describe()
+		printCount(name, result.Counters[event])
+	}
+	printCount("measured_packets_sent", result.Traffic.PacketCount)
+	printCount("measured_frames_sent", result.Traffic.FrameCount)
+	printCount("measured_datagram_upload_bytes", result.Traffic.DatagramUploadBytes)
+	printCount("measured_datagram_ingress_bytes", result.Traffic.DatagramIngressBytes)
+	printCount("measured_stream_upload_bytes", result.Traffic.StreamUploadBytes)
+	printCount("measured_stream_ingress_bytes", result.Traffic.StreamIngressBytes)
+}

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/checker"
+	"treecast/internal/clock"
+	"treecast/internal/node"
+	"treecast/internal/scenario"
+)
+
+// handleHostTimer runs the events that do not need a running process.
+func (peer *peer) handleHostTimer(timer *event) {
+	plan := peer.simulation.plan
+	switch timer.kind {
+	case eventUplinkReady:
+		peer.serveBacklogs()
+	case eventBoot:
+		peer.start(scenario.DiskKept)
+	case eventPlanned:
+		peer.applyPlannedEvent(&plan.Events[timer.number])
+	case eventSubmit:
+		peer.submitPlanned(int(timer.number))
+	case eventKill:
+		peer.crash(true)
+		if delay := plan.Submissions[timer.number].Kill.RestartAfter; delay > 0 {
+			peer.setTimer(peer.now+delay, event{kind: eventRestart, number: timer.number})
+		}
+	case eventRestart:
+		peer.start(plan.Submissions[timer.number].Kill.Disk)
+	}
+}
+
+func (peer *peer) applyPlannedEvent(planned *scenario.Event) {
+	switch planned.Kind {
+	case scenario.EventCrash:
+		peer.crash(isProcessCrash(peer.simulation.plan, planned.At))
+	case scenario.EventStart:
+		peer.start(planned.Disk)
+	case scenario.EventCopyDisk:
+		peer.disk.makeBackup()
+	case scenario.EventPause:
+		peer.pause()
+	case scenario.EventResume:
+		peer.resume()
+	case scenario.EventStepClock:
+		// clock.Local is monotonic, so a process sees the step only at its next start.
+		peer.clockOffset += planned.Step
+	case scenario.EventFillDisk:
+		peer.disk.isFull = true
+		peer.recorder.BeginAbsence(peer.now, checker.AbsenceDiskFull)
+	case scenario.EventFreeDisk:
+		peer.disk.isFull = false
+		peer.recorder.EndAbsence(peer.now, checker.AbsenceDiskFull)
+	case scenario.EventPartition:
+		peer.recorder.BeginAbsence(peer.now, checker.AbsenceCutOff)
+	case scenario.EventHeal:
+		peer.recorder.EndAbsence(peer.now, checker.AbsenceCutOff)
+	}
+}
+
+// isProcessCrash reports whether the scenario.EventCrash at this time leaves the
+// host running. Churn and host loss do not.
+func isProcessCrash(plan *scenario.Plan, at time.Duration) bool {
+	return slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool {
+		return fault.At.Duration() == at && (fault.Kind == scenario.FaultCrash || fault.Kind == scenario.FaultRestartAll)
+	})
+}
+
+// start starts a process unless one exists.
+func (peer *peer) start(state scenario.Disk) {
+	if peer.core != nil {
+		return
+	}
+	simulation := peer.simulation
+	peer.recoverDisk(state)
+	peer.startCount++
+	peer.isHostUp, peer.runningSince, peer.localEpoch = true, peer.now, clock.Local(epoch).Add(peer.clockOffset)
+	config := node.Config{
+		Roster: simulation.roster, Self: peer.index, HeaderCipher: simulation.newHeaderCipher(peer.index),
+		Log: peer.disk.log, Outbox: peer.disk.outbox,
+		Seed:                deriveSeed(simulation.plan, "node", peer.index, peer.startCount),
+		UploadMbitPerSecond: float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
+	}
+	if config.UploadMbitPerSecond == 0 {
+		config.UploadMbitPerSecond = unlimitedUploadMbitPerSecond
+	}
+	peer.core = node.New(config, peer.getLocalTime())
+	if wrap := simulation.options.WrapCore; wrap != nil {
+		peer.core = wrap(peer.core, config)
+	}
+	peer.recorder.EndAbsence(peer.now, checker.AbsenceDown)
+	peer.setTimer(peer.now+time.Duration(peer.sampleUniform()*float64(syncInterval)), event{kind: eventSyncBegin})
+	peer.applyActions()
+	peer.reconnectApplication(state.LosesData())
+}
+
+// unlimitedUploadMbitPerSecond is what a node with an unlimited uplink is configured with.
+const unlimitedUploadMbitPerSecond = 1000
+
+// crash ends the process. If the host stays up, its kernel resets the links.
+func (peer *peer) crash(isHostUp bool) {
+	if peer.core == nil {
+		return
+	}
+	peer.addCounters(&peer.pastCounters)
+	if isHostUp {
+		for _, id := range slices.Clone(peer.links.ids) {
+			peer.closeLink(id)
+		}
+	}
+	peer.core, peer.tickTime, peer.isHostUp, peer.links, peer.backlogs = nil, never, isHostUp, linkTable{}, nil
+	peer.isPaused, peer.deferred, peer.deferredDatagramSize = false, nil, 0
+	peer.recorder.BeginAbsence(peer.now, checker.AbsenceDown)
+	peer.recorder.EndAbsence(peer.now, checker.AbsencePaused)
+}
+
+func (peer *peer) pause() {
+	if peer.isRunning() {
+		peer.isPaused, peer.tickTime = true, never
+		peer.recorder.BeginAbsence(peer.now, checker.AbsencePaused)
+	}
+}
+
+// resume continues a paused process with everything that waited for it.
+func (peer *peer) resume() {
+	if !peer.isPaused {
+		return
+	}
+	deferred := peer.deferred
+	peer.isPaused, peer.deferred, peer.deferredDatagramSize, peer.runningSince = false, nil, 0, peer.now
+	peer.recorder.EndAbsence(peer.now, checker.AbsencePaused)
+	peer.tick()
+	for index := range deferred {
+		peer.deliverToProcess(&deferred[index])
+	}
+}

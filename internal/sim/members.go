@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+
+	"treecast/internal/keys"
+	"treecast/internal/onion"
+	"treecast/internal/roster"
+	"treecast/internal/scenario"
+)
+
+// deriveSeed returns the seed for one purpose of one run.
+func deriveSeed(plan *scenario.Plan, purpose string, index roster.Index, count int32) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "sim %d %s %d %d", plan.Seed, purpose, index, count))
+}
+
+func deriveMemberKeys(plan *scenario.Plan, index roster.Index) keys.MemberPrivate {
+	return keys.NewMemberPrivate(deriveSeed(plan, "member", index, 0))
+}
+
+// buildRoster signs the plan's roster. The fast cipher suite uses no member key,
+// so its roster has only random identities.
+func buildRoster(plan *scenario.Plan) (*roster.Roster, error) {
+	members := make([]roster.Member, len(plan.Peers))
+	for index := range roster.Index(len(members)) {
+		member := roster.Member{
+			Keys:    keys.MemberPublic{Identity: deriveSeed(plan, "identity", index, 0)},
+			Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 1),
+			Domain:  plan.Peers[index].Host,
+			IsRelay: plan.Peers[index].IsRelay(),
+		}
+		if plan.CipherSuite == scenario.CipherSuiteReal {
+			member.Keys = deriveMemberKeys(plan, index).Public()
+		}
+		members[index] = member
+	}
+	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters}
+	return roster.Sign(keys.NewOperatorPrivate(deriveSeed(plan, "operator", 0, 0)), header, members)
+}
+
+func (simulation *simulation) newHeaderCipher(index roster.Index) onion.HeaderCipher {
+	if simulation.plan.CipherSuite == scenario.CipherSuiteReal {
+		return onion.NewHPKECipher(simulation.roster, deriveMemberKeys(simulation.plan, index).Onion)
+	}
+	return &fastCipher{aead: simulation.fastAEAD, self: index}
+}

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/datagram"
+	"treecast/internal/roster"
+	"treecast/internal/scenario"
+	"treecast/internal/wire"
+)
+
+const (
+	// udpOverhead is the IPv4 and UDP headers.
+	udpOverhead = 20 + 8
+	// A NAT mapping lasts between one and two natPeriods after its last use.
+	natPeriod = 30 * time.Second
+)
+
+// sendPacket sends the datagrams of one packet. It arrives with the datagram that
+// completes it, and a second time if the duplicated datagrams also suffice.
+func (peer *peer) sendPacket(to roster.Index, packet wire.Packet) {
+	plan := peer.simulation.plan
+	size := packet.Size()
+	if int(to) >= len(plan.Peers) || size > wire.MaxPacketSize {
+		return
+	}
+	if peer.nat != nil {
+		peer.nat.recordOutbound(peer.now, to)
+	}
+	if plan.CipherSuite == scenario.CipherSuiteReal {
+		// A packet that does not parse is zero, which the receiver drops.
+		packet, _ = wire.ParsePacket(wire.AppendPacket(nil, packet))
+	}
+	layout := datagram.GetLayout(size, int(plan.Parameters.ParityFragments))
+	datagramSize := layout.DatagramSize + udpOverhead
+	peer.countBytes(&peer.traffic.DatagramUploadBytes, layout.DatagramCount()*datagramSize)
+
+	arrivalTimes, duplicateCount := peer.worker.arrivalTimes[:0], 0
+	for range layout.DatagramCount() {
+		if at, arrives := peer.sendUnreliably(to, datagramSize); arrives {
+			arrivalTimes = append(arrivalTimes, at)
+			if peer.sampleUniform() < plan.Network.Duplication {
+				duplicateCount++
+			}
+		}
+	}
+	peer.worker.arrivalTimes = arrivalTimes
+	if len(arrivalTimes) == 0 {
+		return
+	}
+	slices.Sort(arrivalTimes)
+	at := arrivalTimes[min(layout.DataCount, len(arrivalTimes))-1]
+	post := func(kind eventKind, at time.Duration, datagramCount int) {
+		arrival := event{kind: kind, to: to, number: int32(datagramCount * datagramSize)}
+		if datagramCount >= layout.DataCount {
+			arrival.packet = packet
+		}
+		peer.postArrival(at, arrival)
+	}
+	post(eventDatagrams, at, len(arrivalTimes))
+	if duplicateCount > 0 {
+		post(eventDuplicateDatagrams, at+minDelay, duplicateCount)
+	}
+}
+
+// receivePacket hands a restored packet to the core.
+func (peer *peer) receivePacket(arrival *event) {
+	if arrival.packet == (wire.Packet{}) {
+		return
+	}
+	if arrival.packet.Cell != nil && arrival.kind == eventDatagrams && peer.isMeasuring() {
+		peer.receivedCellCount++
+	}
+	peer.core.HandlePacket(peer.getLocalTime(), arrival.from, arrival.packet)
+	peer.applyActions()
+}
+
+// nat admits datagrams only from peers to which its own peer has recently sent.
+type nat struct {
+	rotationTime      time.Duration
+	current, previous map[roster.Index]bool
+}
+
+func newNAT(now time.Duration) *nat {
+	return &nat{rotationTime: now + natPeriod, current: map[roster.Index]bool{}, previous: map[roster.Index]bool{}}
+}
+
+func (nat *nat) expireMappings(now time.Duration) {
+	for ; nat.rotationTime <= now; nat.rotationTime += natPeriod {
+		clear(nat.previous)
+		nat.current, nat.previous = nat.previous, nat.current
+	}
+}
+
+func (nat *nat) recordOutbound(now time.Duration, to roster.Index) {
+	nat.expireMappings(now)
+	nat.current[to] = true
+}
+
+func (nat *nat) admits(now time.Duration, from roster.Index) bool {
+	nat.expireMappings(now)
+	return nat.current[from] || nat.previous[from]
+}
