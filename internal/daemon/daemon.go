@@ -1,0 +1,135 @@
+// Package daemon runs a node: it drives the protocol core with real sockets, a
+// real clock and a real disk, and serves the HTTP API.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"treecast/internal/api"
+	"treecast/internal/config"
+	"treecast/internal/node"
+	"treecast/internal/store"
+	"treecast/internal/transport"
+)
+
+// Options are the settings of Run that are not in the configuration file.
+type Options struct {
+	// Logger receives the node's log, which never mentions a submission. If it is
+	// nil, the log is discarded.
+	Logger *slog.Logger
+	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
+	// in the product; the lab uses it to observe or change a node from outside.
+	WrapCore func(core node.Core, nodeConfig node.Config) node.Core
+}
+
+// Run runs a node until ctx ends or the node fails. It returns nil after a clean
+// shutdown, with everything synced and every socket and file closed.
+func Run(ctx context.Context, config config.Node, options Options) (err error) {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	daemon := &daemon{logger: options.Logger, apiToken: config.APIToken}
+	if daemon.logger == nil {
+		daemon.logger = slog.New(slog.DiscardHandler)
+	}
+	member, err := loadMembership(config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, member.unmapRoster()) }()
+
+	// Binding comes before the store: it waits for a killed predecessor to exit,
+	// which also releases the lock on the data directory.
+	daemon.transport, err = transport.Listen(ctx, transport.Config{
+		Roster: member.roster, Self: member.self, Keys: member.keys, ListenAddress: config.ListenAddress,
+	})
+	if err != nil {
+		return err
+	}
+	defer daemon.transport.Close()
+	if daemon.apiListener, err = transport.ListenTCP(ctx, config.APIAddress); err != nil {
+		return fmt.Errorf("bind the API address: %w", err)
+	}
+	defer func() { _ = daemon.apiListener.Close() }()
+
+	daemon.store, err = store.Open(config.DataDir, store.Options{
+		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, daemon.store.Close()) }()
+
+	nodeConfig, err := member.newNodeConfig(daemon.store, config.UploadMbitsPerSecond)
+	if err != nil {
+		return err
+	}
+	local := localClock{start: time.Now()}
+	var core node.Core = node.New(nodeConfig, local.readTime())
+	if options.WrapCore != nil {
+		core = options.WrapCore(core, nodeConfig)
+	}
+	daemon.driver = newDriver(core, daemon.transport, local)
+
+	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.MemberCount(),
+		"is_relay", member.roster.Member(member.self).IsRelay, "api_url", config.APIURL())
+	defer daemon.logger.Info("node stopped")
+	return daemon.serve(ctx)
+}
+
+// daemon holds the open parts of a node.
+type daemon struct {
+	logger      *slog.Logger
+	transport   *transport.Transport
+	store       *store.Store
+	driver      *driver
+	apiListener net.Listener
+	apiToken    string
+}
+
+// serve runs all goroutines until ctx ends or one fails, and returns that failure.
+func (daemon *daemon) serve(ctx context.Context) error {
+	// failure is apart from ctx, so that a failure during shutdown is reported too.
+	failure, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	backend := &backend{driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts, fail: fail}
+
+	daemon.transport.Start(daemon.driver)
+	stopTimer := startWorker(daemon.driver.runTimer)
+	stopOutboxWriter := startWorker(func(ctx context.Context) {
+		if err := daemon.driver.runOutboxWriter(ctx, daemon.store.WriteOutbox); err != nil {
+			fail(err)
+		}
+	})
+	stopAPIServer := startAPIServer(daemon.apiListener, api.NewHandler(daemon.apiToken, backend, daemon.store), daemon.logger, fail)
+
+	select {
+	case <-ctx.Done():
+	case <-failure.Done():
+	}
+	// Event sources stop first, then the outbox writer, and the API last, so that
+	// every waiting submitter learns whether its broadcast was stored.
+	backend.close()
+	daemon.transport.Close()
+	stopTimer()
+	stopOutboxWriter()
+	stopAPIServer()
+	return context.Cause(failure)
+}
+
+// startWorker runs work on a goroutine. stop ends its context and waits for it.
+func startWorker(work func(ctx context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var worker sync.WaitGroup
+	worker.Go(func() { work(ctx) })
+	return func() {
+		cancel()
+		worker.Wait()
+	}
+}

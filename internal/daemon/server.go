@@ -1,0 +1,47 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	// shutdownTimeout is how long responses in progress get to finish.
+	shutdownTimeout = 2 * time.Second
+)
+
+// startAPIServer serves handler on listener, and calls fail if that ends by
+// itself. stop ends every request's context and waits for the responses.
+func startAPIServer(listener net.Listener, handler http.Handler, logger *slog.Logger, fail func(error)) (stop func()) {
+	requestCtx, cancelRequests := context.WithCancelCause(context.Background())
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		BaseContext:       func(net.Listener) context.Context { return requestCtx },
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			fail(fmt.Errorf("serve the API: %w", err))
+		}
+	}()
+	return func() {
+		cancelRequests(errStopped)
+		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		if server.Shutdown(ctx) != nil {
+			_ = server.Close()
+		}
+		<-done
+	}
+}
