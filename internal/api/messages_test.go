@@ -17,6 +17,7 @@ import (
 	"treecast/client"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
+	"treecast/internal/outbox"
 	"treecast/internal/store"
 )
 
@@ -126,6 +127,18 @@ func (log repeatingLog) WaitForEntries(ctx context.Context, _ string) error {
 	return ctx.Err()
 }
 
+// slowBackend accepts a broadcast at its timeout, unless the request ends first.
+type slowBackend struct{ fakeBackend }
+
+func (*slowBackend) Submit(ctx context.Context, _ outbox.Submission, timeout time.Duration) (outbox.Receipt, error) {
+	select {
+	case <-time.After(timeout):
+		return outbox.Receipt{State: outbox.StateAccepted}, nil
+	case <-ctx.Done():
+		return outbox.Receipt{}, ctx.Err()
+	}
+}
+
 // pipeListener accepts one in-memory connection, so that synctest controls its deadlines.
 type pipeListener chan net.Conn
 
@@ -146,7 +159,7 @@ func startPipeRequest(t *testing.T, log LogReader, requestLine, rest string) (ne
 	listener, closed := make(pipeListener, 1), make(chan struct{})
 	listener <- serverEnd
 	close(listener)
-	server := &http.Server{Handler: NewHandler(testToken, &fakeBackend{}, log), ConnState: func(_ net.Conn, state http.ConnState) {
+	server := &http.Server{Handler: NewHandler(testToken, &slowBackend{}, log), ConnState: func(_ net.Conn, state http.ConnState) {
 		if state == http.StateClosed {
 			close(closed)
 		}
@@ -172,13 +185,15 @@ func TestStalledReaderIsDisconnected(t *testing.T) {
 	})
 }
 
-func TestStalledUploadIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		connection, _ := startPipeRequest(t, repeatingLog{}, "POST /v1/broadcasts", "Content-Length: 10\r\n\r\ntip")
-		if line, err := bufio.NewReader(connection).ReadString('\n'); err != nil || !strings.Contains(line, " 400 ") {
-			t.Errorf("status line is %q with error %v; expected 400", line, err)
-		}
-	})
+func TestTransferTimeoutCoversUploadButNotWaiting(t *testing.T) {
+	for contentLength, expectedStatus := range map[string]string{"10": " 400 ", "3": " 201 "} {
+		synctest.Test(t, func(t *testing.T) {
+			connection, _ := startPipeRequest(t, repeatingLog{}, "POST /v1/broadcasts?timeout=10m", "Content-Length: "+contentLength+"\r\n\r\ntip")
+			if line, err := bufio.NewReader(connection).ReadString('\n'); err != nil || !strings.Contains(line, expectedStatus) {
+				t.Errorf("status line is %q with error %v; expected%s", line, err, expectedStatus)
+			}
+		})
+	}
 }
 
 func TestIdleStreamStaysOpen(t *testing.T) {
