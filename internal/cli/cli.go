@@ -1,0 +1,103 @@
+// Package cli implements the commands of the treecast program.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"reflect"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"treecast/client"
+	"treecast/internal/config"
+)
+
+// Exit codes.
+const (
+	exitSuccess = 0
+	exitFailure = 1
+	exitUsage   = 2
+	exitPending = 3
+	exitBusy    = 75 // EX_TEMPFAIL of sysexits.h
+)
+
+// errStillPending ends a command that leaves a stored broadcast unfinished.
+var errStillPending = errors.New("the broadcast is not accepted yet; the node keeps sending it")
+
+type commandLine struct {
+	Demo   demoCommand   `cmd:"" help:"Start a small local network, broadcast, kill a sender and show the deliveries."`
+	Devnet devnetCommand `cmd:"" help:"Run a network of node processes on loopback."`
+	Node   nodeCommand   `cmd:"" help:"Run one node."`
+	Send   sendCommand   `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: still pending; other: refused."`
+	Tail   tailCommand   `cmd:"" help:"Print deliveries."`
+	Status statusCommand `cmd:"" help:"Print a node's health."`
+}
+
+// Run executes the command in arguments and returns the process's exit code.
+func Run(arguments []string) int {
+	parser := kong.Must(&commandLine{},
+		kong.Name("treecast"),
+		kong.Description("Treecast broadcasts short messages to every peer without revealing which peer sent them."),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeRawString)),
+	)
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "treecast: %v\nRun \"treecast --help\" for usage.\n", err)
+		return exitUsage
+	}
+	if err = command.Run(); err != nil {
+		fmt.Fprintf(os.Stderr, "treecast: %v\n", err)
+	}
+	return getExitCode(err)
+}
+
+func getExitCode(err error) int {
+	switch {
+	case err == nil:
+		return exitSuccess
+	case errors.Is(err, errStillPending), errors.Is(err, client.ErrOutcomeUnknown):
+		return exitPending
+	case client.GetErrorCode(err) == client.CodeBusy:
+		return exitBusy
+	default:
+		return exitFailure
+	}
+}
+
+// decodeRawString replaces kong's decoder, which passes strings through JSON and
+// so would alter a payload that is not valid UTF-8.
+func decodeRawString(decodeContext *kong.DecodeContext, target reflect.Value) error {
+	token, err := decodeContext.Scan.PopValue("string")
+	if err != nil {
+		return err
+	}
+	target.SetString(fmt.Sprint(token.Value))
+	return nil
+}
+
+// ConfigFlag is the flag by which a command finds its node.
+type ConfigFlag struct {
+	Config string `required:"" placeholder:"FILE" env:"TREECAST_CONFIG" help:"The node's configuration file."`
+}
+
+func (flag ConfigFlag) newClient() (*client.Client, error) {
+	settings, err := config.Load(flag.Config)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(settings.APIURL(), settings.APIToken), nil
+}
+
+// newSignalContext returns a context that ends on SIGINT or SIGTERM. A second
+// signal terminates the process at once. A closed output pipe does not, because
+// that would skip the command's clean-up.
+func newSignalContext() (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"treecast/client"
+)
+
+// minStoreTimeout lets the node store a submission even with --timeout 0.
+const minStoreTimeout = 30 * time.Second
+
+type sendCommand struct {
+	ConfigFlag
+	Channel        string        `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
+	Unlimited      bool          `help:"Open the channel without a length limit, and so without the anonymity promise."`
+	IdempotencyKey string        `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
+	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
+	JSON           bool          `help:"Print the receipt as JSON."`
+	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Default: standard input, unchanged."`
+}
+
+func (command *sendCommand) Run() error {
+	nodeClient, err := command.newClient()
+	if err != nil {
+		return err
+	}
+	payload, err := command.readPayload()
+	if err != nil {
+		return err
+	}
+	ctx, stop := newSignalContext()
+	defer stop()
+	storeCtx, cancelStore := context.WithTimeout(ctx, max(command.Timeout, minStoreTimeout))
+	defer cancelStore()
+	waitCtx, cancelWait := context.WithTimeout(ctx, command.Timeout)
+	defer cancelWait()
+
+	receipt, err := nodeClient.StoreSubmission(storeCtx, client.Submission{
+		Payload: payload, Channel: command.Channel, IsUnlimited: command.Unlimited, IdempotencyKey: command.IdempotencyKey,
+	})
+	if err != nil {
+		return err
+	}
+	if receipt, err = nodeClient.WaitUntilFinal(waitCtx, receipt); err != nil {
+		return err
+	}
+	command.printReceipt(receipt)
+	switch receipt.State {
+	case client.StateAccepted:
+		return nil
+	case client.StatePending:
+		return errStillPending
+	default:
+		return errors.New("the broadcast expired before it was accepted")
+	}
+}
+
+// readPayload reads one byte past the limit, so that the node refuses an oversize
+// payload and an endless input ends.
+func (command *sendCommand) readPayload() ([]byte, error) {
+	if command.Text != nil {
+		return []byte(*command.Text), nil
+	}
+	payload, err := io.ReadAll(io.LimitReader(os.Stdin, client.MaxPayloadSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("read standard input: %w", err)
+	}
+	return payload, nil
+}
+
+// printReceipt ignores output errors: the exit code must describe the broadcast.
+func (command *sendCommand) printReceipt(receipt client.Receipt) {
+	switch {
+	case command.JSON:
+		_ = json.NewEncoder(os.Stdout).Encode(receipt)
+	case command.Channel == "":
+		fmt.Printf("%s %s\n", receipt.State, receipt.ID)
+	case receipt.Remaining == nil:
+		fmt.Printf("%s %s (sequence %d, unlimited channel)\n", receipt.State, receipt.ID, receipt.Sequence)
+	default:
+		fmt.Printf("%s %s (sequence %d, %d remaining)\n", receipt.State, receipt.ID, receipt.Sequence, *receipt.Remaining)
+	}
+}

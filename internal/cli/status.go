@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"treecast/client"
+)
+
+const statusTimeout = 10 * time.Second
+
+type statusCommand struct {
+	ConfigFlag
+	JSON bool `help:"Print the status as JSON."`
+}
+
+func (command *statusCommand) Run() error {
+	nodeClient, err := command.newClient()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	status, err := nodeClient.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if command.JSON {
+		return json.NewEncoder(os.Stdout).Encode(status)
+	}
+	printStatus(status)
+	return nil
+}
+
+func printStatus(status client.Status) {
+	health := "not ready, and refuses broadcasts as busy"
+	if status.IsReady {
+		health = "ready"
+	} else if status.IsCatchingUp {
+		health = "catching up, and refuses broadcasts as busy until it has"
+	}
+	role := "a member that does not relay"
+	if status.IsRelay {
+		role = "a relay"
+	}
+	fmt.Printf("Node %d is %s.\n", status.Index, health)
+	fmt.Printf("Role:     %s, one of %d members in roster %d\n", role, status.MemberCount, status.RosterSerial)
+	fmt.Printf("Peers:    %d outbound and %d inbound links; %.0f%% of probes answered\n",
+		status.OutboundLinkCount, status.InboundLinkCount, 100*status.ReachableShare)
+	fmt.Printf("Relaying: %.0f%% of cells survive a hop; burst size %d\n", 100*status.HopSuccess, status.BurstSize)
+	fmt.Printf("Load:     %.1f broadcasts/s in the network; %.0f%% of submissions admitted\n",
+		status.BroadcastRate, 100*status.AdmissionProbability)
+	fmt.Printf("Outbox:   %d pending\n", status.PendingCount)
+	fmt.Printf("Clock:    network time is %+.3f s from this host's\n", status.ClockOffsetSeconds)
+	for _, warning := range status.Warnings {
+		fmt.Printf("Warning:  %s (%s)\n", warning.Message, warning.Code)
+	}
+}
