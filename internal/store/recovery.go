@@ -129,7 +129,15 @@ func (log *diskLog) createManifest() error {
 // synced; such an entry keeps its position even if it is unreadable. Of the other
 // entries, those before the first invalid record are kept.
 func (log *diskLog) recoverSegment(last *segment) error {
-	entries, err := log.readRawIndex(*last, last.First, maxSegmentEntryCount)
+	maxCount := int64(last.Count)
+	for suffix, minEntrySize := range map[string]int64{segmentSuffix: recordHeaderSize, indexSuffix: indexEntrySize} {
+		size, err := getFileSize(log.files, log.getPath(last.getName(suffix)))
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		maxCount = max(maxCount, size/minEntrySize)
+	}
+	entries, err := log.readRawIndex(*last, last.First, int(min(maxCount, maxSegmentEntryCount)))
 	if err != nil {
 		return err
 	}
