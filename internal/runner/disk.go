@@ -48,10 +48,11 @@ func copyDirectory(destination, source string) error {
 }
 
 // appendTornWrite leaves bytes that are no valid record at the end of the log.
+// A node that has logged nothing has no segment to tear.
 func appendTornWrite(dataDirectory string) error {
 	segments, err := fs.Glob(os.DirFS(dataDirectory), segmentPattern)
 	if err != nil || len(segments) == 0 {
-		return errors.Join(errors.New("the data directory has no log segment to tear"), err)
+		return err
 	}
 	file, err := os.OpenFile(filepath.Join(dataDirectory, segments[len(segments)-1]), os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
