@@ -1,0 +1,89 @@
+package main
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"treecast/internal/model"
+)
+
+// runModelCommand runs a model or plan command line and returns its output.
+func runModelCommand(t *testing.T, commandLine string) (string, error) {
+	t.Helper()
+	var parsed commands
+	context, err := kong.Must(&parsed).Parse(strings.Fields(commandLine))
+	if err != nil {
+		return "", err
+	}
+	var output strings.Builder
+	if context.Command() == "model" {
+		err = parsed.Model.writeReport(&output)
+	} else {
+		err = parsed.Plan.writeReport(&output)
+	}
+	return output.String(), err
+}
+
+func TestModelPrintsJSON(t *testing.T) {
+	output, err := runModelCommand(t, "model --fanout 2,2,2 --faulty 0.3 --adversary 0.4 --json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var report struct {
+		RelayCount       int     `json:"relay_count"`
+		BroadcastFailure float64 `json:"broadcast_failure"`
+		AnonymityFailure float64 `json:"anonymity_failure"`
+	}
+	if err := json.Unmarshal([]byte(output), &report); err != nil {
+		t.Fatal(err)
+	}
+	if report.RelayCount != 14 || math.Abs(report.BroadcastFailure-0.1539) > 1e-4 || math.Abs(report.AnonymityFailure-0.1359) > 1e-4 {
+		t.Errorf("report is %+v; expected 14, 0.1539 and 0.1359", report)
+	}
+}
+
+func TestPlanPrintsJSON(t *testing.T) {
+	output, err := runModelCommand(t, "plan --fanout 3,1,1,1,1,2 --fanout 2,2,2 --linked-named 0.1 --trials 5000 --json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var plan model.Plan
+	if err := json.Unmarshal([]byte(output), &plan); err != nil {
+		t.Fatal(err)
+	}
+	if len(plan.Candidates) != 2 || plan.Recommended == nil || plan.Recommended.Fanout.String() != "3,1,1,1,1,2" {
+		t.Errorf("plan is %+v; expected 2 candidates and a recommendation of 3,1,1,1,1,2", plan)
+	}
+}
+
+func TestModelAndPlanPrintText(t *testing.T) {
+	for commandLine, expected := range map[string]string{
+		"model --fanout 4,1 --faulty 0.3":                            "6.765%",
+		"plan --fanout 3,1,1,1,1,2 --linked-named 0.1 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
+		"plan --fanout 2,2 --trials 1000":                            "exceeds an exposure limit",
+		"plan --p99-s 1":                                             "No shape is within",
+	} {
+		if output, err := runModelCommand(t, commandLine); err != nil || !strings.Contains(output, expected) {
+			t.Errorf("%s: output is %q and error is %v; expected %q", commandLine, output, err, expected)
+		}
+	}
+}
+
+func TestModelAndPlanRejectInvalidInput(t *testing.T) {
+	for commandLine, expected := range map[string]string{
+		"model":                         "--fanout",
+		"model --fanout 2;2":            "not an integer",
+		"model --fanout 2 --faulty 30":  "faulty is 30; expected 0 to 1",
+		"model --fanout 2 --attempts 0": "attempts is 0",
+		"plan --fanout 2,0":             "each child count",
+		"plan --adversary 20":           "adversary is 20",
+	} {
+		if _, err := runModelCommand(t, commandLine); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error is %v; expected it to contain %q", commandLine, err, expected)
+		}
+	}
+}
