@@ -192,3 +192,39 @@ func TestOpenRefusesInvalidManifest(t *testing.T) {
 		})
 	}
 }
+
+// Open deletes the files that the manifest does not list, so it must first make
+// that manifest durable.
+func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			files := newMemoryFileSystem()
+			options := Options{files: files, RetentionAge: time.Hour}
+			store := openStore(t, testDirectory, options)
+			messages := appendMessages(store.Log(), 3, 1)
+			advanceTime(time.Second)
+			files.setFault(func(called operation, _ string) error {
+				// The rename that lists the key file in place of the segment is not synced.
+				if called == operationRename {
+					files.fault = func(called operation, _ string) error {
+						if called == operationSyncDirectory {
+							return errHalted
+						}
+						return nil
+					}
+				}
+				return nil
+			})
+			advanceTime(time.Hour)
+			killStore(t, store, files)
+			store = openStore(t, testDirectory, options)
+			requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 0)
+			killStore(t, store, files)
+			files.losePower(seed)
+
+			store = openStore(t, testDirectory, options)
+			requireKeys(t, store.Log(), messages)
+			requireNoError(t, store.Close())
+		})
+	}
+}
