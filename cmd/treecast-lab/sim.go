@@ -12,8 +12,10 @@ import (
 	"treecast/internal/sim"
 )
 
-// The default soft memory limit is memoryPerPeer for each peer, and at least minMemoryLimit.
 const (
+	// gcPercent trades memory for fewer collections, up to the soft memory limit.
+	gcPercent = 200
+	// That limit is memoryPerPeer for each peer, and at least minMemoryLimit.
 	memoryPerPeer  = 900 << 10
 	minMemoryLimit = 16 << 30
 )
@@ -35,9 +37,7 @@ func (command *simCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(minMemoryLimit, int64(plan.PeerCount)*memoryPerPeer))
-	}
+	configureHeap(int64(plan.PeerCount) * memoryPerPeer)
 	if command.CPUProfile != "" {
 		profile, err := os.Create(command.CPUProfile)
 		if err != nil {
@@ -57,6 +57,18 @@ func (command *simCommand) Run(ctx context.Context) error {
 		printCounters(result)
 	}
 	return command.publishReport(result.Report)
+}
+
+// configureHeap prepares the runtime for a heap of up to heapSize bytes. GOGC and
+// GOMEMLIMIT take precedence.
+func configureHeap(heapSize int64) {
+	sim.RequestHugePages(heapSize)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(minMemoryLimit, heapSize))
+	}
 }
 
 func printCounters(result *sim.Result) {

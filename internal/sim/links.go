@@ -35,6 +35,8 @@ var handshakeSizes = [...]int{stepClientHello: 1500, stepServerFinished: 1800, s
 type link struct {
 	remote                    roster.Index
 	isOutbound, isEstablished bool
+	// delay is the one-way delay without jitter.
+	delay time.Duration
 	// lastArrival is when the latest write reaches remote. None overtakes it.
 	lastArrival time.Duration
 	// retransmitTime is when the first retransmission after a partition succeeds.
@@ -63,8 +65,10 @@ func (table *linkTable) remove(id wire.LinkID) {
 // openLink adds a link that is in its handshake.
 func (peer *peer) openLink(id wire.LinkID, remote roster.Index, isOutbound bool) {
 	peer.links.ids = append(peer.links.ids, id)
-	peer.links.links = append(peer.links.links,
-		link{remote: remote, isOutbound: isOutbound, lastArrival: peer.now, retransmitTime: peer.now})
+	peer.links.links = append(peer.links.links, link{
+		remote: remote, isOutbound: isOutbound, delay: peer.simulation.paths.getDelay(peer.index, remote),
+		lastArrival: peer.now, retransmitTime: peer.now,
+	})
 	peer.setTimer(peer.now+handshakeTimeout, event{kind: eventHandshakeTimeout, link: id})
 }
 

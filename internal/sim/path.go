@@ -69,10 +69,8 @@ func (paths *paths) getOpenTime(from, to roster.Index, at time.Duration) time.Du
 	return at
 }
 
-// sampleDelay returns the one-way delay to another peer, with jitter.
-func (peer *peer) sampleDelay(to roster.Index) time.Duration {
-	paths := &peer.simulation.paths
-	return paths.getDelay(peer.index, to) + time.Duration(peer.sampleUniform()*float64(paths.jitter))
+func (peer *peer) sampleJitter() time.Duration {
+	return time.Duration(peer.sampleUniform() * float64(peer.simulation.paths.jitter))
 }
 
 // sampleLoss reports whether the network loses one IP packet at random.
@@ -87,9 +85,9 @@ func (peer *peer) sendUnreliably(to roster.Index, size int) (time.Duration, bool
 	if !peer.uplink.hasCapacity(peer.now, size) {
 		return 0, false
 	}
-	departure := peer.uplink.enqueue(peer.now, size)
-	if peer.sampleLoss() || peer.simulation.paths.getOpenTime(peer.index, to, departure) != departure {
+	departure, paths := peer.uplink.enqueue(peer.now, size), &peer.simulation.paths
+	if peer.sampleLoss() || paths.getOpenTime(peer.index, to, departure) != departure {
 		return 0, false
 	}
-	return departure + peer.sampleDelay(to), true
+	return departure + paths.getDelay(peer.index, to) + peer.sampleJitter(), true
 }

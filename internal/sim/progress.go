@@ -26,10 +26,12 @@ func (simulation *simulation) printProgress(last *progress, now time.Duration) {
 	} else if now >= simulation.plan.DrainStart {
 		stage = "drain"
 	}
-	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	memory := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
 	metrics.Read(memory)
-	fmt.Fprintf(simulation.options.Progress, "%7.1f s  %-7s  %5.2f s of wall time per simulated second, %.1f GiB mapped, %.1f GiB live\n",
+	fmt.Fprintf(simulation.options.Progress, "%7.1f s  %-7s  %5.2f s of wall time per simulated second, %.1f GiB in use, %.1f GiB live\n",
 		now.Seconds(), stage, elapsed.Seconds()/(now-last.now).Seconds(),
-		float64(memory[0].Value.Uint64())/(1<<30), float64(memory[1].Value.Uint64())/(1<<30))
+		float64(memory[0].Value.Uint64()-memory[1].Value.Uint64())/(1<<30), float64(memory[2].Value.Uint64())/(1<<30))
 	*last = progress{time.Now(), now}
 }

@@ -95,7 +95,7 @@ func (peer *peer) transmit(sender *link, written event, departure time.Duration)
 	peer.countBytes(&peer.traffic.StreamUploadBytes, size)
 	peer.countBytes(&peer.traffic.StreamIngressBytes, getAcknowledgmentSize(size))
 
-	roundTrip := 2 * paths.getDelay(peer.index, sender.remote)
+	roundTrip := 2 * sender.delay
 	timeout := roundTrip + minRetransmitDelay
 	if written.kind == eventHandshake && written.handshakeStep <= stepSYNACK {
 		timeout = synRetransmitDelay
@@ -108,7 +108,7 @@ func (peer *peer) transmit(sender *link, written event, departure time.Duration)
 	if sender.retransmitTime == never {
 		return
 	}
-	at := max(departure, sender.retransmitTime) + peer.sampleRecoveryDelay(size, roundTrip, timeout) + peer.sampleDelay(sender.remote)
+	at := max(departure, sender.retransmitTime) + peer.sampleRecoveryDelay(size, roundTrip, timeout) + sender.delay + peer.sampleJitter()
 	sender.lastArrival = max(sender.lastArrival, at)
 	written.to = sender.remote
 	peer.postArrival(sender.lastArrival, written)
