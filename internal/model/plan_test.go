@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"treecast/internal/outbox"
 	"treecast/internal/shape"
 )
 
@@ -105,6 +106,17 @@ func TestSearchPlanRejectsInvalidRequests(t *testing.T) {
 		change(&request)
 		if _, err := SearchPlan(request); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v; expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestBurstSizeMatchesOutbox(t *testing.T) {
+	design := newTestDesign(shape.Fanout{3, 1, 1, 1, 1, 2}, 6)
+	design.BurstFailureTarget = 0.1
+	for _, design.Network.AdversaryShare = range []float64{0, 0.05, 0.1, 0.15, 0.2, 0.4} {
+		expected := outbox.ComputeBurstSize(design.Parameters, design.Network.getRelayShares().honest)
+		if actual := design.ComputeBurstSize(true); actual != expected {
+			t.Errorf("burst size is %d in %+v; the outbox uses %d", actual, design.Network, expected)
 		}
 	}
 }
