@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 
+	"treecast/internal/adversary"
 	"treecast/internal/counter"
 	"treecast/internal/sim"
 )
@@ -37,6 +38,10 @@ func (command *simCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	coalition, err := adversary.New(newSimulatedAdversaryConfig(plan))
+	if err != nil {
+		return err
+	}
 	configureHeap(int64(plan.PeerCount) * memoryPerPeer)
 	if command.CPUProfile != "" {
 		profile, err := os.Create(command.CPUProfile)
@@ -49,7 +54,7 @@ func (command *simCommand) Run(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	result, err := sim.Run(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr})
+	result, err := sim.Run(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr, WrapCore: coalition.WrapCore})
 	if err != nil {
 		return err
 	}

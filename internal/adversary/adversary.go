@@ -1,0 +1,92 @@
+// Package adversary turns nodes into colluders. It wraps the unchanged protocol
+// core and rewrites what enters and leaves it, so the simulator and real
+// processes run the same attacks. docs/behaviors.md describes them.
+//
+// Only treecast-lab may import this package.
+package adversary
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/node"
+	"treecast/internal/roster"
+	"treecast/internal/scenario"
+	"treecast/internal/wire"
+)
+
+// Observer records what one colluder sees: each input before the behavior filters
+// it, and the core's actions before the behavior rewrites them. It must not change
+// its arguments. The observers of different colluders run concurrently.
+type Observer interface {
+	ObservePacket(now clock.Local, from roster.Index, packet wire.Packet)
+	ObserveLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool)
+	ObserveFrame(now clock.Local, link wire.LinkID, frame *wire.Frame)
+	// ObserveLinkDown reports a link that the neighbor or the transport has closed.
+	ObserveLinkDown(now clock.Local, link wire.LinkID)
+	// ObserveActions must not retain the slices of actions.
+	ObserveActions(now clock.Local, actions node.Actions)
+}
+
+// Config describes the colluders of one run.
+type Config struct {
+	Settings scenario.Adversary
+	// IsColluder has one entry per roster member.
+	IsColluder []bool
+	// GetScenarioTime converts a colluder's clock to the time since the end of the
+	// warm-up. It is called concurrently for different colluders.
+	GetScenarioTime func(self roster.Index, now clock.Local) time.Duration
+	// NewObserver, if not nil, is called at each start of each colluder.
+	NewObserver func(colluder *Colluder) Observer
+}
+
+// NewConfig returns the part of a Config that plan determines.
+func NewConfig(plan *scenario.Plan) Config {
+	config := Config{Settings: plan.Adversary, IsColluder: make([]bool, len(plan.Peers))}
+	for index, planned := range plan.Peers {
+		config.IsColluder[index] = planned.IsAdversary
+	}
+	return config
+}
+
+// Adversary is the coalition of all colluders. It is immutable.
+type Adversary struct {
+	Config
+	newBehavior func(colluder *Colluder) Behavior
+}
+
+// New returns the Adversary of config, or an error if its behavior is unknown.
+func New(config Config) (*Adversary, error) {
+	newBehavior, isKnown := behaviors[config.Settings.Behavior]
+	if !isKnown {
+		return nil, fmt.Errorf("adversary.behavior is %q; it must be one of %s",
+			config.Settings.Behavior, strings.Join(ListBehaviors(), ", "))
+	}
+	return &Adversary{config, newBehavior}, nil
+}
+
+// ListBehaviors returns the values of adversary.behavior in alphabetical order.
+func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
+
+// WrapCore returns a Colluder around the core of a colluding member, and any
+// other core unchanged. It is safe for concurrent use.
+func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Core {
+	if !adversary.IsColluder[config.Self] {
+		return core
+	}
+	colluder := &Colluder{
+		Core: core, Adversary: adversary, Node: config,
+		Random: rand.New(rand.NewChaCha8(sha256.Sum256(append([]byte("adversary"), config.Seed[:]...)))),
+		links:  map[wire.LinkID]*Link{}, behavior: Honest{},
+	}
+	if adversary.NewObserver != nil {
+		colluder.observer = adversary.NewObserver(colluder)
+	}
+	return colluder
+}

@@ -1,0 +1,135 @@
+package adversary
+
+import (
+	"math/rand/v2"
+
+	"treecast/internal/clock"
+	"treecast/internal/node"
+	"treecast/internal/roster"
+	"treecast/internal/wire"
+)
+
+// Colluder is a node.Core that stands between an honest core and its driver.
+//
+//	input  -> Observer -> Behavior -> core
+//	core   -> Observer -> Behavior -> actions
+type Colluder struct {
+	node.Core
+	Adversary *Adversary
+	// Node is the configuration of the wrapped core.
+	Node node.Config
+	// Random derives from Node.Seed, and is independent of the core's generators.
+	Random *rand.Rand
+
+	observer   Observer // may be nil
+	behavior   Behavior
+	hasStarted bool
+	now        clock.Local // of the latest event
+	links      map[wire.LinkID]*Link
+	// actions is the result of TakeActions, kept here to avoid an allocation per event.
+	actions node.Actions
+}
+
+// GetLink returns an open link, or nil.
+func (colluder *Colluder) GetLink(id wire.LinkID) *Link { return colluder.links[id] }
+
+// advanceTime starts the behavior with the first event from adversary.start_s on.
+func (colluder *Colluder) advanceTime(now clock.Local) {
+	colluder.now = now
+	if colluder.hasStarted {
+		return
+	}
+	adversary := colluder.Adversary
+	if start := adversary.Settings.Start.Duration(); start == 0 || adversary.GetScenarioTime(colluder.Node.Self, now) >= start {
+		colluder.behavior, colluder.hasStarted = adversary.newBehavior(colluder), true
+	}
+}
+
+// Tick implements node.Core.
+func (colluder *Colluder) Tick(now clock.Local) {
+	colluder.advanceTime(now)
+	colluder.Core.Tick(now)
+}
+
+// NextTick implements node.Core.
+func (colluder *Colluder) NextTick() clock.Local {
+	return min(colluder.Core.NextTick(), colluder.behavior.NextTick())
+}
+
+// HandlePacket implements node.Core.
+func (colluder *Colluder) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	colluder.advanceTime(now)
+	if colluder.observer != nil {
+		colluder.observer.ObservePacket(now, from, packet)
+	}
+	if colluder.behavior.AdmitPacket(now, from, packet) {
+		colluder.Core.HandlePacket(now, from, packet)
+	}
+}
+
+// HandleLinkUp implements node.Core.
+func (colluder *Colluder) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.Index, isOutbound bool) {
+	colluder.advanceTime(now)
+	if colluder.observer != nil {
+		colluder.observer.ObserveLinkUp(now, id, peer, isOutbound)
+	}
+	colluder.links[id] = &Link{ID: id, Peer: peer, IsOutbound: isOutbound}
+	colluder.Core.HandleLinkUp(now, id, peer, isOutbound)
+}
+
+// HandleFrame implements node.Core.
+func (colluder *Colluder) HandleFrame(now clock.Local, id wire.LinkID, frame *wire.Frame) {
+	colluder.advanceTime(now)
+	link := colluder.links[id]
+	if link == nil {
+		return
+	}
+	if colluder.observer != nil {
+		colluder.observer.ObserveFrame(now, id, frame)
+	}
+	link.NeighborAnnounced.advance(frame)
+	if frame = colluder.behavior.RewriteReceivedFrame(now, link, frame); frame != nil {
+		colluder.Core.HandleFrame(now, id, frame)
+	}
+}
+
+// HandleLinkDown implements node.Core.
+func (colluder *Colluder) HandleLinkDown(now clock.Local, id wire.LinkID) {
+	colluder.advanceTime(now)
+	if colluder.observer != nil {
+		colluder.observer.ObserveLinkDown(now, id)
+	}
+	delete(colluder.links, id)
+	colluder.Core.HandleLinkDown(now, id)
+}
+
+// TakeActions implements node.Core.
+func (colluder *Colluder) TakeActions() node.Actions {
+	actions := &colluder.actions
+	*actions = colluder.Core.TakeActions()
+	if colluder.observer != nil {
+		colluder.observer.ObserveActions(colluder.now, *actions)
+	}
+	for _, outgoing := range actions.Frames {
+		if link := colluder.links[outgoing.Link]; link != nil {
+			link.CoreAnnounced.advance(outgoing.Frame)
+		}
+	}
+	colluder.behavior.RewriteActions(colluder.now, actions)
+	for _, id := range actions.Closes {
+		delete(colluder.links, id)
+	}
+	return *actions
+}
+
+// RewriteSentFrames replaces each outgoing frame by a shallow copy, which rewrite
+// edits. rewrite must copy a part before it changes it.
+func (colluder *Colluder) RewriteSentFrames(actions *node.Actions, rewrite func(link *Link, frame *wire.Frame)) {
+	for index, outgoing := range actions.Frames {
+		if link := colluder.links[outgoing.Link]; link != nil {
+			copied := *outgoing.Frame
+			rewrite(link, &copied)
+			actions.Frames[index].Frame = &copied
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package adversary
+
+import (
+	"treecast/internal/roster"
+	"treecast/internal/wire"
+)
+
+// Link is what a colluder knows about one of its gossip links.
+type Link struct {
+	ID         wire.LinkID
+	Peer       roster.Index
+	IsOutbound bool
+	// CoreAnnounced is how far the wrapped core believes that it has announced, and
+	// NeighborAnnounced how far the neighbor has.
+	CoreAnnounced, NeighborAnnounced Positions
+}
+
+// Positions holds, for each stream, the position after the last announced one.
+type Positions [wire.StreamCount]uint64
+
+func (positions *Positions) advance(frame *wire.Frame) {
+	if frame.Range != nil {
+		for stream, first := range frame.Range.First {
+			positions[stream] = max(positions[stream], first)
+		}
+	}
+	for _, run := range frame.Runs {
+		positions[run.Stream] = max(positions[run.Stream], run.First+uint64(len(run.ShortIDs)))
+	}
+}
