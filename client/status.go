@@ -26,6 +26,8 @@ type Status struct {
 	InboundLinkCount   int       `json:"inbound_link_count"`
 	// ReachableShare is the share of recent probes that were answered.
 	ReachableShare float64 `json:"reachable_share"`
+	// HasBitmap: the node has a fresh list of offline relays from the directory.
+	HasBitmap bool `json:"has_availability_bitmap"`
 	// HopSuccess is the estimated share of cells that survive one hop, and
 	// BurstSize the number of attempts per burst that follows from it.
 	HopSuccess float64 `json:"hop_success"`

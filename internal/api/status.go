@@ -35,6 +35,7 @@ func convertStatus(status Status) client.Status {
 		OutboundLinkCount:    status.OutboundLinkCount,
 		InboundLinkCount:     status.InboundLinkCount,
 		ReachableShare:       status.ReachableShare,
+		HasBitmap:            status.HasBitmap,
 		HopSuccess:           status.HopSuccess,
 		BurstSize:            status.BurstSize,
 		BroadcastRate:        status.BroadcastRate,

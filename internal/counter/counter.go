@@ -31,6 +31,7 @@ const (
 	LinkClosedProtocolError
 	ProbeSent
 	ProbeAnswered
+	BitmapRejected
 	EventCount
 )
 
@@ -59,6 +60,7 @@ var descriptions = [EventCount][2]string{
 	LinkClosedProtocolError: {"links_closed_protocol_error", "Links closed because the neighbor broke the protocol."},
 	ProbeSent:               {"probes_sent", "Reachability probes sent."},
 	ProbeAnswered:           {"probes_answered", "Reachability probes answered in time."},
+	BitmapRejected:          {"bitmaps_rejected", "Availability bitmaps that the directory did not sign."},
 }
 
 // Describe returns the event's metric name and a sentence that explains it.

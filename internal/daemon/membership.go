@@ -59,6 +59,7 @@ func (member membership) newNodeConfig(state *store.Store, uploadMbitPerSecond f
 		Roster:              member.roster,
 		Self:                member.self,
 		HeaderCipher:        onion.NewHPKECipher(member.roster, member.keys.Onion),
+		Identity:            member.keys.Identity,
 		Log:                 state.Log(),
 		Outbox:              snapshot,
 		UploadMbitPerSecond: uploadMbitPerSecond,

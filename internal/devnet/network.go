@@ -148,6 +148,8 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint) error {
 			Address: endpoints[index].peer,
 			Domain:  roster.Domain(index),
 			IsRelay: true,
+			// Node 0 doubles as the operator's directory.
+			IsDirectory: index == 0,
 		}
 	}
 	parameters := roster.NewDefaultParameters(spec.NodeCount)

@@ -80,13 +80,14 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 		room -= gossip.announceStream(neighbor, stream, ends[stream], room)
 	}
 	status := wire.Status{
-		Settled:    gossip.getDurableSettled(neighbor),
-		HopSuccess: gossip.environment.HopSuccess,
-		IsCaughtUp: gossip.environment.HasMajority && !gossip.progress.isCatchingUp,
+		Settled:      gossip.getDurableSettled(neighbor),
+		HopSuccess:   gossip.environment.HopSuccess,
+		IsCaughtUp:   gossip.environment.HasMajority && !gossip.progress.isCatchingUp,
+		BitmapSerial: gossip.Availability.GetSerial(now.Network),
 	}
 	// Ticks are a sweep apart on an idle node, so the keepalive is due that much early.
 	if a.next == previous && status.Settled == a.lastStatus.Settled && status.IsCaughtUp == a.lastStatus.IsCaughtUp &&
-		now.Local.Sub(a.lastStatusAt) <= keepaliveInterval-sweepInterval/2 {
+		status.BitmapSerial == a.lastStatus.BitmapSerial && now.Local.Sub(a.lastStatusAt) <= keepaliveInterval-sweepInterval/2 {
 		return
 	}
 	switch {

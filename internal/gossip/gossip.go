@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/inbox"
@@ -26,14 +27,15 @@ import (
 
 // Config connects Gossip to the rest of its node.
 type Config struct {
-	Roster   *roster.Roster
-	Self     roster.Index
-	Inbox    *inbox.Inbox
-	Log      inbox.Log
-	Random   *rand.Rand
-	Uplink   *uplink.Budget
-	Output   *wire.Output
-	Counters *counter.Set
+	Roster       *roster.Roster
+	Self         roster.Index
+	Inbox        *inbox.Inbox
+	Log          inbox.Log
+	Availability *availability.Tracker
+	Random       *rand.Rand
+	Uplink       *uplink.Budget
+	Output       *wire.Output
+	Counters     *counter.Set
 }
 
 // Environment is what the rest of the node has observed.
@@ -62,9 +64,10 @@ type Gossip struct {
 	replyLatency time.Duration
 	liveCount    uint64
 
-	nextSweepAt    clock.Local
-	nextAnnounceAt clock.Local
-	nextServeAt    clock.Local
+	nextSweepAt         clock.Local
+	nextAnnounceAt      clock.Local
+	nextServeAt         clock.Local
+	nextBitmapRequestAt clock.Local
 	// activeUntil: until then, links may have announcements or acknowledgements.
 	activeUntil  clock.Local
 	fingerprints [64]message.Fingerprint
@@ -125,6 +128,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return
 	}
+	gossip.exchangeBitmap(now, neighbor, frame)
 	gossip.serve(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.pull(now.Local, neighbor)
 }

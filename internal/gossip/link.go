@@ -29,6 +29,9 @@ type link struct {
 	server    server
 	audit     audit
 	queries   []*repair // unanswered, oldest first
+
+	isBitmapRequested                 bool
+	bitmapRequestedAt, bitmapServedAt clock.Local
 }
 
 // audit compares what an outbound neighbor announces with what this node logs.

@@ -87,6 +87,8 @@ type Status struct {
 	InboundLinkCount  int
 	// ReachableShare is the share of recent probes that were answered.
 	ReachableShare float64
+	// HasBitmap: the node has a fresh availability bitmap from the directory.
+	HasBitmap bool
 	// HopSuccess is the estimated share of cells that survive one hop, and
 	// BurstSize the number of attempts per burst that follows from it.
 	HopSuccess float64

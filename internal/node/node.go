@@ -4,10 +4,12 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
 
 	"treecast/internal/admission"
+	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/gossip"
@@ -31,7 +33,9 @@ type Config struct {
 	Roster       *roster.Roster
 	Self         roster.Index
 	HeaderCipher onion.HeaderCipher
-	Log          inbox.Log
+	// Identity signs availability bitmaps. Only the roster's directory needs it.
+	Identity ed25519.PrivateKey
+	Log      inbox.Log
 	// Outbox is the snapshot that was last stored.
 	Outbox outbox.Snapshot
 	// Seed is the node's only source of randomness. It must be secret, and new for
@@ -49,13 +53,14 @@ type Node struct {
 	output   wire.Output
 	counters counter.Set
 
-	clock  clock.Estimator
-	prober *probe.Prober
-	relay  *relay.Relay
-	inbox  *inbox.Inbox
-	gossip *gossip.Gossip
-	outbox *outbox.Outbox
-	meter  *admission.Meter
+	clock        clock.Estimator
+	prober       *probe.Prober
+	availability *availability.Tracker
+	relay        *relay.Relay
+	inbox        *inbox.Inbox
+	gossip       *gossip.Gossip
+	outbox       *outbox.Outbox
+	meter        *admission.Meter
 
 	// hopSuccess is in the scale of wire.Status, and burstSize follows from it.
 	hopSuccess uint8
@@ -82,15 +87,18 @@ func New(config Config, now clock.Local) *Node {
 		Roster: config.Roster, Self: config.Self, Random: rand.New(newGenerator()),
 		Clock: &node.clock, Output: &node.output, Counters: &node.counters,
 	}, now)
+	node.availability = availability.NewTracker(availability.Config{
+		Roster: config.Roster, Self: config.Self, Identity: config.Identity, Output: &node.output,
+	}, rand.New(newGenerator()), now)
 	node.gossip = gossip.New(gossip.Config{
 		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Log: config.Log, Random: rand.New(newGenerator()),
-		Uplink: budget, Output: &node.output, Counters: &node.counters,
+		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
 	}, now)
 	node.outbox = outbox.New(outbox.Config{Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator()},
 		config.Outbox, now, now.Add(duties.TreeDuration()))
 	node.relay = relay.New(relay.Config{
 		Roster: config.Roster, Schedule: duties, Self: config.Self, HeaderCipher: config.HeaderCipher, Random: newGenerator(),
-		Uplink: budget, Output: &node.output, Counters: &node.counters, TakeContent: node.outbox.TakeAttempt,
+		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters, TakeContent: node.outbox.TakeAttempt,
 	})
 	return node
 }
@@ -103,6 +111,7 @@ func (node *Node) Tick(now clock.Local) {
 	if isSynchronized && hasMajority {
 		node.inbox.Expire(instant.Network)
 	}
+	node.availability.Tick(instant, isSynchronized && hasMajority)
 	node.updateConditions(now)
 	node.outbox.Tick(instant)
 	if isSynchronized {
@@ -136,6 +145,8 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 		node.prober.HandleProbe(instant, from, packet.Probe)
 	case packet.ProbeReply != nil:
 		node.prober.HandleReply(now, from, packet.ProbeReply)
+	case packet.IsHeartbeat:
+		node.availability.HandleHeartbeat(now, from)
 	}
 }
 

@@ -25,6 +25,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		IsReady: node.isReady(), IsCatchingUp: node.gossip.IsCatchingUp(),
 		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.MemberCount(), RosterSerial: node.roster.Serial,
 		Time:           node.clock.GetInstant(now),
+		HasBitmap:      node.availability.GetBitmap(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(),
 		HopSuccess:     node.getHopSuccess(), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability(),

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/message"
@@ -28,6 +29,7 @@ const maxClockRetreat = time.Minute
 type Config struct {
 	Roster       *roster.Roster
 	Schedule     *schedule.Schedule
+	Availability *availability.Tracker
 	Self         roster.Index
 	HeaderCipher onion.HeaderCipher
 	Random       *rand.ChaCha8
@@ -64,6 +66,9 @@ func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
 	round := relay.Schedule.GetRound(now.Network)
 	if relay.nextEmitRound > relay.Schedule.GetRound(now.Network.Add(maxClockRetreat))+1 {
 		relay.nextEmitRound, relay.nextOpenRound, relay.batches = 0, 0, nil
+	}
+	if bitmap := relay.Availability.GetBitmap(now.Network); bitmap != nil && bitmap.IsAbsent(relay.Self) {
+		isMeasuring = false // senders are avoiding this node
 	}
 	releases := relay.closeBatches(now, isMeasuring)
 	// Send before building, so that the time to build never delays a batch.
@@ -107,13 +112,15 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	if now.Network >= slot.SendEnd {
 		return // the node has just started, or was paused
 	}
-	sampleChildren := func(layer int, parent roster.Index) []roster.Index {
-		return relay.Schedule.SampleChildren(relay.random, round, layer, relay.Self, parent)
+	var isAbsent func(roster.Index) bool
+	if bitmap := relay.Availability.GetBitmap(now.Network); bitmap != nil {
+		isAbsent = bitmap.IsAbsent
 	}
+	sampler := relay.Schedule.NewSampler(relay.random, round, relay.Self, isAbsent)
 	releaseAt := now.ToLocal(slot.Start.Add(relay.Schedule.TreeDuration()))
 	var cells []wire.AddressedPacket
 	for range relay.Roster.Parameters.TreesPerRound {
-		cells = append(cells, relay.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt), sampleChildren)...)
+		cells = append(cells, relay.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt), sampler.SampleChildren)...)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
 	relay.scheduleCells(now, slot, cells)

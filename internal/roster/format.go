@@ -31,7 +31,8 @@ const (
 	rankOffset    = domainOffset + 4
 	memberSize    = rankOffset + 4
 
-	noRank = math.MaxUint32 // the relay rank of a member that is not a relay
+	noRank      = math.MaxUint32 // the relay rank of a member that is not a relay
+	noDirectory = math.MaxUint32
 )
 
 var magic = [8]byte{'T', 'C', 'R', 'O', 'S', 'T', 'E', 'R'}
@@ -46,6 +47,7 @@ type preamble struct {
 	Seed            [keys.Size]byte
 	Fanout          [shape.MaxLayerCount]uint8 // padded with zeros
 	Scalars         Scalars
+	Directory       Index
 	MemberCount     uint32
 	RelayCount      uint32
 }
@@ -56,12 +58,19 @@ func Sign(operator keys.OperatorPrivate, header Header, members []Member) (*Rost
 		return nil, fmt.Errorf("roster parameters: %w", err)
 	}
 	var entries, relays []byte
+	directory := Index(noDirectory)
 	indexByIdentity := make(map[keys.IdentityPublic]int, len(members))
 	for index, member := range members {
 		if firstIndex, exists := indexByIdentity[member.Keys.Identity]; exists {
 			return nil, fmt.Errorf("roster members %d and %d have the same identity key", firstIndex, index)
 		}
 		indexByIdentity[member.Keys.Identity] = index
+		if member.IsDirectory {
+			if directory != noDirectory {
+				return nil, fmt.Errorf("roster members %d and %d are both the directory", directory, index)
+			}
+			directory = Index(index)
+		}
 		rank := uint32(noRank)
 		if member.IsRelay {
 			rank = uint32(len(relays) / 4)
@@ -71,7 +80,7 @@ func Sign(operator keys.OperatorPrivate, header Header, members []Member) (*Rost
 	}
 	start := preamble{
 		Magic: magic, FormatVersion: FormatVersion, Operator: operator.Public(),
-		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed,
+		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, Directory: directory,
 		Scalars: header.Parameters.Scalars, MemberCount: uint32(len(members)), RelayCount: uint32(len(relays) / 4),
 	}
 	for layer, childCount := range header.Parameters.Fanout {
@@ -116,7 +125,7 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 			Serial: start.Serial, ActivationRound: start.ActivationRound, Seed: start.Seed,
 			Parameters: Parameters{Scalars: start.Scalars},
 		},
-		operator: operator, networkID: operator.NetworkID(), encoded: encoded,
+		operator: operator, networkID: operator.NetworkID(), directory: start.Directory, encoded: encoded,
 		members: encoded[preambleSize:relaysOffset], relays: encoded[relaysOffset:signatureOffset],
 	}
 	for _, childCount := range bytes.TrimRight(start.Fanout[:], "\x00") {
@@ -132,7 +141,8 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 }
 
 // validateRelays checks that the relay table and the ranks in the member
-// entries are inverses, and that every relay has an address.
+// entries are inverses, that every relay has an address, and that the directory is
+// a relay.
 func (roster *Roster) validateRelays() error {
 	relayCount := 0
 	for index := range Index(roster.MemberCount()) {
@@ -147,6 +157,9 @@ func (roster *Roster) validateRelays() error {
 			return fmt.Errorf("roster member %d is a relay but has no IP address and port", index)
 		}
 		relayCount++
+	}
+	if _, isRelay := roster.RelayRank(roster.directory); !isRelay && roster.directory != noDirectory {
+		return fmt.Errorf("roster member %d is the directory but not a relay", roster.directory)
 	}
 	if relayCount != roster.RelayCount() {
 		return fmt.Errorf("roster has %d relay entries; its relay table has %d", relayCount, roster.RelayCount())

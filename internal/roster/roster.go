@@ -26,6 +26,9 @@ type Member struct {
 	// IsRelay marks a member that accepts inbound traffic and has the upload to
 	// forward cells. Only relays are dialed, probed and placed in pools.
 	IsRelay bool
+	// IsDirectory marks the one relay, run by the operator, that receives heartbeats
+	// and signs the availability bitmap. A network works without one, more slowly.
+	IsDirectory bool
 }
 
 // Header is the part of a roster that precedes the members.
@@ -44,6 +47,7 @@ type Roster struct {
 	Header
 	operator  keys.OperatorPublic
 	networkID keys.NetworkID
+	directory Index // noDirectory if there is none
 	encoded   []byte
 	members   []byte // memberSize bytes per member
 	relays    []byte // the ascending indexes of all relays, 4 bytes each
@@ -68,7 +72,16 @@ func (roster *Roster) RelayCount() int { return len(roster.relays) / 4 }
 func (roster *Roster) Contains(index Index) bool { return int64(index) < int64(roster.MemberCount()) }
 
 // Member returns the entry at index, for which Contains must hold.
-func (roster *Roster) Member(index Index) Member { return decodeMember(roster.getEntry(index)) }
+func (roster *Roster) Member(index Index) Member {
+	member := decodeMember(roster.getEntry(index))
+	member.IsDirectory = index == roster.directory
+	return member
+}
+
+// Directory returns the member that signs the availability bitmap, if there is one.
+func (roster *Roster) Directory() (Index, bool) {
+	return roster.directory, roster.directory != noDirectory
+}
 
 // Relay returns the member index of the relay with the given rank, which must
 // be below RelayCount.

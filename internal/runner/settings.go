@@ -18,6 +18,7 @@ func buildSpec(plan *scenario.Plan) devnet.Spec {
 			*parameters = plan.Parameters
 			for index, planned := range plan.Peers {
 				members[index].Domain, members[index].IsRelay = planned.Host, planned.IsRelay()
+				members[index].IsDirectory = planned.IsDirectory
 			}
 		},
 		EditConfig: func(index int, node *config.Node) {

@@ -74,7 +74,7 @@ func (line *timeline) addChurn(at time.Duration) {
 	}
 	for range maxSampleAttemptCount {
 		stopping := roster.Index(line.random.IntN(line.plan.PeerCount))
-		if !line.isHonestAndRunning(stopping, at) {
+		if !line.isHonestAndRunning(stopping, at) || line.plan.Peers[stopping].IsDirectory {
 			continue
 		}
 		line.offline[slot] = stopping
@@ -95,7 +95,7 @@ func (line *timeline) addFault(fault Fault) {
 	switch fault.Kind {
 	case FaultKillSender:
 		return // expandWorkload attaches it to submissions
-	case FaultCrash, FaultHostLoss, FaultRestartAll:
+	case FaultCrash, FaultHostLoss, FaultRestartAll, FaultDirectoryLoss:
 		begin.Kind, undo.Kind, undo.Disk = EventCrash, EventStart, fault.Disk
 	case FaultPause:
 		begin.Kind, undo.Kind = EventPause, EventResume
@@ -128,6 +128,11 @@ func (line *timeline) addFault(fault Fault) {
 
 func (line *timeline) selectAffectedPeers(fault Fault, until time.Duration) []roster.Index {
 	plan, at := line.plan, fault.At.Duration()
+	if fault.Kind == FaultDirectoryLoss {
+		return plan.selectPeers(func(peer roster.Index) bool {
+			return plan.Peers[peer].IsDirectory && line.outages.isAvailable(peer, at)
+		})
+	}
 	if fault.Kind == FaultHostLoss || fault.Kind == FaultRestartAll {
 		hosts := line.random.Perm(int(plan.Peers[plan.PeerCount-1].Host) + 1)
 		if fault.Kind == FaultHostLoss {

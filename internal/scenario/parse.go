@@ -76,7 +76,7 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 
 func newDefaultScenario(peerCount int) *Scenario {
 	return &Scenario{
-		Seed: 1, CipherSuite: CipherSuiteAuto, PeersPerHost: 1, Scale: ScaleNone, WarmUp: 8, DrainLimit: 120,
+		Seed: 1, CipherSuite: CipherSuiteAuto, PeersPerHost: 1, Scale: ScaleNone, WarmUp: 12, DrainLimit: 120,
 		Parameters: roster.NewDefaultParameters(peerCount),
 		Network:    Network{SlowUplinkMbit: 2},
 		Clock:      Clock{FarOff: 3600},

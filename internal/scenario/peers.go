@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"treecast/internal/roster"
 )
@@ -43,6 +44,10 @@ func (plan *Plan) expandPeers() error {
 			peer.ClockOffset += (plan.Clock.FarOff * Seconds(1-2*(rank%2))).Duration()
 		}
 		plan.Peers[index] = peer
+	}
+	canServe := func(peer Peer) bool { return peer.IsRelay() && !peer.IsAdversary && !peer.IsInitiallyOffline }
+	if index := slices.IndexFunc(plan.Peers, canServe); index >= 0 && !plan.HasNoDirectory {
+		plan.Peers[index].IsDirectory = true
 	}
 	return nil
 }

@@ -33,7 +33,9 @@ type Plan struct {
 
 // Peer holds the attributes of one peer.
 type Peer struct {
-	Host               roster.Domain
+	Host roster.Domain
+	// IsDirectory marks the honest relay that signs availability bitmaps.
+	IsDirectory        bool
 	IsAdversary        bool
 	IsInitiallyOffline bool
 	IsSlow             bool

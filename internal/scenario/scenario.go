@@ -25,15 +25,17 @@ type Scenario struct {
 	WarmUp       Seconds     `toml:"warm_up_s"`
 	DrainLimit   Seconds     `toml:"drain_limit_s"`
 	// AllowsPending: a broadcast still pending at the drain limit is no violation.
-	AllowsPending bool              `toml:"allow_pending"`
-	Parameters    roster.Parameters `toml:"parameters"`
-	Network       Network           `toml:"network"`
-	Clock         Clock             `toml:"clock"`
-	Offline       Offline           `toml:"offline"`
-	Retention     Retention         `toml:"retention"`
-	Adversary     Adversary         `toml:"adversary"`
-	Phases        []Phase           `toml:"phase"`
-	Faults        []Fault           `toml:"fault"`
+	AllowsPending bool `toml:"allow_pending"`
+	// HasNoDirectory: no peer signs availability bitmaps.
+	HasNoDirectory bool              `toml:"no_directory"`
+	Parameters     roster.Parameters `toml:"parameters"`
+	Network        Network           `toml:"network"`
+	Clock          Clock             `toml:"clock"`
+	Offline        Offline           `toml:"offline"`
+	Retention      Retention         `toml:"retention"`
+	Adversary      Adversary         `toml:"adversary"`
+	Phases         []Phase           `toml:"phase"`
+	Faults         []Fault           `toml:"fault"`
 }
 
 // CipherSuite selects the cryptography of a simulated run.
@@ -165,15 +167,16 @@ type FaultKind string
 
 // The kinds of Fault.
 const (
-	FaultCrash       FaultKind = "crash"
-	FaultKillSender  FaultKind = "kill_sender"
-	FaultHostLoss    FaultKind = "host_loss"
-	FaultRestartAll  FaultKind = "restart_all"
-	FaultPause       FaultKind = "pause"
-	FaultClockStep   FaultKind = "clock_step"
-	FaultFullDisk    FaultKind = "full_disk"
-	FaultPartition   FaultKind = "partition"
-	FaultStaleRoster FaultKind = "stale_roster"
+	FaultCrash         FaultKind = "crash"
+	FaultKillSender    FaultKind = "kill_sender"
+	FaultHostLoss      FaultKind = "host_loss"
+	FaultRestartAll    FaultKind = "restart_all"
+	FaultPause         FaultKind = "pause"
+	FaultClockStep     FaultKind = "clock_step"
+	FaultFullDisk      FaultKind = "full_disk"
+	FaultPartition     FaultKind = "partition"
+	FaultDirectoryLoss FaultKind = "directory_loss"
+	FaultStaleRoster   FaultKind = "stale_roster"
 )
 
 // Disk is the state in which a starting peer finds its disk.

@@ -28,15 +28,16 @@ const (
 
 // faultKeys lists the keys that each kind of fault reads, besides kind, at_s and duration_s.
 var faultKeys = map[FaultKind][]string{
-	FaultCrash:       {"share", "disk", "rollback_s"},
-	FaultKillSender:  {"share", "disk", "until_s", "when"},
-	FaultHostLoss:    {"hosts", "disk", "rollback_s"},
-	FaultRestartAll:  {"disk", "rollback_s"},
-	FaultPause:       {"share"},
-	FaultClockStep:   {"share", "step_s"},
-	FaultFullDisk:    {"share"},
-	FaultPartition:   {"share", "direction"},
-	FaultStaleRoster: {"share"},
+	FaultCrash:         {"share", "disk", "rollback_s"},
+	FaultKillSender:    {"share", "disk", "until_s", "when"},
+	FaultHostLoss:      {"hosts", "disk", "rollback_s"},
+	FaultRestartAll:    {"disk", "rollback_s"},
+	FaultDirectoryLoss: {},
+	FaultPause:         {"share"},
+	FaultClockStep:     {"share", "step_s"},
+	FaultFullDisk:      {"share"},
+	FaultPartition:     {"share", "direction"},
+	FaultStaleRoster:   {"share"},
 }
 
 // validator collects every problem of one document.

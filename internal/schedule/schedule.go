@@ -9,8 +9,6 @@ package schedule
 
 import (
 	"math/bits"
-	"math/rand/v2"
-	"slices"
 
 	"treecast/internal/roster"
 )
@@ -19,8 +17,6 @@ const (
 	epochRoundCount = 64
 	// goldenTurn is 2^64 divided by the golden ratio.
 	goldenTurn = 0x9E3779B97F4A7C15
-	// maxSampleCount bounds the search for a relay that meets the soft constraints.
-	maxSampleCount = 16
 )
 
 // Schedule answers pool queries for one roster. It is not safe for concurrent use.
@@ -80,29 +76,6 @@ func (schedule *Schedule) IsOnDuty(member roster.Index, round uint64, layer int)
 func (schedule *Schedule) GetPoolMember(round uint64, layer, offset int) roster.Index {
 	ringIndex := (schedule.getPoolStart(round, layer) + offset) % schedule.members.RelayCount()
 	return schedule.members.Relay(schedule.order.invert(round/epochRoundCount, ringIndex))
-}
-
-// SampleChildren draws the children of parent uniformly from the pool of layer.
-// It never draws sender. Where the pool allows, it avoids parent and puts
-// siblings in different failure domains.
-func (schedule *Schedule) SampleChildren(random *rand.Rand, round uint64, layer int, sender, parent roster.Index) []roster.Index {
-	children := make([]roster.Index, 0, schedule.members.Parameters.Fanout.ChildCount(layer-1))
-	for sampleCount := 1; len(children) < cap(children); sampleCount++ {
-		candidate := schedule.GetPoolMember(round, layer, random.IntN(schedule.GetPoolSize(layer)))
-		isRepeated := candidate == parent || slices.Contains(children, candidate)
-		if candidate == sender || isRepeated && sampleCount < maxSampleCount ||
-			sampleCount < maxSampleCount/2 && schedule.hasSharedDomain(candidate, children) {
-			continue
-		}
-		children, sampleCount = append(children, candidate), 0
-	}
-	return children
-}
-
-func (schedule *Schedule) hasSharedDomain(candidate roster.Index, siblings []roster.Index) bool {
-	return slices.ContainsFunc(siblings, func(sibling roster.Index) bool {
-		return schedule.members.Member(sibling).Domain == schedule.members.Member(candidate).Domain
-	})
 }
 
 func (schedule *Schedule) getPoolStart(round uint64, layer int) int {

@@ -83,6 +83,9 @@ func (peer *peer) start(state scenario.Disk) {
 		Seed:                deriveSeed(simulation.plan, "node", peer.index, peer.startCount),
 		UploadMbitPerSecond: float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
 	}
+	if simulation.plan.Peers[peer.index].IsDirectory {
+		config.Identity = deriveMemberKeys(simulation.plan, peer.index).Identity
+	}
 	if config.UploadMbitPerSecond == 0 {
 		config.UploadMbitPerSecond = unlimitedUploadMbitPerSecond
 	}

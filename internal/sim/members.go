@@ -20,18 +20,19 @@ func deriveMemberKeys(plan *scenario.Plan, index roster.Index) keys.MemberPrivat
 	return keys.NewMemberPrivate(deriveSeed(plan, "member", index, 0))
 }
 
-// buildRoster signs the plan's roster. The fast cipher suite uses no member key,
-// so its roster has only random identities.
+// buildRoster signs the plan's roster. The fast cipher suite uses no member key
+// but the directory's, so its roster has only random identities.
 func buildRoster(plan *scenario.Plan) (*roster.Roster, error) {
 	members := make([]roster.Member, len(plan.Peers))
 	for index := range roster.Index(len(members)) {
 		member := roster.Member{
-			Keys:    keys.MemberPublic{Identity: deriveSeed(plan, "identity", index, 0)},
-			Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 1),
-			Domain:  plan.Peers[index].Host,
-			IsRelay: plan.Peers[index].IsRelay(),
+			Keys:        keys.MemberPublic{Identity: deriveSeed(plan, "identity", index, 0)},
+			Address:     netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 1),
+			Domain:      plan.Peers[index].Host,
+			IsRelay:     plan.Peers[index].IsRelay(),
+			IsDirectory: plan.Peers[index].IsDirectory,
 		}
-		if plan.CipherSuite == scenario.CipherSuiteReal {
+		if plan.CipherSuite == scenario.CipherSuiteReal || member.IsDirectory {
 			member.Keys = deriveMemberKeys(plan, index).Public()
 		}
 		members[index] = member

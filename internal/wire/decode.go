@@ -42,7 +42,7 @@ type frameReader struct {
 
 func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	frame := &Frame{}
-	parts := reader.readByte("parts", math.MaxUint8)
+	parts := reader.readVarint("parts", allParts)
 	if parts&hasHello != 0 {
 		frame.Hello = &Hello{Salt: message.Salt(reader.readFixed()), CompleteUntil: reader.readTime()}
 	}
@@ -55,6 +55,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			AnnouncedUntil: reader.readTime(),
 			HopSuccess:     reader.readByte("hop success", math.MaxUint8),
 			IsCaughtUp:     reader.readByte("caught-up flag", 1) == 1,
+			BitmapSerial:   reader.readVarint("bitmap serial", maxPosition),
 		}
 	}
 	shortIDLimit := uint64(MaxAnnouncedCount)
@@ -81,21 +82,31 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	frame.Answers = readList(reader, parts&hasAnswers, "answer count", MaxQueryCount, func() Answer {
 		return Answer{Presence: Presence(reader.readByte("presence", byte(PresenceLogged))), Position: reader.readPosition()}
 	})
+	frame.IsBitmapRequested = parts&hasBitmapRequest != 0
+	if parts&hasBitmap != 0 {
+		frame.Bitmap = bytes.Clone(reader.readBytes(reader.readCount("bitmap size", MaxBitmapSize)))
+	}
 	return frame
 }
 
-func readList[Item any](reader *frameReader, partBit byte, name string, maxCount uint64, readItem func() Item) []Item {
+func readList[Item any](reader *frameReader, partBit uint64, name string, maxCount uint64, readItem func() Item) []Item {
 	if partBit == 0 {
 		return nil
 	}
-	items := make([]Item, reader.readVarint(name, maxCount))
-	if len(items) == 0 {
-		reader.fail(fmt.Errorf("%s is 0 in a part that is marked present", name))
-	}
+	items := make([]Item, reader.readCount(name, maxCount))
 	for index := range items {
 		items[index] = readItem()
 	}
 	return items
+}
+
+// readCount reads the length of a part that is marked present.
+func (reader *frameReader) readCount(name string, maxCount uint64) int {
+	count := reader.readVarint(name, maxCount)
+	if count == 0 {
+		reader.fail(fmt.Errorf("%s is 0 in a part that is marked present", name))
+	}
+	return int(count)
 }
 
 func (reader *frameReader) readBody(network keys.NetworkID) *message.Message {

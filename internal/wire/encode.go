@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-// The first byte of a frame has one bit for each part that is present.
+// A frame starts with a varint that has one bit for each part that is present.
 const (
 	hasHello = 1 << iota
 	hasRange
@@ -15,6 +15,9 @@ const (
 	hasBodies
 	hasQueries
 	hasAnswers
+	hasBitmapRequest
+	hasBitmap
+	allParts = 1<<iota - 1
 )
 
 // AppendFrame appends the encoding of frame to encoded.
@@ -39,16 +42,17 @@ type frameWriter struct {
 }
 
 func (writer *frameWriter) writeFrame(frame *Frame) {
-	var parts byte
+	var parts uint64
 	for bit, isPresent := range [...]bool{
 		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
+		frame.IsBitmapRequested, len(frame.Bitmap) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
 		}
 	}
-	writer.writeByte(parts)
+	writer.writeVarint(parts)
 	if hello := frame.Hello; hello != nil {
 		writer.writeFixed(uint64(hello.Salt))
 		writer.writeFixed(uint64(hello.CompleteUntil))
@@ -62,6 +66,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeFixed(uint64(status.AnnouncedUntil))
 		writer.writeByte(status.HopSuccess)
 		writer.writeBool(status.IsCaughtUp)
+		writer.writeVarint(status.BitmapSerial)
 	}
 	writer.writeCount(len(frame.Runs))
 	for _, run := range frame.Runs {
@@ -98,6 +103,8 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeByte(byte(answer.Presence))
 		writer.writeVarint(answer.Position)
 	}
+	writer.writeCount(len(frame.Bitmap))
+	writer.writeBytes(frame.Bitmap)
 }
 
 // writeCount writes the length of a list. An empty list is an absent part.

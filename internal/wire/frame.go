@@ -14,13 +14,15 @@ const Version = 1
 
 // Limits on one Frame. ParseFrame enforces them.
 const (
-	MaxFrameSize = 256 << 10
+	MaxFrameSize = 448 << 10
 	// MaxAnnouncedCount bounds the runs, and the short IDs of all runs together.
 	MaxAnnouncedCount = 4096
 	// MaxRequestCount bounds Requests, and also Bodies.
 	MaxRequestCount = 48
 	// MaxQueryCount bounds Queries, and also Answers.
 	MaxQueryCount = 64
+	// MaxBitmapSize holds one bit for each member of the largest roster.
+	MaxBitmapSize = 129 << 10
 )
 
 // LinkID identifies one gossip connection. The driver assigns it and never
@@ -60,6 +62,10 @@ type Frame struct {
 	Queries []message.Fingerprint
 	// Answers answer Queries in order.
 	Answers []Answer
+	// IsBitmapRequested asks for the availability bitmap, and Bitmap is the answer,
+	// not yet verified.
+	IsBitmapRequested bool
+	Bitmap            []byte
 }
 
 // Hello tells a neighbor how and from when to announce.
@@ -89,6 +95,8 @@ type Status struct {
 	HopSuccess uint8
 	// IsCaughtUp: the sender believes that its own log is complete.
 	IsCaughtUp bool
+	// BitmapSerial identifies the sender's availability bitmap, or is 0.
+	BitmapSerial uint64
 }
 
 // Run announces messages of one hour at consecutive positions from First.

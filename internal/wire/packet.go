@@ -21,6 +21,8 @@ type Packet struct {
 	Cell       *Cell
 	Probe      *Probe
 	ProbeReply *ProbeReply
+	// IsHeartbeat tells the directory that the packet's sender is online.
+	IsHeartbeat bool
 }
 
 // Cell is one hop of a relay tree.
@@ -46,6 +48,7 @@ const (
 	kindCell byte = iota + 1
 	kindProbe
 	kindProbeReply
+	kindHeartbeat
 
 	cellPrefixSize = 1 + 8 + 1
 	// A probe is padded to the size of its reply, so a replayed one amplifies nothing.
@@ -57,6 +60,9 @@ func (packet Packet) Size() int {
 	if packet.Cell != nil {
 		return cellPrefixSize + len(packet.Cell.Header) + len(packet.Cell.Body)
 	}
+	if packet.IsHeartbeat {
+		return 1
+	}
 	return probeSize
 }
 
@@ -66,6 +72,8 @@ func AppendPacket(encoded []byte, packet Packet) []byte {
 	case packet.Cell != nil:
 		encoded = binary.BigEndian.AppendUint64(append(encoded, kindCell), packet.Cell.Round)
 		return append(append(append(encoded, packet.Cell.Layer), packet.Cell.Header...), packet.Cell.Body...)
+	case packet.IsHeartbeat:
+		return append(encoded, kindHeartbeat)
 	case packet.Probe != nil:
 		return appendProbe(encoded, kindProbe, ProbeReply{Nonce: packet.Probe.Nonce})
 	default:
@@ -90,6 +98,8 @@ func ParsePacket(encoded []byte) (Packet, error) {
 			Header: encoded[cellPrefixSize : size-CellBodySize],
 			Body:   encoded[size-CellBodySize:],
 		}}, nil
+	case size == 1 && encoded[0] == kindHeartbeat:
+		return Packet{IsHeartbeat: true}, nil
 	case size == probeSize:
 		fields := ProbeReply{Nonce: binary.BigEndian.Uint64(encoded[1:]), Time: clock.Instant{
 			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
@@ -102,5 +112,5 @@ func ParsePacket(encoded []byte) (Packet, error) {
 			return Packet{Probe: &Probe{Nonce: fields.Nonce}}, nil
 		}
 	}
-	return Packet{}, fmt.Errorf("packet of %d bytes is not a cell, a probe or a probe reply", len(encoded))
+	return Packet{}, fmt.Errorf("packet of %d bytes is not a cell, a probe, a probe reply or a heartbeat", len(encoded))
 }
