@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"time"
 
 	"treecast/internal/adversary"
@@ -9,6 +10,23 @@ import (
 	"treecast/internal/scenario"
 	"treecast/internal/sim"
 )
+
+// behaviorFlags replace keys of the scenario's [adversary] table.
+type behaviorFlags struct {
+	Behavior        string  `placeholder:"NAME" help:"The colluders' behavior, instead of adversary.behavior."`
+	BehaviorDelayMs *uint16 `placeholder:"MS" help:"Instead of adversary.delay_ms."`
+	BehaviorCount   *uint8  `placeholder:"N" help:"Instead of adversary.count."`
+}
+
+func (flags *behaviorFlags) overrideAdversary(settings *scenario.Adversary) {
+	settings.Behavior = cmp.Or(flags.Behavior, settings.Behavior)
+	if flags.BehaviorDelayMs != nil {
+		settings.Delay = scenario.Milliseconds(*flags.BehaviorDelayMs)
+	}
+	if flags.BehaviorCount != nil {
+		settings.Count = int(*flags.BehaviorCount)
+	}
+}
 
 // newSimulatedAdversaryConfig returns the adversary of plan on the simulator's clock.
 func newSimulatedAdversaryConfig(plan *scenario.Plan) adversary.Config {

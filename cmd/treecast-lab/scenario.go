@@ -16,6 +16,7 @@ var errBrokenPromise = errors.New("a promise was broken")
 
 // scenarioFlags are the arguments that sim and run share.
 type scenarioFlags struct {
+	behaviorFlags
 	Scenario  string  `arg:"" help:"Scenario file (TOML)."`
 	Peers     *int    `placeholder:"N" help:"Number of peers, instead of the scenario's."`
 	Seed      *uint64 `placeholder:"S" help:"Seed, instead of the scenario's."`
@@ -37,6 +38,7 @@ func (flags *scenarioFlags) loadPlan() (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	flags.overrideAdversary(&loaded.Adversary)
 	if flags.Report != "" {
 		// A bad path must not be discovered only after a long run.
 		if err := os.MkdirAll(filepath.Dir(flags.Report), 0o750); err != nil {

@@ -82,11 +82,15 @@ func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Co
 	}
 	colluder := &Colluder{
 		Core: core, Adversary: adversary, Node: config,
-		Random: rand.New(rand.NewChaCha8(sha256.Sum256(append([]byte("adversary"), config.Seed[:]...)))),
-		links:  map[wire.LinkID]*Link{}, behavior: Honest{},
+		Random:   rand.New(rand.NewChaCha8(deriveSeed("adversary", config.Seed))),
+		behavior: Honest{},
 	}
 	if adversary.NewObserver != nil {
 		colluder.observer = adversary.NewObserver(colluder)
 	}
 	return colluder
+}
+
+func deriveSeed(purpose string, nodeSeed [32]byte) [32]byte {
+	return sha256.Sum256(append([]byte(purpose), nodeSeed[:]...))
 }

@@ -13,6 +13,14 @@ import (
 var behaviors = map[string]func(colluder *Colluder) Behavior{
 	scenario.BehaviorRelay: func(*Colluder) Behavior { return Honest{} },
 	scenario.BehaviorDrop:  newDropper,
+	"silent":               func(*Colluder) Behavior { return silent{} },
+	"delay":                newDelayer,
+	"tag":                  newTagger,
+	"replay":               newReplayer,
+	"stall":                newStaller,
+	"download":             newDownloader,
+	"lie":                  newLiar,
+	"forge":                newForger,
 }
 
 // Behavior is how one colluder deviates from the protocol.

@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"treecast/internal/clock"
 	"treecast/internal/node"
@@ -25,13 +26,29 @@ type Colluder struct {
 	behavior   Behavior
 	hasStarted bool
 	now        clock.Local // of the latest event
-	links      map[wire.LinkID]*Link
+	links      []*Link     // in the order of opening
 	// actions is the result of TakeActions, kept here to avoid an allocation per event.
 	actions node.Actions
 }
 
 // GetLink returns an open link, or nil.
-func (colluder *Colluder) GetLink(id wire.LinkID) *Link { return colluder.links[id] }
+func (colluder *Colluder) GetLink(id wire.LinkID) *Link {
+	for _, link := range colluder.links {
+		if link.ID == id {
+			return link
+		}
+	}
+	return nil
+}
+
+func (colluder *Colluder) removeLink(id wire.LinkID) {
+	colluder.links = slices.DeleteFunc(colluder.links, func(link *Link) bool { return link.ID == id })
+}
+
+// isSelected returns true with adversary.probability.
+func (colluder *Colluder) isSelected() bool {
+	return colluder.Random.Float64() < colluder.Adversary.Settings.Probability
+}
 
 // advanceTime starts the behavior with the first event from adversary.start_s on.
 func (colluder *Colluder) advanceTime(now clock.Local) {
@@ -73,21 +90,21 @@ func (colluder *Colluder) HandleLinkUp(now clock.Local, id wire.LinkID, peer ros
 	if colluder.observer != nil {
 		colluder.observer.ObserveLinkUp(now, id, peer, isOutbound)
 	}
-	colluder.links[id] = &Link{ID: id, Peer: peer, IsOutbound: isOutbound}
+	colluder.links = append(colluder.links, &Link{ID: id, Peer: peer, IsOutbound: isOutbound})
 	colluder.Core.HandleLinkUp(now, id, peer, isOutbound)
 }
 
 // HandleFrame implements node.Core.
 func (colluder *Colluder) HandleFrame(now clock.Local, id wire.LinkID, frame *wire.Frame) {
 	colluder.advanceTime(now)
-	link := colluder.links[id]
+	link := colluder.GetLink(id)
 	if link == nil {
 		return
 	}
 	if colluder.observer != nil {
 		colluder.observer.ObserveFrame(now, id, frame)
 	}
-	link.NeighborAnnounced.advance(frame)
+	link.recordReceived(frame)
 	if frame = colluder.behavior.RewriteReceivedFrame(now, link, frame); frame != nil {
 		colluder.Core.HandleFrame(now, id, frame)
 	}
@@ -99,7 +116,7 @@ func (colluder *Colluder) HandleLinkDown(now clock.Local, id wire.LinkID) {
 	if colluder.observer != nil {
 		colluder.observer.ObserveLinkDown(now, id)
 	}
-	delete(colluder.links, id)
+	colluder.removeLink(id)
 	colluder.Core.HandleLinkDown(now, id)
 }
 
@@ -111,13 +128,18 @@ func (colluder *Colluder) TakeActions() node.Actions {
 		colluder.observer.ObserveActions(colluder.now, *actions)
 	}
 	for _, outgoing := range actions.Frames {
-		if link := colluder.links[outgoing.Link]; link != nil {
+		if link := colluder.GetLink(outgoing.Link); link != nil {
 			link.CoreAnnounced.advance(outgoing.Frame)
 		}
 	}
 	colluder.behavior.RewriteActions(colluder.now, actions)
+	for _, outgoing := range actions.Frames {
+		if link := colluder.GetLink(outgoing.Link); link != nil {
+			link.recordSent(outgoing.Frame)
+		}
+	}
 	for _, id := range actions.Closes {
-		delete(colluder.links, id)
+		colluder.removeLink(id)
 	}
 	return *actions
 }
@@ -126,7 +148,7 @@ func (colluder *Colluder) TakeActions() node.Actions {
 // edits. rewrite must copy a part before it changes it.
 func (colluder *Colluder) RewriteSentFrames(actions *node.Actions, rewrite func(link *Link, frame *wire.Frame)) {
 	for index, outgoing := range actions.Frames {
-		if link := colluder.links[outgoing.Link]; link != nil {
+		if link := colluder.GetLink(outgoing.Link); link != nil {
 			copied := *outgoing.Frame
 			rewrite(link, &copied)
 			actions.Frames[index].Frame = &copied

@@ -9,9 +9,10 @@ import (
 	"treecast/internal/wire"
 )
 
-// withholder downloads and acknowledges, but announces and serves nothing. What its
-// core releases as a leaf therefore stays in its own log.
-type withholder struct {
+// linkKeeper acknowledges all of the core's announcements in the neighbors' names.
+// Behaviors that withhold announcements embed it, because the core would otherwise
+// close its links as stalled.
+type linkKeeper struct {
 	Honest
 	colluder *Colluder
 	// frame and status back the result of RewriteReceivedFrame, which the core does
@@ -20,35 +21,32 @@ type withholder struct {
 	status wire.Status
 }
 
-// RewriteReceivedFrame acknowledges the withheld announcements in the neighbor's
-// name. The core would otherwise close the link as stalled.
-func (behavior *withholder) RewriteReceivedFrame(_ clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
-	if frame.Status == nil {
-		return frame
+// RewriteReceivedFrame returns a copy, which the caller may edit further.
+func (behavior *linkKeeper) RewriteReceivedFrame(_ clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
+	behavior.frame = *frame
+	if frame.Status != nil {
+		behavior.status = *frame.Status
+		behavior.frame.Status, behavior.status.Settled = &behavior.status, link.CoreAnnounced
 	}
-	behavior.frame, behavior.status = *frame, *frame.Status
-	behavior.frame.Status, behavior.status.Settled = &behavior.status, link.CoreAnnounced
 	return &behavior.frame
 }
 
-func (behavior *withholder) RewriteActions(_ clock.Local, actions *node.Actions) {
-	behavior.colluder.RewriteSentFrames(actions, withholdMessages)
-}
-
 // withholdMessages removes the announcements, and answers every request and query
-// negatively, which keeps the link within the protocol.
+// negatively, which keeps the link within the protocol. What the core releases as a
+// leaf therefore stays in its own log.
 func withholdMessages(_ *Link, frame *wire.Frame) {
 	frame.Runs = nil
 	frame.Bodies = make([]*message.Message, len(frame.Bodies))
 	frame.Answers = make([]wire.Answer, len(frame.Answers))
 }
 
-// dropper is a withholder that forwards no cell either.
-type dropper struct{ withholder }
+// dropper passes on neither cells nor messages. Its core still peels and downloads,
+// so an Observer sees as much as at a colluder that relays.
+type dropper struct{ linkKeeper }
 
-func newDropper(colluder *Colluder) Behavior { return &dropper{withholder{colluder: colluder}} }
+func newDropper(colluder *Colluder) Behavior { return &dropper{linkKeeper{colluder: colluder}} }
 
-func (behavior *dropper) RewriteActions(now clock.Local, actions *node.Actions) {
+func (behavior *dropper) RewriteActions(_ clock.Local, actions *node.Actions) {
 	actions.Packets = slices.DeleteFunc(actions.Packets, IsForwardedCell)
-	behavior.withholder.RewriteActions(now, actions)
+	behavior.colluder.RewriteSentFrames(actions, withholdMessages)
 }

@@ -13,6 +13,26 @@ type Link struct {
 	// CoreAnnounced is how far the wrapped core believes that it has announced, and
 	// NeighborAnnounced how far the neighbor has.
 	CoreAnnounced, NeighborAnnounced Positions
+
+	// announced is how far the neighbor has been told.
+	announced Positions
+	// neighborHello is nil until the neighbor's first frame.
+	neighborHello *wire.Hello
+	// unansweredCount is the requests sent whose bodies have not arrived.
+	unansweredCount int
+}
+
+func (link *Link) recordReceived(frame *wire.Frame) {
+	if frame.Hello != nil {
+		link.neighborHello = frame.Hello
+	}
+	link.NeighborAnnounced.advance(frame)
+	link.unansweredCount -= len(frame.Bodies)
+}
+
+func (link *Link) recordSent(frame *wire.Frame) {
+	link.announced.advance(frame)
+	link.unansweredCount += len(frame.Requests)
 }
 
 // Positions holds, for each stream, the position after the last announced one.

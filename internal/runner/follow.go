@@ -10,6 +10,7 @@ import (
 	"treecast/client"
 	"treecast/internal/checker"
 	"treecast/internal/message"
+	"treecast/internal/scenario"
 )
 
 // knownMessage is the first delivery of an ID, which the checker has verified.
@@ -34,7 +35,7 @@ func (run *runner) followLog(ctx context.Context, target *peer) {
 func (run *runner) recordEntry(recorder *checker.Recorder, at time.Duration, entry client.Entry) error {
 	if entry.Gap == nil {
 		resolved, err := run.resolveEntry(entry)
-		if err == nil {
+		if resolved != nil {
 			recorder.RecordDelivery(at, resolved)
 		}
 		return err
@@ -55,6 +56,7 @@ func (run *runner) recordEntry(recorder *checker.Recorder, at time.Duration, ent
 	return nil
 }
 
+// resolveEntry returns nil for a colluder's own broadcast.
 func (run *runner) resolveEntry(entry client.Entry) (*checker.Message, error) {
 	if value, exists := run.knownMessages.Load(entry.ID); exists {
 		known := value.(*knownMessage)
@@ -63,7 +65,7 @@ func (run *runner) resolveEntry(entry client.Entry) (*checker.Message, error) {
 		}
 	}
 	id, tag, err := parseIdentity(entry.ID, entry.Tag)
-	if err != nil {
+	if err != nil || scenario.IsColluderPayload(tag, entry.Payload) {
 		return nil, err
 	}
 	resolved := run.checker.Resolve(id, tag, entry.Sequence, entry.Payload)

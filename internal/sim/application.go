@@ -139,7 +139,9 @@ func (peer *peer) readLog() {
 	}
 	for ; client.cursor < log.SyncedEnd(); client.cursor++ {
 		if delivered := log.ReadMessage(client.cursor); delivered != nil {
-			peer.recorder.RecordDelivery(peer.now, peer.resolveMessage(delivered))
+			if !scenario.IsColluderPayload(delivered.Tag(), delivered.Payload()) {
+				peer.recorder.RecordDelivery(peer.now, peer.resolveMessage(delivered))
+			}
 		} else if gap, isGap := log.ReadGap(client.cursor); isGap {
 			peer.recordGap(gap)
 		}
