@@ -78,7 +78,7 @@ func TestReaderResumesByCursorAcrossKill(t *testing.T) {
 	expected.storeTips(ctx, t, sender, newTip("story", "one"), newTip("story", "two"))
 	messages := []client.Entry{<-streamed, <-streamed}
 	cluster.KillNode(1)
-	expected.broadcastTips(ctx, t, sender, newTip("story", "three"), newTip("story", "four"))
+	expected.broadcastTips(ctx, t, sender, newTip("story", "three"), newTip("", "four"))
 	restartNode(ctx, t, cluster, 1)
 	messages = append(messages, <-streamed, <-streamed)
 	checkNoError(t, devnet.CheckDeliveries(messages, expected))

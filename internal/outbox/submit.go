@@ -14,7 +14,7 @@ import (
 const (
 	// maxQueueRoundCount is the rounds of attempts that may wait for a tree. More
 	// would admit more from a busy desk, and make its broadcasts later.
-	maxQueueRoundCount = 12
+	maxQueueRoundCount = 9
 	// The pending broadcasts are bounded per tree and round, and in total.
 	maxPendingPerTree = 64
 	maxPendingCount   = 2048

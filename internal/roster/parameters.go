@@ -74,21 +74,21 @@ type Scalars struct {
 // NewDefaultParameters returns the defaults for a network of memberCount members.
 func NewDefaultParameters(memberCount int) Parameters {
 	parameters := Parameters{
-		Fanout: shape.Fanout{2, 1, 1, 1, 2, 2},
+		Fanout: shape.Fanout{3, 1, 1, 1, 1, 2},
 		Scalars: Scalars{
 			TreesPerRound:        1,
-			BatchSize:            64,
+			BatchSize:            128,
 			MinPoolSize:          24,
 			RoundMs:              1000,
-			SlotMs:               400,
-			BranchSlotMs:         300,
+			SlotMs:               550,
+			BranchSlotMs:         350,
 			GuardMs:              150,
 			ParityFragments:      1,
-			MaxBurstSize:         4,
+			MaxBurstSize:         3,
 			RetryDelayMs:         4000,
 			AcceptDelayMs:        7000,
 			MaxBroadcastRate:     500,
-			MaxChannelLength:     8,
+			MaxChannelLength:     3,
 			MessageLifetimeHours: 24,
 			FaultBound:           0.35,
 		},

@@ -89,8 +89,8 @@ func TestRealCipherSuiteKeepsThePromises(t *testing.T) {
 	t.Parallel()
 	report := runPlan(t, parsePlan(t, "peers = 16\nwarm_up_s = 5\n[[phase]]\nduration_s = 4\nrate = 3"), Options{}).Report
 	assertPromisesHold(t, report)
-	if report.SenderCopiesMax == nil || *report.SenderCopiesMax != 2 || report.RelayLoadMaxOverMean == nil || report.IngressRatio == nil {
-		t.Errorf("expected 2 copies per attempt, a relay load and an ingress ratio:\n%s", report.FormatSummary())
+	if report.SenderCopiesMax == nil || *report.SenderCopiesMax != 3 || report.RelayLoadMaxOverMean == nil || report.IngressRatio == nil {
+		t.Errorf("expected 3 copies per attempt, a relay load and an ingress ratio:\n%s", report.FormatSummary())
 	}
 }
 
