@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"treecast/client"
 )
 
@@ -24,10 +22,9 @@ const receiptPathPrefix = "/v1/broadcasts/"
 
 // handler never logs or counts requests, because that would mark a sender.
 type handler struct {
-	tokenDigest    [sha256.Size]byte
-	backend        Backend
-	log            LogReader
-	processMetrics prometheus.Gatherer
+	tokenDigest [sha256.Size]byte
+	backend     Backend
+	log         LogReader
 }
 
 // route is one endpoint. serve returns an error only if it has written nothing.
@@ -39,7 +36,7 @@ type route struct {
 
 // NewHandler returns the API of one node. Every request must present token.
 func NewHandler(token string, backend Backend, log LogReader) http.Handler {
-	return &handler{tokenDigest: sha256.Sum256([]byte(token)), backend: backend, log: log, processMetrics: newProcessRegistry()}
+	return &handler{tokenDigest: sha256.Sum256([]byte(token)), backend: backend, log: log}
 }
 
 func (handler *handler) findRoute(path string) (route, bool) {

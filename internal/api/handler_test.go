@@ -189,7 +189,10 @@ func TestMetricsDoNotMarkASender(t *testing.T) {
 		return strings.Join(lines, "")
 	}
 	before := readNodeMetrics()
-	for _, expected := range []string{"treecast_ready 1\n", "treecast_trees_emitted_total 7\n", "treecast_transport_datagrams_dropped_total 3\n"} {
+	for _, expected := range []string{
+		"# TYPE treecast_ready gauge\ntreecast_ready 1\n",
+		"treecast_trees_emitted_total 7\n", "treecast_transport_datagrams_dropped_total 3\n",
+	} {
 		if !strings.Contains(before, expected) {
 			t.Errorf("metrics lack %q:\n%s", expected, before)
 		}

@@ -1,18 +1,27 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"strconv"
+	"strings"
 )
 
-func newProcessRegistry() *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return registry
+// metricType is a type of the Prometheus text format.
+type metricType string
+
+const (
+	typeGauge   metricType = "gauge"
+	typeCounter metricType = "counter"
+)
+
+var helpEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`)
+
+// appendMetric appends one sample without labels in the Prometheus text format.
+func appendMetric(buffer []byte, valueType metricType, name, help string, value float64) []byte {
+	return fmt.Appendf(buffer, "# HELP %[1]s %[2]s\n# TYPE %[1]s %[3]s\n%[1]s %[4]s\n",
+		name, helpEscaper.Replace(help), valueType, strconv.FormatFloat(value, 'g', -1, 64))
 }
 
 func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
@@ -20,36 +29,22 @@ func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	snapshot := prometheus.NewRegistry()
-	if err := snapshot.Register(statusCollector(status)); err != nil {
-		return err
-	}
-	extendWriteDeadline(writer)
-	options := promhttp.HandlerOpts{DisableCompression: true}
-	promhttp.HandlerFor(prometheus.Gatherers{handler.processMetrics, snapshot}, options).ServeHTTP(writer, request)
+	writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	writeBatch(writer, appendStatusMetrics(appendProcessMetrics(nil), status))
 	return nil
 }
 
-// statusCollector exports one Status. It omits PendingCount: metrics are stored
-// elsewhere for a long time, and must not show that this node has sent something.
-type statusCollector Status
-
-func (collector statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	prometheus.DescribeByCollect(collector, descriptions)
-}
-
-func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
-	emitMetric := func(valueType prometheus.ValueType, name, help string, value float64) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("treecast_"+name, help, nil, nil), valueType, value)
-	}
-	status := convertStatus(Status(collector))
+// appendStatusMetrics omits PendingCount: metrics are stored elsewhere for a long
+// time, and must not show that this node has sent something.
+func appendStatusMetrics(buffer []byte, health Status) []byte {
+	status := convertStatus(health)
 	for _, gauge := range []struct {
 		name, help string
 		value      float64
 	}{
 		{"ready", "1 if the node takes submissions.", convertBool(status.IsReady)},
 		{"catching_up", "1 while the log is behind the network.", convertBool(status.IsCatchingUp)},
-		{"storage_failed", "1 if the latest write to the data directory failed.", convertBool(collector.StoreError != nil)},
+		{"storage_failed", "1 if the latest write to the data directory failed.", convertBool(health.StoreError != nil)},
 		{"members", "Members in the roster.", float64(status.MemberCount)},
 		{"roster_serial", "Serial number of the roster.", float64(status.RosterSerial)},
 		{"clock_offset_seconds", "Network time minus local time.", status.ClockOffsetSeconds},
@@ -61,11 +56,12 @@ func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"network_broadcasts_per_second", "Recent broadcast rate of the whole network.", status.BroadcastRate},
 		{"admission_ratio", "Share of submissions that is admitted at the current load.", status.AdmissionProbability},
 	} {
-		emitMetric(prometheus.GaugeValue, gauge.name, gauge.help, gauge.value)
+		buffer = appendMetric(buffer, typeGauge, "treecast_"+gauge.name, gauge.help, gauge.value)
 	}
-	for _, count := range listCounters(Status(collector)) {
-		emitMetric(prometheus.CounterValue, count.Name+"_total", count.Help, float64(count.Value))
+	for _, count := range listCounters(health) {
+		buffer = appendMetric(buffer, typeCounter, "treecast_"+count.Name+"_total", count.Help, float64(count.Value))
 	}
+	return buffer
 }
 
 func convertBool(isTrue bool) float64 {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package api
+
+func appendProcessMetrics(buffer []byte) []byte { return buffer }
