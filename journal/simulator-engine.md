@@ -1,0 +1,62 @@
+# The simulator's engine
+
+## Problem
+
+`peak.toml` has 50,000 peers at 200 broadcasts/s. It must take at most 10 s of wall time per simulated second and 64 GiB
+on 32 cores, and give the same report on any number of cores. Among the 35,000 honest online peers we measured, per
+simulated second, 7 million deliveries, 5.7 million frames and 1.1 million packets. Ten seconds on 32 cores is about 30 µs
+per delivery at all peers. The peers' live state is 10 to 15 GiB, so every visit to a peer starts with a cold cache.
+
+## Design
+
+The alternatives in this section were rejected by reasoning and not built.
+
+- **Conservative windows.** One global event queue is serial. Optimistic execution needs a core that can roll back. With
+  a least one-way delay of 15 ms there are 67 barriers per simulated second, and each window holds some 100,000 events.
+- **Order by (time, origin, origin's event count),** with a random generator per peer. Shards and workers then cannot
+  affect a result. The 5,000-peer run gave the same summary on 2 and on 32 cores, and a test compares 1, 2 and 5 workers.
+- **One bucket per shard and window,** not a heap per peer. Storing an event is an append that does not touch the peer.
+  A bucket is chained by peer when its window starts, and each peer's few events are sorted and run together.
+- **TCP without events per segment.** A frame's arrival is computed when it enters the uplink. Only a saturated uplink
+  uses timers and per-link backlogs. The price is that there is no congestion window. By the Mathis formula a link with
+  a 160 ms round trip and 0.5% loss carries about 1.25 Mbit/s, so the simulator is optimistic about catch-up and about
+  any design that pulls most bodies over a few links.
+- **Fast cipher.** AES-GCM with the recipient in the associated data. One key per recipient would add 50,000 key
+  schedules that are never in the cache. A header in clear text would let a colluder read the whole subtree.
+- **The memory log** stores a message pointer and an append time per entry, and a 4-byte index slot that holds the
+  position and spare hash bits: 21 to 27 bytes per entry.
+
+## Measurements
+
+All are of `peak.toml` with `duration_s = 8` and no drain, which is 20 simulated seconds, on a 32-core AMD EPYC virtual
+machine. These are single profiled runs while other work shared the machine, so compare CPU time and shares only.
+
+| Change | CPU, user + system | Effect by itself | Kept |
+|---|---|---|---|
+| First version | 1,265 + 621 s | | |
+| Huge pages for the heap | 1,069 + 80 s | AES-CTR fell from 467 s to 32 s | Yes |
+| `GOGC=200` under the soft limit | 941 + 132 s with the next two | Background marking fell from 9.3% to 4.2%; peak memory rose from 20 to 27 GiB | Yes |
+| Each link caches its delay | | The delay lookup fell from 1.9% to 0.5% | Yes |
+| A ring of the last 512 keys in each log | | `Find` fell from 7.5% to 7.1%, and appending rose from 0.9% to 1.2% | No |
+
+The first profile blamed AES-CTR for a quarter of all time. It was page faults: that code is the first to touch each new
+cell body. The Go runtime does not ask for huge pages, and the kernel was in `madvise` mode. Allocating the expected heap
+once, advising it and freeing it untouched marks the address range for good.
+
+The ring of keys was a wrong guess: we expected reading the shared message, to confirm a match, to be the avoidable cost.
+But the ring is as cold as the rest of the peer, and the miss on the index slot, 4% of all time, stays either way.
+
+The three kept changes together, alternately on an idle machine:
+
+| | Wall time of three runs | CPU time |
+|---|---|---|
+| Before | 66.8, 60.5, 53.0 s | 1,511, 1,383, 1,313 s |
+| After | 35.9, 31.8, 30.7 s | 970, 890, 860 s |
+
+## What remains
+
+In the profile with huge pages, the core's `HandleFrame` took 33%, `Tick` 24% and `HandlePacket` 13%; within those, SHA-256
+of cell bodies took 7% and `Find` 7.5%. Moving events between workers took 5%, and carrying out actions 10% including half
+of that. So the engine alone cannot give another factor of two. A barrier waits for the slowest worker, so on an
+oversubscribed machine a simulated second took up to 30 s; `--workers` below the number of free cores should avoid that,
+which we did not measure.
