@@ -21,6 +21,8 @@ func TestBadInputExitsWith2(t *testing.T) {
 		{"run", smoke, "--fanout", "2,x"},
 		{"run", smoke, "--treecast", missing},
 		{"run", "../../scenarios/peak.toml"},
+		{"sim", smoke, "--behavior", "unknown"},
+		{"sim", smoke, "--defect", "unknown"},
 	} {
 		if code := runCommandLine(arguments); code != exitBadInput {
 			t.Errorf("%q exited with %d; expected %d", arguments, code, exitBadInput)

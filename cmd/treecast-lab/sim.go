@@ -26,6 +26,7 @@ type simCommand struct {
 	scenarioFlags
 	Workers    uint16 `placeholder:"N" help:"Number of worker threads; the default is one per core. It does not change the report."`
 	Counters   bool   `help:"Also print the honest nodes' counters and traffic."`
+	Defect     string `placeholder:"NAME" help:"Break every fourth node in this way, to see the checker report it."`
 	CPUProfile string `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile to this file."`
 }
 
@@ -42,6 +43,10 @@ func (command *simCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	wrapCore, err := addDefect(command.Defect, coalition.WrapCore)
+	if err != nil {
+		return err
+	}
 	configureHeap(int64(plan.PeerCount) * memoryPerPeer)
 	if command.CPUProfile != "" {
 		profile, err := os.Create(command.CPUProfile)
@@ -54,7 +59,7 @@ func (command *simCommand) Run(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	result, err := sim.Run(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr, WrapCore: coalition.WrapCore})
+	result, err := sim.Run(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr, WrapCore: wrapCore})
 	if err != nil {
 		return err
 	}
