@@ -26,6 +26,8 @@ type commands struct {
 	Plan  planCommand  `cmd:"" help:"Search shapes, batch sizes and burst sizes, and recommend one."`
 	Sim   simCommand   `cmd:"" help:"Simulate a scenario."`
 	Run   runCommand   `cmd:"" help:"Run a scenario on real node processes on loopback."`
+
+	Colluder colluderCommand `cmd:"" hidden:"" help:"Run one colluding node. The run command starts it."`
 }
 
 func main() { os.Exit(runCommandLine(os.Args[1:])) }

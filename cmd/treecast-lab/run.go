@@ -44,6 +44,9 @@ func (command *runCommand) Run(ctx context.Context) error {
 		}
 		defer os.RemoveAll(options.Directory)
 	}
+	if err := addColluders(plan, &options); err != nil {
+		return err
+	}
 	notApplied := runner.ListNotApplied(plan, options)
 	if command.ExportDir != "" {
 		notApplied = append(notApplied, "--export-dir")

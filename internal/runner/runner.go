@@ -33,6 +33,10 @@ type Options struct {
 	// NewAdversaryCommand runs an adversarial peer. If it is nil, such peers run
 	// Executable, and the report lists adversary.behavior as not applied.
 	NewAdversaryCommand devnet.CommandFunc
+	// BeforeStart, if not nil, is called once Directory exists, before any node starts.
+	BeforeStart func() error
+	// AfterWarmUp, if not nil, receives the wall time from which the plan's times count.
+	AfterWarmUp func(origin time.Time) error
 	// Directory receives the keys, configurations, logs and data of all nodes.
 	Directory string
 	Progress  io.Writer
@@ -69,6 +73,11 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*checker.Re
 		return nil, err
 	}
 	defer network.Close()
+	if options.BeforeStart != nil {
+		if err := options.BeforeStart(); err != nil {
+			return nil, err
+		}
+	}
 	run := newRunner(plan, options, network)
 	defer run.forEachPeer(func(target *peer) {
 		target.controlMutex.Lock()
@@ -77,6 +86,11 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*checker.Re
 	})
 	if err := run.warmUp(ctx); err != nil {
 		return nil, err
+	}
+	if options.AfterWarmUp != nil {
+		if err := options.AfterWarmUp(run.origin); err != nil {
+			return nil, err
+		}
 	}
 	end, err := run.runLoad(ctx)
 	if err != nil {
@@ -105,7 +119,7 @@ func newRunner(plan *scenario.Plan, options Options, network *devnet.Network) *r
 }
 
 // warmUp starts the peers that are online and fixes origin. The warm-up is
-// extended until all of them are ready.
+// extended until the honest ones are ready.
 func (run *runner) warmUp(ctx context.Context) error {
 	run.printProgress("starting %d nodes in %s", len(run.peers), run.cluster.Directory)
 	run.origin = time.Now()
@@ -123,7 +137,9 @@ func (run *runner) warmUp(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		started = append(started, target)
+		if !target.IsAdversary { // some behaviors keep a colluder from ever being ready
+			started = append(started, target)
+		}
 	}
 	warmUpEnd := time.Now().Add(run.plan.WarmUp.Duration())
 	readyCtx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("timeout of %s", readyTimeout))
