@@ -102,6 +102,10 @@ type Report struct {
 	CPUUsPerDelivery     *float64 `json:"cpu_us_per_delivery"`
 	PSSMaxMiB            *float64 `json:"pss_max_mib"`
 
+	CPUPercentPerNode   *float64 `json:"cpu_percent_per_node"`
+	IngressMbitSPerNode *float64 `json:"ingress_mbit_s_per_node"`
+	UploadMbitSPerNode  *float64 `json:"upload_mbit_s_per_node"`
+
 	Anonymity
 	MaxChannelLength uint32 `json:"max_channel_length"`
 
@@ -132,6 +136,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 		report.Violations = append(report.Violations, Violation{"health", failure})
 	}
 	report.addCosts(plan, reaches, measurements)
+	report.addNodeRates(plan, measurements)
 	return report
 }
 
@@ -149,6 +154,19 @@ func (report *Report) addCosts(plan *scenario.Plan, reaches []reach, measurement
 	report.RelayLoadMaxOverMean = computeRatio(maxLoad*float64(len(measurements.RelayLoads)), totalLoad)
 	report.CPUUsPerDelivery = computeRatio(float64(measurements.CPU.Microseconds()), deliveryCount)
 	report.PSSMaxMiB = computeRatio(float64(measurements.MaxPSSBytes), 1<<20)
+}
+
+// addNodeRates adds the costs that are defined without deliveries, so also for an idle network.
+func (report *Report) addNodeRates(plan *scenario.Plan, measurements Measurements) {
+	var nodeSeconds float64
+	for _, peer := range plan.Peers {
+		if !peer.IsAdversary && !peer.IsInitiallyOffline {
+			nodeSeconds += (plan.MeasureUntil - plan.MeasureFrom).Seconds()
+		}
+	}
+	report.CPUPercentPerNode = computeRatio(100*measurements.CPU.Seconds(), nodeSeconds)
+	report.IngressMbitSPerNode = computeRatio(8e-6*float64(measurements.IngressBytes), nodeSeconds)
+	report.UploadMbitSPerNode = computeRatio(8e-6*float64(measurements.UploadBytes), nodeSeconds)
 }
 
 // computeRatio returns nil if either value was not measured.

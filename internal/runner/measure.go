@@ -55,7 +55,7 @@ func (target *peer) sampleUsage(ctx context.Context) {
 		return
 	}
 	sample := target.meter.latest
-	if cpu, err := readCPUTime(target.pid); err == nil {
+	if cpu, err := ReadCPUTime(target.pid); err == nil {
 		sample.cpu = cpu
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -104,7 +104,7 @@ func (run *runner) measure(ctx context.Context) {
 func (run *runner) sampleMemory() {
 	for _, target := range run.peers {
 		if pid := run.cluster.GetPID(target.Index); pid != 0 {
-			if pssBytes, err := readPSSBytes(pid); err == nil {
+			if pssBytes, err := ReadPSSBytes(pid); err == nil {
 				target.controlMutex.Lock()
 				target.meter.maxPSSBytes = max(target.meter.maxPSSBytes, pssBytes)
 				target.controlMutex.Unlock()

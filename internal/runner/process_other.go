@@ -11,6 +11,8 @@ const canSuspend = false
 
 func (run *runner) setSuspended(*peer, bool) error { return errors.ErrUnsupported }
 
-func readCPUTime(int) (time.Duration, error) { return 0, errors.ErrUnsupported }
+// ReadCPUTime needs /proc.
+func ReadCPUTime(int) (time.Duration, error) { return 0, errors.ErrUnsupported }
 
-func readPSSBytes(int) (uint64, error) { return 0, errors.ErrUnsupported }
+// ReadPSSBytes needs /proc.
+func ReadPSSBytes(int) (uint64, error) { return 0, errors.ErrUnsupported }

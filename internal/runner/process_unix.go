@@ -18,8 +18,8 @@ func (run *runner) setSuspended(target *peer, isSuspended bool) error {
 	return run.cluster.SignalNode(target.Index, syscall.SIGCONT)
 }
 
-// readCPUTime returns a process's user and system time. It fails without /proc.
-func readCPUTime(pid int) (time.Duration, error) {
+// ReadCPUTime returns a process's user and system time. It fails without /proc.
+func ReadCPUTime(pid int) (time.Duration, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return 0, err
@@ -28,8 +28,8 @@ func readCPUTime(pid int) (time.Duration, error) {
 	return time.Duration(stat.CPUTime() * float64(time.Second)), err
 }
 
-// readPSSBytes returns a process's proportional set size. It fails without /proc.
-func readPSSBytes(pid int) (uint64, error) {
+// ReadPSSBytes returns a process's proportional set size. It fails without /proc.
+func ReadPSSBytes(pid int) (uint64, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return 0, err
