@@ -141,11 +141,14 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 }
 
 // validateRelays checks that the relay table and the ranks in the member
-// entries are inverses, that every relay has an address, and that the directory is
-// a relay.
+// entries are inverses, that every relay has an address, that no address lacks its
+// port, and that the directory is a relay.
 func (roster *Roster) validateRelays() error {
 	relayCount := 0
 	for index := range Index(roster.MemberCount()) {
+		if entry := roster.getEntry(index); binary.BigEndian.Uint16(entry[portOffset:]) == 0 && [16]byte(entry[addressOffset:]) != [16]byte{} {
+			return fmt.Errorf("roster member %d has an IP address but no port", index)
+		}
 		rank, isRelay := roster.RelayRank(index)
 		if !isRelay {
 			continue
