@@ -1,0 +1,50 @@
+package availability_test
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"treecast/internal/availability"
+	"treecast/internal/clock"
+	"treecast/internal/roster"
+	"treecast/internal/roster/rostertest"
+)
+
+// newNetwork returns 10 members, of which member 0 is the directory.
+func newNetwork(t testing.TB) rostertest.Network {
+	return rostertest.NewNetwork(t, 10, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true })
+}
+
+// signBitmap returns a bitmap of second 7 in which the odd members are absent.
+func signBitmap(network rostertest.Network, signer roster.Index) []byte {
+	isAbsent := func(member roster.Index) bool { return member%2 == 1 }
+	return availability.SignBitmap(network.Roster, network.Keys[signer].Identity, clock.Network(7*time.Second), isAbsent).Bytes()
+}
+
+func TestBitmapListsTheAbsentRelays(t *testing.T) {
+	network := newNetwork(t)
+	bitmap, err := availability.ParseBitmap(network.Roster, signBitmap(network, 0))
+	if err != nil || bitmap.Serial() != 7 {
+		t.Fatalf("parsed %+v, %v", bitmap, err)
+	}
+	for member, expected := range map[roster.Index]bool{0: false, 1: true, 8: false, 9: true, 11: false, math.MaxUint32: false} {
+		if bitmap.IsAbsent(member) != expected {
+			t.Errorf("member %d: expected absence to be %t", member, expected)
+		}
+	}
+}
+
+func FuzzParseBitmap(f *testing.F) {
+	network := newNetwork(f)
+	valid := signBitmap(network, 0)
+	for _, seed := range [][]byte{valid, valid[:len(valid)-1], signBitmap(network, 1), nil} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if _, err := availability.ParseBitmap(network.Roster, encoded); (err == nil) != bytes.Equal(encoded, valid) {
+			t.Errorf("%x gave %v; expected only the directory's bitmap to be accepted", encoded, err)
+		}
+	})
+}
