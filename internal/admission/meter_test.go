@@ -1,0 +1,112 @@
+package admission_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"treecast/internal/admission"
+	"treecast/internal/clock"
+	"treecast/internal/keys"
+	"treecast/internal/message"
+	"treecast/internal/message/messagetest"
+	"treecast/internal/roster"
+	"treecast/internal/roster/rostertest"
+)
+
+const (
+	capacity       = 100
+	treesPerSecond = 10_000
+	treeDuration   = 3 * time.Second
+	// lagSeconds is the time from an admission to its arrival at every node.
+	lagSeconds = 5
+)
+
+// network closes the feedback loop around one Meter.
+type network struct {
+	*admission.Meter
+	now            clock.Local
+	broadcastCount float64
+	inFlight       [lagSeconds]float64
+	isBacklogged   bool
+}
+
+func newNetwork(t *testing.T) *network {
+	members := rostertest.NewNetwork(t, treesPerSecond/250, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxBroadcastRate = 250, 1000, capacity
+	}).Roster
+	return &network{Meter: admission.NewMeter(members, treeDuration)}
+}
+
+// offer submits demand broadcasts per second, and returns the admitted ones of each second.
+func (n *network) offer(demand float64, secondCount int) []float64 {
+	var admitted []float64
+	for range secondCount {
+		n.now = n.now.Add(time.Second)
+		slot := &n.inFlight[int(n.now.Sub(0)/time.Second)%lagSeconds]
+		n.broadcastCount += *slot
+		n.Update(n.now, uint64(n.broadcastCount), n.isBacklogged)
+		*slot = demand * n.GetProbability()
+		admitted = append(admitted, *slot)
+	}
+	return admitted
+}
+
+func TestDemandWithinCapacityIsAdmittedInFull(t *testing.T) {
+	for _, demand := range []float64{0, 1, 0.95 * capacity} {
+		n := newNetwork(t)
+		if least := slices.Min(n.offer(demand, 120)); least != demand || n.GetProbability() != 1 || n.GetRate() != demand {
+			t.Errorf("demand %v: admitted as few as %v, and measured %v", demand, least, n.GetRate())
+		}
+	}
+}
+
+func TestOverloadSettlesNearCapacityAndEnds(t *testing.T) {
+	for _, demand := range []float64{1.2 * capacity, 2 * capacity, 10 * capacity, treesPerSecond} {
+		n := newNetwork(t)
+		n.offer(demand, 90)
+		if admitted := n.offer(demand, 120); slices.Min(admitted) < 0.7*capacity || slices.Max(admitted) > 1.2*capacity {
+			t.Errorf("demand %v: admitted %v to %v per second", demand, slices.Min(admitted), slices.Max(admitted))
+		}
+		if n.offer(capacity/4, 60); n.GetProbability() != 1 {
+			t.Errorf("demand %v: the probability is %v a minute after the overload", demand, n.GetProbability())
+		}
+	}
+}
+
+func TestBacklogLowersAdmissionOnlyUnderLoad(t *testing.T) {
+	for demand, isLimited := range map[float64]bool{0.2 * capacity: false, 0.9 * capacity: true} {
+		n := newNetwork(t)
+		n.offer(demand, 20)
+		n.isBacklogged = true
+		if n.offer(demand, 1); n.GetProbability() < 1 != isLimited || n.GetProbability() <= 0 {
+			t.Errorf("demand %v: the probability is %v", demand, n.GetProbability())
+		}
+	}
+}
+
+func TestLeavesShedOnlyAFlashCrowdAndAgreeOnWhat(t *testing.T) {
+	meter := newNetwork(t)
+	var messages []*message.Message
+	for index := range 1000 {
+		messages = append(messages, messagetest.NewChannel(keys.NetworkID{}, strconv.Itoa(index)).Sign(1, "tip"))
+	}
+	if selected := meter.SelectReleases(0, slices.Clone(messages[:4]), 64, 1); len(selected) != 4 {
+		t.Errorf("released %d of 4 messages that chance put in one batch", len(selected))
+	}
+	if selected := meter.SelectReleases(0, nil, 0, 1); len(selected) != 0 {
+		t.Errorf("an empty batch released %d messages", len(selected))
+	}
+	// Every tree carries a message, and 2 * capacity * 5 attempts may be released.
+	selected := meter.SelectReleases(0, slices.Clone(messages), len(messages), 5)
+	if len(selected) < 70 || len(selected) > 140 {
+		t.Errorf("released %d of 1000 messages; expected about a tenth", len(selected))
+	}
+	if atOtherLeaf := newNetwork(t).SelectReleases(1, slices.Clone(messages), len(messages), 5); !slices.Equal(atOtherLeaf, selected) {
+		t.Error("another leaf released other messages in the next round")
+	}
+	if later := meter.SelectReleases(100, slices.Clone(messages), len(messages), 5); slices.Equal(later, selected) {
+		t.Error("the same messages are shed for ever")
+	}
+}

@@ -1,0 +1,111 @@
+package probe
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/roster"
+	"treecast/internal/roster/rostertest"
+	"treecast/internal/wire"
+)
+
+// fixture is member 0 of a network of 100.
+type fixture struct {
+	*Prober
+	now clock.Local
+}
+
+func newFixture(t *testing.T) *fixture {
+	members := rostertest.NewNetwork(t, 100, func(parameters *roster.Parameters, _ []roster.Member) { parameters.FaultBound = faultBound }).Roster
+	now := clock.Local(1000 * time.Hour)
+	return &fixture{New(Config{
+		Roster: members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
+	}, now), now}
+}
+
+// run passes each probe of the next duration to handle, and returns their number.
+func (f *fixture) run(duration time.Duration, handle func(to roster.Index, nonce uint64)) int {
+	probeCount := 0
+	for end := f.now.Add(duration); f.now < end; f.now = f.NextTick() {
+		f.Tick(f.now)
+		for _, sent := range f.Output.Take().Packets {
+			if sent.Packet.Probe != nil {
+				probeCount++
+				handle(sent.To, sent.Packet.Probe.Nonce)
+			}
+		}
+	}
+	return probeCount
+}
+
+func (f *fixture) reply(from roster.Index, nonce uint64) {
+	f.HandleReply(f.now, from, &wire.ProbeReply{Nonce: nonce, Time: clock.Instant{Local: f.now, Network: clock.Network(f.now)}})
+}
+
+func TestProberFollowsAPartitionAndItsHeal(t *testing.T) {
+	f := newFixture(t)
+	if f.run(2*time.Second, f.reply); !f.HasMajority() || !f.Clock.IsSynchronized() {
+		t.Fatal("no majority or no time within 2 s of the start")
+	}
+	if probeCount := f.run(30*time.Second, f.reply); probeCount > 60*batchSize {
+		t.Errorf("%d probes in 60 batches", probeCount)
+	}
+	cutAt := f.now
+	f.run(15*time.Second, func(to roster.Index, nonce uint64) {
+		if to < 20 {
+			f.reply(to, nonce)
+		}
+	})
+	if f.HasMajority() || f.GetConfirmedAt() >= cutAt || f.GetReachableShare() > 0.4 {
+		t.Errorf("in a minority: majority %t, confirmed %v after the cut, share %v", f.HasMajority(), f.GetConfirmedAt().Sub(cutAt), f.GetReachableShare())
+	}
+	healedAt := f.now
+	if f.run(6*time.Second, f.reply); !f.HasMajority() || f.GetConfirmedAt() < healedAt {
+		t.Error("no fresh majority within 6 s of the heal")
+	}
+}
+
+func TestLostProbeIsRepeated(t *testing.T) {
+	f := newFixture(t)
+	f.run(30*time.Second, func(to roster.Index, nonce uint64) {
+		if isRepetition := nonce&1 == 1; isRepetition {
+			f.reply(to, nonce)
+		}
+	})
+	if !f.HasMajority() || f.GetReachableShare() < 0.95 {
+		t.Errorf("majority %t with share %v, although every repeated probe was answered", f.HasMajority(), f.GetReachableShare())
+	}
+}
+
+func TestOnlyTheProbedRelayCanAnswerAndOnlyOnceAndInTime(t *testing.T) {
+	for name, handle := range map[string]func(f *fixture, to roster.Index, nonce uint64){
+		"another member": func(f *fixture, to roster.Index, nonce uint64) { f.reply(to+1, nonce) },
+		"another nonce":  func(f *fixture, to roster.Index, nonce uint64) { f.reply(to, nonce+2) },
+		"late": func(f *fixture, to roster.Index, nonce uint64) {
+			f.HandleReply(f.now.Add(timeout), to, &wire.ProbeReply{Nonce: nonce})
+		},
+		"a minority repeats itself": func(f *fixture, to roster.Index, nonce uint64) {
+			for range 10 {
+				if to < 20 {
+					f.reply(to, nonce)
+				}
+			}
+		},
+	} {
+		f := newFixture(t)
+		if f.run(30*time.Second, func(to roster.Index, nonce uint64) { handle(f, to, nonce) }); f.HasMajority() || len(f.batches) > 2 {
+			t.Errorf("%s: majority %t with %d open batches", name, f.HasMajority(), len(f.batches))
+		}
+	}
+}
+
+func TestProbeIsAnsweredWithItsNonceAndBothClocks(t *testing.T) {
+	f, now := newFixture(t), clock.Instant{Local: 1, Network: 2}
+	f.HandleProbe(now, 9, &wire.Probe{Nonce: 5})
+	if sent := f.Output.Packets; len(sent) != 1 || sent[0].To != 9 || *sent[0].Packet.ProbeReply != (wire.ProbeReply{Nonce: 5, Time: now}) {
+		t.Errorf("sent %+v", sent)
+	}
+}

@@ -1,0 +1,261 @@
+package relay_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/availability"
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/keys"
+	"treecast/internal/message"
+	"treecast/internal/message/messagetest"
+	"treecast/internal/onion"
+	"treecast/internal/relay"
+	"treecast/internal/roster"
+	"treecast/internal/roster/rostertest"
+	"treecast/internal/schedule"
+	"treecast/internal/shape"
+	"treecast/internal/uplink"
+	"treecast/internal/wire"
+)
+
+// Every relay is in both pools and expects 10 cells per batch.
+const (
+	relayCount    = 4
+	nonRelay      = relayCount
+	treesPerRound = 8
+	meanBatchSize = 10
+	round         = 1_900_000_000
+	leafLayer     = 2
+)
+
+// fixture is the relay of member 0. Its local time is the true time.
+type fixture struct {
+	*relay.Relay
+	network    rostertest.Network
+	random     *rand.ChaCha8
+	now        clock.Local
+	clockError time.Duration
+	sent       []sentCell
+	releases   []relay.Release
+}
+
+type sentCell struct {
+	*wire.Cell
+	sentAt clock.Network
+}
+
+// newFixture returns a relay that has run until the start of round.
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{random: rand.NewChaCha8([32]byte{})}
+	f.network = rostertest.NewNetwork(t, relayCount+1, func(parameters *roster.Parameters, members []roster.Member) {
+		parameters.Fanout, parameters.TreesPerRound, parameters.MinPoolSize = shape.Fanout{1, 1}, treesPerRound, relayCount
+		parameters.RoundMs, parameters.SlotMs, parameters.GuardMs = 1000, 400, 100
+		members[nonRelay].IsRelay = false
+	})
+	f.restart()
+	f.now = clock.Local(f.Schedule.GetRoundStart(round)) - 1
+	f.runUntil(f.Schedule.GetRoundStart(round))
+	return f
+}
+
+func (f *fixture) restart() {
+	members, output := f.network.Roster, &wire.Output{}
+	f.Relay = relay.New(relay.Config{
+		Roster: members, Schedule: schedule.New(members), HeaderCipher: onion.NewHPKECipher(members, f.network.Keys[0].Onion),
+		Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(f.random), f.now),
+		Random:       f.random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
+		TakeContent: func(clock.Local) *message.Message { return nil },
+	})
+}
+
+func (f *fixture) getInstant() clock.Instant {
+	return clock.Instant{Local: f.now, Network: clock.Network(f.now).Add(f.clockError)}
+}
+
+// runUntil ticks now, and whenever that is due up to the true time end.
+func (f *fixture) runUntil(end clock.Network) {
+	for ; f.now <= clock.Local(end); f.now = f.NextTick(f.getInstant()) {
+		f.releases = append(f.releases, f.Tick(f.getInstant(), true)...)
+		for _, sent := range f.Output.Take().Packets {
+			f.sent = append(f.sent, sentCell{sent.Packet.Cell, clock.Network(f.now)})
+		}
+	}
+	f.now = clock.Local(end)
+}
+
+func (f *fixture) getSent(layer uint8) []sentCell {
+	return slices.DeleteFunc(slices.Clone(f.sent), func(sent sentCell) bool { return sent.Layer != layer })
+}
+
+// buildCell returns the first cell of a path through member 0 to leaf.
+func (f *fixture) buildCell(round uint64, leaf roster.Index, content *message.Message) *wire.Cell {
+	path := []roster.Index{0, leaf}
+	return onion.NewCodec(f.Roster, f.HeaderCipher).BuildTree(f.random, round, 1, content,
+		func(layer int, _ roster.Index) []roster.Index { return path[layer-1 : layer] })[0].Packet.Cell
+}
+
+func (f *fixture) buildLeafCell(t *testing.T, round uint64, content *message.Message) *wire.Cell {
+	peeled, err := onion.NewCodec(f.Roster, f.HeaderCipher).Peel(f.buildCell(round, 0, content))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return peeled.Children[0].Packet.Cell
+}
+
+// handle passes a cell to the relay and returns the event that it counted.
+func (f *fixture) handle(parent roster.Index, cell *wire.Cell) counter.Event {
+	*f.Counters = counter.Set{}
+	f.HandleCell(f.getInstant(), parent, cell)
+	return counter.Event(slices.Index(f.Counters[:], 1))
+}
+
+func TestEveryRoundEmitsItsTreesAtItsStart(t *testing.T) {
+	f := newFixture(t)
+	f.runUntil(f.Schedule.GetRoundStart(round+3) - 1)
+	if len(f.sent) != 3*treesPerRound {
+		t.Fatalf("emitted %d cells in 3 rounds", len(f.sent))
+	}
+	for index, sent := range f.sent {
+		if slot := f.Schedule.GetSlot(sent.Round, 1); sent.Round != round+uint64(index/treesPerRound) || sent.sentAt < slot.Start || sent.sentAt >= slot.SendEnd {
+			t.Errorf("cell %d of round %d left %v after the start of its slot", index, sent.Round, sent.sentAt.Sub(slot.Start))
+		}
+	}
+}
+
+func TestBatchIsHeldUntilItsSlotEndsAndPacedOverTheNext(t *testing.T) {
+	f := newFixture(t)
+	const cellCount = 24
+	for index := range roster.Index(cellCount) {
+		f.handle(1+index%relayCount, f.buildCell(round, 1, nil))
+	}
+	next := f.Schedule.GetSlot(round, leafLayer)
+	f.runUntil(next.End)
+	forwarded := f.getSent(leafLayer)
+	if len(forwarded) != cellCount {
+		t.Fatalf("forwarded %d of %d cells", len(forwarded), cellCount)
+	}
+	if first, last := forwarded[0].sentAt, forwarded[cellCount-1].sentAt; first != next.Start || last == first || last >= next.SendEnd {
+		t.Errorf("cells left from %v to %v after the start of the slot", first.Sub(next.Start), last.Sub(next.Start))
+	}
+}
+
+func TestDroppedCellsAreCountedByCause(t *testing.T) {
+	f := newFixture(t)
+	valid := f.buildCell(round, 1, nil)
+	edit := func(change func(cell *wire.Cell)) *wire.Cell {
+		cell := f.buildCell(round, 1, nil)
+		change(cell)
+		return cell
+	}
+	for _, test := range []struct {
+		name     string
+		parent   roster.Index
+		cell     *wire.Cell
+		expected counter.Event
+	}{
+		{"valid", nonRelay, valid, counter.CellAccepted},
+		{"next round", 1, f.buildCell(round+1, 1, nil), counter.CellAccepted},
+		{"replay by another parent", 2, valid, counter.CellDroppedReplay},
+		{"previous round", 1, f.buildCell(round-1, 1, nil), counter.CellDroppedLate},
+		{"last round", 1, edit(func(cell *wire.Cell) { cell.Round = math.MaxUint64 }), counter.CellDroppedEarly},
+		{"layer 0", 1, edit(func(cell *wire.Cell) { cell.Layer = 0 }), counter.CellDroppedInvalid},
+		{"layer past the leaves", 1, edit(func(cell *wire.Cell) { cell.Layer = leafLayer + 1 }), counter.CellDroppedInvalid},
+		{"short header", 1, edit(func(cell *wire.Cell) { cell.Header = cell.Header[:1] }), counter.CellDroppedInvalid},
+		{"changed body", 1, edit(func(cell *wire.Cell) { cell.Body[0] ^= 1 }), counter.CellDroppedInvalid},
+		{"unsigned content", 1, f.buildLeafCell(t, round, messagetest.NewChannel(keys.NetworkID{}, "a").Sign(1, "tip")), counter.CellDroppedInvalid},
+		{"parent is not a member", 99, f.buildCell(round, 1, nil), counter.CellDroppedMisrouted},
+		{"parent is not on duty", nonRelay, f.buildLeafCell(t, round, nil), counter.CellDroppedMisrouted},
+		{"child is not on duty", 1, f.buildCell(round, nonRelay, nil), counter.CellDroppedMisrouted},
+	} {
+		if actual := f.handle(test.parent, test.cell); actual != test.expected {
+			t.Errorf("%s: counted event %d; expected %d", test.name, actual, test.expected)
+		}
+	}
+	if f.runUntil(f.Schedule.GetRoundStart(round + 3)); len(f.getSent(leafLayer)) != 2 {
+		t.Errorf("forwarded %d cells; expected the 2 accepted ones", len(f.getSent(leafLayer)))
+	}
+}
+
+func TestOneParentCannotFillABatch(t *testing.T) {
+	f := newFixture(t)
+	for range treesPerRound {
+		f.handle(1, f.buildCell(round, 1, nil))
+	}
+	if f.handle(1, f.buildCell(round, 1, nil)) != counter.CellDroppedOverLimit || f.handle(2, f.buildCell(round, 1, nil)) != counter.CellAccepted {
+		t.Error("expected the limit to apply to the first parent alone")
+	}
+}
+
+func TestReplayAfterARestartIsNotForwardedEvenIfTheClockIsBehind(t *testing.T) {
+	f := newFixture(t)
+	cell, slot := f.buildCell(round, 1, nil), f.Schedule.GetSlot(round, 1)
+	f.handle(1, cell)
+	f.runUntil(slot.End)
+	f.restart()
+	f.clockError = -slot.End.Sub(slot.Start) / 2
+	f.runUntil(slot.End)
+	f.handle(1, cell)
+	if f.runUntil(f.Schedule.GetRoundStart(round + 2)); len(f.getSent(leafLayer)) != 1 {
+		t.Errorf("the cell was forwarded %d times", len(f.getSent(leafLayer)))
+	}
+}
+
+func TestSmallBackwardStepRepeatsNoRoundAndALargeOneDoesNotStall(t *testing.T) {
+	for step, expectedRoundCount := range map[time.Duration]int{-3 * time.Second: 3, -time.Hour: 6} {
+		f := newFixture(t)
+		f.runUntil(f.Schedule.GetSlot(round, 1).End)
+		f.clockError = step
+		f.runUntil(f.Schedule.GetSlot(round+5, 1).End)
+		if len(f.sent) != expectedRoundCount*treesPerRound {
+			t.Errorf("with a step of %v, emitted %d cells; expected %d rounds", step, len(f.sent), expectedRoundCount)
+		}
+	}
+}
+
+func TestPausedRelaySendsNothingLate(t *testing.T) {
+	f := newFixture(t)
+	f.handle(1, f.buildCell(round, 1, nil))
+	resumedAt := f.Schedule.GetSlot(round+5, 1).End
+	f.sent, f.now = nil, clock.Local(resumedAt)
+	if f.runUntil(resumedAt); len(f.sent) != 0 || f.Counters[counter.CellDroppedUnsent] != 1 {
+		t.Errorf("sent %d cells and dropped %d", len(f.sent), f.Counters[counter.CellDroppedUnsent])
+	}
+}
+
+func TestLeafReleasesMessagesButNotCoverWhenItsSlotEnds(t *testing.T) {
+	f := newFixture(t)
+	content, end := messagetest.NewChannel(f.Roster.NetworkID(), "a").Sign(1, "tip"), f.Schedule.GetSlot(round, leafLayer).End
+	f.handle(1, f.buildLeafCell(t, round, content))
+	f.handle(1, f.buildLeafCell(t, round, nil))
+	if f.runUntil(end - 1); len(f.releases) != 0 {
+		t.Fatal("released before the end of the slot")
+	}
+	f.runUntil(end)
+	if len(f.releases) != 1 || f.releases[0].CellCount != 2 || len(f.releases[0].Messages) != 1 || f.releases[0].Messages[0].ID() != content.ID() {
+		t.Errorf("released %+v", f.releases)
+	}
+}
+
+func TestHopSuccessFollowsHowFullBatchesAre(t *testing.T) {
+	f := newFixture(t)
+	if _, hasEstimate := f.GetHopSuccess(); hasEstimate {
+		t.Error("there is an estimate before the first duty")
+	}
+	current := uint64(round)
+	for _, cellCount := range []int{meanBatchSize, 6} {
+		for end := current + 30; current < end; current++ {
+			for range cellCount {
+				f.handle(1, f.buildLeafCell(t, current, nil))
+			}
+			f.runUntil(f.Schedule.GetRoundStart(current + 1))
+		}
+		if actual, _ := f.GetHopSuccess(); math.Abs(actual-float64(cellCount)/meanBatchSize) > 0.03 {
+			t.Errorf("with %d of %d cells per batch, hop success is %v", cellCount, meanBatchSize, actual)
+		}
+	}
+}
