@@ -15,6 +15,9 @@ const (
 	// A step beyond agreementRange needs this many samples of a full window on one
 	// side. 35% of lying members reach it with probability 2e-5 per window.
 	stepSampleCount = 39
+	// settleSampleCount is how long an estimate must last before it is settled. The
+	// honest members undo a wrong step within a window or two.
+	settleSampleCount = 16 * windowSize
 	// maxAnchorPull bounds the pull toward the members' uncorrected clocks. Without
 	// it, nodes that only follow each other would drift together.
 	maxAnchorPull = 10 * time.Millisecond
@@ -28,8 +31,10 @@ type Estimator struct {
 	networkOffsets [windowSize]time.Duration
 	localOffsets   [windowSize]time.Duration
 	sampleCount    int
-	offset         time.Duration
-	isSynchronized bool
+	// stepSampleIndex is the value of sampleCount at the last step.
+	stepSampleIndex int
+	offset          time.Duration
+	isSynchronized  bool
 }
 
 // GetInstant returns now in both time bases.
@@ -39,6 +44,12 @@ func (estimator *Estimator) GetInstant(now Local) Instant {
 
 // IsSynchronized reports whether enough members agree with the estimate.
 func (estimator *Estimator) IsSynchronized() bool { return estimator.isSynchronized }
+
+// IsSettled reports whether the estimate has lasted long enough to justify what
+// cannot be undone. Liars can win one window, but not many in a row.
+func (estimator *Estimator) IsSettled() bool {
+	return estimator.isSynchronized && estimator.sampleCount-estimator.stepSampleIndex >= settleSampleCount
+}
 
 // AddSample records the clocks that a member read between sentAt and receivedAt.
 func (estimator *Estimator) AddSample(sentAt, receivedAt Local, remote Instant) {
@@ -59,6 +70,9 @@ func (estimator *Estimator) Update() {
 	behindCount, aheadCount := estimator.countDisagreeing(count)
 	isStep := (median - estimator.offset).Abs() > agreementRange
 	if !isStep || count == windowSize && max(behindCount, aheadCount) >= stepSampleCount {
+		if isStep {
+			estimator.stepSampleIndex = estimator.sampleCount
+		}
 		pull := computeMedian(estimator.localOffsets, count) - median
 		estimator.offset = median + min(max(pull, -maxAnchorPull), maxAnchorPull)
 		behindCount, aheadCount = estimator.countDisagreeing(count)

@@ -108,7 +108,7 @@ func (node *Node) Tick(now clock.Local) {
 	node.prober.Tick(now)
 	instant := node.advanceTime(now)
 	isSynchronized, hasMajority := node.clock.IsSynchronized(), node.prober.HasMajority()
-	if isSynchronized && hasMajority {
+	if node.clock.IsSettled() && hasMajority {
 		node.inbox.Expire(instant.Network)
 	}
 	node.availability.Tick(instant, isSynchronized && hasMajority)
