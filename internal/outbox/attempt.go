@@ -73,25 +73,27 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry) {
 	parameters, isReady := outbox.Roster.Parameters, outbox.conditions.NotReadyReason == ""
 	key := outbox.Inbox.GetKey(pending.Message.Fingerprint())
+	position, isLogged := outbox.Log.Find(key)
 	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
 		pending.retryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs))
 		// A message that has come back needs no more trees: gossip offers it to every
 		// neighbor until a quorum has it. A node that is not ready cannot tell yet.
-		_, isLogged := outbox.Log.Find(key)
 		pending.isBurstDue = !isLogged && !outbox.Inbox.HasOrphan(key) && (isReady || pending.isBurstDue)
 	}
+	// SpreadEnd also passes entries that were never announced, because retention had
+	// removed them or they were unreadable.
+	isPassed := isLogged && position < outbox.Log.Progress().SpreadEnd
+	pending.isSpread = pending.isSpread || isPassed && outbox.Log.ReadMessage(position) != nil
 	if now.Local < pending.acceptAt {
 		return
 	}
 	pending.acceptAt = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs))
-	position, isLogged := outbox.Log.Find(key)
-	isSpread := isLogged && position < outbox.Log.Progress().SpreadEnd
+	isLost := !pending.isSpread && (isPassed || isLogged && position < outbox.Log.Start())
 	switch {
 	case !isReady:
-	case now.Network.Add(expiryMargin) >= outbox.Inbox.GetExpiry(key.Hour), isLogged && !isSpread && position < outbox.Log.Start():
-		// The second case: retention removed the message before neighbors had it.
+	case now.Network.Add(expiryMargin) >= outbox.Inbox.GetExpiry(key.Hour), isLost:
 		outbox.finish(now.Local, pending, StateFailed)
-	case isSpread && !outbox.conditions.IsBacklogged &&
+	case pending.isSpread && !outbox.conditions.IsBacklogged &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
 		outbox.finish(now.Local, pending, StateAccepted)
 	}

@@ -55,6 +55,8 @@ type entry struct {
 	burstCount   int
 	retryAt      clock.Local
 	acceptAt     clock.Local
+	// isSpread: a quorum acknowledged the message while the log could still serve it.
+	isSpread bool
 	// forgetAt is when a final entry is erased.
 	forgetAt clock.Local
 }

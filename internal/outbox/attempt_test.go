@@ -1,0 +1,197 @@
+package outbox_test
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/outbox"
+	"treecast/internal/roster"
+	"treecast/internal/shape"
+)
+
+func TestBurstsRepeatAtFixedDeadlinesAndThenBackOff(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(20)
+	f.assertAttempts(sent, 1, 2, 9, 10, 17, 18)
+	f.runUntil(3000)
+	if rounds := f.attemptRounds[sent.ID()]; len(rounds) > 40 || rounds[len(rounds)-1] < 2600 {
+		t.Errorf("attempts in 50 minutes: %v; expected few, and no end", rounds)
+	}
+}
+
+func TestTimeOfReturnShowsInNeitherAttemptsNorAcceptance(t *testing.T) {
+	for returnRound := 1; returnRound < burstSize+treeRounds+retryRounds; returnRound++ {
+		f := newFixture(t)
+		sent := f.submit("")
+		f.runUntil(returnRound)
+		f.receive(sent)
+		f.confirmSpread()
+		f.runUntil(40)
+		f.assertAttempts(sent, 1, 2)
+		if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] != acceptRound {
+			t.Errorf("returned in round %d and accepted in round %d; expected %d", returnRound, f.finalRounds[sent.ID()], acceptRound)
+		}
+	}
+}
+
+func TestBurstIsNeverCancelledResizedOrInterleaved(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit(""), f.submit("")
+	f.runUntil(1)
+	f.SetConditions(outbox.Conditions{NotReadyReason: "cut off", BurstSize: 5, AdmissionProbability: 1})
+	f.runUntil(4)
+	f.SetConditions(outbox.Conditions{BurstSize: 3, AdmissionProbability: 0})
+	f.runUntil(5)
+	f.SetConditions(outbox.Conditions{BurstSize: 3, AdmissionProbability: 1})
+	f.runUntil(8)
+	f.assertAttempts(first, 1, 2)
+	f.assertAttempts(second, 6, 7, 8)
+}
+
+func TestAcceptanceNeedsEveryPieceOfEvidence(t *testing.T) {
+	for name, test := range map[string]struct {
+		isReturned, isSpread bool
+		conditions           outbox.Conditions
+	}{
+		"not returned": {false, true, ready},
+		"not spread":   {true, false, ready},
+		"not ready":    {true, true, outbox.Conditions{NotReadyReason: "cut off"}},
+		"backlogged":   {true, true, outbox.Conditions{IsBacklogged: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			sent := f.submit("")
+			f.runUntil(burstSize)
+			if test.isReturned {
+				f.receive(sent)
+			}
+			if test.isSpread {
+				f.confirmSpread()
+			}
+			f.SetConditions(test.conditions)
+			f.runUntil(60)
+			f.assertState(sent, outbox.StatePending)
+			f.receive(sent)
+			f.confirmSpread()
+			f.SetConditions(ready)
+			f.runUntil(120)
+			f.assertState(sent, outbox.StateAccepted)
+		})
+	}
+}
+
+func TestSuccessorIsNotResentAndNotAcceptedBeforeItsPredecessor(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit("a"), f.submit("a")
+	f.runUntil(5)
+	f.receive(second)
+	f.runUntil(10)
+	f.receive(first)
+	f.confirmSpread()
+	f.runUntil(60)
+	f.assertAttempts(second, 3, 4)
+	if f.assertState(second, outbox.StateAccepted); f.finalRounds[second.ID()] < f.finalRounds[first.ID()] {
+		t.Errorf("accepted in rounds %d and %d", f.finalRounds[first.ID()], f.finalRounds[second.ID()])
+	}
+}
+
+// Announcements skip what retention has removed, so SpreadEnd passes it unsent.
+func TestMessageThatRetentionRemovedBeforeItSpreadIsNotAccepted(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.SetConditions(outbox.Conditions{NotReadyReason: "cut off"})
+	f.runUntil(60)
+	f.log.RetainLast(0)
+	f.confirmSpread()
+	f.SetConditions(ready)
+	f.runUntil(120)
+	f.assertState(sent, outbox.StateFailed)
+}
+
+func TestMessageThatRetentionRemovedAfterItSpreadIsAccepted(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	f.runUntil(f.round + 1)
+	f.log.RetainLast(0)
+	f.runUntil(acceptRound)
+	f.assertState(sent, outbox.StateAccepted)
+}
+
+func TestRestartWaitsForEarlierAttemptsAndForCatchUp(t *testing.T) {
+	f := newFixture(t)
+	lost, returned := f.submit(""), f.submit("")
+	f.restart()
+	f.runUntil(treeRounds + retryRounds - 1)
+	f.SetConditions(outbox.Conditions{NotReadyReason: "catching up"})
+	f.runUntil(20)
+	f.assertAttempts(lost)
+	f.receive(returned)
+	f.SetConditions(ready)
+	f.runUntil(20 + retryRounds + burstSize)
+	f.assertAttempts(lost, 23, 24)
+	f.assertAttempts(returned)
+}
+
+func TestAcceptanceErasesTheMessageAndLaterTheReceipt(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	if f.runUntil(acceptRound); f.stored.Records[0].Message != nil || f.CountPending() != 0 {
+		t.Error("the accepted message is still stored or pending")
+	}
+	f.restart()
+	f.assertState(sent, outbox.StateAccepted)
+	f.runUntil(acceptRound + int(outbox.AcceptedReceiptLifetime/time.Second))
+	if _, exists := f.GetReceipt(sent.ID()); exists || len(f.stored.Records) != 0 {
+		t.Error("the receipt outlives its lifetime")
+	}
+}
+
+func TestErasureIsRepeatedAfterAFailedWrite(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	f.runUntil(acceptRound - 1)
+	f.round++
+	f.Tick(f.getTime())
+	f.TakeWrite(f.getTime().Local)
+	f.HandleWritten(f.getTime().Local, false)
+	if f.runUntil(f.round + 2); f.stored.Records[0].Message != nil || f.finalRounds[sent.ID()] == 0 {
+		t.Error("the message is still stored, or its acceptance was not reported")
+	}
+}
+
+func TestExpiredBroadcastFailsAndDoesNotBlockItsSuccessor(t *testing.T) {
+	const hourRounds = 3600
+	f := newFixture(t)
+	expiring := f.submit("a")
+	f.runUntil(hourRounds)
+	successor := f.submit("a")
+	f.receive(successor)
+	f.runUntil(2*hourRounds - 1)
+	f.assertState(expiring, outbox.StateFailed)
+	f.assertState(successor, outbox.StatePending)
+	f.runUntil(2 * hourRounds)
+	f.confirmSpread()
+	f.runUntil(2*hourRounds + acceptRounds)
+	f.assertState(successor, outbox.StateAccepted)
+}
+
+func TestBurstSizeGrowsWithLossUpToItsCap(t *testing.T) {
+	parameters := roster.Parameters{Fanout: shape.Fanout{1}, Scalars: roster.Scalars{MaxBurstSize: 4}}
+	for hopSuccess, expected := range map[float64]int{1: 1, 0.95: 1, 0.8: 2, 0.6: 3, 0.1: 4, 0: 4} {
+		if actual := outbox.ComputeBurstSize(parameters, hopSuccess); actual != expected {
+			t.Errorf("hop success %v gave %d attempts; expected %d", hopSuccess, actual, expected)
+		}
+	}
+}
