@@ -61,6 +61,7 @@ type Gossip struct {
 
 	wants        map[message.Key]*want
 	repairs      []*repair
+	tracedKeys   map[message.Key]bool // by findMissingAncestor, in this sweep
 	replyLatency time.Duration
 	liveCount    uint64
 
@@ -79,7 +80,7 @@ func New(config Config, now clock.Local) *Gossip {
 		Config: config, startedAt: now, nextServeAt: clock.Never,
 		dialer:   newDialer(config, now),
 		progress: progress{isCatchingUp: true},
-		wants:    map[message.Key]*want{},
+		wants:    map[message.Key]*want{}, tracedKeys: map[message.Key]bool{},
 	}
 }
 

@@ -218,6 +218,7 @@ func (gossip *Gossip) getDurableSettled(neighbor *link) [wire.StreamCount]uint64
 // reviewOffers follows what has become of held orphans, and makes every queue
 // eligible for requests again.
 func (gossip *Gossip) reviewOffers(now clock.Instant) {
+	clear(gossip.tracedKeys)
 	// History comes first, because its repairs unblock the live stream too.
 	for _, index := range [...]wire.Stream{wire.StreamHistory, wire.StreamLive, wire.StreamOrphan, repairQueue} {
 		for _, neighbor := range gossip.links {

@@ -19,12 +19,27 @@ type repair struct {
 	isOffered       bool
 }
 
-// startRepair asks the outbound neighbors for the predecessor of an orphan.
+// findMissingAncestor follows the predecessors of an orphan to the first one that
+// is not an orphan. It returns false if this sweep has been there before.
+func (gossip *Gossip) findMissingAncestor(orphan message.Key) (message.Fingerprint, bool) {
+	var ancestor message.Fingerprint
+	for key := orphan; !gossip.tracedKeys[key]; key = gossip.Inbox.GetKey(ancestor) {
+		gossip.tracedKeys[key] = true
+		predecessor, isOrphan := gossip.Inbox.GetPredecessor(key)
+		if !isOrphan {
+			return ancestor, key != orphan
+		}
+		ancestor = predecessor
+	}
+	return message.Fingerprint{}, false
+}
+
+// startRepair asks the outbound neighbors for the message that blocks an orphan.
 func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key) {
 	if len(gossip.repairs) == maxRepairCount {
 		return
 	}
-	predecessor, isMissing := gossip.Inbox.GetMissingPredecessor(orphan)
+	predecessor, isMissing := gossip.findMissingAncestor(orphan)
 	key := gossip.Inbox.GetKey(predecessor)
 	if !isMissing || slices.ContainsFunc(gossip.repairs, func(started *repair) bool { return started.key == key }) {
 		return

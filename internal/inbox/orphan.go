@@ -71,11 +71,11 @@ func (inbox *Inbox) ReadOrphan(number uint64) *message.Message {
 	return nil
 }
 
-// GetMissingPredecessor returns the predecessor of the orphan with key, unless
-// that predecessor is an orphan too.
-func (inbox *Inbox) GetMissingPredecessor(key message.Key) (message.Fingerprint, bool) {
+// GetPredecessor returns the message that the orphan with key awaits, or false if
+// there is no such orphan.
+func (inbox *Inbox) GetPredecessor(key message.Key) (message.Fingerprint, bool) {
 	held := inbox.orphans.byKey[key]
-	if held == nil || inbox.HasOrphan(held.predecessor) {
+	if held == nil {
 		return message.Fingerprint{}, false
 	}
 	return held.message.PredecessorFingerprint(), true
