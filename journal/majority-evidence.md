@@ -1,0 +1,35 @@
+# Telling a minority partition from a healthy network
+
+## Problem
+
+"Accepted" must be false in a minority partition. Neighbors cannot show that: dead links are replaced, and within seconds
+every neighbor is on the node's own side. The evidence must also be gathered at a constant rate, or probing would mark the
+nodes that have something pending.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Acknowledgements of first-hop cells | Free, but only 3 samples a second, and feedback on cells invites signalling |
+| A fixed window of probes with a threshold | Telling 0.65 from 0.5 at 1/1000 each way takes about 400 probes, which is 50 s at 8 a second |
+| One point per answer, minus one per silence | Has no drift at an even split, so both halves would accept |
+| Only the long-run score | It is still high for about 6 s after a partition begins, and a tip released just then would be accepted on the wrong side |
+
+## Choice
+
+A sequential probability ratio test of 1 − `fault_bound` against one half, clamped so that it follows changes, plus a
+second, small sum over only the probes sent after the neighbors acknowledged. A healthy node needs 27 answers to become
+ready and 8 to confirm a checkpoint. At the bound, with 0.65 answering, a checkpoint takes about 5.5 s on average.
+
+An unanswered probe is repeated once. Without that, 5% packet loss takes 10% of the probes, and a network at 30% faults
+would sit at 0.63 instead of 0.69, close to the test's point of no drift at 0.576.
+
+Links that were dialed without a majority are not a uniform sample, and after a long partition the two overlays have no
+link between them. So a node replaces all its outbound links when it regains a majority. The history streams of the new
+links then carry what each side missed.
+
+The same probes carry the clocks. A plain median of 64 samples flips to the liars in 1% of windows when 35% lie, so a step
+of more than a second needs 39 of 64, which they reach with probability 2·10⁻⁵.
+
+The answer to the submitter falls on a fixed deadline, not on the moment that the evidence arrives. Colluders answer a
+fifth of the probes, so they could otherwise delay the answers of chosen suspects and watch when a channel continues.
