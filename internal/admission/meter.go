@@ -58,9 +58,17 @@ func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 	lagCount := int((treeDuration+gossipDuration)/updateInterval) + rateSampleCount/2
 	return &Meter{
 		capacity:       float64(parameters.MaxBroadcastRate),
-		treesPerSecond: float64(members.MemberCount()) * float64(parameters.TreesPerRound) / roster.ToDuration(parameters.RoundMs).Seconds(),
+		treesPerSecond: float64(members.ActiveCount()) * float64(parameters.TreesPerRound) / roster.ToDuration(parameters.RoundMs).Seconds(),
 		probabilities:  slices.Repeat([]float64{1}, lagCount),
 	}
+}
+
+// SetRoster changes the capacity and the feedback lag, and keeps the measurements.
+func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration) {
+	next := NewMeter(members, treeDuration)
+	next.probabilities = slices.Repeat([]float64{meter.GetProbability()}, len(next.probabilities))
+	next.samples, next.rate = meter.samples, meter.rate
+	*meter = *next
 }
 
 // GetProbability returns the share of submissions to admit and of bursts to start.

@@ -49,6 +49,15 @@ func NewTracker(config Config, random *rand.Rand, now clock.Local) *Tracker {
 	return &Tracker{Config: config, nextHeartbeatAt: now.Add(phase), nextIssueAt: now.Add(absenceTimeout)}
 }
 
+// SetRoster changes the roster. A new directory collects heartbeats before it
+// issues its first bitmap.
+func (tracker *Tracker) SetRoster(now clock.Local, members *roster.Roster) {
+	if !tracker.Roster.Member(tracker.Self).IsDirectory {
+		tracker.nextIssueAt = now.Add(absenceTimeout)
+	}
+	tracker.Roster = members
+}
+
 // Tick sends a heartbeat or issues a bitmap if one is due. Call it several times
 // a second. isConnected says that this node has network time and a majority.
 func (tracker *Tracker) Tick(now clock.Instant, isConnected bool) {

@@ -32,6 +32,9 @@ const (
 	ProbeSent
 	ProbeAnswered
 	BitmapRejected
+	RosterInstalled
+	RosterRefused
+	RosterDownloadFailed
 	EventCount
 )
 
@@ -61,6 +64,9 @@ var descriptions = [EventCount][2]string{
 	ProbeSent:               {"probes_sent", "Reachability probes sent."},
 	ProbeAnswered:           {"probes_answered", "Reachability probes answered in time."},
 	BitmapRejected:          {"bitmaps_rejected", "Availability bitmaps that the directory did not sign."},
+	RosterInstalled:         {"rosters_installed", "Roster updates that this node has accepted."},
+	RosterRefused:           {"rosters_refused", "Roster updates that were invalid, not newer, or unsafe for a running node."},
+	RosterDownloadFailed:    {"roster_downloads_failed", "Roster downloads that stalled, were invalid or could not be stored."},
 }
 
 // Describe returns the event's metric name and a sentence that explains it.

@@ -9,6 +9,7 @@ import (
 
 	"treecast/internal/api"
 	"treecast/internal/clock"
+	"treecast/internal/counter"
 	"treecast/internal/message"
 	"treecast/internal/outbox"
 	"treecast/internal/transport"
@@ -21,6 +22,8 @@ type backend struct {
 	driver        *driver
 	getStoreError func() error
 	getCounts     func() transport.Counts
+	// getInvalidRosterCount counts the refused rosters that never reached the core.
+	getInvalidRosterCount func() uint64
 	// fail stops the daemon with an error.
 	fail func(error)
 	// isClosed refuses further calls of the core. The driver's mutex guards it.
@@ -83,11 +86,12 @@ func (backend *backend) GetReceipt(_ context.Context, id message.ID) (receipt ou
 func (backend *backend) GetStatus(context.Context) (status api.Status, err error) {
 	err = backend.callCore(func(now clock.Local) error {
 		status.Status = backend.driver.core.GetStatus(now)
+		status.Counters[counter.RosterRefused] += backend.getInvalidRosterCount()
 		status.StoreError = backend.getStoreError()
 		return nil
 	})
-	for counter, value := range backend.getCounts() {
-		name, help := transport.Counter(counter).Describe()
+	for index, value := range backend.getCounts() {
+		name, help := transport.Counter(index).Describe()
 		status.TransportCounters = append(status.TransportCounters, api.Counter{Name: name, Help: help, Value: value})
 	}
 	return status, err

@@ -38,11 +38,10 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 	if daemon.logger == nil {
 		daemon.logger = slog.New(slog.DiscardHandler)
 	}
-	member, err := loadMembership(config)
+	member, err := loadMembership(config, daemon.logger)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, member.unmapRoster()) }()
 
 	// Binding comes before the store: it waits for a killed predecessor to exit,
 	// which also releases the lock on the data directory.
@@ -66,6 +65,8 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, daemon.store.Close()) }()
 
+	member.copyRosterFile(daemon.logger)
+	daemon.transport.SetRoster(member.roster)
 	nodeConfig, err := member.newNodeConfig(daemon.store, config.UploadMbitsPerSecond)
 	if err != nil {
 		return err
@@ -76,8 +77,9 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 		core = options.WrapCore(core, nodeConfig)
 	}
 	daemon.driver = newDriver(core, daemon.transport, local)
+	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.logger)
 
-	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.MemberCount(),
+	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.ActiveCount(),
 		"is_relay", member.roster.Member(member.self).IsRelay, "api_url", config.APIURL())
 	defer daemon.logger.Info("node stopped")
 	return daemon.serve(ctx)
@@ -89,6 +91,7 @@ type daemon struct {
 	transport   *transport.Transport
 	store       *store.Store
 	driver      *driver
+	updater     *rosterUpdater
 	apiListener net.Listener
 	apiToken    string
 }
@@ -98,10 +101,14 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	// failure is apart from ctx, so that a failure during shutdown is reported too.
 	failure, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	backend := &backend{driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts, fail: fail}
+	backend := &backend{
+		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
+		getInvalidRosterCount: daemon.updater.invalidCount.Load, fail: fail,
+	}
 
 	daemon.transport.Start(daemon.driver)
 	stopTimer := startWorker(daemon.driver.runTimer)
+	stopUpdater := startWorker(daemon.updater.run)
 	stopOutboxWriter := startWorker(func(ctx context.Context) {
 		if err := daemon.driver.runOutboxWriter(ctx, daemon.store.WriteOutbox); err != nil {
 			fail(err)
@@ -117,6 +124,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	// every waiting submitter learns whether its broadcast was stored.
 	backend.close()
 	daemon.transport.Close()
+	stopUpdater()
 	stopTimer()
 	stopOutboxWriter()
 	stopAPIServer()

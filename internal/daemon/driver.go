@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"treecast/internal/clock"
+	"treecast/internal/gossip"
 	"treecast/internal/node"
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
@@ -18,6 +19,7 @@ type network interface {
 	SendFrame(link wire.LinkID, frame *wire.Frame)
 	CloseLink(link wire.LinkID)
 	Dial(peer roster.Index)
+	SetRoster(members *roster.Roster)
 }
 
 // localClock reads clock.Local.
@@ -34,8 +36,9 @@ type driver struct {
 	network network
 	clock   localClock
 	timer   *time.Timer
-	// outboxWrites never blocks, because the core has at most one write outstanding.
+	// These never block, because the core has at most one of each outstanding.
 	outboxWrites chan *outbox.Snapshot
+	rosterChunks chan *gossip.RosterChunk
 
 	mutex sync.Mutex
 	core  node.Core
@@ -50,6 +53,7 @@ func newDriver(core node.Core, network network, local localClock) *driver {
 		clock:        local,
 		timer:        time.NewTimer(0),
 		outboxWrites: make(chan *outbox.Snapshot, 1),
+		rosterChunks: make(chan *gossip.RosterChunk, 1),
 		core:         core,
 		armedTick:    local.readTime(),
 		watchers:     receiptWatchers{},
@@ -71,6 +75,12 @@ func (driver *driver) runEventLocked(event func(now clock.Local)) {
 }
 
 func (driver *driver) applyActions(actions node.Actions) {
+	if actions.Roster != nil {
+		driver.network.SetRoster(actions.Roster)
+	}
+	if actions.RosterChunk != nil {
+		driver.rosterChunks <- actions.RosterChunk
+	}
 	for _, packet := range actions.Packets {
 		driver.network.SendPacket(packet.To, packet.Packet)
 	}

@@ -79,6 +79,7 @@ func (calls *recordingNetwork) record(name string) { *calls = append(*calls, nam
 func (calls *recordingNetwork) SendPacket(roster.Index, wire.Packet) { calls.record("packet") }
 func (calls *recordingNetwork) SendFrame(wire.LinkID, *wire.Frame)   { calls.record("frame") }
 func (calls *recordingNetwork) CloseLink(wire.LinkID)                { calls.record("close") }
+func (calls *recordingNetwork) SetRoster(*roster.Roster)             { calls.record("roster") }
 func (calls *recordingNetwork) Dial(roster.Index)                    { calls.record("dial") }
 
 // startBackend runs a scriptedCore whose outbox writes return writeErr. ctx ends

@@ -1,9 +1,13 @@
 package daemon
 
 import (
+	"cmp"
 	"crypto/rand"
-	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
 
 	"treecast/internal/config"
 	"treecast/internal/keys"
@@ -13,30 +17,89 @@ import (
 	"treecast/internal/store"
 )
 
-// membership is the local member's keys and its entry in a verified roster.
+// membership is the local member's keys and the verified rosters on its disk.
 type membership struct {
-	roster *roster.Roster
-	self   roster.Index
-	keys   keys.MemberPrivate
-	// unmapRoster invalidates roster.
-	unmapRoster func() error
+	// roster is the one to start from, and updates are the newer ones, oldest first.
+	roster  *roster.Roster
+	updates []*roster.Roster
+	self    roster.Index
+	keys    keys.MemberPrivate
+
+	directory store.RosterDirectory
+	file      string
+	fileInfo  fs.FileInfo
+	// fileRoster maps file. It is nil if the file is invalid.
+	fileRoster *roster.Roster
 }
 
-func loadMembership(settings config.Node) (member membership, err error) {
+// loadMembership selects among the roster file and the rosters in the data directory.
+func loadMembership(settings config.Node, logger *slog.Logger) (*membership, error) {
+	member := &membership{directory: store.NewRosterDirectory(settings.DataDir, settings.OperatorKey), file: settings.RosterFile}
+	var err error
 	if member.keys, err = config.ReadMemberKey(settings.KeyFile); err != nil {
-		return membership{}, err
+		return nil, err
 	}
-	var encoded []byte
-	if encoded, member.unmapRoster, err = store.MapFile(settings.RosterFile); err != nil {
-		return membership{}, fmt.Errorf("read the roster: %w", err)
+	member.fileInfo, _ = os.Stat(member.file) // MapRoster reports the error
+	rosters := member.directory.MapAll()
+	switch member.fileRoster, err = store.MapRoster(member.file, settings.OperatorKey); {
+	case err != nil && len(rosters) == 0:
+		return nil, err
+	case err != nil:
+		logger.Warn("roster_file is not applied", "roster_file", member.file, "error", err)
+	case !slices.ContainsFunc(rosters, member.fileRoster.Equal):
+		rosters = slices.DeleteFunc(rosters, func(stored *roster.Roster) bool { return stored.Serial == member.fileRoster.Serial })
+		rosters = append(rosters, member.fileRoster)
 	}
-	if member.roster, err = roster.Parse(encoded, settings.OperatorKey); err == nil {
-		member.self, err = findSelf(member.roster, member.keys.Public(), settings.KeyFile)
+	slices.SortFunc(rosters, func(a, b *roster.Roster) int { return cmp.Compare(a.Serial, b.Serial) })
+
+	var usable []*roster.Roster
+	for _, candidate := range rosters {
+		var self roster.Index
+		if self, err = findSelf(candidate, member.keys.Public(), settings.KeyFile); err == nil {
+			usable, member.self = append(usable, candidate), self
+		}
+	}
+	if len(usable) == 0 {
+		return nil, fmt.Errorf("roster %d: %w", rosters[len(rosters)-1].Serial, err)
+	}
+	member.roster = roster.SelectInitial(usable, member.self)
+	member.updates = rosters[slices.Index(rosters, member.roster)+1:]
+	return member, nil
+}
+
+// copyRosterFile replaces the mapping of the roster file, which a user may overwrite
+// in place, with that of a copy in the data directory. The store must be open.
+func (member *membership) copyRosterFile(logger *slog.Logger) {
+	target := &member.roster
+	if index := slices.Index(member.updates, member.fileRoster); index >= 0 {
+		target = &member.updates[index]
+	}
+	if *target != member.fileRoster {
+		return
+	}
+	copied, draft, err := copyRoster(member.file, member.directory)
+	if err == nil {
+		defer draft.Discard()
+		if copied.Equal(member.fileRoster) {
+			*target, err = copied, draft.Commit(copied.Serial)
+		}
 	}
 	if err != nil {
-		return membership{}, errors.Join(fmt.Errorf("roster %s: %w", settings.RosterFile, err), member.unmapRoster())
+		logger.Warn("cannot copy roster_file to the data directory; replace it only by renaming", "error", err)
 	}
-	return member, nil
+}
+
+// newRosterUpdater passes the newer rosters to the driver's core.
+func (member *membership) newRosterUpdater(driver *driver, logger *slog.Logger) *rosterUpdater {
+	updater := &rosterUpdater{
+		driver: driver, logger: logger, onionKey: member.keys.Onion, directory: member.directory, file: member.file, examined: member.fileInfo,
+	}
+	for _, next := range member.updates {
+		if _, err := updater.passToCore(next); err != nil {
+			logger.Warn("roster is not applied", "serial", next.Serial, "error", err)
+		}
+	}
+	return updater
 }
 
 func findSelf(members *roster.Roster, public keys.MemberPublic, keyFile string) (roster.Index, error) {
@@ -44,13 +107,16 @@ func findSelf(members *roster.Roster, public keys.MemberPublic, keyFile string) 
 	if !isMember {
 		return 0, fmt.Errorf("the key in %s is not a member; ask the operator for a roster that lists it", keyFile)
 	}
+	if !members.IsActive(self) {
+		return 0, fmt.Errorf("member %d, whose key is in %s, is revoked", self, keyFile)
+	}
 	if members.Member(self).Keys != public {
 		return 0, fmt.Errorf("member %d has the identity key of %s, but a different transport or onion key", self, keyFile)
 	}
 	return self, nil
 }
 
-func (member membership) newNodeConfig(state *store.Store, uploadMbitPerSecond float64) (node.Config, error) {
+func (member *membership) newNodeConfig(state *store.Store, uploadMbitPerSecond float64) (node.Config, error) {
 	snapshot, err := state.ReadOutbox()
 	if err != nil {
 		return node.Config{}, err

@@ -11,7 +11,7 @@ import (
 var (
 	ErrMalformed      = errors.New("datagram has an invalid size or fragment index")
 	ErrVersion        = errors.New("datagram has an unsupported version")
-	ErrUnknownMember  = errors.New("index is not in the roster")
+	ErrUnknownMember  = errors.New("index is not in the roster, or is revoked")
 	ErrLowOrderKey    = errors.New("member's transport key is a low-order point")
 	ErrAuthentication = errors.New("datagram failed authentication")
 )

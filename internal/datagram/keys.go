@@ -29,11 +29,12 @@ type peerKeys struct{ send, receive directionKey }
 // keyCache derives peerKeys and keeps them in a direct-mapped table without
 // pointers. It is safe for concurrent use.
 type keyCache struct {
-	members *roster.Roster
+	network keys.NetworkID
 	private keys.TransportPrivate
 	public  keys.TransportPublic
 
 	mutex   sync.Mutex
+	members *roster.Roster
 	entries []keyCacheEntry
 }
 
@@ -44,6 +45,7 @@ type keyCacheEntry struct {
 
 func newKeyCache(members *roster.Roster, self roster.Index, private keys.TransportPrivate) *keyCache {
 	return &keyCache{
+		network: members.NetworkID(),
 		members: members,
 		private: private,
 		public:  members.Member(self).Keys.Transport,
@@ -51,18 +53,32 @@ func newKeyCache(members *roster.Roster, self roster.Index, private keys.Transpo
 	}
 }
 
-func (cache *keyCache) getKeys(peer roster.Index) (peerKeys, error) {
-	if !cache.members.Contains(peer) {
-		return peerKeys{}, ErrUnknownMember
-	}
-	slot := &cache.entries[int(peer)%len(cache.entries)]
+// setRoster keeps the entries of the members that are still active with the same key.
+func (cache *keyCache) setRoster(members *roster.Roster) {
+	entries := make([]keyCacheEntry, min(members.MemberCount(), maxCachedPeerCount))
 	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for _, entry := range cache.entries {
+		if peer := entry.peerPlusOne - 1; members.IsActive(peer) && members.Member(peer).Keys.Transport == cache.members.Member(peer).Keys.Transport {
+			entries[int(peer)%len(entries)] = entry
+		}
+	}
+	cache.members, cache.entries = members, entries
+}
+
+func (cache *keyCache) getKeys(peer roster.Index) (peerKeys, error) {
+	// After a concurrent setRoster, slot is in a table that is no longer used.
+	cache.mutex.Lock()
+	members, slot := cache.members, &cache.entries[uint32(peer)%uint32(len(cache.entries))]
 	entry := *slot
 	cache.mutex.Unlock()
+	if !members.IsActive(peer) {
+		return peerKeys{}, ErrUnknownMember
+	}
 	if entry.peerPlusOne == peer+1 {
 		return entry.keys, nil
 	}
-	derived, err := cache.deriveKeys(cache.members.Member(peer).Keys.Transport)
+	derived, err := cache.deriveKeys(members.Member(peer).Keys.Transport)
 	if err != nil {
 		return peerKeys{}, err
 	}
@@ -85,9 +101,8 @@ func (cache *keyCache) deriveKeys(peer keys.TransportPublic) (derived peerKeys, 
 }
 
 func (cache *keyCache) deriveDirectionKey(secret x25519.Key, sender, receiver keys.TransportPublic) (directionKey, error) {
-	network := cache.members.NetworkID()
 	info := keyPurpose + string(sender[:]) + string(receiver[:])
-	key, err := hkdf.Key(sha256.New, secret[:], network[:], info, len(directionKey{}))
+	key, err := hkdf.Key(sha256.New, secret[:], cache.network[:], info, len(directionKey{}))
 	if err != nil {
 		return directionKey{}, fmt.Errorf("derive datagram key: %w", err)
 	}

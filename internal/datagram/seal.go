@@ -22,6 +22,10 @@ type Sealer struct {
 	fragments [][]byte
 }
 
+// SetRoster changes the members of both halves of the endpoint. It may run
+// concurrently with either. The local member's key and parity_fragments must stay.
+func (sealer *Sealer) SetRoster(members *roster.Roster) { sealer.keys.setRoster(members) }
+
 // Seal returns the datagrams that carry packet to a member, concatenated. Each
 // has layout.DatagramSize bytes. They are valid until the next call.
 func (sealer *Sealer) Seal(to roster.Index, packet []byte) (datagrams []byte, layout Layout, err error) {

@@ -84,6 +84,7 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 		HopSuccess:   gossip.environment.HopSuccess,
 		IsCaughtUp:   gossip.environment.HasMajority && !gossip.progress.isCatchingUp,
 		BitmapSerial: gossip.Availability.GetSerial(now.Network),
+		RosterSerial: gossip.Rosters.GetNewest().Serial,
 	}
 	// Ticks are a sweep apart on an idle node, so the keepalive is due that much early.
 	if a.next == previous && status.Settled == a.lastStatus.Settled && status.IsCaughtUp == a.lastStatus.IsCaughtUp &&

@@ -24,13 +24,17 @@ type dial struct {
 }
 
 func newDialer(config Config, now clock.Local) dialer {
-	candidateCount := config.Roster.RelayCount()
-	if _, isRelay := config.Roster.RelayRank(config.Self); isRelay {
-		candidateCount--
-	}
 	// A random first interval keeps nodes that start together from rotating together.
 	offset := time.Duration(config.Random.Int64N(int64(rotationInterval)))
-	return dialer{target: min(outboundLinkTarget, candidateCount), rotatedAt: now.Add(-offset)}
+	return dialer{target: getOutboundTarget(config.Roster, config.Self), rotatedAt: now.Add(-offset)}
+}
+
+func getOutboundTarget(members *roster.Roster, self roster.Index) int {
+	candidateCount := members.RelayCount()
+	if _, isRelay := members.RelayRank(self); isRelay {
+		candidateCount--
+	}
+	return min(outboundLinkTarget, candidateCount)
 }
 
 // getQuorum returns the number of uniform links that count as evidence: more than

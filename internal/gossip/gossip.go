@@ -51,6 +51,8 @@ type Environment struct {
 // Gossip is the gossip side of a node.
 type Gossip struct {
 	Config
+	// Rosters is shared with the node, which adds and activates them.
+	Rosters     *roster.History
 	environment Environment
 	startedAt   clock.Local
 
@@ -58,6 +60,7 @@ type Gossip struct {
 	pendingLinks []*link // the links that have a frame under construction
 	dialer       dialer
 	progress     progress
+	download     rosterDownload
 
 	wants        map[message.Key]*want
 	repairs      []*repair
@@ -77,7 +80,7 @@ type Gossip struct {
 // New returns a Gossip without links.
 func New(config Config, now clock.Local) *Gossip {
 	return &Gossip{
-		Config: config, startedAt: now, nextServeAt: clock.Never,
+		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer:   newDialer(config, now),
 		progress: progress{isCatchingUp: true},
 		wants:    map[message.Key]*want{}, tracedKeys: map[message.Key]bool{},
@@ -104,6 +107,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.finishRepairs(now)
 		gossip.pullFromAll(now.Local)
 		gossip.updateProgress(now)
+		gossip.pullRoster(now.Local)
 		gossip.dialNeighbors(now.Local)
 	}
 	if now.Local >= gossip.nextAnnounceAt {
@@ -151,6 +155,7 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 		gossip.handleRequests(neighbor, frame.Requests),
 		gossip.handleQueries(neighbor, frame.Queries),
 		gossip.handleAnswers(now, neighbor, frame.Answers),
+		gossip.exchangeRoster(now.Local, neighbor, frame),
 	)
 }
 

@@ -28,6 +28,7 @@ type link struct {
 	puller    puller
 	server    server
 	audit     audit
+	roster    rosterLink
 	queries   []*repair // unanswered, oldest first
 
 	isBitmapRequested                 bool

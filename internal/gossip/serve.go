@@ -45,6 +45,7 @@ func (gossip *Gossip) serveAll(now clock.Local) {
 		if idleCount++; gossip.serve(now, gossip.links[index%len(gossip.links)], serveTurnSize) > 0 {
 			idleCount = 0
 		}
+		gossip.serveRoster(now, gossip.links[index%len(gossip.links)])
 	}
 }
 

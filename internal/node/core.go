@@ -3,7 +3,9 @@ package node
 import (
 	"treecast/internal/clock"
 	"treecast/internal/counter"
+	"treecast/internal/gossip"
 	"treecast/internal/message"
+	"treecast/internal/onion"
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
 	"treecast/internal/wire"
@@ -43,6 +45,14 @@ type Core interface {
 	// GetReceipt looks up one of this node's recent broadcasts.
 	GetReceipt(id message.ID) (outbox.Receipt, bool)
 
+	// HandleRoster adds a verified roster of this network, which takes effect at its
+	// ActivationRound, or returns why it is refused. headerCipher seals to its
+	// members. After roster.ErrUpdatePending the driver may call again later.
+	HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error
+	// HandleRosterChunkStored reports the result of Actions.RosterChunk. If the chunk
+	// completed a roster, the driver first passes that to HandleRoster.
+	HandleRosterChunkStored(now clock.Local, isValid bool)
+
 	// GetStatus describes the node's health.
 	GetStatus(now clock.Local) Status
 
@@ -54,6 +64,12 @@ type Core interface {
 
 // Actions is work for the driver. No action may block the core.
 type Actions struct {
+	// Roster, if not nil, has come into force. The transport follows it before the
+	// other actions are carried out.
+	Roster *roster.Roster
+	// RosterChunk, if not nil, is to be assembled and stored. At most one is
+	// outstanding; the driver reports its result with HandleRosterChunkStored.
+	RosterChunk *gossip.RosterChunk
 	// Packets are sent at once and ahead of frames. The core paces them. A packet
 	// for a member that is not a relay always answers a packet just received, and
 	// goes to the address from which that came.
@@ -71,14 +87,15 @@ type Actions struct {
 
 // Status is a node's health.
 type Status struct {
-	// IsReady: the clock is synchronized, a majority is reachable and the log has
-	// caught up. Otherwise submissions are refused as busy.
+	// IsReady: the clock is synchronized, a majority is reachable, the roster is
+	// current and the log has caught up. Otherwise submissions are refused as busy.
 	IsReady      bool
 	IsCatchingUp bool
 	Warnings     []Warning
 
-	Self         roster.Index
-	IsRelay      bool
+	Self    roster.Index
+	IsRelay bool
+	// MemberCount excludes revoked members. It and RosterSerial describe the roster in force.
 	MemberCount  int
 	RosterSerial uint64
 

@@ -31,6 +31,7 @@ var pureNames = map[string][]string{
 	"fmt":            {"Appendf", "Errorf", "Sprintf"},
 	"io":             {"Reader", "Writer"},
 	"math/rand/v2":   {"ChaCha8", "New", "NewChaCha8", "Rand"},
+	"runtime":        {"KeepAlive"},
 	"time":           {"Duration", "Hour", "Microsecond", "Millisecond", "Minute", "Nanosecond", "Second"},
 }
 

@@ -47,11 +47,15 @@ type Config struct {
 
 // Node implements Core.
 type Node struct {
-	roster   *roster.Roster
-	self     roster.Index
-	now      clock.Instant // of the latest event
-	output   wire.Output
-	counters counter.Set
+	roster  *roster.Roster // in force
+	rosters *roster.History
+	// activatedRoster has come into force since the last TakeActions, or is nil.
+	activatedRoster *roster.Roster
+	startedAt       clock.Local
+	self            roster.Index
+	now             clock.Instant // of the latest event
+	output          wire.Output
+	counters        counter.Set
 
 	clock        clock.Estimator
 	prober       *probe.Prober
@@ -69,7 +73,7 @@ type Node struct {
 
 // New returns a Node that has not yet contacted the network.
 func New(config Config, now clock.Local) *Node {
-	node := &Node{roster: config.Roster, self: config.Self}
+	node := &Node{roster: config.Roster, self: config.Self, startedAt: now}
 	node.now = node.clock.GetInstant(now)
 	// Each part has its own generator, so that what one draws tells nothing about
 	// how much another has drawn.
@@ -94,11 +98,12 @@ func New(config Config, now clock.Local) *Node {
 		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Log: config.Log, Random: rand.New(newGenerator()),
 		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
 	}, now)
+	node.rosters = node.gossip.Rosters
 	node.outbox = outbox.New(outbox.Config{Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator()},
 		config.Outbox, now, now.Add(duties.TreeDuration()))
 	node.relay = relay.New(relay.Config{
 		Roster: config.Roster, Schedule: duties, Self: config.Self, HeaderCipher: config.HeaderCipher, Random: newGenerator(),
-		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters, TakeContent: node.outbox.TakeAttempt,
+		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters, TakeContent: node.takeContent,
 	})
 	return node
 }
@@ -107,6 +112,7 @@ func New(config Config, now clock.Local) *Node {
 func (node *Node) Tick(now clock.Local) {
 	node.prober.Tick(now)
 	instant := node.advanceTime(now)
+	node.activateRoster()
 	isSynchronized, hasMajority := node.clock.IsSynchronized(), node.prober.HasMajority()
 	if node.clock.IsSettled() && hasMajority {
 		node.inbox.Expire(instant.Network)
@@ -185,8 +191,10 @@ func (node *Node) GetReceipt(id message.ID) (outbox.Receipt, bool) { return node
 // TakeActions implements Core.
 func (node *Node) TakeActions() Actions {
 	node.gossip.Flush()
-	output := node.output.Take()
+	output, activated := node.output.Take(), node.activatedRoster
+	node.activatedRoster = nil
 	return Actions{
+		Roster: activated, RosterChunk: node.gossip.TakeRosterChunk(),
 		Packets: output.Packets, Frames: output.Frames, Closes: output.Closes, Dials: output.Dials,
 		OutboxWrite: node.outbox.TakeWrite(node.now.Local), Receipts: node.outbox.TakeReceipts(),
 	}

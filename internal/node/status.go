@@ -15,6 +15,7 @@ const maxQuietClockOffset = time.Minute
 var (
 	warningClockUnsynchronized = Warning{"clock_unsynchronized", "too few members have answered to agree on the network's time"}
 	warningNoMajority          = Warning{"no_majority", "this node cannot reach a majority of the relays: it is cut off, or too many are down"}
+	warningRosterStale         = Warning{"roster_stale", "the network uses a roster that this node does not have in force; it sends no broadcasts until it does"}
 	warningCatchingUp          = Warning{"catching_up", "this node is catching up with the messages that it missed"}
 )
 
@@ -23,7 +24,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	_, isRelay := node.roster.RelayRank(node.self)
 	status := Status{
 		IsReady: node.isReady(), IsCatchingUp: node.gossip.IsCatchingUp(),
-		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.MemberCount(), RosterSerial: node.roster.Serial,
+		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetBitmap(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(),
@@ -39,6 +40,9 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	}
 	obstacle, hasObstacle := node.findObstacle()
 	warn(hasObstacle, obstacle.Code, obstacle.Message)
+	if refusal := node.rosters.GetRefusal(); refusal != nil {
+		warn(true, "roster_refused", refusal.Error())
+	}
 	warn(status.IsReady && node.gossip.IsBacklogged(), "backlogged",
 		"this node is behind its neighbors; broadcasts stay pending until it has caught up")
 	warn(status.IsReady && node.gossip.IsStalled(), "neighbors_unresponsive",
@@ -60,6 +64,8 @@ func (node *Node) findObstacle() (Warning, bool) {
 	switch {
 	case !node.clock.IsSynchronized():
 		return warningClockUnsynchronized, true
+	case node.hasStaleRoster():
+		return warningRosterStale, true
 	case !node.prober.HasMajority():
 		return warningNoMajority, true
 	case node.gossip.IsCatchingUp():

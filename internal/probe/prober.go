@@ -66,6 +66,12 @@ func New(config Config, now clock.Local) *Prober {
 	return &Prober{Config: config, startedAt: now, nextBatchAt: now, majority: newMajorityTest(config.Roster.Parameters.FaultBound)}
 }
 
+// SetRoster changes the relays to sample and the fault bound, and keeps the evidence.
+func (prober *Prober) SetRoster(members *roster.Roster) {
+	next := newMajorityTest(members.Parameters.FaultBound)
+	prober.Roster, prober.majority.answeredScore, prober.majority.unansweredScore = members, next.answeredScore, next.unansweredScore
+}
+
 // HasMajority reports whether the probes show that this node is not in a
 // minority partition.
 func (prober *Prober) HasMajority() bool { return prober.majority.hasMajority }

@@ -22,6 +22,7 @@ const (
 
 // batch collects the cells of one duty: one layer of one round.
 type batch struct {
+	generation    *generation
 	round         uint64
 	layer         int
 	slot          schedule.Slot
@@ -44,10 +45,11 @@ type Release struct {
 // begun gets none, because an earlier process may have forwarded its cells. So
 // each batch exists once, and the replay check needs no state on disk.
 func (relay *Relay) openBatches(now clock.Network, round uint64) {
-	for layer := 1; layer <= relay.Roster.Parameters.Fanout.LayerCount(); layer++ {
-		if slot := relay.Schedule.GetSlot(round, layer); slot.Start >= now && relay.Schedule.IsOnDuty(relay.Self, round, layer) {
+	generation := relay.findGeneration(round)
+	for layer := 1; generation != nil && layer <= generation.Parameters.Fanout.LayerCount(); layer++ {
+		if slot := generation.schedule.GetSlot(round, layer); slot.Start >= now && generation.schedule.IsOnDuty(relay.Self, round, layer) {
 			relay.batches = append(relay.batches, &batch{
-				round: round, layer: layer, slot: slot,
+				generation: generation, round: round, layer: layer, slot: slot,
 				countByParent: map[roster.Index]int{}, headerIDs: map[onion.HeaderID]struct{}{},
 			})
 		}
@@ -61,27 +63,30 @@ func (relay *Relay) HandleCell(now clock.Instant, parent roster.Index, cell *wir
 }
 
 func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire.Cell) counter.Event {
-	layer := int(cell.Layer)
-	if layer < 1 || layer > relay.Roster.Parameters.Fanout.LayerCount() {
+	layer, generation := int(cell.Layer), relay.findGeneration(cell.Round)
+	if generation == nil {
+		return counter.CellDroppedLate
+	}
+	if layer < 1 || layer > generation.Parameters.Fanout.LayerCount() {
 		return counter.CellDroppedInvalid
 	}
 	if cell.Round >= relay.nextOpenRound {
 		return counter.CellDroppedEarly
 	}
-	if now >= relay.Schedule.GetSlot(cell.Round, layer).End {
+	if now >= generation.schedule.GetSlot(cell.Round, layer).End {
 		return counter.CellDroppedLate
 	}
 	batchIndex := slices.IndexFunc(relay.batches, func(b *batch) bool { return b.round == cell.Round && b.layer == layer })
-	if batchIndex < 0 || !relay.Schedule.IsOnDuty(parent, cell.Round, layer-1) {
+	if batchIndex < 0 || !generation.schedule.IsOnDuty(parent, cell.Round, layer-1) {
 		return counter.CellDroppedMisrouted
 	}
 	target := relay.batches[batchIndex]
-	batchLimit, parentLimit := relay.getCellLimits(layer)
+	batchLimit, parentLimit := generation.getCellLimits(layer)
 	if len(target.headerIDs) >= batchLimit || target.countByParent[parent] >= parentLimit {
 		return counter.CellDroppedOverLimit
 	}
 	target.countByParent[parent]++
-	peeled, err := relay.codec.Peel(cell)
+	peeled, err := generation.codec.Peel(cell)
 	if err != nil {
 		return counter.CellDroppedInvalid
 	}
@@ -89,7 +94,7 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		return counter.CellDroppedReplay
 	}
 	for _, child := range peeled.Children {
-		if !relay.Schedule.IsOnDuty(child.To, cell.Round, layer+1) {
+		if !generation.schedule.IsOnDuty(child.To, cell.Round, layer+1) {
 			return counter.CellDroppedMisrouted
 		}
 	}
@@ -105,13 +110,13 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 	return counter.CellAccepted
 }
 
-func (relay *Relay) getCellLimits(layer int) (batchLimit, parentLimit int) {
-	parameters, mean := relay.Roster.Parameters, relay.Schedule.GetMeanBatchSize(layer)
+func (generation *generation) getCellLimits(layer int) (batchLimit, parentLimit int) {
+	parameters, mean := generation.Parameters, generation.schedule.GetMeanBatchSize(layer)
 	batchLimit = int(limitFactor*mean) + limitSlack
 	if layer == 1 {
 		return batchLimit, int(parameters.TreesPerRound) * parameters.Fanout.ChildCount(0)
 	}
-	return batchLimit, int(limitFactor*mean/float64(relay.Schedule.GetPoolSize(layer-1))) + limitSlack
+	return batchLimit, int(limitFactor*mean/float64(generation.schedule.GetPoolSize(layer-1))) + limitSlack
 }
 
 // closeBatches ends the duties whose slot is over: it schedules their cells for
@@ -123,10 +128,10 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 			return false
 		}
 		if isMeasuring {
-			relay.fill.record(now.Local, closed.layer, len(closed.headerIDs), relay.Schedule.GetMeanBatchSize(closed.layer))
+			relay.fill.record(now.Local, closed.layer, len(closed.headerIDs), closed.generation.schedule.GetMeanBatchSize(closed.layer))
 		}
-		if closed.layer < relay.Roster.Parameters.Fanout.LayerCount() {
-			relay.scheduleCells(now, relay.Schedule.GetSlot(closed.round, closed.layer+1), closed.children)
+		if closed.layer < closed.generation.Parameters.Fanout.LayerCount() {
+			relay.scheduleCells(now, closed.generation.schedule.GetSlot(closed.round, closed.layer+1), closed.children)
 			return true
 		}
 		messages := closed.messages

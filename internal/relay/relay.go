@@ -27,6 +27,7 @@ const maxClockRetreat = time.Minute
 
 // Config connects a Relay to the rest of its node.
 type Config struct {
+	// Roster, Schedule and HeaderCipher are those of the newest generation.
 	Roster       *roster.Roster
 	Schedule     *schedule.Schedule
 	Availability *availability.Tracker
@@ -44,8 +45,8 @@ type Config struct {
 // Relay is the relay-tree side of a node.
 type Relay struct {
 	Config
-	codec  *onion.Codec
-	random *rand.Rand
+	generations []*generation // in ascending order of ActivationRound
+	random      *rand.Rand
 
 	nextEmitRound uint64
 	nextOpenRound uint64
@@ -56,7 +57,8 @@ type Relay struct {
 
 // New returns a Relay that starts its duties at its first Tick.
 func New(config Config) *Relay {
-	return &Relay{Config: config, codec: onion.NewCodec(config.Roster, config.HeaderCipher), random: rand.New(config.Random)}
+	initial := &generation{config.Roster, config.Schedule, onion.NewCodec(config.Roster, config.HeaderCipher)}
+	return &Relay{Config: config, generations: []*generation{initial}, random: rand.New(config.Random)}
 }
 
 // Tick runs the slots that are due and returns what this node releases as a
@@ -74,11 +76,7 @@ func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
 	// Send before building, so that the time to build never delays a batch.
 	relay.sendDueCells(now.Local)
 
-	// The next round is open already, for parents whose clocks are ahead.
-	oldestActiveRound := relay.Schedule.GetRound(now.Network.Add(-relay.Schedule.TreeDuration()))
-	for relay.nextOpenRound = max(relay.nextOpenRound, oldestActiveRound); relay.nextOpenRound <= round+1; relay.nextOpenRound++ {
-		relay.openBatches(now.Network, relay.nextOpenRound)
-	}
+	relay.openRounds(now.Network)
 	if round >= relay.nextEmitRound {
 		relay.nextEmitRound = round + 1
 		relay.emitTrees(now, round)
@@ -108,7 +106,11 @@ func (relay *Relay) GetHopSuccess() (float64, bool) {
 // emitTrees builds the trees of round. Their number, sizes and timing do not
 // depend on whether they carry a message.
 func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
-	slot := relay.Schedule.GetSlot(round, 1)
+	generation := relay.findGeneration(round)
+	if generation == nil {
+		return
+	}
+	slot := generation.schedule.GetSlot(round, 1)
 	if now.Network >= slot.SendEnd {
 		return // the node has just started, or was paused
 	}
@@ -116,11 +118,11 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	if bitmap := relay.Availability.GetBitmap(now.Network); bitmap != nil {
 		isAbsent = bitmap.IsAbsent
 	}
-	sampler := relay.Schedule.NewSampler(relay.random, round, relay.Self, isAbsent)
-	releaseAt := now.ToLocal(slot.Start.Add(relay.Schedule.TreeDuration()))
+	sampler := generation.schedule.NewSampler(relay.random, round, relay.Self, isAbsent)
+	releaseAt := now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration()))
 	var cells []wire.AddressedPacket
-	for range relay.Roster.Parameters.TreesPerRound {
-		cells = append(cells, relay.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt), sampler.SampleChildren)...)
+	for range generation.Parameters.TreesPerRound {
+		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt), sampler.SampleChildren)...)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
 	relay.scheduleCells(now, slot, cells)

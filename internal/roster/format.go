@@ -15,12 +15,14 @@ import (
 )
 
 // FormatVersion is the version of the roster encoding.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // Limits on a roster's size.
 const (
 	MinRelayCount  = 4
 	MaxMemberCount = 1 << 20
+	// MaxEncodedSize exceeds the size of every roster.
+	MaxEncodedSize = (MaxMemberCount + 8) * (memberSize + 4)
 )
 
 // Layout of one member entry, after its three keys.
@@ -32,6 +34,7 @@ const (
 	memberSize    = rankOffset + 4
 
 	noRank      = math.MaxUint32 // the relay rank of a member that is not a relay
+	revokedRank = noRank - 1     // the relay rank of a revoked member
 	noDirectory = math.MaxUint32
 )
 
@@ -72,7 +75,9 @@ func Sign(operator keys.OperatorPrivate, header Header, members []Member) (*Rost
 			directory = Index(index)
 		}
 		rank := uint32(noRank)
-		if member.IsRelay {
+		if member.IsRevoked {
+			rank = revokedRank
+		} else if member.IsRelay {
 			rank = uint32(len(relays) / 4)
 			relays = binary.BigEndian.AppendUint32(relays, uint32(index))
 		}
@@ -91,53 +96,58 @@ func Sign(operator keys.OperatorPrivate, header Header, members []Member) (*Rost
 		return nil, fmt.Errorf("encode roster: %w", err)
 	}
 	encoded = append(append(encoded, entries...), relays...)
-	return Parse(append(encoded, operator.Sign(sha256.Sum256(encoded))...), operator.Public())
+	return Parse(append(encoded, operator.Sign(sha256.Sum256(buildSignedPart(encoded)))...), operator.Public())
 }
 
 // Parse verifies that operator signed encoded and that it is well-formed. The
-// Roster refers to encoded, which must not change afterwards.
+// Roster refers to encoded, which must not change while the Roster is reachable.
 func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
-	var start preamble
-	preambleSize, err := binary.Decode(encoded, binary.BigEndian, &start)
-	switch {
-	case !bytes.HasPrefix(encoded, magic[:]):
-		return nil, errors.New("not a Treecast roster: the magic number is missing")
-	case err != nil:
-		return nil, fmt.Errorf("roster is truncated at %d bytes", len(encoded))
-	case start.FormatVersion != FormatVersion:
-		return nil, fmt.Errorf("roster has format version %d; this build reads version %d", start.FormatVersion, FormatVersion)
-	case start.Operator != operator:
-		return nil, fmt.Errorf("roster is from operator key %x; expected %x", start.Operator, operator)
-	case start.MemberCount > MaxMemberCount || start.RelayCount > start.MemberCount || start.RelayCount < MinRelayCount:
-		return nil, fmt.Errorf("roster has %d members and %d relays; expected at most %d members and at least %d relays",
-			start.MemberCount, start.RelayCount, MaxMemberCount, MinRelayCount)
+	start, err := parsePreamble(encoded, operator)
+	if err != nil {
+		return nil, err
 	}
 	relaysOffset := preambleSize + int(start.MemberCount)*memberSize
 	signatureOffset := relaysOffset + int(start.RelayCount)*4
 	if expected := signatureOffset + ed25519.SignatureSize; len(encoded) != expected {
 		return nil, fmt.Errorf("roster has %d bytes; expected %d for %d members", len(encoded), expected, start.MemberCount)
 	}
-	if !operator.Verify(sha256.Sum256(encoded[:signatureOffset]), encoded[signatureOffset:]) {
-		return nil, errors.New("roster signature is invalid")
+	certificate, err := ParseCertificate(append(buildSignedPart(encoded[:signatureOffset]), encoded[signatureOffset:]...), operator)
+	if err != nil {
+		return nil, err
 	}
 	roster := &Roster{
-		Header: Header{
-			Serial: start.Serial, ActivationRound: start.ActivationRound, Seed: start.Seed,
-			Parameters: Parameters{Scalars: start.Scalars},
-		},
+		Header: certificate.Header, certificate: certificate,
 		operator: operator, networkID: operator.NetworkID(), directory: start.Directory, encoded: encoded,
 		members: encoded[preambleSize:relaysOffset], relays: encoded[relaysOffset:signatureOffset],
-	}
-	for _, childCount := range bytes.TrimRight(start.Fanout[:], "\x00") {
-		roster.Parameters.Fanout = append(roster.Parameters.Fanout, int(childCount))
-	}
-	if err := roster.Parameters.Validate(); err != nil {
-		return nil, fmt.Errorf("roster parameters: %w", err)
 	}
 	if err := roster.validateRelays(); err != nil {
 		return nil, err
 	}
+	for index := range Index(roster.MemberCount()) {
+		if roster.IsActive(index) {
+			roster.activeCount++
+		}
+	}
 	return roster, nil
+}
+
+// parsePreamble checks the start of a roster or a certificate, but no signature.
+func parsePreamble(encoded []byte, operator keys.OperatorPublic) (start preamble, err error) {
+	_, err = binary.Decode(encoded, binary.BigEndian, &start)
+	switch {
+	case !bytes.HasPrefix(encoded, magic[:]):
+		err = errors.New("not a Treecast roster: the magic number is missing")
+	case err != nil:
+		err = fmt.Errorf("roster is truncated at %d bytes", len(encoded))
+	case start.FormatVersion != FormatVersion:
+		err = fmt.Errorf("roster has format version %d; this build reads version %d", start.FormatVersion, FormatVersion)
+	case start.Operator != operator:
+		err = fmt.Errorf("roster is from operator key %x; expected %x", start.Operator, operator)
+	case start.MemberCount > MaxMemberCount || start.RelayCount > start.MemberCount || start.RelayCount < MinRelayCount:
+		err = fmt.Errorf("roster has %d members and %d relays; expected at most %d members and at least %d relays",
+			start.MemberCount, start.RelayCount, MaxMemberCount, MinRelayCount)
+	}
+	return start, err
 }
 
 // validateRelays checks that the relay table and the ranks in the member
@@ -188,11 +198,14 @@ func decodeMember(entry []byte) Member {
 			Transport: keys.TransportPublic(entry[keys.Size:]),
 			Onion:     keys.OnionPublic(entry[2*keys.Size:]),
 		},
-		Domain:  Domain(binary.BigEndian.Uint32(entry[domainOffset:])),
-		IsRelay: binary.BigEndian.Uint32(entry[rankOffset:]) != noRank,
+		Domain:    Domain(binary.BigEndian.Uint32(entry[domainOffset:])),
+		IsRelay:   getRank(entry) < revokedRank,
+		IsRevoked: getRank(entry) == revokedRank,
 	}
 	if port := binary.BigEndian.Uint16(entry[portOffset:]); port != 0 {
 		member.Address = netip.AddrPortFrom(netip.AddrFrom16([16]byte(entry[addressOffset:])).Unmap(), port)
 	}
 	return member
 }
+
+func getRank(entry []byte) uint32 { return binary.BigEndian.Uint32(entry[rankOffset:]) }

@@ -12,6 +12,13 @@ import (
 
 const forever = time.Duration(math.MaxInt64)
 
+const (
+	// rosterLead is how long before it takes effect the operator issues a roster, and
+	// rosterIssuerCount the number of peers that get it from the operator.
+	rosterLead        = 6 * time.Second
+	rosterIssuerCount = 3
+)
+
 // outage is an interval in which a peer cannot take a submission.
 type outage struct{ from, until time.Duration }
 
@@ -116,6 +123,9 @@ func (line *timeline) addFault(fault Fault) {
 			line.outages[peer] = append(line.outages[peer], outage{begin.At, undo.At})
 		}
 	}
+	if fault.Kind == FaultStaleRoster {
+		begin.At = line.addRosterIssue(begin.At, peers)
+	}
 	if fault.Disk == DiskRolledBack {
 		copyTime := max(fault.At-fault.Rollback, -line.plan.WarmUp).Duration()
 		line.plan.Events = append(line.plan.Events, Event{At: copyTime, Kind: EventCopyDisk, Peers: peers})
@@ -124,6 +134,20 @@ func (line *timeline) addFault(fault Fault) {
 	if undo.At != forever {
 		line.plan.Events = append(line.plan.Events, undo)
 	}
+}
+
+// addRosterIssue adds the update that takes effect at activationAt, and returns
+// when it is issued.
+func (line *timeline) addRosterIssue(activationAt time.Duration, stalePeers []roster.Index) time.Duration {
+	plan := line.plan
+	at := max(activationAt-rosterLead, -plan.WarmUp.Duration())
+	issuers := plan.selectPeers(func(peer roster.Index) bool {
+		_, isStale := slices.BinarySearch(stalePeers, peer)
+		return !isStale && line.isHonestAndRunning(peer, at) && line.isHonestAndRunning(peer, activationAt)
+	})
+	plan.Events = append(plan.Events,
+		Event{At: at, Kind: EventIssueRoster, Peers: issuers[:min(len(issuers), rosterIssuerCount)], ActivationAt: activationAt})
+	return at
 }
 
 func (line *timeline) selectAffectedPeers(fault Fault, until time.Duration) []roster.Index {

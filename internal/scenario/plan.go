@@ -107,6 +107,8 @@ type Event struct {
 	Disk      Disk
 	Step      time.Duration
 	Direction Direction
+	// ActivationAt applies to EventIssueRoster.
+	ActivationAt time.Duration
 }
 
 // EventKind is the kind of an Event.
@@ -129,8 +131,10 @@ const (
 	// EventPartition lasts until EventHeal. Partitions never overlap.
 	EventPartition EventKind = "partition"
 	EventHeal      EventKind = "heal"
-	// EventStaleRoster moves the network to a new roster, which the peers do not
-	// have until EventRefreshRoster.
+	// EventIssueRoster gives the peers the next roster, which has a new seed and
+	// takes effect in the first round from ActivationAt on.
+	EventIssueRoster EventKind = "issue_roster"
+	// EventStaleRoster keeps the peers from downloading rosters until EventRefreshRoster.
 	EventStaleRoster   EventKind = "stale_roster"
 	EventRefreshRoster EventKind = "refresh_roster"
 )

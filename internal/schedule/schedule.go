@@ -58,10 +58,10 @@ func (schedule *Schedule) GetMeanBatchSize(layer int) float64 {
 }
 
 // IsOnDuty reports whether member is in the pool of layer in round. The pool of
-// layer 0, the senders, is the whole roster.
+// layer 0, the senders, is every member that is not revoked.
 func (schedule *Schedule) IsOnDuty(member roster.Index, round uint64, layer int) bool {
 	if layer == 0 {
-		return schedule.members.Contains(member)
+		return schedule.members.IsActive(member)
 	}
 	rank, isRelay := schedule.members.RelayRank(member)
 	if !isRelay {
@@ -86,5 +86,5 @@ func (schedule *Schedule) getPoolStart(round uint64, layer int) int {
 // countCells returns the cells that the whole network sends to layer per round.
 func (schedule *Schedule) countCells(layer int) int {
 	parameters := schedule.members.Parameters
-	return schedule.members.MemberCount() * int(parameters.TreesPerRound) * parameters.Fanout.Width(layer)
+	return schedule.members.ActiveCount() * int(parameters.TreesPerRound) * parameters.Fanout.Width(layer)
 }

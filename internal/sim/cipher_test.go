@@ -19,7 +19,7 @@ func TestCipherSuitesAcceptAndRejectAlike(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			sender, recipient := simulation.newHeaderCipher(0), simulation.newHeaderCipher(1)
+			sender, recipient := simulation.newHeaderCipher(simulation.roster, 0), simulation.newHeaderCipher(simulation.roster, 1)
 			random, data, plaintext := rand.NewChaCha8([32]byte{}), []byte("associated data"), bytes.Repeat([]byte("p"), 40)
 			sealed, err := sender.Seal(random, 1, data, plaintext)
 			if err != nil || len(sealed) != len(plaintext)+onion.HeaderOverhead {

@@ -7,6 +7,7 @@ import (
 	"treecast/internal/inbox/memorylog"
 	"treecast/internal/message"
 	"treecast/internal/outbox"
+	"treecast/internal/roster"
 	"treecast/internal/scenario"
 )
 
@@ -26,20 +27,23 @@ type disk struct {
 	outbox  outbox.Snapshot
 	// writing is the outbox write in progress, or nil.
 	writing *outbox.Snapshot
+	// rosters are the peer's newest, in ascending order of serial.
+	rosters []*roster.Roster
 	isFull  bool
 	backup  backup
 }
 
 // backup is a copy of a disk's durable state. Its log is nil if the disk was empty.
 type backup struct {
-	log    *memorylog.Log
-	state  memorylog.State
-	outbox outbox.Snapshot
+	log     *memorylog.Log
+	state   memorylog.State
+	outbox  outbox.Snapshot
+	rosters []*roster.Roster
 }
 
 func (disk *disk) makeBackup() {
 	if disk.log != nil {
-		disk.backup = backup{disk.log, disk.log.GetSyncedState(), disk.outbox}
+		disk.backup = backup{disk.log, disk.log.GetSyncedState(), disk.outbox, disk.rosters}
 	}
 }
 
@@ -48,10 +52,11 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 	disk := &peer.disk
 	switch {
 	case state == scenario.DiskRolledBack && disk.backup.log != nil:
-		disk.log, disk.outbox = disk.backup.log, disk.backup.outbox
+		disk.log, disk.outbox, disk.rosters = disk.backup.log, disk.backup.outbox, disk.backup.rosters
 		disk.log.RollBack(disk.backup.state)
 	case state.LosesData() || disk.log == nil:
 		disk.log, disk.outbox = memorylog.New(message.Salt(peer.random.Uint64())), outbox.Snapshot{}
+		disk.rosters = []*roster.Roster{peer.simulation.roster}
 	default:
 		keptCount := 0
 		if state == scenario.DiskTorn && !disk.isFull {

@@ -28,6 +28,7 @@ const (
 	eventDialFailure // link is the index of the dialed peer
 	eventLinkAbort
 	eventOutboxWritten
+	eventRosterChunkWritten
 	eventSyncBegin
 	eventSyncEnd
 

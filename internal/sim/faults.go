@@ -7,6 +7,7 @@ import (
 	"treecast/internal/checker"
 	"treecast/internal/clock"
 	"treecast/internal/node"
+	"treecast/internal/roster"
 	"treecast/internal/scenario"
 )
 
@@ -19,7 +20,7 @@ func (peer *peer) handleHostTimer(timer *event) {
 	case eventBoot:
 		peer.start(scenario.DiskKept)
 	case eventPlanned:
-		peer.applyPlannedEvent(&plan.Events[timer.number])
+		peer.applyPlannedEvent(timer.number)
 	case eventSubmit:
 		peer.submitPlanned(int(timer.number))
 	case eventKill:
@@ -32,8 +33,8 @@ func (peer *peer) handleHostTimer(timer *event) {
 	}
 }
 
-func (peer *peer) applyPlannedEvent(planned *scenario.Event) {
-	switch planned.Kind {
+func (peer *peer) applyPlannedEvent(number int32) {
+	switch planned := &peer.simulation.plan.Events[number]; planned.Kind {
 	case scenario.EventCrash:
 		peer.crash(isProcessCrash(peer.simulation.plan, planned.At))
 	case scenario.EventStart:
@@ -53,6 +54,12 @@ func (peer *peer) applyPlannedEvent(planned *scenario.Event) {
 	case scenario.EventFreeDisk:
 		peer.disk.isFull = false
 		peer.recorder.EndAbsence(peer.now, checker.AbsenceDiskFull)
+	case scenario.EventIssueRoster:
+		peer.receiveIssuedRoster(number)
+	case scenario.EventStaleRoster:
+		peer.staleRosterCount++
+	case scenario.EventRefreshRoster:
+		peer.staleRosterCount--
 	case scenario.EventPartition:
 		peer.recorder.BeginAbsence(peer.now, checker.AbsenceCutOff)
 	case scenario.EventHeal:
@@ -77,8 +84,9 @@ func (peer *peer) start(state scenario.Disk) {
 	peer.recoverDisk(state)
 	peer.startCount++
 	peer.isHostUp, peer.runningSince, peer.localEpoch = true, peer.now, clock.Local(epoch).Add(peer.clockOffset)
+	initial := roster.SelectInitial(peer.disk.rosters, peer.index)
 	config := node.Config{
-		Roster: simulation.roster, Self: peer.index, HeaderCipher: simulation.newHeaderCipher(peer.index),
+		Roster: initial, Self: peer.index, HeaderCipher: simulation.newHeaderCipher(initial, peer.index),
 		Log: peer.disk.log, Outbox: peer.disk.outbox,
 		Seed:                deriveSeed(simulation.plan, "node", peer.index, peer.startCount),
 		UploadMbitPerSecond: float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
@@ -92,6 +100,9 @@ func (peer *peer) start(state scenario.Disk) {
 	peer.core = node.New(config, peer.getLocalTime())
 	if wrap := simulation.options.WrapCore; wrap != nil {
 		peer.core = wrap(peer.core, config)
+	}
+	if newest := peer.disk.rosters[len(peer.disk.rosters)-1]; newest != initial {
+		_ = peer.installRoster(newest) // SelectInitial has checked it
 	}
 	peer.recorder.EndAbsence(peer.now, checker.AbsenceDown)
 	peer.setTimer(peer.now+time.Duration(peer.sampleUniform()*float64(syncInterval)), event{kind: eventSyncBegin})

@@ -152,7 +152,7 @@ func (peer *peer) receiveSegments(arrival *event) {
 	case arrival.frame == nil:
 		peer.failLink(arrival.link, false)
 	default:
-		peer.core.HandleFrame(peer.getLocalTime(), arrival.link, arrival.frame)
+		peer.core.HandleFrame(peer.getLocalTime(), arrival.link, peer.withholdRoster(arrival.frame))
 		peer.applyActions()
 	}
 }

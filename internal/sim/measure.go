@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"slices"
-
 	"treecast/internal/checker"
 	"treecast/internal/counter"
-	"treecast/internal/scenario"
 	"treecast/internal/wire"
 )
 
@@ -102,9 +99,6 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 	}
 	measurements.IngressBytes = result.Traffic.DatagramIngressBytes + result.Traffic.StreamIngressBytes
 	measurements.UploadBytes = result.Traffic.DatagramUploadBytes + result.Traffic.StreamUploadBytes
-	if slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultStaleRoster }) {
-		measurements.NotApplied = append(measurements.NotApplied, "fault "+string(scenario.FaultStaleRoster))
-	}
 	if simulation.options.WrapCore == nil && plan.Adversary.Share > 0 {
 		measurements.NotApplied = append(measurements.NotApplied, "adversary.behavior")
 	}

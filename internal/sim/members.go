@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/netip"
 
+	"treecast/internal/clock"
 	"treecast/internal/keys"
 	"treecast/internal/onion"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/schedule"
 )
 
 // deriveSeed returns the seed for one purpose of one run.
@@ -20,9 +22,10 @@ func deriveMemberKeys(plan *scenario.Plan, index roster.Index) keys.MemberPrivat
 	return keys.NewMemberPrivate(deriveSeed(plan, "member", index, 0))
 }
 
-// buildRoster signs the plan's roster. The fast cipher suite uses no member key
-// but the directory's, so its roster has only random identities.
-func buildRoster(plan *scenario.Plan) (*roster.Roster, error) {
+// buildRosters signs the plan's rosters and returns the first. They differ only in
+// their seeds. The fast cipher suite uses no member key but the directory's, so its
+// rosters have only random identities.
+func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster, error) {
 	members := make([]roster.Member, len(plan.Peers))
 	for index := range roster.Index(len(members)) {
 		member := roster.Member{
@@ -38,12 +41,25 @@ func buildRoster(plan *scenario.Plan) (*roster.Roster, error) {
 		members[index] = member
 	}
 	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters}
-	return roster.Sign(keys.NewOperatorPrivate(deriveSeed(plan, "operator", 0, 0)), header, members)
+	operator := keys.NewOperatorPrivate(deriveSeed(plan, "operator", 0, 0))
+	first, err := roster.Sign(operator, header, members)
+	catalog.byEvent, catalog.bySerial = map[int32]*roster.Roster{}, map[uint64]*roster.Roster{header.Serial: first}
+	for number, planned := range plan.Events {
+		if planned.Kind != scenario.EventIssueRoster || err != nil {
+			continue
+		}
+		header.Serial++
+		header.Seed = deriveSeed(plan, "schedule", 0, int32(header.Serial))
+		header.ActivationRound = schedule.NewTimetable(plan.Parameters).GetRound(clock.Network(epoch).Add(planned.ActivationAt-1)) + 1
+		catalog.bySerial[header.Serial], err = roster.Sign(operator, header, members)
+		catalog.byEvent[int32(number)] = catalog.bySerial[header.Serial]
+	}
+	return first, err
 }
 
-func (simulation *simulation) newHeaderCipher(index roster.Index) onion.HeaderCipher {
+func (simulation *simulation) newHeaderCipher(members *roster.Roster, index roster.Index) onion.HeaderCipher {
 	if simulation.plan.CipherSuite == scenario.CipherSuiteReal {
-		return onion.NewHPKECipher(simulation.roster, deriveMemberKeys(simulation.plan, index).Onion)
+		return onion.NewHPKECipher(members, deriveMemberKeys(simulation.plan, index).Onion)
 	}
 	return &fastCipher{aead: simulation.fastAEAD, self: index}
 }

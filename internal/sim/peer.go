@@ -67,6 +67,9 @@ type peer struct {
 	deferredDatagramSize int
 	// pastCounters sums the counters of the processes that have ended.
 	pastCounters counter.Set
+	download     download
+	// staleRosterCount is the number of stale_roster faults that apply to the peer.
+	staleRosterCount int
 }
 
 func (peer *peer) getLocalTime() clock.Local { return peer.localEpoch.Add(peer.now) }
@@ -134,6 +137,8 @@ func (peer *peer) deliverToProcess(next *event) {
 		peer.applyActions()
 	case eventOutboxWritten:
 		peer.finishOutboxWrite()
+	case eventRosterChunkWritten:
+		peer.finishRosterChunk()
 	case eventSyncBegin:
 		peer.beginSync()
 	case eventSyncEnd:
@@ -167,6 +172,9 @@ func (peer *peer) applyActions() {
 	}
 	if actions.OutboxWrite != nil {
 		peer.beginOutboxWrite(actions.OutboxWrite)
+	}
+	if actions.RosterChunk != nil {
+		peer.storeRosterChunk(actions.RosterChunk)
 	}
 	for _, receipt := range actions.Receipts {
 		peer.handleReceipt(receipt)

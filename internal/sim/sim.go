@@ -55,7 +55,9 @@ type simulation struct {
 	plan    *scenario.Plan
 	options Options
 	checker *checker.Checker
+	// roster is the first of rosters. All have the same members.
 	roster  *roster.Roster
+	rosters rosterCatalog
 	paths   paths
 	// fastAEAD is the key of every fastCipher.
 	fastAEAD      cipher.AEAD
@@ -106,7 +108,7 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 		maxEntryCount: getMaxEntryCount(plan), peers: make([]peer, len(plan.Peers)),
 	}
 	var err error
-	if created.roster, err = buildRoster(plan); err != nil {
+	if created.roster, err = created.rosters.buildRosters(plan); err != nil {
 		return nil, fmt.Errorf("build the roster: %w", err)
 	}
 	if created.fastAEAD, err = newFastAEAD(deriveSeed(plan, "fast cipher", 0, 0)); err != nil {

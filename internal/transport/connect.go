@@ -30,11 +30,12 @@ func (transport *Transport) dialLink(peer roster.Index) {
 
 // connectToPeer returns nil if no link could be established.
 func (transport *Transport) connectToPeer(peer roster.Index) *link {
-	if _, isRelay := transport.members.RelayRank(peer); !isRelay {
+	members := transport.identity.members.Load()
+	if _, isRelay := members.RelayRank(peer); !isRelay {
 		return nil
 	}
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	connection, err := dialer.DialContext(transport.lifetime, "tcp", transport.members.Member(peer).Address.String())
+	connection, err := dialer.DialContext(transport.lifetime, "tcp", members.Member(peer).Address.String())
 	if err != nil {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/big"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/roster"
@@ -21,7 +22,7 @@ var errNotMember = errors.New("certificate does not match the roster")
 
 // linkIdentity proves the local member's identity and checks its peers'.
 type linkIdentity struct {
-	members *roster.Roster
+	members atomic.Pointer[roster.Roster]
 	// networkName is the subject of every certificate in the network.
 	networkName string
 	protocol    string
@@ -32,10 +33,10 @@ type linkIdentity struct {
 func newLinkIdentity(config Config) (*linkIdentity, error) {
 	network := config.Roster.NetworkID()
 	identity := &linkIdentity{
-		members:     config.Roster,
 		networkName: hex.EncodeToString(network[:]),
 		protocol:    "treecast/" + strconv.Itoa(wire.Version),
 	}
+	identity.members.Store(config.Roster)
 	// The roster alone grants membership, so the validity period is unlimited and
 	// a wrong clock cannot keep a node out.
 	template := &x509.Certificate{
@@ -91,11 +92,15 @@ func (identity *linkIdentity) identifyPeer(state tls.ConnectionState) (roster.In
 	certificate := state.PeerCertificates[0]
 	serial := certificate.SerialNumber
 	if certificate.Subject.CommonName != identity.networkName ||
-		!serial.IsInt64() || serial.Int64() < 1 || serial.Int64() > int64(identity.members.MemberCount()) {
+		!serial.IsInt64() || serial.Int64() < 1 || serial.Int64() > roster.MaxMemberCount {
 		return 0, errNotMember
 	}
 	peer := roster.Index(serial.Int64() - 1)
-	listed := identity.members.Member(peer).Keys.Identity
+	members := identity.members.Load()
+	if !members.IsActive(peer) {
+		return 0, errNotMember
+	}
+	listed := members.Member(peer).Keys.Identity
 	if !ed25519.PublicKey(listed[:]).Equal(certificate.PublicKey) {
 		return 0, errNotMember
 	}

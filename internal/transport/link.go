@@ -39,10 +39,11 @@ func (transport *Transport) serveLink(link *link, isOutbound bool) {
 	id := transport.lastLinkID
 	transport.links[id] = link
 	transport.mutex.Unlock()
+	transport.closeIfUnlisted(link) // the roster may have changed since the handshake
 	defer context.AfterFunc(transport.lifetime, link.stream.abort)()
 
 	transport.handler.HandleLinkUp(id, link.peer, isOutbound)
-	reader := frameReader{source: link.session, network: transport.members.NetworkID()}
+	reader := frameReader{source: link.session, network: transport.identity.members.Load().NetworkID()}
 	for {
 		frame, err := reader.readFrame()
 		if err != nil {
@@ -60,6 +61,13 @@ func (transport *Transport) serveLink(link *link, isOutbound bool) {
 	transport.mutex.Unlock()
 	link.stream.abortAndWait()
 	transport.handler.HandleLinkDown(id)
+}
+
+// closeIfUnlisted closes a link whose peer was revoked or has a new identity key.
+func (transport *Transport) closeIfUnlisted(link *link) {
+	if _, err := transport.identity.identifyPeer(link.session.ConnectionState()); err != nil {
+		link.stream.abort()
+	}
 }
 
 // sendFrame passes all TLS records of frame to the kernel in one write.

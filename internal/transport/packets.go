@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/datagram"
@@ -25,7 +26,7 @@ const (
 // packetSocket sends and receives packets as datagrams.
 type packetSocket struct {
 	connection *net.UDPConn
-	members    *roster.Roster
+	members    atomic.Pointer[roster.Roster]
 	counters   *counters
 	opener     *datagram.Opener // used only by receivePackets
 
@@ -54,7 +55,8 @@ func newPacketSocket(connection *net.UDPConn, config Config, counters *counters)
 	if err != nil {
 		return nil, err
 	}
-	socket := &packetSocket{connection: connection, members: config.Roster, counters: counters, writer: writer}
+	socket := &packetSocket{connection: connection, counters: counters, writer: writer}
+	socket.members.Store(config.Roster)
 	socket.sealer, socket.opener = datagram.NewEndpoint(config.Roster, config.Self, config.Keys.Transport)
 	return socket, nil
 }
@@ -77,8 +79,9 @@ func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
 
 // findAddress returns the zero value if member has no known address.
 func (socket *packetSocket) findAddress(member roster.Index) netip.AddrPort {
-	if _, isRelay := socket.members.RelayRank(member); isRelay {
-		return socket.members.Member(member).Address
+	members := socket.members.Load()
+	if _, isRelay := members.RelayRank(member); isRelay {
+		return members.Member(member).Address
 	}
 	if entry := socket.returnAddresses[member%returnAddressCount]; entry.member == member {
 		return entry.address
@@ -129,7 +132,7 @@ func (socket *packetSocket) receiveDatagram(handler Handler, received []byte, so
 		socket.counters.add(PacketsDroppedMalformed, 1)
 		return
 	}
-	if _, isRelay := socket.members.RelayRank(from); !isRelay {
+	if _, isRelay := socket.members.Load().RelayRank(from); !isRelay {
 		socket.mutex.Lock()
 		socket.returnAddresses[from%returnAddressCount] = returnAddress{member: from, address: source}
 		socket.mutex.Unlock()

@@ -42,7 +42,6 @@ type Config struct {
 
 // Transport is a member's sockets. Its methods are safe for concurrent use.
 type Transport struct {
-	members  *roster.Roster
 	handler  Handler
 	counters counters
 	packets  *packetSocket
@@ -67,7 +66,7 @@ func Listen(ctx context.Context, config Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := &Transport{members: config.Roster, identity: identity, links: map[wire.LinkID]*link{}}
+	transport := &Transport{identity: identity, links: map[wire.LinkID]*link{}}
 	self := config.Roster.Member(config.Self)
 	address := chooseListenAddress(self, config.ListenAddress)
 	connection, err := retryBind(ctx, func() (*net.UDPConn, error) {
@@ -88,12 +87,25 @@ func Listen(ctx context.Context, config Config) (*Transport, error) {
 }
 
 // Start begins to deliver events to handler. It must precede every other method
-// but Close.
+// but SetRoster and Close.
 func (transport *Transport) Start(handler Handler) {
 	transport.handler = handler
 	transport.startGoroutine(func() { transport.packets.receivePackets(handler) })
 	if transport.listener != nil {
 		transport.startGoroutine(transport.acceptLinks)
+	}
+}
+
+// SetRoster makes all traffic follow members, and closes the links of peers that it
+// no longer lists. The local member's keys, port and parity_fragments must stay.
+func (transport *Transport) SetRoster(members *roster.Roster) {
+	transport.identity.members.Store(members)
+	transport.packets.members.Store(members)
+	transport.packets.sealer.SetRoster(members)
+	transport.mutex.Lock()
+	defer transport.mutex.Unlock()
+	for _, link := range transport.links {
+		transport.closeIfUnlisted(link)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"treecast/internal/clock"
 	"treecast/internal/keys"
 	"treecast/internal/message"
+	"treecast/internal/roster"
 )
 
 // maxPosition keeps arithmetic on a neighbor's positions from overflowing.
@@ -56,6 +57,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			HopSuccess:     reader.readByte("hop success", math.MaxUint8),
 			IsCaughtUp:     reader.readByte("caught-up flag", 1) == 1,
 			BitmapSerial:   reader.readVarint("bitmap serial", maxPosition),
+			RosterSerial:   reader.readRosterSerial(),
 		}
 	}
 	shortIDLimit := uint64(MaxAnnouncedCount)
@@ -86,7 +88,31 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	if parts&hasBitmap != 0 {
 		frame.Bitmap = bytes.Clone(reader.readBytes(reader.readCount("bitmap size", MaxBitmapSize)))
 	}
+	if parts&hasRosterOffer != 0 {
+		frame.RosterOffer = &RosterOffer{Serial: reader.readRosterSerial(), Certificate: reader.readSizedBytes("certificate size", MaxCertificateSize)}
+	}
+	if parts&hasRosterRequest != 0 {
+		frame.RosterRequest = &RosterRequest{Serial: reader.readRosterSerial(), BaseSerial: reader.readRosterSerial(), First: reader.readMemberIndex()}
+	}
+	if parts&hasRosterChunk != 0 {
+		frame.RosterChunk = &RosterChunk{Serial: reader.readRosterSerial(), Chunk: roster.Chunk{
+			First: reader.readMemberIndex(), End: reader.readMemberIndex(), Records: reader.readSizedBytes("chunk size", roster.MaxChunkSize),
+		}}
+	}
 	return frame
+}
+
+func (reader *frameReader) readRosterSerial() uint64 {
+	return reader.readVarint("roster serial", math.MaxUint64)
+}
+
+func (reader *frameReader) readMemberIndex() roster.Index {
+	return roster.Index(reader.readVarint("member index", roster.MaxMemberCount))
+}
+
+// readSizedBytes reads a size and copies that many bytes. It returns nil for none.
+func (reader *frameReader) readSizedBytes(name string, maxSize uint64) []byte {
+	return append([]byte(nil), reader.readBytes(int(reader.readVarint(name, maxSize)))...)
 }
 
 func readList[Item any](reader *frameReader, partBit uint64, name string, maxCount uint64, readItem func() Item) []Item {

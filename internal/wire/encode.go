@@ -17,6 +17,9 @@ const (
 	hasAnswers
 	hasBitmapRequest
 	hasBitmap
+	hasRosterOffer
+	hasRosterRequest
+	hasRosterChunk
 	allParts = 1<<iota - 1
 )
 
@@ -46,7 +49,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	for bit, isPresent := range [...]bool{
 		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
-		frame.IsBitmapRequested, len(frame.Bitmap) > 0,
+		frame.IsBitmapRequested, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -67,6 +70,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeByte(status.HopSuccess)
 		writer.writeBool(status.IsCaughtUp)
 		writer.writeVarint(status.BitmapSerial)
+		writer.writeVarint(status.RosterSerial)
 	}
 	writer.writeCount(len(frame.Runs))
 	for _, run := range frame.Runs {
@@ -105,6 +109,27 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	}
 	writer.writeCount(len(frame.Bitmap))
 	writer.writeBytes(frame.Bitmap)
+	writer.writeRosterParts(frame)
+}
+
+func (writer *frameWriter) writeRosterParts(frame *Frame) {
+	if offer := frame.RosterOffer; offer != nil {
+		writer.writeVarint(offer.Serial)
+		writer.writeVarint(uint64(len(offer.Certificate)))
+		writer.writeBytes(offer.Certificate)
+	}
+	if request := frame.RosterRequest; request != nil {
+		writer.writeVarint(request.Serial)
+		writer.writeVarint(request.BaseSerial)
+		writer.writeVarint(uint64(request.First))
+	}
+	if chunk := frame.RosterChunk; chunk != nil {
+		writer.writeVarint(chunk.Serial)
+		writer.writeVarint(uint64(chunk.First))
+		writer.writeVarint(uint64(chunk.End))
+		writer.writeVarint(uint64(len(chunk.Records)))
+		writer.writeBytes(chunk.Records)
+	}
 }
 
 // writeCount writes the length of a list. An empty list is an absent part.

@@ -6,6 +6,7 @@ package wire
 import (
 	"treecast/internal/clock"
 	"treecast/internal/message"
+	"treecast/internal/roster"
 )
 
 // Version is the version of the packet and frame encodings. The transport puts
@@ -14,7 +15,7 @@ const Version = 1
 
 // Limits on one Frame. ParseFrame enforces them.
 const (
-	MaxFrameSize = 448 << 10
+	MaxFrameSize = 512 << 10
 	// MaxAnnouncedCount bounds the runs, and the short IDs of all runs together.
 	MaxAnnouncedCount = 4096
 	// MaxRequestCount bounds Requests, and also Bodies.
@@ -23,6 +24,8 @@ const (
 	MaxQueryCount = 64
 	// MaxBitmapSize holds one bit for each member of the largest roster.
 	MaxBitmapSize = 129 << 10
+	// MaxCertificateSize bounds RosterOffer.Certificate.
+	MaxCertificateSize = 512
 )
 
 // LinkID identifies one gossip connection. The driver assigns it and never
@@ -66,6 +69,31 @@ type Frame struct {
 	// not yet verified.
 	IsBitmapRequested bool
 	Bitmap            []byte
+	// RosterOffer goes to a neighbor with an older roster, which then pulls it.
+	RosterOffer   *RosterOffer
+	RosterRequest *RosterRequest
+	RosterChunk   *RosterChunk
+}
+
+// RosterOffer says that the sender can serve a roster.
+type RosterOffer struct {
+	Serial uint64
+	// Certificate is the encoding of a roster.Certificate, not yet verified.
+	Certificate []byte
+}
+
+// RosterRequest asks for the chunk of roster Serial that starts at member First.
+type RosterRequest struct {
+	Serial uint64
+	// BaseSerial names the roster whose entries the chunk may omit, or is 0.
+	BaseSerial uint64
+	First      roster.Index
+}
+
+// RosterChunk answers a RosterRequest.
+type RosterChunk struct {
+	Serial uint64
+	roster.Chunk
 }
 
 // Hello tells a neighbor how and from when to announce.
@@ -97,6 +125,8 @@ type Status struct {
 	IsCaughtUp bool
 	// BitmapSerial identifies the sender's availability bitmap, or is 0.
 	BitmapSerial uint64
+	// RosterSerial identifies the newest roster that the sender holds.
+	RosterSerial uint64
 }
 
 // Run announces messages of one hour at consecutive positions from First.

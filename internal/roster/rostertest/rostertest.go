@@ -45,3 +45,25 @@ func NewNetwork(t testing.TB, memberCount int, edit func(*roster.Parameters, []r
 	}
 	return network
 }
+
+// SignUpdate returns a successor of previous with the next serial and a new seed.
+// edit, if not nil, may change the header and returns the members to sign.
+func SignUpdate(t testing.TB, operator keys.OperatorPrivate, previous *roster.Roster,
+	edit func(*roster.Header, []roster.Member) []roster.Member,
+) *roster.Roster {
+	t.Helper()
+	header := previous.Header
+	header.Serial, header.Seed = header.Serial+1, sha256.Sum256(header.Seed[:])
+	var members []roster.Member
+	for index := range roster.Index(previous.MemberCount()) {
+		members = append(members, previous.Member(index))
+	}
+	if edit != nil {
+		members = edit(&header, members)
+	}
+	next, err := roster.Sign(operator, header, members)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return next
+}

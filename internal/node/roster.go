@@ -1,0 +1,73 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/message"
+	"treecast/internal/onion"
+	"treecast/internal/roster"
+	"treecast/internal/schedule"
+)
+
+// localActivationDelay is how long a starting node waits for network time before
+// its own clock decides whether the pending roster is in force. The relays of the
+// older roster may all be gone.
+const localActivationDelay = 5 * time.Second
+
+// HandleRoster implements Core.
+func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
+	instant := node.advanceTime(now)
+	if next.Equal(node.rosters.GetNewest()) {
+		return nil
+	}
+	if err := node.rosters.Add(next); err != nil {
+		if !errors.Is(err, roster.ErrUpdatePending) {
+			node.counters.Increment(counter.RosterRefused)
+		}
+		return err
+	}
+	node.counters.Increment(counter.RosterInstalled)
+	node.relay.AddRoster(instant.Network, next, headerCipher)
+	node.gossip.HandleRosterAdded()
+	node.activateRoster()
+	return nil
+}
+
+// HandleRosterChunkStored implements Core.
+func (node *Node) HandleRosterChunkStored(now clock.Local, isValid bool) {
+	node.gossip.HandleRosterChunkStored(node.advanceTime(now).Local, isValid)
+}
+
+// activateRoster moves every part to the pending roster once its round has begun.
+// The relay has it already, because it selects a roster for each round.
+func (node *Node) activateRoster() {
+	if !node.clock.IsSynchronized() && node.now.Local.Sub(node.startedAt) < localActivationDelay {
+		return
+	}
+	next := node.rosters.Activate(node.getRound())
+	if next == nil {
+		return
+	}
+	node.roster, node.activatedRoster, node.outbox.Roster = next, next, next
+	node.prober.SetRoster(next)
+	node.availability.SetRoster(node.now.Local, next)
+	node.gossip.SetRoster(next)
+	node.meter.SetRoster(next, schedule.NewTimetable(next.Parameters).TreeDuration())
+	node.burstSize = 0 // updateConditions computes it again
+}
+
+// takeContent fills a tree. A tree over pools that nobody else uses would name its
+// sender, so with a stale roster even a burst that has begun waits.
+func (node *Node) takeContent(releaseAt clock.Local) *message.Message {
+	if node.hasStaleRoster() {
+		return nil
+	}
+	return node.outbox.TakeAttempt(releaseAt)
+}
+
+func (node *Node) hasStaleRoster() bool { return node.rosters.IsStale(node.getRound()) }
+
+func (node *Node) getRound() uint64 { return node.relay.Schedule.GetRound(node.now.Network) }

@@ -1,0 +1,106 @@
+package roster
+
+import "fmt"
+
+// History holds the rosters of one running member: the one in force, at most one
+// that is pending, and the previous one, as a base for neighbors that are behind.
+type History struct {
+	self                       Index
+	previous, current, pending *Roster
+	// missing is the first to take effect among the newer rosters that are known
+	// to exist and are not held, or nil.
+	missing *Certificate
+	// refusal wraps ErrMemberChanged, and applies to the roster of refusedSerial.
+	refusal       error
+	refusedSerial uint64
+}
+
+// NewHistory returns the History of member self with initial in force.
+func NewHistory(initial *Roster, self Index) *History { return &History{self: self, current: initial} }
+
+// GetNewest returns the pending roster, or else the one in force.
+func (history *History) GetNewest() *Roster {
+	if history.pending != nil {
+		return history.pending
+	}
+	return history.current
+}
+
+// Find returns the held roster with this serial, or nil.
+func (history *History) Find(serial uint64) *Roster {
+	for _, held := range [...]*Roster{history.previous, history.current, history.pending} {
+		if held != nil && held.Serial == serial {
+			return held
+		}
+	}
+	return nil
+}
+
+// FindSuccessor returns the roster that a node with this serial needs next, or nil.
+func (history *History) FindSuccessor(serial uint64) *Roster {
+	for _, held := range [...]*Roster{history.current, history.pending} {
+		if held != nil && held.Serial > serial {
+			return held
+		}
+	}
+	return nil
+}
+
+// RecordCertificate notes that a roster exists, and reports whether to download it now.
+func (history *History) RecordCertificate(next *Certificate) bool {
+	if history.GetNewest().CheckUpdate(next) != nil {
+		return false
+	}
+	if history.missing == nil || next.ActivationRound < history.missing.ActivationRound {
+		history.missing = next
+	}
+	return next.Serial > history.refusedSerial && !history.mustWait(next)
+}
+
+// mustWait reports whether the pending roster has rounds of its own before next.
+// Otherwise next replaces it, which lets the operator withdraw an update.
+func (history *History) mustWait(next *Certificate) bool {
+	return history.pending != nil && next.ActivationRound > history.pending.ActivationRound
+}
+
+// Add makes next the pending roster, or returns why it cannot.
+func (history *History) Add(next *Roster) error {
+	newest := history.GetNewest()
+	if err := newest.CheckUpdate(next.certificate); err != nil {
+		return err
+	}
+	history.RecordCertificate(next.certificate)
+	if history.mustWait(next.certificate) {
+		return fmt.Errorf("%w: roster %d takes effect in round %d", ErrUpdatePending, newest.Serial, newest.ActivationRound)
+	}
+	if err := history.current.checkMemberUpdate(next, history.self); err != nil {
+		history.refusal, history.refusedSerial = err, next.Serial
+		return err
+	}
+	history.pending = next
+	if history.missing.Serial <= next.Serial {
+		history.missing = nil
+	}
+	if history.refusedSerial <= next.Serial {
+		history.refusal = nil
+	}
+	return nil
+}
+
+// Activate puts the pending roster in force if round has reached its
+// ActivationRound, and returns it. Otherwise it returns nil.
+func (history *History) Activate(round uint64) *Roster {
+	if history.pending == nil || round < history.pending.ActivationRound {
+		return nil
+	}
+	history.previous, history.current, history.pending = history.current, history.pending, nil
+	return history.current
+}
+
+// IsStale reports whether the rest of the network uses another roster in round.
+func (history *History) IsStale(round uint64) bool {
+	return round < history.current.ActivationRound || history.missing != nil && round >= history.missing.ActivationRound
+}
+
+// GetRefusal returns why this member cannot use the newest roster that it has seen, or nil.
+func (history *History) GetRefusal() error { return history.refusal }

@@ -1,0 +1,77 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Errors that a refused update wraps.
+var (
+	// ErrUpdatePending: the update must wait until the pending roster is in force.
+	ErrUpdatePending = errors.New("an earlier roster update is still pending")
+	// ErrMemberChanged: the update is valid, but this process cannot be its member.
+	ErrMemberChanged = errors.New("this node cannot continue")
+)
+
+// CheckUpdate returns why running nodes cannot move from roster to next, or nil.
+// The rules are transitive, so a node may skip serials.
+func (roster *Roster) CheckUpdate(next *Certificate) error {
+	if next.Serial <= roster.Serial {
+		return fmt.Errorf("the update has serial %d; expected more than %d", next.Serial, roster.Serial)
+	}
+	if next.memberCount < roster.MemberCount() {
+		return fmt.Errorf("the update has %d members; expected at least %d, because a member is revoked and never removed",
+			next.memberCount, roster.MemberCount())
+	}
+	from, to := roster.Parameters, next.Parameters
+	for _, fixed := range []struct {
+		name     string
+		from, to uint32
+		reason   string
+	}{
+		{"round_ms", from.RoundMs, to.RoundMs, "that renumbers all rounds"},
+		{"message_lifetime_hours", from.MessageLifetimeHours, to.MessageLifetimeHours, "nodes would disagree on which messages have expired"},
+		{"parity_fragments", from.ParityFragments, to.ParityFragments, "a datagram does not say which value its sender used"},
+	} {
+		if fixed.from != fixed.to {
+			return fmt.Errorf("the update changes %s from %d to %d; running nodes cannot apply it, because %s", fixed.name, fixed.from, fixed.to, fixed.reason)
+		}
+	}
+	return nil
+}
+
+// checkMemberUpdate returns why the process of member self cannot move from
+// roster to next, or nil. CheckUpdate must hold.
+func (roster *Roster) checkMemberUpdate(next *Roster, self Index) error {
+	var reason string
+	switch from, to := roster.Member(self), next.Member(self); {
+	case to.IsRevoked:
+		reason = "revokes its membership"
+	case to.Keys != from.Keys:
+		reason = "changes its keys; restart it with the new key file"
+	case to.IsRelay && (!from.IsRelay || to.Address.Port() != from.Address.Port()):
+		reason = fmt.Sprintf("makes it a relay at %s; restart it to bind that port", to.Address)
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: roster %d %s", ErrMemberChanged, next.Serial, reason)
+}
+
+// SelectInitial returns the roster from which a process starts, given those that
+// list its keys in ascending order of serial; self is its index in the last. It
+// prefers the second newest, because only network time can tell whether the newest
+// is in force. The caller passes the newer ones on as updates.
+func SelectInitial(rosters []*Roster, self Index) *Roster {
+	newest := rosters[len(rosters)-1]
+	for _, older := range slices.Backward(rosters) {
+		if older.Serial == newest.Serial {
+			continue
+		}
+		if older.Contains(self) && older.CheckUpdate(newest.certificate) == nil && older.checkMemberUpdate(newest, self) == nil {
+			return older
+		}
+		break
+	}
+	return newest
+}
