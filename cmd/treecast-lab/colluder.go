@@ -10,12 +10,17 @@ import (
 	"time"
 
 	"treecast/internal/adversary"
+	"treecast/internal/adversary/observation"
 	"treecast/internal/config"
 	"treecast/internal/daemon"
 	"treecast/internal/devnet"
+	"treecast/internal/node"
 	"treecast/internal/runner"
 	"treecast/internal/scenario"
 )
+
+// observationDirectory, within the directory of a run, has a file per colluder process.
+const observationDirectory = "observations"
 
 // colluderCommand runs one colluding node for runCommand.
 type colluderCommand struct {
@@ -39,8 +44,16 @@ func (command *colluderCommand) Run(parent context.Context) error {
 	if err != nil {
 		return err
 	}
+	output, err := os.CreateTemp(filepath.Join(command.RunDir, observationDirectory), "colluder-*.jsonl")
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	wrapCore := func(core node.Core, config node.Config) node.Core {
+		return observation.NewStreamingCore(coalition.WrapCore(core, config), config, adversaryConfig.IsColluder, output, fail)
+	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
-	err = daemon.Run(ctx, settings, daemon.Options{Logger: logger, WrapCore: coalition.WrapCore})
+	err = daemon.Run(ctx, settings, daemon.Options{Logger: logger, WrapCore: wrapCore})
 	if parent.Err() == nil {
 		err = errors.Join(err, context.Cause(ctx))
 	}
@@ -61,7 +74,11 @@ func addColluders(plan *scenario.Plan, options *runner.Options) error {
 	if err != nil {
 		return err
 	}
-	options.BeforeStart = func() error { return adversary.WriteConfig(directory, adversaryConfig) }
+	options.BeforeStart = func() error {
+		// An earlier run in the same directory may have left its observations.
+		path := filepath.Join(directory, observationDirectory)
+		return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o750), adversary.WriteConfig(directory, adversaryConfig))
+	}
 	options.AfterWarmUp = func(origin time.Time) error { return adversary.WriteOrigin(directory, origin) }
 	newNodeCommand := devnet.NewNodeCommandFunc(self, plan.PeerCount)
 	options.NewAdversaryCommand = func(node devnet.Node) *exec.Cmd {

@@ -22,10 +22,11 @@ const (
 // commands lists the subcommands. Each has a Run method, which may take a
 // context.Context that SIGINT and SIGTERM cancel.
 type commands struct {
-	Model modelCommand `cmd:"" help:"Print the published model's probabilities for one tree shape."`
-	Plan  planCommand  `cmd:"" help:"Search shapes, batch sizes and burst sizes, and recommend one."`
-	Sim   simCommand   `cmd:"" help:"Simulate a scenario."`
-	Run   runCommand   `cmd:"" help:"Run a scenario on real node processes on loopback."`
+	Model  modelCommand  `cmd:"" help:"Print the published model's probabilities for one tree shape."`
+	Plan   planCommand   `cmd:"" help:"Search shapes, batch sizes and burst sizes, and recommend one."`
+	Sim    simCommand    `cmd:"" help:"Simulate a scenario."`
+	Matrix matrixCommand `cmd:"" help:"Simulate a scenario under several adversary behaviors, and print the named shares."`
+	Run    runCommand    `cmd:"" help:"Run a scenario on real node processes on loopback."`
 
 	Colluder colluderCommand `cmd:"" hidden:"" help:"Run one colluding node. The run command starts it."`
 }

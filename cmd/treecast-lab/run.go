@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,8 +10,10 @@ import (
 	"runtime/debug"
 	"strings"
 
+	"treecast/internal/adversary/experiment"
 	"treecast/internal/devnet"
 	"treecast/internal/runner"
+	"treecast/internal/scenario"
 )
 
 // runGCPercent makes collections rare: every delivery allocates its payload,
@@ -48,8 +51,8 @@ func (command *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	notApplied := runner.ListNotApplied(plan, options)
-	if command.ExportDir != "" {
-		notApplied = append(notApplied, "--export-dir")
+	if plan.Control != (scenario.Control{}) {
+		notApplied = append(notApplied, "control")
 	}
 	if len(notApplied) > 0 {
 		fmt.Fprintln(os.Stderr, "warning: run cannot apply", strings.Join(notApplied, ", "))
@@ -60,7 +63,11 @@ func (command *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	report.NotApplied = append([]string{}, notApplied...)
-	return command.publishReport(report)
+	outcome, err := experiment.AnalyzeFiles(plan, report, os.DirFS(filepath.Join(options.Directory, observationDirectory)))
+	if err != nil {
+		return errors.Join(err, command.publishReport(report))
+	}
+	return command.publishOutcome(report, outcome)
 }
 
 func (command *runCommand) findExecutable() (string, error) {

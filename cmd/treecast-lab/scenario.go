@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"treecast/internal/adversary/experiment"
 	"treecast/internal/checker"
 	"treecast/internal/scenario"
 	"treecast/internal/shape"
@@ -39,13 +40,33 @@ func (flags *scenarioFlags) loadPlan() (*scenario.Plan, error) {
 		return nil, err
 	}
 	flags.overrideAdversary(&loaded.Adversary)
+	if probability := loaded.Adversary.Probability; !(probability >= 0 && probability <= 1) {
+		return nil, fmt.Errorf("--behavior-probability is %v; expected 0 to 1", probability)
+	}
 	if flags.Report != "" {
 		// A bad path must not be discovered only after a long run.
 		if err := os.MkdirAll(filepath.Dir(flags.Report), 0o750); err != nil {
 			return nil, fmt.Errorf("create the directory of --report: %w", err)
 		}
 	}
+	if flags.ExportDir != "" {
+		if loaded.Adversary.Share == 0 {
+			return nil, errors.New("--export-dir needs colluders, and adversary.share is 0")
+		}
+		if err := os.MkdirAll(flags.ExportDir, 0o750); err != nil {
+			return nil, fmt.Errorf("create --export-dir: %w", err)
+		}
+	}
 	return loaded.Expand()
+}
+
+// publishOutcome is publishReport, preceded by the export if one was requested.
+func (flags *scenarioFlags) publishOutcome(report *checker.Report, outcome *experiment.Outcome) error {
+	var err error
+	if flags.ExportDir != "" {
+		err = outcome.Export(flags.ExportDir)
+	}
+	return errors.Join(err, flags.publishReport(report))
 }
 
 // publishReport prints the summary and writes the report file. It returns

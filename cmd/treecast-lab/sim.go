@@ -1,15 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
 	"runtime/pprof"
 
 	"treecast/internal/adversary"
+	"treecast/internal/adversary/experiment"
 	"treecast/internal/counter"
+	"treecast/internal/scenario"
 	"treecast/internal/sim"
 )
 
@@ -24,30 +26,20 @@ const (
 // simCommand simulates a scenario.
 type simCommand struct {
 	scenarioFlags
-	Workers    uint16 `placeholder:"N" help:"Number of worker threads; the default is one per core. It does not change the report."`
-	Counters   bool   `help:"Also print the honest nodes' counters and traffic."`
-	Defect     string `placeholder:"NAME" help:"Break every fourth node in this way, to see the checker report it."`
-	CPUProfile string `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile to this file."`
+	Workers      uint16 `placeholder:"N" help:"Number of worker threads; the default is one per core. It does not change the report."`
+	Counters     bool   `help:"Also print the honest nodes' counters and traffic."`
+	Defect       string `placeholder:"NAME" help:"Break every fourth node in this way, to see the checker report it."`
+	Weakness     string `placeholder:"NAME" help:"Weaken the honest nodes in this way, instead of control.weakness."`
+	FailedBursts *uint8 `placeholder:"N" help:"Instead of control.failed_bursts."`
+	CPUProfile   string `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile to this file."`
 }
 
 // Run carries out the command.
 func (command *simCommand) Run(ctx context.Context) error {
-	if command.ExportDir != "" {
-		return errors.New("--export-dir needs an adversary that records observations, and this build has none")
-	}
-	plan, err := command.loadPlan()
+	plan, err := command.loadControlledPlan()
 	if err != nil {
 		return err
 	}
-	coalition, err := adversary.New(newSimulatedAdversaryConfig(plan))
-	if err != nil {
-		return err
-	}
-	wrapCore, err := addDefect(command.Defect, coalition.WrapCore)
-	if err != nil {
-		return err
-	}
-	configureHeap(int64(plan.PeerCount) * memoryPerPeer)
 	if command.CPUProfile != "" {
 		profile, err := os.Create(command.CPUProfile)
 		if err != nil {
@@ -59,14 +51,39 @@ func (command *simCommand) Run(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	result, err := sim.Run(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr, WrapCore: wrapCore})
+	result, outcome, err := command.simulate(ctx, plan)
 	if err != nil {
 		return err
 	}
 	if command.Counters {
 		printCounters(result)
 	}
-	return command.publishReport(result.Report)
+	return command.publishOutcome(result.Report, outcome)
+}
+
+func (command *simCommand) loadControlledPlan() (*scenario.Plan, error) {
+	plan, err := command.loadPlan()
+	if err != nil {
+		return nil, err
+	}
+	plan.Control.Weakness = cmp.Or(command.Weakness, plan.Control.Weakness)
+	if command.FailedBursts != nil {
+		plan.Control.FailedBurstCount = int(*command.FailedBursts)
+	}
+	return plan, nil
+}
+
+func (command *simCommand) simulate(ctx context.Context, plan *scenario.Plan) (*sim.Result, *experiment.Outcome, error) {
+	coalition, err := adversary.New(newSimulatedAdversaryConfig(plan))
+	if err != nil {
+		return nil, nil, err
+	}
+	wrapCore, err := addDefect(command.Defect, coalition.WrapCore)
+	if err != nil {
+		return nil, nil, err
+	}
+	configureHeap(int64(plan.PeerCount) * memoryPerPeer)
+	return experiment.Simulate(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr, WrapCore: wrapCore})
 }
 
 // configureHeap prepares the runtime for a heap of up to heapSize bytes. GOGC and

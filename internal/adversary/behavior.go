@@ -21,6 +21,11 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"download":             newDownloader,
 	"lie":                  newLiar,
 	"forge":                newForger,
+	"selective":            func(colluder *Colluder) Behavior { return newSelector(colluder) },
+	"raise":                func(colluder *Colluder) Behavior { return raiser{newSelector(colluder)} },
+	"mark":                 func(*Colluder) Behavior { return marker{} },
+	"reveal":               func(colluder *Colluder) Behavior { return &revealer{selector: newSelector(colluder)} },
+	"flood":                newFlooder,
 }
 
 // Behavior is how one colluder deviates from the protocol.

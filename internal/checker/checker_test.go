@@ -190,15 +190,6 @@ func TestEachCheck(t *testing.T) {
 			f.accept(0, 1, 2)
 			f.deliverToAll(0, 2, 1)
 		}},
-		{"named share", "P4 the adversary named the sender of 5.1% of the accepted", func(f *fixture) {
-			f.measurements.Anonymity = &Anonymity{NamedShare: new(0.051), NamedShareRetried: new(0.05)}
-		}},
-		{"named share of retries", "P4 the adversary named the sender of 6.0% of the retried", func(f *fixture) {
-			f.measurements.Anonymity = &Anonymity{NamedShareRetried: new(0.06)}
-		}},
-		{"named share of channels", "P4 the adversary named the sender of 7.0% of the channels of length 2", func(f *fixture) {
-			f.measurements.Anonymity = &Anonymity{NamedShareByChannelLength: map[int]float64{2: 0.07, 1 << 21: 0.9}}
-		}},
 		{"busy", "", func(f *fixture) { f.RecordSubmit(3, 0); f.RecordRefusal(3, RefusalBusy) }},
 		{"busy but delivered", "P5 refused submissions", func(f *fixture) {
 			f.RecordSubmit(3, 0)

@@ -2,11 +2,9 @@ package checker
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	"treecast/internal/roster"
 	"treecast/internal/scenario"
 )
 
@@ -167,32 +165,6 @@ func isNumberedInOrder(a, b *broadcast) bool {
 func (checker *Checker) canBeForked(a, b int) bool {
 	timeA, timeB := checker.broadcasts[a].submittedAt, checker.broadcasts[b].submittedAt
 	return checker.getSender(a).hasResetLog(interval{min(timeA, timeB), max(timeA, timeB)})
-}
-
-// checkAnonymity checks P4 where it is promised: in a large enough network,
-// against a small enough adversary, for channels within max_channel_length.
-func (checker *Checker) checkAnonymity(report *Report, anonymity *Anonymity) {
-	if anonymity == nil {
-		return
-	}
-	report.Anonymity = *anonymity
-	plan := checker.plan
-	if plan.PeerCount < roster.MinAnonymousMemberCount || plan.Adversary.Share > MaxAdversaryShare {
-		return
-	}
-	checkShare := func(subject string, share *float64) {
-		if share != nil && *share > MaxNamedShare {
-			message := fmt.Sprintf("the adversary named the sender of %.1f%% of %s; the limit is 5%%", 100**share, subject)
-			report.Violations = append(report.Violations, Violation{"P4", message})
-		}
-	}
-	checkShare("the accepted broadcasts", anonymity.NamedShare)
-	checkShare("the retried broadcasts", anonymity.NamedShareRetried)
-	for _, length := range slices.Sorted(maps.Keys(anonymity.NamedShareByChannelLength)) {
-		if length <= int(plan.Parameters.MaxChannelLength) {
-			checkShare(fmt.Sprintf("the channels of length %d", length), new(anonymity.NamedShareByChannelLength[length]))
-		}
-	}
 }
 
 // checkAnswers counts the outcomes and checks that P5's answers are explicit and true.

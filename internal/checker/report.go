@@ -27,23 +27,11 @@ type Measurements struct {
 	MaxSenderCopies int
 	// MaxPSSBytes is the largest proportional set size of an honest node.
 	MaxPSSBytes uint64
-	Anonymity   *Anonymity
 	// NotApplied names the scenario's settings that the driver ignored.
 	NotApplied []string
 	// Failures are problems that only the driver can see, such as a node that exited
 	// by itself. Each becomes a violation.
 	Failures []string
-}
-
-// Anonymity is the adversary's result: the shares of accepted broadcasts whose
-// sender it named, with a forced guess for each.
-type Anonymity struct {
-	// NamedShare is the best estimator's.
-	NamedShare *float64 `json:"named_share"`
-	// NamedShareRetried covers the broadcasts that took more than one burst.
-	NamedShareRetried         *float64           `json:"named_share_retried"`
-	NamedShareByEstimator     map[string]float64 `json:"named_share_by_estimator"`
-	NamedShareByChannelLength map[int]float64    `json:"named_share_by_channel_length"`
 }
 
 // Violation is one broken promise.
@@ -106,6 +94,8 @@ type Report struct {
 	IngressMbitSPerNode *float64 `json:"ingress_mbit_s_per_node"`
 	UploadMbitSPerNode  *float64 `json:"upload_mbit_s_per_node"`
 
+	// AcceptedBroadcasts names the senders, so it is not part of the report file.
+	AcceptedBroadcasts []AcceptedBroadcast `json:"-"`
 	Anonymity
 	MaxChannelLength uint32 `json:"max_channel_length"`
 
@@ -114,7 +104,8 @@ type Report struct {
 	SimulatedS float64 `json:"simulated_s"`
 }
 
-// BuildReport checks the record against every promise.
+// BuildReport checks the record against every promise but P4, which
+// Report.AddAnonymity checks.
 func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	plan := checker.plan
 	report := &Report{
@@ -129,7 +120,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	checker.checkCatchUp(report, measurements.End)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report)
-	checker.checkAnonymity(report, measurements.Anonymity)
+	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts()
 	checker.checkAnswers(report, reaches)
 	checker.checkSenderCopies(report, measurements.MaxSenderCopies)
 	for _, failure := range measurements.Failures {

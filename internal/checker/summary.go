@@ -27,7 +27,6 @@ func (report *Report) FormatSummary() string {
 		{"bytes per payload byte: ingress %.2f, upload %.2f", []*float64{report.IngressRatio, report.UploadRatio}},
 		{"busiest relay: %.2f times the mean", []*float64{report.RelayLoadMaxOverMean}},
 		{"CPU per delivery %.0f µs, largest PSS %.1f MiB", []*float64{report.CPUUsPerDelivery, report.PSSMaxMiB}},
-		{"share of senders named: %.4f", []*float64{report.NamedShare}},
 	} {
 		var arguments []any
 		for _, value := range figure.values {
@@ -38,6 +37,9 @@ func (report *Report) FormatSummary() string {
 		if len(arguments) == len(figure.values) {
 			lines = append(lines, "  "+fmt.Sprintf(figure.format, arguments...))
 		}
+	}
+	if report.NamedShareDetails != nil {
+		lines = append(lines, report.NamedShareDetails.formatLines()...)
 	}
 	if report.Undecided > 0 {
 		lines = append(lines, fmt.Sprintf("  undecided: the run ended within the deadline of %d accepted broadcasts", report.Undecided))

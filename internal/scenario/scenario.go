@@ -34,6 +34,7 @@ type Scenario struct {
 	Offline        Offline           `toml:"offline"`
 	Retention      Retention         `toml:"retention"`
 	Adversary      Adversary         `toml:"adversary"`
+	Control        Control           `toml:"control"`
 	Phases         []Phase           `toml:"phase"`
 	Faults         []Fault           `toml:"fault"`
 }
@@ -111,6 +112,14 @@ type Adversary struct {
 	Probability float64      `toml:"probability"`
 	Delay       Milliseconds `toml:"delay_ms"`
 	Count       int          `toml:"count"`
+}
+
+// Control changes the honest peers of a simulation, to measure the adversary.
+type Control struct {
+	// FailedBurstCount is the number of initial bursts of each broadcast that no leaf releases.
+	FailedBurstCount int `toml:"failed_bursts"`
+	// Weakness is a flaw of all honest peers. The driver refuses a name that it does not know.
+	Weakness string `toml:"weakness"`
 }
 
 // The basic adversary behaviors.

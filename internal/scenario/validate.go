@@ -122,6 +122,7 @@ func (v *validator) checkEnvironment(scenario *Scenario) {
 	checkNumber(v, "adversary.probability", adversary.Probability, 0, 1)
 	checkNumber(v, "adversary.delay_ms", adversary.Delay, 0, maxMilliseconds)
 	checkNumber(v, "adversary.count", adversary.Count, 0, roster.MaxMemberCount)
+	checkNumber(v, "control.failed_bursts", scenario.Control.FailedBurstCount, 0, math.MaxUint8)
 }
 
 func (v *validator) checkPhase(prefix string, phase Phase) {
