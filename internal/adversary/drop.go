@@ -9,12 +9,14 @@ import (
 	"treecast/internal/wire"
 )
 
-// linkKeeper acknowledges all of the core's announcements in the neighbors' names.
+// linkKeeper acknowledges the core's announcements in the neighbors' names.
 // Behaviors that withhold announcements embed it, because the core would otherwise
 // close its links as stalled.
 type linkKeeper struct {
 	Honest
 	colluder *Colluder
+	// passedStreams keep the neighbor's own acknowledgements, and so their flow control.
+	passedStreams []wire.Stream
 	// frame and status back the result of RewriteReceivedFrame, which the core does
 	// not retain.
 	frame  wire.Frame
@@ -27,6 +29,9 @@ func (behavior *linkKeeper) RewriteReceivedFrame(_ clock.Local, link *Link, fram
 	if frame.Status != nil {
 		behavior.status = *frame.Status
 		behavior.frame.Status, behavior.status.Settled = &behavior.status, link.CoreAnnounced
+		for _, stream := range behavior.passedStreams {
+			behavior.status.Settled[stream] = frame.Status.Settled[stream]
+		}
 	}
 	return &behavior.frame
 }

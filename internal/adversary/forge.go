@@ -45,7 +45,7 @@ type forger struct {
 
 func newForger(colluder *Colluder) Behavior {
 	behavior := &forger{
-		linkKeeper: linkKeeper{colluder: colluder},
+		linkKeeper: linkKeeper{colluder: colluder, passedStreams: []wire.Stream{wire.StreamOrphan}},
 		interval:   cmp.Or(colluder.Adversary.Settings.Delay.Duration(), defaultForgeInterval),
 		source:     rand.NewChaCha8(deriveSeed("forger", colluder.Node.Seed)),
 		schedule:   schedule.New(colluder.Node.Roster),

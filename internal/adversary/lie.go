@@ -26,7 +26,8 @@ type liar struct {
 }
 
 func newLiar(colluder *Colluder) Behavior {
-	return &liar{linkKeeper{colluder: colluder}, cmp.Or(colluder.Adversary.Settings.Delay.Duration(), defaultClockError)}
+	keeper := linkKeeper{colluder: colluder, passedStreams: []wire.Stream{wire.StreamLive, wire.StreamOrphan}}
+	return &liar{keeper, cmp.Or(colluder.Adversary.Settings.Delay.Duration(), defaultClockError)}
 }
 
 func (behavior *liar) RewriteActions(_ clock.Local, actions *node.Actions) {

@@ -19,7 +19,7 @@ type staller struct {
 }
 
 func newStaller(colluder *Colluder) Behavior {
-	behavior := &staller{linkKeeper: linkKeeper{colluder: colluder}}
+	behavior := &staller{linkKeeper: linkKeeper{colluder: colluder, passedStreams: []wire.Stream{wire.StreamHistory}}}
 	behavior.replies.delay = colluder.Adversary.Settings.Delay.Duration()
 	return behavior
 }
