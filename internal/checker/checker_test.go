@@ -100,6 +100,22 @@ func (f *fixture) missAt(cause Absence) *Recorder {
 	return &f.recorders[999]
 }
 
+// setAbsent records an absence of the first peerCount peers.
+func (f *fixture) setAbsent(peerCount int, cause Absence, from, until time.Duration) {
+	for peer := range peerCount {
+		f.recorders[peer].BeginAbsence(from, cause)
+		f.recorders[peer].EndAbsence(until, cause)
+	}
+}
+
+// eraseLogs restarts the first peerCount peers together, with empty disks.
+func (f *fixture) eraseLogs(peerCount int, at time.Duration) {
+	f.setAbsent(peerCount, AbsenceDown, at-second, at)
+	for peer := range peerCount {
+		f.recorders[peer].BeginLog(at)
+	}
+}
+
 func TestEachCheck(t *testing.T) {
 	for _, test := range []struct {
 		name string
@@ -138,6 +154,49 @@ func TestEachCheck(t *testing.T) {
 			for peer := range f.recorders {
 				f.recorders[peer].BeginAbsence(11*second, AbsenceDown)
 			}
+		}},
+		{"late just below the fault bound", "P1 accepted broadcasts that reached", func(f *fixture) {
+			f.accept(0)
+			f.setAbsent(349, AbsencePaused, 20*second, 21*second)
+			f.deliver(0, 1000, 60*second, 0)
+		}},
+		{"late at the fault bound", "", func(f *fixture) {
+			f.accept(0)
+			f.setAbsent(350, AbsencePaused, 20*second, 21*second)
+			f.deliver(0, 1000, 60*second, 0)
+		}},
+		{"late with the relays at the fault bound", "", func(f *fixture) {
+			for peer := 100; peer < 1000; peer++ {
+				f.plan.Peers[peer].IsBehindNAT = true
+			}
+			f.accept(0)
+			f.setAbsent(35, AbsencePaused, 20*second, 21*second)
+			f.deliver(0, 1000, 60*second, 0)
+		}},
+		{"one peer never delivers beyond the fault bound", "P1 peers that returned", func(f *fixture) {
+			f.accept(0)
+			f.setAbsent(350, AbsencePaused, 20*second, 21*second)
+			f.deliver(0, 999, 60*second, 0)
+		}},
+		{"every disk is lost", "", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(1000, 50*second) }},
+		{"one disk survives", "P1 peers that returned", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(999, 50*second) }},
+		{"accepted in a minority", "P1 broadcasts accepted within a minority", func(f *fixture) {
+			f.setAbsent(349, AbsenceCutOff, 0, 20*second)
+			f.accept(0)
+			f.deliver(0, 1000, 25*second, 0)
+		}},
+		{"submitted before the partition", "", func(f *fixture) {
+			f.setAbsent(349, AbsenceCutOff, 9*second, 20*second)
+			f.accept(0)
+			f.deliverToAll(0)
+		}},
+		{"failure without retention", "P5 broadcasts that failed", func(f *fixture) {
+			f.plan.RequiresRecovery = true
+			f.store(0, outbox.StateFailed)
+		}},
+		{"gap without retention", "P1 gaps although", func(f *fixture) {
+			f.plan.RequiresRecovery = true
+			f.missAt(AbsenceDown).RecordTimeGap(second, 20*second)
 		}},
 		{"no catch-up after a partition", "P1 peers that returned", func(f *fixture) { f.missAt(AbsenceCutOff) }},
 		{"slow catch-up", "", func(f *fixture) { f.missAt(AbsenceDown); f.deliver(999, 1000, 90*second, 0) }},

@@ -15,7 +15,7 @@ func (checker *Checker) IsDrained(now time.Duration) bool {
 			return false
 		}
 	}
-	accepted := checker.listAccepted()
+	accepted, excesses := checker.listAccepted(), checker.findExcesses()
 	for index := range checker.recorders {
 		recorder := &checker.recorders[index]
 		if !recorder.isHonest || recorder.absentFor != 0 {
@@ -26,7 +26,7 @@ func (checker *Checker) IsDrained(now time.Duration) bool {
 			if recorder.hasLogged(number) || recorder.hasGapFor(record) {
 				continue
 			}
-			if now < record.acceptedAt+DeliveryDeadline || recorder.mustCatchUpOn(record) {
+			if now < record.acceptedAt+DeliveryDeadline || recorder.mustCatchUpOn(record, excesses) && !checker.isErased(number, excesses) {
 				return false
 			}
 		}
@@ -35,9 +35,9 @@ func (checker *Checker) IsDrained(now time.Duration) bool {
 }
 
 // mustCatchUpOn reports whether the peer was away around the acceptance of a
-// broadcast or has lost its log since.
-func (recorder *Recorder) mustCatchUpOn(record *broadcast) bool {
-	return !recorder.countsFor(record) || recorder.hasResetLog(interval{record.acceptedAt, forever})
+// broadcast or has lost its log since, or the broadcast has no deadline.
+func (recorder *Recorder) mustCatchUpOn(record *broadcast, excesses excesses) bool {
+	return !recorder.countsFor(record) || excesses.suspendDeadline(record) || recorder.hasResetLog(interval{record.acceptedAt, forever})
 }
 
 // isInProgress reports whether the sender is present and still owes the

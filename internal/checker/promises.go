@@ -31,7 +31,7 @@ func (report *Report) addViolation(promise, description string, found finding) i
 }
 
 // checkReach checks P1 for the peers that count, and reports the latencies.
-func (checker *Checker) checkReach(report *Report, reaches []reach, end time.Duration) {
+func (checker *Checker) checkReach(report *Report, reaches []reach, excesses excesses, end time.Duration) {
 	var lost, late finding
 	var submitToReach, acceptToReach, submitToAccept []time.Duration
 	for _, number := range checker.listAccepted() {
@@ -45,6 +45,8 @@ func (checker *Checker) checkReach(report *Report, reaches []reach, end time.Dur
 		switch {
 		case !isReached && end < deadline:
 			report.Undecided++
+		case excesses.suspendDeadline(record) && result.deliveredCount > 0:
+			report.BeyondBound++ // checkCatchUp demands it of every peer
 		case !isReached:
 			lost.add(1, "broadcast %d, accepted at %.1f s, reached %d of %d peers",
 				number, record.acceptedAt.Seconds(), result.countedCount-result.missedCount, result.countedCount)
@@ -71,8 +73,11 @@ func (checker *Checker) checkReach(report *Report, reaches []reach, end time.Dur
 
 // checkCatchUp checks the peers that were away and have been present for the
 // last DeliveryDeadline of the run.
-func (checker *Checker) checkCatchUp(report *Report, end time.Duration) {
+func (checker *Checker) checkCatchUp(report *Report, excesses excesses, end time.Duration) {
 	accepted := checker.listAccepted()
+	acceptedCount := len(accepted)
+	accepted = slices.DeleteFunc(accepted, func(number int) bool { return checker.isErased(number, excesses) })
+	report.Erased = acceptedCount - len(accepted)
 	missing := make([]finding, len(checker.recorders))
 	forEachInParallel(len(missing), func() func(int) {
 		return func(peer int) {
@@ -83,7 +88,7 @@ func (checker *Checker) checkCatchUp(report *Report, end time.Duration) {
 			for _, number := range accepted {
 				record := &checker.broadcasts[number]
 				if !recorder.hasLogged(number) && record.acceptedAt+DeliveryDeadline <= end &&
-					recorder.mustCatchUpOn(record) && !recorder.hasGapFor(record) {
+					recorder.mustCatchUpOn(record, excesses) && !recorder.hasGapFor(record) {
 					missing[peer].add(1, "broadcast %d", number)
 				}
 			}
@@ -206,6 +211,28 @@ func (report *Report) getOutcomeCount(record *broadcast) *int {
 		outcomeSkipped: &report.Skipped, outcomeUnanswered: &report.Unanswered, outcomePending: &report.Pending,
 		outcomeAccepted: &report.Accepted, outcomeFailed: &report.Failed,
 	}[record.outcome]
+}
+
+// checkRecovery applies require_recovery: without a retention limit, nothing
+// justifies giving up on a broadcast. Lying neighbors can cause a needless gap.
+func (checker *Checker) checkRecovery(report *Report) {
+	plan := checker.plan
+	if !plan.RequiresRecovery || plan.Retention != (scenario.Retention{}) {
+		return
+	}
+	var failed, gaps finding
+	for number := range checker.broadcasts {
+		if checker.broadcasts[number].outcome == outcomeFailed {
+			failed.add(1, "broadcast %d", number)
+		}
+	}
+	for peer := range checker.recorders {
+		if recorder := &checker.recorders[peer]; recorder.isHonest && plan.Adversary.Behavior != scenario.BehaviorLie {
+			gaps.add(recorder.gapCount, "peer %d", peer)
+		}
+	}
+	report.addViolation("P5", "broadcasts that failed although retention removed nothing", failed)
+	report.addViolation("P1", "gaps although retention removed nothing", gaps)
 }
 
 // checkSenderCopies checks P5's bound on a sender's upload.

@@ -63,6 +63,8 @@ type Recorder struct {
 
 	absentFor Absence
 	absences  []interval
+	// cutOffs are the intervals of AbsenceCutOff alone.
+	cutOffs   []interval
 	logResets []time.Duration
 
 	// delays holds, by submission number, the ticks from the planned time of the
@@ -89,6 +91,9 @@ func (recorder *Recorder) BeginAbsence(at time.Duration, cause Absence) {
 	if recorder.absentFor == 0 {
 		recorder.absences = append(recorder.absences, interval{at, forever})
 	}
+	if cause&^recorder.absentFor&AbsenceCutOff != 0 {
+		recorder.cutOffs = append(recorder.cutOffs, interval{at, forever})
+	}
 	recorder.absentFor |= cause
 }
 
@@ -97,6 +102,9 @@ func (recorder *Recorder) BeginAbsence(at time.Duration, cause Absence) {
 func (recorder *Recorder) EndAbsence(at time.Duration, cause Absence) {
 	if recorder.absentFor != 0 && recorder.absentFor&^cause == 0 {
 		recorder.absences[len(recorder.absences)-1].until = at
+	}
+	if cause&recorder.absentFor&AbsenceCutOff != 0 {
+		recorder.cutOffs[len(recorder.cutOffs)-1].until = at
 	}
 	recorder.absentFor &^= cause
 }
@@ -218,7 +226,7 @@ func (recorder *Recorder) isPresentThroughout(span interval) bool {
 
 // countsFor reports whether P1 applies to the peer for an accepted broadcast.
 func (recorder *Recorder) countsFor(record *broadcast) bool {
-	return recorder.isPresentThroughout(interval{record.acceptedAt - UptimeBeforeAcceptance, record.acceptedAt + DeliveryDeadline})
+	return recorder.isPresentThroughout(record.getDeadlineSpan())
 }
 
 func (recorder *Recorder) hasResetLog(span interval) bool {

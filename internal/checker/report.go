@@ -66,6 +66,8 @@ type Report struct {
 	Lost                int `json:"lost"`
 	Late                int `json:"late"`
 	Undecided           int `json:"undecided"`
+	BeyondBound         int `json:"beyond_bound"`
+	Erased              int `json:"erased"`
 	Duplicates          int `json:"duplicates"`
 	Corrupt             int `json:"corrupt"`
 	Reordered           int `json:"reordered"`
@@ -115,13 +117,15 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 		MaxChannelLength: plan.Parameters.MaxChannelLength,
 		WallS:            measurements.Wall.Seconds(), SimulatedS: (measurements.End + plan.WarmUp.Duration()).Seconds(),
 	}
-	reaches := checker.computeReaches()
-	checker.checkReach(report, reaches, measurements.End)
-	checker.checkCatchUp(report, measurements.End)
+	reaches, excesses := checker.computeReaches(), checker.findExcesses()
+	checker.checkReach(report, reaches, excesses, measurements.End)
+	checker.checkCatchUp(report, excesses, measurements.End)
+	checker.checkMinorityAcceptance(report)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report)
 	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts()
 	checker.checkAnswers(report, reaches)
+	checker.checkRecovery(report)
 	checker.checkSenderCopies(report, measurements.MaxSenderCopies)
 	for _, failure := range measurements.Failures {
 		report.Violations = append(report.Violations, Violation{"health", failure})

@@ -26,6 +26,8 @@ type Scenario struct {
 	DrainLimit   Seconds     `toml:"drain_limit_s"`
 	// AllowsPending: a broadcast still pending at the drain limit is no violation.
 	AllowsPending bool `toml:"allow_pending"`
+	// RequiresRecovery: every running honest node must become ready during the drain.
+	RequiresRecovery bool `toml:"require_recovery"`
 	// HasNoDirectory: no peer signs availability bitmaps.
 	HasNoDirectory bool              `toml:"no_directory"`
 	Parameters     roster.Parameters `toml:"parameters"`
@@ -128,6 +130,8 @@ const (
 	BehaviorRelay = "relay"
 	// BehaviorDrop logs, and forwards neither cells nor messages.
 	BehaviorDrop = "drop"
+	// BehaviorLie falsifies the claims that a neighbor cannot verify.
+	BehaviorLie = "lie"
 )
 
 // Phase is one interval of the workload. Phases run one after another.

@@ -165,8 +165,8 @@ func (v *validator) checkFault(prefix string, fault Fault) {
 	v.require(fault.Kind != FaultKillSender || fault.Disk != DiskRolledBack, prefix+"disk",
 		"cannot be %q for kind %q", fault.Disk, fault.Kind)
 	v.require(fault.Kind != FaultClockStep || fault.Step != 0, prefix+"step_s", "is 0; expected the size of the step")
-	v.require(fault.Kind != FaultPartition || fault.Share < 0.5, prefix+"share",
-		"is %v; expected the minority's share, below 0.5", fault.Share)
+	v.require(fault.Kind != FaultPartition || fault.Share <= 0.5, prefix+"share",
+		"is %v; expected the minority's share, at most 0.5", fault.Share)
 }
 
 // getEnd returns when the fault is undone, or infinity.

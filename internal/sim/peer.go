@@ -62,6 +62,8 @@ type peer struct {
 	// clockOffset is the error of the host's wall clock.
 	clockOffset  time.Duration
 	runningSince time.Duration
+	// recoveredStartCount is startCount once listUnrecovered has found the process healthy.
+	recoveredStartCount int32
 	// deferred holds the events that await the end of a pause.
 	deferred             []event
 	deferredDatagramSize int

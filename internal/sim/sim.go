@@ -92,11 +92,15 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 		}
 		simulation.printProgress(&lastProgress, now)
 		if now > nextDrainCheck {
-			if simulation.checker.IsDrained(now) {
+			if len(simulation.listUnrecovered()) == 0 && simulation.checker.IsDrained(now) {
 				break
 			}
 			nextDrainCheck += drainCheckInterval
 		}
+	}
+	if unrecovered := simulation.listUnrecovered(); len(unrecovered) > 0 {
+		measurements.Failures = append(measurements.Failures,
+			fmt.Sprintf("nodes that did not recover after the faults: %d (first: %s)", len(unrecovered), unrecovered[0]))
 	}
 	measurements.End, measurements.Wall = now, time.Since(wallStart)
 	return simulation.buildResult(measurements), nil
