@@ -2,13 +2,8 @@ package main
 
 import (
 	"cmp"
-	"time"
 
-	"treecast/internal/adversary"
-	"treecast/internal/clock"
-	"treecast/internal/roster"
 	"treecast/internal/scenario"
-	"treecast/internal/sim"
 )
 
 // behaviorFlags replace keys of the scenario's [adversary] table.
@@ -30,13 +25,4 @@ func (flags *behaviorFlags) overrideAdversary(settings *scenario.Adversary) {
 	if flags.BehaviorCount != nil {
 		settings.Count = int(*flags.BehaviorCount)
 	}
-}
-
-// newSimulatedAdversaryConfig returns the adversary of plan on the simulator's clock.
-func newSimulatedAdversaryConfig(plan *scenario.Plan) adversary.Config {
-	config := adversary.NewConfig(plan)
-	config.GetScenarioTime = func(self roster.Index, now clock.Local) time.Duration {
-		return sim.GetScenarioTime(plan.Peers[self], now)
-	}
-	return config
 }

@@ -26,6 +26,7 @@ type commands struct {
 	Plan   planCommand   `cmd:"" help:"Search shapes, batch sizes and burst sizes, and recommend one."`
 	Sim    simCommand    `cmd:"" help:"Simulate a scenario."`
 	Matrix matrixCommand `cmd:"" help:"Simulate a scenario under several adversary behaviors, and print the named shares."`
+	Fuzz   fuzzCommand   `cmd:"" help:"Simulate seeded random fault schedules."`
 	Run    runCommand    `cmd:"" help:"Run a scenario on real node processes on loopback."`
 
 	Colluder colluderCommand `cmd:"" hidden:"" help:"Run one colluding node. The run command starts it."`

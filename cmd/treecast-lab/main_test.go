@@ -16,6 +16,7 @@ func TestBadInputExitsWith2(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"unknown"},
 		{"run"},
+		{"fuzz", "--count", "-1"},
 		{"run", missing},
 		{"run", smoke, "--peers", "0"},
 		{"run", smoke, "--fanout", "2,x"},

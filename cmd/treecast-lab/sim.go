@@ -74,7 +74,7 @@ func (command *simCommand) loadControlledPlan() (*scenario.Plan, error) {
 }
 
 func (command *simCommand) simulate(ctx context.Context, plan *scenario.Plan) (*sim.Result, *experiment.Outcome, error) {
-	coalition, err := adversary.New(newSimulatedAdversaryConfig(plan))
+	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
 	if err != nil {
 		return nil, nil, err
 	}

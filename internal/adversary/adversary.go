@@ -18,6 +18,7 @@ import (
 	"treecast/internal/node"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/sim"
 	"treecast/internal/wire"
 )
 
@@ -51,6 +52,15 @@ func NewConfig(plan *scenario.Plan) Config {
 	config := Config{Settings: plan.Adversary, IsColluder: make([]bool, len(plan.Peers))}
 	for index, planned := range plan.Peers {
 		config.IsColluder[index] = planned.IsAdversary
+	}
+	return config
+}
+
+// NewSimulatedConfig returns the adversary of plan on the simulator's clock.
+func NewSimulatedConfig(plan *scenario.Plan) Config {
+	config := NewConfig(plan)
+	config.GetScenarioTime = func(self roster.Index, now clock.Local) time.Duration {
+		return sim.GetScenarioTime(plan.Peers[self], now)
 	}
 	return config
 }

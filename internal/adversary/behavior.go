@@ -19,7 +19,7 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"replay":               newReplayer,
 	"stall":                newStaller,
 	"download":             newDownloader,
-	"lie":                  newLiar,
+	scenario.BehaviorLie:   newLiar,
 	"forge":                newForger,
 	"selective":            func(colluder *Colluder) Behavior { return newSelector(colluder) },
 	"raise":                func(colluder *Colluder) Behavior { return raiser{newSelector(colluder)} },

@@ -5,9 +5,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
-	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
@@ -41,11 +39,7 @@ func newPlan(t *testing.T, settings string) *scenario.Plan {
 
 func newSimulatedAdversary(t *testing.T, plan *scenario.Plan) *Adversary {
 	t.Helper()
-	config := NewConfig(plan)
-	config.GetScenarioTime = func(self roster.Index, now clock.Local) time.Duration {
-		return sim.GetScenarioTime(plan.Peers[self], now)
-	}
-	adversary, err := New(config)
+	adversary, err := New(NewSimulatedConfig(plan))
 	if err != nil {
 		t.Fatal(err)
 	}

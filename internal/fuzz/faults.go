@@ -1,0 +1,68 @@
+package fuzz
+
+import "treecast/internal/scenario"
+
+// writeFaults writes up to six faults, which may overlap.
+func (g *generator) writeFaults() {
+	for range 1 + g.random.IntN(6) {
+		kind := choose(g,
+			scenario.FaultCrash, scenario.FaultCrash, scenario.FaultCrash, scenario.FaultKillSender, scenario.FaultKillSender,
+			scenario.FaultPartition, scenario.FaultPartition, scenario.FaultPartition, scenario.FaultHostLoss,
+			scenario.FaultRestartAll, scenario.FaultDirectoryLoss, scenario.FaultPause, scenario.FaultClockStep, scenario.FaultFullDisk)
+		g.writeFault(kind)
+	}
+}
+
+func (g *generator) writeFault(kind scenario.FaultKind) {
+	at, duration := g.sampleUniform(0, 0.9*g.duration), g.sampleLogUniform(0.3, 30)
+	if g.sampleChance(0.35) {
+		duration = g.sampleUniform(30, 100) // beyond the deadline, the history margin and retention
+	}
+	if kind == scenario.FaultPartition {
+		at = max(at, g.partitionEnd+0.1)
+		g.partitionEnd = at + duration
+	}
+	share := choose(g, g.sampleUniform(0.01, 0.15), g.sampleUniform(0.1, 0.33), g.sampleUniform(0.3, 1))
+	if kind == scenario.FaultClockStep {
+		if share = g.sampleWrongClockShare(); share == 0 {
+			return
+		}
+		g.wrongClockShare += share
+	}
+	g.writeHeader("[[fault]]")
+	g.writeKey("kind", string(kind))
+	g.writeKey("at_s", at)
+	g.writeKey("duration_s", duration)
+	switch kind {
+	case scenario.FaultCrash:
+		g.writeKey("share", share)
+		g.writeDisk()
+	case scenario.FaultKillSender:
+		g.writeKey("share", g.sampleLogUniform(0.02, 1))
+		g.writeKey("until_s", at+g.sampleUniform(1, 20))
+		g.writeKey("when", string(choose(g, scenario.KillWhenAccepted, scenario.KillWhenPending)))
+		g.writeKey("disk", string(choose(g, scenario.DiskKept, scenario.DiskTorn, scenario.DiskEmpty)))
+	case scenario.FaultHostLoss:
+		g.writeKey("hosts", 1+g.random.IntN(3))
+		g.writeDisk()
+	case scenario.FaultRestartAll:
+		g.writeDisk()
+	case scenario.FaultPause, scenario.FaultFullDisk:
+		g.writeKey("share", share)
+	case scenario.FaultClockStep:
+		g.writeKey("share", share)
+		g.writeKey("step_s", choose(g, -1, 1)*choose(g, 3, 120, 3600, 86_400))
+	case scenario.FaultPartition:
+		g.writeKey("share", min(share, 0.5))
+		g.writeKey("direction", string(choose(g,
+			scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionInbound, scenario.DirectionOutbound)))
+	}
+}
+
+func (g *generator) writeDisk() {
+	disk := choose(g, scenario.DiskKept, scenario.DiskKept, scenario.DiskTorn, scenario.DiskRolledBack, scenario.DiskEmpty)
+	g.writeKey("disk", string(disk))
+	if disk == scenario.DiskRolledBack {
+		g.writeKey("rollback_s", g.sampleLogUniform(1, 60))
+	}
+}
