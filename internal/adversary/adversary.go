@@ -19,21 +19,7 @@ import (
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
 	"treecast/internal/sim"
-	"treecast/internal/wire"
 )
-
-// Observer records what one colluder sees: each input before the behavior filters
-// it, and the core's actions before the behavior rewrites them. It must not change
-// its arguments. The observers of different colluders run concurrently.
-type Observer interface {
-	ObservePacket(now clock.Local, from roster.Index, packet wire.Packet)
-	ObserveLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool)
-	ObserveFrame(now clock.Local, link wire.LinkID, frame *wire.Frame)
-	// ObserveLinkDown reports a link that the neighbor or the transport has closed.
-	ObserveLinkDown(now clock.Local, link wire.LinkID)
-	// ObserveActions must not retain the slices of actions.
-	ObserveActions(now clock.Local, actions node.Actions)
-}
 
 // Config describes the colluders of one run.
 type Config struct {
@@ -43,8 +29,6 @@ type Config struct {
 	// GetScenarioTime converts a colluder's clock to the time since the end of the
 	// warm-up. It is called concurrently for different colluders.
 	GetScenarioTime func(self roster.Index, now clock.Local) time.Duration
-	// NewObserver, if not nil, is called at each start of each colluder.
-	NewObserver func(colluder *Colluder) Observer
 }
 
 // NewConfig returns the part of a Config that plan determines.
@@ -90,15 +74,11 @@ func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Co
 	if !adversary.IsColluder[config.Self] {
 		return core
 	}
-	colluder := &Colluder{
+	return &Colluder{
 		Core: core, Adversary: adversary, Node: config,
 		Random:   rand.New(rand.NewChaCha8(deriveSeed("adversary", config.Seed))),
 		behavior: Honest{},
 	}
-	if adversary.NewObserver != nil {
-		colluder.observer = adversary.NewObserver(colluder)
-	}
-	return colluder
 }
 
 func deriveSeed(purpose string, nodeSeed [32]byte) [32]byte {

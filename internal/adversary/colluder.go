@@ -11,9 +11,7 @@ import (
 )
 
 // Colluder is a node.Core that stands between an honest core and its driver.
-//
-//	input  -> Observer -> Behavior -> core
-//	core   -> Observer -> Behavior -> actions
+// Its Behavior filters the inputs and rewrites the actions.
 type Colluder struct {
 	node.Core
 	Adversary *Adversary
@@ -22,7 +20,6 @@ type Colluder struct {
 	// Random derives from Node.Seed, and is independent of the core's generators.
 	Random *rand.Rand
 
-	observer   Observer // may be nil
 	behavior   Behavior
 	hasStarted bool
 	now        clock.Local // of the latest event
@@ -76,9 +73,6 @@ func (colluder *Colluder) NextTick() clock.Local {
 // HandlePacket implements node.Core.
 func (colluder *Colluder) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
 	colluder.advanceTime(now)
-	if colluder.observer != nil {
-		colluder.observer.ObservePacket(now, from, packet)
-	}
 	if colluder.behavior.AdmitPacket(now, from, packet) {
 		colluder.Core.HandlePacket(now, from, packet)
 	}
@@ -87,9 +81,6 @@ func (colluder *Colluder) HandlePacket(now clock.Local, from roster.Index, packe
 // HandleLinkUp implements node.Core.
 func (colluder *Colluder) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.Index, isOutbound bool) {
 	colluder.advanceTime(now)
-	if colluder.observer != nil {
-		colluder.observer.ObserveLinkUp(now, id, peer, isOutbound)
-	}
 	colluder.links = append(colluder.links, &Link{ID: id, Peer: peer, IsOutbound: isOutbound})
 	colluder.Core.HandleLinkUp(now, id, peer, isOutbound)
 }
@@ -101,9 +92,6 @@ func (colluder *Colluder) HandleFrame(now clock.Local, id wire.LinkID, frame *wi
 	if link == nil {
 		return
 	}
-	if colluder.observer != nil {
-		colluder.observer.ObserveFrame(now, id, frame)
-	}
 	link.recordReceived(frame)
 	if frame = colluder.behavior.RewriteReceivedFrame(now, link, frame); frame != nil {
 		colluder.Core.HandleFrame(now, id, frame)
@@ -113,9 +101,6 @@ func (colluder *Colluder) HandleFrame(now clock.Local, id wire.LinkID, frame *wi
 // HandleLinkDown implements node.Core.
 func (colluder *Colluder) HandleLinkDown(now clock.Local, id wire.LinkID) {
 	colluder.advanceTime(now)
-	if colluder.observer != nil {
-		colluder.observer.ObserveLinkDown(now, id)
-	}
 	colluder.removeLink(id)
 	colluder.Core.HandleLinkDown(now, id)
 }
@@ -124,9 +109,6 @@ func (colluder *Colluder) HandleLinkDown(now clock.Local, id wire.LinkID) {
 func (colluder *Colluder) TakeActions() node.Actions {
 	actions := &colluder.actions
 	*actions = colluder.Core.TakeActions()
-	if colluder.observer != nil {
-		colluder.observer.ObserveActions(colluder.now, *actions)
-	}
 	for _, outgoing := range actions.Frames {
 		if link := colluder.GetLink(outgoing.Link); link != nil {
 			link.CoreAnnounced.advance(outgoing.Frame)

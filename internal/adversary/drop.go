@@ -46,7 +46,7 @@ func withholdMessages(_ *Link, frame *wire.Frame) {
 }
 
 // dropper passes on neither cells nor messages. Its core still peels and downloads,
-// so an Observer sees as much as at a colluder that relays.
+// so the colluder sees as much as one that relays.
 type dropper struct{ linkKeeper }
 
 func newDropper(colluder *Colluder) Behavior { return &dropper{linkKeeper{colluder: colluder}} }

@@ -4,11 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"treecast/internal/clock"
 	"treecast/internal/message"
 	"treecast/internal/node"
-	"treecast/internal/roster"
-	"treecast/internal/wire"
 )
 
 // outputCounts counts actions by what they would give to other peers.
@@ -36,7 +33,7 @@ func (counts *outputCounts) add(actions node.Actions) {
 	}
 }
 
-// outputCounter counts what reaches the driver.
+// outputCounter counts the actions of the core that it wraps.
 type outputCounter struct {
 	node.Core
 	counts *outputCounts
@@ -48,44 +45,21 @@ func (core outputCounter) TakeActions() node.Actions {
 	return actions
 }
 
-// countingObserver counts the core's actions and the colluder's inputs.
-type countingObserver struct {
-	outputCounts
-	packetCount, frameCount, linkUpCount, linkDownCount int
-}
-
-func (observer *countingObserver) ObservePacket(clock.Local, roster.Index, wire.Packet) {
-	observer.packetCount++
-}
-func (observer *countingObserver) ObserveFrame(clock.Local, wire.LinkID, *wire.Frame) {
-	observer.frameCount++
-}
-func (observer *countingObserver) ObserveLinkDown(clock.Local, wire.LinkID) { observer.linkDownCount++ }
-func (observer *countingObserver) ObserveActions(_ clock.Local, actions node.Actions) {
-	observer.add(actions)
-}
-func (observer *countingObserver) ObserveLinkUp(clock.Local, wire.LinkID, roster.Index, bool) {
-	observer.linkUpCount++
-}
-
-func TestDropLeaksNothingAndTheObserverSeesEverything(t *testing.T) {
+func TestDropSendsOnlyWhatKeepsItOnline(t *testing.T) {
 	t.Parallel()
 	plan := newPlan(t, `behavior = "drop"`)
 	adversary := newSimulatedAdversary(t, plan)
-	var observed countingObserver
-	var sent outputCounts
-	adversary.NewObserver = func(*Colluder) Observer { return &observed }
+	var intended, sent outputCounts
 	runSimulation(t, plan, 1, func(core node.Core, config node.Config) node.Core {
 		if !adversary.IsColluder[config.Self] {
 			return core
 		}
-		return outputCounter{adversary.WrapCore(core, config), &sent}
+		return outputCounter{adversary.WrapCore(outputCounter{core, &intended}, config), &sent}
 	})
-	if min(observed.coverCells, observed.forwardedCells, observed.otherPackets, observed.statuses, observed.announcements,
-		observed.packetCount, observed.frameCount, observed.linkUpCount, observed.linkDownCount) == 0 {
-		t.Errorf("the observer counted %+v; expected every kind of event", observed)
+	if min(intended.coverCells, intended.forwardedCells, intended.otherPackets, intended.statuses, intended.announcements) == 0 {
+		t.Errorf("the wrapped cores sent %+v; expected cells, packets, statuses and announcements", intended)
 	}
-	expected := outputCounts{coverCells: observed.coverCells, otherPackets: observed.otherPackets, statuses: observed.statuses}
+	expected := outputCounts{coverCells: intended.coverCells, otherPackets: intended.otherPackets, statuses: intended.statuses}
 	if sent != expected {
 		t.Errorf("the colluders sent %+v; expected %+v", sent, expected)
 	}
