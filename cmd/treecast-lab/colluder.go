@@ -24,8 +24,9 @@ const observationDirectory = "observations"
 
 // colluderCommand runs one colluding node for runCommand.
 type colluderCommand struct {
-	RunDir string `required:"" placeholder:"DIR" help:"The directory of the run."`
-	Config string `required:"" placeholder:"FILE" help:"The node's configuration file."`
+	RunDir  string `required:"" placeholder:"DIR" help:"The directory of the run."`
+	Config  string `required:"" placeholder:"FILE" help:"The node's configuration file."`
+	Observe bool   `help:"Write what the node sees to the run's directory."`
 }
 
 // Run implements the command.
@@ -44,13 +45,16 @@ func (command *colluderCommand) Run(parent context.Context) error {
 	if err != nil {
 		return err
 	}
-	output, err := os.CreateTemp(filepath.Join(command.RunDir, observationDirectory), "colluder-*.jsonl")
-	if err != nil {
-		return err
-	}
-	defer output.Close()
-	wrapCore := func(core node.Core, config node.Config) node.Core {
-		return observation.NewStreamingCore(coalition.WrapCore(core, config), config, adversaryConfig.IsColluder, output, fail)
+	wrapCore := coalition.WrapCore
+	if command.Observe {
+		output, err := os.CreateTemp(filepath.Join(command.RunDir, observationDirectory), "colluder-*.jsonl")
+		if err != nil {
+			return err
+		}
+		defer output.Close()
+		wrapCore = func(core node.Core, config node.Config) node.Core {
+			return observation.NewStreamingCore(coalition.WrapCore(core, config), config, adversaryConfig.IsColluder, output, fail)
+		}
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
 	err = daemon.Run(ctx, settings, daemon.Options{Logger: logger, WrapCore: wrapCore})
@@ -84,6 +88,9 @@ func addColluders(plan *scenario.Plan, options *runner.Options) error {
 	options.NewAdversaryCommand = func(node devnet.Node) *exec.Cmd {
 		command := newNodeCommand(node)
 		command.Args = []string{self, "colluder", "--run-dir", directory, "--config", node.ConfigFile}
+		if options.Hosts == nil { // One host's colluders see too little to measure anonymity.
+			command.Args = append(command.Args, "--observe")
+		}
 		return command
 	}
 	return nil

@@ -23,6 +23,7 @@ func TestRunStartsColludersAsProcesses(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts node processes")
 	}
+	t.Parallel()
 	directory := t.TempDir()
 	scenarioPath, reportPath := filepath.Join(directory, "scenario.toml"), filepath.Join(directory, "report.json")
 	if err := os.WriteFile(scenarioPath, []byte(greedyScenario), 0o600); err != nil {

@@ -27,7 +27,8 @@ type commands struct {
 	Sim    simCommand    `cmd:"" help:"Simulate a scenario."`
 	Matrix matrixCommand `cmd:"" help:"Simulate a scenario under several adversary behaviors, and print the named shares."`
 	Fuzz   fuzzCommand   `cmd:"" help:"Simulate seeded random fault schedules."`
-	Run    runCommand    `cmd:"" help:"Run a scenario on real node processes on loopback."`
+	Run    runCommand    `cmd:"" help:"Run a scenario on real node processes: on loopback, or one host's share of them."`
+	Check  checkCommand  `cmd:"" help:"Merge and check the records of a run across hosts."`
 
 	Colluder colluderCommand `cmd:"" hidden:"" help:"Run one colluding node. The run command starts it."`
 }

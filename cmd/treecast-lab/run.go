@@ -1,17 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"treecast/internal/adversary/experiment"
 	"treecast/internal/devnet"
+	"treecast/internal/record"
 	"treecast/internal/runner"
 	"treecast/internal/scenario"
 )
@@ -23,9 +27,18 @@ const runGCPercent = 400
 // runCommand runs a scenario on node processes.
 type runCommand struct {
 	scenarioFlags
-	Treecast string `placeholder:"PATH" help:"The treecast binary (default: next to this program)."`
-	DataDir  string `placeholder:"DIR" help:"Keep the nodes' data and logs in this directory (default: a temporary one)."`
+	Treecast  string `placeholder:"PATH" help:"The treecast binary (default: next to this program)."`
+	DataDir   string `placeholder:"DIR" help:"Keep the nodes' data and logs in this directory (default: a temporary one)."`
+	RecordDir string `placeholder:"DIR" help:"Write the record to this directory (default: records in the data directory)."`
+	BasePort  int    `placeholder:"P" help:"Node i listens on the ports P+2i and P+2i+1 (default: free ones, or 10000 with --hosts)."`
+
+	Hosts     []netip.Addr `placeholder:"IP" and:"hosts" group:"Across hosts" help:"The addresses of all hosts, in the same order on each."`
+	HostIndex *int         `placeholder:"I" and:"hosts" group:"Across hosts" help:"This host's position in --hosts, from 0."`
+	Start     time.Time    `placeholder:"TIME" and:"hosts" group:"Across hosts" help:"When all hosts start their nodes, such as 2030-01-02T15:04:05Z."`
 }
+
+// defaultHostsBasePort lies below the ephemeral ports of every supported system.
+const defaultHostsBasePort = 10_000
 
 // Run implements the command.
 func (command *runCommand) Run(ctx context.Context) error {
@@ -37,7 +50,14 @@ func (command *runCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the scenario has %d peers, and run starts a process for each, at most %d; pass --peers, such as --peers 300",
 			plan.PeerCount, devnet.MaxNodeCount)
 	}
-	options := runner.Options{Directory: command.DataDir, Progress: os.Stderr}
+	options := runner.Options{Directory: command.DataDir, BasePort: command.BasePort, Progress: os.Stderr}
+	if command.HostIndex != nil {
+		if command.DataDir == "" || command.Report != "" || command.ExportDir != "" {
+			return errors.New("--hosts needs --data-dir, and takes neither --export-dir nor --report: the check command writes the report")
+		}
+		options.Hosts = &runner.Hosts{Addresses: command.Hosts, Index: *command.HostIndex, StartTime: command.Start}
+		options.BasePort = cmp.Or(command.BasePort, defaultHostsBasePort)
+	}
 	if options.Executable, err = command.findExecutable(); err != nil {
 		return fmt.Errorf("find the treecast binary (build it with 'go build -o bin/ ./cmd/...' or pass --treecast): %w", err)
 	}
@@ -47,6 +67,7 @@ func (command *runCommand) Run(ctx context.Context) error {
 		}
 		defer os.RemoveAll(options.Directory)
 	}
+	options.RecordDirectory = cmp.Or(command.RecordDir, filepath.Join(options.Directory, "records"))
 	if err := addColluders(plan, &options); err != nil {
 		return err
 	}
@@ -58,10 +79,18 @@ func (command *runCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "warning: run cannot apply", strings.Join(notApplied, ", "))
 	}
 	debug.SetGCPercent(runGCPercent)
-	report, err := runner.Run(ctx, plan, options)
+	if err := runner.Run(ctx, plan, options); err != nil {
+		return err
+	}
+	if options.Hosts != nil {
+		fmt.Printf("The record is in %s. Collect those of all hosts, and pass them to the check command.\n", options.RecordDirectory)
+		return nil
+	}
+	merged, err := record.Merge(plan, options.RecordDirectory, nil)
 	if err != nil {
 		return err
 	}
+	report := merged.Report
 	report.NotApplied = append([]string{}, notApplied...)
 	outcome, err := experiment.AnalyzeFiles(plan, report, os.DirFS(filepath.Join(options.Directory, observationDirectory)))
 	if err != nil {

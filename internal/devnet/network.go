@@ -81,8 +81,8 @@ func Exists(directory string) bool {
 // Generate creates a network in directory. By default every member is a relay
 // in its own failure domain.
 func Generate(directory string, spec Spec) (*Network, error) {
-	if spec.NodeCount < MinNodeCount || spec.NodeCount > MaxNodeCount {
-		return nil, fmt.Errorf("node count is %d; expected %d to %d", spec.NodeCount, MinNodeCount, MaxNodeCount)
+	if err := checkNodeCount(spec.NodeCount); err != nil {
+		return nil, err
 	}
 	if _, err := os.Stat(filepath.Join(getNodeDirectory(directory, 0), dataDirName)); err == nil || Exists(directory) {
 		return nil, fmt.Errorf("%s already holds a roster or node data; a new network needs another directory", directory)
@@ -91,8 +91,19 @@ func Generate(directory string, spec Spec) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	var network *Network
-	if err = writeNetwork(directory, spec, ports.endpoints); err == nil {
+	return createNetwork(directory, spec, ports.endpoints, ports, drawRandomSeed)
+}
+
+func checkNodeCount(nodeCount int) error {
+	if nodeCount < MinNodeCount || nodeCount > MaxNodeCount {
+		return fmt.Errorf("node count is %d; expected %d to %d", nodeCount, MinNodeCount, MaxNodeCount)
+	}
+	return nil
+}
+
+// createNetwork releases ports if it fails.
+func createNetwork(directory string, spec Spec, endpoints []endpoint, ports *reservation, drawSeed func() [keys.Size]byte) (network *Network, err error) {
+	if err = writeNetwork(directory, spec, endpoints, drawSeed); err == nil {
 		network, err = loadNetwork(directory)
 	}
 	if err != nil {
@@ -136,7 +147,7 @@ func (network *Network) Close() {
 }
 
 // writeNetwork writes the roster last, so that its presence marks completion.
-func writeNetwork(directory string, spec Spec, endpoints []endpoint) error {
+func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed func() [keys.Size]byte) error {
 	operatorSeed := drawSeed()
 	operator := keys.NewOperatorPrivate(operatorSeed)
 	memberSeeds := make([][keys.Size]byte, spec.NodeCount)
@@ -240,7 +251,7 @@ func getNodeDirectory(directory string, index int) string {
 	return filepath.Join(directory, "nodes", strconv.Itoa(index))
 }
 
-func drawSeed() (seed [keys.Size]byte) {
+func drawRandomSeed() (seed [keys.Size]byte) {
 	rand.Read(seed[:])
 	return seed
 }

@@ -35,8 +35,8 @@ type reservation struct {
 // reserveRange reserves the ports from basePort on, or any free range if it is 0.
 func reserveRange(basePort, nodeCount int) (ports *reservation, err error) {
 	if basePort != 0 {
-		if maxBasePort := math.MaxUint16 + 1 - 2*nodeCount; basePort < 1 || basePort > maxBasePort {
-			return nil, fmt.Errorf("base port is %d; expected 1 to %d for %d nodes", basePort, maxBasePort, nodeCount)
+		if err := checkBasePort(basePort, nodeCount); err != nil {
+			return nil, err
 		}
 		return reserveWhenFree(listEndpoints(basePort, nodeCount))
 	}
@@ -48,6 +48,13 @@ func reserveRange(basePort, nodeCount int) (ports *reservation, err error) {
 		}
 	}
 	return nil, fmt.Errorf("found no %d consecutive free ports from %d to %d: %w", 2*nodeCount, firstAutomaticPort, endAutomaticPort-1, err)
+}
+
+func checkBasePort(basePort, nodeCount int) error {
+	if maxBasePort := math.MaxUint16 + 1 - 2*nodeCount; basePort < 1 || basePort > maxBasePort {
+		return fmt.Errorf("base port is %d; expected 1 to %d for %d nodes", basePort, maxBasePort, nodeCount)
+	}
+	return nil
 }
 
 func listEndpoints(basePort, nodeCount int) []endpoint {

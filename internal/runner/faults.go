@@ -4,21 +4,24 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"treecast/internal/checker"
+	"treecast/internal/record"
 	"treecast/internal/scenario"
 )
 
-// applyEvents carries out the plan's events, each on all of its peers at once.
+// applyEvents carries out the plan's events, each on all of its peers at once. After
+// a restart of the host, it begins with those that fell into the outage.
 func (run *runner) applyEvents(ctx context.Context) {
-	for _, event := range run.plan.Events {
+	for _, event := range run.plan.Events[run.countAppliedEvents():] {
 		if !run.sleepUntil(ctx, event.At) {
 			return
 		}
 		var group sync.WaitGroup
 		for _, index := range event.Peers {
-			group.Go(func() { run.applyEvent(ctx, run.peers[index], event) })
+			if target := run.peerByIndex[index]; target != nil {
+				group.Go(func() { run.applyEvent(ctx, target, event) })
+			}
 		}
 		group.Wait()
 	}
@@ -51,7 +54,7 @@ func (run *runner) applyEvent(ctx context.Context, target *peer, event scenario.
 
 // killSender carries out a submission's kill, if it is due at point.
 func (run *runner) killSender(ctx context.Context, planned scenario.Submission, point scenario.KillPoint) {
-	kill, sender := planned.Kill, run.peers[planned.Sender]
+	kill, sender := planned.Kill, run.peerByIndex[planned.Sender]
 	if kill == nil || kill.When != point {
 		return
 	}
@@ -75,7 +78,7 @@ func (run *runner) restart(ctx context.Context, target *peer, disk scenario.Disk
 		target.cancelDisk()
 		target.beginDisk(ctx)
 		target.cursor = ""
-		run.record(target, target.recorder.BeginLog)
+		run.recordDurably(target, record.Event{Kind: record.KindBeginLog})
 	}
 	if err := run.startProcess(target); err != nil || target.pid == 0 {
 		return err
@@ -89,13 +92,11 @@ func (run *runner) setPaused(target *peer, isPaused bool) error {
 		return nil
 	}
 	target.isPaused = isPaused
-	run.record(target, func(at time.Duration) {
-		if isPaused {
-			target.recorder.BeginAbsence(at, checker.AbsencePaused)
-		} else {
-			target.recorder.EndAbsence(at, checker.AbsencePaused)
-		}
-	})
+	change := record.Event{Kind: record.KindEndAbsence, Absence: checker.AbsencePaused}
+	if isPaused {
+		change.Kind = record.KindBeginAbsence
+	}
+	run.recordEvent(target, change)
 	return run.setSuspended(target, isPaused)
 }
 

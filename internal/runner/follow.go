@@ -3,87 +3,73 @@ package runner
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"treecast/client"
-	"treecast/internal/checker"
-	"treecast/internal/message"
+	"treecast/internal/record"
+	"treecast/internal/roster"
 	"treecast/internal/scenario"
 )
 
-// knownMessage is the first delivery of an ID, which the checker has verified.
+// knownMessage is the first delivery of an ID, whose payload has been verified.
 // Later deliveries are compared with it byte for byte.
 type knownMessage struct {
-	entry    client.Entry
-	resolved *checker.Message
+	entry client.Entry
+	// messageIndex is from record.Writer.DefineMessage.
+	messageIndex int
 }
 
 // followLog records the peer's log from its cursor on, until ctx ends.
 func (run *runner) followLog(ctx context.Context, target *peer) {
-	err := target.Client.Follow(ctx, target.cursor, func(entry client.Entry) (err error) {
+	err := target.Client.Follow(ctx, target.cursor, func(entry client.Entry) error {
 		target.cursor = entry.Cursor
-		run.record(target, func(at time.Duration) { err = run.recordEntry(target.recorder, at, entry) })
-		return err
+		if entry.Gap != nil {
+			return run.recordGap(target, entry)
+		}
+		return run.recordMessage(target, entry)
 	})
 	if ctx.Err() == nil {
 		run.addFailure(target, "follow the log after the cursor %q: %v", target.cursor, err)
 	}
 }
 
-func (run *runner) recordEntry(recorder *checker.Recorder, at time.Duration, entry client.Entry) error {
-	if entry.Gap == nil {
-		resolved, err := run.resolveEntry(entry)
-		if resolved != nil {
-			recorder.RecordDelivery(at, resolved)
-		}
-		return err
-	}
+func (run *runner) recordGap(target *peer, entry client.Entry) error {
+	event := record.Event{Cursor: entry.Cursor}
 	switch entry.Gap.Kind {
 	case client.GapChannel:
-		tag, err := parseTag(entry.Tag)
-		recorder.RecordChannelGap(tag, entry.Sequence)
-		return err
+		event.Kind, event.Identity = record.KindChannelGap, getEntryIdentity(entry)
 	case client.GapTime:
-		// Sub saturates, so a zero From becomes the earliest time.
-		recorder.RecordTimeGap(entry.Gap.From.Sub(run.origin), entry.Gap.Until.Sub(run.origin))
+		event.Kind, event.From, event.Until = record.KindTimeGap, run.convertTime(entry.Gap.From), run.convertTime(entry.Gap.Until)
 	case client.GapRetention:
-		recorder.RecordRetentionGap(at)
+		event.Kind = record.KindRetentionGap
 	default:
-		return fmt.Errorf("unknown gap kind %q", entry.Gap.Kind)
+		return fmt.Errorf("unexpected gap kind %q", entry.Gap.Kind)
 	}
+	run.recordEvent(target, event)
 	return nil
 }
 
-// resolveEntry returns nil for a colluder's own broadcast.
-func (run *runner) resolveEntry(entry client.Entry) (*checker.Message, error) {
-	if value, exists := run.knownMessages.Load(entry.ID); exists {
-		known := value.(*knownMessage)
-		if entry.Tag == known.entry.Tag && entry.Sequence == known.entry.Sequence && bytes.Equal(entry.Payload, known.entry.Payload) {
-			return known.resolved, nil
+// recordMessage leaves out a colluder's own broadcast.
+func (run *runner) recordMessage(target *peer, entry client.Entry) error {
+	at := run.now()
+	value, _ := run.knownMessages.Load(entry.ID)
+	known, _ := value.(*knownMessage)
+	if known == nil || getEntryIdentity(entry) != getEntryIdentity(known.entry) || !bytes.Equal(entry.Payload, known.entry.Payload) {
+		_, tag, err := getEntryIdentity(entry).Parse()
+		if err != nil || scenario.IsColluderPayload(tag, entry.Payload) {
+			return err
 		}
+		number, isIntact := run.plan.IdentifyPayload(entry.Payload)
+		if !isIntact {
+			number = scenario.None
+		}
+		known = &knownMessage{entry, run.writer.DefineMessage(number, getEntryIdentity(entry))}
+		run.knownMessages.Store(entry.ID, known)
 	}
-	id, tag, err := parseIdentity(entry.ID, entry.Tag)
-	if err != nil || scenario.IsColluderPayload(tag, entry.Payload) {
-		return nil, err
-	}
-	resolved := run.checker.Resolve(id, tag, entry.Sequence, entry.Payload)
-	run.knownMessages.Store(entry.ID, &knownMessage{entry, resolved})
-	return resolved, nil
+	run.writer.AppendDelivery(roster.Index(target.Index), at, known.messageIndex, entry.Cursor)
+	return nil
 }
 
-func parseIdentity(idText, tagText string) (message.ID, message.Tag, error) {
-	id, idErr := message.ParseID(idText)
-	tag, tagErr := parseTag(tagText)
-	return id, tag, errors.Join(idErr, tagErr)
-}
-
-// parseTag relies on a tag having the size and the text form of an ID.
-func parseTag(text string) (message.Tag, error) {
-	decoded, err := message.ParseID(text)
-	if err != nil {
-		return message.Tag{}, fmt.Errorf("malformed tag %q", text)
-	}
-	return message.Tag(decoded), nil
+func getEntryIdentity(entry client.Entry) record.Identity {
+	return record.Identity{ID: entry.ID, Tag: entry.Tag, Sequence: entry.Sequence}
 }

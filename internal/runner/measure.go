@@ -2,16 +2,12 @@ package runner
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"treecast/internal/checker"
+	"treecast/internal/record"
 )
 
-const (
-	memorySampleInterval = 5 * time.Second
-	statusTimeout        = 5 * time.Second
-)
+const statusTimeout = 5 * time.Second
 
 // usage holds cumulative counts.
 type usage struct {
@@ -28,7 +24,6 @@ type meter struct {
 	hasMissedSample bool
 	// latest is the current process's latest sample.
 	latest, total usage
-	maxPSSBytes   uint64
 }
 
 func (meter *meter) beginProcess() {
@@ -76,8 +71,6 @@ func (target *peer) sampleUsage(ctx context.Context) {
 func (run *runner) measure(ctx context.Context) {
 	setMeasuring := func(isMeasuring bool) {
 		run.forEachPeer(func(target *peer) {
-			target.controlMutex.Lock()
-			defer target.controlMutex.Unlock()
 			target.sampleUsage(ctx)
 			target.meter.isMeasuring = isMeasuring
 			target.meter.isInterrupted = target.meter.isInterrupted || target.pid == 0 || target.isPaused
@@ -87,35 +80,13 @@ func (run *runner) measure(ctx context.Context) {
 		return
 	}
 	setMeasuring(true)
-	run.startRequiredTask(func() {
-		for at := run.plan.MeasureFrom; at < run.plan.MeasureUntil; {
-			at = min(max(at, run.now())+memorySampleInterval, run.plan.MeasureUntil)
-			if run.sleepUntil(ctx, at) {
-				run.sampleMemory()
-			}
-		}
-	})
 	if run.sleepUntil(ctx, run.plan.MeasureUntil) {
 		setMeasuring(false)
 	}
 }
 
-// sampleMemory reads one process at a time, because each read walks its page tables.
-func (run *runner) sampleMemory() {
-	for _, target := range run.peers {
-		if pid := run.cluster.GetPID(target.Index); pid != 0 {
-			if pssBytes, err := ReadPSSBytes(pid); err == nil {
-				target.controlMutex.Lock()
-				target.meter.maxPSSBytes = max(target.meter.maxPSSBytes, pssBytes)
-				target.controlMutex.Unlock()
-			}
-		}
-	}
-}
-
-func (run *runner) collectMeasurements() checker.Measurements {
-	result := checker.Measurements{Driver: "run", NotApplied: ListNotApplied(run.plan, run.options)}
-	hasMissedSample := false
+func (run *runner) collectUsage() *record.Usage {
+	result := &record.Usage{HasCounters: true}
 	for _, target := range run.peers {
 		target.controlMutex.Lock()
 		measured := target.meter
@@ -123,21 +94,16 @@ func (run *runner) collectMeasurements() checker.Measurements {
 		if target.IsAdversary {
 			continue
 		}
-		hasMissedSample = hasMissedSample || measured.hasMissedSample
+		result.HasCounters = result.HasCounters && !measured.hasMissedSample
 		result.CPU += measured.total.cpu
 		result.IngressBytes += measured.total.ingressBytes
 		result.UploadBytes += measured.total.uploadBytes
-		result.MaxPSSBytes = max(result.MaxPSSBytes, measured.maxPSSBytes)
 		if target.IsRelay() && !measured.isInterrupted {
 			result.RelayLoads = append(result.RelayLoads, measured.total.cellCount)
 		}
 	}
-	if hasMissedSample {
+	if !result.HasCounters {
 		run.printProgress("a node did not report its counters within %s, so bytes and relay load are not measured", statusTimeout)
-		result.IngressBytes, result.UploadBytes, result.RelayLoads = 0, 0, nil
 	}
-	run.failureMutex.Lock()
-	defer run.failureMutex.Unlock()
-	result.Failures = slices.Clone(run.failures)
 	return result
 }

@@ -8,6 +8,7 @@ import (
 
 	"treecast/internal/checker"
 	"treecast/internal/devnet"
+	"treecast/internal/record"
 	"treecast/internal/scenario"
 )
 
@@ -15,11 +16,6 @@ import (
 type peer struct {
 	devnet.Node
 	scenario.Peer
-
-	// recordMutex guards recorder and the checker's records of this peer's
-	// submissions. It is taken after controlMutex.
-	recordMutex sync.Mutex
-	recorder    *checker.Recorder
 
 	// cursor belongs to the peer's one follower goroutine.
 	cursor string
@@ -43,13 +39,6 @@ func (target *peer) beginDisk(ctx context.Context) {
 	target.diskCtx, target.cancelDisk = context.WithCancel(ctx)
 }
 
-// record calls update with the current time, under the peer's recordMutex.
-func (run *runner) record(target *peer, update func(at time.Duration)) {
-	target.recordMutex.Lock()
-	defer target.recordMutex.Unlock()
-	update(run.now())
-}
-
 // The remaining methods in this file need the peer's controlMutex, except handleExit.
 
 func (run *runner) startProcess(target *peer) error {
@@ -66,7 +55,7 @@ func (run *runner) startProcess(target *peer) error {
 
 // attach records a started process as present and follows its log.
 func (run *runner) attach(ctx context.Context, target *peer) {
-	run.record(target, func(time.Duration) { target.recorder.EndAbsence(target.startTime.Sub(run.origin), checker.AbsenceDown) })
+	run.recordEvent(target, record.Event{Kind: record.KindEndAbsence, At: run.convertTime(target.startTime), Absence: checker.AbsenceDown})
 	if target.IsAdversary {
 		return
 	}
@@ -84,10 +73,8 @@ func (run *runner) attach(ctx context.Context, target *peer) {
 
 // killProcess sends SIGKILL to the peer's process, if it has one, and waits for its exit.
 func (run *runner) killProcess(target *peer) {
-	run.record(target, func(at time.Duration) {
-		target.recorder.BeginAbsence(at, checker.AbsenceDown)
-		target.recorder.EndAbsence(at, checker.AbsencePaused)
-	})
+	run.recordEvent(target, record.Event{Kind: record.KindBeginAbsence, Absence: checker.AbsenceDown})
+	run.recordEvent(target, record.Event{Kind: record.KindEndAbsence, Absence: checker.AbsencePaused})
 	target.pid, target.isPaused = 0, false
 	run.cluster.KillNode(target.Index)
 	if target.stopFollowing != nil {

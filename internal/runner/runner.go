@@ -1,29 +1,32 @@
-// Package runner carries out a scenario.Plan on node processes on loopback. It
-// uses each node only through its HTTP API and through signals.
+// Package runner carries out one host's share of a scenario.Plan on node processes,
+// and writes that host's record. It uses each node only through its HTTP API and
+// through signals.
 package runner
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"treecast/internal/checker"
 	"treecast/internal/devnet"
+	"treecast/internal/record"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
 )
 
 const (
-	readyTimeout      = 2 * time.Minute
-	drainPollInterval = 250 * time.Millisecond
-	progressInterval  = 5 * time.Second
-	// maxFailureCount bounds the report when every node fails in the same way.
-	maxFailureCount = 20
+	readyTimeout     = 2 * time.Minute
+	progressInterval = 5 * time.Second
+	// heartbeatInterval is how often deliveries are written and the drain is checked.
+	heartbeatInterval = 250 * time.Millisecond
 )
 
 // Options are the choices that a plan leaves to its driver.
@@ -39,19 +42,36 @@ type Options struct {
 	AfterWarmUp func(origin time.Time) error
 	// Directory receives the keys, configurations, logs and data of all nodes.
 	Directory string
-	Progress  io.Writer
+	// RecordDirectory receives the record.
+	RecordDirectory string
+	// BasePort is as in devnet.Spec.
+	BasePort int
+	// Hosts is nil if all nodes run here, on loopback.
+	Hosts    *Hosts
+	Progress io.Writer
 }
 
-// runner is the state of one run.
+// Hosts spreads a run over several hosts. Each calls Run with its own Index and
+// otherwise equal values. They exchange only the nodes' traffic.
+type Hosts struct {
+	Addresses []netip.Addr
+	Index     int
+	// StartTime is when the warm-up begins.
+	StartTime time.Time
+}
+
+// runner is the state of one run on one host.
 type runner struct {
 	plan    *scenario.Plan
 	options Options
-	checker *checker.Checker
+	writer  *record.Writer
 	cluster *devnet.Cluster
-	peers   []*peer
-	// origin is the end of the warm-up.
-	origin time.Time
-	// tasks holds every goroutine that runs between the warm-up and the report.
+	// peers has this host's peers, and peerByIndex is nil for all others.
+	peers, peerByIndex []*peer
+	// origin is the end of the warm-up. It has a monotonic reading, so a step of the
+	// host's clock does not move it.
+	origin atomic.Pointer[time.Time]
+	// tasks holds every goroutine that runs between the warm-up and the end.
 	tasks sync.WaitGroup
 	// knownMessages maps a message's hexadecimal ID to its *knownMessage.
 	knownMessages sync.Map
@@ -59,133 +79,133 @@ type runner struct {
 	unfinishedCount atomic.Int64
 	submittedCount  atomic.Int64
 	acceptedCount   atomic.Int64
-
-	failureMutex sync.Mutex
-	failures     []string
 }
 
-// Run starts the network, carries out plan, and checks the record. No node
-// process outlives it. A broken promise is in the report and is not an error.
-func Run(ctx context.Context, plan *scenario.Plan, options Options) (*checker.Report, error) {
-	startTime := time.Now()
-	network, err := devnet.Generate(options.Directory, buildSpec(plan))
+// Run starts this host's nodes and carries out its share of plan, or resumes it if
+// the host has a record. No node process outlives it. record.Merge checks the result.
+func Run(ctx context.Context, plan *scenario.Plan, options Options) (err error) {
+	run, header := &runner{plan: plan, options: options}, buildHeader(plan, options)
+	origin := time.Now().Add(plan.WarmUp.Duration())
+	if options.Hosts != nil {
+		origin = time.Now().Add(time.Until(time.UnixMilli(header.OriginUnixMs)))
+	}
+	run.origin.Store(&origin)
+	network, err := generateNetwork(plan, options, header.Host)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer network.Close()
+	if run.writer, err = record.Open(options.RecordDirectory, plan, header, run.now()); err != nil {
+		return err
+	}
+	run.addPeers(network, header.Host)
+	defer func() {
+		// The record ends first: the checker must not take this for an absence.
+		err = errors.Join(err, run.writer.Close())
+		run.forEachPeer(run.killProcess)
+	}()
 	if options.BeforeStart != nil {
 		if err := options.BeforeStart(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	run := newRunner(plan, options, network)
-	defer run.forEachPeer(func(target *peer) {
-		target.controlMutex.Lock()
-		defer target.controlMutex.Unlock()
-		run.killProcess(target)
-	})
 	if err := run.warmUp(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	if options.AfterWarmUp != nil {
-		if err := options.AfterWarmUp(run.origin); err != nil {
-			return nil, err
+		if err := options.AfterWarmUp(*run.origin.Load()); err != nil {
+			return err
 		}
 	}
-	end, err := run.runLoad(ctx)
-	if err != nil {
-		return nil, err
-	}
-	measurements := run.collectMeasurements()
-	measurements.End, measurements.Wall = end, time.Since(startTime)
-	defer run.lockRecords()()
-	return run.checker.BuildReport(measurements), nil
+	return run.runLoad(ctx)
 }
 
-func newRunner(plan *scenario.Plan, options Options, network *devnet.Network) *runner {
-	run := &runner{plan: plan, options: options, checker: checker.New(plan)}
-	newHonestCommand := devnet.NewNodeCommandFunc(options.Executable, plan.PeerCount)
+func (run *runner) addPeers(network *devnet.Network, host record.Host) {
+	plan := run.plan
+	run.peerByIndex = make([]*peer, plan.PeerCount)
+	for index, node := range network.Nodes {
+		if host.Runs(plan.Peers[index]) {
+			run.peerByIndex[index] = &peer{Node: node, Peer: plan.Peers[index], cursor: run.writer.Previous.Cursors[roster.Index(index)]}
+			run.peers = append(run.peers, run.peerByIndex[index])
+		}
+	}
+	newHonestCommand := devnet.NewNodeCommandFunc(run.options.Executable, max(1, len(run.peers)))
 	run.cluster = devnet.NewCluster(network, func(node devnet.Node) *exec.Cmd {
-		if plan.Peers[node.Index].IsAdversary && options.NewAdversaryCommand != nil {
-			return options.NewAdversaryCommand(node)
+		if plan.Peers[node.Index].IsAdversary && run.options.NewAdversaryCommand != nil {
+			return run.options.NewAdversaryCommand(node)
 		}
 		return newHonestCommand(node)
 	})
-	run.cluster.HandleExit = func(node devnet.Node, state *os.ProcessState) { run.handleExit(run.peers[node.Index], state) }
-	for index, node := range network.Nodes {
-		run.peers = append(run.peers, &peer{Node: node, Peer: plan.Peers[index], recorder: run.checker.GetRecorder(roster.Index(index))})
-	}
-	return run
+	run.cluster.HandleExit = func(node devnet.Node, state *os.ProcessState) { run.handleExit(run.peerByIndex[node.Index], state) }
 }
 
-// warmUp starts the peers that are online and fixes origin. The warm-up is
-// extended until the honest ones are ready.
+// warmUp starts the peers that are online. On a single host it then extends the
+// warm-up until the honest ones are ready, and moves origin.
 func (run *runner) warmUp(ctx context.Context) error {
-	run.printProgress("starting %d nodes in %s", len(run.peers), run.cluster.Directory)
-	run.origin = time.Now()
-	var started []*peer
-	for _, target := range run.peers {
-		if target.IsInitiallyOffline {
-			continue
-		}
+	if !run.sleepUntil(ctx, -run.plan.WarmUp.Duration()) {
+		return context.Cause(ctx)
+	}
+	started := run.listOnlinePeers()
+	run.printProgress("starting %d of %d nodes in %s", len(started), run.plan.PeerCount, run.cluster.Directory)
+	for _, target := range started {
 		target.controlMutex.Lock()
 		err := run.startProcess(target)
 		target.controlMutex.Unlock()
-		if err != nil {
+		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if !target.IsAdversary { // some behaviors keep a colluder from ever being ready
-			started = append(started, target)
-		}
+	}
+	if run.options.Hosts != nil {
+		return nil
 	}
 	warmUpEnd := time.Now().Add(run.plan.WarmUp.Duration())
 	readyCtx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("timeout of %s", readyTimeout))
 	defer cancel()
 	for _, target := range started {
+		if target.IsAdversary { // some behaviors keep a colluder from ever being ready
+			continue
+		}
 		if err := run.cluster.WaitUntilReady(readyCtx, target.Index); err != nil {
 			return err
 		}
 	}
-	defer run.lockRecords()()
-	run.origin = time.Now().Add(max(0, time.Until(warmUpEnd)))
+	run.origin.Store(new(time.Now().Add(max(0, time.Until(warmUpEnd)))))
 	return nil
 }
 
-// runLoad returns the time at which the network had drained or the deadline passed.
-func (run *runner) runLoad(parent context.Context) (time.Duration, error) {
+// runLoad ends the record at the plan's deadline or, if this host sees all peers,
+// when the network has drained.
+func (run *runner) runLoad(parent context.Context) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer run.tasks.Wait()
 	defer cancel()
 	run.forEachPeer(func(target *peer) {
-		target.controlMutex.Lock()
-		defer target.controlMutex.Unlock()
 		target.beginDisk(ctx)
 		if target.pid != 0 {
 			run.attach(ctx, target)
 		}
 	})
+	run.resumePendingSubmissions()
 	for _, task := range []func(context.Context){run.applyEvents, run.dispatchSubmissions, run.measure} {
 		run.startRequiredTask(func() { task(ctx) })
 	}
+	run.tasks.Go(func() { run.sampleHost(ctx) })
 	run.tasks.Go(func() { run.reportProgress(ctx) })
 	// Two polls in a row rule out the instant between an answer and a chained submission.
-	for drainedPollCount, at := 0, run.plan.DrainStart; ; at = run.now() + drainPollInterval {
-		if !run.sleepUntil(ctx, at) {
-			return 0, fmt.Errorf("the run was interrupted: %w", context.Cause(parent))
+	for drainedPollCount := 0; drainedPollCount < 2 && run.now() <= run.plan.Deadline; {
+		if !run.sleepUntil(ctx, run.now()+heartbeatInterval) {
+			return fmt.Errorf("the run was interrupted: %w", context.Cause(parent))
 		}
-		unlock := run.lockRecords()
-		now := run.now()
-		if drainedPollCount++; run.unfinishedCount.Load() > 0 || !run.checker.IsDrained(now) {
+		run.writer.Append(record.Event{Kind: record.KindHeartbeat, At: run.now()})
+		if err := run.writer.Sync(); err != nil {
+			return err
+		}
+		if drainedPollCount++; len(run.peers) < run.plan.PeerCount || run.unfinishedCount.Load() > 0 || !run.writer.IsDrained(run.now()) {
 			drainedPollCount = 0
 		}
-		unlock()
-		if drainedPollCount == 2 || now > run.plan.Deadline+drainPollInterval {
-			return now, nil
-		}
 	}
+	run.writer.Append(record.Event{Kind: record.KindEnd, At: run.now(), Usage: run.collectUsage()})
+	return nil
 }
 
 // startRequiredTask runs task in a goroutine, and the drain waits for it.
@@ -197,7 +217,12 @@ func (run *runner) startRequiredTask(task func()) {
 	})
 }
 
-func (run *runner) now() time.Duration { return time.Since(run.origin) }
+func (run *runner) now() time.Duration { return run.convertTime(time.Now()) }
+
+// convertTime saturates, so the zero Time becomes the earliest time.
+func (run *runner) convertTime(wallTime time.Time) time.Duration {
+	return wallTime.Sub(*run.origin.Load())
+}
 
 // sleepUntil returns false if ctx ends first.
 func (run *runner) sleepUntil(ctx context.Context, at time.Duration) bool {
@@ -208,41 +233,46 @@ func (run *runner) sleepUntil(ctx context.Context, at time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// forEachPeer calls visit for all peers concurrently and waits for the calls.
+// forEachPeer calls visit for this host's peers concurrently, each under its
+// controlMutex, and waits for the calls.
 func (run *runner) forEachPeer(visit func(*peer)) {
 	var group sync.WaitGroup
 	for _, target := range run.peers {
-		group.Go(func() { visit(target) })
+		group.Go(func() {
+			target.controlMutex.Lock()
+			defer target.controlMutex.Unlock()
+			visit(target)
+		})
 	}
 	group.Wait()
 }
 
-// lockRecords stops all recording until the returned function is called.
-func (run *runner) lockRecords() (unlock func()) {
-	for _, target := range run.peers {
-		target.recordMutex.Lock()
-	}
-	return func() {
-		for _, target := range run.peers {
-			target.recordMutex.Unlock()
-		}
-	}
+// recordEvent appends event with the peer's index and, unless it has a time, the current one.
+func (run *runner) recordEvent(target *peer, event record.Event) {
+	event.Peer, event.At = roster.Index(target.Index), cmp.Or(event.At, run.now())
+	run.writer.Append(event)
+}
+
+// recordDurably returns once event would survive a power loss.
+func (run *runner) recordDurably(target *peer, event record.Event) {
+	run.recordEvent(target, event)
+	_ = run.writer.Sync() // The next heartbeat fails with the same error, and ends the run.
 }
 
 // addFailure records a problem that invalidates the run.
 func (run *runner) addFailure(target *peer, format string, arguments ...any) {
-	run.failureMutex.Lock()
-	defer run.failureMutex.Unlock()
-	if len(run.failures) < maxFailureCount {
-		run.failures = append(run.failures, fmt.Sprintf("node %d: %s", target.Index, fmt.Sprintf(format, arguments...)))
-	}
+	run.recordEvent(target, record.Event{Kind: record.KindFailure, Text: fmt.Sprintf(format, arguments...)})
 }
 
 func (run *runner) reportProgress(ctx context.Context) {
-	for at := time.Duration(0); run.sleepUntil(ctx, at); at += progressInterval {
-		run.printProgress("%4.0f s: %d of %d submitted, %d accepted",
-			at.Seconds(), run.submittedCount.Load(), len(run.plan.Submissions), run.acceptedCount.Load())
+	for at := run.findNextMultiple(progressInterval); run.sleepUntil(ctx, at); at += progressInterval {
+		run.printProgress("%4.0f s: %d submitted, %d accepted", at.Seconds(), run.submittedCount.Load(), run.acceptedCount.Load())
 	}
+}
+
+// findNextMultiple returns the next time from 0 on that is a multiple of interval.
+func (run *runner) findNextMultiple(interval time.Duration) time.Duration {
+	return max(0, run.now()+interval).Truncate(interval)
 }
 
 func (run *runner) printProgress(format string, arguments ...any) {

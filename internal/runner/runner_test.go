@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/record"
 	"treecast/internal/scenario"
 )
 
@@ -77,15 +78,19 @@ func prepareRun(t *testing.T) (*scenario.Plan, Options) {
 	if output, err := exec.Command("go", "build", "-o", executable, "treecast/cmd/treecast").CombinedOutput(); err != nil {
 		t.Fatalf("build treecast: %v\n%s", err, output)
 	}
-	return plan, Options{Executable: executable, Directory: t.TempDir(), Progress: io.Discard}
+	return plan, Options{Executable: executable, Directory: t.TempDir(), RecordDirectory: t.TempDir(), Progress: io.Discard}
 }
 
 func TestRunKeepsPromisesThroughFaults(t *testing.T) {
 	plan, options := prepareRun(t)
-	report, err := Run(t.Context(), plan, options)
+	if err := Run(t.Context(), plan, options); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := record.Merge(plan, options.RecordDirectory, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
+	report := merged.Report
 	if len(report.Violations) > 0 || report.Accepted == 0 || report.Deliveries < report.Accepted*(plan.PeerCount-2) {
 		t.Errorf("expected accepted broadcasts at all peers and no violation:\n%s", report.FormatSummary())
 	}
@@ -109,7 +114,7 @@ func TestRunEndsWithItsContext(t *testing.T) {
 	plan, options := prepareRun(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if _, err := Run(ctx, plan, options); !errors.Is(err, context.DeadlineExceeded) {
+	if err := Run(ctx, plan, options); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("Run returned %v; expected the context's error", err)
 	}
 }

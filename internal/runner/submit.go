@@ -9,11 +9,14 @@ import (
 	"treecast/client"
 	"treecast/internal/checker"
 	"treecast/internal/outbox"
+	"treecast/internal/record"
 	"treecast/internal/scenario"
 )
 
 // acceptanceTimeout is how long one request waits for acceptance.
 const acceptanceTimeout = 30 * time.Second
+
+const lostReceiptFormat = "lost track of the pending broadcast %d: %v"
 
 var refusalByCode = map[client.ErrorCode]checker.Refusal{
 	client.CodeBusy:             checker.RefusalBusy,
@@ -28,11 +31,15 @@ var stateByName = map[client.State]outbox.State{
 }
 
 // dispatchSubmissions starts each submission at its time, whatever the state of
-// earlier ones. Chained submissions run in their predecessor's goroutine.
+// earlier ones. Chained submissions run in their predecessor's goroutine. A
+// restarted host skips those that were due before now.
 func (run *runner) dispatchSubmissions(ctx context.Context) {
-	submissions := run.plan.Submissions
+	submissions, skipBefore := run.plan.Submissions, time.Duration(0)
+	if run.writer.Previous.Exists {
+		skipBefore = run.now()
+	}
 	for first := range submissions {
-		if submissions[first].IsChained {
+		if submissions[first].IsChained || run.peerByIndex[submissions[first].Sender] == nil {
 			continue
 		}
 		if !run.sleepUntil(ctx, submissions[first].At) {
@@ -40,7 +47,9 @@ func (run *runner) dispatchSubmissions(ctx context.Context) {
 		}
 		run.tasks.Go(func() {
 			for number := first; number != scenario.None && run.sleepUntil(ctx, submissions[number].At); number = submissions[number].Next {
-				run.submit(ctx, submissions[number])
+				if submissions[number].At >= skipBefore {
+					run.submit(ctx, submissions[number])
+				}
 			}
 		})
 	}
@@ -48,7 +57,7 @@ func (run *runner) dispatchSubmissions(ctx context.Context) {
 
 // submit makes one submission and records each answer up to the final one.
 func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
-	sender := run.peers[planned.Sender]
+	sender := run.peerByIndex[planned.Sender]
 	sender.controlMutex.Lock()
 	isAvailable, diskCtx := sender.pid != 0 && !sender.isPaused, sender.diskCtx
 	sender.controlMutex.Unlock()
@@ -61,16 +70,16 @@ func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
 		IdempotencyKey: fmt.Sprintf("submission-%d", planned.Number),
 	}
 	run.submittedCount.Add(1)
-	run.record(sender, func(at time.Duration) { run.checker.RecordSubmit(planned.Number, at) })
+	run.recordDurably(sender, record.Event{Kind: record.KindSubmit, Number: planned.Number})
 	receipt, err := sender.Client.StoreSubmission(diskCtx, submission)
 	if err != nil {
 		run.recordError(sender, planned.Number, err)
 		return
 	}
-	run.recordReceipt(sender, planned.Number, receipt)
 	run.killSender(ctx, planned, scenario.KillWhenPending)
+	run.recordReceipt(sender, planned.Number, receipt)
 	if receipt, err = waitUntilFinal(diskCtx, sender.Client, submission, receipt); err != nil {
-		run.addFailure(sender, "lost track of the pending broadcast %d: %v", planned.Number, err)
+		run.addFailure(sender, lostReceiptFormat, planned.Number, err)
 		return
 	}
 	if receipt.State == client.StateAccepted {
@@ -102,26 +111,26 @@ func (run *runner) recordError(sender *peer, number int, err error) {
 	}
 	code := client.GetErrorCode(err)
 	refusal, isExpected := refusalByCode[code]
-	run.record(sender, func(time.Duration) {
-		switch {
-		case code == "": // no connection: the process has just been killed or does not listen yet
-			run.checker.RecordSkip(number)
-		case isExpected:
-			run.checker.RecordRefusal(number, refusal)
-		default:
-			run.checker.RecordRefusal(number, checker.RefusalInvalid)
-		}
-	})
+	event := record.Event{Kind: record.KindRefusal, Number: number, Refusal: refusal}
+	switch {
+	case code == "": // no connection: the process has just been killed or does not listen yet
+		event.Kind = record.KindSkip
+	case !isExpected:
+		event.Refusal = checker.RefusalInvalid
+	}
+	run.recordDurably(sender, event)
 }
 
 func (run *runner) recordReceipt(sender *peer, number int, receipt client.Receipt) {
-	id, tag, err := parseIdentity(receipt.ID, receipt.Tag)
+	_, _, err := getReceiptIdentity(receipt).Parse()
 	state, isKnown := stateByName[receipt.State]
 	if err != nil || !isKnown {
 		run.addFailure(sender, "answered broadcast %d with the malformed receipt %+v", number, receipt)
 		return
 	}
-	run.record(sender, func(at time.Duration) {
-		run.checker.RecordReceipt(number, at, outbox.Receipt{ID: id, Tag: tag, Sequence: receipt.Sequence, State: state})
-	})
+	run.recordDurably(sender, record.Event{Kind: record.KindReceipt, Number: number, State: state, Identity: getReceiptIdentity(receipt)})
+}
+
+func getReceiptIdentity(receipt client.Receipt) record.Identity {
+	return record.Identity{ID: receipt.ID, Tag: receipt.Tag, Sequence: receipt.Sequence}
 }

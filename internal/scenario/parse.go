@@ -43,12 +43,12 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
 	// The default parameters depend on the peer count, which the first pass reads.
 	var firstPass Scenario
-	if err := decode(document, &firstPass); err != nil {
+	if err := DecodeTOML(document, &firstPass); err != nil {
 		return nil, err
 	}
 	peerCount := *cmp.Or(overrides.PeerCount, &firstPass.PeerCount)
 	scenario := newDefaultScenario(peerCount)
-	if err := decode(document, scenario); err != nil {
+	if err := DecodeTOML(document, scenario); err != nil {
 		return nil, err
 	}
 	scenario.fillListDefaults()
@@ -124,8 +124,9 @@ func (scenario *Scenario) scaleTo(peerCount int) {
 	scenario.PeerCount = peerCount
 }
 
-func decode(document []byte, scenario *Scenario) error {
-	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(scenario)
+// DecodeTOML refuses unknown keys, and names the line in each error.
+func DecodeTOML(document []byte, target any) error {
+	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))

@@ -1,0 +1,98 @@
+package record
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	fileSuffix = ".jsonl.gz"
+	// maxMemberSize bounds the uncompressed size of one gzip member.
+	maxMemberSize = 256 << 20
+)
+
+// getFileName returns a name that sorts by host, then by process start.
+func getFileName(hostIndex, startIndex int) string {
+	return fmt.Sprintf("host-%04d-start-%04d%s", hostIndex, startIndex, fileSuffix)
+}
+
+// listFiles returns the files of one host in and below directory, oldest first.
+func listFiles(directory string, hostIndex int) ([]string, error) {
+	pathsByName, err := findFiles(directory)
+	var paths []string
+	for path := ""; err == nil; paths = append(paths, path) {
+		if path = pathsByName[getFileName(hostIndex, len(paths))]; path == "" {
+			break
+		}
+	}
+	return paths, err
+}
+
+func findFiles(directory string) (map[string]string, error) {
+	pathsByName := map[string]string{}
+	return pathsByName, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if isRecord, _ := filepath.Match("host-*"+fileSuffix, entry.Name()); !isRecord {
+			return nil
+		}
+		if other, exists := pathsByName[entry.Name()]; exists {
+			return fmt.Errorf("%s and %s have the same name; expected the records of one run", other, path)
+		}
+		pathsByName[entry.Name()] = path
+		return nil
+	})
+}
+
+func readFile(path string, handle func(Event) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := readEvents(file, handle); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// readEvents calls handle for each event up to the first member that is incomplete
+// or fails its checksum, as the last one can after a power loss.
+func readEvents(source io.Reader, handle func(Event) error) error {
+	buffered := bufio.NewReader(source)
+	var decompressor gzip.Reader
+	var member bytes.Buffer
+	for decompressor.Reset(buffered) == nil {
+		decompressor.Multistream(false)
+		member.Reset()
+		size, err := member.ReadFrom(io.LimitReader(&decompressor, maxMemberSize))
+		if _, isReadFailure := errors.AsType[*fs.PathError](err); isReadFailure {
+			return err
+		}
+		if err != nil {
+			break
+		}
+		if size == maxMemberSize {
+			return fmt.Errorf("a gzip member has %d bytes or more", maxMemberSize)
+		}
+		for line := range bytes.Lines(member.Bytes()) {
+			var event Event
+			if err := json.Unmarshal(line, &event); err != nil {
+				return err
+			}
+			if err := handle(event); err != nil {
+				return fmt.Errorf("%s event at %s: %w", event.Kind, event.At, err)
+			}
+		}
+	}
+	return nil
+}

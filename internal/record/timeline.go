@@ -1,0 +1,52 @@
+package record
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// SampleInterval is the time between two KindSample events, and the length of a
+// timeline's row.
+const SampleInterval = 5 * time.Second
+
+// timeline has the rows of one host by their start time.
+type timeline map[time.Duration]*timelineRow
+
+type timelineRow struct {
+	submittedCount, acceptedCount, refusedCount, deliveryCount int
+	sample                                                     Sample
+}
+
+// getRow counts the warm-up towards the first row.
+func (rows timeline) getRow(at time.Duration) *timelineRow {
+	start := max(at, 0).Truncate(SampleInterval)
+	if rows[start] == nil {
+		rows[start] = &timelineRow{}
+	}
+	return rows[start]
+}
+
+// FormatTimeline returns one line of CSV for each host and SampleInterval.
+func (merged *Merged) FormatTimeline() string {
+	var text strings.Builder
+	text.WriteString("host,time_s,nodes,submitted,accepted,refused,deliveries,pss_mean_mib,pss_max_mib,disk_max_mib,warnings\n")
+	for hostIndex, rows := range merged.timelines {
+		for _, start := range slices.Sorted(maps.Keys(rows)) {
+			row, sample := rows[start], rows[start].sample
+			var warnings []string
+			for _, code := range slices.Sorted(maps.Keys(sample.WarningCounts)) {
+				warnings = append(warnings, fmt.Sprintf("%s=%d", code, sample.WarningCounts[code]))
+			}
+			fmt.Fprintf(&text, "%d,%.0f,%d,%d,%d,%d,%d,%.1f,%.1f,%.1f,%q\n", hostIndex, start.Seconds(), sample.NodeCount,
+				row.submittedCount, row.acceptedCount, row.refusedCount, row.deliveryCount,
+				toMiB(sample.TotalPSSBytes)/float64(max(sample.NodeCount, 1)), toMiB(sample.MaxPSSBytes), toMiB(sample.MaxDiskBytes),
+				strings.Join(warnings, " "))
+		}
+	}
+	return text.String()
+}
+
+func toMiB(byteCount uint64) float64 { return float64(byteCount) / (1 << 20) }
