@@ -23,15 +23,14 @@ const (
 	rateSampleCount = 3
 	// gossipDuration is added to the tree's duration to get the feedback lag.
 	gossipDuration = 2 * time.Second
-	// Beyond overloadFactor times the capacity, the observed rate no longer tells
-	// how large demand is, and the probability drops to its floor.
+	// Beyond overloadFactor times the capacity, or once the uplinks are saturated,
+	// the observed rate no longer tells how large demand is, and the probability
+	// drops to its floor.
 	overloadFactor = 1.5
 	// The probability rises by at most growthPerUpdate, and by at most growthPerLag
 	// before its effect can be seen.
 	growthPerUpdate = 1.3
 	growthPerLag    = 3
-	// Leaves release at most releaseFactor times the capacity.
-	releaseFactor = 2
 	// priorityRoundCount is how long a message keeps its priority at the leaves, so
 	// that the attempts of one burst mostly share their fate.
 	priorityRoundCount = 16
@@ -78,7 +77,7 @@ func (meter *Meter) GetProbability() float64 { return meter.probabilities[len(me
 func (meter *Meter) GetRate() float64 { return meter.rate }
 
 // Update takes the running count of live broadcasts. Call it at least once a second.
-func (meter *Meter) Update(now clock.Local, broadcastCount uint64, isBacklogged bool) {
+func (meter *Meter) Update(now clock.Local, broadcastCount uint64, isCongested bool) {
 	if count := len(meter.samples); count > 0 && now.Sub(meter.samples[count-1].takenAt) < updateInterval {
 		return
 	}
@@ -91,7 +90,7 @@ func (meter *Meter) Update(now clock.Local, broadcastCount uint64, isBacklogged 
 
 	// The floor stays within capacity even if every node has a broadcast waiting.
 	probability := min(meter.capacity/meter.treesPerSecond, 1)
-	if meter.rate <= overloadFactor*meter.capacity && (!isBacklogged || meter.rate < meter.capacity/2) {
+	if meter.rate <= overloadFactor*meter.capacity && (!isCongested || meter.rate < meter.capacity/2) {
 		// The observed rate resulted from an earlier probability, not the present one.
 		supported := slices.Min(meter.probabilities) * min(meter.capacity/meter.rate, growthPerLag)
 		probability = max(probability, min(supported, meter.GetProbability()*growthPerUpdate, 1))
@@ -106,7 +105,7 @@ func (meter *Meter) SelectReleases(round uint64, messages []*message.Message, ce
 	// Two standard deviations below the count, so that chance sheds nothing.
 	count := float64(len(messages))
 	attemptRate := (count - 2*math.Sqrt(count)) / float64(cellCount) * meter.treesPerSecond
-	limit := releaseFactor * meter.capacity * float64(burstSize)
+	limit := meter.capacity * float64(burstSize)
 	if len(messages) == 0 || attemptRate <= limit {
 		return messages
 	}

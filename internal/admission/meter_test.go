@@ -29,7 +29,7 @@ type network struct {
 	now            clock.Local
 	broadcastCount float64
 	inFlight       [lagSeconds]float64
-	isBacklogged   bool
+	isCongested    bool
 }
 
 func newNetwork(t *testing.T) *network {
@@ -46,7 +46,7 @@ func (n *network) offer(demand float64, secondCount int) []float64 {
 		n.now = n.now.Add(time.Second)
 		slot := &n.inFlight[int(n.now.Sub(0)/time.Second)%lagSeconds]
 		n.broadcastCount += *slot
-		n.Update(n.now, uint64(n.broadcastCount), n.isBacklogged)
+		n.Update(n.now, uint64(n.broadcastCount), n.isCongested)
 		*slot = demand * n.GetProbability()
 		admitted = append(admitted, *slot)
 	}
@@ -75,11 +75,11 @@ func TestOverloadSettlesNearCapacityAndEnds(t *testing.T) {
 	}
 }
 
-func TestBacklogLowersAdmissionOnlyUnderLoad(t *testing.T) {
+func TestCongestionLowersAdmissionOnlyUnderLoad(t *testing.T) {
 	for demand, isLimited := range map[float64]bool{0.2 * capacity: false, 0.9 * capacity: true} {
 		n := newNetwork(t)
 		n.offer(demand, 20)
-		n.isBacklogged = true
+		n.isCongested = true
 		if n.offer(demand, 1); n.GetProbability() < 1 != isLimited || n.GetProbability() <= 0 {
 			t.Errorf("demand %v: the probability is %v", demand, n.GetProbability())
 		}
@@ -98,15 +98,15 @@ func TestLeavesShedOnlyAFlashCrowdAndAgreeOnWhat(t *testing.T) {
 	if selected := meter.SelectReleases(0, nil, 0, 1); len(selected) != 0 {
 		t.Errorf("an empty batch released %d messages", len(selected))
 	}
-	// Every tree carries a message, and 2 * capacity * 5 attempts may be released.
-	selected := meter.SelectReleases(0, slices.Clone(messages), len(messages), 5)
+	// Every tree carries a message, and capacity * 10 attempts may be released.
+	selected := meter.SelectReleases(0, slices.Clone(messages), len(messages), 10)
 	if len(selected) < 70 || len(selected) > 140 {
 		t.Errorf("released %d of 1000 messages; expected about a tenth", len(selected))
 	}
-	if atOtherLeaf := newNetwork(t).SelectReleases(1, slices.Clone(messages), len(messages), 5); !slices.Equal(atOtherLeaf, selected) {
+	if atOtherLeaf := newNetwork(t).SelectReleases(1, slices.Clone(messages), len(messages), 10); !slices.Equal(atOtherLeaf, selected) {
 		t.Error("another leaf released other messages in the next round")
 	}
-	if later := meter.SelectReleases(100, slices.Clone(messages), len(messages), 5); slices.Equal(later, selected) {
+	if later := meter.SelectReleases(100, slices.Clone(messages), len(messages), 10); slices.Equal(later, selected) {
 		t.Error("the same messages are shed for ever")
 	}
 }

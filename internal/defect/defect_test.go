@@ -18,10 +18,10 @@ const network = `
 	peers = 16
 	cipher_suite = "fast"
 	drain_limit_s = 70
-	parameters = {fanout = [2, 1], parity_fragments = 0}
+	parameters = {fanout = [2, 1], parity_fragments = 0, max_burst_size = 1}
 	network = {round_trip_ms = 50, loss = 0.05}
 	[[phase]]
-	duration_s = 10
+	duration_s = 30
 	rate = 4
 	payload_size = 64
 	channel_share = 0.7

@@ -144,7 +144,7 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 		frame.Runs = append(frame.Runs, wire.Run{Stream: stream, First: end})
 	}
 	a.next[stream] = end
-	neighbor.server.credit += creditPerAnnouncement * int(end-first)
+	neighbor.server.credit[stream] += creditPerAnnouncement * int(end-first)
 	return int(end - first)
 }
 

@@ -25,6 +25,12 @@ const (
 	// 0.35^8 = 2e-4 at the fault bound. Inbound links double the mean degree.
 	outboundLinkTarget  = 8
 	maxInboundLinkCount = 64
+	// maxGuestLinkCount of those may come from members that do not have this node as
+	// a candidate. An honest member with an outdated roster needs one to update it.
+	maxGuestLinkCount = 4
+	// suspicionTimeout is the silence after which a link may be the first sign of a
+	// partition.
+	suspicionTimeout = 2500 * time.Millisecond
 	// helloTimeout, silenceTimeout and stallTimeout close a link that has not
 	// answered Hello, has sent nothing, or has left requests or announcements
 	// unanswered.
@@ -77,8 +83,10 @@ const (
 	// Lag is the age of the newest moment up to which this node has everything that
 	// a quorum of neighbors had. Gossip is backlogged beyond backlogLag, and the
 	// node is catching up from catchUpLag until it is back within backlogLag.
-	backlogLag = 4 * time.Second
-	catchUpLag = 10 * time.Second
+	// Saturated uplinks show earlier, as congestionLag: the usual lag is under 1 s.
+	congestionLag = 2 * time.Second
+	backlogLag    = 4 * time.Second
+	catchUpLag    = 10 * time.Second
 	// historyMargin is how long before CompleteUntil a new link starts announcing.
 	// It covers messages that were still spreading at that time.
 	historyMargin = 30 * time.Second

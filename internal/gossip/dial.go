@@ -30,11 +30,7 @@ func newDialer(config Config, now clock.Local) dialer {
 }
 
 func getOutboundTarget(members *roster.Roster, self roster.Index) int {
-	candidateCount := members.RelayCount()
-	if _, isRelay := members.RelayRank(self); isRelay {
-		candidateCount--
-	}
-	return min(outboundLinkTarget, candidateCount)
+	return min(outboundLinkTarget, len(listCandidates(members, self)))
 }
 
 // getQuorum returns the number of uniform links that count as evidence: more than
@@ -54,8 +50,8 @@ func (d *dialer) finishDial(peer roster.Index) bool {
 // HandleDialFailure ends a dial that gave no link.
 func (gossip *Gossip) HandleDialFailure(peer roster.Index) { gossip.dialer.finishDial(peer) }
 
-// dialNeighbors rotates one link if that is due, and dials uniformly sampled
-// relays for the missing ones.
+// dialNeighbors rotates one link if that is due, and dials random candidates
+// for the missing ones.
 func (gossip *Gossip) dialNeighbors(now clock.Local) {
 	d, environment := &gossip.dialer, gossip.environment
 	if !environment.IsClockSynchronized || !environment.HasMajority && now.Sub(gossip.startedAt) < minorityDialDelay {
@@ -72,10 +68,13 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 			missingCount--
 		}
 	}
-	// In a small network most samples are neighbors already.
-	for sampleCount := 0; missingCount > 0 && sampleCount < 8*outboundLinkTarget; sampleCount++ {
-		peer := gossip.Roster.Relay(gossip.Random.IntN(gossip.Roster.RelayCount()))
-		if peer == gossip.Self || slices.ContainsFunc(d.dials, func(started dial) bool { return started.peer == peer }) ||
+	if missingCount <= 0 {
+		return
+	}
+	candidates := listCandidates(gossip.Roster, gossip.Self)
+	gossip.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	for _, peer := range candidates {
+		if missingCount == 0 || slices.ContainsFunc(d.dials, func(started dial) bool { return started.peer == peer }) ||
 			slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isOutbound && l.peer == peer }) {
 			continue
 		}

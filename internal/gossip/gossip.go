@@ -42,8 +42,9 @@ type Config struct {
 type Environment struct {
 	IsClockSynchronized bool
 	HasMajority         bool
-	// MajorityConfirmedAt: probes sent since this time show a majority.
-	MajorityConfirmedAt clock.Local
+	// The probes sent since MajorityConfirmedAt show a majority. Those sent since
+	// MajorityProvenAt do so with as much evidence as a starting node needs.
+	MajorityConfirmedAt, MajorityProvenAt clock.Local
 	// HopSuccess is passed to neighbors as wire.Status.HopSuccess.
 	HopSuccess uint8
 }
@@ -62,7 +63,9 @@ type Gossip struct {
 	progress     progress
 	download     rosterDownload
 
-	wants        map[message.Key]*want
+	wants map[message.Key]*want
+	// hasHeldWants spares the sweep a scan of all offers during a backlog.
+	hasHeldWants bool
 	repairs      []*repair
 	tracedKeys   map[message.Key]bool // by findMissingAncestor, in this sweep
 	replyLatency time.Duration

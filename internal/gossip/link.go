@@ -17,11 +17,14 @@ type link struct {
 	isOutbound bool
 	// isUniform: this node dialed the link and has had a majority ever since, so
 	// the peer is a uniform sample of the relays. Only such links are evidence.
-	isUniform  bool
-	openedAt   clock.Local
-	heardAt    clock.Local
-	hopSuccess uint8
-	pending    *wire.Frame
+	isUniform bool
+	// isGuest: this node is not among the candidates of the peer that dialed it.
+	isGuest     bool
+	isSuspected bool
+	openedAt    clock.Local
+	heardAt     clock.Local
+	hopSuccess  uint8
+	pending     *wire.Frame
 
 	announcer announcer
 	receiver  receiver
@@ -51,8 +54,9 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	if isOutbound {
 		added.isUniform = gossip.dialer.finishDial(peer) && gossip.environment.HasMajority
 		added.puller.window = initialOutboundWindow
-	} else if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.peer == peer && !l.isOutbound }); index >= 0 {
-		gossip.closeLink(gossip.links[index], counter.LinkReplaced)
+	} else {
+		added.isGuest = !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)
+		gossip.closeDisplacedLinks(added)
 	}
 	if _, inboundCount := gossip.CountLinks(); !gossip.environment.IsClockSynchronized || !isOutbound && inboundCount >= maxInboundLinkCount {
 		gossip.Counters.Increment(counter.LinkRefused)
@@ -67,9 +71,24 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	}
 }
 
+// closeDisplacedLinks makes room for an inbound link: a peer has one, and a guest
+// replaces the oldest guest.
+func (gossip *Gossip) closeDisplacedLinks(added *link) {
+	guestCount := 0
+	for _, other := range slices.Backward(slices.Clone(gossip.links)) {
+		if other.isGuest && added.isGuest {
+			guestCount++
+		}
+		if other.peer == added.peer && !other.isOutbound || other.isGuest && guestCount >= maxGuestLinkCount {
+			gossip.closeLink(other, counter.LinkReplaced)
+		}
+	}
+}
+
 // HandleLinkDown removes a link that the transport has lost.
-func (gossip *Gossip) HandleLinkDown(id wire.LinkID) {
+func (gossip *Gossip) HandleLinkDown(now clock.Local, id wire.LinkID) {
 	if neighbor := gossip.findLink(id); neighbor != nil {
+		gossip.suspectPartition(now, neighbor)
 		gossip.removeLink(neighbor)
 	}
 }
@@ -116,6 +135,9 @@ func (gossip *Gossip) removeLink(neighbor *link) {
 func (gossip *Gossip) auditLinks(now clock.Instant) {
 	for _, neighbor := range slices.Clone(gossip.links) {
 		neighbor.isUniform = neighbor.isUniform && gossip.environment.HasMajority
+		if now.Local.Sub(neighbor.heardAt) > suspicionTimeout {
+			gossip.suspectPartition(now.Local, neighbor)
+		}
 		switch {
 		case neighbor.isUnresponsive(now.Local) || neighbor.isOutbound && gossip.isWithholding(now.Local, neighbor):
 			gossip.closeLink(neighbor, counter.LinkClosedUnresponsive)

@@ -55,6 +55,8 @@ type peer struct {
 	isUnconfirmed bool
 	isDiskStalled bool
 	confirmedAt   clock.Local
+	// proofDelay is how much longer the probes take to prove a majority anew.
+	proofDelay time.Duration
 	// editFrame, if set, changes the frames that the peer sends.
 	editFrame func(frame *wire.Frame)
 	// bodyCount is the bodies received.
@@ -103,8 +105,8 @@ func (n *network) closeLinks(closing *peer) {
 func (n *network) closeLink(id wire.LinkID) {
 	if ends, exists := n.links[id]; exists {
 		delete(n.links, id)
-		ends[0].HandleLinkDown(id)
-		ends[1].HandleLinkDown(id)
+		ends[0].HandleLinkDown(n.now.Local, id)
+		ends[1].HandleLinkDown(n.now.Local, id)
 	}
 }
 
@@ -131,7 +133,10 @@ func (n *network) step(running *peer) {
 		running.confirmedAt = n.now.Local.Add(-500 * time.Millisecond)
 	}
 	if n.now.Local >= running.NextTick() {
-		running.Tick(n.now, Environment{IsClockSynchronized: true, HasMajority: !running.isCutOff, MajorityConfirmedAt: running.confirmedAt})
+		running.Tick(n.now, Environment{
+			IsClockSynchronized: true, HasMajority: !running.isCutOff,
+			MajorityConfirmedAt: running.confirmedAt, MajorityProvenAt: running.confirmedAt.Add(-running.proofDelay),
+		})
 	}
 	running.Flush()
 	output := running.Output.Take()

@@ -149,7 +149,7 @@ func (gossip *Gossip) addOffer(now clock.Local, queue *offerQueue, position uint
 	if wanted == nil {
 		wanted = &want{key: key, changedAt: now}
 		if gossip.Inbox.HasOrphan(key) {
-			wanted.state = wantHeld
+			wanted.state, gossip.hasHeldWants = wantHeld, true
 		}
 		gossip.wants[key] = wanted
 	}
@@ -188,6 +188,9 @@ func (gossip *Gossip) settleOffers(neighbor *link) {
 		}
 		if queue.head > 0 && 2*queue.head >= len(queue.offers) {
 			queue.offers = slices.Delete(queue.offers, 0, queue.head)
+			if cap(queue.offers) > streamWindow/4 && len(queue.offers) < cap(queue.offers)/4 {
+				queue.offers = append([]offer(nil), queue.offers...) // free the memory of a past backlog
+			}
 			queue.head, queue.scanIndex = 0, max(queue.scanIndex-queue.head, 0)
 		}
 	}
@@ -219,13 +222,19 @@ func (gossip *Gossip) getDurableSettled(neighbor *link) [wire.StreamCount]uint64
 // eligible for requests again.
 func (gossip *Gossip) reviewOffers(now clock.Instant) {
 	clear(gossip.tracedKeys)
+	hasHeldWants := gossip.hasHeldWants
+	gossip.hasHeldWants = false
 	// History comes first, because its repairs unblock the live stream too.
 	for _, index := range [...]wire.Stream{wire.StreamHistory, wire.StreamLive, wire.StreamOrphan, repairQueue} {
 		for _, neighbor := range gossip.links {
 			queue := &neighbor.receiver.queues[index]
 			queue.scanIndex = queue.head
+			if !hasHeldWants {
+				continue
+			}
 			for _, queued := range queue.getOffers() {
 				if queued.want != nil && queued.want.state == wantHeld {
+					gossip.hasHeldWants = true
 					gossip.reviewHeld(now, queued.want, index != wire.StreamOrphan)
 				}
 			}

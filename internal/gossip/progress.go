@@ -3,6 +3,7 @@ package gossip
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"treecast/internal/clock"
 	"treecast/internal/counter"
@@ -17,9 +18,11 @@ type progress struct {
 	// completeUntil: this node has all that a quorum of neighbors logged earlier.
 	completeUntil clock.Network
 	isCatchingUp  bool
-	isBacklogged  bool
+	lag           time.Duration
 	// isStalled: the neighbors have given no recent evidence in one direction.
-	isStalled   bool
+	isStalled bool
+	// suspectedAt is when a uniform link was last lost.
+	suspectedAt clock.Local
 	checkpoints []checkpoint
 }
 
@@ -36,7 +39,10 @@ type checkpoint struct {
 func (gossip *Gossip) IsCatchingUp() bool { return gossip.progress.isCatchingUp }
 
 // IsBacklogged reports whether this node is behind its neighbors.
-func (gossip *Gossip) IsBacklogged() bool { return gossip.progress.isBacklogged }
+func (gossip *Gossip) IsBacklogged() bool { return gossip.progress.lag > backlogLag }
+
+// IsCongested reports whether messages are queueing on their way to this node.
+func (gossip *Gossip) IsCongested() bool { return gossip.progress.lag > congestionLag }
 
 // IsStalled reports whether too few neighbors announce or acknowledge.
 func (gossip *Gossip) IsStalled() bool { return gossip.progress.isStalled }
@@ -56,9 +62,8 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	}
 	completeUntil := min(limit, selectRank(gossip.links, quorum, func(l *link) clock.Network { return l.receiver.completeUntil }))
 	p.completeUntil = min(max(p.completeUntil, completeUntil), now.Network)
-	lag := now.Network.Sub(p.completeUntil)
-	p.isBacklogged = lag > backlogLag
-	p.isCatchingUp = lag > catchUpLag || p.isCatchingUp && p.isBacklogged
+	p.lag = now.Network.Sub(p.completeUntil)
+	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
 
 	taken := checkpoint{takenAt: now.Local}
 	taken.completeUntil = min(limit, selectRank(gossip.links, quorum, func(l *link) clock.Network {
@@ -85,7 +90,7 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	}
 	confirmed, confirmedCount := gossip.Log.Progress(), 0
 	for _, candidate := range p.checkpoints {
-		if candidate.takenAt > gossip.environment.MajorityConfirmedAt {
+		if candidate.takenAt > gossip.environment.MajorityConfirmedAt || p.suspectedAt > gossip.environment.MajorityProvenAt {
 			break
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
@@ -95,6 +100,15 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	if confirmedCount > 0 {
 		p.checkpoints = slices.Delete(p.checkpoints, 0, confirmedCount)
 		gossip.Log.SetProgress(confirmed)
+	}
+}
+
+// suspectPartition holds back all checkpoints until the probes sent from now on
+// have proven a majority anew. An even split cuts some uniform link with
+// probability 0.996, long before the probes alone can tell.
+func (gossip *Gossip) suspectPartition(now clock.Local, lost *link) {
+	if lost.isUniform && lost.receiver.hasRange && !lost.isSuspected {
+		lost.isSuspected, gossip.progress.suspectedAt = true, now
 	}
 }
 

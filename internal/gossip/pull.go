@@ -78,7 +78,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 		queue, window, stream := &neighbor.receiver.queues[index], p.window, index
 		switch index {
 		case repairQueue:
-			stream = wire.StreamLive
+			stream = wire.StreamHistory
 		case wire.StreamHistory:
 			window -= window / 4 // room for live traffic
 		}
@@ -177,6 +177,7 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantMissing, nil, now.Local.Add(deferralDelay)
 	case result != inbox.ResultDelivered && gossip.Inbox.HasOrphan(key):
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantHeld, nil, now.Local
+		gossip.hasHeldWants = true
 	default:
 		gossip.finishWant(wanted)
 	}

@@ -66,7 +66,7 @@ func (gossip *Gossip) handleQueries(neighbor *link, queries []message.Fingerprin
 		switch position, isLogged := gossip.Log.Find(gossip.Inbox.GetKey(query)); {
 		case isLogged && position >= gossip.Log.Start():
 			answer = wire.Answer{Presence: wire.PresenceLogged, Position: uint64(position)}
-			neighbor.server.credit += creditPerAnnouncement
+			neighbor.server.credit[wire.StreamHistory] += creditPerAnnouncement
 		case isLogged || gossip.isWithinTimeGap(query.Hour):
 			answer.Presence = wire.PresenceRemoved
 		}

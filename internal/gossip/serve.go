@@ -18,8 +18,9 @@ const serveTurnSize = 4
 type server struct {
 	requests []wire.Request // unanswered, oldest first
 	// credit bounds the bodies that the neighbor may still request, so that one
-	// that only downloads costs a bounded number of copies.
-	credit int
+	// that only downloads costs a bounded number of copies. It is kept per stream,
+	// so that history cannot be requested at the priority of live traffic.
+	credit [wire.StreamCount]int
 }
 
 func (gossip *Gossip) handleRequests(neighbor *link, requests []wire.Request) error {
@@ -28,8 +29,13 @@ func (gossip *Gossip) handleRequests(neighbor *link, requests []wire.Request) er
 	if neighbor.pending != nil {
 		unsentCount += len(neighbor.pending.Bodies)
 	}
-	if s.credit -= len(requests); s.credit < 0 || unsentCount+len(requests) > wire.MaxRequestCount {
-		return errors.New("requests exceed the credit or the window")
+	if unsentCount+len(requests) > wire.MaxRequestCount {
+		return errors.New("requests exceed the window")
+	}
+	for _, requested := range requests {
+		if s.credit[requested.Stream]--; s.credit[requested.Stream] < 0 {
+			return errors.New("requests exceed the credit")
+		}
 	}
 	s.requests = append(s.requests, requests...)
 	return nil

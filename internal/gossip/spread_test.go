@@ -157,3 +157,21 @@ func TestStalledDiskBoundsUnsyncedEntriesAndLosesNothing(t *testing.T) {
 	n.run(10 * time.Second)
 	n.assertLogs(n.peers, chain...)
 }
+
+func TestLostLinkSuspendsEvidenceUntilAMajorityIsProven(t *testing.T) {
+	n := newNetwork(t)
+	sender := n.peers[0]
+	sender.proofDelay = 10 * time.Second
+	n.release(sender, n.signChain(1)...)
+	if n.run(3 * time.Second); !sender.hasSpreadAll() {
+		t.Fatal("no evidence of spread while all links are up")
+	}
+	n.cutOff(n.peers[1])
+	n.release(sender, n.signChain(1)...)
+	if n.run(sender.proofDelay); sender.hasSpreadAll() {
+		t.Error("evidence of spread before the probes have proven a majority")
+	}
+	if n.run(2 * time.Second); !sender.hasSpreadAll() {
+		t.Error("no evidence of spread after the probes have proven a majority")
+	}
+}

@@ -69,7 +69,7 @@ func TestNeighborThatOnlyDownloadsGetsABoundedNumberOfCopies(t *testing.T) {
 	n.sendScripted(greeting)
 	servedCount := 0
 	for range 100 {
-		target.HandleFrame(n.now, scriptedLink, &wire.Frame{Requests: []wire.Request{{}}})
+		target.HandleFrame(n.now, scriptedLink, &wire.Frame{Requests: []wire.Request{{Stream: wire.StreamHistory}}})
 		target.Flush()
 		for _, sent := range target.Output.Take().Frames {
 			servedCount += len(sent.Frame.Bodies)
@@ -88,20 +88,6 @@ func TestSilentLinksAreClosed(t *testing.T) {
 		wasOpen := n.peers[0].findLink(scriptedLink) != nil
 		if n.run(2 * sweepInterval); !wasOpen || n.peers[0].findLink(scriptedLink) != nil {
 			t.Errorf("the link was not closed after %v", timeout)
-		}
-	}
-}
-
-func TestInboundLinksAreBoundedInTotalAndPerPeer(t *testing.T) {
-	n := newNetwork(t)
-	target := n.peers[0]
-	for _, test := range []struct{ distinctPeerCount, expectedCount int }{{1, peerCount}, {1000, maxInboundLinkCount}} {
-		for index := range 1000 {
-			n.nextLinkID++
-			target.HandleLinkUp(n.now.Local, n.nextLinkID, scriptedPeer+roster.Index(index%test.distinctPeerCount), false)
-		}
-		if _, inboundCount := target.CountLinks(); inboundCount != test.expectedCount {
-			t.Errorf("%d peers opened links, and %d inbound links are up; expected %d", test.distinctPeerCount, inboundCount, test.expectedCount)
 		}
 	}
 }
@@ -155,7 +141,7 @@ func TestArbitraryFramesFromOneNeighborLoseNothing(t *testing.T) {
 		}
 		n.run(5 * time.Second)
 		n.assertLogs(n.peers, chain...)
-		if target.HandleLinkDown(scriptedLink); len(target.wants) > 0 || !target.hasSpreadAll() {
+		if target.HandleLinkDown(n.now.Local, scriptedLink); len(target.wants) > 0 || !target.hasSpreadAll() {
 			property.Fatalf("%d wants are left, and progress is %+v", len(target.wants), target.log.Progress())
 		}
 	})

@@ -129,6 +129,7 @@ func (node *Node) Tick(now clock.Local) {
 		IsClockSynchronized: isSynchronized,
 		HasMajority:         hasMajority,
 		MajorityConfirmedAt: node.prober.GetConfirmedAt(),
+		MajorityProvenAt:    node.prober.GetProvenAt(),
 		HopSuccess:          node.getOwnHopSuccess(),
 	})
 }
@@ -172,7 +173,9 @@ func (node *Node) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Fra
 }
 
 // HandleLinkDown implements Core.
-func (node *Node) HandleLinkDown(_ clock.Local, link wire.LinkID) { node.gossip.HandleLinkDown(link) }
+func (node *Node) HandleLinkDown(now clock.Local, link wire.LinkID) {
+	node.gossip.HandleLinkDown(now, link)
+}
 
 // Submit implements Core.
 func (node *Node) Submit(now clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
@@ -207,7 +210,7 @@ func (node *Node) advanceTime(now clock.Local) clock.Instant {
 
 // updateConditions passes the public state of the network to the outbox.
 func (node *Node) updateConditions(now clock.Local) {
-	node.meter.Update(now, node.gossip.GetLiveCount(), node.gossip.IsBacklogged())
+	node.meter.Update(now, node.gossip.GetLiveCount(), node.gossip.IsCongested())
 	if hopSuccess := node.gossip.GetHopSuccess(node.getOwnHopSuccess()); hopSuccess != node.hopSuccess || node.burstSize == 0 {
 		node.hopSuccess = hopSuccess
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, node.getHopSuccess())

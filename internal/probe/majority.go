@@ -20,17 +20,22 @@ const (
 	// covers a partition that began too recently to have drained the score.
 	freshScore = 2.0
 	// maxFreshBatchCount bounds how far back fresh evidence is summed.
-	maxFreshBatchCount = 32
+	maxFreshBatchCount = 128
 )
 
 // majorityTest is a sequential probability ratio test on probe outcomes.
 type majorityTest struct {
 	answeredScore, unansweredScore float64
 
-	score       float64
-	hasMajority bool
-	recent      []scoredBatch // since confirmedAt
-	confirmedAt clock.Local
+	score             float64
+	hasMajority       bool
+	confirmed, proven freshEvidence
+}
+
+// freshEvidence finds the latest time since which the probes reach a threshold.
+type freshEvidence struct {
+	reachedAt clock.Local
+	recent    []scoredBatch // sent after reachedAt
 }
 
 type scoredBatch struct {
@@ -47,17 +52,21 @@ func (test *majorityTest) record(sentAt clock.Local, answeredCount, unansweredCo
 	score := float64(answeredCount)*test.answeredScore + float64(unansweredCount)*test.unansweredScore
 	test.score = min(max(test.score+score, 0), maxScore)
 	test.hasMajority = test.score >= majorityGainScore || test.hasMajority && test.score > majorityLossScore
+	test.confirmed.record(scoredBatch{sentAt, score}, freshScore)
+	test.proven.record(scoredBatch{sentAt, score}, majorityGainScore)
+}
 
-	if len(test.recent) == maxFreshBatchCount {
-		test.recent = slices.Delete(test.recent, 0, 1)
+func (evidence *freshEvidence) record(newest scoredBatch, threshold float64) {
+	if len(evidence.recent) == maxFreshBatchCount {
+		evidence.recent = slices.Delete(evidence.recent, 0, 1)
 	}
-	test.recent = append(test.recent, scoredBatch{sentAt, score})
+	evidence.recent = append(evidence.recent, newest)
 	sum := 0.0
-	for index, batch := range slices.Backward(test.recent) {
-		if sum += batch.score; sum >= freshScore {
-			test.confirmedAt = batch.sentAt
-			test.recent = slices.Delete(test.recent, 0, index+1)
-			break
+	for index, batch := range slices.Backward(evidence.recent) {
+		if sum += batch.score; sum >= threshold {
+			evidence.reachedAt = batch.sentAt
+			evidence.recent = slices.Delete(evidence.recent, 0, index+1)
+			return
 		}
 	}
 }

@@ -36,9 +36,30 @@ func TestMajorityVerdictErrorRates(t *testing.T) {
 		if share := float64(majorityCount) / batchCount; share < expected.minVerdictShare || share > expected.maxVerdictShare {
 			t.Errorf("a majority was reported %.4f of the time; expected %+v", share, expected)
 		}
-		if len(test.recent) > maxFreshBatchCount {
-			t.Errorf("%d batches are kept", len(test.recent))
+		if len(test.confirmed.recent) > maxFreshBatchCount {
+			t.Errorf("%d batches are kept", len(test.confirmed.recent))
 		}
+	}
+}
+
+// After a lost link, evidence of spread needs a proof, which even half of the
+// relays rarely give.
+func TestEvenSplitIsRarelyProvenAMajority(t *testing.T) {
+	const trialCount = 5000
+	random, provenCount := rand.New(rand.NewPCG(1, 1)), 0
+	for range trialCount {
+		test := newMajorityTest(faultBound)
+		test.record(0, 100, 0)
+		for sentAt := clock.Local(1); test.hasMajority && test.proven.reachedAt == 0; sentAt++ {
+			recordRandomBatch(&test, random, sentAt, 0.5)
+		}
+		if test.proven.reachedAt > 0 {
+			provenCount++
+		}
+	}
+	t.Logf("proven in %d of %d trials", provenCount, trialCount)
+	if provenCount > trialCount/100 {
+		t.Errorf("half of the relays were proven a majority in %d of %d trials", provenCount, trialCount)
 	}
 }
 
@@ -51,10 +72,10 @@ func TestNewPartitionIsRarelyConfirmedAsAMajority(t *testing.T) {
 		for range trialCount {
 			test := newMajorityTest(faultBound)
 			test.record(0, 100, 0)
-			for sentAt := clock.Local(1); test.hasMajority && test.confirmedAt == 0; sentAt++ {
+			for sentAt := clock.Local(1); test.hasMajority && test.confirmed.reachedAt == 0; sentAt++ {
 				recordRandomBatch(&test, random, sentAt, reachableShare)
 			}
-			if test.confirmedAt > 0 {
+			if test.confirmed.reachedAt > 0 {
 				confirmedCount++
 			}
 		}

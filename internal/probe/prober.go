@@ -78,7 +78,10 @@ func (prober *Prober) HasMajority() bool { return prober.majority.hasMajority }
 
 // GetConfirmedAt returns the latest time such that the probes sent since then
 // are by themselves evidence of a majority.
-func (prober *Prober) GetConfirmedAt() clock.Local { return prober.majority.confirmedAt }
+func (prober *Prober) GetConfirmedAt() clock.Local { return prober.majority.confirmed.reachedAt }
+
+// GetProvenAt is GetConfirmedAt with the evidence that gaining a majority takes.
+func (prober *Prober) GetProvenAt() clock.Local { return prober.majority.proven.reachedAt }
 
 // GetReachableShare returns the smoothed share of probes that were answered.
 func (prober *Prober) GetReachableShare() float64 { return prober.reachableShare }
