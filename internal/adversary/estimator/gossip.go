@@ -2,6 +2,8 @@ package estimator
 
 import (
 	"math"
+
+	"treecast/internal/roster"
 )
 
 const (
@@ -70,14 +72,31 @@ func (a *analysis) addRetryDeadline(total scores, sent *broadcast) {
 	roundMs := a.RoundDuration().Milliseconds()
 	previousDeadlineMs := sent.ToMs(a.GetRoundStart(lastRound-a.burstSpan)) - (roundMs - waitMs%roundMs)
 	nextDeadlineMs := sent.ToMs(a.GetRoundStart(firstRound+a.burstSpan)) + waitMs
-	for peer, announcedMs := range sent.AnnouncedMs {
-		switch {
-		case announcedMs == 0:
-		case int64(announcedMs) < previousDeadlineMs:
-			total[peer] += contradictionScore
-		case int64(announcedMs) > nextDeadlineMs+maxAnnounceDelayMs:
-			total[peer] += unseenBurstScore
+	a.addByAnnouncement(total, sent, func(announcedMs int64) float32 {
+		if announcedMs < previousDeadlineMs {
+			return contradictionScore
 		}
+		return unseenBurstScore * min(max(float32(announcedMs-nextDeadlineMs)/maxAnnounceDelayMs, 0), 1)
+	})
+}
+
+// addByAnnouncement scores each peer by when it announced a message. A peer that
+// no colluder heard gets the mean likelihood; with no score it would always win.
+func (a *analysis) addByAnnouncement(total scores, announced *broadcast, computeScore func(announcedMs int64) float32) {
+	var unheard []roster.Index
+	likelihoodSum := math.Exp(contradictionScore) // keeps the mean above zero
+	for _, peer := range a.suspects {
+		if announcedMs := announced.AnnouncedMs[peer]; announcedMs == 0 {
+			unheard = append(unheard, peer)
+		} else {
+			score := computeScore(int64(announcedMs))
+			total[peer] += score
+			likelihoodSum += math.Exp(float64(score))
+		}
+	}
+	meanScore := float32(math.Log(likelihoodSum / float64(len(a.suspects)-len(unheard)+1)))
+	for _, peer := range unheard {
+		total[peer] += meanScore
 	}
 }
 
@@ -105,20 +124,16 @@ func (a *analysis) addContinuation(total scores, sent *broadcast) {
 	}
 }
 
-// addArrivalRound favors the peers that arrived reached during round. Each round
+// addArrivalRound favors the peers that received the message arrived during round. Each round
 // that a peer is later or earlier costs lateScore or earlyScore.
 func (a *analysis) addArrivalRound(total scores, arrived *broadcast, round uint64, lateScore, earlyScore float32) {
 	startMs, roundMs := arrived.ToMs(a.GetRoundStart(round)), float32(a.RoundDuration().Milliseconds())
-	for _, peer := range a.suspects {
-		if arrived.AnnouncedMs[peer] == 0 {
-			total[peer] += unseenAttemptScore
-			continue
-		}
-		offsetMs := float32(int64(arrived.AnnouncedMs[peer]) - announceDelayMs - startMs)
-		// The uncertain delay of the announcement blurs each edge of the round.
-		getRoundCount := func(excessMs float32) float32 {
-			return min(max(excessMs/(2*announceDelayMs), 0), 1) + max(excessMs/roundMs-1, 0)
-		}
-		total[peer] += lateScore*getRoundCount(offsetMs-roundMs) + earlyScore*getRoundCount(-offsetMs)
+	// The uncertain delay of the announcement blurs each edge of the round.
+	countRounds := func(excessMs float32) float32 {
+		return min(max(excessMs/(2*announceDelayMs), 0), 1) + max(excessMs/roundMs-1, 0)
 	}
+	a.addByAnnouncement(total, arrived, func(announcedMs int64) float32 {
+		offsetMs := float32(announcedMs - announceDelayMs - startMs)
+		return lateScore*countRounds(offsetMs-roundMs) + earlyScore*countRounds(-offsetMs)
+	})
 }

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// absenceScore is the score of a peer that was silent around an attempt.
-	absenceScore = -5
+	// silenceScore is the score for an attempt's round, and each of the two before it,
+	// in which no colluder heard a peer. A peer that has just started is not ready to send.
+	silenceScore = -2
 	// crashPrior is the assumed share of broadcasts that their sender's crash follows
 	// or its restart precedes.
 	crashPrior = 0.25
@@ -19,24 +20,26 @@ const (
 
 // uptime says when peers ran. A running peer is heard in almost every round.
 type uptime struct {
-	// running holds, by round, the peers heard in that round or an adjacent one.
-	running map[uint64]observation.PeerSet
-	// stops and starts list, by round, the peers that left or entered running.
+	present map[uint64]observation.PeerSet
+	// stops and starts list, by round, the peers that left or entered the set of those
+	// heard in that round or an adjacent one.
 	stops, starts map[uint64][]roster.Index
 }
 
 func (view *network) measureUptime() uptime {
 	measured := uptime{map[uint64]observation.PeerSet{}, map[uint64][]roster.Index{}, map[uint64][]roster.Index{}}
+	running := map[uint64]observation.PeerSet{}
 	for _, round := range view.Rounds {
+		measured.present[round.Number] = round.Present
 		for number := round.Number - 1; number != round.Number+2; number++ {
-			if measured.running[number] == nil {
-				measured.running[number] = observation.NewPeerSet(view.peerCount)
+			if running[number] == nil {
+				running[number] = observation.NewPeerSet(view.peerCount)
 			}
-			measured.running[number].AddAll(round.Present)
+			running[number].AddAll(round.Present)
 		}
 	}
 	for _, round := range view.Rounds {
-		before, after := measured.running[round.Number-1], measured.running[round.Number]
+		before, after := running[round.Number-1], running[round.Number]
 		for _, peer := range view.suspects {
 			if before.Contains(peer) && !after.Contains(peer) {
 				measured.stops[round.Number] = append(measured.stops[round.Number], peer)
@@ -50,9 +53,11 @@ func (view *network) measureUptime() uptime {
 
 func (a *analysis) addUptime(total scores, sent *broadcast) {
 	for _, round := range sent.rounds {
-		for _, peer := range a.suspects {
-			if !a.running[round].Contains(peer) {
-				total[peer] += absenceScore
+		for _, present := range [...]observation.PeerSet{a.present[round-2], a.present[round-1], a.present[round]} {
+			for _, peer := range a.suspects {
+				if present != nil && !present.Contains(peer) {
+					total[peer] += silenceScore
+				}
 			}
 		}
 	}
@@ -68,7 +73,7 @@ func (a *analysis) addCrashes(total scores, sent *broadcast) {
 	countRounds := func(delayMs uint32) uint64 {
 		return uint64((a.TreeDuration() + roster.ToDuration(delayMs)) / a.RoundDuration())
 	}
-	// running extends a peer's life by a round at either end.
+	// stops and starts extend a peer's uptime by a round at either end.
 	stopRound := sent.rounds[len(sent.rounds)-1] + countRounds(parameters.AcceptDelayMs) + 2
 	a.addCoincidences(total, a.stops, stopRound, stopRound+a.burstSpan)
 	a.addCoincidences(total, a.starts, sent.rounds[0]-countRounds(parameters.RetryDelayMs+readyDelayMs)-2,

@@ -49,7 +49,9 @@ func (collector *Collector) WrapCore(core node.Core, config node.Config) node.Co
 	}
 	collector.mutex.Lock()
 	defer collector.mutex.Unlock()
-	collector.roster = config.Roster
+	if collector.roster == nil || config.Roster.Serial < collector.roster.Serial {
+		collector.roster = config.Roster
+	}
 	return &recorder{
 		Core: core, collector: collector, config: config, codec: onion.NewCodec(config.Roster, config.HeaderCipher),
 		timetable: schedule.NewTimetable(config.Roster.Parameters), peers: map[wire.LinkID]roster.Index{},
