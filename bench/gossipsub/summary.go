@@ -7,8 +7,12 @@ import (
 	"slices"
 )
 
-// maxDirectExcess is how far the direct run's CPU ratio may exceed the adjusted one without a warning.
-const maxDirectExcess = 1.2
+// The factors by which the direct run's ratios may exceed the adjusted ones
+// without a warning. Byte counts vary far less than CPU times.
+const (
+	maxDirectCPUFactor     = 1.2
+	maxDirectIngressFactor = 1.05
+)
 
 // ratios are Treecast's figures over GossipSub's. Each is taken within a round,
 // because a machine's speed drifts. CPU and Ingress are the medians of the rounds.
@@ -114,7 +118,8 @@ func (result summary) print() {
 	switch direct := result.Sizes[0].Direct; {
 	case direct == nil && result.TreesPerRound > 1:
 		fmt.Println("Note: no direct run has checked the adjusted figures.")
-	case direct != nil && direct.CPU > maxDirectExcess*result.CPU:
-		fmt.Printf("WARNING: the direct run does not confirm the adjusted CPU ratio (%.3f against %.3f). Quote both.\n", direct.CPU, result.CPU)
+	case direct != nil && (direct.CPU > maxDirectCPUFactor*result.CPU || direct.Ingress > maxDirectIngressFactor*result.Ingress):
+		fmt.Printf("WARNING: the direct run does not confirm the adjusted ratios (CPU %.3f against %.3f, ingress %.3f against %.3f). Quote both.\n",
+			direct.CPU, result.CPU, direct.Ingress, result.Ingress)
 	}
 }
