@@ -21,9 +21,10 @@ type progress struct {
 	lag           time.Duration
 	// isStalled: the neighbors have given no recent evidence in one direction.
 	isStalled bool
-	// suspectedAt is when a uniform link was last lost.
-	suspectedAt clock.Local
-	checkpoints []checkpoint
+	// suspectedAt is when a uniform link was last lost, and provenAt the
+	// Environment.MajorityProvenAt that the checkpoints were last tested against.
+	suspectedAt, provenAt clock.Local
+	checkpoints           []checkpoint
 }
 
 // checkpoint is what a quorum of neighbors vouched for at one time. It counts once
@@ -88,9 +89,10 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	if len(p.checkpoints) < maxCheckpointCount {
 		p.checkpoints = append(p.checkpoints, taken)
 	}
+	p.provenAt = gossip.environment.MajorityProvenAt
 	confirmed, confirmedCount := gossip.Log.Progress(), 0
 	for _, candidate := range p.checkpoints {
-		if candidate.takenAt > gossip.environment.MajorityConfirmedAt || p.suspectedAt > gossip.environment.MajorityProvenAt {
+		if candidate.takenAt > gossip.environment.MajorityConfirmedAt || p.suspectedAt > p.provenAt {
 			break
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
@@ -107,8 +109,12 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 // have proven a majority anew. An even split cuts some uniform link with
 // probability 0.996, long before the probes alone can tell.
 func (gossip *Gossip) suspectPartition(now clock.Local, lost *link) {
-	if lost.isUniform && lost.receiver.hasRange && !lost.isSuspected {
-		lost.isSuspected, gossip.progress.suspectedAt = true, now
+	p := &gossip.progress
+	// A neighbor that keeps accepting and breaking links must not restart the proof
+	// for ever. A partition would cut the older links too.
+	isDuringProof := p.suspectedAt > p.provenAt && lost.openedAt >= p.suspectedAt
+	if lost.isUniform && lost.receiver.hasRange && !lost.isSuspected && !isDuringProof {
+		lost.isSuspected, p.suspectedAt = true, now
 	}
 }
 
