@@ -137,7 +137,12 @@ func TestInvalidRostersAreRefusedAndTheNewestSurvivesARestart(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	network := startUpdatedNetwork(ctx, t, 5)
-	second := rostertest.SignUpdate(t, network.operator, network.first, nil)
+	second := rostertest.SignUpdate(t, network.operator, network.first, func(_ *roster.Header, members []roster.Member) []roster.Member {
+		for number := range 1500 { // three chunks
+			members = append(members, roster.Member{Keys: keys.MemberPublic{Identity: keys.IdentityPublic{byte(number), byte(number >> 8)}}, IsRevoked: true})
+		}
+		return members
+	})
 	network.overwriteRoster(t, 1, second.Bytes())
 	network.nodes[0].waitForStatus(ctx, t, "serial 2", func(status client.Status) bool { return status.RosterSerial == 2 })
 

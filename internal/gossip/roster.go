@@ -15,8 +15,6 @@ const (
 	// A link that failed is not asked again for rosterRetryDelay.
 	rosterChunkTimeout = 3 * time.Second
 	rosterRetryDelay   = 5 * time.Second
-	// A neighbor may download an offered roster creditPerOffer times.
-	creditPerOffer = 4
 	// After maxDeltaFailureCount invalid downloads the node asks for every entry, in
 	// case its base differs from its neighbors' roster of the same serial.
 	maxDeltaFailureCount = 3
@@ -35,9 +33,11 @@ type rosterLink struct {
 	// peerSerial is unverified. It only selects what this node offers.
 	peerSerial    uint64
 	offeredSerial uint64
-	// credit is the number of entries that the neighbor may still request.
-	credit  int
-	request *wire.RosterRequest // unanswered
+	// credit is the number of entries that the neighbor may still request. It is
+	// renewed for one roster with each offer, and otherwise once per rosterRetryDelay.
+	credit        int
+	renewCreditAt clock.Local
+	request       *wire.RosterRequest // unanswered
 	// offer is the neighbor's latest certificate, if it was newer than this node's.
 	offer   *roster.Certificate
 	retryAt clock.Local
@@ -130,7 +130,7 @@ func (gossip *Gossip) offerRoster(neighbor *link) {
 	// An offer that is still in the frame under construction is not replaced.
 	if next := gossip.Rosters.FindSuccessor(state.peerSerial); next != nil && next.Serial > state.offeredSerial &&
 		gossip.getFrame(neighbor).RosterOffer == nil {
-		state.offeredSerial, state.credit = next.Serial, creditPerOffer*next.MemberCount()
+		state.offeredSerial, state.renewCreditAt = next.Serial, 0
 		neighbor.pending.RosterOffer = &wire.RosterOffer{Serial: next.Serial, Certificate: next.Certificate().Bytes()}
 	}
 }
@@ -148,7 +148,12 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 	}
 	state.request = nil
 	requested := gossip.Rosters.Find(request.Serial)
-	if requested == nil || !requested.Contains(request.First) || state.credit <= 0 {
+	if requested == nil || !requested.Contains(request.First) {
+		return
+	}
+	if now >= state.renewCreditAt {
+		state.credit, state.renewCreditAt = requested.MemberCount(), now.Add(rosterRetryDelay)
+	} else if state.credit <= 0 {
 		return
 	}
 	var base *roster.Roster

@@ -97,7 +97,6 @@ func TestOnlyPeersWithoutTheUpdateStopSending(t *testing.T) {
 
 func TestUpdatesLoseNoCell(t *testing.T) {
 	t.Parallel()
-	// The faults end before the updates are issued, so no peer lacks them.
 	plan := parsePlan(t, `peers = 40
 		cipher_suite = "fast"
 		fault = [{kind = "stale_roster", at_s = 3, share = 0.01}, {kind = "stale_roster", at_s = 8, share = 0.01}]
@@ -106,6 +105,7 @@ func TestUpdatesLoseNoCell(t *testing.T) {
 		[[phase]]
 		duration_s = 12
 		rate = 5`)
+	// The updates stay, and no peer is kept from getting them.
 	plan.Events = slices.DeleteFunc(plan.Events, func(planned scenario.Event) bool { return planned.Kind == scenario.EventStaleRoster })
 	observers, updated := runWithObservers(t, plan, nil)
 	plan.Events = nil

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/message"
 	"treecast/internal/message/messagetest"
 	"treecast/internal/propertytest"
+	"treecast/internal/roster"
 	"treecast/internal/wire"
 )
 
@@ -85,6 +86,8 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, wire.MaxRequestCount), slices.Repeat(frame.Bodies, wire.MaxRequestCount)
 	frame.Queries, frame.Answers = slices.Repeat(frame.Queries, wire.MaxQueryCount), slices.Repeat(frame.Answers, wire.MaxQueryCount)
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)
+	frame.RosterOffer, frame.RosterRequest = &wire.RosterOffer{Certificate: make([]byte, wire.MaxCertificateSize)}, &wire.RosterRequest{}
+	frame.RosterChunk = &wire.RosterChunk{Chunk: roster.Chunk{Records: make([]byte, roster.MaxChunkSize)}}
 	if _, err := wire.ParseFrame(network, wire.AppendFrame(nil, frame)); err != nil {
 		t.Error(err)
 	}
