@@ -15,7 +15,7 @@ import (
 )
 
 // FormatVersion is the version of the roster encoding.
-const FormatVersion = 2
+const FormatVersion = 1
 
 // Limits on a roster's size.
 const (
