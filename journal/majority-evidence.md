@@ -21,6 +21,12 @@ A sequential probability ratio test of 1 − `fault_bound` against one half, cla
 second, small sum over only the probes sent after the neighbors acknowledged. A healthy node needs 27 answers to become
 ready and 8 to confirm a checkpoint. At the bound, with 0.65 answering, a checkpoint takes about 5.5 s on average.
 
+That small sum was too weak for an even split. A test found that a node with a full score and half of the relays still
+reached it in 40% of trials before the score drained, which takes about 18 s there. Demanding 6.9 nats every time would add
+3 s to every acceptance. But an even split cuts one of 8 links with probability 0.996, so a lost link now demands the full
+6.9 nats, and the even split passes in 17 of 5,000 trials. My first version restarted that proof at every lost link, and a
+node whose new links kept breaking never accepted anything. Links opened during a proof no longer restart it.
+
 An unanswered probe is repeated once. Without that, 5% packet loss takes 10% of the probes, and a network at 30% faults
 would sit at 0.63 instead of 0.69, close to the test's point of no drift at 0.576.
 
