@@ -57,27 +57,39 @@ func (record *broadcast) getDeadlineSpan() interval {
 	return interval{record.acceptedAt - UptimeBeforeAcceptance, record.acceptedAt + DeliveryDeadline}
 }
 
-// isErased reports whether no present peer has an accepted broadcast any more,
-// after a loss of disks that was beyond the fault bound. No protocol can restore it.
-func (checker *Checker) isErased(number int, found excesses) bool {
-	hasLostDisks := false
-	for index := range checker.recorders {
-		recorder := &checker.recorders[index]
-		if recorder.absentFor == 0 && recorder.hasLogged(number) {
-			return false
+// isErased reports whether the adversarial peers and those that lost an accepted
+// broadcast with their disks reach the fault bound, and no holder was present to
+// restore it. The peers then agree that their logs are complete, and nothing
+// promises a second delivery.
+func (checker *Checker) isErased(number int) bool {
+	hasMissedRestore, tally := false, checker.plan.NewFaultTally()
+	for peer := range roster.Index(len(checker.recorders)) {
+		recorder, hasLost := &checker.recorders[peer], false
+		for _, resetAt := range recorder.logResets {
+			if delay := recorder.getDelay(number); delay != neverDelivered && checker.toTime(number, delay) < resetAt {
+				hasLost = true
+				hasMissedRestore = hasMissedRestore || !checker.hasHolder(number, interval{resetAt, resetAt + DeliveryDeadline})
+			}
 		}
-		hasLostDisks = hasLostDisks || recorder.hasResetLog(interval{checker.broadcasts[number].acceptedAt, forever}) &&
-			recorder.getDelay(number) != neverDelivered && recorder.hasResetLogDuring(found)
+		if hasLost || !recorder.isHonest {
+			tally.Add(peer, 1)
+		}
 	}
-	return hasLostDisks
+	return hasMissedRestore && !tally.IsBelowBound()
 }
 
-// hasResetLogDuring reports whether an absence that ended with a loss of the log
-// overlaps one of spans.
-func (recorder *Recorder) hasResetLogDuring(spans []interval) bool {
-	return slices.ContainsFunc(recorder.absences, func(absence interval) bool {
-		return recorder.hasResetLog(absence) && slices.ContainsFunc(spans, absence.overlaps)
-	})
+// hasHolder reports whether a peer that was present throughout span has a broadcast,
+// and its retention by age lasted that long.
+func (checker *Checker) hasHolder(number int, span interval) bool {
+	if maxAge := checker.plan.Retention.MaxAge.Duration(); maxAge > 0 && checker.broadcasts[number].submittedAt+maxAge < span.until {
+		return false
+	}
+	for index := range checker.recorders {
+		if recorder := &checker.recorders[index]; recorder.hasLogged(number) && recorder.isPresentThroughout(span) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkMinorityAcceptance checks that no broadcast went from submission to

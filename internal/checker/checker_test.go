@@ -180,6 +180,13 @@ func TestEachCheck(t *testing.T) {
 		}},
 		{"every disk is lost", "", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(1000, 50*second) }},
 		{"one disk survives", "P1 peers that returned", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(999, 50*second) }},
+		{"the only disk that survives is offline", "", func(f *fixture) {
+			f.accept(0)
+			f.deliverToAll(0)
+			f.eraseLogs(999, 50*second)
+			f.recorders[999].BeginAbsence(45*second, AbsenceDown)
+			f.recorders[999].EndAbsence(60*second, AbsenceDown)
+		}},
 		{"accepted in a minority", "P1 broadcasts accepted within a minority", func(f *fixture) {
 			f.setAbsent(349, AbsenceCutOff, 0, 20*second)
 			f.accept(0)

@@ -76,7 +76,7 @@ func (checker *Checker) checkReach(report *Report, reaches []reach, excesses exc
 func (checker *Checker) checkCatchUp(report *Report, excesses excesses, end time.Duration) {
 	accepted := checker.listAccepted()
 	acceptedCount := len(accepted)
-	accepted = slices.DeleteFunc(accepted, func(number int) bool { return checker.isErased(number, excesses) })
+	accepted = slices.DeleteFunc(accepted, checker.isErased)
 	report.Erased = acceptedCount - len(accepted)
 	missing := make([]finding, len(checker.recorders))
 	forEachInParallel(len(missing), func() func(int) {

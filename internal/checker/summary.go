@@ -45,7 +45,7 @@ func (report *Report) FormatSummary() string {
 		lines = append(lines, fmt.Sprintf("  undecided: the run ended within the deadline of %d accepted broadcasts", report.Undecided))
 	}
 	if report.BeyondBound > 0 || report.Erased > 0 {
-		lines = append(lines, fmt.Sprintf("  beyond the fault bound: %d accepted broadcasts had no deadline, and %d lost every copy with the disks",
+		lines = append(lines, fmt.Sprintf("  beyond the fault bound: %d accepted broadcasts had no deadline, and %d were erased with the disks",
 			report.BeyondBound, report.Erased))
 	}
 	if len(report.NotApplied) > 0 {

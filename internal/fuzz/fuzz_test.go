@@ -1,6 +1,8 @@
 package fuzz
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -45,5 +47,29 @@ func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 		if !strings.Contains(documents.String(), feature) {
 			t.Errorf("no scenario contains %s", feature)
 		}
+	}
+}
+
+// Each file in testdata is a schedule that once broke a promise.
+func TestRegressionsKeepThePromises(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.toml")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found no scenario in testdata (error: %v)", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			document, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			report, err := Check(t.Context(), string(document))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if len(report.Violations) > 0 || report.Accepted == 0 {
+				t.Errorf("expected accepted broadcasts and no violation:\n%s", report.FormatSummary())
+			}
+		})
 	}
 }

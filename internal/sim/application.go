@@ -134,7 +134,7 @@ func (peer *peer) reconnectApplication(hasLostData bool) {
 func (peer *peer) readLog() {
 	log, client := peer.disk.log, &peer.application
 	if client.cursor < log.Start() {
-		peer.recordGap(inbox.Gap{Until: log.RemovedUntil()})
+		peer.recorder.RecordRetentionGap(log.RemovedUntil().Sub(clock.Network(epoch)))
 		client.cursor = log.Start()
 	}
 	for ; client.cursor < log.SyncedEnd(); client.cursor++ {
