@@ -18,7 +18,7 @@ const (
 	CodeUnknownCursor    ErrorCode = "unknown_cursor"
 	CodePayloadTooLarge  ErrorCode = "payload_too_large"
 	CodeBusy             ErrorCode = "busy"
-	// CodeBroadcastFailed: the broadcast expired before it was accepted.
+	// CodeBroadcastFailed: the node gave up on the broadcast. Some nodes may have delivered it.
 	CodeBroadcastFailed ErrorCode = "broadcast_failed"
 	// CodeStorageFailed: the node could not write its outbox or read its log.
 	CodeStorageFailed ErrorCode = "storage_failed"

@@ -38,7 +38,7 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	case outbox.StatePending:
 		writeJSON(writer, http.StatusGatewayTimeout, convertReceipt(receipt))
 	case outbox.StateFailed:
-		return newError(client.CodeBroadcastFailed, "broadcast %s expired before it was accepted", receipt.ID)
+		return newError(client.CodeBroadcastFailed, "broadcast %s could not be confirmed; some nodes may have delivered it", receipt.ID)
 	case outbox.StateRefused:
 		return newError(client.CodeStorageFailed, "the node could not write its outbox; the broadcast is not stored and never sent")
 	default:

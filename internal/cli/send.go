@@ -57,7 +57,7 @@ func (command *sendCommand) Run() error {
 	case client.StatePending:
 		return errStillPending
 	default:
-		return errors.New("the broadcast expired before it was accepted")
+		return errors.New("the broadcast could not be confirmed; some nodes may have delivered it")
 	}
 }
 

@@ -74,28 +74,62 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	parameters, isReady := outbox.Roster.Parameters, outbox.conditions.NotReadyReason == ""
 	key := outbox.Inbox.GetKey(pending.Message.Fingerprint())
 	position, isLogged := outbox.Log.Find(key)
-	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
-		pending.retryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs))
-		// A message that has come back needs no more trees: gossip offers it to every
-		// neighbor until a quorum has it. A node that is not ready cannot tell yet.
-		pending.isBurstDue = !isLogged && !outbox.Inbox.HasOrphan(key) && (isReady || pending.isBurstDue)
-	}
+	hasReturned := isLogged || outbox.Inbox.HasOrphan(key)
 	// SpreadEnd also passes entries that were never announced, because retention had
 	// removed them or they were unreadable.
 	isPassed := isLogged && position < outbox.Log.Progress().SpreadEnd
 	pending.isSpread = pending.isSpread || isPassed && outbox.Log.ReadMessage(position) != nil
+	// No evidence may ever come for a message that this log cannot serve, or that the
+	// network delivered in a time gap of this log: gossip spreads a message only once.
+	// It gets promptBurstCount more bursts, in case the network lacks it, and then fails.
+	isUnconfirmable := !pending.isSpread && (isPassed || isLogged && position < outbox.Log.Start() ||
+		!isLogged && outbox.Log.Progress().MissedUntil > pending.submittedAt)
+	if isUnconfirmable && !pending.wasUnconfirmable {
+		pending.wasUnconfirmable, pending.burstCount = true, 0
+		pending.retryAt = min(pending.retryAt, pending.acceptAt)
+	}
+	isAbandoned := isUnconfirmable && pending.burstCount >= promptBurstCount
+
+	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
+		pending.retryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs))
+		// A message that has come back needs no more trees: gossip offers it to every
+		// neighbor until a quorum has it. A node that is not ready cannot tell yet.
+		pending.isBurstDue = (!hasReturned || isUnconfirmable) && !isAbandoned && (isReady || pending.isBurstDue)
+	}
 	if now.Local < pending.acceptAt {
 		return
 	}
 	pending.acceptAt = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs))
-	isLost := !pending.isSpread && (isPassed || isLogged && position < outbox.Log.Start())
 	switch {
 	case !isReady:
-	case now.Network.Add(expiryMargin) >= outbox.Inbox.GetExpiry(key.Hour), isLost:
+	case outbox.isExpiring(now.Network, pending.Message):
 		outbox.finish(now.Local, pending, StateFailed)
+	case isAbandoned:
+		abandoned := pending.Message
+		outbox.finish(now.Local, pending, StateFailed)
+		if pending.Receipt.Remaining != 0 {
+			pending.Message = abandoned // for resendFailedPredecessors
+		}
+	case hasReturned && !pending.isSpread:
+		outbox.resendFailedPredecessors(now, pending, earlier)
 	case pending.isSpread && !outbox.conditions.IsBacklogged &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
 		outbox.finish(now.Local, pending, StateAccepted)
+	}
+}
+
+func (outbox *Outbox) isExpiring(now clock.Network, candidate *message.Message) bool {
+	return now.Add(expiryMargin) >= outbox.Inbox.GetExpiry(candidate.Hour())
+}
+
+// resendFailedPredecessors unblocks a channel. Nodes hold blocked back until they
+// have its predecessors, so if it does not spread, a failed one may never have arrived.
+func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry, earlier []*entry) {
+	for _, failed := range earlier {
+		if failed.Receipt.State == StateFailed && failed.Receipt.Tag == blocked.Receipt.Tag && failed.Message != nil &&
+			failed.attemptsLeft == 0 && now.Local >= failed.retryAt && !outbox.isExpiring(now.Network, failed.Message) {
+			failed.isBurstDue = true
+		}
 	}
 }
 

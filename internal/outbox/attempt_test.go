@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/inbox"
+	"treecast/internal/message"
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
 	"treecast/internal/shape"
@@ -109,6 +111,43 @@ func TestMessageThatRetentionRemovedBeforeItSpreadIsNotAccepted(t *testing.T) {
 	f.SetConditions(ready)
 	f.runUntil(120)
 	f.assertState(sent, outbox.StateFailed)
+}
+
+// failInTimeGap returns a message that fails because it may have spread while its sender was away.
+func (f *fixture) failInTimeGap(channel string) *message.Message {
+	f.t.Helper()
+	sent := f.submit(channel)
+	f.runUntil(burstSize)
+	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
+	f.runUntil(100)
+	f.assertState(sent, outbox.StateFailed)
+	return sent
+}
+
+func TestMessageInATimeGapFailsAfterFourMoreBursts(t *testing.T) {
+	f := newFixture(t)
+	f.assertAttempts(f.failInTimeGap(""), 1, 2, 9, 10, 17, 18, 25, 26, 33, 34)
+	if f.stored.Records[0].Message != nil {
+		t.Error("a failed message that can have no successor is still stored")
+	}
+}
+
+func TestFailedMessageIsResentOnlyForABlockedSuccessor(t *testing.T) {
+	f := newFixture(t)
+	failed := f.failInTimeGap("a")
+	successor, attemptCount := f.submit("a"), len(f.attemptRounds[failed.ID()])
+	f.runUntil(100 + burstSize)
+	f.receive(successor)
+	if f.runUntil(100 + acceptRound - 1); len(f.attemptRounds[failed.ID()]) != attemptCount {
+		t.Error("the failed message was resent before its successor's first acceptance check")
+	}
+	if f.runUntil(100 + acceptRound + burstSize); len(f.attemptRounds[failed.ID()]) != attemptCount+burstSize {
+		t.Errorf("the failed message was sent in rounds %v; expected one more burst", f.attemptRounds[failed.ID()])
+	}
+	f.receive(failed)
+	f.confirmSpread()
+	f.runUntil(130)
+	f.assertState(successor, outbox.StateAccepted)
 }
 
 func TestMessageThatRetentionRemovedAfterItSpreadIsAccepted(t *testing.T) {

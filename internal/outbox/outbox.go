@@ -57,6 +57,10 @@ type entry struct {
 	acceptAt     clock.Local
 	// isSpread: a quorum acknowledged the message while the log could still serve it.
 	isSpread bool
+	// submittedAt is the start of the message's hour after a restart.
+	submittedAt clock.Network
+	// wasUnconfirmable: burstCount has been reset for the last bursts.
+	wasUnconfirmable bool
 	// forgetAt is when a final entry is erased.
 	forgetAt clock.Local
 }
@@ -72,6 +76,9 @@ func New(config Config, snapshot Snapshot, now, releaseAt clock.Local) *Outbox {
 	}
 	for _, record := range snapshot.Records {
 		resumed := &entry{Record: record, forgetAt: now.Add(getReceiptLifetime(record.Receipt.State))}
+		if record.Message != nil {
+			resumed.submittedAt = record.Message.Hour().Start()
+		}
 		outbox.setDeadlines(resumed, releaseAt)
 		outbox.entries = append(outbox.entries, resumed)
 	}

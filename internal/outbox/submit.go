@@ -57,7 +57,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 		record.Receipt.Remaining = outbox.countRemaining(channel)
 		outbox.saveChannel(channel)
 	}
-	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true})
+	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true, submittedAt: now})
 	outbox.writer.isDirty = true
 	return record.Receipt, nil
 }

@@ -47,7 +47,8 @@ const (
 	StatePending
 	// StateAccepted: the network no longer needs the sender.
 	StateAccepted
-	// StateFailed: the message expired before it was accepted.
+	// StateFailed: the message expired, or this node can no longer learn whether it
+	// has spread. Other nodes may have delivered it.
 	StateFailed
 	// StateRefused: the outbox write failed. The message is never sent.
 	StateRefused
@@ -107,7 +108,8 @@ type Channel struct {
 type Record struct {
 	// Receipt.State is pending, accepted or failed.
 	Receipt Receipt
-	// Message is nil unless the broadcast is pending.
+	// Message is nil unless the broadcast is pending, or has failed and a successor
+	// in its channel may need it.
 	Message *message.Message
 	// IdempotencyDigest is the hash of the idempotency key and SubmissionDigest
 	// the hash of the channel name and payload. Both are zero without a key.
