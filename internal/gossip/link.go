@@ -32,7 +32,7 @@ type link struct {
 	server    server
 	audit     audit
 	roster    rosterLink
-	queries   []*repair // unanswered, oldest first
+	queries   []query // unanswered, oldest first
 
 	isBitmapRequested                 bool
 	bitmapRequestedAt, bitmapServedAt clock.Local

@@ -235,7 +235,7 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 			for _, queued := range queue.getOffers() {
 				if queued.want != nil && queued.want.state == wantHeld {
 					gossip.hasHeldWants = true
-					gossip.reviewHeld(now, queued.want, index != wire.StreamOrphan)
+					gossip.reviewHeld(now, neighbor, queued.want, index != wire.StreamOrphan)
 				}
 			}
 		}
@@ -245,10 +245,10 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 	}
 }
 
-func (gossip *Gossip) reviewHeld(now clock.Instant, wanted *want, isDeliveredByNeighbor bool) {
+func (gossip *Gossip) reviewHeld(now clock.Instant, neighbor *link, wanted *want, isDeliveredByNeighbor bool) {
 	if gossip.Inbox.HasOrphan(wanted.key) {
 		if isDeliveredByNeighbor && now.Local.Sub(wanted.changedAt) > repairDelay {
-			gossip.startRepair(now.Local, wanted.key)
+			gossip.startRepair(now.Local, wanted.key, neighbor)
 		}
 	} else if _, isLogged := gossip.Log.Find(wanted.key); isLogged {
 		gossip.finishWant(wanted)

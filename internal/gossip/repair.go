@@ -15,31 +15,40 @@ type repair struct {
 	key             message.Key
 	deadline        clock.Local
 	unansweredCount int
-	removedCount    int
-	isOffered       bool
+	// lackingCount outbound neighbors cannot supply the predecessor, and
+	// deliveredCount have delivered its successor.
+	lackingCount, deliveredCount int
+	isOffered                    bool
+}
+
+// query asks one neighbor about the message that a repair needs, or about its successor.
+type query struct {
+	repair      *repair
+	isSuccessor bool
 }
 
 // findMissingAncestor follows the predecessors of an orphan to the first one that
-// is not an orphan. It returns false if this sweep has been there before.
-func (gossip *Gossip) findMissingAncestor(orphan message.Key) (message.Fingerprint, bool) {
-	var ancestor message.Fingerprint
-	for key := orphan; !gossip.tracedKeys[key]; key = gossip.Inbox.GetKey(ancestor) {
+// is not an orphan, and returns it and its successor. It returns false if this
+// sweep has been there before.
+func (gossip *Gossip) findMissingAncestor(key message.Key) (ancestor, successor message.Fingerprint, isFound bool) {
+	for ; !gossip.tracedKeys[key]; key = gossip.Inbox.GetKey(ancestor) {
 		gossip.tracedKeys[key] = true
-		predecessor, isOrphan := gossip.Inbox.GetPredecessor(key)
-		if !isOrphan {
-			return ancestor, key != orphan
+		held := gossip.Inbox.GetOrphan(key)
+		if held == nil {
+			return ancestor, successor, isFound
 		}
-		ancestor = predecessor
+		ancestor, successor, isFound = held.PredecessorFingerprint(), held.Fingerprint(), true
 	}
-	return message.Fingerprint{}, false
+	return ancestor, successor, false
 }
 
-// startRepair asks the outbound neighbors for the message that blocks an orphan.
-func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key) {
+// startRepair asks the outbound neighbors for the message that blocks an orphan,
+// and also the neighbor that has delivered the orphan, which may be its only holder.
+func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer *link) {
 	if len(gossip.repairs) == maxRepairCount {
 		return
 	}
-	predecessor, isMissing := gossip.findMissingAncestor(orphan)
+	predecessor, successor, isMissing := gossip.findMissingAncestor(orphan)
 	key := gossip.Inbox.GetKey(predecessor)
 	if !isMissing || slices.ContainsFunc(gossip.repairs, func(started *repair) bool { return started.key == key }) {
 		return
@@ -47,27 +56,27 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key) {
 	started := &repair{key: key, deadline: now.Add(repairTimeout)}
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
-		if neighbor.isOutbound && neighbor.receiver.hasRange && len(neighbor.queries) < wire.MaxQueryCount {
+		if (neighbor.isOutbound || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
 			frame := gossip.getFrame(neighbor)
-			frame.Queries = append(frame.Queries, predecessor)
-			neighbor.queries = append(neighbor.queries, started)
-			started.unansweredCount++
+			frame.Queries = append(frame.Queries, predecessor, successor)
+			neighbor.queries = append(neighbor.queries, query{started, false}, query{started, true})
+			started.unansweredCount += 2
 		}
 	}
 }
 
 func (gossip *Gossip) handleQueries(neighbor *link, queries []message.Fingerprint) error {
-	for _, query := range queries {
+	for _, queried := range queries {
 		frame := gossip.getFrame(neighbor)
 		if len(frame.Answers) == wire.MaxQueryCount {
 			return errors.New("queries exceed the window")
 		}
 		var answer wire.Answer
-		switch position, isLogged := gossip.Log.Find(gossip.Inbox.GetKey(query)); {
+		switch position, isLogged := gossip.Log.Find(gossip.Inbox.GetKey(queried)); {
 		case isLogged && position >= gossip.Log.Start():
 			answer = wire.Answer{Presence: wire.PresenceLogged, Position: uint64(position)}
 			neighbor.server.credit[wire.StreamHistory] += creditPerAnnouncement
-		case isLogged || gossip.isWithinTimeGap(query.Hour):
+		case isLogged:
 			answer.Presence = wire.PresenceRemoved
 		}
 		frame.Answers = append(frame.Answers, answer)
@@ -80,12 +89,18 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		return errors.New("more answers than queries")
 	}
 	for index, answer := range answers {
-		answered, queue := neighbor.queries[index], &neighbor.receiver.queues[repairQueue]
+		answered, queue := neighbor.queries[index].repair, &neighbor.receiver.queues[repairQueue]
 		answered.unansweredCount--
-		if answer.Presence == wire.PresenceRemoved {
-			answered.removedCount++
-		}
-		if answer.Presence == wire.PresenceLogged && !gossip.hasMessage(answered.key) && len(queue.getOffers()) < streamWindow {
+		switch {
+		case neighbor.queries[index].isSuccessor:
+			if neighbor.isOutbound && answer.Presence != wire.PresenceUnknown {
+				answered.deliveredCount++
+			}
+		case answer.Presence != wire.PresenceLogged:
+			if neighbor.isOutbound {
+				answered.lackingCount++
+			}
+		case !gossip.hasMessage(answered.key) && len(queue.getOffers()) < streamWindow:
 			answered.isOffered = true
 			gossip.addOffer(now.Local, queue, answer.Position, answered.key)
 		}
@@ -94,7 +109,9 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 	return nil
 }
 
-// finishRepairs skips a predecessor that a quorum of neighbors no longer has.
+// finishRepairs skips a predecessor that a quorum of neighbors cannot supply, if a
+// quorum has delivered its successor. Without that, a node could deliver an orphan
+// whose predecessor never existed, and which its neighbors can never acknowledge.
 // Only a node that was itself away beyond their retention does so; any other
 // node keeps waiting, so lying neighbors cannot make it lose a message.
 func (gossip *Gossip) finishRepairs(now clock.Instant) {
@@ -102,7 +119,7 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 		if gossip.hasMessage(started.key) {
 			return true
 		}
-		isRemoved := started.removedCount >= gossip.dialer.getQuorum() && gossip.isWithinTimeGap(started.key.Hour)
+		isRemoved := min(started.lackingCount, started.deliveredCount) >= gossip.dialer.getQuorum() && gossip.isWithinTimeGap(started.key.Hour)
 		isConclusive := isRemoved && started.unansweredCount == 0 && !started.isOffered
 		if now.Local < started.deadline && !isConclusive {
 			return false

@@ -110,6 +110,12 @@ func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) {
 		}
 	}
 	inbox.deliver(now, successors)
+	// Orphans behind the new gap can never be delivered, and would await a repair for ever.
+	for _, held := range slices.Clone(inbox.orphans.byAge) {
+		if !inbox.isDeliverable(now, held.message) {
+			inbox.orphans.remove(held)
+		}
+	}
 }
 
 // Expire applies a change of the hour. Call it only while network time is trusted.

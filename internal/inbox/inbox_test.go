@@ -110,8 +110,8 @@ func TestOrphansWaitForTheFirstMissingPredecessor(t *testing.T) {
 	f, chain := newFixture(), newChannel("a").SignMany(hour, 3)
 	f.assertAdd(t, inbox.ResultOrphaned, chain[2], chain[1])
 	f.assertAdd(t, inbox.ResultDuplicate, chain[2])
-	awaited, _ := f.GetPredecessor(f.GetKey(chain[1].Fingerprint()))
-	if _, isOrphan := f.GetPredecessor(f.GetKey(awaited)); isOrphan || awaited != chain[0].Fingerprint() {
+	awaited := f.GetOrphan(f.GetKey(chain[1].Fingerprint())).PredecessorFingerprint()
+	if f.GetOrphan(f.GetKey(awaited)) != nil || awaited != chain[0].Fingerprint() {
 		t.Error("expected the orphans to await the first message")
 	}
 	f.assertAdd(t, inbox.ResultDelivered, chain[0])

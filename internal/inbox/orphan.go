@@ -62,8 +62,8 @@ func (inbox *Inbox) GetOrphanFingerprint(number uint64) message.Fingerprint {
 // since, or nil if it is gone.
 func (inbox *Inbox) ReadOrphan(number uint64) *message.Message {
 	key := inbox.GetKey(inbox.GetOrphanFingerprint(number))
-	if held := inbox.orphans.byKey[key]; held != nil {
-		return held.message
+	if held := inbox.GetOrphan(key); held != nil {
+		return held
 	}
 	if position, isLogged := inbox.log.Find(key); isLogged {
 		return inbox.log.ReadMessage(position)
@@ -71,14 +71,12 @@ func (inbox *Inbox) ReadOrphan(number uint64) *message.Message {
 	return nil
 }
 
-// GetPredecessor returns the message that the orphan with key awaits, or false if
-// there is no such orphan.
-func (inbox *Inbox) GetPredecessor(key message.Key) (message.Fingerprint, bool) {
-	held := inbox.orphans.byKey[key]
-	if held == nil {
-		return message.Fingerprint{}, false
+// GetOrphan returns the orphan with key, or nil if there is none.
+func (inbox *Inbox) GetOrphan(key message.Key) *message.Message {
+	if held := inbox.orphans.byKey[key]; held != nil {
+		return held.message
 	}
-	return held.message.PredecessorFingerprint(), true
+	return nil
 }
 
 func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.Message) Result {

@@ -151,7 +151,7 @@ type Presence uint8
 const (
 	// PresenceUnknown: the node has not delivered the message.
 	PresenceUnknown Presence = iota
-	// PresenceRemoved: the node has delivered past the message and has no body.
+	// PresenceRemoved: the node has delivered the message, and retention has removed it.
 	PresenceRemoved
 	// PresenceLogged: the body is at Answer.Position of the node's log.
 	PresenceLogged
