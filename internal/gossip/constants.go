@@ -90,6 +90,8 @@ const (
 	// historyMargin is how long before CompleteUntil a new link starts announcing.
 	// It covers messages that were still spreading at that time.
 	historyMargin = 30 * time.Second
+	// witnessTimeout is how long one neighbor's report of a time gap awaits others.
+	witnessTimeout = 10 * time.Second
 	// historyActiveDuration is how long a link counts as supplying history.
 	historyActiveDuration = time.Second
 	// An orphan that a neighbor has delivered starts a repair after repairDelay.

@@ -25,6 +25,8 @@ type progress struct {
 	// Environment.MajorityProvenAt that the checkpoints were last tested against.
 	suspectedAt, provenAt clock.Local
 	checkpoints           []checkpoint
+	// gapCheckUntil is when checkTimeGap stops waiting for witnesses, or 0.
+	gapCheckUntil clock.Local
 }
 
 // checkpoint is what a quorum of neighbors vouched for at one time. It counts once
@@ -50,9 +52,7 @@ func (gossip *Gossip) IsStalled() bool { return gossip.progress.isStalled }
 
 func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p, quorum := &gossip.progress, gossip.dialer.getQuorum()
-	if p.isCatchingUp {
-		gossip.recordTimeGap(now.Network, max(quorum-1, 1))
-	}
+	isAwaitingWitnesses := gossip.checkTimeGap(now, max(quorum-1, 1))
 	// A link that still supplies history proves that the log is incomplete,
 	// whatever a quorum claims.
 	limit := now.Network
@@ -73,6 +73,9 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 		}
 		return l.receiver.completeUntil
 	}))
+	if isAwaitingWitnesses {
+		taken.completeUntil = 0 // the gap would start at the stored value
+	}
 	heldEnd := selectRank(gossip.links, quorum, func(l *link) inbox.Position { return l.announcer.getHeldEnd() })
 	taken.spreadEnd = min(heldEnd, gossip.Log.SyncedEnd())
 	p.isStalled = gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
@@ -118,16 +121,40 @@ func (gossip *Gossip) suspectPartition(now clock.Local, lost *link) {
 	}
 }
 
-// recordTimeGap tells readers about an interval that witnessCount neighbors can
-// no longer supply.
-func (gossip *Gossip) recordTimeGap(now clock.Network, witnessCount int) {
-	missedUntil := min(now, selectRank(gossip.links, witnessCount, func(l *link) clock.Network { return l.receiver.missedUntil }))
+// checkTimeGap records a gap for an interval that this node missed and witnessCount
+// neighbors can no longer supply. It reports whether it is waiting for more
+// witnesses: neighbors that were away as well can end the catch-up before they or
+// this node have learned of the gap.
+func (gossip *Gossip) checkTimeGap(now clock.Instant, witnessCount int) bool {
+	p, stored := &gossip.progress, gossip.Log.Progress()
+	if !p.isCatchingUp && now.Local >= p.gapCheckUntil {
+		p.gapCheckUntil = 0
+		return false
+	}
+	getMissedUntil := func(rank int) clock.Network {
+		return min(now.Network, selectRank(gossip.links, rank, func(l *link) clock.Network { return l.receiver.missedUntil }))
+	}
+	from := max(stored.CompleteUntil, stored.MissedUntil)
+	if missedUntil := getMissedUntil(witnessCount); missedUntil > from {
+		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: missedUntil})
+		p.gapCheckUntil = now.Local
+	} else if p.gapCheckUntil == 0 && getMissedUntil(1) > from {
+		p.gapCheckUntil = now.Local.Add(witnessTimeout)
+	}
+	return now.Local < p.gapCheckUntil
+}
+
+// recordTimeGap tells readers and neighbors about a gap.
+func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
+	gossip.Log.AppendGap(gap, now)
+	gossip.Counters.Increment(counter.GapRecorded)
 	stored := gossip.Log.Progress()
-	if from := max(stored.CompleteUntil, stored.MissedUntil); missedUntil > from {
-		gossip.Log.AppendGap(inbox.Gap{From: from, Until: missedUntil}, now)
-		gossip.Counters.Increment(counter.GapRecorded)
-		stored.MissedUntil = missedUntil
-		gossip.Log.SetProgress(stored)
+	stored.MissedUntil = gap.Until
+	gossip.Log.SetProgress(stored)
+	for _, neighbor := range gossip.links {
+		if neighbor.announcer.hasHello {
+			gossip.sendRange(neighbor)
+		}
 	}
 }
 
