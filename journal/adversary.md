@@ -28,7 +28,7 @@ and nothing more from drops, uptime or deadlines. With `--fanout 3,3,3,3`, 1,000
 gives 36% with half of the honest leaves revealed.
 
 **Flooding broke P4 and liveness.** A relay admitted cells in order of arrival up to three times its mean batch, opened the
-batch a round early, and limited only each parent. Any member may be a first-layer parent, so about 46 cells per colluder and
+batch a round early, and limited only each parent. Any member may be a first-layer parent, so about 40 cells per colluder and
 round filled every honest first-layer batch before an honest sender emitted. Every surviving copy then began at a
 colluder, mixes were a fifth of their size, and each attempt halved the suspects by who had a colluding first hop. Forwarding
 nothing, colluders let 0 of 2,013 broadcasts through at 1,000 peers. The model's `selective` is therefore no upper bound
@@ -59,6 +59,6 @@ law within a minute, but a real adversary has months.
 - **`reveal` and `mark` gain nothing measurable.** An honest leaf almost always releases first, and a sender has two more copies.
 - **Peers that no colluder heard had no score in `retry_deadline`,** while all others could only lose points. They now get the
   mean likelihood.
-- **Three controls scored 0 for reasons outside the estimator.** Churn ends with the last phase, before the channels do. A node
+- **Two controls scored 0, for three further reasons.** Churn ends with the last phase, before the channels do. A node
   decides again after each retry delay, so a very short delay cancels the retry before its round. And with rounds shorter than
   an announcement interval, several rounds counted as a message's first release.
