@@ -8,9 +8,25 @@ func (g *generator) writeFaults() {
 		kind := choose(g,
 			scenario.FaultCrash, scenario.FaultCrash, scenario.FaultCrash, scenario.FaultKillSender, scenario.FaultKillSender,
 			scenario.FaultPartition, scenario.FaultPartition, scenario.FaultPartition, scenario.FaultHostLoss,
-			scenario.FaultRestartAll, scenario.FaultDirectoryLoss, scenario.FaultPause, scenario.FaultClockStep, scenario.FaultFullDisk)
+			scenario.FaultRestartAll, scenario.FaultDirectoryLoss, scenario.FaultPause, scenario.FaultClockStep, scenario.FaultFullDisk,
+			scenario.FaultStaleRoster)
 		g.writeFault(kind)
 	}
+	// The simulator's retention runs on true time, which network time must stay near.
+	if g.wrongClockShare == 0 && !g.hasRetention && g.sampleChance(0.1) {
+		g.writeNetworkTimeStep()
+	}
+}
+
+// writeNetworkTimeStep steps all clocks for good and restarts the network, so that
+// the stored times of every log are far ahead or behind.
+func (g *generator) writeNetworkTimeStep() {
+	g.writeHeader("[[fault]]")
+	g.writeKey("kind", string(scenario.FaultClockStep))
+	g.writeKey("at_s", 0)
+	g.writeKey("share", 1)
+	g.writeKey("step_s", choose(g, -1, 1)*choose(g, 20, 120, 3600))
+	g.writeFault(scenario.FaultRestartAll)
 }
 
 func (g *generator) writeFault(kind scenario.FaultKind) {
@@ -47,7 +63,7 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 		g.writeDisk()
 	case scenario.FaultRestartAll:
 		g.writeDisk()
-	case scenario.FaultPause, scenario.FaultFullDisk:
+	case scenario.FaultPause, scenario.FaultFullDisk, scenario.FaultStaleRoster:
 		g.writeKey("share", share)
 	case scenario.FaultClockStep:
 		g.writeKey("share", share)

@@ -36,6 +36,7 @@ type generator struct {
 	partitionEnd float64
 	// wrongClockShare is the share of peers that already report a wrong time.
 	wrongClockShare float64
+	hasRetention    bool
 }
 
 // Generate returns the scenario document of seed. Its faults all end, and leave
@@ -157,7 +158,7 @@ func (g *generator) writeEnvironment() {
 		g.writeKey("share", g.sampleUniform(0.05, 0.25))
 		g.writeKeyWithChance(0.8, "mean_duration_s", g.sampleLogUniform(3, 60))
 	}
-	if g.sampleChance(0.25) {
+	if g.hasRetention = g.sampleChance(0.25); g.hasRetention {
 		g.writeHeader("[retention]")
 		// A shorter retention would remove messages that are still within their deadline.
 		g.writeKey("max_age_s", g.sampleUniform(45, 70))
