@@ -27,6 +27,8 @@ type progress struct {
 	checkpoints           []checkpoint
 	// gapCheckUntil is when checkTimeGap stops waiting for witnesses, or 0.
 	gapCheckUntil clock.Local
+	// catchingUpAt is the last time at which the node was catching up. No gap ends later.
+	catchingUpAt clock.Network
 }
 
 // checkpoint is what a quorum of neighbors vouched for at one time. It counts once
@@ -127,18 +129,20 @@ func (gossip *Gossip) suspectPartition(now clock.Local, lost *link) {
 // this node have learned of the gap.
 func (gossip *Gossip) checkTimeGap(now clock.Instant, witnessCount int) bool {
 	p, stored := &gossip.progress, gossip.Log.Progress()
-	if !p.isCatchingUp && now.Local >= p.gapCheckUntil {
+	if p.isCatchingUp {
+		p.catchingUpAt = now.Network
+	} else if now.Local >= p.gapCheckUntil {
 		p.gapCheckUntil = 0
 		return false
 	}
 	getMissedUntil := func(rank int) clock.Network {
-		return min(now.Network, selectRank(gossip.links, rank, func(l *link) clock.Network { return l.receiver.missedUntil }))
+		return min(p.catchingUpAt, selectRank(gossip.links, rank, func(l *link) clock.Network { return l.receiver.missedUntil }))
 	}
 	from := max(stored.CompleteUntil, stored.MissedUntil)
 	if missedUntil := getMissedUntil(witnessCount); missedUntil > from {
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: missedUntil})
-		p.gapCheckUntil = now.Local
-	} else if p.gapCheckUntil == 0 && getMissedUntil(1) > from {
+	}
+	if p.gapCheckUntil == 0 && getMissedUntil(1) > from {
 		p.gapCheckUntil = now.Local.Add(witnessTimeout)
 	}
 	return now.Local < p.gapCheckUntil
