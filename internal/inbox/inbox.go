@@ -179,7 +179,9 @@ func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
 			inbox.counters.Increment(counter.MessageRejected)
 			continue
 		}
-		inbox.log.AppendMessage(queue[0], now)
+		// After network time has stepped back, an entry dated before CompleteUntil would be
+		// left out of the history of a node that was complete until then as well.
+		inbox.log.AppendMessage(queue[0], max(now, inbox.log.Progress().CompleteUntil))
 		inbox.counters.Increment(counter.MessageDelivered)
 		queue = append(queue, inbox.orphans.takeSuccessors(inbox.GetKey(queue[0].Fingerprint()))...)
 	}
