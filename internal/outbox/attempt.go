@@ -18,6 +18,9 @@ const (
 	// expiryMargin is how long before its expiry a broadcast fails, so that an
 	// accepted one has time to reach every node.
 	expiryMargin = 10 * time.Minute
+	// removalMargin is how long after retention has removed a message it can still be
+	// accepted. Nodes that have come online since then can no longer obtain it.
+	removalMargin = 10 * time.Second
 )
 
 // TakeAttempt returns the message for a tree that is released at releaseAt, or
@@ -79,11 +82,14 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	// removed them or they were unreadable.
 	isPassed := isLogged && position < outbox.Log.Progress().SpreadEnd
 	pending.isSpread = pending.isSpread || isPassed && outbox.Log.ReadMessage(position) != nil
+	isRemoved := isLogged && position < outbox.Log.Start()
+	if !isRemoved {
+		pending.retainedAt = now.Local
+	}
 	// No evidence may ever come for a message that this log cannot serve, or that the
 	// network delivered in a time gap of this log: gossip spreads a message only once.
 	// It gets promptBurstCount more bursts, in case the network lacks it, and then fails.
-	isUnconfirmable := !pending.isSpread && (isPassed || isLogged && position < outbox.Log.Start() ||
-		!isLogged && outbox.Log.Progress().MissedUntil > pending.submittedAt)
+	isUnconfirmable := !pending.isSpread && (isPassed || isRemoved || !isLogged && outbox.Log.Progress().MissedUntil > pending.submittedAt)
 	if isUnconfirmable && !pending.wasUnconfirmable {
 		pending.wasUnconfirmable, pending.burstCount = true, 0
 		pending.retryAt = min(pending.retryAt, pending.acceptAt)
@@ -102,7 +108,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	pending.acceptAt = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs))
 	switch {
 	case !isReady:
-	case outbox.isExpiring(now.Network, pending.Message):
+	case outbox.isExpiring(now.Network, pending.Message), pending.isSpread && now.Local.Sub(pending.retainedAt) > removalMargin:
 		outbox.finish(now.Local, pending, StateFailed)
 	case isAbandoned:
 		abandoned := pending.Message

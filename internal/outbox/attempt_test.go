@@ -162,6 +162,20 @@ func TestMessageThatRetentionRemovedAfterItSpreadIsAccepted(t *testing.T) {
 	f.assertState(sent, outbox.StateAccepted)
 }
 
+func TestMessageThatRetentionRemovedLongBeforeItsAcceptanceFails(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	f.SetConditions(outbox.Conditions{IsBacklogged: true})
+	f.runUntil(f.round + 1)
+	f.log.RetainLast(0)
+	f.runUntil(60)
+	f.assertState(sent, outbox.StateFailed)
+	f.assertAttempts(sent, 1, 2)
+}
+
 func TestRestartWaitsForEarlierAttemptsAndForCatchUp(t *testing.T) {
 	f := newFixture(t)
 	lost, returned := f.submit(""), f.submit("")

@@ -57,6 +57,8 @@ type entry struct {
 	acceptAt     clock.Local
 	// isSpread: a quorum acknowledged the message while the log could still serve it.
 	isSpread bool
+	// retainedAt is the last time at which retention had not removed the message.
+	retainedAt clock.Local
 	// submittedAt is the start of the message's hour after a restart.
 	submittedAt clock.Network
 	// wasUnconfirmable: burstCount has been reset for the last bursts.
