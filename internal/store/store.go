@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -126,8 +128,30 @@ func (store *Store) open(options Options) (err error) {
 	if err := files.syncDirectory(store.directory); err != nil {
 		return err
 	}
+	store.syncExistingFiles(options)
 	store.log, err = openLog(files, filepath.Join(store.directory, logDirectoryName), options)
 	return err
+}
+
+// syncExistingFiles makes a directory durable that was just restored from a copy,
+// which tools such as cp leave in the page cache. A failure does not prevent the
+// start, because a full or partly damaged disk must not.
+func (store *Store) syncExistingFiles(options Options) {
+	paths, logDirectory := []string{filepath.Join(store.directory, outboxName)}, filepath.Join(store.directory, logDirectoryName)
+	names, _ := options.files.listDirectory(logDirectory) // openLog creates it, or reports the error.
+	for _, name := range names {
+		paths = append(paths, filepath.Join(logDirectory, name))
+	}
+	for _, path := range paths {
+		// Windows syncs only a file that is open for writing.
+		opened, err := options.files.openFile(path, os.O_RDWR, 0)
+		if err == nil {
+			err = errors.Join(opened.syncData(), opened.Close())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			options.Logger.Warn("cannot sync an existing file", "file", filepath.Base(path), "error", err)
+		}
+	}
 }
 
 // Log returns the delivery log. It must not be used after Close.
