@@ -30,7 +30,11 @@ type settingsFile struct {
 }
 
 // WriteConfig stores config in directory, for colluders that run as processes.
+// It removes an earlier origin, which a power loss may have left empty.
 func WriteConfig(directory string, config Config) error {
+	if err := os.Remove(filepath.Join(directory, originFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return writeJSON(filepath.Join(directory, settingsFileName), settingsFile{config.Settings, config.IsColluder})
 }
 

@@ -82,6 +82,9 @@ func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
 		run.addFailure(sender, lostReceiptFormat, planned.Number, err)
 		return
 	}
+	if receipt.State == client.StatePending { // The run has ended, or the sender has lost its disk.
+		return
+	}
 	if receipt.State == client.StateAccepted {
 		run.acceptedCount.Add(1)
 		run.killSender(ctx, planned, scenario.KillWhenAccepted)
