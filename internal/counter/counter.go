@@ -17,6 +17,7 @@ const (
 	CellDroppedReplay
 	CellDroppedOverLimit
 	CellDroppedUnsent
+	BatchFlooded
 	ReleaseShed
 	MessageDelivered
 	MessageDuplicate
@@ -49,6 +50,7 @@ var descriptions = [EventCount][2]string{
 	CellDroppedReplay:       {"cells_dropped_replay", "Cells that were already in the batch."},
 	CellDroppedOverLimit:    {"cells_dropped_over_limit", "Cells beyond the limit of one parent or one batch."},
 	CellDroppedUnsent:       {"cells_dropped_unsent", "Cells that this node could not send within their slot."},
+	BatchFlooded:            {"batches_flooded", "Batches dropped whole because they overflowed."},
 	ReleaseShed:             {"releases_shed", "Messages that this leaf withheld from gossip under overload."},
 	MessageDelivered:        {"messages_delivered", "Messages appended to the inbox log."},
 	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},

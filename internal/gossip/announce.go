@@ -57,7 +57,12 @@ func (gossip *Gossip) sendRange(neighbor *link) {
 	if frame.Range == nil {
 		frame.Range = &wire.Range{First: neighbor.announcer.next}
 	}
-	frame.Range.MissedUntil = max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil)
+	frame.Range.MissedUntil = gossip.GetMissedUntil()
+}
+
+// GetMissedUntil returns the time before which this node's log lacks messages.
+func (gossip *Gossip) GetMissedUntil() clock.Network {
+	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil)
 }
 
 func (gossip *Gossip) announceIfDue(now clock.Instant, neighbor *link) {

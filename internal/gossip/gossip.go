@@ -36,6 +36,8 @@ type Config struct {
 	Uplink       *uplink.Budget
 	Output       *wire.Output
 	Counters     *counter.Set
+	// IsMissedWidely reports whether many relays lack messages from after a time.
+	IsMissedWidely func(clock.Network) bool
 }
 
 // Environment is what the rest of the node has observed.

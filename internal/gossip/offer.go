@@ -76,9 +76,11 @@ type receiver struct {
 
 	marks []mark
 	// completeUntil: this node has all that the neighbor logged before this time.
-	completeUntil  clock.Network
-	missedUntil    clock.Network
-	isPeerCaughtUp bool
+	completeUntil clock.Network
+	// missedUntil is the neighbor's claim, and expiredUntil ends the last hour of
+	// which it announced a message that this node lacks and that has expired.
+	missedUntil, expiredUntil clock.Network
+	isPeerCaughtUp            bool
 	// historyBodyAt is when the neighbor last supplied a new message of history.
 	historyBodyAt clock.Local
 }
@@ -131,7 +133,7 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 				continue
 			}
 			if isExpired {
-				r.missedUntil = max(r.missedUntil, (run.Hour + 1).Start())
+				r.expiredUntil = max(r.expiredUntil, (run.Hour + 1).Start())
 				continue
 			}
 			gossip.addOffer(now.Local, queue, run.First+uint64(offset), key)

@@ -135,14 +135,20 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant, witnessCount int) bool {
 		p.gapCheckUntil = 0
 		return false
 	}
-	getMissedUntil := func(rank int) clock.Network {
-		return min(p.catchingUpAt, selectRank(gossip.links, rank, func(l *link) clock.Network { return l.receiver.missedUntil }))
+	getMissedUntil := func(rank int, countsClaims bool) clock.Network {
+		return min(p.catchingUpAt, selectRank(gossip.links, rank, func(l *link) clock.Network {
+			if countsClaims {
+				return max(l.receiver.missedUntil, l.receiver.expiredUntil)
+			}
+			return l.receiver.expiredUntil
+		}))
 	}
 	from := max(stored.CompleteUntil, stored.MissedUntil)
-	if missedUntil := getMissedUntil(witnessCount); missedUntil > from {
+	// Liars are half of the neighbors too often, so the probes must bear their claims out.
+	if missedUntil := getMissedUntil(witnessCount, gossip.IsMissedWidely(from)); missedUntil > from {
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: missedUntil})
 	}
-	if p.gapCheckUntil == 0 && getMissedUntil(1) > from {
+	if p.gapCheckUntil == 0 && getMissedUntil(1, true) > from {
 		p.gapCheckUntil = now.Local.Add(witnessTimeout)
 	}
 	return now.Local < p.gapCheckUntil

@@ -96,7 +96,8 @@ func New(config Config, now clock.Local) *Node {
 	}, rand.New(newGenerator()), now)
 	node.gossip = gossip.New(gossip.Config{
 		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Log: config.Log, Random: rand.New(newGenerator()),
-		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
+		IsMissedWidely: node.prober.IsMissedWidely,
+		Availability:   node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
 	}, now)
 	node.rosters = node.gossip.Rosters
 	node.outbox = outbox.New(outbox.Config{Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator()},
@@ -149,7 +150,7 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 	case packet.Cell != nil:
 		node.relay.HandleCell(instant, from, packet.Cell)
 	case packet.Probe != nil:
-		node.prober.HandleProbe(instant, from, packet.Probe)
+		node.prober.HandleProbe(instant, from, packet.Probe, node.gossip.GetMissedUntil())
 	case packet.ProbeReply != nil:
 		node.prober.HandleReply(now, from, packet.ProbeReply)
 	case packet.IsHeartbeat:

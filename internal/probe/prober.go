@@ -47,6 +47,9 @@ type Prober struct {
 	batches        []*batch // oldest first
 	majority       majorityTest
 	reachableShare float64
+	// missedUntil is a ring of the latest replies' values.
+	missedUntil [64]clock.Network
+	replyCount  int
 }
 
 type batch struct {
@@ -86,6 +89,18 @@ func (prober *Prober) GetProvenAt() clock.Local { return prober.majority.proven.
 // GetReachableShare returns the smoothed share of probes that were answered.
 func (prober *Prober) GetReachableShare() float64 { return prober.reachableShare }
 
+// IsMissedWidely reports whether over 40% of the relays that answered last lack
+// messages from after t. That is more than the liars can claim by themselves.
+func (prober *Prober) IsMissedWidely(t clock.Network) bool {
+	missingCount := 0
+	for _, missedUntil := range prober.missedUntil {
+		if missedUntil > t {
+			missingCount++
+		}
+	}
+	return 5*missingCount > 2*len(prober.missedUntil)
+}
+
 // NextTick returns when Tick is next due.
 func (prober *Prober) NextTick() clock.Local { return prober.nextBatchAt }
 
@@ -114,9 +129,9 @@ func (prober *Prober) Tick(now clock.Local) {
 	prober.batches = append(prober.batches, next)
 }
 
-// HandleProbe answers a probe.
-func (prober *Prober) HandleProbe(now clock.Instant, from roster.Index, probe *wire.Probe) {
-	prober.Output.SendPacket(from, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Time: now}})
+// HandleProbe answers a probe. missedUntil is how far back this node's log goes.
+func (prober *Prober) HandleProbe(now clock.Instant, from roster.Index, probe *wire.Probe, missedUntil clock.Network) {
+	prober.Output.SendPacket(from, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Time: now, MissedUntil: missedUntil}})
 }
 
 // HandleReply records a reply to an open probe and ignores any other.
@@ -126,6 +141,8 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		if sentAt := open.sentAt[reply.Nonce&1]; index >= 0 && now.Sub(sentAt) < timeout {
 			open.unanswered = slices.Delete(open.unanswered, index, index+1)
 			prober.Clock.AddSample(sentAt, now, reply.Time)
+			prober.missedUntil[prober.replyCount%len(prober.missedUntil)] = reply.MissedUntil
+			prober.replyCount++
 			prober.Counters.Increment(counter.ProbeAnswered)
 			prober.closeBatches(now)
 			return

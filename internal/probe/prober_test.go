@@ -104,8 +104,24 @@ func TestOnlyTheProbedRelayCanAnswerAndOnlyOnceAndInTime(t *testing.T) {
 
 func TestProbeIsAnsweredWithItsNonceAndBothClocks(t *testing.T) {
 	f, now := newFixture(t), clock.Instant{Local: 1, Network: 2}
-	f.HandleProbe(now, 9, &wire.Probe{Nonce: 5})
-	if sent := f.Output.Packets; len(sent) != 1 || sent[0].To != 9 || *sent[0].Packet.ProbeReply != (wire.ProbeReply{Nonce: 5, Time: now}) {
+	f.HandleProbe(now, 9, &wire.Probe{Nonce: 5}, 3)
+	if sent := f.Output.Packets; len(sent) != 1 || sent[0].To != 9 || *sent[0].Packet.ProbeReply != (wire.ProbeReply{Nonce: 5, Time: now, MissedUntil: 3}) {
 		t.Errorf("sent %+v", sent)
+	}
+}
+
+func TestLiarsAloneCannotReportAMissedInterval(t *testing.T) {
+	for claimingShare, expected := range map[float64]bool{0.2: false, 0.8: true} {
+		f := newFixture(t)
+		f.run(10*time.Second, func(from roster.Index, nonce uint64) {
+			reply := &wire.ProbeReply{Nonce: nonce}
+			if float64(from) < claimingShare*float64(f.Roster.MemberCount()) {
+				reply.MissedUntil = 2
+			}
+			f.HandleReply(f.now, from, reply)
+		})
+		if f.IsMissedWidely(1) != expected || f.IsMissedWidely(2) {
+			t.Errorf("%v of the relays claim a missed interval; expected the verdict %t", claimingShare, expected)
+		}
 	}
 }

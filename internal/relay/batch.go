@@ -30,6 +30,8 @@ type batch struct {
 	headerIDs     map[onion.HeaderID]struct{}
 	children      []wire.AddressedPacket
 	messages      []*message.Message
+	// isFlooded: more cells came than the batch may hold.
+	isFlooded bool
 }
 
 // Release is the result of a leaf duty.
@@ -82,7 +84,10 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 	}
 	target := relay.batches[batchIndex]
 	batchLimit, parentLimit := generation.getCellLimits(layer)
-	if len(target.headerIDs) >= batchLimit || target.countByParent[parent] >= parentLimit {
+	if target.countByParent[parent] >= parentLimit {
+		return counter.CellDroppedOverLimit
+	}
+	if target.isFlooded = len(target.headerIDs) >= batchLimit; target.isFlooded {
 		return counter.CellDroppedOverLimit
 	}
 	target.countByParent[parent]++
@@ -127,10 +132,17 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 		if now.Network < closed.slot.End {
 			return false
 		}
+		isLeaf := closed.layer == closed.generation.Parameters.Fanout.LayerCount()
+		if closed.isFlooded && !isLeaf {
+			// Colluders that crowd out most honest cells could follow the few that are left,
+			// so a batch mixes all of its honest cells or forwards none.
+			relay.Counters.Increment(counter.BatchFlooded)
+			closed.headerIDs, closed.children = nil, nil
+		}
 		if isMeasuring {
 			relay.fill.record(now.Local, closed.layer, len(closed.headerIDs), closed.generation.schedule.GetMeanBatchSize(closed.layer))
 		}
-		if closed.layer < closed.generation.Parameters.Fanout.LayerCount() {
+		if !isLeaf {
 			relay.scheduleCells(now, closed.generation.schedule.GetSlot(closed.round, closed.layer+1), closed.children)
 			return true
 		}

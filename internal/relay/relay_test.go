@@ -259,3 +259,21 @@ func TestHopSuccessFollowsHowFullBatchesAre(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchThatOverflowsIsDroppedWhole(t *testing.T) {
+	// Layer 1 expects 4 cells here, so it holds 24.
+	for cellCount, expectedCount := range map[int]int{24: 24, 25: 0} {
+		f := newFixture(t)
+		f.network = rostertest.NewNetwork(t, 40, func(parameters *roster.Parameters, _ []roster.Member) {
+			parameters.Fanout, parameters.TreesPerRound, parameters.MinPoolSize = shape.Fanout{1, 1}, 4, 40
+		})
+		f.restart()
+		f.runUntil(f.Schedule.GetRoundStart(round))
+		for parent := range roster.Index(cellCount) {
+			f.handle(parent+1, f.buildCell(round, 1, nil))
+		}
+		if f.runUntil(f.Schedule.GetRoundStart(round + 2)); len(f.getSent(leafLayer)) != expectedCount {
+			t.Errorf("forwarded %d of %d cells; expected %d", len(f.getSent(leafLayer)), cellCount, expectedCount)
+		}
+	}
+}

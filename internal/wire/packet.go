@@ -38,10 +38,13 @@ type Cell struct {
 // Probe asks a relay for a ProbeReply.
 type Probe struct{ Nonce uint64 }
 
-// ProbeReply proves that its sender is reachable and reports its clocks.
+// ProbeReply proves that its sender is reachable, and reports its clocks and how far
+// back its log goes.
 type ProbeReply struct {
 	Nonce uint64
 	Time  clock.Instant
+	// MissedUntil is as in Range.
+	MissedUntil clock.Network
 }
 
 const (
@@ -52,7 +55,7 @@ const (
 
 	cellPrefixSize = 1 + 8 + 1
 	// A probe is padded to the size of its reply, so a replayed one amplifies nothing.
-	probeSize = 1 + 8 + 8 + 8
+	probeSize = 1 + 4*8
 )
 
 // Size returns the length of the packet's encoding.
@@ -84,7 +87,8 @@ func AppendPacket(encoded []byte, packet Packet) []byte {
 func appendProbe(encoded []byte, kind byte, fields ProbeReply) []byte {
 	encoded = binary.BigEndian.AppendUint64(append(encoded, kind), fields.Nonce)
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Local))
-	return binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Network))
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Network))
+	return binary.BigEndian.AppendUint64(encoded, uint64(fields.MissedUntil))
 }
 
 // ParsePacket is the inverse of AppendPacket. A Cell refers to encoded, which
@@ -104,11 +108,11 @@ func ParsePacket(encoded []byte) (Packet, error) {
 		fields := ProbeReply{Nonce: binary.BigEndian.Uint64(encoded[1:]), Time: clock.Instant{
 			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
 			Network: clock.Network(binary.BigEndian.Uint64(encoded[17:])),
-		}}
+		}, MissedUntil: clock.Network(binary.BigEndian.Uint64(encoded[25:]))}
 		if encoded[0] == kindProbeReply {
 			return Packet{ProbeReply: &fields}, nil
 		}
-		if encoded[0] == kindProbe && fields.Time == (clock.Instant{}) {
+		if encoded[0] == kindProbe && fields == (ProbeReply{Nonce: fields.Nonce}) {
 			return Packet{Probe: &Probe{Nonce: fields.Nonce}}, nil
 		}
 	}
