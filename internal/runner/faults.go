@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"treecast/internal/checker"
 	"treecast/internal/record"
@@ -59,7 +60,15 @@ func (run *runner) killSender(ctx context.Context, planned scenario.Submission, 
 		return
 	}
 	run.startRequiredTask(func() {
-		run.applyEvent(ctx, sender, scenario.Event{At: run.now(), Kind: scenario.EventCrash})
+		time.Sleep(planned.GetKillDelay())
+		sender.controlMutex.Lock()
+		if point == scenario.KillWhenSubmitted {
+			sender.meter.hasMissedSample = true // A sample would let the node finish the submission.
+		} else {
+			sender.sampleUsage(ctx)
+		}
+		run.killProcess(sender)
+		sender.controlMutex.Unlock()
 		start := scenario.Event{At: run.now() + kill.RestartAfter, Kind: scenario.EventStart, Disk: kill.Disk}
 		if kill.RestartAfter > 0 && run.sleepUntil(ctx, start.At) {
 			run.applyEvent(ctx, sender, start)

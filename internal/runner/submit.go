@@ -71,6 +71,7 @@ func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
 	}
 	run.submittedCount.Add(1)
 	run.recordDurably(sender, record.Event{Kind: record.KindSubmit, Number: planned.Number})
+	run.killSender(ctx, planned, scenario.KillWhenSubmitted)
 	receipt, err := sender.Client.StoreSubmission(diskCtx, submission)
 	if err != nil {
 		run.recordError(sender, planned.Number, err)

@@ -86,6 +86,15 @@ type SenderKill struct {
 	Disk Disk
 }
 
+// GetKillDelay spreads the kills of KillWhenSubmitted over the 3 ms in which a node
+// reads, signs, stores and answers a submission.
+func (submission Submission) GetKillDelay() time.Duration {
+	if submission.Kill == nil || submission.Kill.When != KillWhenSubmitted {
+		return 0
+	}
+	return time.Duration(submission.Number%30) * 100 * time.Microsecond
+}
+
 // BuildSubmission returns the request for the submission with this number.
 func (plan *Plan) BuildSubmission(number int) outbox.Submission {
 	planned := plan.Submissions[number]

@@ -212,10 +212,12 @@ func (disk Disk) LosesData() bool { return disk == DiskRolledBack || disk == Dis
 // KillPoint is the moment of a submission at which its sender is killed.
 type KillPoint string
 
-// The kill points: as soon as the node reports the state of that name.
+// The kill points: as soon as the node reports the state of that name, or
+// Submission.GetKillDelay after the request, when it may or may not be stored.
 const (
-	KillWhenPending  KillPoint = "pending"
-	KillWhenAccepted KillPoint = "accepted"
+	KillWhenSubmitted KillPoint = "submitted"
+	KillWhenPending   KillPoint = "pending"
+	KillWhenAccepted  KillPoint = "accepted"
 )
 
 // Direction names the traffic that a partition drops, as the minority sees it.

@@ -154,7 +154,7 @@ func (v *validator) checkFault(prefix string, fault Fault) {
 		v.require(fault.Share > 0 && fault.Share <= 1, prefix+"share", "is %v; expected more than 0 and at most 1", fault.Share)
 	}
 	checkNumber(v, prefix+"until_s", fault.Until, fault.At, maxSeconds)
-	checkChoice(v, prefix+"when", fault.When, KillWhenAccepted, KillWhenPending)
+	checkChoice(v, prefix+"when", fault.When, KillWhenAccepted, KillWhenPending, KillWhenSubmitted)
 	checkNumber(v, prefix+"hosts", fault.HostCount, 1, roster.MaxMemberCount)
 	checkChoice(v, prefix+"disk", fault.Disk, DiskKept, DiskTorn, DiskRolledBack, DiskEmpty)
 	checkNumber(v, prefix+"rollback_s", fault.Rollback, 0, maxSeconds)

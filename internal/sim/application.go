@@ -41,6 +41,9 @@ func (peer *peer) submitPlanned(number int) {
 		return
 	}
 	peer.simulation.checker.RecordSubmit(number, peer.now)
+	if planned := peer.simulation.plan.Submissions[number]; planned.Kill != nil && planned.Kill.When == scenario.KillWhenSubmitted {
+		peer.setTimer(peer.now+planned.GetKillDelay(), event{kind: eventKill, number: int32(number)})
+	}
 	peer.submit(number)
 }
 

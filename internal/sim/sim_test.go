@@ -101,6 +101,7 @@ func TestPromisesHoldUnderEachFault(t *testing.T) {
 		"empty disk":         `kind = "crash", share = 0.2, disk = "empty"`,
 		"accepted and dead":  `kind = "kill_sender", share = 0.2, when = "accepted"`,
 		"pending and dead":   `kind = "kill_sender", share = 0.2, when = "pending"`,
+		"killed in request":  `kind = "kill_sender", share = 0.2, when = "submitted"`,
 		"host loss":          `kind = "host_loss", hosts = 2`,
 		"restart of all":     `kind = "restart_all"`,
 		"pause":              `kind = "pause", share = 0.2`,
