@@ -43,7 +43,7 @@ func startCluster(ctx context.Context, t *testing.T, nodeCount int) *devnet.Clus
 		EditRoster: func(parameters *roster.Parameters, _ []roster.Member) { parameters.TreesPerRound = 4 },
 	})
 	checkNoError(t, err)
-	cluster := devnet.NewCluster(network, devnet.NewNodeCommandFunc(executable, nodeCount))
+	cluster := devnet.NewCluster(network, devnet.NewNodeCommandFunc(executable))
 	t.Cleanup(func() {
 		cluster.StopAll()
 		network.Close()

@@ -84,7 +84,7 @@ func addColluders(plan *scenario.Plan, options *runner.Options) error {
 		return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o750), adversary.WriteConfig(directory, adversaryConfig))
 	}
 	options.AfterWarmUp = func(origin time.Time) error { return adversary.WriteOrigin(directory, origin) }
-	newNodeCommand := devnet.NewNodeCommandFunc(self, plan.PeerCount)
+	newNodeCommand := devnet.NewNodeCommandFunc(self)
 	options.NewAdversaryCommand = func(node devnet.Node) *exec.Cmd {
 		command := newNodeCommand(node)
 		command.Args = []string{self, "colluder", "--run-dir", directory, "--config", node.ConfigFile}

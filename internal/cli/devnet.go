@@ -109,7 +109,7 @@ func newCluster(network *devnet.Network) (*devnet.Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("locate the treecast executable: %w", err)
 	}
-	return devnet.NewCluster(network, devnet.NewNodeCommandFunc(executable, len(network.Nodes))), nil
+	return devnet.NewCluster(network, devnet.NewNodeCommandFunc(executable)), nil
 }
 
 func startCluster(ctx context.Context, cluster *devnet.Cluster) error {

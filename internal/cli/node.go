@@ -3,6 +3,7 @@ package cli
 import (
 	"log/slog"
 	"os"
+	"runtime"
 
 	"treecast/internal/config"
 	"treecast/internal/daemon"
@@ -17,8 +18,18 @@ func (command *nodeCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	tuneRuntime()
 	ctx, stop := newSignalContext()
 	defer stop()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
 	return daemon.Run(ctx, settings, daemon.Options{Logger: logger})
+}
+
+// tuneRuntime sets the defaults that the Go runtime's environment variables override.
+func tuneRuntime() {
+	// The core is single-threaded and needs a few percent of a core. With more
+	// processors, each event wakes a second thread that finds no work.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
 }

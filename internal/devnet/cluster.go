@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -24,13 +23,13 @@ const (
 type CommandFunc func(node Node) *exec.Cmd
 
 // NewNodeCommandFunc returns a CommandFunc that runs "executable node --config
-// FILE". Unless the environment sets GOMAXPROCS, each node gets its share of the
-// cores, because the Go runtime's threads and caches grow with that number.
-func NewNodeCommandFunc(executable string, nodeCount int) CommandFunc {
-	processorLimit := fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/nodeCount))
+// FILE".
+func NewNodeCommandFunc(executable string) CommandFunc {
 	return func(node Node) *exec.Cmd {
 		command := exec.Command(executable, "node", "--config", node.ConfigFile)
-		command.Env = append([]string{processorLimit}, os.Environ()...)
+		// A node selects one processor itself, but only after the Go runtime has
+		// allocated for every core.
+		command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
 		return command
 	}
 }

@@ -129,7 +129,7 @@ func (run *runner) addPeers(network *devnet.Network, host record.Host) {
 			run.peers = append(run.peers, run.peerByIndex[index])
 		}
 	}
-	newHonestCommand := devnet.NewNodeCommandFunc(run.options.Executable, max(1, len(run.peers)))
+	newHonestCommand := devnet.NewNodeCommandFunc(run.options.Executable)
 	run.cluster = devnet.NewCluster(network, func(node devnet.Node) *exec.Cmd {
 		if plan.Peers[node.Index].IsAdversary && run.options.NewAdversaryCommand != nil {
 			return run.options.NewAdversaryCommand(node)
