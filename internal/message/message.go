@@ -33,9 +33,6 @@ const (
 	predecessorSize = 4 + sha256.Size
 )
 
-// ErrInvalidSignature is returned by Parse for a message that its tag did not sign.
-var ErrInvalidSignature = errors.New("message signature is invalid")
-
 // ChannelKey is the secret seed of a channel's signing key.
 type ChannelKey [ed25519.SeedSize]byte
 
@@ -94,14 +91,14 @@ func Parse(network keys.NetworkID, encoded []byte) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !ed25519.Verify(encoded[tagOffset:headerSize], message.id[:], message.getSignature()) {
-		return nil, ErrInvalidSignature
+	if err := Verify(message); err != nil {
+		return nil, err
 	}
 	return message, nil
 }
 
 // ParseTrusted is Parse without the signature check, for checksummed bytes that
-// this node verified before it stored them.
+// this node verified before it stored them, or if the caller calls Verify.
 func ParseTrusted(network keys.NetworkID, encoded []byte) (*Message, error) {
 	if len(encoded) < headerSize {
 		return nil, fmt.Errorf("message is truncated at %d bytes", len(encoded))

@@ -22,6 +22,7 @@ var purePackages = []string{
 	"bytes", "cmp", "errors", "iter", "maps", "math", "math/bits", "net/netip", "slices", "sort", "strconv", "strings",
 	"crypto/aes", "crypto/cipher", "crypto/hmac", "crypto/sha256", "encoding/binary", "encoding/hex",
 	"github.com/cloudflare/circl/dh/x25519", "github.com/cloudflare/circl/hpke",
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519",
 }
 
 // pureNames lists what the core may use of packages that also have I/O, a clock

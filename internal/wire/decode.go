@@ -29,6 +29,9 @@ func ParseFrame(network keys.NetworkID, encoded []byte) (*Frame, error) {
 	if reader.err == nil && len(reader.remaining) > 0 {
 		reader.err = fmt.Errorf("%d trailing bytes", len(reader.remaining))
 	}
+	if reader.err == nil {
+		reader.err = message.Verify(frame.Bodies...)
+	}
 	if reader.err != nil {
 		return nil, fmt.Errorf("malformed frame: %w", reader.err)
 	}
@@ -135,12 +138,13 @@ func (reader *frameReader) readCount(name string, maxCount uint64) int {
 	return int(count)
 }
 
+// readBody leaves the signature to ParseFrame, which verifies all of them in one batch.
 func (reader *frameReader) readBody(network keys.NetworkID) *message.Message {
 	encoded := reader.readBytes(int(reader.readVarint("body size", uint64(message.MaxEncodedSize))))
 	if len(encoded) == 0 {
 		return nil
 	}
-	body, err := message.Parse(network, bytes.Clone(encoded))
+	body, err := message.ParseTrusted(network, bytes.Clone(encoded))
 	if err != nil {
 		reader.fail(err)
 	}

@@ -1,0 +1,55 @@
+package message
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// ErrInvalidSignature is returned for a message that its tag did not sign.
+var ErrInvalidSignature = errors.New("message signature is invalid")
+
+// minBatchSize is the least number of signatures that are faster to verify together.
+const minBatchSize = 3
+
+// verifyOptions selects ZIP-215, under which single and batch verification agree
+// on every signature. Otherwise a crafted one could reach only some of the nodes.
+var verifyOptions = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// Verify checks the signatures of messages from ParseTrusted, and skips nil
+// elements. It returns ErrInvalidSignature if any is invalid.
+func Verify(messages ...*Message) error {
+	if len(messages) >= minBatchSize {
+		return verifyBatch(messages)
+	}
+	for _, message := range messages {
+		if message != nil && !ed25519.VerifyWithOptions(message.getPublicKey(), message.id[:], message.getSignature(), verifyOptions) {
+			return ErrInvalidSignature
+		}
+	}
+	return nil
+}
+
+// verifyBatch seeds the batch's coefficients with a hash of all its inputs, as
+// BIP-340 does, so a forger cannot choose signatures whose errors cancel out. An
+// ID covers its tag.
+func verifyBatch(messages []*Message) error {
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(messages)).ForceNoPublicKeyExpansion()
+	transcript, isEmpty := sha256.New(), true
+	for _, message := range messages {
+		if message != nil {
+			verifier.AddWithOptions(message.getPublicKey(), message.id[:], message.getSignature(), verifyOptions)
+			transcript.Write(message.id[:])
+			transcript.Write(message.getSignature())
+			isEmpty = false
+		}
+	}
+	if !isEmpty && !verifier.VerifyBatchOnly(bytes.NewReader(transcript.Sum(nil))) {
+		return ErrInvalidSignature
+	}
+	return nil
+}
+
+func (message *Message) getPublicKey() []byte { return message.encoded[tagOffset:headerSize] }
