@@ -28,6 +28,7 @@ type packetSocket struct {
 	connection *net.UDPConn
 	members    atomic.Pointer[roster.Roster]
 	counters   *counters
+	reader     *datagramReader  // used only by receivePackets
 	opener     *datagram.Opener // used only by receivePackets
 
 	mutex   sync.Mutex
@@ -55,7 +56,11 @@ func newPacketSocket(connection *net.UDPConn, config Config, counters *counters)
 	if err != nil {
 		return nil, err
 	}
-	socket := &packetSocket{connection: connection, counters: counters, writer: writer}
+	reader, err := newDatagramReader(connection)
+	if err != nil {
+		return nil, err
+	}
+	socket := &packetSocket{connection: connection, counters: counters, reader: reader, writer: writer}
 	socket.members.Store(config.Roster)
 	socket.sealer, socket.opener = datagram.NewEndpoint(config.Roster, config.Self, config.Keys.Transport)
 	return socket, nil
@@ -92,9 +97,8 @@ func (socket *packetSocket) findAddress(member roster.Index) netip.AddrPort {
 // receivePackets runs until the socket is closed. No other error ends it, so an
 // ICMP error that a platform reports on a read is harmless.
 func (socket *packetSocket) receivePackets(handler Handler) {
-	buffer, control := make([]byte, maxReadSize), make([]byte, controlBufferSize)
 	for {
-		size, controlSize, _, source, err := socket.connection.ReadMsgUDPAddrPort(buffer, control)
+		datagrams, datagramSize, source, err := socket.reader.readDatagrams()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -102,13 +106,12 @@ func (socket *packetSocket) receivePackets(handler Handler) {
 			time.Sleep(socketErrorDelay)
 			continue
 		}
-		socket.counters.add(DatagramBytesReceived, size)
-		datagramSize := parseSegmentSize(control[:controlSize])
-		if datagramSize <= 0 || size == 0 {
-			socket.receiveDatagram(handler, buffer[:size], source)
+		socket.counters.add(DatagramBytesReceived, len(datagrams))
+		if datagramSize <= 0 || len(datagrams) == 0 {
+			socket.receiveDatagram(handler, datagrams, source)
 			continue
 		}
-		for received := range slices.Chunk(buffer[:size], datagramSize) {
+		for received := range slices.Chunk(datagrams, datagramSize) {
 			socket.receiveDatagram(handler, received, source)
 		}
 	}

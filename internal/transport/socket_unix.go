@@ -43,20 +43,21 @@ func newDatagramWriter(connection *net.UDPConn) (*datagramWriter, error) {
 // writeDatagrams sends concatenated datagrams of datagramSize bytes each, and
 // returns how many the kernel took.
 func (writer *datagramWriter) writeDatagrams(datagrams []byte, datagramSize int, to netip.AddrPort) (sentCount int) {
-	var address unix.Sockaddr = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
-	if ip := to.Addr().Unmap(); writer.isIPv4 && ip.Is4() {
-		address = &unix.SockaddrInet4{Addr: ip.As4(), Port: int(to.Port())}
+	ip := netip.AddrFrom16(to.Addr().As16())
+	if writer.isIPv4 {
+		ip = ip.Unmap()
 	}
+	to = netip.AddrPortFrom(ip, to.Port())
 	// Control fails only on a closed socket, which sends nothing.
 	_ = writer.raw.Control(func(descriptor uintptr) {
 		// Segmentation fails on some devices and on a path with a smaller MTU.
 		if writer.segmentControl != nil && len(datagrams) > datagramSize &&
-			unix.Sendmsg(int(descriptor), datagrams, writer.segmentControl.encodeSize(datagramSize), address, 0) == nil {
+			sendMessage(descriptor, datagrams, writer.segmentControl.encodeSize(datagramSize), to) {
 			sentCount = len(datagrams) / datagramSize
 			return
 		}
 		for single := range slices.Chunk(datagrams, datagramSize) {
-			if unix.Sendto(int(descriptor), single, 0, address) == nil {
+			if sendMessage(descriptor, single, nil, to) {
 				sentCount++
 			}
 		}
@@ -67,8 +68,6 @@ func (writer *datagramWriter) writeDatagrams(datagrams []byte, datagramSize int,
 // writeAvailable writes as much of data as the socket takes without blocking. It
 // leaves errors to the blocking write of the remainder.
 func writeAvailable(raw syscall.RawConn, data []byte) (writtenSize int) {
-	_ = raw.Control(func(descriptor uintptr) {
-		writtenSize, _ = unix.Write(int(descriptor), data)
-	})
-	return max(writtenSize, 0)
+	_ = raw.Control(func(descriptor uintptr) { writtenSize = writeSocket(descriptor, data) })
+	return writtenSize
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -19,6 +20,7 @@ var errBacklogFull = errors.New("link backlog is full")
 type stream struct {
 	net.Conn
 	raw      syscall.RawConn
+	reader   io.Reader
 	counters *counters
 	drainer  sync.WaitGroup
 
@@ -34,12 +36,12 @@ type stream struct {
 
 func newStream(connection *net.TCPConn, counters *counters) (*stream, error) {
 	raw, err := connection.SyscallConn()
-	return &stream{Conn: connection, raw: raw, counters: counters}, err
+	return &stream{Conn: connection, raw: raw, reader: newStreamReader(connection, raw), counters: counters}, err
 }
 
 // Read implements net.Conn.
 func (stream *stream) Read(data []byte) (int, error) {
-	size, err := stream.Conn.Read(data)
+	size, err := stream.reader.Read(data)
 	stream.counters.add(LinkBytesReceived, size)
 	return size, err
 }
