@@ -27,6 +27,7 @@ const (
 const (
 	fileHeaderSize = len(manifestMagic) + 4
 	checksumSize   = 4
+	listCountSize  = 4
 )
 
 var (

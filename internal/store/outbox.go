@@ -2,10 +2,12 @@ package store
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"treecast/internal/keys"
 	"treecast/internal/message"
@@ -72,19 +74,36 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot) []byte {
 		body = appendList(appendValue(body, storedChannel{channel.Key, channel.IsUnlimited, channel.Last}), []byte(channel.Name))
 	}
 	body = byteOrder.AppendUint32(body, uint32(len(snapshot.Records)))
+	body = slices.Grow(body, getRecordsSize(snapshot.Records))
 	for _, stored := range snapshot.Records {
-		receipt := stored.Receipt
-		body = appendValue(body, storedRecord{
-			receipt.ID, receipt.Tag, receipt.Sequence, int64(receipt.Remaining), receipt.State,
-			stored.IdempotencyDigest, stored.SubmissionDigest,
-		})
-		var encoded []byte
-		if stored.Message != nil {
-			encoded = stored.Message.Bytes()
-		}
-		body = appendList(body, encoded)
+		body = appendOutboxRecord(body, stored)
 	}
 	return encodeDocument(outboxMagic, network, body)
+}
+
+func getRecordsSize(records []outbox.Record) int {
+	size := len(records) * (binary.Size(storedRecord{}) + listCountSize)
+	for _, stored := range records {
+		size += len(getMessageBytes(stored))
+	}
+	return size
+}
+
+// appendOutboxRecord appends a storedRecord and its message. Every write encodes
+// every record, so it avoids the reflection of appendValue.
+func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
+	receipt, encoded := stored.Receipt, getMessageBytes(stored)
+	output = append(append(output, receipt.ID[:]...), receipt.Tag[:]...)
+	output = byteOrder.AppendUint64(byteOrder.AppendUint32(output, receipt.Sequence), uint64(receipt.Remaining))
+	output = append(append(append(output, byte(receipt.State)), stored.IdempotencyDigest[:]...), stored.SubmissionDigest[:]...)
+	return appendList(output, encoded)
+}
+
+func getMessageBytes(stored outbox.Record) []byte {
+	if stored.Message == nil {
+		return nil
+	}
+	return stored.Message.Bytes()
 }
 
 func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) {
