@@ -74,6 +74,8 @@ type keyFile struct {
 	file file
 	// fences has the first key of each block. It is nil if they are unreadable.
 	fences []message.ShortID
+	// filter, if not nil, has every key of the file.
+	filter atomic.Pointer[keyFilter]
 	// isDamaged asks maintenance to rewrite the file.
 	isDamaged atomic.Bool
 	// rebuilt caches the result of rebuildKeys.
@@ -119,8 +121,12 @@ func (opened *keyFile) readBlock(blockIndex int, buffer *[keyBlockSize]byte) key
 	return opened.readChecksummed(blockIndex, buffer[:keyCount*keyEntrySize+checksumSize])
 }
 
-// find needs one read, or one per block if the fence pointers are damaged.
+// find needs no read if the filter excludes short, and otherwise one, or
+// one per block if the fence pointers are damaged.
 func (opened *keyFile) find(short message.ShortID, buffer *[keyBlockSize]byte) (inbox.Position, bool) {
+	if filter := opened.filter.Load(); filter != nil && !filter.mayContain(short) {
+		return 0, false
+	}
 	first, end := 0, opened.getBlockCount()
 	if opened.fences != nil {
 		end = sort.Search(end, func(i int) bool { return opened.fences[i] > short })

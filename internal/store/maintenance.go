@@ -77,6 +77,7 @@ func (log *diskLog) maintain() error {
 		keyErr = log.flushKeys()
 	}
 	log.closeRetiredKeyFiles()
+	log.updateKeyFilters()
 	log.removeSegmentsBefore(retainedStart)
 
 	log.mutex.Lock()
