@@ -1,0 +1,43 @@
+package main
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// nodeTimerSlack is how late the kernel may fire a node's timers. After each file
+// or HTTP system call, the Go runtime's monitor thread polls at intervals of 20 µs,
+// which takes a tenth of a node's CPU time under the default slack of 50 µs. The
+// protocol's shortest timer is 10 ms.
+const nodeTimerSlack = time.Millisecond
+
+// init runs on the main thread, so the parent-death signal survives an exec.
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		raiseTimerSlack()
+	}
+}
+
+// raiseTimerSlack executes this program again with nodeTimerSlack, because a thread
+// can set only its own slack and the monitor thread already exists. It returns if
+// the slack is high enough, or on any failure, which only costs CPU time.
+func raiseTimerSlack() {
+	if readTimerSlack() >= nodeTimerSlack {
+		return
+	}
+	// Reading it back prevents a loop under a real-time policy, which ignores the slack.
+	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(nodeTimerSlack), 0, 0, 0) != nil || readTimerSlack() < nodeTimerSlack {
+		return
+	}
+	if executable, err := os.Executable(); err == nil {
+		_ = unix.Exec(executable, os.Args, os.Environ())
+	}
+}
+
+// readTimerSlack returns 0 after an error.
+func readTimerSlack() time.Duration {
+	slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	return time.Duration(slack)
+}
