@@ -31,6 +31,10 @@ I had assumed that a saturated network would show as a growing lag. It does not:
 parallel, and a neighbor announces only what it already has. The observed rate saturates too, so neither signal says how
 large demand is. The trigger is now a lag of 2 s at over half the capacity, and leaves release one capacity.
 
+That was not enough. Once the first wave had drained, the rate was low because nothing started at the floor had arrived
+yet, and the probability tripled on no evidence: 3% of 32,000 waiting broadcasts a second is twice the capacity again. It
+now stays at the floor for one feedback lag. The stream window went from 2,048 to 1,024, which halves a backlog's memory.
+
 The same finding limits what "not backlogged" means for acceptance. The real protection is that five neighbors hold the
 message, plus the leaves' bound on the backlog.
 

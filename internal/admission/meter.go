@@ -44,6 +44,9 @@ type Meter struct {
 	probabilities []float64
 	samples       []sample
 	rate          float64
+	// holdCount is the updates for which the probability stays at its floor, until
+	// the rate shows what the floor admits.
+	holdCount int
 }
 
 type sample struct {
@@ -90,7 +93,12 @@ func (meter *Meter) Update(now clock.Local, broadcastCount uint64, isCongested b
 
 	// The floor stays within capacity even if every node has a broadcast waiting.
 	probability := min(meter.capacity/meter.treesPerSecond, 1)
-	if meter.rate <= overloadFactor*meter.capacity && (!isCongested || meter.rate < meter.capacity/2) {
+	switch {
+	case meter.rate > overloadFactor*meter.capacity || isCongested && meter.rate >= meter.capacity/2:
+		meter.holdCount = len(meter.probabilities)
+	case meter.holdCount > 0:
+		meter.holdCount--
+	default:
 		// The observed rate resulted from an earlier probability, not the present one.
 		supported := slices.Min(meter.probabilities) * min(meter.capacity/meter.rate, growthPerLag)
 		probability = max(probability, min(supported, meter.GetProbability()*growthPerUpdate, 1))

@@ -9,7 +9,7 @@ import (
 // Protocol constants. A neighbor that exceeds them is disconnected.
 const (
 	// streamWindow is how far a stream may run ahead of the receiver's Settled.
-	streamWindow = 2048
+	streamWindow = 1024
 	// maxFrameAnnouncedCount is the positions that one frame announces over all
 	// streams. Each may need a run of its own, and each stream one more to skip.
 	maxFrameAnnouncedCount = wire.MaxAnnouncedCount - 2*int(wire.StreamCount)
