@@ -12,18 +12,33 @@ func (g *generator) writeFaults() {
 			scenario.FaultStaleRoster)
 		g.writeFault(kind)
 	}
+	if g.sampleChance(0.1) {
+		g.writeUnsyncedPowerLoss()
+	}
 	// The simulator's retention runs on true time, which network time must stay near.
 	if g.wrongClockShare == 0 && !g.hasRetention && g.sampleChance(0.1) {
 		g.writeNetworkTimeStep()
 	}
 }
 
+// writeUnsyncedPowerLoss stops the syncs of all disks, or of all but one, and then
+// restarts the network. Senders lose their disks on acceptance, so a broadcast
+// survives only if other nodes had synced it.
+func (g *generator) writeUnsyncedPowerLoss() {
+	at, duration := g.sampleUniform(0, 0.7*g.duration), g.sampleUniform(10, 25)
+	g.writeFaultHeader(scenario.FaultFullDisk, at, duration+1)
+	g.writeKey("share", choose(g, 1, 1-1/float64(g.peerCount)))
+	g.writeFaultHeader(scenario.FaultKillSender, max(at-5, 0), duration)
+	g.writeKey("until_s", at+duration)
+	g.writeKey("share", 1)
+	g.writeKey("disk", string(scenario.DiskEmpty))
+	g.writeFaultHeader(scenario.FaultRestartAll, at+duration, 2)
+}
+
 // writeNetworkTimeStep steps all clocks for good and restarts the network, so that
 // the stored times of every log are far ahead or behind.
 func (g *generator) writeNetworkTimeStep() {
-	g.writeHeader("[[fault]]")
-	g.writeKey("kind", string(scenario.FaultClockStep))
-	g.writeKey("at_s", 0)
+	g.writeFaultHeader(scenario.FaultClockStep, 0, 0)
 	g.writeKey("share", 1)
 	g.writeKey("step_s", choose(g, -1, 1)*choose(g, 20, 120, 3600))
 	g.writeFault(scenario.FaultRestartAll)
@@ -45,10 +60,7 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 		}
 		g.wrongClockShare += share
 	}
-	g.writeHeader("[[fault]]")
-	g.writeKey("kind", string(kind))
-	g.writeKey("at_s", at)
-	g.writeKey("duration_s", duration)
+	g.writeFaultHeader(kind, at, duration)
 	switch kind {
 	case scenario.FaultCrash:
 		g.writeKey("share", share)
@@ -73,6 +85,13 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 		g.writeKey("direction", string(choose(g,
 			scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionInbound, scenario.DirectionOutbound)))
 	}
+}
+
+func (g *generator) writeFaultHeader(kind scenario.FaultKind, at, duration float64) {
+	g.writeHeader("[[fault]]")
+	g.writeKey("kind", string(kind))
+	g.writeKey("at_s", at)
+	g.writeKey("duration_s", duration)
 }
 
 func (g *generator) writeDisk() {
