@@ -30,7 +30,9 @@ type disk struct {
 	// rosters are the peer's newest, in ascending order of serial.
 	rosters []*roster.Roster
 	isFull  bool
-	backup  backup
+	// isErased: a sender was killed with an empty disk, whichever fault starts it next.
+	isErased bool
+	backup   backup
 }
 
 // backup is a copy of a disk's durable state. Its log is nil if the disk was empty.

@@ -24,6 +24,7 @@ func (peer *peer) handleHostTimer(timer *event) {
 	case eventSubmit:
 		peer.submitPlanned(int(timer.number))
 	case eventKill:
+		peer.disk.isErased = peer.disk.isErased || plan.Submissions[timer.number].Kill.Disk == scenario.DiskEmpty
 		peer.crash(true)
 		if delay := plan.Submissions[timer.number].Kill.RestartAfter; delay > 0 {
 			peer.setTimer(peer.now+delay, event{kind: eventRestart, number: timer.number})
@@ -81,6 +82,9 @@ func (peer *peer) start(state scenario.Disk) {
 		return
 	}
 	simulation := peer.simulation
+	if peer.disk.isErased {
+		state, peer.disk.isErased = scenario.DiskEmpty, false
+	}
 	peer.recoverDisk(state)
 	peer.startCount++
 	peer.isHostUp, peer.runningSince, peer.localEpoch = true, peer.now, clock.Local(epoch).Add(peer.clockOffset)
