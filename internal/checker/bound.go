@@ -71,7 +71,7 @@ func (checker *Checker) isErased(number int) bool {
 				hasMissedRestore = hasMissedRestore || !checker.hasHolder(number, interval{resetAt, resetAt + DeliveryDeadline})
 			}
 		}
-		if hasLost || !recorder.isHonest {
+		if hasLost && !recorder.hasLogged(number) || !recorder.isHonest {
 			tally.Add(peer, 1)
 		}
 	}
