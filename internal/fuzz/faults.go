@@ -26,9 +26,13 @@ func (g *generator) writeFaults() {
 // survives only if other nodes had synced it.
 func (g *generator) writeUnsyncedPowerLoss() {
 	at, duration := g.sampleUniform(0, 0.7*g.duration), g.sampleUniform(10, 25)
+	share, killAt := 1-1/float64(g.peerCount), at
+	if g.sampleChance(0.3) {
+		share, killAt = 1, max(at-5, 0) // later submissions are refused
+	}
 	g.writeFaultHeader(scenario.FaultFullDisk, at, duration+1)
-	g.writeKey("share", choose(g, 1, 1-1/float64(g.peerCount)))
-	g.writeFaultHeader(scenario.FaultKillSender, max(at-5, 0), duration)
+	g.writeKey("share", share)
+	g.writeFaultHeader(scenario.FaultKillSender, killAt, duration)
 	g.writeKey("until_s", at+duration)
 	g.writeKey("share", 1)
 	g.writeKey("disk", string(scenario.DiskEmpty))
