@@ -11,7 +11,7 @@ import (
 )
 
 // quickSeedCount schedules take about 15 s on two cores.
-const quickSeedCount = 12
+const quickSeedCount = 60
 
 func TestFirstSeedsKeepThePromises(t *testing.T) {
 	var runCount, acceptedCount int
