@@ -1,10 +1,12 @@
 package api
 
 import (
-	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"slices"
 	"strconv"
+
+	"github.com/segmentio/asm/base64"
 
 	"treecast/client"
 	"treecast/internal/store"
@@ -36,8 +38,16 @@ func appendEntry(buffer []byte, entry store.Entry) []byte {
 	buffer = hex.AppendEncode(append(buffer, `","id":"`...), id[:])
 	buffer = hex.AppendEncode(append(buffer, `","tag":"`...), tag[:])
 	buffer = strconv.AppendUint(append(buffer, `","sequence":`...), uint64(entry.Message.Sequence()), 10)
-	buffer = base64.StdEncoding.AppendEncode(append(buffer, `,"payload":"`...), entry.Message.Payload())
+	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.Message.Payload())
 	return append(buffer, `"}`...)
+}
+
+// appendBase64 uses vector instructions, which encoding/base64 lacks.
+func appendBase64(buffer, data []byte) []byte {
+	size := base64.StdEncoding.EncodedLen(len(data))
+	buffer = slices.Grow(buffer, size)
+	base64.StdEncoding.Encode(buffer[len(buffer):][:size], data)
+	return buffer[:len(buffer)+size]
 }
 
 func convertGap(cursor string, gap *store.Gap) client.Entry {
