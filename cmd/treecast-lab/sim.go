@@ -18,9 +18,10 @@ import (
 const (
 	// gcPercent trades memory for fewer collections, up to the soft memory limit.
 	gcPercent = 200
-	// That limit is memoryPerPeer for each peer, and at least minMemoryLimit.
-	memoryPerPeer  = 900 << 10
-	minMemoryLimit = 16 << 30
+	// That limit grows with the peers and their logs, and is at least minMemoryLimit.
+	memoryPerPeer     = 750 << 10
+	memoryPerDelivery = 32
+	minMemoryLimit    = 16 << 30
 )
 
 // simCommand simulates a scenario.
@@ -82,7 +83,7 @@ func (command *simCommand) simulate(ctx context.Context, plan *scenario.Plan) (*
 	if err != nil {
 		return nil, nil, err
 	}
-	configureHeap(int64(plan.PeerCount) * memoryPerPeer)
+	configureHeap(int64(plan.PeerCount) * int64(memoryPerPeer+memoryPerDelivery*len(plan.Submissions)))
 	return experiment.Simulate(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr, WrapCore: wrapCore})
 }
 
