@@ -67,7 +67,7 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	gossip.Counters.Increment(counter.LinkOpened)
 	gossip.getFrame(added).Hello = &wire.Hello{
 		Salt:          gossip.Log.Salt(),
-		CompleteUntil: max(gossip.Log.Progress().CompleteUntil.Add(-historyMargin), 0),
+		CompleteUntil: max(gossip.getCompleteUntil().Add(-historyMargin), 0),
 	}
 }
 

@@ -29,6 +29,8 @@ type progress struct {
 	gapCheckUntil clock.Local
 	// catchingUpAt is the last time at which the node was catching up. No gap ends later.
 	catchingUpAt clock.Network
+	// hasTimeSteppedBack: the stored CompleteUntil is in the future.
+	hasTimeSteppedBack bool
 }
 
 // checkpoint is what a quorum of neighbors vouched for at one time. It counts once
@@ -52,8 +54,19 @@ func (gossip *Gossip) IsCongested() bool { return gossip.progress.lag > congesti
 // IsStalled reports whether too few neighbors announce or acknowledge.
 func (gossip *Gossip) IsStalled() bool { return gossip.progress.isStalled }
 
+// getCompleteUntil returns the time from which a new link must announce history.
+// After network time has stepped back, the stored value would skip what a neighbor
+// with a new log has logged since, so only this process's own evidence counts.
+func (gossip *Gossip) getCompleteUntil() clock.Network {
+	if gossip.progress.hasTimeSteppedBack {
+		return gossip.progress.completeUntil
+	}
+	return gossip.Log.Progress().CompleteUntil
+}
+
 func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p, quorum := &gossip.progress, gossip.dialer.getQuorum()
+	p.hasTimeSteppedBack = gossip.Log.Progress().CompleteUntil > now.Network
 	isAwaitingWitnesses := gossip.checkTimeGap(now, max(quorum-1, 1))
 	// A link that still supplies history proves that the log is incomplete,
 	// whatever a quorum claims.
