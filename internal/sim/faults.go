@@ -112,6 +112,9 @@ func (peer *peer) start(state scenario.Disk) {
 	peer.setTimer(peer.now+time.Duration(peer.sampleUniform()*float64(syncInterval)), event{kind: eventSyncBegin})
 	peer.applyActions()
 	peer.reconnectApplication(state.LosesData())
+	if state.LosesData() {
+		peer.restoreIssuedRosters()
+	}
 }
 
 // unlimitedUploadMbitPerSecond is what a node with an unlimited uplink is configured with.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,6 +89,9 @@ func (peer *peer) installRoster(next *roster.Roster) error {
 
 // receiveIssuedRoster is the operator replacing the peer's roster_file.
 func (peer *peer) receiveIssuedRoster(eventNumber int32) {
+	if !slices.Contains(peer.issuedRosterEvents, eventNumber) {
+		peer.issuedRosterEvents = append(peer.issuedRosterEvents, eventNumber)
+	}
 	if peer.isRunning() {
 		err := peer.installRoster(peer.simulation.rosters.byEvent[eventNumber])
 		if peer.applyActions(); !errors.Is(err, roster.ErrUpdatePending) {
@@ -95,6 +99,14 @@ func (peer *peer) receiveIssuedRoster(eventNumber int32) {
 		}
 	}
 	peer.setTimer(peer.now+rosterPollInterval, event{kind: eventPlanned, number: eventNumber})
+}
+
+// restoreIssuedRosters passes on again what the operator gave the peer: roster_file
+// is configuration, and outlives a loss of the data directory.
+func (peer *peer) restoreIssuedRosters() {
+	for _, eventNumber := range peer.issuedRosterEvents {
+		peer.setTimer(peer.now, event{kind: eventPlanned, number: eventNumber})
+	}
 }
 
 // withholdRoster removes the chunk from a frame for a peer under a stale_roster fault.
