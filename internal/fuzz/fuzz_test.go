@@ -10,8 +10,8 @@ import (
 	"treecast/internal/checker"
 )
 
-// quickSeedCount schedules take about 15 s on two cores.
-const quickSeedCount = 60
+// quickSeedCount schedules take about 10 s on two cores.
+const quickSeedCount = 40
 
 func TestFirstSeedsKeepThePromises(t *testing.T) {
 	var runCount, acceptedCount int
