@@ -41,6 +41,8 @@ type Inbox struct {
 	orphans       orphanSet
 	channelGaps   map[message.Tag]Gap
 	sweptHour     message.Hour
+	// isTimeDoubtful is the opposite of the last value passed to SetTimeTrusted.
+	isTimeDoubtful bool
 }
 
 // New returns an Inbox that appends to log.
@@ -133,6 +135,20 @@ func (inbox *Inbox) Expire(now clock.Network) {
 			delete(inbox.channelGaps, tag)
 		}
 	}
+	inbox.releaseOrphans(now)
+}
+
+// SetTimeTrusted says whether a majority stands behind network time. A minority's
+// time may be far ahead, and a predecessor skipped as expired would then arrive later.
+func (inbox *Inbox) SetTimeTrusted(now clock.Network, isTrusted bool) {
+	wasDoubtful := inbox.isTimeDoubtful
+	if inbox.isTimeDoubtful = !isTrusted; isTrusted && wasDoubtful {
+		inbox.releaseOrphans(now)
+	}
+}
+
+// releaseOrphans adds again the orphans whose predecessors have expired.
+func (inbox *Inbox) releaseOrphans(now clock.Network) {
 	for _, held := range slices.Clone(inbox.orphans.byAge) {
 		if inbox.HasOrphan(held.key) && inbox.IsExpired(now, held.predecessor.Hour) {
 			inbox.orphans.remove(held)
@@ -156,7 +172,7 @@ func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Mes
 	if _, isLogged := inbox.log.Find(inbox.GetKey(predecessor)); isLogged {
 		return true
 	}
-	if !inbox.IsExpired(now, predecessor.Hour) {
+	if inbox.isTimeDoubtful || !inbox.IsExpired(now, predecessor.Hour) {
 		return false
 	}
 	if predecessor.Hour >= inbox.log.FirstIndexedHour() {

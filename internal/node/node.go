@@ -115,6 +115,7 @@ func (node *Node) Tick(now clock.Local) {
 	instant := node.advanceTime(now)
 	node.activateRoster()
 	isSynchronized, hasMajority := node.clock.IsSynchronized(), node.prober.HasMajority()
+	node.inbox.SetTimeTrusted(instant.Network, isSynchronized && hasMajority)
 	if node.clock.IsSettled() && hasMajority {
 		node.inbox.Expire(instant.Network)
 	}
