@@ -15,6 +15,7 @@ import (
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/scenario/scenariotest"
 )
 
 const (
@@ -24,15 +25,7 @@ const (
 
 func expandPlan(t testing.TB) *scenario.Plan {
 	t.Helper()
-	parsed, err := scenario.Parse([]byte("peers = 8\npeers_per_host = 4\nphase = [{duration_s = 1, burst_share = 0.125}]"), scenario.Overrides{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	plan, err := parsed.Expand()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return plan
+	return scenariotest.ParsePlan(t, "peers = 8\npeers_per_host = 4\nphase = [{duration_s = 1, burst_share = 0.125}]")
 }
 
 // fixture writes a run in which the plan's one submission is accepted at 5 s.

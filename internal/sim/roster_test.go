@@ -13,6 +13,7 @@ import (
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/scenario/scenariotest"
 	"treecast/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func findEventPeers(plan *scenario.Plan, kind scenario.EventKind) []roster.Index
 
 func TestOnlyPeersWithoutTheUpdateStopSending(t *testing.T) {
 	t.Parallel()
-	plan := parsePlan(t, `fault = [{kind = "stale_roster", at_s = 4, duration_s = 8, share = 0.1}]`+smallNetwork)
+	plan := scenariotest.ParsePlan(t, `fault = [{kind = "stale_roster", at_s = 4, duration_s = 8, share = 0.1}]`+smallNetwork)
 	observers, _ := runWithObservers(t, plan, nil)
 	for index, observer := range observers {
 		isChosen := slices.Contains(findEventPeers(plan, scenario.EventStaleRoster), roster.Index(index))
@@ -97,7 +98,7 @@ func TestOnlyPeersWithoutTheUpdateStopSending(t *testing.T) {
 
 func TestUpdatesLoseNoCell(t *testing.T) {
 	t.Parallel()
-	plan := parsePlan(t, `peers = 40
+	plan := scenariotest.ParsePlan(t, `peers = 40
 		cipher_suite = "fast"
 		fault = [{kind = "stale_roster", at_s = 3, share = 0.01}, {kind = "stale_roster", at_s = 8, share = 0.01}]
 		[network]
@@ -145,7 +146,7 @@ func TestUpdateSpreadsPastLyingNeighbors(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			plan := parsePlan(t, `fault = [{kind = "stale_roster", at_s = 6, duration_s = 0.1, share = 0.01}]`+smallNetwork)
+			plan := scenariotest.ParsePlan(t, `fault = [{kind = "stale_roster", at_s = 6, duration_s = 0.1, share = 0.01}]`+smallNetwork)
 			observers, result := runWithObservers(t, plan, test.rewrite)
 			for index, observer := range observers {
 				if observer.serial != 2 || observer.isStale {
@@ -161,7 +162,7 @@ func TestUpdateSpreadsPastLyingNeighbors(t *testing.T) {
 
 func TestRestartedPeersReturnToTheNewestRoster(t *testing.T) {
 	t.Parallel()
-	plan := parsePlan(t, `fault = [
+	plan := scenariotest.ParsePlan(t, `fault = [
 		{kind = "stale_roster", at_s = 3, duration_s = 1, share = 0.01},
 		{kind = "crash", at_s = 1, duration_s = 1, share = 0.1},
 		{kind = "crash", at_s = 7, duration_s = 2, share = 0.1, disk = "empty"}]`+smallNetwork)

@@ -8,21 +8,9 @@ import (
 	"treecast/internal/node"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/scenario/scenariotest"
 	"treecast/internal/wire"
 )
-
-func parsePlan(t *testing.T, document string) *scenario.Plan {
-	t.Helper()
-	parsed, err := scenario.Parse([]byte(document), scenario.Overrides{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	plan, err := parsed.Expand()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return plan
-}
 
 func runPlan(t *testing.T, plan *scenario.Plan, options Options) *Result {
 	t.Helper()
@@ -35,7 +23,7 @@ func runPlan(t *testing.T, plan *scenario.Plan, options Options) *Result {
 
 // newNetworkPlan returns 8 idle peers that are 50 ms apart, with further keys for [network].
 func newNetworkPlan(t *testing.T, networkKeys string) *scenario.Plan {
-	return parsePlan(t, `
+	return scenariotest.ParsePlan(t, `
 		peers = 8
 		cipher_suite = "fast"
 		warm_up_s = 0

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/inbox"
 	"treecast/internal/node"
 	"treecast/internal/scenario"
+	"treecast/internal/scenario/scenariotest"
 )
 
 // smallNetwork is a scenario to which tests append faults.
@@ -66,7 +67,7 @@ func TestResultDependsOnTheSeedAndNotOnWorkers(t *testing.T) {
 		at_s = 4
 		duration_s = 3`
 	run := func(seed uint64, workerCount int) *Result {
-		plan := parsePlan(t, smallNetwork+faults)
+		plan := scenariotest.ParsePlan(t, smallNetwork+faults)
 		plan.Seed = seed
 		result := runPlan(t, plan, Options{WorkerCount: workerCount})
 		result.Report.WallS, result.Report.Seed = 0, 0
@@ -87,7 +88,7 @@ func TestResultDependsOnTheSeedAndNotOnWorkers(t *testing.T) {
 
 func TestRealCipherSuiteKeepsThePromises(t *testing.T) {
 	t.Parallel()
-	report := runPlan(t, parsePlan(t, "peers = 16\nwarm_up_s = 5\n[[phase]]\nduration_s = 4\nrate = 3"), Options{}).Report
+	report := runPlan(t, scenariotest.ParsePlan(t, "peers = 16\nwarm_up_s = 5\n[[phase]]\nduration_s = 4\nrate = 3"), Options{}).Report
 	assertPromisesHold(t, report)
 	if report.SenderCopiesMax == nil || *report.SenderCopiesMax != 3 || report.RelayLoadMaxOverMean == nil || report.IngressRatio == nil {
 		t.Errorf("expected 3 copies per attempt, a relay load and an ingress ratio:\n%s", report.FormatSummary())
@@ -112,7 +113,7 @@ func TestPromisesHoldUnderEachFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			plan := parsePlan(t, fmt.Sprintf("fault = [{at_s = 9, duration_s = 5, %s}]", fault)+smallNetwork)
+			plan := scenariotest.ParsePlan(t, fmt.Sprintf("fault = [{at_s = 9, duration_s = 5, %s}]", fault)+smallNetwork)
 			assertPromisesHold(t, runPlan(t, plan, Options{WorkerCount: 1}).Report)
 		})
 	}
@@ -138,7 +139,7 @@ func TestRestartFindsThePlannedDisk(t *testing.T) {
 	} {
 		t.Run(string(disk), func(t *testing.T) {
 			t.Parallel()
-			plan := parsePlan(t, fmt.Sprintf(`fault = [{kind = "crash", at_s = 14, duration_s = 1, share = 0.01, disk = %q}]`, disk)+smallNetwork)
+			plan := scenariotest.ParsePlan(t, fmt.Sprintf(`fault = [{kind = "crash", at_s = 14, duration_s = 1, share = 0.01, disk = %q}]`, disk)+smallNetwork)
 			var processes []*logObserver
 			runPlan(t, plan, Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
 				if config.Self != plan.Events[0].Peers[0] {
@@ -159,7 +160,7 @@ func TestRestartFindsThePlannedDisk(t *testing.T) {
 
 func TestRetentionShowsAsAGapAfterALongOutage(t *testing.T) {
 	t.Parallel()
-	plan := parsePlan(t, `fault = [{kind = "crash", at_s = 1, duration_s = 45, share = 0.1}]
+	plan := scenariotest.ParsePlan(t, `fault = [{kind = "crash", at_s = 1, duration_s = 45, share = 0.1}]
 		retention = {max_age_s = 20}`+smallNetwork)
 	report := runPlan(t, plan, Options{}).Report
 	assertPromisesHold(t, report)
@@ -185,7 +186,7 @@ func (core *repeatingCore) Tick(now clock.Local) {
 
 func TestReportComesFromTheLog(t *testing.T) {
 	t.Parallel()
-	report := runPlan(t, parsePlan(t, smallNetwork), Options{WrapCore: func(core node.Core, config node.Config) node.Core {
+	report := runPlan(t, scenariotest.ParsePlan(t, smallNetwork), Options{WrapCore: func(core node.Core, config node.Config) node.Core {
 		if config.Self == 3 {
 			return &repeatingCore{Core: core, log: config.Log}
 		}
