@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"treecast/internal/checker"
 	"treecast/internal/clock"
@@ -137,7 +138,7 @@ func (peer *peer) reconnectApplication(hasLostData bool) {
 func (peer *peer) readLog() {
 	log, client := peer.disk.log, &peer.application
 	if client.cursor < log.Start() {
-		peer.recorder.RecordRetentionGap(log.RemovedUntil().Sub(clock.Network(epoch)))
+		peer.recorder.RecordRetentionGap(peer.getLatestTrueTime(log.RemovedUntil()))
 		client.cursor = log.Start()
 	}
 	for ; client.cursor < log.SyncedEnd(); client.cursor++ {
@@ -156,7 +157,13 @@ func (peer *peer) recordGap(gap inbox.Gap) {
 		peer.recorder.RecordChannelGap(gap.Tag, gap.Sequence)
 		return
 	}
-	peer.recorder.RecordTimeGap(gap.From.Sub(clock.Network(epoch)), gap.Until.Sub(clock.Network(epoch)))
+	peer.recorder.RecordTimeGap(gap.From.Sub(clock.Network(epoch)), peer.getLatestTrueTime(gap.Until))
+}
+
+// getLatestTrueTime converts the end of a gap for the checker, which uses true time.
+// Network time is a median of clocks, and so errs by up to their spread.
+func (peer *peer) getLatestTrueTime(until clock.Network) time.Duration {
+	return until.Sub(clock.Network(epoch)) + peer.simulation.plan.Clock.Spread.Duration()
 }
 
 // resolveMessage verifies a payload. With the real cipher suite every peer has
