@@ -89,8 +89,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	// No evidence may ever come for a message that this log cannot serve, or that the
 	// network delivered in a time gap of this log: gossip spreads a message only once.
 	// It gets promptBurstCount more bursts, in case the network lacks it, and then fails.
-	isInTimeGap := outbox.Log.Progress().MissedUntil > pending.submittedAt
-	isUnconfirmable := !pending.isSpread && (isPassed || isRemoved || !isLogged && isInTimeGap)
+	isUnconfirmable := !pending.isSpread && (isPassed || isRemoved || !isLogged && outbox.Log.Progress().MissedUntil > pending.submittedAt)
 	if isUnconfirmable && !pending.wasUnconfirmable {
 		pending.wasUnconfirmable, pending.burstCount = true, 0
 		pending.retryAt = min(pending.retryAt, pending.acceptAt)
@@ -109,7 +108,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	pending.acceptAt = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs))
 	// Neighbors also acknowledge what they have delivered and removed. Nodes that
 	// missed such a message cannot obtain it any more.
-	mayBeUnobtainable := isInTimeGap || now.Local.Sub(pending.retainedAt) > removalMargin
+	mayBeUnobtainable := pending.wasUnconfirmable || now.Local.Sub(pending.retainedAt) > removalMargin
 	switch {
 	case !isReady:
 	case outbox.isExpiring(now.Network, pending.Message), pending.isSpread && mayBeUnobtainable:

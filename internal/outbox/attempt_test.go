@@ -132,6 +132,22 @@ func TestMessageInATimeGapFailsAfterFourMoreBursts(t *testing.T) {
 	}
 }
 
+func TestMessageIsAcceptedOnlyIfItReturnedBeforeATimeGap(t *testing.T) {
+	f := newFixture(t)
+	before, after := f.submit(""), f.submit("")
+	f.runUntil(2 * burstSize)
+	f.receive(before)
+	progress := inbox.Progress{MissedUntil: f.getTime().Network}
+	f.log.SetProgress(progress)
+	f.runUntil(f.round + 1)
+	f.receive(after)
+	progress.SpreadEnd = f.log.End()
+	f.log.SetProgress(progress)
+	f.runUntil(40)
+	f.assertState(before, outbox.StateAccepted)
+	f.assertState(after, outbox.StateFailed)
+}
+
 func TestFailedMessageIsResentOnlyForABlockedSuccessor(t *testing.T) {
 	f := newFixture(t)
 	failed := f.failInTimeGap("a")

@@ -61,7 +61,8 @@ type entry struct {
 	retainedAt clock.Local
 	// submittedAt is the start of the message's hour after a restart.
 	submittedAt clock.Network
-	// wasUnconfirmable: burstCount has been reset for the last bursts.
+	// wasUnconfirmable: the message was once in a time gap or unservable, and
+	// burstCount has been reset for its last bursts.
 	wasUnconfirmable bool
 	// forgetAt is when a final entry is erased.
 	forgetAt clock.Local
