@@ -9,9 +9,10 @@ import (
 
 // nodeTimerSlack is how late the kernel may fire a node's timers. After each file
 // or HTTP system call, the Go runtime's monitor thread polls at intervals of 20 µs,
-// which takes a tenth of a node's CPU time under the default slack of 50 µs. The
-// protocol's shortest timer is 10 ms.
-const nodeTimerSlack = time.Millisecond
+// which takes a sixth of a node's CPU time under the default slack of 50 µs. The
+// price is that a blocking call can hold up the node for twice the slack. The
+// protocol's shortest timer is 10 ms, and its default guard time is 150 ms.
+const nodeTimerSlack = 4 * time.Millisecond
 
 // init runs on the main thread, so the parent-death signal survives an exec.
 func init() {
