@@ -14,6 +14,8 @@ type dialer struct {
 	target    int
 	dials     []dial // in progress, or too recent to repeat
 	rotatedAt clock.Local
+	// spareDialAt and spareCloseAt are the earliest times to dial and to close a spare link.
+	spareDialAt, spareCloseAt clock.Local
 }
 
 type dial struct {
@@ -21,6 +23,7 @@ type dial struct {
 	startedAt    clock.Local
 	isInProgress bool
 	hadMajority  bool
+	isSpare      bool
 }
 
 func newDialer(config Config, now clock.Local) dialer {
@@ -37,14 +40,33 @@ func getOutboundTarget(members *roster.Roster, self roster.Index) int {
 // half of the target.
 func (d *dialer) getQuorum() int { return d.target/2 + 1 }
 
-// finishDial ends a dial and reports whether it began with a majority.
-func (d *dialer) finishDial(peer roster.Index) bool {
+// finishDial ends a dial and returns it, or the zero value if there is none.
+func (d *dialer) finishDial(peer roster.Index) dial {
 	index := slices.IndexFunc(d.dials, func(started dial) bool { return started.peer == peer })
 	if index < 0 {
-		return false
+		return dial{}
 	}
 	d.dials[index].isInProgress = false
-	return d.dials[index].hadMajority
+	return d.dials[index]
+}
+
+func (d *dialer) hasDialed(peer roster.Index) bool {
+	return slices.ContainsFunc(d.dials, func(started dial) bool { return started.peer == peer })
+}
+
+func (d *dialer) countDialsInProgress(isSpare bool) (count int) {
+	for _, started := range d.dials {
+		if started.isInProgress && started.isSpare == isSpare {
+			count++
+		}
+	}
+	return count
+}
+
+func (gossip *Gossip) startDial(started dial) {
+	started.isInProgress = true
+	gossip.dialer.dials = append(gossip.dialer.dials, started)
+	gossip.Output.Dials = append(gossip.Output.Dials, started.peer)
 }
 
 // HandleDialFailure ends a dial that gave no link.
@@ -61,25 +83,22 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 	d.dials = slices.DeleteFunc(d.dials, func(started dial) bool {
 		return !started.isInProgress && now.Sub(started.startedAt) >= redialDelay
 	})
-	outboundCount, _ := gossip.CountLinks()
-	missingCount := d.target - outboundCount
-	for _, started := range d.dials {
-		if started.isInProgress {
-			missingCount--
-		}
-	}
+	gossip.adjustSpareLinks(now)
+	missingCount := d.target - gossip.countRegularLinks() - d.countDialsInProgress(false)
 	if missingCount <= 0 {
 		return
 	}
 	candidates := listCandidates(gossip.Roster, gossip.Self)
 	gossip.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	for _, peer := range candidates {
-		if missingCount == 0 || slices.ContainsFunc(d.dials, func(started dial) bool { return started.peer == peer }) ||
-			slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isOutbound && l.peer == peer }) {
+		if missingCount == 0 || d.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isRegular() && l.peer == peer }) {
 			continue
 		}
-		d.dials = append(d.dials, dial{peer, now, true, environment.HasMajority})
-		gossip.Output.Dials = append(gossip.Output.Dials, peer)
+		// Skipping the peers of spare links would bias the sample toward those that withhold.
+		if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && l.peer == peer }); index >= 0 {
+			gossip.closeLink(gossip.links[index], counter.LinkReplaced)
+		}
+		gossip.startDial(dial{peer: peer, startedAt: now, hadMajority: environment.HasMajority})
 		missingCount--
 	}
 }
@@ -89,10 +108,10 @@ func (gossip *Gossip) rotateLink(now clock.Local) {
 	if gossip.progress.isStalled {
 		interval = stalledRotationInterval
 	}
-	if outboundCount, _ := gossip.CountLinks(); now.Sub(d.rotatedAt) < interval || outboundCount < d.target {
+	if now.Sub(d.rotatedAt) < interval || gossip.countRegularLinks() < d.target {
 		return
 	}
-	oldest := gossip.links[slices.IndexFunc(gossip.links, func(l *link) bool { return l.isOutbound })]
+	oldest := gossip.links[slices.IndexFunc(gossip.links, (*link).isRegular)]
 	if now.Sub(oldest.openedAt) > stallTimeout {
 		d.rotatedAt = now
 		gossip.closeLink(oldest, counter.LinkReplaced)

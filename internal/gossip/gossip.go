@@ -191,7 +191,7 @@ func (gossip *Gossip) GetLiveCount() uint64 { return gossip.liveCount }
 func (gossip *Gossip) GetHopSuccess(own uint8) uint8 {
 	values := append(make([]uint8, 0, 1+outboundLinkTarget), own)
 	for _, neighbor := range gossip.links {
-		if neighbor.isOutbound {
+		if neighbor.isRegular() {
 			values = append(values, neighbor.hopSuccess)
 		}
 	}

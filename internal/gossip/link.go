@@ -18,6 +18,8 @@ type link struct {
 	// isUniform: this node dialed the link and has had a majority ever since, so
 	// the peer is a uniform sample of the relays. Only such links are evidence.
 	isUniform bool
+	// isSpare: this node dialed the link because it was backlogged. It is never uniform.
+	isSpare bool
 	// isGuest: this node is not among the candidates of the peer that dialed it.
 	isGuest     bool
 	isSuspected bool
@@ -52,7 +54,8 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	added := &link{id: id, peer: peer, isOutbound: isOutbound, openedAt: now, heardAt: now}
 	added.puller.window = initialInboundWindow
 	if isOutbound {
-		added.isUniform = gossip.dialer.finishDial(peer) && gossip.environment.HasMajority
+		finished := gossip.dialer.finishDial(peer)
+		added.isUniform, added.isSpare = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare
 		added.puller.window = initialOutboundWindow
 	} else {
 		added.isGuest = !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)
@@ -142,7 +145,7 @@ func (gossip *Gossip) auditLinks(now clock.Instant) {
 		case neighbor.isUnresponsive(now.Local) || neighbor.isOutbound && gossip.isWithholding(now.Local, neighbor):
 			gossip.closeLink(neighbor, counter.LinkClosedUnresponsive)
 		case !gossip.environment.IsClockSynchronized,
-			neighbor.isOutbound && !neighbor.isUniform && gossip.environment.HasMajority:
+			neighbor.isRegular() && !neighbor.isUniform && gossip.environment.HasMajority:
 			// After a partition, this is what joins the two overlays again.
 			gossip.closeLink(neighbor, counter.LinkReplaced)
 		}

@@ -56,7 +56,7 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 	started := &repair{key: key, deadline: now.Add(repairTimeout)}
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
-		if (neighbor.isOutbound || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
+		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
 			frame := gossip.getFrame(neighbor)
 			frame.Queries = append(frame.Queries, predecessor, successor)
 			neighbor.queries = append(neighbor.queries, query{started, false}, query{started, true})
@@ -93,11 +93,11 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		answered.unansweredCount--
 		switch {
 		case neighbor.queries[index].isSuccessor:
-			if neighbor.isOutbound && answer.Presence != wire.PresenceUnknown {
+			if neighbor.isRegular() && answer.Presence != wire.PresenceUnknown {
 				answered.deliveredCount++
 			}
 		case answer.Presence != wire.PresenceLogged:
-			if neighbor.isOutbound {
+			if neighbor.isRegular() {
 				answered.lackingCount++
 			}
 		case !gossip.hasMessage(answered.key) && len(queue.getOffers()) < streamWindow:
