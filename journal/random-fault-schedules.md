@@ -20,6 +20,7 @@ only reverting each fix showed; three got another seed or duration, and the four
 | `short-time-gap-reported-first` | My first version of that wait ended at the first gap, which can be too short | Always wait the 10 s |
 | `network-time-steps-back` | Silent skip. New entries were dated before a returning node's complete moment | No entry is dated before the log's own complete moment |
 | `network-time-steps-back-with-new-logs` | The same, where the neighbors had empty disks | A complete moment in the future is not used |
+| `liars-claim-a-time-gap` | About 30% liars caused a false time gap, and so failed broadcasts. 40% of a sample of 64 probes was within their reach | Most of the probed relays must agree |
 | `minority-time-a-day-ahead` | Reordering. A small partition adopted a wrong time and skipped a predecessor as expired | Only a node with a majority skips on expiry |
 
 The schedules also found that a message that retention had removed before it spread was accepted. A unit test found and
@@ -64,9 +65,8 @@ Seeds are those of `treecast-lab fuzz --print`.
 |---|---|---|
 | 8633 | Accepted, and never at 3 of 10 peers | Every running disk was rolled back while the sender was down. It then accepted on its stored `SpreadEnd`. Beyond the bound, but a false acceptance |
 | 765 | Five messages skipped silently at one node | It was paused while all other disks were erased and network time stepped back an hour. It resumed on the old time, so its complete moment did not look like the future |
-| 168, 8272, 10396, 10517 | Delivered or deliverable broadcasts reported as failed | A third of the peers lie and cause a false time gap. Accepting instead brings back `retry-returns-after-retention` |
 | 8209 | A needless time gap | With 88% of the peers down, the node adopted a time that was a day ahead |
-| 8273, 10963 | Pending after 20 minutes | Not diagnosed. Both have one attempt per burst, against `flood` and `drop` |
+| 8273, 10963 | Pending after 20 minutes | Both have one attempt per burst, against `flood` and `drop`, and reach the longest retry delay. With a longer drain they are accepted, after 84 and 29 minutes |
 | Three of earlier generators | `neighbors_unresponsive` for ever | A forger's channel that a minority delivered, and whose start retention removed before the heal. Acknowledging undeliverable entries would allow false acceptance, and skipping them would let liars cause loss |
 | 6947 | One silent miss | 7 of 10 peers lost their disks in turn, which left no quorum to vouch for a skip |
 
@@ -74,7 +74,8 @@ Seeds are those of `treecast-lab fuzz --print`.
 
 | Command, on 5 cores | Code | Passed |
 |---|---|---|
-| `treecast-lab fuzz --first-seed 1 --count 2200` | Final, in 185 s | 2,198 |
+| `treecast-lab fuzz --first-seed 1 --count 1200` | After the fix for false gaps | 1,199 |
+| `treecast-lab fuzz --first-seed 1 --count 2200` | Before it, in 185 s | 2,198 |
 | `treecast-lab fuzz --first-seed 8001 --count 3500` | Before the last change to the outbox | 3,493 |
 | The first 2,200 seeds of the first generator | Before any fix | 2,159 |
 

@@ -89,7 +89,7 @@ func (prober *Prober) GetProvenAt() clock.Local { return prober.majority.proven.
 // GetReachableShare returns the smoothed share of probes that were answered.
 func (prober *Prober) GetReachableShare() float64 { return prober.reachableShare }
 
-// IsMissedWidely reports whether over 40% of the relays that answered last lack
+// IsMissedWidely reports whether most of the relays that answered last lack
 // messages from after t. That is more than the liars can claim by themselves.
 func (prober *Prober) IsMissedWidely(t clock.Network) bool {
 	missingCount := 0
@@ -98,7 +98,7 @@ func (prober *Prober) IsMissedWidely(t clock.Network) bool {
 			missingCount++
 		}
 	}
-	return 5*missingCount > 2*len(prober.missedUntil)
+	return 2*missingCount > len(prober.missedUntil)
 }
 
 // NextTick returns when Tick is next due.

@@ -16,11 +16,17 @@ const (
 )
 
 // FindFreeAddresses returns count distinct loopback addresses that are free for
-// both TCP and UDP.
+// both TCP and UDP. Each port is even, and the test holds the next UDP port until it
+// ends. That keeps away other tests and devnets, which mark their ports the same way.
 func FindFreeAddresses(t testing.TB, count int) (addresses []netip.AddrPort) {
 	t.Helper()
-	for _, offset := range rand.Perm(portCount) {
-		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(firstPort+offset))
+	for _, offset := range rand.Perm(portCount / 2) {
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(firstPort+2*offset))
+		marker, err := net.ListenPacket("udp", netip.AddrPortFrom(address.Addr(), address.Port()+1).String())
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { _ = marker.Close() })
 		if isFree(address) {
 			addresses = append(addresses, address)
 		}
