@@ -34,6 +34,11 @@ const (
 	// priorityRoundCount is how long a message keeps its priority at the leaves, so
 	// that the attempts of one burst mostly share their fate.
 	priorityRoundCount = 16
+	// priorityCount is the 16-bit words of an ID, which serve as its priority in turn.
+	priorityCount = len(message.ID{}) / 2
+	// Leaves are shedding if 9 in 10 of at least minSignatureCount broadcasts are in
+	// the better half of one priority. Chance does that with probability 1e-10.
+	minSignatureCount = 64
 )
 
 // Meter derives the admission probability from the observed broadcast rate.
@@ -47,6 +52,10 @@ type Meter struct {
 	// holdCount is the updates for which the probability stays at its floor, until
 	// the rate shows what the floor admits.
 	holdCount int
+	// The broadcasts since the last update, and how many were in the better half of
+	// each priority.
+	recentCount   int
+	favoredCounts [priorityCount]int
 }
 
 type sample struct {
@@ -79,11 +88,22 @@ func (meter *Meter) GetProbability() float64 { return meter.probabilities[len(me
 // GetRate returns the network's recent broadcasts per second.
 func (meter *Meter) GetRate() float64 { return meter.rate }
 
+// RecordBroadcast takes the ID of each new live broadcast.
+func (meter *Meter) RecordBroadcast(id message.ID) {
+	meter.recentCount++
+	for index := range meter.favoredCounts {
+		meter.favoredCounts[index] += 1 - int(id[2*index]>>7)
+	}
+}
+
 // Update takes the running count of live broadcasts. Call it at least once a second.
 func (meter *Meter) Update(now clock.Local, broadcastCount uint64, isCongested bool) {
 	if count := len(meter.samples); count > 0 && now.Sub(meter.samples[count-1].takenAt) < updateInterval {
 		return
 	}
+	// Shedding keeps the rate moderate, so only its selection shows it to every node.
+	isShedding := meter.recentCount >= minSignatureCount && 10*slices.Max(meter.favoredCounts[:]) >= 9*meter.recentCount
+	meter.recentCount, meter.favoredCounts = 0, [priorityCount]int{}
 	meter.samples = append(meter.samples, sample{now, broadcastCount})
 	if len(meter.samples) <= rateSampleCount {
 		return
@@ -94,7 +114,7 @@ func (meter *Meter) Update(now clock.Local, broadcastCount uint64, isCongested b
 	// The floor stays within capacity even if every node has a broadcast waiting.
 	probability := min(meter.capacity/meter.treesPerSecond, 1)
 	switch {
-	case meter.rate > overloadFactor*meter.capacity || isCongested && meter.rate >= meter.capacity/2:
+	case isShedding || meter.rate > overloadFactor*meter.capacity || isCongested && meter.rate >= meter.capacity/2:
 		meter.holdCount = len(meter.probabilities)
 	case meter.holdCount > 0:
 		meter.holdCount--
@@ -119,7 +139,7 @@ func (meter *Meter) SelectReleases(round uint64, messages []*message.Message, ce
 	}
 	return slices.DeleteFunc(messages, func(candidate *message.Message) bool {
 		id := candidate.ID()
-		priority := binary.BigEndian.Uint16(id[2*(round/priorityRoundCount%uint64(len(id)/2)):])
+		priority := binary.BigEndian.Uint16(id[2*(round/priorityRoundCount%uint64(priorityCount)):])
 		return float64(priority)/(1<<16) >= limit/attemptRate
 	})
 }

@@ -110,3 +110,21 @@ func TestLeavesShedOnlyAFlashCrowdAndAgreeOnWhat(t *testing.T) {
 		t.Error("the same messages are shed for ever")
 	}
 }
+
+func TestEveryNodeSeesThatLeavesAreShedding(t *testing.T) {
+	var messages []*message.Message
+	for index := range 1000 {
+		messages = append(messages, messagetest.NewChannel(keys.NetworkID{}, strconv.Itoa(index)).Sign(1, "tip"))
+	}
+	selected := newNetwork(t).SelectReleases(100, slices.Clone(messages), len(messages), 10)
+	for name, arrived := range map[string][]*message.Message{"selected": selected, "unselected": messages[:len(selected)]} {
+		n := newNetwork(t)
+		n.offer(1, 10)
+		for _, received := range arrived {
+			n.RecordBroadcast(received.ID())
+		}
+		if n.offer(1, 1); n.GetProbability() < 1 != (name == "selected") {
+			t.Errorf("after %d %s messages the probability is %v", len(arrived), name, n.GetProbability())
+		}
+	}
+}

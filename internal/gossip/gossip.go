@@ -38,6 +38,8 @@ type Config struct {
 	Counters     *counter.Set
 	// IsMissedWidely reports whether many relays lack messages from after a time.
 	IsMissedWidely func(clock.Network) bool
+	// RecordLiveMessage is called for each message that GetLiveCount counts.
+	RecordLiveMessage func(message.ID)
 }
 
 // Environment is what the rest of the node has observed.

@@ -86,6 +86,7 @@ func (n *network) start(index roster.Index) {
 		Roster: n.members, Self: index, Inbox: inbox.New(started.log, n.members.Parameters, counters), Log: started.log,
 		Availability: availability.NewTracker(availability.Config{Roster: n.members, Self: index, Output: output}, random, n.now.Local),
 		Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: counters,
+		RecordLiveMessage: func(message.ID) {},
 		IsMissedWidely: func(t clock.Network) bool {
 			return slices.ContainsFunc(n.peers, func(other *peer) bool { return other.Gossip != nil && other.GetMissedUntil() > t })
 		},

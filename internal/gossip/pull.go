@@ -168,6 +168,7 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 		gossip.markActive(now.Local)
 		if isLive {
 			gossip.liveCount++
+			gossip.RecordLiveMessage(received.ID())
 		}
 	}
 	key := gossip.Inbox.GetKey(received.Fingerprint())

@@ -96,8 +96,8 @@ func New(config Config, now clock.Local) *Node {
 	}, rand.New(newGenerator()), now)
 	node.gossip = gossip.New(gossip.Config{
 		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Log: config.Log, Random: rand.New(newGenerator()),
-		IsMissedWidely: node.prober.IsMissedWidely,
-		Availability:   node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
+		IsMissedWidely: node.prober.IsMissedWidely, RecordLiveMessage: node.meter.RecordBroadcast,
+		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
 	}, now)
 	node.rosters = node.gossip.Rosters
 	node.outbox = outbox.New(outbox.Config{Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator()},
