@@ -35,6 +35,12 @@ That was not enough. Once the first wave had drained, the rate was low because n
 yet, and the probability tripled on no evidence: 3% of 32,000 waiting broadcasts a second is twice the capacity again. It
 now stays at the floor for one feedback lag. The stream window went from 2,048 to 1,024, which halves a backlog's memory.
 
+That still left a second wave at 50,000 peers, which saturated the uplinks from 21 s until I stopped the run at 33 s. The
+better the leaves shed, the shorter the first wave, and many nodes then reached neither trigger and retried at full
+probability. But shedding has a signature that does not saturate: all released IDs have a low priority. A node that sees 9
+in 10 of a second's broadcasts in the better half of one priority now drops to the floor. With that, the run has no second
+wave, and takes 5 minutes of wall time, where the previous one had passed 8.
+
 The same finding limits what "not backlogged" means for acceptance. The real protection is that five neighbors hold the
 message, plus the leaves' bound on the backlog.
 
