@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"treecast/client"
@@ -39,7 +40,8 @@ func printStatus(status client.Status) {
 	health := "not ready, and refuses broadcasts as busy"
 	if status.IsReady {
 		health = "ready"
-	} else if status.IsCatchingUp {
+	} else if slices.ContainsFunc(status.Warnings, func(warning client.Warning) bool { return warning.Code == "catching_up" }) {
+		// A node without a majority is behind as well, but that is not its obstacle.
 		health = "catching up, and refuses broadcasts as busy until it has"
 	}
 	role := "a member that does not relay"
