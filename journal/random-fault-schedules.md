@@ -68,14 +68,15 @@ Seeds are those of `treecast-lab fuzz --print`.
 | 8209 | A needless time gap | With 88% of the peers down, the node adopted a time that was a day ahead |
 | 8273, 10963 | Pending after 20 minutes | Both have one attempt per burst, against `flood` and `drop`, and reach the longest retry delay. With a longer drain they are accepted, after 84 and 29 minutes |
 | Three of earlier generators | `neighbors_unresponsive` for ever | A forger's channel that a minority delivered, and whose start retention removed before the heal. Acknowledging undeliverable entries would allow false acceptance, and skipping them would let liars cause loss |
+| 2462 | `neighbors_unresponsive` at 2 nodes after the faults | Not diagnosed |
 | 6947 | One silent miss | 7 of 10 peers lost their disks in turn, which left no quorum to vouch for a skip |
 
 ## Counts
 
 | Command, on 5 cores | Code | Passed |
 |---|---|---|
-| `treecast-lab fuzz --first-seed 1 --count 1200` | After the fix for false gaps | 1,199 |
-| `treecast-lab fuzz --first-seed 1 --count 2200` | Before it, in 185 s | 2,198 |
+| `treecast-lab fuzz --first-seed 1 --count 3000` | Commit fb8c1f8; seeds 765 and 2462 fail | 2,998 |
+| `treecast-lab fuzz --first-seed 1 --count 2200` | Before the fix for false gaps, in 185 s | 2,198 |
 | `treecast-lab fuzz --first-seed 8001 --count 3500` | Before the last change to the outbox | 3,493 |
 | The first 2,200 seeds of the first generator | Before any fix | 2,159 |
 
