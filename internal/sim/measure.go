@@ -102,9 +102,6 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 	if simulation.options.WrapCore == nil && plan.Adversary.Share > 0 {
 		measurements.NotApplied = append(measurements.NotApplied, "adversary.behavior")
 	}
-	if amend := simulation.options.AmendMeasurements; amend != nil {
-		amend(&measurements)
-	}
 	result.Report = simulation.checker.BuildReport(measurements)
 	return result
 }

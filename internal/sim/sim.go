@@ -36,9 +36,6 @@ type Options struct {
 	// AtBarrier is called after each window, while no peer runs. All events before
 	// now have happened. It must not pass events to a core.
 	AtBarrier func(now time.Duration)
-	// AmendMeasurements is called after the run, and may add to the measurements
-	// from which the report is built.
-	AmendMeasurements func(measurements *checker.Measurements)
 }
 
 // Result is the outcome of a run.
