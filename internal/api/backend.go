@@ -26,6 +26,10 @@ type Backend interface {
 	Submit(ctx context.Context, submission outbox.Submission, timeout time.Duration) (outbox.Receipt, error)
 	// GetReceipt looks up one of this node's recent broadcasts.
 	GetReceipt(ctx context.Context, id message.ID) (receipt outbox.Receipt, exists bool, err error)
+	// ListChannels describes this node's channels.
+	ListChannels(ctx context.Context) ([]outbox.ChannelSummary, error)
+	// CloseChannel returns once the channel's erasure is durable.
+	CloseChannel(ctx context.Context, name string) (outbox.Closure, error)
 	// GetStatus describes the node's health.
 	GetStatus(ctx context.Context) (Status, error)
 }

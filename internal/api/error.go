@@ -33,6 +33,8 @@ var errorCodeByCause = []struct {
 	{outbox.ErrPayloadTooLarge, client.CodePayloadTooLarge},
 	{outbox.ErrInvalidSubmission, client.CodeInvalidRequest},
 	{outbox.ErrChannelExhausted, client.CodeChannelExhausted},
+	{outbox.ErrUnknownChannel, client.CodeNotFound},
+	{outbox.ErrClosureNotStored, client.CodeStorageFailed},
 	{store.ErrMalformedCursor, client.CodeInvalidRequest},
 	{store.ErrUnknownCursor, client.CodeUnknownCursor},
 }

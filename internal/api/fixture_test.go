@@ -20,9 +20,10 @@ const testToken = "0123456789abcdef"
 
 // fakeBackend returns fixed results, and records what it is asked to submit.
 type fakeBackend struct {
-	receipt outbox.Receipt
-	status  Status
-	err     error
+	receipt  outbox.Receipt
+	status   Status
+	channels []outbox.ChannelSummary
+	err      error
 
 	mutex       sync.Mutex
 	submissions []outbox.Submission

@@ -43,6 +43,8 @@ func (handler *handler) findRoute(path string) (route, bool) {
 	switch path {
 	case "/v1/broadcasts":
 		return route{http.MethodPost, []string{"channel", "unlimited", "timeout"}, handler.serveSubmission}, true
+	case "/v1/channels":
+		return route{http.MethodGet, nil, handler.serveChannelList}, true
 	case "/v1/messages":
 		return route{http.MethodGet, []string{"after", "limit"}, handler.servePage}, true
 	case "/v1/messages/stream":
@@ -51,6 +53,9 @@ func (handler *handler) findRoute(path string) (route, bool) {
 		return route{http.MethodGet, nil, handler.serveStatus}, true
 	case "/metrics":
 		return route{http.MethodGet, nil, handler.serveMetrics}, true
+	}
+	if strings.HasPrefix(path, channelPathPrefix) {
+		return route{http.MethodDelete, nil, handler.serveChannelClosure}, true
 	}
 	return route{http.MethodGet, nil, handler.serveReceipt}, strings.HasPrefix(path, receiptPathPrefix)
 }
@@ -112,7 +117,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 	return query, nil
 }
 
-func writeJSON[Body client.Receipt | client.Status | *client.Error](writer http.ResponseWriter, statusCode int, body Body) {
+func writeJSON[Body client.Receipt | client.Status | client.ChannelList | client.ChannelClosure | *client.Error](writer http.ResponseWriter, statusCode int, body Body) {
 	writer.Header().Set("Content-Type", "application/json")
 	extendWriteDeadline(writer)
 	writer.WriteHeader(statusCode)

@@ -29,12 +29,13 @@ const (
 var errStillPending = errors.New("the broadcast is not accepted yet; the node keeps sending it")
 
 type commandLine struct {
-	Demo   demoCommand   `cmd:"" help:"Start a small local network, broadcast, kill a sender and show the deliveries."`
-	Devnet devnetCommand `cmd:"" help:"Run a network of node processes on loopback."`
-	Node   nodeCommand   `cmd:"" help:"Run one node."`
-	Send   sendCommand   `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: still pending; other: refused."`
-	Tail   tailCommand   `cmd:"" help:"Print deliveries."`
-	Status statusCommand `cmd:"" help:"Print a node's health."`
+	Demo    demoCommand    `cmd:"" help:"Start a small local network, broadcast, kill a sender and show the deliveries."`
+	Devnet  devnetCommand  `cmd:"" help:"Run a network of node processes on loopback."`
+	Node    nodeCommand    `cmd:"" help:"Run one node."`
+	Send    sendCommand    `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: still pending; other: refused."`
+	Channel channelCommand `cmd:"" help:"List or close this node's channels."`
+	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
+	Status  statusCommand  `cmd:"" help:"Print a node's health."`
 }
 
 // Run executes the command in arguments and returns the process's exit code.

@@ -45,6 +45,8 @@ type driver struct {
 	// armedTick is when timer fires, or clock.Never if it is not running.
 	armedTick clock.Local
 	watchers  receiptWatchers
+	// closureWatchers has a buffered channel for each closure without a result.
+	closureWatchers map[outbox.ClosureID]chan<- outbox.Closure
 }
 
 func newDriver(core node.Core, network network, local localClock) *driver {
@@ -57,6 +59,8 @@ func newDriver(core node.Core, network network, local localClock) *driver {
 		core:         core,
 		armedTick:    local.readTime(),
 		watchers:     receiptWatchers{},
+
+		closureWatchers: map[outbox.ClosureID]chan<- outbox.Closure{},
 	}
 }
 
@@ -98,6 +102,10 @@ func (driver *driver) applyActions(actions node.Actions) {
 	}
 	for _, receipt := range actions.Receipts {
 		driver.watchers.publish(receipt)
+	}
+	for _, closure := range actions.Closures {
+		driver.closureWatchers[closure.ID] <- closure
+		delete(driver.closureWatchers, closure.ID)
 	}
 }
 

@@ -44,6 +44,10 @@ type Core interface {
 	HandleOutboxWritten(now clock.Local, isStored bool)
 	// GetReceipt looks up one of this node's recent broadcasts.
 	GetReceipt(id message.ID) (outbox.Receipt, bool)
+	// ListChannels describes this node's channels.
+	ListChannels() []outbox.ChannelSummary
+	// CloseChannel erases a channel. The result appears in Actions.Closures.
+	CloseChannel(name string) (outbox.ClosureID, error)
 
 	// HandleRoster adds a verified roster of this network, which takes effect at its
 	// ActivationRound, or returns why it is refused. headerCipher seals to its
@@ -83,6 +87,8 @@ type Actions struct {
 	OutboxWrite *outbox.Snapshot
 	// Receipts are the broadcasts whose state has changed.
 	Receipts []outbox.Receipt
+	// Closures are the results of CloseChannel.
+	Closures []outbox.Closure
 }
 
 // Status is a node's health.

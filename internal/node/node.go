@@ -193,6 +193,14 @@ func (node *Node) HandleOutboxWritten(now clock.Local, isStored bool) {
 // GetReceipt implements Core.
 func (node *Node) GetReceipt(id message.ID) (outbox.Receipt, bool) { return node.outbox.GetReceipt(id) }
 
+// ListChannels implements Core.
+func (node *Node) ListChannels() []outbox.ChannelSummary { return node.outbox.ListChannels() }
+
+// CloseChannel implements Core.
+func (node *Node) CloseChannel(name string) (outbox.ClosureID, error) {
+	return node.outbox.CloseChannel(name)
+}
+
 // TakeActions implements Core.
 func (node *Node) TakeActions() Actions {
 	node.gossip.Flush()
@@ -201,7 +209,7 @@ func (node *Node) TakeActions() Actions {
 	return Actions{
 		Roster: activated, RosterChunk: node.gossip.TakeRosterChunk(),
 		Packets: output.Packets, Frames: output.Frames, Closes: output.Closes, Dials: output.Dials,
-		OutboxWrite: node.outbox.TakeWrite(node.now.Local), Receipts: node.outbox.TakeReceipts(),
+		OutboxWrite: node.outbox.TakeWrite(node.now.Local), Receipts: node.outbox.TakeReceipts(), Closures: node.outbox.TakeClosures(),
 	}
 }
 

@@ -26,11 +26,11 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 	return channel, nil
 }
 
-// saveChannel stores a channel's new state. Of an exhausted channel it keeps
-// nothing that links the node to the tag.
+// saveChannel stores a channel's new state. It erases the key of an exhausted
+// channel; eraseExhaustedTags does the rest.
 func (outbox *Outbox) saveChannel(channel Channel) {
 	if outbox.countRemaining(channel) == 0 {
-		channel = Channel{Name: channel.Name, Last: message.Reference{Sequence: channel.Last.Sequence}}
+		channel = Channel{Name: channel.Name, Tag: channel.Tag, Last: message.Reference{Sequence: channel.Last.Sequence}}
 	}
 	if index := outbox.findChannel(channel.Name); index >= 0 {
 		outbox.channels[index] = channel

@@ -43,6 +43,7 @@ type Outbox struct {
 	entries    []*entry // in submission order
 	writer     writer
 	receipts   []Receipt // changes that the driver has not taken yet
+	closures   []Closure // results that the driver has not taken yet
 }
 
 // entry is one broadcast: its durable Record and its place in the retry schedule.

@@ -21,6 +21,9 @@ type writer struct {
 	finished           []Receipt
 	outstandingFinal   []Receipt
 	outstandingStoring []*entry
+	// closures await the next write, and outstandingClosures are in the outstanding one.
+	closures, outstandingClosures []Closure
+	lastClosureID                 ClosureID
 }
 
 // TakeWrite returns the snapshot to store, or nil if none is due.
@@ -29,6 +32,8 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	if !w.isDirty || w.outstanding != nil || now < w.retryAt && len(w.finished) == 0 && !slices.ContainsFunc(outbox.entries, (*entry).isStoring) {
 		return nil
 	}
+	outbox.eraseExhaustedTags()
+	w.outstandingClosures, w.closures = w.closures, nil
 	w.outstanding = &Snapshot{Channels: slices.Clone(outbox.channels), Records: make([]Record, len(outbox.entries))}
 	for index, included := range outbox.entries {
 		if w.outstanding.Records[index] = included.Record; included.isStoring() {
@@ -41,7 +46,8 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 }
 
 // HandleWritten ends the outstanding write. If it failed, every broadcast that is
-// not durable is refused, including later ones, which may be its successors.
+// not durable is refused, including later ones, which may be its successors,
+// and every closure that is not durable is undone.
 func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	w := &outbox.writer
 	if w.outstanding == nil {
@@ -64,10 +70,15 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			return true
 		})
 		w.isDirty, w.retryAt = true, now.Add(writeRetryDelay)
+		w.outstandingClosures, w.closures = append(w.outstandingClosures, w.closures...), nil
+	}
+	for _, closure := range w.outstandingClosures {
+		closure.IsStored = isStored
+		outbox.closures = append(outbox.closures, closure)
 	}
 	// A final state is true whether or not it could be stored.
 	outbox.receipts = append(outbox.receipts, w.outstandingFinal...)
-	w.outstanding, w.outstandingStoring, w.outstandingFinal = nil, nil, nil
+	w.outstanding, w.outstandingStoring, w.outstandingFinal, w.outstandingClosures = nil, nil, nil, nil
 }
 
 func (e *entry) isStoring() bool { return e.Receipt.State == StateStoring }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"treecast/internal/clock"
 	"treecast/internal/message"
@@ -53,7 +54,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	record.Message = signed
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
-		channel.Last = signed.Reference()
+		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
 		record.Receipt.Remaining = outbox.countRemaining(channel)
 		outbox.saveChannel(channel)
 	}
@@ -70,6 +71,9 @@ func (submission Submission) validate() error {
 		return fmt.Errorf("%w: the payload is empty", ErrInvalidSubmission)
 	case len(submission.Channel) > MaxChannelNameSize:
 		return fmt.Errorf("%w: the channel name has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.Channel), MaxChannelNameSize)
+	case !utf8.ValidString(submission.Channel), submission.Channel == ".", submission.Channel == "..":
+		// Such a name could not be listed as JSON, or closed by its URL.
+		return fmt.Errorf("%w: the channel name is %q; expected UTF-8 text other than \".\" and \"..\"", ErrInvalidSubmission, submission.Channel)
 	case len(submission.IdempotencyKey) > MaxIdempotencyKeySize:
 		return fmt.Errorf("%w: the idempotency key has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.IdempotencyKey), MaxIdempotencyKeySize)
 	case submission.IsUnlimited && submission.Channel == "":

@@ -28,6 +28,8 @@ func TestInvalidSubmissionsAreRefusedAndNotStored(t *testing.T) {
 		{Payload: tip, Channel: strings.Repeat("x", outbox.MaxChannelNameSize+1)},
 		{Payload: tip, IdempotencyKey: strings.Repeat("x", outbox.MaxIdempotencyKeySize+1)},
 		{Payload: tip, IsUnlimited: true},
+		{Payload: tip, Channel: "\xff"},
+		{Payload: tip, Channel: ".."},
 	} {
 		f.assertRefused(submission, outbox.ErrInvalidSubmission)
 	}
@@ -70,7 +72,7 @@ func TestChannelCountsDownAndThenErasesItsKey(t *testing.T) {
 		submission.IsUnlimited = true // it applies only to a new channel
 	}
 	f.assertRefused(submission, outbox.ErrChannelExhausted)
-	if expected := (outbox.Channel{Name: "a", Last: message.Reference{Sequence: channelLength}}); f.stored.Channels[0] != expected {
+	if expected := (outbox.Channel{Name: "a", Tag: f.stored.Records[0].Receipt.Tag, Last: message.Reference{Sequence: channelLength}}); f.stored.Channels[0] != expected {
 		t.Errorf("the exhausted channel is stored as %+v", f.stored.Channels[0])
 	}
 }

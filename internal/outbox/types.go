@@ -100,6 +100,7 @@ type Snapshot struct {
 type Channel struct {
 	Name        string
 	Key         message.ChannelKey
+	Tag         message.Tag
 	IsUnlimited bool
 	Last        message.Reference
 }

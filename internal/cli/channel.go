@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"treecast/client"
+)
+
+const channelTimeout = 30 * time.Second
+
+type channelCommand struct {
+	List  channelListCommand  `cmd:"" help:"List this node's channels."`
+	Close channelCloseCommand `cmd:"" help:"Erase a channel's key and name. Its pending broadcasts are still sent."`
+}
+
+type channelListCommand struct {
+	ConfigFlag
+	JSON bool `help:"Print the list as JSON."`
+}
+
+func (command *channelListCommand) Run() error {
+	nodeClient, err := command.newClient()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), channelTimeout)
+	defer cancel()
+	channels, err := nodeClient.ListChannels(ctx)
+	if err != nil {
+		return err
+	}
+	if command.JSON {
+		return json.NewEncoder(os.Stdout).Encode(client.ChannelList{Channels: channels})
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(table, "NAME\tSENT\tREMAINING\tTAG") // Flush reports the error.
+	for _, channel := range channels {
+		remaining, tag := "unlimited", channel.Tag
+		if channel.Remaining != nil {
+			remaining = strconv.Itoa(*channel.Remaining)
+		}
+		if tag == "" {
+			tag = "erased"
+		}
+		_, _ = fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", escapePayload([]byte(channel.Name)), channel.Sequence, remaining, tag)
+	}
+	return table.Flush()
+}
+
+type channelCloseCommand struct {
+	ConfigFlag
+	Name string `arg:"" help:"The channel's local name."`
+}
+
+func (command *channelCloseCommand) Run() error {
+	nodeClient, err := command.newClient()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), channelTimeout)
+	defer cancel()
+	closure, err := nodeClient.CloseChannel(ctx, command.Name)
+	if err != nil {
+		return err
+	}
+	fmt.Println("closed; the key and the name are erased")
+	if closure.PendingCount > 0 {
+		fmt.Printf("%d pending: each stays on this node's disk until it has been sent\n", closure.PendingCount)
+	}
+	return nil
+}
