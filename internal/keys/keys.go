@@ -15,7 +15,7 @@ import (
 const Size = 32
 
 type (
-	// OperatorPublic is the Ed25519 key that verifies a network's rosters.
+	// OperatorPublic is the Ed25519 key that defines a network and certifies its signing keys.
 	OperatorPublic [Size]byte
 	// IdentityPublic is the Ed25519 key in a member's TLS certificate.
 	IdentityPublic [Size]byte
@@ -37,7 +37,7 @@ func (key OperatorPublic) Verify(digest [sha256.Size]byte, signature []byte) boo
 	return ed25519.Verify(key[:], digest[:], signature)
 }
 
-// OperatorPrivate signs rosters.
+// OperatorPrivate certifies signing keys.
 type OperatorPrivate struct{ key ed25519.PrivateKey }
 
 // NewOperatorPrivate derives an operator key from a secret random seed.

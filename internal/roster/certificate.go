@@ -36,7 +36,7 @@ func ParseCertificate(encoded []byte, operator keys.OperatorPublic) (*Certificat
 	if expected := signedSize + ed25519.SignatureSize; len(encoded) != expected {
 		return nil, fmt.Errorf("roster certificate has %d bytes; expected %d", len(encoded), expected)
 	}
-	if !operator.Verify(sha256.Sum256(encoded[:signedSize]), encoded[signedSize:]) {
+	if start.Delegation.Verify(operator) != nil || !start.Delegation.Key.Verify(sha256.Sum256(encoded[:signedSize]), encoded[signedSize:]) {
 		return nil, errors.New("roster signature is invalid")
 	}
 	header := Header{Serial: start.Serial, ActivationRound: start.ActivationRound, Seed: start.Seed, Parameters: Parameters{Scalars: start.Scalars}}

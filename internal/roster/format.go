@@ -45,6 +45,7 @@ type preamble struct {
 	Magic           [8]byte
 	FormatVersion   uint16
 	Operator        keys.OperatorPublic
+	Delegation      Delegation
 	Serial          uint64
 	ActivationRound uint64
 	Seed            [keys.Size]byte
@@ -55,8 +56,13 @@ type preamble struct {
 	RelayCount      uint32
 }
 
-// Sign encodes and signs a roster, and applies all checks of Parse to it.
+// Sign is Signer.Sign for an operator that never rotates its signing key.
 func Sign(operator keys.OperatorPrivate, header Header, members []Member) (*Roster, error) {
+	return NewSigner(operator, operator.DeriveSigningKey(), math.MaxUint64).Sign(header, members)
+}
+
+// Sign encodes and signs a roster, and applies all checks of Parse to it.
+func (signer Signer) Sign(header Header, members []Member) (*Roster, error) {
 	if err := header.Parameters.Validate(); err != nil {
 		return nil, fmt.Errorf("roster parameters: %w", err)
 	}
@@ -84,7 +90,7 @@ func Sign(operator keys.OperatorPrivate, header Header, members []Member) (*Rost
 		entries = appendMember(entries, member, rank)
 	}
 	start := preamble{
-		Magic: magic, FormatVersion: FormatVersion, Operator: operator.Public(),
+		Magic: magic, FormatVersion: FormatVersion, Operator: signer.Operator, Delegation: signer.Delegation,
 		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, Directory: directory,
 		Scalars: header.Parameters.Scalars, MemberCount: uint32(len(members)), RelayCount: uint32(len(relays) / 4),
 	}
@@ -96,7 +102,7 @@ func Sign(operator keys.OperatorPrivate, header Header, members []Member) (*Rost
 		return nil, fmt.Errorf("encode roster: %w", err)
 	}
 	encoded = append(append(encoded, entries...), relays...)
-	return Parse(append(encoded, operator.Sign(sha256.Sum256(buildSignedPart(encoded)))...), operator.Public())
+	return Parse(append(encoded, signer.Key.Sign(sha256.Sum256(buildSignedPart(encoded)))...), signer.Operator)
 }
 
 // Parse verifies that operator signed encoded and that it is well-formed. The
@@ -143,6 +149,8 @@ func parsePreamble(encoded []byte, operator keys.OperatorPublic) (start preamble
 		err = fmt.Errorf("roster has format version %d; this build reads version %d", start.FormatVersion, FormatVersion)
 	case start.Operator != operator:
 		err = fmt.Errorf("roster is from operator key %x; expected %x", start.Operator, operator)
+	case start.Serial > start.Delegation.MaxSerial:
+		err = fmt.Errorf("roster has serial %d; its signing key is valid up to serial %d", start.Serial, start.Delegation.MaxSerial)
 	case start.MemberCount > MaxMemberCount || start.RelayCount > start.MemberCount || start.RelayCount < MinRelayCount:
 		err = fmt.Errorf("roster has %d members and %d relays; expected at most %d members and at least %d relays",
 			start.MemberCount, start.RelayCount, MaxMemberCount, MinRelayCount)

@@ -24,7 +24,11 @@ func (roster *Roster) CheckUpdate(next *Certificate) error {
 		return fmt.Errorf("the update has %d members; expected at least %d, because a member is revoked and never removed",
 			next.memberCount, roster.MemberCount())
 	}
-	from, to := roster.Parameters, next.Parameters
+	return CheckParameterChange(roster.Parameters, next.Parameters)
+}
+
+// CheckParameterChange returns an error if from and to differ in a fixed parameter.
+func CheckParameterChange(from, to Parameters) error {
 	for _, fixed := range []struct {
 		name     string
 		from, to uint32
