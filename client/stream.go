@@ -21,6 +21,12 @@ const streamBufferSize = 64 << 10
 // or of handle, or the node's refusal, such as CodeUnknownCursor after the node
 // has lost its disk.
 func (client *Client) Follow(ctx context.Context, after string, handle func(Entry) error) error {
+	return client.FollowEncoded(ctx, after, newDecodingHandler(handle))
+}
+
+// FollowEncoded is Follow for a caller that decodes only some entries. handle gets
+// an entry's JSON, which is valid until it returns, and returns that entry's cursor.
+func (client *Client) FollowEncoded(ctx context.Context, after string, handle func(encoded []byte) (cursor string, err error)) error {
 	for {
 		request, err := client.newRequest(ctx, http.MethodGet, "/v1/messages/stream", nil, nil)
 		if err != nil {
@@ -34,10 +40,7 @@ func (client *Client) Follow(ctx context.Context, after string, handle func(Entr
 			return err
 		}
 		if err == nil {
-			err = readEvents(body, func(entry Entry) error {
-				after = entry.Cursor
-				return handle(entry)
-			})
+			after, err = readEvents(body, after, handle)
 			_ = body.Close()
 			if err != nil {
 				return err
@@ -49,35 +52,39 @@ func (client *Client) Follow(ctx context.Context, after string, handle func(Entr
 	}
 }
 
-// readEvents returns nil when the stream ends or breaks, and then discards an
-// incomplete line. The node writes each entry as one data line.
-func readEvents(stream io.Reader, handle func(Entry) error) error {
+// readEvents returns the last cursor and nil when the stream ends or breaks, and then
+// discards an incomplete line. The node writes each entry as one data line.
+func readEvents(stream io.Reader, cursor string, handle func([]byte) (string, error)) (string, error) {
 	reader := bufio.NewReaderSize(stream, streamBufferSize)
 	for {
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
-			return fmt.Errorf("stream line exceeds %d bytes", streamBufferSize)
+			return cursor, fmt.Errorf("stream line exceeds %d bytes", streamBufferSize)
 		}
 		if err != nil {
-			return nil
+			return cursor, nil
 		}
-		data, isData := bytes.CutPrefix(line[:len(line)-1], []byte("data: "))
-		if !isData {
-			continue
-		}
-		entry, err := decodeEntry(data)
-		if err != nil {
-			return fmt.Errorf("decode stream entry: %w", err)
-		}
-		if err := handle(entry); err != nil {
-			return err
+		if data, isData := bytes.CutPrefix(line[:len(line)-1], []byte("data: ")); isData {
+			if cursor, err = handle(data); err != nil {
+				return cursor, err
+			}
 		}
 	}
 }
 
-// decodeEntry equals json.Unmarshal for valid JSON, but decodes a final payload
+func newDecodingHandler(handle func(Entry) error) func([]byte) (string, error) {
+	return func(encoded []byte) (string, error) {
+		entry, err := DecodeEntry(encoded)
+		if err != nil {
+			return "", fmt.Errorf("decode stream entry: %w", err)
+		}
+		return entry.Cursor, handle(entry)
+	}
+}
+
+// DecodeEntry equals json.Unmarshal for valid JSON, but decodes a final payload
 // member directly, because scanning it as a JSON string is most of the cost.
-func decodeEntry(data []byte) (entry Entry, err error) {
+func DecodeEntry(data []byte) (entry Entry, err error) {
 	head, tail, hasPayload := bytes.Cut(data, []byte(`,"payload":"`))
 	if encoded, isLast := bytes.CutSuffix(tail, []byte(`"}`)); hasPayload && isLast {
 		payload, err := base64.StdEncoding.AppendDecode([]byte{}, encoded)

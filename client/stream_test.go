@@ -12,10 +12,10 @@ import (
 func TestReadEventsSkipsCommentsAndTruncatedLine(t *testing.T) {
 	stream := ": keep-alive\n\nid: a\ndata: {\"cursor\":\"a\"}\n\nid: b\ndata: {\"cursor\":\"b\"}\n\nid: c\ndata: {\"cursor\":"
 	var cursors []string
-	err := readEvents(strings.NewReader(stream), func(entry Entry) error {
+	_, err := readEvents(strings.NewReader(stream), "", newDecodingHandler(func(entry Entry) error {
 		cursors = append(cursors, entry.Cursor)
 		return nil
-	})
+	}))
 	if err != nil || !slices.Equal(cursors, []string{"a", "b"}) {
 		t.Errorf("read cursors %v with error %v; expected a and b", cursors, err)
 	}
@@ -23,7 +23,7 @@ func TestReadEventsSkipsCommentsAndTruncatedLine(t *testing.T) {
 
 func TestReadEventsRefusesMalformedLines(t *testing.T) {
 	for _, stream := range []string{"data: {\n", strings.Repeat("x", 2*streamBufferSize)} {
-		if err := readEvents(strings.NewReader(stream), func(Entry) error { return nil }); err == nil {
+		if _, err := readEvents(strings.NewReader(stream), "", newDecodingHandler(func(Entry) error { return nil })); err == nil {
 			t.Errorf("readEvents accepted %.20q", stream)
 		}
 	}
@@ -42,10 +42,10 @@ func FuzzDecodeEntry(f *testing.F) {
 	f.Add([]byte(`{"cursor":"c","payload":"dGlw","id":"01"}`))
 	f.Add([]byte(`{"cursor":"c","gap":{"kind":"time"}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		entry, err := decodeEntry(data)
+		entry, err := DecodeEntry(data)
 		var expected Entry
 		if json.Unmarshal(data, &expected) == nil && (err != nil || !reflect.DeepEqual(entry, expected)) {
-			t.Errorf("decodeEntry(%q) = %+v, %v; expected %+v", data, entry, err, expected)
+			t.Errorf("DecodeEntry(%q) = %+v, %v; expected %+v", data, entry, err, expected)
 		}
 	})
 }
@@ -57,7 +57,7 @@ func BenchmarkDecodeEntry(b *testing.B) {
 		b.Fatal(err)
 	}
 	for name, decode := range map[string]func([]byte) (Entry, error){
-		"decodeEntry":    decodeEntry,
+		"DecodeEntry":    DecodeEntry,
 		"json.Unmarshal": func(data []byte) (entry Entry, err error) { err = json.Unmarshal(data, &entry); return entry, err },
 	} {
 		b.Run(name, func(b *testing.B) {

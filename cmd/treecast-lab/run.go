@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -19,10 +18,6 @@ import (
 	"treecast/internal/runner"
 	"treecast/internal/scenario"
 )
-
-// runGCPercent makes collections rare: every delivery allocates its payload,
-// while little of the heap is live.
-const runGCPercent = 400
 
 // runCommand runs a scenario on node processes.
 type runCommand struct {
@@ -78,7 +73,6 @@ func (command *runCommand) Run(ctx context.Context) error {
 	if len(notApplied) > 0 {
 		fmt.Fprintln(os.Stderr, "warning: run cannot apply", strings.Join(notApplied, ", "))
 	}
-	debug.SetGCPercent(runGCPercent)
 	if err := runner.Run(ctx, plan, options); err != nil {
 		return err
 	}

@@ -62,9 +62,9 @@ func Open(directory string, plan *scenario.Plan, header Header, at time.Duration
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{
-		replayer: newReplayer(plan, checker.New(plan), header, nil), compressor: gzip.NewWriter(nil), batches: map[roster.Index]*batch{},
-	}
+	writer := &Writer{replayer: newReplayer(plan, checker.New(plan), header, nil), batches: map[roster.Index]*batch{}}
+	// Every answer to a submission ends a member, and the other levels clear 640 KiB for each.
+	writer.compressor, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed)
 	if err := writer.replayer.replayFiles(paths); err != nil {
 		return nil, err
 	}

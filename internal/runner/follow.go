@@ -6,27 +6,28 @@ import (
 	"fmt"
 
 	"treecast/client"
+	"treecast/internal/message"
 	"treecast/internal/record"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
 )
 
+// messageKeySize covers the ID, with which an entry's JSON goes on after its cursor.
+const messageKeySize = len(`"id":"`) + 2*len(message.ID{})
+
 // knownMessage is the first delivery of an ID, whose payload has been verified.
-// Later deliveries are compared with it byte for byte.
+// A later delivery whose JSON has the same bytes after its cursor is not decoded.
 type knownMessage struct {
-	entry client.Entry
+	encoded []byte
 	// messageIndex is from record.Writer.DefineMessage.
 	messageIndex int
 }
 
 // followLog records the peer's log from its cursor on, until ctx ends.
 func (run *runner) followLog(ctx context.Context, target *peer) {
-	err := target.Client.Follow(ctx, target.cursor, func(entry client.Entry) error {
-		target.cursor = entry.Cursor
-		if entry.Gap != nil {
-			return run.recordGap(target, entry)
-		}
-		return run.recordMessage(target, entry)
+	err := target.Client.FollowEncoded(ctx, target.cursor, func(encoded []byte) (string, error) {
+		err := run.recordEntry(target, encoded)
+		return target.cursor, err
 	})
 	if ctx.Err() == nil {
 		run.addFailure(target, "follow the log after the cursor %q: %v", target.cursor, err)
@@ -49,12 +50,24 @@ func (run *runner) recordGap(target *peer, entry client.Entry) error {
 	return nil
 }
 
-// recordMessage leaves out a colluder's own broadcast.
-func (run *runner) recordMessage(target *peer, entry client.Entry) error {
+// recordEntry advances the peer's cursor. It leaves out a colluder's own broadcast.
+func (run *runner) recordEntry(target *peer, encoded []byte) error {
 	at := run.now()
-	value, _ := run.knownMessages.Load(entry.ID)
-	known, _ := value.(*knownMessage)
-	if known == nil || getEntryIdentity(entry) != getEntryIdentity(known.entry) || !bytes.Equal(entry.Payload, known.entry.Payload) {
+	cursor, rest, _ := bytes.Cut(bytes.TrimPrefix(encoded, []byte(`{"cursor":"`)), []byte(`",`))
+	key := rest[:min(len(rest), messageKeySize)]
+	run.knownMutex.RLock()
+	known, isKnown := run.knownMessages[string(key)]
+	run.knownMutex.RUnlock()
+	if isKnown && bytes.Equal(rest, known.encoded) {
+		target.cursor = string(cursor)
+	} else {
+		entry, err := client.DecodeEntry(encoded)
+		if err != nil {
+			return err
+		}
+		if target.cursor = entry.Cursor; entry.Gap != nil {
+			return run.recordGap(target, entry)
+		}
 		_, tag, err := getEntryIdentity(entry).Parse()
 		if err != nil || scenario.IsColluderPayload(tag, entry.Payload) {
 			return err
@@ -63,10 +76,12 @@ func (run *runner) recordMessage(target *peer, entry client.Entry) error {
 		if !isIntact {
 			number = scenario.None
 		}
-		known = &knownMessage{entry, run.writer.DefineMessage(number, getEntryIdentity(entry))}
-		run.knownMessages.Store(entry.ID, known)
+		known = knownMessage{bytes.Clone(rest), run.writer.DefineMessage(number, getEntryIdentity(entry))}
+		run.knownMutex.Lock()
+		run.knownMessages[string(key)] = known
+		run.knownMutex.Unlock()
 	}
-	run.writer.AppendDelivery(roster.Index(target.Index), at, known.messageIndex, entry.Cursor)
+	run.writer.AppendDelivery(roster.Index(target.Index), at, known.messageIndex, target.cursor)
 	return nil
 }
 

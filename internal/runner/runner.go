@@ -73,8 +73,9 @@ type runner struct {
 	origin atomic.Pointer[time.Time]
 	// tasks holds every goroutine that runs between the warm-up and the end.
 	tasks sync.WaitGroup
-	// knownMessages maps a message's hexadecimal ID to its *knownMessage.
-	knownMessages sync.Map
+	// knownMutex guards knownMessages, whose keys have up to messageKeySize bytes.
+	knownMutex    sync.RWMutex
+	knownMessages map[string]knownMessage
 	// unfinishedCount counts the scheduled work that the checker cannot see.
 	unfinishedCount atomic.Int64
 	submittedCount  atomic.Int64
@@ -84,7 +85,7 @@ type runner struct {
 // Run starts this host's nodes and carries out its share of plan, or resumes it if
 // the host has a record. No node process outlives it. record.Merge checks the result.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (err error) {
-	run, header := &runner{plan: plan, options: options}, buildHeader(plan, options)
+	run, header := &runner{plan: plan, options: options, knownMessages: map[string]knownMessage{}}, buildHeader(plan, options)
 	origin := time.Now().Add(plan.WarmUp.Duration())
 	if options.Hosts != nil {
 		origin = time.Now().Add(time.Until(time.UnixMilli(header.OriginUnixMs)))
