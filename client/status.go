@@ -28,6 +28,11 @@ type Status struct {
 	ReachableShare float64 `json:"reachable_share"`
 	// HasBitmap: the node has a fresh list of offline relays from the directory.
 	HasBitmap bool `json:"has_availability_bitmap"`
+	// ExcludedShare is the share of relays that senders avoid because they dropped the
+	// directory's path probes. IsLeftOut: senders avoid this relay, for that reason or
+	// because it was offline. It still sends and receives.
+	ExcludedShare float64 `json:"excluded_share"`
+	IsLeftOut     bool    `json:"is_left_out"`
 	// HopSuccess is the estimated share of cells that survive one hop, and
 	// BurstSize the number of attempts per burst that follows from it.
 	HopSuccess float64 `json:"hop_success"`

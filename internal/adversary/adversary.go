@@ -68,9 +68,12 @@ func New(config Config) (*Adversary, error) {
 // ListBehaviors returns the values of adversary.behavior in alphabetical order.
 func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
 
-// WrapCore returns a Colluder around the core of a colluding member, and any
-// other core unchanged. It is safe for concurrent use.
+// WrapCore returns a Colluder around the core of a colluding member, a wrapper
+// around that of a corrupt directory, and any other core unchanged. It is safe for concurrent use.
 func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Core {
+	if adversary.Settings.HasCorruptDirectory && config.Roster.Member(config.Self).IsDirectory {
+		return corruptDirectory{core, adversary}
+	}
 	if !adversary.IsColluder[config.Self] {
 		return core
 	}

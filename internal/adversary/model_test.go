@@ -77,12 +77,13 @@ func (core *tracingCore) HandlePacket(now clock.Local, from roster.Index, packet
 func measureAttemptSuccess(t *testing.T, fanout string, share float64) (measured, predicted float64, treeCount int) {
 	t.Helper()
 	// Every pool is the whole network, so that each has exactly the share of colluders.
-	// The phase outlasts the traced interval by the duration of a tree.
+	// No directory leaves the droppers out. The phase outlasts the traced interval by the duration of a tree.
 	const tracedSeconds = 14
 	plan := scenariotest.ParsePlan(t, fmt.Sprintf(`
 		peers = 200
 		cipher_suite = "fast"
 		warm_up_s = 3
+		no_directory = true
 		adversary = {share = %g, behavior = "drop"}
 		network = {round_trip_ms = 50}
 		parameters = {fanout = [%s], min_pool_size = 200}

@@ -37,19 +37,19 @@ func newSelector(colluder *Colluder) *selector {
 }
 
 func (behavior *selector) AdmitPacket(_ clock.Local, from roster.Index, packet wire.Packet) bool {
-	if packet.Cell == nil {
-		return true
-	}
+	cell := packet.Cell
+	return cell == nil || (cell.Layer != 1 || behavior.colluder.isSelected()) && behavior.admitTraceable(from, cell)
+}
+
+func (behavior *selector) admitTraceable(from roster.Index, cell *wire.Cell) bool {
 	isColluder := behavior.colluder.Adversary.IsColluder
-	switch layer := int(packet.Cell.Layer); {
+	switch layer := int(cell.Layer); {
 	case layer == behavior.leafLayer:
 		return false // the content is known, and a release would end the retries
 	case layer == 2 && !isColluder[from]:
 		return false // an honest first hop ends every trace
-	case layer == 1 && !behavior.colluder.isSelected():
-		return false
 	case layer == behavior.leafLayer-1:
-		peeled, _ := behavior.codec.Peel(packet.Cell) // an invalid cell has no children
+		peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
 		if index := slices.IndexFunc(peeled.Children, func(child wire.AddressedPacket) bool { return isColluder[child.To] }); index >= 0 {
 			behavior.shortcuts = append(behavior.shortcuts, peeled.Children[index])
 			return false

@@ -36,6 +36,8 @@ func convertStatus(status Status) client.Status {
 		InboundLinkCount:     status.InboundLinkCount,
 		ReachableShare:       status.ReachableShare,
 		HasBitmap:            status.HasBitmap,
+		ExcludedShare:        status.ExcludedShare,
+		IsLeftOut:            status.Absence.Contains(status.Self),
 		HopSuccess:           status.HopSuccess,
 		BurstSize:            status.BurstSize,
 		BroadcastRate:        status.BroadcastRate,

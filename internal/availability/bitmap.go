@@ -1,6 +1,6 @@
-// Package availability lets senders avoid relays that are offline. Relays send
-// heartbeats to the roster's directory member, which signs a short-lived bitmap
-// of the absent ones. The bitmap spreads by gossip.
+// Package availability lets senders avoid relays that are offline or drop cells.
+// The roster's directory member measures the relays (package monitor) and signs a
+// bitmap of those to leave out, which spreads by gossip.
 //
 // The bitmap only steers a sender's own sampling. Relays check cells against the
 // schedule alone, so nodes with different bitmaps, or none, still work together.
@@ -12,30 +12,44 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"treecast/internal/clock"
 	"treecast/internal/roster"
+	"treecast/internal/schedule"
 )
 
 // FormatVersion is the version of the bitmap encoding:
 //
-//	version(1) serial(8) one bit per member, lowest bit first signature(64)
+//	version(1) serial(8) hop success(1) excluded count(4) one bit per member, lowest bit first signature(64)
 const FormatVersion = 1
 
-const prefixSize = 1 + 8
+const (
+	hopSuccessOffset    = 1 + 8
+	excludedCountOffset = hopSuccessOffset + 1
+	prefixSize          = excludedCountOffset + 4
+)
 
 // Bitmap is a verified list of absent relays. It is immutable.
 type Bitmap struct{ encoded []byte }
 
-// SignBitmap returns the bitmap of the relays for which isAbsent holds.
-func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, issuedAt clock.Network, isAbsent func(roster.Index) bool) *Bitmap {
-	encoded := binary.BigEndian.AppendUint64([]byte{FormatVersion}, uint64(issuedAt)/uint64(time.Second))
+// Findings are the contents of a Bitmap.
+type Findings struct {
+	IssuedAt clock.Network
+	// Absent lists the relays to leave out. ExcludedCount of them are online but failed
+	// path probes.
+	Absent        []roster.Index
+	ExcludedCount int
+	// HopSuccess is that of the path probes, in the scale of wire.Status.
+	HopSuccess uint8
+}
+
+// SignBitmap returns the bitmap of findings.
+func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Findings) *Bitmap {
+	encoded := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, getSecond(findings.IssuedAt)), findings.HopSuccess)
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(findings.ExcludedCount))
 	encoded = append(encoded, make([]byte, (members.MemberCount()+7)/8)...)
-	for rank := range members.RelayCount() {
-		if relay := members.Relay(rank); isAbsent(relay) {
-			encoded[prefixSize+relay/8] |= 1 << (relay % 8)
-		}
+	for _, relay := range findings.Absent {
+		encoded[prefixSize+relay/8] |= 1 << (relay % 8)
 	}
 	return &Bitmap{append(encoded, ed25519.Sign(key, buildSignedInput(members, encoded))...)}
 }
@@ -69,8 +83,18 @@ func (bitmap *Bitmap) Serial() uint64 { return binary.BigEndian.Uint64(bitmap.en
 // Bytes returns the encoding. The caller must not modify it.
 func (bitmap *Bitmap) Bytes() []byte { return bitmap.encoded }
 
-// IsAbsent reports whether the directory has not heard from member.
-func (bitmap *Bitmap) IsAbsent(member roster.Index) bool {
-	bits := bitmap.encoded[prefixSize : len(bitmap.encoded)-ed25519.SignatureSize]
-	return int(member/8) < len(bits) && bits[member/8]&(1<<(member%8)) != 0
+// HopSuccess returns Findings.HopSuccess.
+func (bitmap *Bitmap) HopSuccess() uint8 { return bitmap.encoded[hopSuccessOffset] }
+
+// ExcludedCount returns Findings.ExcludedCount.
+func (bitmap *Bitmap) ExcludedCount() int {
+	return int(binary.BigEndian.Uint32(bitmap.encoded[excludedCountOffset:]))
+}
+
+// Absence returns the relays to leave out, which is none if bitmap is nil.
+func (bitmap *Bitmap) Absence() schedule.Absence {
+	if bitmap == nil {
+		return nil
+	}
+	return bitmap.encoded[prefixSize : len(bitmap.encoded)-ed25519.SignatureSize]
 }

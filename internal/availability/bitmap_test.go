@@ -19,18 +19,18 @@ func newNetwork(t testing.TB) rostertest.Network {
 
 // signBitmap returns a bitmap of second 7 in which the odd members are absent.
 func signBitmap(network rostertest.Network, signer roster.Index) []byte {
-	isAbsent := func(member roster.Index) bool { return member%2 == 1 }
-	return availability.SignBitmap(network.Roster, network.Keys[signer].Identity, clock.Network(7*time.Second), isAbsent).Bytes()
+	findings := availability.Findings{IssuedAt: clock.Network(7 * time.Second), Absent: []roster.Index{1, 3, 5, 7, 9}, ExcludedCount: 2, HopSuccess: 250}
+	return availability.SignBitmap(network.Roster, network.Keys[signer].Identity, findings).Bytes()
 }
 
 func TestBitmapListsTheAbsentRelays(t *testing.T) {
 	network := newNetwork(t)
 	bitmap, err := availability.ParseBitmap(network.Roster, signBitmap(network, 0))
-	if err != nil || bitmap.Serial() != 7 {
+	if err != nil || bitmap.Serial() != 7 || bitmap.ExcludedCount() != 2 || bitmap.HopSuccess() != 250 {
 		t.Fatalf("parsed %+v, %v", bitmap, err)
 	}
 	for member, expected := range map[roster.Index]bool{0: false, 1: true, 8: false, 9: true, 11: false, math.MaxUint32: false} {
-		if bitmap.IsAbsent(member) != expected {
+		if bitmap.Absence().Contains(member) != expected {
 			t.Errorf("member %d: expected absence to be %t", member, expected)
 		}
 	}

@@ -1,8 +1,8 @@
 package availability
 
 import (
-	"crypto/ed25519"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"treecast/internal/clock"
@@ -11,14 +11,18 @@ import (
 )
 
 const (
-	// A relay is absent after it has missed two heartbeats. At 50,000 relays the
-	// directory receives 25,000 datagrams per second.
-	heartbeatInterval = 2 * time.Second
-	absenceTimeout    = 5 * time.Second
-	// A bitmap of 50,000 members every issueInterval costs each node 13 kbit/s.
-	issueInterval = 4 * time.Second
-	// lifetimeSeconds outlasts a few missed bitmaps. After it, all relays are sampled.
-	lifetimeSeconds = 20
+	// HeartbeatInterval gives the directory of 50,000 relays 25,000 heartbeats per second.
+	HeartbeatInterval = 2 * time.Second
+	// MaxOrderLeadRounds is how far ahead the directory may order a path probe.
+	MaxOrderLeadRounds = 8
+
+	// activationSeconds lets a bitmap reach every node before any uses it, so that all
+	// sample from the same pools.
+	activationSeconds = 3
+	// After currentSeconds the directory counts as down. Its last bitmap serves until
+	// lifetimeSeconds, because the relays that dropped will probably go on.
+	currentSeconds  = 20
+	lifetimeSeconds = 15 * 60
 	// maxLeadSeconds is how far the directory's clock may be ahead.
 	maxLeadSeconds = 2
 )
@@ -27,99 +31,93 @@ const (
 type Config struct {
 	Roster *roster.Roster
 	Self   roster.Index
-	// Identity signs bitmaps. Only the directory uses it.
-	Identity ed25519.PrivateKey
-	Output   *wire.Output
+	Output *wire.Output
 }
 
-// Tracker sends a node's heartbeats and holds its newest bitmap. On the directory
-// it also receives heartbeats and issues bitmaps.
+// Tracker sends a node's heartbeats and holds its bitmaps.
 type Tracker struct {
 	Config
-	newest          *Bitmap
+	// bitmaps are in ascending order of serial. At most the first is past its activation.
+	bitmaps         []*Bitmap
 	nextHeartbeatAt clock.Local
-	nextIssueAt     clock.Local
-	heardAt         []clock.Local // by member; nil except on the directory
 }
 
 // NewTracker returns a Tracker without a bitmap.
 func NewTracker(config Config, random *rand.Rand, now clock.Local) *Tracker {
 	// A random phase spreads the load of relays that start together.
-	phase := time.Duration(random.Int64N(int64(heartbeatInterval)))
-	return &Tracker{Config: config, nextHeartbeatAt: now.Add(phase), nextIssueAt: now.Add(absenceTimeout)}
+	return &Tracker{Config: config, nextHeartbeatAt: now.Add(time.Duration(random.Int64N(int64(HeartbeatInterval))))}
 }
 
-// SetRoster changes the roster. A new directory collects heartbeats before it
-// issues its first bitmap.
-func (tracker *Tracker) SetRoster(now clock.Local, members *roster.Roster) {
-	if !tracker.Roster.Member(tracker.Self).IsDirectory {
-		tracker.nextIssueAt = now.Add(absenceTimeout)
-	}
-	tracker.Roster = members
-}
-
-// Tick sends a heartbeat or issues a bitmap if one is due. Call it several times
-// a second. isConnected says that this node has network time and a majority.
-func (tracker *Tracker) Tick(now clock.Instant, isConnected bool) {
+// Tick sends a heartbeat if one is due. Call it several times a second.
+func (tracker *Tracker) Tick(now clock.Local) {
 	directory, exists := tracker.Roster.Directory()
-	_, isRelay := tracker.Roster.RelayRank(tracker.Self)
-	switch {
-	case !exists || !isRelay:
-	case directory != tracker.Self:
-		if now.Local >= tracker.nextHeartbeatAt {
-			tracker.nextHeartbeatAt = max(tracker.nextHeartbeatAt.Add(heartbeatInterval), now.Local.Add(heartbeatInterval/2))
-			tracker.Output.SendPacket(directory, wire.Packet{IsHeartbeat: true})
+	if _, isRelay := tracker.Roster.RelayRank(tracker.Self); exists && isRelay && directory != tracker.Self && now >= tracker.nextHeartbeatAt {
+		tracker.nextHeartbeatAt = max(tracker.nextHeartbeatAt.Add(HeartbeatInterval), now.Add(HeartbeatInterval/2))
+		tracker.Output.SendPacket(directory, wire.Packet{IsHeartbeat: true})
+	}
+}
+
+// GetActive returns the bitmap by which senders sample at now, or nil.
+func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
+	for index, bitmap := range slices.Backward(tracker.bitmaps) {
+		if (index == 0 || bitmap.Serial()+activationSeconds <= getSecond(now)) && isAlive(now, bitmap.Serial()) {
+			return bitmap
 		}
-	case isConnected && now.Local >= tracker.nextIssueAt:
-		tracker.nextIssueAt = now.Local.Add(issueInterval)
-		tracker.newest = SignBitmap(tracker.Roster, tracker.Identity, now.Network, func(relay roster.Index) bool {
-			return relay != tracker.Self && (int(relay) >= len(tracker.heardAt) || now.Local.Sub(tracker.heardAt[relay]) > absenceTimeout)
-		})
 	}
+	return nil
 }
 
-// HandleHeartbeat records that a member is online.
-func (tracker *Tracker) HandleHeartbeat(now clock.Local, from roster.Index) {
-	if directory, exists := tracker.Roster.Directory(); !exists || directory != tracker.Self || !tracker.Roster.Contains(from) {
-		return
+// GetNewest returns the bitmap to pass on, or nil.
+func (tracker *Tracker) GetNewest(now clock.Network) *Bitmap {
+	if count := len(tracker.bitmaps); count > 0 && isAlive(now, tracker.bitmaps[count-1].Serial()) {
+		return tracker.bitmaps[count-1]
 	}
-	if missingCount := tracker.Roster.MemberCount() - len(tracker.heardAt); missingCount > 0 {
-		tracker.heardAt = append(tracker.heardAt, make([]clock.Local, missingCount)...)
-	}
-	tracker.heardAt[from] = now
+	return nil
 }
 
-// GetBitmap returns the newest bitmap, or nil if there is no fresh one.
-func (tracker *Tracker) GetBitmap(now clock.Network) *Bitmap {
-	if tracker.newest == nil || !isFresh(now, tracker.newest.Serial()) {
-		return nil
+// GetCurrent returns the newest bitmap if the directory has issued it recently, or nil.
+func (tracker *Tracker) GetCurrent(now clock.Network) *Bitmap {
+	if bitmap := tracker.GetNewest(now); bitmap != nil && bitmap.Serial()+currentSeconds > getSecond(now) {
+		return bitmap
 	}
-	return tracker.newest
+	return nil
 }
 
-// GetSerial returns the serial of the bitmap that GetBitmap returns, or 0.
+// GetSerial returns the serial of the bitmap that GetNewest returns, or 0.
 func (tracker *Tracker) GetSerial(now clock.Network) uint64 {
-	if bitmap := tracker.GetBitmap(now); bitmap != nil {
+	if bitmap := tracker.GetNewest(now); bitmap != nil {
 		return bitmap.Serial()
 	}
 	return 0
 }
 
-// IsNeeded reports whether a bitmap with this serial would replace the present one.
+// IsNeeded reports whether a bitmap with this serial would be the newest.
 func (tracker *Tracker) IsNeeded(now clock.Network, serial uint64) bool {
-	return isFresh(now, serial) && serial > tracker.GetSerial(now)
+	return isAlive(now, serial) && serial > tracker.GetSerial(now)
 }
 
 // Install keeps an encoded bitmap if it is valid and needed.
 func (tracker *Tracker) Install(now clock.Network, encoded []byte) error {
 	bitmap, err := ParseBitmap(tracker.Roster, encoded)
-	if err == nil && tracker.IsNeeded(now, bitmap.Serial()) {
-		tracker.newest = bitmap
+	if err == nil {
+		tracker.Add(now, bitmap)
 	}
 	return err
 }
 
-func isFresh(now clock.Network, serial uint64) bool {
-	second := uint64(now) / uint64(time.Second)
-	return serial <= second+maxLeadSeconds && serial+lifetimeSeconds > second
+// Add keeps bitmap if it is needed.
+func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
+	if !tracker.IsNeeded(now, bitmap.Serial()) {
+		return
+	}
+	active := tracker.GetActive(now)
+	tracker.bitmaps = append(slices.DeleteFunc(tracker.bitmaps, func(held *Bitmap) bool {
+		return active == nil || held.Serial() < active.Serial() || held.Serial() >= bitmap.Serial()
+	}), bitmap)
+}
+
+func getSecond(now clock.Network) uint64 { return uint64(now) / uint64(time.Second) }
+
+func isAlive(now clock.Network, serial uint64) bool {
+	return serial <= getSecond(now)+maxLeadSeconds && serial+lifetimeSeconds > getSecond(now)
 }

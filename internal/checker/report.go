@@ -85,12 +85,13 @@ type Report struct {
 	SubmitToAcceptP99S *float64 `json:"submit_to_accept_p99_s"`
 	SubmitToAcceptMaxS *float64 `json:"submit_to_accept_max_s"`
 
-	IngressRatio         *float64 `json:"ingress_ratio"`
-	UploadRatio          *float64 `json:"upload_ratio"`
-	RelayLoadMaxOverMean *float64 `json:"relay_load_max_over_mean"`
-	SenderCopiesMax      *int     `json:"sender_copies_max"`
-	CPUUsPerDelivery     *float64 `json:"cpu_us_per_delivery"`
-	PSSMaxMiB            *float64 `json:"pss_max_mib"`
+	IngressRatio         *float64     `json:"ingress_ratio"`
+	UploadRatio          *float64     `json:"upload_ratio"`
+	RelayLoadMaxOverMean *float64     `json:"relay_load_max_over_mean"`
+	SenderCopiesMax      *int         `json:"sender_copies_max"`
+	Pools                []PoolSample `json:"pools,omitempty"`
+	CPUUsPerDelivery     *float64     `json:"cpu_us_per_delivery"`
+	PSSMaxMiB            *float64     `json:"pss_max_mib"`
 
 	CPUPercentPerNode   *float64 `json:"cpu_percent_per_node"`
 	IngressMbitSPerNode *float64 `json:"ingress_mbit_s_per_node"`

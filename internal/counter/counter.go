@@ -8,6 +8,7 @@ type Event uint8
 // The counted events. Describe explains each.
 const (
 	TreeEmitted Event = iota
+	PathProbeEmitted
 	CellAccepted
 	CellForwarded
 	CellDroppedLate
@@ -41,6 +42,7 @@ const (
 
 var descriptions = [EventCount][2]string{
 	TreeEmitted:             {"trees_emitted", "Relay trees emitted, cover included."},
+	PathProbeEmitted:        {"path_probes_emitted", "Root copies of cover emitted on the order of the directory."},
 	CellAccepted:            {"cells_accepted", "Cells accepted into a batch."},
 	CellForwarded:           {"cells_forwarded", "Cells sent to the next layer as a relay."},
 	CellDroppedLate:         {"cells_dropped_late", "Cells that arrived after their slot."},

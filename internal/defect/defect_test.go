@@ -52,7 +52,7 @@ var expectations = map[string]struct {
 	"swallow":        {"", []string{"P5 never answered"}},
 	"never-accept":   {"", []string{"P5 still pending"}},
 	"refuse-valid":   {"", []string{"P5 unexpected error"}},
-	"extra-copies":   {"", []string{"P5 uploaded 4 copies"}},
+	"extra-copies":   {"", []string{"P5 copies for one attempt"}},
 	"forget-pending": {killPending, []string{"health no longer knows its pending broadcast"}},
 }
 

@@ -24,7 +24,7 @@ func (gossip *Gossip) exchangeBitmap(now clock.Instant, neighbor *link, frame *w
 		}
 		gossip.markActive(now.Local)
 	}
-	if bitmap := tracker.GetBitmap(now.Network); frame.IsBitmapRequested && bitmap != nil &&
+	if bitmap := tracker.GetNewest(now.Network); frame.IsBitmapRequested && bitmap != nil &&
 		now.Local.Sub(neighbor.bitmapServedAt) >= bitmapInterval/2 {
 		neighbor.bitmapServedAt = now.Local
 		gossip.getFrame(neighbor).Bitmap = bitmap.Bytes()

@@ -57,9 +57,11 @@ const (
 // capture is all that one peer received and sent, over all of its processes.
 type capture struct {
 	// codec has the peer's private key, which gives the checks the ground truth.
-	codec           *onion.Codec
-	cellsIn         []*wire.Cell
-	cellsOut        []sentCell
+	codec    *onion.Codec
+	cellsIn  []*wire.Cell
+	cellsOut []sentCell
+	// orderedRounds are those for which the directory ordered a path probe.
+	orderedRounds   []uint64
 	frames          []capturedFrame
 	ownMessages     messageSet
 	interferedCount int
@@ -100,6 +102,8 @@ func (t *tap) Tick(now clock.Local) {
 func (t *tap) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
 	if t.now = now; packet.Cell != nil {
 		t.cellsIn = append(t.cellsIn, packet.Cell)
+	} else if packet.PathOrder != nil {
+		t.orderedRounds = append(t.orderedRounds, packet.PathOrder.Round)
 	}
 	t.Core.HandlePacket(now, from, packet)
 }

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/onion"
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
+	"treecast/internal/schedule"
 	"treecast/internal/wire"
 )
 
@@ -112,6 +113,10 @@ type Status struct {
 	ReachableShare float64
 	// HasBitmap: the node has a fresh availability bitmap from the directory.
 	HasBitmap bool
+	// Absence holds the relays that senders leave out. ExcludedShare is the share of all
+	// relays that are in it because they failed the directory's path probes.
+	Absence       schedule.Absence
+	ExcludedShare float64
 	// HopSuccess is the estimated share of cells that survive one hop, and
 	// BurstSize the number of attempts per burst that follows from it.
 	HopSuccess float64

@@ -15,6 +15,7 @@ import (
 	"treecast/internal/gossip"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
+	"treecast/internal/monitor"
 	"treecast/internal/onion"
 	"treecast/internal/outbox"
 	"treecast/internal/probe"
@@ -60,11 +61,14 @@ type Node struct {
 	clock        clock.Estimator
 	prober       *probe.Prober
 	availability *availability.Tracker
-	relay        *relay.Relay
-	inbox        *inbox.Inbox
-	gossip       *gossip.Gossip
-	outbox       *outbox.Outbox
-	meter        *admission.Meter
+	// monitor is nil except on the directory.
+	monitor       *monitor.Monitor
+	monitorConfig monitor.Config
+	relay         *relay.Relay
+	inbox         *inbox.Inbox
+	gossip        *gossip.Gossip
+	outbox        *outbox.Outbox
+	meter         *admission.Meter
 
 	// hopSuccess is in the scale of wire.Status, and burstSize follows from it.
 	hopSuccess uint8
@@ -92,7 +96,7 @@ func New(config Config, now clock.Local) *Node {
 		Clock: &node.clock, Output: &node.output, Counters: &node.counters,
 	}, now)
 	node.availability = availability.NewTracker(availability.Config{
-		Roster: config.Roster, Self: config.Self, Identity: config.Identity, Output: &node.output,
+		Roster: config.Roster, Self: config.Self, Output: &node.output,
 	}, rand.New(newGenerator()), now)
 	node.gossip = gossip.New(gossip.Config{
 		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Log: config.Log, Random: rand.New(newGenerator()),
@@ -106,6 +110,8 @@ func New(config Config, now clock.Local) *Node {
 		Roster: config.Roster, Schedule: duties, Self: config.Self, HeaderCipher: config.HeaderCipher, Random: newGenerator(),
 		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters, TakeContent: node.takeContent,
 	})
+	node.monitorConfig = monitor.Config{Identity: config.Identity, Random: newGenerator(), Output: &node.output, Availability: node.availability}
+	node.updateMonitor()
 	return node
 }
 
@@ -119,7 +125,10 @@ func (node *Node) Tick(now clock.Local) {
 	if node.clock.IsSettled() && hasMajority {
 		node.inbox.Expire(instant.Network)
 	}
-	node.availability.Tick(instant, isSynchronized && hasMajority)
+	node.availability.Tick(now)
+	if node.monitor != nil {
+		node.monitor.Tick(instant, isSynchronized && hasMajority)
+	}
 	node.updateConditions(now)
 	node.outbox.Tick(instant)
 	if isSynchronized {
@@ -154,8 +163,12 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 		node.prober.HandleProbe(instant, from, packet.Probe, node.gossip.GetMissedUntil())
 	case packet.ProbeReply != nil:
 		node.prober.HandleReply(now, from, packet.ProbeReply)
-	case packet.IsHeartbeat:
-		node.availability.HandleHeartbeat(now, from)
+	case packet.PathOrder != nil:
+		node.relay.HandlePathOrder(instant.Network, from, packet.PathOrder)
+	case packet.IsHeartbeat && node.monitor != nil:
+		node.monitor.HandleHeartbeat(instant, from)
+	case packet.DutyReport != nil && node.monitor != nil:
+		node.monitor.HandleReport(from, packet.DutyReport)
 	}
 }
 
@@ -221,7 +234,7 @@ func (node *Node) advanceTime(now clock.Local) clock.Instant {
 // updateConditions passes the public state of the network to the outbox.
 func (node *Node) updateConditions(now clock.Local) {
 	node.meter.Update(now, node.gossip.GetLiveCount(), node.gossip.IsCongested())
-	if hopSuccess := node.gossip.GetHopSuccess(node.getOwnHopSuccess()); hopSuccess != node.hopSuccess || node.burstSize == 0 {
+	if hopSuccess := node.measureHopSuccess(); hopSuccess != node.hopSuccess || node.burstSize == 0 {
 		node.hopSuccess = hopSuccess
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, node.getHopSuccess())
 	}
@@ -232,6 +245,15 @@ func (node *Node) updateConditions(now clock.Local) {
 		conditions.NotReadyReason = obstacle.Message
 	}
 	node.outbox.SetConditions(conditions)
+}
+
+// measureHopSuccess prefers the directory's probes to the batch sizes that the
+// neighbors report, which also fall when members emit no cover.
+func (node *Node) measureHopSuccess() uint8 {
+	if bitmap := node.availability.GetCurrent(node.now.Network); bitmap != nil {
+		return bitmap.HopSuccess()
+	}
+	return node.gossip.GetHopSuccess(node.getOwnHopSuccess())
 }
 
 func (node *Node) getOwnHopSuccess() uint8 {

@@ -7,6 +7,7 @@ import (
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/message"
+	"treecast/internal/monitor"
 	"treecast/internal/onion"
 	"treecast/internal/roster"
 	"treecast/internal/schedule"
@@ -53,10 +54,24 @@ func (node *Node) activateRoster() {
 	}
 	node.roster, node.activatedRoster, node.outbox.Roster = next, next, next
 	node.prober.SetRoster(next)
-	node.availability.SetRoster(node.now.Local, next)
+	node.availability.Roster = next
+	node.updateMonitor()
 	node.gossip.SetRoster(next)
 	node.meter.SetRoster(next, schedule.NewTimetable(next.Parameters).TreeDuration())
 	node.burstSize = 0 // updateConditions computes it again
+}
+
+// updateMonitor runs the monitor while the roster in force makes this node the directory.
+func (node *Node) updateMonitor() {
+	switch directory, exists := node.roster.Directory(); {
+	case !exists || directory != node.self:
+		node.monitor = nil
+	case node.monitor == nil:
+		node.monitorConfig.Roster = node.roster
+		node.monitor = monitor.New(node.monitorConfig, node.now.Local)
+	default:
+		node.monitor.SetRoster(node.roster)
+	}
 }
 
 // takeContent fills a tree. A tree over pools that nobody else uses would name its

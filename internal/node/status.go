@@ -26,13 +26,16 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		IsReady: node.isReady(), IsCatchingUp: node.gossip.IsCatchingUp(),
 		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
 		Time:           node.clock.GetInstant(now),
-		HasBitmap:      node.availability.GetBitmap(node.now.Network) != nil,
+		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(),
 		HopSuccess:     node.getHopSuccess(), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability(),
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,
 	}
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
+	if bitmap := node.availability.GetActive(node.now.Network); bitmap != nil {
+		status.Absence, status.ExcludedShare = bitmap.Absence(), min(float64(bitmap.ExcludedCount())/float64(node.roster.RelayCount()), 1)
+	}
 	warn := func(applies bool, code, message string) {
 		if applies {
 			status.Warnings = append(status.Warnings, Warning{code, message})

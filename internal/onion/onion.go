@@ -73,20 +73,27 @@ func (codec *Codec) BuildTree(random *rand.ChaCha8, round uint64, sender roster.
 ) []wire.AddressedPacket {
 	var packets []wire.AddressedPacket
 	for _, firstHop := range sampleChildren(1, sender) {
-		body := make([]byte, wire.CellBodySize)
-		if content != nil {
-			binary.BigEndian.PutUint16(body, uint16(copy(body[lengthSize:], content.Bytes())))
-		}
 		subtree := rootCopy{random: random, sampleChildren: sampleChildren}
 		for layer := codec.fanout.LayerCount(); layer >= 1; layer-- {
 			_, _ = random.Read(subtree.keys[layer][:]) // ChaCha8.Read never fails
-			applyBodyLayer(subtree.keys[layer], body, body)
-			subtree.associatedData[layer] = codec.buildAssociatedData(round, layer, body)
 		}
-		cell := &wire.Cell{Round: round, Layer: 1, Header: codec.buildHeader(&subtree, 1, firstHop), Body: body}
-		packets = append(packets, wire.AddressedPacket{To: firstHop, Packet: wire.Packet{Cell: cell}})
+		packets = append(packets, codec.buildRootCopy(&subtree, round, firstHop, content))
 	}
 	return packets
+}
+
+// buildRootCopy returns the cell for firstHop, under the keys of subtree.
+func (codec *Codec) buildRootCopy(subtree *rootCopy, round uint64, firstHop roster.Index, content *message.Message) wire.AddressedPacket {
+	body := make([]byte, wire.CellBodySize)
+	if content != nil {
+		binary.BigEndian.PutUint16(body, uint16(copy(body[lengthSize:], content.Bytes())))
+	}
+	for layer := codec.fanout.LayerCount(); layer >= 1; layer-- {
+		applyBodyLayer(subtree.keys[layer], body, body)
+		subtree.associatedData[layer] = codec.buildAssociatedData(round, layer, body)
+	}
+	cell := &wire.Cell{Round: round, Layer: 1, Header: codec.buildHeader(subtree, 1, firstHop), Body: body}
+	return wire.AddressedPacket{To: firstHop, Packet: wire.Packet{Cell: cell}}
 }
 
 func (codec *Codec) buildHeader(subtree *rootCopy, layer int, relay roster.Index) []byte {
@@ -115,6 +122,7 @@ type Peeled struct {
 	Children []wire.AddressedPacket
 	// Content is the encoded message at a leaf, unchecked. It is empty for cover.
 	Content []byte
+	key     bodyKey
 }
 
 // Peel authenticates a cell that is addressed to this node and removes one layer.
@@ -130,7 +138,7 @@ func (codec *Codec) Peel(cell *wire.Cell) (Peeled, error) {
 	}
 	body := make([]byte, wire.CellBodySize)
 	applyBodyLayer(bodyKey(plaintext), body, cell.Body)
-	peeled := Peeled{HeaderID: HeaderID(cell.Header)}
+	peeled := Peeled{HeaderID: HeaderID(cell.Header), key: bodyKey(plaintext)}
 	if layer == codec.fanout.LayerCount() {
 		contentSize := int(binary.BigEndian.Uint16(body))
 		if contentSize > message.MaxEncodedSize {

@@ -28,6 +28,7 @@ type batch struct {
 	slot          schedule.Slot
 	countByParent map[roster.Index]int
 	headerIDs     map[onion.HeaderID]struct{}
+	digests       []wire.KeyDigest
 	children      []wire.AddressedPacket
 	messages      []*message.Message
 	// isFlooded: more cells came than the batch may hold.
@@ -111,6 +112,7 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		target.messages = append(target.messages, content)
 	}
 	target.headerIDs[peeled.HeaderID] = struct{}{}
+	target.digests = append(target.digests, peeled.ComputeKeyDigest(relay.Self))
 	target.children = append(target.children, peeled.Children...)
 	return counter.CellAccepted
 }
@@ -119,9 +121,18 @@ func (generation *generation) getCellLimits(layer int) (batchLimit, parentLimit 
 	parameters, mean := generation.Parameters, generation.schedule.GetMeanBatchSize(layer)
 	batchLimit = int(limitFactor*mean) + limitSlack
 	if layer == 1 {
-		return batchLimit, int(parameters.TreesPerRound) * parameters.Fanout.ChildCount(0)
+		return batchLimit, int(parameters.TreesPerRound)*parameters.Fanout.ChildCount(0) + 1 // with a path probe
 	}
 	return batchLimit, int(limitFactor*mean/float64(generation.schedule.GetPoolSize(layer-1))) + limitSlack
+}
+
+// getExpectedBatchSize allows for the excluded relays, which send cells and get none.
+func (relay *Relay) getExpectedBatchSize(now clock.Network, closed *batch) float64 {
+	size := closed.generation.schedule.GetMeanBatchSize(closed.layer)
+	if bitmap := relay.Availability.GetActive(now); bitmap != nil {
+		size /= 1 - min(float64(bitmap.ExcludedCount())/float64(closed.generation.RelayCount()), closed.generation.Parameters.FaultBound)
+	}
+	return size
 }
 
 // closeBatches ends the duties whose slot is over: it schedules their cells for
@@ -137,10 +148,11 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 			// Colluders that crowd out most honest cells could follow the few that are left,
 			// so a batch mixes all of its honest cells or forwards none.
 			relay.Counters.Increment(counter.BatchFlooded)
-			closed.headerIDs, closed.children = nil, nil
+			closed.headerIDs, closed.digests, closed.children = nil, nil, nil
 		}
+		relay.reportDuty(closed)
 		if isMeasuring {
-			relay.fill.record(now.Local, closed.layer, len(closed.headerIDs), closed.generation.schedule.GetMeanBatchSize(closed.layer))
+			relay.fill.record(now.Local, closed.layer, len(closed.headerIDs), relay.getExpectedBatchSize(now.Network, closed))
 		}
 		if !isLeaf {
 			relay.scheduleCells(now, closed.generation.schedule.GetSlot(closed.round, closed.layer+1), closed.children)

@@ -53,6 +53,9 @@ type Relay struct {
 	batches       []*batch
 	groups        []group // ordered by sendAt
 	fill          fillEstimator
+	// order was checked against orderGeneration.
+	order           *wire.PathOrder
+	orderGeneration *generation
 }
 
 // New returns a Relay that starts its duties at its first Tick.
@@ -69,7 +72,7 @@ func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
 	if relay.nextEmitRound > relay.Schedule.GetRound(now.Network.Add(maxClockRetreat))+1 {
 		relay.nextEmitRound, relay.nextOpenRound, relay.batches = 0, 0, nil
 	}
-	if bitmap := relay.Availability.GetBitmap(now.Network); bitmap != nil && bitmap.IsAbsent(relay.Self) {
+	if relay.Availability.GetActive(now.Network).Absence().Contains(relay.Self) {
 		isMeasuring = false // senders are avoiding this node
 	}
 	releases := relay.closeBatches(now, isMeasuring)
@@ -114,16 +117,12 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	if now.Network >= slot.SendEnd {
 		return // the node has just started, or was paused
 	}
-	var isAbsent func(roster.Index) bool
-	if bitmap := relay.Availability.GetBitmap(now.Network); bitmap != nil {
-		isAbsent = bitmap.IsAbsent
-	}
-	sampler := generation.schedule.NewSampler(relay.random, round, relay.Self, isAbsent)
+	sampler := generation.schedule.NewSampler(relay.random, round, relay.Self, relay.Availability.GetActive(slot.Start).Absence())
 	releaseAt := now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration()))
 	var cells []wire.AddressedPacket
 	for range generation.Parameters.TreesPerRound {
 		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt), sampler.SampleChildren)...)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
-	relay.scheduleCells(now, slot, cells)
+	relay.scheduleCells(now, slot, relay.appendPathProbe(cells, generation, round, sampler))
 }

@@ -183,7 +183,7 @@ func TestDroppedCellsAreCountedByCause(t *testing.T) {
 
 func TestOneParentCannotFillABatch(t *testing.T) {
 	f := newFixture(t)
-	for range treesPerRound {
+	for range treesPerRound + 1 { // with a path probe
 		f.handle(1, f.buildCell(round, 1, nil))
 	}
 	if f.handle(1, f.buildCell(round, 1, nil)) != counter.CellDroppedOverLimit || f.handle(2, f.buildCell(round, 1, nil)) != counter.CellAccepted {

@@ -47,10 +47,16 @@ func (plan *Plan) expandPeers() error {
 	}
 	canServe := func(peer Peer) bool { return peer.IsRelay() && !peer.IsAdversary && !peer.IsInitiallyOffline }
 	if index := slices.IndexFunc(plan.Peers, canServe); index >= 0 && !plan.HasNoDirectory {
-		plan.Peers[index].IsDirectory = true
+		directory := &plan.Peers[index]
+		if directory.IsDirectory = true; directory.UplinkBitsPerSecond > 0 {
+			directory.UplinkBitsPerSecond += directoryBitsPerPeer * int64(plan.PeerCount)
+		}
 	}
 	return nil
 }
+
+// directoryBitsPerPeer is the directory's further upload per second, for its orders.
+const directoryBitsPerPeer = 2000
 
 // selectPeers returns, in ascending order, the peers for which isSelected holds.
 func (plan *Plan) selectPeers(isSelected func(roster.Index) bool) []roster.Index {

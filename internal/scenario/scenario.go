@@ -114,6 +114,10 @@ type Adversary struct {
 	Probability float64      `toml:"probability"`
 	Delay       Milliseconds `toml:"delay_ms"`
 	Count       int          `toml:"count"`
+	// A corrupt directory excludes no dropper, and reports DirectoryVictimShare of the
+	// honest relays as offline.
+	HasCorruptDirectory  bool    `toml:"corrupt_directory"`
+	DirectoryVictimShare float64 `toml:"directory_victim_share"`
 }
 
 // Control changes the honest peers of a simulation, to measure the adversary.

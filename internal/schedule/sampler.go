@@ -8,15 +8,8 @@ import (
 	"treecast/internal/shape"
 )
 
-const (
-	// maxSampleCount bounds the search for a relay that meets the soft constraints.
-	maxSampleCount = 16
-	// Absence is ignored in a pool where more than maxAbsentShare of auditSize
-	// members are absent. The check is per pool because pools are public: a corrupt
-	// directory could otherwise remove all honest relays from a few of them.
-	maxAbsentShare = 0.25
-	auditSize      = 48
-)
+// maxSampleCount bounds the search for a relay that meets the soft constraints.
+const maxSampleCount = 32
 
 // Sampler draws the relays of one sender's trees in one round.
 type Sampler struct {
@@ -24,17 +17,16 @@ type Sampler struct {
 	random   *rand.Rand
 	round    uint64
 	sender   roster.Index
-	isAbsent func(roster.Index) bool
-	// skipsAbsent is indexed by layer.
-	skipsAbsent [shape.MaxLayerCount + 1]bool
+	absence  Absence
+	// eligibleShares is indexed by layer.
+	eligibleShares [shape.MaxLayerCount + 1]float64
 }
 
-// NewSampler returns a Sampler that avoids the relays for which isAbsent holds.
-// isAbsent may be nil.
-func (schedule *Schedule) NewSampler(random *rand.Rand, round uint64, sender roster.Index, isAbsent func(roster.Index) bool) *Sampler {
-	sampler := &Sampler{schedule: schedule, random: random, round: round, sender: sender, isAbsent: isAbsent}
-	for layer := 1; layer < len(schedule.pools) && isAbsent != nil; layer++ {
-		sampler.skipsAbsent[layer] = sampler.estimateAbsentShare(layer) <= maxAbsentShare
+// NewSampler returns a Sampler that avoids the relays in absence.
+func (schedule *Schedule) NewSampler(random *rand.Rand, round uint64, sender roster.Index, absence Absence) *Sampler {
+	sampler := &Sampler{schedule: schedule, random: random, round: round, sender: sender, absence: absence}
+	for layer := 1; layer < len(schedule.pools); layer++ {
+		sampler.eligibleShares[layer] = schedule.GetEligibleShare(round, layer, absence)
 	}
 	return sampler
 }
@@ -47,7 +39,7 @@ func (sampler *Sampler) SampleChildren(layer int, parent roster.Index) []roster.
 	children := make([]roster.Index, 0, schedule.members.Parameters.Fanout.ChildCount(layer-1))
 	for sampleCount := 1; len(children) < cap(children); sampleCount++ {
 		candidate := schedule.GetPoolMember(sampler.round, layer, sampler.random.IntN(schedule.GetPoolSize(layer)))
-		isUnfit := candidate == parent || slices.Contains(children, candidate) || sampler.skipsAbsent[layer] && sampler.isAbsent(candidate)
+		isUnfit := candidate == parent || slices.Contains(children, candidate) || sampler.eligibleShares[layer] < 1 && sampler.absence.Contains(candidate)
 		if candidate == sampler.sender || isUnfit && sampleCount < maxSampleCount ||
 			sampleCount < maxSampleCount/2 && sampler.hasSharedDomain(candidate, children) {
 			continue
@@ -55,20 +47,6 @@ func (sampler *Sampler) SampleChildren(layer int, parent roster.Index) []roster.
 		children, sampleCount = append(children, candidate), 0
 	}
 	return children
-}
-
-// estimateAbsentShare examines one random member from each of up to auditSize
-// equal parts of the pool, which is the whole pool if it is small.
-func (sampler *Sampler) estimateAbsentShare(layer int) float64 {
-	poolSize := sampler.schedule.GetPoolSize(layer)
-	partCount, absentCount := min(poolSize, auditSize), 0
-	for part := range partCount {
-		start, end := part*poolSize/partCount, (part+1)*poolSize/partCount
-		if sampler.isAbsent(sampler.schedule.GetPoolMember(sampler.round, layer, start+sampler.random.IntN(end-start))) {
-			absentCount++
-		}
-	}
-	return float64(absentCount) / float64(partCount)
 }
 
 func (sampler *Sampler) hasSharedDomain(candidate roster.Index, siblings []roster.Index) bool {

@@ -25,6 +25,7 @@ type Schedule struct {
 	members *roster.Roster
 	order   *permutation
 	pools   []arc // by layer; pools[0] is unused
+	absence ringAbsence
 }
 
 type arc struct{ start, size int }

@@ -1,6 +1,7 @@
 package schedule_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -126,15 +127,51 @@ func TestChildrenAreUniformAndInDifferentDomains(t *testing.T) {
 
 func TestAbsentRelaysAreAvoidedUnlessImplausiblyMany(t *testing.T) {
 	duties, random := newSchedule(t, 41, 40, 1, 2), rand.New(rand.NewPCG(1, 1))
-	for absentCount, isAvoided := range map[roster.Index]bool{8: true, 20: false, 40: false} {
-		isAbsent := func(member roster.Index) bool { return member < absentCount }
+	for absentCount, isAvoided := range map[roster.Index]bool{8: true, 21: true, 22: false, 40: false} {
+		absence := newAbsence(41, func(member roster.Index) bool { return member < absentCount })
 		var children []roster.Index
 		for range 200 {
-			children = append(children, duties.NewSampler(random, firstRound, 40, isAbsent).SampleChildren(1, 40)...)
+			children = append(children, duties.NewSampler(random, firstRound, 40, absence).SampleChildren(1, 40)...)
 		}
-		if slices.ContainsFunc(children, isAbsent) == isAvoided {
+		if slices.ContainsFunc(children, absence.Contains) == isAvoided {
 			t.Errorf("with %d of 40 relays absent, expected avoidance to be %t", absentCount, isAvoided)
 		}
+	}
+}
+
+func newAbsence(memberCount roster.Index, isAbsent func(roster.Index) bool) schedule.Absence {
+	absence := make(schedule.Absence, (memberCount+7)/8)
+	for member := range memberCount {
+		if isAbsent(member) {
+			absence[member/8] |= 1 << (member % 8)
+		}
+	}
+	return absence
+}
+
+func TestEligibleShareIsExactAcrossBitmapsAndEpochs(t *testing.T) {
+	duties, random := newSchedule(t, 3000, 2900, 1, 2), rand.New(rand.NewPCG(1, 1))
+	for round := uint64(firstRound); round < firstRound+150; round++ {
+		absence := newAbsence(2990, func(roster.Index) bool { return random.IntN(5) == 0 })
+		eligibleCount, poolSize := 0, duties.GetPoolSize(1)
+		for offset := range poolSize {
+			if !absence.Contains(duties.GetPoolMember(round, 1, offset)) {
+				eligibleCount++
+			}
+		}
+		if actual, expected := duties.GetEligibleShare(round, 1, absence), float64(eligibleCount)/float64(poolSize); math.Abs(actual-expected) > 1e-9 {
+			t.Fatalf("round %d: eligible share is %v; expected %v", round, actual, expected)
+		}
+	}
+}
+
+func TestBitmapThatEmptiesOnePoolIsIgnoredThere(t *testing.T) {
+	duties := newSchedule(t, 3000, 3000, 64, 2)
+	absence := newAbsence(3000, func(member roster.Index) bool {
+		return member%5 != 0 && duties.IsOnDuty(member, firstRound, 1) || member%10 == 1
+	})
+	if first, second := duties.GetEligibleShare(firstRound, 1, absence), duties.GetEligibleShare(firstRound, 2, absence); first != 1 || second == 1 {
+		t.Errorf("eligible shares are %v and %v; expected the bitmap to apply only to the second pool", first, second)
 	}
 }
 

@@ -24,8 +24,10 @@ func (traffic *Traffic) add(other Traffic) {
 	traffic.FrameCount += other.FrameCount
 }
 
-// emission counts the first-layer cells that one process sends per round.
+// emission counts the first-layer cells that one process sends per round, less one
+// if the directory has ordered a path probe for that round.
 type emission struct {
+	orderedRound            uint64
 	round                   uint64
 	startCount              int32
 	cellCount, maxCellCount int
@@ -51,6 +53,9 @@ func (peer *peer) countPacket(packet wire.Packet) {
 	emitted := &peer.emission
 	if emitted.round != packet.Cell.Round || emitted.startCount != peer.startCount {
 		emitted.round, emitted.startCount, emitted.cellCount = packet.Cell.Round, peer.startCount, 0
+		if emitted.orderedRound == emitted.round {
+			emitted.cellCount--
+		}
 	}
 	emitted.cellCount++
 	emitted.maxCellCount = max(emitted.maxCellCount, emitted.cellCount)

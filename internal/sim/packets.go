@@ -72,6 +72,9 @@ func (peer *peer) receivePacket(arrival *event) {
 	if arrival.packet.Cell != nil && arrival.kind == eventDatagrams && peer.isMeasuring() {
 		peer.receivedCellCount++
 	}
+	if order := arrival.packet.PathOrder; order != nil {
+		peer.emission.orderedRound = order.Round
+	}
 	peer.core.HandlePacket(peer.getLocalTime(), arrival.from, arrival.packet)
 	peer.applyActions()
 }

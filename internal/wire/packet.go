@@ -23,6 +23,8 @@ type Packet struct {
 	ProbeReply *ProbeReply
 	// IsHeartbeat tells the directory that the packet's sender is online.
 	IsHeartbeat bool
+	DutyReport  *DutyReport
+	PathOrder   *PathOrder
 }
 
 // Cell is one hop of a relay tree.
@@ -52,6 +54,8 @@ const (
 	kindProbe
 	kindProbeReply
 	kindHeartbeat
+	kindDutyReport
+	kindPathOrder
 
 	cellPrefixSize = 1 + 8 + 1
 	// A probe is padded to the size of its reply, so a replayed one amplifies nothing.
@@ -60,11 +64,15 @@ const (
 
 // Size returns the length of the packet's encoding.
 func (packet Packet) Size() int {
-	if packet.Cell != nil {
+	switch {
+	case packet.Cell != nil:
 		return cellPrefixSize + len(packet.Cell.Header) + len(packet.Cell.Body)
-	}
-	if packet.IsHeartbeat {
+	case packet.IsHeartbeat:
 		return 1
+	case packet.DutyReport != nil:
+		return packet.DutyReport.getSize()
+	case packet.PathOrder != nil:
+		return packet.PathOrder.getSize()
 	}
 	return probeSize
 }
@@ -77,6 +85,10 @@ func AppendPacket(encoded []byte, packet Packet) []byte {
 		return append(append(append(encoded, packet.Cell.Layer), packet.Cell.Header...), packet.Cell.Body...)
 	case packet.IsHeartbeat:
 		return append(encoded, kindHeartbeat)
+	case packet.DutyReport != nil:
+		return appendDutyReport(encoded, packet.DutyReport)
+	case packet.PathOrder != nil:
+		return appendPathOrder(encoded, packet.PathOrder)
 	case packet.Probe != nil:
 		return appendProbe(encoded, kindProbe, ProbeReply{Nonce: packet.Probe.Nonce})
 	default:
@@ -116,5 +128,8 @@ func ParsePacket(encoded []byte) (Packet, error) {
 			return Packet{Probe: &Probe{Nonce: fields.Nonce}}, nil
 		}
 	}
-	return Packet{}, fmt.Errorf("packet of %d bytes is not a cell, a probe, a probe reply or a heartbeat", len(encoded))
+	if packet, isValid := parseMonitorPacket(encoded); isValid {
+		return packet, nil
+	}
+	return Packet{}, fmt.Errorf("packet of %d bytes is malformed or of an unknown kind", len(encoded))
 }

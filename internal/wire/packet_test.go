@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"treecast/internal/clock"
+	"treecast/internal/roster"
 	"treecast/internal/wire"
 )
 
@@ -16,7 +17,10 @@ func newCell(headerSize int) wire.Packet {
 var (
 	probe      = wire.Packet{Probe: &wire.Probe{Nonce: 7}}
 	probeReply = wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: 7, Time: clock.Instant{Local: -1, Network: 2}}}
-	packets    = []wire.Packet{newCell(64), probe, probeReply, {IsHeartbeat: true}}
+	packets    = []wire.Packet{newCell(64), probe, probeReply, {IsHeartbeat: true},
+		{DutyReport: &wire.DutyReport{Round: 1 << 40, Layer: 2, Digests: []wire.KeyDigest{1, 1, 65535}}},
+		{PathOrder: &wire.PathOrder{Round: 1 << 40, Seed: [16]byte{9}, Path: []roster.Index{4, 1 << 19}}},
+	}
 )
 
 func TestPacketsRoundTrip(t *testing.T) {

@@ -58,15 +58,21 @@ func Simulate(ctx context.Context, plan *scenario.Plan, options sim.Options) (*s
 		return nil, nil, err
 	}
 	collector := observation.NewCollector(adversary.NewConfig(plan).IsColluder)
+	var pools []checker.PoolSample
 	if wrapCore := options.WrapCore; plan.Adversary.Share > 0 || plan.Control != (scenario.Control{}) {
 		options.WrapCore = func(core node.Core, config node.Config) node.Core {
-			return collector.WrapCore(wrapCore(controller.WrapCore(core, config), config), config)
+			core = collector.WrapCore(wrapCore(controller.WrapCore(core, config), config), config)
+			if plan.Peers[config.Self].IsDirectory {
+				return &poolSampler{Core: core, plan: plan, self: config.Self, samples: &pools}
+			}
+			return core
 		}
 	}
 	result, err := sim.Run(ctx, plan, options)
 	if err != nil {
 		return nil, nil, err
 	}
+	result.Report.Pools = pools
 	return result, analyze(plan, result.Report, collector, controller.CountBursts), nil
 }
 

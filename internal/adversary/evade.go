@@ -1,0 +1,136 @@
+package adversary
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/node"
+	"treecast/internal/roster"
+	"treecast/internal/schedule"
+	"treecast/internal/wire"
+)
+
+// The behaviors in this file attack the monitor. All listen as a selector does.
+
+const (
+	// cycleRoundCount is the period of an alternator, of which it drops for
+	// defaultDropRoundCount rounds unless adversary.count is set.
+	cycleRoundCount       = 32
+	defaultDropRoundCount = 8
+	// absenceRefreshInterval is how often a colluder reads its core's bitmap.
+	absenceRefreshInterval = time.Second
+)
+
+// evader relays while it is left out of the pools, when it gets only path probes, and
+// passes the cells that an excluded neighbor marks as probes. Of the others it drops
+// adversary.probability of those between two honest relays, which teach it the least.
+type evader struct {
+	*selector
+	absence   schedule.Absence
+	refreshAt clock.Local
+	// isDropRound limits the dropping to some rounds.
+	isDropRound func(round uint64) bool
+}
+
+func newEvader(colluder *Colluder) Behavior {
+	return &evader{selector: newSelector(colluder), isDropRound: func(uint64) bool { return true }}
+}
+
+// newAlternator returns an evader that all colluders turn on and off together.
+func newAlternator(colluder *Colluder) Behavior {
+	dropRoundCount := uint64(cmp.Or(colluder.Adversary.Settings.Count, defaultDropRoundCount))
+	return &evader{selector: newSelector(colluder), isDropRound: func(round uint64) bool { return round%cycleRoundCount < dropRoundCount }}
+}
+
+func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet wire.Packet) bool {
+	colluder, cell := behavior.colluder, packet.Cell
+	if cell == nil {
+		return true
+	}
+	if now >= behavior.refreshAt {
+		behavior.absence, behavior.refreshAt = colluder.GetStatus(now).Absence, now.Add(absenceRefreshInterval)
+	}
+	if behavior.absence.Contains(colluder.Node.Self) || cell.Layer > 1 && behavior.absence.Contains(from) {
+		return true
+	}
+	if isColluder := colluder.Adversary.IsColluder; cell.Layer > 1 && !isColluder[from] && behavior.isDropRound(cell.Round) && colluder.isSelected() {
+		peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
+		if !slices.ContainsFunc(peeled.Children, func(child wire.AddressedPacket) bool { return isColluder[child.To] }) {
+			return false
+		}
+	}
+	return behavior.admitTraceable(from, cell)
+}
+
+// endDropper drops only as a first hop, where the parent is a sender, and as a leaf,
+// where it sees which cells carry a message.
+type endDropper struct {
+	Honest
+	colluder *Colluder
+}
+
+func (behavior endDropper) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
+	cell := packet.Cell
+	return cell == nil || cell.Layer != 1 && int(cell.Layer) != behavior.colluder.Node.Roster.Parameters.Fanout.LayerCount()
+}
+
+// framer tries to get adversary.probability of the honest relays excluded, which
+// would raise the colluders' share of the pools. It drops every cell from or to those
+// victims, and breaks each probe that it emits right after the first victim.
+type framer struct {
+	*selector
+	duties *schedule.Schedule
+}
+
+func newFramer(colluder *Colluder) Behavior {
+	return &framer{newSelector(colluder), schedule.New(colluder.Node.Roster)}
+}
+
+// isVictim selects the same share of the honest members at every colluder.
+func (adversary *Adversary) isVictim(member roster.Index, share float64) bool {
+	return !adversary.IsColluder[member] && rand.New(rand.NewPCG(uint64(member), 0)).Float64() < share
+}
+
+func (behavior *framer) isVictim(member roster.Index) bool {
+	adversary := behavior.colluder.Adversary
+	return adversary.isVictim(member, adversary.Settings.Probability)
+}
+
+func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet wire.Packet) bool {
+	if order := packet.PathOrder; order != nil {
+		broken := *order
+		broken.Path = slices.Clone(order.Path)
+		if layer := slices.IndexFunc(order.Path, behavior.isVictim) + 2; layer > 1 && layer <= len(order.Path) {
+			broken.Path[layer-1] = behavior.duties.GetPoolMember(order.Round, layer, behavior.colluder.Random.IntN(behavior.duties.GetPoolSize(layer)))
+		}
+		behavior.colluder.Core.HandlePacket(now, from, wire.Packet{PathOrder: &broken})
+		return false
+	}
+	cell := packet.Cell
+	return cell == nil || (cell.Layer == 1 || !behavior.isVictim(from)) && behavior.admitTraceable(from, cell)
+}
+
+// RewriteActions keeps the colluder's own cells, because its probes are among them.
+func (behavior *framer) RewriteActions(_ clock.Local, actions *node.Actions) {
+	actions.Packets = append(slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
+		return outgoing.Packet.Cell != nil && behavior.isVictim(outgoing.To)
+	}), behavior.shortcuts...)
+	behavior.shortcuts = nil
+}
+
+// corruptDirectory never finds a dropper, and reports adversary.directory_victim_share
+// of the honest relays as offline.
+type corruptDirectory struct {
+	node.Core
+	adversary *Adversary
+}
+
+func (directory corruptDirectory) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	adversary := directory.adversary
+	if packet.DutyReport == nil && (!packet.IsHeartbeat || !adversary.isVictim(from, adversary.Settings.DirectoryVictimShare)) {
+		directory.Core.HandlePacket(now, from, packet)
+	}
+}

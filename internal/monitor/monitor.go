@@ -1,0 +1,128 @@
+// Package monitor is the directory's side of the availability bitmap. It leaves out
+// the relays that send no heartbeats, and those that drop its path probes.
+//
+// A path probe is a root copy of cover that a random member emits on the monitor's
+// order. Every relay reports a digest of each cell that it mixes, so the monitor
+// sees how far the probe came (probes.go) and scores the relays on its path
+// (standing.go). It can match a digest only if it chose the cell's keys, so it
+// learns nothing about any other cell.
+package monitor
+
+import (
+	"crypto/ed25519"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"treecast/internal/availability"
+	"treecast/internal/clock"
+	"treecast/internal/roster"
+	"treecast/internal/schedule"
+	"treecast/internal/wire"
+)
+
+const (
+	// A relay is offline after it has missed two heartbeats.
+	offlineTimeout = 5 * availability.HeartbeatInterval / 2
+	issueInterval  = 2 * time.Second
+)
+
+// Config connects a Monitor to the rest of the directory's node.
+type Config struct {
+	Roster   *roster.Roster
+	Identity ed25519.PrivateKey
+	Random   *rand.ChaCha8
+	Output   *wire.Output
+	// Availability receives the bitmaps.
+	Availability *availability.Tracker
+}
+
+// Monitor measures the relays and issues bitmaps.
+type Monitor struct {
+	Config
+	schedule    *schedule.Schedule
+	random      *rand.Rand
+	standings   []standing // by member
+	rounds      []*probeRound
+	hops        hopEstimator
+	nextIssueAt clock.Local
+	hasIssued   bool
+	isConnected bool
+}
+
+// New returns a Monitor that collects heartbeats before it issues its first bitmap.
+func New(config Config, now clock.Local) *Monitor {
+	monitor := &Monitor{Config: config, random: rand.New(config.Random), nextIssueAt: now.Add(offlineTimeout)}
+	monitor.SetRoster(config.Roster)
+	return monitor
+}
+
+// SetRoster keeps the standings, and abandons the probes under way.
+func (monitor *Monitor) SetRoster(members *roster.Roster) {
+	monitor.Roster, monitor.schedule, monitor.rounds = members, schedule.New(members), nil
+	monitor.standings = append(monitor.standings, make([]standing, members.MemberCount()-len(monitor.standings))...)
+}
+
+// Tick judges the probes and issues a bitmap when those are due. Call it several
+// times a second. isConnected says that this node has network time and a majority.
+func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
+	if monitor.isConnected = isConnected; !isConnected {
+		monitor.rounds = nil
+		return
+	}
+	monitor.judgeRounds(now)
+	if now.Local >= monitor.nextIssueAt {
+		monitor.nextIssueAt = now.Local.Add(issueInterval)
+		monitor.issueBitmap(now)
+	}
+}
+
+// HandleHeartbeat records that a member is online, and may answer with an order.
+func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index) {
+	if !monitor.Roster.Contains(from) {
+		return
+	}
+	sender := &monitor.standings[from]
+	sender.heardAt = now.Local
+	// Extra heartbeats must not give a member a larger part in the measurements.
+	if monitor.hasIssued && monitor.isConnected && !sender.isExcluded && now.Local >= sender.nextOrderAt {
+		sender.nextOrderAt = now.Local.Add(max(availability.HeartbeatInterval*3/4, monitor.schedule.RoundDuration()+transitTimeout))
+		if monitor.random.Float64() < monitor.getOrderProbability() {
+			monitor.orderProbe(now, from)
+		}
+	}
+}
+
+func (monitor *Monitor) isOffline(now clock.Local, relay roster.Index) bool {
+	return now.Sub(monitor.standings[relay].heardAt) > offlineTimeout && !monitor.Roster.Member(relay).IsDirectory
+}
+
+// issueBitmap leaves out the offline relays, and as many excluded ones as fit
+// within the fault bound, beginning with those that failed their latest probes.
+func (monitor *Monitor) issueBitmap(now clock.Instant) {
+	members, previous := monitor.Roster, monitor.Availability.GetNewest(now.Network)
+	var absent, failing, recovering []roster.Index
+	for rank := range members.RelayCount() {
+		relay := members.Relay(rank)
+		record := &monitor.standings[relay]
+		if monitor.isOffline(now.Local, relay) {
+			absent = append(absent, relay)
+			continue
+		}
+		if !monitor.hasIssued && previous != nil && previous.ExcludedCount() > 0 && previous.Absence().Contains(relay) {
+			record.inheritExclusion(now.Local)
+		}
+		if record.readmitIfDue(now.Local); record.score == exclusionScore {
+			failing = append(failing, relay)
+		} else if record.isExcluded {
+			recovering = append(recovering, relay)
+		}
+	}
+	excluded := append(failing, recovering...)
+	excluded = excluded[:min(len(excluded), max(int(members.Parameters.FaultBound*float64(members.RelayCount()))-len(absent), 0))]
+	monitor.hasIssued = true
+	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
+		IssuedAt: now.Network, Absent: append(absent, excluded...), ExcludedCount: len(excluded),
+		HopSuccess: uint8(max(math.Round(monitor.hops.getSuccess()*math.MaxUint8), 1)),
+	}))
+}

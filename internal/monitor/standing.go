@@ -1,0 +1,60 @@
+package monitor
+
+import (
+	"time"
+
+	"treecast/internal/clock"
+)
+
+// The score is a cumulative-sum test of "8 in 10 probes fail here" against "3 in 10
+// do". It rises only while over 56% fail. A failure may be the fault of the parent,
+// the child or the member that emitted the probe, so colluders can make up to half
+// of an honest relay's probes fail, and a stricter test would let them remove it.
+const (
+	failureScore   = 4
+	passScore      = -5
+	exclusionScore = 5 * failureScore
+)
+
+// An excluded relay receives nothing but probes, and could pass them all and drop
+// again. So it stays out for a term that doubles with each exclusion, and halves for
+// each termHalfLife in the pools.
+const (
+	firstTerm    = 10 * time.Second
+	maxTerm      = 64 * firstTerm
+	termHalfLife = 5 * time.Minute
+)
+
+// standing is what the monitor knows of one member.
+type standing struct {
+	heardAt, nextOrderAt clock.Local
+	// changedAt is the time of the last exclusion or readmission.
+	changedAt  clock.Local
+	term       time.Duration
+	score      int8
+	isExcluded bool
+}
+
+func (record *standing) recordProbe(now clock.Local, hasPassed bool) {
+	if hasPassed {
+		record.score = max(record.score+passScore, 0)
+	} else if record.score = min(record.score+failureScore, exclusionScore); record.score == exclusionScore && !record.isExcluded {
+		term := min(max(2*record.term>>(now.Sub(record.changedAt)/termHalfLife), firstTerm), maxTerm)
+		record.isExcluded, record.changedAt, record.term = true, now, term
+	}
+}
+
+// inheritExclusion continues the verdict of an earlier monitor process.
+func (record *standing) inheritExclusion(now clock.Local) {
+	record.isExcluded, record.changedAt, record.score = true, now, exclusionScore/2
+}
+
+func (record *standing) hasServedTerm(now clock.Local) bool {
+	return now.Sub(record.changedAt) >= record.term
+}
+
+func (record *standing) readmitIfDue(now clock.Local) {
+	if record.isExcluded && record.score == 0 && record.hasServedTerm(now) {
+		record.isExcluded, record.changedAt = false, now
+	}
+}

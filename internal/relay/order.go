@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"slices"
+
+	"treecast/internal/availability"
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/roster"
+	"treecast/internal/schedule"
+	"treecast/internal/wire"
+)
+
+// HandlePathOrder keeps the directory's order for a round that is about to begin.
+// A node holds one order at a time, which bounds what a corrupt directory can make it send.
+func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order *wire.PathOrder) {
+	generation, present := relay.findGeneration(order.Round), relay.Schedule.GetRound(now)
+	if generation == nil || order.Round <= present || order.Round > present+availability.MaxOrderLeadRounds ||
+		len(order.Path) != generation.Parameters.Fanout.LayerCount() || slices.Contains(order.Path, relay.Self) {
+		return
+	}
+	if directory, exists := generation.Directory(); !exists || from != directory {
+		return
+	}
+	for index, member := range order.Path {
+		if !generation.schedule.IsOnDuty(member, order.Round, index+1) {
+			return
+		}
+	}
+	relay.order, relay.orderGeneration = order, generation
+}
+
+// appendPathProbe adds the probe that is ordered for round. It comes on top of the
+// node's trees, so it says nothing about whether those carry a message.
+func (relay *Relay) appendPathProbe(cells []wire.AddressedPacket, generation *generation, round uint64, sampler *schedule.Sampler) []wire.AddressedPacket {
+	if relay.order == nil || relay.order.Round != round || relay.orderGeneration != generation {
+		return cells
+	}
+	relay.Counters.Increment(counter.PathProbeEmitted)
+	return append(cells, generation.codec.BuildPathProbe(relay.Random, relay.order, sampler.SampleChildren))
+}
+
+// reportDuty tells the directory which cells a batch has mixed.
+func (relay *Relay) reportDuty(closed *batch) {
+	if directory, exists := closed.generation.Directory(); exists && directory != relay.Self {
+		slices.Sort(closed.digests)
+		relay.Output.SendPacket(directory, wire.Packet{DutyReport: &wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: closed.digests}})
+	}
+}

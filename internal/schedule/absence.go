@@ -1,0 +1,81 @@
+package schedule
+
+import (
+	"math"
+	"math/bits"
+
+	"treecast/internal/roster"
+)
+
+// absentShareDeviations is how many standard deviations a pool's share of absent
+// relays may lie above the fault bound by chance.
+const absentShareDeviations = 2.5
+
+// Absence has one bit per member, lowest bit first, set for a relay that senders
+// leave out. It is immutable, and may be shorter than the roster, or nil.
+type Absence []byte
+
+// Contains reports whether member is left out.
+func (absence Absence) Contains(member roster.Index) bool {
+	return absence.getByte(int(member/8))&(1<<(member%8)) != 0
+}
+
+func (absence Absence) getByte(index int) byte {
+	if index < len(absence) {
+		return absence[index]
+	}
+	return 0
+}
+
+// ringAbsence is an Absence in the ring order of one epoch, in which a pool is a
+// range of bits. Updates cost one lookup per changed relay.
+type ringAbsence struct {
+	epoch  uint64
+	source Absence
+	words  []uint64
+}
+
+// GetEligibleShare returns the share of a pool that senders sample. It is 1 if
+// absence leaves out implausibly many. That check is per pool because pools are
+// public: a corrupt directory could otherwise remove all honest relays from a few.
+func (schedule *Schedule) GetEligibleShare(round uint64, layer int, absence Absence) float64 {
+	if len(absence) == 0 {
+		return 1
+	}
+	schedule.updateRingAbsence(round/epochRoundCount, absence)
+	start, size, ringSize := schedule.getPoolStart(round, layer), schedule.GetPoolSize(layer), schedule.members.RelayCount()
+	absentCount := schedule.absence.count(start, min(start+size, ringSize)) + schedule.absence.count(0, start+size-ringSize)
+	share, bound := float64(absentCount)/float64(size), schedule.members.Parameters.FaultBound
+	if share > bound+absentShareDeviations*math.Sqrt(bound*(1-bound)/float64(size)) || absentCount == size {
+		return 1
+	}
+	return 1 - share
+}
+
+func (schedule *Schedule) updateRingAbsence(epoch uint64, absence Absence) {
+	ring := &schedule.absence
+	if ring.epoch != epoch || ring.words == nil {
+		*ring = ringAbsence{epoch: epoch, words: make([]uint64, (schedule.members.RelayCount()+63)/64)}
+	} else if len(ring.source) == len(absence) && &ring.source[0] == &absence[0] {
+		return
+	}
+	for index := range (schedule.members.MemberCount() + 7) / 8 {
+		for changed := ring.source.getByte(index) ^ absence.getByte(index); changed != 0; changed &= changed - 1 {
+			if rank, isRelay := schedule.members.RelayRank(roster.Index(8*index + bits.TrailingZeros8(changed))); isRelay {
+				ringIndex := schedule.order.apply(epoch, rank)
+				ring.words[ringIndex/64] ^= 1 << (ringIndex % 64)
+			}
+		}
+	}
+	ring.source = absence
+}
+
+// count returns the set bits from start to before end.
+func (ring *ringAbsence) count(start, end int) (count int) {
+	for start < end {
+		width := min(64-start%64, end-start)
+		count += bits.OnesCount64(ring.words[start/64] >> (start % 64) << (64 - width))
+		start += width
+	}
+	return count
+}
