@@ -51,6 +51,7 @@ func appendStatusMetrics(buffer []byte, health Status) []byte {
 		{"outbound_links", "Gossip links that this node opened.", float64(status.OutboundLinkCount)},
 		{"inbound_links", "Gossip links that other members opened.", float64(status.InboundLinkCount)},
 		{"reachable_ratio", "Share of recent probes that were answered.", status.ReachableShare},
+		{"excluded_ratio", "Share of relays left out for dropping path probes.", status.ExcludedShare},
 		{"hop_success_ratio", "Estimated share of cells that survive one hop.", status.HopSuccess},
 		{"burst_size", "Attempts per burst at the current hop success.", float64(status.BurstSize)},
 		{"network_broadcasts_per_second", "Recent broadcast rate of the whole network.", status.BroadcastRate},

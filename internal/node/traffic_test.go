@@ -227,6 +227,9 @@ func checkCopyCount(captures []*capture) error {
 		if len(countByRound) < 5 {
 			return errTooLittleTraffic
 		}
+		for _, round := range captured.orderedRounds {
+			countByRound[round]-- // the path probe
+		}
 		if count := slices.Max(slices.Collect(maps.Values(countByRound))); count > treesPerRound*rootCopyCount {
 			return fmt.Errorf("peer %d uploaded %d cells for the %d trees of one round", peer, count, treesPerRound)
 		}
