@@ -3,10 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"time"
 
 	"treecast/internal/adversary"
 	"treecast/internal/adversary/experiment"
@@ -19,8 +22,8 @@ const (
 	// gcPercent trades memory for fewer collections, up to the soft memory limit.
 	gcPercent = 200
 	// That limit grows with the peers and their logs, and is at least minMemoryLimit.
-	memoryPerPeer     = 750 << 10
-	memoryPerDelivery = 32
+	memoryPerPeer     = 450 << 10
+	memoryPerDelivery = 21
 	minMemoryLimit    = 16 << 30
 )
 
@@ -33,6 +36,7 @@ type simCommand struct {
 	Weakness     string `placeholder:"NAME" help:"Weaken the honest nodes in this way, instead of control.weakness."`
 	FailedBursts *uint8 `placeholder:"N" help:"Instead of control.failed_bursts."`
 	CPUProfile   string `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile to this file."`
+	HeapProfile  string `placeholder:"FILE" help:"Write a heap profile to this file when the measurement ends."`
 }
 
 // Run carries out the command.
@@ -84,7 +88,25 @@ func (command *simCommand) simulate(ctx context.Context, plan *scenario.Plan) (*
 		return nil, nil, err
 	}
 	configureHeap(int64(plan.PeerCount) * int64(memoryPerPeer+memoryPerDelivery*len(plan.Submissions)))
-	return experiment.Simulate(ctx, plan, sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr, WrapCore: wrapCore})
+	options := sim.Options{WorkerCount: int(command.Workers), Progress: os.Stderr, WrapCore: wrapCore}
+	var profileErr error
+	isProfileDue := command.HeapProfile != ""
+	options.AtBarrier = func(now time.Duration) {
+		if isProfileDue && now >= plan.MeasureUntil {
+			isProfileDue, profileErr = false, writeHeapProfile(command.HeapProfile)
+		}
+	}
+	result, outcome, err := experiment.Simulate(ctx, plan, options)
+	return result, outcome, errors.Join(err, profileErr)
+}
+
+func writeHeapProfile(path string) error {
+	profile, err := os.Create(path)
+	if err != nil {
+		return fmt.Errorf("create --heap-profile: %w", err)
+	}
+	runtime.GC()
+	return errors.Join(pprof.WriteHeapProfile(profile), profile.Close())
 }
 
 // configureHeap prepares the runtime for a heap of up to heapSize bytes. GOGC and

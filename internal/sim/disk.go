@@ -57,7 +57,7 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 		disk.log, disk.outbox, disk.rosters = disk.backup.log, disk.backup.outbox, disk.backup.rosters
 		disk.log.RollBack(disk.backup.state)
 	case state.LosesData() || disk.log == nil:
-		disk.log, disk.outbox = memorylog.New(message.Salt(peer.random.Uint64())), outbox.Snapshot{}
+		disk.log, disk.outbox = peer.simulation.catalog.NewLog(message.Salt(peer.random.Uint64())), outbox.Snapshot{}
 		disk.rosters = []*roster.Roster{peer.simulation.roster}
 	default:
 		keptCount := 0

@@ -11,6 +11,7 @@ const (
 	// A worker takes about shardsPerWorker shards per window, which balances the load.
 	shardsPerWorker   = 16
 	minPeersPerWorker = 8
+	eventsPerBlock    = 16
 )
 
 // engine runs peers in parallel, one window of simulated time after another. No
@@ -32,8 +33,16 @@ type shard struct {
 	peers []peer
 	// tickTimes holds when each peer's core is due, so that an idle peer is not touched.
 	tickTimes      []time.Duration
-	eventsByWindow map[int64][]event
-	spareBuckets   [][]event
+	eventsByWindow map[int64]*eventBlock
+	spareBlocks    *eventBlock
+}
+
+// eventBlock is part of a window's bucket. Blocks have one size, so that a distant
+// window with few events does not hold on to the memory of a busy one.
+type eventBlock struct {
+	next   *eventBlock
+	count  int
+	events [eventsPerBlock]event
 }
 
 // worker is the state of one goroutine.
@@ -43,8 +52,9 @@ type worker struct {
 	mailboxes [2][][]event
 	// pending holds the running peer's events of this window, in descending order.
 	pending []event
-	// firstEvent and nextEvent chain the events of one bucket by peer. 0 ends a
-	// chain, and other values are an index + 1.
+	// firstEvent and nextEvent chain the events of bucket by peer. 0 ends a chain,
+	// and other values are an index + 1.
+	bucket                []*event
 	firstEvent, nextEvent []int32
 	arrivalTimes          []time.Duration
 	resolved              resolvedMessages
@@ -59,7 +69,7 @@ func newEngine(peers []peer, start, windowLength time.Duration, workerCount int)
 	}
 	for members := range slices.Chunk(peers, created.peersPerShard) {
 		added := &shard{
-			index: len(created.shards), peers: members, eventsByWindow: map[int64][]event{},
+			index: len(created.shards), peers: members, eventsByWindow: map[int64]*eventBlock{},
 			tickTimes: slices.Repeat([]time.Duration{never}, len(members)),
 		}
 		for index := range members {
@@ -100,11 +110,17 @@ func (engine *engine) runWindow() time.Duration {
 // store puts an event into the bucket of its window.
 func (engine *engine) store(target *shard, stored *event) {
 	window := int64((stored.at - engine.start) / engine.windowLength)
-	bucket, exists := target.eventsByWindow[window]
-	if spareCount := len(target.spareBuckets); !exists && spareCount > 0 {
-		bucket, target.spareBuckets = target.spareBuckets[spareCount-1], target.spareBuckets[:spareCount-1]
+	block := target.eventsByWindow[window]
+	if block == nil || block.count == eventsPerBlock {
+		added := target.spareBlocks
+		if added == nil {
+			added = new(eventBlock)
+		}
+		target.spareBlocks, added.next = added.next, block
+		block, target.eventsByWindow[window] = added, added
 	}
-	target.eventsByWindow[window] = append(bucket, *stored)
+	block.events[block.count] = *stored
+	block.count++
 }
 
 // collectMail stores the events that were sent to target in the previous window.
@@ -127,29 +143,34 @@ func (engine *engine) collectMail(target *shard) {
 func (worker *worker) runShard(running *shard) {
 	engine := worker.engine
 	engine.collectMail(running)
-	bucket := running.eventsByWindow[engine.window]
+	blocks := running.eventsByWindow[engine.window]
 	delete(running.eventsByWindow, engine.window)
 
 	firstPeer := running.index * engine.peersPerShard
 	clear(worker.firstEvent)
-	worker.nextEvent = worker.nextEvent[:0]
-	for index := range bucket {
-		first := &worker.firstEvent[int(bucket[index].to)-firstPeer]
-		worker.nextEvent, *first = append(worker.nextEvent, *first), int32(index+1)
+	worker.bucket, worker.nextEvent = worker.bucket[:0], worker.nextEvent[:0]
+	for block := blocks; block != nil; block = block.next {
+		for index := range block.count {
+			worker.bucket = append(worker.bucket, &block.events[index])
+			first := &worker.firstEvent[int(block.events[index].to)-firstPeer]
+			worker.nextEvent, *first = append(worker.nextEvent, *first), int32(len(worker.bucket))
+		}
 	}
 	for offset, tickTime := range running.tickTimes {
 		if worker.firstEvent[offset] == 0 && tickTime >= engine.windowEnd {
 			continue
 		}
 		for chained := worker.firstEvent[offset]; chained != 0; chained = worker.nextEvent[chained-1] {
-			worker.pending = append(worker.pending, bucket[chained-1])
+			worker.pending = append(worker.pending, *worker.bucket[chained-1])
 		}
 		slices.SortFunc(worker.pending, compareEventsDescending)
 		running.tickTimes[offset] = worker.runPeer(&running.peers[offset])
 	}
-	if bucket != nil {
-		clear(bucket)
-		running.spareBuckets = append(running.spareBuckets, bucket[:0])
+	for blocks != nil {
+		freed := blocks
+		blocks = freed.next
+		*freed = eventBlock{next: running.spareBlocks}
+		running.spareBlocks = freed
 	}
 }
 

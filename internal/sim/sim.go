@@ -15,6 +15,7 @@ import (
 
 	"treecast/internal/checker"
 	"treecast/internal/counter"
+	"treecast/internal/inbox/memorylog"
 	"treecast/internal/node"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
@@ -58,6 +59,7 @@ type simulation struct {
 	paths   paths
 	// fastAEAD is the key of every fastCipher.
 	fastAEAD      cipher.AEAD
+	catalog       memorylog.Catalog
 	maxEntryCount int
 
 	peers  []peer

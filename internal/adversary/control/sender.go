@@ -41,7 +41,7 @@ func newSender(controller *Controller, config node.Config, now clock.Local) *sen
 func (s *sender) readOutbox(snapshot outbox.Snapshot) {
 	s.pending = slices.DeleteFunc(slices.Clone(snapshot.Records), func(record outbox.Record) bool { return record.Message == nil })
 	if len(s.pending) == 0 {
-		s.tap.plaintexts = nil
+		s.tap.plaintexts, s.tap.olderPlaintexts = nil, nil
 	} else if s.tap.plaintexts == nil {
 		s.tap.plaintexts = map[onion.HeaderID][]byte{}
 	}
@@ -54,6 +54,7 @@ func isFirstHop(outgoing wire.AddressedPacket) bool {
 func (s *sender) TakeActions() node.Actions {
 	actions := s.Core.TakeActions()
 	s.attemptCells = s.attemptCells[:0]
+	s.tap.isRoundSealed = len(s.tap.plaintexts) > 0
 	for _, outgoing := range actions.Packets {
 		if len(s.pending) == 0 || !isFirstHop(outgoing) {
 			continue
@@ -70,15 +71,20 @@ func (s *sender) TakeActions() node.Actions {
 }
 
 // tap remembers the plaintexts of the headers that a node seals while it has
-// pending broadcasts.
+// pending broadcasts, for the latest two rounds.
 type tap struct {
 	onion.HeaderCipher
-	plaintexts map[onion.HeaderID][]byte // nil while nothing is pending
+	plaintexts, olderPlaintexts map[onion.HeaderID][]byte // nil while nothing is pending
+	// isRoundSealed: the next header belongs to a later round than plaintexts.
+	isRoundSealed bool
 }
 
 func (t *tap) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	sealed, err := t.HeaderCipher.Seal(random, recipient, associatedData, plaintext)
 	if err == nil && t.plaintexts != nil {
+		if t.isRoundSealed {
+			t.plaintexts, t.olderPlaintexts, t.isRoundSealed = map[onion.HeaderID][]byte{}, t.plaintexts, false
+		}
 		t.plaintexts[onion.HeaderID(sealed)] = bytes.Clone(plaintext)
 	}
 	return sealed, err
@@ -89,6 +95,9 @@ type tapReader struct{ *tap }
 
 func (reader tapReader) Open(_, sealed []byte) ([]byte, error) {
 	plaintext, exists := reader.plaintexts[onion.HeaderID(sealed)]
+	if !exists {
+		plaintext, exists = reader.olderPlaintexts[onion.HeaderID(sealed)]
+	}
 	if !exists {
 		return nil, errors.New("the header was sealed while nothing was pending")
 	}

@@ -45,6 +45,8 @@ func (log *Log) RollBack(state State) {
 	log.current, log.synced = state, state
 	if losesEntries {
 		log.gaps = log.gaps[:log.countGapsBefore(state.end)]
+		timeCount := log.countTimesBefore(state.end)
+		log.numbers, log.appendTimes, log.timePositions = log.numbers[:state.end], log.appendTimes[:timeCount], log.timePositions[:timeCount]
 		log.rebuildIndex()
 	}
 }

@@ -1,6 +1,8 @@
 package memorylog
 
 import (
+	"math/bits"
+
 	"treecast/internal/inbox"
 	"treecast/internal/message"
 )
@@ -8,36 +10,39 @@ import (
 const minSlotCount = 64
 
 // keyIndex is a hash table with linear probing. A slot holds position + 1 in
-// the bits of mask and more bits of the key's hash in the others, so a lookup
-// reads one cache line and almost never compares a key that does not match.
-// The keys themselves are recomputed from the shared messages.
+// the bits of mask and more bits of the key in the others, so a lookup reads
+// about one cache line and almost never compares a key that does not match.
+// The keys themselves are recomputed from the catalog.
 type keyIndex struct {
 	slots []uint32
 	mask  uint32
 }
 
-// newKeyIndex returns an empty index whose capacity exceeds entryCount.
+// newKeyIndex returns an empty index that entryCount entries fill to 4/7.
 func newKeyIndex(entryCount inbox.Position) keyIndex {
-	slotCount := minSlotCount
-	for inbox.Position(slotCount/4*3) <= entryCount {
-		slotCount *= 2
-	}
-	return keyIndex{slots: make([]uint32, slotCount), mask: uint32(slotCount - 1)}
+	slotCount := max(uint32(entryCount/4*7), minSlotCount)
+	return keyIndex{slots: make([]uint32, slotCount), mask: 1<<bits.Len32(slotCount) - 1}
 }
 
 // getCapacity returns the first position that the index cannot hold.
-func (index *keyIndex) getCapacity() inbox.Position { return inbox.Position(len(index.slots) / 4 * 3) }
+func (index *keyIndex) getCapacity() inbox.Position { return inbox.Position(len(index.slots) / 5 * 4) }
 
 // splitHash returns the first slot to probe for key and the bits that its slot has outside mask.
-func (index *keyIndex) splitHash(key message.Key) (slotIndex, hashBits uint32) {
-	hash := uint32(key.Short >> 32)
-	return hash & index.mask, hash &^ index.mask
+func (index *keyIndex) splitHash(key message.Key) (slotIndex int, hashBits uint32) {
+	return int(uint64(key.Short>>32) * uint64(len(index.slots)) >> 32), uint32(key.Short) &^ index.mask
+}
+
+func (index *keyIndex) getNextSlot(slotIndex int) int {
+	if slotIndex+1 == len(index.slots) {
+		return 0
+	}
+	return slotIndex + 1
 }
 
 func (index *keyIndex) insert(key message.Key, position inbox.Position) {
 	slotIndex, hashBits := index.splitHash(key)
 	for index.slots[slotIndex] != 0 {
-		slotIndex = (slotIndex + 1) & index.mask
+		slotIndex = index.getNextSlot(slotIndex)
 	}
 	index.slots[slotIndex] = hashBits | uint32(position+1)
 }
@@ -49,9 +54,9 @@ func (log *Log) Find(key message.Key) (inbox.Position, bool) {
 	}
 	index := &log.index
 	slotIndex, hashBits := index.splitHash(key)
-	for ; index.slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & index.mask {
+	for ; index.slots[slotIndex] != 0; slotIndex = index.getNextSlot(slotIndex) {
 		if slot := index.slots[slotIndex]; slot&^index.mask == hashBits {
-			if position := inbox.Position(slot&index.mask - 1); log.getKey(log.getMessage(position)) == key {
+			if position := inbox.Position(slot&index.mask - 1); log.getEntry(position).fingerprint.Key(log.salt) == key {
 				return position, true
 			}
 		}
@@ -59,16 +64,12 @@ func (log *Log) Find(key message.Key) (inbox.Position, bool) {
 	return 0, false
 }
 
-// rebuildIndex indexes all entries in a table that has capacity for one more.
+// rebuildIndex indexes all entries in a table that has capacity for more.
 func (log *Log) rebuildIndex() {
 	log.index = newKeyIndex(log.End())
-	for position := range log.End() {
-		if logged := log.getMessage(position); logged != nil {
-			log.index.insert(log.getKey(logged), position)
+	for position, number := range log.numbers {
+		if number != gapNumber {
+			log.index.insert(log.getEntry(inbox.Position(position)).fingerprint.Key(log.salt), inbox.Position(position))
 		}
 	}
-}
-
-func (log *Log) getKey(logged *message.Message) message.Key {
-	return logged.Fingerprint().Key(log.salt)
 }

@@ -1,26 +1,18 @@
 // Package memorylog implements inbox.Log in memory, for the simulator and for
 // tests. Syncs, retention and crashes happen only when the caller asks for them.
 //
-// Logs share their messages, so an entry costs about 25 bytes. Retention only
+// Logs share a Catalog, so an entry costs about 13 bytes. Retention only
 // hides entries, which lets a log be rolled back to any earlier State.
 package memorylog
 
 import (
+	"slices"
 	"sort"
 
 	"treecast/internal/clock"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
 )
-
-// chunkEntryCount makes a chunk and its allocation header fit 8 KiB.
-const chunkEntryCount = 511
-
-// chunk holds consecutive entries. A nil message marks a gap.
-type chunk struct {
-	messages    [chunkEntryCount]*message.Message
-	appendTimes [chunkEntryCount]clock.Network
-}
 
 type positionedGap struct {
 	position inbox.Position
@@ -29,9 +21,16 @@ type positionedGap struct {
 
 // Log is an inbox.Log in memory. It is not safe for concurrent use.
 type Log struct {
+	catalog *Catalog
 	salt    message.Salt
 	index   keyIndex
-	chunks  []*chunk
+	// numbers holds each entry's number in catalog.
+	numbers []uint32
+	// appendTimes are distinct and ascending. Each applies from the position at
+	// the same index of timePositions on.
+	appendTimes   []clock.Network
+	timePositions []uint32
+
 	current State
 	synced  State
 	gaps    []positionedGap // ascending by position
@@ -39,10 +38,8 @@ type Log struct {
 
 var _ inbox.Log = (*Log)(nil)
 
-// New returns an empty log.
-func New(salt message.Salt) *Log {
-	return &Log{salt: salt, index: newKeyIndex(0)}
-}
+// New returns an empty log with a catalog of its own.
+func New(salt message.Salt) *Log { return new(Catalog).NewLog(salt) }
 
 // Salt implements inbox.Log.
 func (log *Log) Salt() message.Salt { return log.salt }
@@ -61,44 +58,41 @@ func (log *Log) RemovedUntil() clock.Network {
 	if log.Start() == 0 {
 		return 0
 	}
-	return log.getAppendTime(log.Start() - 1)
+	return log.appendTimes[log.countTimesBefore(log.Start())-1]
 }
 
 // AppendMessage implements inbox.Log.
 func (log *Log) AppendMessage(appended *message.Message, appendTime clock.Network) {
 	position := log.End()
-	log.appendEntry(appended, appendTime)
-	log.index.insert(log.getKey(appended), position)
+	log.appendEntry(log.catalog.addMessage(appended), appendTime)
+	log.index.insert(appended.Fingerprint().Key(log.salt), position)
 }
 
 // AppendGap implements inbox.Log.
 func (log *Log) AppendGap(gap inbox.Gap, appendTime clock.Network) {
 	log.gaps = append(log.gaps, positionedGap{log.End(), gap})
-	log.appendEntry(nil, appendTime)
+	log.appendEntry(gapNumber, appendTime)
 }
 
-func (log *Log) appendEntry(appended *message.Message, appendTime clock.Network) {
+func (log *Log) appendEntry(number uint32, appendTime clock.Network) {
 	position := log.End()
-	if position > 0 {
-		appendTime = max(appendTime, log.getAppendTime(position-1))
-	}
 	if position >= log.index.getCapacity() {
 		log.rebuildIndex()
 	}
-	if int(position/chunkEntryCount) == len(log.chunks) {
-		log.chunks = append(log.chunks, new(chunk))
+	if position == 0 || appendTime > log.appendTimes[len(log.appendTimes)-1] {
+		log.appendTimes, log.timePositions = append(log.appendTimes, appendTime), append(log.timePositions, uint32(position))
 	}
-	last := log.chunks[position/chunkEntryCount]
-	last.messages[position%chunkEntryCount], last.appendTimes[position%chunkEntryCount] = appended, appendTime
+	log.numbers = append(log.numbers, number)
 	log.current.end++
 }
 
 // FindFirstAfter implements inbox.Log.
 func (log *Log) FindFirstAfter(appendTime clock.Network) inbox.Position {
-	start := log.Start()
-	return start + inbox.Position(sort.Search(int(log.End()-start), func(offset int) bool {
-		return log.getAppendTime(start+inbox.Position(offset)) >= appendTime
-	}))
+	index, _ := slices.BinarySearch(log.appendTimes, appendTime)
+	if index == len(log.appendTimes) {
+		return log.End()
+	}
+	return max(inbox.Position(log.timePositions[index]), log.Start())
 }
 
 // ReadMessage implements inbox.Log.
@@ -106,7 +100,7 @@ func (log *Log) ReadMessage(position inbox.Position) *message.Message {
 	if position < log.Start() || position >= log.End() {
 		return nil
 	}
-	return log.getMessage(position)
+	return log.getEntry(position).message
 }
 
 // ReadGap returns the gap at position, or false if that entry is not a retained gap.
@@ -123,8 +117,8 @@ func (log *Log) ReadFingerprints(first inbox.Position, fingerprints []message.Fi
 	count := min(len(fingerprints), int(log.End()-min(first, log.End())))
 	for offset := range count {
 		fingerprints[offset] = message.Fingerprint{}
-		if logged := log.ReadMessage(first + inbox.Position(offset)); logged != nil {
-			fingerprints[offset] = logged.Fingerprint()
+		if position := first + inbox.Position(offset); position >= log.Start() {
+			fingerprints[offset] = log.getEntry(position).fingerprint
 		}
 	}
 	return count
@@ -156,12 +150,14 @@ func (log *Log) Progress() inbox.Progress { return log.current.progress }
 // SetProgress implements inbox.Log.
 func (log *Log) SetProgress(progress inbox.Progress) { log.current.progress = progress }
 
-func (log *Log) getMessage(position inbox.Position) *message.Message {
-	return log.chunks[position/chunkEntryCount].messages[position%chunkEntryCount]
+func (log *Log) getEntry(position inbox.Position) *catalogEntry {
+	return &log.catalog.getEntries()[log.numbers[position]]
 }
 
-func (log *Log) getAppendTime(position inbox.Position) clock.Network {
-	return log.chunks[position/chunkEntryCount].appendTimes[position%chunkEntryCount]
+// countTimesBefore returns the number of appendTimes of the entries before position.
+func (log *Log) countTimesBefore(position inbox.Position) int {
+	count, _ := slices.BinarySearch(log.timePositions, uint32(position))
+	return count
 }
 
 func (log *Log) countGapsBefore(position inbox.Position) int {

@@ -31,7 +31,7 @@ func appendMessages(t *testing.T, log *Log, label string, count int) []*message.
 func assertFound(t *testing.T, log *Log, first inbox.Position, messages []*message.Message) {
 	t.Helper()
 	for offset, expected := range messages {
-		if position, isFound := log.Find(log.getKey(expected)); !isFound || position != first+inbox.Position(offset) {
+		if position, isFound := log.Find(expected.Fingerprint().Key(log.salt)); !isFound || position != first+inbox.Position(offset) {
 			t.Fatalf("Find = %d, %t; expected %d", position, isFound, first+inbox.Position(offset))
 		}
 	}
@@ -40,7 +40,7 @@ func assertFound(t *testing.T, log *Log, first inbox.Position, messages []*messa
 func assertAbsent(t *testing.T, log *Log, messages []*message.Message) {
 	t.Helper()
 	for _, absent := range messages {
-		if position, isFound := log.Find(log.getKey(absent)); isFound {
+		if position, isFound := log.Find(absent.Fingerprint().Key(log.salt)); isFound {
 			t.Fatalf("Find returned position %d for an absent message", position)
 		}
 	}
@@ -52,7 +52,7 @@ func TestFindAndReadAcrossChunksAndGaps(t *testing.T) {
 	for range 100 {
 		log.AppendGap(gap, 0)
 	}
-	messages := appendMessages(t, log, "a", 3*chunkEntryCount)
+	messages := appendMessages(t, log, "a", 3*512)
 	assertFound(t, log, 100, messages)
 	assertAbsent(t, log, appendMessages(t, New(7), "b", 200))
 
