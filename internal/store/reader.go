@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"treecast/internal/clock"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
 )
@@ -15,6 +16,8 @@ type Entry struct {
 	Cursor  string
 	Message *message.Message
 	Gap     *Gap
+	// AppendTime is 0 in a GapRetention or GapUnreadable.
+	AppendTime clock.Network
 }
 
 // GapReason says why a Gap stands in place of messages.
@@ -75,7 +78,7 @@ func (store *Store) ReadEntries(after string, limit int) (entries []Entry, nextC
 		}
 		for _, stored := range read {
 			position++
-			entry := Entry{Cursor: log.formatCursor(position), Message: stored.message}
+			entry := Entry{Cursor: log.formatCursor(position), Message: stored.message, AppendTime: stored.appendTime}
 			if stored.gap != nil {
 				entry.Gap = &Gap{Reason: GapMissed, Missed: *stored.gap}
 			} else if stored.message == nil {
