@@ -50,6 +50,17 @@ func (client *Client) newRequest(ctx context.Context, method, path string, query
 	return request, nil
 }
 
+// newQuery takes pairs of name and value, and omits those with an empty value.
+func newQuery(pairs ...string) url.Values {
+	query := url.Values{}
+	for index := 0; index < len(pairs); index += 2 {
+		if pairs[index+1] != "" {
+			query.Set(pairs[index], pairs[index+1])
+		}
+	}
+	return query
+}
+
 // sendRequest returns the body of a response that carries a result, and an
 // *Error for any other response.
 func (client *Client) sendRequest(request *http.Request) (io.ReadCloser, error) {

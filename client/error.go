@@ -12,6 +12,7 @@ type ErrorCode string
 const (
 	CodeInvalidRequest   ErrorCode = "invalid_request"
 	CodeUnauthorized     ErrorCode = "unauthorized"
+	CodeForbidden        ErrorCode = "forbidden"
 	CodeNotFound         ErrorCode = "not_found"
 	CodeMethodNotAllowed ErrorCode = "method_not_allowed"
 	CodeChannelExhausted ErrorCode = "channel_exhausted"

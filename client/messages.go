@@ -15,7 +15,9 @@ type Entry struct {
 	ID       string `json:"id,omitempty"`
 	Tag      string `json:"tag,omitempty"`
 	Sequence uint32 `json:"sequence,omitempty"`
-	Gap      *Gap   `json:"gap,omitempty"`
+	// ReceivedAt is when this node delivered the message, to the second.
+	ReceivedAt time.Time `json:"received_at,omitzero"`
+	Gap        *Gap      `json:"gap,omitempty"`
 	// Payload is untrusted: any member can send any bytes.
 	Payload []byte `json:"payload,omitempty"`
 }
@@ -57,14 +59,15 @@ type Page struct {
 // ReadPage returns at most limit entries that follow the cursor after. An empty
 // after is the start of the log, and limit 0 is the node's default.
 func (client *Client) ReadPage(ctx context.Context, after string, limit int) (Page, error) {
-	query := url.Values{}
-	if after != "" {
-		query.Set("after", after)
-	}
+	query := newQuery("after", after)
 	if limit != 0 {
 		query.Set("limit", strconv.Itoa(limit))
 	}
-	return getJSON[Page](ctx, client, "/v1/messages", query)
+	return client.fetchPage(ctx, "/v1/messages", query)
+}
+
+func (client *Client) fetchPage(ctx context.Context, path string, query url.Values) (Page, error) {
+	return getJSON[Page](ctx, client, path, query)
 }
 
 // ReadToEnd calls handle for each entry from the cursor after to the current end

@@ -5,22 +5,30 @@ import (
 	"encoding/json"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/segmentio/asm/base64"
 
 	"treecast/client"
+	"treecast/internal/clock"
 	"treecast/internal/store"
 )
 
+// entryEncoder formats a receive time once for all entries of one second.
+type entryEncoder struct {
+	second     clock.Network
+	secondText []byte
+}
+
 // appendEvents appends entries as server-sent events, or a keep-alive comment if
 // there are none.
-func appendEvents(buffer []byte, entries []store.Entry) []byte {
+func (encoder *entryEncoder) appendEvents(buffer []byte, entries []store.Entry) []byte {
 	if len(entries) == 0 {
 		return append(buffer, ": keep-alive\n\n"...)
 	}
 	for _, entry := range entries {
 		buffer = append(append(append(buffer, "id: "...), entry.Cursor...), "\ndata: "...)
-		buffer = append(appendEntry(buffer, entry), "\n\n"...)
+		buffer = append(encoder.appendEntry(buffer, entry), "\n\n"...)
 	}
 	return buffer
 }
@@ -28,18 +36,39 @@ func appendEvents(buffer []byte, entries []store.Entry) []byte {
 // appendEntry appends the JSON of a client.Entry. It runs for every delivery, so
 // it encodes a message by hand; cursors are URL-safe base64 and need no escaping.
 // The payload is last, which lets package client decode it without a JSON scan.
-func appendEntry(buffer []byte, entry store.Entry) []byte {
+func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byte {
 	if entry.Gap != nil {
 		encoded, _ := json.Marshal(convertGap(entry.Cursor, entry.Gap)) // Every clock.Network has a valid year.
 		return append(buffer, encoded...)
 	}
 	id, tag := entry.Message.ID(), entry.Message.Tag()
 	buffer = append(append(buffer, `{"cursor":"`...), entry.Cursor...)
-	buffer = hex.AppendEncode(append(buffer, `","id":"`...), id[:])
-	buffer = hex.AppendEncode(append(buffer, `","tag":"`...), tag[:])
+	buffer = appendHex(append(buffer, `","id":"`...), id)
+	buffer = appendHex(append(buffer, `","tag":"`...), tag)
 	buffer = strconv.AppendUint(append(buffer, `","sequence":`...), uint64(entry.Message.Sequence()), 10)
-	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.Message.Payload())
+	if second := entry.AppendTime / clock.Network(time.Second); second != encoder.second || encoder.secondText == nil {
+		encoder.second, encoder.secondText = second, time.Unix(int64(second), 0).UTC().AppendFormat(encoder.secondText[:0], time.RFC3339)
+	}
+	buffer = append(append(buffer, `,"received_at":"`...), encoder.secondText...)
+	buffer = appendBase64(append(buffer, `","payload":"`...), entry.Message.Payload())
 	return append(buffer, `"}`...)
+}
+
+// hexDigitPairs maps a byte to its two digits.
+var hexDigitPairs = func() (pairs [256][2]byte) {
+	for value := range pairs {
+		hex.Encode(pairs[value][:], []byte{byte(value)})
+	}
+	return pairs
+}()
+
+// appendHex takes one lookup per byte, where encoding/hex takes two.
+func appendHex(buffer []byte, data [32]byte) []byte {
+	var digits [2 * len(data)]byte
+	for index, value := range data {
+		*(*[2]byte)(digits[2*index:]) = hexDigitPairs[value]
+	}
+	return append(buffer, digits[:]...)
 }
 
 // appendBase64 uses vector instructions, which encoding/base64 lacks.

@@ -15,6 +15,7 @@ import (
 var statusCodeByErrorCode = map[client.ErrorCode]int{
 	client.CodeInvalidRequest:   http.StatusBadRequest,
 	client.CodeUnauthorized:     http.StatusUnauthorized,
+	client.CodeForbidden:        http.StatusForbidden,
 	client.CodeNotFound:         http.StatusNotFound,
 	client.CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	client.CodeChannelExhausted: http.StatusConflict,
@@ -64,6 +65,9 @@ func writeError(writer http.ResponseWriter, err error) {
 	apiErr := classifyError(err)
 	if apiErr.Code == client.CodeBusy {
 		writer.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(apiErr.RetryAfter.Seconds())))))
+	}
+	if apiErr.Code == client.CodeUnauthorized {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	writeJSON(writer, statusCodeByErrorCode[apiErr.Code], apiErr)
 }

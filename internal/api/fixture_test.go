@@ -10,13 +10,17 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/clock"
 	"treecast/internal/keys"
 	"treecast/internal/message"
 	"treecast/internal/outbox"
 	"treecast/internal/store"
 )
 
-const testToken = "0123456789abcdef"
+const (
+	testToken      = "0123456789abcdef"
+	testAppendTime = clock.Network(1500 * time.Millisecond)
+)
 
 // fakeBackend returns fixed results, and records what it is asked to submit.
 type fakeBackend struct {
@@ -74,10 +78,13 @@ func newFixture(t *testing.T, backend *fakeBackend) *fixture {
 // sendRequest sends an authorized request. headers are pairs of name and value,
 // which replace the defaults.
 func (fixture *fixture) sendRequest(method, target, body string, headers ...string) *httptest.ResponseRecorder {
-	request := httptest.NewRequest(method, target, strings.NewReader(body))
+	request := httptest.NewRequest(method, "http://127.0.0.1"+target, strings.NewReader(body))
 	request.Header.Set("Authorization", "Bearer "+testToken)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
+	}
+	if host, isSet := request.Header["Host"]; isSet {
+		request.Host = host[0]
 	}
 	response := httptest.NewRecorder()
 	fixture.handler.ServeHTTP(response, request)
@@ -86,7 +93,7 @@ func (fixture *fixture) sendRequest(method, target, body string, headers ...stri
 
 func (fixture *fixture) appendMessages(messages []*message.Message) {
 	for _, appended := range messages {
-		fixture.store.Log().AppendMessage(appended, 1)
+		fixture.store.Log().AppendMessage(appended, testAppendTime)
 	}
 	fixture.waitUntilSynced()
 }

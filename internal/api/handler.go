@@ -1,10 +1,10 @@
 package api
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
+	_ "embed"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/web"
 )
 
 // transferTimeout bounds the reading of a request body and each write. A client
@@ -20,49 +21,71 @@ const transferTimeout = 30 * time.Second
 
 const receiptPathPrefix = "/v1/broadcasts/"
 
+// securityHeaders keep every response out of caches, frames and other origins.
+var securityHeaders = http.Header{
+	"Cache-Control":                {"no-store"},
+	"Content-Security-Policy":      {web.ContentSecurityPolicy},
+	"Cross-Origin-Opener-Policy":   {"same-origin"},
+	"Cross-Origin-Resource-Policy": {"same-origin"},
+	"Referrer-Policy":              {"same-origin"},
+	"X-Content-Type-Options":       {"nosniff"},
+}
+
+//go:embed openapi.yaml
+var openAPIDescription []byte
+
 // handler never logs or counts requests, because that would mark a sender.
 type handler struct {
-	tokenDigest [sha256.Size]byte
-	backend     Backend
-	log         LogReader
+	auth    *authenticator
+	backend Backend
+	log     LogReader
+	routes  []route
 }
 
 // route is one endpoint. serve returns an error only if it has written nothing.
 type route struct {
-	method         string
+	// path may end in a {parameter}, which matches any rest.
+	method, path   string
+	access         accessLevel
 	parameterNames []string
 	serve          func(writer http.ResponseWriter, request *http.Request, query url.Values) error
 }
 
-// NewHandler returns the API of one node. Every request must present token.
+// NewHandler returns the API and the web inbox of one node. Every API request must
+// present token, or a session token that derives from it.
 func NewHandler(token string, backend Backend, log LogReader) http.Handler {
-	return &handler{tokenDigest: sha256.Sum256([]byte(token)), backend: backend, log: log}
+	handler := &handler{auth: newAuthenticator(token), backend: backend, log: log}
+	handler.routes = []route{
+		{http.MethodPost, "/v1/broadcasts", accessSession, []string{"channel", "unlimited", "timeout"}, handler.serveSubmission},
+		{http.MethodGet, receiptPathPrefix + "{id}", accessSession, nil, handler.serveReceipt},
+		{http.MethodGet, "/v1/channels", accessSession, nil, handler.serveChannelList},
+		{http.MethodDelete, channelPathPrefix + "{name}", accessSession, nil, handler.serveChannelClosure},
+		{http.MethodGet, "/v1/messages", accessSession, []string{"after", "limit"}, handler.servePage},
+		{http.MethodGet, "/v1/messages/stream", accessSession, []string{"after"}, handler.serveStream},
+		{http.MethodGet, "/v1/messages/search", accessSession, []string{"text", "tag", "until", "limit"}, handler.serveSearch},
+		{http.MethodGet, "/v1/status", accessSession, nil, handler.serveStatus},
+		{http.MethodGet, "/metrics", accessSession, nil, handler.serveMetrics},
+		{http.MethodGet, "/openapi.yaml", accessSession, nil, serveOpenAPIDescription},
+		{http.MethodPost, "/v1/login-codes", accessAPIToken, nil, handler.auth.serveLoginCode},
+		{http.MethodPost, "/v1/sessions", accessPublic, nil, handler.auth.serveSession},
+		{http.MethodGet, "/", accessPublic, nil, serveAsset},
+		{http.MethodGet, "/assets/{name}", accessPublic, nil, serveAsset},
+	}
+	return handler
 }
 
+// findRoute returns the route of path. No path has two methods.
 func (handler *handler) findRoute(path string) (route, bool) {
-	switch path {
-	case "/v1/broadcasts":
-		return route{http.MethodPost, []string{"channel", "unlimited", "timeout"}, handler.serveSubmission}, true
-	case "/v1/channels":
-		return route{http.MethodGet, nil, handler.serveChannelList}, true
-	case "/v1/messages":
-		return route{http.MethodGet, []string{"after", "limit"}, handler.servePage}, true
-	case "/v1/messages/stream":
-		return route{http.MethodGet, []string{"after"}, handler.serveStream}, true
-	case "/v1/status":
-		return route{http.MethodGet, nil, handler.serveStatus}, true
-	case "/metrics":
-		return route{http.MethodGet, nil, handler.serveMetrics}, true
+	for _, endpoint := range handler.routes {
+		if prefix, _, hasParameter := strings.Cut(endpoint.path, "{"); path == prefix || hasParameter && strings.HasPrefix(path, prefix) {
+			return endpoint, true
+		}
 	}
-	if strings.HasPrefix(path, channelPathPrefix) {
-		return route{http.MethodDelete, nil, handler.serveChannelClosure}, true
-	}
-	return route{http.MethodGet, nil, handler.serveReceipt}, strings.HasPrefix(path, receiptPathPrefix)
+	return route{access: accessSession}, false
 }
 
 func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Cache-Control", "no-store")
-	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	maps.Copy(writer.Header(), securityHeaders)
 	if request.ContentLength != 0 {
 		// The server lifts this deadline at the end of the body.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout))
@@ -73,11 +96,13 @@ func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 }
 
 func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *http.Request) error {
-	if !handler.isAuthorized(request) {
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-		return newError(client.CodeUnauthorized, "expected the header \"Authorization: Bearer TOKEN\" with this node's api_token")
+	if err := checkRequestSource(request); err != nil {
+		return err
 	}
 	endpoint, exists := handler.findRoute(request.URL.Path)
+	if handler.auth.getAccessLevel(getBearerToken(request)) < endpoint.access {
+		return newError(client.CodeUnauthorized, "expected the header \"Authorization: Bearer TOKEN\" with this node's api_token")
+	}
 	if !exists {
 		return newError(client.CodeNotFound, "no endpoint has the path %.100q", request.URL.Path)
 	}
@@ -92,11 +117,20 @@ func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *htt
 	return endpoint.serve(writer, request, query)
 }
 
-// isAuthorized compares digests, so that timing reveals not even the token's length.
-func (handler *handler) isAuthorized(request *http.Request) bool {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	digest := sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(digest[:], handler.tokenDigest[:]) == 1 && strings.EqualFold(scheme, "Bearer")
+func serveOpenAPIDescription(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	writer.Header().Set("Content-Type", "application/yaml")
+	writeBatch(writer, openAPIDescription)
+	return nil
+}
+
+func serveAsset(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	content, contentType, exists := web.ReadAsset(request.URL.Path)
+	if !exists {
+		return newError(client.CodeNotFound, "the page has no file %.100q", request.URL.Path)
+	}
+	writer.Header().Set("Content-Type", contentType)
+	writeBatch(writer, content)
+	return nil
 }
 
 // parseQuery refuses unknown parameters: a misspelled channel would otherwise
@@ -117,7 +151,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 	return query, nil
 }
 
-func writeJSON[Body client.Receipt | client.Status | client.ChannelList | client.ChannelClosure | *client.Error](writer http.ResponseWriter, statusCode int, body Body) {
+func writeJSON[Body client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | *client.Error](writer http.ResponseWriter, statusCode int, body Body) {
 	writer.Header().Set("Content-Type", "application/json")
 	extendWriteDeadline(writer)
 	writer.WriteHeader(statusCode)

@@ -31,7 +31,7 @@ func checkError(t *testing.T, response *httptest.ResponseRecorder, expectedStatu
 func TestEveryRouteNeedsTheToken(t *testing.T) {
 	backend := &fakeBackend{}
 	fixture := newFixture(t, backend)
-	for _, target := range []string{"/v1/broadcasts", "/v1/broadcasts/00", "/v1/messages", "/v1/messages/stream", "/v1/status", "/metrics", "/"} {
+	for _, target := range []string{"/v1/broadcasts", "/v1/broadcasts/00", "/v1/messages", "/v1/messages/stream", "/v1/status", "/metrics", "/v1/messages/search", "/v1/login-codes", "/openapi.yaml", "/v1"} {
 		for _, authorization := range []string{"", "Bearer", "Bearer " + testToken[1:], "Bearer " + testToken + "0", "Basic " + testToken, testToken} {
 			for _, method := range []string{http.MethodGet, http.MethodPost} {
 				checkError(t, fixture.sendRequest(method, target, "tip", "Authorization", authorization), 401, "unauthorized")
@@ -52,7 +52,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		expectedStatus int
 		expectedCode   client.ErrorCode
 	}{
-		{"GET /", "", 404, "not_found"},
+		{"GET /assets/../web.go", "", 404, "not_found"},
 		{"GET /v1//status", "", 404, "not_found"},
 		{"GET /v1/broadcasts", "", 405, "method_not_allowed"},
 		{"DELETE /v1/messages", "", 405, "method_not_allowed"},
@@ -75,6 +75,11 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"GET /v1/messages?after=" + foreignCursor, "", 410, "unknown_cursor"},
 		{"GET /v1/messages/stream?after=xyz", "", 400, "invalid_request"},
 		{"GET /v1/messages/stream?after=" + foreignCursor, "", 410, "unknown_cursor"},
+		{"GET /v1/messages/search?until=" + foreignCursor, "", 410, "unknown_cursor"},
+		{"GET /v1/messages/search?tag=abcd", "", 400, "invalid_request"},
+		{"GET /v1/messages/search?tag=", "", 400, "invalid_request"},
+		{"GET /v1/messages/search?text=%ff", "", 400, "invalid_request"},
+		{"GET /v1/messages/search?text=" + strings.Repeat("a", maxSearchTextSize+1), "", 400, "invalid_request"},
 		{"GET /v1/status?verbose=1", "", 400, "invalid_request"},
 	} {
 		t.Run(test.request, func(t *testing.T) {

@@ -25,6 +25,7 @@ const (
 // LogReader reads the durable part of the delivery log. *store.Store implements it.
 type LogReader interface {
 	ReadEntries(after string, limit int) (entries []store.Entry, nextCursor string, err error)
+	SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error)
 	WaitForEntries(ctx context.Context, after string) error
 	EndCursor() string
 }
@@ -32,7 +33,7 @@ type LogReader interface {
 var _ LogReader = (*store.Store)(nil)
 
 func (handler *handler) servePage(writer http.ResponseWriter, _ *http.Request, query url.Values) error {
-	limit, err := parseLimit(query)
+	limit, err := parseLimit(query, defaultPageLimit, maxPageLimit)
 	if err != nil {
 		return err
 	}
@@ -41,13 +42,14 @@ func (handler *handler) servePage(writer http.ResponseWriter, _ *http.Request, q
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
+	var encoder entryEncoder
 	buffer := []byte(`{"messages":[`)
 	for entryCount := 0; len(entries) > 0; {
 		for _, entry := range entries {
 			if entryCount++; entryCount > 1 {
 				buffer = append(buffer, ',')
 			}
-			buffer = appendEntry(buffer, entry)
+			buffer = encoder.appendEntry(buffer, entry)
 		}
 		if entryCount >= limit {
 			break
@@ -67,15 +69,15 @@ func (handler *handler) servePage(writer http.ResponseWriter, _ *http.Request, q
 	return nil
 }
 
-func parseLimit(query url.Values) (int, error) {
+func parseLimit(query url.Values, defaultLimit, maxLimit int) (int, error) {
 	if !query.Has("limit") {
-		return defaultPageLimit, nil
+		return defaultLimit, nil
 	}
 	limit, err := strconv.Atoi(query.Get("limit"))
 	if err != nil || limit < 1 {
 		return 0, newError(client.CodeInvalidRequest, "limit is %.100q; expected a positive integer", query.Get("limit"))
 	}
-	return min(limit, maxPageLimit), nil
+	return min(limit, maxLimit), nil
 }
 
 // serveStream ends the stream on any later error. The client's reconnection then
@@ -91,8 +93,9 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	// Chunked encoding would split each batch into three system calls.
 	writer.Header().Set("Transfer-Encoding", "identity")
 	var buffer []byte
+	var encoder entryEncoder
 	for err == nil {
-		buffer = appendEvents(buffer[:0], entries)
+		buffer = encoder.appendEvents(buffer[:0], entries)
 		if !writeBatch(writer, buffer) || http.NewResponseController(writer).Flush() != nil {
 			break
 		}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/clock"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
 	"treecast/internal/outbox"
@@ -29,6 +30,7 @@ func checkEntries(t *testing.T, entries []client.Entry, expected []*message.Mess
 	for index, signed := range expected {
 		expectedEntry := client.Entry{
 			Cursor: entries[index].Cursor, ID: signed.ID().String(), Tag: signed.Tag().String(), Sequence: signed.Sequence(), Payload: signed.Payload(),
+			ReceivedAt: time.Unix(1, 0).UTC(),
 		}
 		if !reflect.DeepEqual(entries[index], expectedEntry) {
 			t.Fatalf("entry %d is %+v; expected %+v", index, entries[index], expectedEntry)
@@ -67,7 +69,7 @@ func TestGapEncoding(t *testing.T) {
 		`"gap":{"kind":"time","until":"1970-01-01T00:00:02Z"}`:               {Reason: store.GapMissed, Missed: inbox.Gap{Until: 2e9}},
 		`"tag":"` + tag.String() + `","sequence":4,"gap":{"kind":"channel"}`: {Reason: store.GapMissed, Missed: inbox.Gap{Tag: tag, Sequence: 4}},
 	} {
-		if encoded := string(appendEntry(nil, store.Entry{Cursor: "c", Gap: &gap})); encoded != `{"cursor":"c",`+expected+"}" {
+		if encoded := string(new(entryEncoder).appendEntry(nil, store.Entry{Cursor: "c", Gap: &gap})); encoded != `{"cursor":"c",`+expected+"}" {
 			t.Errorf("entry is %s; expected the members %s", encoded, expected)
 		}
 	}
@@ -75,9 +77,16 @@ func TestGapEncoding(t *testing.T) {
 
 func TestMessageEncodingEqualsStandardJSON(t *testing.T) {
 	signed := signChannel(t, 1, message.MaxPayloadSize)[0]
-	expected, err := json.Marshal(client.Entry{Cursor: "c", ID: signed.ID().String(), Tag: signed.Tag().String(), Sequence: 1, Payload: signed.Payload()})
-	if encoded := appendEntry(nil, store.Entry{Cursor: "c", Message: signed}); err != nil || string(encoded) != string(expected) {
-		t.Errorf("entry is %s; expected %s", encoded, expected)
+	var encoder entryEncoder
+	for _, appendTime := range []time.Duration{0, 999 * time.Millisecond, time.Second, 500_000 * time.Hour} {
+		expected, err := json.Marshal(client.Entry{
+			Cursor: "c", ID: signed.ID().String(), Tag: signed.Tag().String(), Sequence: 1, Payload: signed.Payload(),
+			ReceivedAt: time.Unix(int64(appendTime.Seconds()), 0).UTC(),
+		})
+		encoded := encoder.appendEntry(nil, store.Entry{Cursor: "c", Message: signed, AppendTime: clock.Network(appendTime)})
+		if err != nil || string(encoded) != string(expected) {
+			t.Errorf("entry is %s; expected %s", encoded, expected)
+		}
 	}
 }
 
@@ -106,7 +115,7 @@ func TestStreamResumesAcrossDisconnections(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	request := httptest.NewRequestWithContext(ctx, "GET", "/v1/messages/stream?after="+entries[0].Cursor, nil)
+	request := httptest.NewRequestWithContext(ctx, "GET", "http://localhost/v1/messages/stream?after="+entries[0].Cursor, nil)
 	request.Header = http.Header{"Authorization": {"Bearer " + testToken}, "Last-Event-Id": {entries[398].Cursor}}
 	response := httptest.NewRecorder()
 	fixture.handler.ServeHTTP(response, request)
@@ -120,6 +129,9 @@ type repeatingLog []store.Entry
 
 func (log repeatingLog) ReadEntries(string, int) ([]store.Entry, string, error) { return log, "c", nil }
 func (log repeatingLog) EndCursor() string                                      { return "c" }
+func (log repeatingLog) SearchEntries(context.Context, store.Search) (string, uint64, error) {
+	return "", 0, nil
+}
 func (log repeatingLog) WaitForEntries(ctx context.Context, _ string) error {
 	if len(log) == 0 {
 		<-ctx.Done()
@@ -167,7 +179,7 @@ func startPipeRequest(t *testing.T, log LogReader, requestLine, rest string) (ne
 	if err := server.Serve(listener); !errors.Is(err, net.ErrClosed) {
 		t.Fatal(err)
 	}
-	if _, err := clientEnd.Write([]byte(requestLine + " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + testToken + "\r\n" + rest)); err != nil {
+	if _, err := clientEnd.Write([]byte(requestLine + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + testToken + "\r\n" + rest)); err != nil {
 		t.Fatal(err)
 	}
 	return clientEnd, closed
@@ -211,8 +223,9 @@ func TestIdleStreamStaysOpen(t *testing.T) {
 func BenchmarkAppendEvents(b *testing.B) {
 	entries := []store.Entry{{Cursor: "c", Message: signChannel(b, 1, message.MaxPayloadSize)[0]}}
 	var buffer []byte
+	var encoder entryEncoder
 	b.ReportAllocs()
 	for b.Loop() {
-		buffer = appendEvents(buffer[:0], entries)
+		buffer = encoder.appendEvents(buffer[:0], entries)
 	}
 }

@@ -1,0 +1,299 @@
+openapi: 3.0.3
+info:
+  title: Treecast node
+  version: "1"
+  description: >-
+    The API that one node serves on loopback. An unknown or repeated query parameter is refused, and so is a request
+    from another web page.
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1/broadcasts:
+    post:
+      operationId: submitBroadcast
+      summary: Broadcast a payload, which every member can read
+      parameters:
+        - {name: channel, in: query, schema: {type: string, minLength: 1}, description: A local name of at most 128 bytes. Its broadcasts share a tag and are delivered in order.}
+        - {name: unlimited, in: query, schema: {type: boolean}, description: "If this request opens the channel, it has no length limit and no anonymity promise."}
+        - {name: timeout, in: query, schema: {type: string, default: 30s}, description: "How long to wait for acceptance, from 0s to 1h."}
+        - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}, description: "Makes a repeat the same broadcast, until 2 minutes after acceptance."}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {schema: {type: string, format: binary, minLength: 1, maxLength: 4096}}
+      responses:
+        "201":
+          description: Accepted. The network no longer needs this node to deliver the broadcast.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "504":
+          description: Pending at the timeout. The broadcast is stored, and the node keeps sending it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/broadcasts/{id}:
+    get:
+      operationId: getReceipt
+      summary: Get the state of a broadcast of this node, until 2 minutes after acceptance
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+      responses:
+        "200":
+          description: The current receipt.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels:
+    get:
+      operationId: listChannels
+      summary: List this node's channels, in the order in which they were opened
+      responses:
+        "200":
+          description: The channels that are not closed.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [channels]
+                properties:
+                  channels: {type: array, items: {$ref: "#/components/schemas/Channel"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{name}:
+    delete:
+      operationId: closeChannel
+      summary: Close a channel, and erase its key, tag and name
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The erasure is on disk.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [pending_count]
+                properties:
+                  pending_count: {type: integer, minimum: 0, description: The channel's broadcasts that are still being sent.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/messages:
+    get:
+      operationId: readPage
+      summary: Read deliveries in order
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}, description: "A page has at most 10,000 entries."}
+      responses:
+        "200":
+          description: A page, which is empty at the end of the log.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [messages, next_cursor]
+                properties:
+                  messages: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+                  next_cursor: {type: string, description: The value of after for the next page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/messages/stream:
+    get:
+      operationId: followLog
+      summary: Follow deliveries as server-sent events
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - {name: Last-Event-ID, in: header, schema: {type: string}, description: Takes priority over after.}
+      responses:
+        "200":
+          description: One event per entry. Its id is the cursor, and its data is the Entry as JSON.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/messages/search:
+    get:
+      operationId: searchLog
+      summary: Search the retained log, newest first
+      parameters:
+        - {name: text, in: query, schema: {type: string}, description: "Up to 16 words and 256 bytes. Each word must occur in the payload, in any letter case."}
+        - {name: tag, in: query, schema: {$ref: "#/components/schemas/Digest"}, description: The only channel to search.}
+        - {name: until, in: query, schema: {type: string}, description: The cursor of the newest entry to consider. By default the end of the log.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "A response has at most 1,000 entries."}
+      responses:
+        "200":
+          description: The matches among at most 65,536 entries, and the gaps that may hide further ones.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [messages, next_cursor, remaining_count]
+                properties:
+                  messages: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+                  next_cursor: {type: string, description: "The value of until that continues the search, or empty once it is complete."}
+                  remaining_count: {type: integer, minimum: 0, description: The entries that are still to be searched.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get the node's health
+      responses:
+        "200":
+          description: The status, whether the node is ready or not.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/login-codes:
+    post:
+      operationId: createLoginCode
+      summary: Create a code that opens the web inbox once, at /#login=CODE
+      description: Needs the api_token itself, not a session token.
+      responses:
+        "201": {$ref: "#/components/responses/Credential"}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sessions:
+    post:
+      operationId: createSession
+      summary: Exchange a login code for a session token
+      description: A second use of the code is refused, and revokes the session.
+      security:
+        - loginCode: []
+      responses:
+        "201": {$ref: "#/components/responses/Credential"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: Get this description
+      responses:
+        "200":
+          description: An OpenAPI 3.0 document.
+          content: {application/yaml: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: "The node's api_token, or a session token."}
+    loginCode: {type: http, scheme: bearer, description: An unused login code.}
+  parameters:
+    After: {name: after, in: query, schema: {type: string}, description: The cursor to start after. By default the start of the log.}
+  responses:
+    Error:
+      description: A refusal or failure. After the code unavailable, a submission may or may not be stored.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Busy:
+      description: Nothing is stored. The request may succeed later.
+      headers:
+        Retry-After: {required: true, schema: {type: integer, minimum: 1}, description: Seconds.}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Credential:
+      description: A bearer token.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [token, expires_at]
+            properties:
+              token: {type: string}
+              expires_at: {type: string, format: date-time}
+  schemas:
+    Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error, message]
+      properties:
+        error:
+          type: string
+          enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, channel_exhausted, unknown_cursor,
+                 payload_too_large, busy, broadcast_failed, storage_failed, unavailable]
+        message: {type: string}
+    Receipt:
+      type: object
+      additionalProperties: false
+      required: [id, state, tag, sequence, remaining]
+      properties:
+        id: {$ref: "#/components/schemas/Digest"}
+        state: {type: string, enum: [pending, accepted, failed]}
+        tag: {$ref: "#/components/schemas/Digest"}
+        sequence: {type: integer, minimum: 1}
+        remaining: {$ref: "#/components/schemas/Remaining"}
+    Remaining:
+      description: The most broadcasts that the channel still allows, or null if it is unlimited. One broadcast can lower it by more than 1.
+      type: integer
+      minimum: 0
+      nullable: true
+    Channel:
+      type: object
+      additionalProperties: false
+      required: [name, sequence, remaining]
+      properties:
+        name: {type: string}
+        tag: {$ref: "#/components/schemas/Digest"}
+        sequence: {type: integer, description: The sequence number of the latest broadcast.}
+        remaining: {$ref: "#/components/schemas/Remaining"}
+    Entry:
+      description: A message, or a gap in place of messages.
+      type: object
+      additionalProperties: false
+      required: [cursor]
+      oneOf:
+        - required: [id, tag, sequence, received_at, payload]
+        - required: [gap]
+      properties:
+        cursor: {type: string, description: Opaque and valid on this node only.}
+        id: {$ref: "#/components/schemas/Digest"}
+        tag: {$ref: "#/components/schemas/Digest"}
+        sequence: {type: integer, minimum: 1}
+        received_at: {type: string, format: date-time, description: When this node delivered the message.}
+        payload: {type: string, format: byte, description: Untrusted. Any member can send any bytes.}
+        gap:
+          type: object
+          additionalProperties: false
+          required: [kind]
+          properties:
+            kind: {type: string, enum: [channel, time, retention, unreadable]}
+            entry_count: {type: integer, minimum: 1}
+            from: {type: string, format: date-time}
+            until: {type: string, format: date-time}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [ready, catching_up, warnings, end_cursor]
+      properties:
+        ready: {type: boolean, description: Whether the node takes submissions.}
+        catching_up: {type: boolean}
+        warnings:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [code, message]
+            properties: {code: {type: string}, message: {type: string}}
+        index: {type: integer}
+        relay: {type: boolean}
+        member_count: {type: integer}
+        roster_serial: {type: integer}
+        network_time: {type: string, format: date-time}
+        clock_offset_s: {type: number}
+        outbound_link_count: {type: integer}
+        inbound_link_count: {type: integer}
+        reachable_share: {type: number}
+        has_availability_bitmap: {type: boolean}
+        excluded_share: {type: number}
+        is_left_out: {type: boolean}
+        hop_success: {type: number}
+        burst_size: {type: integer}
+        broadcast_rate: {type: number}
+        admission_probability: {type: number}
+        pending_count: {type: integer}
+        end_cursor: {type: string, description: The cursor after which only future deliveries follow.}
+        counters: {type: object, additionalProperties: {type: integer}}

@@ -1,0 +1,140 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"treecast/client"
+	"treecast/internal/devnet"
+)
+
+func TestAPIDocumentation(t *testing.T) {
+	ctx := startParallelTest(t)
+	cluster := startCluster(ctx, t, 6)
+	t.Run("curl", func(t *testing.T) { runCurlExamples(ctx, t, cluster.Nodes[0]) })
+	t.Run("OpenAPI", func(t *testing.T) { checkOpenAPIDescription(ctx, t, cluster.Nodes[1]) })
+}
+
+// runCurlExamples runs each command in docs/api.md that a "# prints" line follows.
+func runCurlExamples(ctx context.Context, t *testing.T, node devnet.Node) {
+	for _, program := range []string{"bash", "curl"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("the examples need %s on the PATH", program)
+		}
+	}
+	page, err := os.ReadFile("../docs/api.md")
+	checkNoError(t, err)
+	definition := regexp.MustCompile(`(?m)^call\(\) .*\n`).FindString(string(page))
+	examples := regexp.MustCompile(`(?m)^(.+)\n# prints (.+)$`).FindAllStringSubmatch(string(page), -1)
+	if expectedCount := strings.Count(string(page), `"$URL/`); len(examples) != expectedCount || expectedCount == 0 {
+		t.Fatalf("%d of %d examples state their output", len(examples), expectedCount)
+	}
+	for _, example := range examples {
+		command := exec.CommandContext(ctx, "bash", "-c", definition+example[1])
+		command.Env = append(os.Environ(), "URL="+node.Config.APIURL(), "TOKEN="+node.Config.APIToken, "no_proxy=*")
+		if output, err := command.CombinedOutput(); !strings.Contains(string(output), example[2]) {
+			t.Errorf("%s printed %q with error %v; expected %s", example[1], output, err, example[2])
+		}
+	}
+}
+
+// describedAPI checks a node's responses against the description that it serves.
+type describedAPI struct {
+	t           *testing.T
+	url, token  string
+	description *openapi3.T
+	router      routers.Router
+	isCalled    map[string]bool // by operation ID
+}
+
+func (api *describedAPI) sendRequest(ctx context.Context, requestLine, body string) *http.Response {
+	method, target, _ := strings.Cut(requestLine, " ")
+	request, err := http.NewRequestWithContext(ctx, method, api.url+target, strings.NewReader(body))
+	checkNoError(api.t, err)
+	request.Header.Set("Authorization", "Bearer "+api.token)
+	response, err := http.DefaultClient.Do(request)
+	checkNoError(api.t, err)
+	api.t.Cleanup(func() { response.Body.Close() })
+	return response
+}
+
+// checkResponse returns the body, or the data of a stream's first event.
+func (api *describedAPI) checkResponse(ctx context.Context, requestLine, requestBody string, expectedStatus int) (body []byte) {
+	t := api.t
+	t.Helper()
+	response := api.sendRequest(ctx, requestLine, requestBody)
+	route, pathParameters, err := api.router.FindRoute(response.Request)
+	checkNoError(t, err)
+	isStream := response.Header.Get("Content-Type") == "text/event-stream"
+	if isStream {
+		for lines := bufio.NewScanner(response.Body); body == nil && lines.Scan(); {
+			_, body, _ = bytes.Cut(lines.Bytes(), []byte("data: "))
+		}
+		var entry any
+		checkNoError(t, json.Unmarshal(body, &entry))
+		err = api.description.Components.Schemas["Entry"].Value.VisitJSON(entry)
+	} else {
+		body, err = io.ReadAll(response.Body)
+	}
+	checkNoError(t, err)
+	err = openapi3filter.ValidateResponse(ctx, &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: &openapi3filter.RequestValidationInput{Request: response.Request, PathParams: pathParameters, Route: route},
+		Status:                 response.StatusCode, Header: response.Header, Body: io.NopCloser(bytes.NewReader(body)),
+		Options: &openapi3filter.Options{IncludeResponseStatus: true, ExcludeResponseBody: isStream},
+	})
+	if err != nil || response.StatusCode != expectedStatus {
+		t.Fatalf("%s: response is %d %.300s with error %v; expected a valid %d", requestLine, response.StatusCode, body, err, expectedStatus)
+	}
+	api.isCalled[route.Operation.OperationID] = true
+	return body
+}
+
+func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node) {
+	api := &describedAPI{t: t, url: node.Config.APIURL(), token: node.Config.APIToken, isCalled: map[string]bool{}}
+	var err error
+	api.description, err = openapi3.NewLoader().LoadFromIoReader(api.sendRequest(ctx, "GET /openapi.yaml", "").Body)
+	checkNoError(t, err)
+	api.description.Servers[0].URL = api.url
+	api.router, err = legacy.NewRouter(api.description)
+	checkNoError(t, err)
+
+	var receipt client.Receipt
+	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/broadcasts?channel=a&unlimited=true&timeout=0s", "first", 504), &receipt))
+	api.checkResponse(ctx, "POST /v1/broadcasts?channel=b&timeout=2m", "second", 201)
+	api.checkResponse(ctx, "POST /v1/broadcasts", strings.Repeat("x", client.MaxPayloadSize+1), 413)
+	api.checkResponse(ctx, "GET /v1/broadcasts/"+receipt.Tag, "", 404)
+	api.checkResponse(ctx, "GET /v1/messages?after=x", "", 400)
+	for _, requestLine := range []string{
+		"GET /v1/broadcasts/" + receipt.ID, "GET /v1/channels", "DELETE /v1/channels/a", "GET /v1/messages", "GET /v1/messages/stream",
+		"GET /v1/messages/search?text=SECOND", "GET /v1/status", "GET /metrics", "GET /openapi.yaml",
+	} {
+		api.checkResponse(ctx, requestLine, "", 200)
+	}
+	var code client.Credential
+	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/login-codes", "", 201), &code))
+	api.token = code.Token
+	api.checkResponse(ctx, "POST /v1/sessions", "", 201)
+	api.checkResponse(ctx, "GET /v1/status", "", 401)
+
+	for path, item := range api.description.Paths.Map() {
+		for method, operation := range item.Operations() {
+			if !api.isCalled[operation.OperationID] {
+				t.Errorf("this test does not call %s %s", method, path)
+			}
+		}
+	}
+}
