@@ -12,7 +12,9 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
+	"sync"
 
 	"treecast/client"
 	"treecast/internal/config"
@@ -104,7 +106,7 @@ func checkNodeCount(nodeCount int) error {
 // createNetwork releases ports if it fails.
 func createNetwork(directory string, spec Spec, endpoints []endpoint, ports *reservation, drawSeed func() [keys.Size]byte) (network *Network, err error) {
 	if err = writeNetwork(directory, spec, endpoints, drawSeed); err == nil {
-		network, err = loadNetwork(directory)
+		network, err = loadNetwork(directory, func(index int) bool { return endpoints[index].api.IsValid() })
 	}
 	if err != nil {
 		ports.release()
@@ -116,7 +118,7 @@ func createNetwork(directory string, spec Spec, endpoints []endpoint, ports *res
 
 // Open resumes a generated network. It fails if another process uses its ports.
 func Open(directory string) (*Network, error) {
-	network, err := loadNetwork(directory)
+	network, err := loadNetwork(directory, func(int) bool { return true })
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +143,9 @@ func (network *Network) GetPeerAddress(index int) netip.AddrPort {
 // Close releases the network's ports and API connections.
 func (network *Network) Close() {
 	for _, node := range network.Nodes {
-		node.Client.CloseIdleConnections()
+		if node.Client != nil {
+			node.Client.CloseIdleConnections()
+		}
 	}
 	network.ports.release()
 }
@@ -155,7 +159,6 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 	for index := range members {
 		memberSeeds[index] = drawSeed()
 		members[index] = roster.Member{
-			Keys:    keys.NewMemberPrivate(memberSeeds[index]).Public(),
 			Address: endpoints[index].peer,
 			Domain:  roster.Domain(index),
 			IsRelay: true,
@@ -163,6 +166,7 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 			IsDirectory: index == 0,
 		}
 	}
+	derivePublicKeys(memberSeeds, members)
 	parameters := roster.NewDefaultParameters(spec.NodeCount)
 	if spec.EditRoster != nil {
 		spec.EditRoster(&parameters, members)
@@ -172,6 +176,9 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 		return err
 	}
 	for index, seed := range memberSeeds {
+		if !endpoints[index].api.IsValid() { // It runs on another host.
+			continue
+		}
 		settings := newNodeConfig(operator.Public(), endpoints[index].api)
 		if spec.EditConfig != nil {
 			spec.EditConfig(index, &settings)
@@ -184,6 +191,20 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 		return err
 	}
 	return replaceFile(filepath.Join(directory, rosterFileName), signed.Bytes())
+}
+
+// derivePublicKeys uses all cores, because 50,000 members take one core 4 s.
+func derivePublicKeys(seeds [][keys.Size]byte, members []roster.Member) {
+	var group sync.WaitGroup
+	workerCount := runtime.GOMAXPROCS(0)
+	for first := range workerCount {
+		group.Go(func() {
+			for index := first; index < len(members); index += workerCount {
+				members[index].Keys = keys.NewMemberPrivate(seeds[index]).Public()
+			}
+		})
+	}
+	group.Wait()
 }
 
 // newNodeConfig uses relative paths, so that the directory can be moved.
@@ -206,12 +227,16 @@ func writeNode(nodeDirectory string, settings config.Node, seed [keys.Size]byte)
 	return config.Save(filepath.Join(nodeDirectory, configFileName), settings)
 }
 
-func loadNetwork(directory string) (*Network, error) {
+func loadNetwork(directory string, isLocal func(index int) bool) (*Network, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
-	first, err := loadNode(directory, 0)
+	firstIndex := 0
+	for !isLocal(firstIndex) {
+		firstIndex++
+	}
+	first, err := loadNode(directory, firstIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -220,16 +245,18 @@ func loadNetwork(directory string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	network := &Network{Directory: directory, Nodes: []Node{first}}
+	network := &Network{Directory: directory}
 	if network.Roster, err = roster.Parse(encoded, first.Config.OperatorKey); err != nil {
 		return nil, fmt.Errorf("%s: %w", rosterFile, err)
 	}
-	for index := 1; index < network.Roster.MemberCount(); index++ {
-		node, err := loadNode(directory, index)
-		if err != nil {
+	network.Nodes = make([]Node, network.Roster.MemberCount())
+	for index := range network.Nodes {
+		if !isLocal(index) {
+			continue
+		}
+		if network.Nodes[index], err = loadNode(directory, index); err != nil {
 			return nil, err
 		}
-		network.Nodes = append(network.Nodes, node)
 	}
 	return network, nil
 }

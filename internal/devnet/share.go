@@ -18,22 +18,29 @@ type Share struct {
 	GetAddress func(index int) (address netip.Addr, isLocal bool)
 }
 
-// GenerateShare is Generate for one host of such a network, and reserves only that
-// host's ports. Every host gets the same roster, so spec.BasePort must not be 0.
-// It keeps node data and rewrites all other files, which a power loss may have emptied.
+// GenerateShare is Generate for one host of such a network. The nodes of each host
+// take the ports from spec.BasePort on, which must not be 0, and the entries of
+// Network.Nodes for other hosts are zero. It keeps node data and rewrites all other
+// files, which a power loss may have emptied.
 func GenerateShare(directory string, spec Spec, share Share) (*Network, error) {
-	if err := checkNodeCount(spec.NodeCount); err != nil {
-		return nil, err
-	}
-	if err := checkBasePort(spec.BasePort, spec.NodeCount); err != nil {
-		return nil, err
-	}
-	endpoints := listEndpoints(spec.BasePort, spec.NodeCount)
+	endpoints, countsByHost := make([]endpoint, spec.NodeCount), map[netip.Addr]int{}
 	var localEndpoints []endpoint
 	for index := range endpoints {
 		address, isLocal := share.GetAddress(index)
-		endpoints[index].peer = netip.AddrPortFrom(address, endpoints[index].peer.Port())
+		port := spec.BasePort + 2*countsByHost[address]
+		if countsByHost[address]++; countsByHost[address] > MaxNodeCount {
+			return nil, fmt.Errorf("the host %s would run more than %d nodes", address, MaxNodeCount)
+		}
+		if err := checkBasePort(spec.BasePort, countsByHost[address]); err != nil {
+			return nil, err
+		}
+		endpoints[index].peer = netip.AddrPortFrom(address, uint16(port))
 		if isLocal {
+			// Hosts that share a machine for a test have loopback addresses of their own.
+			endpoints[index].api = listEndpoints(port, 1)[0].api
+			if address.IsLoopback() {
+				endpoints[index].api = netip.AddrPortFrom(address, uint16(port+1))
+			}
 			localEndpoints = append(localEndpoints, endpoints[index])
 		}
 	}

@@ -104,13 +104,24 @@ func (identity Identity) Parse() (message.ID, message.Tag, error) {
 type Host struct {
 	Index int `json:"index"`
 	Count int `json:"count"`
+	// HasDirectoryHost: host 0 runs the directory and no other peer.
+	HasDirectoryHost bool `json:"has_directory_host,omitzero"`
 }
 
-// FindHostIndex returns the host on which peer runs. A failure domain is never split.
-func FindHostIndex(peer scenario.Peer, hostCount int) int { return int(peer.Host) % hostCount }
+// FindIndex returns the host on which peer runs. Only a directory on its own host
+// is apart from its failure domain.
+func (host Host) FindIndex(peer scenario.Peer) int {
+	switch {
+	case !host.HasDirectoryHost || host.Count == 1:
+		return int(peer.Host) % host.Count
+	case peer.IsDirectory:
+		return 0
+	}
+	return 1 + int(peer.Host)%(host.Count-1)
+}
 
 // Runs reports whether peer runs on host.
-func (host Host) Runs(peer scenario.Peer) bool { return FindHostIndex(peer, host.Count) == host.Index }
+func (host Host) Runs(peer scenario.Peer) bool { return host.FindIndex(peer) == host.Index }
 
 // Header identifies the run and the host of a file.
 type Header struct {

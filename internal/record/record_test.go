@@ -41,7 +41,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, plan: expandPlan(t), directory: t.TempDir(), identity: Identity{strings.Repeat("1", 64), strings.Repeat("2", 64), 1}}
 	sender := f.plan.Submissions[0].Sender
-	f.senderHost = FindHostIndex(f.plan.Peers[sender], hostCount)
+	f.senderHost = Host{Count: hostCount}.FindIndex(f.plan.Peers[sender])
 	f.otherHost = 1 - f.senderHost
 	writer := f.startHost(f.senderHost, -20*time.Second)
 	writer.Append(Event{Kind: KindSubmit, At: time.Second, Peer: sender})
@@ -52,7 +52,7 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) buildHeader(hostIndex int) Header {
-	return Header{Host: Host{hostIndex, hostCount}, PlanDigest: ComputePlanDigest(f.plan)}
+	return Header{Host: Host{Index: hostIndex, Count: hostCount}, PlanDigest: ComputePlanDigest(f.plan)}
 }
 
 func listPeers(hostIndex int) []roster.Index {

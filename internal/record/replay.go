@@ -100,6 +100,8 @@ func (replay *replayer) beginFile(header Header) error {
 	switch expected := replay.header; {
 	case header.PlanDigest != expected.PlanDigest:
 		return errors.New("the record is of another scenario, or of other values for its flags")
+	case header.Host.HasDirectoryHost != expected.Host.HasDirectoryHost:
+		return errors.New("only some records are of a run with --directory-host")
 	case header.Host != expected.Host:
 		return fmt.Errorf("the record is of host %d of %d; expected %d of %d", header.Host.Index, header.Host.Count, expected.Host.Index, expected.Host.Count)
 	case header.OriginUnixMs != expected.OriginUnixMs:

@@ -56,6 +56,8 @@ type Options struct {
 type Hosts struct {
 	Addresses []netip.Addr
 	Index     int
+	// HasDirectoryHost is as in record.Host.
+	HasDirectoryHost bool
 	// StartTime is when the warm-up begins.
 	StartTime time.Time
 }

@@ -16,7 +16,7 @@ import (
 func buildHeader(plan *scenario.Plan, options Options) record.Header {
 	header := record.Header{Host: record.Host{Count: 1}, PlanDigest: record.ComputePlanDigest(plan), NotApplied: ListNotApplied(plan, options)}
 	if hosts := options.Hosts; hosts != nil {
-		header.Host = record.Host{Index: hosts.Index, Count: len(hosts.Addresses)}
+		header.Host = record.Host{Index: hosts.Index, Count: len(hosts.Addresses), HasDirectoryHost: hosts.HasDirectoryHost}
 		header.OriginUnixMs = hosts.StartTime.Add(plan.WarmUp.Duration()).UnixMilli()
 	}
 	return header
@@ -25,7 +25,10 @@ func buildHeader(plan *scenario.Plan, options Options) record.Header {
 func generateNetwork(plan *scenario.Plan, options Options, host record.Host) (*devnet.Network, error) {
 	spec, hasRecord := buildSpec(plan), record.HasFiles(options.RecordDirectory, host.Index)
 	spec.BasePort = options.BasePort
-	domainCount := int(plan.Peers[plan.PeerCount-1].Host) + 1
+	usedHosts := map[int]bool{}
+	for _, planned := range plan.Peers {
+		usedHosts[host.FindIndex(planned)] = true
+	}
 	switch {
 	case options.Hosts == nil && hasRecord:
 		return nil, fmt.Errorf("%s already holds a record; a new run needs another directory", options.RecordDirectory)
@@ -33,13 +36,13 @@ func generateNetwork(plan *scenario.Plan, options Options, host record.Host) (*d
 		return devnet.Generate(options.Directory, spec)
 	case host.Index < 0 || host.Index >= host.Count:
 		return nil, fmt.Errorf("the host index is %d; expected 0 to %d", host.Index, host.Count-1)
-	case host.Count > domainCount:
-		return nil, fmt.Errorf("there are %d hosts, but peers and peers_per_host give only %d failure domains", host.Count, domainCount)
+	case len(usedHosts) < host.Count:
+		return nil, fmt.Errorf("there are %d hosts, but the failure domains of peers and peers_per_host, and the directory, occupy only %d", host.Count, len(usedHosts))
 	case !hasRecord && devnet.Exists(options.Directory):
 		return nil, fmt.Errorf("%s holds a network, but %s has no record of it; a new run needs another directory", options.Directory, options.RecordDirectory)
 	}
 	return devnet.GenerateShare(options.Directory, spec, devnet.Share{KeySeed: plan.Seed, GetAddress: func(index int) (netip.Addr, bool) {
-		hostIndex := record.FindHostIndex(plan.Peers[index], host.Count)
+		hostIndex := host.FindIndex(plan.Peers[index])
 		return options.Hosts.Addresses[hostIndex], hostIndex == host.Index
 	}})
 }
