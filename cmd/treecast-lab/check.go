@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"os"
 
+	"treecast/internal/adversary/experiment"
+	"treecast/internal/checker"
 	"treecast/internal/record"
+	"treecast/internal/scenario"
 )
 
 // checkCommand checks the records of a run across hosts.
@@ -18,9 +21,6 @@ type checkCommand struct {
 
 // Run implements the command.
 func (command *checkCommand) Run() error {
-	if command.ExportDir != "" {
-		return errors.New("--export-dir does not apply to a run across hosts, whose colluders keep no observations")
-	}
 	plan, err := command.loadPlan()
 	if err != nil {
 		return err
@@ -38,7 +38,16 @@ func (command *checkCommand) Run() error {
 			return fmt.Errorf("write the timeline: %w", err)
 		}
 	}
-	return command.publishReport(merged.Report)
+	return command.publishRecords(plan, merged.Report, command.Records)
+}
+
+// publishRecords is publishOutcome for the colluders' logs in and below directory.
+func (flags *scenarioFlags) publishRecords(plan *scenario.Plan, report *checker.Report, directory string) error {
+	outcome, err := experiment.AnalyzeFiles(plan, report, os.DirFS(directory))
+	if err != nil {
+		return errors.Join(err, flags.publishReport(report))
+	}
+	return flags.publishOutcome(report, outcome)
 }
 
 func (command *checkCommand) loadFaults() ([]record.OutsideFault, error) {

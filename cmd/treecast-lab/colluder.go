@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -19,14 +20,13 @@ import (
 	"treecast/internal/scenario"
 )
 
-// observationDirectory, within the directory of a run, has a file per colluder process.
-const observationDirectory = "observations"
-
 // colluderCommand runs one colluding node for runCommand.
 type colluderCommand struct {
-	RunDir  string `required:"" placeholder:"DIR" help:"The directory of the run."`
-	Config  string `required:"" placeholder:"FILE" help:"The node's configuration file."`
-	Observe bool   `help:"Write what the node sees to the run's directory."`
+	RunDir string `required:"" placeholder:"DIR" help:"The directory of the run."`
+	Config string `required:"" placeholder:"FILE" help:"The node's configuration file."`
+
+	RecordDir     string  `required:"" placeholder:"DIR" help:"The directory for the log of what the node sees."`
+	ObservedShare float64 `placeholder:"SHARE" help:"As for the run command."`
 }
 
 // Run implements the command.
@@ -46,14 +46,14 @@ func (command *colluderCommand) Run(parent context.Context) error {
 		return err
 	}
 	wrapCore := coalition.WrapCore
-	if command.Observe {
-		output, err := os.CreateTemp(filepath.Join(command.RunDir, observationDirectory), "colluder-*.jsonl")
+	if command.ObservedShare > 0 {
+		output, err := os.CreateTemp(command.RecordDir, observation.StreamPattern)
 		if err != nil {
 			return err
 		}
 		defer output.Close()
 		wrapCore = func(core node.Core, config node.Config) node.Core {
-			return observation.NewStreamingCore(coalition.WrapCore(core, config), config, adversaryConfig.IsColluder, output, fail)
+			return observation.NewStreamingCore(coalition.WrapCore(core, config), config, adversaryConfig.IsColluder, command.ObservedShare, output, fail)
 		}
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
@@ -65,7 +65,7 @@ func (command *colluderCommand) Run(parent context.Context) error {
 }
 
 // addColluders makes the runner start plan's colluders as processes of this program.
-func addColluders(plan *scenario.Plan, options *runner.Options) error {
+func addColluders(plan *scenario.Plan, options *runner.Options, observedShare float64) error {
 	adversaryConfig := adversary.NewConfig(plan)
 	if _, err := adversary.New(adversaryConfig); err != nil {
 		return err
@@ -78,18 +78,14 @@ func addColluders(plan *scenario.Plan, options *runner.Options) error {
 	if err != nil {
 		return err
 	}
-	options.BeforeStart = func() error {
-		// An earlier run in the same directory may have left its observations.
-		path := filepath.Join(directory, observationDirectory)
-		return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o750), adversary.WriteConfig(directory, adversaryConfig))
-	}
+	options.BeforeStart = func() error { return adversary.WriteConfig(directory, adversaryConfig) }
 	options.AfterWarmUp = func(origin time.Time) error { return adversary.WriteOrigin(directory, origin) }
 	newNodeCommand := devnet.NewNodeCommandFunc(self)
 	options.NewAdversaryCommand = func(node devnet.Node) *exec.Cmd {
 		command := newNodeCommand(node)
-		command.Args = []string{self, "colluder", "--run-dir", directory, "--config", node.ConfigFile}
-		if options.Hosts == nil { // One host's colluders see too little to measure anonymity.
-			command.Args = append(command.Args, "--observe")
+		command.Args = []string{
+			self, "colluder", "--run-dir", directory, "--config", node.ConfigFile,
+			"--record-dir", options.RecordDirectory, "--observed-share", fmt.Sprint(observedShare),
 		}
 		return command
 	}

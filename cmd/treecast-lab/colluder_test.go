@@ -39,8 +39,8 @@ func TestRunStartsColludersAsProcesses(t *testing.T) {
 	}
 	var report checker.Report
 	encoded, err := os.ReadFile(reportPath)
-	if err := errors.Join(err, json.Unmarshal(encoded, &report)); err != nil || report.Accepted == 0 || len(report.NotApplied) > 0 {
-		t.Fatalf("expected accepted broadcasts and every setting applied (%v):\n%s", err, encoded)
+	if err := errors.Join(err, json.Unmarshal(encoded, &report)); err != nil || report.Accepted == 0 || len(report.NotApplied) > 0 || report.NamedShare == nil {
+		t.Fatalf("expected accepted broadcasts, a named share and every setting applied (%v):\n%s", err, encoded)
 	}
 	if *report.UploadRatio < 1.5**report.IngressRatio {
 		t.Errorf("expected the honest nodes to upload far more than they receive:\n%s", report.FormatSummary())

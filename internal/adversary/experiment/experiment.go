@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -79,19 +78,9 @@ func Simulate(ctx context.Context, plan *scenario.Plan, options sim.Options) (*s
 // AnalyzeFiles merges the observation files of a real run, and adds the named
 // shares to its report.
 func AnalyzeFiles(plan *scenario.Plan, report *checker.Report, directory fs.FS) (*Outcome, error) {
-	paths, err := fs.Glob(directory, "*.jsonl")
-	if err != nil {
-		return nil, err
-	}
 	collector := observation.NewCollector(adversary.NewConfig(plan).IsColluder)
-	for _, path := range paths {
-		file, err := directory.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(collector.Merge(file), file.Close()); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+	if err := collector.MergeStreams(directory); err != nil {
+		return nil, err
 	}
 	return analyze(plan, report, collector, func(message.ID) int { return 0 }), nil
 }
@@ -99,8 +88,10 @@ func AnalyzeFiles(plan *scenario.Plan, report *checker.Report, directory fs.FS) 
 func analyze(plan *scenario.Plan, report *checker.Report, collector *observation.Collector, countBursts func(message.ID) int) *Outcome {
 	outcome := &Outcome{Log: collector.BuildLog()}
 	for _, accepted := range report.AcceptedBroadcasts {
-		outcome.Truths = append(outcome.Truths,
-			Truth{accepted.ID.String(), accepted.Tag.String(), accepted.Sequence, accepted.Sender, countBursts(accepted.ID)})
+		if collector.IsObserved(accepted.Tag) {
+			outcome.Truths = append(outcome.Truths,
+				Truth{accepted.ID.String(), accepted.Tag.String(), accepted.Sequence, accepted.Sender, countBursts(accepted.ID)})
+		}
 	}
 	if outcome.Log != nil && len(outcome.Truths) > 0 {
 		report.AddAnonymity(plan, outcome.score(estimator.Estimate(outcome.Log)))

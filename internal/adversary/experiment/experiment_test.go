@@ -2,6 +2,7 @@ package experiment
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -10,6 +11,7 @@ import (
 
 	"treecast/internal/adversary"
 	"treecast/internal/adversary/estimator"
+	"treecast/internal/adversary/observation"
 	"treecast/internal/checker"
 	"treecast/internal/scenario"
 	"treecast/internal/sim"
@@ -117,7 +119,7 @@ func TestBehaviorsCauseRetries(t *testing.T) {
 func TestExportIsDeterministicAndComplete(t *testing.T) {
 	var exports [][]byte
 	for _, workerCount := range []int{1, 4} {
-		plan, report, outcome := simulate(t, "no-mixing", workerCount, func(edited *scenario.Scenario) { edited.Adversary.Behavior = "selective" })
+		_, report, outcome := simulate(t, "no-mixing", workerCount, func(edited *scenario.Scenario) { edited.Adversary.Behavior = "selective" })
 		directory := t.TempDir()
 		if err := outcome.Export(directory); err != nil {
 			t.Fatal(err)
@@ -132,19 +134,23 @@ func TestExportIsDeterministicAndComplete(t *testing.T) {
 		}
 		exports = append(exports, observations)
 
-		// Overlapping files, one of them cut off, must merge into the same log.
-		merged := t.TempDir()
-		for name, content := range map[string][]byte{"whole.jsonl": observations, "killed.jsonl": observations[:len(observations)-100]} {
-			if err := os.WriteFile(filepath.Join(merged, name), content, 0o600); err != nil {
+		reread := &observation.Log{Roster: outcome.Log.Roster, Colluders: outcome.Log.Colluders}
+		for encoded := range bytes.Lines(observations) {
+			var line struct {
+				Round   *observation.Round
+				Message *observation.Message
+			}
+			switch err := json.Unmarshal(encoded, &line); {
+			case err != nil:
 				t.Fatal(err)
+			case line.Round != nil:
+				reread.Rounds = append(reread.Rounds, line.Round)
+			case line.Message != nil:
+				reread.Messages = append(reread.Messages, line.Message)
 			}
 		}
-		reread, err := AnalyzeFiles(plan, report, os.DirFS(merged))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if !reflect.DeepEqual(estimator.Estimate(reread.Log), estimator.Estimate(outcome.Log)) {
-			t.Error("the merged export gives other guesses than the run")
+		if !reflect.DeepEqual(estimator.Estimate(reread), estimator.Estimate(outcome.Log)) {
+			t.Error("the export gives other guesses than the run")
 		}
 	}
 	if !bytes.Equal(exports[0], exports[1]) {

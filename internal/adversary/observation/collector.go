@@ -2,6 +2,7 @@ package observation
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -16,6 +17,12 @@ import (
 type Collector struct {
 	colluders PeerSet
 	messages  sync.Map // Digest to *Message
+	// memberCount is the size of the first roster.
+	memberCount int
+	// observedShare is the share of tags whose messages are recorded.
+	observedShare float64
+	// isStreaming: a streamer empties the collector, so messages keep only updates.
+	isStreaming bool
 
 	// mutex guards the fields below, and the Cells and Hops of each round.
 	mutex  sync.Mutex
@@ -25,7 +32,7 @@ type Collector struct {
 
 // NewCollector returns an empty Collector. isColluder has one entry per member.
 func NewCollector(isColluder []bool) *Collector {
-	collector := &Collector{colluders: NewPeerSet(len(isColluder)), rounds: map[uint64]*Round{}}
+	collector := &Collector{colluders: NewPeerSet(len(isColluder)), rounds: map[uint64]*Round{}, memberCount: len(isColluder), observedShare: 1}
 	for index := range roster.Index(len(isColluder)) {
 		if isColluder[index] {
 			collector.colluders.Add(index)
@@ -52,17 +59,34 @@ func (collector *Collector) findMessage(digest Digest) *Message {
 	return seen
 }
 
+// IsObserved reports whether the messages of tag are recorded. A tag is a random
+// key, so they are a uniform sample of whole channels.
+func (collector *Collector) IsObserved(tag message.Tag) bool {
+	return float64(binary.BigEndian.Uint32(tag[:]))/(1<<32) < collector.observedShare
+}
+
 func (collector *Collector) addMessage(body *message.Message, memberCount int) *Message {
-	id := body.ID()
 	digest := Digest(body.Fingerprint().High)
 	if seen := collector.findMessage(digest); seen != nil {
 		return seen
 	}
-	collector.messages.LoadOrStore(digest, &Message{
-		ID: id.String(), Digest: digest, Tag: body.Tag().String(), Sequence: body.Sequence(), Hour: body.Hour(),
-		AnnouncedMs: make([]uint32, memberCount), Requesters: NewPeerSet(memberCount),
-	})
-	return collector.findMessage(digest)
+	seen := &Message{Digest: digest}
+	if !collector.IsObserved(body.Tag()) {
+		return seen
+	}
+	seen.ID, seen.Tag, seen.Sequence, seen.Hour = body.ID().String(), body.Tag().String(), body.Sequence(), body.Hour()
+	return collector.storeMessage(seen, memberCount)
+}
+
+// storeMessage returns the stored message, which differs from seen if another colluder was first.
+func (collector *Collector) storeMessage(seen *Message, memberCount int) *Message {
+	if collector.isStreaming {
+		seen.unwritten = &messageUpdate{Digest: seen.Digest, ID: seen.ID, Tag: seen.Tag, Sequence: seen.Sequence, Hour: seen.Hour}
+	} else {
+		seen.AnnouncedMs, seen.Requesters = make([]uint32, memberCount), NewPeerSet(memberCount)
+	}
+	stored, _ := collector.messages.LoadOrStore(seen.Digest, seen)
+	return stored.(*Message)
 }
 
 // BuildLog returns what has been recorded, or nil if no colluder has started. No

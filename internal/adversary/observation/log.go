@@ -74,6 +74,10 @@ type Message struct {
 	AnnouncedMs []uint32 `json:"announced_ms"`
 	// Requesters holds the peers that asked a colluder for the body.
 	Requesters PeerSet `json:"requesters"`
+
+	// In a colluder's own process the two fields above are nil, and their updates go
+	// to unwritten. That is nil too if the message is not observed.
+	unwritten *messageUpdate
 }
 
 // ToMs converts a time to the scale of AnnouncedMs.
@@ -83,12 +87,27 @@ func (seen *Message) ToMs(t clock.Network) int64 {
 
 // addAnnouncement keeps the earliest time. It is safe for concurrent use.
 func (seen *Message) addAnnouncement(peer roster.Index, milliseconds int64) {
-	slot, candidate := &seen.AnnouncedMs[peer], uint32(min(max(milliseconds, 1), math.MaxUint32))
-	for {
+	candidate := uint32(min(max(milliseconds, 1), math.MaxUint32))
+	if update := seen.unwritten; update != nil {
+		update.Announcers, update.AnnouncedMs = append(update.Announcers, uint32(peer)), append(update.AnnouncedMs, candidate)
+	}
+	if seen.AnnouncedMs == nil {
+		return
+	}
+	for slot := &seen.AnnouncedMs[peer]; ; {
 		current := atomic.LoadUint32(slot)
 		if current != 0 && current <= candidate || atomic.CompareAndSwapUint32(slot, current, candidate) {
 			return
 		}
+	}
+}
+
+func (seen *Message) addRequester(peer roster.Index) {
+	if update := seen.unwritten; update != nil {
+		update.Requesters = append(update.Requesters, uint32(peer))
+	}
+	if seen.Requesters != nil {
+		seen.Requesters.Add(peer)
 	}
 }
 

@@ -2,35 +2,54 @@ package observation
 
 import (
 	"bytes"
+	"encoding/gob"
+	"io"
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"treecast/internal/roster/rostertest"
 )
 
 const memberCount = 8
 
-func newEmptyCollector() *Collector { return NewCollector(make([]bool, memberCount)) }
-
-func encodeHeader(t testing.TB) string {
-	var encoded strings.Builder
+func newHeaderBatch(t testing.TB) streamBatch {
 	members := rostertest.NewNetwork(t, memberCount, nil).Roster
-	if err := writeLines(&encoded, []line{{Header: newHeader(members, NewPeerSet(memberCount))}}); err != nil {
-		t.Fatal(err)
-	}
-	return encoded.String()
+	return streamBatch{Header: &streamHeader{1, members.Operator(), members.Bytes()}}
 }
 
-const validLines = `{"round":{"number":7,"present":[1],"hops":[{"body":"5","layer":2,"child":3}]}}
-{"round":{"number":7,"present":[4],"hops":[{"body":"5","layer":2,"child":3,"is_sent":true}]}}
-{"message":{"digest":"9","announced_ms":[0,30,20,0,0,0,0,0],"requesters":[1]}}
-{"message":{"digest":"9","announced_ms":[5,10,25,0,0,0,0,0],"requesters":[2]}}
-`
+func encodeStream(t testing.TB, batches ...streamBatch) []byte {
+	var encoded bytes.Buffer
+	encoder := gob.NewEncoder(&encoded)
+	for _, batch := range batches {
+		if err := encoder.Encode(batch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return encoded.Bytes()
+}
+
+func mergeStreams(first, second []byte) (*Collector, error) {
+	collector := NewCollector(make([]bool, memberCount))
+	return collector, collector.MergeStreams(fstest.MapFS{"colluder-1.gob": {Data: first}, "host/colluder-2.gob": {Data: second}})
+}
+
+var validBatches = []streamBatch{
+	{
+		Rounds:   []roundUpdate{{Number: 7, Present: []uint32{0}, Hops: []Hop{{Body: 5, Layer: 2, Child: 3}}}},
+		Messages: []messageUpdate{{Digest: 9, ID: "a", Announcers: []uint32{1, 2}, AnnouncedMs: []uint32{30, 20}, Requesters: []uint32{0}}},
+	}, {
+		Rounds:   []roundUpdate{{Number: 7, Present: []uint32{2}, Hops: []Hop{{Body: 5, Layer: 2, Child: 3, IsSent: true}}}},
+		Messages: []messageUpdate{{Digest: 9, ID: "a", Announcers: []uint32{0, 1, 2}, AnnouncedMs: []uint32{5, 10, 25}, Requesters: []uint32{1}}},
+	},
+}
 
 func TestMergeKeepsTheUnionAndTheEarliestTimes(t *testing.T) {
-	collector := newEmptyCollector()
-	if err := collector.Merge(strings.NewReader(encodeHeader(t) + validLines)); err != nil {
+	header := newHeaderBatch(t)
+	truncated := encodeStream(t, header, validBatches[1], streamBatch{Rounds: []roundUpdate{{Number: 7, Present: []uint32{6}}}})
+	collector, err := mergeStreams(encodeStream(t, header, validBatches[0]), truncated[:len(truncated)-1])
+	if err != nil {
 		t.Fatal(err)
 	}
 	log := collector.BuildLog()
@@ -42,36 +61,37 @@ func TestMergeKeepsTheUnionAndTheEarliestTimes(t *testing.T) {
 	}
 }
 
-func TestMergeRefusesBadFiles(t *testing.T) {
-	header := encodeHeader(t)
-	for _, test := range []struct{ input, expected string }{
-		{validLines, "line 1: the first line"},
-		{strings.Replace(header, `"version":1`, `"version":2`, 1), "version is 2"},
-		{strings.Replace(header, `"colluders":[0]`, `"colluders":[1]`, 1), "another run"},
-		{header + `{"round":{"present":[0],"cells":[{"layer":1,"parent":8}]}}`, "line 2: round 0"},
-		{header + `{"message":{"announced_ms":[1],"requesters":[0]}}`, "line 2: announced_ms"},
+func TestMergeRefusesBadStreams(t *testing.T) {
+	header := newHeaderBatch(t)
+	for expected, batches := range map[string][]streamBatch{
+		"must have a header":  validBatches,
+		"roster, are missing": {{Header: &streamHeader{ObservedShare: 1}}},
+		"round 0 has a layer": {header, {Rounds: []roundUpdate{{Cells: []Cell{{Layer: 1, Parent: 8}}}}}},
+		"round 0 has a peer":  {header, {Rounds: []roundUpdate{{Present: []uint32{8}}}}},
+		"message 1 lacks":     {header, {Messages: []messageUpdate{{Digest: 1}}}},
+		"message 2 lacks":     {header, {Messages: []messageUpdate{{Digest: 2, ID: "a", Announcers: []uint32{1}}}}},
 	} {
-		if err := newEmptyCollector().Merge(strings.NewReader(test.input)); err == nil || !strings.Contains(err.Error(), test.expected) {
-			t.Errorf("Merge returned %v; expected %q", err, test.expected)
+		if _, err := mergeStreams(encodeStream(t, batches...), nil); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("MergeStreams returned %v; expected %q", err, expected)
 		}
+	}
+	other := streamBatch{Header: &streamHeader{ObservedShare: 0.5, Operator: header.Header.Operator}}
+	if _, err := mergeStreams(encodeStream(t, header), encodeStream(t, other)); err == nil {
+		t.Error("MergeStreams accepted two observed shares")
 	}
 }
 
-// FuzzMerge checks that whatever Merge accepts can be written and merged again.
-func FuzzMerge(f *testing.F) {
-	header := encodeHeader(f)
-	f.Add(validLines)
-	f.Fuzz(func(t *testing.T, lines string) {
-		collector := newEmptyCollector()
-		if collector.Merge(strings.NewReader(header+lines)) != nil {
-			return
-		}
-		var written bytes.Buffer
-		if err := collector.BuildLog().Write(&written); err != nil {
-			t.Fatal(err)
-		}
-		if err := newEmptyCollector().Merge(&written); err != nil {
-			t.Error(err)
+// FuzzMergeStreams checks that whatever MergeStreams accepts can be exported.
+func FuzzMergeStreams(f *testing.F) {
+	header := newHeaderBatch(f)
+	first := encodeStream(f, header)
+	header.Header.Roster = nil
+	f.Add(encodeStream(f, append([]streamBatch{header}, validBatches...)...))
+	f.Fuzz(func(t *testing.T, second []byte) {
+		if collector, err := mergeStreams(first, second); err == nil {
+			if err := collector.BuildLog().Write(io.Discard); err != nil {
+				t.Error(err)
+			}
 		}
 	})
 }

@@ -166,7 +166,7 @@ func (recorder *recorder) recordRequests(peer roster.Index, requests []wire.Requ
 			continue // its position is not one of the log
 		}
 		if body := recorder.config.Log.ReadMessage(inbox.Position(request.Position)); body != nil {
-			recorder.collector.addMessage(body, recorder.config.Roster.MemberCount()).Requesters.Add(peer)
+			recorder.collector.addMessage(body, recorder.config.Roster.MemberCount()).addRequester(peer)
 		}
 	}
 }
