@@ -24,6 +24,8 @@ type backend struct {
 	getCounts     func() transport.Counts
 	// getInvalidRosterCount counts the refused rosters that never reached the core.
 	getInvalidRosterCount func() uint64
+	// recordReport gets each receipt that is returned to a client.
+	recordReport func(outbox.Receipt)
 	// fail stops the daemon with an error.
 	fail func(error)
 	// isClosed refuses further calls of the core. The driver's mutex guards it.
@@ -56,7 +58,9 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 	if receipt = waitWhileInState(ctx, outbox.StateStoring, receipt, updates); receipt.State == outbox.StateStoring {
 		return outbox.Receipt{}, fmt.Errorf("stopped waiting for the outbox write: %w", context.Cause(ctx))
 	}
-	return waitWhileInState(waitCtx, outbox.StatePending, receipt, updates), nil
+	receipt = waitWhileInState(waitCtx, outbox.StatePending, receipt, updates)
+	backend.recordReport(receipt)
+	return receipt, nil
 }
 
 // waitWhileInState returns the latest receipt once it has left state or ctx has ended.
@@ -79,6 +83,7 @@ func (backend *backend) GetReceipt(_ context.Context, id message.ID) (receipt ou
 		receipt, exists = backend.driver.core.GetReceipt(id)
 		return nil
 	})
+	backend.recordReport(receipt)
 	return receipt, exists, err
 }
 

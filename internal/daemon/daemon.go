@@ -77,6 +77,7 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 		core = options.WrapCore(core, nodeConfig)
 	}
 	daemon.driver = newDriver(core, daemon.transport, local)
+	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.store.WriteOutbox)
 	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.logger)
 
 	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.ActiveCount(),
@@ -87,13 +88,14 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 
 // daemon holds the open parts of a node.
 type daemon struct {
-	logger      *slog.Logger
-	transport   *transport.Transport
-	store       *store.Store
-	driver      *driver
-	updater     *rosterUpdater
-	apiListener net.Listener
-	apiToken    string
+	logger       *slog.Logger
+	transport    *transport.Transport
+	store        *store.Store
+	driver       *driver
+	updater      *rosterUpdater
+	outboxWriter *outboxWriter
+	apiListener  net.Listener
+	apiToken     string
 }
 
 // serve runs all goroutines until ctx ends or one fails, and returns that failure.
@@ -103,14 +105,14 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	defer fail(nil)
 	backend := &backend{
 		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
-		getInvalidRosterCount: daemon.updater.invalidCount.Load, fail: fail,
+		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
 	}
 
 	daemon.transport.Start(daemon.driver)
 	stopTimer := startWorker(daemon.driver.runTimer)
 	stopUpdater := startWorker(daemon.updater.run)
 	stopOutboxWriter := startWorker(func(ctx context.Context) {
-		if err := daemon.driver.runOutboxWriter(ctx, daemon.store.WriteOutbox); err != nil {
+		if err := daemon.outboxWriter.run(ctx); err != nil {
 			fail(err)
 		}
 	})

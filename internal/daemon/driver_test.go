@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,7 +48,7 @@ func (core *scriptedCore) Submit(_ clock.Local, submission outbox.Submission) (o
 	}
 	if core.receipt == nil {
 		core.receipt = &outbox.Receipt{ID: message.ID{1}}
-		core.actions.OutboxWrite = &outbox.Snapshot{}
+		core.actions.OutboxWrite = &outbox.Snapshot{Records: make([]outbox.Record, 1)}
 	}
 	return *core.receipt, nil
 }
@@ -89,14 +90,16 @@ func startBackend(t *testing.T, writeErr error) (context.Context, *backend, *scr
 	driver := newDriver(core, &recordingNetwork{}, localClock{time.Now()})
 	ctx, fail := context.WithCancelCause(t.Context())
 	go driver.runTimer(ctx)
-	go func() {
-		fail(driver.runOutboxWriter(ctx, func(*outbox.Snapshot) error {
-			time.Sleep(writeDuration)
-			return writeErr
-		}))
-	}()
+	waitForFirstWrite := sync.OnceFunc(func() { time.Sleep(writeDuration) })
+	writer := newOutboxWriter(driver, outbox.Snapshot{}, func(snapshot *outbox.Snapshot) error {
+		if len(snapshot.Records) > 0 {
+			waitForFirstWrite()
+		}
+		return writeErr
+	})
+	go func() { fail(writer.run(ctx)) }()
 	synctest.Wait()
-	return ctx, &backend{driver: driver, fail: fail}, core
+	return ctx, &backend{driver: driver, recordReport: writer.recordReport, fail: fail}, core
 }
 
 var submission = outbox.Submission{Payload: []byte("payload")}

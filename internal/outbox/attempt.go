@@ -71,6 +71,9 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 		outbox.writer.isDirty = outbox.writer.isDirty || isForgotten
 		return isForgotten
 	})
+	if len(outbox.restoredSealed) > 0 && now.Local >= outbox.forgetSealedAt {
+		outbox.restoredSealed, outbox.writer.isDirty = nil, true
+	}
 }
 
 func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry) {

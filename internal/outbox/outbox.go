@@ -44,6 +44,9 @@ type Outbox struct {
 	writer     writer
 	receipts   []Receipt // changes that the driver has not taken yet
 	closures   []Closure // results that the driver has not taken yet
+	// restoredSealed are the sealed receipts of earlier processes, until forgetSealedAt.
+	restoredSealed []SealedReceipt
+	forgetSealedAt clock.Local
 }
 
 // entry is one broadcast: its durable Record and its place in the retry schedule.
@@ -77,6 +80,9 @@ func New(config Config, snapshot Snapshot, now, releaseAt clock.Local) *Outbox {
 		conditions: Conditions{NotReadyReason: "the node is starting"},
 		channels:   slices.Clone(snapshot.Channels),
 		writer:     writer{storedChannels: snapshot.Channels},
+
+		restoredSealed: snapshot.Sealed[:min(len(snapshot.Sealed), maxRestoredSealedCount)],
+		forgetSealedAt: now.Add(AcceptedReceiptLifetime),
 	}
 	for _, record := range snapshot.Records {
 		resumed := &entry{Record: record, forgetAt: now.Add(getReceiptLifetime(record.Receipt.State))}

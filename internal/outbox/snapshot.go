@@ -34,7 +34,7 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	}
 	outbox.eraseExhaustedTags()
 	w.outstandingClosures, w.closures = w.closures, nil
-	w.outstanding = &Snapshot{Channels: slices.Clone(outbox.channels), Records: make([]Record, len(outbox.entries))}
+	w.outstanding = &Snapshot{Channels: slices.Clone(outbox.channels), Records: make([]Record, len(outbox.entries)), Sealed: outbox.restoredSealed}
 	for index, included := range outbox.entries {
 		if w.outstanding.Records[index] = included.Record; included.isStoring() {
 			w.outstanding.Records[index].Receipt.State = StatePending

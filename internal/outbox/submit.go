@@ -1,9 +1,7 @@
 package outbox
 
 import (
-	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -29,15 +27,11 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err := submission.validate(); err != nil {
 		return Receipt{}, err
 	}
-	var record Record
+	var sealer receiptCipher
 	if submission.IdempotencyKey != "" {
-		record.IdempotencyDigest = sha256.Sum256([]byte(submission.IdempotencyKey))
-		record.SubmissionDigest = sha256.Sum256(append(fmt.Appendf(nil, "%q", submission.Channel), submission.Payload...))
-		if index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.IdempotencyDigest == record.IdempotencyDigest }); index >= 0 {
-			if outbox.entries[index].SubmissionDigest != record.SubmissionDigest {
-				return Receipt{}, fmt.Errorf("%w: the idempotency key was used for another payload or channel", ErrInvalidSubmission)
-			}
-			return outbox.entries[index].Receipt, nil
+		sealer = newReceiptCipher(submission)
+		if sealed, state, exists := outbox.findSealedReceipt(sealer.label); exists {
+			return sealer.openReceipt(sealed, state)
 		}
 	}
 	channel, err := outbox.openChannel(submission)
@@ -51,12 +45,15 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
-	record.Message = signed
+	record := Record{Message: signed}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
 		record.Receipt.Remaining = outbox.countRemaining(channel)
 		outbox.saveChannel(channel)
+	}
+	if submission.IdempotencyKey != "" {
+		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
 	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true, submittedAt: now})
 	outbox.writer.isDirty = true

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -94,6 +93,9 @@ type Snapshot struct {
 	Channels []Channel
 	// Records are in submission order.
 	Records []Record
+	// Sealed are the receipts of accepted broadcasts that have no Record, newest
+	// first and mixed with padding.
+	Sealed []SealedReceipt
 }
 
 // Channel is the signing state of a named channel.
@@ -112,7 +114,6 @@ type Record struct {
 	// Message is nil unless the broadcast is pending, or has failed and a successor
 	// in its channel may need it.
 	Message *message.Message
-	// IdempotencyDigest is the hash of the idempotency key and SubmissionDigest
-	// the hash of the channel name and payload. Both are zero without a key.
-	IdempotencyDigest, SubmissionDigest [sha256.Size]byte
+	// Sealed is zero if the submission had no idempotency key.
+	Sealed SealedReceipt
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,12 +25,12 @@ type storedChannel struct {
 
 // storedRecord is the fixed-size part of an outbox.Record. The message follows it.
 type storedRecord struct {
-	ID                                  message.ID
-	Tag                                 message.Tag
-	Sequence                            uint32
-	Remaining                           int64
-	State                               outbox.State
-	IdempotencyDigest, SubmissionDigest [sha256.Size]byte
+	ID        message.ID
+	Tag       message.Tag
+	Sequence  uint32
+	Remaining int64
+	State     outbox.State
+	Sealed    outbox.SealedReceipt
 }
 
 // ReadOutbox returns the stored snapshot, which is empty if none was ever
@@ -79,6 +78,10 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot) []byte {
 	for _, stored := range snapshot.Records {
 		body = appendOutboxRecord(body, stored)
 	}
+	body = slices.Grow(byteOrder.AppendUint32(body, uint32(len(snapshot.Sealed))), len(snapshot.Sealed)*binary.Size(outbox.SealedReceipt{}))
+	for _, sealed := range snapshot.Sealed {
+		body = appendSealedReceipt(body, sealed)
+	}
 	return encodeDocument(outboxMagic, network, body)
 }
 
@@ -96,8 +99,11 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	receipt, encoded := stored.Receipt, getMessageBytes(stored)
 	output = append(append(output, receipt.ID[:]...), receipt.Tag[:]...)
 	output = byteOrder.AppendUint64(byteOrder.AppendUint32(output, receipt.Sequence), uint64(receipt.Remaining))
-	output = append(append(append(output, byte(receipt.State)), stored.IdempotencyDigest[:]...), stored.SubmissionDigest[:]...)
-	return appendList(output, encoded)
+	return appendList(appendSealedReceipt(append(output, byte(receipt.State)), stored.Sealed), encoded)
+}
+
+func appendSealedReceipt(output []byte, sealed outbox.SealedReceipt) []byte {
+	return append(append(append(output, sealed.Label[:]...), sealed.Nonce[:]...), sealed.Ciphertext[:]...)
 }
 
 func getMessageBytes(stored outbox.Record) []byte {
@@ -121,8 +127,8 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) 
 	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
 		stored := decodeValue[storedRecord](input)
 		decoded := outbox.Record{
-			Receipt:           outbox.Receipt{ID: stored.ID, Tag: stored.Tag, Sequence: stored.Sequence, Remaining: int(stored.Remaining), State: stored.State},
-			IdempotencyDigest: stored.IdempotencyDigest, SubmissionDigest: stored.SubmissionDigest,
+			Receipt: outbox.Receipt{ID: stored.ID, Tag: stored.Tag, Sequence: stored.Sequence, Remaining: int(stored.Remaining), State: stored.State},
+			Sealed:  stored.Sealed,
 		}
 		if encoded := decodeList[byte](input); encoded != nil {
 			decoded.Message, input.err = message.ParseTrusted(network, encoded)
@@ -132,6 +138,7 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) 
 		}
 		snapshot.Records = append(snapshot.Records, decoded)
 	}
+	snapshot.Sealed = decodeList[outbox.SealedReceipt](input)
 	if err := input.finish(); err != nil {
 		return outbox.Snapshot{}, err
 	}

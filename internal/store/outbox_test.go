@@ -18,8 +18,9 @@ func newSnapshot(serial int) outbox.Snapshot {
 		Channels: []outbox.Channel{{Name: "tips", Key: message.ChannelKey{byte(serial)}, IsUnlimited: true, Last: pending.Reference()}},
 		Records: []outbox.Record{
 			{Receipt: outbox.Receipt{ID: pending.ID(), Tag: pending.Tag(), Sequence: 1, Remaining: outbox.UnlimitedRemaining, State: outbox.StatePending}, Message: pending},
-			{Receipt: outbox.Receipt{Remaining: 3, State: outbox.StateAccepted}, IdempotencyDigest: [32]byte{1}, SubmissionDigest: [32]byte{2}},
+			{Receipt: outbox.Receipt{Remaining: 3, State: outbox.StateAccepted}, Sealed: outbox.SealedReceipt{Label: [16]byte{1}, Nonce: [12]byte{2}}},
 		},
+		Sealed: []outbox.SealedReceipt{{Label: [16]byte{3}, Ciphertext: [88]byte{4}}},
 	}
 }
 
