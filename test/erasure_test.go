@@ -58,8 +58,8 @@ func findSecrets(t *testing.T, node devnet.Node, secrets []secret) []string {
 	found := map[string]bool{}
 	for path, content := range readNodeFiles(t, node) {
 		for _, candidate := range secrets {
-			if !(candidate.isPublic && strings.HasPrefix(path, "data/inbox/")) &&
-				slices.ContainsFunc(listEncodings(candidate.value[:16]), func(encoded []byte) bool { return bytes.Contains(content, encoded) }) {
+			isExempt := candidate.isPublic && strings.HasPrefix(path, "data/inbox/")
+			if !isExempt && slices.ContainsFunc(listEncodings(candidate.value[:16]), func(encoded []byte) bool { return bytes.Contains(content, encoded) }) {
 				found[candidate.name] = true
 			}
 		}
