@@ -27,7 +27,7 @@ import (
 )
 
 // defaultHopSuccess is assumed until some neighbor has measured a batch.
-const defaultHopSuccess = 0.95
+const defaultHopSuccess = 0.99
 
 // Config is everything that a Node starts from.
 type Config struct {

@@ -9,7 +9,7 @@ import (
 // targetBurstFailure is the share of bursts that may fail. A lower target sends
 // more attempts that turn out unneeded, and each adds exposure; a higher one makes
 // more broadcasts wait for a second burst.
-const targetBurstFailure = 0.1
+const targetBurstFailure = 0.01
 
 // ComputeBurstSize returns the least number of attempts that meets the target when
 // each hop succeeds with probability hopSuccess, up to max_burst_size.
