@@ -22,7 +22,7 @@ const (
 	// After currentSeconds the directory counts as down. Its last bitmap serves until
 	// lifetimeSeconds, because the relays that dropped will probably go on.
 	currentSeconds  = 20
-	lifetimeSeconds = 15 * 60
+	lifetimeSeconds = 24 * 60 * 60
 	// maxLeadSeconds is how far the directory's clock may be ahead.
 	maxLeadSeconds = 2
 )

@@ -76,11 +76,11 @@ func (node *Node) updateMonitor() {
 
 // takeContent fills a tree. A tree over pools that nobody else uses would name its
 // sender, so with a stale roster even a burst that has begun waits.
-func (node *Node) takeContent(releaseAt clock.Local) *message.Message {
+func (node *Node) takeContent(releaseAt clock.Local, exposure float64) *message.Message {
 	if node.hasStaleRoster() {
 		return nil
 	}
-	return node.outbox.TakeAttempt(releaseAt)
+	return node.outbox.TakeAttempt(releaseAt, exposure)
 }
 
 func (node *Node) hasStaleRoster() bool { return node.rosters.IsStale(node.getRound()) }

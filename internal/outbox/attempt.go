@@ -10,11 +10,10 @@ import (
 )
 
 const (
-	// After promptBurstCount bursts the retry delay doubles with each burst, up to
-	// maxRetryDelay. Every attempt adds exposure, and so many failures mean that
-	// the network is beyond its fault bound.
-	promptBurstCount = 4
-	maxRetryDelay    = 5 * time.Minute
+	// lastBurstCount is the bursts of a message for which no evidence may ever come.
+	lastBurstCount = 4
+	// After countPromptBursts the retry delay doubles with each burst, up to maxRetryDelay.
+	maxRetryDelay = 5 * time.Minute
 	// expiryMargin is how long before its expiry a broadcast fails, so that an
 	// accepted one has time to reach every node.
 	expiryMargin = 10 * time.Minute
@@ -25,7 +24,7 @@ const (
 
 // TakeAttempt returns the message for a tree that is released at releaseAt, or
 // nil for cover. A burst that has begun comes first, and is never cancelled.
-func (outbox *Outbox) TakeAttempt(releaseAt clock.Local) *message.Message {
+func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *message.Message {
 	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
 	if index < 0 {
 		index = slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.isBurstDue && !e.isStoring() })
@@ -38,6 +37,7 @@ func (outbox *Outbox) TakeAttempt(releaseAt clock.Local) *message.Message {
 	}
 	sent := outbox.entries[index]
 	sent.attemptsLeft--
+	outbox.addExposure(sent.Receipt.Tag, exposure)
 	outbox.setDeadlines(sent, releaseAt)
 	return sent.Message
 }
@@ -47,7 +47,7 @@ func (outbox *Outbox) TakeAttempt(releaseAt clock.Local) *message.Message {
 // answers, because neighbors know that time.
 func (outbox *Outbox) setDeadlines(sent *entry, releaseAt clock.Local) {
 	retryDelay := roster.ToDuration(outbox.Roster.Parameters.RetryDelayMs)
-	if doublingCount := min(sent.burstCount-promptBurstCount, 16); doublingCount > 0 {
+	if doublingCount := min(sent.burstCount-countPromptBursts(outbox.Roster.Parameters), 16); doublingCount > 0 {
 		retryDelay = max(retryDelay, min(retryDelay<<doublingCount, maxRetryDelay))
 	}
 	sent.retryAt = releaseAt.Add(retryDelay)
@@ -91,13 +91,13 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	}
 	// No evidence may ever come for a message that this log cannot serve, or that the
 	// network delivered in a time gap of this log: gossip spreads a message only once.
-	// It gets promptBurstCount more bursts, in case the network lacks it, and then fails.
+	// It gets lastBurstCount more bursts, in case the network lacks it, and then fails.
 	isUnconfirmable := !pending.isSpread && (isPassed || isRemoved || !isLogged && outbox.Log.Progress().MissedUntil > pending.submittedAt)
 	if isUnconfirmable && !pending.wasUnconfirmable {
 		pending.wasUnconfirmable, pending.burstCount = true, 0
 		pending.retryAt = min(pending.retryAt, pending.acceptAt)
 	}
-	isAbandoned := isUnconfirmable && pending.burstCount >= promptBurstCount
+	isAbandoned := isUnconfirmable && pending.burstCount >= lastBurstCount
 
 	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
 		pending.retryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs))
@@ -126,6 +126,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		outbox.resendFailedPredecessors(now, pending, earlier)
 	case pending.isSpread && !outbox.conditions.IsBacklogged &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
+		outbox.updateRemaining(&pending.Receipt)
 		outbox.finish(now.Local, pending, StateAccepted)
 	}
 }

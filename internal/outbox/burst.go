@@ -11,6 +11,8 @@ import (
 // more broadcasts wait for a second burst.
 const targetBurstFailure = 0.01
 
+const maxPromptBurstCount = 64
+
 // ComputeBurstSize returns the least number of attempts that meets the target when
 // each hop succeeds with probability hopSuccess, up to max_burst_size.
 func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
@@ -20,4 +22,12 @@ func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
 		size++
 	}
 	return size
+}
+
+// countPromptBursts returns the bursts after which a failure means that the network is
+// beyond its fault bound. Retries then slow down, because every attempt adds exposure.
+func countPromptBursts(parameters roster.Parameters) int {
+	attemptFailure := 1 - parameters.Fanout.PathProbability(1-parameters.FaultBound)
+	attemptCount := math.Log(targetBurstFailure) / math.Log(attemptFailure)
+	return int(min(max(math.Ceil(attemptCount/float64(parameters.MaxBurstSize)), lastBurstCount), maxPromptBurstCount))
 }

@@ -30,7 +30,7 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 // channel; eraseExhaustedTags does the rest.
 func (outbox *Outbox) saveChannel(channel Channel) {
 	if outbox.countRemaining(channel) == 0 {
-		channel = Channel{Name: channel.Name, Tag: channel.Tag, Last: message.Reference{Sequence: channel.Last.Sequence}}
+		channel = Channel{Name: channel.Name, Tag: channel.Tag, Exposure: channel.Exposure, Last: message.Reference{Sequence: channel.Last.Sequence}}
 	}
 	if index := outbox.findChannel(channel.Name); index >= 0 {
 		outbox.channels[index] = channel
@@ -50,7 +50,7 @@ func (outbox *Outbox) countRemaining(channel Channel) int {
 	case channel.IsUnlimited:
 		return UnlimitedRemaining
 	}
-	return max(int(outbox.Roster.Parameters.MaxChannelLength)-int(channel.Last.Sequence), 0)
+	return min(max(int(outbox.Roster.Parameters.MaxChannelLength)-int(channel.Last.Sequence), 0), outbox.countAffordable(channel))
 }
 
 func (outbox *Outbox) findChannel(name string) int {

@@ -37,6 +37,8 @@ type fixture struct {
 	log    *memorylog.Log
 	round  int
 	stored outbox.Snapshot
+	// exposure is that of each attempt.
+	exposure float64
 	// attemptRounds and finalRounds record what an observer of the node could time.
 	attemptRounds map[message.ID][]int
 	finalRounds   map[message.ID]int
@@ -100,7 +102,7 @@ func (f *fixture) runUntil(round int) {
 		f.round++
 		f.Inbox.Expire(f.getTime().Network)
 		f.Tick(f.getTime())
-		if sent := f.TakeAttempt(f.getTime().Local.Add(treeRounds * time.Second)); sent != nil {
+		if sent := f.TakeAttempt(f.getTime().Local.Add(treeRounds*time.Second), f.exposure); sent != nil {
 			f.attemptRounds[sent.ID()] = append(f.attemptRounds[sent.ID()], f.round)
 		}
 		f.store()

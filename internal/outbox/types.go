@@ -105,6 +105,8 @@ type Channel struct {
 	Tag         message.Tag
 	IsUnlimited bool
 	Last        message.Reference
+	// Exposure sums schedule.Sampler.GetExposure over the attempts of an anonymous channel.
+	Exposure float32
 }
 
 // Record is the durable state of one broadcast.

@@ -38,8 +38,8 @@ type Config struct {
 	Output       *wire.Output
 	Counters     *counter.Set
 	// TakeContent returns the message for the next tree, or nil for cover.
-	// releaseAt is when the tree's leaves release it.
-	TakeContent func(releaseAt clock.Local) *message.Message
+	// releaseAt is when the tree's leaves release it, and exposure is Sampler.GetExposure.
+	TakeContent func(releaseAt clock.Local, exposure float64) *message.Message
 }
 
 // Relay is the relay-tree side of a node.
@@ -121,7 +121,7 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	releaseAt := now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration()))
 	var cells []wire.AddressedPacket
 	for range generation.Parameters.TreesPerRound {
-		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt), sampler.SampleChildren)...)
+		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt, sampler.GetExposure()), sampler.SampleChildren)...)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
 	relay.scheduleCells(now, slot, relay.appendPathProbe(cells, generation, round, sampler))

@@ -74,27 +74,30 @@ type Scalars struct {
 // NewDefaultParameters returns the defaults for a network of memberCount members.
 func NewDefaultParameters(memberCount int) Parameters {
 	parameters := Parameters{
-		Fanout: shape.Fanout{3, 1, 1, 1, 1, 2},
+		Fanout: shape.Fanout{2, 1, 1, 1, 1, 1, 1, 1, 1, 2},
 		Scalars: Scalars{
 			TreesPerRound:        1,
-			BatchSize:            128,
+			BatchSize:            64,
 			MinPoolSize:          24,
 			RoundMs:              1000,
-			SlotMs:               550,
-			BranchSlotMs:         350,
+			SlotMs:               450,
+			BranchSlotMs:         250,
 			GuardMs:              150,
 			ParityFragments:      1,
 			MaxBurstSize:         3,
 			RetryDelayMs:         4000,
 			AcceptDelayMs:        7000,
 			MaxBroadcastRate:     500,
-			MaxChannelLength:     3,
+			MaxChannelLength:     32,
 			MessageLifetimeHours: 24,
 			FaultBound:           0.35,
 		},
 	}
 	if memberCount < MinAnonymousMemberCount {
-		// Gossip needs fewer hops, and there is no anonymity promise to protect.
+		// No tree hides a sender among so few, so this one favors delivery, with or
+		// without a directory. Gossip needs fewer hops too.
+		parameters.Fanout, parameters.MaxChannelLength = shape.Fanout{3, 1, 1, 1, 1, 2}, 3
+		parameters.BatchSize, parameters.SlotMs, parameters.BranchSlotMs = 128, 550, 350
 		parameters.RetryDelayMs, parameters.AcceptDelayMs = 2000, 3000
 	}
 	return parameters

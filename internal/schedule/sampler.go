@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -29,6 +30,20 @@ func (schedule *Schedule) NewSampler(random *rand.Rand, round uint64, sender ros
 		sampler.eligibleShares[layer] = schedule.GetEligibleShare(round, layer, absence)
 	}
 	return sampler
+}
+
+// exposureExponent is how the exposure of an attempt grows with the colluders' share of
+// one pool. In the model, 1.3 times the share in each of nine layers gives 7.3 times the exposure.
+const exposureExponent = 0.85
+
+// GetExposure returns how much more an attempt of this round can reveal than one over
+// whole pools. It assumes that every relay that is left out is honest.
+func (sampler *Sampler) GetExposure() float64 {
+	product := 1.0
+	for _, share := range sampler.eligibleShares[1:len(sampler.schedule.pools)] {
+		product *= share
+	}
+	return math.Pow(product, -exposureExponent)
 }
 
 // SampleChildren draws the children of parent uniformly from the pool of layer.

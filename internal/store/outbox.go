@@ -21,6 +21,7 @@ type storedChannel struct {
 	Tag         message.Tag
 	IsUnlimited bool
 	Last        message.Reference
+	Exposure    float32
 }
 
 // storedRecord is the fixed-size part of an outbox.Record. The message follows it.
@@ -71,7 +72,7 @@ func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
 func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot) []byte {
 	body := byteOrder.AppendUint32(nil, uint32(len(snapshot.Channels)))
 	for _, channel := range snapshot.Channels {
-		body = appendList(appendValue(body, storedChannel{channel.Key, channel.Tag, channel.IsUnlimited, channel.Last}), []byte(channel.Name))
+		body = appendList(appendValue(body, storedChannel{channel.Key, channel.Tag, channel.IsUnlimited, channel.Last, channel.Exposure}), []byte(channel.Name))
 	}
 	body = byteOrder.AppendUint32(body, uint32(len(snapshot.Records)))
 	body = slices.Grow(body, getRecordsSize(snapshot.Records))
@@ -122,7 +123,7 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) 
 	input := &decoder{remaining: body}
 	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
 		stored, name := decodeValue[storedChannel](input), string(decodeList[byte](input))
-		snapshot.Channels = append(snapshot.Channels, outbox.Channel{Name: name, Key: stored.Key, Tag: stored.Tag, IsUnlimited: stored.IsUnlimited, Last: stored.Last})
+		snapshot.Channels = append(snapshot.Channels, outbox.Channel{Name: name, Key: stored.Key, Tag: stored.Tag, IsUnlimited: stored.IsUnlimited, Last: stored.Last, Exposure: stored.Exposure})
 	}
 	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
 		stored := decodeValue[storedRecord](input)

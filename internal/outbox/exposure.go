@@ -1,0 +1,41 @@
+package outbox
+
+import (
+	"math"
+	"slices"
+
+	"treecast/internal/message"
+)
+
+// exposurePerBroadcast is a channel's budget for each of its max_channel_length
+// broadcasts, in the unit of schedule.Sampler.GetExposure. Evidence adds up per
+// attempt, so a channel ends early if attacks or a corrupt directory make its attempts
+// many or its pools small. A broadcast spends about 15 while a fifth of the relays are
+// excluded and a tenth offline, and as much while nobody is left out and they all drop.
+const exposurePerBroadcast = 30
+
+// addExposure charges an attempt to the open channel with tag, if there is one. The
+// next write stores it.
+func (outbox *Outbox) addExposure(tag message.Tag, exposure float64) {
+	if index := outbox.findTag(tag); index >= 0 && !outbox.channels[index].IsUnlimited {
+		charged := outbox.channels[index]
+		charged.Exposure += float32(exposure)
+		outbox.saveChannel(charged)
+	}
+}
+
+// countAffordable returns the broadcasts that remain in an anonymous channel's budget.
+func (outbox *Outbox) countAffordable(channel Channel) int {
+	return int(max(float64(outbox.Roster.Parameters.MaxChannelLength)-math.Ceil(float64(channel.Exposure)/exposurePerBroadcast), 0))
+}
+
+// updateRemaining lowers a receipt's count by what its channel's attempts have spent since.
+func (outbox *Outbox) updateRemaining(receipt *Receipt) {
+	if index := outbox.findTag(receipt.Tag); index >= 0 && receipt.Remaining > 0 {
+		receipt.Remaining = min(receipt.Remaining, outbox.countAffordable(outbox.channels[index]))
+	}
+}
+
+func (outbox *Outbox) findTag(tag message.Tag) int {
+	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return channel.Tag == tag })
+}

@@ -1,0 +1,41 @@
+package outbox_test
+
+import (
+	"testing"
+
+	"treecast/internal/outbox"
+)
+
+func TestExposedAttemptsShortenAChannel(t *testing.T) {
+	// The budget is 30 for each of 3 broadcasts, and a burst has 2 attempts.
+	for exposure, expectedRemaining := range map[float64]int{15: 2, 16: 1, 31: 0} {
+		f := newFixture(t)
+		f.exposure = exposure
+		sent := f.submit("a")
+		f.runUntil(burstSize)
+		f.receive(sent)
+		f.confirmSpread()
+		f.runUntil(acceptRound)
+		f.restart()
+		if receipt, _ := f.GetReceipt(sent.ID()); receipt.State != outbox.StateAccepted || receipt.Remaining != expectedRemaining {
+			t.Errorf("exposure %v: the receipt is %+v; expected acceptance with %d remaining", exposure, receipt, expectedRemaining)
+		}
+		for range expectedRemaining {
+			f.submit("a")
+		}
+		f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
+	}
+}
+
+func TestExposureNeverStopsAPendingBroadcastOrAnUnlimitedChannel(t *testing.T) {
+	f := newFixture(t)
+	f.exposure = 1000
+	f.stage(outbox.Submission{Payload: tip, Channel: "open", IsUnlimited: true})
+	sent := f.submit("a")
+	if f.runUntil(20); len(f.attemptRounds[sent.ID()]) < 2*burstSize {
+		t.Errorf("attempts were sent in rounds %v; expected a second burst", f.attemptRounds[sent.ID()])
+	}
+	if receipt := f.stage(outbox.Submission{Payload: tip, Channel: "open"}); receipt.Remaining != outbox.UnlimitedRemaining {
+		t.Errorf("the receipt is %+v", receipt)
+	}
+}
