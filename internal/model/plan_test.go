@@ -112,7 +112,7 @@ func TestSearchPlanRejectsInvalidRequests(t *testing.T) {
 
 func TestBurstSizeMatchesOutbox(t *testing.T) {
 	design := newTestDesign(shape.Fanout{3, 1, 1, 1, 1, 2}, 6)
-	design.BurstFailureTarget = 0.1
+	design.BurstFailureTarget = 0.01
 	for _, design.Network.AdversaryShare = range []float64{0, 0.05, 0.1, 0.15, 0.2, 0.4} {
 		expected := outbox.ComputeBurstSize(design.Parameters, design.Network.getRelayShares().honest)
 		if actual := design.ComputeBurstSize(true); actual != expected {

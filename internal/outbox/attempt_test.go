@@ -258,7 +258,7 @@ func TestExpiredBroadcastFailsAndDoesNotBlockItsSuccessor(t *testing.T) {
 
 func TestBurstSizeGrowsWithLossUpToItsCap(t *testing.T) {
 	parameters := roster.Parameters{Fanout: shape.Fanout{1}, Scalars: roster.Scalars{MaxBurstSize: 4}}
-	for hopSuccess, expected := range map[float64]int{1: 1, 0.95: 1, 0.8: 2, 0.6: 3, 0.1: 4, 0: 4} {
+	for hopSuccess, expected := range map[float64]int{1: 1, 0.995: 1, 0.95: 2, 0.8: 3, 0.6: 4, 0.1: 4, 0: 4} {
 		if actual := outbox.ComputeBurstSize(parameters, hopSuccess); actual != expected {
 			t.Errorf("hop success %v gave %d attempts; expected %d", hopSuccess, actual, expected)
 		}
