@@ -108,8 +108,13 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
 	}
 
-	daemon.transport.Start(daemon.driver)
-	stopTimer := startWorker(daemon.driver.runTimer)
+	sleeper, err := newSleeper()
+	if err != nil {
+		return fmt.Errorf("create the poll timer: %w", err)
+	}
+	defer sleeper.close()
+	daemon.transport.Start()
+	stopLoop := startWorker(func(ctx context.Context) { daemon.driver.runLoop(ctx, sleeper.sleep) })
 	stopUpdater := startWorker(daemon.updater.run)
 	stopOutboxWriter := startWorker(func(ctx context.Context) {
 		if err := daemon.outboxWriter.run(ctx); err != nil {
@@ -125,10 +130,10 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	// Event sources stop first, then the outbox writer, and the API last, so that
 	// every waiting submitter learns whether its broadcast was stored.
 	backend.close()
-	daemon.transport.Close()
+	stopLoop()
 	stopUpdater()
-	stopTimer()
 	stopOutboxWriter()
+	daemon.transport.Close()
 	stopAPIServer()
 	return context.Cause(failure)
 }

@@ -10,11 +10,23 @@ import (
 	"treecast/internal/node"
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
+	"treecast/internal/transport"
 	"treecast/internal/wire"
 )
 
-// network is the sending side of a transport.Transport. No method blocks.
+const (
+	// pollInterval is the longest time for which input waits in the sockets. A longer
+	// one saves wake-ups, and adds 1.5 times itself to each hop of gossip
+	// (journal/node-cost.md).
+	pollInterval = 25 * time.Millisecond
+	// maxBackdating is how much earlier than the true time a packet may be dated.
+	maxBackdating = 10 * time.Millisecond
+)
+
+// network is a transport.Transport. No method blocks.
 type network interface {
+	Receive(handler transport.Handler) (hasMore bool)
+	Flush()
 	SendPacket(to roster.Index, packet wire.Packet)
 	SendFrame(link wire.LinkID, frame *wire.Frame)
 	CloseLink(link wire.LinkID)
@@ -29,22 +41,20 @@ func (local localClock) readTime() clock.Local {
 	return clock.Local(local.start.UnixNano()).Add(time.Since(local.start))
 }
 
-// driver runs the core under one mutex, on whichever goroutine has an event. The
-// same goroutine carries out the actions, so an event costs no hand-off and the
-// frames of a link keep their order.
+// driver runs the core and the network under one mutex. One goroutine polls the
+// network and calls Tick; the API and the disk run their events on their own.
 type driver struct {
 	network network
 	clock   localClock
-	timer   *time.Timer
 	// These never block, because the core has at most one of each outstanding.
 	outboxWrites chan *outbox.Snapshot
 	rosterChunks chan *gossip.RosterChunk
 
 	mutex sync.Mutex
 	core  node.Core
-	// armedTick is when timer fires, or clock.Never if it is not running.
-	armedTick clock.Local
-	watchers  receiptWatchers
+	// now is the time of the latest event.
+	now      clock.Local
+	watchers receiptWatchers
 	// closureWatchers has a buffered channel for each closure without a result.
 	closureWatchers map[outbox.ClosureID]chan<- outbox.Closure
 }
@@ -53,11 +63,9 @@ func newDriver(core node.Core, network network, local localClock) *driver {
 	return &driver{
 		network:      network,
 		clock:        local,
-		timer:        time.NewTimer(0),
 		outboxWrites: make(chan *outbox.Snapshot, 1),
 		rosterChunks: make(chan *gossip.RosterChunk, 1),
 		core:         core,
-		armedTick:    local.readTime(),
 		watchers:     receiptWatchers{},
 
 		closureWatchers: map[outbox.ClosureID]chan<- outbox.Closure{},
@@ -73,12 +81,14 @@ func (driver *driver) runEvent(event func(now clock.Local)) {
 }
 
 func (driver *driver) runEventLocked(event func(now clock.Local)) {
-	event(driver.clock.readTime())
-	driver.applyActions(driver.core.TakeActions())
-	driver.armTimer(driver.core.NextTick())
+	driver.now = driver.clock.readTime()
+	event(driver.now)
+	driver.applyActions()
+	driver.network.Flush()
 }
 
-func (driver *driver) applyActions(actions node.Actions) {
+func (driver *driver) applyActions() {
+	actions := driver.core.TakeActions()
 	if actions.Roster != nil {
 		driver.network.SetRoster(actions.Roster)
 	}
@@ -109,56 +119,60 @@ func (driver *driver) applyActions(actions node.Actions) {
 	}
 }
 
-func (driver *driver) armTimer(nextTick clock.Local) {
-	if nextTick == driver.armedTick {
-		return
+// runLoop polls until ctx ends. sleep may return early.
+func (driver *driver) runLoop(ctx context.Context, sleep func(time.Duration)) {
+	for ctx.Err() == nil {
+		sleep(driver.poll().Sub(driver.clock.readTime()))
 	}
-	driver.armedTick = nextTick
-	if nextTick == clock.Never {
-		driver.timer.Stop()
-		return
-	}
-	driver.timer.Reset(nextTick.Sub(driver.clock.readTime()))
 }
 
-// runTimer calls Tick whenever it is due, until ctx ends.
-func (driver *driver) runTimer(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-driver.timer.C:
-			driver.runEvent(func(now clock.Local) {
-				// Another event may have armed the timer again since it fired.
-				driver.timer.Stop()
-				driver.armedTick = clock.Never
-				driver.core.Tick(now)
-			})
-		}
+// poll passes all input to the core, calls Tick if it is due, and returns when to
+// poll again.
+func (driver *driver) poll() clock.Local {
+	driver.mutex.Lock()
+	defer driver.mutex.Unlock()
+	start := driver.clock.readTime()
+	// Input arrived before the tick for which the loop woke. Dating it so keeps a cell
+	// from the end of its slot from being late.
+	driver.now = max(driver.now, min(start, driver.core.NextTick()-1), start.Add(-maxBackdating))
+	hasMore := driver.network.Receive(driver)
+	if driver.now = driver.clock.readTime(); driver.now >= driver.core.NextTick() {
+		driver.core.Tick(driver.now)
+		driver.applyActions()
 	}
+	driver.network.Flush()
+	if hasMore {
+		return start
+	}
+	return min(driver.core.NextTick(), start.Add(pollInterval))
 }
 
 // HandlePacket implements transport.Handler.
 func (driver *driver) HandlePacket(from roster.Index, packet wire.Packet) {
-	driver.runEvent(func(now clock.Local) { driver.core.HandlePacket(now, from, packet) })
+	driver.core.HandlePacket(driver.now, from, packet)
+	driver.applyActions()
 }
 
 // HandleLinkUp implements transport.Handler.
 func (driver *driver) HandleLinkUp(link wire.LinkID, peer roster.Index, isOutbound bool) {
-	driver.runEvent(func(now clock.Local) { driver.core.HandleLinkUp(now, link, peer, isOutbound) })
+	driver.core.HandleLinkUp(driver.now, link, peer, isOutbound)
+	driver.applyActions()
 }
 
 // HandleDialFailure implements transport.Handler.
 func (driver *driver) HandleDialFailure(peer roster.Index) {
-	driver.runEvent(func(now clock.Local) { driver.core.HandleDialFailure(now, peer) })
+	driver.core.HandleDialFailure(driver.now, peer)
+	driver.applyActions()
 }
 
 // HandleFrame implements transport.Handler.
 func (driver *driver) HandleFrame(link wire.LinkID, frame *wire.Frame) {
-	driver.runEvent(func(now clock.Local) { driver.core.HandleFrame(now, link, frame) })
+	driver.core.HandleFrame(driver.now, link, frame)
+	driver.applyActions()
 }
 
 // HandleLinkDown implements transport.Handler.
 func (driver *driver) HandleLinkDown(link wire.LinkID) {
-	driver.runEvent(func(now clock.Local) { driver.core.HandleLinkDown(now, link) })
+	driver.core.HandleLinkDown(driver.now, link)
+	driver.applyActions()
 }

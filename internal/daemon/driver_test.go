@@ -16,6 +16,7 @@ import (
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
 	"treecast/internal/store"
+	"treecast/internal/transport"
 	"treecast/internal/wire"
 )
 
@@ -25,6 +26,7 @@ type scriptedCore struct {
 	actions  node.Actions
 	nextTick clock.Local
 	ticks    []clock.Local
+	packetAt clock.Local
 	receipt  *outbox.Receipt
 }
 
@@ -77,6 +79,8 @@ type recordingNetwork []string
 
 func (calls *recordingNetwork) record(name string) { *calls = append(*calls, name) }
 
+func (*recordingNetwork) Receive(transport.Handler) bool             { return false }
+func (*recordingNetwork) Flush()                                     {}
 func (calls *recordingNetwork) SendPacket(roster.Index, wire.Packet) { calls.record("packet") }
 func (calls *recordingNetwork) SendFrame(wire.LinkID, *wire.Frame)   { calls.record("frame") }
 func (calls *recordingNetwork) CloseLink(wire.LinkID)                { calls.record("close") }
@@ -89,7 +93,7 @@ func startBackend(t *testing.T, writeErr error) (context.Context, *backend, *scr
 	core := &scriptedCore{nextTick: clock.Never}
 	driver := newDriver(core, &recordingNetwork{}, localClock{time.Now()})
 	ctx, fail := context.WithCancelCause(t.Context())
-	go driver.runTimer(ctx)
+	t.Cleanup(startWorker(func(ctx context.Context) { driver.runLoop(ctx, time.Sleep) }))
 	waitForFirstWrite := sync.OnceFunc(func() { time.Sleep(writeDuration) })
 	writer := newOutboxWriter(driver, outbox.Snapshot{}, func(snapshot *outbox.Snapshot) error {
 		if len(snapshot.Records) > 0 {
@@ -116,23 +120,63 @@ func TestActionsAreAppliedInOrder(t *testing.T) {
 	}
 }
 
-func TestTimerFollowsNextTick(t *testing.T) {
+func TestLoopFollowsNextTick(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, backend, core := startBackend(t, nil)
 		start := backend.driver.clock.readTime()
-		// A repeated time must fire again, although the timer was last armed for it.
-		for _, delays := range [][]time.Duration{{time.Hour, time.Second}, {61 * time.Second, 62 * time.Second}, {62 * time.Second}} {
+		for _, delays := range [][]time.Duration{{time.Hour, 1001 * time.Millisecond}, {3 * time.Second, 3507 * time.Millisecond}} {
 			for _, delay := range delays {
 				backend.driver.runEvent(func(clock.Local) { core.nextTick = start.Add(delay) })
 			}
-			time.Sleep(time.Minute)
+			time.Sleep(2 * time.Second)
 		}
-		synctest.Wait()
-		expected := []clock.Local{start, start.Add(time.Second), start.Add(62 * time.Second), start.Add(2 * time.Minute)}
-		if !slices.Equal(core.ticks, expected) {
-			t.Errorf("ticks at %v; expected %v", core.ticks, expected)
+		backend.driver.runEvent(func(clock.Local) {
+			if expected := []clock.Local{start.Add(1001 * time.Millisecond), start.Add(3507 * time.Millisecond)}; !slices.Equal(core.ticks, expected) {
+				t.Errorf("ticks at %v; expected %v", core.ticks, expected)
+			}
+		})
+	})
+}
+
+// cellNetwork has one cell for every Receive.
+type cellNetwork struct{ recordingNetwork }
+
+func (*cellNetwork) Receive(handler transport.Handler) bool {
+	handler.HandlePacket(0, wire.Packet{Cell: &wire.Cell{}})
+	return false
+}
+
+func (core *scriptedCore) HandlePacket(now clock.Local, _ roster.Index, _ wire.Packet) {
+	core.packetAt = now
+}
+
+func TestInputIsDatedBeforeADueTickUnlessTheNodeStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		core, local := &scriptedCore{}, localClock{time.Now()}
+		driver := newDriver(core, &cellNetwork{}, local)
+		for lateness, expectedAge := range map[time.Duration]time.Duration{-time.Second: 0, 0: 1, time.Millisecond: time.Millisecond + 1, time.Second: maxBackdating} {
+			time.Sleep(time.Minute)
+			now := local.readTime()
+			core.nextTick = now.Add(-lateness)
+			if driver.poll(); now.Sub(core.packetAt) != expectedAge {
+				t.Errorf("%v after the tick was due, a packet was dated back by %v; expected %v", lateness, now.Sub(core.packetAt), expectedAge)
+			}
 		}
 	})
+}
+
+func TestSleeperWaitsAndCanBeReused(t *testing.T) {
+	timer, err := newSleeper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer timer.close()
+	for _, duration := range []time.Duration{5 * time.Millisecond, -time.Second, 0, 5 * time.Millisecond} {
+		start := time.Now()
+		if timer.sleep(duration); time.Since(start) < duration {
+			t.Errorf("slept %v; expected at least %v", time.Since(start), duration)
+		}
+	}
 }
 
 func TestSubmitReportsOnlyStoredOutcomes(t *testing.T) {

@@ -19,13 +19,45 @@ const (
 	maxHandshakeCount = 64
 )
 
-func (transport *Transport) dialLink(peer roster.Index) {
-	if link := transport.connectToPeer(peer); link != nil {
-		transport.serveLink(link, true)
+// handshakeOutcome is a new link, or a failed dial if link is nil.
+type handshakeOutcome struct {
+	link       *link
+	peer       roster.Index
+	isOutbound bool
+}
+
+func (outcome handshakeOutcome) discard() {
+	if outcome.link != nil {
+		outcome.link.close()
+	}
+}
+
+func (transport *Transport) publishOutcome(outcome handshakeOutcome) {
+	select {
+	case transport.outcomes <- outcome:
+	case <-transport.lifetime.Done():
+		outcome.discard()
+	}
+}
+
+func (transport *Transport) applyOutcome(handler Handler, outcome handshakeOutcome) {
+	link := outcome.link
+	if link == nil {
+		transport.counters.add(DialsFailed, 1)
+		handler.HandleDialFailure(outcome.peer)
 		return
 	}
-	transport.counters.add(DialsFailed, 1)
-	transport.handler.HandleDialFailure(peer)
+	transport.lastLinkID++
+	link.id, transport.links = transport.lastLinkID, append(transport.links, link)
+	transport.closeIfUnlisted(link) // the roster may have changed since the handshake
+	handler.HandleLinkUp(link.id, outcome.peer, outcome.isOutbound)
+}
+
+// closeIfUnlisted closes a link whose peer was revoked or has a new identity key.
+func (transport *Transport) closeIfUnlisted(link *link) {
+	if _, err := transport.identity.identifyPeer(link.session.ConnectionState()); err != nil {
+		link.close()
+	}
 }
 
 // connectToPeer returns nil if no link could be established.
@@ -57,36 +89,35 @@ func (transport *Transport) acceptLinks() {
 			transport.counters.add(HandshakesDroppedOverLimit, 1)
 			_ = evicted.Close()
 		}
-		if !transport.startGoroutine(func() { transport.acceptLink(connection) }) {
-			_ = connection.Close()
-		}
+		transport.goroutines.Go(func() { transport.acceptLink(connection) })
 	}
 }
 
 func (transport *Transport) acceptLink(connection *net.TCPConn) {
 	link := transport.authenticatePeer(connection, tls.Server, transport.identity.config)
-	transport.handshakes.remove(connection)
-	if link != nil {
-		transport.serveLink(link, false)
+	if !transport.handshakes.remove(connection) && link != nil {
+		link.close() // evicted as it finished
+	} else if link != nil {
+		transport.publishOutcome(handshakeOutcome{link: link, peer: link.peer})
 	}
 }
 
 // authenticatePeer runs the handshake in the role tls.Client or tls.Server. On
 // failure it closes connection and returns nil.
 func (transport *Transport) authenticatePeer(connection *net.TCPConn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *link {
-	stream, err := newStream(connection, &transport.counters)
-	if err != nil {
-		_ = connection.Close()
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(transport.lifetime, handshakeTimeout)
 	defer cancel()
-	link := &link{stream: stream, session: role(stream, config), counters: &transport.counters}
-	if err = link.session.HandshakeContext(ctx); err == nil {
+	stream := &stream{Conn: connection, counters: &transport.counters}
+	link := &link{stream: stream, session: role(stream, config), counters: &transport.counters, hasInput: true}
+	err := link.session.HandshakeContext(ctx)
+	if err == nil {
 		link.peer, err = transport.identity.identifyPeer(link.session.ConnectionState())
 	}
+	if err == nil {
+		stream.socket, err = newStreamSocket(connection)
+	}
 	if err != nil {
-		stream.abortAndWait()
+		_ = connection.Close()
 		transport.counters.add(HandshakesFailed, 1)
 		if errors.Is(err, errNotMember) {
 			transport.counters.add(HandshakesDroppedNonMember, 1)
@@ -115,8 +146,11 @@ func (set *handshakeSet) add(connection *net.TCPConn) (evicted *net.TCPConn) {
 	return evicted
 }
 
-func (set *handshakeSet) remove(connection *net.TCPConn) {
+// remove returns false if connection has been evicted.
+func (set *handshakeSet) remove(connection *net.TCPConn) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
+	count := len(set.connections)
 	set.connections = slices.DeleteFunc(set.connections, func(other *net.TCPConn) bool { return other == connection })
+	return len(set.connections) < count
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"net/netip"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,10 +45,13 @@ type receivedPacket struct {
 	packet wire.Packet
 }
 
-// testPeer is a running Transport whose events go to channels. A full channel
-// stalls the goroutine that has the event.
+// testPeer polls a Transport and passes its events to channels. A full channel
+// stalls the polling.
 type testPeer struct {
 	*Transport
+	mutex sync.Mutex
+	// publications send the events of the latest Receive.
+	publications []func()
 	received     chan receivedPacket
 	ups          chan linkUp
 	dialFailures chan roster.Index
@@ -71,19 +75,59 @@ func startPeer(t testing.TB, config Config) *testPeer {
 		dialFailures: make(chan roster.Index, 8), frames: make(chan *wire.Frame, 1),
 		downs: make(chan wire.LinkID, 8), stop: make(chan struct{}),
 	}
-	transport.Start(peer)
+	transport.Start()
+	var poller sync.WaitGroup
+	poller.Go(peer.pollUntilStopped)
 	t.Cleanup(func() {
 		close(peer.stop)
+		poller.Wait()
 		transport.Close()
 	})
 	return peer
 }
 
-func publishEvent[Event any](peer *testPeer, events chan Event, event Event) {
-	select {
-	case events <- event:
-	case <-peer.stop:
+func (peer *testPeer) pollUntilStopped() {
+	for {
+		peer.runLocked(func() { peer.Receive(peer) })
+		for _, publish := range peer.publications {
+			publish()
+		}
+		peer.publications = nil
+		select {
+		case <-peer.stop:
+			return
+		case <-time.After(time.Millisecond):
+		}
 	}
+}
+
+// runLocked calls function with exclusive access to the transport, and flushes it.
+func (peer *testPeer) runLocked(function func()) {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	function()
+	peer.Flush()
+}
+
+func (peer *testPeer) SendPacket(to roster.Index, packet wire.Packet) {
+	peer.runLocked(func() { peer.Transport.SendPacket(to, packet) })
+}
+
+func (peer *testPeer) SendFrame(link wire.LinkID, frame *wire.Frame) {
+	peer.runLocked(func() { peer.Transport.SendFrame(link, frame) })
+}
+
+func (peer *testPeer) CloseLink(link wire.LinkID) {
+	peer.runLocked(func() { peer.Transport.CloseLink(link) })
+}
+
+func publishEvent[Event any](peer *testPeer, events chan Event, event Event) {
+	peer.publications = append(peer.publications, func() {
+		select {
+		case events <- event:
+		case <-peer.stop:
+		}
+	})
 }
 
 func (peer *testPeer) HandlePacket(from roster.Index, packet wire.Packet) {

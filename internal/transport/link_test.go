@@ -4,12 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"io"
 	"net"
-	"runtime"
-	"syscall"
 	"testing"
 
 	"treecast/internal/keys"
@@ -37,29 +32,62 @@ func TestFramesRoundTripAndCloseReachesBothEnds(t *testing.T) {
 	waitForCount(t, pair.server, LinkBytesReceived, pair.client.GetCounts()[LinkBytesSent])
 }
 
-// countingRawConn counts the non-blocking writes of a stream.
-type countingRawConn struct {
-	syscall.RawConn
-	callCount int
+// choppedSocket counts its writes, and takes at most maxWriteSize bytes of each.
+type choppedSocket struct {
+	streamSocket
+	maxWriteSize, writeCount int
 }
 
-func (raw *countingRawConn) Control(function func(uintptr)) error {
-	raw.callCount++
-	return raw.RawConn.Control(function)
+func (socket *choppedSocket) writeAvailable(data []byte) (int, error) {
+	socket.writeCount++
+	return socket.streamSocket.writeAvailable(data[:min(len(data), socket.maxWriteSize)])
 }
 
-func TestFrameOfSeveralRecordsIsOneWrite(t *testing.T) {
-	if runtime.GOOS == "windows" {
-		t.Skip("Windows has no non-blocking write")
+func TestFramesOfOneFlushAreOneWriteAndSurviveAnySplit(t *testing.T) {
+	for _, maxWriteSize := range []int{maxBacklogSize, 20_001, 333} {
+		pair := startLinkedPair(t)
+		socket, bodyCounts := &choppedSocket{maxWriteSize: maxWriteSize}, []int{0, 10, 1, 0}
+		pair.client.runLocked(func() {
+			stream := pair.client.findLink(pair.clientLink).stream
+			socket.streamSocket, stream.socket = stream.socket, socket
+			for number, bodyCount := range bodyCounts {
+				pair.client.Transport.SendFrame(pair.clientLink, newFrame(t, pair.network, uint64(number), bodyCount))
+			}
+		})
+		for number, bodyCount := range bodyCounts {
+			if frame := receiveEvent(t, pair.server.frames); len(frame.Bodies) != bodyCount || frame.Requests[0].Position != uint64(number) {
+				t.Fatalf("frame %d arrived as %d with %d bodies", number, frame.Requests[0].Position, len(frame.Bodies))
+			}
+		}
+		pair.client.runLocked(func() {
+			if maxWriteSize == maxBacklogSize && socket.writeCount != 1 {
+				t.Errorf("the frames took %d writes; expected 1", socket.writeCount)
+			}
+		})
 	}
+}
+
+func TestForgedBodyClosesOnlyItsOwnLink(t *testing.T) {
 	pair := startLinkedPair(t)
-	stream := pair.client.getLink(pair.clientLink).stream
-	raw := &countingRawConn{RawConn: stream.raw}
-	stream.raw = raw
-	pair.client.SendFrame(pair.clientLink, newFrame(t, pair.network, 0, 10))
-	if bodyCount := len(receiveEvent(t, pair.server.frames).Bodies); bodyCount != 10 || raw.callCount != 1 {
-		t.Errorf("%d bodies took %d writes; expected 10 in one", bodyCount, raw.callCount)
+	forger := startPeer(t, newConfig(pair.network, 2))
+	forger.Dial(0)
+	forgerLink, inbound := receiveEvent(t, forger.ups).link, receiveEvent(t, pair.server.ups).link
+	forged := newFrame(t, pair.network, 2, 3)
+	forged.Bodies[0].Payload()[0] ^= 1
+	forged.Bodies[0].Bytes()[len(forged.Bodies[0].Bytes())-1] ^= 1
+	// The server's lock puts all three frames into one batch.
+	pair.server.runLocked(func() {
+		forger.SendFrame(forgerLink, forged)
+		forger.SendFrame(forgerLink, newFrame(t, pair.network, 3, 0))
+		pair.client.SendFrame(pair.clientLink, newFrame(t, pair.network, 1, 3))
+	})
+	if number := receiveEvent(t, pair.server.frames).Requests[0].Position; number != 1 {
+		t.Errorf("got frame %d; expected 1", number)
 	}
+	if link := receiveEvent(t, pair.server.downs); link != inbound || len(pair.server.frames) > 0 {
+		t.Errorf("link %d went down with %d further frames; expected link %d and none", link, len(pair.server.frames), inbound)
+	}
+	waitForCount(t, pair.server, LinksClosedInvalidFrame, 1)
 }
 
 // sendUntilCounted sends numbered frames until counter rises, and returns their count.
@@ -104,9 +132,7 @@ func TestInvalidFrameClosesLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			pair := startLinkedPair(t)
-			if _, err := pair.client.getLink(pair.clientLink).session.Write(encoded); err != nil {
-				t.Fatal(err)
-			}
+			pair.client.runLocked(func() { _, _ = pair.client.findLink(pair.clientLink).session.Write(encoded) })
 			receiveEvent(t, pair.server.downs)
 			receiveEvent(t, pair.client.downs)
 			waitForCount(t, pair.server, LinksClosedInvalidFrame, 1)
@@ -219,37 +245,19 @@ func TestIdleConnectionsDoNotKeepMembersOut(t *testing.T) {
 	}
 }
 
-func FuzzReadFrame(f *testing.F) {
+func FuzzSplitFrames(f *testing.F) {
 	network := rostertest.NewNetwork(f, 4, nil)
 	encoded := wire.AppendFrame(nil, newFrame(f, network, 1, 1))
 	f.Add(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		source := bytes.NewReader(input)
-		reader := frameReader{source: source, network: network.Roster.NetworkID()}
-		_, err := reader.readFrame()
-		if err == nil && len(input)-source.Len() != lengthPrefixSize+int(binary.BigEndian.Uint32(input)) {
-			t.Fatalf("consumed %d bytes, which differs from the length prefix", len(input)-source.Len())
-		}
-		if err != nil && !errors.Is(err, errInvalidFrame) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-			t.Fatalf("unexpected error %v", err)
+		var consumed []byte
+		remaining, err := splitFrames(network.Roster.NetworkID(), input, func(frame *wire.Frame) {
+			encoded := wire.AppendFrame(nil, frame)
+			consumed = append(binary.BigEndian.AppendUint32(consumed, uint32(len(encoded))), encoded...)
+		})
+		if !bytes.HasPrefix(input, consumed) || err == nil && !bytes.Equal(input[len(consumed):], remaining) {
+			t.Fatalf("the frames and the %d remaining bytes differ from the input", len(remaining))
 		}
 	})
-}
-
-// BenchmarkFrameRoundTrip times a frame out and back, signature checks included.
-func BenchmarkFrameRoundTrip(b *testing.B) {
-	for _, bodyCount := range []int{0, 1, 8} {
-		b.Run(fmt.Sprintf("bodies=%d", bodyCount), func(b *testing.B) {
-			pair := startLinkedPair(b)
-			frame := newFrame(b, pair.network, 1, bodyCount)
-			for b.Loop() {
-				pair.client.SendFrame(pair.clientLink, frame)
-				pair.server.SendFrame(pair.serverLink, <-pair.server.frames)
-				if echoed := <-pair.client.frames; len(echoed.Bodies) != bodyCount || echoed.Requests[0].Position != 1 {
-					b.Fatal("frame changed")
-				}
-			}
-		})
-	}
 }

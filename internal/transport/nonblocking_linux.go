@@ -2,9 +2,11 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -15,109 +17,158 @@ import (
 // ordinary call wakes its monitor thread, which then polls every 20 µs and costs
 // more than the call itself.
 
-// socketReader waits in the runtime's poller until a system call has a result.
-type socketReader struct {
-	raw syscall.RawConn
-	// attempt is built once, because a closure per read would allocate.
-	attempt func(descriptor uintptr) (isDone bool)
-	size    uintptr
-	errno   syscall.Errno
-}
+// descriptor is a non-blocking socket outside the Go runtime's poller, so that an
+// arrival wakes no thread.
+type descriptor int
 
-func newSocketReader(raw syscall.RawConn, call func(descriptor uintptr) (size, _ uintptr, errno syscall.Errno)) *socketReader {
-	reader := &socketReader{raw: raw}
-	reader.attempt = func(descriptor uintptr) bool {
-		for reader.errno = unix.EINTR; reader.errno == unix.EINTR; {
-			reader.size, _, reader.errno = call(descriptor)
-		}
-		return reader.errno != unix.EAGAIN
-	}
-	return reader
-}
-
-func (reader *socketReader) waitForResult() (int, error) {
-	if err := reader.raw.Read(reader.attempt); err != nil {
+// duplicateSocket returns a descriptor that stays valid when connection is closed.
+func duplicateSocket(connection syscall.Conn) (descriptor, error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
 		return 0, err
 	}
-	if reader.errno != 0 {
-		return 0, reader.errno
-	}
-	return int(reader.size), nil
+	var duplicate int
+	controlErr := raw.Control(func(original uintptr) { duplicate, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return descriptor(duplicate), errors.Join(controlErr, err)
 }
 
-// streamReader reads a TCP socket, on one goroutine at a time.
-type streamReader struct {
-	socket *socketReader
-	buffer []byte
-}
+func (socket descriptor) close() { _ = unix.Close(int(socket)) }
 
-func newStreamReader(_ *net.TCPConn, raw syscall.RawConn) io.Reader {
-	reader := &streamReader{}
-	reader.socket = newSocketReader(raw, func(descriptor uintptr) (uintptr, uintptr, syscall.Errno) {
-		return syscall.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&reader.buffer[0])), uintptr(len(reader.buffer)))
-	})
-	return reader
-}
-
-// Read implements io.Reader.
-func (reader *streamReader) Read(buffer []byte) (int, error) {
-	if len(buffer) == 0 {
-		return 0, nil
-	}
-	reader.buffer = buffer
-	size, err := reader.socket.waitForResult()
-	if size == 0 && err == nil {
-		err = io.EOF
-	}
-	return size, err
-}
-
-// datagramReader reads a UDP socket, on one goroutine at a time.
-type datagramReader struct {
-	socket  *socketReader
-	header  unix.Msghdr
-	vector  unix.Iovec
-	source  socketAddress
-	control []byte
-	buffer  []byte
-}
-
-func newDatagramReader(connection *net.UDPConn) (*datagramReader, error) {
-	raw, err := connection.SyscallConn()
-	reader := &datagramReader{control: make([]byte, controlBufferSize), buffer: make([]byte, maxReadSize)}
-	reader.socket = newSocketReader(raw, func(descriptor uintptr) (uintptr, uintptr, syscall.Errno) {
-		reader.header = newMessageHeader(&reader.vector, reader.buffer, reader.control, &reader.source)
-		return syscall.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&reader.header)), 0)
-	})
-	return reader, err
-}
-
-// readDatagrams returns concatenated datagrams of datagramSize bytes each, or one
-// datagram if datagramSize is 0. They are valid until the next call.
-func (reader *datagramReader) readDatagrams() (datagrams []byte, datagramSize int, source netip.AddrPort, err error) {
-	size, err := reader.socket.waitForResult()
+// newStreamSocket takes over connection, unless it fails.
+func newStreamSocket(connection *net.TCPConn) (streamSocket, error) {
+	socket, err := duplicateSocket(connection)
 	if err != nil {
-		return nil, 0, source, err
+		return nil, err
 	}
-	return reader.buffer[:size], parseSegmentSize(reader.control[:reader.header.Controllen]), reader.source.decode(), nil
+	_ = connection.Close()
+	return socket, nil
 }
 
-// writeSocket returns the number of bytes that the kernel took.
-func writeSocket(descriptor uintptr, data []byte) int {
-	size, _, errno := syscall.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+func (socket descriptor) readAvailable(buffer []byte) (int, error) {
+	size, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(socket), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	if size == 0 && errno == 0 {
+		return 0, io.EOF
+	}
+	return convertResult(size, errno)
+}
+
+func (socket descriptor) writeAvailable(data []byte) (int, error) {
+	size, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(socket), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	return convertResult(size, errno)
+}
+
+func convertResult(size uintptr, errno syscall.Errno) (int, error) {
+	switch errno {
+	case 0:
+		return int(size), nil
+	case unix.EAGAIN, unix.EINTR:
+		return 0, nil
+	default:
+		return 0, errno
+	}
+}
+
+// poller finds the links that have input, with one system call.
+type poller struct{ entries []unix.PollFd }
+
+func (poller *poller) markInput(links []*link) {
+	poller.entries = poller.entries[:0]
+	for _, link := range links {
+		socket, isPolled := link.stream.socket.(descriptor)
+		if !isPolled || link.isClosed {
+			socket, link.hasInput = -1, true
+		}
+		poller.entries = append(poller.entries, unix.PollFd{Fd: int32(socket), Events: unix.POLLIN})
+	}
+	var timeout unix.Timespec
+	_, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(poller.entries))), uintptr(len(links)),
+		uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	for index, link := range links {
+		link.hasInput = link.hasInput || errno != 0 || poller.entries[index].Revents != 0
+	}
+}
+
+// interactivePriority selects the first band of the default priority queue.
+const interactivePriority = 6
+
+// splitDatagramSocket takes over connection, unless it fails.
+func splitDatagramSocket(connection *net.UDPConn) (datagramReader, *datagramWriter, error) {
+	setTrafficClass(connection)
+	socket, err := duplicateSocket(connection)
+	if err != nil {
+		return nil, nil, err
+	}
+	_ = unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_PRIORITY, interactivePriority) // only an optimization
+	local, _ := unix.Getsockname(int(socket))
+	writer := &datagramWriter{socket: socket, segmentControl: enableSegmentation(socket)}
+	_, writer.isIPv4 = local.(*unix.SockaddrInet4)
+	// A smaller buffer could overflow between two reads. The kernel reports twice the
+	// size that it granted.
+	if size, _ := unix.GetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_RCVBUF); size < packetBufferSize {
+		return newQueuedDatagramReader(connection), writer, nil
+	}
+	_ = connection.Close()
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_UDP, unix.UDP_GRO, 1) // only an optimization
+	return &directDatagramReader{socket: socket}, writer, nil
+}
+
+// directDatagramReader leaves datagrams in the kernel until they are read.
+type directDatagramReader struct {
+	socket  descriptor // owned by the datagramWriter
+	control [controlBufferSize]byte
+	buffer  [maxReadSize]byte
+}
+
+// readDatagrams treats every error as the end of the input, such as one from ICMP.
+func (reader *directDatagramReader) readDatagrams() (datagramRead, bool) {
+	var source socketAddress
+	header := newMessageHeader(new(unix.Iovec), reader.buffer[:], reader.control[:], &source)
+	size, _, errno := syscall.RawSyscall(unix.SYS_RECVMSG, uintptr(reader.socket), uintptr(unsafe.Pointer(&header)), 0)
 	if errno != 0 {
-		return 0
+		return datagramRead{}, false
 	}
-	return int(size)
+	return datagramRead{reader.buffer[:size], parseSegmentSize(reader.control[:header.Controllen]), source.decode()}, true
 }
 
-// sendMessage reports whether the kernel took data. to has the socket's address family.
-func sendMessage(descriptor uintptr, data, control []byte, to netip.AddrPort) bool {
-	address := encodeSocketAddress(to)
-	header := newMessageHeader(new(unix.Iovec), data, control, &address)
-	_, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&header)), 0)
+func (*directDatagramReader) close() {}
+
+// datagramWriter writes to a UDP socket without blocking.
+type datagramWriter struct {
+	socket descriptor
+	isIPv4 bool
+	// segmentControl is nil unless the kernel splits one write into datagrams.
+	segmentControl segmentControl
+}
+
+// writeDatagrams sends concatenated datagrams of datagramSize bytes each, and
+// returns how many the kernel took.
+func (writer *datagramWriter) writeDatagrams(datagrams []byte, datagramSize int, to netip.AddrPort) (sentCount int) {
+	ip := netip.AddrFrom16(to.Addr().As16())
+	if writer.isIPv4 {
+		ip = ip.Unmap()
+	}
+	address := encodeSocketAddress(netip.AddrPortFrom(ip, to.Port()))
+	// Segmentation fails on some devices and on a path with a smaller MTU.
+	if writer.segmentControl != nil && len(datagrams) > datagramSize &&
+		writer.sendMessage(datagrams, writer.segmentControl.encodeSize(datagramSize), &address) {
+		return len(datagrams) / datagramSize
+	}
+	for single := range slices.Chunk(datagrams, datagramSize) {
+		if writer.sendMessage(single, nil, &address) {
+			sentCount++
+		}
+	}
+	return sentCount
+}
+
+// sendMessage reports whether the kernel took data.
+func (writer *datagramWriter) sendMessage(data, control []byte, to *socketAddress) bool {
+	header := newMessageHeader(new(unix.Iovec), data, control, to)
+	_, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, uintptr(writer.socket), uintptr(unsafe.Pointer(&header)), 0)
 	return errno == 0
 }
+
+func (writer *datagramWriter) close() { writer.socket.close() }
 
 func newMessageHeader(vector *unix.Iovec, data, control []byte, address *socketAddress) unix.Msghdr {
 	vector.Base = unsafe.SliceData(data)

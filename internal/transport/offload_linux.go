@@ -7,22 +7,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// controlBufferSize holds the UDP_GRO control message.
-	controlBufferSize = 64
-	// interactivePriority selects the first band of the default priority queue.
-	interactivePriority = 6
-)
+// controlBufferSize holds the UDP_GRO control message.
+const controlBufferSize = 64
 
 // segmentControl is a UDP_SEGMENT control message.
 type segmentControl []byte
 
-// tunePacketSocket asks the kernel to handle a packet's datagrams together, in
-// one system call at each end. It returns nil if the kernel cannot segment writes.
-func tunePacketSocket(descriptor int) segmentControl {
-	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_PRIORITY, interactivePriority)
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
-	if _, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT); err != nil {
+// enableSegmentation returns nil if the kernel cannot split one write into datagrams.
+func enableSegmentation(socket descriptor) segmentControl {
+	if _, err := unix.GetsockoptInt(int(socket), unix.IPPROTO_UDP, unix.UDP_SEGMENT); err != nil {
 		return nil
 	}
 	control := make(segmentControl, unix.CmsgSpace(2))

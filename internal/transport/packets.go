@@ -5,8 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"treecast/internal/datagram"
@@ -15,26 +13,40 @@ import (
 )
 
 const (
-	// The kernel may grant less. A batch of 64 cells needs about 0.75 MB of it.
+	// The kernel may grant less. A batch of 128 cells needs about 1.5 MB of it.
 	packetBufferSize = 4 << 20
+	// maxReadCount bounds the reads of one call of receivePackets.
+	maxReadCount = 256
 	// maxReadSize holds the most datagrams that the kernel coalesces into one read.
 	maxReadSize = 64 << 10
 	// returnAddressCount can be small because the core answers a packet at once.
 	returnAddressCount = 256
 )
 
+// datagramReader is the receiving side of a UDP socket.
+type datagramReader interface {
+	// readDatagrams does not wait. Its result is valid until the next call.
+	readDatagrams() (read datagramRead, exists bool)
+	close()
+}
+
+// datagramRead holds concatenated datagrams of datagramSize bytes each, or one
+// datagram if datagramSize is 0.
+type datagramRead struct {
+	datagrams    []byte
+	datagramSize int
+	source       netip.AddrPort
+}
+
 // packetSocket sends and receives packets as datagrams.
 type packetSocket struct {
-	connection *net.UDPConn
-	members    atomic.Pointer[roster.Roster]
-	counters   *counters
-	reader     *datagramReader  // used only by receivePackets
-	opener     *datagram.Opener // used only by receivePackets
-
-	mutex   sync.Mutex
-	writer  *datagramWriter
-	sealer  *datagram.Sealer
-	encoded []byte
+	members  *roster.Roster
+	counters *counters
+	reader   datagramReader
+	opener   *datagram.Opener
+	writer   *datagramWriter
+	sealer   *datagram.Sealer
+	encoded  []byte
 	// returnAddresses is direct-mapped by member index.
 	returnAddresses [returnAddressCount]returnAddress
 }
@@ -52,23 +64,21 @@ func newPacketSocket(connection *net.UDPConn, config Config, counters *counters)
 			size /= 2
 		}
 	}
-	writer, err := newDatagramWriter(connection)
-	if err != nil {
+	socket := &packetSocket{members: config.Roster, counters: counters}
+	var err error
+	if socket.reader, socket.writer, err = splitDatagramSocket(connection); err != nil {
 		return nil, err
 	}
-	reader, err := newDatagramReader(connection)
-	if err != nil {
-		return nil, err
-	}
-	socket := &packetSocket{connection: connection, counters: counters, reader: reader, writer: writer}
-	socket.members.Store(config.Roster)
 	socket.sealer, socket.opener = datagram.NewEndpoint(config.Roster, config.Self, config.Keys.Transport)
 	return socket, nil
 }
 
+func (socket *packetSocket) close() {
+	socket.reader.close()
+	socket.writer.close()
+}
+
 func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
-	socket.mutex.Lock()
-	defer socket.mutex.Unlock()
 	socket.encoded = wire.AppendPacket(socket.encoded[:0], packet)
 	address := socket.findAddress(to)
 	datagrams, layout, err := socket.sealer.Seal(to, socket.encoded)
@@ -84,9 +94,8 @@ func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
 
 // findAddress returns the zero value if member has no known address.
 func (socket *packetSocket) findAddress(member roster.Index) netip.AddrPort {
-	members := socket.members.Load()
-	if _, isRelay := members.RelayRank(member); isRelay {
-		return members.Member(member).Address
+	if _, isRelay := socket.members.RelayRank(member); isRelay {
+		return socket.members.Member(member).Address
 	}
 	if entry := socket.returnAddresses[member%returnAddressCount]; entry.member == member {
 		return entry.address
@@ -94,32 +103,28 @@ func (socket *packetSocket) findAddress(member roster.Index) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// receivePackets runs until the socket is closed. No other error ends it, so an
-// ICMP error that a platform reports on a read is harmless.
-func (socket *packetSocket) receivePackets(handler Handler) {
-	for {
-		datagrams, datagramSize, source, err := socket.reader.readDatagrams()
-		if errors.Is(err, net.ErrClosed) {
-			return
+func (socket *packetSocket) receivePackets(handler Handler) (hasMore bool) {
+	now := time.Now()
+	for range maxReadCount {
+		read, exists := socket.reader.readDatagrams()
+		if !exists {
+			return false
 		}
-		if err != nil {
-			time.Sleep(socketErrorDelay)
+		socket.counters.add(DatagramBytesReceived, len(read.datagrams))
+		if read.datagramSize <= 0 || len(read.datagrams) == 0 {
+			socket.receiveDatagram(handler, now, read.datagrams, read.source)
 			continue
 		}
-		socket.counters.add(DatagramBytesReceived, len(datagrams))
-		if datagramSize <= 0 || len(datagrams) == 0 {
-			socket.receiveDatagram(handler, datagrams, source)
-			continue
-		}
-		for received := range slices.Chunk(datagrams, datagramSize) {
-			socket.receiveDatagram(handler, received, source)
+		for received := range slices.Chunk(read.datagrams, read.datagramSize) {
+			socket.receiveDatagram(handler, now, received, read.source)
 		}
 	}
+	return true
 }
 
-func (socket *packetSocket) receiveDatagram(handler Handler, received []byte, source netip.AddrPort) {
+func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, received []byte, source netip.AddrPort) {
 	socket.counters.add(DatagramsReceived, 1)
-	from, encoded, err := socket.opener.Open(time.Now(), received)
+	from, encoded, err := socket.opener.Open(now, received)
 	if losses := socket.opener.TakeLosses(); losses != (datagram.Losses{}) {
 		socket.counters.add(PacketsDroppedIncomplete, int(losses.TimedOutCount))
 		socket.counters.add(PacketsDroppedEvicted, int(losses.EvictedCount))
@@ -135,10 +140,8 @@ func (socket *packetSocket) receiveDatagram(handler Handler, received []byte, so
 		socket.counters.add(PacketsDroppedMalformed, 1)
 		return
 	}
-	if _, isRelay := socket.members.Load().RelayRank(from); !isRelay {
-		socket.mutex.Lock()
+	if _, isRelay := socket.members.RelayRank(from); !isRelay {
 		socket.returnAddresses[from%returnAddressCount] = returnAddress{member: from, address: source}
-		socket.mutex.Unlock()
 	}
 	handler.HandlePacket(from, packet)
 }

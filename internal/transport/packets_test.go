@@ -139,15 +139,3 @@ func TestChooseListenAddress(t *testing.T) {
 		}
 	}
 }
-
-func BenchmarkCellRoundTrip(b *testing.B) {
-	network, cell := newNetwork(b), newCell(1, 500)
-	first, second := startPeer(b, newConfig(network, 0)), startPeer(b, newConfig(network, 1))
-	for b.Loop() {
-		first.SendPacket(1, cell)
-		second.SendPacket(0, (<-second.received).packet)
-		if !bytes.Equal((<-first.received).packet.Cell.Body, cell.Cell.Body) {
-			b.Fatal("cell changed")
-		}
-	}
-}

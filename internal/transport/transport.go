@@ -1,8 +1,9 @@
 // Package transport connects a node to its peers: one UDP socket for packets,
 // and mutual TLS 1.3 links over TCP for frames. docs/transport.md specifies both.
 //
-// No sending method waits for the network, and none calls the Handler, so the
-// Handler may call them while it holds its own lock.
+// Nothing arrives by itself: the owner calls Receive at short intervals, and Flush
+// after it has sent frames. A wake-up costs more than the work for one datagram or
+// frame, so one wake-up serves all that have arrived (journal/node-cost.md).
 package transport
 
 import (
@@ -18,9 +19,8 @@ import (
 	"treecast/internal/wire"
 )
 
-// Handler receives the transport's events, each on the goroutine that read it.
-// Calls for one link are sequential: HandleLinkUp, its frames, HandleLinkDown.
-// All others are concurrent.
+// Handler receives the events of a call of Receive. It may call the sending methods.
+// The events of one link are HandleLinkUp, its frames, and HandleLinkDown.
 type Handler interface {
 	HandlePacket(from roster.Index, packet wire.Packet)
 	HandleLinkUp(link wire.LinkID, peer roster.Index, isOutbound bool)
@@ -40,9 +40,9 @@ type Config struct {
 	ListenAddress netip.AddrPort
 }
 
-// Transport is a member's sockets. Its methods are safe for concurrent use.
+// Transport is a member's sockets. No method but Close waits. Only GetCounts may be
+// called concurrently with another method.
 type Transport struct {
-	handler  Handler
 	counters counters
 	packets  *packetSocket
 	listener *net.TCPListener // nil unless the member is a relay
@@ -53,20 +53,24 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	handshakes handshakeSet
+	// outcomes carries the results of dials and inbound handshakes to Receive.
+	outcomes chan handshakeOutcome
 
-	mutex      sync.Mutex
-	links      map[wire.LinkID]*link
+	links      []*link
 	lastLinkID wire.LinkID
+	poller     poller
+	buffers    linkBuffers
+	arrivals   []arrival
 }
 
 // Listen binds the member's sockets. It retries for a moment if a port is in
-// use, until ctx ends. Call Start next, and Close in the end.
+// use, until ctx ends. Call Close in the end.
 func Listen(ctx context.Context, config Config) (*Transport, error) {
 	identity, err := newLinkIdentity(config)
 	if err != nil {
 		return nil, err
 	}
-	transport := &Transport{identity: identity, links: map[wire.LinkID]*link{}}
+	transport := &Transport{identity: identity, outcomes: make(chan handshakeOutcome, maxHandshakeCount)}
 	self := config.Roster.Member(config.Self)
 	address := chooseListenAddress(self, config.ListenAddress)
 	connection, err := retryBind(ctx, func() (*net.UDPConn, error) {
@@ -75,35 +79,44 @@ func Listen(ctx context.Context, config Config) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bind the peer address: %w", err)
 	}
-	if transport.packets, err = newPacketSocket(connection, config, &transport.counters); err == nil && self.IsRelay {
-		transport.listener, err = ListenTCP(ctx, address)
-	}
-	if err != nil {
+	if transport.packets, err = newPacketSocket(connection, config, &transport.counters); err != nil {
 		_ = connection.Close()
-		return nil, fmt.Errorf("bind the peer address: %w", err)
+		return nil, fmt.Errorf("set up the peer socket: %w", err)
+	}
+	if self.IsRelay {
+		if transport.listener, err = ListenTCP(ctx, address); err != nil {
+			transport.packets.close()
+			return nil, fmt.Errorf("bind the peer address: %w", err)
+		}
 	}
 	transport.lifetime, transport.cancel = context.WithCancel(context.Background())
 	return transport, nil
 }
 
-// Start begins to deliver events to handler. It must precede every other method
-// but SetRoster and Close.
-func (transport *Transport) Start(handler Handler) {
-	transport.handler = handler
-	transport.startGoroutine(func() { transport.packets.receivePackets(handler) })
+// Start begins to accept links.
+func (transport *Transport) Start() {
 	if transport.listener != nil {
-		transport.startGoroutine(transport.acceptLinks)
+		transport.goroutines.Go(transport.acceptLinks)
 	}
+}
+
+// Receive passes what has arrived to handler. It bounds its work, and reports
+// whether it may have left something for an immediate further call.
+func (transport *Transport) Receive(handler Handler) (hasMore bool) {
+	// Packets come first, because probes measure time.
+	hasMore = transport.packets.receivePackets(handler)
+	for range len(transport.outcomes) {
+		transport.applyOutcome(handler, <-transport.outcomes)
+	}
+	return transport.receiveFrames(handler) || hasMore
 }
 
 // SetRoster makes all traffic follow members, and closes the links of peers that it
 // no longer lists. The local member's keys, port and parity_fragments must stay.
 func (transport *Transport) SetRoster(members *roster.Roster) {
 	transport.identity.members.Store(members)
-	transport.packets.members.Store(members)
+	transport.packets.members = members
 	transport.packets.sealer.SetRoster(members)
-	transport.mutex.Lock()
-	defer transport.mutex.Unlock()
 	for _, link := range transport.links {
 		transport.closeIfUnlisted(link)
 	}
@@ -114,58 +127,66 @@ func (transport *Transport) SendPacket(to roster.Index, packet wire.Packet) {
 	transport.packets.sendPacket(to, packet)
 }
 
-// SendFrame sends frame after all earlier frames of the link. It ignores a link
-// that is down, and closes one that has failed or is too far behind.
+// SendFrame queues frame for the next Flush. It ignores a link that is down.
 func (transport *Transport) SendFrame(id wire.LinkID, frame *wire.Frame) {
-	if link := transport.getLink(id); link != nil {
-		link.sendFrame(frame)
+	if link := transport.findLink(id); link != nil {
+		link.unsent = append(link.unsent, frame)
 	}
 }
 
-// CloseLink closes a link and discards what the kernel has not taken yet. Frames
-// that were already read may still precede its HandleLinkDown.
+// Flush passes each link's queued frames to the kernel in one write. It closes a
+// link that has failed or is too far behind.
+func (transport *Transport) Flush() {
+	for _, link := range transport.links {
+		link.flush(&transport.buffers)
+	}
+}
+
+// CloseLink flushes and closes a link, and discards what the kernel has not taken.
 func (transport *Transport) CloseLink(id wire.LinkID) {
-	if link := transport.getLink(id); link != nil {
-		link.stream.abort()
+	if link := transport.findLink(id); link != nil {
+		link.flush(&transport.buffers)
+		link.close()
 	}
 }
 
 // Dial starts to connect to a relay. Unless the transport is closed, exactly one
 // of HandleLinkUp and HandleDialFailure follows.
 func (transport *Transport) Dial(peer roster.Index) {
-	transport.startGoroutine(func() { transport.dialLink(peer) })
+	transport.goroutines.Go(func() {
+		transport.publishOutcome(handshakeOutcome{link: transport.connectToPeer(peer), peer: peer, isOutbound: true})
+	})
 }
 
 // GetCounts returns the current value of every counter.
 func (transport *Transport) GetCounts() Counts { return transport.counters.load() }
 
-// Close closes all sockets and waits for the last call of the Handler to return.
+// Close closes all sockets. Only Close and GetCounts may be called afterwards.
 func (transport *Transport) Close() {
-	transport.mutex.Lock()
+	if transport.lifetime.Err() != nil {
+		return
+	}
 	transport.cancel()
-	transport.mutex.Unlock()
-	_ = transport.packets.connection.Close()
+	transport.packets.close()
 	if transport.listener != nil {
 		_ = transport.listener.Close()
 	}
 	transport.goroutines.Wait()
-}
-
-// startGoroutine runs function unless the transport is closed.
-func (transport *Transport) startGoroutine(function func()) bool {
-	transport.mutex.Lock()
-	defer transport.mutex.Unlock()
-	isOpen := transport.lifetime.Err() == nil
-	if isOpen {
-		transport.goroutines.Go(function)
+	for range len(transport.outcomes) {
+		(<-transport.outcomes).discard()
 	}
-	return isOpen
+	for _, link := range transport.links {
+		link.close()
+	}
 }
 
-func (transport *Transport) getLink(id wire.LinkID) *link {
-	transport.mutex.Lock()
-	defer transport.mutex.Unlock()
-	return transport.links[id]
+func (transport *Transport) findLink(id wire.LinkID) *link {
+	for _, link := range transport.links {
+		if link.id == id {
+			return link
+		}
+	}
+	return nil
 }
 
 // socketErrorDelay keeps a persistent read or accept error from using a whole core.

@@ -21,6 +21,19 @@ var errTruncated = errors.New("truncated")
 // ParseFrame is the inverse of AppendFrame, and accepts no other encoding of a
 // frame. It verifies the signature of every body, and copies what it keeps.
 func ParseFrame(network keys.NetworkID, encoded []byte) (*Frame, error) {
+	frame, err := ParseUnverifiedFrame(network, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := message.Verify(frame.Bodies...); err != nil {
+		return nil, fmt.Errorf("malformed frame: %w", err)
+	}
+	return frame, nil
+}
+
+// ParseUnverifiedFrame is ParseFrame for a caller that passes the bodies of several
+// frames to message.Verify together.
+func ParseUnverifiedFrame(network keys.NetworkID, encoded []byte) (*Frame, error) {
 	if len(encoded) > MaxFrameSize {
 		return nil, fmt.Errorf("frame has %d bytes; the limit is %d", len(encoded), MaxFrameSize)
 	}
@@ -28,9 +41,6 @@ func ParseFrame(network keys.NetworkID, encoded []byte) (*Frame, error) {
 	frame := reader.readFrame(network)
 	if reader.err == nil && len(reader.remaining) > 0 {
 		reader.err = fmt.Errorf("%d trailing bytes", len(reader.remaining))
-	}
-	if reader.err == nil {
-		reader.err = message.Verify(frame.Bodies...)
 	}
 	if reader.err != nil {
 		return nil, fmt.Errorf("malformed frame: %w", reader.err)
