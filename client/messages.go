@@ -11,12 +11,12 @@ import (
 // not nil. ID and Tag are hexadecimal.
 type Entry struct {
 	// Cursor resumes reading after this entry. It is valid only on the same node.
-	Cursor   string `json:"cursor"`
-	ID       string `json:"id,omitempty"`
-	Tag      string `json:"tag,omitempty"`
-	Sequence uint32 `json:"sequence,omitempty"`
+	Cursor string `json:"cursor"`
 	// ReceivedAt is when this node delivered the message, to the second.
 	ReceivedAt time.Time `json:"received_at,omitzero"`
+	ID         string    `json:"id,omitempty"`
+	Tag        string    `json:"tag,omitempty"`
+	Sequence   uint32    `json:"sequence,omitempty"`
 	Gap        *Gap      `json:"gap,omitempty"`
 	// Payload is untrusted: any member can send any bytes.
 	Payload []byte `json:"payload,omitempty"`

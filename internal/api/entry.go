@@ -35,7 +35,9 @@ func (encoder *entryEncoder) appendEvents(buffer []byte, entries []store.Entry) 
 
 // appendEntry appends the JSON of a client.Entry. It runs for every delivery, so
 // it encodes a message by hand; cursors are URL-safe base64 and need no escaping.
-// The payload is last, which lets package client decode it without a JSON scan.
+// The members that differ between nodes come first, so that the lab can compare the
+// rest as bytes. The payload is last, which lets package client decode it without a
+// JSON scan.
 func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byte {
 	if entry.Gap != nil {
 		encoded, _ := json.Marshal(convertGap(entry.Cursor, entry.Gap)) // Every clock.Network has a valid year.
@@ -43,14 +45,14 @@ func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byt
 	}
 	id, tag := entry.Message.ID(), entry.Message.Tag()
 	buffer = append(append(buffer, `{"cursor":"`...), entry.Cursor...)
-	buffer = appendHex(append(buffer, `","id":"`...), id)
-	buffer = appendHex(append(buffer, `","tag":"`...), tag)
-	buffer = strconv.AppendUint(append(buffer, `","sequence":`...), uint64(entry.Message.Sequence()), 10)
 	if second := entry.AppendTime / clock.Network(time.Second); second != encoder.second || encoder.secondText == nil {
 		encoder.second, encoder.secondText = second, time.Unix(int64(second), 0).UTC().AppendFormat(encoder.secondText[:0], time.RFC3339)
 	}
-	buffer = append(append(buffer, `,"received_at":"`...), encoder.secondText...)
-	buffer = appendBase64(append(buffer, `","payload":"`...), entry.Message.Payload())
+	buffer = append(append(buffer, `","received_at":"`...), encoder.secondText...)
+	buffer = appendHex(append(buffer, `","id":"`...), id)
+	buffer = appendHex(append(buffer, `","tag":"`...), tag)
+	buffer = strconv.AppendUint(append(buffer, `","sequence":`...), uint64(entry.Message.Sequence()), 10)
+	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.Message.Payload())
 	return append(buffer, `"}`...)
 }
 

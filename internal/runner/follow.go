@@ -12,11 +12,12 @@ import (
 	"treecast/internal/scenario"
 )
 
-// messageKeySize covers the ID, with which an entry's JSON goes on after its cursor.
+// messageKeySize covers the ID, with which an entry's JSON goes on after its cursor
+// and receive time.
 const messageKeySize = len(`"id":"`) + 2*len(message.ID{})
 
 // knownMessage is the first delivery of an ID, whose payload has been verified.
-// A later delivery whose JSON has the same bytes after its cursor is not decoded.
+// A later delivery whose JSON has the same bytes from the ID on is not decoded.
 type knownMessage struct {
 	encoded []byte
 	// messageIndex is from record.Writer.DefineMessage.
@@ -54,6 +55,7 @@ func (run *runner) recordGap(target *peer, entry client.Entry) error {
 func (run *runner) recordEntry(target *peer, encoded []byte) error {
 	at := run.now()
 	cursor, rest, _ := bytes.Cut(bytes.TrimPrefix(encoded, []byte(`{"cursor":"`)), []byte(`",`))
+	rest = rest[max(0, bytes.Index(rest, []byte(`"id":"`))):]
 	key := rest[:min(len(rest), messageKeySize)]
 	run.knownMutex.RLock()
 	known, isKnown := run.knownMessages[string(key)]

@@ -29,7 +29,7 @@ func newRecordingRunner(t testing.TB) (*runner, client.Entry) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = run.writer.Close() })
-	return run, client.Entry{Cursor: "c", ID: strings.Repeat("a", 64), Tag: strings.Repeat("b", 64), Sequence: 1, Payload: run.plan.BuildPayload(0)}
+	return run, client.Entry{Cursor: "c", ReceivedAt: time.Now(), ID: strings.Repeat("a", 64), Tag: strings.Repeat("b", 64), Sequence: 1, Payload: run.plan.BuildPayload(0)}
 }
 
 func TestDeliveryOfKnownIDIsStillChecked(t *testing.T) {
