@@ -92,28 +92,32 @@ func (checker *Checker) hasHolder(number int, span interval) bool {
 	return false
 }
 
-// checkMinorityAcceptance checks that no broadcast went from submission to
-// acceptance within a partition whose side is below the fault bound. A sample
-// cannot tell a larger side from a network with as many faults as are allowed.
+// checkMinorityAcceptance checks that a sender whose side of a partition has under
+// half of the relays accepts nothing that it was given there, and nothing at all
+// after PartitionDetectionLimit.
 func (checker *Checker) checkMinorityAcceptance(report *Report) {
 	var found finding
 	for _, number := range checker.listAccepted() {
 		record := &checker.broadcasts[number]
-		span := interval{record.submittedAt, record.acceptedAt}
-		if !checker.getSender(number).isCutOffThroughout(span) {
-			continue
-		}
-		side := checker.plan.NewFaultTally()
-		for peer := range roster.Index(len(checker.recorders)) {
-			if checker.recorders[peer].isCutOffThroughout(span) {
-				side.Add(peer, 1)
-			}
-		}
-		if side.IsBelowBound() {
+		span := interval{max(record.submittedAt, record.acceptedAt-PartitionDetectionLimit), record.acceptedAt}
+		if checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span) {
 			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		}
 	}
 	report.addViolation("P1", "broadcasts accepted within a minority partition", found)
+}
+
+// isMinorityCutOff reports whether under half of the relays were cut off throughout span.
+func (checker *Checker) isMinorityCutOff(span interval) bool {
+	relayCount, cutOffCount := 0, 0
+	for peer, planned := range checker.plan.Peers {
+		if planned.IsRelay() {
+			if relayCount++; checker.recorders[peer].isCutOffThroughout(span) {
+				cutOffCount++
+			}
+		}
+	}
+	return 2*cutOffCount < relayCount
 }
 
 func (recorder *Recorder) isCutOffThroughout(span interval) bool {

@@ -29,6 +29,9 @@ const (
 	// UptimeBeforeAcceptance: a peer counts for a broadcast if it is honest and
 	// present from this long before acceptance until DeliveryDeadline after.
 	UptimeBeforeAcceptance = 10 * time.Second
+	// PartitionDetectionLimit is how long after a cut a sender in the minority may
+	// still accept on evidence from before the cut.
+	PartitionDetectionLimit = 5 * time.Second
 	// MaxNamedShare bounds the share of senders that an adversary of at most
 	// MaxAdversaryShare names (P4).
 	MaxNamedShare     = 0.05

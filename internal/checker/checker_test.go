@@ -188,9 +188,14 @@ func TestEachCheck(t *testing.T) {
 			f.recorders[999].EndAbsence(60*second, AbsenceDown)
 		}},
 		{"accepted in a minority", "P1 broadcasts accepted within a minority", func(f *fixture) {
-			f.setAbsent(349, AbsenceCutOff, 0, 20*second)
+			f.setAbsent(499, AbsenceCutOff, 0, 20*second)
 			f.accept(0)
 			f.deliver(0, 1000, 25*second, 0)
+		}},
+		{"accepted in a minority on old evidence", "P1 broadcasts accepted within a minority", func(f *fixture) {
+			f.setAbsent(440, AbsenceCutOff, 4*second, 20*second)
+			f.accept(0)
+			f.deliverToAll(0)
 		}},
 		{"submitted before the partition", "", func(f *fixture) {
 			f.setAbsent(349, AbsenceCutOff, 9*second, 20*second)

@@ -29,8 +29,10 @@ const (
 	// a candidate. An honest member with an outdated roster needs one to update it.
 	maxGuestLinkCount = 4
 	// suspicionTimeout is the silence after which a link may be the first sign of a
-	// partition.
+	// partition. A uniform link is closed after maxSilenceCount such silences, because
+	// each one delays acceptance.
 	suspicionTimeout = 2500 * time.Millisecond
+	maxSilenceCount  = 3
 	// helloTimeout, silenceTimeout and stallTimeout close a link that has not
 	// answered Hello, has sent nothing, or has left requests or announcements
 	// unanswered.

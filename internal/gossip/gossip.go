@@ -135,7 +135,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	if neighbor == nil {
 		return
 	}
-	neighbor.heardAt = now.Local
+	neighbor.recordFrame(now.Local)
 	if err := gossip.applyFrame(now, neighbor, frame); err != nil {
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return

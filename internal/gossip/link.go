@@ -21,12 +21,13 @@ type link struct {
 	// isSpare: this node dialed the link because it was backlogged. It is never uniform.
 	isSpare bool
 	// isGuest: this node is not among the candidates of the peer that dialed it.
-	isGuest     bool
-	isSuspected bool
-	openedAt    clock.Local
-	heardAt     clock.Local
-	hopSuccess  uint8
-	pending     *wire.Frame
+	isGuest bool
+	// silenceCount is how often the link has resumed after suspicionTimeout.
+	silenceCount uint8
+	openedAt     clock.Local
+	heardAt      clock.Local
+	hopSuccess   uint8
+	pending      *wire.Frame
 
 	announcer announcer
 	receiver  receiver
@@ -91,7 +92,7 @@ func (gossip *Gossip) closeDisplacedLinks(added *link) {
 // HandleLinkDown removes a link that the transport has lost.
 func (gossip *Gossip) HandleLinkDown(now clock.Local, id wire.LinkID) {
 	if neighbor := gossip.findLink(id); neighbor != nil {
-		gossip.suspectPartition(now, neighbor)
+		gossip.recordLinkLoss(now, neighbor)
 		gossip.removeLink(neighbor)
 	}
 }
@@ -138,11 +139,11 @@ func (gossip *Gossip) removeLink(neighbor *link) {
 func (gossip *Gossip) auditLinks(now clock.Instant) {
 	for _, neighbor := range slices.Clone(gossip.links) {
 		neighbor.isUniform = neighbor.isUniform && gossip.environment.HasMajority
-		if now.Local.Sub(neighbor.heardAt) > suspicionTimeout {
-			gossip.suspectPartition(now.Local, neighbor)
-		}
 		switch {
 		case neighbor.isUnresponsive(now.Local) || neighbor.isOutbound && gossip.isWithholding(now.Local, neighbor):
+			if now.Local.Sub(neighbor.heardAt) > suspicionTimeout {
+				gossip.recordLinkLoss(now.Local, neighbor)
+			}
 			gossip.closeLink(neighbor, counter.LinkClosedUnresponsive)
 		case !gossip.environment.IsClockSynchronized,
 			neighbor.isRegular() && !neighbor.isUniform && gossip.environment.HasMajority:
@@ -155,7 +156,7 @@ func (gossip *Gossip) auditLinks(now clock.Instant) {
 func (neighbor *link) isUnresponsive(now clock.Local) bool {
 	requests := neighbor.puller.requests
 	return !neighbor.receiver.hasRange && now.Sub(neighbor.openedAt) > helloTimeout ||
-		now.Sub(neighbor.heardAt) > silenceTimeout ||
+		now.Sub(neighbor.heardAt) > silenceTimeout || neighbor.isUniform && neighbor.silenceCount >= maxSilenceCount ||
 		len(requests) > 0 && now.Sub(requests[0].sentAt) > stallTimeout
 }
 

@@ -54,7 +54,10 @@ type peer struct {
 	// isUnconfirmed: no probe confirms the majority that the peer believes in.
 	isUnconfirmed bool
 	isDiskStalled bool
-	confirmedAt   clock.Local
+	// isMute: the frames that the peer sends are held back in mutedFrames.
+	isMute      bool
+	mutedFrames []wire.AddressedFrame
+	confirmedAt clock.Local
 	// proofDelay is how much longer the probes take to prove a majority anew.
 	proofDelay time.Duration
 	// editFrame, if set, changes the frames that the peer sends.
@@ -144,6 +147,10 @@ func (n *network) step(running *peer) {
 	}
 	running.Flush()
 	output := running.Output.Take()
+	output.Frames, running.mutedFrames = append(running.mutedFrames, output.Frames...), nil
+	if running.isMute {
+		output.Frames, running.mutedFrames = nil, output.Frames
+	}
 	for _, sent := range output.Frames {
 		if running.editFrame != nil {
 			running.editFrame(sent.Frame)

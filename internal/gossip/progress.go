@@ -21,10 +21,9 @@ type progress struct {
 	lag           time.Duration
 	// isStalled: the neighbors have given no recent evidence in one direction.
 	isStalled bool
-	// suspectedAt is when a uniform link was last lost, and provenAt the
-	// Environment.MajorityProvenAt that the checkpoints were last tested against.
-	suspectedAt, provenAt clock.Local
-	checkpoints           []checkpoint
+	// linkLostAt is when a uniform link was last lost.
+	linkLostAt  clock.Local
+	checkpoints []checkpoint
 	// gapCheckUntil is when checkTimeGap stops waiting for witnesses, or 0.
 	gapCheckUntil clock.Local
 	// catchingUpAt is the last time at which the node was catching up. No gap ends later.
@@ -91,7 +90,12 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	if isAwaitingWitnesses {
 		taken.completeUntil = 0 // the gap would start at the stored value
 	}
-	heldEnd := selectRank(gossip.links, quorum, func(l *link) inbox.Position { return l.announcer.getHeldEnd() })
+	heldEnd := selectRank(gossip.links, quorum, func(l *link) inbox.Position {
+		if !l.receiver.isPeerCaughtUp {
+			return 0 // it may have found no majority, and its probes are independent of this node's
+		}
+		return l.announcer.getHeldEnd()
+	})
 	taken.spreadEnd = min(heldEnd, gossip.Log.SyncedEnd())
 	p.isStalled = gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
 		heldEnd < gossip.Log.End() && heldEnd < gossip.Log.FindFirstAfter(now.Network.Add(-catchUpLag)))
@@ -107,10 +111,10 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	if len(p.checkpoints) < maxCheckpointCount {
 		p.checkpoints = append(p.checkpoints, taken)
 	}
-	p.provenAt = gossip.environment.MajorityProvenAt
+	majorityAt := gossip.getMajorityEvidenceTime()
 	confirmed, confirmedCount := gossip.Log.Progress(), 0
 	for _, candidate := range p.checkpoints {
-		if candidate.takenAt > gossip.environment.MajorityConfirmedAt || p.suspectedAt > p.provenAt {
+		if candidate.takenAt > majorityAt {
 			break
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
@@ -120,19 +124,6 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	if confirmedCount > 0 {
 		p.checkpoints = slices.Delete(p.checkpoints, 0, confirmedCount)
 		gossip.Log.SetProgress(confirmed)
-	}
-}
-
-// suspectPartition holds back all checkpoints until the probes sent from now on
-// have proven a majority anew. An even split cuts some uniform link with
-// probability 0.996, long before the probes alone can tell.
-func (gossip *Gossip) suspectPartition(now clock.Local, lost *link) {
-	p := &gossip.progress
-	// A neighbor that keeps accepting and breaking links must not restart the proof
-	// for ever. A partition would cut the older links too.
-	isDuringProof := p.suspectedAt > p.provenAt && lost.openedAt >= p.suspectedAt
-	if lost.isUniform && lost.receiver.hasRange && !lost.isSuspected && !isDuringProof {
-		lost.isSuspected, p.suspectedAt = true, now
 	}
 }
 
@@ -186,7 +177,7 @@ func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
 func selectRank[Value cmp.Ordered](links []*link, rank int, getValue func(*link) Value) Value {
 	values := make([]Value, 0, outboundLinkTarget)
 	for _, neighbor := range links {
-		if neighbor.isUniform && neighbor.receiver.hasRange {
+		if neighbor.isEvidence() {
 			values = append(values, getValue(neighbor))
 		}
 	}

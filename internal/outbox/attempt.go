@@ -124,7 +124,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		}
 	case hasReturned && !pending.isSpread:
 		outbox.resendFailedPredecessors(now, pending, earlier)
-	case pending.isSpread && !outbox.conditions.IsBacklogged &&
+	case pending.isSpread && !outbox.conditions.IsBacklogged && !outbox.conditions.IsEvidenceStale &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
 		outbox.updateRemaining(&pending.Receipt)
 		outbox.finish(now.Local, pending, StateAccepted)

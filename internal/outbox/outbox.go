@@ -29,7 +29,9 @@ type Conditions struct {
 	// NotReadyReason is empty if the node is ready to send.
 	NotReadyReason string
 	IsBacklogged   bool
-	BurstSize      int
+	// IsEvidenceStale: the network may have changed since the neighbors acknowledged.
+	IsEvidenceStale bool
+	BurstSize       int
 	// AdmissionProbability applies to submissions and to the start of bursts.
 	AdmissionProbability float64
 }
