@@ -47,7 +47,7 @@ func TestModelPrintsJSON(t *testing.T) {
 }
 
 func TestPlanPrintsJSON(t *testing.T) {
-	output, err := runModelCommand(t, "plan --fanout 3,1,1,1,1,2 --fanout 2,2,2 --linked-named 0.1 --trials 5000 --json")
+	output, err := runModelCommand(t, "plan --fanout 3,1,1,1,1,2 --fanout 2,2,2 --named 0.03 --linked-named 0.1 --trials 5000 --json")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,10 +62,10 @@ func TestPlanPrintsJSON(t *testing.T) {
 
 func TestModelAndPlanPrintText(t *testing.T) {
 	for commandLine, expected := range map[string]string{
-		"model --fanout 4,1 --faulty 0.3":                            "6.765%",
-		"plan --fanout 3,1,1,1,1,2 --linked-named 0.1 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
-		"plan --fanout 2,2 --trials 1000":                            "exceeds an exposure limit",
-		"plan --p99-s 1":                                             "No shape is within",
+		"model --fanout 4,1 --faulty 0.3":                                         "6.765%",
+		"plan --fanout 3,1,1,1,1,2 --named 0.03 --linked-named 0.1 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
+		"plan --fanout 2,2 --trials 1000":                                         "exceeds an exposure limit",
+		"plan --p99-s 1":                                                          "No shape is within",
 	} {
 		if output, err := runModelCommand(t, commandLine); err != nil || !strings.Contains(output, expected) {
 			t.Errorf("%s: output is %q and error is %v; expected %q", commandLine, output, err, expected)

@@ -15,22 +15,23 @@ type planCommand struct {
 	Peers     int     `group:"Conditions" default:"50000" help:"Number of peers."`
 	Adversary float64 `group:"Conditions" default:"0.2" help:"Share of peers that are adversarial."`
 	Offline   float64 `group:"Conditions" default:"0.1" help:"Share of peers that are honest and offline."`
-	Excluded  float64 `group:"Conditions" default:"0.9" help:"Share of offline peers that are left out of relay sampling."`
+	Excluded  float64 `group:"Conditions" default:"0.97" help:"Share of offline peers that are left out of relay sampling."`
+	Detected  float64 `group:"Conditions" default:"1" help:"Share of the peers that drop everything that the monitor leaves out. Exposure assumes none."`
 	Revealed  float64 `group:"Conditions" default:"0.5" help:"Share of honest leaves that the adversary locates through gossip."`
 	Rate      float64 `group:"Conditions" default:"200" help:"Broadcasts per second in the network."`
 	Zipf      float64 `group:"Conditions" default:"0.5" help:"Zipf exponent of the senders' rates."`
-	Gossip    float64 `group:"Conditions" default:"2.5" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
+	Gossip    float64 `group:"Conditions" default:"2" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
 	Uplink    float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
 
 	CellMbps    float64 `group:"Limits" default:"1.1" help:"Idle cell traffic each way, in Mbit/s."`
-	P99         float64 `group:"Limits" default:"20" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything."`
-	Named       float64 `group:"Limits" default:"0.02" help:"Share of one-shot broadcasts named."`
+	P99         float64 `group:"Limits" default:"8" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
+	Named       float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
 	LinkedNamed float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`
 
 	Fanout     []string `group:"Search" sep:"none" placeholder:"LIST" help:"Search only this shape, such as 2,1,1,2. Repeatable."`
 	BatchSizes []int    `group:"Search" default:"32,48,64,96,128" help:"Batch sizes to search."`
-	BurstSizes []int    `group:"Search" default:"1,2,3,4,5,6,7,8" help:"Burst sizes to search."`
-	Trials     int      `group:"Search" default:"50000" help:"Monte Carlo trials per estimate."`
+	BurstSizes []int    `group:"Search" default:"3" help:"Largest burst sizes to search."`
+	Trials     int      `group:"Search" default:"20000" help:"Monte Carlo trials per estimate."`
 	Seed       uint64   `group:"Search" default:"1" help:"Seed of the Monte Carlo trials."`
 
 	JSON bool `help:"Print JSON."`
@@ -46,6 +47,7 @@ func (command *planCommand) writeReport(output io.Writer) error {
 			AdversaryShare: command.Adversary,
 			OfflineShare:   command.Offline,
 			ExcludedShare:  command.Excluded,
+			DetectedShare:  command.Detected,
 			RevealedShare:  command.Revealed,
 			BroadcastRate:  command.Rate,
 			ZipfExponent:   command.Zipf,
@@ -92,11 +94,10 @@ func (report planReport) String() string {
 }
 
 func (report planReport) writeRanking(text *strings.Builder) {
-	fmt.Fprintf(text, "Shapes within the latency and bandwidth limits: %d. Model figures for the best of each family.\n"+
-		"The last four columns are for the selective adversary; \"retried\" has three bursts forced to fail.\n\n",
-		report.FeasibleShapeCount)
+	text.WriteString("Model figures for the best shapes of each family within the latency and bandwidth limits.\n" +
+		"The last four columns are for the selective adversary and no monitor; \"retried\" has three bursts forced to fail.\n\n")
 	fmt.Fprintf(text, "%-21s %-8s %5s %5s %6s %7s %8s %5s %13s %13s %13s %7s\n",
-		"fan-out", "family", "batch", "burst", "Mbit/s", "success", "attempts", "p99 s", "one-shot", "retried", "channel of 8", "longest")
+		"fan-out", "family", "batch", "burst", "Mbit/s", "success", "attempts", "p99 s", "one-shot", "retried", "channel of 32", "longest")
 	for _, candidate := range report.Candidates {
 		note := ""
 		if !candidate.MeetsLimits {
@@ -112,14 +113,14 @@ func (report planReport) writeRanking(text *strings.Builder) {
 }
 
 func writeRecommendation(text *strings.Builder, candidate *model.Candidate) {
-	fmt.Fprintf(text, "Recommended: fanout %s, batch_size %d, slot_ms %d, branch_slot_ms %d, max_burst_size %d, max_channel_length %d, burst failure target %g\n",
+	fmt.Fprintf(text, "Recommended: fanout %s, batch_size %d, slot_ms %d, branch_slot_ms %d, max_burst_size %d, max_channel_length %d\n",
 		candidate.Fanout, candidate.BatchSize, candidate.SlotMs, candidate.BranchSlotMs, candidate.MaxBurstSize,
-		candidate.MaxChannelLength, candidate.BurstFailureTarget)
+		candidate.MaxChannelLength)
 	unfiltered := fmt.Sprintf("%.1f s", candidate.P99UnfilteredSeconds)
 	if candidate.P99UnfilteredSeconds >= model.MaxLatencySeconds {
 		unfiltered = "above " + unfiltered
 	}
-	fmt.Fprintf(text, "  Latency: p50 %.1f s, p99 %.1f s; p99 %s if no offline peer is left out of sampling\n",
+	fmt.Fprintf(text, "  Latency: p50 %.1f s, p99 %.1f s; p99 %s without a directory\n",
 		candidate.P50Seconds, candidate.P99Seconds, unfiltered)
 	text.WriteString("  Named, by behavior:")
 	for _, behavior := range model.ListBehaviors() {

@@ -25,7 +25,7 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"raise":                func(colluder *Colluder) Behavior { return raiser{newSelector(colluder)} },
 	"mark":                 func(*Colluder) Behavior { return marker{} },
 	"reveal":               func(colluder *Colluder) Behavior { return &revealer{selector: newSelector(colluder)} },
-	"evade":                newEvader,
+	"evade":                func(colluder *Colluder) Behavior { return newEvader(colluder) },
 	"alternate":            newAlternator,
 	"drop-ends":            func(colluder *Colluder) Behavior { return endDropper{colluder: colluder} },
 	"frame":                newFramer,

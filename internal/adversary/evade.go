@@ -8,12 +8,13 @@ import (
 
 	"treecast/internal/clock"
 	"treecast/internal/node"
+	"treecast/internal/onion"
 	"treecast/internal/roster"
 	"treecast/internal/schedule"
 	"treecast/internal/wire"
 )
 
-// The behaviors in this file attack the monitor. All listen as a selector does.
+// The behaviors in this file attack the monitor.
 
 const (
 	// cycleRoundCount is the period of an alternator, of which it drops for
@@ -26,23 +27,27 @@ const (
 
 // evader relays while it is left out of the pools, when it gets only path probes, and
 // passes the cells that an excluded neighbor marks as probes. Of the others it drops
-// adversary.probability of those between two honest relays, which teach it the least.
+// adversary.probability of those that teach it the least: between two honest relays, or
+// after an honest first hop.
 type evader struct {
-	*selector
+	Honest
+	colluder  *Colluder
+	codec     *onion.Codec
 	absence   schedule.Absence
 	refreshAt clock.Local
-	// isDropRound limits the dropping to some rounds.
-	isDropRound func(round uint64) bool
+	// It drops in the first dropRoundCount of every cycleRoundCount rounds.
+	dropRoundCount uint64
 }
 
-func newEvader(colluder *Colluder) Behavior {
-	return &evader{selector: newSelector(colluder), isDropRound: func(uint64) bool { return true }}
+func newEvader(colluder *Colluder) *evader {
+	return &evader{colluder: colluder, codec: onion.NewCodec(colluder.Node.Roster, colluder.Node.HeaderCipher), dropRoundCount: cycleRoundCount}
 }
 
 // newAlternator returns an evader that all colluders turn on and off together.
 func newAlternator(colluder *Colluder) Behavior {
-	dropRoundCount := uint64(cmp.Or(colluder.Adversary.Settings.Count, defaultDropRoundCount))
-	return &evader{selector: newSelector(colluder), isDropRound: func(round uint64) bool { return round%cycleRoundCount < dropRoundCount }}
+	behavior := newEvader(colluder)
+	behavior.dropRoundCount = uint64(cmp.Or(colluder.Adversary.Settings.Count, defaultDropRoundCount))
+	return behavior
 }
 
 func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet wire.Packet) bool {
@@ -56,13 +61,15 @@ func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet w
 	if behavior.absence.Contains(colluder.Node.Self) || cell.Layer > 1 && behavior.absence.Contains(from) {
 		return true
 	}
-	if isColluder := colluder.Adversary.IsColluder; cell.Layer > 1 && !isColluder[from] && behavior.isDropRound(cell.Round) && colluder.isSelected() {
-		peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
-		if !slices.ContainsFunc(peeled.Children, func(child wire.AddressedPacket) bool { return isColluder[child.To] }) {
-			return false
-		}
+	isColluder := colluder.Adversary.IsColluder
+	if int(cell.Layer) == colluder.Node.Roster.Parameters.Fanout.LayerCount() {
+		return false // the monitor cannot judge a leaf
 	}
-	return behavior.admitTraceable(from, cell)
+	if cell.Layer == 1 || isColluder[from] || cell.Round%cycleRoundCount >= behavior.dropRoundCount || !colluder.isSelected() {
+		return true
+	}
+	peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
+	return cell.Layer > 2 && slices.ContainsFunc(peeled.Children, func(child wire.AddressedPacket) bool { return isColluder[child.To] })
 }
 
 // endDropper drops only as a first hop, where the parent is a sender, and as a leaf,
@@ -81,12 +88,13 @@ func (behavior endDropper) AdmitPacket(_ clock.Local, _ roster.Index, packet wir
 // would raise the colluders' share of the pools. It drops every cell from or to those
 // victims, and breaks each probe that it emits right after the first victim.
 type framer struct {
-	*selector
-	duties *schedule.Schedule
+	Honest
+	colluder *Colluder
+	duties   *schedule.Schedule
 }
 
 func newFramer(colluder *Colluder) Behavior {
-	return &framer{newSelector(colluder), schedule.New(colluder.Node.Roster)}
+	return &framer{colluder: colluder, duties: schedule.New(colluder.Node.Roster)}
 }
 
 // isVictim selects the same share of the honest members at every colluder.
@@ -110,15 +118,13 @@ func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet w
 		return false
 	}
 	cell := packet.Cell
-	return cell == nil || (cell.Layer == 1 || !behavior.isVictim(from)) && behavior.admitTraceable(from, cell)
+	return cell == nil || cell.Layer == 1 || !behavior.isVictim(from)
 }
 
-// RewriteActions keeps the colluder's own cells, because its probes are among them.
 func (behavior *framer) RewriteActions(_ clock.Local, actions *node.Actions) {
-	actions.Packets = append(slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
+	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
 		return outgoing.Packet.Cell != nil && behavior.isVictim(outgoing.To)
-	}), behavior.shortcuts...)
-	behavior.shortcuts = nil
+	})
 }
 
 // corruptDirectory never finds a dropper, and reports adversary.directory_victim_share

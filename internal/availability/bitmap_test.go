@@ -3,6 +3,7 @@ package availability_test
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -47,4 +48,22 @@ func FuzzParseBitmap(f *testing.F) {
 			t.Errorf("%x gave %v; expected only the directory's bitmap to be accepted", encoded, err)
 		}
 	})
+}
+
+func TestAllNodesSwitchBitmapsAtTheSameSecond(t *testing.T) {
+	network := newNetwork(t)
+	at := func(second int) clock.Network { return clock.Network(time.Duration(second) * time.Second) }
+	tracker := availability.NewTracker(availability.Config{Roster: network.Roster}, rand.New(rand.NewPCG(1, 1)), 0)
+	// The first bitmap applies at once, and each later one 3 s after its issue.
+	for index, expected := range []uint64{10, 10, 10, 10, 10, 12, 12, 14, 14, 16} {
+		if second := 10 + index; second%2 == 0 {
+			tracker.Add(at(second), availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(second)}))
+		}
+		if actual := tracker.GetActive(at(10 + index)).Serial(); actual != expected {
+			t.Errorf("second %d uses bitmap %d; expected %d", 10+index, actual, expected)
+		}
+	}
+	if tracker.GetCurrent(at(38)) != nil || tracker.GetActive(at(3600)).Serial() != 18 || tracker.GetActive(at(18+24*3600)) != nil {
+		t.Error("expected the last bitmap to be current for 20 s, and active for a day")
+	}
 }

@@ -36,14 +36,14 @@ func ComputeCellMbps(parameters roster.Parameters) float64 {
 }
 
 // fitSlots returns parameters with the shortest SlotMs and BranchSlotMs in which
-// every relay can forward its batch at uplinkMbps before the guard time. Batch
+// every relay can forward a batch of batchSize at uplinkMbps before the guard time. Batch
 // sizes are Poisson, so the slots cover the mean plus three standard deviations.
-func fitSlots(parameters roster.Parameters, uplinkMbps float64) roster.Parameters {
+func fitSlots(parameters roster.Parameters, batchSize, uplinkMbps float64) roster.Parameters {
 	roundUp := func(milliseconds float64) uint32 {
 		return slotStepMs * uint32(math.Ceil(max(0, milliseconds)/slotStepMs))
 	}
 	fanout := parameters.Fanout
-	peakBatchSize := float64(parameters.BatchSize) + 3*math.Sqrt(float64(parameters.BatchSize))
+	peakBatchSize := batchSize + 3*math.Sqrt(batchSize)
 	computeUploadMs := func(layer int) float64 {
 		return peakBatchSize * computeCellBits(parameters, layer+1) / uplinkMbps / 1000
 	}

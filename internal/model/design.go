@@ -14,6 +14,9 @@ type Network struct {
 	OfflineShare   float64 `json:"offline"`
 	// ExcludedShare is the share of offline peers that relay pools leave out.
 	ExcludedShare float64 `json:"excluded"`
+	// DetectedShare is the share of adversarial peers that the monitor leaves out once
+	// they drop everything. It applies to latency alone: exposure assumes no monitor.
+	DetectedShare float64 `json:"detected"`
 	// RevealedShare is the share of honest leaves whose release the adversary
 	// locates by observing gossip.
 	RevealedShare float64 `json:"revealed"`
@@ -33,6 +36,7 @@ func (network Network) Validate() error {
 		limit{"offline", network.OfflineShare, 0, 0.9},
 		limit{"adversary plus offline", network.AdversaryShare + network.OfflineShare, 0, 0.9},
 		limit{"excluded", network.ExcludedShare, 0, 1},
+		limit{"detected", network.DetectedShare, 0, 1},
 		limit{"revealed", network.RevealedShare, 0, 1},
 		limit{"rate", network.BroadcastRate, 0, 10_000},
 		limit{"zipf", network.ZipfExponent, 0, 2},
@@ -65,6 +69,16 @@ type Design struct {
 	// BurstFailureTarget sets the burst size: the least attempt count that fails
 	// with at most this probability, capped by Parameters.MaxBurstSize.
 	BurstFailureTarget float64
+}
+
+// settle returns the design after the monitor has left out the droppers that it detects.
+func (design Design) settle() Design {
+	network := &design.Network
+	if detected := network.AdversaryShare * network.DetectedShare; detected > 0 {
+		network.ExcludedShare = (network.OfflineShare*network.ExcludedShare + detected) / (network.OfflineShare + detected)
+		network.AdversaryShare, network.OfflineShare, network.DetectedShare = network.AdversaryShare-detected, network.OfflineShare+detected, 0
+	}
+	return design
 }
 
 // ComputeSuccess returns the probability that one attempt is released, when the

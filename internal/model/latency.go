@@ -51,6 +51,9 @@ type latencyModel struct {
 }
 
 func newLatencyModel(design Design, adversaryDrops bool) latencyModel {
+	if adversaryDrops {
+		design = design.settle()
+	}
 	model := latencyModel{
 		success:      design.ComputeSuccess(adversaryDrops),
 		burstSize:    design.ComputeBurstSize(adversaryDrops),

@@ -34,19 +34,18 @@ func GetFamily(fanout shape.Fanout) Family {
 }
 
 // MaxReportedChannelLength caps Candidate.MaxChannelLength.
-const MaxReportedChannelLength = 64
+const MaxReportedChannelLength = 128
 
 // Candidate is one design with its predicted figures. Unless a field says
 // otherwise, exposure is that of BehaviorSelective, and the other figures are
-// for an adversary that drops everything.
+// for an adversary that drops everything. Only latency counts on the monitor.
 type Candidate struct {
-	Fanout             shape.Fanout `json:"fanout"`
-	Family             Family       `json:"family"`
-	BatchSize          uint32       `json:"batch_size"`
-	SlotMs             uint32       `json:"slot_ms"`
-	BranchSlotMs       uint32       `json:"branch_slot_ms"`
-	MaxBurstSize       uint32       `json:"max_burst_size"`
-	BurstFailureTarget float64      `json:"burst_failure_target"`
+	Fanout       shape.Fanout `json:"fanout"`
+	Family       Family       `json:"family"`
+	BatchSize    uint32       `json:"batch_size"`
+	SlotMs       uint32       `json:"slot_ms"`
+	BranchSlotMs uint32       `json:"branch_slot_ms"`
+	MaxBurstSize uint32       `json:"max_burst_size"`
 
 	CellMbps       float64 `json:"cell_mbps"`
 	AttemptSuccess float64 `json:"attempt_success"`
@@ -54,7 +53,7 @@ type Candidate struct {
 	MeanAttemptCount float64 `json:"mean_attempt_count"`
 	P50Seconds       float64 `json:"p50_s"`
 	P99Seconds       float64 `json:"p99_s"`
-	// P99UnfilteredSeconds is the p99 when pools leave out no offline peer, or
+	// P99UnfilteredSeconds is the p99 when pools leave out nobody, or
 	// MaxLatencySeconds if it is longer.
 	P99UnfilteredSeconds float64 `json:"p99_unfiltered_s"`
 
@@ -62,7 +61,7 @@ type Candidate struct {
 	// NamedRetried is the exposure when the first 1, 2 and 3 bursts are retried.
 	NamedRetried [3]Estimate `json:"named_retried"`
 	// NamedChannel is the exposure of RankingChannelLength broadcasts.
-	NamedChannel Estimate `json:"named_channel_of_8"`
+	NamedChannel Estimate `json:"named_channel_of_32"`
 	// MaxChannelLength is the longest channel within Request.MaxLinkedNamedShare.
 	MaxChannelLength int `json:"max_channel_length"`
 	// MeetsLimits reports whether one-shot and retried exposure are within limits.
@@ -72,8 +71,6 @@ type Candidate struct {
 // Plan is the result of a search.
 type Plan struct {
 	Request Request `json:"request"`
-	// FeasibleShapeCount counts the shapes within the latency and bandwidth limits.
-	FeasibleShapeCount int `json:"feasible_shape_count"`
 	// Candidates are the best of each family, in order of increasing NamedChannel.
 	Candidates []Candidate `json:"candidates"`
 	// Recommended is the best branching tree that meets all limits, or nil.
@@ -83,7 +80,7 @@ type Plan struct {
 }
 
 // finalistsPerFamily is the number of shapes per family that get a full evaluation.
-const finalistsPerFamily = 5
+const finalistsPerFamily = 3
 
 // SearchPlan ranks shapes, batch sizes and burst sizes by exposure within equal
 // limits on latency and bandwidth. The result does not depend on the core count.
@@ -100,7 +97,7 @@ func SearchPlan(request Request) (Plan, error) {
 			finalists = append(finalists, screening.Design)
 		}
 	}
-	plan := Plan{Request: request, FeasibleShapeCount: len(screenings), Candidates: mapInParallel(finalists, request.evaluateDesign)}
+	plan := Plan{Request: request, Candidates: mapInParallel(finalists, request.evaluateDesign)}
 	slices.SortStableFunc(plan.Candidates, func(a, b Candidate) int { return cmp.Compare(a.NamedChannel.Share, b.NamedChannel.Share) })
 	plan.Recommended = plan.findBestCandidate(FamilyComplete, FamilyMixed)
 	plan.Reasons = plan.explainChoice()
@@ -110,7 +107,7 @@ func SearchPlan(request Request) (Plan, error) {
 func (request Request) evaluateDesign(design Design) Candidate {
 	parameters := design.Parameters
 	unfiltered := design
-	unfiltered.Network.ExcludedShare = 0
+	unfiltered.Network.ExcludedShare, unfiltered.Network.DetectedShare = 0, 0
 	candidate := Candidate{
 		Fanout:               parameters.Fanout,
 		Family:               GetFamily(parameters.Fanout),
@@ -118,7 +115,6 @@ func (request Request) evaluateDesign(design Design) Candidate {
 		SlotMs:               parameters.SlotMs,
 		BranchSlotMs:         parameters.BranchSlotMs,
 		MaxBurstSize:         parameters.MaxBurstSize,
-		BurstFailureTarget:   design.BurstFailureTarget,
 		CellMbps:             ComputeCellMbps(parameters),
 		AttemptSuccess:       design.ComputeSuccess(true),
 		MeanAttemptCount:     design.computeMeanAttemptCount(true),

@@ -33,8 +33,7 @@ func TestCellTrafficAndSlots(t *testing.T) {
 	// 21 cells of about 4.5 kB, each as 5 datagrams with a quarter of the cell.
 	checkClose(t, "cell Mbit/s", ComputeCellMbps(parameters), 21*5*(4500/4+62)*8/1e6, 0.03)
 	// 128 + 3√128 cells of 49 kbit take 397 ms at 20 Mbit/s; twice as many leaf cells take 740 ms.
-	parameters.BatchSize = 128
-	if fitted := fitSlots(parameters, 20); fitted.SlotMs != 550 || fitted.BranchSlotMs != 350 {
+	if fitted := fitSlots(parameters, 128, 20); fitted.SlotMs != 550 || fitted.BranchSlotMs != 350 {
 		t.Errorf("slots are %d and %d ms; expected 550 and 350", fitted.SlotMs, fitted.BranchSlotMs)
 	}
 }
@@ -112,7 +111,7 @@ func TestSearchPlanRejectsInvalidRequests(t *testing.T) {
 
 func TestBurstSizeMatchesOutbox(t *testing.T) {
 	design := newTestDesign(shape.Fanout{3, 1, 1, 1, 1, 2}, 6)
-	design.BurstFailureTarget = 0.01
+	design.BurstFailureTarget = outbox.TargetBurstFailure
 	for _, design.Network.AdversaryShare = range []float64{0, 0.05, 0.1, 0.15, 0.2, 0.4} {
 		expected := outbox.ComputeBurstSize(design.Parameters, design.Network.getRelayShares().honest)
 		if actual := design.ComputeBurstSize(true); actual != expected {

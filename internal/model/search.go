@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"treecast/internal/outbox"
 	"treecast/internal/roster"
 	"treecast/internal/shape"
 )
@@ -18,11 +19,13 @@ const (
 	maxSenderChildCount = 8
 	maxRelayChildCount  = 3
 	maxShapeCount       = 10_000
+	// screenedPerFamily is the number of shapes per family whose exposure is sampled.
+	screenedPerFamily = 12
 )
 
 // RankingChannelLength is the length of the channel whose exposure ranks the
 // candidates. It predicts both one-shot exposure and the longest safe channel.
-const RankingChannelLength = 8
+const RankingChannelLength = 32
 
 // Request holds the conditions, limits and search space of a plan.
 type Request struct {
@@ -107,24 +110,24 @@ func (request Request) listFanouts() ([]shape.Fanout, error) {
 	return fanouts, nil
 }
 
-// newDesign returns the design whose bursts have burstSize attempts when the
-// adversary drops everything.
+// newDesign returns the design whose bursts have at most burstSize attempts.
 func (request Request) newDesign(fanout shape.Fanout, batchSize, burstSize int) Design {
 	parameters := roster.NewDefaultParameters(request.Network.PeerCount)
 	parameters.Fanout, parameters.BatchSize, parameters.MaxBurstSize = fanout, uint32(batchSize), uint32(burstSize)
-	design := Design{Network: request.Network, Parameters: fitSlots(parameters, request.UplinkMbps)}
-	// The largest target that reaches the cap keeps bursts short in a benign network.
-	for _, design.BurstFailureTarget = range []float64{0.1, 0.05, 0.02, 0.01, 0.001, 0} {
-		if design.ComputeBurstSize(true) == burstSize {
-			break
-		}
-	}
-	return design
+	// Excluded droppers still send cells, which the other relays have to carry.
+	network := request.Network
+	mixedCount := float64(batchSize) / (1 - network.AdversaryShare*network.DetectedShare/(1-network.OfflineShare))
+	return Design{Network: network, Parameters: fitSlots(parameters, mixedCount, request.UplinkMbps), BurstFailureTarget: outbox.TargetBurstFailure}
 }
 
 // findDesigns returns, for each burst size, the design with the largest batch
 // that meets the latency limit. A larger batch always hides more.
 func (request Request) findDesigns(fanout shape.Fanout) []Design {
+	// A leaf can tell a broadcast from a probe, so the monitor never detects its drops.
+	leafCount := float64(fanout.Width(fanout.LayerCount()))
+	if request.Network.DetectedShare > 0 && math.Pow(request.Network.getRelayShares().adversarial, leafCount) > outbox.TargetBurstFailure {
+		return nil
+	}
 	var designs []Design
 	batchSizes := slices.Sorted(slices.Values(request.BatchSizes))
 	for _, burstSize := range request.BurstSizes {
@@ -146,8 +149,8 @@ type Screening struct {
 	Channel Estimate
 }
 
-// ScreenDesigns returns one design for each shape that can meet the latency and
-// bandwidth limits, in order of increasing exposure.
+// ScreenDesigns returns one design for each of the most promising shapes that can meet
+// the latency and bandwidth limits, in order of increasing exposure.
 func ScreenDesigns(request Request) ([]Screening, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
@@ -157,7 +160,7 @@ func ScreenDesigns(request Request) ([]Screening, error) {
 		return nil, err
 	}
 	experiment := Experiment{Behavior: BehaviorSelective, TrialCount: request.TrialCount / 10, Seed: request.Seed}
-	screenings := mapInParallel(fanouts, func(fanout shape.Fanout) Screening {
+	screenings := mapInParallel(request.selectFanouts(fanouts), func(fanout shape.Fanout) Screening {
 		best := Screening{Channel: Estimate{Share: math.Inf(1)}}
 		for _, design := range request.findDesigns(fanout) {
 			estimate := NewChannelSampler(design, experiment).AddBroadcasts(RankingChannelLength)
@@ -170,6 +173,28 @@ func ScreenDesigns(request Request) ([]Screening, error) {
 	screenings = slices.DeleteFunc(screenings, func(screening Screening) bool { return math.IsInf(screening.Channel.Share, 1) })
 	slices.SortStableFunc(screenings, func(a, b Screening) int { return cmp.Compare(a.Channel.Share, b.Channel.Share) })
 	return screenings, nil
+}
+
+// selectFanouts keeps the feasible shapes of each family on which colluders are least
+// likely to hold every layer, counting the attempts that dropping forces.
+func (request Request) selectFanouts(fanouts []shape.Fanout) []shape.Fanout {
+	if len(request.Fanouts) > 0 {
+		return fanouts
+	}
+	shares := request.Network.getRelayShares()
+	computeBound := func(fanout shape.Fanout) float64 {
+		return computeSharedCiphertextFailure(fanout, shares.adversarial) / fanout.PathProbability(shares.honest)
+	}
+	slices.SortStableFunc(fanouts, func(a, b shape.Fanout) int { return cmp.Compare(computeBound(a), computeBound(b)) })
+	countByFamily := map[Family]int{}
+	return slices.DeleteFunc(fanouts, func(fanout shape.Fanout) bool {
+		family := GetFamily(fanout)
+		if countByFamily[family] == screenedPerFamily || len(request.findDesigns(fanout)) == 0 {
+			return true
+		}
+		countByFamily[family]++
+		return false
+	})
 }
 
 // mapInParallel applies convert to every input on GOMAXPROCS goroutines.

@@ -169,3 +169,24 @@ func FuzzPeel(f *testing.F) {
 		}
 	})
 }
+
+func TestPathProbeFollowsItsOrderAndLooksLikeCover(t *testing.T) {
+	f := newFixture(t, shape.Fanout{1, 1, 2}, nil)
+	order := &wire.PathOrder{Round: round, Seed: [16]byte{1}, Path: []roster.Index{3, 2, 1}}
+	next, cover := f.codecs[0].BuildPathProbe(rand.NewChaCha8([32]byte{}), order, f.listChildren), f.buildTree(nil)[0]
+	if next.To != 3 || next.Packet.Size() != cover.Packet.Size() {
+		t.Fatalf("the probe goes to %d and has %d bytes; expected 3 and %d", next.To, next.Packet.Size(), cover.Packet.Size())
+	}
+	for index, relay := range order.Path {
+		peeled, err := f.codecs[relay].Peel(next.Packet.Cell)
+		if err != nil || peeled.ComputeKeyDigest(relay) != onion.ComputePathDigest(order, index+1) ||
+			len(peeled.Children) != f.fanout.ChildCount(index+1) || len(peeled.Content) > 0 {
+			t.Fatalf("layer %d peeled %d children and %d bytes of content, or reports another digest: %v", index+1, len(peeled.Children), len(peeled.Content), err)
+		}
+		for _, child := range peeled.Children {
+			if child.To == order.Path[index+1] {
+				next = child
+			}
+		}
+	}
+}

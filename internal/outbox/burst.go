@@ -6,10 +6,10 @@ import (
 	"treecast/internal/roster"
 )
 
-// targetBurstFailure is the share of bursts that may fail. A lower target sends
+// TargetBurstFailure is the share of bursts that may fail. A lower target sends
 // more attempts that turn out unneeded, and each adds exposure; a higher one makes
 // more broadcasts wait for a second burst.
-const targetBurstFailure = 0.01
+const TargetBurstFailure = 0.01
 
 const maxPromptBurstCount = 64
 
@@ -18,7 +18,7 @@ const maxPromptBurstCount = 64
 func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
 	attemptFailure := 1 - parameters.Fanout.PathProbability(hopSuccess)
 	size := 1
-	for size < int(parameters.MaxBurstSize) && math.Pow(attemptFailure, float64(size)) > targetBurstFailure {
+	for size < int(parameters.MaxBurstSize) && math.Pow(attemptFailure, float64(size)) > TargetBurstFailure {
 		size++
 	}
 	return size
@@ -28,6 +28,6 @@ func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
 // beyond its fault bound. Retries then slow down, because every attempt adds exposure.
 func countPromptBursts(parameters roster.Parameters) int {
 	attemptFailure := 1 - parameters.Fanout.PathProbability(1-parameters.FaultBound)
-	attemptCount := math.Log(targetBurstFailure) / math.Log(attemptFailure)
+	attemptCount := math.Log(TargetBurstFailure) / math.Log(attemptFailure)
 	return int(min(max(math.Ceil(attemptCount/float64(parameters.MaxBurstSize)), lastBurstCount), maxPromptBurstCount))
 }

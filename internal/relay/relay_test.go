@@ -27,6 +27,7 @@ import (
 const (
 	relayCount    = 4
 	nonRelay      = relayCount
+	directory     = 3
 	treesPerRound = 8
 	meanBatchSize = 10
 	round         = 1_900_000_000
@@ -55,7 +56,7 @@ func newFixture(t *testing.T) *fixture {
 	f.network = rostertest.NewNetwork(t, relayCount+1, func(parameters *roster.Parameters, members []roster.Member) {
 		parameters.Fanout, parameters.TreesPerRound, parameters.MinPoolSize = shape.Fanout{1, 1}, treesPerRound, relayCount
 		parameters.RoundMs, parameters.SlotMs, parameters.GuardMs = 1000, 400, 100
-		members[nonRelay].IsRelay = false
+		members[nonRelay].IsRelay, members[directory].IsDirectory = false, true
 	})
 	f.restart()
 	f.now = clock.Local(f.Schedule.GetRoundStart(round)) - 1
@@ -82,7 +83,9 @@ func (f *fixture) runUntil(end clock.Network) {
 	for ; f.now <= clock.Local(end); f.now = f.NextTick(f.getInstant()) {
 		f.releases = append(f.releases, f.Tick(f.getInstant(), true)...)
 		for _, sent := range f.Output.Take().Packets {
-			f.sent = append(f.sent, sentCell{sent.Packet.Cell, clock.Network(f.now)})
+			if sent.Packet.Cell != nil {
+				f.sent = append(f.sent, sentCell{sent.Packet.Cell, clock.Network(f.now)})
+			}
 		}
 	}
 	f.now = clock.Local(end)
@@ -274,6 +277,29 @@ func TestBatchThatOverflowsIsDroppedWhole(t *testing.T) {
 		}
 		if f.runUntil(f.Schedule.GetRoundStart(round + 2)); len(f.getSent(leafLayer)) != expectedCount {
 			t.Errorf("forwarded %d of %d cells; expected %d", len(f.getSent(leafLayer)), cellCount, expectedCount)
+		}
+	}
+}
+
+func TestOnlyTheDirectoryCanOrderAProbeAndOnlyOnePerRound(t *testing.T) {
+	for name, test := range map[string]struct {
+		from          roster.Index
+		order         wire.PathOrder
+		expectedCount uint64
+	}{
+		"valid":           {directory, wire.PathOrder{Round: round + 1, Path: []roster.Index{1, 2}}, 1},
+		"another member":  {1, wire.PathOrder{Round: round + 1, Path: []roster.Index{1, 2}}, 0},
+		"past round":      {directory, wire.PathOrder{Round: round, Path: []roster.Index{1, 2}}, 0},
+		"short path":      {directory, wire.PathOrder{Round: round + 1, Path: []roster.Index{1}}, 0},
+		"unknown relay":   {directory, wire.PathOrder{Round: round + 1, Path: []roster.Index{1, 99}}, 0},
+		"through its own": {directory, wire.PathOrder{Round: round + 1, Path: []roster.Index{1, 0}}, 0},
+	} {
+		f := newFixture(t)
+		for range 3 {
+			f.HandlePathOrder(f.getInstant().Network, test.from, &test.order)
+		}
+		if f.runUntil(f.Schedule.GetRoundStart(round + 3)); f.Counters[counter.PathProbeEmitted] != test.expectedCount {
+			t.Errorf("%s: emitted %d probes; expected %d", name, f.Counters[counter.PathProbeEmitted], test.expectedCount)
 		}
 	}
 }

@@ -81,7 +81,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 			MinPoolSize:          24,
 			RoundMs:              1000,
 			SlotMs:               450,
-			BranchSlotMs:         250,
+			BranchSlotMs:         200,
 			GuardMs:              150,
 			ParityFragments:      1,
 			MaxBurstSize:         3,

@@ -1,0 +1,197 @@
+package monitor_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/availability"
+	"treecast/internal/clock"
+	"treecast/internal/monitor"
+	"treecast/internal/onion"
+	"treecast/internal/roster"
+	"treecast/internal/roster/rostertest"
+	"treecast/internal/shape"
+	"treecast/internal/wire"
+)
+
+const (
+	memberCount = 100
+	startSecond = 1_900_000_000
+)
+
+var fanout = shape.Fanout{2, 1, 1, 1, 2}
+
+// fixture plays all relays toward the monitor of member 0, one second at a time.
+type fixture struct {
+	monitor.Config
+	monitor *monitor.Monitor
+	random  *rand.Rand
+	second  int
+	// isLost says whether a probe dies on its way from one member to the next.
+	isLost       func(from, to roster.Index) bool
+	isOffline    func(member roster.Index) bool
+	losesReports bool
+}
+
+func newFixture(t *testing.T) *fixture {
+	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
+		parameters.Fanout, parameters.MinPoolSize, members[0].IsDirectory = fanout, memberCount, true
+	})
+	f := &fixture{
+		random: rand.New(rand.NewPCG(1, 1)), isLost: func(_, _ roster.Index) bool { return false }, isOffline: func(roster.Index) bool { return false },
+		Config: monitor.Config{Roster: network.Roster, Identity: network.Keys[0].Identity, Random: rand.NewChaCha8([32]byte{}), Output: &wire.Output{}},
+	}
+	f.Availability = availability.NewTracker(availability.Config{Roster: network.Roster, Output: f.Output}, f.random, f.getTime().Local)
+	f.restart()
+	f.run(10)
+	return f
+}
+
+func (f *fixture) restart() { f.monitor = monitor.New(f.Config, f.getTime().Local) }
+
+func (f *fixture) getTime() clock.Instant {
+	now := time.Duration(startSecond+f.second) * time.Second
+	return clock.Instant{Local: clock.Local(now), Network: clock.Network(now)}
+}
+
+func (f *fixture) run(secondCount int) {
+	for range secondCount {
+		f.second++
+		for member := roster.Index(1); member < memberCount; member++ {
+			if int(member)%2 == f.second%2 && !f.isOffline(member) {
+				f.monitor.HandleHeartbeat(f.getTime(), member)
+			}
+		}
+		if orders := f.Output.Take().Packets; !f.losesReports {
+			f.reportProbes(orders)
+		}
+		f.monitor.Tick(f.getTime(), true)
+	}
+}
+
+func (f *fixture) reportProbes(orders []wire.AddressedPacket) {
+	var reports [memberCount][shape.MaxLayerCount]wire.DutyReport
+	for _, sent := range orders {
+		order, parent, isAlive := sent.Packet.PathOrder, sent.To, true
+		for index, relay := range order.Path {
+			report := &reports[relay][index]
+			report.Round, report.Layer = order.Round, uint8(index+1)
+			if isAlive = isAlive && !f.isOffline(relay) && (index == 0 || !f.isLost(parent, relay)); isAlive {
+				report.Digests = append(report.Digests, onion.ComputePathDigest(order, index+1))
+			}
+			parent = relay
+		}
+	}
+	for relay := range roster.Index(memberCount) {
+		for _, report := range reports[relay] {
+			if slices.Sort(report.Digests); report.Layer > 0 && !f.isOffline(relay) {
+				f.monitor.HandleReport(relay, &report)
+			}
+		}
+	}
+}
+
+func (f *fixture) getBitmap() *availability.Bitmap {
+	return f.Availability.GetNewest(f.getTime().Network)
+}
+
+// countLeftOut counts the members from first to last that the bitmap leaves out.
+func (f *fixture) countLeftOut(first, last roster.Index) (count int) {
+	for member := first; member <= last; member++ {
+		if f.getBitmap().Absence().Contains(member) {
+			count++
+		}
+	}
+	return count
+}
+
+// isColluder holds for a fifth of the members.
+func isColluder(member roster.Index) bool { return member >= 80 }
+
+func dropAtColluders(from, _ roster.Index) bool { return isColluder(from) }
+
+func TestDroppersLeaveAndHonestRelaysStay(t *testing.T) {
+	f := newFixture(t)
+	f.isLost = dropAtColluders
+	if f.run(8); f.getBitmap().HopSuccess() >= 245 {
+		t.Errorf("hop success is %d of 255 while a fifth of the relays drop", f.getBitmap().HopSuccess())
+	}
+	for _, secondCount := range []int{20, 600} {
+		if f.run(secondCount); f.countLeftOut(80, 99) != 20 || f.countLeftOut(0, 79) != 0 || f.getBitmap().ExcludedCount() != 20 || f.getBitmap().HopSuccess() < 250 {
+			t.Errorf("second %d: %d droppers and %d honest relays are left out, and hop success is %d; expected 20, 0 and nearly 255",
+				f.second, f.countLeftOut(80, 99), f.countLeftOut(0, 79), f.getBitmap().HopSuccess())
+		}
+	}
+	f.restart()
+	if f.run(8); f.countLeftOut(80, 99) != 20 {
+		t.Errorf("%d droppers are left out after the monitor's restart; expected 20", f.countLeftOut(80, 99))
+	}
+}
+
+func TestOfflineRelayReturnsWithItsFirstHeartbeat(t *testing.T) {
+	f := newFixture(t)
+	f.isOffline = func(member roster.Index) bool { return member >= 90 }
+	if f.run(10); f.countLeftOut(0, 99) != 10 || f.getBitmap().ExcludedCount() != 0 {
+		t.Errorf("%d relays are left out and %d excluded; expected 10 and 0", f.countLeftOut(0, 99), f.getBitmap().ExcludedCount())
+	}
+	f.isOffline = func(roster.Index) bool { return false }
+	if f.run(4); f.countLeftOut(0, 99) != 0 {
+		t.Errorf("%d relays are still left out", f.countLeftOut(0, 99))
+	}
+}
+
+func TestRelayThatRecoversReturnsAndLaterEachTime(t *testing.T) {
+	f := newFixture(t)
+	runUntil := func(expectedCount int) (secondCount int) {
+		for ; f.countLeftOut(50, 50) != expectedCount; secondCount++ {
+			if f.run(1); secondCount > 1000 {
+				t.Fatalf("the relay's absence did not become %d", expectedCount)
+			}
+		}
+		return secondCount
+	}
+	var absentSeconds []int
+	for range 7 {
+		f.isLost = func(from, _ roster.Index) bool { return from == 50 }
+		runUntil(1)
+		f.isLost = func(_, _ roster.Index) bool { return false }
+		absentSeconds = append(absentSeconds, runUntil(0))
+	}
+	if absentSeconds[0] > 180 || absentSeconds[6] < 600 {
+		t.Errorf("the relay was left out for %v seconds; expected at most 180 at first and at least 600 in the end", absentSeconds)
+	}
+}
+
+func TestColludersCannotKeepHonestRelaysOut(t *testing.T) {
+	f := newFixture(t)
+	isVictim := func(member roster.Index) bool { return member < 20 }
+	f.isLost = func(from, to roster.Index) bool {
+		return isColluder(from) && isVictim(to) || isVictim(from) && isColluder(to)
+	}
+	leftOutCount := 0
+	for range 60 {
+		f.run(10)
+		leftOutCount += f.countLeftOut(0, 79)
+	}
+	if mean := float64(leftOutCount) / 60; mean > 6 {
+		t.Errorf("%.1f of 20 victims are left out on average; expected at most 6", mean)
+	}
+}
+
+func TestNobodyIsExcludedBecauseReportsAreLost(t *testing.T) {
+	f := newFixture(t)
+	f.losesReports = true
+	if f.run(120); f.countLeftOut(0, 99) != 0 {
+		t.Errorf("%d relays are left out", f.countLeftOut(0, 99))
+	}
+}
+
+func TestExclusionsStayWithinTheFaultBound(t *testing.T) {
+	f := newFixture(t)
+	f.isLost, f.isOffline = func(from, _ roster.Index) bool { return from >= 60 }, func(member roster.Index) bool { return member < 11 }
+	if f.run(120); f.countLeftOut(1, 10) != 10 || f.countLeftOut(0, 99) != 35 {
+		t.Errorf("%d relays are left out, %d of them offline; expected 35 and 10", f.countLeftOut(0, 99), f.countLeftOut(1, 10))
+	}
+}
