@@ -93,7 +93,7 @@ func drawFrontier() *chart {
 	chart := newChart("Least exposure of a channel of 32 at a p99 of 8 s",
 		"Cell traffic each way (Mbit/s)", "Named (%)")
 	var screenings []model.Screening
-	for _, cellMbps := range []float64{0.3, 0.5, 0.7, 0.9, 1.1, 1.3, 1.5} {
+	for _, cellMbps := range []float64{0.3, 0.5, 0.7, 0.9, 1.1, 1.3} {
 		screenings = append(screenings, must(model.ScreenDesigns(model.Request{
 			Network: network, MaxCellMbps: cellMbps, UplinkMbps: 20, MaxP99Seconds: 8,
 			BatchSizes: []int{32, 48, 64, 96, 128}, BurstSizes: []int{3}, TrialCount: 50_000, Seed: 1,
