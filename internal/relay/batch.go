@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/message"
@@ -16,7 +17,7 @@ import (
 // A batch, and one parent's part of it, may hold limitFactor times its mean plus
 // limitSlack cells. Honest traffic exceeds that with negligible probability.
 const (
-	limitFactor = 3
+	limitFactor = 4
 	limitSlack  = 12
 )
 
@@ -121,7 +122,7 @@ func (generation *generation) getCellLimits(layer int) (batchLimit, parentLimit 
 	parameters, mean := generation.Parameters, generation.schedule.GetMeanBatchSize(layer)
 	batchLimit = int(limitFactor*mean) + limitSlack
 	if layer == 1 {
-		return batchLimit, int(parameters.TreesPerRound)*parameters.Fanout.ChildCount(0) + 1 // with a path probe
+		return batchLimit, availability.MaxEmissionFactor*int(parameters.TreesPerRound)*parameters.Fanout.ChildCount(0) + 1 // with a path probe
 	}
 	return batchLimit, int(limitFactor*mean/float64(generation.schedule.GetPoolSize(layer-1))) + limitSlack
 }
