@@ -67,17 +67,6 @@ func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
 	return nil
 }
 
-// MaxEmissionFactor multiplies trees_per_round while under nine in ten hops succeed.
-const MaxEmissionFactor = 2
-
-// GetEmissionFactor returns the factor for the round that starts at now.
-func (tracker *Tracker) GetEmissionFactor(now clock.Network) int {
-	if bitmap := tracker.GetActive(now); bitmap != nil && tracker.GetCurrent(now) != nil && bitmap.HopSuccess() < 230 {
-		return MaxEmissionFactor
-	}
-	return 1
-}
-
 // GetNewest returns the bitmap to pass on, or nil.
 func (tracker *Tracker) GetNewest(now clock.Network) *Bitmap {
 	if count := len(tracker.bitmaps); count > 0 && isAlive(now, tracker.bitmaps[count-1].Serial()) {

@@ -239,7 +239,7 @@ func (node *Node) updateConditions(now clock.Local) {
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, node.getHopSuccess())
 	}
 	conditions := outbox.Conditions{
-		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize * node.availability.GetEmissionFactor(node.now.Network), AdmissionProbability: node.meter.GetProbability(),
+		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
 		IsEvidenceStale: node.gossip.IsPartitionSuspected(now),
 	}
 	if obstacle, exists := node.findObstacle(); exists {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/message"
@@ -17,7 +16,7 @@ import (
 // A batch, and one parent's part of it, may hold limitFactor times its mean plus
 // limitSlack cells. Honest traffic exceeds that with negligible probability.
 const (
-	limitFactor = 4
+	limitFactor = 3
 	limitSlack  = 12
 )
 
@@ -122,7 +121,7 @@ func (generation *generation) getCellLimits(layer int) (batchLimit, parentLimit 
 	parameters, mean := generation.Parameters, generation.schedule.GetMeanBatchSize(layer)
 	batchLimit = int(limitFactor*mean) + limitSlack
 	if layer == 1 {
-		return batchLimit, availability.MaxEmissionFactor*int(parameters.TreesPerRound)*parameters.Fanout.ChildCount(0) + 1 // with a path probe
+		return batchLimit, int(parameters.TreesPerRound)*parameters.Fanout.ChildCount(0) + 1 // with a path probe
 	}
 	return batchLimit, int(limitFactor*mean/float64(generation.schedule.GetPoolSize(layer-1))) + limitSlack
 }

@@ -120,7 +120,7 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	sampler := generation.schedule.NewSampler(relay.random, round, relay.Self, relay.Availability.GetActive(slot.Start).Absence())
 	releaseAt := now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration()))
 	var cells []wire.AddressedPacket
-	for range int(generation.Parameters.TreesPerRound) * relay.Availability.GetEmissionFactor(slot.Start) {
+	for range generation.Parameters.TreesPerRound {
 		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt, sampler.GetExposure()), sampler.SampleChildren)...)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}

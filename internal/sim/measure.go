@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"treecast/internal/availability"
 	"treecast/internal/checker"
 	"treecast/internal/counter"
 	"treecast/internal/wire"
@@ -99,7 +98,7 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 		result.Traffic.add(honest.traffic)
 		addCounterSet(&result.Counters, honest.pastCounters)
 		honest.addCounters(&result.Counters)
-		copyCount := divideUp(honest.emission.maxCellCount, availability.MaxEmissionFactor*int(plan.Parameters.TreesPerRound))
+		copyCount := divideUp(honest.emission.maxCellCount, int(plan.Parameters.TreesPerRound))
 		measurements.MaxSenderCopies = max(measurements.MaxSenderCopies, copyCount)
 		measurements.Failures = append(measurements.Failures, honest.application.failures...)
 	}
