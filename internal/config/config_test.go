@@ -1,7 +1,6 @@
 package config
 
 import (
-	"encoding/hex"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -159,12 +158,12 @@ func FuzzParseSize(f *testing.F) {
 	})
 }
 
-func FuzzParseSeed(f *testing.F) {
-	f.Add("\ufeff" + memberKeyPrefix + strings.Repeat("aB", keys.Size) + "\r\n")
+func FuzzParseSecret(f *testing.F) {
+	f.Add("\ufeff" + string(FormatMemberKey([keys.Size]byte{})) + "\r\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		seed, err := parseSeed([]byte(text), memberKeyPrefix)
-		if err == nil && !strings.Contains(strings.ToLower(text), memberKeyPrefix+hex.EncodeToString(seed[:])) {
-			t.Errorf("parseSeed(%q) = %x, which the text does not contain", text, seed)
+		secrets, err := parseSecret[MemberSecrets]([]byte(text), memberKeyPrefix)
+		if err == nil && !strings.Contains(strings.ToLower(text), strings.TrimSpace(string(secrets.Format()))) {
+			t.Errorf("parseSecret(%q) = %+v, which the text does not contain", text, secrets)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/message"
+	"treecast/internal/node"
 	"treecast/internal/outbox"
 	"treecast/internal/transport"
 )
@@ -24,6 +25,7 @@ type backend struct {
 	getCounts     func() transport.Counts
 	// getInvalidRosterCount counts the refused rosters that never reached the core.
 	getInvalidRosterCount func() uint64
+	getKeyWarnings        func() []node.Warning
 	// recordReport gets each receipt that is returned to a client.
 	recordReport func(outbox.Receipt)
 	// fail stops the daemon with an error.
@@ -92,6 +94,7 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 	err = backend.callCore(func(now clock.Local) error {
 		status.Status = backend.driver.core.GetStatus(now)
 		status.Counters[counter.RosterRefused] += backend.getInvalidRosterCount()
+		status.Warnings = append(status.Warnings, backend.getKeyWarnings()...)
 		status.StoreError = backend.getStoreError()
 		return nil
 	})

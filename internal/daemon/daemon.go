@@ -14,6 +14,7 @@ import (
 	"treecast/internal/api"
 	"treecast/internal/config"
 	"treecast/internal/node"
+	"treecast/internal/rotation"
 	"treecast/internal/store"
 	"treecast/internal/transport"
 )
@@ -23,6 +24,9 @@ type Options struct {
 	// Logger receives the node's log, which never mentions a submission. If it is
 	// nil, the log is discarded.
 	Logger *slog.Logger
+	// SendOffer passes a relay's next onion key to the operator. If it is nil, the
+	// key does not rotate.
+	SendOffer func(context.Context, rotation.Offer) error
 	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
 	// in the product; the lab uses it to observe or change a node from outside.
 	WrapCore func(core node.Core, nodeConfig node.Config) node.Core
@@ -67,7 +71,8 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 
 	member.copyRosterFile(daemon.logger)
 	daemon.transport.SetRoster(member.roster)
-	nodeConfig, err := member.newNodeConfig(daemon.store, config.UploadMbitsPerSecond)
+	daemon.rotator = &keyRotator{keyFile: config.KeyFile, self: member.self, secrets: member.secrets, logger: daemon.logger, sendOffer: options.SendOffer}
+	nodeConfig, err := member.newNodeConfig(daemon.store, daemon.rotator, config.UploadMbitsPerSecond)
 	if err != nil {
 		return err
 	}
@@ -77,8 +82,9 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 		core = options.WrapCore(core, nodeConfig)
 	}
 	daemon.driver = newDriver(core, daemon.transport, local)
+	daemon.driver.roster = member.roster
 	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.store.WriteOutbox)
-	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.logger)
+	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
 
 	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.ActiveCount(),
 		"is_relay", member.roster.Member(member.self).IsRelay, "api_url", config.APIURL())
@@ -94,6 +100,7 @@ type daemon struct {
 	driver       *driver
 	updater      *rosterUpdater
 	outboxWriter *outboxWriter
+	rotator      *keyRotator
 	apiListener  net.Listener
 	apiToken     string
 }
@@ -106,6 +113,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	backend := &backend{
 		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
 		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
+		getKeyWarnings: daemon.rotator.getWarnings,
 	}
 
 	sleeper, err := newSleeper()
@@ -116,6 +124,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	daemon.transport.Start()
 	stopLoop := startWorker(func(ctx context.Context) { daemon.driver.runLoop(ctx, sleeper.sleep) })
 	stopUpdater := startWorker(daemon.updater.run)
+	stopRotator := startWorker(func(ctx context.Context) { daemon.rotator.run(ctx, daemon.driver.getRosterAndTime) })
 	stopOutboxWriter := startWorker(func(ctx context.Context) {
 		if err := daemon.outboxWriter.run(ctx); err != nil {
 			fail(err)
@@ -132,6 +141,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	backend.close()
 	stopLoop()
 	stopUpdater()
+	stopRotator()
 	stopOutboxWriter()
 	daemon.transport.Close()
 	stopAPIServer()

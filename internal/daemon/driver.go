@@ -52,6 +52,8 @@ type driver struct {
 
 	mutex sync.Mutex
 	core  node.Core
+	// roster is the one in force.
+	roster *roster.Roster
 	// now is the time of the latest event.
 	now      clock.Local
 	watchers receiptWatchers
@@ -90,6 +92,7 @@ func (driver *driver) runEventLocked(event func(now clock.Local)) {
 func (driver *driver) applyActions() {
 	actions := driver.core.TakeActions()
 	if actions.Roster != nil {
+		driver.roster = actions.Roster
 		driver.network.SetRoster(actions.Roster)
 	}
 	if actions.RosterChunk != nil {

@@ -12,7 +12,6 @@ import (
 	"treecast/internal/config"
 	"treecast/internal/keys"
 	"treecast/internal/node"
-	"treecast/internal/onion"
 	"treecast/internal/roster"
 	"treecast/internal/store"
 )
@@ -23,6 +22,7 @@ type membership struct {
 	roster  *roster.Roster
 	updates []*roster.Roster
 	self    roster.Index
+	secrets config.MemberSecrets
 	keys    keys.MemberPrivate
 
 	directory store.RosterDirectory
@@ -36,9 +36,10 @@ type membership struct {
 func loadMembership(settings config.Node, logger *slog.Logger) (*membership, error) {
 	member := &membership{directory: store.NewRosterDirectory(settings.DataDir, settings.OperatorKey), file: settings.RosterFile}
 	var err error
-	if member.keys, err = config.ReadMemberKey(settings.KeyFile); err != nil {
+	if member.secrets, err = config.ReadMemberSecrets(settings.KeyFile); err != nil {
 		return nil, err
 	}
+	member.keys = member.secrets.GetPrivate()
 	member.fileInfo, _ = os.Stat(member.file) // MapRoster reports the error
 	rosters := member.directory.MapAll()
 	switch member.fileRoster, err = store.MapRoster(member.file, settings.OperatorKey); {
@@ -90,9 +91,9 @@ func (member *membership) copyRosterFile(logger *slog.Logger) {
 }
 
 // newRosterUpdater passes the newer rosters to the driver's core.
-func (member *membership) newRosterUpdater(driver *driver, logger *slog.Logger) *rosterUpdater {
+func (member *membership) newRosterUpdater(driver *driver, rotator *keyRotator, logger *slog.Logger) *rosterUpdater {
 	updater := &rosterUpdater{
-		driver: driver, logger: logger, onionKey: member.keys.Onion, directory: member.directory, file: member.file, examined: member.fileInfo,
+		driver: driver, logger: logger, rotator: rotator, directory: member.directory, file: member.file, examined: member.fileInfo,
 	}
 	for _, next := range member.updates {
 		if _, err := updater.passToCore(next); err != nil {
@@ -110,13 +111,13 @@ func findSelf(members *roster.Roster, public keys.MemberPublic, keyFile string) 
 	if !members.IsActive(self) {
 		return 0, fmt.Errorf("member %d, whose key is in %s, is revoked", self, keyFile)
 	}
-	if members.Member(self).Keys != public {
-		return 0, fmt.Errorf("member %d has the identity key of %s, but a different transport or onion key", self, keyFile)
+	if !members.Member(self).Keys.IsSameMember(public) {
+		return 0, fmt.Errorf("member %d has the identity key of %s, but a different transport key", self, keyFile)
 	}
 	return self, nil
 }
 
-func (member *membership) newNodeConfig(state *store.Store, uploadMbitPerSecond float64) (node.Config, error) {
+func (member *membership) newNodeConfig(state *store.Store, rotator *keyRotator, uploadMbitPerSecond float64) (node.Config, error) {
 	snapshot, err := state.ReadOutbox()
 	if err != nil {
 		return node.Config{}, err
@@ -124,7 +125,7 @@ func (member *membership) newNodeConfig(state *store.Store, uploadMbitPerSecond 
 	nodeConfig := node.Config{
 		Roster:              member.roster,
 		Self:                member.self,
-		HeaderCipher:        onion.NewHPKECipher(member.roster, member.keys.Onion),
+		HeaderCipher:        rotator.newHeaderCipher(member.roster),
 		Identity:            member.keys.Identity,
 		Log:                 state.Log(),
 		Outbox:              snapshot,

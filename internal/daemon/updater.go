@@ -13,8 +13,6 @@ import (
 
 	"treecast/internal/clock"
 	"treecast/internal/gossip"
-	"treecast/internal/keys"
-	"treecast/internal/onion"
 	"treecast/internal/roster"
 	"treecast/internal/store"
 )
@@ -27,7 +25,7 @@ const rosterPollInterval = time.Second
 type rosterUpdater struct {
 	driver    *driver
 	logger    *slog.Logger
-	onionKey  keys.OnionPrivate
+	rotator   *keyRotator
 	directory store.RosterDirectory
 	file      string
 	// examined describes file as it was last read, or is nil.
@@ -133,7 +131,7 @@ func (updater *rosterUpdater) install(next *roster.Roster, draft *store.RosterDr
 
 // passToCore also returns the serial that was in force before.
 func (updater *rosterUpdater) passToCore(next *roster.Roster) (serialInForce uint64, err error) {
-	core, headerCipher := updater.driver.core, onion.NewHPKECipher(next, updater.onionKey)
+	core, headerCipher := updater.driver.core, updater.rotator.newHeaderCipher(next)
 	updater.driver.runEvent(func(now clock.Local) {
 		serialInForce = core.GetStatus(now).RosterSerial
 		err = core.HandleRoster(now, next, headerCipher)

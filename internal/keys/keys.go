@@ -76,14 +76,33 @@ type MemberPrivate struct {
 	Onion     OnionPrivate
 }
 
-// NewMemberPrivate derives a member's keys from a secret random seed.
-func NewMemberPrivate(seed [Size]byte) MemberPrivate {
+// LongTermSeed determines the keys of a member that do not rotate.
+type LongTermSeed [Size]byte
+
+// SplitMemberSeed derives a new member's secrets from a secret random seed. Neither
+// result reveals the other, so erasing the first onion key works once seed is gone.
+func SplitMemberSeed(seed [Size]byte) (LongTermSeed, OnionPrivate) {
+	return deriveSeed(seed, "treecast long-term seed"), deriveSeed(seed, "treecast onion key")
+}
+
+// DeriveKeys returns the keys of a member whose present onion key is onion.
+func (seed LongTermSeed) DeriveKeys(onion OnionPrivate) MemberPrivate {
 	identitySeed := deriveSeed(seed, "treecast identity key")
-	return MemberPrivate{
-		Identity:  ed25519.NewKeyFromSeed(identitySeed[:]),
-		Transport: deriveSeed(seed, "treecast transport key"),
-		Onion:     deriveSeed(seed, "treecast onion key"),
-	}
+	return MemberPrivate{Identity: ed25519.NewKeyFromSeed(identitySeed[:]), Transport: deriveSeed(seed, "treecast transport key"), Onion: onion}
+}
+
+// NewMemberPrivate derives a new member's keys from a secret random seed.
+func NewMemberPrivate(seed [Size]byte) MemberPrivate {
+	longTerm, onion := SplitMemberSeed(seed)
+	return longTerm.DeriveKeys(onion)
+}
+
+// Public returns the matching public key.
+func (private OnionPrivate) Public() OnionPublic { return deriveX25519Public(private) }
+
+// IsSameMember reports whether the keys differ at most in the onion key, which rotates.
+func (public MemberPublic) IsSameMember(other MemberPublic) bool {
+	return public.Identity == other.Identity && public.Transport == other.Transport
 }
 
 // Public returns the matching public keys.
@@ -91,7 +110,7 @@ func (private MemberPrivate) Public() MemberPublic {
 	return MemberPublic{
 		Identity:  IdentityPublic(private.Identity[ed25519.SeedSize:]),
 		Transport: deriveX25519Public(private.Transport),
-		Onion:     deriveX25519Public(private.Onion),
+		Onion:     private.Onion.Public(),
 	}
 }
 

@@ -66,6 +66,10 @@ type Scalars struct {
 	// MessageLifetimeHours is how long after the end of its hour a message can be
 	// delivered. It bounds both catch-up and the IDs that a node must remember.
 	MessageLifetimeHours uint32 `toml:"message_lifetime_hours" json:"message_lifetime_hours"`
+	// OnionKeyLifetimeS is the age by which a relay offers its next onion key. A seized
+	// relay opens the recorded cells of about this long. Each node downloads 170 bytes
+	// per relay and lifetime.
+	OnionKeyLifetimeS uint32 `toml:"onion_key_lifetime_s" json:"onion_key_lifetime_s"`
 	// FaultBound is the share of faulty plus adversarial members, and of relays,
 	// below which the promises hold.
 	FaultBound float64 `toml:"fault_bound" json:"fault_bound"`
@@ -90,6 +94,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 			MaxBroadcastRate:     500,
 			MaxChannelLength:     32,
 			MessageLifetimeHours: 24,
+			OnionKeyLifetimeS:    24 * 3600,
 			FaultBound:           0.35,
 		},
 	}
@@ -130,6 +135,7 @@ func (parameters Parameters) Validate() error {
 		{"max_broadcast_rate", parameters.MaxBroadcastRate, 1, 10_000},
 		{"max_channel_length", parameters.MaxChannelLength, 1, 1 << 20},
 		{"message_lifetime_hours", parameters.MessageLifetimeHours, 1, 168},
+		{"onion_key_lifetime_s", parameters.OnionKeyLifetimeS, 4, 366 * 24 * 3600},
 	} {
 		if limit.value < limit.min || limit.value > limit.max {
 			return fmt.Errorf("%s is %d; expected %d to %d", limit.name, limit.value, limit.min, limit.max)

@@ -52,7 +52,7 @@ func (roster *Roster) checkMemberUpdate(next *Roster, self Index) error {
 	switch from, to := roster.Member(self), next.Member(self); {
 	case to.IsRevoked:
 		reason = "revokes its membership"
-	case to.Keys != from.Keys:
+	case !to.Keys.IsSameMember(from.Keys):
 		reason = "changes its keys; restart it with the new key file"
 	case to.IsRelay && (!from.IsRelay || to.Address.Port() != from.Address.Port()):
 		reason = fmt.Sprintf("makes it a relay at %s; restart it to bind that port", to.Address)

@@ -54,7 +54,7 @@ func TestHistoryRefusesUnsafeUpdatesWithTheReason(t *testing.T) {
 		"parity_fragments":       editHeader(func(header *roster.Header) { header.Parameters.ParityFragments++ }),
 		"never removed":          func(_ *roster.Header, members []roster.Member) []roster.Member { return members[:7] },
 		"revokes":                editFirstMember(func(member *roster.Member) { member.IsRevoked = true }),
-		"new key file":           editFirstMember(func(member *roster.Member) { member.Keys.Onion[0]++ }),
+		"new key file":           editFirstMember(func(member *roster.Member) { member.Keys.Transport[0]++ }),
 		"bind that port":         editFirstMember(func(member *roster.Member) { member.Address = netip.MustParseAddrPort("127.0.0.1:99") }),
 	} {
 		history := roster.NewHistory(network.Roster, 0)
