@@ -58,9 +58,8 @@ func (record *broadcast) getDeadlineSpan() interval {
 }
 
 // isErased reports whether the adversarial peers and those that lost an accepted
-// broadcast with their disks reach the fault bound, and no holder was present to
-// restore it. The peers then agree that their logs are complete, and nothing
-// promises a second delivery.
+// broadcast with their disks reach the fault bound, and no holder has been present
+// since to restore it.
 func (checker *Checker) isErased(number int) bool {
 	hasMissedRestore, tally := false, checker.plan.NewFaultTally()
 	for peer := range roster.Index(len(checker.recorders)) {
@@ -68,7 +67,7 @@ func (checker *Checker) isErased(number int) bool {
 		for _, resetAt := range recorder.logResets {
 			if delay := recorder.getDelay(number); delay != neverDelivered && checker.toTime(number, delay) < resetAt {
 				hasLost = true
-				hasMissedRestore = hasMissedRestore || !checker.hasHolder(number, interval{resetAt, resetAt + DeliveryDeadline})
+				hasMissedRestore = hasMissedRestore || !checker.hasHolder(number, resetAt)
 			}
 		}
 		if hasLost && !recorder.hasLogged(number) || !recorder.isHonest {
@@ -78,14 +77,18 @@ func (checker *Checker) isErased(number int) bool {
 	return hasMissedRestore && !tally.IsBelowBound()
 }
 
-// hasHolder reports whether a peer that was present throughout span has a broadcast,
-// and its retention by age lasted that long.
-func (checker *Checker) hasHolder(number int, span interval) bool {
-	if maxAge := checker.plan.Retention.MaxAge.Duration(); maxAge > 0 && checker.broadcasts[number].submittedAt+maxAge < span.until {
-		return false
-	}
+// hasHolder reports whether a peer that has a broadcast was present for
+// DeliveryDeadline at some time after lostAt, before retention by age removed it.
+func (checker *Checker) hasHolder(number int, lostAt time.Duration) bool {
+	maxAge := checker.plan.Retention.MaxAge.Duration()
 	for index := range checker.recorders {
-		if recorder := &checker.recorders[index]; recorder.hasLogged(number) && recorder.isPresentThroughout(span) {
+		recorder := &checker.recorders[index]
+		if recorder.hasLogged(number) && slices.ContainsFunc(recorder.absences, func(absence interval) bool {
+			from := max(lostAt, absence.until)
+			span := interval{from, from + DeliveryDeadline}
+			return from != forever && recorder.isPresentThroughout(span) &&
+				(maxAge == 0 || span.until <= checker.broadcasts[number].submittedAt+maxAge)
+		}) {
 			return true
 		}
 	}

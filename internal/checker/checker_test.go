@@ -180,7 +180,13 @@ func TestEachCheck(t *testing.T) {
 		}},
 		{"every disk is lost", "", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(1000, 50*second) }},
 		{"one disk survives", "P1 peers that returned", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(999, 50*second) }},
-		{"the only disk that survives is offline", "", func(f *fixture) {
+		{"the only disk that survives stays offline", "", func(f *fixture) {
+			f.accept(0)
+			f.deliverToAll(0)
+			f.eraseLogs(999, 50*second)
+			f.recorders[999].BeginAbsence(45*second, AbsenceDown)
+		}},
+		{"the only disk that survives returns", "P1 peers that returned", func(f *fixture) {
 			f.accept(0)
 			f.deliverToAll(0)
 			f.eraseLogs(999, 50*second)

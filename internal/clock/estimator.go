@@ -51,6 +51,9 @@ func (estimator *Estimator) IsSettled() bool {
 	return estimator.isSynchronized && estimator.sampleCount-estimator.stepSampleIndex >= settleSampleCount
 }
 
+// DiscardSamples keeps the offset, which new samples must confirm or correct.
+func (estimator *Estimator) DiscardSamples() { *estimator = Estimator{offset: estimator.offset} }
+
 // AddSample records the clocks that a member read between sentAt and receivedAt.
 func (estimator *Estimator) AddSample(sentAt, receivedAt Local, remote Instant) {
 	midpoint := sentAt.Add(receivedAt.Sub(sentAt) / 2)

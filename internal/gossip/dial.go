@@ -84,7 +84,7 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 		return !started.isInProgress && now.Sub(started.startedAt) >= redialDelay
 	})
 	gossip.adjustSpareLinks(now)
-	missingCount := d.target - gossip.countRegularLinks() - d.countDialsInProgress(false)
+	missingCount := d.target - gossip.countLinks((*link).isRegular) - d.countDialsInProgress(false)
 	if missingCount <= 0 {
 		return
 	}
@@ -108,7 +108,7 @@ func (gossip *Gossip) rotateLink(now clock.Local) {
 	if gossip.progress.isStalled {
 		interval = stalledRotationInterval
 	}
-	if now.Sub(d.rotatedAt) < interval || gossip.countRegularLinks() < d.target {
+	if now.Sub(d.rotatedAt) < interval || gossip.countLinks((*link).isRegular) < d.target {
 		return
 	}
 	oldest := gossip.links[slices.IndexFunc(gossip.links, (*link).isRegular)]

@@ -65,6 +65,7 @@ type Gossip struct {
 	pendingLinks []*link // the links that have a frame under construction
 	dialer       dialer
 	progress     progress
+	recheck      recheck
 	download     rosterDownload
 
 	wants map[message.Key]*want
@@ -113,6 +114,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.reviewOffers(now)
 		gossip.finishRepairs(now)
 		gossip.pullFromAll(now.Local)
+		gossip.recheckSpread(now)
 		gossip.updateProgress(now)
 		gossip.pullRoster(now.Local)
 		gossip.dialNeighbors(now.Local)

@@ -6,9 +6,9 @@ import "treecast/internal/clock"
 // fault bound. The uniform links show it sooner: a side with half of the relays
 // keeps all 8 of them with probability 0.004.
 
-// IsPartitionSuspected reports whether a uniform link is silent or was lost, and the
+// isPartitionSuspected reports whether a uniform link is silent or was lost, and the
 // probes sent since then have not proven a majority.
-func (gossip *Gossip) IsPartitionSuspected(now clock.Local) bool {
+func (gossip *Gossip) isPartitionSuspected(now clock.Local) bool {
 	suspectedAt := gossip.progress.linkLostAt
 	for _, neighbor := range gossip.links {
 		if silentAt := neighbor.heardAt.Add(suspicionTimeout); neighbor.isEvidence() && silentAt < now {

@@ -16,11 +16,11 @@ func TestEverySilenceOfALinkDemandsAProof(t *testing.T) {
 	for silence := range maxSilenceCount {
 		silent.isMute = true
 		n.release(sender, n.signChain(1)...)
-		if n.run(2 * suspicionTimeout); sender.hasSpreadAll() || !sender.IsPartitionSuspected(n.now.Local) {
+		if n.run(2 * suspicionTimeout); sender.hasSpreadAll() || !sender.isPartitionSuspected(n.now.Local) {
 			t.Fatalf("silence %d: hasSpreadAll is %v; expected false, and a suspected partition", silence, sender.hasSpreadAll())
 		}
 		silent.isMute = false
-		if n.run(2 * time.Second); !sender.hasSpreadAll() || sender.IsPartitionSuspected(n.now.Local) {
+		if n.run(2 * time.Second); !sender.hasSpreadAll() || sender.isPartitionSuspected(n.now.Local) {
 			t.Fatalf("silence %d: no evidence of spread after the link has resumed", silence)
 		}
 	}

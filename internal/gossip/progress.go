@@ -66,6 +66,13 @@ func (gossip *Gossip) getCompleteUntil() clock.Network {
 func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p, quorum := &gossip.progress, gossip.dialer.getQuorum()
 	p.hasTimeSteppedBack = gossip.Log.Progress().CompleteUntil > now.Network
+	if p.completeUntil.Sub(now.Network) > catchUpLag {
+		// Network time has stepped back, so the links asked for too little history.
+		p.completeUntil = 0
+		for _, neighbor := range slices.Clone(gossip.links) {
+			gossip.closeLink(neighbor, counter.LinkReplaced)
+		}
+	}
 	isAwaitingWitnesses := gossip.checkTimeGap(now, max(quorum-1, 1))
 	// A link that still supplies history proves that the log is incomplete,
 	// whatever a quorum claims.
@@ -91,12 +98,14 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 		taken.completeUntil = 0 // the gap would start at the stored value
 	}
 	heldEnd := selectRank(gossip.links, quorum, func(l *link) inbox.Position {
-		if !l.receiver.isPeerCaughtUp {
-			return 0 // it may have found no majority, and its probes are independent of this node's
+		if !l.isWitness() {
+			return 0
 		}
 		return l.announcer.getHeldEnd()
 	})
-	taken.spreadEnd = min(heldEnd, gossip.Log.SyncedEnd())
+	if gossip.recheck.isDone {
+		taken.spreadEnd = min(heldEnd, gossip.Log.SyncedEnd())
+	}
 	p.isStalled = gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
 		heldEnd < gossip.Log.End() && heldEnd < gossip.Log.FindFirstAfter(now.Network.Add(-catchUpLag)))
 	gossip.confirmCheckpoints(taken)

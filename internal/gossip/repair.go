@@ -12,19 +12,23 @@ import (
 // repair is the search for the predecessor of an orphan that a neighbor has
 // already delivered. The predecessor is then older than the link's history.
 type repair struct {
-	key             message.Key
-	deadline        clock.Local
-	unansweredCount int
-	// lackingCount outbound neighbors cannot supply the predecessor, and
-	// deliveredCount have delivered its successor.
-	lackingCount, deliveredCount int
-	isOffered                    bool
+	key      message.Key
+	deadline clock.Local
+	// The tally is about the successor. lackingCount outbound neighbors cannot
+	// supply the predecessor.
+	tally
+	lackingCount int
+	isOffered    bool
 }
 
-// query asks one neighbor about the message that a repair needs, or about its successor.
+// tally counts the outbound neighbors that have and have not delivered a message.
+type tally struct{ unansweredCount, deliveredCount, undeliveredCount int }
+
+// query asks one neighbor about one message. If repair is not nil, that is the
+// predecessor which it needs.
 type query struct {
-	repair      *repair
-	isSuccessor bool
+	tally  *tally
+	repair *repair
 }
 
 // findMissingAncestor follows the predecessors of an orphan to the first one that
@@ -57,12 +61,16 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
 		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
-			frame := gossip.getFrame(neighbor)
-			frame.Queries = append(frame.Queries, predecessor, successor)
-			neighbor.queries = append(neighbor.queries, query{started, false}, query{started, true})
-			started.unansweredCount += 2
+			gossip.sendQuery(neighbor, predecessor, query{&started.tally, started})
+			gossip.sendQuery(neighbor, successor, query{tally: &started.tally})
 		}
 	}
+}
+
+func (gossip *Gossip) sendQuery(neighbor *link, fingerprint message.Fingerprint, sent query) {
+	frame := gossip.getFrame(neighbor)
+	frame.Queries, neighbor.queries = append(frame.Queries, fingerprint), append(neighbor.queries, sent)
+	sent.tally.unansweredCount++
 }
 
 func (gossip *Gossip) handleQueries(neighbor *link, queries []message.Fingerprint) error {
@@ -90,11 +98,14 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 	}
 	for index, answer := range answers {
 		answered, queue := neighbor.queries[index].repair, &neighbor.receiver.queues[repairQueue]
-		answered.unansweredCount--
+		counts := neighbor.queries[index].tally
+		counts.unansweredCount--
 		switch {
-		case neighbor.queries[index].isSuccessor:
+		case answered == nil:
 			if neighbor.isRegular() && answer.Presence != wire.PresenceUnknown {
-				answered.deliveredCount++
+				counts.deliveredCount++
+			} else if neighbor.isWitness() {
+				counts.undeliveredCount++
 			}
 		case answer.Presence != wire.PresenceLogged:
 			if neighbor.isRegular() {

@@ -17,7 +17,7 @@ import (
 // adjustSpareLinks dials or closes at most one spare link.
 func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	d := &gossip.dialer
-	if !gossip.IsBacklogged() || !gossip.environment.HasMajority || gossip.countRegularLinks() < d.getQuorum() {
+	if !gossip.IsBacklogged() || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
 		d.spareDialAt = now.Add(spareDialDelay)
 		if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare }); index >= 0 && now >= d.spareCloseAt {
 			d.spareCloseAt = now.Add(spareCloseInterval)
@@ -37,10 +37,9 @@ func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	}
 }
 
-// countRegularLinks returns the number of outbound links that are not spare.
-func (gossip *Gossip) countRegularLinks() (count int) {
+func (gossip *Gossip) countLinks(isCounted func(*link) bool) (count int) {
 	for _, neighbor := range gossip.links {
-		if neighbor.isRegular() {
+		if isCounted(neighbor) {
 			count++
 		}
 	}

@@ -33,7 +33,8 @@ type Progress struct {
 	CompleteUntil clock.Network
 	// MissedUntil is the end of the latest time gap.
 	MissedUntil clock.Network
-	// SpreadEnd: enough neighbors hold every entry before this position.
+	// SpreadEnd: enough neighbors hold every entry before this position. It moves
+	// back when they turn out to have lost some.
 	SpreadEnd Position
 }
 

@@ -240,7 +240,7 @@ func (node *Node) updateConditions(now clock.Local) {
 	}
 	conditions := outbox.Conditions{
 		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
-		IsEvidenceStale: node.gossip.IsPartitionSuspected(now),
+		IsEvidenceStale: node.gossip.IsEvidenceStale(now),
 	}
 	if obstacle, exists := node.findObstacle(); exists {
 		conditions.NotReadyReason = obstacle.Message

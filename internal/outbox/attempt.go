@@ -84,7 +84,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	// SpreadEnd also passes entries that were never announced, because retention had
 	// removed them or they were unreadable.
 	isPassed := isLogged && position < outbox.Log.Progress().SpreadEnd
-	pending.isSpread = pending.isSpread || isPassed && outbox.Log.ReadMessage(position) != nil
+	pending.isSpread = isPassed && (pending.isSpread || outbox.Log.ReadMessage(position) != nil)
 	isRemoved := isLogged && position < outbox.Log.Start()
 	if !isRemoved {
 		pending.retainedAt = now.Local

@@ -47,6 +47,8 @@ type Prober struct {
 	batches        []*batch // oldest first
 	majority       majorityTest
 	reachableShare float64
+	// hasMinoritySamples: the clock may follow a minority, whose time can be far off.
+	hasMinoritySamples bool
 	// missedUntil is a ring of the latest replies' values.
 	missedUntil [64]clock.Network
 	replyCount  int
@@ -166,6 +168,12 @@ func (prober *Prober) closeBatches(now clock.Local) {
 		}
 		answeredCount := oldest.size - len(oldest.unanswered)
 		prober.majority.record(oldest.sentAt[0], answeredCount, len(oldest.unanswered))
+		if prober.majority.score == 0 {
+			prober.hasMinoritySamples = true
+		} else if prober.hasMinoritySamples && prober.HasMajority() {
+			prober.hasMinoritySamples = false
+			prober.Clock.DiscardSamples()
+		}
 		prober.reachableShare += shareSmoothing * (float64(answeredCount) - float64(oldest.size)*prober.reachableShare)
 		prober.Clock.Update()
 		prober.batches = slices.Delete(prober.batches, 0, 1)

@@ -125,3 +125,21 @@ func TestLiarsAloneCannotReportAMissedInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeFromAMinorityIsNotTrustedWithTheNextMajority(t *testing.T) {
+	f := newFixture(t)
+	f.run(time.Minute, func(to roster.Index, nonce uint64) {
+		if ahead := f.now.Add(24 * time.Hour); to < 20 {
+			f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, Time: clock.Instant{Local: ahead, Network: clock.Network(ahead)}})
+		}
+	})
+	for range 60 {
+		f.run(batchInterval, f.reply)
+		if offset := f.Clock.GetInstant(f.now).Network.Sub(clock.Network(f.now)); f.HasMajority() && f.Clock.IsSynchronized() && offset > time.Second {
+			t.Fatalf("the node has a majority and trusts a time that is %v ahead", offset)
+		}
+	}
+	if !f.HasMajority() || !f.Clock.IsSynchronized() {
+		t.Error("no majority or no time 30 s after the heal")
+	}
+}
