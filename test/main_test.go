@@ -13,6 +13,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/cli"
+	"treecast/internal/config"
 	"treecast/internal/devnet"
 	"treecast/internal/roster"
 )
@@ -36,11 +37,21 @@ func startParallelTest(t *testing.T) context.Context {
 // startCluster returns a ready network, which is stopped after the test.
 func startCluster(ctx context.Context, t *testing.T, nodeCount int) *devnet.Cluster {
 	t.Helper()
+	cluster := createCluster(t, nodeCount)
+	checkNoError(t, cluster.StartAll(ctx))
+	return cluster
+}
+
+// createCluster is startCluster without starting a node.
+func createCluster(t testing.TB, nodeCount int) *devnet.Cluster {
+	t.Helper()
 	executable, err := exec.LookPath("treecast")
 	checkNoError(t, err)
 	network, err := devnet.Generate(t.TempDir(), devnet.Spec{
 		NodeCount:  nodeCount,
 		EditRoster: func(parameters *roster.Parameters, _ []roster.Member) { parameters.TreesPerRound = 4 },
+		// BenchmarkReading needs more than the default.
+		EditConfig: func(_ int, settings *config.Node) { settings.RetentionBytes = 16 << 30 },
 	})
 	checkNoError(t, err)
 	cluster := devnet.NewCluster(network, devnet.NewNodeCommandFunc(executable))
@@ -53,7 +64,6 @@ func startCluster(ctx context.Context, t *testing.T, nodeCount int) *devnet.Clus
 			}
 		}
 	})
-	checkNoError(t, cluster.StartAll(ctx))
 	return cluster
 }
 
@@ -63,14 +73,14 @@ func restartNode(ctx context.Context, t *testing.T, cluster *devnet.Cluster, ind
 	checkNoError(t, cluster.WaitUntilReady(ctx, index))
 }
 
-func checkNoError(t *testing.T, err error) {
+func checkNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func waitUntil(ctx context.Context, t *testing.T, description string, condition func() bool) {
+func waitUntil(ctx context.Context, t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for !condition() {
 		if ctx.Err() != nil {

@@ -32,10 +32,12 @@ type commandLine struct {
 	Demo    demoCommand    `cmd:"" help:"Start a small local network, broadcast, kill a sender and show the deliveries."`
 	Devnet  devnetCommand  `cmd:"" help:"Run a network of node processes on loopback."`
 	Node    nodeCommand    `cmd:"" help:"Run one node."`
+	Inbox   inboxCommand   `cmd:"" help:"Open the node's web inbox in a browser."`
 	Send    sendCommand    `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: still pending; other: refused."`
 	Channel channelCommand `cmd:"" help:"List or close this node's channels."`
 	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
 	Status  statusCommand  `cmd:"" help:"Print a node's health."`
+	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
 // Run executes the command in arguments and returns the process's exit code.

@@ -1,0 +1,76 @@
+// The composer's choice of a channel. Names and counts always come from the node.
+
+import { fetchJSON } from './api.js';
+import { formatCount, getElement, showText } from './dom.js';
+import { revealText } from './text.js';
+
+// The value of an existing channel's option is EXISTING_PREFIX and its name.
+const [NO_CHANNEL, NEW_CHANNEL, EXISTING_PREFIX] = ['none', 'new', ':'];
+
+const [picker, nameInput, hint, closeButton, dialog] = ['channel', 'channel-name', 'channel-hint', 'close-channel', 'close-dialog'].map(getElement);
+
+let channels = [];
+let refreshCount = 0;
+let handleChange;
+
+// Returns the name to send with, and the node's state of that channel if it has one.
+export function getChannelChoice() {
+  const name = picker.value === NO_CHANNEL ? '' : picker.value === NEW_CHANNEL ? nameInput.value.trim() : picker.value.slice(EXISTING_PREFIX.length);
+  return { name, isNameMissing: picker.value === NEW_CHANNEL && !name, channel: channels.find((channel) => channel.name === name) };
+}
+
+function describeChoice({ channel }) {
+  if (picker.value === NO_CHANNEL) return 'Readers cannot tell that this tip and any other come from one desk.';
+  if (!channel) return 'Readers see that a channel’s tips come from one desk, and get them in order. Each tip makes that desk easier to find, so a channel has a limit.';
+  if (channel.remaining === null) return 'This channel has no limit, so it does not hide your desk.';
+  if (channel.remaining === 0) return 'This channel is used up: more tips could reveal your desk. Close it, and do not refer to it in later tips.';
+  return `At most ${formatCount(channel.remaining, 'tip')} left. One that is hard to deliver can count as several.`;
+}
+
+function renderChoice() {
+  const choice = getChannelChoice();
+  nameInput.hidden = picker.value !== NEW_CHANNEL;
+  closeButton.hidden = !choice.channel;
+  showText(hint, describeChoice(choice));
+  hint.classList.toggle('is-error', choice.channel?.remaining === 0 || choice.channel?.remaining === null);
+  handleChange();
+}
+
+function renderOptions(selectedValue) {
+  const describeRemaining = ({ remaining }) => (remaining === null ? 'not anonymous' : `${remaining} left`);
+  picker.replaceChildren(
+    new Option('No channel (safest)', NO_CHANNEL),
+    ...channels.map((channel) => new Option(`${revealText(channel.name)} (${describeRemaining(channel)})`, EXISTING_PREFIX + channel.name)),
+    new Option('New channel…', NEW_CHANNEL));
+  picker.value = selectedValue;
+  if (picker.selectedIndex < 0) picker.value = NO_CHANNEL;
+  renderChoice();
+}
+
+// After a failure the list stays as it is, and the next call updates it.
+export async function refreshChannels() {
+  const refreshIndex = ++refreshCount;
+  const latest = (await fetchJSON('GET', '/v1/channels').catch(() => ({ channels }))).channels;
+  if (refreshIndex !== refreshCount || JSON.stringify(latest) === JSON.stringify(channels)) return;
+  channels = latest;
+  const { name, channel } = getChannelChoice();
+  if (channel) nameInput.value = '';
+  renderOptions(channel ? EXISTING_PREFIX + name : picker.value);
+}
+
+export function startChannels(onChange, reportClosure) {
+  handleChange = onChange;
+  picker.onchange = nameInput.oninput = renderChoice;
+  closeButton.onclick = () => {
+    const { name } = getChannelChoice();
+    getElement('confirm-close').onclick = async () => {
+      dialog.close();
+      picker.focus();
+      await fetchJSON('DELETE', `/v1/channels/${encodeURIComponent(name)}`).then(() => reportClosure(), reportClosure);
+      await refreshChannels();
+    };
+    dialog.showModal();
+  };
+  getElement('keep-channel').onclick = () => dialog.close();
+  renderOptions(NO_CHANNEL);
+}

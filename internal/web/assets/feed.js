@@ -1,0 +1,258 @@
+// The list of tips. It is always one unbroken run of the log's matching entries, and
+// bounded: what leaves the list is fetched again by cursor.
+
+import { APIError, fetchJSON, readStream, sleep } from './api.js';
+import { formatCount, getElement, showText } from './dom.js';
+import { isMuted, toggleMute } from './mute.js';
+import { createEntryElement, describeGap, formatTag } from './tip.js';
+
+const PAGE_SIZE = 50;
+const MAX_ROW_COUNT = 200;
+const RENDER_INTERVAL_MS = 500;
+const RETRY_INTERVAL_MS = 1000;
+// The list does not move for this long after the pointer has moved over it.
+const POINTER_HOLD_MS = 3000;
+// After the page was hidden for longer, loading the newest page is cheaper than catching up.
+const MAX_RESUME_AGE_MS = 60_000;
+
+const list = getElement('tips');
+const [title, pauseButton, newestButton, olderButton, progress, gapNotice] =
+  ['feed-title', 'pause', 'show-newest', 'show-older', 'feed-progress', 'gap-notice'].map(getElement);
+
+let view;
+let pointerTime = -Infinity;
+
+// View is all tips, the results for a text, or the thread of a tag.
+class View {
+  controller = new AbortController();
+  // rows and arrivals are newest first. arrivals holds the newest of the
+  // arrivalCount entries that are not shown yet, and overflowCursor precedes it.
+  rows = [];
+  arrivals = [];
+  arrivalCount = 0;
+  overflowCursor = '';
+  // olderCursor continues the list, and is empty at the start of the log.
+  olderCursor = '';
+  isLoading = false;
+  // isStale: entries between the list and the stream are missing.
+  isStale = false;
+
+  constructor({ text = '', tag = '' }) {
+    Object.assign(this, { text, tag, isThread: Boolean(tag), isInbox: !text && !tag });
+  }
+
+  // Repeats the request until the node answers or the view is closed.
+  async fetchUntilAnswered(path, query) {
+    for (const { signal } = this.controller; ; await sleep(RETRY_INTERVAL_MS)) {
+      try {
+        return await fetchJSON('GET', path, { query, signal });
+      } catch (error) {
+        if (error instanceof APIError || signal.aborted) throw error;
+      }
+    }
+  }
+
+  reportError(error) {
+    if (this !== view) return;
+    if (error.code !== 'unknown_cursor') return showText(progress, `Treecast refused the request: ${error.message}.`);
+    showGapNotice('This computer’s stored tips were lost or restored from a backup, so the list was loaded again.');
+    openView(this);
+  }
+
+  isShown(entry) {
+    return this.isThread ? !entry.tag || entry.tag === this.tag : !(this.isInbox && isMuted(entry.tag));
+  }
+
+  async start() {
+    const endCursor = (await this.fetchUntilAnswered('/v1/status')).end_cursor;
+    this.olderCursor = endCursor;
+    await this.loadOlder();
+    if (!this.text) await this.follow(endCursor);
+  }
+
+  // Returns the first element that it added.
+  async loadOlder() {
+    let firstElement;
+    this.isLoading = true;
+    olderButton.hidden = true;
+    for (let count = 0; this.olderCursor && count < PAGE_SIZE;) {
+      const page = await this.fetchUntilAnswered('/v1/messages/search', { text: this.text, tag: this.tag, until: this.olderCursor, limit: PAGE_SIZE });
+      this.olderCursor = page.next_cursor;
+      for (const entry of page.messages.filter((candidate) => this.isShown(candidate))) {
+        const row = this.createRow(entry);
+        list[this.isThread ? 'prepend' : 'append'](row.element);
+        this.rows.push(row);
+        firstElement ??= row.element;
+        count++;
+        if (this.isThread && entry.sequence === 1) {
+          this.olderCursor = '';
+          break;
+        }
+      }
+      showText(progress, `Searching… ${formatCount(page.remaining_count, 'older tip')} to go.`);
+    }
+    for (const row of this.rows.splice(0, this.rows.length - MAX_ROW_COUNT)) {
+      row.element.remove();
+      this.isStale = true;
+    }
+    this.isLoading = false;
+    this.renderEnd();
+    return firstElement;
+  }
+
+  // A hidden page closes its stream, because a browser allows six connections per
+  // host across all tabs.
+  async follow(cursor) {
+    for (let visibleTime = Date.now(); this === view && !this.isStale; await sleep(RETRY_INTERVAL_MS)) {
+      this.isStale = Date.now() - visibleTime > MAX_RESUME_AGE_MS;
+      if (document.hidden || this.isStale) continue;
+      const connection = new AbortController();
+      document.addEventListener('visibilitychange', () => connection.abort(), { signal: connection.signal });
+      try {
+        await readStream(cursor, AbortSignal.any([this.controller.signal, connection.signal]), (entry) => {
+          cursor = entry.cursor;
+          if (this.isShown(entry)) this.addArrival(entry);
+        });
+      } catch (error) {
+        if (error instanceof APIError) throw error;
+      } finally {
+        connection.abort();
+      }
+      visibleTime = Date.now();
+    }
+  }
+
+  addArrival(entry) {
+    if (entry.gap) showGapNotice(describeGap(entry)); // Its row may leave the list unseen.
+    this.arrivalCount++;
+    if (this.arrivals.unshift(entry) > PAGE_SIZE) this.overflowCursor = this.arrivals.pop().cursor;
+  }
+
+  createRow(entry) {
+    const element = createEntryElement(entry, this);
+    labelMuteButton(element);
+    return { cursor: entry.cursor, element };
+  }
+
+  showArrivals() {
+    if (this.overflowCursor) {
+      [this.rows, this.olderCursor] = [[], this.overflowCursor];
+      list.replaceChildren();
+    }
+    for (const entry of this.arrivals.reverse().filter((arrival) => this.isShown(arrival))) {
+      this.rows.unshift(this.createRow(entry));
+      list[this.isThread ? 'append' : 'prepend'](this.rows[0].element);
+    }
+    [this.arrivals, this.arrivalCount, this.overflowCursor] = [[], 0, ''];
+    for (const row of this.rows.splice(MAX_ROW_COUNT).reverse()) {
+      row.element.remove();
+      this.olderCursor = row.cursor;
+    }
+    this.renderEnd();
+  }
+
+  renderEnd() {
+    olderButton.hidden = !this.olderCursor;
+    const tipCount = list.querySelectorAll('.tip').length;
+    if (this.olderCursor || this.isThread) showText(progress, '');
+    else if (this.text) showText(progress, tipCount ? 'No more stored tips match.' : 'No stored tip has all of these words.');
+    else showText(progress, tipCount ? 'There are no older tips.' : 'No tips yet. New ones appear here as they arrive.');
+  }
+
+  render() {
+    if (this.isLoading || document.hidden) return;
+    if (!isHeld()) {
+      if (this.isStale && this.isInbox) return openView(this);
+      if (!this.isStale && this.arrivalCount) this.showArrivals();
+    }
+    showText(newestButton, this.isStale ? 'Show the newest' : this.arrivalCount ? `Show ${formatCount(this.arrivalCount, 'new tip')}` : '');
+  }
+}
+
+// Reports whether the user is reading, so that new tips must not move the list.
+function isHeld() {
+  const selection = getSelection();
+  return pauseButton.ariaPressed === 'true' || list.getBoundingClientRect().top < 0 || performance.now() - pointerTime < POINTER_HOLD_MS ||
+    Boolean(list.querySelector(':focus-visible')) || (!selection.isCollapsed && list.contains(selection.anchorNode));
+}
+
+function showGapNotice(text) {
+  gapNotice.hidden = false;
+  showText(gapNotice.firstElementChild, text);
+}
+
+function labelMuteButton(element) {
+  const button = element.querySelector('[data-action=mute]');
+  if (button) button.textContent = isMuted(element.dataset.tag) ? 'Unmute' : 'Mute';
+}
+
+function openView(filter) {
+  view?.controller.abort();
+  const opened = view = new View(filter);
+  list.replaceChildren();
+  title.textContent = opened.isThread ? 'Thread' : opened.text ? `Tips with “${opened.text}”` : 'All tips';
+  showText(getElement('feed-note'), opened.isThread ? `Channel ${formatTag(opened.tag)}. All parts come from one sender, and are in the order of sending.` : '');
+  showText(progress, 'Loading…');
+  getElement('search-text').value = opened.text;
+  getElement('back').hidden = opened.isInbox;
+  pauseButton.hidden = Boolean(opened.text);
+  newestButton.hidden = olderButton.hidden = true;
+  opened.start().catch((error) => opened.reportError(error));
+}
+
+function focusTitle() {
+  title.focus({ preventScroll: true });
+  if (list.getBoundingClientRect().top < 0) scrollTo(0, 0);
+}
+
+// Shows all tips, or those that match filter.text or filter.tag.
+export function showView(filter = {}) {
+  focusTitle();
+  openView(filter);
+}
+
+export function moveFocus(isForward) {
+  const current = document.activeElement.closest('#tips > li');
+  (current ? current[isForward ? 'nextElementSibling' : 'previousElementSibling'] : list.firstElementChild)?.focus();
+}
+
+export function applyMuteChange(tag) {
+  if (!view.isInbox) return view.rows.forEach((row) => labelMuteButton(row.element));
+  if (!isMuted(tag)) return openView(view);
+  const isKept = (row) => row.element.dataset.tag !== tag;
+  const focusIndex = view.rows.findIndex((row) => row.element.contains(document.activeElement));
+  (view.rows.slice(focusIndex + 1).find(isKept)?.element ?? title).focus({ preventScroll: true });
+  view.rows.filter((row) => !isKept(row)).forEach((row) => row.element.remove());
+  view.rows = view.rows.filter(isKept);
+}
+
+export function startFeed() {
+  list.onpointermove = list.onpointerdown = () => { pointerTime = performance.now(); };
+  list.onclick = ({ target }) => {
+    const tag = target.closest('li')?.dataset.tag;
+    if (target.dataset.action === 'thread') showView({ tag });
+    if (target.dataset.action === 'mute') toggleMute(tag);
+  };
+  pauseButton.onclick = () => { pauseButton.ariaPressed = String(pauseButton.ariaPressed !== 'true'); };
+  newestButton.onclick = () => {
+    focusTitle();
+    newestButton.hidden = true;
+    if (view.isStale) openView(view);
+    else if (!view.isLoading) view.showArrivals();
+  };
+  olderButton.onclick = () => {
+    const loading = view;
+    loading.loadOlder().then((element) => element?.focus(), (error) => loading.reportError(error));
+  };
+  gapNotice.lastElementChild.onclick = () => {
+    gapNotice.hidden = true;
+    title.focus();
+  };
+  getElement('back').onclick = () => showView();
+  getElement('search-form').onsubmit = (event) => {
+    event.preventDefault();
+    showView({ text: getElement('search-text').value.trim() });
+  };
+  openView({});
+  setInterval(() => view.render(), RENDER_INTERVAL_MS);
+}

@@ -1,0 +1,30 @@
+// Shows the node's status in words that need no knowledge of the protocol.
+
+import { createElement, formatCount, getElement, showText } from './dom.js';
+
+// An empty text hides a warning that only the operator can act on. A code that is
+// not listed shows the node's own message.
+const textByWarningCode = {
+  stopped: 'Treecast is not running on this computer. This page reconnects when it starts.',
+  clock_unsynchronized: 'Treecast is looking for the other members. You cannot send yet.',
+  no_majority: 'This computer cannot reach most of the network, so you cannot send. Check its internet connection.',
+  roster_stale: 'Treecast is fetching the new list of members. You cannot send until it has.',
+  catching_up: 'Treecast is fetching the tips that it missed. You cannot send until it has.',
+  backlogged: 'This computer is behind the network. Your tips stay pending until it catches up.',
+  neighbors_unresponsive: 'Other members are slow to answer. Your tips may stay pending for longer.',
+  network_overloaded: 'The network is very busy, and may ask you to try again.',
+  fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
+  network_too_small: 'This network has too few members to hide which desk sent a tip.',
+  clock_offset: '',
+  roster_refused: '',
+};
+
+// status is undefined if the node does not answer.
+export function renderHealth(status) {
+  const health = getElement('health');
+  showText(health, !status ? 'Not connected' : status.ready ? `Connected to a network of ${formatCount(status.member_count, 'member')}` : 'Not ready to send');
+  health.classList.toggle('is-ready', Boolean(status?.ready));
+  const list = getElement('warnings');
+  const texts = (status?.warnings ?? [{ code: 'stopped' }]).map(({ code, message }) => textByWarningCode[code] ?? message).filter(Boolean);
+  if (list.textContent !== texts.join('')) list.replaceChildren(...texts.map((text) => createElement('li', { className: 'notice' }, text)));
+}

@@ -1,0 +1,39 @@
+// The muted channel tags. They are all that the page writes to localStorage.
+
+import { createElement, getElement } from './dom.js';
+import { formatTag } from './tip.js';
+
+const STORAGE_KEY = 'muted-tags';
+const MAX_MUTE_COUNT = 1000;
+
+const loadTags = () => new Set(localStorage.getItem(STORAGE_KEY)?.match(/[0-9a-f]{64}/g));
+
+let mutedTags = loadTags();
+let handleChange;
+
+export const isMuted = (tag) => mutedTags.has(tag);
+
+export function toggleMute(tag) {
+  mutedTags = loadTags(); // Another tab may have changed them.
+  if (!mutedTags.delete(tag)) mutedTags = new Set([...mutedTags, tag].slice(-MAX_MUTE_COUNT));
+  localStorage.setItem(STORAGE_KEY, [...mutedTags].join(' '));
+  renderMutes();
+  handleChange(tag);
+}
+
+function renderMutes() {
+  getElement('mute-count').textContent = mutedTags.size;
+  getElement('mutes').replaceChildren(...[...mutedTags].reverse().map((tag) => {
+    const onclick = () => {
+      getElement('mute-count').closest('summary').focus();
+      toggleMute(tag);
+    };
+    return createElement('li', {}, createElement('span', { className: 'tag' }, formatTag(tag)),
+      createElement('button', { onclick, ariaLabel: `Unmute ${formatTag(tag)}` }, 'Unmute'));
+  }));
+}
+
+export function startMutes(onChange) {
+  handleChange = onChange;
+  renderMutes();
+}

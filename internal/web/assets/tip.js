@@ -1,0 +1,52 @@
+// Builds the list item of one log entry.
+
+import { createElement, formatCount, getElement, showText } from './dom.js';
+import { decodePayload } from './text.js';
+
+// A preview has at most 6 lines and 600 characters.
+const PREVIEW = /^(?:[^\n]*\n){0,5}[^\n]*/;
+const PREVIEW_LENGTH = 600;
+
+const timeFormat = new Intl.DateTimeFormat(undefined, { month: 'short', day: 'numeric', hour: 'numeric', minute: '2-digit' });
+const formatTime = (text) => timeFormat.format(new Date(text));
+
+// With 128 bits shown, nobody can generate a tag that looks like another channel's.
+export const formatTag = (tag) => tag.slice(0, 32).match(/.{8}/g).join(' ');
+
+export function describeGap({ gap, tag, sequence }) {
+  switch (gap.kind) {
+    case 'channel':
+      return `Missing: part ${sequence} of channel ${formatTag(tag)} never arrived. Earlier parts may be missing too.`;
+    case 'retention':
+      return `Deleted: this computer no longer stores ${formatCount(gap.entry_count, 'older tip')}.`;
+    case 'unreadable':
+      return 'Missing: a tip is damaged on this computer’s disk.';
+    default:
+      return `Missing: tips ${gap.from ? `from ${formatTime(gap.from)} to` : 'from before'} ${formatTime(gap.until)} may not have reached this computer.`;
+  }
+}
+
+export function createEntryElement(entry, { isThread }) {
+  if (entry.gap) return createElement('li', { className: 'gap notice', tabIndex: -1 }, describeGap(entry));
+  const element = getElement('tip-template').content.firstElementChild.cloneNode(true);
+  const select = (selector) => element.querySelector(selector);
+  const { text, note } = decodePayload(entry.payload);
+  const preview = text.slice(0, PREVIEW_LENGTH).replace(/[\ud800-\udbff]$/, '').match(PREVIEW)[0];
+  const isComplete = preview.length >= text.trimEnd().length;
+  const [textElement, expandButton] = [select('.tip-text'), select('[data-action=expand]')];
+  textElement.textContent = isComplete ? preview : `${preview}…`;
+  expandButton.hidden = isComplete;
+  expandButton.onclick = () => {
+    textElement.textContent = text;
+    element.focus({ preventScroll: true });
+    expandButton.hidden = true;
+  };
+  showText(select('.tip-note'), note);
+  Object.assign(select('time'), { dateTime: entry.received_at, textContent: formatTime(entry.received_at), title: 'When this computer received it' });
+  Object.assign(select('.tag'), { textContent: formatTag(entry.tag), title: 'Tips with the same code come from one sender' });
+  select('.tag').style.setProperty('--hue', parseInt(entry.tag.slice(0, 4), 16) % 360);
+  showText(select('.part'), isThread || entry.sequence > 1 ? `Part ${entry.sequence}` : '');
+  select('[data-action=thread]').hidden = isThread;
+  element.dataset.tag = entry.tag;
+  return element;
+}
