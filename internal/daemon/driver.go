@@ -15,10 +15,13 @@ import (
 )
 
 const (
-	// pollInterval is the longest time for which input waits in the sockets. A longer
-	// one saves wake-ups, and adds 1.5 times itself to each hop of gossip
-	// (journal/node-cost.md).
-	pollInterval = 25 * time.Millisecond
+	// Input waits in the sockets for at most activePollInterval while messages are
+	// spreading, which adds 1.5 times that to each hop of gossip. A longer interval
+	// saves wake-ups (journal/node-cost.md).
+	activePollInterval = 25 * time.Millisecond
+	// idlePollInterval applies from activeDuration after the last announcement or request.
+	idlePollInterval = 50 * time.Millisecond
+	activeDuration   = 500 * time.Millisecond
 	// maxBackdating is how much earlier than the true time a packet may be dated.
 	maxBackdating = 10 * time.Millisecond
 )
@@ -53,7 +56,8 @@ type driver struct {
 	mutex sync.Mutex
 	core  node.Core
 	// roster is the one in force.
-	roster *roster.Roster
+	roster      *roster.Roster
+	activeUntil clock.Local
 	// now is the time of the latest event.
 	now      clock.Local
 	watchers receiptWatchers
@@ -147,7 +151,11 @@ func (driver *driver) poll() clock.Local {
 	if hasMore {
 		return start
 	}
-	return min(driver.core.NextTick(), start.Add(pollInterval))
+	interval := idlePollInterval
+	if start < driver.activeUntil {
+		interval = activePollInterval
+	}
+	return min(driver.core.NextTick(), start.Add(interval))
 }
 
 // HandlePacket implements transport.Handler.
@@ -170,6 +178,9 @@ func (driver *driver) HandleDialFailure(peer roster.Index) {
 
 // HandleFrame implements transport.Handler.
 func (driver *driver) HandleFrame(link wire.LinkID, frame *wire.Frame) {
+	if len(frame.Runs) > 0 || len(frame.Requests) > 0 {
+		driver.activeUntil = driver.now.Add(activeDuration)
+	}
 	driver.core.HandleFrame(driver.now, link, frame)
 	driver.applyActions()
 }

@@ -49,6 +49,9 @@ func (transport *Transport) applyOutcome(handler Handler, outcome handshakeOutco
 	}
 	transport.lastLinkID++
 	link.id, transport.links = transport.lastLinkID, append(transport.links, link)
+	if transport.poller.add(link) != nil {
+		link.close()
+	}
 	transport.closeIfUnlisted(link) // the roster may have changed since the handshake
 	handler.HandleLinkUp(link.id, outcome.peer, outcome.isOutbound)
 }

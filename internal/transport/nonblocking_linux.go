@@ -68,25 +68,34 @@ func convertResult(size uintptr, errno syscall.Errno) (int, error) {
 	}
 }
 
-// poller finds the links that have input, with one system call.
-type poller struct{ entries []unix.PollFd }
+// poller finds the links that have input, without touching the others' sockets.
+type poller struct {
+	set    descriptor
+	events [128]unix.EpollEvent
+}
+
+func newPoller() (*poller, error) {
+	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return &poller{set: descriptor(set)}, err
+}
+
+// add watches link until its socket is closed.
+func (poller *poller) add(link *link) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(link.id)}
+	return unix.EpollCtl(int(poller.set), unix.EPOLL_CTL_ADD, int(link.stream.socket.(descriptor)), &event)
+}
 
 func (poller *poller) markInput(links []*link) {
-	poller.entries = poller.entries[:0]
-	for _, link := range links {
-		socket, isPolled := link.stream.socket.(descriptor)
-		if !isPolled || link.isClosed {
-			socket, link.hasInput = -1, true
+	result, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(poller.set), uintptr(unsafe.Pointer(&poller.events)), uintptr(len(poller.events)), 0, 0, 0)
+	count, _ := convertResult(result, errno)
+	for _, event := range poller.events[:count] {
+		for _, link := range links {
+			link.hasInput = link.hasInput || int32(link.id) == event.Fd
 		}
-		poller.entries = append(poller.entries, unix.PollFd{Fd: int32(socket), Events: unix.POLLIN})
-	}
-	var timeout unix.Timespec
-	_, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(poller.entries))), uintptr(len(links)),
-		uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-	for index, link := range links {
-		link.hasInput = link.hasInput || errno != 0 || poller.entries[index].Revents != 0
 	}
 }
+
+func (poller *poller) close() { poller.set.close() }
 
 // interactivePriority selects the first band of the default priority queue.
 const interactivePriority = 6

@@ -20,7 +20,13 @@ func newStreamSocket(connection *net.TCPConn) (streamSocket, error) {
 // poller marks every link, because a read of an empty queuedStream is cheap.
 type poller struct{}
 
-func (poller) markInput(links []*link) {
+func newPoller() (*poller, error) { return &poller{}, nil }
+
+func (*poller) add(*link) error { return nil }
+
+func (*poller) close() {}
+
+func (*poller) markInput(links []*link) {
 	for _, link := range links {
 		link.hasInput = true
 	}

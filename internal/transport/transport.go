@@ -58,7 +58,7 @@ type Transport struct {
 
 	links      []*link
 	lastLinkID wire.LinkID
-	poller     poller
+	poller     *poller
 	buffers    linkBuffers
 	arrivals   []arrival
 }
@@ -90,6 +90,10 @@ func Listen(ctx context.Context, config Config) (*Transport, error) {
 		}
 	}
 	transport.lifetime, transport.cancel = context.WithCancel(context.Background())
+	if transport.poller, err = newPoller(); err != nil {
+		transport.Close()
+		return nil, fmt.Errorf("create the link poller: %w", err)
+	}
 	return transport, nil
 }
 
@@ -168,6 +172,7 @@ func (transport *Transport) Close() {
 	}
 	transport.cancel()
 	transport.packets.close()
+	transport.poller.close()
 	if transport.listener != nil {
 		_ = transport.listener.Close()
 	}
