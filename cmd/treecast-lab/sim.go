@@ -130,7 +130,8 @@ func printCounters(result *sim.Result) {
 	printCount("measured_packets_sent", result.Traffic.PacketCount)
 	printCount("measured_frames_sent", result.Traffic.FrameCount)
 	printCount("measured_datagram_upload_bytes", result.Traffic.DatagramUploadBytes)
-	printCount("measured_datagram_ingress_bytes", result.Traffic.DatagramIngressBytes)
 	printCount("measured_stream_upload_bytes", result.Traffic.StreamUploadBytes)
-	printCount("measured_stream_ingress_bytes", result.Traffic.StreamIngressBytes)
+	for cause := range sim.IngressCauseCount {
+		printCount("ingress_bytes_"+cause.String(), result.Traffic.IngressBytes[cause])
+	}
 }

@@ -89,8 +89,8 @@ func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 	unansweredProbes := effect{"unanswered probes", func(result *sim.Result) float64 {
 		return float64(result.Counters[counter.ProbeSent] - result.Counters[counter.ProbeAnswered])
 	}}
-	servedShare := effect{"stream upload per ingress", func(result *sim.Result) float64 {
-		return float64(result.Traffic.StreamUploadBytes) / float64(result.Traffic.StreamIngressBytes)
+	servedShare := effect{"stream upload per payload byte", func(result *sim.Result) float64 {
+		return float64(result.Traffic.StreamUploadBytes) / float64(result.Traffic.IngressBytes[sim.IngressPayloads])
 	}}
 	baseline := simulateBehavior(t, `behavior = "relay"`, 1)
 	for settings, expected := range map[string]struct {

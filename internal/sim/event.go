@@ -41,6 +41,8 @@ const (
 	eventRestart
 )
 
+func (kind eventKind) isDatagrams() bool { return kind <= eventDuplicateDatagrams }
+
 func (kind eventKind) isArrival() bool { return kind <= eventReset }
 
 func (kind eventKind) isProcessTimer() bool {

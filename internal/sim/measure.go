@@ -9,17 +9,18 @@ import (
 // Traffic counts what peers sent and received in the plan's measurement
 // interval. Bytes include IP, UDP, TCP and TLS overhead.
 type Traffic struct {
-	DatagramUploadBytes, DatagramIngressBytes uint64
-	StreamUploadBytes, StreamIngressBytes     uint64
+	DatagramUploadBytes, StreamUploadBytes uint64
+	IngressBytes                           [IngressCauseCount]uint64
 	// PacketCount and FrameCount count what was sent.
 	PacketCount, FrameCount uint64
 }
 
 func (traffic *Traffic) add(other Traffic) {
 	traffic.DatagramUploadBytes += other.DatagramUploadBytes
-	traffic.DatagramIngressBytes += other.DatagramIngressBytes
 	traffic.StreamUploadBytes += other.StreamUploadBytes
-	traffic.StreamIngressBytes += other.StreamIngressBytes
+	for cause, size := range other.IngressBytes {
+		traffic.IngressBytes[cause] += size
+	}
 	traffic.PacketCount += other.PacketCount
 	traffic.FrameCount += other.FrameCount
 }
@@ -102,7 +103,9 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 		measurements.MaxSenderCopies = max(measurements.MaxSenderCopies, copyCount)
 		measurements.Failures = append(measurements.Failures, honest.application.failures...)
 	}
-	measurements.IngressBytes = result.Traffic.DatagramIngressBytes + result.Traffic.StreamIngressBytes
+	for _, size := range result.Traffic.IngressBytes {
+		measurements.IngressBytes += size
+	}
 	measurements.UploadBytes = result.Traffic.DatagramUploadBytes + result.Traffic.StreamUploadBytes
 	if simulation.options.WrapCore == nil && plan.Adversary.Share > 0 {
 		measurements.NotApplied = append(measurements.NotApplied, "adversary.behavior")

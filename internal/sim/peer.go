@@ -97,11 +97,11 @@ func (peer *peer) handleArrival(arrival *event) {
 		return
 	}
 	size := int(arrival.number)
-	if arrival.kind == eventDatagrams || arrival.kind == eventDuplicateDatagrams {
+	if arrival.kind.isDatagrams() {
 		if peer.nat != nil && !peer.nat.admits(peer.now, arrival.from) {
 			return
 		}
-		peer.countBytes(&peer.traffic.DatagramIngressBytes, size)
+		peer.countIngress(arrival)
 		if peer.isPaused {
 			peer.deferredDatagramSize += size
 		}
@@ -110,7 +110,7 @@ func (peer *peer) handleArrival(arrival *event) {
 		}
 		return
 	}
-	peer.countBytes(&peer.traffic.StreamIngressBytes, size)
+	peer.countIngress(arrival)
 	switch {
 	case peer.core != nil:
 		peer.sendControlBytes(getAcknowledgmentSize(size))

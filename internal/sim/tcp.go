@@ -93,7 +93,7 @@ func (peer *peer) serveBacklogs() {
 func (peer *peer) transmit(sender *link, written event, departure time.Duration) {
 	size, paths := int(written.number), &peer.simulation.paths
 	peer.countBytes(&peer.traffic.StreamUploadBytes, size)
-	peer.countBytes(&peer.traffic.StreamIngressBytes, getAcknowledgmentSize(size))
+	peer.countBytes(&peer.traffic.IngressBytes[IngressAcknowledgments], getAcknowledgmentSize(size))
 
 	roundTrip := 2 * sender.delay
 	timeout := roundTrip + minRetransmitDelay
