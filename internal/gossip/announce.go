@@ -19,6 +19,7 @@ type announcer struct {
 	// neighbor has not acknowledged.
 	next, settled  [wire.StreamCount]uint64
 	historyEnd     uint64
+	held           heldSet
 	settledAt      clock.Local
 	dueAt          clock.Local
 	announcedUntil clock.Network
@@ -48,7 +49,7 @@ func (gossip *Gossip) handleHello(now clock.Instant, neighbor *link, hello *wire
 	gossip.sendRange(neighbor)
 	gossip.announce(now, neighbor)
 	phase := time.Duration(gossip.Random.IntN(announcePhaseCount))
-	a.dueAt = getNextMultiple(now.Local, gossip.startedAt, announceInterval).Add(phase * announceInterval / announcePhaseCount)
+	a.dueAt = getNextMultiple(now.Local, gossip.startedAt, announceInterval).Add(phase * announcePhaseInterval)
 }
 
 // sendRange tells the neighbor where the streams start and what the log lacks.
@@ -65,12 +66,47 @@ func (gossip *Gossip) GetMissedUntil() clock.Network {
 	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil)
 }
 
+// announceIfDue starts a frame if it is the link's turn or a keepalive is due.
 func (gossip *Gossip) announceIfDue(now clock.Instant, neighbor *link) {
-	// A frame has room for one announcement; a second waits for the next tick.
-	if a := &neighbor.announcer; a.hasHello && now.Local >= a.dueAt && (neighbor.pending == nil || neighbor.pending.Status == nil) {
-		a.dueAt = getNextMultiple(now.Local, a.dueAt, announceInterval)
+	if a := &neighbor.announcer; neighbor.canAnnounce() && (now.Local >= a.dueAt || a.isKeepaliveDue(now.Local)) {
+		if now.Local >= a.dueAt {
+			a.dueAt = getNextMultiple(now.Local, a.dueAt, announceInterval)
+		}
 		gossip.announce(now, neighbor)
 	}
+}
+
+// piggybackAnnouncement adds an announcement to a frame that leaves anyway, in
+// place of the link's next turn.
+func (gossip *Gossip) piggybackAnnouncement(now clock.Instant, neighbor *link) {
+	if a := &neighbor.announcer; neighbor.pending != nil && neighbor.canAnnounce() && now.Local.Sub(a.lastStatusAt) >= announcePhaseInterval {
+		a.dueAt = now.Local.Add(announceInterval - announcePhaseInterval/2)
+		gossip.announce(now, neighbor)
+	}
+}
+
+// canAnnounce is false while the frame under construction has an announcement,
+// because it has capacity for only one.
+func (neighbor *link) canAnnounce() bool {
+	return neighbor.announcer.hasHello && (neighbor.pending == nil || neighbor.pending.Status == nil)
+}
+
+// isKeepaliveDue is true half a sweep early, because ticks are a sweep apart on an idle node.
+func (a *announcer) isKeepaliveDue(now clock.Local) bool {
+	return now.Sub(a.lastStatusAt) > keepaliveInterval-sweepInterval/2
+}
+
+// isUrgent reports whether the neighbor is waiting for something that a frame with
+// status and the streams up to ends would tell it.
+func (a *announcer) isUrgent(status *wire.Status, ends [wire.StreamCount]uint64) bool {
+	for stream := range wire.StreamCount {
+		unannouncedCount := ends[stream] - min(a.next[stream], ends[stream])
+		if unannouncedCount > 0 && (stream != wire.StreamLive || !a.holdsAllBefore(ends[stream])) ||
+			max(unannouncedCount, status.Settled[stream]-a.lastStatus.Settled[stream]) > streamWindow/4 {
+			return true
+		}
+	}
+	return status.IsCaughtUp != a.lastStatus.IsCaughtUp || status.BitmapSerial != a.lastStatus.BitmapSerial
 }
 
 // announce sends new runs and the link's Status, if there is anything to say.
@@ -80,20 +116,22 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 	ends := [wire.StreamCount]uint64{
 		wire.StreamLive: uint64(gossip.Log.End()), wire.StreamOrphan: orphanEnd, wire.StreamHistory: a.historyEnd,
 	}
-	previous, room := a.next, maxFrameAnnouncedCount
-	for stream := range wire.StreamCount {
-		room -= gossip.announceStream(neighbor, stream, ends[stream], room)
-	}
 	status := wire.Status{
-		Settled:      gossip.getDurableSettled(neighbor),
+		Settled:      gossip.getDurableSettled(neighbor), // which also marks what the neighbor holds
 		HopSuccess:   gossip.environment.HopSuccess,
 		IsCaughtUp:   gossip.environment.HasMajority && !gossip.progress.isCatchingUp,
 		BitmapSerial: gossip.Availability.GetSerial(now.Network),
 		RosterSerial: gossip.Rosters.GetNewest().Serial,
 	}
-	// Ticks are a sweep apart on an idle node, so the keepalive is due that much early.
+	if neighbor.pending == nil && now.Local.Sub(a.lastStatusAt) < acknowledgeDelay && !a.isUrgent(&status, ends) {
+		return
+	}
+	previous, room := a.next, maxFrameAnnouncedCount
+	for stream := range wire.StreamCount {
+		room -= gossip.announceStream(neighbor, stream, ends[stream], room)
+	}
 	if a.next == previous && status.Settled == a.lastStatus.Settled && status.IsCaughtUp == a.lastStatus.IsCaughtUp &&
-		status.BitmapSerial == a.lastStatus.BitmapSerial && now.Local.Sub(a.lastStatusAt) <= keepaliveInterval-sweepInterval/2 {
+		status.BitmapSerial == a.lastStatus.BitmapSerial && !a.isKeepaliveDue(now.Local) {
 		return
 	}
 	switch {
@@ -128,13 +166,17 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 	if end == a.next[stream] {
 		return 0
 	}
+	if stream == wire.StreamLive && first > a.next[stream] {
+		a.held = heldSet{} // the bits of the removed positions would apply to later ones
+	}
 	frame := gossip.getFrame(neighbor)
 	shortIDs := make([]message.ShortID, 0, end-first)
 	runEnd := a.next[stream] // the position after the last run
 	var run *wire.Run
 	for position := first; position < end; {
 		for _, fingerprint := range gossip.readFingerprints(stream, position, end) {
-			if fingerprint != (message.Fingerprint{}) {
+			isHeld := stream == wire.StreamLive && a.takeHeld(position)
+			if !isHeld && fingerprint != (message.Fingerprint{}) {
 				if run == nil || position != runEnd || fingerprint.Hour != run.Hour {
 					frame.Runs = append(frame.Runs, wire.Run{Stream: stream, First: position, Hour: fingerprint.Hour})
 					run, shortIDs = &frame.Runs[len(frame.Runs)-1], shortIDs[len(shortIDs):]
@@ -146,7 +188,11 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 		}
 	}
 	if runEnd != end {
-		frame.Runs = append(frame.Runs, wire.Run{Stream: stream, First: end})
+		skip := wire.Run{Stream: stream, First: end}
+		if run != nil {
+			skip.Hour = run.Hour // the shorter encoding
+		}
+		frame.Runs = append(frame.Runs, skip)
 	}
 	a.next[stream] = end
 	neighbor.server.credit[stream] += creditPerAnnouncement * int(end-first)

@@ -61,11 +61,16 @@ const (
 
 // Local choices: announcing and pulling.
 const (
-	// Each link announces once per announceInterval, which trades half an interval
-	// of latency per hop against three writes per link and interval. Links take
-	// turns in announcePhaseCount phases, so that some neighbor hears early.
-	announceInterval   = 200 * time.Millisecond
-	announcePhaseCount = 4
+	// A link announces with each request or reply, and otherwise announceInterval
+	// after the last one. That interval trades latency against frames
+	// (journal/gossip-overhead.md). Links take turns in announcePhaseCount phases, so
+	// that some neighbor hears early.
+	announceInterval      = 300 * time.Millisecond
+	announcePhaseCount    = 6
+	announcePhaseInterval = announceInterval / announcePhaseCount
+	// acknowledgeDelay is how long after a Status an acknowledgement or a skip waits
+	// for a frame that it can share.
+	acknowledgeDelay = 500 * time.Millisecond
 	// sweepInterval is the period of timeouts, dialing and progress.
 	sweepInterval = 250 * time.Millisecond
 	// serveRetryInterval is the period of serving while bodies wait for the uplink.

@@ -120,7 +120,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.dialNeighbors(now.Local)
 	}
 	if now.Local >= gossip.nextAnnounceAt {
-		gossip.nextAnnounceAt = getNextMultiple(now.Local, gossip.startedAt, announceInterval/announcePhaseCount)
+		gossip.nextAnnounceAt = getNextMultiple(now.Local, gossip.startedAt, announcePhaseInterval)
 		for _, neighbor := range gossip.links {
 			gossip.announceIfDue(now, neighbor)
 		}
@@ -145,6 +145,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	gossip.exchangeBitmap(now, neighbor, frame)
 	gossip.serve(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.pull(now.Local, neighbor)
+	gossip.piggybackAnnouncement(now, neighbor)
 }
 
 func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.Frame) error {

@@ -30,9 +30,12 @@ type want struct {
 	// it lies in the future, and the want is not requested before then.
 	changedAt     clock.Local
 	requestedFrom *link
-	offerCount    int32
-	state         wantState
-	hasTimedOut   bool
+	// position is that of the message in the log, if isLogged.
+	position    inbox.Position
+	offerCount  int32
+	isLogged    bool
+	state       wantState
+	hasTimedOut bool
 }
 
 // offer is one neighbor's announcement of a want.
@@ -129,7 +132,10 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 		isExpired := gossip.Inbox.IsExpired(now.Network, run.Hour)
 		for offset, short := range run.ShortIDs {
 			key := message.Key{Hour: run.Hour, Short: short}
-			if _, isLogged := gossip.Log.Find(key); isLogged {
+			if position, isLogged := gossip.Log.Find(key); isLogged {
+				if run.Stream != wire.StreamOrphan && neighbor.isOutbound {
+					neighbor.announcer.markHeld(position)
+				}
 				continue
 			}
 			if isExpired {
@@ -171,6 +177,7 @@ func (gossip *Gossip) dropOffer(wanted *want) {
 
 func (gossip *Gossip) finishWant(wanted *want) {
 	wanted.state, wanted.requestedFrom = wantDone, nil
+	wanted.position, wanted.isLogged = gossip.Log.Find(wanted.key)
 	delete(gossip.wants, wanted.key)
 }
 
@@ -181,6 +188,9 @@ func (gossip *Gossip) settleOffers(neighbor *link) {
 	r := &neighbor.receiver
 	for index := range r.queues {
 		queue, isLogStream := &r.queues[index], index == int(wire.StreamLive) || index == int(wire.StreamHistory)
+		if isLogStream && neighbor.isOutbound {
+			neighbor.announcer.markLoggedOffers(queue)
+		}
 		for ; queue.head < len(queue.offers); queue.head++ {
 			wanted := queue.offers[queue.head].want
 			if wanted != nil && wanted.state != wantDone && (isLogStream || wanted.state != wantHeld) {

@@ -74,8 +74,10 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		}
 	}
 	shortIDLimit := uint64(MaxAnnouncedCount)
+	var previous *Run
+	var last Run
 	frame.Runs = readList(reader, parts&hasRuns, "run count", MaxAnnouncedCount, func() Run {
-		run := Run{Stream: reader.readStream(), First: reader.readPosition(), Hour: reader.readHour()}
+		run := reader.readRunStart(previous)
 		if count := reader.readVarint("short ID count", shortIDLimit); count > 0 {
 			shortIDLimit -= count
 			run.ShortIDs = make([]message.ShortID, count)
@@ -83,6 +85,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		for index := range run.ShortIDs {
 			run.ShortIDs[index] = message.ShortID(reader.readFixed())
 		}
+		last, previous = run, &last
 		return run
 	})
 	frame.Requests = readList(reader, parts&hasRequests, "request count", MaxRequestCount, func() Request {
@@ -113,6 +116,24 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		}}
 	}
 	return frame
+}
+
+// readRunStart reads a run up to its count. previous is nil for the first run.
+func (reader *frameReader) readRunStart(previous *Run) Run {
+	form := reader.readVarint("run form", uint64(StreamCount)+maxPosition)
+	if form >= uint64(StreamCount) {
+		if previous == nil {
+			reader.fail(errors.New("the first run continues no other"))
+			return Run{}
+		}
+		first := reader.checkLimit("position", previous.getEnd()+form-uint64(StreamCount), maxPosition)
+		return Run{Stream: previous.Stream, First: first, Hour: previous.Hour}
+	}
+	run := Run{Stream: Stream(form), First: reader.readPosition(), Hour: reader.readHour()}
+	if previous.isContinuedBy(&run) {
+		reader.fail(errors.New("a run that continues the previous one is not encoded by its distance"))
+	}
+	return run
 }
 
 func (reader *frameReader) readRosterSerial() uint64 {

@@ -73,10 +73,17 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeVarint(status.RosterSerial)
 	}
 	writer.writeCount(len(frame.Runs))
-	for _, run := range frame.Runs {
-		writer.writeByte(byte(run.Stream))
-		writer.writeVarint(run.First)
-		writer.writeVarint(uint64(run.Hour))
+	var previous *Run
+	for index := range frame.Runs {
+		run := &frame.Runs[index]
+		if previous.isContinuedBy(run) {
+			writer.writeVarint(uint64(StreamCount) + run.First - previous.getEnd())
+		} else {
+			writer.writeVarint(uint64(run.Stream))
+			writer.writeVarint(run.First)
+			writer.writeVarint(uint64(run.Hour))
+		}
+		previous = run
 		writer.writeVarint(uint64(len(run.ShortIDs)))
 		for _, short := range run.ShortIDs {
 			writer.writeFixed(uint64(short))

@@ -130,12 +130,20 @@ type Status struct {
 }
 
 // Run announces messages of one hour at consecutive positions from First.
-// Positions that a stream skips hold no message; a Run without ShortIDs only skips.
+// Positions that a stream skips hold no message, or one that the acceptor of the
+// link has announced from its own log. A Run without ShortIDs only skips.
 type Run struct {
 	Stream   Stream
 	First    uint64
 	Hour     message.Hour
 	ShortIDs []message.ShortID
+}
+
+func (run *Run) getEnd() uint64 { return run.First + uint64(len(run.ShortIDs)) }
+
+// isContinuedBy reports whether next is encoded by its distance from run, which may be nil.
+func (run *Run) isContinuedBy(next *Run) bool {
+	return run != nil && next.Stream == run.Stream && next.Hour == run.Hour && next.First >= run.getEnd()
 }
 
 // Request names an announced message by its position.
