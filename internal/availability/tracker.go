@@ -96,8 +96,12 @@ func (tracker *Tracker) IsNeeded(now clock.Network, serial uint64) bool {
 	return isAlive(now, serial) && serial > tracker.GetSerial(now)
 }
 
-// Install keeps an encoded bitmap if it is valid and needed.
+// Install keeps a result of EncodeNewest if it is valid and needed.
 func (tracker *Tracker) Install(now clock.Network, encoded []byte) error {
+	encoded, err := tracker.expandDelta(encoded)
+	if err != nil {
+		return err
+	}
 	bitmap, err := ParseBitmap(tracker.Roster, encoded)
 	if err == nil {
 		tracker.Add(now, bitmap)

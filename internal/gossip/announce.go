@@ -66,9 +66,9 @@ func (gossip *Gossip) GetMissedUntil() clock.Network {
 	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil)
 }
 
-// announceIfDue starts a frame if it is the link's turn or a keepalive is due.
-func (gossip *Gossip) announceIfDue(now clock.Instant, neighbor *link) {
-	if a := &neighbor.announcer; neighbor.canAnnounce() && (now.Local >= a.dueAt || a.isKeepaliveDue(now.Local)) {
+// announceIfDue starts a frame if it is the link's turn, or a keepalive or bitmapSerial is due.
+func (gossip *Gossip) announceIfDue(now clock.Instant, neighbor *link, bitmapSerial uint64) {
+	if a := &neighbor.announcer; neighbor.canAnnounce() && (now.Local >= a.dueAt || a.isKeepaliveDue(now.Local) || neighbor.isBitmapAwaited(bitmapSerial)) {
 		if now.Local >= a.dueAt {
 			a.dueAt = getNextMultiple(now.Local, a.dueAt, announceInterval)
 		}
@@ -106,7 +106,7 @@ func (a *announcer) isUrgent(status *wire.Status, ends [wire.StreamCount]uint64)
 			return true
 		}
 	}
-	return status.IsCaughtUp != a.lastStatus.IsCaughtUp || status.BitmapSerial != a.lastStatus.BitmapSerial
+	return status.IsCaughtUp != a.lastStatus.IsCaughtUp
 }
 
 // announce sends new runs and the link's Status, if there is anything to say.
@@ -123,7 +123,8 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 		BitmapSerial: gossip.Availability.GetSerial(now.Network),
 		RosterSerial: gossip.Rosters.GetNewest().Serial,
 	}
-	if neighbor.pending == nil && now.Local.Sub(a.lastStatusAt) < acknowledgeDelay && !a.isUrgent(&status, ends) {
+	isBitmapAwaited := neighbor.isBitmapAwaited(status.BitmapSerial)
+	if neighbor.pending == nil && !isBitmapAwaited && now.Local.Sub(a.lastStatusAt) < acknowledgeDelay && !a.isUrgent(&status, ends) {
 		return
 	}
 	previous, room := a.next, maxFrameAnnouncedCount
@@ -131,7 +132,7 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 		room -= gossip.announceStream(neighbor, stream, ends[stream], room)
 	}
 	if a.next == previous && status.Settled == a.lastStatus.Settled && status.IsCaughtUp == a.lastStatus.IsCaughtUp &&
-		status.BitmapSerial == a.lastStatus.BitmapSerial && !a.isKeepaliveDue(now.Local) {
+		!isBitmapAwaited && !a.isKeepaliveDue(now.Local) {
 		return
 	}
 	switch {

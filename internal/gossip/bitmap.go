@@ -13,10 +13,20 @@ import (
 // advertises a bitmap and withholds it thus delays it by one request timeout.
 const bitmapInterval = 2 * time.Second
 
+// isBitmapAwaited reports whether the neighbor would pull the bitmap with this
+// serial, and has not been told of it. Senders all switch to it within seconds, so
+// it does not wait for the link's turn.
+func (neighbor *link) isBitmapAwaited(serial uint64) bool {
+	return !neighbor.isOutbound && serial > max(neighbor.bitmapSerial, neighbor.announcer.lastStatus.BitmapSerial)
+}
+
 // exchangeBitmap pulls the availability bitmap from one outbound neighbor at a
-// time, and serves it.
+// time, and serves it as a delta from the one in the neighbor's Status.
 func (gossip *Gossip) exchangeBitmap(now clock.Instant, neighbor *link, frame *wire.Frame) {
 	tracker := gossip.Availability
+	if frame.Status != nil {
+		neighbor.bitmapSerial = frame.Status.BitmapSerial
+	}
 	if frame.Bitmap != nil && neighbor.isBitmapRequested {
 		neighbor.isBitmapRequested, gossip.nextBitmapRequestAt = false, now.Local
 		if err := tracker.Install(now.Network, frame.Bitmap); err != nil {
@@ -24,10 +34,9 @@ func (gossip *Gossip) exchangeBitmap(now clock.Instant, neighbor *link, frame *w
 		}
 		gossip.markActive(now.Local)
 	}
-	if bitmap := tracker.GetNewest(now.Network); frame.IsBitmapRequested && bitmap != nil &&
-		now.Local.Sub(neighbor.bitmapServedAt) >= bitmapInterval/2 {
+	if frame.IsBitmapRequested && tracker.GetSerial(now.Network) != 0 && now.Local.Sub(neighbor.bitmapServedAt) >= bitmapInterval/2 {
 		neighbor.bitmapServedAt = now.Local
-		gossip.getFrame(neighbor).Bitmap = bitmap.Bytes()
+		gossip.getFrame(neighbor).Bitmap = tracker.EncodeNewest(now.Network, neighbor.bitmapSerial)
 	}
 	if frame.Status != nil && neighbor.isOutbound && tracker.IsNeeded(now.Network, frame.Status.BitmapSerial) &&
 		now.Local >= gossip.nextBitmapRequestAt && now.Local.Sub(neighbor.bitmapRequestedAt) >= bitmapInterval {

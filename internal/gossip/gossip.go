@@ -121,8 +121,9 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 	}
 	if now.Local >= gossip.nextAnnounceAt {
 		gossip.nextAnnounceAt = getNextMultiple(now.Local, gossip.startedAt, announcePhaseInterval)
+		bitmapSerial := gossip.Availability.GetSerial(now.Network)
 		for _, neighbor := range gossip.links {
-			gossip.announceIfDue(now, neighbor)
+			gossip.announceIfDue(now, neighbor, bitmapSerial)
 		}
 	}
 	if now.Local >= gossip.nextServeAt {
