@@ -46,7 +46,8 @@ type duty struct {
 type probeRound struct {
 	number uint64
 	// hops has the paths one after another.
-	hops []hop
+	hops     []hop
+	emitters []roster.Index
 	// lastHops holds 1 plus the index of each duty's last hop, until the duty is reported.
 	lastHops         map[duty]int32
 	judgedLayerCount int
@@ -77,6 +78,7 @@ func (monitor *Monitor) orderProbe(now clock.Instant, emitter roster.Index) {
 		round = &probeRound{number: order.Round, lastHops: map[duty]int32{}}
 		monitor.rounds = append(monitor.rounds, round)
 	}
+	round.emitters = append(round.emitters, emitter)
 	for index, relay := range order.Path {
 		key := duty{relay, uint32(index + 1)}
 		round.hops = append(round.hops, hop{
@@ -132,8 +134,8 @@ func (monitor *Monitor) judgeRounds(now clock.Instant) {
 			if now.Network < dueAt {
 				return round.number > present+availability.MaxOrderLeadRounds // the clock has stepped back
 			}
-			for path := range slices.Chunk(round.hops, layerCount) {
-				monitor.judgeHop(now.Local, path, round.judgedLayerCount)
+			for index, emitter := range round.emitters {
+				monitor.judgeHop(now.Local, emitter, round.hops[index*layerCount:][:layerCount], round.judgedLayerCount)
 			}
 		}
 		return true
@@ -142,21 +144,26 @@ func (monitor *Monitor) judgeRounds(now clock.Instant) {
 
 // judgeHop scores a relay if the probe reached it. A missing report alone is never a
 // failure, so nothing is concluded from the monitor's own outage.
-func (monitor *Monitor) judgeHop(now clock.Local, path []hop, index int) {
-	judged, child, parent := path[index], path[index+1], hop{isConfirmed: true}
-	isBlameless := child.hasReport && monitor.standings[child.relay].isExcluded && judged.isConfirmed
+func (monitor *Monitor) judgeHop(now clock.Local, emitter roster.Index, path []hop, index int) {
+	parent, judged, child := hop{relay: emitter, isConfirmed: true}, path[index], path[index+1]
 	if index > 0 {
 		parent = path[index-1]
-		isBlameless = isBlameless || monitor.standings[parent.relay].isExcluded && !judged.isConfirmed
 	}
 	if parent.isOnProbation || child.isOnProbation || !parent.isConfirmed && !judged.isConfirmed {
 		return
 	}
-	if index > 0 && !judged.isOnProbation {
+	if !judged.isOnProbation {
 		monitor.hops.record(now, judged.isConfirmed || child.isConfirmed)
 	}
-	if child.isConfirmed || !isBlameless && (child.hasReport || judged.hasReport && !judged.isConfirmed) {
-		monitor.standings[judged.relay].recordProbe(now, child.isConfirmed)
+	record, other := &monitor.standings[judged.relay], &monitor.standings[parent.relay]
+	if judged.isConfirmed {
+		other = &monitor.standings[child.relay]
+	}
+	switch {
+	case child.isConfirmed:
+		record.recordPass()
+	case !other.isExcluded && (child.hasReport || judged.hasReport && !judged.isConfirmed):
+		record.recordFailure(now, max(other.failureRate, monitor.standings[emitter].failureRate))
 	}
 }
 

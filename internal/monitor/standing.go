@@ -16,6 +16,14 @@ const (
 	exclusionScore = 5 * failureScore
 )
 
+// Colluders that frame many relays fail often themselves. So a failure counts in full
+// only if the relay's failure rate is fullBlameRatio times that of each other party.
+const (
+	fullBlameRatio = 2.5
+	// failureRateGain is the weight of the latest probe in the failure rate.
+	failureRateGain = 0.1
+)
+
 // An excluded relay receives nothing but probes, and could pass them all and drop
 // again. So it stays out for a term that doubles with each exclusion, and halves for
 // each termHalfLife in the pools.
@@ -29,16 +37,22 @@ const (
 type standing struct {
 	heardAt, nextOrderAt clock.Local
 	// changedAt is the time of the last exclusion or readmission.
-	changedAt  clock.Local
-	term       time.Duration
-	score      int8
-	isExcluded bool
+	changedAt          clock.Local
+	term               time.Duration
+	score, failureRate float32
+	isExcluded         bool
 }
 
-func (record *standing) recordProbe(now clock.Local, hasPassed bool) {
-	if hasPassed {
-		record.score = max(record.score+passScore, 0)
-	} else if record.score = min(record.score+failureScore, exclusionScore); record.score == exclusionScore && !record.isExcluded {
+func (record *standing) recordPass() {
+	record.failureRate -= failureRateGain * record.failureRate
+	record.score = max(record.score+passScore, 0)
+}
+
+// recordFailure takes the highest failure rate among the others that may have caused it.
+func (record *standing) recordFailure(now clock.Local, otherFailureRate float32) {
+	record.failureRate += failureRateGain * (1 - record.failureRate)
+	blame := min(record.failureRate/(fullBlameRatio*otherFailureRate), 1)
+	if record.score = min(record.score+blame*failureScore, exclusionScore); record.score == exclusionScore && !record.isExcluded {
 		term := min(max(2*record.term>>(now.Sub(record.changedAt)/termHalfLife), firstTerm), maxTerm)
 		record.isExcluded, record.changedAt, record.term = true, now, term
 	}
