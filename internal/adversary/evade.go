@@ -112,7 +112,10 @@ func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet w
 		broken := *order
 		broken.Path = slices.Clone(order.Path)
 		if layer := slices.IndexFunc(order.Path, behavior.isVictim) + 2; layer > 1 && layer <= len(order.Path) {
-			broken.Path[layer-1] = behavior.duties.GetPoolMember(order.Round, layer, behavior.colluder.Random.IntN(behavior.duties.GetPoolSize(layer)))
+			sampler := behavior.duties.NewSampler(behavior.colluder.Random, order.Round, behavior.colluder.Node.Self, nil)
+			for ; layer <= len(order.Path); layer++ {
+				broken.Path[layer-1] = sampler.SampleChildren(layer, broken.Path[layer-2])[0]
+			}
 		}
 		behavior.colluder.Core.HandlePacket(now, from, wire.Packet{PathOrder: &broken})
 		return false

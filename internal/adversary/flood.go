@@ -1,11 +1,12 @@
 package adversary
 
 import (
+	"cmp"
 	"errors"
 	"io"
-	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"treecast/internal/clock"
 	"treecast/internal/node"
@@ -15,46 +16,36 @@ import (
 	"treecast/internal/wire"
 )
 
-// floodFactor times the mean batch size is a little above a relay's batch limit.
-const floodFactor = 3.3
+// defaultFloodedLayerCount covers the layers in which a flood says most about senders.
+const defaultFloodedLayerCount = 3
 
-// flooder is a selector that fills the batch of every honest first-layer relay
-// before its round begins, within the limit per parent. Only copies whose first hop
-// colludes then survive, and of those it forwards adversary.probability. Senders
-// retry until they get through, among ever fewer other cells.
+// flooder is a selector that sends every honest child in the first adversary.count
+// layers as many cells as that takes, before the round begins. The aim is to let
+// through only the copies whose first hops collude, of which it forwards
+// adversary.probability.
 type flooder struct {
 	*selector
-	duties *schedule.Schedule
-	source *rand.ChaCha8
-	// rank is this colluder's index among all colluderCount colluders.
-	rank, colluderCount int
-	floodedRound        uint64
-	cells               delayQueue[wire.AddressedPacket]
+	duties       *schedule.Schedule
+	source       *rand.ChaCha8
+	floodedRound uint64
+	cells        delayQueue[wire.AddressedPacket]
 }
 
 func newFlooder(colluder *Colluder) Behavior {
-	behavior := &flooder{
+	return &flooder{
 		selector: newSelector(colluder), duties: schedule.New(colluder.Node.Roster),
 		source: rand.NewChaCha8(deriveSeed("flooder", colluder.Node.Seed)),
 	}
-	// By then every relay has opened the next round's batch.
-	behavior.cells.delay = behavior.duties.RoundDuration() / 4
-	for index, isColluder := range colluder.Adversary.IsColluder {
-		if roster.Index(index) == colluder.Node.Self {
-			behavior.rank = behavior.colluderCount
-		}
-		if isColluder {
-			behavior.colluderCount++
-		}
-	}
-	return behavior
 }
 
 // RewriteActions acts when the core emits cover, which gives the network's round.
 func (behavior *flooder) RewriteActions(now clock.Local, actions *node.Actions) {
 	if index := slices.IndexFunc(actions.Packets, isOwnCell); index >= 0 && actions.Packets[index].Packet.Cell.Round >= behavior.floodedRound {
 		behavior.floodedRound = actions.Packets[index].Packet.Cell.Round + 1
-		behavior.floodRound(now, behavior.floodedRound)
+		layerCount := min(cmp.Or(behavior.colluder.Adversary.Settings.Count, defaultFloodedLayerCount), behavior.leafLayer-1)
+		for layer := 1; layer <= layerCount; layer++ {
+			behavior.floodGroup(now, behavior.floodedRound, layer)
+		}
 	}
 	behavior.selector.RewriteActions(now, actions)
 	actions.Packets = behavior.cells.appendDue(now, actions.Packets)
@@ -62,42 +53,58 @@ func (behavior *flooder) RewriteActions(now clock.Local, actions *node.Actions) 
 
 func (behavior *flooder) NextTick() clock.Local { return behavior.cells.getNextDue() }
 
-// floodRound sends this colluder's part: each relay gets the most cells that one
-// parent may send, from as many colluders as it takes.
-func (behavior *flooder) floodRound(now clock.Local, round uint64) {
-	config := behavior.colluder.Node
-	parameters := config.Roster.Parameters
-	cellsPerParent := float64(parameters.TreesPerRound) * float64(parameters.Fanout[0])
-	parentCount := int(math.Ceil(floodFactor * behavior.duties.GetMeanBatchSize(1) / cellsPerParent))
-	sampler := behavior.duties.NewSampler(behavior.colluder.Random, round, config.Self, nil)
-	for task := behavior.rank; task < behavior.duties.GetPoolSize(1)*parentCount; task += behavior.colluderCount {
-		target := behavior.duties.GetPoolMember(round, 1, task/parentCount)
+// floodGroup starts when every relay has opened the batch, and paces the cells over
+// most of a round so that the colluder's own uplink does not drop them.
+func (behavior *flooder) floodGroup(now clock.Local, round uint64, layer int) {
+	group, isOnDuty := behavior.duties.GetChildGroup(round, layer, behavior.colluder.Node.Self)
+	for offset := 0; isOnDuty && offset < group.Size; offset++ {
+		target := behavior.duties.GetPoolMember(round, layer, group.Start+offset)
 		if behavior.colluder.Adversary.IsColluder[target] {
 			continue
 		}
-		sampleChildren := func(layer int, parent roster.Index) []roster.Index {
-			if layer == 1 {
-				return slices.Repeat([]roster.Index{target}, int(cellsPerParent))
-			}
-			return sampler.SampleChildren(layer, parent)
-		}
-		codec := onion.NewCodec(config.Roster, firstHopCipher{config.HeaderCipher, target})
-		for _, cell := range codec.BuildTree(behavior.source, round, config.Self, nil, sampleChildren) {
-			behavior.cells.push(now, cell)
+		roundDuration := behavior.duties.RoundDuration()
+		for range behavior.duties.GetEdgeLimit(layer) {
+			behavior.cells.insert(now.Add(roundDuration/4+roundDuration*time.Duration(offset)/time.Duration(group.Size)), behavior.buildCell(round, layer, target))
 		}
 	}
 }
 
-// firstHopCipher leaves the headers of all other relays random, so that a flood
-// cell ends at the second layer and gives no cover there.
-type firstHopCipher struct {
-	onion.HeaderCipher
-	firstHop roster.Index
+// buildCell returns a cell that target accepts in layer. It goes on to one of a few
+// children, where it uses up the limit for target's cells and then fails to open, so
+// that it gives no cover.
+func (behavior *flooder) buildCell(round uint64, layer int, target roster.Index) wire.AddressedPacket {
+	config := behavior.colluder.Node
+	fanout := config.Roster.Parameters.Fanout
+	children, _ := behavior.duties.GetChildGroup(round, layer+1, target)
+	codec := onion.NewCodec(config.Roster, targetCipher{config.HeaderCipher, config.Self, target})
+	cell := codec.BuildTree(behavior.source, round, config.Self, nil, func(childLayer int, _ roster.Index) []roster.Index {
+		child := config.Self
+		if childLayer == layer {
+			child = target
+		} else if childLayer > layer {
+			child = behavior.duties.GetPoolMember(round, layer+1, children.Start+behavior.colluder.Random.IntN((children.Size+3)/4))
+		}
+		if childLayer == 1 {
+			return []roster.Index{child}
+		}
+		return slices.Repeat([]roster.Index{child}, fanout.ChildCount(childLayer-1))
+	})[0]
+	for range layer - 1 {
+		peeled, _ := codec.Peel(cell.Packet.Cell) // it is sealed to this colluder
+		cell = peeled.Children[0]
+	}
+	return cell
 }
 
-func (cipher firstHopCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
-	if recipient != cipher.firstHop {
-		return nil, errors.New("recipient is not the first hop")
+// targetCipher leaves the headers of all other relays random.
+type targetCipher struct {
+	onion.HeaderCipher
+	self, target roster.Index
+}
+
+func (cipher targetCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+	if recipient != cipher.self && recipient != cipher.target {
+		return nil, errors.New("recipient is not the target")
 	}
 	return cipher.HeaderCipher.Seal(random, recipient, associatedData, plaintext)
 }

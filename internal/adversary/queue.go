@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"treecast/internal/clock"
@@ -19,6 +21,12 @@ type delayedItem[Item any] struct {
 
 func (queue *delayQueue[Item]) push(now clock.Local, item Item) {
 	queue.entries = append(queue.entries, delayedItem[Item]{now.Add(queue.delay), item})
+}
+
+// insert holds item until dueAt instead.
+func (queue *delayQueue[Item]) insert(dueAt clock.Local, item Item) {
+	index := sort.Search(len(queue.entries), func(index int) bool { return queue.entries[index].dueAt > dueAt })
+	queue.entries = slices.Insert(queue.entries, index, delayedItem[Item]{dueAt, item})
 }
 
 // appendDue moves the items that are due to the end of items.

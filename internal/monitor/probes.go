@@ -99,7 +99,8 @@ func (monitor *Monitor) samplePath(now clock.Local, order *wire.PathOrder, emitt
 			return false
 		}
 		layer := len(order.Path) + 1
-		relay := monitor.schedule.GetPoolMember(order.Round, layer, monitor.random.IntN(monitor.schedule.GetPoolSize(layer)))
+		group, _ := monitor.schedule.GetChildGroup(order.Round, layer, parent)
+		relay := monitor.schedule.GetPoolMember(order.Round, layer, group.Start+monitor.random.IntN(group.Size))
 		record := &monitor.standings[relay]
 		if relay == emitter || relay == parent || monitor.isOffline(now, relay) ||
 			record.isExcluded && (hasProbation || !record.hasServedTerm(now) || monitor.random.Float64() >= probationProbability) {

@@ -13,10 +13,11 @@ import (
 	"treecast/internal/wire"
 )
 
-// A batch, and one parent's part of it, may hold limitFactor times its mean plus
-// limitSlack cells. Honest traffic exceeds that with negligible probability.
+// A relay mixes at most limitFactor times the mean batch plus limitSlack cells, which
+// honest traffic rarely exceeds. The limits per parent keep colluders from adding much
+// more, so a random choice among the cells still has most of the honest ones.
 const (
-	limitFactor = 3
+	limitFactor = 2.5
 	limitSlack  = 12
 )
 
@@ -28,11 +29,14 @@ type batch struct {
 	slot          schedule.Slot
 	countByParent map[roster.Index]int
 	headerIDs     map[onion.HeaderID]struct{}
-	digests       []wire.KeyDigest
-	children      []wire.AddressedPacket
-	messages      []*message.Message
-	// isFlooded: more cells came than the batch may hold.
-	isFlooded bool
+	cells         []mixedCell
+}
+
+// mixedCell has children, or at a leaf a message unless it is cover.
+type mixedCell struct {
+	digest   wire.KeyDigest
+	children []wire.AddressedPacket
+	content  *message.Message
 }
 
 // Release is the result of a leaf duty.
@@ -80,15 +84,11 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		return counter.CellDroppedLate
 	}
 	batchIndex := slices.IndexFunc(relay.batches, func(b *batch) bool { return b.round == cell.Round && b.layer == layer })
-	if batchIndex < 0 || !generation.schedule.IsOnDuty(parent, cell.Round, layer-1) {
+	if batchIndex < 0 || !generation.schedule.HasEdge(cell.Round, layer, parent, relay.Self) {
 		return counter.CellDroppedMisrouted
 	}
 	target := relay.batches[batchIndex]
-	batchLimit, parentLimit := generation.getCellLimits(layer)
-	if target.countByParent[parent] >= parentLimit {
-		return counter.CellDroppedOverLimit
-	}
-	if target.isFlooded = len(target.headerIDs) >= batchLimit; target.isFlooded {
+	if target.countByParent[parent] >= generation.schedule.GetEdgeLimit(layer) {
 		return counter.CellDroppedOverLimit
 	}
 	target.countByParent[parent]++
@@ -100,30 +100,19 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		return counter.CellDroppedReplay
 	}
 	for _, child := range peeled.Children {
-		if !generation.schedule.IsOnDuty(child.To, cell.Round, layer+1) {
+		if !generation.schedule.HasEdge(cell.Round, layer+1, relay.Self, child.To) {
 			return counter.CellDroppedMisrouted
 		}
 	}
+	mixed := mixedCell{digest: peeled.ComputeKeyDigest(relay.Self), children: peeled.Children}
 	if len(peeled.Content) > 0 {
-		content, err := message.Parse(relay.Roster.NetworkID(), bytes.Clone(peeled.Content))
-		if err != nil {
+		if mixed.content, err = message.Parse(relay.Roster.NetworkID(), bytes.Clone(peeled.Content)); err != nil {
 			return counter.CellDroppedInvalid
 		}
-		target.messages = append(target.messages, content)
 	}
 	target.headerIDs[peeled.HeaderID] = struct{}{}
-	target.digests = append(target.digests, peeled.ComputeKeyDigest(relay.Self))
-	target.children = append(target.children, peeled.Children...)
+	target.cells = append(target.cells, mixed)
 	return counter.CellAccepted
-}
-
-func (generation *generation) getCellLimits(layer int) (batchLimit, parentLimit int) {
-	parameters, mean := generation.Parameters, generation.schedule.GetMeanBatchSize(layer)
-	batchLimit = int(limitFactor*mean) + limitSlack
-	if layer == 1 {
-		return batchLimit, int(parameters.TreesPerRound)*parameters.Fanout.ChildCount(0) + 1 // with a path probe
-	}
-	return batchLimit, int(limitFactor*mean/float64(generation.schedule.GetPoolSize(layer-1))) + limitSlack
 }
 
 // getExpectedBatchSize allows for the excluded relays, which send cells and get none.
@@ -143,24 +132,28 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 		if now.Network < closed.slot.End {
 			return false
 		}
-		isLeaf := closed.layer == closed.generation.Parameters.Fanout.LayerCount()
-		if closed.isFlooded && !isLeaf {
-			// Colluders that crowd out most honest cells could follow the few that are left,
-			// so a batch mixes all of its honest cells or forwards none.
+		duties := closed.generation.schedule
+		relay.random.Shuffle(len(closed.cells), func(i, j int) { closed.cells[i], closed.cells[j] = closed.cells[j], closed.cells[i] })
+		if limit := int(limitFactor*duties.GetMeanBatchSize(closed.layer)) + limitSlack; len(closed.cells) > limit {
 			relay.Counters.Increment(counter.BatchFlooded)
-			closed.headerIDs, closed.digests, closed.children = nil, nil, nil
+			closed.cells = closed.cells[:limit]
 		}
 		relay.reportDuty(closed)
 		if isMeasuring {
-			relay.fill.record(now.Local, closed.layer, len(closed.headerIDs), relay.getExpectedBatchSize(now.Network, closed))
+			relay.fill.record(now.Local, closed.layer, len(closed.cells), relay.getExpectedBatchSize(now.Network, closed))
 		}
-		if !isLeaf {
-			relay.scheduleCells(now, closed.generation.schedule.GetSlot(closed.round, closed.layer+1), closed.children)
-			return true
+		var children []wire.AddressedPacket
+		release := Release{Round: closed.round, CellCount: len(closed.cells)}
+		for _, mixed := range closed.cells {
+			if children = append(children, mixed.children...); mixed.content != nil {
+				release.Messages = append(release.Messages, mixed.content)
+			}
 		}
-		messages := closed.messages
-		relay.random.Shuffle(len(messages), func(i, j int) { messages[i], messages[j] = messages[j], messages[i] })
-		releases = append(releases, Release{closed.round, messages, len(closed.headerIDs)})
+		if closed.layer == closed.generation.Parameters.Fanout.LayerCount() {
+			releases = append(releases, release)
+		} else {
+			relay.scheduleCells(now, duties.GetSlot(closed.round, closed.layer+1), children)
+		}
 		return true
 	})
 	return releases

@@ -22,28 +22,35 @@ func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order 
 	if directory, exists := generation.Directory(); !exists || from != directory {
 		return
 	}
+	parent := relay.Self
 	for index, member := range order.Path {
-		if !generation.schedule.IsOnDuty(member, order.Round, index+1) {
+		if !generation.schedule.HasEdge(order.Round, index+1, parent, member) {
 			return
 		}
+		parent = member
 	}
 	relay.order, relay.orderGeneration = order, generation
 }
 
-// appendPathProbe adds the probe that is ordered for round. It comes on top of the
+// buildPathProbe returns the probe that is ordered for round. It comes on top of the
 // node's trees, so it says nothing about whether those carry a message.
-func (relay *Relay) appendPathProbe(cells []wire.AddressedPacket, generation *generation, round uint64, sampler *schedule.Sampler) []wire.AddressedPacket {
+func (relay *Relay) buildPathProbe(generation *generation, round uint64, sampler *schedule.Sampler) []wire.AddressedPacket {
 	if relay.order == nil || relay.order.Round != round || relay.orderGeneration != generation {
-		return cells
+		return nil
 	}
 	relay.Counters.Increment(counter.PathProbeEmitted)
-	return append(cells, generation.codec.BuildPathProbe(relay.Random, relay.order, sampler.SampleChildren))
+	sampler.AvoidFirstHop(relay.order.Path[0])
+	return []wire.AddressedPacket{generation.codec.BuildPathProbe(relay.Random, relay.order, sampler.SampleChildren)}
 }
 
 // reportDuty tells the directory which cells a batch has mixed.
 func (relay *Relay) reportDuty(closed *batch) {
 	if directory, exists := closed.generation.Directory(); exists && directory != relay.Self {
-		slices.Sort(closed.digests)
-		relay.Output.SendPacket(directory, wire.Packet{DutyReport: &wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: closed.digests}})
+		digests := make([]wire.KeyDigest, min(len(closed.cells), wire.MaxKeyDigestCount))
+		for index := range digests {
+			digests[index] = closed.cells[index].digest
+		}
+		slices.Sort(digests)
+		relay.Output.SendPacket(directory, wire.Packet{DutyReport: &wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests}})
 	}
 }

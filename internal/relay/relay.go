@@ -119,10 +119,10 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	}
 	sampler := generation.schedule.NewSampler(relay.random, round, relay.Self, relay.Availability.GetActive(slot.Start).Absence())
 	releaseAt := now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration()))
-	var cells []wire.AddressedPacket
+	cells, exposure := relay.buildPathProbe(generation, round, sampler), sampler.GetExposure()
 	for range generation.Parameters.TreesPerRound {
-		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt, sampler.GetExposure()), sampler.SampleChildren)...)
+		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt, exposure), sampler.SampleChildren)...)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
-	relay.scheduleCells(now, slot, relay.appendPathProbe(cells, generation, round, sampler))
+	relay.scheduleCells(now, slot, cells)
 }

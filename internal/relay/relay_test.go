@@ -263,9 +263,9 @@ func TestHopSuccessFollowsHowFullBatchesAre(t *testing.T) {
 	}
 }
 
-func TestBatchThatOverflowsIsDroppedWhole(t *testing.T) {
-	// Layer 1 expects 4 cells here, so it holds 24.
-	for cellCount, expectedCount := range map[int]int{24: 24, 25: 0} {
+func TestBatchThatOverflowsIsCutToItsLimit(t *testing.T) {
+	// Layer 1 expects 4 cells here, so it holds 22.
+	for cellCount, expectedCount := range map[int]int{22: 22, 39: 22} {
 		f := newFixture(t)
 		f.network = rostertest.NewNetwork(t, 40, func(parameters *roster.Parameters, _ []roster.Member) {
 			parameters.Fanout, parameters.TreesPerRound, parameters.MinPoolSize = shape.Fanout{1, 1}, 4, 40

@@ -35,18 +35,19 @@ type ringAbsence struct {
 	words  []uint64
 }
 
-// GetEligibleShare returns the share of a pool that senders sample. It is 1 if
-// absence leaves out implausibly many. That check is per pool because pools are
-// public: a corrupt directory could otherwise remove all honest relays from a few.
-func (schedule *Schedule) GetEligibleShare(round uint64, layer int, absence Absence) float64 {
+// GetEligibleShare returns the share of a part of a pool that senders sample. It is 1
+// if absence leaves out implausibly many. Senders check each pool and group, because
+// those are public: a corrupt directory could remove all honest relays from a few.
+func (schedule *Schedule) GetEligibleShare(round uint64, layer int, part Group, absence Absence) float64 {
 	if len(absence) == 0 {
 		return 1
 	}
 	schedule.updateRingAbsence(round/epochRoundCount, absence)
-	start, size, ringSize := schedule.getPoolStart(round, layer), schedule.GetPoolSize(layer), schedule.members.RelayCount()
-	absentCount := schedule.absence.count(start, min(start+size, ringSize)) + schedule.absence.count(0, start+size-ringSize)
-	share, bound := float64(absentCount)/float64(size), schedule.members.Parameters.FaultBound
-	if share > bound+absentShareDeviations*math.Sqrt(bound*(1-bound)/float64(size)) || absentCount == size {
+	ringSize := schedule.members.RelayCount()
+	start := (schedule.getPoolStart(round, layer) + part.Start) % ringSize
+	absentCount := schedule.absence.count(start, min(start+part.Size, ringSize)) + schedule.absence.count(0, start+part.Size-ringSize)
+	share, bound := float64(absentCount)/float64(part.Size), schedule.members.Parameters.FaultBound
+	if share > bound+absentShareDeviations*math.Sqrt(bound*(1-bound)/float64(part.Size)) || absentCount == part.Size {
 		return 1
 	}
 	return 1 - share

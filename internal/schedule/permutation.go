@@ -56,8 +56,17 @@ func (p *permutation) walkCycle(value int, permuteHalves func(left, right uint32
 }
 
 func (p *permutation) computeMask(epoch uint64, step int, half uint32) uint32 {
-	binary.BigEndian.PutUint64(p.buffer[:], epoch)
-	binary.BigEndian.PutUint64(p.buffer[8:], uint64(step)<<32|uint64(half))
+	return p.encrypt(epoch, step, half) & (1<<p.halfBits - 1)
+}
+
+// hash is a pseudo-random function that is independent of the permutations.
+func (p *permutation) hash(round uint64, value uint32) uint32 {
+	return p.encrypt(round, feistelRoundCount, value)
+}
+
+func (p *permutation) encrypt(tweak uint64, step int, value uint32) uint32 {
+	binary.BigEndian.PutUint64(p.buffer[:], tweak)
+	binary.BigEndian.PutUint64(p.buffer[8:], uint64(step)<<32|uint64(value))
 	p.block.Encrypt(p.buffer[:], p.buffer[:])
-	return binary.BigEndian.Uint32(p.buffer[:]) & (1<<p.halfBits - 1)
+	return binary.BigEndian.Uint32(p.buffer[:])
 }

@@ -19,17 +19,31 @@ type Sampler struct {
 	round    uint64
 	sender   roster.Index
 	absence  Absence
-	// eligibleShares is indexed by layer.
-	eligibleShares [shape.MaxLayerCount + 1]float64
+	// isPoolPlausible is indexed by layer.
+	isPoolPlausible [shape.MaxLayerCount + 1]bool
+	// takenFirstHops have a cell of the sender already.
+	takenFirstHops []roster.Index
 }
 
 // NewSampler returns a Sampler that avoids the relays in absence.
 func (schedule *Schedule) NewSampler(random *rand.Rand, round uint64, sender roster.Index, absence Absence) *Sampler {
 	sampler := &Sampler{schedule: schedule, random: random, round: round, sender: sender, absence: absence}
 	for layer := 1; layer < len(schedule.pools); layer++ {
-		sampler.eligibleShares[layer] = schedule.GetEligibleShare(round, layer, absence)
+		sampler.isPoolPlausible[layer] = schedule.GetEligibleShare(round, layer, Group{0, schedule.GetPoolSize(layer)}, absence) < 1
 	}
 	return sampler
+}
+
+// AvoidFirstHop leaves room for another cell within the limit of relay.
+func (sampler *Sampler) AvoidFirstHop(relay roster.Index) {
+	sampler.takenFirstHops = append(sampler.takenFirstHops, relay)
+}
+
+func (sampler *Sampler) getEligibleShare(layer int, group Group) float64 {
+	if !sampler.isPoolPlausible[layer] {
+		return 1
+	}
+	return sampler.schedule.GetEligibleShare(sampler.round, layer, group, sampler.absence)
 }
 
 // exposureExponent is how the exposure of an attempt grows with the colluders' share of
@@ -40,21 +54,28 @@ const exposureExponent = 0.85
 // whole pools. It assumes that every relay that is left out is honest.
 func (sampler *Sampler) GetExposure() float64 {
 	product := 1.0
-	for _, share := range sampler.eligibleShares[1:len(sampler.schedule.pools)] {
-		product *= share
+	for layer := 1; layer < len(sampler.schedule.pools); layer++ {
+		sum, groupCount := 0.0, sampler.schedule.countGroups(layer)
+		for index := range groupCount {
+			sum += 1 / sampler.getEligibleShare(layer, sampler.schedule.getGroup(layer, index))
+		}
+		product *= sum / float64(groupCount)
 	}
-	return math.Pow(product, -exposureExponent)
+	return math.Pow(product, exposureExponent)
 }
 
-// SampleChildren draws the children of parent uniformly from the pool of layer.
-// It never draws the sender. Where the pool allows, it avoids parent and absent
+// SampleChildren draws the children of parent uniformly from its group in the pool of
+// layer. It never draws the sender. Where the group allows, it avoids parent and absent
 // relays, and puts siblings in different failure domains.
 func (sampler *Sampler) SampleChildren(layer int, parent roster.Index) []roster.Index {
 	schedule := sampler.schedule
+	group, _ := schedule.GetChildGroup(sampler.round, layer, parent)
+	skipsAbsent := sampler.getEligibleShare(layer, group) < 1
 	children := make([]roster.Index, 0, schedule.members.Parameters.Fanout.ChildCount(layer-1))
 	for sampleCount := 1; len(children) < cap(children); sampleCount++ {
-		candidate := schedule.GetPoolMember(sampler.round, layer, sampler.random.IntN(schedule.GetPoolSize(layer)))
-		isUnfit := candidate == parent || slices.Contains(children, candidate) || sampler.eligibleShares[layer] < 1 && sampler.absence.Contains(candidate)
+		candidate := schedule.GetPoolMember(sampler.round, layer, group.Start+sampler.random.IntN(group.Size))
+		isUnfit := candidate == parent || slices.Contains(children, candidate) || skipsAbsent && sampler.absence.Contains(candidate) ||
+			layer == 1 && slices.Contains(sampler.takenFirstHops, candidate)
 		if candidate == sampler.sender || isUnfit && sampleCount < maxSampleCount ||
 			sampleCount < maxSampleCount/2 && sampler.hasSharedDomain(candidate, children) {
 			continue

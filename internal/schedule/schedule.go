@@ -58,19 +58,21 @@ func (schedule *Schedule) GetMeanBatchSize(layer int) float64 {
 	return float64(schedule.countCells(layer)) / float64(schedule.GetPoolSize(layer))
 }
 
-// IsOnDuty reports whether member is in the pool of layer in round. The pool of
-// layer 0, the senders, is every member that is not revoked.
+// IsOnDuty reports whether member is in the pool of layer in round.
 func (schedule *Schedule) IsOnDuty(member roster.Index, round uint64, layer int) bool {
-	if layer == 0 {
-		return schedule.members.IsActive(member)
-	}
+	_, isOnDuty := schedule.getOffset(member, round, layer)
+	return isOnDuty
+}
+
+// getOffset is the inverse of GetPoolMember.
+func (schedule *Schedule) getOffset(member roster.Index, round uint64, layer int) (offset int, isOnDuty bool) {
 	rank, isRelay := schedule.members.RelayRank(member)
 	if !isRelay {
-		return false
+		return 0, false
 	}
 	ringSize := schedule.members.RelayCount()
-	ringIndex := schedule.order.apply(round/epochRoundCount, rank)
-	return (ringIndex+ringSize-schedule.getPoolStart(round, layer))%ringSize < schedule.GetPoolSize(layer)
+	offset = (schedule.order.apply(round/epochRoundCount, rank) + ringSize - schedule.getPoolStart(round, layer)) % ringSize
+	return offset, offset < schedule.GetPoolSize(layer)
 }
 
 // GetPoolMember returns the relay at offset, which must be below the pool size.

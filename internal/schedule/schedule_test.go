@@ -58,7 +58,7 @@ func TestPoolsAndSamplesAreConsistentInSmallNetworks(t *testing.T) {
 				if duties.IsOnDuty(member, round, layer) {
 					onDuty = append(onDuty, member)
 				}
-				if duties.IsOnDuty(member, round, 0) != (int(member) < memberCount) {
+				if _, maySend := duties.GetChildGroup(round, 1, member); maySend != (int(member) < memberCount) {
 					property.Fatalf("the senders are not the members at index %d", member)
 				}
 			}
@@ -159,7 +159,7 @@ func TestEligibleShareIsExactAcrossBitmapsAndEpochs(t *testing.T) {
 				eligibleCount++
 			}
 		}
-		if actual, expected := duties.GetEligibleShare(round, 1, absence), float64(eligibleCount)/float64(poolSize); math.Abs(actual-expected) > 1e-9 {
+		if actual, expected := duties.GetEligibleShare(round, 1, schedule.Group{Size: poolSize}, absence), float64(eligibleCount)/float64(poolSize); math.Abs(actual-expected) > 1e-9 {
 			t.Fatalf("round %d: eligible share is %v; expected %v", round, actual, expected)
 		}
 	}
@@ -170,7 +170,8 @@ func TestBitmapThatEmptiesOnePoolIsIgnoredThere(t *testing.T) {
 	absence := newAbsence(3000, func(member roster.Index) bool {
 		return member%5 != 0 && duties.IsOnDuty(member, firstRound, 1) || member%10 == 1
 	})
-	if first, second := duties.GetEligibleShare(firstRound, 1, absence), duties.GetEligibleShare(firstRound, 2, absence); first != 1 || second == 1 {
+	pool := schedule.Group{Size: duties.GetPoolSize(1)}
+	if first, second := duties.GetEligibleShare(firstRound, 1, pool, absence), duties.GetEligibleShare(firstRound, 2, pool, absence); first != 1 || second == 1 {
 		t.Errorf("eligible shares are %v and %v; expected the bitmap to apply only to the second pool", first, second)
 	}
 }
@@ -191,5 +192,51 @@ func TestSlotsFollowEachOtherAndBranchingLayersGetMoreTime(t *testing.T) {
 	}
 	if timetable.TreeDuration() != 1800*time.Millisecond || timetable.GetRound(at(5000)) != 5 || timetable.GetRound(at(5000)-1) != 4 || timetable.GetRound(-1) != 0 {
 		t.Error("expected a tree of 1.8 s, and rounds that include their start")
+	}
+}
+
+func TestRelaysHaveFewParentsAndTwoHopsReachEverywhere(t *testing.T) {
+	duties, random := newSchedule(t, 4000, 4000, 16, 2), rand.New(rand.NewPCG(1, 1))
+	parents, layerCount := listPool(duties, firstRound, 1), fanout.LayerCount()
+	reached := map[roster.Index]bool{parents[0]: true}
+	for layer := 2; layer <= layerCount; layer++ {
+		pool, next := listPool(duties, firstRound, layer), map[roster.Index]bool{}
+		for _, child := range pool {
+			parentCount := 0
+			for _, parent := range parents {
+				if duties.HasEdge(firstRound, layer, parent, child) {
+					parentCount, next[child] = parentCount+1, next[child] || reached[parent]
+				}
+			}
+			if parentCount < 64 || parentCount > 72 {
+				t.Fatalf("a relay of layer %d has %d of %d parents; expected about 64", layer, parentCount, len(parents))
+			}
+			if layer == layerCount && !next[child] {
+				t.Fatalf("leaf %d is out of reach of a first hop", child)
+			}
+		}
+		for _, parent := range parents {
+			if child := sampleChildren(duties, random, firstRound, layer, 0, parent)[0]; !duties.HasEdge(firstRound, layer, parent, child) {
+				t.Fatalf("drew the child %d, to which %d may not send", child, parent)
+			}
+		}
+		parents, reached = pool, next
+	}
+}
+
+func TestFirstHopsChangeEachRoundAndAreNeverShared(t *testing.T) {
+	duties, random := newSchedule(t, 4000, 4000, 16, 2), rand.New(rand.NewPCG(1, 1))
+	groups := map[schedule.Group]bool{}
+	for round := uint64(firstRound); round < firstRound+500; round++ {
+		group, _ := duties.GetChildGroup(round, 1, 7)
+		groups[group] = true
+		sampler, taken := duties.NewSampler(random, round, 7, nil), duties.GetPoolMember(round, 1, group.Start)
+		sampler.AvoidFirstHop(taken)
+		if children := sampler.SampleChildren(1, 7); children[0] == children[1] || slices.Contains(children, taken) || !duties.HasEdge(round, 1, 7, children[0]) {
+			t.Fatalf("drew %v beside %d; the limit is %d cell per first hop", children, taken, duties.GetEdgeLimit(1))
+		}
+	}
+	if expected := duties.GetPoolSize(1) / 24; len(groups) != expected {
+		t.Errorf("the sender used %d groups; expected all %d", len(groups), expected)
 	}
 }

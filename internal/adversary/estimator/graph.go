@@ -29,7 +29,8 @@ type duty struct {
 // graph links the cells of one round.
 type graph struct {
 	*network
-	round *observation.Round
+	round        *observation.Round
+	parentGroups parentGroups
 	// inputs lists what colluders sent to each honest relay.
 	inputs map[duty][]*ciphertext
 	// leaves lists, by message, the ciphertexts in which colluding leaves found it.
@@ -41,7 +42,7 @@ type graph struct {
 }
 
 func newGraph(view *network, round *observation.Round, pools pools) *graph {
-	built := &graph{network: view, round: round, inputs: map[duty][]*ciphertext{}, leaves: map[observation.Digest][]*ciphertext{}}
+	built := &graph{network: view, round: round, parentGroups: pools.parentGroups, inputs: map[duty][]*ciphertext{}, leaves: map[observation.Digest][]*ciphertext{}}
 	ciphertexts := make(map[observation.Digest]*ciphertext, 2*len(round.Cells))
 	getCiphertext := func(digest observation.Digest, layer int) *ciphertext {
 		if ciphertexts[digest] == nil {

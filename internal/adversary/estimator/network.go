@@ -48,11 +48,13 @@ func (view *network) getReleaseMs(seen *observation.Message, round uint64) int64
 type pools struct {
 	colluderCounts [shape.MaxLayerCount + 1]int
 	leaves         observation.PeerSet
+	parentGroups   parentGroups
 }
 
 func (view *network) listPools(round uint64) pools {
 	listed := pools{leaves: observation.NewPeerSet(view.peerCount)}
 	layers := observation.ListPools(schedule.New(view.Roster), view.Roster, round)
+	listed.parentGroups = view.listParentGroups(round, layers)
 	for index, members := range layers {
 		listed.colluderCounts[index+1] = countMatches(members, view.Colluders.Contains)
 	}

@@ -22,6 +22,8 @@ type suspect struct {
 type frontier struct {
 	order  []*ciphertext
 	masses map[*ciphertext]float64
+	// senderGroups are those that may have used an honest first hop.
+	senderGroups []senderGroup
 }
 
 func (f *frontier) add(body *ciphertext, mass float64) {
@@ -38,18 +40,20 @@ func (f *frontier) add(body *ciphertext, mass float64) {
 // traceBack propagates a frontier of the leaf layer to the senders. It passes
 // every layer that has a colluder, and with isCrossing also the honest ones.
 func (g *graph) traceBack(current frontier, isCrossing bool) []suspect {
+	var next frontier
 	for range g.fanout.LayerCount() - 1 {
-		var next frontier
+		// A trace across two honest layers continues in afterNext.
+		var afterNext frontier
 		for _, body := range current.order {
 			if body.source != nil {
 				next.add(body.source, current.masses[body])
 			} else if isCrossing {
-				g.crossLayer(&next, body, current.masses[body])
+				g.crossLayer(&next, &afterNext, body, current.masses[body])
 			}
 		}
-		current = next
+		current, next = next, afterNext
 	}
-	var suspects []suspect
+	suspects := g.listGroupSuspects(next.senderGroups)
 	for _, root := range current.order {
 		for _, sender := range root.listParents() {
 			suspects = append(suspects, suspect{sender, float32(current.masses[root])})
@@ -59,8 +63,8 @@ func (g *graph) traceBack(current frontier, isCrossing bool) []suspect {
 }
 
 // crossLayer spreads mass over the inputs of the honest relays that emitted body.
-// The share of their inputs that came from honest parents is lost.
-func (g *graph) crossLayer(next *frontier, body *ciphertext, mass float64) {
+// The share of their inputs that came from honest parents goes to crossGroup.
+func (g *graph) crossLayer(next, afterNext *frontier, body *ciphertext, mass float64) {
 	layer, carriers := body.layer-1, body.listParents()
 	var candidates []*ciphertext
 	var weights []float64
@@ -79,6 +83,11 @@ func (g *graph) crossLayer(next *frontier, body *ciphertext, mass float64) {
 			// An unrelated input reaches each further carrier only by chance.
 			weight := math.Pow(g.poolSizes[layer]/float64(g.getCopyWidth(layer)), float64(matchCount-1))
 			candidates, weights, totalWeight = append(candidates, input), append(weights, weight), totalWeight+weight
+		}
+	}
+	if hiddenMass := mass * g.hiddenCounts[layer] / totalWeight; hiddenMass*g.treeCount >= minGroupRelativeMass*g.meanBatchSizes[layer] {
+		for _, carrier := range carriers {
+			g.crossGroup(afterNext, duty{layer, carrier}, hiddenMass)
 		}
 	}
 	for index, candidate := range candidates {
