@@ -50,6 +50,9 @@ type Status struct {
 	Counters map[string]uint64 `json:"counters"`
 }
 
+// WarningJoining is the code of the only warning of a node that is not a member yet.
+const WarningJoining = "joining"
+
 // Warning is a health problem, with a stable code and an explanation.
 type Warning struct {
 	Code    string `json:"code"`

@@ -8,18 +8,19 @@ import (
 	"strings"
 )
 
-// metricType is a type of the Prometheus text format.
-type metricType string
+// MetricType is a type of the Prometheus text format.
+type MetricType string
 
+// The metric types.
 const (
-	typeGauge   metricType = "gauge"
-	typeCounter metricType = "counter"
+	TypeGauge   MetricType = "gauge"
+	TypeCounter MetricType = "counter"
 )
 
 var helpEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`)
 
-// appendMetric appends one sample without labels in the Prometheus text format.
-func appendMetric(buffer []byte, valueType metricType, name, help string, value float64) []byte {
+// AppendMetric appends one sample without labels in the Prometheus text format.
+func AppendMetric(buffer []byte, valueType MetricType, name, help string, value float64) []byte {
 	return fmt.Appendf(buffer, "# HELP %[1]s %[2]s\n# TYPE %[1]s %[3]s\n%[1]s %[4]s\n",
 		name, helpEscaper.Replace(help), valueType, strconv.FormatFloat(value, 'g', -1, 64))
 }
@@ -42,9 +43,9 @@ func appendStatusMetrics(buffer []byte, health Status) []byte {
 		name, help string
 		value      float64
 	}{
-		{"ready", "1 if the node takes submissions.", convertBool(status.IsReady)},
-		{"catching_up", "1 while the log is behind the network.", convertBool(status.IsCatchingUp)},
-		{"storage_failed", "1 if the latest write to the data directory failed.", convertBool(health.StoreError != nil)},
+		{"ready", "1 if the node takes submissions.", ConvertBool(status.IsReady)},
+		{"catching_up", "1 while the log is behind the network.", ConvertBool(status.IsCatchingUp)},
+		{"storage_failed", "1 if the latest write to the data directory failed.", ConvertBool(health.StoreError != nil)},
 		{"members", "Members in the roster.", float64(status.MemberCount)},
 		{"roster_serial", "Serial number of the roster.", float64(status.RosterSerial)},
 		{"clock_offset_seconds", "Network time minus local time.", status.ClockOffsetSeconds},
@@ -57,15 +58,16 @@ func appendStatusMetrics(buffer []byte, health Status) []byte {
 		{"network_broadcasts_per_second", "Recent broadcast rate of the whole network.", status.BroadcastRate},
 		{"admission_ratio", "Share of submissions that is admitted at the current load.", status.AdmissionProbability},
 	} {
-		buffer = appendMetric(buffer, typeGauge, "treecast_"+gauge.name, gauge.help, gauge.value)
+		buffer = AppendMetric(buffer, TypeGauge, "treecast_"+gauge.name, gauge.help, gauge.value)
 	}
 	for _, count := range listCounters(health) {
-		buffer = appendMetric(buffer, typeCounter, "treecast_"+count.Name+"_total", count.Help, float64(count.Value))
+		buffer = AppendMetric(buffer, TypeCounter, "treecast_"+count.Name+"_total", count.Help, float64(count.Value))
 	}
 	return buffer
 }
 
-func convertBool(isTrue bool) float64 {
+// ConvertBool returns the value of a gauge for a condition.
+func ConvertBool(isTrue bool) float64 {
 	if isTrue {
 		return 1
 	}

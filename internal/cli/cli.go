@@ -13,7 +13,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"treecast/client"
-	"treecast/internal/config"
 )
 
 // Exit codes.
@@ -31,6 +30,7 @@ var errStillPending = errors.New("the broadcast is not accepted yet; the node ke
 type commandLine struct {
 	Demo    demoCommand    `cmd:"" help:"Start a small local network, broadcast, kill a sender and show the deliveries."`
 	Devnet  devnetCommand  `cmd:"" help:"Run a network of node processes on loopback."`
+	Join    joinCommand    `cmd:"" help:"Join a network with an invitation from its operator."`
 	Node    nodeCommand    `cmd:"" help:"Run one node."`
 	Inbox   inboxCommand   `cmd:"" help:"Open the node's web inbox in a browser."`
 	Send    sendCommand    `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: still pending; other: refused."`
@@ -38,6 +38,8 @@ type commandLine struct {
 	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
 	Status  statusCommand  `cmd:"" help:"Print a node's health."`
 	Version versionCommand `cmd:"" help:"Print the version."`
+
+	Operator operatorCommand `cmd:"" help:"Create and run a network."`
 }
 
 // Run executes the command in arguments and returns the process's exit code.
@@ -45,6 +47,7 @@ func Run(arguments []string) int {
 	parser := kong.Must(&commandLine{},
 		kong.Name("treecast"),
 		kong.Description("Treecast broadcasts short messages to every peer without revealing which peer sent them."),
+		kong.Vars{"config_file": getDefaultConfigFile(), "state_dir": getHomePath(".treecast-operator")},
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeRawString)),
 	)
 	command, err := parser.Parse(arguments)
@@ -80,19 +83,6 @@ func decodeRawString(decodeContext *kong.DecodeContext, target reflect.Value) er
 	}
 	target.SetString(fmt.Sprint(token.Value))
 	return nil
-}
-
-// ConfigFlag is the flag by which a command finds its node.
-type ConfigFlag struct {
-	Config string `required:"" placeholder:"FILE" env:"TREECAST_CONFIG" help:"The node's configuration file."`
-}
-
-func (flag ConfigFlag) newClient() (*client.Client, error) {
-	settings, err := config.Load(flag.Config)
-	if err != nil {
-		return nil, err
-	}
-	return client.New(settings.APIURL(), settings.APIToken), nil
 }
 
 // newSignalContext returns a context that ends on SIGINT or SIGTERM. A second

@@ -5,8 +5,8 @@ import (
 	"os"
 	"runtime"
 
-	"treecast/internal/config"
 	"treecast/internal/daemon"
+	"treecast/internal/desk"
 )
 
 type nodeCommand struct {
@@ -14,7 +14,7 @@ type nodeCommand struct {
 }
 
 func (command *nodeCommand) Run() error {
-	settings, err := config.Load(command.Config)
+	settings, err := command.loadSettings()
 	if err != nil {
 		return err
 	}
@@ -22,7 +22,7 @@ func (command *nodeCommand) Run() error {
 	ctx, stop := newSignalContext()
 	defer stop()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
-	return daemon.Run(ctx, settings, daemon.Options{Logger: logger})
+	return desk.Run(ctx, command.Config, daemon.Options{Logger: logger})
 }
 
 // tuneRuntime sets the defaults that the Go runtime's environment variables override.

@@ -11,11 +11,15 @@ import (
 	"treecast/client"
 )
 
-const statusTimeout = 10 * time.Second
+const (
+	statusTimeout      = 10 * time.Second
+	statusPollInterval = 250 * time.Millisecond
+)
 
 type statusCommand struct {
 	ConfigFlag
-	JSON bool `help:"Print the status as JSON."`
+	JSON bool          `help:"Print the status as JSON."`
+	Wait time.Duration `placeholder:"DURATION" help:"Wait up to this long until the node is ready, and fail if it is not."`
 }
 
 func (command *statusCommand) Run() error {
@@ -23,20 +27,32 @@ func (command *statusCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), command.Wait+statusTimeout)
 	defer cancel()
 	status, err := nodeClient.GetStatus(ctx)
-	if err != nil {
+	for deadline := time.Now().Add(command.Wait); !status.IsReady && time.Now().Before(deadline); {
+		time.Sleep(statusPollInterval)
+		status, err = nodeClient.GetStatus(ctx)
+	}
+	switch {
+	case err != nil:
 		return err
+	case command.JSON:
+		err = json.NewEncoder(os.Stdout).Encode(status)
+	default:
+		printStatus(status)
 	}
-	if command.JSON {
-		return json.NewEncoder(os.Stdout).Encode(status)
+	if command.Wait > 0 && !status.IsReady {
+		return fmt.Errorf("the node is not ready after %v", command.Wait)
 	}
-	printStatus(status)
-	return nil
+	return err
 }
 
 func printStatus(status client.Status) {
+	if len(status.Warnings) > 0 && status.Warnings[0].Code == client.WarningJoining {
+		fmt.Printf("This desk is not a member yet, and cannot send or read. Leave its node running.\nWaiting:  %s\n", status.Warnings[0].Message)
+		return
+	}
 	health := "not ready, and refuses broadcasts as busy"
 	if status.IsReady {
 		health = "ready"
@@ -57,7 +73,11 @@ func printStatus(status client.Status) {
 		status.BroadcastRate, 100*status.AdmissionProbability)
 	fmt.Printf("Outbox:   %d pending\n", status.PendingCount)
 	fmt.Printf("Clock:    network time is %+.3f s from this host's\n", status.ClockOffsetSeconds)
-	for _, warning := range status.Warnings {
+	printWarnings(status.Warnings)
+}
+
+func printWarnings(warnings []client.Warning) {
+	for _, warning := range warnings {
 		fmt.Printf("Warning:  %s (%s)\n", warning.Message, warning.Code)
 	}
 }

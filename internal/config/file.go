@@ -23,6 +23,8 @@ type document struct {
 	KeyFile              string  `toml:"key_file"`
 	RosterFile           string  `toml:"roster_file"`
 	OperatorKey          string  `toml:"operator_key"`
+	JoinAddress          string  `toml:"join_address,omitempty"`
+	JoinMinSerial        uint64  `toml:"join_min_serial,omitempty"`
 	ListenAddress        string  `toml:"listen_address,omitempty"`
 	APIAddress           string  `toml:"api_address"`
 	APIToken             string  `toml:"api_token"`
@@ -30,11 +32,21 @@ type document struct {
 	RetentionSize        string  `toml:"retention_size"`
 	UploadMbitsPerSecond float64 `toml:"upload_mbit_s"`
 	LogLevel             string  `toml:"log_level"`
+	ShowsCanaries        bool    `toml:"show_canaries"`
 }
 
 // Load reads and validates a configuration file. It resolves relative paths
 // against the file's directory, and returns them as absolute paths.
 func Load(path string) (Node, error) {
+	node, err := Read(path)
+	if err != nil {
+		return Node{}, err
+	}
+	return node.ResolvePaths(path)
+}
+
+// Read is Load with the paths left as they are in the file.
+func Read(path string) (Node, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return Node{}, fmt.Errorf("read configuration: %w", err)
@@ -43,6 +55,11 @@ func Load(path string) (Node, error) {
 	if err != nil {
 		return Node{}, fmt.Errorf("%s: %w", path, err)
 	}
+	return node, nil
+}
+
+// ResolvePaths returns node with absolute paths, given that of its file.
+func (node Node) ResolvePaths(path string) (Node, error) {
 	directory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return Node{}, fmt.Errorf("resolve the directory of %s: %w", path, err)
@@ -58,14 +75,19 @@ func Load(path string) (Node, error) {
 // Save writes a configuration file that only its owner can read, because it
 // contains the API token.
 func Save(path string, node Node) error {
-	if err := node.Validate(); err != nil {
+	text, err := Format(node)
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	text, err := toml.Marshal(newDocument(node))
-	if err != nil {
-		return fmt.Errorf("encode %s: %w", path, err)
+	return os.WriteFile(path, text, SecretFileMode)
+}
+
+// Format validates node and returns the text of its file.
+func Format(node Node) ([]byte, error) {
+	if err := node.Validate(); err != nil {
+		return nil, err
 	}
-	return os.WriteFile(path, text, secretFileMode)
+	return toml.Marshal(newDocument(node))
 }
 
 func parseNode(text []byte) (Node, error) {
@@ -99,6 +121,7 @@ func describeDecodeError(err error) error {
 func newDocument(node Node) document {
 	encoded := document{
 		DataDir: node.DataDir, KeyFile: node.KeyFile, RosterFile: node.RosterFile,
+		JoinAddress: node.JoinAddress, JoinMinSerial: node.JoinMinSerial, ShowsCanaries: node.ShowsCanaries,
 		OperatorKey:          hex.EncodeToString(node.OperatorKey[:]),
 		APIToken:             node.APIToken,
 		RetentionAge:         node.RetentionAge.String(),
@@ -118,6 +141,7 @@ func newDocument(node Node) document {
 func (decoded document) toNode() (Node, error) {
 	node := Node{
 		DataDir: decoded.DataDir, KeyFile: decoded.KeyFile, RosterFile: decoded.RosterFile,
+		JoinAddress: decoded.JoinAddress, JoinMinSerial: decoded.JoinMinSerial, ShowsCanaries: decoded.ShowsCanaries,
 		APIToken: decoded.APIToken, UploadMbitsPerSecond: decoded.UploadMbitsPerSecond,
 	}
 	const addressExample = `an IP address and port such as "127.0.0.1:7400"`

@@ -11,7 +11,8 @@ import (
 	"treecast/internal/keys"
 )
 
-const secretFileMode = 0o600
+// SecretFileMode lets only the owner access a file.
+const SecretFileMode = 0o600
 
 // A key file is one line: a prefix that names the kind of key, then the secret in
 // hexadecimal.
@@ -19,11 +20,22 @@ const operatorKeyPrefix = "treecast-operator-secret-1:"
 
 // WriteOperatorKey writes the key file for keys.NewOperatorPrivate(seed).
 func WriteOperatorKey(path string, seed [keys.Size]byte) error {
-	return writeSeed(path, operatorKeyPrefix, seed)
+	return os.WriteFile(path, FormatOperatorKey(seed), SecretFileMode)
 }
 
-func writeSeed(path, prefix string, seed [keys.Size]byte) error {
-	return os.WriteFile(path, fmt.Appendf(nil, "%s%x\n", prefix, seed), secretFileMode)
+// FormatOperatorKey returns the content of the operator's key file.
+func FormatOperatorKey(seed [keys.Size]byte) []byte {
+	return fmt.Appendf(nil, "%s%x\n", operatorKeyPrefix, seed)
+}
+
+// ReadOperatorKey reads the operator's key file. It refuses a file that other users
+// can access.
+func ReadOperatorKey(path string) (keys.OperatorPrivate, error) {
+	seed, err := readSecret[[keys.Size]byte](path, operatorKeyPrefix)
+	if err != nil {
+		return keys.OperatorPrivate{}, err
+	}
+	return keys.NewOperatorPrivate(seed), nil
 }
 
 // readSecret reads a key file. Secret must have a fixed size.
@@ -34,7 +46,7 @@ func readSecret[Secret any](path, prefix string) (secret Secret, err error) {
 	}
 	// Windows reports no meaningful permission bits.
 	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
-		return secret, fmt.Errorf("key file %s has mode %04o, so other users can access it; expected %04o", path, mode, secretFileMode)
+		return secret, fmt.Errorf("key file %s has mode %04o, so other users can access it; expected %04o", path, mode, SecretFileMode)
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {

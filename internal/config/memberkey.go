@@ -53,5 +53,5 @@ func FormatMemberKey(seed [keys.Size]byte) []byte {
 
 // WriteMemberKey writes the result of FormatMemberKey.
 func WriteMemberKey(path string, seed [keys.Size]byte) error {
-	return os.WriteFile(path, FormatMemberKey(seed), secretFileMode)
+	return os.WriteFile(path, FormatMemberKey(seed), SecretFileMode)
 }

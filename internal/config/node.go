@@ -42,6 +42,10 @@ type Node struct {
 	// OperatorKey must have signed RosterFile. It is configured separately so that
 	// whoever supplies the roster file cannot substitute another network.
 	OperatorKey keys.OperatorPublic
+	// JoinAddress is the operator's join service, which a node contacts only to get a
+	// key listed. It refuses a signing key that ends below JoinMinSerial.
+	JoinAddress   string
+	JoinMinSerial uint64
 	// ListenAddress is the TCP and UDP address for peers. The zero value selects
 	// the member's roster port, on its roster IP if that is loopback and otherwise
 	// on all interfaces. Set it when a NAT maps the roster address to another port.
@@ -63,6 +67,8 @@ type Node struct {
 	UploadMbitsPerSecond float64
 	// LogLevel is the lowest level that is logged. No level records a submission.
 	LogLevel slog.Level
+	// ShowsCanaries makes the API return the operator's test broadcasts.
+	ShowsCanaries bool
 }
 
 // NewDefaultNode returns a Node in which only the optional settings are set.

@@ -28,6 +28,8 @@ type backend struct {
 	getKeyWarnings        func() []node.Warning
 	// recordReport gets each receipt that is returned to a client.
 	recordReport func(outbox.Receipt)
+	// editWarnings is Options.EditWarnings.
+	editWarnings func([]node.Warning) []node.Warning
 	// fail stops the daemon with an error.
 	fail func(error)
 	// isClosed refuses further calls of the core. The driver's mutex guards it.
@@ -98,6 +100,9 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 		status.StoreError = backend.getStoreError()
 		return nil
 	})
+	if backend.editWarnings != nil {
+		status.Warnings = backend.editWarnings(status.Warnings)
+	}
 	for index, value := range backend.getCounts() {
 		name, help := transport.Counter(index).Describe()
 		status.TransportCounters = append(status.TransportCounters, api.Counter{Name: name, Help: help, Value: value})

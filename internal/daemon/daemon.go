@@ -27,6 +27,8 @@ type Options struct {
 	// SendOffer passes a relay's next onion key to the operator. If it is nil, the
 	// key does not rotate.
 	SendOffer func(context.Context, rotation.Offer) error
+	// EditWarnings, if not nil, returns the warnings to report in place of the core's.
+	EditWarnings func([]node.Warning) []node.Warning
 	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
 	// in the product; the lab uses it to observe or change a node from outside.
 	WrapCore func(core node.Core, nodeConfig node.Config) node.Core
@@ -38,7 +40,7 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	daemon := &daemon{logger: options.Logger, apiToken: config.APIToken}
+	daemon := &daemon{logger: options.Logger, apiToken: config.APIToken, editWarnings: options.EditWarnings}
 	if daemon.logger == nil {
 		daemon.logger = slog.New(slog.DiscardHandler)
 	}
@@ -68,6 +70,10 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, daemon.store.Close()) }()
+
+	if daemon.apiLog = daemon.store; !config.ShowsCanaries {
+		daemon.apiLog = canaryFilter{daemon.store, config.OperatorKey}
+	}
 
 	member.copyRosterFile(daemon.logger)
 	daemon.transport.SetRoster(member.roster)
@@ -103,6 +109,8 @@ type daemon struct {
 	rotator      *keyRotator
 	apiListener  net.Listener
 	apiToken     string
+	apiLog       api.LogReader
+	editWarnings func([]node.Warning) []node.Warning
 }
 
 // serve runs all goroutines until ctx ends or one fails, and returns that failure.
@@ -114,6 +122,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
 		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
 		getKeyWarnings: daemon.rotator.getWarnings,
+		editWarnings:   daemon.editWarnings,
 	}
 
 	sleeper, err := newSleeper()
@@ -130,7 +139,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 			fail(err)
 		}
 	})
-	stopAPIServer := startAPIServer(daemon.apiListener, api.NewHandler(daemon.apiToken, backend, daemon.store), daemon.logger, fail)
+	stopAPIServer := startAPIServer(daemon.apiListener, api.NewHandler(daemon.apiToken, backend, daemon.apiLog), daemon.logger, fail)
 
 	select {
 	case <-ctx.Done():

@@ -117,3 +117,13 @@ func (ports *reservation) release() {
 	}
 	ports.sockets = nil
 }
+
+// ReservePorts reserves 2*pairCount consecutive loopback ports, for processes that
+// are configured otherwise, until release is called.
+func ReservePorts(pairCount int) (basePort int, release func(), err error) {
+	ports, err := reserveRange(0, pairCount)
+	if err != nil {
+		return 0, nil, err
+	}
+	return int(ports.endpoints[0].peer.Port()), ports.release, nil
+}

@@ -25,6 +25,9 @@ func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCiphe
 		return nil
 	}
 	if err := node.rosters.Add(next); err != nil {
+		if errors.Is(err, roster.ErrMemberChanged) {
+			node.gossip.HandleRosterAdded()
+		}
 		if !errors.Is(err, roster.ErrUpdatePending) {
 			node.counters.Increment(counter.RosterRefused)
 		}

@@ -10,7 +10,9 @@ type History struct {
 	// missing is the first to take effect among the newer rosters that are known
 	// to exist and are not held, or nil.
 	missing *Certificate
-	// refusal wraps ErrMemberChanged, and applies to the roster of refusedSerial.
+	// refusal wraps ErrMemberChanged, and applies to refused, the roster of refusedSerial.
+	// Neighbors still get that one, because this member may be its only source.
+	refused       *Roster
 	refusal       error
 	refusedSerial uint64
 }
@@ -28,7 +30,7 @@ func (history *History) GetNewest() *Roster {
 
 // Find returns the held roster with this serial, or nil.
 func (history *History) Find(serial uint64) *Roster {
-	for _, held := range [...]*Roster{history.previous, history.current, history.pending} {
+	for _, held := range [...]*Roster{history.previous, history.current, history.pending, history.refused} {
 		if held != nil && held.Serial == serial {
 			return held
 		}
@@ -38,7 +40,7 @@ func (history *History) Find(serial uint64) *Roster {
 
 // FindSuccessor returns the roster that a node with this serial needs next, or nil.
 func (history *History) FindSuccessor(serial uint64) *Roster {
-	for _, held := range [...]*Roster{history.current, history.pending} {
+	for _, held := range [...]*Roster{history.current, history.pending, history.refused} {
 		if held != nil && held.Serial > serial {
 			return held
 		}
@@ -74,7 +76,7 @@ func (history *History) Add(next *Roster) error {
 		return fmt.Errorf("%w: roster %d takes effect in round %d", ErrUpdatePending, newest.Serial, newest.ActivationRound)
 	}
 	if err := history.current.checkMemberUpdate(next, history.self); err != nil {
-		history.refusal, history.refusedSerial = err, next.Serial
+		history.refusal, history.refused, history.refusedSerial = err, next, next.Serial
 		return err
 	}
 	history.pending = next
@@ -82,7 +84,7 @@ func (history *History) Add(next *Roster) error {
 		history.missing = nil
 	}
 	if history.refusedSerial <= next.Serial {
-		history.refusal = nil
+		history.refusal, history.refused = nil, nil
 	}
 	return nil
 }

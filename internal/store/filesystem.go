@@ -136,6 +136,10 @@ func writeAndSync(opened file, data []byte, offset int64) error {
 	return opened.syncData()
 }
 
+// LockFile locks the file at path, which it creates, until Close or the end of the
+// process. It returns ErrLocked if the lock is held.
+func LockFile(path string) (io.Closer, error) { return osFileSystem{}.lockFile(path) }
+
 // WriteFileAtomically replaces the file at path with data, durably. After a
 // crash the file has either its previous content or data. An error means that it
 // has its previous content, unless the error wraps ErrOutcomeUnknown. Calls for

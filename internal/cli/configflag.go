@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"treecast/client"
+	"treecast/internal/config"
+)
+
+// ConfigFlag is the flag by which a command finds its node.
+type ConfigFlag struct {
+	Config string `default:"${config_file}" placeholder:"FILE" env:"TREECAST_CONFIG" help:"The node's configuration file. Default: ~/.treecast/node.toml."`
+}
+
+func getDefaultConfigFile() string { return getHomePath(filepath.Join(".treecast", "node.toml")) }
+
+// getHomePath falls back on the working directory for a user without a home.
+func getHomePath(name string) string {
+	home, _ := os.UserHomeDir()
+	return filepath.Join(home, name)
+}
+
+func (flag ConfigFlag) loadSettings() (config.Node, error) {
+	settings, err := config.Load(flag.Config)
+	if errors.Is(err, fs.ErrNotExist) && flag.Config == getDefaultConfigFile() {
+		err = fmt.Errorf("this user has not joined a network, so %s does not exist; run \"treecast join INVITATION\", or name a file with --config", flag.Config)
+	}
+	return settings, err
+}
+
+func (flag ConfigFlag) newClient() (*client.Client, error) {
+	settings, err := flag.loadSettings()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(settings.APIURL(), settings.APIToken), nil
+}
+
+// formatFlag returns what another command needs to find the same node.
+func (flag ConfigFlag) formatFlag() string {
+	if flag.Config == getDefaultConfigFile() {
+		return ""
+	}
+	return fmt.Sprintf(" --config %q", flag.Config)
+}

@@ -1,0 +1,104 @@
+package test
+
+import (
+	"encoding/csv"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/operator"
+)
+
+func TestOperatorRunsANetwork(t *testing.T) {
+	network := startManagedNetwork(t, "--canary-interval", "2s")
+	admin := network.operator
+	offlineKey := filepath.Join(t.TempDir(), "operator.key")
+	checkNoError(t, os.Rename(filepath.Join(admin.home, ".treecast-operator", "operator.key"), offlineKey))
+
+	// Desks join from a spreadsheet, and one of them does not relay.
+	const sheet = "\ufeffDesks;\r\n\r\nName;Relay\r\nNorth;\r\nSouth;\r\nEast;\r\nWest;\r\nRadio;No\r\n"
+	checkNoError(t, os.WriteFile(filepath.Join(admin.home, "desks.csv"), []byte(sheet), 0o600))
+	rows, err := csv.NewReader(strings.NewReader(admin.run("operator", "invite", "--csv", "desks.csv"))).ReadAll()
+	checkNoError(t, err)
+	var desks []*user
+	for _, row := range rows[1:] {
+		if desks = append(desks, network.joinDesk(row[0], row[2])); len(desks) == 1 {
+			desks[0].waitForOutput("the network starts once 3 desks", "status")
+			desks[0].checkRefusal("exit status 75", "send", "too early")
+		}
+	}
+	north, south, east, west, radio := desks[0], desks[1], desks[2], desks[3], desks[4]
+	north.checkRefusal("already used", "join", rows[1][2])
+	network.waitUntilReady(6, desks...)
+	radio.waitForOutput("a member that does not relay", "status")
+	radio.run("send", "The vote is on Friday.")
+	north.waitForOutput("The vote is on Friday.", "tail")
+	first, err := north.WaitForMessages(network.ctx, 1)
+	checkNoError(t, err)
+
+	// Every kind of update happens while tips are in flight, and no process restarts.
+	finishLoad := network.startLoad(2*time.Second, north, east, radio)
+	admin.checkRefusal("would break the anonymity promise", "operator", "set", "fanout=3,3")
+	admin.run("operator", "set", "max_channel_length=2", "onion_key_lifetime_s=10")
+	eastKeys, directoryKeys := east.readKeys(), admin.readKeys()
+	admin.run("operator", "rotate-signing-key", "--operator-key", offlineKey)
+	network.waitForHealth("the new signing key is in use", func(health operator.Health) bool { return health.PublishedSerial >= 1_000_000 })
+	network.waitUntilReady(6, admin)
+	east.run("join", admin.run("operator", "rotate", "east"))
+	admin.run("operator", "rotate", "directory")
+	admin.run("operator", "revoke", "West")
+	waitUntil(network.ctx, t, "the new keys are in force", func() bool {
+		return east.readKeys().LongTermSeed != eastKeys.LongTermSeed && admin.readKeys().LongTermSeed != directoryKeys.LongTermSeed
+	})
+	members := []*user{north, south, east, radio}
+	network.waitUntilReady(5, members...)
+	east.waitForStatus("it still relays", func(status client.Status) bool { return status.IsRelay })
+	for _, relay := range []*user{north, admin} {
+		listed := relay.readKeys().Keyring.Current
+		waitUntil(network.ctx, t, relay.name+" has erased its onion key", func() bool { return relay.readKeys().Keyring.Current != listed })
+	}
+	west.waitForOutput("revokes its membership", "status")
+	west.checkRefusal("exit status 75", "send", "from a revoked desk")
+	admin.checkRefusal("would leave 3 relays", "operator", "revoke", "South")
+	canaryCount := network.waitForHealth("the service answers", func(operator.Health) bool { return true }).Canaries.SucceededCount
+	network.waitForHealth("a canary succeeds", func(health operator.Health) bool { return health.Canaries.SucceededCount > canaryCount })
+	expected := finishLoad()
+	expected[first[0].ID] = string(first[0].Payload)
+
+	// The changed parameter applies. Desks deliver exactly the tips, and no canary.
+	receipts := expected.storeTips(network.ctx, t, south.Node, newTip("short", "after the change"))
+	if remaining := *receipts[0].Remaining; remaining != 1 {
+		t.Errorf("the channel has %d broadcasts left; expected 1", remaining)
+	}
+	expected.checkDeliveries(network.ctx, t, listNodes(members))
+	if log := west.run("tail"); strings.Contains(log, "after the change") {
+		t.Errorf("the revoked desk still receives:\n%s", log)
+	}
+	admin.waitForOutput("Treecast canary", "tail", "--config", ".treecast-operator/directory/node.toml")
+}
+
+func TestRollingRestartLosesNoTip(t *testing.T) {
+	network := startManagedNetwork(t, "--canary-interval", "0")
+	var desks []*user
+	for _, name := range []string{"A", "B", "C", "D", "E"} {
+		desks = append(desks, network.admitDesk(name, "--relay", "yes"))
+	}
+	network.waitUntilReady(6, desks...)
+	finishLoad := network.startLoad(time.Second, desks...)
+	// The operator is down throughout the desks' restarts.
+	network.operator.stop()
+	for _, desk := range desks {
+		time.Sleep(time.Second)
+		desk.stop()
+		desk.start()
+		desk.run("status", "--wait", "5m")
+	}
+	network.operator.start()
+	network.waitUntilReady(6, network.operator)
+	expected := finishLoad()
+	expected.checkDeliveries(network.ctx, t, listNodes(append(desks, network.operator)))
+	t.Logf("%d tips were accepted and delivered at every node", len(expected))
+}
