@@ -151,6 +151,8 @@ type Sample struct {
 	WarningCounts map[string]int `json:"warning_counts"`
 	// Counters has the sums of the nodes' counters.
 	Counters map[string]uint64 `json:"counters"`
+	// Pool counts the colluders too.
+	Pool PoolCounts `json:"pool"`
 }
 
 // Usage is what a host's honest nodes used in the plan's measurement interval.

@@ -56,6 +56,7 @@ func Merge(plan *scenario.Plan, directory string, faults []OutsideFault) (*Merge
 	for _, replay := range replayers {
 		merged.timelines = append(merged.timelines, replay.timeline)
 	}
+	merged.Report.Pools = merged.listPoolSamples()
 	return merged, nil
 }
 

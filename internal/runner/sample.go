@@ -5,37 +5,41 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"time"
 
+	"treecast/client"
 	"treecast/internal/record"
+	"treecast/internal/scenario"
 )
 
-// sampleHost records the memory, disk use and status of the honest nodes throughout the run.
+// sampleHost records the memory, disk use and status of the nodes throughout the run.
 func (run *runner) sampleHost(ctx context.Context) {
 	for run.sleepUntil(ctx, run.findNextMultiple(record.SampleInterval)) {
 		at, sample := run.now(), &record.Sample{WarningCounts: map[string]int{}, Counters: map[string]uint64{}}
-		statusCtx, cancel := context.WithTimeout(ctx, record.SampleInterval/2)
 		var statusMutex sync.Mutex
 		var group sync.WaitGroup
-		for _, target := range run.peers {
+		for position, target := range run.peers {
+			// Sampling all nodes at once would delay the cells of a full host.
+			run.sleepUntil(ctx, at+record.SampleInterval/2*time.Duration(position)/time.Duration(len(run.peers)))
 			pid := run.cluster.GetPID(target.Index)
-			if pid == 0 || target.IsAdversary {
+			if pid == 0 {
 				continue
 			}
 			group.Go(func() {
+				statusCtx, cancel := context.WithTimeout(ctx, record.SampleInterval/3)
+				defer cancel()
 				status, err := target.Client.GetStatus(statusCtx)
 				statusMutex.Lock()
 				defer statusMutex.Unlock()
-				if err != nil {
+				if err == nil {
+					addStatus(sample, target.Peer, status)
+				} else if !target.IsAdversary {
 					sample.WarningCounts["no_answer"]++
 				}
-				for _, warning := range status.Warnings {
-					sample.WarningCounts[warning.Code]++
-				}
-				for name, count := range status.Counters {
-					sample.Counters[name] += count
-				}
 			})
-			// One process at a time, because each read walks its page tables.
+			if target.IsAdversary {
+				continue
+			}
 			pssBytes, _ := ReadPSSBytes(pid) // 0 without /proc
 			sample.NodeCount++
 			sample.TotalPSSBytes += pssBytes
@@ -43,8 +47,22 @@ func (run *runner) sampleHost(ctx context.Context) {
 			sample.MaxDiskBytes = max(sample.MaxDiskBytes, sumFileSizes(target.Config.DataDir))
 		}
 		group.Wait()
-		cancel()
 		run.writer.Append(record.Event{Kind: record.KindSample, At: at, Sample: sample})
+	}
+}
+
+func addStatus(sample *record.Sample, planned scenario.Peer, status client.Status) {
+	if planned.IsRelay() && status.HasBitmap {
+		sample.Pool.AddRelay(planned.IsAdversary, status.IsLeftOut, status.HopSuccess)
+	}
+	if planned.IsAdversary {
+		return
+	}
+	for _, warning := range status.Warnings {
+		sample.WarningCounts[warning.Code]++
+	}
+	for name, count := range status.Counters {
+		sample.Counters[name] += count
 	}
 }
 
