@@ -9,9 +9,7 @@ package availability
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"slices"
 
 	"treecast/internal/clock"
 	"treecast/internal/roster"
@@ -51,30 +49,20 @@ func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Finding
 	for _, relay := range findings.Absent {
 		encoded[prefixSize+relay/8] |= 1 << (relay % 8)
 	}
-	return &Bitmap{append(encoded, ed25519.Sign(key, buildSignedInput(members, encoded))...)}
+	return &Bitmap{append(encoded, ed25519.Sign(key, buildSignedInput(members, buildClaim(encoded)))...)}
 }
 
 // ParseBitmap verifies that the roster's directory signed encoded. The Bitmap
 // refers to encoded, which must not change afterwards.
 func ParseBitmap(members *roster.Roster, encoded []byte) (*Bitmap, error) {
-	signedSize := len(encoded) - ed25519.SignatureSize
-	if signedSize < prefixSize || encoded[0] != FormatVersion {
+	if len(encoded) < prefixSize+ed25519.SignatureSize || encoded[0] != FormatVersion {
 		return nil, fmt.Errorf("%d bytes are not an availability bitmap of format version %d", len(encoded), FormatVersion)
 	}
-	directory, exists := members.Directory()
-	if !exists {
-		return nil, errors.New("the roster has no directory")
+	bitmap := &Bitmap{encoded}
+	if err := new(bitmap.buildCertificate()).verify(members); err != nil {
+		return nil, err
 	}
-	key := members.Member(directory).Keys.Identity
-	if !ed25519.Verify(key[:], buildSignedInput(members, encoded[:signedSize]), encoded[signedSize:]) {
-		return nil, errors.New("availability bitmap signature is invalid")
-	}
-	return &Bitmap{encoded}, nil
-}
-
-func buildSignedInput(members *roster.Roster, signed []byte) []byte {
-	network := members.NetworkID()
-	return slices.Concat([]byte("treecast availability"), network[:], signed)
+	return bitmap, nil
 }
 
 // Serial returns the second of network time in which the bitmap was issued.

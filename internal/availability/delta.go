@@ -18,11 +18,18 @@ import (
 const deltaMarker = 0
 
 // EncodeNewest returns the newest bitmap for a node that holds the one with
-// baseSerial, as a delta if that is shorter. It returns nil if there is none.
+// baseSerial, as a delta if that is shorter, or its certificate if it is that one. It
+// returns the proof of a conflict instead, and nil if it has nothing.
 func (tracker *Tracker) EncodeNewest(now clock.Network, baseSerial uint64) []byte {
+	if tracker.HasConflict(now) {
+		return slices.Concat([]byte{certificateMarker}, tracker.conflict.first[:], tracker.conflict.second[:])
+	}
 	newest, base := tracker.GetNewest(now), tracker.findBitmap(baseSerial)
 	if newest == nil {
 		return nil
+	}
+	if base == newest {
+		return append([]byte{certificateMarker}, new(newest.buildCertificate())[:]...)
 	}
 	if base == nil || len(base.encoded) != len(newest.encoded) {
 		return newest.encoded

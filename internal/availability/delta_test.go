@@ -50,7 +50,7 @@ func FuzzInstall(f *testing.F) {
 	newTracker := newTrackers(f)
 	server := newTracker(10, 12)
 	delta := server.EncodeNewest(deltaTime, 10)
-	for _, seed := range [][]byte{delta, delta[:len(delta)-1], delta[:len(delta)-2], append(delta[:2:2], 0xff, 0x7f, 1), {0}} {
+	for _, seed := range [][]byte{delta, delta[:len(delta)-1], delta[:len(delta)-2], append(delta[:2:2], 0xff, 0x7f, 1), {0}, server.EncodeNewest(deltaTime, 12)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -39,6 +39,7 @@ type Tracker struct {
 	Config
 	// bitmaps are in ascending order of serial. At most the first is past its activation.
 	bitmaps         []*Bitmap
+	conflict        *conflict
 	nextHeartbeatAt clock.Local
 }
 
@@ -83,8 +84,12 @@ func (tracker *Tracker) GetCurrent(now clock.Network) *Bitmap {
 	return nil
 }
 
-// GetSerial returns the serial of the bitmap that GetNewest returns, or 0.
+// GetSerial returns the serial of the bitmap that GetNewest returns, or 0, or one that
+// stands for a conflict.
 func (tracker *Tracker) GetSerial(now clock.Network) uint64 {
+	if tracker.HasConflict(now) {
+		return conflictSerial
+	}
 	if bitmap := tracker.GetNewest(now); bitmap != nil {
 		return bitmap.Serial()
 	}
@@ -93,11 +98,14 @@ func (tracker *Tracker) GetSerial(now clock.Network) uint64 {
 
 // IsNeeded reports whether a bitmap with this serial would be the newest.
 func (tracker *Tracker) IsNeeded(now clock.Network, serial uint64) bool {
-	return isAlive(now, serial) && serial > tracker.GetSerial(now)
+	return (isAlive(now, serial) || serial == conflictSerial) && serial > tracker.GetSerial(now)
 }
 
 // Install keeps a result of EncodeNewest if it is valid and needed.
 func (tracker *Tracker) Install(now clock.Network, encoded []byte) error {
+	if len(encoded) > 0 && encoded[0] == certificateMarker {
+		return tracker.installCertificates(now, encoded[1:])
+	}
 	encoded, err := tracker.expandDelta(encoded)
 	if err != nil {
 		return err
@@ -111,7 +119,7 @@ func (tracker *Tracker) Install(now clock.Network, encoded []byte) error {
 
 // Add keeps bitmap if it is needed.
 func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
-	if !tracker.IsNeeded(now, bitmap.Serial()) {
+	if !isAlive(now, bitmap.Serial()) || bitmap.Serial() <= tracker.GetSerial(now) {
 		return
 	}
 	active := tracker.GetActive(now)

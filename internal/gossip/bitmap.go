@@ -13,6 +13,10 @@ import (
 // advertises a bitmap and withholds it thus delays it by one request timeout.
 const bitmapInterval = 2 * time.Second
 
+// comparisonInterval is the mean time between two comparisons of a node's bitmap with
+// that of one outbound neighbor. The times are random, so that a directory cannot avoid them.
+const comparisonInterval = 30 * time.Second
+
 // isBitmapAwaited reports whether the neighbor would pull the bitmap with this
 // serial, and has not been told of it. Senders all switch to it within seconds, so
 // it does not wait for the link's turn.
@@ -38,8 +42,15 @@ func (gossip *Gossip) exchangeBitmap(now clock.Instant, neighbor *link, frame *w
 		neighbor.bitmapServedAt = now.Local
 		gossip.getFrame(neighbor).Bitmap = tracker.EncodeNewest(now.Network, neighbor.bitmapSerial)
 	}
-	if frame.Status != nil && neighbor.isOutbound && tracker.IsNeeded(now.Network, frame.Status.BitmapSerial) &&
-		now.Local >= gossip.nextBitmapRequestAt && now.Local.Sub(neighbor.bitmapRequestedAt) >= bitmapInterval {
+	if frame.Status == nil || !neighbor.isOutbound || now.Local < gossip.nextBitmapRequestAt {
+		return
+	}
+	serial := frame.Status.BitmapSerial
+	isComparisonDue := now.Local >= neighbor.comparisonAt && serial != 0 && serial == tracker.GetSerial(now.Network)
+	if now.Local.Sub(neighbor.bitmapRequestedAt) >= bitmapInterval && (isComparisonDue || tracker.IsNeeded(now.Network, serial)) {
+		if isComparisonDue {
+			neighbor.comparisonAt = now.Local.Add(time.Duration(gossip.Random.Int64N(int64(2 * comparisonInterval))))
+		}
 		neighbor.isBitmapRequested, neighbor.bitmapRequestedAt = true, now.Local
 		gossip.nextBitmapRequestAt = now.Local.Add(gossip.getRequestTimeout())
 		gossip.getFrame(neighbor).IsBitmapRequested = true

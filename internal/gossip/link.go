@@ -37,6 +37,7 @@ type link struct {
 	roster    rosterLink
 	queries   []query // unanswered, oldest first
 
+	comparisonAt                      clock.Local
 	bitmapSerial                      uint64 // in the neighbor's latest Status
 	isBitmapRequested                 bool
 	bitmapRequestedAt, bitmapServedAt clock.Local

@@ -54,6 +54,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
 	warn(status.IsReady && status.HopSuccess < 1-node.roster.Parameters.FaultBound, "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
+	warn(node.availability.HasConflict(node.now.Network), "directory_conflict",
+		"the directory has signed conflicting lists of relays and is ignored; broadcasts are slower until the operator replaces it")
 	offset := time.Duration(status.Time.Network) - time.Duration(status.Time.Local)
 	warn(offset.Abs() > maxQuietClockOffset, "clock_offset",
 		fmt.Sprintf("this machine's clock is off by %v; the node uses the network's time instead", offset.Abs().Round(time.Second)))

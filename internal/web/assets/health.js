@@ -14,6 +14,7 @@ const textByWarningCode = {
   neighbors_unresponsive: 'Other members are slow to answer. Your tips may stay pending for longer.',
   network_overloaded: 'The network is very busy, and may ask you to try again.',
   fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
+  directory_conflict: 'Part of the network\'s equipment is faulty. Tips may take longer; tell the operator.',
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
   clock_offset: '',
   roster_refused: '',

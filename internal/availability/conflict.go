@@ -1,0 +1,107 @@
+package availability
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"treecast/internal/clock"
+	"treecast/internal/keys"
+	"treecast/internal/roster"
+)
+
+// A directory that gave each node a bitmap of its own could tell from a route who drew
+// it. So neighbors compare certificates, and two different ones of one second are a
+// proof that spreads like a bitmap and makes every node ignore that directory for a day.
+//
+//	marker(1) one or two of { serial(8) SHA-256 of the bitmap before its signature(32) signature(64) }
+const (
+	certificateMarker = 2
+	claimSize         = 8 + sha256.Size
+	certificateSize   = claimSize + ed25519.SignatureSize
+	// conflictSerial stands for a proof in a link's status. It outranks every bitmap.
+	conflictSerial = 1 << 40
+)
+
+// certificate is the directory's signature of a claim: a serial and a bitmap's digest.
+type certificate [certificateSize]byte
+
+// buildClaim takes a bitmap's encoding without its signature.
+func buildClaim(unsigned []byte) []byte {
+	digest := sha256.Sum256(unsigned)
+	return slices.Concat(unsigned[1:hopSuccessOffset], digest[:])
+}
+
+func buildSignedInput(members *roster.Roster, claim []byte) []byte {
+	network := members.NetworkID()
+	return slices.Concat([]byte("treecast availability"), network[:], claim)
+}
+
+func (bitmap *Bitmap) buildCertificate() certificate {
+	signedSize := len(bitmap.encoded) - ed25519.SignatureSize
+	return certificate(append(buildClaim(bitmap.encoded[:signedSize]), bitmap.encoded[signedSize:]...))
+}
+
+func (signed *certificate) getSerial() uint64 { return binary.BigEndian.Uint64(signed[:]) }
+
+func (signed *certificate) conflictsWith(other *certificate) bool {
+	return signed.getSerial() == other.getSerial() && !slices.Equal(signed[:claimSize], other[:claimSize])
+}
+
+func (signed *certificate) verify(members *roster.Roster) error {
+	key, exists := getDirectoryKey(members)
+	if !exists {
+		return errors.New("the roster has no directory")
+	}
+	if !ed25519.Verify(key[:], buildSignedInput(members, signed[:claimSize]), signed[claimSize:]) {
+		return errors.New("availability bitmap signature is invalid")
+	}
+	return nil
+}
+
+func getDirectoryKey(members *roster.Roster) (keys.IdentityPublic, bool) {
+	directory, exists := members.Directory()
+	if !exists {
+		return keys.IdentityPublic{}, false
+	}
+	return members.Member(directory).Keys.Identity, true
+}
+
+// conflict is a proof against the directory with signer as its key.
+type conflict struct {
+	signer keys.IdentityPublic
+	first  certificate
+	second certificate
+}
+
+// HasConflict reports whether the present directory has been caught within the last day.
+func (tracker *Tracker) HasConflict(now clock.Network) bool {
+	if tracker.conflict == nil || !isAlive(now, tracker.conflict.first.getSerial()) {
+		return false
+	}
+	key, _ := getDirectoryKey(tracker.Roster)
+	return key == tracker.conflict.signer
+}
+
+// installCertificates compares one certificate with this node's own, or takes two as a proof.
+func (tracker *Tracker) installCertificates(now clock.Network, encoded []byte) error {
+	if len(encoded) != certificateSize && len(encoded) != 2*certificateSize {
+		return fmt.Errorf("%d bytes are not one or two availability certificates", len(encoded))
+	}
+	found := conflict{first: certificate(encoded), second: certificate(encoded[len(encoded)-certificateSize:])}
+	if held := tracker.findBitmap(found.first.getSerial()); held != nil && len(encoded) == certificateSize {
+		found.second = held.buildCertificate()
+	}
+	if !found.first.conflictsWith(&found.second) || !isAlive(now, found.first.getSerial()) {
+		return nil
+	}
+	if err := errors.Join(found.first.verify(tracker.Roster), found.second.verify(tracker.Roster)); err != nil {
+		return err
+	}
+	found.signer, _ = getDirectoryKey(tracker.Roster)
+	tracker.conflict, tracker.bitmaps = &found, nil
+	return nil
+}

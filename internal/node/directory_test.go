@@ -1,0 +1,74 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/availability"
+	"treecast/internal/clock"
+	"treecast/internal/node"
+	"treecast/internal/roster"
+	"treecast/internal/scenario/scenariotest"
+	"treecast/internal/sim"
+	"treecast/internal/wire"
+)
+
+// statusTap keeps the status of its core's latest tick. If forge is set, the core receives
+// what that returns in place of each bitmap, as from a colluding neighbor.
+type statusTap struct {
+	node.Core
+	status  *node.Status
+	forge   func(serial uint64) []byte
+	serials map[wire.LinkID]uint64
+}
+
+func (tap statusTap) Tick(now clock.Local) {
+	tap.Core.Tick(now)
+	*tap.status = tap.GetStatus(now)
+}
+
+func (tap statusTap) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	const certificateMarker = 2
+	if frame.Status != nil {
+		tap.serials[link] = frame.Status.BitmapSerial
+	}
+	if tap.forge != nil && frame.Bitmap != nil && frame.Bitmap[0] != certificateMarker {
+		frame = new(*frame)
+		frame.Bitmap = tap.forge(tap.serials[link])
+	}
+	tap.Core.HandleFrame(now, link, frame)
+}
+
+func TestDirectoryThatGivesOneNodeItsOwnBitmapIsIgnoredByAll(t *testing.T) {
+	t.Parallel()
+	const victim = 7
+	for _, isEquivocating := range []bool{false, true} {
+		plan := scenariotest.ParsePlan(t, `
+			peers = 20
+			cipher_suite = "fast"
+			network = {round_trip_ms = [30, 160]}
+			phase = [{duration_s = 20, rate = 1, payload_size = 8}]`)
+		statuses, configs := make([]node.Status, len(plan.Peers)), make([]node.Config, len(plan.Peers))
+		result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
+			tap := statusTap{Core: core, status: &statuses[config.Self], serials: map[wire.LinkID]uint64{}}
+			if configs[config.Self] = config; isEquivocating && config.Self == victim {
+				tap.forge = func(serial uint64) []byte {
+					directory, _ := config.Roster.Directory()
+					findings := availability.Findings{IssuedAt: clock.Network(time.Duration(serial) * time.Second), Absent: []roster.Index{3}, HopSuccess: 255}
+					return availability.SignBitmap(config.Roster, configs[directory].Identity, findings).Bytes()
+				}
+			}
+			return tap
+		}})
+		if err != nil || len(result.Report.Violations) > 0 {
+			t.Fatalf("the run gave %v and %+v", err, result)
+		}
+		for peer, status := range statuses {
+			isWarned := slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "directory_conflict" })
+			if isWarned != isEquivocating || status.HasBitmap == isEquivocating {
+				t.Errorf("equivocation %t: peer %d has the warnings %v, and has a bitmap: %t", isEquivocating, peer, status.Warnings, status.HasBitmap)
+			}
+		}
+	}
+}
