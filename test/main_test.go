@@ -43,13 +43,18 @@ func startCluster(ctx context.Context, t *testing.T, nodeCount int) *devnet.Clus
 }
 
 // createCluster is startCluster without starting a node.
-func createCluster(t testing.TB, nodeCount int) *devnet.Cluster {
+func createCluster(t testing.TB, nodeCount int, edits ...func(*roster.Parameters)) *devnet.Cluster {
 	t.Helper()
 	executable, err := exec.LookPath("treecast")
 	checkNoError(t, err)
 	network, err := devnet.Generate(t.TempDir(), devnet.Spec{
-		NodeCount:  nodeCount,
-		EditRoster: func(parameters *roster.Parameters, _ []roster.Member) { parameters.TreesPerRound = 4 },
+		NodeCount: nodeCount,
+		EditRoster: func(parameters *roster.Parameters, _ []roster.Member) {
+			parameters.TreesPerRound = 4
+			for _, edit := range edits {
+				edit(parameters)
+			}
+		},
 		// BenchmarkReading needs more than the default.
 		EditConfig: func(_ int, settings *config.Node) { settings.RetentionBytes = 16 << 30 },
 	})

@@ -13,15 +13,18 @@ import (
 
 const (
 	defaultNodeCount = 16
+	// defaultOnionKeyLifetimeS is short enough for a session to see rotations.
+	defaultOnionKeyLifetimeS = 3600
 	// startTimeout allows for a thousand nodes that catch up on few cores.
 	startTimeout = 5 * time.Minute
 )
 
 type devnetCommand struct {
-	DataDir       string  `required:"" placeholder:"DIR" help:"Directory of the network. An existing network resumes."`
-	Nodes         *int    `placeholder:"N" help:"Number of nodes. Default: 16."`
-	BasePort      *uint16 `placeholder:"P" help:"First of 2N loopback ports. Default: a free range."`
-	TreesPerRound *uint32 `placeholder:"T" help:"Relay trees that each node emits per second, which limits its send rate. Default: 1."`
+	DataDir           string  `required:"" placeholder:"DIR" help:"Directory of the network. An existing network resumes."`
+	Nodes             *int    `placeholder:"N" help:"Number of nodes. Default: 16."`
+	BasePort          *uint16 `placeholder:"P" help:"First of 2N loopback ports. Default: a free range."`
+	TreesPerRound     *uint32 `placeholder:"T" help:"Relay trees that each node emits per second, which limits its send rate. Default: 1."`
+	OnionKeyLifetimeS *uint32 `name:"onion-key-lifetime-s" placeholder:"S" help:"Seconds within which each relay replaces its onion key. Default: 3600."`
 }
 
 func (command *devnetCommand) Run() error {
@@ -59,7 +62,7 @@ func (command *devnetCommand) Run() error {
 	fmt.Printf("Addresses and tokens are in %s. Press Ctrl-C to stop. Try:\n", network.GetManifestPath())
 	fmt.Printf("  treecast send --config %s hello\n", network.Nodes[0].ConfigFile)
 	fmt.Printf("  treecast tail --config %s --follow\n", network.Nodes[1].ConfigFile)
-	<-ctx.Done()
+	network.RotateKeys(ctx, func(err error) { fmt.Fprintf(os.Stderr, "Relay keys are not rotated: %v\n", err) })
 	return nil
 }
 
@@ -70,6 +73,7 @@ func (command *devnetCommand) openNetwork() (*devnet.Network, error) {
 			BasePort:  int(getValueOr(command.BasePort, 0)),
 			EditRoster: func(parameters *roster.Parameters, _ []roster.Member) {
 				parameters.TreesPerRound = getValueOr(command.TreesPerRound, parameters.TreesPerRound)
+				parameters.OnionKeyLifetimeS = getValueOr(command.OnionKeyLifetimeS, defaultOnionKeyLifetimeS)
 			},
 		})
 	}
@@ -81,6 +85,7 @@ func (command *devnetCommand) openNetwork() (*devnet.Network, error) {
 		checkResumeFlag("--nodes", command.Nodes, len(network.Nodes)),
 		checkResumeFlag("--base-port", command.BasePort, network.GetPeerAddress(0).Port()),
 		checkResumeFlag("--trees-per-round", command.TreesPerRound, network.Roster.Parameters.TreesPerRound),
+		checkResumeFlag("--onion-key-lifetime-s", command.OnionKeyLifetimeS, network.Roster.Parameters.OnionKeyLifetimeS),
 	)
 	if err != nil {
 		network.Close()

@@ -122,7 +122,7 @@ func (server *server) serveOffer(request *http.Request, identity keys.IdentityPu
 	}
 	// The roster authenticates an offer, so that offers never wait for the registry.
 	if newest := server.state.Load().newest; newest != nil {
-		if index, isMember := newest.FindMember(identity); isMember && server.offers.add(newest, index, offer) == nil {
+		if index, isMember := newest.FindMember(identity); isMember && server.offers.Add(newest, index, offer) == nil {
 			return nil, nil
 		}
 	}

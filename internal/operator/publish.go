@@ -12,6 +12,7 @@ import (
 	"treecast/internal/config"
 	"treecast/internal/keys"
 	"treecast/internal/roster"
+	"treecast/internal/rotation"
 	"treecast/internal/store"
 )
 
@@ -109,7 +110,7 @@ func (operator *Operator) findNewestRoster() (newest *roster.Roster, err error) 
 // publish signs a roster if the registry differs from the network's newest, and
 // writes it to the directory node's roster_file. Otherwise it returns errUnchanged.
 // An activationDelay of 0 selects the default for the network's size.
-func (operator *Operator) publish(now time.Time, activationDelay time.Duration, offers *offerQueue) (signed *roster.Roster, err error) {
+func (operator *Operator) publish(now time.Time, activationDelay time.Duration, offers *rotation.Queue) (signed *roster.Roster, err error) {
 	newest, err := operator.findNewestRoster()
 	if err != nil {
 		return nil, err
@@ -119,8 +120,8 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			return newUnknownRosterError(newest.Serial)
 		}
 		members, err := registry.listMembers()
-		if err == nil && offers.applyBatch(newest, members) {
-			err = registry.storeOnionKeys(members)
+		if err == nil && newest != nil {
+			err = registry.applyOffers(offers.TakeBatch(newest, time.Now()), members)
 		}
 		if err != nil {
 			return err

@@ -58,7 +58,7 @@ type server struct {
 	operator         *Operator
 	node             *client.Client
 	health           healthMonitor
-	offers           offerQueue
+	offers           rotation.Queue
 	state            atomic.Pointer[publication]
 	relayTestPermits chan struct{}
 }
@@ -121,7 +121,7 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	workers.Go(func() { server.sendCanaries(runCtx) })
 	options.Logger.Info("operator service started", "join_address", addresses.Join, "metrics_address", addresses.GetMetricsAddress())
 	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), daemon.Options{Logger: options.Logger, SendOffer: func(_ context.Context, offer rotation.Offer) error {
-		return server.offers.add(server.state.Load().newest, directoryIndex, offer)
+		return server.offers.Add(server.state.Load().newest, directoryIndex, offer)
 	}})
 	fail(nodeErr)
 	workers.Wait()
@@ -181,7 +181,7 @@ func (server *server) runPublisher(ctx context.Context) {
 		if state.network.Revision != previous.network.Revision {
 			failedAt = time.Time{}
 		}
-		hasWork := state.revision != state.network.Revision || state.obstacle != nil || server.offers.isDue(state.newest)
+		hasWork := state.revision != state.network.Revision || state.obstacle != nil || server.offers.IsDue(state.newest, time.Now())
 		isCaughtUp := state.newest == nil || server.health.getHealth().IsReady || time.Since(startedAt) > catchUpTimeout
 		if err != nil {
 			state.obstacle = err

@@ -33,6 +33,8 @@ func GetLifetime(parameters roster.Parameters) time.Duration {
 type Offer struct {
 	Listed keys.OnionPublic `json:"listed"`
 	Next   keys.OnionPublic `json:"next"`
+	// IsKeyMissing: the relay forwards no cells until Next is in force.
+	IsKeyMissing bool `json:"key_missing"`
 }
 
 // Keyring is a member's durable onion keys. A zero private key is absent.
@@ -85,4 +87,6 @@ func (keyring Keyring) IsDue(now clock.Network, lifetime time.Duration) bool {
 }
 
 // GetOffer returns the offer of Next.
-func (keyring Keyring) GetOffer() Offer { return Offer{keyring.Listed, keyring.Next.Public()} }
+func (keyring Keyring) GetOffer() Offer {
+	return Offer{keyring.Listed, keyring.Next.Public(), keyring.IsMissingKey()}
+}

@@ -59,13 +59,6 @@ func TestRotationsAreSpreadOverTheSecondHalfOfTheLifetime(t *testing.T) {
 	}
 }
 
-func listMembers(members *roster.Roster) (entries []roster.Member) {
-	for index := range roster.Index(members.MemberCount()) {
-		entries = append(entries, members.Member(index))
-	}
-	return entries
-}
-
 func TestQueueRefusesOffersThatDoNotReplaceARelaysListedKey(t *testing.T) {
 	const nonRelay, revoked, rekeyed = 5, 6, 1
 	newest := rostertest.NewNetwork(t, 7, func(_ *roster.Parameters, members []roster.Member) {
@@ -79,15 +72,13 @@ func TestQueueRefusesOffersThatDoNotReplaceARelaysListedKey(t *testing.T) {
 			t.Errorf("the offer of member %d returned %v", member, err)
 		}
 	}
-	if err := queue.Add(newest, 0, rotation.Offer{Listed: first.Public(), Next: newest.Member(0).Keys.Onion}); err != nil || queue.Len() != 0 {
-		t.Errorf("the repeat of an applied offer returned %v, and %d offers are queued", err, queue.Len())
+	if err := queue.Add(newest, 0, rotation.Offer{Listed: first.Public(), Next: newest.Member(0).Keys.Onion}); err != nil || queue.TakeBatch(newest, time.Now()) != nil {
+		t.Errorf("the repeat of an applied offer returned %v, or an offer is queued", err)
 	}
 	if err := queue.Add(newest, rekeyed, rotation.Offer{Listed: newest.Member(rekeyed).Keys.Onion, Next: second.Public()}); err != nil {
 		t.Fatal(err)
 	}
-	members := listMembers(newest)
-	members[rekeyed].Keys.Onion = third.Public()
-	if queue.ApplyBatch(members) != 0 || members[rekeyed].Keys.Onion != third.Public() {
+	if key := third.Public(); queue.TakeBatch(newest, time.Now()).Apply(rekeyed, &key) || key != third.Public() {
 		t.Error("an offer replaced a key that had changed since")
 	}
 }
@@ -102,15 +93,18 @@ func TestQueueBoundsABatchAndServesTheOldestFirst(t *testing.T) {
 		if step >= relayCount {
 			member, next = 2*relayCount-1-step, second
 		}
-		if err := queue.Add(newest, member, rotation.Offer{Listed: newest.Member(member).Keys.Onion, Next: next.Public()}); err != nil {
+		if err := queue.Add(newest, member, rotation.Offer{Listed: newest.Member(member).Keys.Onion, Next: next.Public(), IsKeyMissing: member == relayCount-1}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	members := listMembers(newest)
-	if count := queue.ApplyBatch(members); count != batchLimit || members[batchLimit-1].Keys.Onion != second.Public() || members[batchLimit] != newest.Member(batchLimit) {
-		t.Errorf("the first batch replaced %d keys; expected those of the first %d relays", count, batchLimit)
+	now, key := time.Now(), newest.Member(batchLimit-1).Keys.Onion
+	if batch := queue.TakeBatch(newest, now); len(batch) != batchLimit+1 || !batch[relayCount-1].IsKeyMissing || !batch.Apply(batchLimit-1, &key) || key != second.Public() {
+		t.Errorf("the first batch has %d offers; expected the %d oldest and the one for a missing key", len(batch), batchLimit)
 	}
-	if count := queue.ApplyBatch(members); count != relayCount-batchLimit || queue.Len() != 0 {
-		t.Errorf("the second batch replaced %d keys and left %d offers", count, queue.Len())
+	if batch := queue.TakeBatch(newest, now.Add(59*time.Minute)); batch != nil {
+		t.Errorf("%d offers were taken within the update interval", len(batch))
+	}
+	if batch := queue.TakeBatch(newest, now.Add(time.Hour)); len(batch) != relayCount-batchLimit-1 {
+		t.Errorf("the second batch has %d offers", len(batch))
 	}
 }
