@@ -143,7 +143,6 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return
 	}
-	gossip.handlePushes(now, frame.Pushes)
 	gossip.exchangeBitmap(now, neighbor, frame)
 	gossip.serve(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.pull(now.Local, neighbor)

@@ -172,9 +172,6 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 		}
 	}
 	key := gossip.Inbox.GetKey(received.Fingerprint())
-	if result == inbox.ResultDelivered && isLive {
-		gossip.pushMessage(now.Local, received, gossip.wants[key])
-	}
 	switch wanted := gossip.wants[key]; {
 	case wanted == nil:
 	case result == inbox.ResultDeferred:

@@ -115,15 +115,6 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			First: reader.readMemberIndex(), End: reader.readMemberIndex(), Records: reader.readSizedBytes("chunk size", roster.MaxChunkSize),
 		}}
 	}
-	frame.Pushes = readList(reader, parts&hasPushes, "push count", MaxRequestCount, func() *message.Message {
-		pushed := reader.readBody(network)
-		if pushed == nil {
-			reader.fail(errors.New("a push is empty"))
-		} else if err := message.Verify(pushed); err != nil {
-			reader.fail(err)
-		}
-		return pushed
-	})
 	return frame
 }
 

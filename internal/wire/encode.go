@@ -20,7 +20,6 @@ const (
 	hasRosterOffer
 	hasRosterRequest
 	hasRosterChunk
-	hasPushes
 	allParts = 1<<iota - 1
 )
 
@@ -51,7 +50,6 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
 		frame.IsBitmapRequested, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
-		len(frame.Pushes) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -119,11 +117,6 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	writer.writeCount(len(frame.Bitmap))
 	writer.writeBytes(frame.Bitmap)
 	writer.writeRosterParts(frame)
-	writer.writeCount(len(frame.Pushes))
-	for _, pushed := range frame.Pushes {
-		writer.writeVarint(uint64(len(pushed.Bytes())))
-		writer.writeBytes(pushed.Bytes())
-	}
 }
 
 func (writer *frameWriter) writeRosterParts(frame *Frame) {

@@ -61,8 +61,6 @@ type Frame struct {
 	Requests []Request
 	// Bodies answer Requests in order. Nil means no longer available.
 	Bodies []*message.Message
-	// Pushes are messages that the receiver has not requested.
-	Pushes []*message.Message
 	// Queries ask about missing predecessors.
 	Queries []message.Fingerprint
 	// Answers answer Queries in order.
