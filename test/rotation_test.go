@@ -151,11 +151,11 @@ func waitUntilRelaying(ctx context.Context, t *testing.T, member devnet.Node) {
 func TestRotationErasesOldKeysLosesNoTipAndRepairsRelays(t *testing.T) {
 	ctx := startParallelTest(t)
 	cluster := createCluster(t, 8, func(parameters *roster.Parameters) { parameters.OnionKeyLifetimeS = 4 })
-	checkNoError(t, cluster.StartAll(ctx))
 	expected, running := payloadSet{}, cluster.Nodes[:7]
 	sender, seized, emptied, restored, offline := cluster.Nodes[1], cluster.Nodes[2], cluster.Nodes[3], cluster.Nodes[4], cluster.Nodes[7]
-	cells := recordCells(ctx, t, cluster, offline.Index, seized.Index, 10)
 	keyBackup := readNodeFiles(t, restored)["node.key"]
+	checkNoError(t, cluster.StartAll(ctx))
+	cells := recordCells(ctx, t, cluster, offline.Index, seized.Index, 10)
 
 	// Without the operator the keys stay, and work.
 	waitForWarning(ctx, t, seized, "onion_key_overdue", true)
