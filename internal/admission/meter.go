@@ -21,23 +21,23 @@ const (
 	updateInterval = time.Second
 	// rateSampleCount is the updates over which the broadcast rate is averaged.
 	rateSampleCount = 3
-	// gossipDuration is added to the tree's duration to get the feedback lag.
-	gossipDuration = 2 * time.Second
-	// Beyond overloadFactor times the capacity, or once the uplinks are saturated,
-	// the observed rate no longer tells how large demand is, and the probability
-	// drops to its floor.
-	overloadFactor = 1.5
+	// spreadDuration is the most that the wait for a round, the rest of a burst and
+	// gossip add to a tree's duration.
+	spreadDuration = 3 * time.Second
+	observedCount  = int(spreadDuration/updateInterval) + rateSampleCount
 	// The probability rises by at most growthPerUpdate, and by at most growthPerLag
 	// before its effect can be seen.
 	growthPerUpdate = 1.3
 	growthPerLag    = 3
+	// maxSubmissionsPerTree is the highest demand that the probability follows.
+	maxSubmissionsPerTree = 16
 	// priorityRoundCount is how long a message keeps its priority at the leaves, so
 	// that the attempts of one burst mostly share their fate.
 	priorityRoundCount = 16
 	// priorityCount is the 16-bit words of an ID, which serve as its priority in turn.
 	priorityCount = len(message.ID{}) / 2
-	// Leaves are shedding if 9 in 10 of at least minSignatureCount broadcasts are in
-	// the better half of one priority. Chance does that with probability 1e-10.
+	// minSignatureCount broadcasts have 9 in 10 in the better half of one priority by
+	// chance with probability 1e-10.
 	minSignatureCount = 64
 )
 
@@ -46,16 +46,37 @@ type Meter struct {
 	capacity       float64
 	treesPerSecond float64
 	// probabilities has one value per update within the feedback lag, newest last.
+	// The oldest observedCount of them can have caused the observed rate.
 	probabilities []float64
 	samples       []sample
 	rate          float64
 	// holdCount is the updates for which the probability stays at its floor, until
 	// the rate shows what the floor admits.
 	holdCount int
-	// The broadcasts since the last update, and how many were in the better half of
-	// each priority.
-	recentCount   int
-	favoredCounts [priorityCount]int
+	// frozenCount is the updates for which it does not rise after a backlog, because
+	// the rate still shows the floor.
+	frozenCount int
+	backlog     backlog
+	signature   signature
+}
+
+// signature counts recent broadcasts, and how many were in the best half and the
+// best quarter of each priority.
+type signature struct {
+	count                     int
+	halfCounts, quarterCounts [priorityCount]int
+	updateCount               int
+}
+
+// backlog measures demand while the uplinks are saturated. The rate then shows only
+// what they carry, but once they have drained, all that was admitted has arrived.
+type backlog struct {
+	// admittedSeconds is the integral of the probability, or 0 without a backlog.
+	admittedSeconds float64
+	firstCount      uint64
+	// limit is the probability before the backlog. A short backlog ends before all
+	// has arrived, and so understates demand.
+	limit float64
 }
 
 type sample struct {
@@ -66,7 +87,7 @@ type sample struct {
 // NewMeter returns a Meter that admits everything.
 func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 	parameters := members.Parameters
-	lagCount := int((treeDuration+gossipDuration)/updateInterval) + rateSampleCount/2
+	lagCount := int(treeDuration/updateInterval) + observedCount
 	return &Meter{
 		capacity:       float64(parameters.MaxBroadcastRate),
 		treesPerSecond: float64(members.ActiveCount()) * float64(parameters.TreesPerRound) / roster.ToDuration(parameters.RoundMs).Seconds(),
@@ -90,9 +111,14 @@ func (meter *Meter) GetRate() float64 { return meter.rate }
 
 // RecordBroadcast takes the ID of each new live broadcast.
 func (meter *Meter) RecordBroadcast(id message.ID) {
-	meter.recentCount++
-	for index := range meter.favoredCounts {
-		meter.favoredCounts[index] += 1 - int(id[2*index]>>7)
+	meter.signature.count++
+	for index := range priorityCount {
+		if id[2*index] < 1<<7 {
+			meter.signature.halfCounts[index]++
+		}
+		if id[2*index] < 1<<6 {
+			meter.signature.quarterCounts[index]++
+		}
 	}
 }
 
@@ -102,28 +128,69 @@ func (meter *Meter) Update(now clock.Local, broadcastCount uint64, isCongested b
 		return
 	}
 	// Shedding keeps the rate moderate, so only its selection shows it to every node.
-	isShedding := meter.recentCount >= minSignatureCount && 10*slices.Max(meter.favoredCounts[:]) >= 9*meter.recentCount
-	meter.recentCount, meter.favoredCounts = 0, [priorityCount]int{}
+	isShedding, isFlashCrowd := meter.signature.evaluate()
 	meter.samples = append(meter.samples, sample{now, broadcastCount})
 	if len(meter.samples) <= rateSampleCount {
 		return
 	}
-	meter.rate = float64(broadcastCount-meter.samples[0].broadcastCount) / now.Sub(meter.samples[0].takenAt).Seconds()
+	first := meter.samples[0]
+	meter.rate = float64(broadcastCount-first.broadcastCount) / now.Sub(first.takenAt).Seconds()
 	meter.samples = slices.Delete(meter.samples, 0, 1)
 
 	// The floor stays within capacity even if every node has a broadcast waiting.
-	probability := min(meter.capacity/meter.treesPerSecond, 1)
+	floor := min(meter.capacity/meter.treesPerSecond, 1)
+	probability := min(floor, meter.GetProbability())
 	switch {
-	case isShedding || meter.rate > overloadFactor*meter.capacity || isCongested && meter.rate >= meter.capacity/2:
-		meter.holdCount = len(meter.probabilities)
+	case isFlashCrowd:
+		meter.holdCount, meter.backlog = len(meter.probabilities), backlog{}
 	case meter.holdCount > 0:
 		meter.holdCount--
+	case isCongested && meter.rate >= meter.capacity/2:
+		if meter.backlog.admittedSeconds == 0 {
+			meter.backlog.firstCount, meter.backlog.limit = first.broadcastCount, meter.GetProbability()
+			for _, earlier := range meter.probabilities {
+				meter.backlog.admittedSeconds += earlier * updateInterval.Seconds()
+			}
+		}
+		meter.backlog.admittedSeconds += probability * updateInterval.Seconds()
+	case meter.backlog.admittedSeconds > 0:
+		demand := float64(broadcastCount-meter.backlog.firstCount) / meter.backlog.admittedSeconds
+		probability, meter.backlog = max(min(meter.capacity/demand, meter.backlog.limit), probability), backlog{}
+		meter.probabilities = slices.Repeat([]float64{probability}, len(meter.probabilities))
+		meter.frozenCount = len(meter.probabilities)
+	case isShedding:
+		probability = meter.followRate(2 * meter.rate)
 	default:
-		// The observed rate resulted from an earlier probability, not the present one.
-		supported := slices.Min(meter.probabilities) * min(meter.capacity/meter.rate, growthPerLag)
-		probability = max(probability, min(supported, meter.GetProbability()*growthPerUpdate, 1))
+		probability = meter.followRate(meter.rate)
 	}
-	meter.probabilities = append(slices.Delete(meter.probabilities, 0, 1), probability)
+	if meter.frozenCount > 0 {
+		meter.frozenCount--
+		probability = min(probability, meter.probabilities[0])
+	}
+	meter.probabilities = append(slices.Delete(meter.probabilities, 0, 1), max(probability, floor/maxSubmissionsPerTree))
+}
+
+// evaluate reports whether the leaves release at most a half and at most a quarter of
+// the messages. It carries too small a count over to the next updates.
+func (s *signature) evaluate() (isWithinHalf, isWithinQuarter bool) {
+	if s.count >= minSignatureCount {
+		isWithinHalf, isWithinQuarter = 10*slices.Max(s.halfCounts[:]) >= 9*s.count, 10*slices.Max(s.quarterCounts[:]) >= 8*s.count
+	} else if s.updateCount++; s.updateCount < rateSampleCount {
+		return false, false
+	}
+	*s = signature{}
+	return isWithinHalf, isWithinQuarter
+}
+
+// followRate returns the probability that turns rate into the capacity. It is not
+// known which of the earlier probabilities caused that rate, so the present one
+// changes only as far as all of them agree. Otherwise a correction would be repeated
+// at each update until its effect arrives.
+func (meter *Meter) followRate(rate float64) float64 {
+	observed, present := meter.probabilities[:observedCount], meter.GetProbability()
+	lowest := slices.Min(observed) * min(meter.capacity/rate, growthPerLag)
+	highest := slices.Max(observed) * meter.capacity / rate
+	return min(max(present, lowest), highest, present*growthPerUpdate, 1)
 }
 
 // SelectReleases returns the messages of a leaf's batch of cellCount cells that it

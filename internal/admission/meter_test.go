@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"testing"
@@ -18,9 +19,6 @@ import (
 const (
 	capacity       = 100
 	treesPerSecond = 10_000
-	treeDuration   = 3 * time.Second
-	// lagSeconds is the time from an admission to its arrival at every node.
-	lagSeconds = 5
 )
 
 // network closes the feedback loop around one Meter.
@@ -28,15 +26,20 @@ type network struct {
 	*admission.Meter
 	now            clock.Local
 	broadcastCount float64
-	inFlight       [lagSeconds]float64
-	isCongested    bool
+	// inFlight has one entry per second from an admission to its arrival at every node.
+	inFlight    []float64
+	isCongested bool
+	// The uplinks carry at most maxRate broadcasts per second, and queuedCount wait.
+	maxRate, queuedCount float64
 }
 
-func newNetwork(t *testing.T) *network {
+func newNetwork(t *testing.T) *network { return newNetworkWithLag(t, 3*time.Second, 5) }
+
+func newNetworkWithLag(t *testing.T, treeDuration time.Duration, lagSeconds int) *network {
 	members := rostertest.NewNetwork(t, treesPerSecond/250, func(parameters *roster.Parameters, _ []roster.Member) {
 		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxBroadcastRate = 250, 1000, capacity
 	}).Roster
-	return &network{Meter: admission.NewMeter(members, treeDuration)}
+	return &network{Meter: admission.NewMeter(members, treeDuration), inFlight: make([]float64, lagSeconds), maxRate: math.Inf(1)}
 }
 
 // offer submits demand broadcasts per second, and returns the admitted ones of each second.
@@ -44,9 +47,10 @@ func (n *network) offer(demand float64, secondCount int) []float64 {
 	var admitted []float64
 	for range secondCount {
 		n.now = n.now.Add(time.Second)
-		slot := &n.inFlight[int(n.now.Sub(0)/time.Second)%lagSeconds]
-		n.broadcastCount += *slot
-		n.Update(n.now, uint64(n.broadcastCount), n.isCongested)
+		slot := &n.inFlight[int(n.now.Sub(0)/time.Second)%len(n.inFlight)]
+		arrivedCount := min(n.queuedCount+*slot, n.maxRate)
+		n.broadcastCount, n.queuedCount = n.broadcastCount+arrivedCount, n.queuedCount+*slot-arrivedCount
+		n.Update(n.now, uint64(n.broadcastCount), n.isCongested || n.queuedCount > 2*n.maxRate)
 		*slot = demand * n.GetProbability()
 		admitted = append(admitted, *slot)
 	}
@@ -63,15 +67,40 @@ func TestDemandWithinCapacityIsAdmittedInFull(t *testing.T) {
 }
 
 func TestOverloadSettlesNearCapacityAndEnds(t *testing.T) {
-	for _, demand := range []float64{1.2 * capacity, 2 * capacity, 10 * capacity, treesPerSecond} {
+	for _, demand := range []float64{1.2 * capacity, 2 * capacity, 10 * capacity, treesPerSecond, 3 * treesPerSecond} {
 		n := newNetwork(t)
 		n.offer(demand, 90)
-		if admitted := n.offer(demand, 120); slices.Min(admitted) < 0.7*capacity || slices.Max(admitted) > 1.2*capacity {
+		if admitted := n.offer(demand, 120); slices.Min(admitted) < 0.9*capacity || slices.Max(admitted) > 1.2*capacity {
 			t.Errorf("demand %v: admitted %v to %v per second", demand, slices.Min(admitted), slices.Max(admitted))
 		}
 		if n.offer(capacity/4, 60); n.GetProbability() != 1 {
 			t.Errorf("demand %v: the probability is %v a minute after the overload", demand, n.GetProbability())
 		}
+	}
+}
+
+func TestOnsetOfOverloadKeepsAdmissionNearCapacity(t *testing.T) {
+	for _, treeDuration := range []time.Duration{3500 * time.Millisecond, 5 * time.Second} {
+		for extraSeconds := 1; extraSeconds <= 3; extraSeconds++ {
+			n := newNetworkWithLag(t, treeDuration, int(treeDuration.Seconds())+extraSeconds)
+			n.offer(capacity/2, 20)
+			if admitted := n.offer(5*capacity, 90); slices.Min(admitted) < 0.8*capacity || slices.Max(admitted[15:]) > 1.2*capacity {
+				t.Errorf("tree of %v, %d s of gossip: admitted %.0f", treeDuration, extraSeconds, admitted)
+			}
+		}
+	}
+}
+
+func TestAdmissionResumesNearCapacityAfterSaturatedUplinksDrain(t *testing.T) {
+	n := newNetworkWithLag(t, 5*time.Second, 7)
+	n.maxRate = 1.7 * capacity
+	n.offer(capacity/2, 20)
+	n.offer(5*capacity, 20)
+	for n.queuedCount > 0 {
+		n.offer(5*capacity, 1)
+	}
+	if admitted := n.offer(5*capacity, 60); slices.Min(admitted) < 0.8*capacity || slices.Max(admitted) > n.maxRate {
+		t.Errorf("admitted %.0f after the backlog", admitted)
 	}
 }
 

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *mess
 	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
 	if index < 0 {
 		index = slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.isBurstDue && !e.isStoring() })
-		if index < 0 || outbox.conditions.NotReadyReason != "" || outbox.random.Float64() >= outbox.conditions.AdmissionProbability {
+		if index < 0 || outbox.conditions.NotReadyReason != "" || !outbox.sampleBurstStart(outbox.entries[index]) {
 			return nil
 		}
 		started := outbox.entries[index]
@@ -40,6 +41,12 @@ func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *mess
 	outbox.addExposure(sent.Receipt.Tag, exposure)
 	outbox.setDeadlines(sent, releaseAt)
 	return sent.Message
+}
+
+// sampleBurstStart applies what the admission probability has lost since due was
+// admitted. Applying all of it again would queue every broadcast of a steady overload.
+func (outbox *Outbox) sampleBurstStart(due *entry) bool {
+	return outbox.random.Float64()*cmp.Or(due.admissionProbability, 1) < outbox.conditions.AdmissionProbability
 }
 
 // setDeadlines fixes the next decisions relative to the node's own schedule. The

@@ -264,3 +264,15 @@ func TestBurstSizeGrowsWithLossUpToItsCap(t *testing.T) {
 		}
 	}
 }
+
+func TestSteadyOverloadDoesNotDelayAnAdmittedBroadcast(t *testing.T) {
+	f := newFixture(t)
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 0.01})
+	for f.CountPending() == 0 {
+		_, _ = f.Submit(f.getTime().Network, outbox.Submission{Payload: []byte("tip")}) // mostly busy
+	}
+	f.TakeWrite(f.getTime().Local)
+	if f.HandleWritten(f.getTime().Local, true); f.TakeAttempt(f.getTime().Local, 0) == nil {
+		t.Error("the next tree carries cover")
+	}
+}

@@ -32,7 +32,7 @@ type Conditions struct {
 	// IsEvidenceStale: the network may have changed since the neighbors acknowledged.
 	IsEvidenceStale bool
 	BurstSize       int
-	// AdmissionProbability applies to submissions and to the start of bursts.
+	// AdmissionProbability applies to submissions, and a later fall of it to the start of bursts.
 	AdmissionProbability float64
 }
 
@@ -61,6 +61,8 @@ type entry struct {
 	burstCount   int
 	retryAt      clock.Local
 	acceptAt     clock.Local
+	// admissionProbability applied to the submission. It is 0 after a restart.
+	admissionProbability float64
 	// isSpread: a quorum acknowledged the message while the log could still serve it.
 	isSpread bool
 	// retainedAt is the last time at which retention had not removed the message.
