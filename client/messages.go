@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -67,7 +69,20 @@ func (client *Client) ReadPage(ctx context.Context, after string, limit int) (Pa
 }
 
 func (client *Client) fetchPage(ctx context.Context, path string, query url.Values) (Page, error) {
-	return getJSON[Page](ctx, client, path, query)
+	request, err := client.newRequest(ctx, http.MethodGet, path, query, nil)
+	if err != nil {
+		return Page{}, err
+	}
+	body, err := client.sendRequest(request)
+	if err != nil {
+		return Page{}, err
+	}
+	defer body.Close()
+	page, err := decodePage(body)
+	if err != nil {
+		return Page{}, fmt.Errorf("read the response to GET %s: %w", path, err)
+	}
+	return page, nil
 }
 
 // ReadToEnd calls handle for each entry from the cursor after to the current end

@@ -4,15 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 )
 
-// streamBufferSize bounds one line of the stream. An entry has under 6 KiB.
+// streamBufferSize bounds one line of a stream or a page. An entry has under 6 KiB.
 const streamBufferSize = 64 << 10
 
 // Follow calls handle for each entry that follows the cursor after, once and in
@@ -80,20 +78,4 @@ func newDecodingHandler(handle func(Entry) error) func([]byte) (string, error) {
 		}
 		return entry.Cursor, handle(entry)
 	}
-}
-
-// DecodeEntry equals json.Unmarshal for valid JSON, but decodes a final payload
-// member directly, because scanning it as a JSON string is most of the cost.
-func DecodeEntry(data []byte) (entry Entry, err error) {
-	head, tail, hasPayload := bytes.Cut(data, []byte(`,"payload":"`))
-	if encoded, isLast := bytes.CutSuffix(tail, []byte(`"}`)); hasPayload && isLast {
-		payload, err := base64.StdEncoding.AppendDecode([]byte{}, encoded)
-		if err == nil && json.Unmarshal(append(head[:len(head):len(head)], '}'), &entry) == nil {
-			entry.Payload = payload
-			return entry, nil
-		}
-		entry = Entry{}
-	}
-	err = json.Unmarshal(data, &entry)
-	return entry, err
 }

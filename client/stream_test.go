@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestReadEventsSkipsCommentsAndTruncatedLine(t *testing.T) {
@@ -36,7 +37,27 @@ func TestFollowReturnsRefusal(t *testing.T) {
 	}
 }
 
+const encodedMessage = `{"cursor":"c","received_at":"2027-01-07T09:30:12Z","id":"01","tag":"02","sequence":1,"payload":"dGlw"}`
+
+func FuzzDecodePage(f *testing.F) {
+	f.Add(2, 0)
+	f.Add(2, 5)
+	f.Add(1, 40)
+	f.Fuzz(func(t *testing.T, entryCount, cutSize int) {
+		entryCount = min(max(entryCount, 0), 1000)
+		items := strings.TrimSuffix(strings.Repeat("\n"+encodedMessage+",", entryCount), ",")
+		body := `{"messages":[` + items + "\n" + `],"next_cursor":"c"}`
+		page, err := decodePage(strings.NewReader(body[:len(body)-min(max(cutSize, 0), len(body))]))
+		if (err != nil) != (cutSize > 0) || err == nil && (len(page.Entries) != entryCount || page.NextCursor != "c") {
+			t.Errorf("decodePage returned %d entries and error %v", len(page.Entries), err)
+		}
+	})
+}
+
 func FuzzDecodeEntry(f *testing.F) {
+	f.Add([]byte(encodedMessage))
+	f.Add([]byte(strings.Replace(encodedMessage, `"c"`, `"\u0063"`, 1)))
+	f.Add([]byte(strings.Replace(encodedMessage, "dGlw", strings.Repeat("dGlw", 30)+`\/\/\/\/`+strings.Repeat("dGlw", 30), 1)))
 	f.Add([]byte(`{"cursor":"c","sequence":1,"payload":"dGlw"}`))
 	f.Add([]byte(`{"cursor":"c","payload":"\/\/\/\/"}`))
 	f.Add([]byte(`{"cursor":"c","payload":"dGlw","id":"01"}`))
@@ -52,7 +73,7 @@ func FuzzDecodeEntry(f *testing.F) {
 
 func BenchmarkDecodeEntry(b *testing.B) {
 	digits := strings.Repeat("a", 64)
-	data, err := json.Marshal(Entry{Cursor: digits[:28], ID: digits, Tag: digits, Sequence: 1, Payload: bytes.Repeat([]byte{7}, MaxPayloadSize)})
+	data, err := json.Marshal(Entry{Cursor: digits[:28], ReceivedAt: time.Unix(1, 0).UTC(), ID: digits, Tag: digits, Sequence: 1, Payload: bytes.Repeat([]byte{7}, MaxPayloadSize)})
 	if err != nil {
 		b.Fatal(err)
 	}

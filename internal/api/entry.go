@@ -33,6 +33,15 @@ func (encoder *entryEncoder) appendEvents(buffer []byte, entries []store.Entry) 
 	return buffer
 }
 
+// appendListItem appends the entry at index of a JSON array. Package client relies
+// on each entry having a line of its own.
+func (encoder *entryEncoder) appendListItem(buffer []byte, entry store.Entry, index int) []byte {
+	if index > 0 {
+		buffer = append(buffer, ',')
+	}
+	return encoder.appendEntry(append(buffer, '\n'), entry)
+}
+
 // appendEntry appends the JSON of a client.Entry. It runs for every delivery, so
 // it encodes a message by hand; cursors are URL-safe base64 and need no escaping.
 // The members that differ between nodes come first, so that the lab can compare the

@@ -46,10 +46,8 @@ func (handler *handler) servePage(writer http.ResponseWriter, _ *http.Request, q
 	buffer := []byte(`{"messages":[`)
 	for entryCount := 0; len(entries) > 0; {
 		for _, entry := range entries {
-			if entryCount++; entryCount > 1 {
-				buffer = append(buffer, ',')
-			}
-			buffer = encoder.appendEntry(buffer, entry)
+			buffer = encoder.appendListItem(buffer, entry, entryCount)
+			entryCount++
 		}
 		if entryCount >= limit {
 			break
@@ -64,7 +62,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, _ *http.Request, q
 		}
 		entries, cursor, buffer = nextEntries, nextCursor, buffer[:0]
 	}
-	buffer = append(append(buffer, `],"next_cursor":"`...), cursor...)
+	buffer = append(append(buffer, "\n],\"next_cursor\":\""...), cursor...)
 	writeBatch(writer, append(buffer, "\"}\n"...))
 	return nil
 }

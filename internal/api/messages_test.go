@@ -40,7 +40,7 @@ func checkEntries(t *testing.T, entries []client.Entry, expected []*message.Mess
 
 func TestPagesCoverTheLog(t *testing.T) {
 	fixture := newFixture(t, &fakeBackend{})
-	expectedBody := `{"messages":[],"next_cursor":"` + fixture.store.EndCursor() + "\"}\n"
+	expectedBody := `{"messages":[` + "\n" + `],"next_cursor":"` + fixture.store.EndCursor() + "\"}\n"
 	if body := fixture.sendRequest("GET", "/v1/messages?after=", "").Body.String(); body != expectedBody {
 		t.Errorf("empty page is %s; expected %s", body, expectedBody)
 	}

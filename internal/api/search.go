@@ -72,10 +72,8 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 		MayMatch:      func(record []byte) bool { return filter.matchesBytes(record, record) },
 		Visit: func(entry store.Entry) bool {
 			if filter.matchesEntry(entry) {
-				if matchCount++; matchCount > 1 {
-					buffer = append(buffer, ',')
-				}
-				buffer = encoder.appendEntry(buffer, entry)
+				buffer = encoder.appendListItem(buffer, entry, matchCount)
+				matchCount++
 			}
 			return matchCount < limit
 		},
@@ -84,6 +82,6 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	writeBatch(writer, fmt.Appendf(buffer, "],\"next_cursor\":%q,\"remaining_count\":%d}\n", nextCursor, remainingCount))
+	writeBatch(writer, fmt.Appendf(buffer, "\n],\"next_cursor\":%q,\"remaining_count\":%d}\n", nextCursor, remainingCount))
 	return nil
 }

@@ -61,6 +61,9 @@ func TestDescribeGaps(t *testing.T) {
 
 func FuzzEscapePayload(f *testing.F) {
 	f.Add([]byte("\"a\\\x1b\u202e\xff"))
+	for _, unsafe := range []string{"\\", "\x1b", "\x7f", "\x9b"} {
+		f.Add([]byte(strings.Repeat("a", 200) + unsafe + strings.Repeat("a", 200)))
+	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		escaped := escapePayload(payload)
 		isUnsafe := func(character rune) bool {

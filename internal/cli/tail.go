@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,12 +14,16 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/segmentio/asm/ascii"
+
 	"treecast/client"
 )
 
 // tagDigitCount is the length of a printed tag. At 128 bits nobody can generate a
 // tag that looks like another channel's.
 const tagDigitCount = 32
+
+const outputBufferSize = 64 << 10
 
 type tailCommand struct {
 	ConfigFlag
@@ -30,20 +37,23 @@ func (command *tailCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	// Paging first reports an unreachable node, for which Follow would wait.
-	endCursor, err := nodeClient.ReadToEnd(context.Background(), command.After, command.printEntry)
-	if err != nil || !command.Follow {
+	output := bufio.NewWriterSize(os.Stdout, outputBufferSize)
+	encoder := json.NewEncoder(output)
+	printEntry := func(entry client.Entry) error {
+		if command.JSON {
+			return encoder.Encode(entry)
+		}
+		_, err := fmt.Fprintf(output, "%s  %s\n", entry.Cursor, describeEntry(entry))
 		return err
 	}
-	return nodeClient.Follow(context.Background(), endCursor, command.printEntry)
-}
-
-func (command *tailCommand) printEntry(entry client.Entry) error {
-	if command.JSON {
-		return json.NewEncoder(os.Stdout).Encode(entry)
+	// Paging first reports an unreachable node, for which Follow would wait.
+	endCursor, err := nodeClient.ReadToEnd(context.Background(), command.After, printEntry)
+	if err = cmp.Or(err, output.Flush()); err != nil || !command.Follow {
+		return err
 	}
-	_, err := fmt.Printf("%s  %s\n", entry.Cursor, describeEntry(entry))
-	return err
+	return nodeClient.Follow(context.Background(), endCursor, func(entry client.Entry) error {
+		return cmp.Or(printEntry(entry), output.Flush())
+	})
 }
 
 func describeEntry(entry client.Entry) string {
@@ -68,7 +78,13 @@ func describeEntry(entry client.Entry) string {
 // The zero-width joiner and non-joiner stay, because some scripts need them.
 func escapePayload(payload []byte) string {
 	var escaped strings.Builder
+	escaped.Grow(len(payload))
 	for len(payload) > 0 {
+		if plainSize := measurePlainPrefix(payload); plainSize > 0 {
+			escaped.Write(payload[:plainSize])
+			payload = payload[plainSize:]
+			continue
+		}
 		character, size := utf8.DecodeRune(payload)
 		isInvalid := character == utf8.RuneError && size == 1
 		if isInvalid || character == '\\' || !unicode.IsGraphic(character) && !unicode.Is(unicode.Join_Control, character) {
@@ -80,4 +96,21 @@ func escapePayload(payload []byte) string {
 		payload = payload[size:]
 	}
 	return escaped.String()
+}
+
+// measurePlainPrefix returns the number of leading bytes that are printable ASCII
+// and no backslash.
+func measurePlainPrefix(payload []byte) (size int) {
+	const blockSize = 128
+	isPlain := func(character byte) bool { return ' ' <= character && character <= '~' && character != '\\' }
+	for size+blockSize <= len(payload) && isPlain(payload[size]) {
+		if block := payload[size:][:blockSize]; !ascii.ValidPrint(block) || bytes.IndexByte(block, '\\') >= 0 {
+			break
+		}
+		size += blockSize
+	}
+	for size < len(payload) && isPlain(payload[size]) {
+		size++
+	}
+	return size
 }
