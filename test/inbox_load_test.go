@@ -1,0 +1,142 @@
+package test
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"flag"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/performance"
+	"github.com/chromedp/cdproto/systeminfo"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/prometheus/procfs"
+
+	"treecast/client"
+	"treecast/internal/api"
+	"treecast/internal/clock"
+	"treecast/internal/keys"
+	"treecast/internal/outbox"
+	"treecast/internal/store"
+)
+
+var (
+	tipRate      = flag.Int("tip-rate", 200, "the tips per second of TestInboxUnderLoad")
+	loadDuration = flag.Duration("load-duration", 2*time.Second, "how long TestInboxUnderLoad appends tips")
+)
+
+// idleBackend is a node that is only read from.
+type idleBackend struct{ api.Backend }
+
+func (idleBackend) GetStatus(context.Context) (api.Status, error) { return api.Status{}, nil }
+
+func (idleBackend) ListChannels(context.Context) ([]outbox.ChannelSummary, error) { return nil, nil }
+
+// TestInboxUnderLoad appends full-size tips to a real log behind the real handler,
+// while a user types. With -v it prints the page's cost for each quarter of the run.
+func TestInboxUnderLoad(t *testing.T) {
+	const token, maxRowCount = "0123456789abcdef", 200
+	ctx := startParallelTest(t)
+	opened, err := store.Open(t.TempDir(), store.Options{RetentionSize: 256 << 20})
+	checkNoError(t, err)
+	t.Cleanup(func() { checkNoError(t, opened.Close()) })
+	server := httptest.NewServer(api.NewHandler(token, idleBackend{}, opened))
+	t.Cleanup(server.Close)
+	link, err := client.New(server.URL, token).CreateInboxURL(ctx)
+	checkNoError(t, err)
+	tab := startBrowser(ctx, t)
+	_, err = chromedp.Call(tab.ctx, performance.Enable, performance.EnableParams{})
+	checkNoError(t, err)
+	runAction(tab, chromedp.Navigate(link))
+	tab.waitForText("#feed-progress", "No tips yet")
+
+	generateMessage, tipCount := newMessageGenerator(t, keys.NetworkID{}, client.MaxPayloadSize), 0
+	appendTipsUntil := func(endCount int) {
+		for ; tipCount < endCount; tipCount++ {
+			opened.Log().AppendMessage(generateMessage(tipCount), clock.Network(time.Now().UnixNano()))
+		}
+	}
+	// checkRows waits for the last tip, and checks that the list is an unbroken run.
+	checkRows := func() {
+		t.Helper()
+		tab.waitForText(`#tips > :first-child[data-tag="`+generateMessage(tipCount-1).Tag().String()+`"]`, "Thread")
+		tags := evaluateScript[[]string](tab, `[...document.querySelectorAll('.tip')].map((element) => element.dataset.tag)`)
+		for index, tagText := range tags {
+			tag, _ := hex.DecodeString(tagText)
+			if serial := int(binary.LittleEndian.Uint64(tag)); serial != tipCount-1-index || index >= maxRowCount {
+				t.Fatalf("row %d of %d is tip %d of %d", index, len(tags), serial, tipCount)
+			}
+		}
+	}
+
+	tab.pressKeys("n")
+	startTime, busySeconds := time.Now(), 0.0
+	for quarter := range time.Duration(4) {
+		var keyLatencies []time.Duration
+		for len(keyLatencies) == 0 || time.Since(startTime) < *loadDuration*(quarter+1)/4 {
+			appendTipsUntil(1 + int(time.Since(startTime).Seconds()*float64(*tipRate)))
+			keyTime := time.Now()
+			tab.pressKeys([]string{"x", kb.Backspace}[len(keyLatencies)%2])
+			evaluateScript[chromedp.Void](tab, `new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)))`)
+			keyLatencies = append(keyLatencies, time.Since(keyTime))
+			time.Sleep(100 * time.Millisecond)
+		}
+		slices.Sort(keyLatencies)
+		count, metrics := len(keyLatencies), readPageMetrics(tab)
+		t.Logf("%d tips: key to frame p50 %v, p99 %v, max %v; main thread %.0f%% busy; %.0f DOM nodes; heap %.1f MiB; renderer %d MiB",
+			tipCount, keyLatencies[count/2], keyLatencies[count*99/100], keyLatencies[count-1],
+			100*(metrics["TaskDuration"]-busySeconds)/(loadDuration.Seconds()/4), metrics["Nodes"], metrics["JSHeapUsedSize"]/(1<<20), readRendererSize(tab)>>20)
+		busySeconds = metrics["TaskDuration"]
+	}
+	checkRows()
+
+	// Arrivals in small groups fill the list, and then push its oldest rows out.
+	for range 4 {
+		appendTipsUntil(tipCount + 45)
+		checkRows()
+	}
+
+	// A paused list stands still and counts, and paging then continues without a hole.
+	tab.pasteDraft("")
+	tab.pressKeys(kb.Escape + "p")
+	shownTexts := tab.readTexts(".tag")
+	appendTipsUntil(tipCount + 1234)
+	tab.waitForText("#show-newest", "Show 1,234 new tips")
+	if !slices.Equal(tab.readTexts(".tag"), shownTexts) {
+		t.Error("the list changed while it was paused")
+	}
+	tab.activateControl("#show-newest")
+	tab.activateControl("#show-older")
+	tab.waitForTexts(".tag", "two pages", func(texts []string) bool { return len(texts) == 100 })
+	checkRows()
+	tab.checkRecordedEvents(server.URL)
+}
+
+func readPageMetrics(tab *browser) map[string]float64 {
+	result, err := chromedp.Call(tab.ctx, performance.GetMetrics, cdp.Empty{})
+	checkNoError(tab.t, err)
+	metrics := map[string]float64{}
+	for _, metric := range result.Metrics {
+		metrics[metric.Name] = metric.Value
+	}
+	return metrics
+}
+
+// readRendererSize returns the largest PSS of a renderer process, or 0 outside Linux.
+func readRendererSize(tab *browser) (size uint64) {
+	result, err := chromedp.CallBrowser(tab.ctx, systeminfo.GetProcessInfo, cdp.Empty{})
+	checkNoError(tab.t, err)
+	for _, info := range result.ProcessInfo {
+		if process, err := procfs.NewProc(int(info.ID)); err == nil && strings.EqualFold(info.Type, "renderer") {
+			memory, _ := process.ProcSMapsRollup()
+			size = max(size, memory.Pss)
+		}
+	}
+	return size
+}
