@@ -73,6 +73,6 @@ func decodePage(body io.Reader) (page Page, err error) {
 		entries = append(entries, entry)
 	}
 	err = cmp.Or(lines.Err(), json.Unmarshal(envelope, &page))
-	page.Entries = append(page.Entries, entries...)
+	page.Entries = append(entries, page.Entries...)
 	return page, err
 }

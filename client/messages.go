@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -87,20 +88,24 @@ func (client *Client) fetchPage(ctx context.Context, path string, query url.Valu
 
 // ReadToEnd calls handle for each entry from the cursor after to the current end
 // of the log, and returns the cursor of that end. It stops at handle's first error.
+// It fetches the next page while handle processes the current one.
 func (client *Client) ReadToEnd(ctx context.Context, after string, handle func(Entry) error) (endCursor string, err error) {
-	for {
-		page, err := client.ReadPage(ctx, after, 0)
-		if err != nil {
-			return "", err
-		}
-		if len(page.Entries) == 0 {
-			return page.NextCursor, nil
-		}
-		for _, entry := range page.Entries {
+	var fetch sync.WaitGroup
+	defer fetch.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	page, err := client.ReadPage(ctx, after, 0)
+	for err == nil && len(page.Entries) > 0 {
+		current := page
+		var fetchErr error
+		fetch.Go(func() { page, fetchErr = client.ReadPage(ctx, current.NextCursor, 0) })
+		for _, entry := range current.Entries {
 			if err := handle(entry); err != nil {
 				return "", err
 			}
 		}
-		after = page.NextCursor
+		fetch.Wait()
+		err = fetchErr
 	}
+	return page.NextCursor, err
 }
