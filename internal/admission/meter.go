@@ -29,6 +29,9 @@ const (
 	// before its effect can be seen.
 	growthPerUpdate = 1.3
 	growthPerLag    = 3
+	// The probability falls only to toleratedLoad times the capacity. Part of an excess
+	// is retries, which end by themselves before the correction can be undone.
+	toleratedLoad = 1.15
 	// maxSubmissionsPerTree is the highest demand that the probability follows.
 	maxSubmissionsPerTree = 16
 	// priorityRoundCount is how long a message keeps its priority at the leaves, so
@@ -189,7 +192,7 @@ func (s *signature) evaluate() (isWithinHalf, isWithinQuarter bool) {
 func (meter *Meter) followRate(rate float64) float64 {
 	observed, present := meter.probabilities[:observedCount], meter.GetProbability()
 	lowest := slices.Min(observed) * min(meter.capacity/rate, growthPerLag)
-	highest := slices.Max(observed) * meter.capacity / rate
+	highest := slices.Max(observed) * toleratedLoad * meter.capacity / rate
 	return min(max(present, lowest), highest, present*growthPerUpdate, 1)
 }
 
