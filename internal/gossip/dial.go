@@ -105,7 +105,7 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 
 func (gossip *Gossip) rotateLink(now clock.Local) {
 	d, interval := &gossip.dialer, rotationInterval
-	if gossip.progress.isStalled {
+	if gossip.progress.isBlocked {
 		interval = stalledRotationInterval
 	}
 	if now.Sub(d.rotatedAt) < interval || gossip.countLinks((*link).isRegular) < d.target {

@@ -162,6 +162,7 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 	return errors.Join(
 		gossip.handleBodies(now, neighbor, frame.Bodies),
 		gossip.handleRuns(now, neighbor, frame.Runs),
+		neighbor.handleDeclines(frame.Declines),
 		gossip.handleStatus(now, neighbor, frame.Status),
 		gossip.handleRequests(neighbor, frame.Requests),
 		gossip.handleQueries(neighbor, frame.Queries),

@@ -34,6 +34,7 @@ type link struct {
 	puller    puller
 	server    server
 	audit     audit
+	declines  declines
 	roster    rosterLink
 	queries   []query // unanswered, oldest first
 

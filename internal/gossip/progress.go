@@ -20,7 +20,10 @@ type progress struct {
 	isCatchingUp  bool
 	lag           time.Duration
 	// isStalled: the neighbors have given no recent evidence in one direction.
-	isStalled bool
+	// isBlocked: the same, but a declined channel counts as no evidence.
+	isStalled, isBlocked bool
+	// acknowledgedEnd is SpreadEnd without regard to declined channels.
+	acknowledgedEnd inbox.Position
 	// linkLostAt is when a uniform link was last lost.
 	linkLostAt  clock.Local
 	checkpoints []checkpoint
@@ -36,9 +39,9 @@ type progress struct {
 // probes sent after that time have found a majority, which rules out that those
 // neighbors were a minority partition.
 type checkpoint struct {
-	takenAt       clock.Local
-	completeUntil clock.Network
-	spreadEnd     inbox.Position
+	takenAt                    clock.Local
+	completeUntil              clock.Network
+	spreadEnd, acknowledgedEnd inbox.Position
 }
 
 // IsCatchingUp reports whether the log may lack messages that others delivered.
@@ -97,17 +100,23 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	if isAwaitingWitnesses {
 		taken.completeUntil = 0 // the gap would start at the stored value
 	}
-	heldEnd := selectRank(gossip.links, quorum, func(l *link) inbox.Position {
-		if !l.isWitness() {
-			return 0
-		}
-		return l.announcer.getHeldEnd()
-	})
-	if gossip.recheck.isDone {
-		taken.spreadEnd = min(heldEnd, gossip.Log.SyncedEnd())
+	selectHeldEnd := func(getEnd func(*link) inbox.Position) inbox.Position {
+		return selectRank(gossip.links, quorum, func(l *link) inbox.Position {
+			if !l.isWitness() {
+				return 0
+			}
+			return getEnd(l)
+		})
 	}
-	p.isStalled = gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
-		heldEnd < gossip.Log.End() && heldEnd < gossip.Log.FindFirstAfter(now.Network.Add(-catchUpLag)))
+	exactEnd, acknowledgedEnd := selectHeldEnd((*link).getExactHeldEnd), selectHeldEnd(func(l *link) inbox.Position { return l.announcer.getHeldEnd() })
+	if gossip.recheck.isDone {
+		taken.spreadEnd, taken.acknowledgedEnd = min(exactEnd, gossip.Log.SyncedEnd()), min(acknowledgedEnd, gossip.Log.SyncedEnd())
+	}
+	isStalledAt := func(heldEnd inbox.Position) bool {
+		return gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
+			heldEnd < gossip.Log.End() && heldEnd < gossip.Log.FindFirstAfter(now.Network.Add(-catchUpLag)))
+	}
+	p.isStalled, p.isBlocked = isStalledAt(acknowledgedEnd), isStalledAt(exactEnd)
 	gossip.confirmCheckpoints(taken)
 }
 
@@ -128,6 +137,7 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
 		confirmed.SpreadEnd = max(confirmed.SpreadEnd, candidate.spreadEnd)
+		p.acknowledgedEnd = candidate.acknowledgedEnd
 		confirmedCount++
 	}
 	if confirmedCount > 0 {

@@ -91,7 +91,7 @@ func (gossip *Gossip) rewindSpread(position inbox.Position) {
 	if position >= stored.SpreadEnd {
 		return
 	}
-	stored.SpreadEnd, gossip.progress.checkpoints = position, nil
+	stored.SpreadEnd, gossip.progress.acknowledgedEnd, gossip.progress.checkpoints = position, 0, nil
 	gossip.Log.SetProgress(stored)
 	for _, neighbor := range slices.Clone(gossip.links) {
 		if neighbor.isUniform {

@@ -19,6 +19,9 @@ type repair struct {
 	tally
 	lackingCount int
 	isOffered    bool
+	tag          message.Tag
+	// lackingLinks are all links, inbound ones too, that cannot supply the predecessor.
+	lackingLinks []*link
 }
 
 // tally counts the outbound neighbors that have and have not delivered a message.
@@ -57,7 +60,7 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 	if !isMissing || slices.ContainsFunc(gossip.repairs, func(started *repair) bool { return started.key == key }) {
 		return
 	}
-	started := &repair{key: key, deadline: now.Add(repairTimeout)}
+	started := &repair{key: key, deadline: now.Add(repairTimeout), tag: gossip.Inbox.GetOrphan(orphan).Tag()}
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
 		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
@@ -108,7 +111,7 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 				counts.undeliveredCount++
 			}
 		case answer.Presence != wire.PresenceLogged:
-			if neighbor.isRegular() {
+			if answered.lackingLinks = append(answered.lackingLinks, neighbor); neighbor.isRegular() {
 				answered.lackingCount++
 			}
 		case !gossip.hasMessage(answered.key) && len(queue.getOffers()) < streamWindow:
@@ -131,13 +134,19 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 			return true
 		}
 		isRemoved := min(started.lackingCount, started.deliveredCount) >= gossip.dialer.getQuorum() && gossip.isWithinTimeGap(started.key.Hour)
-		isConclusive := isRemoved && started.unansweredCount == 0 && !started.isOffered
+		isUnspread := started.undeliveredCount >= gossip.dialer.getQuorum() && !started.isOffered
+		isConclusive := (isRemoved || isUnspread) && started.unansweredCount == 0 && !started.isOffered
 		if now.Local < started.deadline && !isConclusive {
 			return false
 		}
 		if isRemoved {
 			gossip.Inbox.SkipMessage(now.Network, started.key)
 			gossip.markActive(now.Local)
+		}
+		for _, neighbor := range gossip.links {
+			if isUnspread && slices.Contains(started.lackingLinks, neighbor) {
+				gossip.declineChannel(neighbor, started.tag)
+			}
 		}
 		return true
 	})

@@ -104,8 +104,9 @@ func New(config Config, now clock.Local) *Node {
 		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
 	}, now)
 	node.rosters = node.gossip.Rosters
-	node.outbox = outbox.New(outbox.Config{Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator()},
-		config.Outbox, now, now.Add(duties.TreeDuration()))
+	node.outbox = outbox.New(outbox.Config{
+		Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator(), IsSpreadPastDeclines: node.gossip.IsSpreadPastDeclines,
+	}, config.Outbox, now, now.Add(duties.TreeDuration()))
 	node.relay = relay.New(relay.Config{
 		Roster: config.Roster, Schedule: duties, Self: config.Self, HeaderCipher: config.HeaderCipher, Random: newGenerator(),
 		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters, TakeContent: node.takeContent,

@@ -90,7 +90,8 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	hasReturned := isLogged || outbox.Inbox.HasOrphan(key)
 	// SpreadEnd also passes entries that were never announced, because retention had
 	// removed them or they were unreadable.
-	isPassed := isLogged && position < outbox.Log.Progress().SpreadEnd
+	isPassed := isLogged && (position < outbox.Log.Progress().SpreadEnd ||
+		outbox.IsSpreadPastDeclines != nil && outbox.IsSpreadPastDeclines(position, pending.Receipt.Tag))
 	pending.isSpread = isPassed && (pending.isSpread || outbox.Log.ReadMessage(position) != nil)
 	isRemoved := isLogged && position < outbox.Log.Start()
 	if !isRemoved {

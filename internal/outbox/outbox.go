@@ -21,7 +21,9 @@ type Config struct {
 	Roster *roster.Roster
 	Inbox  *inbox.Inbox
 	Log    inbox.Log
-	Random *rand.ChaCha8
+	// IsSpreadPastDeclines, if not nil, gives evidence for entries from SpreadEnd on.
+	IsSpreadPastDeclines func(inbox.Position, message.Tag) bool
+	Random               *rand.ChaCha8
 }
 
 // Conditions is the state of the network, derived from public evidence alone.

@@ -115,6 +115,10 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			First: reader.readMemberIndex(), End: reader.readMemberIndex(), Records: reader.readSizedBytes("chunk size", roster.MaxChunkSize),
 		}}
 	}
+	frame.Declines = readList(reader, parts&hasDeclines, "decline count", MaxDeclineCount, func() (tag message.Tag) {
+		copy(tag[:], reader.readBytes(len(tag)))
+		return tag
+	})
 	return frame
 }
 

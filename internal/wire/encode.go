@@ -20,6 +20,7 @@ const (
 	hasRosterOffer
 	hasRosterRequest
 	hasRosterChunk
+	hasDeclines
 	allParts = 1<<iota - 1
 )
 
@@ -50,6 +51,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
 		frame.IsBitmapRequested, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
+		len(frame.Declines) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -117,6 +119,10 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	writer.writeCount(len(frame.Bitmap))
 	writer.writeBytes(frame.Bitmap)
 	writer.writeRosterParts(frame)
+	writer.writeCount(len(frame.Declines))
+	for index := range frame.Declines {
+		writer.writeBytes(frame.Declines[index][:])
+	}
 }
 
 func (writer *frameWriter) writeRosterParts(frame *Frame) {

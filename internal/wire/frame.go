@@ -22,6 +22,8 @@ const (
 	MaxRequestCount = 48
 	// MaxQueryCount bounds Queries, and also Answers.
 	MaxQueryCount = 64
+	// MaxDeclineCount bounds Declines, over all frames of a link.
+	MaxDeclineCount = 64
 	// MaxBitmapSize holds one bit for each member of the largest roster.
 	MaxBitmapSize = 129 << 10
 	// MaxCertificateSize bounds RosterOffer.Certificate.
@@ -73,6 +75,8 @@ type Frame struct {
 	RosterOffer   *RosterOffer
 	RosterRequest *RosterRequest
 	RosterChunk   *RosterChunk
+	// Declines are channels that Status.Settled no longer covers on this link.
+	Declines []message.Tag
 }
 
 // RosterOffer says that the sender can serve a roster.

@@ -35,6 +35,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		Bodies:   []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
 		Queries:  []message.Fingerprint{{Hour: math.MaxUint32, High: 1, Low: 2}},
 		Answers:  []wire.Answer{{Presence: wire.PresenceLogged, Position: maxPosition}},
+		Declines: []message.Tag{{1}},
 
 		IsBitmapRequested: true,
 		Bitmap:            []byte{1},
@@ -58,9 +59,10 @@ func TestFramesRoundTrip(t *testing.T) {
 			Requests: drawList(t, "requests", rapid.Custom(func(t *rapid.T) wire.Request {
 				return wire.Request{Stream: stream.Draw(t, "stream"), Position: position.Draw(t, "position")}
 			})),
-			Bodies:  drawList(t, "bodies", rapid.SampledFrom([]*message.Message{nil, full.Bodies[0]})),
-			Queries: drawList(t, "queries", rapid.Make[message.Fingerprint]()),
-			Answers: drawList(t, "answers", rapid.SampledFrom([]wire.Answer{{}, {Presence: wire.PresenceRemoved}, full.Answers[0]})),
+			Bodies:   drawList(t, "bodies", rapid.SampledFrom([]*message.Message{nil, full.Bodies[0]})),
+			Queries:  drawList(t, "queries", rapid.Make[message.Fingerprint]()),
+			Answers:  drawList(t, "answers", rapid.SampledFrom([]wire.Answer{{}, {Presence: wire.PresenceRemoved}, full.Answers[0]})),
+			Declines: drawList(t, "declines", rapid.SampledFrom(full.Declines)),
 
 			IsBitmapRequested: rapid.Bool().Draw(t, "isBitmapRequested"),
 			Bitmap:            drawList(t, "bitmap", rapid.Byte()),
@@ -85,6 +87,7 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.Runs = slices.Repeat(frame.Runs, wire.MaxAnnouncedCount)
 	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, wire.MaxRequestCount), slices.Repeat(frame.Bodies, wire.MaxRequestCount)
 	frame.Queries, frame.Answers = slices.Repeat(frame.Queries, wire.MaxQueryCount), slices.Repeat(frame.Answers, wire.MaxQueryCount)
+	frame.Declines = slices.Repeat(frame.Declines, wire.MaxDeclineCount)
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)
 	frame.RosterOffer, frame.RosterRequest = &wire.RosterOffer{Certificate: make([]byte, wire.MaxCertificateSize)}, &wire.RosterRequest{}
 	frame.RosterChunk = &wire.RosterChunk{Chunk: roster.Chunk{Records: make([]byte, roster.MaxChunkSize)}}
@@ -101,7 +104,7 @@ func TestParseFrameNamesWhatIsMalformed(t *testing.T) {
 	for expected, encoded := range map[string][]byte{
 		"truncated":          encode(wire.Frame{Hello: &wire.Hello{}})[:5],
 		"bitmap size is":     encode(wire.Frame{Bitmap: make([]byte, wire.MaxBitmapSize+1)}),
-		"parts is":           {0x80, 0x40},
+		"parts is":           {0x80, 0x80, 0x01},
 		"trailing":           append(encode(wire.Frame{}), 0),
 		"the limit":          make([]byte, wire.MaxFrameSize+1),
 		"minimal varint":     append(bytes.Clone(request[:len(request)-1]), 0x80, 0),
