@@ -1,0 +1,151 @@
+package timing
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"treecast/internal/clock"
+	"treecast/internal/keys"
+	"treecast/internal/roster"
+	"treecast/internal/runner"
+	"treecast/internal/schedule"
+	"treecast/internal/wire"
+)
+
+const heartbeatRate, reportRate = 25_000, 10_000
+
+// mockMembers plays every member but the directory, in the datagram format of
+// docs/transport.md. It answers probes, and drops cells and path orders, so that
+// the monitor orders as many path probes as it can.
+type mockMembers struct {
+	socket         *net.UDPConn
+	directory      netip.AddrPort
+	sealer, opener cipher.AEAD
+	sentCount      atomic.Uint64
+}
+
+func startMockMembers(b *testing.B, large *largeNode) *mockMembers {
+	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(descriptor uintptr) {
+			err = errors.Join(unix.BindToDevice(int(descriptor), "lo"), unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_RECVORIGDSTADDR, 1))
+		})
+		return errors.Join(controlErr, err)
+	}}
+	socket, err := listenConfig.ListenPacket(b.Context(), "udp4", fmt.Sprintf(":%d", large.mockPort))
+	requireNoError(b, err)
+	b.Cleanup(func() { _ = socket.Close() })
+
+	own, directory, network := large.Roster.Member(1).Keys.Transport, large.Roster.Member(0), large.Roster.NetworkID()
+	private, _ := ecdh.X25519().NewPrivateKey(large.Keys[1].Transport[:])
+	public, _ := ecdh.X25519().NewPublicKey(directory.Keys.Transport[:])
+	secret, err := private.ECDH(public)
+	requireNoError(b, err)
+	newCipher := func(sender, receiver keys.TransportPublic) cipher.AEAD {
+		key, _ := hkdf.Key(sha256.New, secret, network[:], "treecast datagram key"+string(sender[:])+string(receiver[:]), 16)
+		block, _ := aes.NewCipher(key)
+		aead, _ := cipher.NewGCM(block)
+		return aead
+	}
+	mock := &mockMembers{
+		socket: socket.(*net.UDPConn), directory: directory.Address,
+		sealer: newCipher(own, directory.Keys.Transport), opener: newCipher(directory.Keys.Transport, own),
+	}
+	requireNoError(b, mock.socket.SetReadBuffer(4<<20))
+	go mock.answerProbes()
+	go mock.sendUntilClosed(schedule.NewTimetable(large.Roster.Parameters))
+	return mock
+}
+
+func (mock *mockMembers) sendPacket(from roster.Index, packet wire.Packet) error {
+	datagram := append(binary.BigEndian.AppendUint32(make([]byte, 0, 512), wire.Version<<24|uint32(from)), make([]byte, 12)...)
+	_, _ = rand.Read(datagram[4:15])
+	plaintext := wire.AppendPacket(binary.BigEndian.AppendUint16(nil, uint16(packet.Size())), packet)
+	mock.sentCount.Add(1)
+	_, err := mock.socket.WriteToUDPAddrPort(mock.sealer.Seal(datagram, datagram[4:16], plaintext, datagram[:4]), mock.directory)
+	return err
+}
+
+func (mock *mockMembers) answerProbes() {
+	for buffer, control := make([]byte, 2048), make([]byte, 64); ; {
+		size, controlSize, _, _, err := mock.socket.ReadMsgUDPAddrPort(buffer, control)
+		if err != nil {
+			return
+		}
+		plaintext, err := mock.opener.Open(buffer[16:16], buffer[4:16], buffer[16:size], buffer[:4])
+		if err != nil {
+			continue
+		}
+		if packet, _ := wire.ParsePacket(plaintext[2:]); packet.Probe != nil {
+			messages, _ := unix.ParseSocketControlMessage(control[:controlSize])
+			destination, _ := unix.ParseOrigDstAddr(&messages[0])
+			member, now := binary.BigEndian.Uint32(destination.(*unix.SockaddrInet4).Addr[:])-mockAddressBase, time.Now().UnixNano()
+			reply := &wire.ProbeReply{Nonce: packet.Probe.Nonce, Time: clock.Instant{Local: clock.Local(now), Network: clock.Network(now)}}
+			_ = mock.sendPacket(roster.Index(member), wire.Packet{ProbeReply: reply})
+		}
+	}
+}
+
+func (mock *mockMembers) sendUntilClosed(timetable schedule.Timetable) {
+	report := &wire.DutyReport{Layer: 1, Digests: make([]wire.KeyDigest, 128)}
+	for start, heartbeatCount, reportCount := time.Now(), 0, 0; ; time.Sleep(time.Millisecond) {
+		report.Round = timetable.GetRound(clock.Network(time.Now().UnixNano()))
+		for elapsed := time.Since(start).Seconds(); heartbeatCount < int(elapsed*heartbeatRate); heartbeatCount++ {
+			// A prime stride visits the members out of order.
+			from := roster.Index(1 + heartbeatCount*7919%(largeMemberCount-1))
+			err := mock.sendPacket(from, wire.Packet{IsHeartbeat: true})
+			if reportCount < heartbeatCount*reportRate/heartbeatRate {
+				err, reportCount = mock.sendPacket(1+(from+largeMemberCount/2)%(largeMemberCount-1), wire.Packet{DutyReport: report}), reportCount+1
+			}
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+		}
+	}
+}
+
+// BenchmarkDirectory reports the steady load of a directory process, and the share
+// of the datagrams that it lost then and while it derived the members' keys.
+func BenchmarkDirectory(b *testing.B) {
+	const warmUp, interval = 15 * time.Second, 10 * time.Second
+	large := newLargeNode(b)
+	pid, _ := large.start(b)
+	mock := startMockMembers(b, large)
+	type sample struct{ cpu, offered, received, sent float64 }
+	takeSample := func() sample {
+		status, err := large.GetStatus(b.Context())
+		requireNoError(b, err)
+		offeredCount := mock.sentCount.Load()
+		cpu, err := runner.ReadCPUTime(pid)
+		requireNoError(b, err)
+		return sample{cpu.Seconds(), float64(offeredCount), float64(status.Counters["transport_datagrams_received"]), float64(status.Counters["transport_datagrams_sent"])}
+	}
+	time.Sleep(warmUp)
+	first := takeSample()
+	for b.Loop() {
+		time.Sleep(interval)
+	}
+	last, seconds := takeSample(), b.Elapsed().Seconds()
+	pss, err := runner.ReadPSSBytes(pid)
+	requireNoError(b, err)
+	b.ReportMetric(100*(last.cpu-first.cpu)/seconds, "cpu-%")
+	b.ReportMetric((last.received-first.received)/seconds, "received/s")
+	b.ReportMetric((last.sent-first.sent)/seconds, "sent/s")
+	b.ReportMetric(100*(1-(last.received-first.received)/(last.offered-first.offered)), "lost-%")
+	b.ReportMetric(first.offered-first.received, "lost-at-start")
+	b.ReportMetric(float64(pss)/(1<<20), "pss-MiB")
+}
