@@ -28,7 +28,7 @@ const (
 
 // network is a transport.Transport. No method blocks.
 type network interface {
-	Receive(handler transport.Handler) (hasMore bool)
+	Receive(handler transport.Handler) (maxWait time.Duration)
 	Flush()
 	SendPacket(to roster.Index, packet wire.Packet)
 	SendFrame(link wire.LinkID, frame *wire.Frame)
@@ -142,20 +142,17 @@ func (driver *driver) poll() clock.Local {
 	// Input arrived before the tick for which the loop woke. Dating it so keeps a cell
 	// from the end of its slot from being late.
 	driver.now = max(driver.now, min(start, driver.core.NextTick()-1), start.Add(-maxBackdating))
-	hasMore := driver.network.Receive(driver)
+	maxWait := driver.network.Receive(driver)
 	if driver.now = driver.clock.readTime(); driver.now >= driver.core.NextTick() {
 		driver.core.Tick(driver.now)
 		driver.applyActions()
 	}
 	driver.network.Flush()
-	if hasMore {
-		return start
-	}
 	interval := idlePollInterval
 	if start < driver.activeUntil {
 		interval = activePollInterval
 	}
-	return min(driver.core.NextTick(), start.Add(interval))
+	return min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
 }
 
 // HandlePacket implements transport.Handler.

@@ -79,7 +79,7 @@ type recordingNetwork []string
 
 func (calls *recordingNetwork) record(name string) { *calls = append(*calls, name) }
 
-func (*recordingNetwork) Receive(transport.Handler) bool             { return false }
+func (*recordingNetwork) Receive(transport.Handler) time.Duration    { return time.Hour }
 func (*recordingNetwork) Flush()                                     {}
 func (calls *recordingNetwork) SendPacket(roster.Index, wire.Packet) { calls.record("packet") }
 func (calls *recordingNetwork) SendFrame(wire.LinkID, *wire.Frame)   { calls.record("frame") }
@@ -141,9 +141,9 @@ func TestLoopFollowsNextTick(t *testing.T) {
 // cellNetwork has one cell for every Receive.
 type cellNetwork struct{ recordingNetwork }
 
-func (*cellNetwork) Receive(handler transport.Handler) bool {
+func (*cellNetwork) Receive(handler transport.Handler) time.Duration {
 	handler.HandlePacket(0, wire.Packet{Cell: &wire.Cell{}})
-	return false
+	return time.Hour
 }
 
 func (core *scriptedCore) HandlePacket(now clock.Local, _ roster.Index, _ wire.Packet) {

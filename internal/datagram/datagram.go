@@ -17,11 +17,10 @@ var (
 )
 
 // NewEndpoint returns the sending and the receiving half for member self, whose
-// transport key is private. The halves share a key cache. Each is used by one
-// goroutine at a time, and the two may run concurrently.
+// transport key is private. The halves share state, and must not run concurrently.
 func NewEndpoint(members *roster.Roster, self roster.Index, private keys.TransportPrivate) (*Sealer, *Opener) {
 	cache := newKeyCache(members, self, private)
 	parityFragments := int(members.Parameters.ParityFragments)
-	return &Sealer{self: self, keys: cache, parityFragments: parityFragments},
-		&Opener{keys: cache, parityFragments: parityFragments, reassembler: newReassembler()}
+	sealer := &Sealer{self: self, keys: cache, parityFragments: parityFragments}
+	return sealer, &Opener{sealer: sealer, keys: cache, parityFragments: parityFragments, reassembler: newReassembler()}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"fmt"
-	"sync"
 
 	"github.com/cloudflare/circl/dh/x25519"
 
@@ -27,13 +26,11 @@ type directionKey [16]byte
 type peerKeys struct{ send, receive directionKey }
 
 // keyCache derives peerKeys and keeps them in a direct-mapped table without
-// pointers. It is safe for concurrent use.
+// pointers.
 type keyCache struct {
 	network keys.NetworkID
 	private keys.TransportPrivate
 	public  keys.TransportPublic
-
-	mutex   sync.Mutex
 	members *roster.Roster
 	entries []keyCacheEntry
 }
@@ -56,8 +53,6 @@ func newKeyCache(members *roster.Roster, self roster.Index, private keys.Transpo
 // setRoster keeps the entries of the members that are still active with the same key.
 func (cache *keyCache) setRoster(members *roster.Roster) {
 	entries := make([]keyCacheEntry, min(members.MemberCount(), maxCachedPeerCount))
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
 	for _, entry := range cache.entries {
 		if peer := entry.peerPlusOne - 1; members.IsActive(peer) && members.Member(peer).Keys.Transport == cache.members.Member(peer).Keys.Transport {
 			entries[int(peer)%len(entries)] = entry
@@ -67,25 +62,18 @@ func (cache *keyCache) setRoster(members *roster.Roster) {
 }
 
 func (cache *keyCache) getKeys(peer roster.Index) (peerKeys, error) {
-	// After a concurrent setRoster, slot is in a table that is no longer used.
-	cache.mutex.Lock()
-	members, slot := cache.members, &cache.entries[uint32(peer)%uint32(len(cache.entries))]
-	entry := *slot
-	cache.mutex.Unlock()
-	if !members.IsActive(peer) {
+	if !cache.members.IsActive(peer) {
 		return peerKeys{}, ErrUnknownMember
 	}
-	if entry.peerPlusOne == peer+1 {
-		return entry.keys, nil
+	entry := &cache.entries[uint32(peer)%uint32(len(cache.entries))]
+	if entry.peerPlusOne != peer+1 {
+		derived, err := cache.deriveKeys(cache.members.Member(peer).Keys.Transport)
+		if err != nil {
+			return peerKeys{}, err
+		}
+		*entry = keyCacheEntry{peerPlusOne: peer + 1, keys: derived}
 	}
-	derived, err := cache.deriveKeys(members.Member(peer).Keys.Transport)
-	if err != nil {
-		return peerKeys{}, err
-	}
-	cache.mutex.Lock()
-	*slot = keyCacheEntry{peerPlusOne: peer + 1, keys: derived}
-	cache.mutex.Unlock()
-	return derived, nil
+	return entry.keys, nil
 }
 
 func (cache *keyCache) deriveKeys(peer keys.TransportPublic) (derived peerKeys, err error) {

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"treecast/internal/roster"
@@ -10,6 +11,7 @@ import (
 
 // Opener authenticates datagrams and reassembles their packets.
 type Opener struct {
+	sealer          *Sealer
 	keys            *keyCache
 	parityFragments int
 	ciphers         cipherCache
@@ -19,8 +21,9 @@ type Opener struct {
 // Open processes one datagram, which it overwrites and does not retain. If the
 // datagram completes a packet, Open returns the authenticated sender and the
 // packet, which the caller owns. Otherwise packet is nil, and err is nil unless
-// the datagram is invalid. now must not decrease between calls.
-func (opener *Opener) Open(now time.Time, datagram []byte) (from roster.Index, packet []byte, err error) {
+// the datagram is invalid. now must not decrease between calls. A repair request
+// for the packet would go to source.
+func (opener *Opener) Open(now time.Time, source netip.AddrPort, datagram []byte) (from roster.Index, packet []byte, err error) {
 	if len(datagram) <= Overhead || len(datagram) > MaxSize {
 		return 0, nil, ErrMalformed
 	}
@@ -41,9 +44,14 @@ func (opener *Opener) Open(now time.Time, datagram []byte) (from roster.Index, p
 	}
 	received := fragment{
 		key:        key,
+		source:     source,
 		packetSize: int(binary.BigEndian.Uint16(plaintext)),
 		index:      int(datagram[indexOffset]),
 		data:       plaintext[lengthSize:],
+	}
+	if received.packetSize == repairRequestSize {
+		opener.reassembler.delivered.add(key)
+		return 0, nil, opener.sealer.sent.handleRequest(key.sender, received.data)
 	}
 	layout := GetLayout(received.packetSize, opener.parityFragments)
 	if !isValidPacketSize(received.packetSize) || len(datagram) != layout.DatagramSize || received.index >= layout.DatagramCount() {

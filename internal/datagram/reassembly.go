@@ -3,6 +3,7 @@ package datagram
 import (
 	"bytes"
 	"container/list"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 
 // Losses counts packets that were discarded while incomplete.
 type Losses struct {
-	// TimedOutCount packets lost more datagrams than their parity covers.
+	// TimedOutCount packets lost more datagrams than parity and repair made up for.
 	TimedOutCount uint64
 	// EvictedCount packets were discarded at the per-peer or the total limit.
 	EvictedCount uint64
@@ -35,6 +36,7 @@ type packetKey struct {
 type fragment struct {
 	key        packetKey
 	packetSize int
+	source     netip.AddrPort
 	index      int
 	data       []byte
 }
@@ -43,12 +45,17 @@ type fragment struct {
 type partial struct {
 	key        packetKey
 	packetSize int
+	source     netip.AddrPort
 	deadline   time.Time
-	element    *list.Element
+	// heardAt is when the latest fragment arrived.
+	heardAt time.Time
+	element *list.Element
 	// buffer backs all fragments in order. A missing fragment has length 0.
-	buffer        []byte
-	fragments     [][]byte
-	receivedCount int
+	buffer    []byte
+	fragments [][]byte
+	// missingCount more fragments, of either kind, restore the packet.
+	missingCount int
+	isRequested  bool
 }
 
 // reassembler collects fragments within fixed memory bounds.
@@ -87,7 +94,8 @@ func (table *reassembler) addFragment(now time.Time, received fragment, layout L
 		return nil, nil
 	}
 	entry.fragments[received.index] = append(entry.fragments[received.index], received.data...)
-	if entry.receivedCount++; entry.receivedCount < layout.DataCount {
+	entry.heardAt = now
+	if entry.missingCount--; entry.missingCount > 0 {
 		return nil, nil
 	}
 	table.removePartial(entry)
@@ -112,11 +120,13 @@ func (table *reassembler) findPartial(key packetKey) *partial {
 func (table *reassembler) insertPartial(now time.Time, first fragment, layout Layout) *partial {
 	sender := first.key.sender
 	entry := &partial{
-		key:        first.key,
-		packetSize: first.packetSize,
-		deadline:   now.Add(reassemblyTimeout),
-		buffer:     make([]byte, layout.DatagramCount()*layout.getFragmentSize()),
-		fragments:  make([][]byte, 0, layout.DatagramCount()),
+		key:          first.key,
+		packetSize:   first.packetSize,
+		source:       first.source,
+		missingCount: layout.DataCount,
+		deadline:     now.Add(reassemblyTimeout),
+		buffer:       make([]byte, layout.DatagramCount()*layout.getFragmentSize()),
+		fragments:    make([][]byte, 0, layout.DatagramCount()),
 	}
 	for region := range slices.Chunk(entry.buffer, layout.getFragmentSize()) {
 		entry.fragments = append(entry.fragments, region[:0])

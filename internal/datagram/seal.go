@@ -20,18 +20,29 @@ type Sealer struct {
 	coders    coderCache
 	buffer    []byte
 	fragments [][]byte
+	sent      sentPackets
 }
 
-// SetRoster changes the members of both halves of the endpoint. It may run
-// concurrently with either. The local member's key and parity_fragments must stay.
+// SetRoster changes the members of both halves of the endpoint.
+// The local member's key and parity_fragments must stay.
 func (sealer *Sealer) SetRoster(members *roster.Roster) { sealer.keys.setRoster(members) }
 
 // Seal returns the datagrams that carry packet to a member, concatenated. Each
-// has layout.DatagramSize bytes. They are valid until the next call.
+// has layout.DatagramSize bytes. They are valid until the next call, and must not be
+// modified.
 func (sealer *Sealer) Seal(to roster.Index, packet []byte) (datagrams []byte, layout Layout, err error) {
 	if !isValidPacketSize(len(packet)) {
 		return nil, layout, fmt.Errorf("packet has %d bytes; expected 1 to %d", len(packet), wire.MaxPacketSize)
 	}
+	if datagrams, layout, err = sealer.sealFragments(to, packet, len(packet)); err == nil && layout.DataCount > 1 {
+		sealer.sent.add(to, datagrams, layout)
+		sealer.buffer = nil
+	}
+	return datagrams, layout, err
+}
+
+// sealFragments writes sizeField in place of the packet size.
+func (sealer *Sealer) sealFragments(to roster.Index, packet []byte, sizeField int) (datagrams []byte, layout Layout, err error) {
 	shared, err := sealer.keys.getKeys(to)
 	if err != nil {
 		return nil, layout, err
@@ -51,7 +62,7 @@ func (sealer *Sealer) Seal(to roster.Index, packet []byte) (datagrams []byte, la
 	for datagram := range slices.Chunk(datagrams, layout.DatagramSize) {
 		copy(datagram, header[:])
 		plaintext := datagram[headerSize : len(datagram)-tagSize]
-		binary.BigEndian.PutUint16(plaintext, uint16(len(packet)))
+		binary.BigEndian.PutUint16(plaintext, uint16(sizeField))
 		aead.Seal(plaintext[:0], datagram[nonceOffset:headerSize], plaintext, datagram[:nonceOffset])
 		header[indexOffset]++
 	}

@@ -25,7 +25,8 @@ const (
 
 	// Timers of a process. number is the peer's startCount when they were set.
 	eventHandshakeTimeout
-	eventDialFailure // link is the index of the dialed peer
+	eventDialFailure   // link is the index of the dialed peer
+	eventRepairRequest // link is the index of the requesting peer
 	eventLinkAbort
 	eventOutboxWritten
 	eventRosterChunkWritten
@@ -58,6 +59,7 @@ type event struct {
 	number        int32
 	kind          eventKind
 	handshakeStep uint8
+	missingCount  uint8
 	link          wire.LinkID
 	frame         *wire.Frame
 	packet        wire.Packet

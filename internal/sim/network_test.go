@@ -71,11 +71,17 @@ func TestBytesIncludeProtocolOverhead(t *testing.T) {
 	}
 }
 
-func TestParityRepairsLossOfOneDatagram(t *testing.T) {
+func TestParityAndRepairMakeUpForLostDatagrams(t *testing.T) {
 	const count, loss = 4000, 0.1
 	cores, _ := runScript(t, newNetworkPlan(t, "loss = 0.1"),
 		sendPacketsAt(0, 0, 1, testCell, count), sendPacketsAt(0, 0, 2, testProbe, count))
-	assertCount(t, "cells", len(cores[1].observed), count, math.Pow(1-loss, 5)+5*loss*math.Pow(1-loss, 4))
+	times := cores[1].getTimes("packet")
+	// A repair takes a further round trip of 100 ms.
+	promptCount, _ := slices.BinarySearch(times, 150*millisecond)
+	assertCount(t, "cells restored by parity", promptCount, count, math.Pow(1-loss, 5)+5*loss*math.Pow(1-loss, 4))
+	if lostCount := count - len(times); lostCount == 0 || lostCount > count/100 {
+		t.Errorf("%d of %d cells are lost after repair; expected about 0.5%%", lostCount, count)
+	}
 	assertCount(t, "probes", len(cores[2].observed), count, 1-loss)
 }
 
@@ -93,8 +99,8 @@ func TestFullUplinkBufferDropsDatagrams(t *testing.T) {
 	cores, _ := runScript(t, newNetworkPlan(t, "uplink_mbit = 20"), sendPacketsAt(0, 0, 1, testCell, 1000))
 	// 200 ms at 20 Mbit/s is 500,000 bytes, and a cell takes about 6,000.
 	times := cores[1].getTimes("packet")
-	if len(times) < 80 || len(times) > 86 || times[len(times)-1] > 250*millisecond {
-		t.Errorf("%d cells arrived, the last at %v; expected about 83 within 250 ms", len(times), times[len(times)-1])
+	if len(times) < 80 || len(times) > 86 || times[len(times)-2] > 250*millisecond {
+		t.Errorf("%d cells arrived, the last before a repair at %v; expected about 83 within 250 ms", len(times), times[len(times)-2])
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	udpOverhead = 20 + 8
 	// A NAT mapping lasts between one and two natPeriods after its last use.
 	natPeriod = 30 * time.Second
+	// maxPollWait is how long a datagram can wait in an idle daemon's socket.
+	maxPollWait = 50 * time.Millisecond
 )
 
 // sendPacket sends the datagrams of one packet. It arrives with the datagram that
@@ -61,6 +63,36 @@ func (peer *peer) sendPacket(to roster.Index, packet wire.Packet) {
 	post(eventDatagrams, at, len(arrivalTimes))
 	if duplicateCount > 0 {
 		post(eventDuplicateDatagrams, at+minDelay, duplicateCount)
+	}
+	if missingCount := layout.DataCount - len(arrivalTimes); missingCount > 0 {
+		pollWait := time.Duration((peer.sampleUniform() + peer.sampleUniform()) * float64(maxPollWait))
+		requestAt := at + datagram.RepairDelay + peer.simulation.paths.getDelay(to, peer.index) + peer.sampleJitter() + pollWait
+		peer.setTimer(requestAt, event{kind: eventRepairRequest, link: wire.LinkID(to), missingCount: uint8(missingCount), packet: packet})
+	}
+}
+
+// resendDatagrams answers the copies of a repair request that the network has not
+// lost. Their few bytes are not counted, and their sender is assumed to be up.
+func (peer *peer) resendDatagrams(request *event) {
+	to, missingCount := roster.Index(request.link), int(request.missingCount)
+	layout := datagram.GetLayout(request.packet.Size(), int(peer.simulation.plan.Parameters.ParityFragments))
+	requestedCount := 0
+	for range datagram.RepairRequestCount {
+		if !peer.sampleLoss() && peer.simulation.paths.getOpenTime(to, peer.index, peer.now) == peer.now {
+			requestedCount += missingCount
+		}
+	}
+	var restoredSet uint64
+	for index := range min(requestedCount, layout.MaxResentCount()) {
+		arrival := event{kind: eventDatagrams, to: to, number: int32(layout.DatagramSize + udpOverhead)}
+		peer.countBytes(&peer.traffic.DatagramUploadBytes, int(arrival.number))
+		if at, arrives := peer.sendUnreliably(to, int(arrival.number)); arrives {
+			previousSet := restoredSet
+			if restoredSet |= 1 << (index % missingCount); restoredSet != previousSet && restoredSet == 1<<missingCount-1 {
+				arrival.packet = request.packet
+			}
+			peer.postArrival(at, arrival)
+		}
 	}
 }
 

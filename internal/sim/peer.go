@@ -139,6 +139,8 @@ func (peer *peer) deliverToProcess(next *event) {
 	case eventDialFailure:
 		peer.core.HandleDialFailure(peer.getLocalTime(), roster.Index(next.link))
 		peer.applyActions()
+	case eventRepairRequest:
+		peer.resendDatagrams(next)
 	case eventOutboxWritten:
 		peer.finishOutboxWrite()
 	case eventRosterChunkWritten:

@@ -17,6 +17,8 @@ const (
 	DatagramsDroppedNonMember
 	DatagramsDroppedUnauthenticated
 	DatagramsDroppedUnsent
+	DatagramsResent
+	RepairRequestsSent
 	PacketsDroppedIncomplete
 	PacketsDroppedEvicted
 	PacketsDroppedMalformed
@@ -45,7 +47,9 @@ var descriptions = [CounterCount][2]string{
 	DatagramsDroppedNonMember:       {"datagrams_dropped_non_member", "Datagrams whose sender index is not in the roster."},
 	DatagramsDroppedUnauthenticated: {"datagrams_dropped_unauthenticated", "Datagrams that failed authentication."},
 	DatagramsDroppedUnsent:          {"datagrams_dropped_unsent", "Datagrams that the kernel refused, such as with a full send buffer."},
-	PacketsDroppedIncomplete:        {"packets_dropped_incomplete", "Packets that lost more datagrams than their parity covers."},
+	DatagramsResent:                 {"datagrams_resent", "Datagrams sent again on a repair request."},
+	RepairRequestsSent:              {"repair_requests_sent", "Requests for the missing datagrams of a packet."},
+	PacketsDroppedIncomplete:        {"packets_dropped_incomplete", "Packets that lost more datagrams than parity and repair made up for."},
 	PacketsDroppedEvicted:           {"packets_dropped_evicted", "Incomplete packets discarded at a reassembly limit."},
 	PacketsDroppedMalformed:         {"packets_dropped_malformed", "Authenticated packets that could not be parsed."},
 	PacketsDroppedUnroutable:        {"packets_dropped_unroutable", "Packets for a member without a known address or a usable key."},

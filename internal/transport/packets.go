@@ -86,10 +86,14 @@ func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
 		socket.counters.add(PacketsDroppedUnroutable, 1)
 		return
 	}
-	sentCount := socket.writer.writeDatagrams(datagrams, layout.DatagramSize, address)
+	socket.writeDatagrams(datagrams, layout.DatagramSize, address)
+}
+
+func (socket *packetSocket) writeDatagrams(datagrams []byte, datagramSize int, to netip.AddrPort) {
+	sentCount := socket.writer.writeDatagrams(datagrams, datagramSize, to)
 	socket.counters.add(DatagramsSent, sentCount)
-	socket.counters.add(DatagramBytesSent, sentCount*layout.DatagramSize)
-	socket.counters.add(DatagramsDroppedUnsent, layout.DatagramCount()-sentCount)
+	socket.counters.add(DatagramBytesSent, sentCount*datagramSize)
+	socket.counters.add(DatagramsDroppedUnsent, len(datagrams)/datagramSize-sentCount)
 }
 
 // findAddress returns the zero value if member has no known address.
@@ -103,12 +107,13 @@ func (socket *packetSocket) findAddress(member roster.Index) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-func (socket *packetSocket) receivePackets(handler Handler) (hasMore bool) {
+// receivePackets returns the longest time until its next call.
+func (socket *packetSocket) receivePackets(handler Handler) time.Duration {
 	now := time.Now()
 	for range maxReadCount {
 		read, exists := socket.reader.readDatagrams()
 		if !exists {
-			return false
+			return socket.opener.SendRepairs(now, socket.sendRepair)
 		}
 		socket.counters.add(DatagramBytesReceived, len(read.datagrams))
 		if read.datagramSize <= 0 || len(read.datagrams) == 0 {
@@ -119,12 +124,24 @@ func (socket *packetSocket) receivePackets(handler Handler) (hasMore bool) {
 			socket.receiveDatagram(handler, now, received, read.source)
 		}
 	}
-	return true
+	// The rest of an incomplete packet may be unread, but repairs cannot wait for a flood to end.
+	socket.opener.SendRepairs(now, socket.sendRepair)
+	return 0
+}
+
+func (socket *packetSocket) sendRepair(repair datagram.Repair) {
+	if repair.Source.IsValid() {
+		socket.counters.add(RepairRequestsSent, 1)
+		socket.writeDatagrams(repair.Datagram, len(repair.Datagram), repair.Source)
+	} else if address := socket.findAddress(repair.To); address.IsValid() {
+		socket.counters.add(DatagramsResent, 1)
+		socket.writeDatagrams(repair.Datagram, len(repair.Datagram), address)
+	}
 }
 
 func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, received []byte, source netip.AddrPort) {
 	socket.counters.add(DatagramsReceived, 1)
-	from, encoded, err := socket.opener.Open(now, received)
+	from, encoded, err := socket.opener.Open(now, source, received)
 	if losses := socket.opener.TakeLosses(); losses != (datagram.Losses{}) {
 		socket.counters.add(PacketsDroppedIncomplete, int(losses.TimedOutCount))
 		socket.counters.add(PacketsDroppedEvicted, int(losses.EvictedCount))

@@ -139,3 +139,36 @@ func TestChooseListenAddress(t *testing.T) {
 		}
 	}
 }
+
+// A proxy at the child's roster address drops two datagrams, one more than the parity.
+func TestLostDatagramsAreRepairedForASenderThatIsNotARelay(t *testing.T) {
+	network := newNetwork(t)
+	proxy, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(network.Roster.Member(0).Address))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = proxy.Close() }()
+	config := newConfig(network, 0)
+	config.ListenAddress = network.Roster.Member(1).Address
+	parent, child, cell := startPeer(t, newConfig(network, nonRelay)), startPeer(t, config), newCell(1, 500)
+	go func() {
+		var parentAddress netip.AddrPort
+		for count, buffer := 0, make([]byte, maxReadSize); ; count++ {
+			size, source, err := proxy.ReadFromUDPAddrPort(buffer)
+			switch {
+			case err != nil:
+				return
+			case source == config.ListenAddress:
+				_, _ = proxy.WriteToUDPAddrPort(buffer[:size], parentAddress)
+			case count >= 2:
+				parentAddress = source
+				_, _ = proxy.WriteToUDPAddrPort(buffer[:size], config.ListenAddress)
+			}
+		}
+	}()
+	parent.SendPacket(0, cell)
+	if got := receiveEvent(t, child.received); !reflect.DeepEqual(got, receivedPacket{nonRelay, cell}) {
+		t.Errorf("got a packet of %d bytes from %d; expected the cell", got.packet.Size(), got.from)
+	}
+	waitForCount(t, child, RepairRequestsSent, datagram.RepairRequestCount)
+}

@@ -104,15 +104,18 @@ func (transport *Transport) Start() {
 	}
 }
 
-// Receive passes what has arrived to handler. It bounds its work, and reports
-// whether it may have left something for an immediate further call.
-func (transport *Transport) Receive(handler Handler) (hasMore bool) {
+// Receive passes what has arrived to handler, and returns the longest time until its
+// next call. It bounds its work, and returns 0 if it may have left input.
+func (transport *Transport) Receive(handler Handler) (maxWait time.Duration) {
 	// Packets come first, because probes measure time.
-	hasMore = transport.packets.receivePackets(handler)
+	maxWait = transport.packets.receivePackets(handler)
 	for range len(transport.outcomes) {
 		transport.applyOutcome(handler, <-transport.outcomes)
 	}
-	return transport.receiveFrames(handler) || hasMore
+	if hasMore := transport.receiveFrames(handler); hasMore {
+		return 0
+	}
+	return maxWait
 }
 
 // SetRoster makes all traffic follow members, and closes the links of peers that it
