@@ -60,6 +60,7 @@ func New(config Config, now clock.Local) *Monitor {
 // SetRoster keeps the standings, and abandons the probes under way.
 func (monitor *Monitor) SetRoster(members *roster.Roster) {
 	monitor.Roster, monitor.schedule, monitor.rounds = members, schedule.New(members), nil
+	monitor.schedule.EnableCache()
 	monitor.standings = append(monitor.standings, make([]standing, members.MemberCount()-len(monitor.standings))...)
 }
 

@@ -20,6 +20,9 @@ type permutation struct {
 	size     uint32
 	halfBits int
 	buffer   [aes.BlockSize]byte // a field, because a local would escape to the heap
+	// masks, if not nil, holds 1 + each mask of masksEpoch that has been computed.
+	masks      []uint32
+	masksEpoch uint64
 }
 
 func newPermutation(seed [keys.Size]byte, size int) *permutation {
@@ -56,7 +59,18 @@ func (p *permutation) walkCycle(value int, permuteHalves func(left, right uint32
 }
 
 func (p *permutation) computeMask(epoch uint64, step int, half uint32) uint32 {
-	return p.encrypt(epoch, step, half) & (1<<p.halfBits - 1)
+	if p.masks == nil {
+		return p.encrypt(epoch, step, half) & (1<<p.halfBits - 1)
+	}
+	if epoch != p.masksEpoch {
+		p.masksEpoch = epoch
+		clear(p.masks)
+	}
+	mask := &p.masks[half*feistelRoundCount+uint32(step)]
+	if *mask == 0 {
+		*mask = 1 + p.encrypt(epoch, step, half)&(1<<p.halfBits-1)
+	}
+	return *mask - 1
 }
 
 // hash is a pseudo-random function that is independent of the permutations.

@@ -33,3 +33,16 @@ func TestPermutationDependsOnSeedAndEpoch(t *testing.T) {
 		t.Errorf("%d of %d images are equal under another seed or epoch; expected about 2", equalCount, size)
 	}
 }
+
+func TestCachedMasksGiveTheSamePermutation(t *testing.T) {
+	const size = 1000
+	plain, cached := newPermutation([32]byte{1}, size), &Schedule{order: newPermutation([32]byte{1}, size)}
+	cached.EnableCache()
+	for _, epoch := range []uint64{0, 7, 0} {
+		for value := range size {
+			if cached.order.apply(epoch, value) != plain.apply(epoch, value) || cached.order.invert(epoch, value) != plain.invert(epoch, value) {
+				t.Fatalf("value %d of epoch %d differs with the cache", value, epoch)
+			}
+		}
+	}
+}

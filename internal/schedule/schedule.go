@@ -50,6 +50,11 @@ func New(members *roster.Roster) *Schedule {
 	return schedule
 }
 
+// EnableCache speeds up a caller with very many queries, for 4 KiB at 50,000 relays.
+func (schedule *Schedule) EnableCache() {
+	schedule.order.masks = make([]uint32, feistelRoundCount<<schedule.order.halfBits)
+}
+
 // GetPoolSize returns the number of relays on duty in layer.
 func (schedule *Schedule) GetPoolSize(layer int) int { return schedule.pools[layer].size }
 
