@@ -12,11 +12,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"treecast/internal/clock"
@@ -36,7 +36,6 @@ type mockMembers struct {
 	socket         *net.UDPConn
 	directory      netip.AddrPort
 	sealer, opener cipher.AEAD
-	sentCount      atomic.Uint64
 }
 
 func startMockMembers(b *testing.B, large *largeNode) *mockMembers {
@@ -75,7 +74,6 @@ func (mock *mockMembers) sendPacket(from roster.Index, packet wire.Packet) error
 	datagram := append(binary.BigEndian.AppendUint32(make([]byte, 0, 512), wire.Version<<24|uint32(from)), make([]byte, 12)...)
 	_, _ = rand.Read(datagram[4:15])
 	plaintext := wire.AppendPacket(binary.BigEndian.AppendUint16(nil, uint16(packet.Size())), packet)
-	mock.sentCount.Add(1)
 	_, err := mock.socket.WriteToUDPAddrPort(mock.sealer.Seal(datagram, datagram[4:16], plaintext, datagram[:4]), mock.directory)
 	return err
 }
@@ -118,21 +116,34 @@ func (mock *mockMembers) sendUntilClosed(timetable schedule.Timetable) {
 	}
 }
 
-// BenchmarkDirectory reports the steady load of a directory process, and the share
-// of the datagrams that it lost then and while it derived the members' keys.
+// readDropCount returns the datagrams that overflowed the UDP socket at address.
+func readDropCount(b *testing.B, address netip.AddrPort) (count float64) {
+	system, err := procfs.NewDefaultFS()
+	requireNoError(b, err)
+	sockets, err := system.NetUDP()
+	requireNoError(b, err)
+	for _, socket := range sockets {
+		if socket.LocalPort == uint64(address.Port()) {
+			count += float64(*socket.Drops)
+		}
+	}
+	return count
+}
+
+// BenchmarkDirectory reports the steady load of a directory process, and the datagrams
+// that it dropped then and while it derived the members' keys.
 func BenchmarkDirectory(b *testing.B) {
 	const warmUp, interval = 15 * time.Second, 10 * time.Second
 	large := newLargeNode(b)
 	pid, _ := large.start(b)
 	mock := startMockMembers(b, large)
-	type sample struct{ cpu, offered, received, sent float64 }
+	type sample struct{ cpu, dropped, received, sent float64 }
 	takeSample := func() sample {
 		status, err := large.GetStatus(b.Context())
 		requireNoError(b, err)
-		offeredCount := mock.sentCount.Load()
 		cpu, err := runner.ReadCPUTime(pid)
 		requireNoError(b, err)
-		return sample{cpu.Seconds(), float64(offeredCount), float64(status.Counters["transport_datagrams_received"]), float64(status.Counters["transport_datagrams_sent"])}
+		return sample{cpu.Seconds(), readDropCount(b, mock.directory), float64(status.Counters["transport_datagrams_received"]), float64(status.Counters["transport_datagrams_sent"])}
 	}
 	time.Sleep(warmUp)
 	first := takeSample()
@@ -145,7 +156,7 @@ func BenchmarkDirectory(b *testing.B) {
 	b.ReportMetric(100*(last.cpu-first.cpu)/seconds, "cpu-%")
 	b.ReportMetric((last.received-first.received)/seconds, "received/s")
 	b.ReportMetric((last.sent-first.sent)/seconds, "sent/s")
-	b.ReportMetric(100*(1-(last.received-first.received)/(last.offered-first.offered)), "lost-%")
-	b.ReportMetric(first.offered-first.received, "lost-at-start")
+	b.ReportMetric(last.dropped-first.dropped, "dropped")
+	b.ReportMetric(first.dropped, "dropped-at-start")
 	b.ReportMetric(float64(pss)/(1<<20), "pss-MiB")
 }
