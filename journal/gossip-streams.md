@@ -39,8 +39,8 @@ Acceptance is then "my message's position is below that mark". Gossip never lear
 the mark is one stored integer. Orphans get a third stream, and are announced again on delivery, so evicting one loses
 nothing.
 
-Everyone announces everything on every link, even back to where it came from. Suppressing that would save about 60 bytes
-of 4,300 per delivery, and would make positions non-contiguous.
+At first everyone announced everything on every link, even back to where it came from. [Gossip's
+overhead](gossip-overhead.md) changed that.
 
 ## Measured
 

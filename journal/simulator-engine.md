@@ -53,6 +53,19 @@ The three kept changes together, alternately on an idle machine:
 | Before | 66.8, 60.5, 53.0 s | 1,511, 1,383, 1,313 s |
 | After | 35.9, 31.8, 30.7 s | 970, 890, 860 s |
 
+## Memory per delivery
+
+`overload.toml` took 88 GiB. A heap profile of 2,000 peers after 20 s at 200 tips/s, without scaling the rate, showed 841 MB
+live. These changes left 572 MB, and the same counters on a run of 100 peers.
+
+| Change | Before | After |
+|---|---|---|
+| A log holds 4-byte numbers of a shared catalog and one time per batch; its index grows by 1.4 instead of 2 | 167 MB | 91 MB |
+| Buckets are blocks of 16 events. A recycled bucket had kept the capacity of a busy window while it waited for one timer | 102 MB | 10 MB |
+| An observed sender keeps the headers of two rounds, instead of all since its submission | 123 MB | Under 10 MB |
+
+Profile-guided optimization gained nothing: 44.8 and 52.2 s of CPU without it, and 46.8 and 52.9 s with it.
+
 ## What remains
 
 In the profile with huge pages, the core's `HandleFrame` took 33%, `Tick` 24% and `HandlePacket` 13%; within those, SHA-256
