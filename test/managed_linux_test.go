@@ -45,7 +45,8 @@ type user struct {
 
 // startManagedNetwork creates a network and starts its operator's service.
 func startManagedNetwork(t *testing.T, serveFlags ...string) *managedNetwork {
-	ctx := startParallelTest(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
 	basePort, release, err := devnet.ReservePorts(2 + maxDeskCount)
 	checkNoError(t, err)
 	t.Cleanup(release)

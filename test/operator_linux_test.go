@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,7 +13,16 @@ import (
 	"treecast/internal/operator"
 )
 
-func TestOperatorRunsANetwork(t *testing.T) {
+// The two networks mostly wait, so they share one of the parallel test slots.
+func TestOperatorCommands(t *testing.T) {
+	t.Parallel()
+	var subtests sync.WaitGroup
+	subtests.Go(func() { t.Run("UpdatesLoseNoTip", checkUpdatesLoseNoTip) })
+	subtests.Go(func() { t.Run("RollingRestartLosesNoTip", checkRollingRestartLosesNoTip) })
+	subtests.Wait()
+}
+
+func checkUpdatesLoseNoTip(t *testing.T) {
 	network := startManagedNetwork(t, "--canary-interval", "2s")
 	admin := network.operator
 	offlineKey := filepath.Join(t.TempDir(), "operator.key")
@@ -80,7 +90,7 @@ func TestOperatorRunsANetwork(t *testing.T) {
 	admin.waitForOutput("Treecast canary", "tail", "--config", ".treecast-operator/directory/node.toml")
 }
 
-func TestRollingRestartLosesNoTip(t *testing.T) {
+func checkRollingRestartLosesNoTip(t *testing.T) {
 	network := startManagedNetwork(t, "--canary-interval", "0")
 	var desks []*user
 	for _, name := range []string{"A", "B", "C", "D", "E"} {

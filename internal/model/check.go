@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"math"
 
 	"treecast/internal/outbox"
 	"treecast/internal/roster"
@@ -16,8 +17,10 @@ const (
 	checkedBurstCount = 3
 	// maxCheckedChannelLength is the longest channel that a check can sample in time.
 	maxCheckedChannelLength = 256
-	// checkRelayBudget is the relays that one estimate samples, which sets its trials.
-	checkRelayBudget = 4e6
+	// An estimate samples coarseRelayBudget relays, and then fineRelayBudget if its
+	// interval contains the limit.
+	coarseRelayBudget = 4e6
+	fineRelayBudget   = 40e6
 )
 
 // promisedNetwork has the conditions for which the promise is made.
@@ -28,8 +31,8 @@ var promisedNetwork = Network{AdversaryShare: 0.2, OfflineShare: 0.1, ExcludedSh
 // the model covers, so whatever is no worse than they are passes.
 func CheckAnonymity(parameters roster.Parameters, peerCount int) error {
 	defaults := roster.NewDefaultParameters(peerCount)
-	if err := checkTiming(parameters, defaults); err != nil {
-		return err
+	if mbps := float64(parameters.TreesPerRound) * ComputeCellMbps(parameters); mbps > relayUplinkMbps/2 {
+		return fmt.Errorf("cover traffic would take %.1f Mbit/s of a relay's %d, so cells would be late and their retries would expose senders; lower trees_per_round or narrow fanout", mbps, relayUplinkMbps)
 	}
 	if limit := max(maxCheckedChannelLength, defaults.MaxChannelLength); parameters.MaxChannelLength > limit {
 		return fmt.Errorf("max_channel_length is %d; evidence adds up over a channel, and the model vouches for none longer than %d", parameters.MaxChannelLength, limit)
@@ -38,7 +41,7 @@ func CheckAnonymity(parameters roster.Parameters, peerCount int) error {
 	network.PeerCount = peerCount
 	for _, isChannel := range []bool{true, false} {
 		estimate := estimateExposure(network, parameters, isChannel)
-		if least := estimate.Share - estimate.Margin; least <= maxNamedShare || least <= estimateExposure(network, defaults, isChannel).Share {
+		if estimate.Share <= maxNamedShare || estimate.Share <= estimateExposure(network, defaults, isChannel).Share {
 			continue
 		}
 		subject, remedy := fmt.Sprintf("broadcasts whose first %d bursts fail", checkedBurstCount), "lower max_burst_size"
@@ -48,15 +51,12 @@ func CheckAnonymity(parameters roster.Parameters, peerCount int) error {
 		return fmt.Errorf("among %d members, colluders with 20%% of them would name the sender of %.1f%% of %s; the limit is %g%%. Add layers to fanout, raise batch_size or %s",
 			peerCount, 100*estimate.Share, subject, 100*maxNamedShare, remedy)
 	}
-	return nil
+	return checkTiming(parameters, defaults)
 }
 
 // checkTiming covers what the exposure model assumes: that cells arrive in time, and
 // that a retry does not depend on when a broadcast returns.
 func checkTiming(parameters, defaults roster.Parameters) error {
-	if mbps := float64(parameters.TreesPerRound) * ComputeCellMbps(parameters); mbps > relayUplinkMbps/2 {
-		return fmt.Errorf("cover traffic would take %.1f Mbit/s of a relay's %d, so cells would be late and their retries would expose senders; lower trees_per_round or narrow fanout", mbps, relayUplinkMbps)
-	}
 	// Excluded colluders still send cells, which the other relays have to carry.
 	mixedShare := 1 / (1 - promisedNetwork.AdversaryShare/(1-promisedNetwork.OfflineShare))
 	fitted, fittedDefaults := fitSlots(parameters, mixedShare*float64(parameters.BatchSize), relayUplinkMbps), fitSlots(defaults, mixedShare*float64(defaults.BatchSize), relayUplinkMbps)
@@ -85,13 +85,18 @@ func checkTiming(parameters, defaults roster.Parameters) error {
 }
 
 // estimateExposure samples full channels, or else retried broadcasts.
-func estimateExposure(network Network, parameters roster.Parameters, isChannel bool) Estimate {
+func estimateExposure(network Network, parameters roster.Parameters, isChannel bool) (estimate Estimate) {
 	design := Design{Network: network, Parameters: parameters, BurstFailureTarget: outbox.TargetBurstFailure}
 	experiment, broadcastCount := Experiment{Behavior: BehaviorSelective, ForcedBurstCount: checkedBurstCount, Seed: 1}, 1
 	if isChannel {
 		experiment.ForcedBurstCount, broadcastCount = 0, int(parameters.MaxChannelLength)
 	}
 	attemptCount := design.computeMeanAttemptCount(true) + float64(experiment.ForcedBurstCount*design.ComputeBurstSize(true))
-	experiment.TrialCount = int(max(200, checkRelayBudget/(attemptCount*float64(broadcastCount*parameters.Fanout.RelayCount()))))
-	return NewChannelSampler(design, experiment).AddBroadcasts(broadcastCount)
+	for _, budget := range []float64{coarseRelayBudget, fineRelayBudget} {
+		experiment.TrialCount = int(max(200, budget/(attemptCount*float64(broadcastCount*parameters.Fanout.RelayCount()))))
+		if estimate = NewChannelSampler(design, experiment).AddBroadcasts(broadcastCount); math.Abs(estimate.Share-maxNamedShare) > estimate.Margin {
+			break
+		}
+	}
+	return estimate
 }

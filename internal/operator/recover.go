@@ -89,7 +89,8 @@ func (operator *Operator) Recover() (recovery Recovery, err error) {
 			added.Entry = &Entry{Keys: enrollment.MemberKeys{Identity: drawSeed()}}
 			desks = append(desks, added)
 		}
-		registry.Serial, registry.MemberCount = max(registry.Serial, newest.Serial), registry.MemberCount+recovery.AddedCount
+		// Skipping a serial makes the service publish, even if the members are unchanged.
+		registry.Serial, registry.MemberCount = max(registry.Serial, newest.Serial)+1, registry.MemberCount+recovery.AddedCount
 		for _, desk := range desks {
 			if recovery.IsAdopted {
 				err = registry.adoptEntry(desk, newest)

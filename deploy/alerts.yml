@@ -1,0 +1,50 @@
+# Prometheus alert rules for "treecast operator serve", scraped as the job treecast-operator.
+groups:
+  - name: treecast
+    rules:
+      - alert: TreecastFaultBoundExceeded
+        expr: treecast_operator_fault_ratio > treecast_operator_fault_bound_ratio
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of relays are offline or drop cells, so accepted tips may be late or lost."
+      - alert: TreecastFaultBoundNear
+        expr: treecast_operator_fault_bound_near == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The share of faulty relays is near the bound. Revoke relays that are gone, or admit more.
+      - alert: TreecastCanariesFailing
+        expr: increase(treecast_operator_canaries_failed_total[5m]) > 0 and increase(treecast_operator_canaries_succeeded_total[5m]) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: No canary broadcast has succeeded for 5 minutes.
+      - alert: TreecastCanariesSlow
+        expr: increase(treecast_operator_canary_delivery_seconds_total[15m]) / increase(treecast_operator_canaries_succeeded_total[15m]) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: Canaries take {{ $value | humanizeDuration }} on average, which means that many attempts fail.
+      - alert: TreecastOverloaded
+        expr: treecast_operator_admission_ratio < 0.99 and treecast_operator_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The network is at its capacity, and refuses tips as busy.
+      - alert: TreecastRosterUnknown
+        expr: treecast_operator_roster_unknown == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The network uses a roster that the registry did not sign. Unless a backup was restored, the signing key is stolen.
+      - alert: TreecastPublicationBlocked
+        expr: treecast_operator_publication_blocked == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Joins, revocations and key rotations are not being published. "treecast operator status" says why.
+      - alert: TreecastOperatorDown
+        expr: up{job="treecast-operator"} == 0 or treecast_operator_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The operator's service is down or cut off. Tips need more attempts, and desks cannot join.

@@ -1,0 +1,80 @@
+package operator
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+const cleanSheet = "name,email,domain,relay\n\"Radio Åbo, Öst\",abo@example.org,,no\nNorth,,Host 1,\n"
+
+func TestSheetsGiveTheSameDesksHoweverTheyAreSaved(t *testing.T) {
+	expected := []Invitee{{"Radio Åbo, Öst", "abo@example.org", "", true}, {"North", "", "Host 1", false}}
+	utf16Sheet, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(cleanSheet)
+	for name, sheet := range map[string]string{
+		"clean":             cleanSheet,
+		"BOM and CRLF":      "\ufeff" + strings.ReplaceAll(cleanSheet, "\n", "\r\n"),
+		"CR":                strings.ReplaceAll(cleanSheet, "\n", "\r"),
+		"UTF-16":            utf16Sheet,
+		"title":             "Desks, 2027\nName\n\n" + cleanSheet,
+		"empty rows":        ",,,\n" + strings.ReplaceAll(cleanSheet, "\n", "\n, ,,\n\n"),
+		"semicolons":        "sep=;\nDesk;;;\nDESK NAME;E-mail;Failure_Domain;Relay\nRadio Åbo, Öst;abo@example.org;;FALSE\nNorth;;Host 1;TRUE\n",
+		"tabs, other order": "\tRelay\tPhone\tDomain\tName\tEmail\n\tNo \t1\t\t Radio  Åbo,\u00a0Öst\tabo@example.org\n\t\t2\tHost 1\tNorth\n",
+	} {
+		if invitees, _, err := ParseInvitees(strings.NewReader(sheet)); err != nil || !slices.Equal(invitees, expected) {
+			t.Errorf("%s: got %+v and error %v", name, invitees, err)
+		}
+	}
+}
+
+func TestAmbiguousSheetsNameTheCause(t *testing.T) {
+	for sheet, expected := range map[string]string{
+		"":                             "no header row",
+		"North\nSouth\n":               "no header row",
+		"name\n\n":                     "no desk follows",
+		"name,desk\na,b\n":             `"name" and "desk" mean the same`,
+		"name\nNorth\n NORTH\n":        `line 3: the name "NORTH" is also on line 2`,
+		"name\nÅbo\nA\u030abo\n":       "also on line 2",
+		"name\nRadio, North\n":         "line 2: the row has 2 fields",
+		"name,email\na,\nTotal: 1\n":   `line 3: the row "Total: 1" has no separator`,
+		"name,email\n,a@example.org\n": "line 2: the name is empty",
+		"name,relay\nNorth,maybe\n":    `line 2: relay is "maybe"`,
+		"name\n\xc5bo\n":               "CSV UTF-8",
+		"name\n=1+1\n":                 "formula",
+		"name\na\x1b[2J\n":             "control character",
+		"name\nDirectory\n":            "reserved",
+		"name\n\"North\nSouth\n":       "line 2",
+	} {
+		if _, _, err := ParseInvitees(strings.NewReader(sheet)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: the error is %v; expected %q", sheet, err, expected)
+		}
+	}
+}
+
+func FuzzParseInvitees(f *testing.F) {
+	f.Add([]byte(cleanSheet))
+	f.Add([]byte("Title\n\nDesk;Relay\r\na;no\r\n"))
+	f.Fuzz(func(t *testing.T, sheet []byte) {
+		invitees, _, _ := ParseInvitees(bytes.NewReader(sheet))
+		for _, invitee := range invitees {
+			if again := invitee; again.normalize() != nil || again != invitee {
+				t.Errorf("%+v is not valid and normalized", invitee)
+			}
+		}
+	})
+}
+
+func FuzzParseOverride(f *testing.F) {
+	f.Add("Fanout = [3, 1]")
+	f.Add("fault-bound=0.3")
+	f.Fuzz(func(t *testing.T, text string) {
+		if override, err := ParseOverride(text); err == nil {
+			if again, err := ParseOverride(override.Name + "=" + override.Value); err != nil || again != override {
+				t.Errorf("%+v parses back as %+v with error %v", override, again, err)
+			}
+		}
+	})
+}
