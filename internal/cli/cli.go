@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"os"
 	"os/signal"
 	"reflect"
@@ -58,7 +60,17 @@ func Run(arguments []string) int {
 	if err = command.Run(); err != nil {
 		fmt.Fprintf(os.Stderr, "treecast: %v\n", err)
 	}
+	if isNodeDown(err) {
+		fmt.Fprintln(os.Stderr, `The node does not seem to be running. Start it with "treecast node".`)
+	}
 	return getExitCode(err)
+}
+
+// isNodeDown reports whether a request of package client could not connect.
+func isNodeDown(err error) bool {
+	_, isRequest := errors.AsType[*url.Error](err)
+	socketErr, isSocket := errors.AsType[*net.OpError](err)
+	return isRequest && isSocket && socketErr.Op == "dial"
 }
 
 func getExitCode(err error) int {

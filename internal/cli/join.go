@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"treecast/internal/desk"
 	"treecast/internal/enrollment"
@@ -17,15 +19,7 @@ type joinCommand struct {
 }
 
 func (command *joinCommand) Run() error {
-	if command.Invitation == "" {
-		fmt.Fprintln(os.Stderr, "Reading the invitation from standard input. If you paste it, end with Enter and Ctrl-D.")
-		text, err := io.ReadAll(io.LimitReader(os.Stdin, enrollment.MaxInvitationSize+1))
-		if err != nil {
-			return fmt.Errorf("read standard input: %w", err)
-		}
-		command.Invitation = string(text)
-	}
-	invitation, err := enrollment.ParseInvitation(command.Invitation)
+	invitation, err := command.readInvitation()
 	if err != nil {
 		return err
 	}
@@ -48,4 +42,22 @@ func (command *joinCommand) Run() error {
 	}
 	fmt.Printf("  treecast node%s\n", command.formatFlag())
 	return nil
+}
+
+// readInvitation reads standard input only until the invitation is complete, so that
+// a user who pastes it need not end the input.
+func (command *joinCommand) readInvitation() (enrollment.Invitation, error) {
+	if command.Invitation != "" {
+		return enrollment.ParseInvitation(command.Invitation)
+	}
+	fmt.Fprintln(os.Stderr, "Paste the invitation, and press Enter:")
+	input, text := bufio.NewReader(io.LimitReader(os.Stdin, enrollment.MaxInvitationSize+1)), ""
+	for {
+		line, readErr := input.ReadString('\n')
+		text += line
+		invitation, err := enrollment.ParseInvitation(text)
+		if isEnded := strings.TrimSpace(line) == "" && strings.TrimSpace(text) != ""; err == nil || readErr != nil || isEnded {
+			return invitation, err
+		}
+	}
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -23,7 +24,9 @@ const (
 	warmUpSampleCount = 15
 	// alarmShareOfBound is the share of fault_bound from which the alarm is on.
 	alarmShareOfBound = 0.8
-	healthTimeout     = 10 * time.Second
+	// maxMembersPerRelay keeps cover traffic under a quarter of the slowest relay's upload.
+	maxMembersPerRelay = 4
+	healthTimeout      = 10 * time.Second
 )
 
 // Health describes the network as its directory node sees it. Nothing in it depends
@@ -134,6 +137,10 @@ func (server *server) describeHealth() Health {
 	if health.isNearFaultBound() {
 		warn("fault_bound_near", fmt.Sprintf("about %.0f%% of relays are offline or drop cells; the promises hold below %.0f%%", 100*health.FaultShare, 100*health.FaultBound))
 	}
+	if health.MemberCount > maxMembersPerRelay*health.RelayCount {
+		warn("too_few_relays", fmt.Sprintf("only %d of %d members relay, so each relay carries over %d members' cover traffic, and a few colluders are a large share of them",
+			health.RelayCount, health.MemberCount, maxMembersPerRelay))
+	}
 	if health.SerialInForce > state.network.Serial {
 		warn("roster_unknown", newUnknownRosterError(health.SerialInForce).Error())
 	} else if state.obstacle != nil {
@@ -167,7 +174,7 @@ func (operator *Operator) FetchHealth() (health Health, err error) {
 	httpClient := http.Client{Timeout: healthTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := httpClient.Get("http://" + network.Addresses.GetMetricsAddress().String() + "/status")
 	if err != nil {
-		return health, fmt.Errorf("\"treecast operator serve\" is not running; the network works without it, but desks cannot join and changes wait: %w", err)
+		return health, fmt.Errorf("\"treecast operator serve\" is not running; the network works without it, but desks cannot join and changes wait: %w", errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	return health, json.NewDecoder(response.Body).Decode(&health)

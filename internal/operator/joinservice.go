@@ -33,7 +33,9 @@ func (server *server) newJoinHandler() http.Handler {
 		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
 			var body []byte
 			identity, err := enrollment.GetClientIdentity(request.TLS)
-			if err == nil {
+			if serial := server.health.getHealth().SerialInForce; serial > server.state.Load().network.Serial {
+				err = newUnknownRosterError(serial) // An index that is assigned now could be another member's.
+			} else if err == nil {
 				body, err = serve(request, identity)
 			}
 			if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); isRefusal {

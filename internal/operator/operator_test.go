@@ -300,13 +300,14 @@ func TestRestoredRegistryAdoptsTheNetworksRoster(t *testing.T) {
 	passRoster(t, f, restored)
 	_, err := restored.tryPublish()
 	checkError(t, err, "did not sign")
+	checkNoError(t, restored.Revoke([]string{"1"}))
 	_, err = restored.Recover()
 	checkNoError(t, err)
 	checkError(t, restored.tryJoin(restored.newRequest(issued)), "cancelled or replaced")
 	next := restored.publishRoster()
 	checkNoError(t, newest.CheckUpdate(next.Certificate()))
-	if next.IsActive(1) || next.Member(5) != newest.Member(5) || next.Member(5).Keys.Identity != north.Keys.Identity {
-		t.Error("the revocation or the admission since the backup is lost")
+	if next.IsActive(1) || next.IsActive(2) || next.Member(5) != newest.Member(5) || next.Member(5).Keys.Identity != north.Keys.Identity {
+		t.Error("a revocation or the admission since the backup is lost")
 	}
 }
 

@@ -110,6 +110,8 @@ func (registry *registry) adoptEntry(desk *Desk, newest *roster.Roster) error {
 		return nil
 	}
 	member := newest.Member(desk.Index)
-	desk.Entry, desk.IsRevoked = &Entry{enrollment.MemberKeys(member.Keys), member.Address}, member.IsRevoked
+	// A revocation that was not published yet stays.
+	desk.IsRevoked = member.IsRevoked || desk.IsRevoked && desk.Entry.Keys.Identity == member.Keys.Identity
+	desk.Entry = &Entry{enrollment.MemberKeys(member.Keys), member.Address}
 	return registry.claimEntry(desk, *desk.Entry)
 }
