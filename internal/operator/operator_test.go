@@ -317,16 +317,23 @@ func TestStolenSigningKeyIsRetiredAndUndone(t *testing.T) {
 	checkError(t, thief.RotateSigningKey(thief.GetOperatorKeyFile()), "read key file")
 	thief.admit("spy")
 	checkNoError(t, thief.Revoke([]string{"0"}))
-	forged := thief.publishRoster()
+	var offers rotation.Queue
+	listed, onionKey := thief.publishRoster(), keys.OnionPublic{9}
+	checkNoError(t, offers.Add(listed, 2, rotation.Offer{Listed: listed.Member(2).Keys.Onion, Next: onionKey}))
+	forged, err := thief.publish(time.Now(), 0, &offers)
+	checkNoError(t, err)
 	passRoster(t, thief, f)
 
 	checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
-	_, err := f.Recover()
+	_, err = f.Recover()
 	checkNoError(t, err)
 	next := f.publishRoster()
 	checkNoError(t, forged.CheckUpdate(next.Certificate()))
 	if !next.IsActive(1) || next.IsActive(5) {
 		t.Error("the forged revocation or admission is still in force")
+	}
+	if next.Member(2).Keys.Onion != onionKey {
+		t.Error("the roster lists an onion key that its relay has erased")
 	}
 	thief.admit("second spy")
 	checkError(t, next.CheckUpdate(thief.publishRoster().Certificate()), "expected more than")

@@ -94,6 +94,11 @@ func (operator *Operator) Recover() (recovery Recovery, err error) {
 		for _, desk := range desks {
 			if recovery.IsAdopted {
 				err = registry.adoptEntry(desk, newest)
+			} else if desk.Entry != nil && newest.Contains(desk.Index) {
+				// Relays have erased their earlier onion keys, and replace one that is not theirs.
+				if listed := newest.Member(desk.Index).Keys; listed.Identity == desk.Entry.Keys.Identity {
+					desk.Entry.Keys.Onion = listed.Onion
+				}
 			}
 			if err = errors.Join(err, registry.putDesk(desk)); err != nil {
 				return err
