@@ -62,4 +62,11 @@ Seven network namespaces, following the guides: a desk shaped to 30 Mbit/s becam
 12 measured 11.5 and did not; one behind an nftables masquerade did not, and sent and read. A backup restored after a later
 revocation raised `roster_unknown`, and `recover` kept the revocation.
 
-@ALARM@
+The alarm, on 40 real relays with one run per row. Single samples of the reachable share ranged from 0.59 to 0.77 at a true 0.675,
+which is why the alarm uses an average. No canary failed. Relays that drop were tested only with mocked samples.
+
+| Relays killed | Estimate | Alarm |
+|---|---|---|
+| 0 | 0.00 | Off |
+| 4, or 10% | 0.08 after 150 s | Off |
+| 13, or 32.5% | 0.31 after 170 s | On after about 2 minutes |
