@@ -13,12 +13,12 @@ import (
 )
 
 // network loses enough packets that some
-// messages arrive before their predecessors.
+// messages arrive before their predecessors. Its slots have no time for a repair.
 const network = `
 	peers = 16
 	cipher_suite = "fast"
 	drain_limit_s = 70
-	parameters = {fanout = [2, 1], parity_fragments = 0, max_burst_size = 1}
+	parameters = {fanout = [2, 1], parity_fragments = 0, max_burst_size = 1, slot_ms = 80, guard_ms = 60}
 	network = {round_trip_ms = 50, loss = 0.05}
 	[[phase]]
 	duration_s = 30
