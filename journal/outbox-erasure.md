@@ -35,6 +35,10 @@ Setting the times back does not work, because a process cannot set the change or
 covers all of them, and the directory's too. The schedule is not reset by other writes; if it were, its phase would keep the
 time of the last one. Concealment and rewrites are in the daemon, because the simulator has no files to seize.
 
+In one devnet run, a tip that no client asked about again was on its sender's disk 122 s after submission and gone at 142 s. After
+198 s that sender and an idle node both had an outbox of 14,908 bytes, written at 178.2 and 178.4 s, and the same log messages. A
+build without concealment fails the byte search at the stop after acceptance, with the ID and the tag.
+
 ## Closing a channel
 
 Pending broadcasts are not cancelled: leaves may have released them already, and a successor without its predecessor would

@@ -61,6 +61,8 @@ can use that to put 20% of the entries into every update, which is 1.3 MB an hou
 A devnet of 32 nodes with a lifetime of 20 s, 900 one-shot tips in 180 s, one run. It went through 36 updates, and each relay erased 8 or 9 keys.
 All 900 were accepted and delivered at all nodes. Relays accepted 134,458 cells and dropped none as invalid, late or misrouted.
 
+A build that stores the enrollment seed, as before, fails the rotation test: the files still open 10 of 10 recorded cells.
+
 ## Not measured
 
 Updates of this size under peak load at 50,000 peers. The simulator's updates change only the seed.
