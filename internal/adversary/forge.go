@@ -109,9 +109,14 @@ func (behavior *forger) appendSignedMessages(now clock.Network) {
 		behavior.last = branch.Reference()
 	}
 	for range max(behavior.colluder.Adversary.Settings.Count, 1) {
-		missing := message.Reference{Sequence: 1, Hour: hour, Digest: behavior.generateBytes()}
-		log.AppendMessage(behavior.signMessage(behavior.generateBytes(), missing, hour), now)
+		log.AppendMessage(behavior.signOrphan(hour), now)
 	}
+}
+
+// signOrphan returns a message whose predecessor does not exist.
+func (behavior *forger) signOrphan(hour message.Hour) *message.Message {
+	missing := message.Reference{Sequence: 1, Hour: hour, Digest: behavior.generateBytes()}
+	return behavior.signMessage(behavior.generateBytes(), missing, hour)
 }
 
 // signMessage returns a message of the largest size that differs from all others.
