@@ -50,9 +50,10 @@ type Meter struct {
 	treesPerSecond float64
 	// probabilities has one value per update within the feedback lag, newest last.
 	// The oldest observedCount of them can have caused the observed rate.
-	probabilities []float64
-	samples       []sample
-	rate          float64
+	probabilities  []float64
+	samples        []sample
+	broadcastCount uint64
+	rate           float64
 	// holdCount is the updates for which the probability stays at its floor, until
 	// the rate shows what the floor admits.
 	holdCount int
@@ -101,9 +102,8 @@ func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 // SetRoster changes the capacity and the feedback lag, and keeps the measurements.
 func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration) {
 	next := NewMeter(members, treeDuration)
-	next.probabilities = slices.Repeat([]float64{meter.GetProbability()}, len(next.probabilities))
-	next.samples, next.rate = meter.samples, meter.rate
-	*meter = *next
+	meter.capacity, meter.treesPerSecond = next.capacity, next.treesPerSecond
+	meter.probabilities = slices.Repeat([]float64{meter.GetProbability()}, len(next.probabilities))
 }
 
 // GetProbability returns the share of submissions to admit and of bursts to start.
@@ -114,6 +114,7 @@ func (meter *Meter) GetRate() float64 { return meter.rate }
 
 // RecordBroadcast takes the ID of each new live broadcast.
 func (meter *Meter) RecordBroadcast(id message.ID) {
+	meter.broadcastCount++
 	meter.signature.count++
 	for index := range priorityCount {
 		if id[2*index] < 1<<7 {
@@ -125,13 +126,20 @@ func (meter *Meter) RecordBroadcast(id message.ID) {
 	}
 }
 
-// Update takes the running count of live broadcasts. Call it at least once a second.
-func (meter *Meter) Update(now clock.Local, broadcastCount uint64, isCongested bool) {
+// DiscardSamples forgets the recent broadcasts, and keeps the probability. What a node
+// receives while it catches up says nothing about the network's load.
+func (meter *Meter) DiscardSamples() {
+	meter.samples, meter.signature, meter.backlog = meter.samples[:0], signature{}, backlog{}
+}
+
+// Update derives the probability anew. Call it at least once a second.
+func (meter *Meter) Update(now clock.Local, isCongested bool) {
 	if count := len(meter.samples); count > 0 && now.Sub(meter.samples[count-1].takenAt) < updateInterval {
 		return
 	}
 	// Shedding keeps the rate moderate, so only its selection shows it to every node.
 	isShedding, isFlashCrowd := meter.signature.evaluate()
+	broadcastCount := meter.broadcastCount
 	meter.samples = append(meter.samples, sample{now, broadcastCount})
 	if len(meter.samples) <= rateSampleCount {
 		return

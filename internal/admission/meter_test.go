@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"crypto/sha256"
 	"math"
 	"slices"
 	"strconv"
@@ -25,7 +26,8 @@ const (
 type network struct {
 	*admission.Meter
 	now            clock.Local
-	broadcastCount float64
+	broadcastCount float64 // not yet recorded
+	lastID         message.ID
 	// inFlight has one entry per second from an admission to its arrival at every node.
 	inFlight    []float64
 	isCongested bool
@@ -50,7 +52,11 @@ func (n *network) offer(demand float64, secondCount int) []float64 {
 		slot := &n.inFlight[int(n.now.Sub(0)/time.Second)%len(n.inFlight)]
 		arrivedCount := min(n.queuedCount+*slot, n.maxRate)
 		n.broadcastCount, n.queuedCount = n.broadcastCount+arrivedCount, n.queuedCount+*slot-arrivedCount
-		n.Update(n.now, uint64(n.broadcastCount), n.isCongested || n.queuedCount > 2*n.maxRate)
+		for ; n.broadcastCount >= 1; n.broadcastCount-- {
+			n.lastID = sha256.Sum256(n.lastID[:])
+			n.RecordBroadcast(n.lastID)
+		}
+		n.Update(n.now, n.isCongested || n.queuedCount > 2*n.maxRate)
 		*slot = demand * n.GetProbability()
 		admitted = append(admitted, *slot)
 	}

@@ -23,6 +23,7 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"forge":                newForger,
 	"inject":               newInjection(injectOneShots),
 	"inject-orphans":       newInjection(injectOrphans),
+	"inject-tokens":        newInjection(injectTokens),
 	"inject-trees":         newInjection(injectTrees),
 	"selective":            func(colluder *Colluder) Behavior { return newSelector(colluder) },
 	"raise":                func(colluder *Colluder) Behavior { return raiser{newSelector(colluder)} },

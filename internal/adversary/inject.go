@@ -11,12 +11,17 @@ import (
 	"treecast/internal/wire"
 )
 
-// injectionFactor times max_broadcast_rate is the rate of one injector.
-const injectionFactor = 4
+const (
+	// injectionFactor times max_broadcast_rate is the rate of one injector.
+	injectionFactor = 4
+	// blockSize consecutive log entries are announced to the same neighbor.
+	blockSize = 16
+)
 
 // injector is a member that floods the network with validly signed messages of the
 // largest size. Once per round it appends them to its own log, from where its core
-// announces them. It skips admission and relay trees.
+// announces them. It skips admission and relay trees. It announces each entry to one
+// neighbor only, so that all of its upload carries new messages.
 type injector struct {
 	*forger
 	// injectMessages sends the messages of one round.
@@ -48,6 +53,7 @@ func (colluder *Colluder) countEarlierColluders() (count int) {
 
 // RewriteActions acts when the core emits cover, which gives the network's round.
 func (behavior *injector) RewriteActions(_ clock.Local, actions *node.Actions) {
+	behavior.colluder.RewriteSentFrames(actions, behavior.divideRuns)
 	index := slices.IndexFunc(actions.Packets, isOwnCell)
 	if index < 0 || actions.Packets[index].Packet.Cell.Round < behavior.nextRound {
 		return
@@ -56,6 +62,24 @@ func (behavior *injector) RewriteActions(_ clock.Local, actions *node.Actions) {
 	rate := injectionFactor * behavior.colluder.Adversary.Settings.Probability * float64(parameters.MaxBroadcastRate)
 	behavior.nextRound = round + 1
 	behavior.injectMessages(round, int(rate*roster.ToDuration(parameters.RoundMs).Seconds()), actions)
+}
+
+// divideRuns keeps the blocks that are this link's turn, and skips the others.
+func (behavior *injector) divideRuns(link *Link, frame *wire.Frame) {
+	links := behavior.colluder.links
+	var kept []wire.Run
+	for _, run := range frame.Runs {
+		end := run.First + uint64(len(run.ShortIDs))
+		for first := run.First; first < end; first += blockSize - first%blockSize {
+			if links[first/blockSize%uint64(len(links))] == link {
+				part := run
+				part.First, part.ShortIDs = first, run.ShortIDs[first-run.First:min(first+blockSize-first%blockSize, end)-run.First]
+				kept = append(kept, part)
+			}
+		}
+		kept = append(kept, wire.Run{Stream: run.Stream, First: end})
+	}
+	frame.Runs = kept
 }
 
 // appendMessages makes the injector log messages from build.

@@ -23,6 +23,10 @@ const (
 	MessageDelivered
 	MessageDuplicate
 	MessageRejected
+	OfferRefused
+	ReleaseRefused
+	TokenInvalid
+	TokenBatchIssued
 	OrphanEvicted
 	GapRecorded
 	RequestTimedOut
@@ -57,6 +61,10 @@ var descriptions = [EventCount][2]string{
 	MessageDelivered:        {"messages_delivered", "Messages appended to the inbox log."},
 	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},
 	MessageRejected:         {"messages_rejected", "Messages that were invalid, expired or behind a channel gap."},
+	OfferRefused:            {"offers_refused", "Announcements declined in strict mode because the message has no token."},
+	ReleaseRefused:          {"releases_refused", "Messages without a valid token that this leaf dropped in strict mode."},
+	TokenInvalid:            {"tokens_invalid", "Bodies pulled in strict mode whose token was invalid or already spent."},
+	TokenBatchIssued:        {"token_batches_issued", "Replies with signed tokens that this directory has sent."},
 	OrphanEvicted:           {"orphans_evicted", "Messages dropped from memory while awaiting their predecessor."},
 	GapRecorded:             {"gaps_recorded", "Gaps appended to the inbox log."},
 	RequestTimedOut:         {"requests_timed_out", "Body requests repeated to another neighbor after a timeout."},

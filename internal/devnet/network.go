@@ -20,6 +20,7 @@ import (
 	"treecast/internal/config"
 	"treecast/internal/keys"
 	"treecast/internal/roster"
+	"treecast/internal/token/rsatoken"
 )
 
 // Limits on Spec.NodeCount.
@@ -171,7 +172,11 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 	if spec.EditRoster != nil {
 		spec.EditRoster(&parameters, members)
 	}
-	signed, err := roster.Sign(operator, roster.Header{Serial: 1, Seed: drawSeed(), Parameters: parameters}, members)
+	tokenKey, err := rsatoken.DeriveKey(drawSeed(), members)
+	if err != nil {
+		return err
+	}
+	signed, err := roster.Sign(operator, roster.Header{Serial: 1, Seed: drawSeed(), Parameters: parameters, TokenKey: tokenKey}, members)
 	if err != nil {
 		return err
 	}

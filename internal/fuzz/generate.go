@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +21,8 @@ const (
 	peerSecondBudget = 1800
 	// drainLimit covers several retries at the longest retry delay.
 	drainLimit = 1200
+	// In every injectorSeedInterval-th schedule, a member floods the network.
+	injectorSeedInterval = 10
 )
 
 // generator writes one scenario document. Each feature is absent from most
@@ -37,6 +40,8 @@ type generator struct {
 	// wrongClockShare is the share of peers that already report a wrong time.
 	wrongClockShare float64
 	hasRetention    bool
+	// hasInjector: one member floods a network that has tokens and a low capacity.
+	hasInjector bool
 }
 
 // Generate returns the scenario document of seed. Its faults all end, and leave
@@ -44,7 +49,7 @@ type generator struct {
 func Generate(seed uint64) string {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for {
-		candidate := &generator{random: random}
+		candidate := &generator{random: random, hasInjector: seed%injectorSeedInterval == 0}
 		candidate.writeScenario(seed)
 		document := candidate.document.String()
 		// Shares are rounded to peers, so only the plan shows whether they fit.
@@ -95,7 +100,9 @@ func (g *generator) writeScenario(seed uint64) {
 	g.writeKey("drain_limit_s", drainLimit)
 	g.writeKey("require_recovery", true)
 	g.writeKeyWithChance(0.3, "peers_per_host", 1+g.random.IntN(g.peerCount/3))
-	g.writeKeyWithChance(0.2, "no_directory", true)
+	if !g.hasInjector {
+		g.writeKeyWithChance(0.2, "no_directory", true)
+	}
 	g.writeParameters()
 	g.writeNetwork()
 	g.writeAdversary()
@@ -113,7 +120,9 @@ func (g *generator) writeParameters() {
 	g.writeKeyWithChance(0.15, "max_burst_size", 1)
 	g.writeKeyWithChance(0.2, "max_channel_length", 2+g.random.IntN(8))
 	g.maxRate = 15
-	if g.sampleChance(0.15) {
+	if g.hasInjector {
+		g.writeKey("max_broadcast_rate", choose(g, 10, 20))
+	} else if g.sampleChance(0.15) {
 		capacity := 1 + g.random.IntN(4)
 		g.writeKey("max_broadcast_rate", capacity)
 		g.maxRate = 5 * float64(capacity)
@@ -132,10 +141,11 @@ func (g *generator) writeNetwork() {
 }
 
 func (g *generator) writeAdversary() {
-	if !g.sampleChance(0.5) {
+	if !g.hasInjector && !g.sampleChance(0.5) {
 		return
 	}
-	share, behavior := g.sampleUniform(0.05, 0.33), choose(g, adversary.ListBehaviors()...)
+	behaviors := slices.DeleteFunc(adversary.ListBehaviors(), func(name string) bool { return strings.HasPrefix(name, "inject") != g.hasInjector })
+	share, behavior := g.sampleUniform(0.05, 0.33), choose(g, behaviors...)
 	g.writeHeader("[adversary]")
 	g.writeKey("share", share)
 	g.writeKey("behavior", behavior)

@@ -38,8 +38,8 @@ func TestAbsentPeerCatchesUpInResumableSteps(t *testing.T) {
 				}
 			}
 			n.assertLogs(n.peers, chain...)
-			if absent.IsCatchingUp() || absent.bodyCount > missingCount*11/10 || absent.GetLiveCount() > 0 {
-				t.Errorf("catching up is %t after %d bodies for %d missing messages, %d of them live", absent.IsCatchingUp(), absent.bodyCount, missingCount, absent.GetLiveCount())
+			if absent.IsCatchingUp() || absent.bodyCount > missingCount*11/10 || absent.liveCount > 0 {
+				t.Errorf("catching up is %t after %d bodies for %d missing messages, %d of them live", absent.IsCatchingUp(), absent.bodyCount, missingCount, absent.liveCount)
 			}
 		})
 	}

@@ -4,7 +4,8 @@
 // other side queues the ones that it lacks (offer.go), pulls each from one
 // neighbor (pull.go, serve.go), and acknowledges cumulatively. Catch-up is the
 // same exchange from an earlier position, and the acknowledgements are the
-// evidence of spread on which acceptance rests (progress.go).
+// evidence of spread on which acceptance rests (progress.go). During a flood,
+// messages need rate-limit tokens (strict.go).
 //
 // Nothing here can tell which messages are the node's own.
 package gossip
@@ -15,12 +16,15 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/admission"
 	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
+	"treecast/internal/recent"
 	"treecast/internal/roster"
+	"treecast/internal/token"
 	"treecast/internal/uplink"
 	"treecast/internal/wire"
 )
@@ -38,8 +42,10 @@ type Config struct {
 	Counters     *counter.Set
 	// IsMissedWidely reports whether many relays lack messages from after a time.
 	IsMissedWidely func(clock.Network) bool
-	// RecordLiveMessage is called for each message that GetLiveCount counts.
+	// RecordLiveMessage is called for each new message, history excluded.
 	RecordLiveMessage func(message.ID)
+	Limiter           *admission.Limiter
+	Verifier          *token.Verifier
 }
 
 // Environment is what the rest of the node has observed.
@@ -70,11 +76,13 @@ type Gossip struct {
 
 	wants map[message.Key]*want
 	// hasHeldWants spares the sweep a scan of all offers during a backlog.
-	hasHeldWants bool
-	repairs      []*repair
-	tracedKeys   map[message.Key]bool // by findMissingAncestor, in this sweep
-	replyLatency time.Duration
-	liveCount    uint64
+	hasHeldWants   bool
+	repairs        []*repair
+	tracedKeys     map[message.Key]bool // by findMissingAncestor, in this sweep
+	replyLatency   time.Duration
+	holders        holderTable
+	isFlooded      bool // as of the last sweep
+	refusedHolders recent.Map[message.Key, holderSet]
 
 	nextSweepAt         clock.Local
 	nextAnnounceAt      clock.Local
@@ -89,9 +97,11 @@ type Gossip struct {
 func New(config Config, now clock.Local) *Gossip {
 	return &Gossip{
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
-		dialer:   newDialer(config, now),
-		progress: progress{isCatchingUp: true},
-		wants:    map[message.Key]*want{}, tracedKeys: map[message.Key]bool{},
+		dialer:         newDialer(config, now),
+		progress:       progress{isCatchingUp: true},
+		holders:        holderTable{first: config.Log.End() - min(config.Log.End(), floodHolderCapacity)},
+		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},
+		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]bool{},
 	}
 }
 
@@ -115,6 +125,8 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.finishRepairs(now)
 		gossip.pullFromAll(now.Local)
 		gossip.recheckSpread(now)
+		gossip.renewAllowances(now.Local)
+		gossip.reviewFlood(now.Local)
 		gossip.updateProgress(now)
 		gossip.pullRoster(now.Local)
 		gossip.dialNeighbors(now.Local)
@@ -171,7 +183,8 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 	)
 }
 
-// Release adds a message that this node received as the leaf of a relay tree.
+// Release adds a message that this node received as the leaf of a relay tree, and
+// that ScreenReleases has passed.
 func (gossip *Gossip) Release(now clock.Instant, released *message.Message) {
 	if !gossip.isDiskBehind() {
 		gossip.receive(now, released, true)
@@ -189,9 +202,6 @@ func (gossip *Gossip) Flush() {
 	clear(gossip.pendingLinks)
 	gossip.pendingLinks = gossip.pendingLinks[:0]
 }
-
-// GetLiveCount returns the number of new messages received, history excluded.
-func (gossip *Gossip) GetLiveCount() uint64 { return gossip.liveCount }
 
 // GetHopSuccess returns the median of own and the outbound neighbors' hop
 // success values, or 0 if there is none.

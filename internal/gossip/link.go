@@ -18,6 +18,9 @@ type link struct {
 	// isUniform: this node dialed the link and has had a majority ever since, so
 	// the peer is a uniform sample of the relays. Only such links are evidence.
 	isUniform bool
+	holderBit holderSet
+	// unqueriedEnd: queryHolders has considered the log entries from here on.
+	unqueriedEnd inbox.Position
 	// isSpare: this node dialed the link because it was backlogged. It is never uniform.
 	isSpare bool
 	// isGuest: this node is not among the candidates of the peer that dialed it.
@@ -56,11 +59,11 @@ type audit struct {
 // HandleLinkUp adds a link and greets the neighbor.
 func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.Index, isOutbound bool) {
 	added := &link{id: id, peer: peer, isOutbound: isOutbound, openedAt: now, heardAt: now}
-	added.puller.window = initialInboundWindow
+	added.puller.window, added.server.liveAllowance = initialInboundWindow, wire.MaxRequestCount
 	if isOutbound {
 		finished := gossip.dialer.finishDial(peer)
 		added.isUniform, added.isSpare = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare
-		added.puller.window = initialOutboundWindow
+		added.puller.window, added.holderBit, added.unqueriedEnd = initialOutboundWindow, gossip.assignHolderBit(), gossip.Log.End()
 	} else {
 		added.isGuest = !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)
 		gossip.closeDisplacedLinks(added)

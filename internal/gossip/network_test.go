@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/admission"
 	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/counter"
@@ -17,6 +18,8 @@ import (
 	"treecast/internal/message/messagetest"
 	"treecast/internal/roster"
 	"treecast/internal/roster/rostertest"
+	"treecast/internal/token"
+	"treecast/internal/token/fasttoken"
 	"treecast/internal/uplink"
 	"treecast/internal/wire"
 )
@@ -64,6 +67,8 @@ type peer struct {
 	editFrame func(frame *wire.Frame)
 	// bodyCount is the bodies received.
 	bodyCount int
+	// liveCount is the new messages that this process has received live.
+	liveCount int
 }
 
 // newNetwork returns peers that are linked and have caught up.
@@ -85,11 +90,13 @@ func (n *network) start(index roster.Index) {
 	started, counters, output := n.peers[index], &counter.Set{}, &wire.Output{}
 	random := rand.New(rand.NewPCG(uint64(index), uint64(n.now.Local)))
 	n.closeLinks(started)
+	started.liveCount = 0
 	started.Gossip, started.isCutOff, started.bodyCount = New(Config{
 		Roster: n.members, Self: index, Inbox: inbox.New(started.log, n.members.Parameters, counters), Log: started.log,
 		Availability: availability.NewTracker(availability.Config{Roster: n.members, Self: index, Output: output}, random, n.now.Local),
 		Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: counters,
-		RecordLiveMessage: func(message.ID) {},
+		RecordLiveMessage: func(message.ID) { started.liveCount++ },
+		Limiter:           admission.NewLimiter(n.members), Verifier: token.NewVerifier(fasttoken.Scheme{}, n.members, 1),
 		IsMissedWidely: func(t clock.Network) bool {
 			return slices.ContainsFunc(n.peers, func(other *peer) bool { return other.Gossip != nil && other.GetMissedUntil() > t })
 		},

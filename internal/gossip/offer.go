@@ -36,6 +36,8 @@ type want struct {
 	isLogged    bool
 	state       wantState
 	hasTimedOut bool
+	holders     holderSet
+	wasRefused  bool
 }
 
 // offer is one neighbor's announcement of a want.
@@ -129,6 +131,10 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 		if run.Stream == wire.StreamLive {
 			neighbor.audit.announcedCount += uint64(len(run.ShortIDs))
 		}
+		holder := neighbor.getHolderBit()
+		if run.Stream == wire.StreamOrphan {
+			holder = 0
+		}
 		isExpired := gossip.Inbox.IsExpired(now.Network, run.Hour)
 		for offset, short := range run.ShortIDs {
 			key := message.Key{Hour: run.Hour, Short: short}
@@ -136,13 +142,14 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 				if run.Stream != wire.StreamOrphan && neighbor.isOutbound {
 					neighbor.announcer.markHeld(position)
 				}
+				gossip.holders.add(position, holder)
 				continue
 			}
 			if isExpired {
 				r.expiredUntil = max(r.expiredUntil, (run.Hour + 1).Start())
 				continue
 			}
-			gossip.addOffer(now.Local, queue, run.First+uint64(offset), key)
+			gossip.addOffer(now.Local, queue, run.First+uint64(offset), key, holder)
 		}
 		if len(queue.getOffers()) > streamWindow {
 			return errors.New("announcements exceed the stream window")
@@ -152,16 +159,20 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 	return nil
 }
 
-func (gossip *Gossip) addOffer(now clock.Local, queue *offerQueue, position uint64, key message.Key) {
+func (gossip *Gossip) addOffer(now clock.Local, queue *offerQueue, position uint64, key message.Key, holder holderSet) {
 	wanted := gossip.wants[key]
 	if wanted == nil {
 		wanted = &want{key: key, changedAt: now}
+		if wanted.holders, wanted.wasRefused = gossip.refusedHolders.Get(key); !wanted.wasRefused {
+			gossip.recordLoad(now)
+		}
 		if gossip.Inbox.HasOrphan(key) {
 			wanted.state, gossip.hasHeldWants = wantHeld, true
 		}
 		gossip.wants[key] = wanted
 	}
 	wanted.offerCount++
+	wanted.holders |= holder
 	queue.offers = append(queue.offers, offer{position, wanted})
 }
 
@@ -175,9 +186,19 @@ func (gossip *Gossip) dropOffer(wanted *want) {
 	}
 }
 
+// removeOffer settles neighbor's offer of a want without the message.
+func (gossip *Gossip) removeOffer(neighbor *link, queue wire.Stream, wanted *want) {
+	offers := neighbor.receiver.queues[queue].getOffers()
+	if index := slices.IndexFunc(offers, func(queued offer) bool { return queued.want == wanted }); index >= 0 {
+		offers[index].want = nil
+		gossip.dropOffer(wanted)
+	}
+}
+
 func (gossip *Gossip) finishWant(wanted *want) {
 	wanted.state, wanted.requestedFrom = wantDone, nil
 	wanted.position, wanted.isLogged = gossip.Log.Find(wanted.key)
+	gossip.keepHolders(wanted)
 	delete(gossip.wants, wanted.key)
 }
 
@@ -247,7 +268,7 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 			for _, queued := range queue.getOffers() {
 				if queued.want != nil && queued.want.state == wantHeld {
 					gossip.hasHeldWants = true
-					gossip.reviewHeld(now, neighbor, queued.want, index != wire.StreamOrphan)
+					gossip.reviewHeld(now, neighbor, queued.want, index)
 				}
 			}
 		}
@@ -257,9 +278,14 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 	}
 }
 
-func (gossip *Gossip) reviewHeld(now clock.Instant, neighbor *link, wanted *want, isDeliveredByNeighbor bool) {
+func (gossip *Gossip) reviewHeld(now clock.Instant, neighbor *link, wanted *want, queue wire.Stream) {
 	if gossip.Inbox.HasOrphan(wanted.key) {
-		if isDeliveredByNeighbor && now.Local.Sub(wanted.changedAt) > repairDelay {
+		switch heldDuration := now.Local.Sub(wanted.changedAt); {
+		case queue == wire.StreamOrphan || heldDuration <= repairDelay:
+		case heldDuration > repairDelay+repairTimeout && gossip.Limiter.IsStrict(now.Local) && !gossip.isCorroborated(wanted.holders):
+			// Its predecessor may be one that this node refuses, which must not stall the link.
+			gossip.refuseOffer(neighbor, queue, wanted)
+		default:
 			gossip.startRepair(now.Local, wanted.key, neighbor)
 		}
 	} else if _, isLogged := gossip.Log.Find(wanted.key); isLogged {

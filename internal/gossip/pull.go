@@ -14,18 +14,20 @@ import (
 
 // puller is the requesting side of a link.
 type puller struct {
-	requests     []request // unanswered, oldest first
-	window       int
-	hasSupplied  bool
-	penalty      time.Duration
-	penaltyUntil clock.Local
+	requests          []request // unanswered, oldest first
+	window            int
+	hasSupplied       bool
+	penalty           time.Duration
+	penaltyUntil      clock.Local
+	invalidTokenCount int
 }
 
 type request struct {
-	want       *want
-	sentAt     clock.Local
-	queue      wire.Stream
-	isTimedOut bool
+	want            *want
+	sentAt          clock.Local
+	queue           wire.Stream
+	isTimedOut      bool
+	isTokenRequired bool
 }
 
 // abandonRequest lets another link request a want that neighbor has not supplied.
@@ -73,7 +75,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 	}
 	// A doubtful link gets a message only after the others have had their turn.
 	isPenalized, isUntested := now < p.penaltyUntil, !neighbor.isOutbound && !p.hasSupplied
-	lastResortAge := 2 * gossip.getRequestTimeout()
+	lastResortAge, isStrict := 2*gossip.getRequestTimeout(), gossip.Limiter.IsStrict(now)
 	for _, index := range [...]wire.Stream{repairQueue, wire.StreamLive, wire.StreamOrphan, wire.StreamHistory} {
 		queue, window, stream := &neighbor.receiver.queues[index], p.window, index
 		switch index {
@@ -90,9 +92,10 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 				continue
 			}
 			wanted.state, wanted.requestedFrom = wantRequested, neighbor
-			p.requests = append(p.requests, request{want: wanted, sentAt: now, queue: index})
+			isTokenRequired := isStrict && !gossip.isCorroborated(wanted.holders)
+			p.requests = append(p.requests, request{want: wanted, sentAt: now, queue: index, isTokenRequired: isTokenRequired})
 			frame := gossip.getFrame(neighbor)
-			frame.Requests = append(frame.Requests, wire.Request{Stream: stream, Position: queued.position})
+			frame.Requests = append(frame.Requests, wire.Request{Stream: stream, Position: queued.position, IsTokenRequired: isTokenRequired})
 		}
 	}
 }
@@ -123,12 +126,25 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 	}
 	for index, body := range bodies {
 		sent := p.requests[index]
+		if body == nil && sent.isTokenRequired {
+			gossip.Counters.Increment(counter.OfferRefused)
+			gossip.refuseOffer(neighbor, sent.queue, sent.want)
+			continue
+		}
 		if body == nil {
 			gossip.withdrawOffer(now.Local, neighbor, sent)
 			continue
 		}
 		if gossip.Inbox.GetKey(body.Fingerprint()) != sent.want.key {
 			return errors.New("a body is not the announced message")
+		}
+		if body = gossip.Verifier.RemoveInvalidToken(body); sent.isTokenRequired && !body.HasToken() && !gossip.isCorroborated(sent.want.holders) {
+			gossip.Counters.Increment(counter.TokenInvalid)
+			if p.invalidTokenCount++; p.invalidTokenCount > maxInvalidTokenCount {
+				return errors.New("too many bodies lack a valid token")
+			}
+			gossip.refuseOffer(neighbor, sent.queue, sent.want)
+			continue
 		}
 		isLive := sent.queue == wire.StreamLive || sent.queue == wire.StreamOrphan
 		if result := gossip.receive(now, body, isLive); result == inbox.ResultDuplicate {
@@ -154,11 +170,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 func (gossip *Gossip) withdrawOffer(now clock.Local, neighbor *link, sent request) {
 	sent.want.abandonRequest(neighbor)
 	neighbor.puller.penalize(now)
-	offers := neighbor.receiver.queues[sent.queue].getOffers()
-	if index := slices.IndexFunc(offers, func(queued offer) bool { return queued.want == sent.want }); index >= 0 {
-		offers[index].want = nil
-		gossip.dropOffer(sent.want)
-	}
+	gossip.removeOffer(neighbor, sent.queue, sent.want)
 }
 
 // receive passes a message to the inbox and updates its want.
@@ -167,13 +179,15 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 	if result == inbox.ResultDelivered || result == inbox.ResultOrphaned {
 		gossip.markActive(now.Local)
 		if isLive {
-			gossip.liveCount++
 			gossip.RecordLiveMessage(received.ID())
 		}
 	}
 	key := gossip.Inbox.GetKey(received.Fingerprint())
 	switch wanted := gossip.wants[key]; {
 	case wanted == nil:
+		if result != inbox.ResultDuplicate {
+			gossip.recordLoad(now.Local) // no announcement has counted it
+		}
 	case result == inbox.ResultDeferred:
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantMissing, nil, now.Local.Add(deferralDelay)
 	case result != inbox.ResultDelivered && gossip.Inbox.HasOrphan(key):

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"treecast/internal/clock"
+	"treecast/internal/inbox"
 	"treecast/internal/message"
 	"treecast/internal/wire"
 )
@@ -28,10 +29,11 @@ type repair struct {
 type tally struct{ unansweredCount, deliveredCount, undeliveredCount int }
 
 // query asks one neighbor about one message. If repair is not nil, that is the
-// predecessor which it needs.
+// predecessor which it needs. Without a tally, it is the log entry at position.
 type query struct {
-	tally  *tally
-	repair *repair
+	tally    *tally
+	repair   *repair
+	position inbox.Position
 }
 
 // findMissingAncestor follows the predecessors of an orphan to the first one that
@@ -64,7 +66,7 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
 		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
-			gossip.sendQuery(neighbor, predecessor, query{&started.tally, started})
+			gossip.sendQuery(neighbor, predecessor, query{tally: &started.tally, repair: started})
 			gossip.sendQuery(neighbor, successor, query{tally: &started.tally})
 		}
 	}
@@ -73,7 +75,9 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 func (gossip *Gossip) sendQuery(neighbor *link, fingerprint message.Fingerprint, sent query) {
 	frame := gossip.getFrame(neighbor)
 	frame.Queries, neighbor.queries = append(frame.Queries, fingerprint), append(neighbor.queries, sent)
-	sent.tally.unansweredCount++
+	if sent.tally != nil {
+		sent.tally.unansweredCount++
+	}
 }
 
 func (gossip *Gossip) handleQueries(neighbor *link, queries []message.Fingerprint) error {
@@ -86,7 +90,7 @@ func (gossip *Gossip) handleQueries(neighbor *link, queries []message.Fingerprin
 		switch position, isLogged := gossip.Log.Find(gossip.Inbox.GetKey(queried)); {
 		case isLogged && position >= gossip.Log.Start():
 			answer = wire.Answer{Presence: wire.PresenceLogged, Position: uint64(position)}
-			neighbor.server.credit[wire.StreamHistory] += creditPerAnnouncement
+			neighbor.server.addCredit(wire.StreamHistory, 1)
 		case isLogged:
 			answer.Presence = wire.PresenceRemoved
 		}
@@ -102,6 +106,12 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 	for index, answer := range answers {
 		answered, queue := neighbor.queries[index].repair, &neighbor.receiver.queues[repairQueue]
 		counts := neighbor.queries[index].tally
+		if counts == nil {
+			if answer.Presence != wire.PresenceUnknown {
+				gossip.holders.add(neighbor.queries[index].position, neighbor.getHolderBit())
+			}
+			continue
+		}
 		counts.unansweredCount--
 		switch {
 		case answered == nil:
@@ -116,7 +126,7 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 			}
 		case !gossip.hasMessage(answered.key) && len(queue.getOffers()) < streamWindow:
 			answered.isOffered = true
-			gossip.addOffer(now.Local, queue, answer.Position, answered.key)
+			gossip.addOffer(now.Local, queue, answer.Position, answered.key, neighbor.getHolderBit())
 		}
 	}
 	neighbor.queries = slices.Delete(neighbor.queries, 0, len(answers))

@@ -14,6 +14,14 @@ import (
 // while the uplink is the limit.
 const serveTurnSize = 4
 
+// A neighbor has at least 8 links, so an honest one needs a small share of what this
+// one announces. Beyond liveShare of that and liveAllowanceRate bodies a second, its
+// live requests wait. Up to streamWindow unused ones carry over, for a backlog.
+const (
+	liveShare         = 0.5
+	liveAllowanceRate = 10
+)
+
 // server is the answering side of a link.
 type server struct {
 	requests []wire.Request // unanswered, oldest first
@@ -21,6 +29,28 @@ type server struct {
 	// that only downloads costs a bounded number of copies. It is kept per stream,
 	// so that history cannot be requested at the priority of live traffic.
 	credit [wire.StreamCount]int
+	// liveAllowance is the live bodies that the neighbor may get without waiting.
+	liveAllowance float64
+}
+
+// addCredit accounts for count positions that this node has announced.
+func (s *server) addCredit(stream wire.Stream, count int) {
+	s.credit[stream] += creditPerAnnouncement * count
+	if stream != wire.StreamHistory {
+		s.addLiveAllowance(liveShare * float64(count))
+	}
+}
+
+func (s *server) addLiveAllowance(count float64) {
+	s.liveAllowance = min(s.liveAllowance+count, streamWindow)
+}
+
+// renewAllowances runs once per sweep.
+func (gossip *Gossip) renewAllowances(now clock.Local) {
+	for _, neighbor := range gossip.links {
+		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
+		gossip.serve(now, neighbor, wire.MaxRequestCount)
+	}
 }
 
 func (gossip *Gossip) handleRequests(neighbor *link, requests []wire.Request) error {
@@ -61,13 +91,22 @@ func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
 	s, count := &neighbor.server, 0
 	for ; count < min(len(s.requests), maxCount); count++ {
 		next := s.requests[count]
+		if next.Stream != wire.StreamHistory && s.liveAllowance < 1 {
+			break
+		}
 		if !gossip.Uplink.HasSpare(now) && (next.Stream == wire.StreamHistory || gossip.Uplink.IsReserved(now)) {
 			gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
 			break
 		}
 		body := gossip.readBody(neighbor, next)
+		if body != nil && next.IsTokenRequired && !body.HasToken() {
+			body = nil
+		}
 		if body != nil {
 			gossip.Uplink.Spend(now, len(body.Bytes()))
+			if next.Stream != wire.StreamHistory {
+				s.liveAllowance--
+			}
 		}
 		frame := gossip.getFrame(neighbor)
 		frame.Bodies = append(slices.Grow(frame.Bodies, len(s.requests)-count), body)

@@ -36,7 +36,22 @@ type Progress struct {
 	// SpreadEnd: enough neighbors hold every entry before this position. It moves
 	// back when they turn out to have lost some.
 	SpreadEnd Position
+	// FloodEnd: neighbors in strict mode may have acknowledged entries before this
+	// position without taking them.
+	FloodEnd Position
 }
+
+// Spread is how many neighbors have announced a log entry themselves.
+type Spread uint8
+
+// The values of Spread, in ascending order.
+const (
+	SpreadFew Spread = iota
+	// SpreadCorroborated: enough for a node in strict mode to take it without a token.
+	SpreadCorroborated
+	// SpreadQuorum: enough for acceptance.
+	SpreadQuorum
+)
 
 // Log is the delivery log as the core sees it. The driver implements it, as
 // storage is injected into a Raft core. No method waits for a sync or fails:

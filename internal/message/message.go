@@ -2,10 +2,10 @@
 //
 // Encoding, with integers in big-endian order:
 //
-//	version(1) hour(4) sequence(4) tag(32) [predecessor hour(4) digest(32)] payload signature(64)
+//	[marker(1) token(352)] version(1) hour(4) sequence(4) tag(32) [predecessor hour(4) digest(32)] payload signature(64)
 //
 // The predecessor is present when sequence > 1. The digest is the SHA-256 of
-// everything before the signature, and the signature is over the ID.
+// everything between the token and the signature, and the signature is over the ID.
 package message
 
 import (
@@ -24,7 +24,7 @@ const FormatVersion = 1
 // Sizes in bytes.
 const (
 	MaxPayloadSize = 4096
-	MaxEncodedSize = headerSize + predecessorSize + MaxPayloadSize + ed25519.SignatureSize
+	MaxEncodedSize = tokenPrefixSize + headerSize + predecessorSize + MaxPayloadSize + ed25519.SignatureSize
 
 	hourOffset      = 1
 	sequenceOffset  = hourOffset + 4
@@ -67,7 +67,7 @@ type Message struct {
 // is raised to the predecessor's if it is earlier.
 func Sign(network keys.NetworkID, key ChannelKey, predecessor Reference, hour Hour, payload []byte) (*Message, error) {
 	private := ed25519.NewKeyFromSeed(key[:])
-	encoded := append(make([]byte, 0, MaxEncodedSize-MaxPayloadSize+len(payload)), FormatVersion)
+	encoded := append(make([]byte, 0, MaxEncodedSize-tokenPrefixSize-MaxPayloadSize+len(payload)), FormatVersion)
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(max(hour, predecessor.Hour)))
 	encoded = binary.BigEndian.AppendUint32(encoded, predecessor.Sequence+1)
 	encoded = append(encoded, private[ed25519.SeedSize:]...)
@@ -99,14 +99,15 @@ func Parse(network keys.NetworkID, encoded []byte) (*Message, error) {
 
 // ParseTrusted is Parse without the signature check, for checksummed bytes that
 // this node verified before it stored them, or if the caller calls Verify.
-func ParseTrusted(network keys.NetworkID, encoded []byte) (*Message, error) {
+func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
+	encoded := skipToken(whole)
 	if len(encoded) < headerSize {
 		return nil, fmt.Errorf("message is truncated at %d bytes", len(encoded))
 	}
 	if encoded[0] != FormatVersion {
 		return nil, fmt.Errorf("message has format version %d; this build reads version %d", encoded[0], FormatVersion)
 	}
-	message := &Message{encoded: encoded, reference: Reference{
+	message := &Message{encoded: whole, reference: Reference{
 		Hour:     Hour(binary.BigEndian.Uint32(encoded[hourOffset:])),
 		Sequence: binary.BigEndian.Uint32(encoded[sequenceOffset:]),
 	}}
@@ -137,7 +138,7 @@ func ParseTrusted(network keys.NetworkID, encoded []byte) (*Message, error) {
 func (message *Message) ID() ID { return message.id }
 
 // Tag returns the message's channel tag.
-func (message *Message) Tag() Tag { return Tag(message.encoded[tagOffset:]) }
+func (message *Message) Tag() Tag { return Tag(message.getPublicKey()) }
 
 // Sequence returns the message's number within its channel, starting at 1.
 func (message *Message) Sequence() uint32 { return message.reference.Sequence }
@@ -164,14 +165,15 @@ func (message *Message) PredecessorFingerprint() Fingerprint {
 
 // Payload returns the submitted bytes. The caller must not modify them.
 func (message *Message) Payload() []byte {
-	return message.encoded[message.getPayloadOffset() : len(message.encoded)-ed25519.SignatureSize]
+	signed := message.getSigned()
+	return signed[message.getPayloadOffset() : len(signed)-ed25519.SignatureSize]
 }
 
 // Bytes returns the encoding. The caller must not modify it.
 func (message *Message) Bytes() []byte { return message.encoded }
 
 func (message *Message) getPredecessorHour() Hour {
-	return Hour(binary.BigEndian.Uint32(message.encoded[headerSize:]))
+	return Hour(binary.BigEndian.Uint32(message.getSigned()[headerSize:]))
 }
 
 func (message *Message) getPayloadOffset() int {

@@ -43,7 +43,7 @@ func TestChannelLinksEachMessageToItsPredecessor(t *testing.T) {
 func TestPayloadSizeLimits(t *testing.T) {
 	for size, isValid := range map[int]bool{0: false, 1: true, message.MaxPayloadSize: true, message.MaxPayloadSize + 1: false} {
 		signed, err := message.Sign(network, message.ChannelKey{}, message.Reference{Sequence: 1}, 0, make([]byte, size))
-		if (err == nil) != isValid || size == message.MaxPayloadSize && len(signed.Bytes()) != message.MaxEncodedSize {
+		if (err == nil) != isValid || size == message.MaxPayloadSize && len(signed.WithToken(message.Token{}).Bytes()) != message.MaxEncodedSize {
 			t.Errorf("a payload of %d bytes gave error %v, or MaxEncodedSize is not tight", size, err)
 		}
 	}
@@ -104,6 +104,7 @@ func TestGetHour(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	for _, signed := range messagetest.NewChannel(network, "a").SignMany(7, 2) {
 		f.Add(signed.Bytes())
+		f.Add(signed.WithToken(message.Token{}).Bytes())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		parsed, err := message.ParseTrusted(network, encoded)
@@ -113,6 +114,10 @@ func FuzzParse(f *testing.F) {
 			}
 			return
 		}
+		if parsed.HasToken() && !bytes.Equal(parsed.WithoutToken().WithToken(parsed.Token()).Bytes(), encoded) {
+			t.Errorf("the token of %x encodes differently", encoded)
+		}
+		encoded = parsed.WithoutToken().Bytes()
 		// Sign the parsed fields again. Only the tag and the signature may differ.
 		const tagOffset, tagEnd = 9, 41
 		var predecessor message.Reference

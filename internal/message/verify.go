@@ -52,4 +52,4 @@ func verifyBatch(messages []*Message) error {
 	return nil
 }
 
-func (message *Message) getPublicKey() []byte { return message.encoded[tagOffset:headerSize] }
+func (message *Message) getPublicKey() []byte { return message.getSigned()[tagOffset:headerSize] }

@@ -30,11 +30,11 @@ func TestSaturatedSendersCountAsLate(t *testing.T) {
 
 func TestCellTrafficAndSlots(t *testing.T) {
 	parameters := newTestDesign(shape.Fanout{3, 1, 1, 1, 1, 2}, 1).Parameters
-	// 21 cells of about 4.5 kB, each as 5 datagrams with a quarter of the cell.
-	checkClose(t, "cell Mbit/s", ComputeCellMbps(parameters), 21*5*(4500/4+62)*8/1e6, 0.03)
-	// 128 + 3√128 cells of 49 kbit take 397 ms at 20 Mbit/s; twice as many leaf cells take 740 ms.
-	if fitted := fitSlots(parameters, 128, 20); fitted.SlotMs != 550 || fitted.BranchSlotMs != 350 {
-		t.Errorf("slots are %d and %d ms; expected 550 and 350", fitted.SlotMs, fitted.BranchSlotMs)
+	// 21 cells of about 4.85 kB, each as 5 datagrams with a quarter of the cell.
+	checkClose(t, "cell Mbit/s", ComputeCellMbps(parameters), 21*5*(4850/4+62)*8/1e6, 0.03)
+	// 128 + 3√128 cells of 53 kbit take 426 ms at 20 Mbit/s; twice as many leaf cells take 790 ms.
+	if fitted := fitSlots(parameters, 128, 20); fitted.SlotMs != 600 || fitted.BranchSlotMs != 350 {
+		t.Errorf("slots are %d and %d ms; expected 600 and 350", fitted.SlotMs, fitted.BranchSlotMs)
 	}
 }
 

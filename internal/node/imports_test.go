@@ -28,7 +28,7 @@ var purePackages = []string{
 // pureNames lists what the core may use of packages that also have I/O, a clock
 // or global randomness.
 var pureNames = map[string][]string{
-	"crypto/ed25519": {"NewKeyFromSeed", "PrivateKey", "PublicKey", "SeedSize", "Sign", "SignatureSize", "Verify"},
+	"crypto/ed25519": {"NewKeyFromSeed", "PrivateKey", "PublicKey", "PublicKeySize", "SeedSize", "Sign", "SignatureSize", "Verify"},
 	"fmt":            {"Appendf", "Errorf", "Sprintf"},
 	"io":             {"Reader", "Writer"},
 	"math/rand/v2":   {"ChaCha8", "New", "NewChaCha8", "Rand"},

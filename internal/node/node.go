@@ -22,6 +22,7 @@ import (
 	"treecast/internal/relay"
 	"treecast/internal/roster"
 	"treecast/internal/schedule"
+	"treecast/internal/token"
 	"treecast/internal/uplink"
 	"treecast/internal/wire"
 )
@@ -39,6 +40,10 @@ type Config struct {
 	Log      inbox.Log
 	// Outbox is the snapshot that was last stored.
 	Outbox outbox.Snapshot
+	// TokenScheme is needed if a roster has a token key. TokenStock, if not empty, is
+	// what the issuer would have given a node that has been running for long.
+	TokenScheme token.Scheme
+	TokenStock  []token.Unspent
 	// Seed is the node's only source of randomness. It must be secret, and new for
 	// every start.
 	Seed [32]byte
@@ -69,6 +74,9 @@ type Node struct {
 	gossip        *gossip.Gossip
 	outbox        *outbox.Outbox
 	meter         *admission.Meter
+	limiter       *admission.Limiter
+	wallet        *token.Wallet
+	issuer        *token.Issuer
 
 	// hopSuccess is in the scale of wire.Status, and burstSize follows from it.
 	hopSuccess uint8
@@ -91,21 +99,24 @@ func New(config Config, now clock.Local) *Node {
 
 	node.inbox = inbox.New(config.Log, config.Roster.Parameters, &node.counters)
 	node.meter = admission.NewMeter(config.Roster, duties.TreeDuration())
+	node.limiter = admission.NewLimiter(config.Roster)
 	node.prober = probe.New(probe.Config{
 		Roster: config.Roster, Self: config.Self, Random: rand.New(newGenerator()),
 		Clock: &node.clock, Output: &node.output, Counters: &node.counters,
+		GetFloodReport: node.getFloodReport, RecordFloodReport: node.limiter.RecordReport,
 	}, now)
 	node.availability = availability.NewTracker(availability.Config{
 		Roster: config.Roster, Self: config.Self, Output: &node.output,
 	}, rand.New(newGenerator()), now)
 	node.gossip = gossip.New(gossip.Config{
 		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Log: config.Log, Random: rand.New(newGenerator()),
-		IsMissedWidely: node.prober.IsMissedWidely, RecordLiveMessage: node.meter.RecordBroadcast,
+		IsMissedWidely: node.prober.IsMissedWidely, RecordLiveMessage: node.meter.RecordBroadcast, Limiter: node.limiter,
 		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
 	}, now)
 	node.rosters = node.gossip.Rosters
 	node.outbox = outbox.New(outbox.Config{
 		Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator(), IsSpreadPastDeclines: node.gossip.IsSpreadPastDeclines,
+		RateSpread: node.gossip.RateSpread,
 	}, config.Outbox, now, now.Add(duties.TreeDuration()))
 	node.relay = relay.New(relay.Config{
 		Roster: config.Roster, Schedule: duties, Self: config.Self, HeaderCipher: config.HeaderCipher, Random: newGenerator(),
@@ -113,6 +124,8 @@ func New(config Config, now clock.Local) *Node {
 	})
 	node.monitorConfig = monitor.Config{Identity: config.Identity, Random: newGenerator(), Output: &node.output, Availability: node.availability}
 	node.updateMonitor()
+	node.wallet, node.issuer = token.NewWallet(config.TokenScheme, config.Roster, newGenerator(), config.TokenStock), token.NewIssuer(config.TokenScheme, config.Roster)
+	node.outbox.Wallet, node.gossip.Verifier = node.wallet, token.NewVerifier(config.TokenScheme, config.Roster, message.Salt(newGenerator().Uint64()))
 	return node
 }
 
@@ -129,6 +142,9 @@ func (node *Node) Tick(now clock.Local) {
 	node.availability.Tick(now)
 	if node.monitor != nil {
 		node.monitor.Tick(instant, isSynchronized && hasMajority)
+	}
+	if hasMajority {
+		node.requestTokens(now)
 	}
 	node.updateConditions(now)
 	node.outbox.Tick(instant)
@@ -164,6 +180,8 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 		node.prober.HandleProbe(instant, from, packet.Probe, node.gossip.GetMissedUntil())
 	case packet.ProbeReply != nil:
 		node.prober.HandleReply(now, from, packet.ProbeReply)
+	case packet.TokenBatch != nil:
+		node.handleTokenBatch(now, from, packet.TokenBatch)
 	case packet.PathOrder != nil:
 		node.relay.HandlePathOrder(instant.Network, from, packet.PathOrder)
 	case packet.IsHeartbeat && node.monitor != nil:
@@ -234,14 +252,18 @@ func (node *Node) advanceTime(now clock.Local) clock.Instant {
 
 // updateConditions passes the public state of the network to the outbox.
 func (node *Node) updateConditions(now clock.Local) {
-	node.meter.Update(now, node.gossip.GetLiveCount(), node.gossip.IsCongested())
+	if node.gossip.IsCatchingUp() {
+		node.meter.DiscardSamples()
+	}
+	node.meter.Update(now, node.gossip.IsCongested())
 	if hopSuccess := node.measureHopSuccess(); hopSuccess != node.hopSuccess || node.burstSize == 0 {
 		node.hopSuccess = hopSuccess
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, node.getHopSuccess())
 	}
 	conditions := outbox.Conditions{
 		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
-		IsEvidenceStale: node.gossip.IsEvidenceStale(now),
+		IsEvidenceStale:   node.gossip.IsEvidenceStale(now),
+		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensCommon: node.limiter.AreTokensCommon(),
 	}
 	if obstacle, exists := node.findObstacle(); exists {
 		conditions.NotReadyReason = obstacle.Message
@@ -273,9 +295,10 @@ func (node *Node) getHopSuccess() float64 {
 }
 
 func (node *Node) release(release relay.Release) {
-	receivedCount := len(release.Messages)
-	selected := node.meter.SelectReleases(release.Round, release.Messages, release.CellCount, node.burstSize)
-	node.counters[counter.ReleaseShed] += uint64(receivedCount - len(selected))
+	screened := node.gossip.ScreenReleases(node.now.Local, release.Messages)
+	selected := node.meter.SelectReleases(release.Round, screened, release.CellCount, node.burstSize)
+	node.counters[counter.ReleaseRefused] += uint64(len(release.Messages) - len(screened))
+	node.counters[counter.ReleaseShed] += uint64(len(screened) - len(selected))
 	for _, released := range selected {
 		node.gossip.Release(node.now, released)
 	}

@@ -60,6 +60,7 @@ func (node *Node) activateRoster() {
 	node.availability.Roster = next
 	node.updateMonitor()
 	node.gossip.SetRoster(next)
+	node.setTokenRoster(next)
 	node.meter.SetRoster(next, schedule.NewTimetable(next.Parameters).TreeDuration())
 	node.burstSize = 0 // updateConditions computes it again
 }

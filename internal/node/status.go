@@ -52,6 +52,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		"too few neighbors confirm what they receive; broadcasts stay pending while they are replaced")
 	warn(status.AdmissionProbability < 1, "network_overloaded",
 		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
+	warn(node.limiter.AreTokensRequired(), "tokens_required",
+		"the network is flooded or overloaded, and each member may send only its share of broadcasts")
 	warn(status.IsReady && status.HopSuccess < 1-node.roster.Parameters.FaultBound, "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
 	warn(node.availability.HasConflict(node.now.Network), "directory_conflict",

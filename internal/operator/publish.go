@@ -142,6 +142,9 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			activation := now.Add(chooseActivationDelay(activationDelay, activeCount))
 			header.ActivationRound = uint64(activation.UnixMilli())/uint64(header.Parameters.RoundMs) + 1
 		}
+		if header.TokenKey, err = chooseTokenKey(now, newest, members); err != nil {
+			return err
+		}
 		if signed, err = registry.getSigner().Sign(header, members); err == nil && newest != nil {
 			err = newest.CheckUpdate(signed.Certificate())
 		}

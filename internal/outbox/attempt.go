@@ -28,7 +28,7 @@ const (
 func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *message.Message {
 	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
 	if index < 0 {
-		index = slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.isBurstDue && !e.isStoring() })
+		index = slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.isBurstDue && !e.isStoring() && outbox.prepareBurst(e) })
 		if index < 0 || outbox.conditions.NotReadyReason != "" || !outbox.sampleBurstStart(outbox.entries[index]) {
 			return nil
 		}
@@ -40,6 +40,9 @@ func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *mess
 	sent.attemptsLeft--
 	outbox.addExposure(sent.Receipt.Tag, exposure)
 	outbox.setDeadlines(sent, releaseAt)
+	if sent.hasTokenBurst {
+		return sent.withToken
+	}
 	return sent.Message
 }
 
@@ -105,13 +108,14 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		pending.wasUnconfirmable, pending.burstCount = true, 0
 		pending.retryAt = min(pending.retryAt, pending.acceptAt)
 	}
-	isAbandoned := isUnconfirmable && pending.burstCount >= lastBurstCount
+	doubt := outbox.reviewFlood(now.Local, pending, position, isLogged)
+	isAbandoned := isUnconfirmable && pending.burstCount >= lastBurstCount || doubt.isTimedOut
 
 	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
 		pending.retryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs))
 		// A message that has come back needs no more trees: gossip offers it to every
 		// neighbor until a quorum has it. A node that is not ready cannot tell yet.
-		pending.isBurstDue = (!hasReturned || isUnconfirmable) && !isAbandoned && (isReady || pending.isBurstDue)
+		pending.isBurstDue = (!hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned && (isReady || pending.isBurstDue)
 	}
 	if now.Local < pending.acceptAt {
 		return
@@ -130,7 +134,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		if pending.Receipt.Remaining != 0 {
 			pending.Message = abandoned // for resendFailedPredecessors
 		}
-	case hasReturned && !pending.isSpread:
+	case hasReturned && (!pending.isSpread || doubt.isUnproven):
 		outbox.resendFailedPredecessors(now, pending, earlier)
 	case pending.isSpread && !outbox.conditions.IsBacklogged && !outbox.conditions.IsEvidenceStale &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
@@ -157,6 +161,7 @@ func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry
 // finish erases the message and leaves only its receipt.
 func (outbox *Outbox) finish(now clock.Local, finished *entry, state State) {
 	finished.Receipt.State, finished.Message, finished.isBurstDue = state, nil, false
+	finished.withToken, finished.hasTokenBurst = nil, false
 	finished.forgetAt = now.Add(getReceiptLifetime(state))
 	outbox.writer.finished = append(outbox.writer.finished, finished.Receipt)
 	outbox.writer.isDirty = true

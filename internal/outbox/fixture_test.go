@@ -39,6 +39,8 @@ type fixture struct {
 	stored outbox.Snapshot
 	// exposure is that of each attempt.
 	exposure float64
+	// spread is what the neighbors' announcements show of every log entry.
+	spread inbox.Spread
 	// attemptRounds and finalRounds record what an observer of the node could time.
 	attemptRounds map[message.ID][]int
 	finalRounds   map[message.ID]int
@@ -56,6 +58,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) start(config outbox.Config) {
 	now := f.getTime().Local
+	config.RateSpread = func(inbox.Position) inbox.Spread { return f.spread }
 	f.Outbox = outbox.New(config, f.stored, now, now.Add(treeRounds*time.Second))
 	f.SetConditions(ready)
 }

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/inbox"
 	"treecast/internal/message"
 	"treecast/internal/roster"
+	"treecast/internal/token"
 )
 
 // Config connects an Outbox to the rest of its node.
@@ -23,7 +24,10 @@ type Config struct {
 	Log    inbox.Log
 	// IsSpreadPastDeclines, if not nil, gives evidence for entries from SpreadEnd on.
 	IsSpreadPastDeclines func(inbox.Position, message.Tag) bool
-	Random               *rand.ChaCha8
+	// RateSpread says how many neighbors say that they hold a log entry.
+	RateSpread func(inbox.Position) inbox.Spread
+	Random     *rand.ChaCha8
+	Wallet     *token.Wallet
 }
 
 // Conditions is the state of the network, derived from public evidence alone.
@@ -36,6 +40,9 @@ type Conditions struct {
 	BurstSize       int
 	// AdmissionProbability applies to submissions, and a later fall of it to the start of bursts.
 	AdmissionProbability float64
+	// AreTokensRequired: a burst needs a rate-limit token. Spending one is safe only
+	// if AreTokensCommon.
+	AreTokensRequired, AreTokensCommon bool
 }
 
 // Outbox is the sending side of a node.
@@ -74,6 +81,14 @@ type entry struct {
 	// wasUnconfirmable: the message was once in a time gap or unservable, and
 	// burstCount has been reset for its last bursts.
 	wasUnconfirmable bool
+	// withToken is the message with its token, if it has one. It is never stored.
+	withToken *message.Message
+	// hasTokenBurst: the latest burst carries withToken.
+	hasTokenBurst bool
+	// spread is the most that the neighbors' announcements have shown, and undoubtedAt
+	// the last time at which the broadcast was not waiting for more.
+	spread      inbox.Spread
+	undoubtedAt clock.Local
 	// forgetAt is when a final entry is erased.
 	forgetAt clock.Local
 }
@@ -91,7 +106,7 @@ func New(config Config, snapshot Snapshot, now, releaseAt clock.Local) *Outbox {
 		forgetSealedAt: now.Add(AcceptedReceiptLifetime),
 	}
 	for _, record := range snapshot.Records {
-		resumed := &entry{Record: record, forgetAt: now.Add(getReceiptLifetime(record.Receipt.State))}
+		resumed := &entry{Record: record, undoubtedAt: now, forgetAt: now.Add(getReceiptLifetime(record.Receipt.State))}
 		if record.Message != nil {
 			resumed.submittedAt = record.Message.Hour().Start()
 		}

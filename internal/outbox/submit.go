@@ -98,6 +98,9 @@ func (outbox *Outbox) checkCapacity() error {
 	if outbox.CountPending() >= min(treeCount*maxPendingPerTree, maxPendingCount) {
 		return &BusyError{"too many of this node's broadcasts are pending", busyRetryDelay}
 	}
+	if conditions.AreTokensRequired && !outbox.hasSpareToken() {
+		return &BusyError{"the network is rationing broadcasts, and this node has no rate-limit token left", busyRetryDelay}
+	}
 	if outbox.random.Float64() >= conditions.AdmissionProbability {
 		return &BusyError{"the network is at its maximum broadcast rate", busyRetryDelay}
 	}

@@ -37,6 +37,9 @@ type Config struct {
 	Clock    *clock.Estimator
 	Output   *wire.Output
 	Counters *counter.Set
+	// GetFloodReport fills this node's replies, and RecordFloodReport takes those of others.
+	GetFloodReport    func() wire.FloodReport
+	RecordFloodReport func(wire.FloodReport)
 }
 
 // Prober sends and answers probes.
@@ -133,7 +136,7 @@ func (prober *Prober) Tick(now clock.Local) {
 
 // HandleProbe answers a probe. missedUntil is how far back this node's log goes.
 func (prober *Prober) HandleProbe(now clock.Instant, from roster.Index, probe *wire.Probe, missedUntil clock.Network) {
-	prober.Output.SendPacket(from, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Time: now, MissedUntil: missedUntil}})
+	prober.Output.SendPacket(from, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Time: now, MissedUntil: missedUntil, Flood: prober.GetFloodReport()}})
 }
 
 // HandleReply records a reply to an open probe and ignores any other.
@@ -145,6 +148,7 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 			prober.Clock.AddSample(sentAt, now, reply.Time)
 			prober.missedUntil[prober.replyCount%len(prober.missedUntil)] = reply.MissedUntil
 			prober.replyCount++
+			prober.RecordFloodReport(reply.Flood)
 			prober.Counters.Increment(counter.ProbeAnswered)
 			prober.closeBatches(now)
 			return

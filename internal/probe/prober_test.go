@@ -22,6 +22,7 @@ func newFixture(t *testing.T) *fixture {
 	members := rostertest.NewNetwork(t, 100, func(parameters *roster.Parameters, _ []roster.Member) { parameters.FaultBound = faultBound }).Roster
 	now := clock.Local(1000 * time.Hour)
 	return &fixture{New(Config{
+		GetFloodReport: func() wire.FloodReport { return 0 }, RecordFloodReport: func(wire.FloodReport) {},
 		Roster: members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
 	}, now), now}
 }

@@ -51,6 +51,7 @@ type preamble struct {
 	Seed            [keys.Size]byte
 	Fanout          [shape.MaxLayerCount]uint8 // padded with zeros
 	Scalars         Scalars
+	TokenKey        TokenKey
 	Directory       Index
 	MemberCount     uint32
 	RelayCount      uint32
@@ -91,7 +92,7 @@ func (signer Signer) Sign(header Header, members []Member) (*Roster, error) {
 	}
 	start := preamble{
 		Magic: magic, FormatVersion: FormatVersion, Operator: signer.Operator, Delegation: signer.Delegation,
-		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, Directory: directory,
+		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, TokenKey: header.TokenKey, Directory: directory,
 		Scalars: header.Parameters.Scalars, MemberCount: uint32(len(members)), RelayCount: uint32(len(relays) / 4),
 	}
 	for layer, childCount := range header.Parameters.Fanout {

@@ -60,6 +60,13 @@ type Scalars struct {
 	AcceptDelayMs uint32 `toml:"accept_delay_ms" json:"accept_delay_ms"`
 	// MaxBroadcastRate is the network's capacity in broadcasts per second.
 	MaxBroadcastRate uint32 `toml:"max_broadcast_rate" json:"max_broadcast_rate"`
+	// TokenThresholdPercent is the share of MaxBroadcastRate beyond which messages need
+	// rate-limit tokens, and so the most that a flood without tokens can fill. A lower
+	// value rations honest members sooner. At 0, tokens are always needed.
+	TokenThresholdPercent uint32 `toml:"token_threshold_percent" json:"token_threshold_percent"`
+	// TokenIssueRate is the tokens per second that the directory signs during a flood.
+	// Each member gets an equal share.
+	TokenIssueRate uint32 `toml:"token_issue_rate" json:"token_issue_rate"`
 	// MaxChannelLength limits the broadcasts of one anonymous channel, because
 	// evidence against a sender adds up over a channel.
 	MaxChannelLength uint32 `toml:"max_channel_length" json:"max_channel_length"`
@@ -80,22 +87,24 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters := Parameters{
 		Fanout: shape.Fanout{2, 1, 1, 1, 1, 1, 1, 1, 1, 2},
 		Scalars: Scalars{
-			TreesPerRound:        1,
-			BatchSize:            64,
-			MinPoolSize:          24,
-			RoundMs:              1000,
-			SlotMs:               450,
-			BranchSlotMs:         200,
-			GuardMs:              150,
-			ParityFragments:      1,
-			MaxBurstSize:         3,
-			RetryDelayMs:         4000,
-			AcceptDelayMs:        7000,
-			MaxBroadcastRate:     500,
-			MaxChannelLength:     32,
-			MessageLifetimeHours: 24,
-			OnionKeyLifetimeS:    24 * 3600,
-			FaultBound:           0.35,
+			TreesPerRound:         1,
+			BatchSize:             64,
+			MinPoolSize:           24,
+			RoundMs:               1000,
+			SlotMs:                450,
+			BranchSlotMs:          200,
+			GuardMs:               150,
+			ParityFragments:       1,
+			MaxBurstSize:          3,
+			RetryDelayMs:          4000,
+			AcceptDelayMs:         7000,
+			MaxBroadcastRate:      500,
+			TokenThresholdPercent: 80,
+			TokenIssueRate:        250,
+			MaxChannelLength:      32,
+			MessageLifetimeHours:  24,
+			OnionKeyLifetimeS:     24 * 3600,
+			FaultBound:            0.35,
 		},
 	}
 	if memberCount < MinAnonymousMemberCount {
@@ -133,6 +142,8 @@ func (parameters Parameters) Validate() error {
 		{"retry_delay_ms", parameters.RetryDelayMs, 100, 600_000},
 		{"accept_delay_ms", parameters.AcceptDelayMs, parameters.RetryDelayMs, 600_000},
 		{"max_broadcast_rate", parameters.MaxBroadcastRate, 1, 10_000},
+		{"token_threshold_percent", parameters.TokenThresholdPercent, 0, 100},
+		{"token_issue_rate", parameters.TokenIssueRate, 1, 10_000},
 		{"max_channel_length", parameters.MaxChannelLength, 1, 1 << 20},
 		{"message_lifetime_hours", parameters.MessageLifetimeHours, 1, 168},
 		{"onion_key_lifetime_s", parameters.OnionKeyLifetimeS, 4, 366 * 24 * 3600},

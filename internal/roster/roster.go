@@ -47,6 +47,7 @@ type Header struct {
 	// Seed keys the schedule. The operator draws it after all keys are fixed.
 	Seed       [keys.Size]byte
 	Parameters Parameters
+	TokenKey   TokenKey
 }
 
 // Roster is a verified roster. It is immutable and safe for concurrent use.

@@ -9,6 +9,8 @@ import (
 	"treecast/internal/node"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/token"
+	"treecast/internal/token/fasttoken"
 )
 
 // handleHostTimer runs the events that do not need a running process.
@@ -91,12 +93,16 @@ func (peer *peer) start(state scenario.Disk) {
 	initial := roster.SelectInitial(peer.disk.rosters, peer.index)
 	config := node.Config{
 		Roster: initial, Self: peer.index, HeaderCipher: simulation.newHeaderCipher(initial, peer.index),
-		Log: peer.disk.log, Outbox: peer.disk.outbox,
+		Log: peer.disk.log, Outbox: peer.disk.outbox, TokenScheme: fasttoken.Scheme{},
 		Seed:                deriveSeed(simulation.plan, "node", peer.index, peer.startCount),
 		UploadMbitPerSecond: float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
 	}
 	if simulation.plan.Peers[peer.index].IsDirectory {
 		config.Identity = deriveMemberKeys(simulation.plan, peer.index).Identity
+	}
+	if peer.startCount == 1 && initial.ActiveCount() >= roster.MinAnonymousMemberCount {
+		// The issuer would take longer to serve a large network than the run lasts.
+		config.TokenStock = fasttoken.NewStock(&initial.TokenKey, deriveSeed(simulation.plan, "tokens", peer.index, 0), token.StockSize)
 	}
 	if config.UploadMbitPerSecond == 0 {
 		config.UploadMbitPerSecond = unlimitedUploadMbitPerSecond

@@ -11,6 +11,7 @@ import (
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
 	"treecast/internal/schedule"
+	"treecast/internal/token/fasttoken"
 )
 
 // deriveSeed returns the seed for one purpose of one run.
@@ -40,7 +41,7 @@ func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster,
 		}
 		members[index] = member
 	}
-	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters}
+	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters, TokenKey: fasttoken.NewKey(0)}
 	operator := keys.NewOperatorPrivate(deriveSeed(plan, "operator", 0, 0))
 	first, err := roster.Sign(operator, header, members)
 	catalog.byEvent, catalog.bySerial = map[int32]*roster.Roster{}, map[uint64]*roster.Roster{header.Serial: first}

@@ -97,10 +97,10 @@ func TestDuplicationAndJitter(t *testing.T) {
 
 func TestFullUplinkBufferDropsDatagrams(t *testing.T) {
 	cores, _ := runScript(t, newNetworkPlan(t, "uplink_mbit = 20"), sendPacketsAt(0, 0, 1, testCell, 1000))
-	// 200 ms at 20 Mbit/s is 500,000 bytes, and a cell takes about 6,000.
+	// 200 ms at 20 Mbit/s is 500,000 bytes, and a cell takes about 6,450.
 	times := cores[1].getTimes("packet")
-	if len(times) < 80 || len(times) > 86 || times[len(times)-2] > 250*millisecond {
-		t.Errorf("%d cells arrived, the last before a repair at %v; expected about 83 within 250 ms", len(times), times[len(times)-2])
+	if len(times) < 74 || len(times) > 80 || times[len(times)-2] > 250*millisecond {
+		t.Errorf("%d cells arrived, the last before a repair at %v; expected about 77 within 250 ms", len(times), times[len(times)-2])
 	}
 }
 
@@ -236,8 +236,8 @@ func TestPauseDefersEvents(t *testing.T) {
 	assertTimes(t, cores[1], "link up", 250*millisecond)
 	assertTimes(t, cores[2], "dial failure", 5*second)
 	assertTimes(t, cores[3], "packet", 9050*millisecond)
-	if times := cores[1].getTimes("packet"); len(times) < 340 || len(times) > 360 || times[0] != 9*second {
-		t.Errorf("%d cells arrived from %v on; expected the 350 that fit the socket buffer, at 9 s", len(times), times[0])
+	if times := cores[1].getTimes("packet"); len(times) < 315 || len(times) > 335 || times[0] != 9*second {
+		t.Errorf("%d cells arrived from %v on; expected the 325 that fit the socket buffer, at 9 s", len(times), times[0])
 	}
 }
 

@@ -89,7 +89,8 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		return run
 	})
 	frame.Requests = readList(reader, parts&hasRequests, "request count", MaxRequestCount, func() Request {
-		return Request{Stream: reader.readStream(), Position: reader.readPosition()}
+		flags := reader.readByte("request flags", 2*byte(StreamCount)-1)
+		return Request{Stream: Stream(flags >> 1), IsTokenRequired: flags&1 == 1, Position: reader.readPosition()}
 	})
 	frame.Bodies = readList(reader, parts&hasBodies, "body count", MaxRequestCount, func() *message.Message {
 		return reader.readBody(network)
@@ -194,10 +195,6 @@ func (reader *frameReader) readPositions() (positions [StreamCount]uint64) {
 }
 
 func (reader *frameReader) readPosition() uint64 { return reader.readVarint("position", maxPosition) }
-
-func (reader *frameReader) readStream() Stream {
-	return Stream(reader.readByte("stream", byte(StreamCount-1)))
-}
 
 func (reader *frameReader) readHour() message.Hour {
 	return message.Hour(reader.readVarint("hour", math.MaxUint32))

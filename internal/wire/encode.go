@@ -93,7 +93,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	}
 	writer.writeCount(len(frame.Requests))
 	for _, request := range frame.Requests {
-		writer.writeByte(byte(request.Stream))
+		writer.writeByte(request.packFlags())
 		writer.writeVarint(request.Position)
 	}
 	writer.writeCount(len(frame.Bodies))
@@ -188,6 +188,13 @@ func (writer *frameWriter) writeVarint(value uint64) {
 	if writer.size += getVarintSize(value); !writer.isCounting {
 		writer.encoded = binary.AppendUvarint(writer.encoded, value)
 	}
+}
+
+func (request Request) packFlags() byte {
+	if request.IsTokenRequired {
+		return byte(request.Stream)<<1 | 1
+	}
+	return byte(request.Stream) << 1
 }
 
 func getVarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }

@@ -27,7 +27,7 @@ const (
 	// MaxBitmapSize holds one bit for each member of the largest roster.
 	MaxBitmapSize = 129 << 10
 	// MaxCertificateSize bounds RosterOffer.Certificate.
-	MaxCertificateSize = 512
+	MaxCertificateSize = 1024
 )
 
 // LinkID identifies one gossip connection. The driver assigns it and never
@@ -152,8 +152,10 @@ func (run *Run) isContinuedBy(next *Run) bool {
 
 // Request names an announced message by its position.
 type Request struct {
-	Stream   Stream
-	Position uint64
+	Stream Stream
+	// IsTokenRequired asks for nil in place of a body that has no token.
+	IsTokenRequired bool
+	Position        uint64
 }
 
 // Presence says whether a node can serve a message.

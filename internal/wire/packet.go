@@ -25,6 +25,7 @@ type Packet struct {
 	IsHeartbeat bool
 	DutyReport  *DutyReport
 	PathOrder   *PathOrder
+	TokenBatch  *TokenBatch
 }
 
 // Cell is one hop of a relay tree.
@@ -47,6 +48,7 @@ type ProbeReply struct {
 	Time  clock.Instant
 	// MissedUntil is as in Range.
 	MissedUntil clock.Network
+	Flood       FloodReport
 }
 
 const (
@@ -56,10 +58,12 @@ const (
 	kindHeartbeat
 	kindDutyReport
 	kindPathOrder
+	kindTokenRequest
+	kindTokenReply
 
 	cellPrefixSize = 1 + 8 + 1
 	// A probe is padded to the size of its reply, so a replayed one amplifies nothing.
-	probeSize = 1 + 4*8
+	probeSize = 1 + 4*8 + 1
 )
 
 // Size returns the length of the packet's encoding.
@@ -73,6 +77,8 @@ func (packet Packet) Size() int {
 		return packet.DutyReport.getSize()
 	case packet.PathOrder != nil:
 		return packet.PathOrder.getSize()
+	case packet.TokenBatch != nil:
+		return tokenBatchPacketSize
 	}
 	return probeSize
 }
@@ -89,6 +95,8 @@ func AppendPacket(encoded []byte, packet Packet) []byte {
 		return appendDutyReport(encoded, packet.DutyReport)
 	case packet.PathOrder != nil:
 		return appendPathOrder(encoded, packet.PathOrder)
+	case packet.TokenBatch != nil:
+		return appendTokenBatch(encoded, packet.TokenBatch)
 	case packet.Probe != nil:
 		return appendProbe(encoded, kindProbe, ProbeReply{Nonce: packet.Probe.Nonce})
 	default:
@@ -100,7 +108,7 @@ func appendProbe(encoded []byte, kind byte, fields ProbeReply) []byte {
 	encoded = binary.BigEndian.AppendUint64(append(encoded, kind), fields.Nonce)
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Local))
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Network))
-	return binary.BigEndian.AppendUint64(encoded, uint64(fields.MissedUntil))
+	return append(binary.BigEndian.AppendUint64(encoded, uint64(fields.MissedUntil)), byte(fields.Flood))
 }
 
 // ParsePacket is the inverse of AppendPacket. A Cell refers to encoded, which
@@ -116,12 +124,14 @@ func ParsePacket(encoded []byte) (Packet, error) {
 		}}, nil
 	case size == 1 && encoded[0] == kindHeartbeat:
 		return Packet{IsHeartbeat: true}, nil
+	case size == tokenBatchPacketSize && (encoded[0] == kindTokenRequest || encoded[0] == kindTokenReply):
+		return Packet{TokenBatch: parseTokenBatch(encoded)}, nil
 	case size == probeSize:
 		fields := ProbeReply{Nonce: binary.BigEndian.Uint64(encoded[1:]), Time: clock.Instant{
 			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
 			Network: clock.Network(binary.BigEndian.Uint64(encoded[17:])),
-		}, MissedUntil: clock.Network(binary.BigEndian.Uint64(encoded[25:]))}
-		if encoded[0] == kindProbeReply {
+		}, MissedUntil: clock.Network(binary.BigEndian.Uint64(encoded[25:])), Flood: FloodReport(encoded[33])}
+		if encoded[0] == kindProbeReply && fields.Flood <= allReports {
 			return Packet{ProbeReply: &fields}, nil
 		}
 		if encoded[0] == kindProbe && fields == (ProbeReply{Nonce: fields.Nonce}) {

@@ -46,6 +46,17 @@ func NewNetwork(t testing.TB, memberCount int, edit func(*roster.Parameters, []r
 	return network
 }
 
+// NewRosterWithTokens returns a roster whose first member is the directory.
+func NewRosterWithTokens(t testing.TB, memberCount int, key roster.TokenKey, edit func(*roster.Parameters)) *roster.Roster {
+	t.Helper()
+	network := NewNetwork(t, memberCount, nil)
+	return SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.TokenKey, members[0].IsDirectory = key, true
+		edit(&header.Parameters)
+		return members
+	})
+}
+
 // SignUpdate returns a successor of previous with the next serial and a new seed.
 // edit, if not nil, may change the header and returns the members to sign.
 func SignUpdate(t testing.TB, operator keys.OperatorPrivate, previous *roster.Roster,

@@ -13,6 +13,7 @@ const textByWarningCode = {
   backlogged: 'This computer is behind the network. Your tips stay pending until it catches up.',
   neighbors_unresponsive: 'Other members are slow to answer. Your tips may stay pending for longer.',
   network_overloaded: 'The network is very busy, and may ask you to try again.',
+  tokens_required: 'The network is flooded, so each desk may send only its share of tips for now.',
   fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
   directory_conflict: 'Part of the network\'s equipment is faulty. Tips may take longer; tell the operator.',
   network_too_small: 'This network has too few members to hide which desk sent a tip.',

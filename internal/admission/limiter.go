@@ -1,0 +1,105 @@
+package admission
+
+import (
+	"math/bits"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/roster"
+	"treecast/internal/wire"
+)
+
+const (
+	// A node enters strict mode once it has learned of burstDuration's worth of messages,
+	// and at least minBurstCount, beyond the threshold rate. That tolerates a stall of
+	// several seconds. Within maxStrictDuration of a flood, repeatBurstDuration applies.
+	burstDuration       = 3 * time.Second
+	repeatBurstDuration = 500 * time.Millisecond
+	minBurstCount       = 64
+	// Strict mode hides the flood, so it can only end by a timeout. That doubles for a
+	// flood that returns within maxStrictDuration.
+	minStrictDuration = 30 * time.Second
+	maxStrictDuration = 16 * time.Minute
+	// reportMargin is how long a node still reports strict mode after it. Senders then
+	// attach tokens throughout a flood that returns at once.
+	reportMargin = 20 * time.Second
+	// reportCount is the probe replies that vote. With 22% liars among them, a wrong
+	// majority has probability 2e-4.
+	reportCount = 32
+)
+
+// Limiter decides when messages need rate-limit tokens. Each node decides alone
+// whether it takes messages without one, and senders follow the majority of the
+// relays that they probe. That sample is private, so a token shows nothing about
+// what its sender has received.
+type Limiter struct {
+	hasTokens     bool
+	thresholdRate float64
+	// excessCount is the level of a leaky bucket that drains at thresholdRate.
+	excessCount    float64
+	drainedAt      clock.Local
+	strictUntil    clock.Local
+	strictDuration time.Duration // 0 before the first flood
+	// One bit per probe reply, the newest lowest.
+	strictReports, issuedReports uint32
+}
+
+// NewLimiter returns a Limiter that has seen no flood.
+func NewLimiter(members *roster.Roster) *Limiter {
+	limiter := &Limiter{}
+	limiter.SetRoster(members)
+	return limiter
+}
+
+// SetRoster changes the threshold, and keeps the measurements.
+func (limiter *Limiter) SetRoster(members *roster.Roster) {
+	limiter.hasTokens = members.HasTokens()
+	limiter.thresholdRate = float64(members.Parameters.MaxBroadcastRate) * float64(members.Parameters.TokenThresholdPercent) / 100
+}
+
+// RecordMessage counts one new message, with or without a token.
+func (limiter *Limiter) RecordMessage(now clock.Local) {
+	limiter.excessCount = max(limiter.excessCount-limiter.thresholdRate*now.Sub(limiter.drainedAt).Seconds(), 0) + 1
+	limiter.drainedAt = now
+	isRepeat, tolerated := limiter.strictDuration > 0 && now.Sub(limiter.strictUntil) <= maxStrictDuration, burstDuration
+	if isRepeat {
+		tolerated = repeatBurstDuration
+	}
+	if limiter.excessCount <= max(limiter.thresholdRate*tolerated.Seconds(), minBurstCount) {
+		return
+	}
+	if !isRepeat {
+		limiter.strictDuration = minStrictDuration
+	} else if now >= limiter.strictUntil {
+		limiter.strictDuration = min(2*limiter.strictDuration, maxStrictDuration)
+	}
+	limiter.excessCount, limiter.strictUntil = 0, now.Add(limiter.strictDuration)
+}
+
+// IsStrict reports whether this node refuses messages that have no token and that
+// few of its neighbors hold.
+func (limiter *Limiter) IsStrict(now clock.Local) bool {
+	return limiter.hasTokens && (limiter.thresholdRate == 0 || limiter.strictDuration > 0 && now < limiter.strictUntil)
+}
+
+// WasStrict reports whether this node is in strict mode or has just left it.
+func (limiter *Limiter) WasStrict(now clock.Local) bool {
+	return limiter.IsStrict(now.Add(-reportMargin))
+}
+
+// RecordReport takes the report of a uniformly sampled relay.
+func (limiter *Limiter) RecordReport(report wire.FloodReport) {
+	limiter.strictReports = limiter.strictReports<<1 | uint32(min(report&wire.ReportStrict, 1))
+	limiter.issuedReports = limiter.issuedReports<<1 | uint32(min(report&wire.ReportIssued, 1))
+}
+
+// AreTokensRequired reports whether most relays are in strict mode.
+func (limiter *Limiter) AreTokensRequired() bool {
+	return limiter.hasTokens && (limiter.thresholdRate == 0 || 2*bits.OnesCount32(limiter.strictReports) > reportCount)
+}
+
+// AreTokensCommon reports whether the issuer has served most relays. If it served
+// only a few members, spending a token would mark the sender as one of them.
+func (limiter *Limiter) AreTokensCommon() bool {
+	return 2*bits.OnesCount32(limiter.issuedReports) > reportCount
+}

@@ -1,0 +1,77 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/counter"
+	"treecast/internal/inbox"
+	"treecast/internal/message"
+	"treecast/internal/roster"
+	"treecast/internal/roster/rostertest"
+	"treecast/internal/token"
+	"treecast/internal/token/fasttoken"
+)
+
+// newStrictNetwork returns peers that are always strict, and tokens.
+func newStrictNetwork(t *testing.T) (*network, []token.Unspent) {
+	n := newNetwork(t)
+	members := rostertest.NewRosterWithTokens(t, peerCount, fasttoken.NewKey(0), func(parameters *roster.Parameters) { parameters.TokenThresholdPercent = 0 })
+	for _, strict := range n.peers {
+		strict.Limiter.SetRoster(members)
+		strict.Verifier.Roster = members
+	}
+	return n, fasttoken.NewStock(&members.TokenKey, [32]byte{}, 1)
+}
+
+func attachToken(plain *message.Message, unspent token.Unspent) *message.Message {
+	return plain.WithToken(fasttoken.Scheme{}.Spend(unspent, plain.ID()))
+}
+
+func TestStrictPeersTakeAMessageWithoutATokenOnlyIfItIsCorroborated(t *testing.T) {
+	n, _ := newStrictNetwork(t)
+	plain := n.signChain(1)[0]
+	for holderCount := 1; holderCount < corroborationCount; holderCount++ {
+		n.release(n.peers[holderCount-1], plain)
+		n.run(3 * time.Second)
+		n.assertLogs(n.peers[holderCount:])
+		if first := n.peers[0]; !first.hasSpreadAll() || first.log.Progress().FloodEnd != 1 || first.RateSpread(0) != inbox.SpreadFew {
+			t.Fatalf("progress is %+v with spread %d; expected acknowledgements that are marked as doubtful", first.log.Progress(), first.RateSpread(0))
+		}
+	}
+	n.release(n.peers[corroborationCount-1], plain)
+	n.run(3 * time.Second)
+	n.assertLogs(n.peers, plain)
+	if spread := n.peers[0].RateSpread(0); spread != inbox.SpreadQuorum {
+		t.Errorf("the spread is %d; expected a quorum", spread)
+	}
+	n.run(2 * historyMargin)
+	n.start(0)
+	if n.run(5 * time.Second); n.peers[0].RateSpread(0) != inbox.SpreadQuorum {
+		t.Error("a restart has erased the evidence for good")
+	}
+}
+
+func TestTokenCarriesOneMessageThroughStrictPeers(t *testing.T) {
+	n, stock := newStrictNetwork(t)
+	first, second := attachToken(n.signChain(1)[0], stock[0]), attachToken(n.signChain(1)[0], stock[0])
+	n.release(n.peers[0], first)
+	n.run(time.Second)
+	n.release(n.peers[0], second)
+	n.run(3 * time.Second)
+	n.assertLogs(n.peers[1:], first)
+	if n.countEvents(counter.TokenInvalid) == 0 || len(n.peers[1].ScreenReleases(n.now.Local, []*message.Message{second, first.WithoutToken()})) > 0 {
+		t.Error("the spent token was not counted, or a leaf would release without a valid token")
+	}
+}
+
+func TestSuccessorOfARefusedMessageDoesNotStallTheLink(t *testing.T) {
+	n, stock := newStrictNetwork(t)
+	chain := n.signChain(2)
+	n.release(n.peers[0], chain[0], attachToken(chain[1], stock[0]))
+	n.run(stallTimeout + 2*time.Second)
+	n.assertLogs(n.peers[1:])
+	if count := n.countEvents(counter.LinkClosedUnresponsive); count > 0 || !n.peers[0].hasSpreadAll() {
+		t.Errorf("%d links were closed, and the log is acknowledged up to %d", count, n.peers[0].log.Progress().SpreadEnd)
+	}
+}

@@ -1,0 +1,108 @@
+package token
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/recent"
+	"treecast/internal/roster"
+	"treecast/internal/wire"
+)
+
+const (
+	// calmTokenInterval lets a member that restarts replace its stock once an hour. It
+	// bounds what a member can save up while there is no flood.
+	calmTokenInterval = time.Hour / StockSize
+	// maxSigningCount bounds the batches that are being signed.
+	maxSigningCount = 8
+	// keptReplyCount replies are kept for members that repeat their request.
+	keptReplyCount = 1024
+)
+
+// Issuer signs each member's allowance of tokens. It runs on the directory, and
+// stores nothing: after a restart every member may draw one more stock.
+type Issuer struct {
+	scheme  Scheme
+	members *roster.Roster
+	// accounts is indexed by member, and total limits all of them together.
+	accounts []account
+	total    account
+	signing  []func() (*wire.TokenBlocks, bool)
+	replies  recent.Map[roster.Index, pendingReply]
+}
+
+// account counts the tokens drawn and not yet earned.
+type account struct {
+	debt      float64
+	updatedAt clock.Local
+}
+
+type pendingReply struct {
+	nonce uint64
+	poll  func() (*wire.TokenBlocks, bool)
+}
+
+// NewIssuer returns an Issuer at which every member may draw a full stock.
+func NewIssuer(scheme Scheme, members *roster.Roster) *Issuer {
+	return &Issuer{scheme: scheme, members: members, replies: recent.Map[roster.Index, pendingReply]{Capacity: keptReplyCount}}
+}
+
+// SetRoster changes the members and their allowance. A new key clears all accounts.
+func (issuer *Issuer) SetRoster(members *roster.Roster) {
+	if members.TokenKey.Modulus != issuer.members.TokenKey.Modulus {
+		*issuer = *NewIssuer(issuer.scheme, members)
+	}
+	issuer.members = members
+}
+
+// HandleRequest returns the reply to a request once it is signed, and otherwise nil.
+// A repeated request gets the same reply and costs the member nothing.
+func (issuer *Issuer) HandleRequest(now clock.Local, from roster.Index, request *wire.TokenBatch, isFlooded bool) *wire.TokenBatch {
+	reply, exists := issuer.replies.Get(from)
+	if !exists || reply.nonce != request.Nonce {
+		if !issuer.chargeBatch(now, from, isFlooded) {
+			return nil
+		}
+		reply = pendingReply{request.Nonce, issuer.scheme.StartSigning(&issuer.members.TokenKey, &request.Blocks)}
+		issuer.replies.Set(from, reply)
+		issuer.signing = append(issuer.signing, reply.poll)
+	}
+	if signatures, _ := reply.poll(); signatures != nil {
+		return &wire.TokenBatch{IsReply: true, Nonce: request.Nonce, Blocks: *signatures}
+	}
+	return nil
+}
+
+// chargeBatch reports whether the member's allowance and the issuer's capacity
+// cover one more batch, and if so charges both.
+func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFlooded bool) bool {
+	issuer.signing = slices.DeleteFunc(issuer.signing, func(poll func() (*wire.TokenBlocks, bool)) bool {
+		_, hasEnded := poll()
+		return hasEnded
+	})
+	if !issuer.members.HasTokens() || !issuer.members.IsActive(from) || len(issuer.signing) >= maxSigningCount {
+		return false
+	}
+	issuer.accounts = append(issuer.accounts, make([]account, issuer.members.MemberCount()-len(issuer.accounts))...)
+	member, interval, issueRate := &issuer.accounts[from], issuer.members.GetTokenInterval(), issuer.members.Parameters.TokenIssueRate
+	if !isFlooded {
+		interval = max(interval, calmTokenInterval)
+	}
+	member.credit(now, interval)
+	issuer.total.credit(now, time.Second/time.Duration(issueRate))
+	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= float64(issueRate) {
+		return false
+	}
+	member.debt += wire.TokenBatchSize
+	issuer.total.debt += wire.TokenBatchSize
+	return true
+}
+
+// credit deducts one token for each interval since the last call.
+func (a *account) credit(now clock.Local, interval time.Duration) {
+	if a.debt > 0 {
+		a.debt = max(a.debt-float64(now.Sub(a.updatedAt))/float64(interval), 0)
+	}
+	a.updatedAt = now
+}

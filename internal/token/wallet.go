@@ -1,0 +1,134 @@
+package token
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/message"
+	"treecast/internal/roster"
+	"treecast/internal/wire"
+)
+
+const (
+	// calmRequestInterval spreads the filling of a new stock, so that a network that
+	// starts does not load the issuer.
+	calmRequestInterval = time.Minute
+	// The delay before a request is repeated starts at minRepeatDelay and doubles, up
+	// to baseRepeatLimit or, in a large network, the time in which two tokens are earned.
+	minRepeatDelay  = 100 * time.Millisecond
+	baseRepeatLimit = 4 * time.Second
+)
+
+// Wallet keeps one member's tokens, in memory only. It requests one stock after it
+// starts, its allowance during a flood, and one more stock after that. When and how
+// much it requests never depends on what it has spent.
+type Wallet struct {
+	scheme  Scheme
+	members *roster.Roster
+	random  *rand.ChaCha8
+	stock   []Unspent // oldest first
+	// receivedCount is the tokens received under the present key, and dueCount those
+	// still to be requested.
+	receivedCount, dueCount int
+	receivedAt              clock.Local
+
+	request     *wire.TokenBatch // unanswered, or nil
+	unblind     func(*wire.TokenBlocks) []Unspent
+	repeatAt    clock.Local
+	repeatDelay time.Duration
+}
+
+// NewWallet returns a Wallet. If stock is not empty, it stands for the first stock.
+func NewWallet(scheme Scheme, members *roster.Roster, random *rand.ChaCha8, stock []Unspent) *Wallet {
+	wallet := &Wallet{scheme: scheme, members: members, random: random, stock: stock, dueCount: StockSize}
+	if len(stock) > 0 {
+		wallet.receivedCount, wallet.dueCount = StockSize, 0
+	}
+	return wallet
+}
+
+// SetRoster changes the allowance. A new token key empties the wallet.
+func (wallet *Wallet) SetRoster(members *roster.Roster) {
+	if members.TokenKey.Modulus != wallet.members.TokenKey.Modulus {
+		*wallet = *NewWallet(wallet.scheme, members, wallet.random, nil)
+	}
+	wallet.members = members
+}
+
+// TakeRequest returns the request to send to the issuer now, or nil. isFlooded must
+// be public knowledge.
+func (wallet *Wallet) TakeRequest(now clock.Local, isFlooded bool) *wire.TokenBatch {
+	if isFlooded {
+		wallet.dueCount = StockSize
+	}
+	if wallet.dueCount <= 0 || !wallet.members.HasTokens() {
+		return nil
+	}
+	if wallet.request == nil && (wallet.receivedCount == 0 || now.Sub(wallet.receivedAt) >= wallet.getRequestInterval(isFlooded)) {
+		blinded, unblind, err := wallet.scheme.Blind(&wallet.members.TokenKey, wallet.random)
+		if err != nil {
+			return nil // the roster's key is unusable, which is the same as an absent issuer
+		}
+		wallet.request, wallet.unblind = &wire.TokenBatch{Nonce: wallet.random.Uint64(), Blocks: blinded}, unblind
+		wallet.repeatAt, wallet.repeatDelay = now, minRepeatDelay
+	}
+	if wallet.request == nil || now < wallet.repeatAt {
+		return nil
+	}
+	wallet.repeatAt = now.Add(wallet.repeatDelay)
+	wallet.repeatDelay = min(2*wallet.repeatDelay, max(baseRepeatLimit, 2*wallet.members.GetTokenInterval()))
+	return wallet.request
+}
+
+func (wallet *Wallet) getRequestInterval(isFlooded bool) time.Duration {
+	interval := wire.TokenBatchSize * wallet.members.GetTokenInterval()
+	if wallet.receivedCount < StockSize {
+		interval = min(interval, calmRequestInterval)
+	}
+	if !isFlooded {
+		interval = max(interval, calmRequestInterval)
+	}
+	return interval
+}
+
+// HandleReply stocks the tokens of a valid reply to the open request.
+func (wallet *Wallet) HandleReply(now clock.Local, reply *wire.TokenBatch) {
+	if wallet.request == nil || reply.Nonce != wallet.request.Nonce {
+		return
+	}
+	received := wallet.unblind(&reply.Blocks)
+	if received == nil {
+		return
+	}
+	wallet.stock = append(wallet.stock, received...)
+	wallet.stock = slices.Delete(wallet.stock, 0, max(len(wallet.stock)-StockSize, 0))
+	wallet.receivedCount, wallet.dueCount = wallet.receivedCount+len(received), wallet.dueCount-len(received)
+	wallet.request, wallet.unblind, wallet.receivedAt = nil, nil, now
+}
+
+// HasReceived reports whether the issuer has served this member under the present key.
+func (wallet *Wallet) HasReceived() bool { return wallet.receivedCount > 0 }
+
+// CountTokens returns the size of the stock.
+func (wallet *Wallet) CountTokens() int { return len(wallet.stock) }
+
+// TakeToken removes a token from the stock, which must not be empty.
+func (wallet *Wallet) TakeToken() Unspent {
+	taken := wallet.stock[0]
+	wallet.stock = slices.Delete(wallet.stock, 0, 1)
+	return taken
+}
+
+// AttachToken returns own with a token that is valid under the present key: the one
+// that it has, or one from the stock. It returns nil if there is neither.
+func (wallet *Wallet) AttachToken(own *message.Message) *message.Message {
+	if own.HasToken() && wallet.scheme.Verify(&wallet.members.TokenKey, own.Token(), own.ID()) {
+		return own
+	}
+	if len(wallet.stock) == 0 {
+		return nil
+	}
+	return own.WithToken(wallet.scheme.Spend(wallet.TakeToken(), own.ID()))
+}
