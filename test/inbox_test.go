@@ -254,6 +254,6 @@ func TestInboxScreenshot(t *testing.T) {
 	expected.broadcastTips(ctx, t, cluster.Nodes[2], newTip("", "The council votes on the land sale on Friday, in closed session. It is not on the published agenda."))
 	tab.pressKeys("nThree of the ships were at sea on the dates in the reports.")
 	tab.waitForText("#tips", "land sale")
-	runAction(tab, chromedp.EmulateViewport(1200, 830))
+	runAction(tab, chromedp.EmulateViewport(1200, 880))
 	checkNoError(t, os.WriteFile(*screenshotPath, runAction(tab, chromedp.CaptureScreenshot()), 0o644))
 }

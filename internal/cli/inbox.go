@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+
+	"treecast/client"
 )
 
 type inboxCommand struct {
@@ -22,16 +24,17 @@ func (command *inboxCommand) Run() error {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
 	inboxURL, err := nodeClient.CreateInboxURL(ctx)
-	if err != nil {
-		return fmt.Errorf("ask the node for a link: %w", err)
+	if err != nil && client.GetErrorCode(err) == "" {
+		return fmt.Errorf("the node does not answer; start it with \"treecast node\": %w", err)
+	} else if err != nil {
+		return err
 	}
-	fmt.Fprintln(os.Stderr, "This link opens the inbox once, within 2 minutes:")
+	instruction := "Open"
+	if !command.NoBrowser && newBrowserCommand(inboxURL).Start() == nil {
+		instruction = "If no browser appears, open"
+	}
+	fmt.Fprintln(os.Stderr, instruction, "this link. It works once, within 2 minutes.")
 	fmt.Println(inboxURL)
-	if !command.NoBrowser {
-		if err := newBrowserCommand(inboxURL).Start(); err != nil {
-			fmt.Fprintf(os.Stderr, "Open it in a browser; none could be started: %v\n", err)
-		}
-	}
 	return nil
 }
 

@@ -45,7 +45,9 @@ class View {
   async fetchUntilAnswered(path, query) {
     for (const { signal } = this.controller; ; await sleep(RETRY_INTERVAL_MS)) {
       try {
-        return await fetchJSON('GET', path, { query, signal });
+        const result = await fetchJSON('GET', path, { query, signal });
+        signal.throwIfAborted();
+        return result;
       } catch (error) {
         if (error instanceof APIError || signal.aborted) throw error;
       }
