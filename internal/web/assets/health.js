@@ -17,6 +17,10 @@ const textByWarningCode = {
   fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
   directory_conflict: 'Part of the network\'s equipment is faulty. Tips may take longer; tell the operator.',
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
+  directory_conflict: 'The network’s directory gives conflicting answers, so tips may be slower. Tell the operator.',
+  key_file_not_written: 'Treecast cannot write its key file, so it cannot erase old keys. Run “treecast status” for the cause.',
+  onion_key_missing: 'This computer has lost a key, and cannot pass on other desks’ tips. Run “treecast status” for the cause.',
+  onion_key_overdue: '',
   clock_offset: '',
   roster_refused: '',
 };
