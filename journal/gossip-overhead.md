@@ -42,6 +42,8 @@ Each row adds to the one above, unless it says otherwise.
 | The kept design, and no announcement of its own while the uplink has a backlog of 30 ms | 4,652 | 0.60 | 1,035, 1,225 | No gain |
 | The kept design, and a request window of 12 instead of 48 | 4,653 | 0.60 | 1,035, 1,220 | No gain |
 
+With 6,000 peers the spread was 1,205 and 1,360 ms before, and 1,215 and 1,395 ms after, at 1.01 and 0.63 frames.
+
 With pools of 24, skipping on both sides saved 43 bytes by itself, and joining other frames 16 bytes and 15% of the frames.
 An interval of 400 ms instead of 300 saved 13 bytes and cost 90 ms.
 
@@ -49,7 +51,7 @@ An interval of 400 ms instead of 300 saved 13 bytes and cost 90 ms.
 announces too little, and that test would have had to accept skips, which anyone can send. So outbound neighbors still
 announce everything, at 24 bytes per delivery.
 
-**Not built.** IDs of 48 bits would save 23 bytes, and lose a tip at one desk every three weeks of peak load. Naming a
+**Not built.** IDs of 48 bits would save 23 bytes, and each desk would lose a tip every six weeks of peak load. Naming a
 message by the receiver's own position would save about 17 bytes, and needs 2 KiB per link.
 
 We expected a slow uplink to be the avoidable part of the tail. With pools of 24, the p99 was 1,600 ms, 1,595 without

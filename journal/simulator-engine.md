@@ -56,7 +56,7 @@ The three kept changes together, alternately on an idle machine:
 ## Memory per delivery
 
 `overload.toml` took 88 GiB. A heap profile of 2,000 peers after 20 s at 200 tips/s, without scaling the rate, showed 841 MB
-live. These changes left 572 MB, and the same counters on a run of 100 peers.
+live. These changes left 572 MB, and the same deliveries and ingress on a run of 100 peers.
 
 | Change | Before | After |
 |---|---|---|
