@@ -1,31 +1,47 @@
-# Colluders that flood batches: unsolved
+# Colluders that flood batches
 
 ## Problem
 
-A relay must bound its batch, and cannot tell a colluder's extra cell from an honest one. At 50,000 members, about 40 cells
-per colluder and round overflow every honest first-layer batch. Only trees whose first hop colludes then get through, which
-is the hop that matters most. If the colluders forward nothing either, nothing is delivered: 0 of 2,013 broadcasts were
-accepted at 1,000 peers. They stay pending, so no promise of delivery is broken, but [anonymity](../docs/results.md) is.
+A relay must bound its batch, and cannot tell a colluder's extra cell from an honest one. Any member could send to any first
+hop, so about 40 cells per colluder and round overflowed every honest one. Only trees whose first hop colluded got through. With
+six layers and 1,000 peers that named 2.7% of one-shot broadcasts, 9.1% if the colluders forwarded only a tenth, and 13.4% after
+three failed bursts. If they forwarded nothing, 0 of 2,013 broadcasts were accepted.
 
-## Tried
+## Wrong guesses
 
-**Dropping an overflowing batch whole.** Kept, because it removes one attack outright: colluders can no longer leave a few
-honest cells among their own and follow them. It did not change the figure for the `flood` behavior (3.1% of one-shot
-broadcasts before and after, at 2,000 peers), which fills the batch before any honest cell arrives.
+- **Dropping an overflowing batch whole.** It stops colluders from following a few honest cells among their own. It changed
+  nothing (3.1% before and after), because it is just what the attack wants.
+- **Depth.** With ten layers the flood still named 5.6% at 2,000 peers, with a p99 of 224 s. The attack needs no trace: a
+  message that appears was sent by one of the few members whose cells were let through. That is over a bit per broadcast at any
+  depth, so by that count a channel of 12 would name its sender among 50,000.
+- **The monitor.** Flooded relays look like droppers, so it excluded 26% of the honest ones. Reports that name a flooder's
+  cells can be forged by as many colluders as it takes to flood.
+- **A sparse graph costs too much.** An estimate by hand, for 16 parents per relay and batches that are dropped whole, had
+  ruled it out. With 64 parents and a random cut, neither the pile-up nor the loss of anonymity matters.
 
-## Considered, with the reason against
+## Choice
 
-| Option | Why it is not enough |
+Each parent may send to one public group of the next pool per round, with a limit per edge, and an overflowing batch loses a
+random part. Colluders can then add about 150 cells to a first hop's 64, and 100 to a later one's, of which 172 are kept.
+
+| `flood`, ten layers, 2,000 peers, a tenth forwarded | Named | Accepted | p99 |
+|---|---|---|---|
+| Any parent, batches dropped whole | 5.6% | 1,203 of 1,465 | 224 s |
+| Groups | 0.09% | 1,169 of 1,177 | 20 s |
+
+The price: honest cells exceed an edge's limit 0.07% of the time while a fifth of the relays are excluded. And a trace no longer
+ends at two honest relays, or at an honest first hop: it continues to 64 parents, or 768 senders. The estimators follow it, and
+name 0.2% of channels of 32 at 4,000 peers when colluders relay.
+
+## Other options
+
+| Option | Why not |
 |---|---|
-| Random instead of first-come admission | Colluders with 35 Mbit/s each can still outnumber honest cells several times |
-| A private quota in layer 1: a sender may use a relay only if a hash of their shared key and the round is small | It works there, and hides the first hops. But colluders on duty can fabricate cells for the next layer: 234 parents × 12 cells against a limit of 396 |
-| A public sparse graph between layers, with a limit per edge | It bounds the flood. By hand, with 16 edges and 14 cells each, fabricated cells pile up along honest relays and cost 13 to 20% per hop, which doubles the attempts. The graph also lets colluders cross two honest relays at once |
-| Holding broadcasts back while batches are thin | Colluders can refill the later layers with fabricated cells, so it would only defeat the behavior as written |
-| A blind token per cell | A million tokens a second; an issuer signs about 300 per core |
-| A zero-knowledge proof of quota per cell | 21 proofs to check per node and second, at about 12 ms each |
+| Random admission without groups | Colluders with 35 Mbit/s each outnumber honest cells several times |
+| Private groups in layer 1, from the key that a sender shares with each relay | It hides the first hops, but needs 50,000 key agreements, and does nothing for later layers |
+| Groups as sliding windows | The candidates behind k honest relays would grow only linearly in k |
+| Signed, numbered cells, and proofs against those who reuse a number | A signature per hop, and cells within the quota can still converge on a tenth of a pool |
+| Holding broadcasts back while batches are thin | Colluders refill the later layers. And a fifth of all reports of a flood may be lies |
+| A blind token, or a zero-knowledge proof, per cell | A million tokens a second; or 21 proofs of 12 ms per node and second |
 
-## Most promising
-
-Parents are authenticated, and a flooder sends several times what any honest relay may. No single child sees that, but a
-monitor that adds up reports from overflowed batches would, and could leave the flooder out of the pools. Those reports name
-only parents of cells that were dropped. Until then the retry backoff is the only limit on what a sustained flood exposes.
+Colluders can still saturate the downlinks of a pool with plain traffic. No rule in the protocol can prevent that.

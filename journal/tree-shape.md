@@ -1,5 +1,8 @@
 # Tree shape, batch size and burst policy
 
+This is the choice without a relay monitor. It remains the default below 1,000 members;
+[relay-monitor.md](relay-monitor.md) has the one for larger networks.
+
 ## Choice
 
 | Parameter | Value |
