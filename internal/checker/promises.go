@@ -214,7 +214,7 @@ func (report *Report) getOutcomeCount(record *broadcast) *int {
 }
 
 // checkRecovery applies require_recovery: without a retention limit, nothing
-// justifies giving up on a broadcast. Lying neighbors can cause a needless gap.
+// justifies giving up on a broadcast, or a gap.
 func (checker *Checker) checkRecovery(report *Report) {
 	plan := checker.plan
 	if !plan.RequiresRecovery || plan.Retention != (scenario.Retention{}) {
@@ -227,7 +227,7 @@ func (checker *Checker) checkRecovery(report *Report) {
 		}
 	}
 	for peer := range checker.recorders {
-		if recorder := &checker.recorders[peer]; recorder.isHonest && plan.Adversary.Behavior != scenario.BehaviorLie {
+		if recorder := &checker.recorders[peer]; recorder.isHonest {
 			gaps.add(recorder.gapCount, "peer %d", peer)
 		}
 	}
