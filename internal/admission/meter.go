@@ -9,6 +9,7 @@ package admission
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -39,26 +40,32 @@ const (
 	priorityRoundCount = 16
 	// priorityCount is the 16-bit words of an ID, which serve as its priority in turn.
 	priorityCount = len(message.ID{}) / 2
-	// minSignatureCount broadcasts have 9 in 10 in the better half of one priority by
-	// chance with probability 1e-10.
+	// Leaves are shedding if signaturePercent of at least minSignatureCount broadcasts
+	// are in the better half of one priority. Chance does that with probability 4e-6.
+	signaturePercent  = 80
 	minSignatureCount = 64
+	// From flashCrowdLevel on, the shed broadcasts alone can fill the network.
+	flashCrowdLevel = 2
 )
 
 // Meter derives the admission probability from the observed broadcast rate.
 type Meter struct {
 	capacity       float64
 	treesPerSecond float64
-	// probabilities has one value per update within the feedback lag, newest last.
-	// The oldest observedCount of them can have caused the observed rate.
-	probabilities  []float64
-	samples        []sample
-	broadcastCount uint64
-	rate           float64
-	// holdCount is the updates for which the probability stays at its floor, until
-	// the rate shows what the floor admits.
-	holdCount int
-	// frozenCount is the updates for which it does not rise after a backlog, because
-	// the rate still shows the floor.
+	// probabilities has one value per update, newest last. The last lagCount are within
+	// the feedback lag, and the oldest observedCount of those can have caused the observed
+	// rate. What the earlier ones admitted can still be in it as retries.
+	probabilities []float64
+	lagCount      int
+	// submissionFactor is how much likelier a submission is admitted than a broadcast
+	// from before a flash crowd is retried. Demand may have ended with the crowd or
+	// may last, and the network must be kept busy but not flooded in either case.
+	submissionFactor float64
+	samples          []sample
+	broadcastCount   uint64
+	rate             float64
+	// frozenCount is the updates for which the probability does not rise, because the
+	// rate does not show its effect yet.
 	frozenCount int
 	backlog     backlog
 	signature   signature
@@ -67,9 +74,8 @@ type Meter struct {
 // signature counts recent broadcasts, and how many were in the best half and the
 // best quarter of each priority.
 type signature struct {
-	count                     int
-	halfCounts, quarterCounts [priorityCount]int
-	updateCount               int
+	count, updateCount int
+	favoredCounts      [flashCrowdLevel][priorityCount]int
 }
 
 // backlog measures demand while the uplinks are saturated. The rate then shows only
@@ -92,22 +98,29 @@ type sample struct {
 func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 	parameters := members.Parameters
 	lagCount := int(treeDuration/updateInterval) + observedCount
+	retryCount := int((treeDuration + roster.ToDuration(parameters.RetryDelayMs)) / updateInterval)
 	return &Meter{
+		lagCount: lagCount, submissionFactor: 1,
 		capacity:       float64(parameters.MaxBroadcastRate),
 		treesPerSecond: float64(members.ActiveCount()) * float64(parameters.TreesPerRound) / roster.ToDuration(parameters.RoundMs).Seconds(),
-		probabilities:  slices.Repeat([]float64{1}, lagCount),
+		probabilities:  slices.Repeat([]float64{1}, retryCount+lagCount),
 	}
 }
 
 // SetRoster changes the capacity and the feedback lag, and keeps the measurements.
 func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration) {
 	next := NewMeter(members, treeDuration)
-	meter.capacity, meter.treesPerSecond = next.capacity, next.treesPerSecond
+	meter.capacity, meter.treesPerSecond, meter.lagCount = next.capacity, next.treesPerSecond, next.lagCount
 	meter.probabilities = slices.Repeat([]float64{meter.GetProbability()}, len(next.probabilities))
 }
 
-// GetProbability returns the share of submissions to admit and of bursts to start.
+// GetProbability returns the admission probability, which also slows waiting bursts.
 func (meter *Meter) GetProbability() float64 { return meter.probabilities[len(meter.probabilities)-1] }
+
+// GetSubmissionProbability returns the share of submissions to admit.
+func (meter *Meter) GetSubmissionProbability() float64 {
+	return min(meter.submissionFactor*meter.GetProbability(), 1)
+}
 
 // GetRate returns the network's recent broadcasts per second.
 func (meter *Meter) GetRate() float64 { return meter.rate }
@@ -117,11 +130,8 @@ func (meter *Meter) RecordBroadcast(id message.ID) {
 	meter.broadcastCount++
 	meter.signature.count++
 	for index := range priorityCount {
-		if id[2*index] < 1<<7 {
-			meter.signature.halfCounts[index]++
-		}
-		if id[2*index] < 1<<6 {
-			meter.signature.quarterCounts[index]++
+		for level := range min(bits.LeadingZeros8(id[2*index]), flashCrowdLevel) {
+			meter.signature.favoredCounts[level][index]++
 		}
 	}
 }
@@ -138,7 +148,7 @@ func (meter *Meter) Update(now clock.Local, isCongested bool) {
 		return
 	}
 	// Shedding keeps the rate moderate, so only its selection shows it to every node.
-	isShedding, isFlashCrowd := meter.signature.evaluate()
+	sheddingLevel := meter.signature.takeLevel()
 	broadcastCount := meter.broadcastCount
 	meter.samples = append(meter.samples, sample{now, broadcastCount})
 	if len(meter.samples) <= rateSampleCount {
@@ -150,16 +160,15 @@ func (meter *Meter) Update(now clock.Local, isCongested bool) {
 
 	// The floor stays within capacity even if every node has a broadcast waiting.
 	floor := min(meter.capacity/meter.treesPerSecond, 1)
-	probability := min(floor, meter.GetProbability())
+	probability := min(floor/meter.submissionFactor, meter.GetProbability())
 	switch {
-	case isFlashCrowd:
-		meter.holdCount, meter.backlog = len(meter.probabilities), backlog{}
-	case meter.holdCount > 0:
-		meter.holdCount--
+	case sheddingLevel == flashCrowdLevel:
+		meter.handleFlashCrowd(floor)
+		probability = meter.GetProbability()
 	case isCongested && meter.rate >= meter.capacity/2:
 		if meter.backlog.admittedSeconds == 0 {
 			meter.backlog.firstCount, meter.backlog.limit = first.broadcastCount, meter.GetProbability()
-			for _, earlier := range meter.probabilities {
+			for _, earlier := range meter.getLagged() {
 				meter.backlog.admittedSeconds += earlier * updateInterval.Seconds()
 			}
 		}
@@ -168,29 +177,47 @@ func (meter *Meter) Update(now clock.Local, isCongested bool) {
 		demand := float64(broadcastCount-meter.backlog.firstCount) / meter.backlog.admittedSeconds
 		probability, meter.backlog = max(min(meter.capacity/demand, meter.backlog.limit), probability), backlog{}
 		meter.probabilities = slices.Repeat([]float64{probability}, len(meter.probabilities))
-		meter.frozenCount = len(meter.probabilities)
-	case isShedding:
-		probability = meter.followRate(2 * meter.rate)
+		meter.frozenCount = meter.lagCount
 	default:
-		probability = meter.followRate(meter.rate)
+		probability = meter.followRate(math.Ldexp(meter.rate, sheddingLevel))
 	}
 	if meter.frozenCount > 0 {
 		meter.frozenCount--
-		probability = min(probability, meter.probabilities[0])
+		probability = min(probability, meter.GetProbability())
 	}
-	meter.probabilities = append(slices.Delete(meter.probabilities, 0, 1), max(probability, floor/maxSubmissionsPerTree))
+	meter.probabilities = append(slices.Delete(meter.probabilities, 0, 1), max(probability, floor/maxSubmissionsPerTree/meter.submissionFactor))
+	meter.submissionFactor = min(meter.submissionFactor, 1/meter.GetProbability())
 }
 
-// evaluate reports whether the leaves release at most a half and at most a quarter of
-// the messages. It carries too small a count over to the next updates.
-func (s *signature) evaluate() (isWithinHalf, isWithinQuarter bool) {
-	if s.count >= minSignatureCount {
-		isWithinHalf, isWithinQuarter = 10*slices.Max(s.halfCounts[:]) >= 9*s.count, 10*slices.Max(s.quarterCounts[:]) >= 8*s.count
-	} else if s.updateCount++; s.updateCount < rateSampleCount {
-		return false, false
+// getLagged returns the probabilities within the feedback lag.
+func (meter *Meter) getLagged() []float64 {
+	return meter.probabilities[len(meter.probabilities)-meter.lagCount:]
+}
+
+// handleFlashCrowd freezes the probability at floor for the broadcasts that were shed,
+// and keeps following the rate for submissions.
+func (meter *Meter) handleFlashCrowd(floor float64) {
+	forSubmissions := meter.submissionFactor * meter.followRate(math.Ldexp(max(meter.rate, meter.capacity), flashCrowdLevel))
+	factor := max(min(forSubmissions, 1)/floor, 1)
+	for index := range meter.probabilities {
+		meter.probabilities[index] *= meter.submissionFactor / factor
+	}
+	meter.submissionFactor, meter.backlog = factor, backlog{}
+	meter.frozenCount = meter.lagCount
+	meter.probabilities[len(meter.probabilities)-1] = min(forSubmissions, floor)
+}
+
+// takeLevel returns how often the leaves have at least halved the load. It carries too
+// small a count over to the next updates.
+func (s *signature) takeLevel() (level int) {
+	if s.updateCount++; s.count < minSignatureCount && s.updateCount < rateSampleCount {
+		return 0
+	}
+	for s.count >= minSignatureCount && level < flashCrowdLevel && 100*slices.Max(s.favoredCounts[level][:]) >= signaturePercent*s.count {
+		level++
 	}
 	*s = signature{}
-	return isWithinHalf, isWithinQuarter
+	return level
 }
 
 // followRate returns the probability that turns rate into the capacity. It is not
@@ -198,9 +225,9 @@ func (s *signature) evaluate() (isWithinHalf, isWithinQuarter bool) {
 // changes only as far as all of them agree. Otherwise a correction would be repeated
 // at each update until its effect arrives.
 func (meter *Meter) followRate(rate float64) float64 {
-	observed, present := meter.probabilities[:observedCount], meter.GetProbability()
-	lowest := slices.Min(observed) * min(meter.capacity/rate, growthPerLag)
-	highest := slices.Max(observed) * toleratedLoad * meter.capacity / rate
+	observedEnd, present := len(meter.probabilities)-meter.lagCount+observedCount, meter.GetProbability()
+	lowest := slices.Min(meter.getLagged()[:observedCount]) * min(meter.capacity/rate, growthPerLag)
+	highest := slices.Max(meter.probabilities[:observedEnd]) * toleratedLoad * meter.capacity / rate
 	return min(max(present, lowest), highest, present*growthPerUpdate, 1)
 }
 

@@ -161,5 +161,24 @@ func TestEveryNodeSeesThatLeavesAreShedding(t *testing.T) {
 		if n.offer(1, 1); n.GetProbability() < 1 != (name == "selected") {
 			t.Errorf("after %d %s messages the probability is %v", len(arrived), name, n.GetProbability())
 		}
+		if first := n.GetSubmissionProbability(); first < 0.2 {
+			t.Errorf("after %s messages, %v of the submissions are admitted before any retry", name, first)
+		}
+		if n.offer(1, 120); n.GetProbability() != 1 {
+			t.Errorf("two minutes after %s messages the probability is %v", name, n.GetProbability())
+		}
+	}
+}
+
+func TestCongestionAfterAFlashCrowdLowersSubmissionsToTheFloor(t *testing.T) {
+	n := newNetwork(t)
+	n.offer(capacity, 10)
+	for range 100 {
+		n.RecordBroadcast(message.ID{})
+	}
+	n.offer(capacity, 1)
+	n.isCongested = true
+	if n.offer(capacity, 1); n.GetSubmissionProbability() > 1.01*capacity/treesPerSecond {
+		t.Errorf("%v of the submissions are admitted", n.GetSubmissionProbability())
 	}
 }

@@ -262,7 +262,7 @@ func (node *Node) updateConditions(now clock.Local) {
 	}
 	conditions := outbox.Conditions{
 		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
-		IsEvidenceStale:   node.gossip.IsEvidenceStale(now),
+		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale(now),
 		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensCommon: node.limiter.AreTokensCommon(),
 	}
 	if obstacle, exists := node.findObstacle(); exists {

@@ -40,6 +40,8 @@ type Conditions struct {
 	BurstSize       int
 	// AdmissionProbability applies to submissions, and a later fall of it to the start of bursts.
 	AdmissionProbability float64
+	// SubmissionProbability replaces it for submissions if it is higher.
+	SubmissionProbability float64
 	// AreTokensRequired: a burst needs a rate-limit token. Spending one is safe only
 	// if AreTokensCommon.
 	AreTokensRequired, AreTokensCommon bool

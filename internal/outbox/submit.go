@@ -101,7 +101,7 @@ func (outbox *Outbox) checkCapacity() error {
 	if conditions.AreTokensRequired && !outbox.hasSpareToken() {
 		return &BusyError{"the network is rationing broadcasts, and this node has no rate-limit token left", busyRetryDelay}
 	}
-	if outbox.random.Float64() >= conditions.AdmissionProbability {
+	if outbox.random.Float64() >= max(conditions.AdmissionProbability, conditions.SubmissionProbability) {
 		return &BusyError{"the network is at its maximum broadcast rate", busyRetryDelay}
 	}
 	return nil
