@@ -46,6 +46,9 @@ const (
 	minSignatureCount = 64
 	// From flashCrowdLevel on, the shed broadcasts alone can fill the network.
 	flashCrowdLevel = 2
+	// flashCrowdRateFactor is the least by which demand then exceeds the rate. It is below
+	// 4, because leaves with small batches release more than their share.
+	flashCrowdRateFactor = 3
 )
 
 // Meter derives the admission probability from the observed broadcast rate.
@@ -197,7 +200,7 @@ func (meter *Meter) getLagged() []float64 {
 // handleFlashCrowd freezes the probability at floor for the broadcasts that were shed,
 // and keeps following the rate for submissions.
 func (meter *Meter) handleFlashCrowd(floor float64) {
-	forSubmissions := meter.submissionFactor * meter.followRate(math.Ldexp(max(meter.rate, meter.capacity), flashCrowdLevel))
+	forSubmissions := meter.submissionFactor * meter.followRate(flashCrowdRateFactor*max(meter.rate, meter.capacity))
 	factor := max(min(forSubmissions, 1)/floor, 1)
 	for index := range meter.probabilities {
 		meter.probabilities[index] *= meter.submissionFactor / factor
