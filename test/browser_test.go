@@ -144,7 +144,7 @@ func (tab *browser) waitForTexts(selector, description string, isExpected func([
 	tab.t.Helper()
 	for deadline := time.Now().Add(pageTimeout); !isExpected(tab.readTexts(selector)); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			tab.t.Fatalf("%s shows %.200q; expected %s", selector, tab.readTexts(selector), description)
+			tab.t.Fatalf("%s shows %.200q, and the toolbar %q; expected %s", selector, tab.readTexts(selector), tab.readTexts(".toolbar > *"), description)
 		}
 	}
 }

@@ -96,7 +96,9 @@ func TestInboxUnderLoad(t *testing.T) {
 	}
 	checkRows()
 
-	// Arrivals in small groups fill the list, and then push its oldest rows out.
+	// Arrivals in small groups fill the list, and then push its oldest rows out. A
+	// slight scroll, which leaves the newest tip in view, does not hold them back.
+	evaluateScript[chromedp.Void](tab, `scrollTo(0, 10), feed.scrollTo(0, 10)`)
 	for range 4 {
 		appendTipsUntil(tipCount + 45)
 		checkRows()
@@ -114,6 +116,14 @@ func TestInboxUnderLoad(t *testing.T) {
 	tab.activateControl("#show-newest")
 	tab.activateControl("#show-older")
 	tab.waitForTexts(".tag", "two pages", func(texts []string) bool { return len(texts) == 100 })
+	checkRows()
+
+	// So does a list that is scrolled.
+	evaluateScript[chromedp.Void](tab, `document.activeElement.blur(), pause.click(), tips.lastElementChild.scrollIntoView()`)
+	appendTipsUntil(tipCount + 1)
+	tab.waitForText("#show-newest", "Show 1 new tip")
+	tab.activateControl("#show-newest")
+	appendTipsUntil(tipCount + 1)
 	checkRows()
 	tab.checkRecordedEvents(server.URL)
 }

@@ -248,12 +248,12 @@ func TestInboxScreenshot(t *testing.T) {
 		newTip("", "Le barrage nord n’a pas été inspecté depuis trois ans. Les rapports sont des copies."))
 	expected.broadcastTips(ctx, t, cluster.Nodes[1],
 		newTip("water", "The bidder’s address is a storage unit that the city’s own works department rents."))
+	runAction(tab, chromedp.EmulateViewport(1200, 870))
 	tab.openInbox(cluster.Nodes[0])
 	tab.pressKeys("nThe harbor inspection reports were signed before the inspections took place." + kb.Tab + kb.End + kb.Tab + "harbor" + kb.Tab + kb.Enter)
 	tab.waitForText("#outcomes", "Accepted")
 	expected.broadcastTips(ctx, t, cluster.Nodes[2], newTip("", "The council votes on the land sale on Friday, in closed session. It is not on the published agenda."))
 	tab.pressKeys("nThree of the ships were at sea on the dates in the reports.")
 	tab.waitForText("#tips", "land sale")
-	runAction(tab, chromedp.EmulateViewport(1200, 880))
 	checkNoError(t, os.WriteFile(*screenshotPath, runAction(tab, chromedp.CaptureScreenshot()), 0o644))
 }

@@ -15,7 +15,7 @@ const POINTER_HOLD_MS = 3000;
 // After the page was hidden for longer, loading the newest page is cheaper than catching up.
 const MAX_RESUME_AGE_MS = 60_000;
 
-const list = getElement('tips');
+const [feed, list] = ['feed', 'tips'].map(getElement);
 const [title, pauseButton, newestButton, olderButton, progress, gapNotice] =
   ['feed-title', 'pause', 'show-newest', 'show-older', 'feed-progress', 'gap-notice'].map(getElement);
 
@@ -171,10 +171,12 @@ class View {
   }
 }
 
+const isScrolled = () => list.getBoundingClientRect().top < Math.max(0, feed.getBoundingClientRect().top);
+
 // Reports whether the user is reading, so that new tips must not move the list.
 function isHeld() {
   const selection = getSelection();
-  return pauseButton.ariaPressed === 'true' || list.getBoundingClientRect().top < 0 || performance.now() - pointerTime < POINTER_HOLD_MS ||
+  return pauseButton.ariaPressed === 'true' || isScrolled() || performance.now() - pointerTime < POINTER_HOLD_MS ||
     Boolean(list.querySelector(':focus-visible')) || (!selection.isCollapsed && list.contains(selection.anchorNode));
 }
 
@@ -204,7 +206,9 @@ function openView(filter) {
 
 function focusTitle() {
   title.focus({ preventScroll: true });
-  if (list.getBoundingClientRect().top < 0) scrollTo(0, 0);
+  if (!isScrolled()) return;
+  feed.scrollTop = 0;
+  feed.scrollIntoView();
 }
 
 // Shows all tips, or those that match filter.text or filter.tag.
@@ -255,6 +259,6 @@ export function startFeed() {
     event.preventDefault();
     showView({ text: getElement('search-text').value.trim() });
   };
-  openView({});
+  showView();
   setInterval(() => view.render(), RENDER_INTERVAL_MS);
 }
