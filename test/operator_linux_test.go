@@ -52,7 +52,7 @@ func checkUpdatesLoseNoTip(t *testing.T) {
 	// Every kind of update happens while tips are in flight, and no process restarts.
 	finishLoad := network.startLoad(2*time.Second, north, east, radio)
 	admin.checkRefusal("would break the anonymity promise", "operator", "set", "fanout=3,3")
-	admin.run("operator", "set", "max_channel_length=2", "onion_key_lifetime_s=10")
+	admin.run("operator", "set", "max_channel_length=2", "onion_key_lifetime_s=10", "token_threshold_percent=0")
 	eastKeys, directoryKeys := east.readKeys(), admin.readKeys()
 	admin.run("operator", "rotate-signing-key", "--operator-key", offlineKey)
 	network.waitForHealth("the new signing key is in use", func(health operator.Health) bool { return health.PublishedSerial >= 1_000_000 })
@@ -78,7 +78,9 @@ func checkUpdatesLoseNoTip(t *testing.T) {
 	expected := finishLoad()
 	expected[first[0].ID] = string(first[0].Payload)
 
-	// The changed parameter applies. Desks deliver exactly the tips, and no canary.
+	// The changed parameters apply, so this tip needs a token of the directory's new key.
+	// Desks deliver exactly the tips, and no canary.
+	south.waitForStatus("it requires tokens", func(status client.Status) bool { return hasWarning(status.Warnings, "tokens_required") })
 	receipts := expected.storeTips(network.ctx, t, south.Node, newTip("short", "after the change"))
 	if remaining := *receipts[0].Remaining; remaining != 1 {
 		t.Errorf("the channel has %d broadcasts left; expected 1", remaining)
