@@ -62,6 +62,9 @@ Seven network namespaces, following the guides: a desk shaped to 30 Mbit/s becam
 12 measured 11.5 and did not; one behind an nftables masquerade did not, and sent and read. A backup restored after a later
 revocation raised `roster_unknown`, and `recover` kept the revocation.
 
+The rolling restart test fails, as it should, on a build that drops its outbox records at a restart. The end-to-end test of
+updates passes under the race detector.
+
 The alarm, on 40 real relays with one run per row. Single samples of the reachable share ranged from 0.59 to 0.77 at a true 0.675,
 which is why the alarm uses an average. No canary failed. Relays that drop were tested only with mocked samples.
 
