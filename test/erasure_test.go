@@ -14,9 +14,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"treecast/client"
+	"treecast/internal/clock"
 	"treecast/internal/devnet"
+	"treecast/internal/keys"
+	"treecast/internal/message"
 )
 
 // secret is a byte string that would mark its holder as a sender.
@@ -81,11 +85,15 @@ func listSecrets(t *testing.T, submission client.Submission, receipt client.Rece
 }
 
 // findChannelKey returns the 32 bytes of content from which tag is derived.
-func findChannelKey(t *testing.T, content []byte, tag string) []byte {
+func findChannelKey(t *testing.T, content []byte, network keys.NetworkID, payload []byte, tag string) []byte {
 	t.Helper()
+	hour := message.GetHour(clock.Network(time.Now().UnixNano()))
 	for ; len(content) >= ed25519.SeedSize; content = content[1:] {
-		if seed := content[:ed25519.SeedSize]; hex.EncodeToString(ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:]) == tag {
-			return seed
+		for _, hour := range []message.Hour{hour, hour - 1} {
+			first, err := message.Sign(network, message.ChannelKey(content), message.Reference{}, hour, payload)
+			if checkNoError(t, err); first.Tag().String() == tag {
+				return content[:ed25519.SeedSize]
+			}
 		}
 	}
 	t.Fatal("the outbox file does not hold the open channel's key")
@@ -117,7 +125,7 @@ func TestFilesDoNotShowAcceptedTipsOrClosedChannels(t *testing.T) {
 	oneShotSecrets, channelSecrets := listSecrets(t, oneShot, receipts[1]), listSecrets(t, inChannel, receipts[0])
 	checkFound("while the tip is pending", oneShotSecrets, "ID", "payload", "tag")
 	channelKey := []secret{
-		{"channel key", findChannelKey(t, readNodeFiles(t, sender)["data/outbox"], receipts[0].Tag), false},
+		{"channel key", findChannelKey(t, readNodeFiles(t, sender)["data/outbox"], cluster.Roster.NetworkID(), inChannel.Payload, receipts[0].Tag), false},
 		{"channel name", []byte(inChannel.Channel), false},
 	}
 	checkFound("while the channel is open", channelKey, "channel key", "channel name")

@@ -3,7 +3,6 @@ package adversary
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -85,8 +84,7 @@ func (behavior *forger) buildForgedTree(round uint64) []wire.AddressedPacket {
 		return nil
 	}
 	signed := behavior.signMessage(behavior.key, victim.Reference(), victim.Hour())
-	ownTag, victimTag := signed.Tag(), victim.Tag()
-	forged := mustBeValid(message.ParseTrusted(config.Roster.NetworkID(), bytes.Replace(signed.Bytes(), ownTag[:], victimTag[:], 1)))
+	forged := mustBeValid(message.ParseTrusted(config.Roster.NetworkID(), bytes.Replace(signed.Bytes(), signed.PublicKey(), victim.PublicKey(), 1)))
 	sampler := behavior.schedule.NewSampler(behavior.colluder.Random, round, config.Self, nil)
 	return behavior.codec.BuildTree(behavior.source, round, config.Self, forged, sampler.SampleChildren)
 }
@@ -121,9 +119,12 @@ func (behavior *forger) signOrphan(hour message.Hour) *message.Message {
 
 // signMessage returns a message of the largest size that differs from all others.
 func (behavior *forger) signMessage(key message.ChannelKey, predecessor message.Reference, hour message.Hour) *message.Message {
-	tag := message.Tag(ed25519.NewKeyFromSeed(key[:])[ed25519.SeedSize:])
+	network, tag := behavior.colluder.Node.Roster.NetworkID(), message.Tag{}
+	if predecessor.Sequence > 0 {
+		tag = mustBeValid(message.Sign(network, key, predecessor, hour, []byte{0})).Tag()
+	}
 	payload := scenario.BuildColluderPayload(tag, behavior.colluder.Random.Uint64())
-	return mustBeValid(message.Sign(behavior.colluder.Node.Roster.NetworkID(), key, predecessor, hour, payload))
+	return mustBeValid(message.Sign(network, key, predecessor, hour, payload))
 }
 
 func (behavior *forger) generateBytes() (generated [32]byte) {

@@ -2,7 +2,6 @@ package defect
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -51,10 +50,10 @@ func duplicateMessage(_ node.Config, body *message.Message) []*message.Message {
 	return []*message.Message{body, body}
 }
 
-// corruptMessage delivers a copy with the last payload bit set.
+// corruptMessage delivers a copy of a first message with the last payload bit set.
 func corruptMessage(config node.Config, body *message.Message) []*message.Message {
 	encoded := bytes.Clone(body.Bytes())
-	encoded[len(encoded)-ed25519.SignatureSize-1] |= 1
+	encoded[len(encoded)-1] |= 1
 	// Setting a bit is idempotent, so copies that spread are not corrupted again.
 	corrupted, err := message.ParseTrusted(config.Roster.NetworkID(), encoded)
 	if err != nil || body.HasPredecessor() || corrupted.ID() == body.ID() {

@@ -24,7 +24,7 @@ func ParseID(text string) (ID, error) {
 	return ID(decoded), nil
 }
 
-// Tag is the Ed25519 public key that names a channel.
+// Tag names a channel. It commits to the channel's key and first message.
 type Tag [32]byte
 
 // String returns the tag in hexadecimal.

@@ -1,11 +1,15 @@
-// Package message defines a signed broadcast and its identifiers.
+// Package message defines a broadcast and its identifiers.
 //
-// Encoding, with integers in big-endian order:
+// Encoding, with integers in big-endian order, of a channel's first message and of
+// a successor:
 //
-//	[marker(1) token(352)] version(1) hour(4) sequence(4) tag(32) [predecessor hour(4) digest(32)] payload signature(64)
+//	[marker(1) token(352)] version(1) hour(4) sequence(4) key(32) payload
+//	[marker(1) token(352)] version(1) hour(4) sequence(4) key(32) origin(16) predecessor hour(4) digest(32) payload signature(64)
 //
-// The predecessor is present when sequence > 1. The digest is the SHA-256 of
-// everything between the token and the signature, and the signature is over the ID.
+// The digest is the SHA-256 of everything but the token and the signature, and the
+// signature is over the ID. The tag is a hash of the key and the origin, which is
+// the start of the first message's digest. So the tag itself authenticates the first
+// message, and the key its successors (journal/first-message-signature.md).
 package message
 
 import (
@@ -26,11 +30,14 @@ const (
 	MaxPayloadSize = 4096
 	MaxEncodedSize = tokenPrefixSize + headerSize + predecessorSize + MaxPayloadSize + ed25519.SignatureSize
 
-	hourOffset      = 1
-	sequenceOffset  = hourOffset + 4
-	tagOffset       = sequenceOffset + 4
-	headerSize      = tagOffset + len(Tag{})
-	predecessorSize = 4 + sha256.Size
+	hourOffset     = 1
+	sequenceOffset = hourOffset + 4
+	keyOffset      = sequenceOffset + 4
+	headerSize     = keyOffset + ed25519.PublicKeySize
+	// originSize resists second preimages. A collision would only let a channel's
+	// owner fork it, which the key does anyway.
+	originSize      = 16
+	predecessorSize = originSize + 4 + sha256.Size
 )
 
 // ChannelKey is the secret seed of a channel's signing key.
@@ -42,6 +49,13 @@ type Reference struct {
 	Sequence uint32
 	Hour     Hour
 	Digest   [sha256.Size]byte
+	// Origin is the same for all messages of a channel.
+	Origin [originSize]byte
+}
+
+func computeTag(network keys.NetworkID, publicKey []byte, origin [originSize]byte) Tag {
+	input := append(make([]byte, 0, 128), "treecast tag"...)
+	return sha256.Sum256(append(append(append(input, network[:]...), publicKey...), origin[:]...))
 }
 
 // computeID binds a reference to its network and tag. A predecessor's ID is
@@ -54,11 +68,12 @@ func (reference Reference) computeID(network keys.NetworkID, tag Tag) ID {
 	return sha256.Sum256(append(input, reference.Digest[:]...))
 }
 
-// Message is an immutable broadcast whose signature has been checked. It is
+// Message is an immutable broadcast that its tag authenticates. It is
 // safe for concurrent use.
 type Message struct {
 	id            ID
 	predecessorID ID
+	tag           Tag
 	reference     Reference
 	encoded       []byte
 }
@@ -72,15 +87,17 @@ func Sign(network keys.NetworkID, key ChannelKey, predecessor Reference, hour Ho
 	encoded = binary.BigEndian.AppendUint32(encoded, predecessor.Sequence+1)
 	encoded = append(encoded, private[ed25519.SeedSize:]...)
 	if predecessor.Sequence > 0 {
-		encoded = binary.BigEndian.AppendUint32(encoded, uint32(predecessor.Hour))
+		encoded = binary.BigEndian.AppendUint32(append(encoded, predecessor.Origin[:]...), uint32(predecessor.Hour))
 		encoded = append(encoded, predecessor.Digest[:]...)
 	}
-	encoded = append(append(encoded, payload...), make([]byte, ed25519.SignatureSize)...)
+	encoded = append(append(encoded, payload...), make([]byte, getSignatureSize(predecessor.Sequence+1))...)
 	message, err := ParseTrusted(network, encoded)
 	if err != nil {
 		return nil, err
 	}
-	copy(message.getSignature(), ed25519.Sign(private, message.id[:]))
+	if message.HasPredecessor() {
+		copy(message.getSignature(), ed25519.Sign(private, message.id[:]))
+	}
 	return message, nil
 }
 
@@ -114,22 +131,26 @@ func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
 	if message.Sequence() == 0 {
 		return nil, errors.New("message has sequence 0; sequences start at 1")
 	}
-	signedSize := len(encoded) - ed25519.SignatureSize
+	signedSize := len(encoded) - getSignatureSize(message.Sequence())
 	if payloadSize := signedSize - message.getPayloadOffset(); payloadSize < 1 || payloadSize > MaxPayloadSize {
 		return nil, fmt.Errorf("message payload has %d bytes; expected 1 to %d", payloadSize, MaxPayloadSize)
 	}
+	message.reference.Digest = sha256.Sum256(encoded[:signedSize])
+	if message.reference.Origin = [originSize]byte(message.reference.Digest[:]); message.HasPredecessor() {
+		message.reference.Origin = [originSize]byte(encoded[headerSize:])
+	}
+	message.tag = computeTag(network, message.PublicKey(), message.reference.Origin)
 	if message.HasPredecessor() {
 		predecessor := Reference{
 			Sequence: message.Sequence() - 1,
 			Hour:     message.getPredecessorHour(),
-			Digest:   [sha256.Size]byte(encoded[headerSize+4:]),
+			Digest:   [sha256.Size]byte(encoded[headerSize+originSize+4:]),
 		}
 		if predecessor.Hour > message.Hour() {
 			return nil, fmt.Errorf("message of hour %d has a predecessor of the later hour %d", message.Hour(), predecessor.Hour)
 		}
 		message.predecessorID = predecessor.computeID(network, message.Tag())
 	}
-	message.reference.Digest = sha256.Sum256(encoded[:signedSize])
 	message.id = message.reference.computeID(network, message.Tag())
 	return message, nil
 }
@@ -138,7 +159,10 @@ func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
 func (message *Message) ID() ID { return message.id }
 
 // Tag returns the message's channel tag.
-func (message *Message) Tag() Tag { return Tag(message.getPublicKey()) }
+func (message *Message) Tag() Tag { return message.tag }
+
+// PublicKey returns the channel's Ed25519 key. The caller must not modify it.
+func (message *Message) PublicKey() []byte { return message.getSigned()[keyOffset:headerSize] }
 
 // Sequence returns the message's number within its channel, starting at 1.
 func (message *Message) Sequence() uint32 { return message.reference.Sequence }
@@ -166,14 +190,14 @@ func (message *Message) PredecessorFingerprint() Fingerprint {
 // Payload returns the submitted bytes. The caller must not modify them.
 func (message *Message) Payload() []byte {
 	signed := message.getSigned()
-	return signed[message.getPayloadOffset() : len(signed)-ed25519.SignatureSize]
+	return signed[message.getPayloadOffset() : len(signed)-getSignatureSize(message.Sequence())]
 }
 
 // Bytes returns the encoding. The caller must not modify it.
 func (message *Message) Bytes() []byte { return message.encoded }
 
 func (message *Message) getPredecessorHour() Hour {
-	return Hour(binary.BigEndian.Uint32(message.getSigned()[headerSize:]))
+	return Hour(binary.BigEndian.Uint32(message.getSigned()[headerSize+originSize:]))
 }
 
 func (message *Message) getPayloadOffset() int {
@@ -185,4 +209,11 @@ func (message *Message) getPayloadOffset() int {
 
 func (message *Message) getSignature() []byte {
 	return message.encoded[len(message.encoded)-ed25519.SignatureSize:]
+}
+
+func getSignatureSize(sequence uint32) int {
+	if sequence > 1 {
+		return ed25519.SignatureSize
+	}
+	return 0
 }

@@ -49,8 +49,26 @@ func TestPayloadSizeLimits(t *testing.T) {
 	}
 }
 
-func TestParseRejectsAnyChangeAndAnotherNetwork(t *testing.T) {
-	for _, signed := range messagetest.NewChannel(network, "a").SignMany(7, 2) {
+func TestAnyChangeOfAFirstMessageLeavesItsChannel(t *testing.T) {
+	first := messagetest.NewChannel(network, "a").Sign(7, "a tip")
+	inputs := [][]byte{append(bytes.Clone(first.Bytes()), 0)}
+	for offset := range first.Bytes() {
+		changed := bytes.Clone(first.Bytes())
+		changed[offset] ^= 1
+		inputs = append(inputs, changed, first.Bytes()[:offset])
+	}
+	for _, input := range inputs {
+		if parsed, err := message.Parse(network, input); err == nil && (parsed.Tag() == first.Tag() || parsed.ID() == first.ID()) {
+			t.Errorf("%x has the tag or the ID of %x", input, first.Bytes())
+		}
+	}
+	if parsed, err := message.Parse(keys.NetworkID{2}, first.Bytes()); err != nil || parsed.Tag() == first.Tag() {
+		t.Errorf("another network gave error %v, or the same tag", err)
+	}
+}
+
+func TestParseRejectsAnyChangeOfASuccessorAndAnotherNetwork(t *testing.T) {
+	for _, signed := range messagetest.NewChannel(network, "a").SignMany(7, 3)[1:] {
 		for offset := range signed.Bytes() {
 			changed := bytes.Clone(signed.Bytes())
 			changed[offset] ^= 1
@@ -69,8 +87,11 @@ func TestParseRejectsAnyChangeAndAnotherNetwork(t *testing.T) {
 func TestMessageCannotClaimAPredecessorInAnotherChannel(t *testing.T) {
 	victim := messagetest.NewChannel(network, "victim").Sign(7, "first")
 	forged, err := message.Sign(network, message.ChannelKey{9}, victim.Reference(), 7, []byte("second"))
-	if err != nil || forged.PredecessorID() == victim.ID() {
-		t.Errorf("error %v, or the predecessor's ID does not depend on the tag", err)
+	if err != nil || forged.PredecessorID() == victim.ID() || forged.Tag() == victim.Tag() {
+		t.Fatalf("error %v, or the tag or the predecessor's ID does not depend on the key", err)
+	}
+	if _, err := message.Parse(network, bytes.Replace(forged.Bytes(), forged.PublicKey(), victim.PublicKey(), 1)); !errors.Is(err, message.ErrInvalidSignature) {
+		t.Errorf("the victim's key with another key's signature gave error %v", err)
 	}
 }
 
@@ -118,19 +139,21 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("the token of %x encodes differently", encoded)
 		}
 		encoded = parsed.WithoutToken().Bytes()
-		// Sign the parsed fields again. Only the tag and the signature may differ.
-		const tagOffset, tagEnd = 9, 41
+		// Sign the parsed fields again. Only the key and the signature may differ.
+		const keyOffset, originEnd = 9, 57
 		var predecessor message.Reference
 		if parsed.HasPredecessor() {
-			predecessor = message.Reference{Sequence: parsed.Sequence() - 1, Hour: parsed.PredecessorFingerprint().Hour, Digest: [32]byte(encoded[tagEnd+4:])}
+			predecessor = message.Reference{Sequence: parsed.Sequence() - 1, Hour: parsed.PredecessorFingerprint().Hour,
+				Digest: [32]byte(encoded[originEnd+4:]), Origin: parsed.Reference().Origin}
 		}
 		signed, err := message.Sign(network, message.ChannelKey{}, predecessor, parsed.Hour(), parsed.Payload())
 		if err != nil {
 			t.Fatal(err)
 		}
-		rebuilt, tag := bytes.Clone(signed.Bytes()), parsed.Tag()
-		copy(rebuilt[tagOffset:], tag[:])
-		copy(rebuilt[len(rebuilt)-ed25519.SignatureSize:], encoded[len(encoded)-ed25519.SignatureSize:])
+		rebuilt := bytes.Clone(signed.Bytes())
+		if copy(rebuilt[keyOffset:], parsed.PublicKey()); parsed.HasPredecessor() {
+			copy(rebuilt[len(rebuilt)-ed25519.SignatureSize:], encoded[len(encoded)-ed25519.SignatureSize:])
+		}
 		if !bytes.Equal(rebuilt, encoded) {
 			t.Errorf("%x encodes as %x", encoded, rebuilt)
 		}

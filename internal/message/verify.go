@@ -8,7 +8,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-// ErrInvalidSignature is returned for a message that its tag did not sign.
+// ErrInvalidSignature is returned for a message that its key did not sign.
 var ErrInvalidSignature = errors.New("message signature is invalid")
 
 // minBatchSize is the least number of signatures that are faster to verify together.
@@ -21,11 +21,17 @@ var verifyOptions = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // Verify checks the signatures of messages from ParseTrusted, and skips nil
 // elements. It returns ErrInvalidSignature if any is invalid.
 func Verify(messages ...*Message) error {
-	if len(messages) >= minBatchSize {
-		return verifyBatch(messages)
-	}
+	var signed []*Message
 	for _, message := range messages {
-		if message != nil && !ed25519.VerifyWithOptions(message.getPublicKey(), message.id[:], message.getSignature(), verifyOptions) {
+		if message != nil && message.HasPredecessor() {
+			signed = append(signed, message)
+		}
+	}
+	if len(signed) >= minBatchSize {
+		return verifyBatch(signed)
+	}
+	for _, message := range signed {
+		if !ed25519.VerifyWithOptions(message.PublicKey(), message.id[:], message.getSignature(), verifyOptions) {
 			return ErrInvalidSignature
 		}
 	}
@@ -34,22 +40,17 @@ func Verify(messages ...*Message) error {
 
 // verifyBatch seeds the batch's coefficients with a hash of all its inputs, as
 // BIP-340 does, so a forger cannot choose signatures whose errors cancel out. An
-// ID covers its tag.
+// ID covers its key.
 func verifyBatch(messages []*Message) error {
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(messages)).ForceNoPublicKeyExpansion()
-	transcript, isEmpty := sha256.New(), true
+	transcript := sha256.New()
 	for _, message := range messages {
-		if message != nil {
-			verifier.AddWithOptions(message.getPublicKey(), message.id[:], message.getSignature(), verifyOptions)
-			transcript.Write(message.id[:])
-			transcript.Write(message.getSignature())
-			isEmpty = false
-		}
+		verifier.AddWithOptions(message.PublicKey(), message.id[:], message.getSignature(), verifyOptions)
+		transcript.Write(message.id[:])
+		transcript.Write(message.getSignature())
 	}
-	if !isEmpty && !verifier.VerifyBatchOnly(bytes.NewReader(transcript.Sum(nil))) {
+	if !verifier.VerifyBatchOnly(bytes.NewReader(transcript.Sum(nil))) {
 		return ErrInvalidSignature
 	}
 	return nil
 }
-
-func (message *Message) getPublicKey() []byte { return message.getSigned()[tagOffset:headerSize] }

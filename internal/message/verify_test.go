@@ -12,10 +12,10 @@ import (
 )
 
 // editMessage returns an unverified copy of original with changed bytes.
-func editMessage(t *testing.T, original *message.Message, edit func(tag, signature []byte)) *message.Message {
+func editMessage(t *testing.T, original *message.Message, edit func(key, signature []byte)) *message.Message {
 	t.Helper()
-	encoded, tag := bytes.Clone(original.Bytes()), original.Tag()
-	edit(encoded[bytes.Index(encoded, tag[:]):][:len(tag)], encoded[len(encoded)-ed25519.SignatureSize:])
+	encoded, key := bytes.Clone(original.Bytes()), original.PublicKey()
+	edit(encoded[bytes.Index(encoded, key):][:len(key)], encoded[len(encoded)-ed25519.SignatureSize:])
 	edited, err := message.ParseTrusted(network, encoded)
 	if err != nil {
 		t.Fatal(err)
@@ -24,7 +24,7 @@ func editMessage(t *testing.T, original *message.Message, edit func(tag, signatu
 }
 
 func TestVerifyFindsAnInvalidSignatureAtEveryIndex(t *testing.T) {
-	signed := messagetest.NewChannel(network, "a").SignMany(7, 8)
+	signed := messagetest.NewChannel(network, "a").SignMany(7, 9)[1:]
 	for count := range len(signed) + 1 {
 		valid := signed[:count]
 		if err := errors.Join(message.Verify(valid...), message.Verify(slices.Concat(make([]*message.Message, count), valid)...),
@@ -42,7 +42,7 @@ func TestVerifyFindsAnInvalidSignatureAtEveryIndex(t *testing.T) {
 }
 
 func TestVerifyRejectsErrorsThatCancelOutInAnUnweightedSum(t *testing.T) {
-	batch := messagetest.NewChannel(network, "a").SignMany(7, 8)
+	batch := messagetest.NewChannel(network, "a").SignMany(7, 9)[1:]
 	// Exchanging two scalars preserves the sum of all scalars.
 	first, second := batch[0].Bytes(), batch[1].Bytes()
 	batch[0] = editMessage(t, batch[0], func(_, signature []byte) { copy(signature[32:], second[len(second)-32:]) })
@@ -53,12 +53,12 @@ func TestVerifyRejectsErrorsThatCancelOutInAnUnweightedSum(t *testing.T) {
 }
 
 func TestSingleAndBatchVerificationAgreeOnSmallOrderPoints(t *testing.T) {
-	signed := messagetest.NewChannel(network, "a").SignMany(7, 8)
+	signed := messagetest.NewChannel(network, "a").SignMany(7, 9)[1:]
 	// The key is the identity, R has order 4, and S is 0. Only the cofactored equation holds.
-	crafted := editMessage(t, signed[0], func(tag, signature []byte) {
-		clear(tag)
+	crafted := editMessage(t, signed[0], func(key, signature []byte) {
+		clear(key)
 		clear(signature)
-		tag[0] = 1
+		key[0] = 1
 	})
 	if singleErr, batchErr := message.Verify(crafted), message.Verify(append(signed, crafted)...); singleErr != nil || batchErr != nil {
 		t.Errorf("alone: %v; in a batch: %v; expected both to accept under ZIP-215", singleErr, batchErr)

@@ -170,7 +170,7 @@ func TestDroppedCellsAreCountedByCause(t *testing.T) {
 		{"layer past the leaves", 1, edit(func(cell *wire.Cell) { cell.Layer = leafLayer + 1 }), counter.CellDroppedInvalid},
 		{"short header", 1, edit(func(cell *wire.Cell) { cell.Header = cell.Header[:1] }), counter.CellDroppedInvalid},
 		{"changed body", 1, edit(func(cell *wire.Cell) { cell.Body[0] ^= 1 }), counter.CellDroppedInvalid},
-		{"unsigned content", 1, f.buildLeafCell(t, round, messagetest.NewChannel(keys.NetworkID{}, "a").Sign(1, "tip")), counter.CellDroppedInvalid},
+		{"unsigned content", 1, f.buildLeafCell(t, round, messagetest.NewChannel(keys.NetworkID{}, "a").SignMany(1, 2)[1]), counter.CellDroppedInvalid},
 		{"parent is not a member", 99, f.buildCell(round, 1, nil), counter.CellDroppedMisrouted},
 		{"parent is not on duty", nonRelay, f.buildLeafCell(t, round, nil), counter.CellDroppedMisrouted},
 		{"child is not on duty", 1, f.buildCell(round, nonRelay, nil), counter.CellDroppedMisrouted},

@@ -48,12 +48,12 @@ func requireEqual[Value comparable](t failer, name string, actual, expected Valu
 	}
 }
 
-// newMessage returns a distinct message for each serial. It is not signed, which
-// the store does not check and which would dominate the tests' time.
+// newMessage returns a distinct message for each serial. Deriving a key for each
+// would dominate the tests' time.
 func newMessage(serial int, hour message.Hour, payloadSize int) *message.Message {
 	encoded := byteOrder.AppendUint32(byteOrder.AppendUint32([]byte{message.FormatVersion}, uint32(hour)), 1)
 	encoded = byteOrder.AppendUint64(encoded, uint64(serial))
-	encoded = append(encoded, make([]byte, len(message.Tag{})-8+payloadSize+64)...)
+	encoded = append(encoded, make([]byte, len(message.Tag{})-8+payloadSize)...)
 	parsed, err := message.ParseTrusted(testNetwork, encoded)
 	if err != nil {
 		panic(err)

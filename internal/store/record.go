@@ -22,7 +22,8 @@ const (
 )
 
 const (
-	recordHeaderSize = 1 + 2 + 8 + 8 + 8
+	// The header ends with the tag, which a search could otherwise find only by hashing.
+	recordHeaderSize = 1 + 2 + 8 + 8 + 8 + 32
 	maxRecordSize    = recordHeaderSize + message.MaxEncodedSize + checksumSize
 	indexEntrySize   = 1 + 2 + 4 + 8 + 20 + checksumSize
 )
@@ -71,8 +72,9 @@ type record struct {
 
 func (stored record) appendTo(output []byte, seed uint32) []byte {
 	var body []byte
+	var tag message.Tag
 	if stored.message != nil {
-		body = stored.message.Bytes()
+		body, tag = stored.message.Bytes(), stored.message.Tag()
 	} else {
 		body = appendValue(nil, *stored.gap)
 	}
@@ -81,7 +83,7 @@ func (stored record) appendTo(output []byte, seed uint32) []byte {
 	output = byteOrder.AppendUint64(output, uint64(stored.position))
 	output = byteOrder.AppendUint64(output, uint64(stored.syncedEnd))
 	output = byteOrder.AppendUint64(output, uint64(stored.appendTime))
-	return appendChecksum(append(output, body...), start, seed)
+	return appendChecksum(append(append(output, tag[:]...), body...), start, seed)
 }
 
 // decodeRecord returns the record at the start of data and its size, or size 0 if

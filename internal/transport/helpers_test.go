@@ -189,7 +189,7 @@ func startLinkedPair(t testing.TB) linkedPair {
 // newFrame returns a frame that carries number and bodyCount full-size bodies.
 func newFrame(t testing.TB, network rostertest.Network, number uint64, bodyCount int) *wire.Frame {
 	t.Helper()
-	body, err := message.Sign(network.Roster.NetworkID(), message.ChannelKey{1}, message.Reference{}, 1, make([]byte, message.MaxPayloadSize))
+	body, err := message.Sign(network.Roster.NetworkID(), message.ChannelKey{1}, message.Reference{Sequence: 1}, 1, make([]byte, message.MaxPayloadSize))
 	if err != nil {
 		t.Fatal(err)
 	}
