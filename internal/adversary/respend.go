@@ -34,9 +34,9 @@ func injectTokens(base *injector) Behavior {
 	return behavior
 }
 
-func (behavior *respender) AdmitPacket(now clock.Local, _ roster.Index, packet wire.Packet) bool {
+func (behavior *respender) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
 	if packet.TokenBatch != nil && packet.TokenBatch.IsReply {
-		behavior.wallet.HandleReply(now, packet.TokenBatch)
+		behavior.wallet.HandleReply(packet.TokenBatch)
 	}
 	for behavior.wallet.CountTokens() > 0 {
 		behavior.tokens = append(behavior.tokens, behavior.wallet.TakeToken())

@@ -26,7 +26,7 @@ func (node *Node) sendTokenBatch(now clock.Local, to roster.Index, batch *wire.T
 func (node *Node) handleTokenBatch(now clock.Local, from roster.Index, batch *wire.TokenBatch) {
 	switch directory, _ := node.roster.Directory(); {
 	case batch.IsReply && from == directory:
-		node.wallet.HandleReply(now, batch)
+		node.wallet.HandleReply(batch)
 	case !batch.IsReply && node.self == directory:
 		if reply := node.issuer.HandleRequest(now, from, batch, node.limiter.AreTokensRequired()); reply != nil {
 			node.counters.Increment(counter.TokenBatchIssued)

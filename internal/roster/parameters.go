@@ -65,7 +65,8 @@ type Scalars struct {
 	// value rations honest members sooner. At 0, tokens are always needed.
 	TokenThresholdPercent uint32 `toml:"token_threshold_percent" json:"token_threshold_percent"`
 	// TokenIssueRate is the tokens per second that the directory signs during a flood.
-	// Each member gets an equal share.
+	// Each member gets an equal share. Below twice MaxBroadcastRate, it limits what a
+	// long overload delivers. A core signs about 200 a second.
 	TokenIssueRate uint32 `toml:"token_issue_rate" json:"token_issue_rate"`
 	// MaxChannelLength limits the broadcasts of one anonymous channel, because
 	// evidence against a sender adds up over a channel.
@@ -100,7 +101,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 			AcceptDelayMs:         7000,
 			MaxBroadcastRate:      500,
 			TokenThresholdPercent: 80,
-			TokenIssueRate:        250,
+			TokenIssueRate:        1000,
 			MaxChannelLength:      32,
 			MessageLifetimeHours:  24,
 			OnionKeyLifetimeS:     24 * 3600,

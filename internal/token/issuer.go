@@ -81,7 +81,7 @@ func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFlooded 
 		_, hasEnded := poll()
 		return hasEnded
 	})
-	if !issuer.members.HasTokens() || !issuer.members.IsActive(from) || len(issuer.signing) >= maxSigningCount {
+	if !issuer.members.HasTokens() || !issuer.members.IsActive(from) {
 		return false
 	}
 	issuer.accounts = append(issuer.accounts, make([]account, issuer.members.MemberCount()-len(issuer.accounts))...)
@@ -91,7 +91,10 @@ func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFlooded 
 	}
 	member.credit(now, interval)
 	issuer.total.credit(now, time.Second/time.Duration(issueRate))
-	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= float64(issueRate) {
+	// When requests exceed the issuer's capacity, those who have drawn least come first.
+	priority := 1 - member.debt/StockSize
+	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= priority*float64(issueRate) ||
+		float64(len(issuer.signing)) >= priority*maxSigningCount {
 		return false
 	}
 	member.debt += wire.TokenBatchSize

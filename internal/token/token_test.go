@@ -40,7 +40,7 @@ func TestRequestsDoNotDependOnSpending(t *testing.T) {
 			if request := wallet.TakeRequest(now, isFlooded); request != nil {
 				times = append(times, now)
 				if reply := issuer.HandleRequest(now, 1, request, isFlooded); reply != nil {
-					wallet.HandleReply(now, reply)
+					wallet.HandleReply(reply)
 				}
 			}
 			for isSpending && wallet.CountTokens() > 0 {

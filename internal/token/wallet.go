@@ -32,7 +32,7 @@ type Wallet struct {
 	// receivedCount is the tokens received under the present key, and dueCount those
 	// still to be requested.
 	receivedCount, dueCount int
-	receivedAt              clock.Local
+	requestedAt             clock.Local
 
 	request     *wire.TokenBatch // unanswered, or nil
 	unblind     func(*wire.TokenBlocks) []Unspent
@@ -66,13 +66,13 @@ func (wallet *Wallet) TakeRequest(now clock.Local, isFlooded bool) *wire.TokenBa
 	if wallet.dueCount <= 0 || !wallet.members.HasTokens() {
 		return nil
 	}
-	if wallet.request == nil && (wallet.receivedCount == 0 || now.Sub(wallet.receivedAt) >= wallet.getRequestInterval(isFlooded)) {
+	if wallet.request == nil && (wallet.receivedCount == 0 || now.Sub(wallet.requestedAt) >= wallet.getRequestInterval(isFlooded)) {
 		blinded, unblind, err := wallet.scheme.Blind(&wallet.members.TokenKey, wallet.random)
 		if err != nil {
 			return nil // the roster's key is unusable, which is the same as an absent issuer
 		}
 		wallet.request, wallet.unblind = &wire.TokenBatch{Nonce: wallet.random.Uint64(), Blocks: blinded}, unblind
-		wallet.repeatAt, wallet.repeatDelay = now, minRepeatDelay
+		wallet.requestedAt, wallet.repeatAt, wallet.repeatDelay = now, now, minRepeatDelay
 	}
 	if wallet.request == nil || now < wallet.repeatAt {
 		return nil
@@ -84,17 +84,19 @@ func (wallet *Wallet) TakeRequest(now clock.Local, isFlooded bool) *wire.TokenBa
 
 func (wallet *Wallet) getRequestInterval(isFlooded bool) time.Duration {
 	interval := wire.TokenBatchSize * wallet.members.GetTokenInterval()
-	if wallet.receivedCount < StockSize {
-		interval = min(interval, calmRequestInterval)
+	switch isFirstStock := wallet.receivedCount < StockSize; {
+	case isFirstStock && isFlooded:
+		return 0
+	case isFirstStock:
+		return calmRequestInterval
+	case isFlooded:
+		return interval
 	}
-	if !isFlooded {
-		interval = max(interval, calmRequestInterval)
-	}
-	return interval
+	return max(interval, calmRequestInterval)
 }
 
 // HandleReply stocks the tokens of a valid reply to the open request.
-func (wallet *Wallet) HandleReply(now clock.Local, reply *wire.TokenBatch) {
+func (wallet *Wallet) HandleReply(reply *wire.TokenBatch) {
 	if wallet.request == nil || reply.Nonce != wallet.request.Nonce {
 		return
 	}
@@ -105,7 +107,7 @@ func (wallet *Wallet) HandleReply(now clock.Local, reply *wire.TokenBatch) {
 	wallet.stock = append(wallet.stock, received...)
 	wallet.stock = slices.Delete(wallet.stock, 0, max(len(wallet.stock)-StockSize, 0))
 	wallet.receivedCount, wallet.dueCount = wallet.receivedCount+len(received), wallet.dueCount-len(received)
-	wallet.request, wallet.unblind, wallet.receivedAt = nil, nil, now
+	wallet.request, wallet.unblind = nil, nil
 }
 
 // HasReceived reports whether the issuer has served this member under the present key.

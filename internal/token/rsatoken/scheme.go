@@ -8,6 +8,7 @@ import (
 	"crypto/rsa"
 	"io"
 	"log/slog"
+	"runtime"
 	"sync"
 
 	"github.com/cloudflare/circl/blindsign/blindrsa"
@@ -30,6 +31,8 @@ type Scheme struct {
 
 	openedKey roster.TokenKey
 	private   *rsa.PrivateKey // nil if openedKey could not be opened
+	// signingSlots leaves half of the cores to the rest of the node.
+	signingSlots chan struct{}
 }
 
 var _ token.Scheme = (*Scheme)(nil)
@@ -72,6 +75,9 @@ func (*Scheme) Blind(key *roster.TokenKey, random io.Reader) (blinded wire.Token
 // StartSigning implements token.Scheme. A batch takes tens of milliseconds, so it
 // gets a goroutine.
 func (scheme *Scheme) StartSigning(key *roster.TokenKey, blinded *wire.TokenBlocks) func() (*wire.TokenBlocks, bool) {
+	if scheme.signingSlots == nil {
+		scheme.signingSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	}
 	if *key != scheme.openedKey {
 		var err error
 		scheme.openedKey = *key
@@ -87,6 +93,8 @@ func (scheme *Scheme) StartSigning(key *roster.TokenKey, blinded *wire.TokenBloc
 	signing.Lock()
 	go func(private *rsa.PrivateKey) {
 		defer signing.Unlock()
+		scheme.signingSlots <- struct{}{}
+		defer func() { <-scheme.signingSlots }()
 		if private != nil {
 			signatures = signBatch(private, blinded)
 		}
@@ -109,6 +117,7 @@ func signBatch(private *rsa.PrivateKey, blinded *wire.TokenBlocks) *wire.TokenBl
 			return nil
 		}
 		copy(signatures[index][:], signature)
+		runtime.Gosched() // a node has one processor by default
 	}
 	return signatures
 }
