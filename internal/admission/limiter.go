@@ -16,6 +16,11 @@ const (
 	burstDuration       = 3 * time.Second
 	repeatBurstDuration = 500 * time.Millisecond
 	minBurstCount       = 64
+	// The first strict mode is reported at once, but enforced only after graceDuration
+	// or a further graceBurstDuration's worth of messages. Until then the trees of an
+	// honest overload carry no tokens, and refusing them would idle the network.
+	graceDuration      = 10 * time.Second
+	graceBurstDuration = 25 * time.Second
 	// Strict mode hides the flood, so it can only end by a timeout. That doubles for a
 	// flood that returns within maxStrictDuration.
 	minStrictDuration = 30 * time.Second
@@ -38,6 +43,7 @@ type Limiter struct {
 	// excessCount is the level of a leaky bucket that drains at thresholdRate.
 	excessCount    float64
 	drainedAt      clock.Local
+	graceUntil     clock.Local
 	strictUntil    clock.Local
 	strictDuration time.Duration // 0 before the first flood
 	// One bit per probe reply, the newest lowest.
@@ -61,6 +67,12 @@ func (limiter *Limiter) SetRoster(members *roster.Roster) {
 func (limiter *Limiter) RecordMessage(now clock.Local) {
 	limiter.excessCount = max(limiter.excessCount-limiter.thresholdRate*now.Sub(limiter.drainedAt).Seconds(), 0) + 1
 	limiter.drainedAt = now
+	if now < limiter.graceUntil {
+		if limiter.excessCount > limiter.thresholdRate*graceBurstDuration.Seconds() {
+			limiter.graceUntil = now
+		}
+		return
+	}
 	isRepeat, tolerated := limiter.strictDuration > 0 && now.Sub(limiter.strictUntil) <= maxStrictDuration, burstDuration
 	if isRepeat {
 		tolerated = repeatBurstDuration
@@ -69,22 +81,26 @@ func (limiter *Limiter) RecordMessage(now clock.Local) {
 		return
 	}
 	if !isRepeat {
-		limiter.strictDuration = minStrictDuration
+		limiter.strictDuration, limiter.graceUntil = minStrictDuration, now.Add(graceDuration)
 	} else if now >= limiter.strictUntil {
 		limiter.strictDuration = min(2*limiter.strictDuration, maxStrictDuration)
 	}
-	limiter.excessCount, limiter.strictUntil = 0, now.Add(limiter.strictDuration)
+	limiter.excessCount, limiter.strictUntil = 0, max(now, limiter.graceUntil).Add(limiter.strictDuration)
 }
 
 // IsStrict reports whether this node refuses messages that have no token and that
 // few of its neighbors hold.
 func (limiter *Limiter) IsStrict(now clock.Local) bool {
+	return (now >= limiter.graceUntil || limiter.thresholdRate == 0) && limiter.isTriggered(now)
+}
+
+func (limiter *Limiter) isTriggered(now clock.Local) bool {
 	return limiter.hasTokens && (limiter.thresholdRate == 0 || limiter.strictDuration > 0 && now < limiter.strictUntil)
 }
 
-// WasStrict reports whether this node is in strict mode or has just left it.
+// WasStrict reports whether this node is in strict mode, about to enter it, or has just left it.
 func (limiter *Limiter) WasStrict(now clock.Local) bool {
-	return limiter.IsStrict(now.Add(-reportMargin))
+	return limiter.isTriggered(now.Add(-reportMargin))
 }
 
 // RecordReport takes the report of a uniformly sampled relay.

@@ -43,7 +43,8 @@ func TestStrictModeBeginsBeyondTheThresholdAndDoubles(t *testing.T) {
 	if actual := listStrictDurations(newLimiter(t, key, 80), 80, time.Hour); actual != nil {
 		t.Errorf("the threshold rate caused strict mode for %v s", actual)
 	}
-	if actual := listStrictDurations(newLimiter(t, key, 80), 90, time.Hour); !slices.Equal(actual[:7], []int{30, 60, 120, 240, 480, 960, 960}) {
+	// The first duration includes the last second of the grace period.
+	if actual := listStrictDurations(newLimiter(t, key, 80), 90, time.Hour); !slices.Equal(actual[:7], []int{31, 60, 120, 240, 480, 960, 960}) {
 		t.Errorf("a flood caused strict mode for %v s", actual)
 	}
 	if actual := listStrictDurations(newLimiter(t, roster.TokenKey{}, 80), 1000, time.Minute); actual != nil {
@@ -67,6 +68,23 @@ func TestSendersFollowOnlyAMajorityOfReports(t *testing.T) {
 		if limiter.AreTokensRequired() != (reportingCount > 2) || limiter.AreTokensCommon() != (reportingCount < 2) {
 			t.Errorf("with %d of 4 relays strict and the others served, tokens are required: %t, common: %t",
 				reportingCount, limiter.AreTokensRequired(), limiter.AreTokensCommon())
+		}
+	}
+}
+
+func TestFirstFloodIsReportedBeforeItIsRefused(t *testing.T) {
+	for rate, expectedSeconds := range map[int]int{2 * capacity: 10, 6 * capacity: 4} {
+		limiter, graceSeconds := newLimiter(t, fasttoken.NewKey(0), 80), 0
+		for now := clock.Local(time.Hour); !limiter.IsStrict(now); now = now.Add(time.Second) {
+			if limiter.WasStrict(now) {
+				graceSeconds++
+			}
+			for range rate {
+				limiter.RecordMessage(now)
+			}
+		}
+		if graceSeconds < expectedSeconds-1 || graceSeconds > expectedSeconds {
+			t.Errorf("%d messages/s were reported but taken for %d s; expected %d", rate, graceSeconds, expectedSeconds)
 		}
 	}
 }
