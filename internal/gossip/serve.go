@@ -101,6 +101,7 @@ func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
 		body := gossip.readBody(neighbor, next)
 		if body != nil && next.IsTokenRequired && !body.HasToken() {
 			body = nil
+			gossip.recordRefusal(neighbor, next)
 		}
 		if body != nil {
 			gossip.Uplink.Spend(now, len(body.Bytes()))

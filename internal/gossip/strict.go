@@ -133,6 +133,16 @@ func (gossip *Gossip) reviewFlood(now clock.Local) {
 	}
 }
 
+// recordRefusal marks an entry that a strict neighbor will acknowledge without taking
+// it. The probes report a flood only seconds later, and never one at few relays.
+func (gossip *Gossip) recordRefusal(neighbor *link, refused wire.Request) {
+	stored, position := gossip.Log.Progress(), inbox.Position(refused.Position)
+	if neighbor.isUniform && refused.Stream != wire.StreamOrphan && position >= max(stored.FloodEnd, stored.SpreadEnd) {
+		stored.FloodEnd = position + 1
+		gossip.Log.SetProgress(stored)
+	}
+}
+
 // queryHolders asks a neighbor once, newest first, about the entries before floodEnd
 // that lack a quorum. A link announces only recent history, so a restart or a replaced
 // link would otherwise leave them in doubt for ever.

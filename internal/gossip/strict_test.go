@@ -52,6 +52,17 @@ func TestStrictPeersTakeAMessageWithoutATokenOnlyIfItIsCorroborated(t *testing.T
 	}
 }
 
+func TestRefusalIsDoubtfulBeforeThisPeerKnowsOfTheFlood(t *testing.T) {
+	n, _ := newStrictNetwork(t)
+	n.start(0) // with the limiter of a network without tokens
+	n.run(3 * time.Second)
+	n.release(n.peers[0], n.signChain(1)...)
+	n.run(3 * time.Second)
+	if n.assertLogs(n.peers[1:]); n.peers[0].log.Progress().FloodEnd != 1 {
+		t.Errorf("progress is %+v; expected acknowledgements that are marked as doubtful", n.peers[0].log.Progress())
+	}
+}
+
 func TestTokenCarriesOneMessageThroughStrictPeers(t *testing.T) {
 	n, stock := newStrictNetwork(t)
 	first, second := attachToken(n.signChain(1)[0], stock[0]), attachToken(n.signChain(1)[0], stock[0])
