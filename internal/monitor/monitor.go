@@ -45,6 +45,8 @@ type Monitor struct {
 	standings   []standing // by member
 	rounds      []*probeRound
 	hops        hopEstimator
+	signed      signedSeconds
+	tickedAt    clock.Local
 	nextIssueAt clock.Local
 	hasIssued   bool
 	isConnected bool
@@ -52,7 +54,7 @@ type Monitor struct {
 
 // New returns a Monitor that collects heartbeats before it issues its first bitmap.
 func New(config Config, now clock.Local) *Monitor {
-	monitor := &Monitor{Config: config, random: rand.New(config.Random), nextIssueAt: now.Add(offlineTimeout)}
+	monitor := &Monitor{Config: config, random: rand.New(config.Random), tickedAt: now, nextIssueAt: now.Add(offlineTimeout)}
 	monitor.SetRoster(config.Roster)
 	return monitor
 }
@@ -67,26 +69,31 @@ func (monitor *Monitor) SetRoster(members *roster.Roster) {
 // Tick judges the probes and issues a bitmap when those are due. Call it several
 // times a second. isConnected says that this node has network time and a majority.
 func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
-	if monitor.isConnected = isConnected; !isConnected {
+	if now.Local.Sub(monitor.tickedAt) > availability.HeartbeatInterval {
+		// This node was paused or its clock has stepped, so it has missed heartbeats and reports.
+		monitor.rounds, monitor.nextIssueAt = nil, now.Local.Add(offlineTimeout)
+	}
+	if monitor.tickedAt, monitor.isConnected = now.Local, isConnected; !isConnected {
 		monitor.rounds = nil
 		return
 	}
 	monitor.judgeRounds(now)
-	if now.Local >= monitor.nextIssueAt {
+	if now.Local >= monitor.nextIssueAt && monitor.signed.add(now.Network) {
 		monitor.nextIssueAt = now.Local.Add(issueInterval)
 		monitor.issueBitmap(now)
 	}
 }
 
-// HandleHeartbeat records that a member is online, and may answer with an order.
+// HandleHeartbeat records that a relay is online, and may answer with an order. Other
+// members get none: only colluders among them would ask, and no probe would judge them.
 func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index) {
-	if !monitor.Roster.Contains(from) {
+	if _, isRelay := monitor.Roster.RelayRank(from); !isRelay {
 		return
 	}
 	sender := &monitor.standings[from]
 	sender.heardAt = now.Local
 	// Extra heartbeats must not give a member a larger part in the measurements.
-	if monitor.hasIssued && monitor.isConnected && !sender.isExcluded && now.Local >= sender.nextOrderAt {
+	if monitor.hasIssued && monitor.isConnected && !sender.isOutOfPools() && now.Local >= sender.nextOrderAt {
 		sender.nextOrderAt = now.Local.Add(max(availability.HeartbeatInterval*3/4, monitor.schedule.RoundDuration()+transitTimeout))
 		if monitor.random.Float64() < monitor.getOrderProbability() {
 			monitor.orderProbe(now, from)
@@ -120,7 +127,11 @@ func (monitor *Monitor) issueBitmap(now clock.Instant) {
 		}
 	}
 	excluded := append(failing, recovering...)
-	excluded = excluded[:min(len(excluded), max(int(members.Parameters.FaultBound*float64(members.RelayCount()))-len(absent), 0))]
+	limit := max(int(members.Parameters.FaultBound*float64(members.RelayCount()))-len(absent), 0)
+	for index, relay := range excluded {
+		monitor.standings[relay].isListed = index < limit
+	}
+	excluded = excluded[:min(len(excluded), limit)]
 	monitor.hasIssued = true
 	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
 		IssuedAt: now.Network, Absent: append(absent, excluded...), ExcludedCount: len(excluded),

@@ -29,15 +29,25 @@ type fixture struct {
 	monitor *monitor.Monitor
 	random  *rand.Rand
 	second  int
+	// clockError is the error of the monitor's network time.
+	clockError time.Duration
 	// isLost says whether a probe dies on its way from one member to the next.
 	isLost       func(from, to roster.Index) bool
 	isOffline    func(member roster.Index) bool
 	losesReports bool
+	// withholdsProbes says whether a member ignores its orders.
+	withholdsProbes func(member roster.Index) bool
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithRelays(t, memberCount) }
+
+// newFixtureWithRelays makes the first relayCount members relays. All members send heartbeats.
+func newFixtureWithRelays(t *testing.T, relayCount int) *fixture {
 	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
 		parameters.Fanout, parameters.MinPoolSize, members[0].IsDirectory = fanout, memberCount, true
+		for index := range members {
+			members[index].IsRelay = index < relayCount
+		}
 	})
 	f := &fixture{
 		random: rand.New(rand.NewPCG(1, 1)), isLost: func(_, _ roster.Index) bool { return false }, isOffline: func(roster.Index) bool { return false },
@@ -53,7 +63,7 @@ func (f *fixture) restart() { f.monitor = monitor.New(f.Config, f.getTime().Loca
 
 func (f *fixture) getTime() clock.Instant {
 	now := time.Duration(startSecond+f.second) * time.Second
-	return clock.Instant{Local: clock.Local(now), Network: clock.Network(now)}
+	return clock.Instant{Local: clock.Local(now), Network: clock.Network(now + f.clockError)}
 }
 
 func (f *fixture) run(secondCount int) {
@@ -74,7 +84,7 @@ func (f *fixture) run(secondCount int) {
 func (f *fixture) reportProbes(orders []wire.AddressedPacket) {
 	var reports [memberCount][shape.MaxLayerCount]wire.DutyReport
 	for _, sent := range orders {
-		order, parent, isAlive := sent.Packet.PathOrder, sent.To, true
+		order, parent, isAlive := sent.Packet.PathOrder, sent.To, f.withholdsProbes == nil || !f.withholdsProbes(sent.To)
 		for index, relay := range order.Path {
 			report := &reports[relay][index]
 			report.Round, report.Layer = order.Round, uint8(index+1)
@@ -193,5 +203,67 @@ func TestExclusionsStayWithinTheFaultBound(t *testing.T) {
 	f.isLost, f.isOffline = func(from, _ roster.Index) bool { return from >= 60 }, func(member roster.Index) bool { return member < 11 }
 	if f.run(120); f.countLeftOut(1, 10) != 10 || f.countLeftOut(0, 99) != 35 {
 		t.Errorf("%d relays are left out, %d of them offline; expected 35 and 10", f.countLeftOut(0, 99), f.countLeftOut(1, 10))
+	}
+}
+
+func TestMembersThatAreNotRelaysCannotFrameRelays(t *testing.T) {
+	const relayCount = 20
+	f := newFixtureWithRelays(t, relayCount)
+	f.withholdsProbes = func(member roster.Index) bool { return member >= relayCount }
+	if f.run(120); f.countLeftOut(0, 99) != 0 || f.getBitmap().HopSuccess() != 255 {
+		t.Errorf("%d relays are left out, and hop success is %d; expected 0 and 255", f.countLeftOut(0, 99), f.getBitmap().HopSuccess())
+	}
+}
+
+func TestAllRelaysReturnAfterEveryCellWasLost(t *testing.T) {
+	for _, relayCount := range []int{4, 12, 60} {
+		f := newFixtureWithRelays(t, relayCount)
+		f.isLost = func(_, _ roster.Index) bool { return true }
+		f.run(300)
+		f.isLost = func(_, _ roster.Index) bool { return false }
+		if f.run(1200); f.countLeftOut(0, 99) != 0 || f.getBitmap().HopSuccess() < 250 {
+			t.Errorf("%d of %d relays are left out, and hop success is %d; expected 0 and nearly 255", f.countLeftOut(0, 99), relayCount, f.getBitmap().HopSuccess())
+		}
+	}
+}
+
+func TestHopSuccessCountsDroppersThatStayInThePools(t *testing.T) {
+	f := newFixture(t)
+	f.isLost, f.isOffline = dropAtColluders, func(member roster.Index) bool { return member <= 30 }
+	// The bitmap has room for 5 of the 20 droppers, so 15 of the 65 relays in the pools drop.
+	if f.run(120); f.getBitmap().HopSuccess() > 230 {
+		t.Errorf("hop success is %d of 255; expected at most 230", f.getBitmap().HopSuccess())
+	}
+}
+
+func TestPausedMonitorReportsNobodyAsOffline(t *testing.T) {
+	f := newFixture(t)
+	f.second += 10
+	for range 10 {
+		if f.run(1); f.countLeftOut(0, 99) != 0 {
+			t.Fatalf("second %d: %d relays are left out", f.second, f.countLeftOut(0, 99))
+		}
+	}
+	if age := startSecond + f.second - int(f.getBitmap().Serial()); age > 2 {
+		t.Errorf("the newest bitmap is %d s old", age)
+	}
+}
+
+func TestMonitorNeverSignsASecondTwiceAfterAClockStep(t *testing.T) {
+	f := newFixture(t)
+	bitmapsBySerial := map[uint64]*availability.Bitmap{}
+	for _, f.clockError = range []time.Duration{0, 30 * time.Second, 0, 0, 0, 0, -20 * time.Second, 0} {
+		for range 10 {
+			if f.run(1); f.getBitmap() == nil {
+				continue
+			}
+			if earlier := bitmapsBySerial[f.getBitmap().Serial()]; earlier != nil && earlier != f.getBitmap() {
+				t.Fatalf("second %d was signed twice", earlier.Serial())
+			}
+			bitmapsBySerial[f.getBitmap().Serial()] = f.getBitmap()
+		}
+	}
+	if age := startSecond + f.second - int(f.getBitmap().Serial()); age > 2 {
+		t.Errorf("the newest bitmap is %d s old", age)
 	}
 }

@@ -31,7 +31,7 @@ type hop struct {
 	// previousInDuty is 1 plus the index of the relay's previous hop in this layer, or 0.
 	previousInDuty int32
 	digest         wire.KeyDigest
-	// isOnProbation: the relay was excluded, so it and its neighbors could tell the probe.
+	// isOnProbation: the relay was out of the pools, so it and its neighbors could tell the probe.
 	isOnProbation bool
 	// hasReport: the relay reported its duty. isConfirmed: the report has digest.
 	hasReport, isConfirmed bool
@@ -83,7 +83,7 @@ func (monitor *Monitor) orderProbe(now clock.Instant, emitter roster.Index) {
 		key := duty{relay, uint32(index + 1)}
 		round.hops = append(round.hops, hop{
 			relay: relay, previousInDuty: round.lastHops[key], digest: onion.ComputePathDigest(order, index+1),
-			isOnProbation: monitor.standings[relay].isExcluded,
+			isOnProbation: monitor.standings[relay].isOutOfPools(),
 		})
 		round.lastHops[key] = int32(len(round.hops))
 	}
@@ -103,10 +103,10 @@ func (monitor *Monitor) samplePath(now clock.Local, order *wire.PathOrder, emitt
 		relay := monitor.schedule.GetPoolMember(order.Round, layer, group.Start+monitor.random.IntN(group.Size))
 		record := &monitor.standings[relay]
 		if relay == emitter || relay == parent || monitor.isOffline(now, relay) ||
-			record.isExcluded && (hasProbation || !record.hasServedTerm(now) || monitor.random.Float64() >= probationProbability) {
+			record.isOutOfPools() && (hasProbation || !record.hasServedTerm(now) || monitor.random.Float64() >= probationProbability) {
 			continue
 		}
-		order.Path, parent, hasProbation, sampleCount = append(order.Path, relay), relay, hasProbation || record.isExcluded, 0
+		order.Path, parent, hasProbation, sampleCount = append(order.Path, relay), relay, hasProbation || record.isOutOfPools(), 0
 	}
 	return true
 }

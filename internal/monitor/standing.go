@@ -41,7 +41,13 @@ type standing struct {
 	term               time.Duration
 	score, failureRate float32
 	isExcluded         bool
+	// isListed: the last bitmap had room for this exclusion.
+	isListed bool
 }
+
+// isOutOfPools reports whether the relay gets only probes. The others emit and carry
+// probes even if they are excluded, or no path would remain on which any could return.
+func (record *standing) isOutOfPools() bool { return record.isExcluded && record.isListed }
 
 func (record *standing) recordPass() {
 	record.failureRate -= failureRateGain * record.failureRate
@@ -69,6 +75,6 @@ func (record *standing) hasServedTerm(now clock.Local) bool {
 
 func (record *standing) readmitIfDue(now clock.Local) {
 	if record.isExcluded && record.score == 0 && record.hasServedTerm(now) {
-		record.isExcluded, record.changedAt = false, now
+		record.isExcluded, record.isListed, record.changedAt = false, false, now
 	}
 }
