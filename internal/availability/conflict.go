@@ -8,14 +8,14 @@ import (
 	"fmt"
 	"slices"
 
-	"treecast/internal/clock"
 	"treecast/internal/keys"
 	"treecast/internal/roster"
 )
 
 // A directory that gave each node a bitmap of its own could tell from a route who drew
 // it. So neighbors compare certificates, and two different ones of one second are a
-// proof that spreads like a bitmap and makes every node ignore that directory for a day.
+// proof that spreads like a bitmap and makes every node ignore that directory. It
+// never expires, because the directory chooses the serial, and so would choose the expiry.
 //
 //	marker(1) one or two of { serial(8) SHA-256 of the bitmap before its signature(32) signature(64) }
 const (
@@ -70,24 +70,14 @@ func getDirectoryKey(members *roster.Roster) (keys.IdentityPublic, bool) {
 	return members.Member(directory).Keys.Identity, true
 }
 
-// conflict is a proof against the directory with signer as its key.
-type conflict struct {
-	signer keys.IdentityPublic
-	first  certificate
-	second certificate
-}
+// conflict is a proof against the roster's directory.
+type conflict struct{ first, second certificate }
 
-// HasConflict reports whether the present directory has been caught within the last day.
-func (tracker *Tracker) HasConflict(now clock.Network) bool {
-	if tracker.conflict == nil || !isAlive(now, tracker.conflict.first.getSerial()) {
-		return false
-	}
-	key, _ := getDirectoryKey(tracker.Roster)
-	return key == tracker.conflict.signer
-}
+// HasConflict reports whether the present directory has been caught.
+func (tracker *Tracker) HasConflict() bool { return tracker.conflict != nil }
 
 // installCertificates compares one certificate with this node's own, or takes two as a proof.
-func (tracker *Tracker) installCertificates(now clock.Network, encoded []byte) error {
+func (tracker *Tracker) installCertificates(encoded []byte) error {
 	if len(encoded) != certificateSize && len(encoded) != 2*certificateSize {
 		return fmt.Errorf("%d bytes are not one or two availability certificates", len(encoded))
 	}
@@ -95,13 +85,12 @@ func (tracker *Tracker) installCertificates(now clock.Network, encoded []byte) e
 	if held := tracker.findBitmap(found.first.getSerial()); held != nil && len(encoded) == certificateSize {
 		found.second = held.buildCertificate()
 	}
-	if !found.first.conflictsWith(&found.second) || !isAlive(now, found.first.getSerial()) {
+	if !found.first.conflictsWith(&found.second) {
 		return nil
 	}
 	if err := errors.Join(found.first.verify(tracker.Roster), found.second.verify(tracker.Roster)); err != nil {
 		return err
 	}
-	found.signer, _ = getDirectoryKey(tracker.Roster)
 	tracker.conflict, tracker.bitmaps = &found, nil
 	return nil
 }

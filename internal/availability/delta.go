@@ -21,7 +21,7 @@ const deltaMarker = 0
 // baseSerial, as a delta if that is shorter, or its certificate if it is that one. It
 // returns the proof of a conflict instead, and nil if it has nothing.
 func (tracker *Tracker) EncodeNewest(now clock.Network, baseSerial uint64) []byte {
-	if tracker.HasConflict(now) {
+	if tracker.HasConflict() {
 		return slices.Concat([]byte{certificateMarker}, tracker.conflict.first[:], tracker.conflict.second[:])
 	}
 	newest, base := tracker.GetNewest(now), tracker.findBitmap(baseSerial)

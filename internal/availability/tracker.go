@@ -49,6 +49,16 @@ func NewTracker(config Config, random *rand.Rand, now clock.Local) *Tracker {
 	return &Tracker{Config: config, nextHeartbeatAt: now.Add(time.Duration(random.Int64N(int64(HeartbeatInterval))))}
 }
 
+// SetRoster discards what a replaced directory has signed. A node that starts later
+// could not verify those bitmaps, and would sample from other pools.
+func (tracker *Tracker) SetRoster(members *roster.Roster) {
+	previous, _ := getDirectoryKey(tracker.Roster)
+	if next, _ := getDirectoryKey(members); next != previous {
+		tracker.bitmaps, tracker.conflict = nil, nil
+	}
+	tracker.Roster = members
+}
+
 // Tick sends a heartbeat if one is due. Call it several times a second.
 func (tracker *Tracker) Tick(now clock.Local) {
 	directory, exists := tracker.Roster.Directory()
@@ -87,7 +97,7 @@ func (tracker *Tracker) GetCurrent(now clock.Network) *Bitmap {
 // GetSerial returns the serial of the bitmap that GetNewest returns, or 0, or one that
 // stands for a conflict.
 func (tracker *Tracker) GetSerial(now clock.Network) uint64 {
-	if tracker.HasConflict(now) {
+	if tracker.HasConflict() {
 		return conflictSerial
 	}
 	if bitmap := tracker.GetNewest(now); bitmap != nil {
@@ -104,7 +114,7 @@ func (tracker *Tracker) IsNeeded(now clock.Network, serial uint64) bool {
 // Install keeps a result of EncodeNewest if it is valid and needed.
 func (tracker *Tracker) Install(now clock.Network, encoded []byte) error {
 	if len(encoded) > 0 && encoded[0] == certificateMarker {
-		return tracker.installCertificates(now, encoded[1:])
+		return tracker.installCertificates(encoded[1:])
 	}
 	encoded, err := tracker.expandDelta(encoded)
 	if err != nil {

@@ -57,7 +57,7 @@ func (node *Node) activateRoster() {
 	}
 	node.roster, node.activatedRoster, node.outbox.Roster = next, next, next
 	node.prober.SetRoster(next)
-	node.availability.Roster = next
+	node.availability.SetRoster(next)
 	node.updateMonitor()
 	node.gossip.SetRoster(next)
 	node.setTokenRoster(next)

@@ -56,7 +56,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		"the network is flooded or overloaded, and each member may send only its share of broadcasts")
 	warn(status.IsReady && status.HopSuccess < 1-node.roster.Parameters.FaultBound, "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
-	warn(node.availability.HasConflict(node.now.Network), "directory_conflict",
+	warn(node.availability.HasConflict(), "directory_conflict",
 		"the directory has signed conflicting lists of relays and is ignored; broadcasts are slower until the operator replaces it")
 	offset := time.Duration(status.Time.Network) - time.Duration(status.Time.Local)
 	warn(offset.Abs() > maxQuietClockOffset, "clock_offset",
