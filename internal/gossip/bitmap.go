@@ -10,7 +10,8 @@ import (
 
 // bitmapInterval is the least time between two requests for the availability
 // bitmap on one link, and twice that between two answers. A neighbor that
-// advertises a bitmap and withholds it thus delays it by one request timeout.
+// advertises a bitmap and withholds it delays it by one request timeout. Until it
+// delivers one, requests to it no longer hold up those to others.
 const bitmapInterval = 2 * time.Second
 
 // comparisonInterval is the mean time between two comparisons of a node's bitmap with
@@ -36,6 +37,7 @@ func (gossip *Gossip) exchangeBitmap(now clock.Instant, neighbor *link, frame *w
 		if err := tracker.Install(now.Network, frame.Bitmap); err != nil {
 			gossip.Counters.Increment(counter.BitmapRejected)
 		}
+		neighbor.isBitmapOwed = tracker.GetSerial(now.Network) < neighbor.requestedSerial
 		gossip.markActive(now.Local)
 	}
 	if frame.IsBitmapRequested && tracker.GetSerial(now.Network) != 0 && now.Local.Sub(neighbor.bitmapServedAt) >= bitmapInterval/2 {
@@ -51,8 +53,10 @@ func (gossip *Gossip) exchangeBitmap(now clock.Instant, neighbor *link, frame *w
 		if isComparisonDue {
 			neighbor.comparisonAt = now.Local.Add(time.Duration(gossip.Random.Int64N(int64(2 * comparisonInterval))))
 		}
-		neighbor.isBitmapRequested, neighbor.bitmapRequestedAt = true, now.Local
-		gossip.nextBitmapRequestAt = now.Local.Add(gossip.getRequestTimeout())
+		if !neighbor.isBitmapOwed {
+			gossip.nextBitmapRequestAt = now.Local.Add(gossip.getRequestTimeout())
+		}
+		neighbor.isBitmapRequested, neighbor.isBitmapOwed, neighbor.bitmapRequestedAt, neighbor.requestedSerial = true, true, now.Local, serial
 		gossip.getFrame(neighbor).IsBitmapRequested = true
 	}
 }

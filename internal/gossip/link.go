@@ -43,7 +43,9 @@ type link struct {
 
 	comparisonAt                      clock.Local
 	bitmapSerial                      uint64 // in the neighbor's latest Status
+	requestedSerial                   uint64 // the bitmapSerial at the last request
 	isBitmapRequested                 bool
+	isBitmapOwed                      bool // the last request has not brought the bitmap that was advertised
 	bitmapRequestedAt, bitmapServedAt clock.Local
 }
 
