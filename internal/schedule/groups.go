@@ -20,8 +20,10 @@ const (
 	// relays are excluded and a tenth offline, plus limitDeviations standard deviations.
 	crowdingFactor  = 1.85
 	limitDeviations = 3.5
-	// minSpreadPoolSize is the smallest pool in which siblings are nearly always distinct.
+	// First hops are nearly always distinct in a group of at least minSpreadPoolSize
+	// relays, and spreadFactor for each root copy.
 	minSpreadPoolSize = 16
+	spreadFactor      = 4
 )
 
 // Group is a range of offsets in a pool.
@@ -29,7 +31,7 @@ type Group struct{ Start, Size int }
 
 func (schedule *Schedule) countGroups(layer int) int {
 	if layer == 1 {
-		return max(schedule.GetPoolSize(1)/firstGroupSize, 1)
+		return max(schedule.GetPoolSize(1)/max(firstGroupSize, spreadFactor*schedule.members.Parameters.Fanout[0]), 1)
 	}
 	return max(min(schedule.GetPoolSize(layer-1), schedule.GetPoolSize(layer))/groupSize, 1)
 }
@@ -67,7 +69,7 @@ func (schedule *Schedule) GetEdgeLimit(layer int) int {
 		mean := crowdingFactor * schedule.GetMeanBatchSize(layer) / parentCount
 		// Chance matters more in a small pool, where a few absent relays are a large share.
 		return int(math.Ceil(mean+limitDeviations*math.Sqrt(mean))) + groupSize/int(parentCount+1)
-	case schedule.GetPoolSize(1) >= max(minSpreadPoolSize, 4*parameters.Fanout[0]):
+	case schedule.GetPoolSize(1) >= max(minSpreadPoolSize, spreadFactor*parameters.Fanout[0]):
 		return int(parameters.TreesPerRound)
 	default:
 		return int(parameters.TreesPerRound)*parameters.Fanout[0] + 1 // with a path probe
