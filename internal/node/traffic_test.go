@@ -227,8 +227,8 @@ func checkCopyCount(captures []*capture) error {
 		if len(countByRound) < 5 {
 			return errTooLittleTraffic
 		}
-		for _, round := range captured.orderedRounds {
-			countByRound[round]-- // the path probe
+		for _, round := range slices.Compact(slices.Sorted(slices.Values(captured.orderedRounds))) {
+			countByRound[round]-- // one path probe, however many orders came
 		}
 		if count := slices.Max(slices.Collect(maps.Values(countByRound))); count > treesPerRound*rootCopyCount {
 			return fmt.Errorf("peer %d uploaded %d cells for the %d trees of one round", peer, count, treesPerRound)

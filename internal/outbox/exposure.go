@@ -10,8 +10,8 @@ import (
 // exposurePerBroadcast is a channel's budget for each of its max_channel_length
 // broadcasts, in the unit of schedule.Sampler.GetExposure. Evidence adds up per
 // attempt, so a channel ends early if attacks or a corrupt directory make its attempts
-// many or its pools small. A broadcast spends about 15 while a fifth of the relays are
-// excluded and a tenth offline, and as much while nobody is left out and they all drop.
+// many or its pools small. A broadcast spends about 21 while a fifth of the relays are
+// excluded and a tenth offline, and 15 while nobody is left out and they all drop.
 const exposurePerBroadcast = 30
 
 // addExposure charges an attempt to the open channel with tag, if there is one. The

@@ -22,9 +22,12 @@ func TestExposedAttemptsShortenAChannel(t *testing.T) {
 		}
 		if expectedRemaining > 0 {
 			f.submit("a")
-		} else {
-			f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
+			f.runUntil(acceptRound + burstSize)
 		}
+		if expectedRemaining > 1 {
+			f.submit("a")
+		}
+		f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
 	}
 }
 

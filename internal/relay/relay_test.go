@@ -265,18 +265,29 @@ func TestHopSuccessFollowsHowFullBatchesAre(t *testing.T) {
 
 func TestBatchThatOverflowsIsCutToItsLimit(t *testing.T) {
 	// Layer 1 expects 4 cells here, so it holds 22.
-	for cellCount, expectedCount := range map[int]int{22: 22, 39: 22} {
+	for cellCount, expectedCount := range map[int]int{22: 22, 23: 22, 39: 22} {
 		f := newFixture(t)
 		f.network = rostertest.NewNetwork(t, 40, func(parameters *roster.Parameters, _ []roster.Member) {
 			parameters.Fanout, parameters.TreesPerRound, parameters.MinPoolSize = shape.Fanout{1, 1}, 4, 40
 		})
 		f.restart()
 		f.runUntil(f.Schedule.GetRoundStart(round))
+		var bodies [][]byte
 		for parent := range roster.Index(cellCount) {
-			f.handle(parent+1, f.buildCell(round, 1, nil))
+			cell := f.buildCell(round, 1, nil)
+			f.handle(parent+1, cell)
+			peeled, _ := onion.NewCodec(f.Roster, f.HeaderCipher).Peel(cell)
+			bodies = append(bodies, peeled.Children[0].Packet.Cell.Body)
 		}
 		if f.runUntil(f.Schedule.GetRoundStart(round + 2)); len(f.getSent(leafLayer)) != expectedCount {
 			t.Errorf("forwarded %d of %d cells; expected %d", len(f.getSent(leafLayer)), cellCount, expectedCount)
+		}
+		// A flood that comes first must not displace all later cells.
+		isAmongLast := func(sent sentCell) bool {
+			return slices.ContainsFunc(bodies[cellCount-10:], func(body []byte) bool { return slices.Equal(body, sent.Body) })
+		}
+		if !slices.ContainsFunc(f.getSent(leafLayer), isAmongLast) {
+			t.Errorf("none of the last 10 of %d cells was forwarded", cellCount)
 		}
 	}
 }
