@@ -20,10 +20,10 @@ type planCommand struct {
 	Revealed  float64 `group:"Conditions" default:"0.5" help:"Share of honest leaves that the adversary locates through gossip."`
 	Rate      float64 `group:"Conditions" default:"200" help:"Broadcasts per second in the network."`
 	Zipf      float64 `group:"Conditions" default:"0.5" help:"Zipf exponent of the senders' rates."`
-	Gossip    float64 `group:"Conditions" default:"2" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
+	Gossip    float64 `group:"Conditions" default:"1.3" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
 	Uplink    float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
 
-	CellMbps    float64 `group:"Limits" default:"1.1" help:"Idle cell traffic each way, in Mbit/s."`
+	CellMbps    float64 `group:"Limits" default:"0.85" help:"Idle cell traffic each way, in Mbit/s."`
 	P99         float64 `group:"Limits" default:"8" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
 	Named       float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
 	LinkedNamed float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A heartbeat is answered with an order with calmOrderProbability, which adds 2.5%
-	// to the cells of two root copies per second. Below alertHopSuccess every one is:
+	// A heartbeat is answered with an order with calmOrderProbability, which adds 3.5%
+	// to the cells with the default parameters. Below alertHopSuccess every one is:
 	// the cells that are being dropped leave the bandwidth free.
 	calmOrderProbability = 0.1
 	alertHopSuccess      = 0.96

@@ -238,6 +238,7 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 	checkNoError(t, f.set("max_channel_length=default"))
 	checkParameters := func(signed *roster.Roster, minDelay time.Duration) {
 		expected := roster.NewDefaultParameters(signed.ActiveCount())
+		expected.RoundMs = roster.NewDefaultParameters(designMemberCount).RoundMs
 		if expected.MaxBroadcastRate = 300; !reflect.DeepEqual(signed.Parameters, expected) {
 			t.Errorf("with %d members the parameters are %+v; expected %+v", signed.ActiveCount(), signed.Parameters, expected)
 		}

@@ -89,11 +89,11 @@ func NewDefaultParameters(memberCount int) Parameters {
 		Fanout: shape.Fanout{2, 1, 1, 1, 1, 1, 1, 1, 1, 2},
 		Scalars: Scalars{
 			TreesPerRound:         1,
-			BatchSize:             64,
+			BatchSize:             48,
 			MinPoolSize:           24,
-			RoundMs:               1000,
-			SlotMs:                450,
-			BranchSlotMs:          200,
+			RoundMs:               1400,
+			SlotMs:                360,
+			BranchSlotMs:          160,
 			GuardMs:               150,
 			ParityFragments:       1,
 			MaxBurstSize:          3,
@@ -112,7 +112,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 		// No tree hides a sender among so few, so this one favors delivery, with or
 		// without a directory. Gossip needs fewer hops too.
 		parameters.Fanout, parameters.MaxChannelLength = shape.Fanout{3, 1, 1, 1, 1, 2}, 3
-		parameters.BatchSize, parameters.SlotMs, parameters.BranchSlotMs = 128, 550, 350
+		parameters.BatchSize, parameters.RoundMs, parameters.SlotMs, parameters.BranchSlotMs = 128, 1000, 550, 350
 		parameters.RetryDelayMs, parameters.AcceptDelayMs = 2000, 3000
 	}
 	return parameters

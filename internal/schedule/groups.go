@@ -12,7 +12,7 @@ import (
 // after two hops a cell can be anywhere.
 const (
 	// firstGroupSize is the least number of first hops among which a sender chooses. With
-	// the default batch and tree, 768 members share them.
+	// the default batch and tree, 576 members share them.
 	firstGroupSize = 24
 	groupSize      = 64
 

@@ -17,7 +17,7 @@ import (
 // network holds the default conditions of treecast-lab plan.
 var network = model.Network{
 	PeerCount: 50_000, AdversaryShare: 0.2, OfflineShare: 0.1, ExcludedShare: 0.97, DetectedShare: 1, RevealedShare: 0.5,
-	BroadcastRate: 200, ZipfExponent: 0.5, GossipSeconds: 2,
+	BroadcastRate: 200, ZipfExponent: 0.5, GossipSeconds: 1.3,
 }
 
 // comparedFanouts are the recommended shape and three alternatives.
@@ -93,7 +93,7 @@ func drawFrontier() *chart {
 	chart := newChart("Least exposure of a channel of 32 at a p99 of 8 s",
 		"Cell traffic each way (Mbit/s)", "Named (%)")
 	var screenings []model.Screening
-	for _, cellMbps := range []float64{0.3, 0.5, 0.7, 0.9, 1.1, 1.3} {
+	for _, cellMbps := range []float64{0.2, 0.35, 0.5, 0.7, 0.85, 1} {
 		screenings = append(screenings, must(model.ScreenDesigns(model.Request{
 			Network: network, MaxCellMbps: cellMbps, UplinkMbps: 20, MaxP99Seconds: 8,
 			BatchSizes: []int{32, 48, 64, 96, 128}, BurstSizes: []int{3}, TrialCount: 50_000, Seed: 1,
@@ -121,7 +121,7 @@ func drawFrontier() *chart {
 		chart.addLabels(points, labels, placement)
 	}
 	chart.Legend.Left = true
-	setTicks(&chart.X, plot.LinearScale{}, 0, 0.2, 0.4, 0.6, 0.8, 1, 1.2, 1.4, 1.6, 1.8)
+	setTicks(&chart.X, plot.LinearScale{}, 0, 0.2, 0.4, 0.6, 0.8, 1, 1.2)
 	setTicks(&chart.Y, plot.LogScale{}, 0.1, 0.3, 1, 3, 10, 30, 100)
 	return chart
 }
