@@ -83,7 +83,7 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	nodeConfig.TokenScheme = &rsatoken.Scheme{Transport: member.keys.Transport, Logger: daemon.logger}
+	nodeConfig.TokenScheme = &issuingScheme{Scheme: &rsatoken.Scheme{Transport: member.keys.Transport, Logger: daemon.logger}}
 	local := localClock{start: time.Now()}
 	var core node.Core = node.New(nodeConfig, local.readTime())
 	if options.WrapCore != nil {

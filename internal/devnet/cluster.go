@@ -28,8 +28,10 @@ func NewNodeCommandFunc(executable string) CommandFunc {
 	return func(node Node) *exec.Cmd {
 		command := exec.Command(executable, "node", "--config", node.ConfigFile)
 		// A node selects one processor itself, but only after the Go runtime has
-		// allocated for every core.
-		command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
+		// allocated for every core. The directory adds processors when it signs.
+		if !node.IsDirectory {
+			command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
+		}
 		return command
 	}
 }

@@ -73,6 +73,8 @@ type Node struct {
 	LogFile    string
 	Config     config.Node
 	Client     *client.Client
+	// IsDirectory is as in the roster.
+	IsDirectory bool
 }
 
 // Exists reports whether directory holds a completely generated network.
@@ -262,6 +264,7 @@ func loadNetwork(directory string, isLocal func(index int) bool) (*Network, erro
 		if network.Nodes[index], err = loadNode(directory, index); err != nil {
 			return nil, err
 		}
+		network.Nodes[index].IsDirectory = network.Roster.Member(roster.Index(index)).IsDirectory
 	}
 	return network, nil
 }
