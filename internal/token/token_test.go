@@ -61,6 +61,27 @@ func TestRequestsDoNotDependOnSpending(t *testing.T) {
 	}
 }
 
+func TestFirstRequestsAreSpreadUnlessFlooded(t *testing.T) {
+	const walletCount, span = 400, memberCount * wire.TokenBatchSize * time.Second / issueRate
+	members, countsByQuarter := newRoster(t, 0), [4]int{}
+	for index := range walletCount {
+		seed := [32]byte{byte(index), byte(index >> 8)}
+		if token.NewWallet(fasttoken.Scheme{}, members, rand.NewChaCha8(seed), nil).TakeRequest(0, true) == nil {
+			t.Fatal("a wallet delayed its first request during a flood")
+		}
+		wallet := token.NewWallet(fasttoken.Scheme{}, members, rand.NewChaCha8(seed), nil)
+		for quarter := range len(countsByQuarter) + 1 {
+			if wallet.TakeRequest(clock.Local(span/4)*clock.Local(quarter), false) != nil {
+				countsByQuarter[max(quarter-1, 0)]++
+				break
+			}
+		}
+	}
+	if slices.Min(countsByQuarter[:]) < walletCount/6 {
+		t.Errorf("the quarters of %s had %v first requests; expected about %d each", span, countsByQuarter, walletCount/4)
+	}
+}
+
 func TestIssuerBoundsAGreedyMember(t *testing.T) {
 	for isFlooded, expected := range map[bool]int{false: 2 * token.StockSize, true: token.StockSize + 3600*issueRate/memberCount} {
 		issuer, issuedCount := token.NewIssuer(fasttoken.Scheme{}, newRoster(t, 0)), 0

@@ -34,6 +34,9 @@ type Wallet struct {
 	receivedCount, dueCount int
 	requestedAt             clock.Local
 
+	// firstRequestAt is 0 until it has been drawn.
+	firstRequestAt clock.Local
+
 	request     *wire.TokenBatch // unanswered, or nil
 	unblind     func(*wire.TokenBlocks) []Unspent
 	repeatAt    clock.Local
@@ -63,7 +66,7 @@ func (wallet *Wallet) TakeRequest(now clock.Local, isFlooded bool) *wire.TokenBa
 	if isFlooded {
 		wallet.dueCount = StockSize
 	}
-	if wallet.dueCount <= 0 || !wallet.members.HasTokens() {
+	if wallet.dueCount <= 0 || !wallet.members.HasTokens() || !isFlooded && wallet.isBeforeFirstRequest(now) {
 		return nil
 	}
 	if wallet.request == nil && (wallet.receivedCount == 0 || now.Sub(wallet.requestedAt) >= wallet.getRequestInterval(isFlooded)) {
@@ -80,6 +83,15 @@ func (wallet *Wallet) TakeRequest(now clock.Local, isFlooded bool) *wire.TokenBa
 	wallet.repeatAt = now.Add(wallet.repeatDelay)
 	wallet.repeatDelay = min(2*wallet.repeatDelay, max(baseRepeatLimit, 2*wallet.members.GetTokenInterval()))
 	return wallet.request
+}
+
+// isBeforeFirstRequest spreads the members' first requests under a key over the time
+// that the issuer needs for all of them. At once, they would displace the heartbeats.
+func (wallet *Wallet) isBeforeFirstRequest(now clock.Local) bool {
+	if wallet.firstRequestAt == 0 {
+		wallet.firstRequestAt = now.Add(1 + time.Duration(rand.New(wallet.random).Int64N(int64(wire.TokenBatchSize*wallet.members.GetTokenInterval()))))
+	}
+	return wallet.request == nil && wallet.receivedCount == 0 && now < wallet.firstRequestAt
 }
 
 func (wallet *Wallet) getRequestInterval(isFlooded bool) time.Duration {
