@@ -50,7 +50,8 @@ type Prober struct {
 	batches        []*batch // oldest first
 	majority       majorityTest
 	reachableShare float64
-	// hasMinoritySamples: the clock may follow a minority, whose time can be far off.
+	// hasMinoritySamples: the clock and missedUntil may follow a minority, in which liars
+	// or wrong clocks can prevail.
 	hasMinoritySamples bool
 	// missedUntil is a ring of the latest replies' values.
 	missedUntil [64]clock.Network
@@ -95,7 +96,8 @@ func (prober *Prober) GetProvenAt() clock.Local { return prober.majority.proven.
 func (prober *Prober) GetReachableShare() float64 { return prober.reachableShare }
 
 // IsMissedWidely reports whether most of the relays that answered last lack
-// messages from after t. That is more than the liars can claim by themselves.
+// messages from after t, and are more of all relays than the fault bound allows liars.
+// On one side of a partition, liars can be most of those that answer.
 func (prober *Prober) IsMissedWidely(t clock.Network) bool {
 	missingCount := 0
 	for _, missedUntil := range prober.missedUntil {
@@ -103,7 +105,8 @@ func (prober *Prober) IsMissedWidely(t clock.Network) bool {
 			missingCount++
 		}
 	}
-	return 2*missingCount > len(prober.missedUntil)
+	missingShare := float64(missingCount) / float64(len(prober.missedUntil))
+	return missingShare > 0.5 && missingShare*prober.reachableShare > prober.Roster.Parameters.FaultBound
 }
 
 // NextTick returns when Tick is next due.
@@ -177,6 +180,7 @@ func (prober *Prober) closeBatches(now clock.Local) {
 		} else if prober.hasMinoritySamples && prober.HasMajority() {
 			prober.hasMinoritySamples = false
 			prober.Clock.DiscardSamples()
+			clear(prober.missedUntil[:])
 		}
 		prober.reachableShare += shareSmoothing * (float64(answeredCount) - float64(oldest.size)*prober.reachableShare)
 		prober.Clock.Update()

@@ -144,3 +144,17 @@ func TestTimeFromAMinorityIsNotTrustedWithTheNextMajority(t *testing.T) {
 		t.Error("no majority or no time 30 s after the heal")
 	}
 }
+
+func TestClaimsOfMissedMessagesMustExceedTheFaultBound(t *testing.T) {
+	for reachableCount, expected := range map[roster.Index]bool{25: false, 100: true} {
+		f := newFixture(t)
+		f.run(time.Minute, func(to roster.Index, nonce uint64) {
+			if to < reachableCount {
+				f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, MissedUntil: 2})
+			}
+		})
+		if actual := f.IsMissedWidely(1); actual != expected {
+			t.Errorf("%d of 100 relays answer and claim a gap: IsMissedWidely is %v; expected %v", reachableCount, actual, expected)
+		}
+	}
+}
