@@ -114,6 +114,7 @@ func (monitor *Monitor) issueBitmap(now clock.Instant) {
 		relay := members.Relay(rank)
 		record := &monitor.standings[relay]
 		if monitor.isOffline(now.Local, relay) {
+			record.excuseOutage()
 			absent = append(absent, relay)
 			continue
 		}

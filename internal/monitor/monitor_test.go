@@ -267,3 +267,16 @@ func TestMonitorNeverSignsASecondTwiceAfterAClockStep(t *testing.T) {
 		t.Errorf("the newest bitmap is %d s old", age)
 	}
 }
+
+func TestRepeatedOutagesDoNotLengthenTheTerm(t *testing.T) {
+	f := newFixture(t)
+	f.isLost = func(from, _ roster.Index) bool { return (int(from)+f.second)%10 == 0 } // so that every heartbeat gets an order
+	for outage := range 12 {
+		f.isOffline = func(member roster.Index) bool { return member == 50 }
+		f.run(12)
+		f.isOffline = func(roster.Index) bool { return false }
+		if f.run(60); f.countLeftOut(50, 50) != 0 {
+			t.Fatalf("the relay is still left out a minute after outage %d", outage+1)
+		}
+	}
+}

@@ -69,6 +69,14 @@ func (record *standing) inheritExclusion(now clock.Local) {
 	record.isExcluded, record.changedAt, record.score = true, now, exclusionScore/2
 }
 
+// excuseOutage keeps the term short if the relay, which is offline, was excluded after
+// its last heartbeat. It must still pass probes to return.
+func (record *standing) excuseOutage() {
+	if record.isExcluded && record.changedAt > record.heardAt {
+		record.term = 0
+	}
+}
+
 func (record *standing) hasServedTerm(now clock.Local) bool {
 	return now.Sub(record.changedAt) >= record.term
 }

@@ -108,6 +108,10 @@ func NewDefaultParameters(memberCount int) Parameters {
 			FaultBound:            0.35,
 		},
 	}
+	if memberCount < 2*MinAnonymousMemberCount {
+		// Each broadcast rules out the members that are offline, and 32 would leave too few.
+		parameters.MaxChannelLength = 16
+	}
 	if memberCount < MinAnonymousMemberCount {
 		// No tree hides a sender among so few, so this one favors delivery, with or
 		// without a directory. Gossip needs fewer hops too.
