@@ -38,11 +38,11 @@ func newMessageGenerator(t testing.TB, network keys.NetworkID, payloadSize int) 
 		corpus = append(append(corpus, words[random.IntN(len(words))]...), ' ')
 	}
 	template := messagetest.NewChannel(network, "template").Sign(message.GetHour(clock.Network(time.Now().UnixNano())), strings.Repeat("x", payloadSize))
-	tag := template.Tag()
-	tagOffset, payloadOffset := bytes.Index(template.Bytes(), tag[:]), bytes.Index(template.Bytes(), template.Payload())
+	payloadOffset := bytes.LastIndex(template.Bytes(), template.Payload())
+	keyOffset := payloadOffset - keys.Size
 	return func(serial int) *message.Message {
 		encoded := slices.Clone(template.Bytes())
-		binary.LittleEndian.PutUint64(encoded[tagOffset:], uint64(serial))
+		binary.LittleEndian.PutUint64(encoded[keyOffset:], uint64(serial))
 		copy(encoded[payloadOffset:][:payloadSize], corpus[random.IntN(len(corpus)-payloadSize):])
 		if serial == 0 {
 			copy(encoded[payloadOffset:], oldestPrefix)
