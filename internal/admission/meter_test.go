@@ -182,3 +182,17 @@ func TestCongestionAfterAFlashCrowdLowersSubmissionsToTheFloor(t *testing.T) {
 		t.Errorf("%v of the submissions are admitted", n.GetSubmissionProbability())
 	}
 }
+
+func TestDiscardedBacklogIsNoOverload(t *testing.T) {
+	n := newNetwork(t)
+	n.offer(1, 10)
+	n.broadcastCount = 20 * capacity
+	n.inFlight = make([]float64, len(n.inFlight))
+	for range 3 {
+		n.DiscardSamples()
+		n.offer(1, 1)
+	}
+	if n.offer(1, 10); n.GetProbability() != 1 {
+		t.Errorf("the probability is %v after catching up; expected 1", n.GetProbability())
+	}
+}

@@ -196,7 +196,7 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 		frame.Runs = append(frame.Runs, skip)
 	}
 	a.next[stream] = end
-	neighbor.server.addCredit(stream, int(end-first))
+	gossip.addCredit(neighbor, stream, int(end-first))
 	return int(end - first)
 }
 

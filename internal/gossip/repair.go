@@ -90,7 +90,7 @@ func (gossip *Gossip) handleQueries(neighbor *link, queries []message.Fingerprin
 		switch position, isLogged := gossip.Log.Find(gossip.Inbox.GetKey(queried)); {
 		case isLogged && position >= gossip.Log.Start():
 			answer = wire.Answer{Presence: wire.PresenceLogged, Position: uint64(position)}
-			neighbor.server.addCredit(wire.StreamHistory, 1)
+			gossip.addCredit(neighbor, wire.StreamHistory, 1)
 		case isLogged:
 			answer.Presence = wire.PresenceRemoved
 		}

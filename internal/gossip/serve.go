@@ -14,12 +14,13 @@ import (
 // while the uplink is the limit.
 const serveTurnSize = 4
 
-// A neighbor has at least 8 links, so an honest one needs a small share of what this
-// one announces. Beyond liveShare of that and liveAllowanceRate bodies a second, its
-// live requests wait. Up to streamWindow unused ones carry over, for a backlog.
+// An honest neighbor spreads its requests over its outbound links. Beyond
+// liveShareFactor times an even share of what this node announces, which is a third
+// with 8 links, and liveAllowanceRate bodies a second, its live requests wait. Up to
+// streamWindow unused ones carry over, for a backlog.
 const (
-	liveShare         = 0.5
-	liveAllowanceRate = 10
+	liveShareFactor   = 8.0 / 3
+	liveAllowanceRate = 4
 )
 
 // server is the answering side of a link.
@@ -34,10 +35,11 @@ type server struct {
 }
 
 // addCredit accounts for count positions that this node has announced.
-func (s *server) addCredit(stream wire.Stream, count int) {
+func (gossip *Gossip) addCredit(neighbor *link, stream wire.Stream, count int) {
+	s := &neighbor.server
 	s.credit[stream] += creditPerAnnouncement * count
 	if stream != wire.StreamHistory {
-		s.addLiveAllowance(liveShare * float64(count))
+		s.addLiveAllowance(liveShareFactor / float64(gossip.dialer.target) * float64(count))
 	}
 }
 
