@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const rowFormat = "%-50s  %s\n"
+const rowFormat = "%-54s  %s\n"
 
 type compareCommand struct{ options }
 
@@ -21,6 +21,8 @@ type roundResult struct {
 	idleOneTree, extraCover cost
 	// direct is nil if that run is skipped.
 	direct *cost
+	// channels is the adjusted cost at the first size if all broadcasts are in channels.
+	channels cost
 	// sizes is indexed like options.Sizes.
 	sizes []sizeResult
 }
@@ -78,7 +80,12 @@ func (command *compareCommand) runRound(ctx context.Context, load workload) (rou
 		}
 		round.sizes = append(round.sizes, result)
 	}
-	if *command.DirectNodes > 0 {
+	signed := load
+	signed.hasChannels = true
+	if round.channels, err = command.measureTreecast(ctx, signed); err == nil {
+		round.channels, err = round.channels.subtractCover(round.extraCover)
+	}
+	if err == nil && *command.DirectNodes > 0 {
 		load.nodeCount, load.treesPerRound = *command.DirectNodes, 1
 		round.direct = new(cost)
 		*round.direct, err = command.measureTreecast(ctx, load)
@@ -112,6 +119,9 @@ func (command *compareCommand) measureTreecast(ctx context.Context, load workloa
 	traffic := "idle"
 	if load.rate > 0 {
 		traffic = fmt.Sprintf("%d B", load.payloadSize)
+	}
+	if load.hasChannels {
+		traffic += " channels"
 	}
 	label := fmt.Sprintf("Treecast %s nodes=%d trees_per_round=%d", traffic, load.nodeCount, load.treesPerRound)
 	return command.measureRun(ctx, label, func(ctx context.Context) (cost, error) { return runTreecast(ctx, load, command.DataDir) })

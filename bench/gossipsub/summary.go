@@ -34,6 +34,8 @@ type sizeSummary struct {
 	GossipSub   cost       `json:"gossipsub"`
 	Measured    comparison `json:"measured"`
 	Adjusted    comparison `json:"adjusted"`
+	// Channels is adjusted, and nil except at the first size.
+	Channels *comparison `json:"channels,omitempty"`
 	// Direct is nil except at the first size, and if that run is skipped.
 	Direct *comparison `json:"direct,omitempty"`
 }
@@ -67,6 +69,9 @@ func buildSummary(options *options, rounds []roundResult) summary {
 			PayloadSize: size, GossipSub: summarizeCosts(gossipSub),
 			Measured: compareCosts(mapSlice(rounds, func(round roundResult) cost { return round.sizes[index].measured }), gossipSub),
 			Adjusted: compareCosts(mapSlice(rounds, func(round roundResult) cost { return round.sizes[index].adjusted }), gossipSub),
+		}
+		if index == 0 {
+			entry.Channels = new(compareCosts(mapSlice(rounds, func(round roundResult) cost { return round.channels }), gossipSub))
 		}
 		if index == 0 && rounds[0].direct != nil {
 			entry.Direct = new(compareCosts(mapSlice(rounds, func(round roundResult) cost { return *round.direct }), gossipSub))
@@ -111,6 +116,9 @@ func (result summary) print() {
 		fmt.Printf(rowFormat, fmt.Sprintf("GossipSub %d B, the better setting", size.PayloadSize), size.GossipSub.formatRow())
 		printComparison("measured", size.Measured)
 		printComparison("adjusted to one tree", size.Adjusted)
+		if size.Channels != nil {
+			printComparison("adjusted, in channels", *size.Channels)
+		}
 		if size.Direct != nil {
 			printComparison(fmt.Sprintf("direct on %d nodes", result.DirectNodes), *size.Direct)
 		}

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"treecast/internal/config"
+	"treecast/internal/roster"
 	"treecast/internal/scenario"
 )
 
@@ -16,7 +19,18 @@ type workload struct {
 	payloadSize   int
 	duration      time.Duration
 	seed          int
+	// hasChannels puts every broadcast into a channel of channelLength.
+	hasChannels bool
 }
+
+const (
+	// referenceMemberCount selects the default parameters, because a small network has
+	// a shallower tree.
+	referenceMemberCount = 50_000
+	// With channelLength, seven of eight messages have a signature. Longer channels
+	// would not reach their rate within a run.
+	channelLength = 8
+)
 
 // The upload limit grows with the cover, so that the extra cover of a small
 // network does not starve gossip. GossipSub has no limit.
@@ -24,8 +38,7 @@ const scenarioFormat = `peers = %d
 seed = %d
 
 [parameters]
-trees_per_round = %d
-
+%s
 [network]
 uplink_mbit = %d
 
@@ -33,11 +46,20 @@ uplink_mbit = %d
 duration_s = %f
 rate = %f
 payload_size = %d
+channel_share = %d
+channel_length = %d
 `
 
 func (load workload) formatScenario() []byte {
-	return fmt.Appendf(nil, scenarioFormat, load.nodeCount, load.seed, load.treesPerRound,
-		load.treesPerRound*config.DefaultUploadMbitsPerSecond, load.duration.Seconds(), load.rate, load.payloadSize)
+	parameters := roster.NewDefaultParameters(referenceMemberCount)
+	parameters.TreesPerRound = uint32(load.treesPerRound)
+	encoded, _ := toml.Marshal(parameters) // It holds only numbers.
+	channelShare := 0
+	if load.hasChannels {
+		channelShare = 1
+	}
+	return fmt.Appendf(nil, scenarioFormat, load.nodeCount, load.seed, encoded, load.treesPerRound*config.DefaultUploadMbitsPerSecond,
+		load.duration.Seconds(), load.rate, load.payloadSize, channelShare, channelLength)
 }
 
 func (load workload) buildPlan() (*scenario.Plan, error) {
