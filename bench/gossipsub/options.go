@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/message"
+	"treecast/internal/roster"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	// treesPerSubmission is the headroom with which a sender's queue rarely fills.
 	treesPerSubmission = 1.6
 	// maxDirectNodeFactor bounds the direct run by default, as a multiple of --nodes.
-	maxDirectNodeFactor = 5
+	maxDirectNodeFactor = 6
 )
 
 // options are the flags of compare. A zero value selects the default.
@@ -31,8 +32,8 @@ type options struct {
 	Nodes          int           `placeholder:"N" help:"Nodes of both systems (default: 2.5 per core at 200/s, at least 16)."`
 	Rate           float64       `placeholder:"R" help:"Broadcasts per second (default: 200, or what the cores can carry)."`
 	Sizes          []int         `name:"size" placeholder:"BYTES" help:"Payload sizes. The first gives cpu_ratio and ingress_ratio (default: 4096,200)."`
-	Duration       time.Duration `placeholder:"20s" help:"Measurement interval of each run (default: 20s)."`
-	DirectNodes    *int          `placeholder:"N" help:"Nodes of the Treecast run with one tree per round; 0 skips it (default: 1.6 times the rate, if at most 5 times --nodes)."`
+	Duration       time.Duration `placeholder:"21s" help:"Measurement interval of each run (default: 21s)."`
+	DirectNodes    *int          `placeholder:"N" help:"Nodes of the Treecast run with one tree per round; 0 skips it (default: 1.6 times the broadcasts per round, if at most 6 times --nodes)."`
 	MaxBusyPercent float64       `default:"85" placeholder:"P" help:"Fail if the cores are busier than this during a run (default: ${default})."`
 	GossipSubEnv   []string      `name:"gossipsub-env" default:"GOMAXPROCS=1,GOGC=400" placeholder:"NAME=VALUE" help:"Environment of the GossipSub nodes (default: ${default})."`
 	DataDir        string        `default:"/var/tmp" placeholder:"DIR" help:"Parent of Treecast's temporary data directories, on a disk (default: ${default})."`
@@ -40,7 +41,7 @@ type options struct {
 
 // resolve fills in the defaults for a machine with coreCount cores, and validates the result.
 func (options *options) resolve(coreCount int) error {
-	rounds, duration, sizes := 3, 20*time.Second, []int{message.MaxPayloadSize, smallPayloadSize}
+	rounds, duration, sizes := 3, 21*time.Second, []int{message.MaxPayloadSize, smallPayloadSize}
 	if options.Quick {
 		rounds, duration, sizes = 1, 10*time.Second, sizes[:1]
 	}
@@ -56,7 +57,7 @@ func (options *options) resolve(coreCount int) error {
 	}
 	if options.DirectNodes == nil {
 		options.DirectNodes = new(0)
-		count := int(math.Ceil(options.Rate * treesPerSubmission))
+		count := int(math.Ceil(options.computeTreeCount()))
 		if !options.Quick && count > options.Nodes && count <= maxDirectNodeFactor*options.Nodes {
 			options.DirectNodes = &count
 		}
@@ -73,10 +74,15 @@ func (options *options) resolve(coreCount int) error {
 	return nil
 }
 
+// computeTreeCount returns the trees that all nodes together need per round.
+func (options *options) computeTreeCount() float64 {
+	return options.Rate * float64(roster.NewDefaultParameters(referenceMemberCount).RoundMs) / 1000 * treesPerSubmission
+}
+
 // buildWorkload returns the workload of both systems at the first size.
 func (options *options) buildWorkload(seed int) workload {
 	return workload{
-		nodeCount: options.Nodes, treesPerRound: int(math.Ceil(options.Rate * treesPerSubmission / float64(options.Nodes))),
+		nodeCount: options.Nodes, treesPerRound: int(math.Ceil(options.computeTreeCount() / float64(options.Nodes))),
 		rate: options.Rate, payloadSize: options.Sizes[0], duration: options.Duration, seed: seed,
 	}
 }
