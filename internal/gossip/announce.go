@@ -149,6 +149,13 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 	gossip.getFrame(neighbor).Status = &sent
 }
 
+func getWindow(stream wire.Stream, hasReceiverDialed bool) int {
+	if stream == wire.StreamHistory && hasReceiverDialed {
+		return catchUpWindow
+	}
+	return streamWindow
+}
+
 // announceStream announces up to room positions before end, as far as the
 // stream's window allows, and returns their number.
 func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uint64, room int) int {
@@ -163,7 +170,7 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 		}
 	}
 	first = min(max(first, a.next[stream]), end)
-	end = max(first, min(end, a.settled[stream]+streamWindow, first+uint64(room)))
+	end = max(first, min(end, a.settled[stream]+uint64(getWindow(stream, !neighbor.isOutbound)), first+uint64(room)))
 	if end == a.next[stream] {
 		return 0
 	}

@@ -10,6 +10,9 @@ import (
 const (
 	// streamWindow is how far a stream may run ahead of the receiver's Settled.
 	streamWindow = 1024
+	// catchUpWindow replaces it for the history stream toward the side that dialed. All
+	// links announce the same history, so catch-up moves one window per half second.
+	catchUpWindow = 4 * streamWindow
 	// maxFrameAnnouncedCount is the positions that one frame announces over all
 	// streams. Each may need a run of its own, and each stream one more to skip.
 	maxFrameAnnouncedCount = wire.MaxAnnouncedCount - 2*int(wire.StreamCount)

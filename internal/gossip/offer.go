@@ -151,7 +151,7 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 			}
 			gossip.addOffer(now.Local, queue, run.First+uint64(offset), key, holder)
 		}
-		if len(queue.getOffers()) > streamWindow {
+		if len(queue.getOffers()) > getWindow(run.Stream, neighbor.isOutbound) {
 			return errors.New("announcements exceed the stream window")
 		}
 		gossip.markActive(now.Local)
