@@ -16,6 +16,9 @@ const (
 	copySurvival = 0.5
 	// minPassRate keeps an estimate of zero from excluding a sender for certain.
 	minPassRate = 0.005
+	// probeProbability is about the probability that one of a peer's copies was a path
+	// probe, so that its tree has a copy that no colluder saw.
+	probeProbability = 0.1
 )
 
 // attempt is the trace of one message in one round.
@@ -44,7 +47,7 @@ func measureSpread(seen *observation.Message) spread {
 }
 
 // traceRound returns the attempts of one round, by index into Log.Messages.
-func (view *network) traceRound(round *observation.Round, spreads []spread) map[int]attempt {
+func (view *network) traceRound(round *observation.Round, spreads []spread) (map[int]attempt, dropCounts) {
 	attempts, duties := map[int]attempt{}, view.listPools(round.Number)
 	g := newGraph(view, round, duties)
 	dropScores := g.scoreDrops()
@@ -75,7 +78,7 @@ func (view *network) traceRound(round *observation.Round, spreads []spread) map[
 		traced.byCrossing = g.traceBack(seeds, true)
 		attempts[index] = traced
 	}
-	return attempts
+	return attempts, g.countDrops()
 }
 
 // scoreDrops returns, by peer, the log probability that a tree of this round came
@@ -99,6 +102,9 @@ func (g *graph) scoreDrops() []float32 {
 	}
 	computeScore := func(seenCount, forwardedCount float64) float32 {
 		passedCount := forwardedCount + passRate*max(copyCount-seenCount, 0)
+		if _, hasDirectory := g.Roster.Directory(); hasDirectory && seenCount == copyCount {
+			passedCount += passRate * probeProbability
+		}
 		return float32(math.Log(1 - math.Pow(1-copySurvival, passedCount) + minPassRate*minPassRate))
 	}
 	scores, unseenScore := make([]float32, g.peerCount), computeScore(0, 0)

@@ -47,6 +47,7 @@ var definitions = []definition{
 	{name: "stop_time", evidence: []evidenceKind{evidenceLastAttempt}},
 	{name: "continuation_time", evidence: []evidenceKind{evidenceContinuation}},
 	{name: "crash_time", evidence: append([]evidenceKind{evidenceCrash}, soundEvidence...)},
+	{name: "missed_attempt", evidence: append([]evidenceKind{evidenceMissedAttempts}, soundEvidence...)},
 	{name: "never_pull", evidence: []evidenceKind{evidenceRequests}},
 }
 
@@ -67,15 +68,17 @@ type analysis struct {
 	abstentionScores scores
 	// burstSpan is the usual number of rounds from a burst's first attempt to its last.
 	burstSpan uint64
+	timer
 }
 
 // Estimate runs every estimator. Equal logs give equal results.
 func Estimate(log *observation.Log) []Result {
 	view := newNetwork(log)
-	broadcasts := view.traceBroadcasts()
+	broadcasts, dropsByRound := view.traceBroadcasts()
 	a := &analysis{
 		network: view, uptime: view.measureUptime(), frequency: view.measureFrequency(broadcasts),
 		abstentionScores: view.scoreAbstentions(), burstSpan: view.measureBurstSpan(broadcasts),
+		timer: view.measureTimer(broadcasts, dropsByRound),
 	}
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {
@@ -96,11 +99,15 @@ func Estimate(log *observation.Log) []Result {
 	return results
 }
 
-func (view *network) traceBroadcasts() []broadcast {
+func (view *network) traceBroadcasts() ([]broadcast, map[uint64]dropCounts) {
 	spreads := make([]spread, len(view.Messages))
 	runParallel(len(spreads), func(index int) { spreads[index] = measureSpread(view.Messages[index]) })
-	attemptsByRound := make([]map[int]attempt, len(view.Rounds))
-	runParallel(len(view.Rounds), func(index int) { attemptsByRound[index] = view.traceRound(view.Rounds[index], spreads) })
+	attemptsByRound, drops := make([]map[int]attempt, len(view.Rounds)), make([]dropCounts, len(view.Rounds))
+	runParallel(len(view.Rounds), func(index int) { attemptsByRound[index], drops[index] = view.traceRound(view.Rounds[index], spreads) })
+	dropsByRound := map[uint64]dropCounts{}
+	for index, round := range view.Rounds {
+		dropsByRound[round.Number] = drops[index]
+	}
 
 	broadcasts := make([]broadcast, len(view.Messages))
 	for index, seen := range view.Messages {
@@ -117,7 +124,10 @@ func (view *network) traceBroadcasts() []broadcast {
 			}
 		}
 	}
-	return broadcasts
+	for index := range broadcasts {
+		broadcasts[index].firstRound = view.findFirstRound(&broadcasts[index], spreads[index])
+	}
+	return broadcasts, dropsByRound
 }
 
 // measureBurstSpan takes a high percentile, because some attempts go unseen.

@@ -12,6 +12,10 @@ type broadcast struct {
 	// attempts are in ascending order, and rounds lists those that are certain.
 	attempts []attempt
 	rounds   []uint64
+	// firstRound is that of the first attempt that came through, or 0 if it is unknown.
+	firstRound uint64
+	// delay is the rounds by which firstRound is behind the timer of its channel.
+	delay int
 	// predecessor is the previous message of the channel, or nil.
 	predecessor *broadcast
 }
@@ -35,6 +39,7 @@ const (
 	evidenceContinuation
 	evidenceCrash
 	evidenceRequests
+	evidenceMissedAttempts
 	evidenceKindCount
 )
 
@@ -52,6 +57,7 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceContinuation:   (*analysis).addContinuation,
 	evidenceCrash:          (*analysis).addCrashes,
 	evidenceRequests:       (*analysis).addRequests,
+	evidenceMissedAttempts: (*analysis).addMissedAttempts,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

@@ -59,6 +59,8 @@ func TestPositiveControls(t *testing.T) {
 		{"stop-on-arrival", "stop_time", "first_spy"},
 		{"continue-on-arrival", "continuation_time", "first_spy"},
 		{"leave-on-accept", "crash_time", "combined"},
+		{"late-messages", "missed_attempt", "combined"},
+		{"small-groups", "channel_intersection", "drop_pattern"},
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
 	} {
