@@ -39,3 +39,19 @@ of more than a second needs 39 of 64, which they reach with probability 2·10⁻
 
 The answer to the submitter falls on a fixed deadline, not on the moment that the evidence arrives. Colluders answer a
 fifth of the probes, so they could otherwise delay the answers of chosen suspects and watch when a channel continues.
+
+## A minority of 44%
+
+On real machines it accepted for 19 s after the cut. I expected false proofs, but at 44% those have a probability of about
+e^−12. The evidence dated from before the cut: the backlog of the dead links held the answer back, and once they were
+replaced on the node's own side, nothing did. With 1,000 simulated peers, 23 broadcasts were accepted that way, and none now.
+
+| Gap | Change |
+|---|---|
+| Suspicion held back new evidence, but not answers on old evidence | It blocks acceptance too |
+| The 2 nats could pass in the 2.5 s before any link counted as silent | They count only as far as every uniform link has been heard. The keepalives exist anyway |
+| A link raised suspicion once in its life | Every silence does, and the third closes the link, so a colluder cannot keep a node in doubt |
+| Near an even split, some node of thousands gains a majority by chance | Only neighbors with a majority of their own count |
+
+No probe or frame was added. Having neighbors report their suspicion too was not built: colluders could keep most nodes in
+suspicion, and so stall all.

@@ -57,19 +57,37 @@ Each rule was removed in turn, and seeds from 1 ran until the first violation. T
 | Acknowledge only after the sync | None in 500; seed 50 after that, the simulator's fix and later kills |
 | The history margin of 30 s | **None in 400.** Probably all neighbors log a message within a second of each other in networks this small |
 
-## Failures that remain
+## The failures that were left
 
-Seeds are those of `treecast-lab fuzz --print`.
+Seeds are those of `treecast-lab fuzz --print` at commit 6b08590, except the last two. Each fix has a unit test, and most have a
+file in `internal/fuzz/testdata/`.
 
-| Seeds | Failure | Cause |
+| Seeds | Failure and cause | Fix |
 |---|---|---|
-| 8633 | Accepted, and never at 3 of 10 peers | Every running disk was rolled back while the sender was down. It then accepted on its stored `SpreadEnd`. Beyond the bound, but a false acceptance |
-| 765 | Five messages skipped silently at one node | It was paused while all other disks were erased and network time stepped back an hour. It resumed on the old time, so its complete moment did not look like the future |
-| 8209 | A needless time gap | With 88% of the peers down, the node adopted a time that was a day ahead |
-| 8273, 10963 | Pending after 20 minutes | Both have one attempt per burst, against `flood` and `drop`, and reach the longest retry delay. With a longer drain they are accepted, after 84 and 29 minutes |
-| Three of earlier generators | `neighbors_unresponsive` for ever | A forger's channel that a minority delivered, and whose start retention removed before the heal. Acknowledging undeliverable entries would allow false acceptance, and skipping them would let liars cause loss |
-| 2462 | `neighbors_unresponsive` at 2 nodes after the faults | Not diagnosed |
-| 6947 | One silent miss | 7 of 10 peers lost their disks in turn, which left no quorum to vouch for a skip |
+| 8633 | Every running disk was rolled back while the sender was down, and it accepted on its stored `SpreadEnd` | A node that was without a quorum asks about entries 1, 2, 4, ... before `SpreadEnd`, and announces again from the oldest that most lack. That also restores erased messages from one holder. Announcing the whole log at each start was not built: about 8 bytes per entry and link |
+| 765 | A paused node resumed on a time that was an hour ahead of the restarted network. When it stepped back, its complete moment was only clamped to the present | A step back of over 10 s resets that moment and replaces the links |
+| 8209 | With 88% down, a node adopted a time a day ahead, and regained its majority after 27 answers but the right time only after 39 | Samples from a minority are discarded with the next majority |
+| 2462, and three of earlier generators | Only a minority delivered a forger's channel, and retention removed its start. Cumulative acknowledgements never passed it | Neighbors decline the channel on that link. `SpreadEnd` stays exact, and other channels get their evidence from the links. Failing a declined broadcast was not built: colluders could decline a tag at a suspect and watch for the retries |
+| 8273, 10963 | One attempt per burst reached the longest retry delay | They pass since the number of prompt bursts follows from the parameters |
+| 589, with tokens | Strict neighbors acknowledged what they refused, seconds before the probes told the sender of the flood. Accepted, and never at 7 of 13 peers | A refused request marks the entry as doubtful |
+| 1046, with the stricter check below | Liars were most of one half of a partition. Two false gaps there convinced the rest after the heal | The claims must also exceed the fault bound among all probed relays |
+| **6947, not fixed** | 7 of 10 peers, with every honest relay, lost their disks within 12 s, after retention had removed a channel's first message. One peer kept the second, and the others miss it without a gap | None that is safe. One holder cannot be told from one forger. Skipping on its word would let any colluder give a new node entries that nobody acknowledges. Reporting a gap on its word was built and removed: it reached only the holder's neighbors, 4 of 7 |
+
+## Review of the checker
+
+| Excuse | Verdict |
+|---|---|
+| No deadline beyond the fault bound | Kept: P1 says so, and delivery or a gap is still demanded of every peer |
+| `erased` if no holder was present in the 30 s after the loss | Narrowed: a holder that returns at any time must restore the broadcast. Kept where no copy can be served |
+| Acceptance in a minority, unless it was below the fault bound and the submission came after the cut | Removed: any side under half of the relays, and any broadcast from 5 s after the cut |
+| Needless gaps against `lie` | Removed, which found seed 1046 |
+| A gap's end is extended by the clock spread | Kept: gaps are in network time, which is no more exact |
+| The operator's roster file survives a lost disk | Kept: it is configuration, outside the data directory |
+| Retention of at least 45 s, under 30% wrong clocks, no step of all clocks together with retention | Kept: the first two are P1's conditions, and the simulator's retention runs on true time |
+| 40 seeds in the quick test, down from 60 | Kept: it costs coverage per run, not strictness |
+
+Spare links do not weaken acceptance. They are dialed without the mark of a majority, so they never count as uniform, and
+the counts of a repair exclude them. A regular dial displaces a spare link, so the sample stays uniform.
 
 ## Counts
 
