@@ -61,6 +61,14 @@ func (entry logEntry) getMemorySize() int {
 	return overhead + len(entry.message.Bytes())
 }
 
+// getTag returns the zero Tag for a gap.
+func (entry logEntry) getTag() message.Tag {
+	if entry.message == nil {
+		return message.Tag{}
+	}
+	return entry.message.Tag()
+}
+
 // record is a logEntry in a segment file.
 type record struct {
 	logEntry
@@ -72,9 +80,9 @@ type record struct {
 
 func (stored record) appendTo(output []byte, seed uint32) []byte {
 	var body []byte
-	var tag message.Tag
+	tag := stored.getTag()
 	if stored.message != nil {
-		body, tag = stored.message.Bytes(), stored.message.Tag()
+		body = stored.message.Bytes()
 	} else {
 		body = appendValue(nil, *stored.gap)
 	}
@@ -112,7 +120,7 @@ func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded rec
 		decoded.gap = new(inbox.Gap)
 		_, err = binary.Decode(body, byteOrder, decoded.gap)
 	}
-	if err != nil || decoded.getKind() != kind {
+	if err != nil || decoded.getKind() != kind || decoded.getTag() != message.Tag(content[recordHeaderSize-len(message.Tag{}):]) {
 		return record{}, 0
 	}
 	return decoded, size
