@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     The API that one node serves on loopback. An unknown or repeated query parameter is refused, and so is a request
-    from another web page.
+    from another web page. Pages, streams and searches leave out the operator's canary broadcasts.
 servers:
   - url: /
 security:

@@ -62,6 +62,7 @@ func (command *devnetCommand) Run() error {
 	fmt.Printf("Addresses and tokens are in %s. Press Ctrl-C to stop. Try:\n", network.GetManifestPath())
 	fmt.Printf("  treecast send --config %s hello\n", network.Nodes[0].ConfigFile)
 	fmt.Printf("  treecast tail --config %s --follow\n", network.Nodes[1].ConfigFile)
+	fmt.Printf("  treecast inbox --config %s\n", network.Nodes[1].ConfigFile)
 	network.RotateKeys(ctx, func(err error) { fmt.Fprintf(os.Stderr, "Relay keys are not rotated: %v\n", err) })
 	return nil
 }
