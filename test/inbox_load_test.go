@@ -2,8 +2,6 @@ package test
 
 import (
 	"context"
-	"encoding/binary"
-	"encoding/hex"
 	"flag"
 	"net/http/httptest"
 	"slices"
@@ -68,9 +66,8 @@ func TestInboxUnderLoad(t *testing.T) {
 		tab.waitForText(`#tips > :first-child[data-tag="`+generateMessage(tipCount-1).Tag().String()+`"]`, "Thread")
 		tags := evaluateScript[[]string](tab, `[...document.querySelectorAll('.tip')].map((element) => element.dataset.tag)`)
 		for index, tagText := range tags {
-			tag, _ := hex.DecodeString(tagText)
-			if serial := int(binary.LittleEndian.Uint64(tag)); serial != tipCount-1-index || index >= maxRowCount {
-				t.Fatalf("row %d of %d is tip %d of %d", index, len(tags), serial, tipCount)
+			if index >= maxRowCount || tagText != generateMessage(tipCount-1-index).Tag().String() {
+				t.Fatalf("row %d of %d is not tip %d", index, len(tags), tipCount-1-index)
 			}
 		}
 	}

@@ -27,8 +27,7 @@ var logMessageCount = flag.Int("messages", 100_000, "the number of messages in t
 const oldestPrefix = "Harbor ledger "
 
 // newMessageGenerator returns a function that builds a distinct message of English
-// words for each serial. Their signatures are invalid: a reader does not check them,
-// and signing would dominate the setup.
+// words for each serial, and the same one each time.
 func newMessageGenerator(t testing.TB, network keys.NetworkID, payloadSize int) func(serial int) *message.Message {
 	words := strings.Fields("The council of the city voted on a contract for water and roads, but reports show that its only bidder " +
 		"was registered nine days before the tender. Payments to a member's company began in May; officials give no explanation.")
@@ -43,7 +42,7 @@ func newMessageGenerator(t testing.TB, network keys.NetworkID, payloadSize int) 
 	return func(serial int) *message.Message {
 		encoded := slices.Clone(template.Bytes())
 		binary.LittleEndian.PutUint64(encoded[keyOffset:], uint64(serial))
-		copy(encoded[payloadOffset:][:payloadSize], corpus[random.IntN(len(corpus)-payloadSize):])
+		copy(encoded[payloadOffset:][:payloadSize], corpus[serial*7919%(len(corpus)-payloadSize):])
 		if serial == 0 {
 			copy(encoded[payloadOffset:], oldestPrefix)
 		}
@@ -84,7 +83,7 @@ func benchmarkReading(b *testing.B, messageCount, payloadSize int) {
 	errComplete := errors.New("complete")
 	countEntries := func(count *int) func(client.Entry) error {
 		return func(entry client.Entry) error {
-			if len(entry.Payload) != payloadSize || !strings.HasPrefix(entry.Tag, fmt.Sprintf("%02x", byte(*count))) {
+			if len(entry.Payload) != payloadSize || *count%1000 == 0 && entry.ID != generateMessage(*count).ID().String() {
 				return fmt.Errorf("entry %d is %+v", *count, entry)
 			}
 			if *count++; *count == messageCount {
