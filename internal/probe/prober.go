@@ -96,8 +96,8 @@ func (prober *Prober) GetProvenAt() clock.Local { return prober.majority.proven.
 func (prober *Prober) GetReachableShare() float64 { return prober.reachableShare }
 
 // IsMissedWidely reports whether most of the relays that answered last lack
-// messages from after t, and are more of all relays than the fault bound allows liars.
-// On one side of a partition, liars can be most of those that answer.
+// messages from after t, and their share of all relays is nearer to a half than to the
+// fault bound. While many are absent, liars can be most of those that answer.
 func (prober *Prober) IsMissedWidely(t clock.Network) bool {
 	missingCount := 0
 	for _, missedUntil := range prober.missedUntil {
@@ -106,7 +106,7 @@ func (prober *Prober) IsMissedWidely(t clock.Network) bool {
 		}
 	}
 	missingShare := float64(missingCount) / float64(len(prober.missedUntil))
-	return missingShare > 0.5 && missingShare*prober.reachableShare > prober.Roster.Parameters.FaultBound
+	return missingShare > 0.5 && missingShare*prober.reachableShare > (prober.Roster.Parameters.FaultBound+0.5)/2
 }
 
 // NextTick returns when Tick is next due.
