@@ -44,6 +44,32 @@ wave, and takes 5 minutes of wall time, where the previous one had passed 8.
 The same finding limits what "not backlogged" means for acceptance. The real protection is that five neighbors hold the
 message, plus the leaves' bound on the backlog.
 
+## The dip at the onset of a lasting overload
+
+At five times the capacity, real machines delivered 22 to 54% of it for 15 s after the first wave. The figures here are from the
+simulator: 1,000 peers with ten layers, 20% dropping, 25/s for 12 s and then 250/s against a capacity of 50/s. A callback at the
+barriers read the mean growth of the honest logs, whose chance variation is 6% in a step of 5 s.
+
+| Version | Lowest step after the first wave, % of capacity |
+|---|---|
+| Before, with channels and steps of 3 s | 13, and under 40 for 15 s |
+| No floor at 1.5 times the capacity; a correction only as far as all probabilities in the feedback lag agree; bursts gated only by what the probability has lost since admission | 78 |
+| Lowering only to 115% | 81; 49 with a seed at which the leaves' signature caused the floor |
+| The floor only when leaves release an eighth | Not measured here: a flash crowd then retried in repeated waves of 170% |
+| Submissions bridged for 7 s at the floor | 77 and 65: the dip only moved |
+| Submissions keep their own multiple of the floor, and older probabilities count for retries | 91 and 78 |
+| The same with rate-limit tokens, whose strict mode refused every tree in flight | 48 and 2 |
+| A grace period of 10 s before the first strict mode is enforced | 92 |
+| All together, at commit ccfea04 | 81 and 75, the latter once and 55 s after the onset |
+
+The price is a longer first wave: over 130% for 25 s instead of 10 s. The grace period doubled the ingress of a 45 s flood by one
+member at 150 peers, from 9.4 to 18.8 bytes per payload byte, and made no accepted broadcast late.
+
+With 150 peers whose uplinks carry twice the capacity, the rate used to fall to 40% three times in a minute. It now falls to 44
+and 74% for two steps of 3 s, after the backlog: the floor holds until the uplinks have drained, and feedback takes 7 s.
+Admitting more meanwhile would prolong the backlog, during which nothing is accepted. A flash crowd of 50 s of capacity at 200
+peers had one wave and then 73 to 120%. The flash at 50,000 peers was not run again.
+
 ## Left open
 
 Leaves and senders both obey the protocol voluntarily. A member that injects straight into gossip is not metered.

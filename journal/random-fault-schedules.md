@@ -59,7 +59,7 @@ Each rule was removed in turn, and seeds from 1 ran until the first violation. T
 
 ## The failures that were left
 
-Seeds are those of `treecast-lab fuzz --print` at commit 6b08590, except the last two. Each fix has a unit test, and most have a
+Seeds are those of `treecast-lab fuzz --print` at commit 6b08590, except 589, 1046, 1319, 2309 and 2916, which are from ccfea04 and shortly before. Each fix has a unit test, and most have a
 file in `internal/fuzz/testdata/`.
 
 | Seeds | Failure and cause | Fix |
@@ -71,6 +71,8 @@ file in `internal/fuzz/testdata/`.
 | 8273, 10963 | One attempt per burst reached the longest retry delay | They pass since the number of prompt bursts follows from the parameters |
 | 589, with tokens | Strict neighbors acknowledged what they refused, seconds before the probes told the sender of the flood. Accepted, and never at 7 of 13 peers | A refused request marks the entry as doubtful |
 | 1046, with the stricter check below | Liars were most of one half of a partition. Two false gaps there convinced the rest after the heal | The claims must also exceed the fault bound among all probed relays |
+| 2309 | The same while 45% were down | The claims need a margin: 42.5% of the probed relays |
+| **1319 and 2916, not fixed** | One false gap. In 1319, 2 of a node's 5 other relays lie, and win a sample of 64 by chance. In 2916, 31% lie and another 40% return from an absence | None. A higher threshold risks a silent miss where the gap is real, which is worse |
 | **6947, not fixed** | 7 of 10 peers, with every honest relay, lost their disks within 12 s, after retention had removed a channel's first message. One peer kept the second, and the others miss it without a gap | None that is safe. One holder cannot be told from one forger. Skipping on its word would let any colluder give a new node entries that nobody acknowledges. Reporting a gap on its word was built and removed: it reached only the holder's neighbors, 4 of 7 |
 
 ## Review of the checker
@@ -91,11 +93,15 @@ the counts of a repair exclude them. A regular dial displaces a spare link, so t
 
 ## Counts
 
-| Command, on 5 cores | Code | Passed |
+| Command, on 4 or 5 cores | Code | Passed |
 |---|---|---|
+| `treecast-lab fuzz --first-seed 2001 --count 1500` | With the margin for gap claims; seed 2916 fails | 1,499 |
+| `treecast-lab fuzz --first-seed 1 --count 3000` | Commit ccfea04, with the stricter checker; seeds 1319, 2309 and 2916 fail | 2,997 |
 | `treecast-lab fuzz --first-seed 1 --count 3000` | Commit fb8c1f8; seeds 765 and 2462 fail | 2,998 |
 | `treecast-lab fuzz --first-seed 1 --count 2200` | Before the fix for false gaps, in 185 s | 2,198 |
 | `treecast-lab fuzz --first-seed 8001 --count 3500` | Before the last change to the outbox | 3,493 |
 | The first 2,200 seeds of the first generator | Before any fix | 2,159 |
 
-18,900 schedules ran in all, on successive versions of the core and the generator.
+About 30,000 schedules ran in all, on successive versions of the core and the generator.
+
+Each of the 43 parser fuzz targets ran for 4 to 6 s. One failed: a log record with another tag in its header decoded.
