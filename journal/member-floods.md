@@ -5,7 +5,7 @@
 Admission was voluntary. One member that appends 2,000 signed messages a second to its own log broke P5 at 100 simulated
 peers: 8 broadcasts were still pending two minutes after the workload, 51 of 353 submissions were busy, and ingress was 133
 times the honest payload (`flooding-member.toml --peers 100`, commit 044300f with the final injector). No accepted tip was late,
-because a backlog stops acceptance. With tokens, 1 are busy and ingress is 44.02, against 7.27 without a flood.
+because a backlog stops acceptance. With tokens, none is stuck, 1 is busy and ingress is 44, against 7 without a flood.
 
 My first injector was harmless, twice. It ignored the stream window and was disconnected. Then it announced the same log to
 all of its neighbors, which all pulled the same bodies from it, so its uplink held it to 200 new messages a second. It
@@ -47,6 +47,11 @@ records where floods ended, and acceptance before that position counts the neigh
   returns, gave 21 s at 200 peers. I changed both together.
 - Taking the holders from announcements alone. A restart or a replaced link lost them, and 8 of 150 random schedules with a
   flooder ended with a failed broadcast. Nodes now ask their neighbors about every doubtful entry, and all 150 pass.
+- Relying on the probes alone to tell a sender that acknowledgements may be refusals. I had judged the window negligible, but a
+  sender accepted a broadcast that 7 of 13 peers never got. A refusal by an outbound neighbor now raises the doubt itself.
+- Enforcing the first strict mode at once. It refused the trees of an honest overload that were already in flight. The grace
+  period that fixed it lets a flood's first onset in: at 1,000 peers, ingress went from 7.9 to 17.9 and busy answers from 10 to
+  126 of 1,169, between commits dd629fc and 8cce591, which also differ in the round length.
 - An issue rate of half the capacity. I had sized it for the issuer's CPU, and forgotten that a long honest overload is
   rationed too. With 100 peers, 20% dropping, a capacity of 25 and 125 offered a second for 240 s:
 
@@ -61,7 +66,8 @@ A sustained honest overload and a flood at the same rate look alike to every nod
 
 ## What it costs in normal times
 
-Every cell has room for a token, which adds 7.6% to cover traffic with six layers. Nothing is added to gossip.
+Every cell has room for a token, which adds 7.6% to cover traffic with six layers. Nothing is added to gossip. Under `drop` with
+`behaviors-peak.toml --peers 310`, where cover dominates, ingress went from 3.20 to 3.34.
 
 ## Greedy downloads
 
