@@ -28,12 +28,14 @@ const (
 func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *message.Message {
 	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
 	if index < 0 {
-		index = slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.isBurstDue && !e.isStoring() && outbox.prepareBurst(e) })
+		index = slices.IndexFunc(outbox.entries, func(e *entry) bool {
+			return e.isBurstDue && !e.isStoring() && !outbox.isHeld(e, releaseAt) && outbox.prepareBurst(e)
+		})
 		if index < 0 || outbox.conditions.NotReadyReason != "" || !outbox.sampleBurstStart(outbox.entries[index]) {
 			return nil
 		}
 		started := outbox.entries[index]
-		started.attemptsLeft, started.isBurstDue = outbox.conditions.BurstSize, false
+		started.attemptsLeft, started.isBurstDue, started.heldUntil = outbox.getBurstSize(started), false, 0
 		started.burstCount++
 	}
 	sent := outbox.entries[index]

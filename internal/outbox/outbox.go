@@ -72,6 +72,8 @@ type entry struct {
 	burstCount   int
 	retryAt      clock.Local
 	acceptAt     clock.Local
+	// heldUntil is the earliest release of the burst that is due, or 0 until that is drawn.
+	heldUntil clock.Local
 	// admissionProbability applied to the submission. It is 0 after a restart.
 	admissionProbability float64
 	// isSpread: a quorum acknowledged the message while the log could still serve it.

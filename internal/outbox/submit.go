@@ -88,7 +88,7 @@ func (outbox *Outbox) checkCapacity() error {
 	treeCount, queuedCount := int(parameters.TreesPerRound), 0
 	for _, queued := range outbox.entries {
 		if queuedCount += queued.attemptsLeft; queued.isBurstDue {
-			queuedCount += conditions.BurstSize
+			queuedCount += outbox.getBurstSize(queued)
 		}
 	}
 	if excess := queuedCount + conditions.BurstSize - treeCount*maxQueueRoundCount; excess > 0 && queuedCount > 0 {
