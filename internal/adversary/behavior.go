@@ -31,9 +31,12 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"reveal":               func(colluder *Colluder) Behavior { return &revealer{selector: newSelector(colluder)} },
 	"evade":                func(colluder *Colluder) Behavior { return newEvader(colluder) },
 	"alternate":            newAlternator,
-	"drop-ends":            func(colluder *Colluder) Behavior { return endDropper{colluder: colluder} },
-	"frame":                newFramer,
-	"flood":                newFlooder,
+	"drop-ends": func(colluder *Colluder) Behavior {
+		return layerDropper{layers: []int{1, colluder.Node.Roster.Parameters.Fanout.LayerCount()}}
+	},
+	"drop-first": func(*Colluder) Behavior { return layerDropper{layers: []int{1}} },
+	"frame":      newFramer,
+	"flood":      newFlooder,
 }
 
 // Behavior is how one colluder deviates from the protocol.

@@ -72,16 +72,16 @@ func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet w
 	return cell.Layer > 2 && slices.ContainsFunc(peeled.Children, func(child wire.AddressedPacket) bool { return isColluder[child.To] })
 }
 
-// endDropper drops only as a first hop, where the parent is a sender, and as a leaf,
-// where it sees which cells carry a message.
-type endDropper struct {
+// layerDropper drops only in some layers: as a first hop, where the parent is a sender,
+// or as a leaf, where it sees which cells carry a message.
+type layerDropper struct {
 	Honest
-	colluder *Colluder
+	layers []int
 }
 
-func (behavior endDropper) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
+func (behavior layerDropper) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
 	cell := packet.Cell
-	return cell == nil || cell.Layer != 1 && int(cell.Layer) != behavior.colluder.Node.Roster.Parameters.Fanout.LayerCount()
+	return cell == nil || !slices.Contains(behavior.layers, int(cell.Layer))
 }
 
 // framer tries to get adversary.probability of the honest relays excluded, which
