@@ -70,7 +70,7 @@ func checkUpdatesLoseNoTip(t *testing.T) {
 		listed := relay.readKeys().Keyring.Current
 		waitUntil(network.ctx, t, relay.name+" has erased its onion key", func() bool { return relay.readKeys().Keyring.Current != listed })
 	}
-	west.waitForOutput("revokes its membership", "status")
+	west.waitForOutput("has revoked this desk", "status")
 	west.checkRefusal("exit status 75", "send", "from a revoked desk")
 	admin.checkRefusal("would leave 3 relays", "operator", "revoke", "South")
 	canaryCount := network.waitForHealth("the service answers", func(operator.Health) bool { return true }).Canaries.SucceededCount

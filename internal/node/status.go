@@ -13,6 +13,7 @@ const maxQuietClockOffset = time.Minute
 
 // The warnings that keep a node from being ready.
 var (
+	warningRevoked             = Warning{"revoked", "the operator has revoked this desk; it can neither send nor receive until it joins with a new invitation"}
 	warningClockUnsynchronized = Warning{"clock_unsynchronized", "too few members have answered to agree on the network's time"}
 	warningNoMajority          = Warning{"no_majority", "this node cannot reach a majority of the relays: it is cut off, or too many are down"}
 	warningRosterStale         = Warning{"roster_stale", "the network uses a roster that this node does not have in force; it sends no broadcasts until it does"}
@@ -69,6 +70,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 // findObstacle returns the first reason why the node is not ready.
 func (node *Node) findObstacle() (Warning, bool) {
 	switch {
+	case node.rosters.IsRevoked(node.getRound()):
+		return warningRevoked, true
 	case !node.clock.IsSynchronized():
 		return warningClockUnsynchronized, true
 	case node.hasStaleRoster():

@@ -72,7 +72,8 @@ func (history *History) Add(next *Roster) error {
 		return err
 	}
 	history.RecordCertificate(next.certificate)
-	if history.mustWait(next.certificate) {
+	// A revocation does not wait: the revoked member has no link left to get it again.
+	if history.mustWait(next.certificate) && next.IsActive(history.self) {
 		return fmt.Errorf("%w: roster %d takes effect in round %d", ErrUpdatePending, newest.Serial, newest.ActivationRound)
 	}
 	if err := history.current.checkMemberUpdate(next, history.self); err != nil {
@@ -102,6 +103,11 @@ func (history *History) Activate(round uint64) *Roster {
 // IsStale reports whether the rest of the network uses another roster in round.
 func (history *History) IsStale(round uint64) bool {
 	return round < history.current.ActivationRound || history.missing != nil && round >= history.missing.ActivationRound
+}
+
+// IsRevoked reports whether a roster that revokes this member is in force in round.
+func (history *History) IsRevoked(round uint64) bool {
+	return history.refused != nil && !history.refused.IsActive(history.self) && round >= history.refused.ActivationRound
 }
 
 // GetRefusal returns why this member cannot use the newest roster that it has seen, or nil.

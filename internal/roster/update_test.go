@@ -92,6 +92,23 @@ func TestHistoryHoldsOnePendingRoster(t *testing.T) {
 	}
 }
 
+// A restarted member passes the rosters on its disk to History before any is activated.
+func TestHistoryReportsRevocationBehindPendingRoster(t *testing.T) {
+	network := rostertest.NewNetwork(t, 8, nil)
+	pending := rostertest.SignUpdate(t, network.Operator, network.Roster, editHeader(func(header *roster.Header) { header.ActivationRound = 10 }))
+	revocation := rostertest.SignUpdate(t, network.Operator, pending, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.ActivationRound, members[0].IsRevoked = 20, true
+		return members
+	})
+	history := roster.NewHistory(network.Roster, 0)
+	if err := errors.Join(history.Add(pending), history.Add(revocation)); !errors.Is(err, roster.ErrMemberChanged) {
+		t.Errorf("got %v; expected ErrMemberChanged", err)
+	}
+	if history.Activate(10) != pending || history.IsRevoked(19) || !history.IsRevoked(20) {
+		t.Error("expected the pending roster in force from round 10, and the revocation from round 20")
+	}
+}
+
 func TestChunksRestoreTheRosterFromTheChangedEntries(t *testing.T) {
 	network := rostertest.NewNetwork(t, 1100, nil)
 	next := rostertest.SignUpdate(t, network.Operator, network.Roster, revokeChangeAndAppend)

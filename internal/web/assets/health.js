@@ -6,6 +6,7 @@ import { createElement, formatCount, getElement, showText } from './dom.js';
 // not listed shows the node's own message.
 const textByWarningCode = {
   stopped: 'Treecast is not running on this computer. This page reconnects when it starts.',
+  revoked: 'The operator has removed this desk from the network. You cannot send, and no new tips arrive. Ask for a new invitation.',
   clock_unsynchronized: 'Treecast is looking for the other members. You cannot send yet.',
   no_majority: 'This computer cannot reach most of the network, so you cannot send. Check its internet connection.',
   roster_stale: 'Treecast is fetching the new list of members. You cannot send until it has.',
@@ -15,7 +16,6 @@ const textByWarningCode = {
   network_overloaded: 'The network is very busy, and may ask you to try again.',
   tokens_required: 'The network is flooded, so each desk may send only its share of tips for now.',
   fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
-  directory_conflict: 'Part of the network\'s equipment is faulty. Tips may take longer; tell the operator.',
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
   directory_conflict: 'The network’s directory gives conflicting answers, so tips may be slower. Tell the operator.',
   key_file_not_written: 'Treecast cannot write its key file, so it cannot erase old keys. Run “treecast status” for the cause.',
