@@ -256,11 +256,21 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 	checkParameters(f.publishRoster(), largeNetworkActivationDelay)
 }
 
+func TestChannelLengthFallsWhenTheNetworkShrinks(t *testing.T) {
+	network := Network{Overrides: []Override{{"max_channel_length", "24"}}}
+	for memberCount, expected := range map[int]uint32{designMemberCount: 24, roster.MinAnonymousMemberCount: 16} {
+		if parameters, err := network.resolveParameters(memberCount); err != nil || parameters.MaxChannelLength != expected {
+			t.Errorf("with %d members max_channel_length is %d, and the error %v; expected %d", memberCount, parameters.MaxChannelLength, err, expected)
+		}
+	}
+}
+
 func TestRefusedParametersChangeNothing(t *testing.T) {
 	f := newFixture(t)
 	for assignment, expected := range map[string]string{
 		"fanout=3,3,3":            "would name the sender of",
 		"retry_delay_ms=500":      "a retry would reveal",
+		"max_channel_length=17":   "above 16 it would break the anonymity promise",
 		"round_ms=500":            "running nodes cannot apply it",
 		"batch_size=0":            "expected 1 to 1024",
 		"batch_size=1,000":        "expected a number",

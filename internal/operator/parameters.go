@@ -75,7 +75,16 @@ func (network Network) resolveParameters(memberCount int) (roster.Parameters, er
 			return parameters, err
 		}
 	}
+	// An override stays when revocations shrink the network.
+	parameters.MaxChannelLength = min(parameters.MaxChannelLength, getChannelLengthLimit(memberCount))
 	return parameters, parameters.Validate()
+}
+
+// getChannelLengthLimit returns the largest max_channel_length for memberCount. The
+// defaults are set by the members' uptime, which names senders whatever the tree is
+// and which the model omits.
+func getChannelLengthLimit(memberCount int) uint32 {
+	return roster.NewDefaultParameters(max(memberCount, roster.MinAnonymousMemberCount)).MaxChannelLength
 }
 
 // checkAnonymity judges the overrides for every size that the network may reach,
@@ -106,6 +115,9 @@ func (operator *Operator) SetParameters(changes []Override) error {
 		if err != nil {
 			return err
 		}
+		if err := checkChannelLength(changes, parameters.MaxChannelLength); err != nil {
+			return err
+		}
 		published, err := operator.readRoster(registry.Operator)
 		if err == nil && published != nil {
 			err = roster.CheckParameterChange(published.Parameters, parameters)
@@ -115,6 +127,19 @@ func (operator *Operator) SetParameters(changes []Override) error {
 		}
 		return registry.checkAnonymity()
 	})
+}
+
+// checkChannelLength refuses a change that resolveParameters has lowered to resolvedLength.
+func checkChannelLength(changes []Override, resolvedLength uint32) error {
+	var requested roster.Parameters
+	for _, change := range changes {
+		_ = change.apply(&requested) // Only defaultValue fails, and it requests no length.
+	}
+	if requested.MaxChannelLength > resolvedLength {
+		return fmt.Errorf("max_channel_length is %d; above %d it would break the anonymity promise at this network's size, because each tip of a channel rules out the members that are offline",
+			requested.MaxChannelLength, resolvedLength)
+	}
+	return nil
 }
 
 func (registry *registry) resolveCurrentParameters() (roster.Parameters, error) {
