@@ -1,6 +1,6 @@
 // Package enrollment is the protocol between a joining desk and the operator's
 // join service: invitations, pinned TLS, requests, and the test of a relay's
-// address. docs/joining-protocol.md specifies it.
+// address. docs/joining.md specifies it.
 package enrollment
 
 import (
