@@ -64,6 +64,10 @@ records where floods ended, and acceptance before that position counts the neigh
 
 A sustained honest overload and a flood at the same rate look alike to every node, so I found no way to exempt the first.
 
+With the grace period, `inject-tokens` at 40 peers and a capacity of 20 left 59 of 138 submissions accepted. The issue rate had
+stayed at 1,000, so the flooder's own share of 25 tokens a second exceeded the capacity. An operator who lowers only
+`max_broadcast_rate` would get the same. The issue rate is now capped at twice the capacity: 110 are accepted, and ingress falls from 50 to 18.
+
 ## What it costs in normal times
 
 Every cell has room for a token, which adds 7.6% to cover traffic with six layers. Nothing is added to gossip. Under `drop` with

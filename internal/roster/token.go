@@ -17,5 +17,11 @@ func (roster *Roster) HasTokens() bool {
 
 // GetTokenInterval returns the time in which one member earns a token during a flood.
 func (roster *Roster) GetTokenInterval() time.Duration {
-	return time.Duration(roster.activeCount) * time.Second / time.Duration(roster.Parameters.TokenIssueRate)
+	return time.Duration(roster.activeCount) * time.Second / time.Duration(roster.GetTokenIssueRate())
+}
+
+// GetTokenIssueRate returns the tokens per second that the directory signs during a flood.
+// More than twice the capacity would deliver no more, and would only raise a flooder's share.
+func (roster *Roster) GetTokenIssueRate() uint32 {
+	return min(roster.Parameters.TokenIssueRate, 2*roster.Parameters.MaxBroadcastRate)
 }

@@ -85,7 +85,7 @@ func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFlooded 
 		return false
 	}
 	issuer.accounts = append(issuer.accounts, make([]account, issuer.members.MemberCount()-len(issuer.accounts))...)
-	member, interval, issueRate := &issuer.accounts[from], issuer.members.GetTokenInterval(), issuer.members.Parameters.TokenIssueRate
+	member, interval, issueRate := &issuer.accounts[from], issuer.members.GetTokenInterval(), issuer.members.GetTokenIssueRate()
 	if !isFlooded {
 		interval = max(interval, calmTokenInterval)
 	}
