@@ -135,7 +135,7 @@ func readPageMetrics(tab *browser) map[string]float64 {
 	return metrics
 }
 
-// readRendererSize returns the largest PSS of a renderer process, or 0 outside Linux.
+// readRendererSize returns the largest PSS of a renderer process.
 func readRendererSize(tab *browser) (size uint64) {
 	result, err := chromedp.CallBrowser(tab.ctx, systeminfo.GetProcessInfo, cdp.Empty{})
 	checkNoError(tab.t, err)
