@@ -98,7 +98,7 @@ func (handler *handler) serveReceipt(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	if !exists || receipt.State == outbox.StateStoring || receipt.State == outbox.StateRefused {
-		return newError(client.CodeNotFound, "this node has no record of broadcast %s; it erases a record %s after acceptance",
+		return newError(client.CodeNotFound, "this node has no record of broadcast %s; it erases a record %s after acceptance, or at an earlier restart",
 			id, outbox.AcceptedReceiptLifetime)
 	}
 	writeJSON(writer, http.StatusOK, convertReceipt(receipt))

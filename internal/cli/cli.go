@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -52,6 +53,12 @@ func Run(arguments []string) int {
 		kong.Vars{"config_file": getDefaultConfigFile(), "state_dir": getHomePath(".treecast-operator")},
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeRawString)),
 	)
+	// Other programs' spellings of the two commands that a new user tries first.
+	if len(arguments) > 0 && arguments[0] == "help" {
+		arguments = append(slices.Clone(arguments[1:]), "--help")
+	} else if slices.Equal(arguments, []string{"--version"}) {
+		arguments = []string{"version"}
+	}
 	command, err := parser.Parse(arguments)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "treecast: %v\nRun \"treecast --help\" for usage.\n", err)

@@ -17,12 +17,21 @@ const minStoreTimeout = 30 * time.Second
 
 type sendCommand struct {
 	ConfigFlag
-	Channel        string        `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
+	Channel        *string       `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
 	Unlimited      bool          `help:"Open the channel without a length limit, and so without the anonymity promise."`
 	IdempotencyKey string        `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Default: standard input, unchanged."`
+}
+
+// Validate refuses an empty --channel, such as an unset shell variable. Sending without
+// the channel would lose the order.
+func (command *sendCommand) Validate() error {
+	if command.Channel != nil && *command.Channel == "" {
+		return errors.New("--channel is empty; omit the flag to broadcast without a channel")
+	}
+	return nil
 }
 
 func (command *sendCommand) Run() error {
@@ -41,9 +50,11 @@ func (command *sendCommand) Run() error {
 	waitCtx, cancelWait := context.WithTimeout(ctx, command.Timeout)
 	defer cancelWait()
 
-	receipt, err := nodeClient.StoreSubmission(storeCtx, client.Submission{
-		Payload: payload, Channel: command.Channel, IsUnlimited: command.Unlimited, IdempotencyKey: command.IdempotencyKey,
-	})
+	submission := client.Submission{Payload: payload, IsUnlimited: command.Unlimited, IdempotencyKey: command.IdempotencyKey}
+	if command.Channel != nil {
+		submission.Channel = *command.Channel
+	}
+	receipt, err := nodeClient.StoreSubmission(storeCtx, submission)
 	if err != nil {
 		return err
 	}
@@ -79,7 +90,7 @@ func (command *sendCommand) printReceipt(receipt client.Receipt) {
 	switch {
 	case command.JSON:
 		_ = json.NewEncoder(os.Stdout).Encode(receipt)
-	case command.Channel == "":
+	case command.Channel == nil:
 		fmt.Printf("%s %s\n", receipt.State, receipt.ID)
 	case receipt.Remaining == nil:
 		fmt.Printf("%s %s (sequence %d, unlimited channel)\n", receipt.State, receipt.ID, receipt.Sequence)
