@@ -68,14 +68,57 @@ an ingress ratio of 0.49. So the cost is per message and per event, and hardly p
   300 ms where packets cost more than on loopback.
 - **circl's HPKE** has no redundant key derivation: it caches the receiver's public key. A seal takes 80 µs and an open
   49, of which X25519 is 66 and 39. Our own HPKE with voi's key generation (12 µs instead of 27) could save at most 4 µs per
-  delivery, or 8% of the idle cost. Not built.
+  delivery, or 8% of the idle cost. Built in the second pass.
 - **The extra read that returns EAGAIN** cannot be skipped through `syscall.RawConn`, which resets readiness on every
   call. All socket reads together are 3% of the profile. Not built.
 - **The log** is 4% of the profile on a disk, so the commit interval and the index write stay. On tmpfs it is 13%,
   because every page is new to the virtual machine.
 
+## Second pass: from 0.20 toward 0.1
+
+The profile was now flat, and everything in it ran with cold caches: allocation alone took a tenth. So the aim was fewer
+and larger wake-ups, and fewer public-key operations.
+
+Eight variants ran side by side on four cores each, rotated, with 56 nodes on tmpfs, six trees of shape 1,1,1,1, and
+200 one-shot broadcasts/s of 4,096 bytes for 12 s. The first six rows are successive commits, with unrelated ones between.
+
+| Change | Commit | µs per delivery, runs 1 to 3 | Own gain | p50, s |
+|---|---|---|---|---|
+| Start | | 150, 155, 156 | | 3.14 |
+| One loop polls all sockets every 25 ms on a timer descriptor | `7f3a366` | 142, 146, 146 | 6% | 3.22 |
+| epoll in place of ppoll, and 50 ms when idle | `31ddc8e` | 139, 142, 145 | 2% | 3.25 |
+| HPKE's key schedule on voi's fixed-base multiplication | `ed1b57c` | 136, 139, 142 | 2% | 3.26 |
+| Tokens, repair of cells and other features | | 140, 140, 144 | -2% | 3.28 |
+| [No signature on a first message](first-message-signature.md) | `275dd27` | 108, 109, 112 | 22% | 3.25 |
+| That, with `GOGC=200` (not kept: 9 MiB) | | 105, 107, 109 | 3% | 3.23 |
+| That, polling every 50 ms under load too (not kept) | | 100, 103, 104 | 7% | 3.36 |
+
+- **Polling** halved the context switches, from 238 to 136 per node and second, but gained far less than the quarter that
+  I expected. On 320 nodes, one run each, it gave 159 to 145 µs, and 1.05% to 0.92% idle. It costs about 0.1 s of latency,
+  and 50 ms would cost that again. Latency ranks above CPU time, so 25 ms stays, and the ratio stays above 0.1.
+- **A Go timer** wakes the monitor thread as well as the loop. A timerfd in the runtime's poller does not.
+- **Polling datagrams needs a large buffer**, because a first-layer batch arrives at once. Below 2 MiB a goroutine drains it.
+- **ppoll** over 16 cold sockets was 6% of an idle node. It was my first choice, for its simplicity.
+- **X25519**, in µs: circl 44, voi's ladder 67, voi through Edwards form 46, the standard library 66. For key generation:
+  circl 28, voi 13. No HPKE library takes another curve implementation for sealing, so the key schedule is now ours, and
+  a test checks it against crypto/hpke in both directions.
+- **The log.** CPU time per commit of 205 KB, three runs: buffered 598 to 682 µs, with `POSIX_FADV_DONTNEED` 771 to 836,
+  `O_DIRECT` 473 to 527, and with `fallocate` too 403 to 476. That is 3 or 4 µs per delivery. Not kept: readers would mix
+  buffered reads with direct writes, and serving catch-up would wait for the disk inside the core.
+- **A wrong lead.** Clearing pages was 15% of some profiles. It was the first use of a new virtual machine's memory.
+- **Per-peer keys** are unchanged. Their cache holds all 50,000 members, so the cost ends about an hour after a start.
+
+## Other paths
+
+| Path | Before | Change | After |
+|---|---|---|---|
+| Catch-up at 20 and 1,000 Mbit/s per neighbor, one run each | 1,944 and 2,045 messages/s | A history window of 4,096 on outbound links, since all links announce the same history | 4,188 and 9,147 |
+| The directory at 50,000 members, on a loaded machine | 79% and 81% of a core, with six layers | A cache of the ring's Feistel masks, which were a tenth of the profile | 67%, with ten layers |
+| Start-up with a full log | 0.14 to 0.16 s | None | |
+
+The directory dropped 3,872 datagrams in one of five runs after that change, at 70% of a core. The cause was not found.
+
 ## What remains
 
-A ratio of 0.1 needs about 90 µs. Public-key operations alone take 59 µs under load, and sockets and wake-ups 47. A
-broadcast without a channel could use a hash as its tag and need no signature, which would save a fifth. But it would
-then differ visibly from the first message of a channel, so it needs an anonymity analysis first.
+The direct ratio is 0.114. No row of the roofline is above a quarter of the profile. X25519 is a third of an idle node, and
+code for AVX-512 IFMA would be faster, but I know of no well-kept Go library that has it.

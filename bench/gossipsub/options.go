@@ -26,7 +26,7 @@ const (
 
 // options are the flags of compare. A zero value selects the default.
 type options struct {
-	Quick          bool          `help:"Take about two minutes: the defaults become 1 round of 10s, the largest size and no direct run."`
+	Quick          bool          `help:"Take about three minutes: the defaults become 1 round of 10s, the largest size and no direct run."`
 	JSON           bool          `name:"json" help:"Print the summary last, as one line of JSON."`
 	Rounds         int           `placeholder:"N" help:"Repetitions of every run (default: 3)."`
 	Nodes          int           `placeholder:"N" help:"Nodes of both systems (default: 2.5 per core at 200/s, at least 16)."`
