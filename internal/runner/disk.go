@@ -31,12 +31,30 @@ func prepareDisk(dataDirectory string, disk scenario.Disk) error {
 	return copyDirectory(dataDirectory, dataDirectory+copySuffix)
 }
 
-// copyDataDirectory saves the state that scenario.DiskRolledBack restores.
+// copyDataDirectory saves the state that scenario.DiskRolledBack restores. The copy
+// is synced, so that a power loss before the restore does not empty its files.
 func copyDataDirectory(dataDirectory string) error {
 	if err := os.RemoveAll(dataDirectory + copySuffix); err != nil {
 		return err
 	}
-	return copyDirectory(dataDirectory+copySuffix, dataDirectory)
+	if err := copyDirectory(dataDirectory+copySuffix, dataDirectory); err != nil {
+		return err
+	}
+	return filepath.WalkDir(dataDirectory+copySuffix, syncEntry)
+}
+
+func syncEntry(path string, entry fs.DirEntry, err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil || !entry.Type().IsRegular():
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // copyDirectory copies nothing if source does not exist, as for a node that has never run.
