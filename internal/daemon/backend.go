@@ -95,6 +95,7 @@ func (backend *backend) GetReceipt(_ context.Context, id message.ID) (receipt ou
 func (backend *backend) GetStatus(context.Context) (status api.Status, err error) {
 	err = backend.callCore(func(now clock.Local) error {
 		status.Status = backend.driver.core.GetStatus(now)
+		status.SetWallTime(clock.Local(time.Now().UnixNano()))
 		status.Counters[counter.RosterRefused] += backend.getInvalidRosterCount()
 		status.Warnings = append(status.Warnings, backend.getKeyWarnings()...)
 		status.StoreError = backend.getStoreError()

@@ -59,12 +59,20 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
 	warn(node.availability.HasConflict(), "directory_conflict",
 		"the directory has signed conflicting lists of relays and is ignored; broadcasts are slower until the operator replaces it")
-	offset := time.Duration(status.Time.Network) - time.Duration(status.Time.Local)
-	warn(offset.Abs() > maxQuietClockOffset, "clock_offset",
-		fmt.Sprintf("this machine's clock is off by %v; the node uses the network's time instead", offset.Abs().Round(time.Second)))
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
 	return status
+}
+
+// SetWallTime makes Time.Local the host's present wall time, and warns if that is far
+// from network time. The core's own local time does not follow steps of the wall clock.
+func (status *Status) SetWallTime(wallTime clock.Local) {
+	status.Time.Local = wallTime
+	if offset := status.Time.Network.Sub(clock.Network(status.Time.Local)).Abs(); offset > maxQuietClockOffset {
+		status.Warnings = append(status.Warnings, Warning{
+			"clock_offset", fmt.Sprintf("this machine's clock is off by %v; the node uses the network's time instead", offset.Round(time.Second)),
+		})
+	}
 }
 
 // findObstacle returns the first reason why the node is not ready.
