@@ -100,8 +100,8 @@ Eight variants ran side by side on four cores each, rotated, with 56 nodes on tm
 - **Polling datagrams needs a large buffer**, because a first-layer batch arrives at once. Below 2 MiB a goroutine drains it.
 - **ppoll** over 16 cold sockets was 6% of an idle node. It was my first choice, for its simplicity.
 - **X25519**, in µs: circl 44, voi's ladder 67, voi through Edwards form 46, the standard library 66. For key generation:
-  circl 28, voi 13. No HPKE library takes another curve implementation for sealing, so the key schedule is now ours, and
-  a test checks it against crypto/hpke in both directions.
+  circl 28, voi 13. No HPKE library takes another curve implementation for sealing, so `ed1b57c` wrote the key schedule
+  itself and tested it against crypto/hpke. It is reverted: 2% does not justify our own cryptographic code in place of a library's.
 - **The log.** CPU time per commit of 205 KB, three runs: buffered 598 to 682 µs, with `POSIX_FADV_DONTNEED` 771 to 836,
   `O_DIRECT` 473 to 527, and with `fallocate` too 403 to 476. That is 3 or 4 µs per delivery. Not kept: readers would mix
   buffered reads with direct writes, and serving catch-up would wait for the disk inside the core.

@@ -21,7 +21,7 @@ const internalPrefix = "treecast/internal/"
 var purePackages = []string{
 	"bytes", "cmp", "errors", "iter", "maps", "math", "math/bits", "net/netip", "slices", "sort", "strconv", "strings",
 	"crypto/aes", "crypto/cipher", "crypto/hkdf", "crypto/hmac", "crypto/sha256", "encoding/binary", "encoding/hex", "unicode/utf8",
-	"github.com/cloudflare/circl/dh/x25519", "github.com/oasisprotocol/curve25519-voi/primitives/x25519",
+	"github.com/cloudflare/circl/dh/x25519", "github.com/cloudflare/circl/hpke",
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519",
 }
 

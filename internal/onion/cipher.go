@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/cloudflare/circl/hpke"
+
 	"treecast/internal/keys"
 	"treecast/internal/roster"
 )
@@ -19,46 +21,58 @@ const encapsulatedKeySize = 32
 // of a sealed header are unique to it, and Open fails if any byte has changed.
 type HeaderCipher interface {
 	// Seal encrypts plaintext so that only recipient can open it. It takes all of
-	// its randomness from random, which must fill every buffer.
+	// its randomness from random.
 	Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error)
 	// Open decrypts a header that was sealed to this node.
 	Open(associatedData, sealed []byte) ([]byte, error)
 }
 
+var (
+	hpkeSuite = hpke.NewSuite(hpke.KEM_X25519_HKDF_SHA256, hpke.KDF_HKDF_SHA256, hpke.AEAD_AES128GCM)
+	kemScheme = hpke.KEM_X25519_HKDF_SHA256.Scheme()
+	hpkeInfo  = []byte("treecast cell header")
+)
+
 type hpkeCipher struct {
-	members *roster.Roster
-	private keys.OnionPrivate
-	public  keys.OnionPublic
+	members  *roster.Roster
+	receiver *hpke.Receiver
 }
 
 // NewHPKECipher returns the product's HeaderCipher: HPKE (RFC 9180) in base mode
 // with X25519, HKDF-SHA256 and AES-128-GCM.
 func NewHPKECipher(members *roster.Roster, private keys.OnionPrivate) HeaderCipher {
-	return &hpkeCipher{members, private, computePublicKey(private)}
+	// Neither call can fail: every 32-byte string is an X25519 private key, and
+	// the suite is a constant.
+	privateKey, _ := kemScheme.UnmarshalBinaryPrivateKey(private[:])
+	receiver, _ := hpkeSuite.NewReceiver(privateKey, hpkeInfo)
+	return &hpkeCipher{members, receiver}
 }
 
 func (cipher *hpkeCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
-	var ephemeral keys.OnionPrivate
-	if _, err := random.Read(ephemeral[:]); err != nil {
-		return nil, err
-	}
-	encapsulatedKey, onionKey := computePublicKey(ephemeral), cipher.members.Member(recipient).Keys.Onion
-	aead, nonce, err := setUpHPKE(ephemeral, onionKey, encapsulatedKey, onionKey)
+	onionKey := cipher.members.Member(recipient).Keys.Onion
+	publicKey, err := kemScheme.UnmarshalBinaryPublicKey(onionKey[:])
 	if err != nil {
 		return nil, fmt.Errorf("onion key of member %d: %w", recipient, err)
 	}
-	sealed := append(make([]byte, 0, HeaderOverhead+len(plaintext)), encapsulatedKey[:]...)
-	return aead.Seal(sealed, nonce, plaintext, associatedData), nil
+	sender, err := hpkeSuite.NewSender(publicKey, hpkeInfo)
+	if err != nil {
+		return nil, err
+	}
+	encapsulatedKey, sealer, err := sender.Setup(random)
+	if err != nil {
+		return nil, fmt.Errorf("onion key of member %d: %w", recipient, err)
+	}
+	ciphertext, err := sealer.Seal(plaintext, associatedData)
+	return append(encapsulatedKey, ciphertext...), err
 }
 
 func (cipher *hpkeCipher) Open(associatedData, sealed []byte) ([]byte, error) {
 	if len(sealed) < HeaderOverhead {
 		return nil, errors.New("sealed header is truncated")
 	}
-	encapsulatedKey := keys.OnionPublic(sealed)
-	aead, nonce, err := setUpHPKE(cipher.private, encapsulatedKey, encapsulatedKey, cipher.public)
+	opener, err := cipher.receiver.Setup(sealed[:encapsulatedKeySize])
 	if err != nil {
 		return nil, err
 	}
-	return aead.Open(nil, nonce, sealed[encapsulatedKeySize:], associatedData)
+	return opener.Open(sealed[encapsulatedKeySize:], associatedData)
 }
