@@ -33,7 +33,7 @@ the time.
 
 | Option | Why not |
 |---|---|
-| Scoring first hops apart in the monitor | Colluders need to drop only when they hold both copies, which is a fifth of their first-layer cells. The lab does not script that |
+| Scoring first hops apart in the monitor | Colluders need to drop only when they hold both copies, which is a fifth of their first-layer cells. `drop-first` has nearly that effect, and names 1.9% among 2,000 peers |
 | Three root copies | They cut the 4% to 0.8%, but cost half as much traffic again, or three layers |
 | A shorter `max_channel_length` | 16 was named 5.2% of the time among 2,000 peers, so it would have to be about 8 |
 

@@ -7,7 +7,7 @@ exposure of an attempt 2.5 times, but loses a fifth of the attempts while collud
 
 ## Choice
 
-Ten layers (2,1,1,1,1,1,1,1,1,2), batches of 64, channels of 32, and [path probes](../docs/monitor.md) ordered by the directory.
+Ten layers (2,1,1,1,1,1,1,1,1,2), batches of 48, rounds of 1.4 s, channels of 32, and [path probes](../docs/monitor.md) ordered by the directory.
 
 **The first wrong guess was that the monitor would buy the anonymity.** Any test that honest relays survive under framing lets a
 colluder drop about half of its cells, and the monitor may be dead. But a layer costs only 1.28 times the attempts for 2.5 times
@@ -20,7 +20,7 @@ less exposure each, so depth wins even with no monitor. In the model, a channel 
 | **10** | 1.08 | 0.06% | 0.8% | 10% |
 | 11 | 1.18 | 0.05% | 0.4% | 4.6% |
 
-(Batches of 96, bursts of 4, 3,000 trials.) Ten is the most that fits the idle limit. So depth gives the anonymity, and the
+(Rounds of 1 s, batches of 96, bursts of 4, 3,000 trials.) Ten is the most that fits the idle limit. So depth gives the anonymity, and the
 monitor makes depth fast. The last column is covered by neither: nodes cannot tell a lying directory from one that has caught a
 fifth of the relays. A budget of attempts per channel, weighted by how many relays are left out, brought that case to 2.8% in the
 simulator at 1,000 peers. It ended those channels after about 20 broadcasts.
@@ -41,7 +41,8 @@ where this needs 5.
 
 ## What each part gains
 
-Simulated with `peak.toml`'s network. "Turn" is `turn.toml` at 2,000 to 2,500 peers with 64-byte payloads.
+Simulated with `peak.toml`'s network. "Turn" is `turn.toml` at 2,000 to 2,500 peers with 64-byte payloads. Rounds were 1 s and
+batches 64, except in the last two rows.
 
 | Change | Effect |
 |---|---|
@@ -51,13 +52,16 @@ Simulated with `peak.toml`'s network. "Turn" is `turn.toml` at 2,000 to 2,500 pe
 | Weighing a failure by the other parties' failure rates | With 35% of honest relays framed, 11% instead of 22% are excluded after 90 s. A ratio of 1.5 instead of 2.5 gave 21%. It costs the turn 0.1 s. Over 200 s, framing 30% still gets 19% excluded, and the colluders 27% of the pools |
 | Counting first hops in the hop success | Meant for `drop-ends`, whose p99 was 15.7 s because bursts stayed at 1. Not measured alone |
 | **Twice the emission rate while under 90% of hops succeed** (commit 749ccbe), turn | p99 22.2 s instead of 26.5 s, but 6.6% busy instead of 1.9%, and a third more bytes. It helps for the 15 s that the monitor needs, and not when the directory is down, because the doubled batches hide the loss from the other estimate. Reverted |
+| Rounds of 1.4 s, batches of 48 and slots of 360 ms, `peak.toml` at 50,000 | Ingress 1.27 instead of 1.36, and p99 7.1 s instead of 7.3 s. Shorter messages and a longer run account for about 0.03 of that. I had overlooked that excluded droppers still send cover, which the other relays carry |
+| The same with slots of 380 ms, or rounds of 1.35 s with batches of 40, at 3,000 peers | Ingress 1.290 and p99 8.0 s; 1.296 and 7.5 s. Smaller batches hide less |
 
 Only the probes use the bandwidth that dying cells leave: their rate rises tenfold while hops fail.
 
 ## Not built
 
 - **Packing several tips of a channel into one cell, and partner desks as first hops.** Tracing is no longer what limits a
-  channel. Uptime is, and neither helps there.
+  channel. Uptime is, and neither helps there: slow channels of 32 were named 15% of the time among 1,000 peers under heavy churn,
+  so networks under 2,000 members get 16. Trusted first hops would remove the need for [holds](missed-attempts.md).
 - **Several directories.** They would remove the slow case of a network that never had a bitmap, and outvote one liar. A
   second signer also doubles the ways in which views can differ.
 - **A defense against a directory that times its bitmaps.** Two bitmaps for one second are provable, and disable it. But one
