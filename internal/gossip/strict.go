@@ -22,9 +22,9 @@ const (
 	corroborationCount = 3
 	// refusedCapacity refused messages keep their holders, for announcers that are slow.
 	refusedCapacity = 8192
-	// The holders of this many log entries are known: enough for the time from delivery
-	// to acceptance in normal times, and for several more bursts during a flood.
-	calmHolderCapacity  = 2048
+	// The holders of this many log entries are known: in normal times, enough for what a
+	// flood adds before it is noticed, and during a flood for several more bursts.
+	calmHolderCapacity  = 1 << 14
 	floodHolderCapacity = 1 << 16
 	// maxInvalidTokenCount closes a link. An honest neighbor supplies at most one invalid
 	// token for each that a member has spent twice.

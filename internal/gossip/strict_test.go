@@ -86,3 +86,17 @@ func TestSuccessorOfARefusedMessageDoesNotStallTheLink(t *testing.T) {
 		t.Errorf("%d links were closed, and the log is acknowledged up to %d", count, n.peers[0].log.Progress().SpreadEnd)
 	}
 }
+
+func TestHoldersOutlastTheOnsetOfAFlood(t *testing.T) {
+	n := newNetwork(t)
+	n.run(3 * time.Second)
+	n.release(n.peers[0], n.signChain(1)...)
+	n.run(3 * time.Second)
+	for range 8 {
+		n.release(n.peers[1], n.signChain(500)...)
+		n.run(time.Second)
+	}
+	if n.run(5 * time.Second); n.peers[0].log.End() != 4001 || n.peers[0].RateSpread(0) != inbox.SpreadQuorum {
+		t.Errorf("with %d log entries, the spread of the first is %d; expected 4001 and a quorum", n.peers[0].log.End(), n.peers[0].RateSpread(0))
+	}
+}
