@@ -68,6 +68,10 @@ With the grace period, `inject-tokens` at 40 peers and a capacity of 20 left 59 
 stayed at 1,000, so the flooder's own share of 25 tokens a second exceeded the capacity. An operator who lowers only
 `max_broadcast_rate` would get the same. The issue rate is now capped at twice the capacity: 110 are accepted, and ingress falls from 50 to 18.
 
+At 3,000 peers, 5 of 13 seeds left tips from just before the flood pending. The flood had pushed them out of the table of holders before
+the node noticed it, so the table now keeps 16,384 entries instead of 2,048. My first guess, that too few refused messages were remembered,
+changed none of the 13 runs. It also did not cure seed 1, in which one returning peer misses 4 tips.
+
 ## What it costs in normal times
 
 Every cell has room for a token, which adds 7.6% to cover traffic with six layers. Nothing is added to gossip. Under `drop` with
