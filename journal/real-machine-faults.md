@@ -1,6 +1,6 @@
 # Faults on real machines
 
-`docs/fault-testing.md` has the commands, the hardware and every run's figures. This entry has the reasons and the failures.
+`docs/fault-testing.md` has the commands, the hardware and the latest figures. This entry has the reasons and the failures.
 
 ## The record
 
@@ -64,9 +64,26 @@ They may have a cost. In the second partition run, 18 of 92 nodes were still cat
 none after 14 s in the first run, and the longest time from acceptance to 99% rose from 2.7 to 8.1 s. All nodes of a host
 catch up at once there, and other commits lie between the two single runs, so the cause is not established.
 
+## Failure 3: a restored copy that a power loss had destroyed
+
+In the repeated check, with ten layers, the monitor and tokens, node 370 exited at its restart with `manifest: corrupt data`.
+The runner had copied its directory at 55 s, its host lost power at 78 s, and the copy was restored at 88 s. Earlier runs cut that
+host's power at 31 s, before any copy; this time a refused command delayed the fault.
+
+The node's own files were intact: it had restarted from them at 83 s. The copy was not synced, so the scenario tested a destroyed disk
+instead of an old one, and the node refused it as documented. The runner now syncs the copy, and still does not sync the
+restore, which Failure 1 depends on. The same schedule then passed. Starting with an empty log by itself was not built:
+it would deliver everything again without anyone having decided that.
+
+## Failure 4: a clock warning that ignored the clock
+
+With two hosts' clocks stepped by hours, only the 27 of their nodes that had restarted showed `clock_offset`, and 26 still did 75 s after
+the clocks were corrected. The offset was relative to the wall time at the node's start. Status now uses the present wall time:
+all 83 nodes warned, and none after the correction. No check covers this; it showed in the timeline.
+
 ## Overload
 
-At 250/s against a capacity of 50/s, deliveries per node and second in steps of 5 s were 122, 26, 13, 17, 35, and then 33
+With the first admission control, at 250/s against a capacity of 50/s, deliveries per node and second in steps of 5 s were 122, 26, 13, 17, 35, and then 33
 to 51. The first wave is admitted before any feedback, and the meter then holds its floor for longer than the wave needs.
 The mean over 90 s is 85 to 86% of the capacity, but only 76% without the first wave. It was not tuned here.
 
