@@ -1,7 +1,6 @@
 package experiment
 
 import (
-	"slices"
 	"time"
 
 	"treecast/internal/checker"
@@ -30,19 +29,22 @@ func (sampler *poolSampler) Tick(now clock.Local) {
 	}
 	sampler.sampleAt = now.Add(poolSampleInterval)
 	status, peers := sampler.GetStatus(now), sampler.plan.Peers
-	var colluderCount, absentColluderCount, absentCount float64
+	var relayCount, colluderCount, absentColluderCount, absentCount float64
 	for index, peer := range peers {
 		isAbsent := status.Absence.Contains(roster.Index(index))
 		if isAbsent {
 			absentCount++
 		}
-		if peer.IsAdversary && peer.IsRelay() {
+		if !peer.IsRelay() {
+			continue
+		}
+		relayCount++
+		if peer.IsAdversary {
 			if colluderCount++; isAbsent {
 				absentColluderCount++
 			}
 		}
 	}
-	relayCount := float64(len(slices.DeleteFunc(slices.Clone(peers), func(peer scenario.Peer) bool { return !peer.IsRelay() })))
 	*sampler.samples = append(*sampler.samples, checker.PoolSample{
 		Seconds:       sim.GetScenarioTime(peers[sampler.self], now).Round(time.Second / 10).Seconds(),
 		ColluderShare: (colluderCount - absentColluderCount) / (relayCount - absentCount),
