@@ -22,7 +22,7 @@ three failed bursts. If they forwarded nothing, 0 of 2,013 broadcasts were accep
 ## Choice
 
 Each parent may send to one public group of the next pool per round, with a limit per edge, and an overflowing batch loses a
-random part. Colluders can then add about 150 cells to a first hop's 64, and 100 to a later one's, of which 172 are kept.
+random part. With the batches of 64 of that time, colluders can then add about 150 cells to a first hop's 64, and 100 to a later one's, of which 172 are kept.
 
 | `flood`, ten layers, 2,000 peers, a tenth forwarded | Named | Accepted | p99 |
 |---|---|---|---|

@@ -52,7 +52,7 @@ batches 64, except in the last two rows.
 | Weighing a failure by the other parties' failure rates | With 35% of honest relays framed, 11% instead of 22% are excluded after 90 s. A ratio of 1.5 instead of 2.5 gave 21%. It costs the turn 0.1 s. Over 200 s, framing 30% still gets 19% excluded, and the colluders 27% of the pools |
 | Counting first hops in the hop success | Meant for `drop-ends`, whose p99 was 15.7 s because bursts stayed at 1. Not measured alone |
 | **Twice the emission rate while under 90% of hops succeed** (commit 749ccbe), turn | p99 22.2 s instead of 26.5 s, but 6.6% busy instead of 1.9%, and a third more bytes. It helps for the 15 s that the monitor needs, and not when the directory is down, because the doubled batches hide the loss from the other estimate. Reverted |
-| Rounds of 1.4 s, batches of 48 and slots of 360 ms, `peak.toml` at 50,000 | Ingress 1.27 instead of 1.36, and p99 7.1 s instead of 7.3 s. Shorter messages and a longer run account for about 0.03 of that. I had overlooked that excluded droppers still send cover, which the other relays carry |
+| Rounds of 1.4 s, batches of 48 and slots of 360 ms, `peak.toml` at 50,000 | Ingress 1.27 instead of 1.36, and p99 7.1 s instead of 7.3 s. Shorter messages and a longer run account for an estimated 0.02 of that. I had overlooked that excluded droppers still send cover, which the other relays carry |
 | The same with slots of 380 ms, or rounds of 1.35 s with batches of 40, at 3,000 peers | Ingress 1.290 and p99 8.0 s; 1.296 and 7.5 s. Smaller batches hide less |
 
 Only the probes use the bandwidth that dying cells leave: their rate rises tenfold while hops fail.
