@@ -108,7 +108,7 @@ const (
 	// historyMargin is how long before CompleteUntil a new link starts announcing.
 	// It covers messages that were still spreading at that time.
 	historyMargin = 30 * time.Second
-	// witnessTimeout is how long one neighbor's report of a time gap awaits others.
+	// witnessTimeout is how long the first claim of a time gap, and its proof, await further claims.
 	witnessTimeout = 10 * time.Second
 	// historyActiveDuration is how long a link counts as supplying history.
 	historyActiveDuration = time.Second

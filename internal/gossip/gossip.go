@@ -40,8 +40,6 @@ type Config struct {
 	Uplink       *uplink.Budget
 	Output       *wire.Output
 	Counters     *counter.Set
-	// IsMissedWidely reports whether many relays lack messages from after a time.
-	IsMissedWidely func(clock.Network) bool
 	// RecordLiveMessage is called for each new message, history excluded.
 	RecordLiveMessage func(message.ID)
 	Limiter           *admission.Limiter
@@ -71,6 +69,7 @@ type Gossip struct {
 	pendingLinks []*link // the links that have a frame under construction
 	dialer       dialer
 	progress     progress
+	gapCheck     gapCheck
 	recheck      recheck
 	download     rosterDownload
 

@@ -30,6 +30,8 @@ const (
 	hour      = message.Hour(500_000)
 	// stepDuration is the one-way delay of a frame, and the time of a sync.
 	stepDuration = 25 * time.Millisecond
+	// probeInterval gives the rate of a real node, 8 probes per second.
+	probeInterval = 750 * time.Millisecond
 )
 
 // network connects a few peers. They share one clock.
@@ -65,6 +67,8 @@ type peer struct {
 	proofDelay time.Duration
 	// editFrame, if set, changes the frames that the peer sends.
 	editFrame func(frame *wire.Frame)
+	// falseMissedUntil, if set, is what the peer claims in its replies to probes.
+	falseMissedUntil clock.Network
 	// bodyCount is the bodies received.
 	bodyCount int
 	// liveCount is the new messages that this process has received live.
@@ -97,9 +101,6 @@ func (n *network) start(index roster.Index) {
 		Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: counters,
 		RecordLiveMessage: func(message.ID) { started.liveCount++ },
 		Limiter:           admission.NewLimiter(n.members), Verifier: token.NewVerifier(fasttoken.Scheme{}, n.members, 1),
-		IsMissedWidely: func(t clock.Network) bool {
-			return slices.ContainsFunc(n.peers, func(other *peer) bool { return other.Gossip != nil && other.GetMissedUntil() > t })
-		},
 	}, n.now.Local), false, 0
 }
 
@@ -139,12 +140,26 @@ func (n *network) run(duration time.Duration) {
 	}
 }
 
+// probeAll gives prober the claims of all other peers that it can reach.
+func (n *network) probeAll(prober *peer) {
+	var missedUntil []clock.Network
+	for _, probed := range n.peers {
+		if probed != prober && !probed.isCutOff {
+			missedUntil = append(missedUntil, max(probed.GetMissedUntil(), probed.falseMissedUntil))
+		}
+	}
+	prober.RecordProbes(n.now.Local, missedUntil, peerCount)
+}
+
 func (n *network) step(running *peer) {
 	if !running.isDiskStalled {
 		running.log.Sync()
 	}
 	if !running.isCutOff && !running.isUnconfirmed {
 		running.confirmedAt = n.now.Local.Add(-500 * time.Millisecond)
+	}
+	if n.now.Local.Sub(0)%probeInterval == 0 && !running.isCutOff {
+		n.probeAll(running)
 	}
 	if n.now.Local >= running.NextTick() {
 		running.Tick(n.now, Environment{

@@ -20,17 +20,13 @@ type progress struct {
 	isCatchingUp  bool
 	lag           time.Duration
 	// isStalled: the neighbors have given no recent evidence in one direction.
-	// isBlocked: the same, but a declined channel counts as no evidence.
+	// isBlocked: the same, but declined channels and refuted gap claims count as no evidence.
 	isStalled, isBlocked bool
 	// acknowledgedEnd is SpreadEnd without regard to declined channels.
 	acknowledgedEnd inbox.Position
 	// linkLostAt is when a uniform link was last lost.
 	linkLostAt  clock.Local
 	checkpoints []checkpoint
-	// gapCheckUntil is when checkTimeGap stops waiting for witnesses, or 0.
-	gapCheckUntil clock.Local
-	// catchingUpAt is the last time at which the node was catching up. No gap ends later.
-	catchingUpAt clock.Network
 	// hasTimeSteppedBack: the stored CompleteUntil is in the future.
 	hasTimeSteppedBack bool
 }
@@ -76,7 +72,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 			gossip.closeLink(neighbor, counter.LinkReplaced)
 		}
 	}
-	isAwaitingWitnesses := gossip.checkTimeGap(now, max(quorum-1, 1))
+	isGapUndecided, needsOtherNeighbors := gossip.checkTimeGap(now)
 	// A link that still supplies history proves that the log is incomplete,
 	// whatever a quorum claims.
 	limit := now.Network
@@ -97,7 +93,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 		}
 		return l.receiver.completeUntil
 	}))
-	if isAwaitingWitnesses {
+	if isGapUndecided {
 		taken.completeUntil = 0 // the gap would start at the stored value
 	}
 	selectHeldEnd := func(getEnd func(*link) inbox.Position) inbox.Position {
@@ -116,7 +112,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 		return gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
 			heldEnd < gossip.Log.End() && heldEnd < gossip.Log.FindFirstAfter(now.Network.Add(-catchUpLag)))
 	}
-	p.isStalled, p.isBlocked = isStalledAt(acknowledgedEnd), isStalledAt(exactEnd)
+	p.isStalled, p.isBlocked = isStalledAt(acknowledgedEnd), isStalledAt(exactEnd) || needsOtherNeighbors
 	gossip.confirmCheckpoints(taken)
 }
 
@@ -143,51 +139,6 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	if confirmedCount > 0 {
 		p.checkpoints = slices.Delete(p.checkpoints, 0, confirmedCount)
 		gossip.Log.SetProgress(confirmed)
-	}
-}
-
-// checkTimeGap records a gap for an interval that this node missed and witnessCount
-// neighbors can no longer supply. It reports whether it is waiting for more
-// witnesses: neighbors that were away as well can end the catch-up before they or
-// this node have learned of the gap.
-func (gossip *Gossip) checkTimeGap(now clock.Instant, witnessCount int) bool {
-	p, stored := &gossip.progress, gossip.Log.Progress()
-	if p.isCatchingUp {
-		p.catchingUpAt = now.Network
-	} else if now.Local >= p.gapCheckUntil {
-		p.gapCheckUntil = 0
-		return false
-	}
-	getMissedUntil := func(rank int, countsClaims bool) clock.Network {
-		return min(p.catchingUpAt, selectRank(gossip.links, rank, func(l *link) clock.Network {
-			if countsClaims {
-				return max(l.receiver.missedUntil, l.receiver.expiredUntil)
-			}
-			return l.receiver.expiredUntil
-		}))
-	}
-	from := max(stored.CompleteUntil, stored.MissedUntil)
-	// Liars are half of the neighbors too often, so the probes must bear their claims out.
-	if missedUntil := getMissedUntil(witnessCount, gossip.IsMissedWidely(from)); missedUntil > from {
-		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: missedUntil})
-	}
-	if p.gapCheckUntil == 0 && getMissedUntil(1, true) > from {
-		p.gapCheckUntil = now.Local.Add(witnessTimeout)
-	}
-	return now.Local < p.gapCheckUntil
-}
-
-// recordTimeGap tells readers and neighbors about a gap.
-func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
-	gossip.Log.AppendGap(gap, now)
-	gossip.Counters.Increment(counter.GapRecorded)
-	stored := gossip.Log.Progress()
-	stored.MissedUntil = gap.Until
-	gossip.Log.SetProgress(stored)
-	for _, neighbor := range gossip.links {
-		if neighbor.announcer.hasHello {
-			gossip.sendRange(neighbor)
-		}
 	}
 }
 

@@ -110,10 +110,10 @@ func New(config Config, now clock.Local) *Node {
 	}, rand.New(newGenerator()), now)
 	node.gossip = gossip.New(gossip.Config{
 		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Log: config.Log, Random: rand.New(newGenerator()),
-		IsMissedWidely: node.prober.IsMissedWidely, RecordLiveMessage: node.meter.RecordBroadcast, Limiter: node.limiter,
+		RecordLiveMessage: node.meter.RecordBroadcast, Limiter: node.limiter,
 		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
 	}, now)
-	node.rosters = node.gossip.Rosters
+	node.rosters, node.prober.RecordBatch = node.gossip.Rosters, node.gossip.RecordProbes
 	node.outbox = outbox.New(outbox.Config{
 		Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator(), IsSpreadPastDeclines: node.gossip.IsSpreadPastDeclines,
 		RateSpread: node.gossip.RateSpread,

@@ -40,6 +40,8 @@ type Config struct {
 	// GetFloodReport fills this node's replies, and RecordFloodReport takes those of others.
 	GetFloodReport    func() wire.FloodReport
 	RecordFloodReport func(wire.FloodReport)
+	// RecordBatch takes the MissedUntil of each reply to a batch of sampleCount probes.
+	RecordBatch func(now clock.Local, missedUntil []clock.Network, sampleCount int)
 }
 
 // Prober sends and answers probes.
@@ -50,12 +52,9 @@ type Prober struct {
 	batches        []*batch // oldest first
 	majority       majorityTest
 	reachableShare float64
-	// hasMinoritySamples: the clock and missedUntil may follow a minority, in which liars
-	// or wrong clocks can prevail.
+	// hasMinoritySamples: the clock may follow a minority, in which liars or wrong
+	// clocks can prevail.
 	hasMinoritySamples bool
-	// missedUntil is a ring of the latest replies' values.
-	missedUntil [64]clock.Network
-	replyCount  int
 }
 
 type batch struct {
@@ -63,6 +62,8 @@ type batch struct {
 	sentAt     [2]clock.Local
 	size       int
 	unanswered []target
+	// missedUntil has the value of each reply.
+	missedUntil []clock.Network
 }
 
 type target struct {
@@ -94,20 +95,6 @@ func (prober *Prober) GetProvenAt() clock.Local { return prober.majority.proven.
 
 // GetReachableShare returns the smoothed share of probes that were answered.
 func (prober *Prober) GetReachableShare() float64 { return prober.reachableShare }
-
-// IsMissedWidely reports whether most of the relays that answered last lack
-// messages from after t, and their share of all relays is nearer to a half than to the
-// fault bound. While many are absent, liars can be most of those that answer.
-func (prober *Prober) IsMissedWidely(t clock.Network) bool {
-	missingCount := 0
-	for _, missedUntil := range prober.missedUntil {
-		if missedUntil > t {
-			missingCount++
-		}
-	}
-	missingShare := float64(missingCount) / float64(len(prober.missedUntil))
-	return missingShare > 0.5 && missingShare*prober.reachableShare > (prober.Roster.Parameters.FaultBound+0.5)/2
-}
 
 // NextTick returns when Tick is next due.
 func (prober *Prober) NextTick() clock.Local { return prober.nextBatchAt }
@@ -149,8 +136,7 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		if sentAt := open.sentAt[reply.Nonce&1]; index >= 0 && now.Sub(sentAt) < timeout {
 			open.unanswered = slices.Delete(open.unanswered, index, index+1)
 			prober.Clock.AddSample(sentAt, now, reply.Time)
-			prober.missedUntil[prober.replyCount%len(prober.missedUntil)] = reply.MissedUntil
-			prober.replyCount++
+			open.missedUntil = append(open.missedUntil, reply.MissedUntil)
 			prober.RecordFloodReport(reply.Flood)
 			prober.Counters.Increment(counter.ProbeAnswered)
 			prober.closeBatches(now)
@@ -175,12 +161,12 @@ func (prober *Prober) closeBatches(now clock.Local) {
 		}
 		answeredCount := oldest.size - len(oldest.unanswered)
 		prober.majority.record(oldest.sentAt[0], answeredCount, len(oldest.unanswered))
+		prober.RecordBatch(now, oldest.missedUntil, oldest.size)
 		if prober.majority.score == 0 {
 			prober.hasMinoritySamples = true
 		} else if prober.hasMinoritySamples && prober.HasMajority() {
 			prober.hasMinoritySamples = false
 			prober.Clock.DiscardSamples()
-			clear(prober.missedUntil[:])
 		}
 		prober.reachableShare += shareSmoothing * (float64(answeredCount) - float64(oldest.size)*prober.reachableShare)
 		prober.Clock.Update()

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,8 @@ func newFixture(t *testing.T) *fixture {
 	now := clock.Local(1000 * time.Hour)
 	return &fixture{New(Config{
 		GetFloodReport: func() wire.FloodReport { return 0 }, RecordFloodReport: func(wire.FloodReport) {},
-		Roster: members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
+		RecordBatch: func(clock.Local, []clock.Network, int) {},
+		Roster:      members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
 	}, now), now}
 }
 
@@ -111,22 +113,6 @@ func TestProbeIsAnsweredWithItsNonceAndBothClocks(t *testing.T) {
 	}
 }
 
-func TestLiarsAloneCannotReportAMissedInterval(t *testing.T) {
-	for claimingShare, expected := range map[float64]bool{0.2: false, 0.8: true} {
-		f := newFixture(t)
-		f.run(10*time.Second, func(from roster.Index, nonce uint64) {
-			reply := &wire.ProbeReply{Nonce: nonce}
-			if float64(from) < claimingShare*float64(f.Roster.MemberCount()) {
-				reply.MissedUntil = 2
-			}
-			f.HandleReply(f.now, from, reply)
-		})
-		if f.IsMissedWidely(1) != expected || f.IsMissedWidely(2) {
-			t.Errorf("%v of the relays claim a missed interval; expected the verdict %t", claimingShare, expected)
-		}
-	}
-}
-
 func TestTimeFromAMinorityIsNotTrustedWithTheNextMajority(t *testing.T) {
 	f := newFixture(t)
 	f.run(time.Minute, func(to roster.Index, nonce uint64) {
@@ -145,16 +131,21 @@ func TestTimeFromAMinorityIsNotTrustedWithTheNextMajority(t *testing.T) {
 	}
 }
 
-func TestClaimsOfMissedMessagesMustExceedTheFaultBound(t *testing.T) {
-	for reachableCount, expected := range map[roster.Index]bool{25: false, 100: true} {
-		f := newFixture(t)
-		f.run(time.Minute, func(to roster.Index, nonce uint64) {
-			if to < reachableCount {
-				f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, MissedUntil: 2})
-			}
-		})
-		if actual := f.IsMissedWidely(1); actual != expected {
-			t.Errorf("%d of 100 relays answer and claim a gap: IsMissedWidely is %v; expected %v", reachableCount, actual, expected)
+func TestBatchReportsItsRepliesTogetherWithItsUnansweredProbes(t *testing.T) {
+	f, sentCount, claimCount, sampleCount := newFixture(t), 0, 0, 0
+	f.RecordBatch = func(_ clock.Local, missedUntil []clock.Network, batchSampleCount int) {
+		claimCount, sampleCount = claimCount+len(missedUntil), sampleCount+batchSampleCount
+		if slices.ContainsFunc(missedUntil, func(until clock.Network) bool { return until != 2 }) {
+			t.Errorf("missedUntil is %v; expected only the value 2", missedUntil)
 		}
+	}
+	f.run(time.Minute, func(to roster.Index, nonce uint64) {
+		if to < 25 {
+			sentCount++
+			f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, MissedUntil: 2})
+		}
+	})
+	if claimCount < sentCount-2*batchSize || claimCount > sentCount || sampleCount < 3*claimCount {
+		t.Errorf("25 of 100 relays sent %d replies; reported %d in %d samples", sentCount, claimCount, sampleCount)
 	}
 }
