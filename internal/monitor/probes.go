@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -166,31 +165,4 @@ func (monitor *Monitor) judgeHop(now clock.Local, emitter roster.Index, path []h
 	case !other.isExcluded && (child.hasReport || judged.hasReport && !judged.isConfirmed):
 		record.recordFailure(now, max(other.failureRate, monitor.standings[emitter].failureRate))
 	}
-}
-
-const (
-	hopHalfLife = time.Second
-	// minHopCount keeps the estimate of a small network steady.
-	minHopCount = 100
-)
-
-// hopEstimator averages the share of probes that survive one hop.
-type hopEstimator struct {
-	updatedAt           clock.Local
-	hopCount, lossCount float64
-}
-
-func (estimator *hopEstimator) record(now clock.Local, hasSurvived bool) {
-	if now > estimator.updatedAt && estimator.hopCount > minHopCount {
-		decay := max(math.Exp2(-float64(now.Sub(estimator.updatedAt))/float64(hopHalfLife)), minHopCount/estimator.hopCount)
-		estimator.hopCount, estimator.lossCount = estimator.hopCount*decay, estimator.lossCount*decay
-	}
-	estimator.updatedAt = now
-	if estimator.hopCount++; !hasSurvived {
-		estimator.lossCount++
-	}
-}
-
-func (estimator *hopEstimator) getSuccess() float64 {
-	return 1 - estimator.lossCount/max(estimator.hopCount, minHopCount/4)
 }
