@@ -22,13 +22,15 @@ const (
 	// idlePollInterval applies from activeDuration after the last announcement or request.
 	idlePollInterval = 50 * time.Millisecond
 	activeDuration   = 500 * time.Millisecond
-	// maxBackdating is how much earlier than the true time a packet may be dated.
-	maxBackdating = 10 * time.Millisecond
+	// maxBackdating is how much earlier than the true time input may be dated. A relay
+	// that is delayed by less can still forward its batch within the next slot.
+	maxBackdating = 200 * time.Millisecond
 )
 
 // network is a transport.Transport. No method blocks.
 type network interface {
 	Receive(handler transport.Handler) (maxWait time.Duration)
+	ReceivePackets(handler transport.Handler) (maxWait time.Duration)
 	Flush()
 	SendPacket(to roster.Index, packet wire.Packet)
 	SendFrame(link wire.LinkID, frame *wire.Frame)
@@ -139,11 +141,13 @@ func (driver *driver) poll() clock.Local {
 	driver.mutex.Lock()
 	defer driver.mutex.Unlock()
 	start := driver.clock.readTime()
-	// Input arrived before the tick for which the loop woke. Dating it so keeps a cell
-	// from the end of its slot from being late.
-	driver.now = max(driver.now, min(start, driver.core.NextTick()-1), start.Add(-maxBackdating))
+	driver.dateInput(start)
 	maxWait := driver.network.Receive(driver)
-	if driver.now = driver.clock.readTime(); driver.now >= driver.core.NextTick() {
+	if now := driver.clock.readTime(); now >= driver.core.NextTick() {
+		// Tick may close a batch whose last cells arrived while the links were read.
+		driver.dateInput(now)
+		maxWait = min(maxWait, driver.network.ReceivePackets(driver))
+		driver.now = driver.clock.readTime()
 		driver.core.Tick(driver.now)
 		driver.applyActions()
 	}
@@ -153,6 +157,12 @@ func (driver *driver) poll() clock.Local {
 		interval = activePollInterval
 	}
 	return min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
+}
+
+// dateInput sets the time of the input that is read at now to just before a tick that
+// is due, so that this node's own delay does not make the cells in its socket late.
+func (driver *driver) dateInput(now clock.Local) {
+	driver.now = max(driver.now, min(now, driver.core.NextTick()-1), now.Add(-maxBackdating))
 }
 
 // HandlePacket implements transport.Handler.

@@ -79,13 +79,14 @@ type recordingNetwork []string
 
 func (calls *recordingNetwork) record(name string) { *calls = append(*calls, name) }
 
-func (*recordingNetwork) Receive(transport.Handler) time.Duration    { return time.Hour }
-func (*recordingNetwork) Flush()                                     {}
-func (calls *recordingNetwork) SendPacket(roster.Index, wire.Packet) { calls.record("packet") }
-func (calls *recordingNetwork) SendFrame(wire.LinkID, *wire.Frame)   { calls.record("frame") }
-func (calls *recordingNetwork) CloseLink(wire.LinkID)                { calls.record("close") }
-func (calls *recordingNetwork) SetRoster(*roster.Roster)             { calls.record("roster") }
-func (calls *recordingNetwork) Dial(roster.Index)                    { calls.record("dial") }
+func (*recordingNetwork) Receive(transport.Handler) time.Duration        { return time.Hour }
+func (*recordingNetwork) ReceivePackets(transport.Handler) time.Duration { return time.Hour }
+func (*recordingNetwork) Flush()                                         {}
+func (calls *recordingNetwork) SendPacket(roster.Index, wire.Packet)     { calls.record("packet") }
+func (calls *recordingNetwork) SendFrame(wire.LinkID, *wire.Frame)       { calls.record("frame") }
+func (calls *recordingNetwork) CloseLink(wire.LinkID)                    { calls.record("close") }
+func (calls *recordingNetwork) SetRoster(*roster.Roster)                 { calls.record("roster") }
+func (calls *recordingNetwork) Dial(roster.Index)                        { calls.record("dial") }
 
 // startBackend runs a scriptedCore whose outbox writes return writeErr. ctx ends
 // when the daemon would fail.
@@ -161,6 +162,30 @@ func TestInputIsDatedBeforeADueTickUnlessTheNodeStalled(t *testing.T) {
 			if driver.poll(); now.Sub(core.packetAt) != expectedAge {
 				t.Errorf("%v after the tick was due, a packet was dated back by %v; expected %v", lateness, now.Sub(core.packetAt), expectedAge)
 			}
+		}
+	})
+}
+
+// slowNetwork takes 150 ms to read its links, and a cell arrives meanwhile.
+type slowNetwork struct{ recordingNetwork }
+
+func (*slowNetwork) Receive(transport.Handler) time.Duration {
+	time.Sleep(150 * time.Millisecond)
+	return time.Hour
+}
+
+func (*slowNetwork) ReceivePackets(handler transport.Handler) time.Duration {
+	return new(cellNetwork).Receive(handler)
+}
+
+func TestCellThatArrivesDuringASlowPollPrecedesTheTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local := localClock{time.Now()}
+		slotEnd := local.readTime().Add(20 * time.Millisecond)
+		core := &scriptedCore{nextTick: slotEnd}
+		newDriver(core, &slowNetwork{}, local).poll()
+		if core.packetAt != slotEnd-1 || !slices.Equal(core.ticks, []clock.Local{local.readTime()}) {
+			t.Errorf("a cell at %d and ticks at %v; expected %d and %d", core.packetAt, core.ticks, slotEnd-1, local.readTime())
 		}
 	})
 }

@@ -108,7 +108,7 @@ func (transport *Transport) Start() {
 // next call. It bounds its work, and returns 0 if it may have left input.
 func (transport *Transport) Receive(handler Handler) (maxWait time.Duration) {
 	// Packets come first, because probes measure time.
-	maxWait = transport.packets.receivePackets(handler)
+	maxWait = transport.ReceivePackets(handler)
 	for range len(transport.outcomes) {
 		transport.applyOutcome(handler, <-transport.outcomes)
 	}
@@ -116,6 +116,11 @@ func (transport *Transport) Receive(handler Handler) (maxWait time.Duration) {
 		return 0
 	}
 	return maxWait
+}
+
+// ReceivePackets is Receive without the links.
+func (transport *Transport) ReceivePackets(handler Handler) (maxWait time.Duration) {
+	return transport.packets.receivePackets(handler)
 }
 
 // SetRoster makes all traffic follow members, and closes the links of peers that it
