@@ -36,13 +36,21 @@ func (behavior *linkKeeper) RewriteReceivedFrame(_ clock.Local, link *Link, fram
 	return &behavior.frame
 }
 
-// withholdMessages removes the announcements, and answers every request and query
-// negatively, which keeps the link within the protocol. What the core releases as a
+// withholdMessages removes the announcements, and answers every request, query and
+// listing request negatively, which keeps the link within the protocol. What the core releases as a
 // leaf therefore stays in its own log.
 func withholdMessages(_ *Link, frame *wire.Frame) {
 	frame.Runs = nil
 	frame.Bodies = make([]*message.Message, len(frame.Bodies))
 	frame.Answers = make([]wire.Answer, len(frame.Answers))
+	withholdListing(frame)
+}
+
+// withholdListing claims an empty log.
+func withholdListing(frame *wire.Frame) {
+	if frame.Listing != nil {
+		frame.Listing = &wire.Listing{}
+	}
 }
 
 // dropper passes on neither cells nor messages. Its core still peels and downloads,

@@ -46,6 +46,7 @@ func (behavior *liar) RewriteActions(_ clock.Local, actions *node.Actions) {
 // everything and that what it lacks is gone for good.
 func falsifyFrame(link *Link, frame *wire.Frame) {
 	frame.Runs = removeRuns(frame.Runs, wire.StreamHistory)
+	withholdListing(frame)
 	frame.Answers = slices.Repeat([]wire.Answer{{Presence: wire.PresenceRemoved}}, len(frame.Answers))
 	if frame.Range != nil {
 		frame.Range = new(*frame.Range)

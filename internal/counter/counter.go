@@ -24,6 +24,9 @@ const (
 	MessageDuplicate
 	MessageRejected
 	OfferRefused
+	ReviewCompleted
+	ReviewFailed
+	MessageRecovered
 	ReleaseRefused
 	TokenInvalid
 	TokenBatchIssued
@@ -62,6 +65,9 @@ var descriptions = [EventCount][2]string{
 	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},
 	MessageRejected:         {"messages_rejected", "Messages that were invalid, expired or behind a channel gap."},
 	OfferRefused:            {"offers_refused", "Announcements declined in strict mode because the message has no token."},
+	ReviewCompleted:         {"reviews_completed", "Comparisons of the log with a sample of relays after a refusal."},
+	ReviewFailed:            {"reviews_failed", "Such comparisons that too few relays finished, and that are repeated."},
+	MessageRecovered:        {"messages_recovered", "Messages pulled because such a comparison showed them missing."},
 	ReleaseRefused:          {"releases_refused", "Messages without a valid token that this leaf dropped in strict mode."},
 	TokenInvalid:            {"tokens_invalid", "Bodies pulled in strict mode whose token was invalid or already spent."},
 	TokenBatchIssued:        {"token_batches_issued", "Replies with signed tokens that this directory has sent."},

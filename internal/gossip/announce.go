@@ -45,6 +45,9 @@ func (gossip *Gossip) handleHello(now clock.Instant, neighbor *link, hello *wire
 	a.next[wire.StreamLive] = a.historyEnd
 	a.next[wire.StreamHistory] = uint64(min(log.FindFirstAfter(hello.CompleteUntil), max(log.Progress().SpreadEnd, log.Start())))
 	_, a.next[wire.StreamOrphan] = gossip.Inbox.GetOrphanNumbers()
+	if neighbor.isQuiet = neighbor.isQuiet || hello.IsQuiet && !neighbor.isOutbound; neighbor.isQuiet {
+		a.next[wire.StreamHistory] = a.historyEnd
+	}
 	a.settled = a.next
 	gossip.sendRange(neighbor)
 	gossip.announce(now, neighbor)
@@ -115,6 +118,9 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 	_, orphanEnd := gossip.Inbox.GetOrphanNumbers()
 	ends := [wire.StreamCount]uint64{
 		wire.StreamLive: uint64(gossip.Log.End()), wire.StreamOrphan: orphanEnd, wire.StreamHistory: a.historyEnd,
+	}
+	if neighbor.isQuiet {
+		ends = a.next
 	}
 	status := wire.Status{
 		Settled:      gossip.getDurableSettled(neighbor), // which also marks what the neighbor holds

@@ -24,6 +24,7 @@ type dial struct {
 	isInProgress bool
 	hadMajority  bool
 	isSpare      bool
+	isQuiet      bool
 }
 
 func newDialer(config Config, now clock.Local) dialer {
@@ -88,9 +89,7 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 	if missingCount <= 0 {
 		return
 	}
-	candidates := listCandidates(gossip.Roster, gossip.Self)
-	gossip.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	for _, peer := range candidates {
+	for _, peer := range gossip.shuffleCandidates() {
 		if missingCount == 0 || d.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isRegular() && l.peer == peer }) {
 			continue
 		}
@@ -101,6 +100,12 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 		gossip.startDial(dial{peer: peer, startedAt: now, hadMajority: environment.HasMajority})
 		missingCount--
 	}
+}
+
+func (gossip *Gossip) shuffleCandidates() []roster.Index {
+	candidates := listCandidates(gossip.Roster, gossip.Self)
+	gossip.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	return candidates
 }
 
 func (gossip *Gossip) rotateLink(now clock.Local) {

@@ -5,7 +5,8 @@
 // neighbor (pull.go, serve.go), and acknowledges cumulatively. Catch-up is the
 // same exchange from an earlier position, and the acknowledgements are the
 // evidence of spread on which acceptance rests (progress.go). During a flood,
-// messages need rate-limit tokens (strict.go).
+// messages need rate-limit tokens (strict.go), and a later review recovers what was
+// refused although the network holds it (review.go, listing.go).
 //
 // Nothing here can tell which messages are the node's own.
 package gossip
@@ -71,6 +72,7 @@ type Gossip struct {
 	progress     progress
 	gapCheck     gapCheck
 	recheck      recheck
+	reviewer     reviewer
 	download     rosterDownload
 
 	wants map[message.Key]*want
@@ -122,6 +124,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.expireRequests(now.Local)
 		gossip.reviewOffers(now)
 		gossip.finishRepairs(now)
+		gossip.advanceReview(now)
 		gossip.pullFromAll(now.Local)
 		gossip.recheckSpread(now)
 		gossip.renewAllowances(now.Local)
@@ -156,6 +159,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	}
 	gossip.exchangeBitmap(now, neighbor, frame)
 	gossip.serve(now.Local, neighbor, wire.MaxRequestCount)
+	gossip.serveListing(now.Local, neighbor)
 	gossip.pull(now.Local, neighbor)
 	gossip.piggybackAnnouncement(now, neighbor)
 }
@@ -178,6 +182,8 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 		gossip.handleRequests(neighbor, frame.Requests),
 		gossip.handleQueries(neighbor, frame.Queries),
 		gossip.handleAnswers(now, neighbor, frame.Answers),
+		neighbor.handleListingRequest(frame.ListingRequest),
+		gossip.handleListing(now, neighbor, frame.Listing),
 		gossip.exchangeRoster(now.Local, neighbor, frame),
 	)
 }

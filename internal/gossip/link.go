@@ -21,8 +21,11 @@ type link struct {
 	holderBit holderSet
 	// unqueriedEnd: queryHolders has considered the log entries from here on.
 	unqueriedEnd inbox.Position
-	// isSpare: this node dialed the link because it was backlogged. It is never uniform.
+	// isSpare: this node dialed the link because it was backlogged, or for a review. It is never uniform.
 	isSpare bool
+	// isQuiet: the link serves the dialer's review, and neither side announces.
+	isQuiet            bool
+	isListingRequested bool
 	// isGuest: this node is not among the candidates of the peer that dialed it.
 	isGuest bool
 	// silenceCount is how often the link has resumed after suspicionTimeout.
@@ -64,7 +67,7 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	added.puller.window, added.server.liveAllowance = initialInboundWindow, wire.MaxRequestCount
 	if isOutbound {
 		finished := gossip.dialer.finishDial(peer)
-		added.isUniform, added.isSpare = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare
+		added.isUniform, added.isSpare, added.isQuiet = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare, finished.isQuiet
 		added.puller.window, added.holderBit, added.unqueriedEnd = initialOutboundWindow, gossip.assignHolderBit(), gossip.Log.End()
 	} else {
 		added.isGuest = !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)
@@ -77,9 +80,11 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	}
 	gossip.links = append(gossip.links, added)
 	gossip.Counters.Increment(counter.LinkOpened)
+	added.receiver.historyFrom = gossip.getCompleteUntil()
 	gossip.getFrame(added).Hello = &wire.Hello{
 		Salt:          gossip.Log.Salt(),
-		CompleteUntil: max(gossip.getCompleteUntil().Add(-historyMargin), 0),
+		CompleteUntil: max(added.receiver.historyFrom.Add(-historyMargin), 0),
+		IsQuiet:       added.isQuiet,
 	}
 }
 
@@ -148,11 +153,13 @@ func (gossip *Gossip) auditLinks(now clock.Instant) {
 	for _, neighbor := range slices.Clone(gossip.links) {
 		neighbor.isUniform = neighbor.isUniform && gossip.environment.HasMajority
 		switch {
-		case neighbor.isUnresponsive(now.Local) || neighbor.isOutbound && gossip.isWithholding(now.Local, neighbor):
+		case neighbor.isUnresponsive(now.Local) || neighbor.isOutbound && !neighbor.isQuiet && gossip.isWithholding(now.Local, neighbor):
 			if now.Local.Sub(neighbor.heardAt) > suspicionTimeout {
 				gossip.recordLinkLoss(now.Local, neighbor)
 			}
 			gossip.closeLink(neighbor, counter.LinkClosedUnresponsive)
+		case neighbor.isOutbound && neighbor.isQuiet && gossip.reviewer.current == nil:
+			gossip.closeLink(neighbor, counter.LinkReplaced)
 		case !gossip.environment.IsClockSynchronized,
 			neighbor.isRegular() && !neighbor.isUniform && gossip.environment.HasMajority:
 			// After a partition, this is what joins the two overlays again.

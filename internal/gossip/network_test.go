@@ -76,12 +76,14 @@ type peer struct {
 }
 
 // newNetwork returns peers that are linked and have caught up.
-func newNetwork(t *testing.T) *network {
+func newNetwork(t *testing.T) *network { return newNetworkOfSize(t, peerCount) }
+
+func newNetworkOfSize(t *testing.T, size int) *network {
 	n := &network{
 		t: t, links: map[wire.LinkID][2]*peer{}, now: clock.Instant{Local: clock.Local(time.Hour), Network: hour.Start()},
-		members: rostertest.NewNetwork(t, peerCount, func(parameters *roster.Parameters, _ []roster.Member) { parameters.MessageLifetimeHours = 24 }).Roster,
+		members: rostertest.NewNetwork(t, size, func(parameters *roster.Parameters, _ []roster.Member) { parameters.MessageLifetimeHours = 24 }).Roster,
 	}
-	for index := range roster.Index(peerCount) {
+	for index := range roster.Index(size) {
 		n.peers = append(n.peers, &peer{log: memorylog.New(message.Salt(2 * index))})
 		n.start(index)
 	}
@@ -148,7 +150,7 @@ func (n *network) probeAll(prober *peer) {
 			missedUntil = append(missedUntil, max(probed.GetMissedUntil(), probed.falseMissedUntil))
 		}
 	}
-	prober.RecordProbes(n.now.Local, missedUntil, peerCount)
+	prober.RecordProbes(n.now.Local, missedUntil, len(n.peers))
 }
 
 func (n *network) step(running *peer) {

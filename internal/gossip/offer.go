@@ -38,6 +38,8 @@ type want struct {
 	hasTimedOut bool
 	holders     holderSet
 	wasRefused  bool
+	// isVouched: a review has found that enough relays hold the message.
+	isVouched bool
 }
 
 // offer is one neighbor's announcement of a want.
@@ -46,7 +48,7 @@ type offer struct {
 	want     *want // nil once the neighbor has said that it is unavailable
 }
 
-// repairQueue holds the offers that came as answers to queries. The queues before
+// repairQueue holds the offers that came as answers to queries or from a review. The queues before
 // it are indexed by wire.Stream.
 const repairQueue = wire.StreamCount
 
@@ -80,6 +82,8 @@ type receiver struct {
 	unsyncedEnd       inbox.Position
 
 	marks []mark
+	// historyFrom is this node's CompleteUntil when the link was opened.
+	historyFrom clock.Network
 	// completeUntil: this node has all that the neighbor logged before this time.
 	completeUntil clock.Network
 	// missedUntil is the neighbor's claim, and expiredUntil ends the last hour of
@@ -160,19 +164,29 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 }
 
 func (gossip *Gossip) addOffer(now clock.Local, queue *offerQueue, position uint64, key message.Key, holder holderSet) {
-	wanted := gossip.wants[key]
-	if wanted == nil {
-		wanted = &want{key: key, changedAt: now}
-		if wanted.holders, wanted.wasRefused = gossip.refusedHolders.Get(key); !wanted.wasRefused {
-			gossip.recordLoad(now)
-		}
-		if gossip.Inbox.HasOrphan(key) {
-			wanted.state, gossip.hasHeldWants = wantHeld, true
-		}
-		gossip.wants[key] = wanted
+	wanted, isAdded := gossip.findOrAddWant(now, key)
+	if isAdded && !wanted.wasRefused {
+		gossip.recordLoad(now)
 	}
-	wanted.offerCount++
 	wanted.holders |= holder
+	queue.addOffer(position, wanted)
+}
+
+func (gossip *Gossip) findOrAddWant(now clock.Local, key message.Key) (wanted *want, isAdded bool) {
+	if wanted = gossip.wants[key]; wanted != nil {
+		return wanted, false
+	}
+	wanted = &want{key: key, changedAt: now}
+	wanted.holders, wanted.wasRefused = gossip.refusedHolders.Get(key)
+	if gossip.Inbox.HasOrphan(key) {
+		wanted.state, gossip.hasHeldWants = wantHeld, true
+	}
+	gossip.wants[key] = wanted
+	return wanted, true
+}
+
+func (queue *offerQueue) addOffer(position uint64, wanted *want) {
+	wanted.offerCount++
 	queue.offers = append(queue.offers, offer{position, wanted})
 }
 
@@ -204,7 +218,8 @@ func (gossip *Gossip) finishWant(wanted *want) {
 
 // settleOffers removes the leading offers that need nothing more, and applies the
 // marks that this reaches. An orphan settles an offer of the orphan stream only:
-// acknowledging a log entry promises that it has been delivered here too.
+// acknowledging a log entry promises that it has been delivered here too, and
+// so does a review.
 func (gossip *Gossip) settleOffers(neighbor *link) {
 	r := &neighbor.receiver
 	for index := range r.queues {
@@ -214,7 +229,7 @@ func (gossip *Gossip) settleOffers(neighbor *link) {
 		}
 		for ; queue.head < len(queue.offers); queue.head++ {
 			wanted := queue.offers[queue.head].want
-			if wanted != nil && wanted.state != wantDone && (isLogStream || wanted.state != wantHeld) {
+			if wanted != nil && wanted.state != wantDone && (isLogStream || wanted.isVouched && index == int(repairQueue) || wanted.state != wantHeld) {
 				break
 			}
 			gossip.dropOffer(wanted)
@@ -282,9 +297,9 @@ func (gossip *Gossip) reviewHeld(now clock.Instant, neighbor *link, wanted *want
 	if gossip.Inbox.HasOrphan(wanted.key) {
 		switch heldDuration := now.Local.Sub(wanted.changedAt); {
 		case queue == wire.StreamOrphan || heldDuration <= repairDelay:
-		case heldDuration > repairDelay+repairTimeout && gossip.Limiter.IsStrict(now.Local) && !gossip.isCorroborated(wanted.holders):
+		case heldDuration > repairDelay+repairTimeout && gossip.Limiter.IsStrict(now.Local) && !gossip.isExemptFromToken(wanted):
 			// Its predecessor may be one that this node refuses, which must not stall the link.
-			gossip.refuseOffer(neighbor, queue, wanted)
+			gossip.refuseOffer(now.Local, neighbor, queue, wanted)
 		default:
 			gossip.startRepair(now.Local, wanted.key, neighbor)
 		}

@@ -92,7 +92,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 				continue
 			}
 			wanted.state, wanted.requestedFrom = wantRequested, neighbor
-			isTokenRequired := isStrict && !gossip.isCorroborated(wanted.holders)
+			isTokenRequired := isStrict && !gossip.isExemptFromToken(wanted)
 			p.requests = append(p.requests, request{want: wanted, sentAt: now, queue: index, isTokenRequired: isTokenRequired})
 			frame := gossip.getFrame(neighbor)
 			frame.Requests = append(frame.Requests, wire.Request{Stream: stream, Position: queued.position, IsTokenRequired: isTokenRequired})
@@ -128,7 +128,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 		sent := p.requests[index]
 		if body == nil && sent.isTokenRequired {
 			gossip.Counters.Increment(counter.OfferRefused)
-			gossip.refuseOffer(neighbor, sent.queue, sent.want)
+			gossip.refuseOffer(now.Local, neighbor, sent.queue, sent.want)
 			continue
 		}
 		if body == nil {
@@ -138,17 +138,19 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 		if gossip.Inbox.GetKey(body.Fingerprint()) != sent.want.key {
 			return errors.New("a body is not the announced message")
 		}
-		if body = gossip.Verifier.RemoveInvalidToken(body); sent.isTokenRequired && !body.HasToken() && !gossip.isCorroborated(sent.want.holders) {
+		if body = gossip.Verifier.RemoveInvalidToken(body); sent.isTokenRequired && !body.HasToken() && !gossip.isExemptFromToken(sent.want) {
 			gossip.Counters.Increment(counter.TokenInvalid)
 			if p.invalidTokenCount++; p.invalidTokenCount > maxInvalidTokenCount {
 				return errors.New("too many bodies lack a valid token")
 			}
-			gossip.refuseOffer(neighbor, sent.queue, sent.want)
+			gossip.refuseOffer(now.Local, neighbor, sent.queue, sent.want)
 			continue
 		}
 		isLive := sent.queue == wire.StreamLive || sent.queue == wire.StreamOrphan
 		if result := gossip.receive(now, body, isLive); result == inbox.ResultDuplicate {
 			gossip.Counters.Increment(counter.MessageDuplicate)
+		} else if result == inbox.ResultDelivered && sent.want.isVouched {
+			gossip.recordRecovery(now.Local)
 		} else if result == inbox.ResultDelivered && !isLive {
 			neighbor.receiver.historyBodyAt = now.Local
 		}

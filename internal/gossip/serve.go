@@ -31,7 +31,8 @@ type server struct {
 	// so that history cannot be requested at the priority of live traffic.
 	credit [wire.StreamCount]int
 	// liveAllowance is the live bodies that the neighbor may get without waiting.
-	liveAllowance float64
+	liveAllowance  float64
+	listingRequest *wire.ListingRequest // unanswered
 }
 
 // addCredit accounts for count positions that this node has announced.
@@ -83,6 +84,7 @@ func (gossip *Gossip) serveAll(now clock.Local) {
 		if idleCount++; gossip.serve(now, gossip.links[index%len(gossip.links)], serveTurnSize) > 0 {
 			idleCount = 0
 		}
+		gossip.serveListing(now, gossip.links[index%len(gossip.links)])
 		gossip.serveRoster(now, gossip.links[index%len(gossip.links)])
 	}
 }

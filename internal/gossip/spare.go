@@ -19,7 +19,7 @@ func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	d := &gossip.dialer
 	if !gossip.IsBacklogged() || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
 		d.spareDialAt = now.Add(spareDialDelay)
-		if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare }); index >= 0 && now >= d.spareCloseAt {
+		if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && !l.isQuiet }); index >= 0 && now >= d.spareCloseAt {
 			d.spareCloseAt = now.Add(spareCloseInterval)
 			gossip.closeLink(gossip.links[index], counter.LinkReplaced)
 		}

@@ -17,8 +17,8 @@ import (
 
 const (
 	// With 3 of 8, a message spreads to all once about 7% of the nodes hold it, and a
-	// node with 20% withholding neighbors misses it with probability 1e-3. It takes
-	// about 6% of the members, all announcing the same messages, to force one in.
+	// node with 20% withholding neighbors needs a review for it with probability 1e-3.
+	// It takes about 6% of the members, all announcing the same messages, to force one in.
 	corroborationCount = 3
 	// refusedCapacity refused messages keep their holders, for announcers that are slow.
 	refusedCapacity = 8192
@@ -90,14 +90,18 @@ func (gossip *Gossip) RateSpread(position inbox.Position) inbox.Spread {
 	switch holders := gossip.holders.get(position); {
 	case holders.count() >= gossip.dialer.getQuorum():
 		return inbox.SpreadQuorum
-	case gossip.isCorroborated(holders):
+	case holders.count() >= gossip.getCorroborationCount():
 		return inbox.SpreadCorroborated
 	}
 	return inbox.SpreadFew
 }
 
-func (gossip *Gossip) isCorroborated(holders holderSet) bool {
-	return holders.count() >= min(corroborationCount, gossip.dialer.getQuorum())
+func (gossip *Gossip) getCorroborationCount() int {
+	return min(corroborationCount, gossip.dialer.getQuorum())
+}
+
+func (gossip *Gossip) isExemptFromToken(wanted *want) bool {
+	return wanted.isVouched || wanted.holders.count() >= gossip.getCorroborationCount()
 }
 
 // keepHolders stores the holders of a want that is being forgotten.
@@ -170,13 +174,14 @@ func (gossip *Gossip) recordLoad(now clock.Local) {
 }
 
 // refuseOffer settles an offer of a message that strict mode does not admit. A later
-// offer can still corroborate it.
-func (gossip *Gossip) refuseOffer(neighbor *link, queue wire.Stream, wanted *want) {
+// offer can still corroborate it, and otherwise a review decides.
+func (gossip *Gossip) refuseOffer(now clock.Local, neighbor *link, queue wire.Stream, wanted *want) {
 	if wanted.state == wantRequested && wanted.requestedFrom == neighbor {
 		wanted.state, wanted.requestedFrom = wantMissing, nil
 	}
 	wanted.wasRefused = true
-	if !gossip.isCorroborated(wanted.holders) {
+	if !gossip.isExemptFromToken(wanted) {
+		gossip.requireReview(now, neighbor)
 		gossip.removeOffer(neighbor, queue, wanted)
 	}
 }

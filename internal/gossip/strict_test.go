@@ -16,12 +16,17 @@ import (
 // newStrictNetwork returns peers that are always strict, and tokens.
 func newStrictNetwork(t *testing.T) (*network, []token.Unspent) {
 	n := newNetwork(t)
-	members := rostertest.NewRosterWithTokens(t, peerCount, fasttoken.NewKey(0), func(parameters *roster.Parameters) { parameters.TokenThresholdPercent = 0 })
+	return n, n.requireTokens()
+}
+
+// requireTokens makes the running processes strict, and returns tokens.
+func (n *network) requireTokens() []token.Unspent {
+	members := rostertest.NewRosterWithTokens(n.t, len(n.peers), fasttoken.NewKey(0), func(parameters *roster.Parameters) { parameters.TokenThresholdPercent = 0 })
 	for _, strict := range n.peers {
 		strict.Limiter.SetRoster(members)
 		strict.Verifier.Roster = members
 	}
-	return n, fasttoken.NewStock(&members.TokenKey, [32]byte{}, 1)
+	return fasttoken.NewStock(&members.TokenKey, [32]byte{}, 1)
 }
 
 func attachToken(plain *message.Message, unspent token.Unspent) *message.Message {

@@ -44,21 +44,24 @@ func (gossip *Gossip) getGapStart() clock.Network {
 // RecordProbes takes the outcome of sampleCount uniform probes. missedUntil has the
 // result of GetMissedUntil at each relay that answered.
 func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network, sampleCount int) {
-	check, from, faultBound := &gossip.gapCheck, gossip.getGapStart(), gossip.Roster.Parameters.FaultBound
+	computeScore := func(from clock.Network, sampleCount int) float64 {
+		claimCount, faultBound := 0, gossip.Roster.Parameters.FaultBound
+		for _, until := range missedUntil {
+			if until > from {
+				claimCount++
+			}
+		}
+		return float64(claimCount)*math.Log(0.5/faultBound) + float64(sampleCount-claimCount)*math.Log(0.5/(1-faultBound))
+	}
+	if state := &gossip.reviewer; gossip.Log.Progress().RefusedFrom != 0 {
+		state.claimScore = max(state.claimScore+computeScore(gossip.getReviewGapStart(), sampleCount), 0)
+	}
+	check, from := &gossip.gapCheck, gossip.getGapStart()
 	if check.catchingUpAt == 0 && !gossip.progress.isCatchingUp {
 		return
 	}
-	claimCount := 0
-	for _, until := range missedUntil {
-		if until > from {
-			claimCount++
-		}
-	}
-	computeScore := func(otherCount int) float64 {
-		return float64(claimCount)*math.Log(0.5/faultBound) + float64(otherCount)*math.Log(0.5/(1-faultBound))
-	}
-	check.claimScore = max(check.claimScore+computeScore(sampleCount-claimCount), 0)
-	check.denialScore = min(max(check.denialScore-computeScore(len(missedUntil)-claimCount), 0), maxDenialScore)
+	check.claimScore = max(check.claimScore+computeScore(from, sampleCount), 0)
+	check.denialScore = min(max(check.denialScore-computeScore(from, len(missedUntil)), 0), maxDenialScore)
 	if !gossip.environment.HasMajority {
 		check.denialScore = 0 // the relays of a minority have missed the same messages
 	}
@@ -104,9 +107,12 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNe
 
 // recordTimeGap tells readers and neighbors about a gap.
 func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
+	stored := gossip.Log.Progress()
+	if stored.RefusedFrom != 0 { // no review can recover that interval any more
+		gap.From, gossip.reviewer.claimScore = min(gap.From, gossip.getReviewGapStart()), 0
+	}
 	gossip.Log.AppendGap(gap, now)
 	gossip.Counters.Increment(counter.GapRecorded)
-	stored := gossip.Log.Progress()
 	stored.MissedUntil = gap.Until
 	gossip.Log.SetProgress(stored)
 	for _, neighbor := range gossip.links {

@@ -48,6 +48,8 @@ func TestProtocolViolationClosesTheLinkAndLeavesNoState(t *testing.T) {
 		"request without credit":  {greeting, {Requests: []wire.Request{{}}}},
 		"premature settlement":    {greeting, {Status: &wire.Status{Settled: [wire.StreamCount]uint64{1}}}},
 		"answer without a query":  {greeting, {Answers: []wire.Answer{{}}}},
+		"unrequested listing":     {greeting, {Listing: &wire.Listing{}}},
+		"second listing request":  {greeting, {ListingRequest: &wire.ListingRequest{}}, {ListingRequest: &wire.ListingRequest{}}},
 		"queries beyond a window": {greeting, queries, queries},
 	} {
 		n := newNetwork(t)

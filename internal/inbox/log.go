@@ -39,6 +39,9 @@ type Progress struct {
 	// FloodEnd: neighbors in strict mode may have acknowledged entries before this
 	// position without taking them.
 	FloodEnd Position
+	// RefusedFrom, unless it is 0, limits CompleteUntil: strict mode has refused messages
+	// that neighbors logged from this time on, and the network may hold some of them.
+	RefusedFrom clock.Network
 }
 
 // Spread is how many neighbors have announced a log entry themselves.

@@ -58,7 +58,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	frame := &Frame{}
 	parts := reader.readVarint("parts", allParts)
 	if parts&hasHello != 0 {
-		frame.Hello = &Hello{Salt: message.Salt(reader.readFixed()), CompleteUntil: reader.readTime()}
+		frame.Hello = &Hello{Salt: message.Salt(reader.readFixed()), CompleteUntil: reader.readTime(), IsQuiet: reader.readByte("quiet flag", 1) == 1}
 	}
 	if parts&hasRange != 0 {
 		frame.Range = &Range{First: reader.readPositions(), MissedUntil: reader.readTime()}
@@ -120,7 +120,23 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		copy(tag[:], reader.readBytes(len(tag)))
 		return tag
 	})
+	if parts&hasListingRequest != 0 {
+		frame.ListingRequest = &ListingRequest{From: reader.readTime(), First: reader.readPosition()}
+	}
+	if parts&hasListing != 0 {
+		frame.Listing = reader.readListing()
+	}
 	return frame
+}
+
+func (reader *frameReader) readListing() *Listing {
+	listing := &Listing{First: reader.readVarint("position", maxPosition-MaxListingCount)}
+	var hour message.Hour
+	for range reader.readVarint("listed key count", MaxListingCount) {
+		hour ^= reader.readHour()
+		listing.Keys = append(listing.Keys, message.Key{Hour: hour, Short: message.ShortID(reader.readFixed())})
+	}
+	return listing
 }
 
 // readRunStart reads a run up to its count. previous is nil for the first run.

@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"treecast/internal/message"
 )
 
 // A frame starts with a varint that has one bit for each part that is present.
@@ -21,6 +23,8 @@ const (
 	hasRosterRequest
 	hasRosterChunk
 	hasDeclines
+	hasListingRequest
+	hasListing
 	allParts = 1<<iota - 1
 )
 
@@ -51,7 +55,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
 		frame.IsBitmapRequested, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
-		len(frame.Declines) > 0,
+		len(frame.Declines) > 0, frame.ListingRequest != nil, frame.Listing != nil,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -61,6 +65,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	if hello := frame.Hello; hello != nil {
 		writer.writeFixed(uint64(hello.Salt))
 		writer.writeFixed(uint64(hello.CompleteUntil))
+		writer.writeBool(hello.IsQuiet)
 	}
 	if streamRange := frame.Range; streamRange != nil {
 		writer.writePositions(streamRange.First)
@@ -122,6 +127,24 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	writer.writeCount(len(frame.Declines))
 	for index := range frame.Declines {
 		writer.writeBytes(frame.Declines[index][:])
+	}
+	writer.writeListingParts(frame)
+}
+
+func (writer *frameWriter) writeListingParts(frame *Frame) {
+	if request := frame.ListingRequest; request != nil {
+		writer.writeFixed(uint64(request.From))
+		writer.writeVarint(request.First)
+	}
+	if listing := frame.Listing; listing != nil {
+		writer.writeVarint(listing.First)
+		writer.writeVarint(uint64(len(listing.Keys)))
+		var previous message.Hour
+		for _, key := range listing.Keys {
+			writer.writeVarint(uint64(key.Hour ^ previous))
+			writer.writeFixed(uint64(key.Short))
+			previous = key.Hour
+		}
 	}
 }
 

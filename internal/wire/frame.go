@@ -24,6 +24,8 @@ const (
 	MaxQueryCount = 64
 	// MaxDeclineCount bounds Declines, over all frames of a link.
 	MaxDeclineCount = 64
+	// MaxListingCount bounds Listing.Keys.
+	MaxListingCount = 1024
 	// MaxBitmapSize holds one bit for each member of the largest roster.
 	MaxBitmapSize = 129 << 10
 	// MaxCertificateSize bounds RosterOffer.Certificate.
@@ -77,6 +79,23 @@ type Frame struct {
 	RosterChunk   *RosterChunk
 	// Declines are channels that Status.Settled no longer covers on this link.
 	Declines []message.Tag
+	// Listing answers ListingRequest. One request may be unanswered at a time.
+	ListingRequest *ListingRequest
+	Listing        *Listing
+}
+
+// ListingRequest asks for the keys of the log entries from time From and position First on.
+type ListingRequest struct {
+	From  clock.Network
+	First uint64
+}
+
+// Listing has the keys of consecutive log entries from First, under the salt of its
+// receiver. An entry without a message has the zero key. Fewer than MaxListingCount
+// keys mean that the log ends there.
+type Listing struct {
+	First uint64
+	Keys  []message.Key
 }
 
 // RosterOffer says that the sender can serve a roster.
@@ -104,6 +123,8 @@ type RosterChunk struct {
 type Hello struct {
 	Salt          message.Salt
 	CompleteUntil clock.Network
+	// IsQuiet, from the dialer, says that neither side announces on this link.
+	IsQuiet bool
 }
 
 // Range gives the first position of each stream. StreamHistory ends where

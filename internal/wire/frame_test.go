@@ -27,7 +27,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 	channel, positions := messagetest.NewChannel(network, "a"), [wire.StreamCount]uint64{maxPosition, maxPosition, maxPosition}
 	channel.Sign(1, "first")
 	return &wire.Frame{
-		Hello:    &wire.Hello{Salt: math.MaxUint64, CompleteUntil: math.MaxInt64},
+		Hello:    &wire.Hello{Salt: math.MaxUint64, CompleteUntil: math.MaxInt64, IsQuiet: true},
 		Range:    &wire.Range{First: positions, MissedUntil: math.MaxInt64},
 		Status:   &wire.Status{Settled: positions, AnnouncedUntil: math.MaxInt64, HopSuccess: 255, IsCaughtUp: true, BitmapSerial: maxPosition},
 		Runs:     []wire.Run{{Stream: wire.StreamHistory, First: maxPosition, Hour: math.MaxUint32, ShortIDs: []message.ShortID{math.MaxUint64}}},
@@ -39,6 +39,8 @@ func newFullFrame(payloadSize int) *wire.Frame {
 
 		IsBitmapRequested: true,
 		Bitmap:            []byte{1},
+		ListingRequest:    &wire.ListingRequest{From: math.MaxInt64, First: maxPosition},
+		Listing:           &wire.Listing{First: maxPosition - wire.MaxListingCount, Keys: []message.Key{{Hour: math.MaxUint32, Short: 1}, {}}},
 	}
 }
 
@@ -66,6 +68,8 @@ func TestFramesRoundTrip(t *testing.T) {
 
 			IsBitmapRequested: rapid.Bool().Draw(t, "isBitmapRequested"),
 			Bitmap:            drawList(t, "bitmap", rapid.Byte()),
+			ListingRequest:    rapid.SampledFrom([]*wire.ListingRequest{nil, {}, full.ListingRequest}).Draw(t, "listingRequest"),
+			Listing:           rapid.SampledFrom([]*wire.Listing{nil, full.Listing, {Keys: drawList(t, "keys", rapid.Make[message.Key]())}}).Draw(t, "listing"),
 		}
 		encoded := wire.AppendFrame(nil, frame)
 		parsed, err := wire.ParseFrame(network, encoded)
@@ -88,6 +92,7 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, wire.MaxRequestCount), slices.Repeat(frame.Bodies, wire.MaxRequestCount)
 	frame.Queries, frame.Answers = slices.Repeat(frame.Queries, wire.MaxQueryCount), slices.Repeat(frame.Answers, wire.MaxQueryCount)
 	frame.Declines = slices.Repeat(frame.Declines, wire.MaxDeclineCount)
+	frame.Listing.Keys = slices.Repeat(frame.Listing.Keys, wire.MaxListingCount/2)
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)
 	frame.RosterOffer, frame.RosterRequest = &wire.RosterOffer{Certificate: make([]byte, wire.MaxCertificateSize)}, &wire.RosterRequest{}
 	frame.RosterChunk = &wire.RosterChunk{Chunk: roster.Chunk{Records: make([]byte, roster.MaxChunkSize)}}
@@ -102,25 +107,26 @@ func TestParseFrameNamesWhatIsMalformed(t *testing.T) {
 	request, forged := encode(wire.Frame{Requests: []wire.Request{{}}}), encode(wire.Frame{Bodies: newFullFrame(1).Bodies})
 	forged[len(forged)-1] ^= 1
 	for expected, encoded := range map[string][]byte{
-		"truncated":          encode(wire.Frame{Hello: &wire.Hello{}})[:5],
-		"bitmap size is":     encode(wire.Frame{Bitmap: make([]byte, wire.MaxBitmapSize+1)}),
-		"parts is":           {0x80, 0x80, 0x01},
-		"trailing":           append(encode(wire.Frame{}), 0),
-		"the limit":          make([]byte, wire.MaxFrameSize+1),
-		"minimal varint":     append(bytes.Clone(request[:len(request)-1]), 0x80, 0),
-		"marked present":     append(bytes.Clone(request[:len(request)-3]), 0),
-		"signature":          forged,
-		"time is":            encode(wire.Frame{Hello: &wire.Hello{CompleteUntil: -1}}),
-		"request flags is":   encode(wire.Frame{Requests: []wire.Request{{Stream: wire.StreamCount}}}),
-		"continues no other": {8, 1, 3, 0},
-		"by its distance":    {8, 2, 0, 0, 0, 0, 0, 1, 0, 0},
-		"position is":        encode(wire.Frame{Requests: []wire.Request{{Position: maxPosition + 1}}}),
-		"presence is":        encode(wire.Frame{Answers: []wire.Answer{{Presence: wire.PresenceLogged + 1}}}),
-		"short ID count":     encode(wire.Frame{Runs: []wire.Run{halfRun, halfRun}}),
-		"run count is":       encode(wire.Frame{Runs: make([]wire.Run, wire.MaxAnnouncedCount+1)}),
-		"request count is":   encode(wire.Frame{Requests: make([]wire.Request, wire.MaxRequestCount+1)}),
-		"body count is":      encode(wire.Frame{Bodies: make([]*message.Message, wire.MaxRequestCount+1)}),
-		"query count is":     encode(wire.Frame{Queries: make([]message.Fingerprint, wire.MaxQueryCount+1)}),
+		"truncated":           encode(wire.Frame{Hello: &wire.Hello{}})[:5],
+		"bitmap size is":      encode(wire.Frame{Bitmap: make([]byte, wire.MaxBitmapSize+1)}),
+		"parts is":            {0x80, 0x80, 0x04},
+		"trailing":            append(encode(wire.Frame{}), 0),
+		"the limit":           make([]byte, wire.MaxFrameSize+1),
+		"minimal varint":      append(bytes.Clone(request[:len(request)-1]), 0x80, 0),
+		"marked present":      append(bytes.Clone(request[:len(request)-3]), 0),
+		"signature":           forged,
+		"time is":             encode(wire.Frame{Hello: &wire.Hello{CompleteUntil: -1}}),
+		"request flags is":    encode(wire.Frame{Requests: []wire.Request{{Stream: wire.StreamCount}}}),
+		"continues no other":  {8, 1, 3, 0},
+		"by its distance":     {8, 2, 0, 0, 0, 0, 0, 1, 0, 0},
+		"position is":         encode(wire.Frame{Requests: []wire.Request{{Position: maxPosition + 1}}}),
+		"presence is":         encode(wire.Frame{Answers: []wire.Answer{{Presence: wire.PresenceLogged + 1}}}),
+		"short ID count":      encode(wire.Frame{Runs: []wire.Run{halfRun, halfRun}}),
+		"run count is":        encode(wire.Frame{Runs: make([]wire.Run, wire.MaxAnnouncedCount+1)}),
+		"request count is":    encode(wire.Frame{Requests: make([]wire.Request, wire.MaxRequestCount+1)}),
+		"body count is":       encode(wire.Frame{Bodies: make([]*message.Message, wire.MaxRequestCount+1)}),
+		"listed key count is": encode(wire.Frame{Listing: &wire.Listing{Keys: make([]message.Key, wire.MaxListingCount+1)}}),
+		"query count is":      encode(wire.Frame{Queries: make([]message.Fingerprint, wire.MaxQueryCount+1)}),
 	} {
 		if _, err := wire.ParseFrame(network, encoded); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("ParseFrame returned %v; expected an error with %q", err, expected)
