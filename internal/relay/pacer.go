@@ -11,9 +11,13 @@ import (
 	"treecast/internal/wire"
 )
 
-// groupSize is the number of cells sent per wake-up. Eight cells occupy a
-// 20 Mbit/s uplink for about 20 ms.
-const groupSize = 8
+const (
+	// groupSize is the number of cells sent per wake-up. Eight cells occupy a
+	// 20 Mbit/s uplink for about 20 ms.
+	groupSize = 8
+	// maxSpeedup bounds the burst of a node whose configured upload rate is too high.
+	maxSpeedup = 3
+)
 
 // group is cells that leave together.
 type group struct {
@@ -21,8 +25,8 @@ type group struct {
 	cells            []wire.AddressedPacket
 }
 
-// scheduleCells shuffles cells and spreads them evenly over what remains of the
-// sending part of slot.
+// scheduleCells shuffles cells and paces them at the upload rate, so that the rest of
+// slot absorbs delays. They always fit into what remains of its sending part.
 func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells []wire.AddressedPacket) {
 	relay.random.Shuffle(len(cells), func(i, j int) { cells[i], cells[j] = cells[j], cells[i] })
 	groupCount := (len(cells) + groupSize - 1) / groupSize
@@ -30,7 +34,9 @@ func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells [
 	for chunk := range slices.Chunk(cells, groupSize) {
 		relay.groups = append(relay.groups, group{sendAt, now.ToLocal(slot.End), chunk})
 		relay.Uplink.Reserve(sendAt)
-		sendAt = sendAt.Add(window / time.Duration(groupCount))
+		maxInterval := window / time.Duration(groupCount)
+		interval := relay.Uplink.GetDuration(len(chunk) * estimateWireSize(chunk[0]))
+		sendAt = sendAt.Add(min(max(interval, maxInterval/maxSpeedup), maxInterval))
 	}
 	slices.SortStableFunc(relay.groups, func(a, b group) int { return cmp.Compare(a.sendAt, b.sendAt) })
 }
@@ -47,10 +53,12 @@ func (relay *Relay) sendDueCells(now clock.Local) {
 			if cell.Packet.Cell.Layer > 1 {
 				relay.Counters.Increment(counter.CellForwarded)
 			}
-			// Parity and datagram headers add about a third.
-			relay.Uplink.Spend(now, cell.Packet.Size()*4/3)
+			relay.Uplink.Spend(now, estimateWireSize(cell))
 			relay.Output.SendPacket(cell.To, cell.Packet)
 		}
 		relay.groups = slices.Delete(relay.groups, 0, 1)
 	}
 }
+
+// estimateWireSize adds a third for parity and datagram headers.
+func estimateWireSize(cell wire.AddressedPacket) int { return cell.Packet.Size() * 4 / 3 }

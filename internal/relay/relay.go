@@ -2,7 +2,7 @@
 //
 // A cell passes through these stages: HandleCell checks and peels it into the
 // batch of its slot (batch.go); at the end of the slot the batch is shuffled and
-// paced over the next slot (pacer.go), or released if this node is a leaf.
+// paced within the next slot (pacer.go), or released if this node is a leaf.
 package relay
 
 import (

@@ -147,6 +147,25 @@ func TestBatchIsHeldUntilItsSlotEndsAndPacedOverTheNext(t *testing.T) {
 	}
 }
 
+func TestBatchLeavesAtTheUploadRateWithinLimits(t *testing.T) {
+	// The second of three groups leaves after a third of the 300 ms for sending at the latest.
+	const maxInterval = 100 * time.Millisecond
+	for _, mbitPerSecond := range []float64{1, 6, 1000} {
+		f := newFixture(t)
+		f.Uplink = uplink.NewBudget(mbitPerSecond)
+		for index := range roster.Index(24) {
+			f.handle(1+index%relayCount, f.buildCell(round, 1, nil))
+		}
+		f.runUntil(f.Schedule.GetSlot(round, leafLayer).End)
+		forwarded := f.getSent(leafLayer)
+		groupBitCount := 8 * 8 * (wire.Packet{Cell: forwarded[0].Cell}.Size() * 4 / 3)
+		expected := map[float64]time.Duration{1: maxInterval, 6: time.Duration(groupBitCount/6) * time.Microsecond, 1000: maxInterval / 3}[mbitPerSecond]
+		if interval := forwarded[8].sentAt.Sub(forwarded[0].sentAt); (interval - expected).Abs() > time.Millisecond {
+			t.Errorf("%v Mbit/s: groups left %v apart; expected %v", mbitPerSecond, interval, expected)
+		}
+	}
+}
+
 func TestDroppedCellsAreCountedByCause(t *testing.T) {
 	f := newFixture(t)
 	valid := f.buildCell(round, 1, nil)

@@ -26,10 +26,15 @@ func NewBudget(mbitPerSecond float64) *Budget {
 	return &Budget{nanosecondsPerByte: 8000 / mbitPerSecond}
 }
 
+// GetDuration returns the transmission time of size bytes.
+func (budget *Budget) GetDuration(size int) time.Duration {
+	return time.Duration(float64(size) * budget.nanosecondsPerByte)
+}
+
 // Spend accounts for size bytes sent at now.
 func (budget *Budget) Spend(now clock.Local, size int) {
 	start := max(budget.idleAt, now.Add(-maxImbalance))
-	budget.idleAt = min(start.Add(time.Duration(float64(size)*budget.nanosecondsPerByte)), now.Add(maxImbalance))
+	budget.idleAt = min(start.Add(budget.GetDuration(size)), now.Add(maxImbalance))
 }
 
 // Reserve announces that cells are due until the given time.
