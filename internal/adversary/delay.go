@@ -12,7 +12,7 @@ import (
 
 // defaultDelay makes some cells miss a slot of the default length, while gossip
 // replies stay within the request timeout.
-const defaultDelay = 350 * time.Millisecond
+const defaultDelay = 500 * time.Millisecond
 
 // delayer holds back the selected cells that it forwards, and all frames.
 type delayer struct {
