@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"treecast/internal/keys"
+	"treecast/internal/tomlfile"
 )
 
 // document is the TOML form of a Node.
@@ -92,30 +92,14 @@ func Format(node Node) ([]byte, error) {
 
 func parseNode(text []byte) (Node, error) {
 	decoded := newDocument(NewDefaultNode())
-	err := toml.NewDecoder(bytes.NewReader(trimByteOrderMark(text))).DisallowUnknownFields().Decode(&decoded)
-	if err != nil {
-		return Node{}, describeDecodeError(err)
+	if err := tomlfile.Decode(text, &decoded); err != nil {
+		return Node{}, err
 	}
 	node, err := decoded.toNode()
 	if err != nil {
 		return Node{}, err
 	}
 	return node, node.Validate()
-}
-
-func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
-
-func describeDecodeError(err error) error {
-	if strictErr, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := &strictErr.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
-	}
-	if decodeErr, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := decodeErr.Position()
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
 }
 
 func newDocument(node Node) document {

@@ -60,7 +60,7 @@ func readSecret[Secret any](path, prefix string) (secret Secret, err error) {
 
 // parseSecret never quotes text in an error.
 func parseSecret[Secret any](text []byte, prefix string) (secret Secret, err error) {
-	digits, hasPrefix := strings.CutPrefix(strings.TrimSpace(string(trimByteOrderMark(text))), prefix)
+	digits, hasPrefix := strings.CutPrefix(strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff")), prefix)
 	encoded, err := hex.DecodeString(digits)
 	if size := binary.Size(secret); !hasPrefix || err != nil || len(encoded) != size {
 		return secret, fmt.Errorf("expected %q followed by %d hexadecimal digits", prefix, 2*size)

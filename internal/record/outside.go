@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -10,6 +9,7 @@ import (
 
 	"treecast/internal/checker"
 	"treecast/internal/scenario"
+	"treecast/internal/tomlfile"
 )
 
 // OutsideFault is a fault that was injected into whole hosts by other means than
@@ -47,7 +47,7 @@ func ParseOutsideFaults(document []byte) ([]OutsideFault, error) {
 	var decoded struct {
 		Faults []OutsideFault `toml:"fault"`
 	}
-	if err := scenario.DecodeTOML(bytes.TrimPrefix(document, []byte("\uFEFF")), &decoded); err != nil {
+	if err := tomlfile.Decode(document, &decoded); err != nil {
 		return nil, err
 	}
 	for index, fault := range decoded.Faults {

@@ -3,7 +3,6 @@ package scenario
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"treecast/internal/message"
 	"treecast/internal/roster"
 	"treecast/internal/shape"
+	"treecast/internal/tomlfile"
 )
 
 // Overrides replace values of a scenario file. A nil field replaces nothing.
@@ -43,12 +43,12 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
 	// The default parameters depend on the peer count, which the first pass reads.
 	var firstPass Scenario
-	if err := DecodeTOML(document, &firstPass); err != nil {
+	if err := tomlfile.Decode(document, &firstPass); err != nil {
 		return nil, err
 	}
 	peerCount := *cmp.Or(overrides.PeerCount, &firstPass.PeerCount)
 	scenario := newDefaultScenario(peerCount)
-	if err := DecodeTOML(document, scenario); err != nil {
+	if err := tomlfile.Decode(document, scenario); err != nil {
 		return nil, err
 	}
 	scenario.fillListDefaults()
@@ -122,20 +122,6 @@ func (scenario *Scenario) scaleTo(peerCount int) {
 	}
 	scenario.PeersPerHost = max(1, int(int64(scenario.PeersPerHost)*int64(peerCount)/int64(scenario.PeerCount)))
 	scenario.PeerCount = peerCount
-}
-
-// DecodeTOML refuses unknown keys, and names the line in each error.
-func DecodeTOML(document []byte, target any) error {
-	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return fmt.Errorf("line %d: %w\n%s", line, err, malformed.String())
-	}
-	return err
 }
 
 // UnmarshalTOML reads one number or a pair. Any other value becomes NaN, which
