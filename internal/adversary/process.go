@@ -15,6 +15,7 @@ import (
 	"treecast/internal/clock"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/wait"
 )
 
 const (
@@ -70,10 +71,8 @@ func waitForOrigin(ctx context.Context, directory string) (origin time.Time, err
 		if err := readJSON(filepath.Join(directory, originFileName), &origin); !errors.Is(err, fs.ErrNotExist) {
 			return origin, err
 		}
-		select {
-		case <-ctx.Done():
-			return origin, ctx.Err()
-		case <-time.After(originPollInterval):
+		if err := wait.Sleep(ctx, originPollInterval); err != nil {
+			return origin, err
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"treecast/internal/rotation"
 	"treecast/internal/schedule"
 	"treecast/internal/store"
+	"treecast/internal/wait"
 )
 
 const (
@@ -74,16 +75,9 @@ func (driver *driver) getRosterAndTime() (members *roster.Roster, networkTime cl
 
 // run works until ctx ends. getState returns the roster in force and network time.
 func (rotator *keyRotator) run(ctx context.Context, getState func() (*roster.Roster, clock.Network)) {
-	ticker := time.NewTicker(keyPollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			members, now := getState()
-			rotator.advance(ctx, members, now)
-		}
+	for wait.Sleep(ctx, keyPollInterval) == nil {
+		members, now := getState()
+		rotator.advance(ctx, members, now)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"treecast/internal/node"
 	"treecast/internal/roster"
 	"treecast/internal/store"
+	"treecast/internal/wait"
 )
 
 const (
@@ -57,10 +58,8 @@ func (watcher *keyWatcher) waitUntilInForce(ctx context.Context) bool {
 			watcher.setProgress(fmt.Sprintf("roster %d lists this desk's new key, and takes effect at %s (round %d)",
 				listing.Serial, activation.Format(time.DateTime+" MST"), listing.ActivationRound))
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return false
-		case <-time.After(delay):
 		}
 	}
 }

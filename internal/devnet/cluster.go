@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"treecast/internal/wait"
 )
 
 const (
@@ -107,10 +109,8 @@ func (cluster *Cluster) waitUntilReady(ctx context.Context, index int, required 
 		if err := cluster.checkRunning(required); err != nil || statusErr == nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("wait for node %d: %w: %w; %s", index, context.Cause(ctx), statusErr, node.ReadLogTail())
-		case <-time.After(pollInterval):
 		}
 	}
 }

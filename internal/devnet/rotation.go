@@ -13,6 +13,7 @@ import (
 	"treecast/internal/rotation"
 	"treecast/internal/schedule"
 	"treecast/internal/store"
+	"treecast/internal/wait"
 )
 
 const (
@@ -29,14 +30,9 @@ const (
 // has no join service.
 func (network *Network) RotateKeys(ctx context.Context, reportError func(error)) {
 	var queue rotation.Queue
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-time.After(rotation.GetUpdateInterval(network.Roster.Parameters)):
-			if err := network.publishOffers(&queue, now); err != nil {
-				reportError(err)
-			}
+	for wait.Sleep(ctx, rotation.GetUpdateInterval(network.Roster.Parameters)) == nil {
+		if err := network.publishOffers(&queue, time.Now()); err != nil {
+			reportError(err)
 		}
 	}
 }

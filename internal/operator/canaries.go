@@ -9,6 +9,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/canary"
+	"treecast/internal/wait"
 )
 
 const (
@@ -38,7 +39,7 @@ type CanaryReport struct {
 func (server *server) sendCanaries(ctx context.Context) {
 	for server.CanaryInterval > 0 && ctx.Err() == nil {
 		if !server.health.getHealth().HasStarted {
-			sleep(ctx, canaryRetryInterval)
+			_ = wait.Sleep(ctx, canaryRetryInterval)
 			continue
 		}
 		startedAt := time.Now()
@@ -52,7 +53,7 @@ func (server *server) sendCanaries(ctx context.Context) {
 			report.DeliverySeconds, report.AcceptSeconds, report.SucceededAt, report.Failure = delivery.Seconds(), acceptance.Seconds(), time.Now(), ""
 			report.SucceededCount, report.DeliverySecondsSum = report.SucceededCount+1, report.DeliverySecondsSum+delivery.Seconds()
 		})
-		sleep(ctx, time.Until(startedAt.Add(server.CanaryInterval)))
+		_ = wait.Sleep(ctx, time.Until(startedAt.Add(server.CanaryInterval)))
 	}
 }
 
@@ -70,7 +71,7 @@ func (server *server) sendCanary(ctx context.Context) (delivery, acceptance time
 				break
 			}
 		}
-		if sleep(ctx, canaryRetryInterval); ctx.Err() != nil {
+		if wait.Sleep(ctx, canaryRetryInterval) != nil {
 			return 0, 0, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/desk"
+	"treecast/internal/wait"
 )
 
 const (
@@ -116,7 +117,7 @@ func (health Health) isNearFaultBound() bool {
 }
 
 func (server *server) sampleHealth(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, sampleInterval) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, sampleInterval) {
 		status, _ := server.node.GetStatus(ctx) // A node that does not answer is not ready.
 		server.health.recordStatus(status)
 	}

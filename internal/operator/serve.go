@@ -24,6 +24,7 @@ import (
 	"treecast/internal/rotation"
 	"treecast/internal/store"
 	"treecast/internal/transport"
+	"treecast/internal/wait"
 )
 
 const (
@@ -174,7 +175,7 @@ func (server *server) readRegistry(state *publication) error {
 func (server *server) runPublisher(ctx context.Context) {
 	startedAt := time.Now()
 	var failedAt time.Time
-	for ; ctx.Err() == nil; sleep(ctx, registryPollInterval) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, registryPollInterval) {
 		previous := server.state.Load()
 		state, now := *previous, server.health.getNetworkTime()
 		err := server.readRegistry(&state)
@@ -209,11 +210,4 @@ func (server *server) publishChanges(state *publication, now time.Time) error {
 		server.Logger.Info("roster published", "serial", signed.Serial, "member_count", signed.ActiveCount(), "activation_round", signed.ActivationRound)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -20,6 +20,7 @@ import (
 	"treecast/internal/record"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/wait"
 )
 
 const (
@@ -229,11 +230,7 @@ func (run *runner) convertTime(wallTime time.Time) time.Duration {
 
 // sleepUntil returns false if ctx ends first.
 func (run *runner) sleepUntil(ctx context.Context, at time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(at - run.now()):
-	}
-	return ctx.Err() == nil
+	return wait.Sleep(ctx, at-run.now()) == nil
 }
 
 // forEachPeer calls visit for this host's peers concurrently, each under its

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/roster"
+	"treecast/internal/wait"
 )
 
 // A killed process holds its ports until the kernel has torn it down.
@@ -35,13 +36,8 @@ func retryBind[Socket any](ctx context.Context, bind func() (Socket, error)) (So
 	defer cancel()
 	for {
 		socket, err := bind()
-		if !errors.Is(err, errAddressInUse) {
+		if !errors.Is(err, errAddressInUse) || wait.Sleep(ctx, bindRetryInterval) != nil {
 			return socket, err
-		}
-		select {
-		case <-ctx.Done():
-			return socket, err
-		case <-time.After(bindRetryInterval):
 		}
 	}
 }
