@@ -196,10 +196,12 @@ func TestInboxReadsTheLog(t *testing.T) {
 	tab.activateControl("#send")
 	tab.waitForText("#outcomes", "Busy. Nothing was sent. Try again in")
 	tab.waitForText("#byte-count", "10 of 4,096")
-	// A node takes hours to give up on a tip, so the next answer is replaced.
-	evaluateScript[chromedp.Void](tab, `const realFetch = fetch; window.fetch = (url, options) =>
-		url.startsWith('/v1/broadcasts') ? Response.json({state: options.method === 'POST' ? 'pending' : 'failed'}) : realFetch(url, options)`)
+	// A node takes hours to give up on a tip, so the next answers are replaced, and wait for releaseAnswers.
+	evaluateScript[chromedp.Void](tab, `const realFetch = fetch, released = new Promise((resolve) => { window.releaseAnswers = resolve; }); window.fetch = (url, options) =>
+		url.startsWith('/v1/broadcasts') ? released.then(() => Response.json({state: options.method === 'POST' ? 'pending' : 'failed'})) : realFetch(url, options)`)
 	tab.activateControl("#send")
+	tab.waitForText("#outcomes", "Saving. The tip is not stored yet")
+	evaluateScript[chromedp.Void](tab, `releaseAnswers()`)
 	tab.waitForText("#outcomes", "Failed.")
 	tab.activateControl("#outcomes button")
 	tab.waitForText("#byte-count", "10 of 4,096")

@@ -16,7 +16,8 @@ const OUTCOME_LIFETIME_MS = 120_000;
 const [draft, byteCount, sendButton, outcomes] = ['draft', 'byte-count', 'send', 'outcomes'].map(getElement);
 
 const labelByState = {
-  pending: 'Pending', accepted: 'Accepted', busy: 'Busy', refused: 'Not sent', failed: 'Failed', unknown: 'Outcome unknown', closed: 'Channel closed', open: 'Channel not closed',
+  saving: 'Saving', pending: 'Pending', accepted: 'Accepted', busy: 'Busy', refused: 'Not sent', failed: 'Failed', unknown: 'Outcome unknown',
+  closed: 'Channel closed', open: 'Channel not closed',
 };
 
 let isSubmitting = false;
@@ -38,7 +39,7 @@ function addOutcome(text = '') {
         renderDraft();
       };
       element.append(createElement('button', { type: 'button', onclick: restoreText }, 'Edit again'));
-    } else if (state !== 'pending') {
+    } else if (state !== 'saving' && state !== 'pending') {
       setTimeout(() => element.remove(), OUTCOME_LIFETIME_MS);
     }
   };
@@ -99,7 +100,7 @@ async function sendDraft() {
   const [text, obstacle] = [draft.value, findObstacle()];
   const setState = addOutcome(text);
   if (obstacle) return setState('refused', obstacle);
-  setState('pending', 'Saving it on this computer…');
+  setState('saving', 'The tip is not stored yet. Keep this page open.');
   isSubmitting = true;
   renderDraft();
   let receipt = { state: 'unknown' };
