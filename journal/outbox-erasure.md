@@ -19,6 +19,8 @@ A copy of a desk's files must not show which one-shot tips it sent. Reading the 
 | Expire by wall clock | Not built. A stopped process erases nothing, and that is the case that matters |
 | Encrypt the file under `key_file` | Not built. Whoever takes the disk has both |
 | Store a keyed hash of the ID, so that lookups by ID survive | Not built. The inbox log lists all candidates, so any test for an ID reveals it |
+| Keep the ID for its 2 minutes across a clean restart | Not built. A node cannot tell a restart from a stop, and the stopped node would keep the ID for ever |
+| After a restart, answer "accepted" for every ID in the inbox log that has no record | Not built. It reveals nothing, but it is also the answer for a tip that was pending when the disk was lost, and for other desks' failed tips |
 | Encrypt the receipt under the idempotency key | Chosen. Only the client has that key |
 
 The price is that a lookup by ID gets 404 after a restart. So a receipt is concealed only once a client has seen the
