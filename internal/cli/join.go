@@ -59,5 +59,8 @@ func (command *joinCommand) readInvitation() (enrollment.Invitation, error) {
 		if isEnded := strings.TrimSpace(line) == "" && strings.TrimSpace(text) != ""; err == nil || readErr != nil || isEnded {
 			return invitation, err
 		}
+		if isFirstLine := strings.TrimSpace(line) != "" && strings.TrimSpace(text) == strings.TrimSpace(line); isFirstLine {
+			fmt.Fprintln(os.Stderr, "That is not a whole invitation yet. Paste the rest, or press Enter to stop.")
+		}
 	}
 }

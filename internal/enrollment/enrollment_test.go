@@ -23,7 +23,7 @@ var (
 
 func TestInvitationSurvivesMailButNotDamage(t *testing.T) {
 	text := testInvitation.String()
-	for _, variant := range []string{text, " \"" + text + "\"\r\n", "\ufeff" + text[:60] + "\r\n  " + text[60:] + "."} {
+	for _, variant := range []string{text, " \"" + text + "\"\r\n", "\ufeff" + text[:60] + "\r\n  " + text[60:] + ".", "Run `treecast join " + text + "`"} {
 		if parsed, err := ParseInvitation(variant); err != nil || parsed != testInvitation {
 			t.Errorf("%q gives %v and error %v; expected the invitation", variant, parsed, err)
 		}

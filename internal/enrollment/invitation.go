@@ -58,13 +58,13 @@ func (invitation Invitation) String() string {
 	return invitationPrefix + invitationEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
 }
 
-// ParseInvitation ignores the white space and quotation marks that mail adds. It
-// never quotes text in an error, because text is secret.
+// ParseInvitation ignores the white space and quotation marks that mail adds, and any text
+// before the invitation. It never quotes text in an error, because text is secret.
 func ParseInvitation(text string) (Invitation, error) {
 	if len(text) > MaxInvitationSize {
 		return Invitation{}, fmt.Errorf("the invitation has more than %d bytes", MaxInvitationSize)
 	}
-	body, hasPrefix := strings.CutPrefix(strings.Trim(strings.Join(strings.Fields(text), ""), "\ufeff\"'<>“”."), invitationPrefix)
+	_, body, hasPrefix := strings.Cut(strings.TrimRight(strings.Join(strings.Fields(text), ""), "\"'>“”’»`."), invitationPrefix)
 	if !hasPrefix {
 		return Invitation{}, fmt.Errorf("not an invitation: expected text that starts with %q", invitationPrefix)
 	}
