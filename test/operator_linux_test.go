@@ -109,7 +109,7 @@ func checkRollingRestartLosesNoTip(t *testing.T) {
 		desk.run("status", "--wait", "5m")
 	}
 	network.operator.start()
-	network.waitUntilReady(6, network.operator)
+	network.operator.run("operator", "status", "--wait", "5m")
 	expected := finishLoad()
 	expected.checkDeliveries(network.ctx, t, listNodes(append(desks, network.operator)))
 	t.Logf("%d tips were accepted and delivered at every node", len(expected))

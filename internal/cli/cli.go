@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"os/signal"
 	"reflect"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -50,7 +52,8 @@ func Run(arguments []string) int {
 	parser := kong.Must(&commandLine{},
 		kong.Name("treecast"),
 		kong.Description("Treecast broadcasts short messages to every peer without revealing which peer sent them."),
-		kong.Vars{"config_file": getDefaultConfigFile(), "state_dir": getHomePath(".treecast-operator")},
+		kong.Vars{"config_file": getDefaultConfigFile(), "state_dir": getDefaultStateDirectory()},
+		kong.HelpOptions{Compact: true},
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeRawString)),
 	)
 	// Other programs' spellings of the two commands that a new user tries first.
@@ -61,7 +64,7 @@ func Run(arguments []string) int {
 	}
 	command, err := parser.Parse(arguments)
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "treecast: %v\nRun \"treecast --help\" for usage.\n", err)
+		printUsageError(parser, err)
 		return exitUsage
 	}
 	if err = command.Run(); err != nil {
@@ -71,6 +74,24 @@ func Run(arguments []string) int {
 		fmt.Fprintln(os.Stderr, `The node does not seem to be running. Start it with "treecast node".`)
 	}
 	return getExitCode(err)
+}
+
+// printUsageError lists the commands if one is missing, and otherwise names the help of the selected one.
+func printUsageError(parser *kong.Kong, err error) {
+	selected := parser.Model.Node
+	if parseErr, ok := errors.AsType[*kong.ParseError](err); ok {
+		selected = cmp.Or(parseErr.Context.Selected(), selected)
+		if parseErr.Context.Error == nil && len(selected.Children) > 0 {
+			parser.Stdout = os.Stderr
+			_ = parseErr.Context.PrintUsage(false) // There is no other place for an error.
+			return
+		}
+	}
+	fmt.Fprintf(os.Stderr, "treecast: %v\n", err)
+	if len(selected.Positional) > 0 && strings.HasPrefix(err.Error(), "unexpected argument") {
+		fmt.Fprintln(os.Stderr, "Put an argument that contains spaces in quotation marks.")
+	}
+	fmt.Fprintf(os.Stderr, "Run \"%s --help\" for usage.\n", selected.FullPath())
 }
 
 // isNodeDown reports whether a request of package client could not connect.

@@ -18,6 +18,8 @@ type ConfigFlag struct {
 
 func getDefaultConfigFile() string { return getHomePath(filepath.Join(".treecast", "node.toml")) }
 
+func getDefaultStateDirectory() string { return getHomePath(".treecast-operator") }
+
 // getHomePath falls back on the working directory for a user without a home.
 func getHomePath(name string) string {
 	home, _ := os.UserHomeDir()
@@ -26,10 +28,13 @@ func getHomePath(name string) string {
 
 func (flag ConfigFlag) loadSettings() (config.Node, error) {
 	settings, err := config.Load(flag.Config)
-	if errors.Is(err, fs.ErrNotExist) && flag.Config == getDefaultConfigFile() {
-		err = fmt.Errorf("this user has not joined a network, so %s does not exist; run \"treecast join INVITATION\", or name a file with --config", flag.Config)
+	if !errors.Is(err, fs.ErrNotExist) || flag.Config != getDefaultConfigFile() {
+		return settings, err
 	}
-	return settings, err
+	if _, err := os.Stat(getDefaultStateDirectory()); err == nil {
+		return settings, errors.New(`this user is a network's operator and has no desk; see "treecast operator --help", or name a desk's file with --config`)
+	}
+	return settings, fmt.Errorf(`this user has not joined a network, so %s does not exist; run "treecast join", or name a file with --config`, flag.Config)
 }
 
 func (flag ConfigFlag) newClient() (*client.Client, error) {

@@ -1,24 +1,24 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
 
 	"treecast/internal/operator"
 )
 
 type operatorStatusCommand struct {
-	JSON bool `help:"Print the status as JSON."`
+	StatusFlags
 }
 
 func (command *operatorStatusCommand) Run(state *operator.Operator) error {
-	health, err := state.FetchHealth()
+	return reportStatus(command.StatusFlags, printHealth, func() (operator.Health, bool, error) {
+		health, err := state.FetchHealth()
+		return health, health.IsReady, err
+	})
+}
+
+func printHealth(health operator.Health) {
 	switch {
-	case err != nil:
-		return err
-	case command.JSON:
-		return json.NewEncoder(os.Stdout).Encode(health)
 	case health.PublishedSerial == 0:
 		fmt.Println("The network has not started.")
 	case health.IsReady:
@@ -27,13 +27,12 @@ func (command *operatorStatusCommand) Run(state *operator.Operator) error {
 		fmt.Println("The directory node is not ready, so the figures below may not describe the network.")
 	}
 	if health.PublishedSerial != 0 {
-		printHealth(health)
+		printHealthFigures(health)
 	}
 	printWarnings(health.Warnings)
-	return nil
 }
 
-func printHealth(health operator.Health) {
+func printHealthFigures(health operator.Health) {
 	stage, changes := "is in force", "none are waiting"
 	if health.SerialInForce < health.PublishedSerial && health.ActivationTime.Unix() > 0 {
 		stage = "takes effect at " + health.ActivationTime.Local().Format(timeLayout)

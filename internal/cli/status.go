@@ -16,10 +16,15 @@ const (
 	statusPollInterval = 250 * time.Millisecond
 )
 
-type statusCommand struct {
-	ConfigFlag
+// StatusFlags are the flags of a desk's and of the operator's status command.
+type StatusFlags struct {
 	JSON bool          `help:"Print the status as JSON."`
 	Wait time.Duration `placeholder:"DURATION" help:"Wait up to this long until the node is ready, and fail if it is not."`
+}
+
+type statusCommand struct {
+	ConfigFlag
+	StatusFlags
 }
 
 func (command *statusCommand) Run() error {
@@ -29,21 +34,30 @@ func (command *statusCommand) Run() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), command.Wait+statusTimeout)
 	defer cancel()
-	status, err := nodeClient.GetStatus(ctx)
-	for deadline := time.Now().Add(command.Wait); !status.IsReady && time.Now().Before(deadline); {
+	return reportStatus(command.StatusFlags, printStatus, func() (client.Status, bool, error) {
+		status, err := nodeClient.GetStatus(ctx)
+		return status, status.IsReady, err
+	})
+}
+
+// reportStatus polls fetchStatus until it is ready or flags.Wait has passed, and prints the last result.
+func reportStatus[Status any](flags StatusFlags, printText func(Status), fetchStatus func() (status Status, isReady bool, err error)) error {
+	deadline := time.Now().Add(flags.Wait)
+	status, isReady, err := fetchStatus()
+	for !isReady && time.Now().Before(deadline) {
 		time.Sleep(statusPollInterval)
-		status, err = nodeClient.GetStatus(ctx)
+		status, isReady, err = fetchStatus()
 	}
 	switch {
 	case err != nil:
 		return err
-	case command.JSON:
+	case flags.JSON:
 		err = json.NewEncoder(os.Stdout).Encode(status)
 	default:
-		printStatus(status)
+		printText(status)
 	}
-	if command.Wait > 0 && !status.IsReady {
-		return fmt.Errorf("the node is not ready after %v", command.Wait)
+	if flags.Wait > 0 && !isReady {
+		return fmt.Errorf("the node is not ready after %v", flags.Wait)
 	}
 	return err
 }

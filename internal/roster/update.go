@@ -11,7 +11,7 @@ var (
 	// ErrUpdatePending: the update must wait until the pending roster is in force.
 	ErrUpdatePending = errors.New("an earlier roster update is still pending")
 	// ErrMemberChanged: the update is valid, but this process cannot be its member.
-	ErrMemberChanged = errors.New("this node cannot continue")
+	ErrMemberChanged = errors.New("this node's entry has changed")
 )
 
 // CheckUpdate returns why running nodes cannot move from roster to next, or nil.
@@ -53,7 +53,7 @@ func (roster *Roster) checkMemberUpdate(next *Roster, self Index) error {
 	case to.IsRevoked:
 		reason = "revokes its membership"
 	case !to.Keys.IsSameMember(from.Keys):
-		reason = "changes its keys; restart it with the new key file"
+		reason = "lists other keys; the node changes to a pending key by itself, and otherwise needs a restart with the new key file"
 	case to.IsRelay && (!from.IsRelay || to.Address.Port() != from.Address.Port()):
 		reason = fmt.Sprintf("makes it a relay at %s; restart it to bind that port", to.Address)
 	default:

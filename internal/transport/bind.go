@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"time"
@@ -36,8 +37,11 @@ func retryBind[Socket any](ctx context.Context, bind func() (Socket, error)) (So
 	defer cancel()
 	for {
 		socket, err := bind()
-		if !errors.Is(err, errAddressInUse) || wait.Sleep(ctx, bindRetryInterval) != nil {
+		if !errors.Is(err, errAddressInUse) {
 			return socket, err
+		}
+		if wait.Sleep(ctx, bindRetryInterval) != nil {
+			return socket, fmt.Errorf("%w; this node may be running already", err)
 		}
 	}
 }
