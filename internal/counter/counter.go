@@ -31,6 +31,7 @@ const (
 	TokenInvalid
 	TokenBatchIssued
 	OrphanEvicted
+	OrphanBodyDropped
 	GapRecorded
 	RequestTimedOut
 	LinkOpened
@@ -72,6 +73,7 @@ var descriptions = [EventCount][2]string{
 	TokenInvalid:            {"tokens_invalid", "Bodies pulled in strict mode whose token was invalid or already spent."},
 	TokenBatchIssued:        {"token_batches_issued", "Replies with signed tokens that this directory has sent."},
 	OrphanEvicted:           {"orphans_evicted", "Messages dropped from memory while awaiting their predecessor."},
+	OrphanBodyDropped:       {"orphan_bodies_dropped", "Messages awaiting their predecessor that must be downloaded again once it has arrived."},
 	GapRecorded:             {"gaps_recorded", "Gaps appended to the inbox log."},
 	RequestTimedOut:         {"requests_timed_out", "Body requests repeated to another neighbor after a timeout."},
 	LinkOpened:              {"links_opened", "Gossip links established."},

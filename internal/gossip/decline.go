@@ -31,7 +31,7 @@ func (gossip *Gossip) declineChannel(neighbor *link, tag message.Tag) {
 			if queued.want == nil || queued.want.state != wantHeld {
 				continue
 			}
-			if held := gossip.Inbox.GetOrphan(queued.want.key); held == nil || held.Tag() != tag {
+			if held := gossip.Inbox.GetOrphan(queued.want.key); held == nil || held.Tag != tag {
 				continue
 			}
 			if !slices.Contains(d.sent, tag) {

@@ -46,7 +46,7 @@ func (gossip *Gossip) findMissingAncestor(key message.Key) (ancestor, successor 
 		if held == nil {
 			return ancestor, successor, isFound
 		}
-		ancestor, successor, isFound = held.PredecessorFingerprint(), held.Fingerprint(), true
+		ancestor, successor, isFound = held.Predecessor, held.Fingerprint, true
 	}
 	return ancestor, successor, false
 }
@@ -62,7 +62,7 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 	if !isMissing || slices.ContainsFunc(gossip.repairs, func(started *repair) bool { return started.key == key }) {
 		return
 	}
-	started := &repair{key: key, deadline: now.Add(repairTimeout), tag: gossip.Inbox.GetOrphan(orphan).Tag()}
+	started := &repair{key: key, deadline: now.Add(repairTimeout), tag: gossip.Inbox.GetOrphan(orphan).Tag}
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
 		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {

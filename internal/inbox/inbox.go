@@ -88,7 +88,7 @@ func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
 	if added.Hour() > message.GetHour(now.Network)+1 {
 		return ResultDeferred // this node's clock may be the wrong one
 	}
-	if !inbox.isDeliverable(now.Network, added) {
+	if !inbox.isDeliverable(now.Network, added.Hour(), added.Tag(), added.Sequence()) {
 		inbox.counters.Increment(counter.MessageRejected)
 		return ResultRejected
 	}
@@ -105,16 +105,16 @@ func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) {
 	if len(inbox.channelGaps) >= maxChannelGapCount {
 		return
 	}
-	successors := inbox.orphans.takeSuccessors(key)
-	for _, successor := range successors {
-		if successor.Sequence()-1 > inbox.channelGaps[successor.Tag()].Sequence {
-			inbox.channelGaps[successor.Tag()] = inbox.recordChannelGap(now, successor)
+	for _, held := range inbox.orphans.byPredecessor[key] {
+		if gap := (Gap{Tag: held.Tag, Sequence: held.sequence - 1, Hour: key.Hour}); gap.Sequence > inbox.channelGaps[gap.Tag].Sequence {
+			inbox.recordChannelGap(now, gap)
+			inbox.channelGaps[gap.Tag] = gap
 		}
 	}
-	inbox.deliver(now, successors)
+	inbox.deliver(now, inbox.orphans.takeSuccessors(key))
 	// Orphans behind the new gap can never be delivered, and would await a repair for ever.
 	for _, held := range slices.Clone(inbox.orphans.byAge) {
-		if !inbox.isDeliverable(now, held.message) {
+		if !inbox.isDeliverable(now, held.Fingerprint.Hour, held.Tag, held.sequence) {
 			inbox.orphans.remove(held)
 		}
 	}
@@ -150,16 +150,18 @@ func (inbox *Inbox) SetTimeTrusted(now clock.Network, isTrusted bool) {
 // releaseOrphans adds again the orphans whose predecessors have expired.
 func (inbox *Inbox) releaseOrphans(now clock.Network) {
 	for _, held := range slices.Clone(inbox.orphans.byAge) {
-		if inbox.HasOrphan(held.key) && inbox.IsExpired(now, held.predecessor.Hour) {
-			inbox.orphans.remove(held)
-			inbox.Add(clock.Instant{Local: held.addedAt, Network: now}, held.message)
+		if !inbox.HasOrphan(held.key) || !inbox.IsExpired(now, held.Predecessor.Hour) {
+			continue
+		}
+		if body := inbox.orphans.takeBody(held); body != nil {
+			inbox.Add(clock.Instant{Local: held.addedAt, Network: now}, body)
 		}
 	}
 }
 
 // isDeliverable reports whether a message is unexpired and not behind a gap.
-func (inbox *Inbox) isDeliverable(now clock.Network, candidate *message.Message) bool {
-	return !inbox.IsExpired(now, candidate.Hour()) && candidate.Sequence() > inbox.channelGaps[candidate.Tag()].Sequence
+func (inbox *Inbox) isDeliverable(now clock.Network, hour message.Hour, tag message.Tag, sequence uint32) bool {
+	return !inbox.IsExpired(now, hour) && sequence > inbox.channelGaps[tag].Sequence
 }
 
 // resolvePredecessor reports whether successor need not wait. It records a gap
@@ -176,22 +178,20 @@ func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Mes
 		return false
 	}
 	if predecessor.Hour >= inbox.log.FirstIndexedHour() {
-		inbox.recordChannelGap(now, successor)
+		inbox.recordChannelGap(now, Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: predecessor.Hour})
 	}
 	return true
 }
 
-func (inbox *Inbox) recordChannelGap(now clock.Network, successor *message.Message) Gap {
-	gap := Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour}
+func (inbox *Inbox) recordChannelGap(now clock.Network, gap Gap) {
 	inbox.log.AppendGap(gap, now)
 	inbox.counters.Increment(counter.GapRecorded)
-	return gap
 }
 
 // deliver appends messages whose predecessors are resolved, and their orphans.
 func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
 	for ; len(queue) > 0; queue = queue[1:] {
-		if !inbox.isDeliverable(now, queue[0]) {
+		if !inbox.isDeliverable(now, queue[0].Hour(), queue[0].Tag(), queue[0].Sequence()) {
 			inbox.counters.Increment(counter.MessageRejected)
 			continue
 		}

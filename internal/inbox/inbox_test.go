@@ -2,6 +2,7 @@ package inbox_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,7 +111,7 @@ func TestOrphansWaitForTheFirstMissingPredecessor(t *testing.T) {
 	f, chain := newFixture(), newChannel("a").SignMany(hour, 3)
 	f.assertAdd(t, inbox.ResultOrphaned, chain[2], chain[1])
 	f.assertAdd(t, inbox.ResultDuplicate, chain[2])
-	awaited := f.GetOrphan(f.GetKey(chain[1].Fingerprint())).PredecessorFingerprint()
+	awaited := f.GetOrphan(f.GetKey(chain[1].Fingerprint())).Predecessor
 	if f.GetOrphan(f.GetKey(awaited)) != nil || awaited != chain[0].Fingerprint() {
 		t.Error("expected the orphans to await the first message")
 	}
@@ -199,5 +200,28 @@ func TestFullOrphanSetEvictsOnlyOldOrphansAndLosesNothing(t *testing.T) {
 		t.Fatal("the oldest orphan was not evicted")
 	}
 	f.assertAdd(t, inbox.ResultDelivered, chain[:2]...)
+	f.assertLog(t, chain...)
+}
+
+func TestOldestOrphansLoseTheirBodiesAndAreAcceptedAgainWithThePredecessor(t *testing.T) {
+	const orphanCount, maxBodySize = 1000, 2 << 20
+	f, channel := newFixture(), newChannel("a")
+	var chain []*message.Message
+	for range 1 + orphanCount {
+		chain = append(chain, channel.Sign(hour, strings.Repeat("x", message.MaxPayloadSize)))
+	}
+	f.assertAdd(t, inbox.ResultOrphaned, chain[1:]...)
+	bodilessCount := orphanCount - maxBodySize/len(chain[1].Bytes())
+	for number := range orphanCount {
+		if hasBody := f.ReadOrphan(uint64(number)) != nil; hasBody != (number >= bodilessCount) {
+			t.Fatalf("orphan %d has a body: %t; expected one from orphan %d on", number, hasBody, bodilessCount)
+		}
+	}
+	f.assertAdd(t, inbox.ResultDuplicate, chain[1])
+	f.assertAdd(t, inbox.ResultDelivered, chain[0])
+	if f.HasOrphan(f.GetKey(chain[bodilessCount].Fingerprint())) {
+		t.Fatal("a descendant without a body is still held, so gossip would not request it")
+	}
+	f.assertAdd(t, inbox.ResultDelivered, chain[1:1+bodilessCount]...)
 	f.assertLog(t, chain...)
 }

@@ -10,9 +10,13 @@ import (
 )
 
 const (
-	// maxOrphanCount bounds the orphans in memory to about 8 MiB. Dropping one loses
-	// nothing: neighbors announce it again when they deliver it.
+	// maxOrphanCount bounds the orphans in memory. Dropping one loses nothing: neighbors
+	// announce it again when they deliver it.
 	maxOrphanCount = 2048
+	// maxOrphanBodySize bounds the bytes of their bodies, to about 490 of the largest.
+	// Older orphans stay known without a body, so gossip downloads them again only once
+	// they can be delivered, and forged ones never.
+	maxOrphanBodySize = 2 << 20
 	// minOrphanAge protects young orphans from eviction, so that a full set does
 	// not make the node download the same messages in a loop.
 	minOrphanAge = 10 * time.Second
@@ -20,17 +24,23 @@ const (
 	maxNumberedCount = 2 * maxOrphanCount
 )
 
-// orphan is a message that awaits its predecessor.
-type orphan struct {
-	message          *message.Message
-	key, predecessor message.Key
-	addedAt          clock.Local
+// Orphan is a message that awaits its predecessor.
+type Orphan struct {
+	Fingerprint, Predecessor message.Fingerprint
+	Tag                      message.Tag
+	sequence                 uint32
+	// body is nil once maxOrphanBodySize has forced it out.
+	body                *message.Message
+	key, predecessorKey message.Key
+	addedAt             clock.Local
 }
 
 type orphanSet struct {
-	byKey         map[message.Key]*orphan
-	byPredecessor map[message.Key][]*orphan
-	byAge         []*orphan
+	byKey         map[message.Key]*Orphan
+	byPredecessor map[message.Key][]*Orphan
+	// The first bodilessCount orphans of byAge have no body, and the others bodySize bytes.
+	byAge                   []*Orphan
+	bodilessCount, bodySize int
 	// numbered lists recent orphans in order of arrival, from firstNumber on, even
 	// after they have left the set. Gossip announces them by number.
 	numbered    []message.Fingerprint
@@ -38,7 +48,7 @@ type orphanSet struct {
 }
 
 func newOrphanSet() orphanSet {
-	return orphanSet{byKey: map[message.Key]*orphan{}, byPredecessor: map[message.Key][]*orphan{}}
+	return orphanSet{byKey: map[message.Key]*Orphan{}, byPredecessor: map[message.Key][]*Orphan{}}
 }
 
 // HasOrphan reports whether the message with key is held as an orphan.
@@ -63,7 +73,7 @@ func (inbox *Inbox) GetOrphanFingerprint(number uint64) message.Fingerprint {
 func (inbox *Inbox) ReadOrphan(number uint64) *message.Message {
 	key := inbox.GetKey(inbox.GetOrphanFingerprint(number))
 	if held := inbox.GetOrphan(key); held != nil {
-		return held
+		return held.body
 	}
 	if position, isLogged := inbox.log.Find(key); isLogged {
 		return inbox.log.ReadMessage(position)
@@ -72,12 +82,7 @@ func (inbox *Inbox) ReadOrphan(number uint64) *message.Message {
 }
 
 // GetOrphan returns the orphan with key, or nil if there is none.
-func (inbox *Inbox) GetOrphan(key message.Key) *message.Message {
-	if held := inbox.orphans.byKey[key]; held != nil {
-		return held.message
-	}
-	return nil
-}
+func (inbox *Inbox) GetOrphan(key message.Key) *Orphan { return inbox.orphans.byKey[key] }
 
 func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.Message) Result {
 	set := &inbox.orphans
@@ -88,10 +93,18 @@ func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.M
 		}
 		set.remove(set.byAge[0])
 	}
-	held := &orphan{added, key, inbox.GetKey(added.PredecessorFingerprint()), now}
+	held := &Orphan{
+		Fingerprint: added.Fingerprint(), Predecessor: added.PredecessorFingerprint(), Tag: added.Tag(), sequence: added.Sequence(),
+		body: added, key: key, predecessorKey: inbox.GetKey(added.PredecessorFingerprint()), addedAt: now,
+	}
 	set.byKey[key] = held
-	set.byPredecessor[held.predecessor] = append(set.byPredecessor[held.predecessor], held)
+	set.byPredecessor[held.predecessorKey] = append(set.byPredecessor[held.predecessorKey], held)
 	set.byAge = append(set.byAge, held)
+	for set.bodySize += len(added.Bytes()); set.bodySize > maxOrphanBodySize; set.bodilessCount++ {
+		oldest := set.byAge[set.bodilessCount]
+		set.bodySize, oldest.body = set.bodySize-len(oldest.body.Bytes()), nil
+		inbox.counters.Increment(counter.OrphanBodyDropped)
+	}
 	if len(set.numbered) == maxNumberedCount {
 		set.numbered, set.firstNumber = set.numbered[1:], set.firstNumber+1
 	}
@@ -99,24 +112,43 @@ func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.M
 	return ResultOrphaned
 }
 
-// takeSuccessors removes and returns the orphans that await the message with key.
-// There is more than one only where a channel has forked.
+// takeSuccessors removes the orphans that await the message with key, and returns their
+// bodies. There is more than one only where a channel has forked.
 func (set *orphanSet) takeSuccessors(key message.Key) []*message.Message {
 	var successors []*message.Message
 	for _, held := range slices.Clone(set.byPredecessor[key]) {
-		set.remove(held)
-		successors = append(successors, held.message)
+		if body := set.takeBody(held); body != nil {
+			successors = append(successors, body)
+		}
 	}
 	return successors
 }
 
-func (set *orphanSet) remove(held *orphan) {
-	isHeld := func(other *orphan) bool { return other == held }
+// takeBody removes an orphan that need not wait any longer. If it has no body, its
+// descendants without one are removed too, so that gossip requests them all together.
+func (set *orphanSet) takeBody(held *Orphan) *message.Message {
+	if set.remove(held); held.body == nil {
+		for _, successor := range slices.Clone(set.byPredecessor[held.key]) {
+			if successor.body == nil {
+				set.takeBody(successor)
+			}
+		}
+	}
+	return held.body
+}
+
+func (set *orphanSet) remove(held *Orphan) {
+	isHeld := func(other *Orphan) bool { return other == held }
 	delete(set.byKey, held.key)
 	set.byAge = slices.DeleteFunc(set.byAge, isHeld)
-	if siblings := slices.DeleteFunc(set.byPredecessor[held.predecessor], isHeld); len(siblings) > 0 {
-		set.byPredecessor[held.predecessor] = siblings
+	if held.body == nil {
+		set.bodilessCount--
 	} else {
-		delete(set.byPredecessor, held.predecessor)
+		set.bodySize -= len(held.body.Bytes())
+	}
+	if siblings := slices.DeleteFunc(set.byPredecessor[held.predecessorKey], isHeld); len(siblings) > 0 {
+		set.byPredecessor[held.predecessorKey] = siblings
+	} else {
+		delete(set.byPredecessor, held.predecessorKey)
 	}
 }
