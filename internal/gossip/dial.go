@@ -16,6 +16,7 @@ type dialer struct {
 	rotatedAt clock.Local
 	// spareDialAt and spareCloseAt are the earliest times to dial and to close a spare link.
 	spareDialAt, spareCloseAt clock.Local
+	outage                    outage
 }
 
 type dial struct {
@@ -85,6 +86,7 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 		return !started.isInProgress && now.Sub(started.startedAt) >= redialDelay
 	})
 	gossip.adjustSpareLinks(now)
+	gossip.pollAbsentPeers(now)
 	missingCount := d.target - gossip.countLinks((*link).isRegular) - d.countDialsInProgress(false)
 	if missingCount <= 0 {
 		return
@@ -113,11 +115,13 @@ func (gossip *Gossip) rotateLink(now clock.Local) {
 	if gossip.progress.isBlocked {
 		interval = stalledRotationInterval
 	}
-	if now.Sub(d.rotatedAt) < interval || gossip.countLinks((*link).isRegular) < d.target {
+	if gossip.countLinks((*link).isRegular) < d.target || d.target == 0 {
 		return
 	}
 	oldest := gossip.links[slices.IndexFunc(gossip.links, (*link).isRegular)]
-	if now.Sub(oldest.openedAt) > stallTimeout {
+	// After an outage, each replacement waits until the last one has answered.
+	isBiased := oldest.openedAt < d.outage.endedAt && gossip.countLinks((*link).isEvidence) == d.target
+	if isBiased || now.Sub(d.rotatedAt) >= interval && now.Sub(oldest.openedAt) > stallTimeout {
 		d.rotatedAt = now
 		gossip.closeLink(oldest, counter.LinkReplaced)
 	}

@@ -37,6 +37,9 @@ func (gossip *Gossip) getMajorityEvidenceTime() clock.Local {
 // recordLinkLoss notes the end of a link that this node did not choose to replace.
 func (gossip *Gossip) recordLinkLoss(now clock.Local, lost *link) {
 	p := &gossip.progress
+	if lost.isEvidence() {
+		gossip.dialer.outage.recordLoss(now, lost.peer)
+	}
 	// A neighbor that keeps accepting and breaking links must not restart the proof
 	// for ever. A partition would cut the older links too.
 	isNewReplacement := p.linkLostAt != 0 && lost.openedAt >= p.linkLostAt && now.Sub(lost.openedAt) < silenceTimeout
