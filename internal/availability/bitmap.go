@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"treecast/internal/clock"
 	"treecast/internal/roster"
@@ -55,18 +56,30 @@ func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Finding
 // ParseBitmap verifies that the roster's directory signed encoded. The Bitmap
 // refers to encoded, which must not change afterwards.
 func ParseBitmap(members *roster.Roster, encoded []byte) (*Bitmap, error) {
-	if len(encoded) < prefixSize+ed25519.SignatureSize || encoded[0] != FormatVersion {
-		return nil, fmt.Errorf("%d bytes are not an availability bitmap of format version %d", len(encoded), FormatVersion)
+	bitmap, err := parseUnverified(encoded)
+	if err != nil {
+		return nil, err
 	}
-	bitmap := &Bitmap{encoded}
 	if err := new(bitmap.buildCertificate()).verify(members); err != nil {
 		return nil, err
 	}
 	return bitmap, nil
 }
 
+func parseUnverified(encoded []byte) (*Bitmap, error) {
+	if len(encoded) < prefixSize+ed25519.SignatureSize || encoded[0] != FormatVersion {
+		return nil, fmt.Errorf("%d bytes are not an availability bitmap of format version %d", len(encoded), FormatVersion)
+	}
+	return &Bitmap{encoded}, nil
+}
+
 // Serial returns the second of network time in which the bitmap was issued.
 func (bitmap *Bitmap) Serial() uint64 { return binary.BigEndian.Uint64(bitmap.encoded[1:]) }
+
+// GetActivation returns the time from which senders use the bitmap.
+func (bitmap *Bitmap) GetActivation() clock.Network {
+	return clock.Network((bitmap.Serial() + activationSeconds) * uint64(time.Second))
+}
 
 // Bytes returns the encoding. The caller must not modify it.
 func (bitmap *Bitmap) Bytes() []byte { return bitmap.encoded }

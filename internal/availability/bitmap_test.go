@@ -18,6 +18,15 @@ func newNetwork(t testing.TB) rostertest.Network {
 	return rostertest.NewNetwork(t, 10, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true })
 }
 
+func newTracker(network rostertest.Network) *availability.Tracker {
+	return availability.NewTracker(availability.Config{Roster: network.Roster}, rand.New(rand.NewPCG(1, 1)), 0)
+}
+
+// at returns a second of network time.
+func at[Seconds int | float64](second Seconds) clock.Network {
+	return clock.Network(float64(second) * float64(time.Second))
+}
+
 // signBitmap returns a bitmap of second 7 in which the odd members are absent.
 func signBitmap(network rostertest.Network, signer roster.Index) []byte {
 	findings := availability.Findings{IssuedAt: clock.Network(7 * time.Second), Absent: []roster.Index{1, 3, 5, 7, 9}, ExcludedCount: 2, HopSuccess: 250}
@@ -52,8 +61,7 @@ func FuzzParseBitmap(f *testing.F) {
 
 func TestAllNodesSwitchBitmapsAtTheSameSecond(t *testing.T) {
 	network := newNetwork(t)
-	at := func(second int) clock.Network { return clock.Network(time.Duration(second) * time.Second) }
-	tracker := availability.NewTracker(availability.Config{Roster: network.Roster}, rand.New(rand.NewPCG(1, 1)), 0)
+	tracker := newTracker(network)
 	// The first bitmap applies at once, and each later one 3 s after its issue.
 	for index, expected := range []uint64{10, 10, 10, 10, 10, 12, 12, 14, 14, 16} {
 		if second := 10 + index; second%2 == 0 {

@@ -13,17 +13,16 @@ import (
 )
 
 // A directory that gave each node a bitmap of its own could tell from a route who drew
-// it. So neighbors compare certificates, and two different ones of one second are a
-// proof that spreads like a bitmap and makes every node ignore that directory. It
-// never expires, because the directory chooses the serial, and so would choose the expiry.
+// it. Every bitmap crosses every link, so two different ones of one second meet. Their
+// certificates are a proof that spreads like a bitmap and makes every node ignore that directory.
+// It never expires, because the directory chooses the serial, and so would choose the expiry.
 //
-//	marker(1) one or two of { serial(8) SHA-256 of the bitmap before its signature(32) signature(64) }
+//	marker(1) twice { serial(8) SHA-256 of the bitmap before its signature(32) signature(64) }
 const (
-	certificateMarker = 2
-	claimSize         = 8 + sha256.Size
-	certificateSize   = claimSize + ed25519.SignatureSize
-	// conflictSerial stands for a proof in a link's status. It outranks every bitmap.
-	conflictSerial = 1 << 40
+	conflictMarker  = 2
+	claimSize       = 8 + sha256.Size
+	certificateSize = claimSize + ed25519.SignatureSize
+	conflictSize    = 1 + 2*certificateSize
 )
 
 // certificate is the directory's signature of a claim: a serial and a bitmap's digest.
@@ -76,21 +75,26 @@ type conflict struct{ first, second certificate }
 // HasConflict reports whether the present directory has been caught.
 func (tracker *Tracker) HasConflict() bool { return tracker.conflict != nil }
 
-// installCertificates compares one certificate with this node's own, or takes two as a proof.
-func (tracker *Tracker) installCertificates(encoded []byte) error {
-	if len(encoded) != certificateSize && len(encoded) != 2*certificateSize {
-		return fmt.Errorf("%d bytes are not one or two availability certificates", len(encoded))
+func (found *conflict) encode() []byte {
+	return slices.Concat([]byte{conflictMarker}, found.first[:], found.second[:])
+}
+
+func parseConflict(encoded []byte) (conflict, error) {
+	if len(encoded) != conflictSize {
+		return conflict{}, fmt.Errorf("%d bytes are not a proof of conflicting availability bitmaps", len(encoded))
 	}
-	found := conflict{first: certificate(encoded), second: certificate(encoded[len(encoded)-certificateSize:])}
-	if held := tracker.findBitmap(found.first.getSerial()); held != nil && len(encoded) == certificateSize {
-		found.second = held.buildCertificate()
-	}
+	return conflict{first: certificate(encoded[1:]), second: certificate(encoded[1+certificateSize:])}, nil
+}
+
+// addConflict keeps found if it is a proof.
+func (tracker *Tracker) addConflict(found conflict) error {
 	if !found.first.conflictsWith(&found.second) {
-		return nil
+		return errors.New("the two availability certificates do not conflict")
 	}
 	if err := errors.Join(found.first.verify(tracker.Roster), found.second.verify(tracker.Roster)); err != nil {
 		return err
 	}
-	tracker.conflict, tracker.bitmaps = &found, nil
+	tracker.conflict, tracker.held = &found, nil
+	tracker.addedCount++
 	return nil
 }

@@ -1,6 +1,7 @@
 package availability
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -25,6 +26,9 @@ const (
 	lifetimeSeconds = 24 * 60 * 60
 	// maxLeadSeconds is how far the directory's clock may be ahead.
 	maxLeadSeconds = 2
+	// maxHeldCount bounds what a corrupt directory can make the network store and forward
+	// in historyDuration. An honest one needs 6.
+	maxHeldCount = 16
 )
 
 // Config connects a Tracker to the rest of its node.
@@ -37,10 +41,21 @@ type Config struct {
 // Tracker sends a node's heartbeats and holds its bitmaps.
 type Tracker struct {
 	Config
-	// bitmaps are in ascending order of serial. At most the first is past its activation.
-	bitmaps         []*Bitmap
-	conflict        *conflict
+	// held is in ascending order of serial.
+	held     []heldBitmap
+	conflict *conflict
+	// addedCount numbers the bitmaps and conflicts in the order of their arrival.
+	addedCount uint64
+	// lateArrivals has one bit for each of the latest bitmaps.
+	lateArrivals    uint16
+	lastDelta       delta
 	nextHeartbeatAt clock.Local
+}
+
+type heldBitmap struct {
+	*Bitmap
+	arrivedAt clock.Network
+	number    uint64
 }
 
 // NewTracker returns a Tracker without a bitmap.
@@ -54,7 +69,7 @@ func NewTracker(config Config, random *rand.Rand, now clock.Local) *Tracker {
 func (tracker *Tracker) SetRoster(members *roster.Roster) {
 	previous, _ := getDirectoryKey(tracker.Roster)
 	if next, _ := getDirectoryKey(members); next != previous {
-		tracker.bitmaps, tracker.conflict = nil, nil
+		tracker.held, tracker.conflict, tracker.lateArrivals = nil, nil, 0
 	}
 	tracker.Roster = members
 }
@@ -68,74 +83,55 @@ func (tracker *Tracker) Tick(now clock.Local) {
 	}
 }
 
-// GetActive returns the bitmap by which senders sample at now, or nil.
+// GetActive returns the bitmap by which senders sample at now, or nil. A node that has
+// just started may use one before its activation.
 func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
-	for index, bitmap := range slices.Backward(tracker.bitmaps) {
-		if (index == 0 || bitmap.Serial()+activationSeconds <= getSecond(now)) && isAlive(now, bitmap.Serial()) {
-			return bitmap
+	for index, held := range slices.Backward(tracker.held) {
+		if (index == 0 || held.GetActivation() <= now) && isAlive(now, held.Serial()) {
+			return held.Bitmap
 		}
 	}
 	return nil
 }
 
-// GetNewest returns the bitmap to pass on, or nil.
+// GetNewest returns the bitmap with the highest serial, or nil.
 func (tracker *Tracker) GetNewest(now clock.Network) *Bitmap {
-	if count := len(tracker.bitmaps); count > 0 && isAlive(now, tracker.bitmaps[count-1].Serial()) {
-		return tracker.bitmaps[count-1]
+	if count := len(tracker.held); count > 0 && isAlive(now, tracker.held[count-1].Serial()) {
+		return tracker.held[count-1].Bitmap
 	}
 	return nil
 }
 
-// GetCurrent returns the newest bitmap if the directory has issued it recently, or nil.
+// GetCurrent returns the active bitmap if the directory has issued it recently, or nil.
 func (tracker *Tracker) GetCurrent(now clock.Network) *Bitmap {
-	if bitmap := tracker.GetNewest(now); bitmap != nil && bitmap.Serial()+currentSeconds > getSecond(now) {
+	if bitmap := tracker.GetActive(now); bitmap != nil && bitmap.Serial()+currentSeconds > getSecond(now) {
 		return bitmap
 	}
 	return nil
 }
 
-// GetSerial returns the serial of the bitmap that GetNewest returns, or 0, or one that
-// stands for a conflict.
-func (tracker *Tracker) GetSerial(now clock.Network) uint64 {
-	if tracker.HasConflict() {
-		return conflictSerial
-	}
-	if bitmap := tracker.GetNewest(now); bitmap != nil {
-		return bitmap.Serial()
-	}
-	return 0
-}
-
-// IsNeeded reports whether a bitmap with this serial would be the newest.
-func (tracker *Tracker) IsNeeded(now clock.Network, serial uint64) bool {
-	return (isAlive(now, serial) || serial == conflictSerial) && serial > tracker.GetSerial(now)
-}
-
-// Install keeps a result of EncodeNewest if it is valid and needed.
-func (tracker *Tracker) Install(now clock.Network, encoded []byte) error {
-	if len(encoded) > 0 && encoded[0] == certificateMarker {
-		return tracker.installCertificates(encoded[1:])
-	}
-	encoded, err := tracker.expandDelta(encoded)
-	if err != nil {
-		return err
-	}
-	bitmap, err := ParseBitmap(tracker.Roster, encoded)
-	if err == nil {
-		tracker.Add(now, bitmap)
-	}
-	return err
-}
-
-// Add keeps bitmap if it is needed.
+// Add keeps a bitmap if it is needed.
 func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
-	if !isAlive(now, bitmap.Serial()) || bitmap.Serial() <= tracker.GetSerial(now) {
-		return
+	if index, isNeeded := tracker.findInsertionIndex(now, bitmap.Serial()); isNeeded {
+		tracker.addedCount++
+		added := heldBitmap{bitmap, now, tracker.addedCount}
+		tracker.held = slices.Insert(tracker.held, index, added)
+		tracker.recordArrival(added)
 	}
-	active := tracker.GetActive(now)
-	tracker.bitmaps = append(slices.DeleteFunc(tracker.bitmaps, func(held *Bitmap) bool {
-		return active == nil || held.Serial() < active.Serial() || held.Serial() >= bitmap.Serial()
-	}), bitmap)
+}
+
+// findInsertionIndex first discards the bitmaps that no node has used for historyDuration.
+// Any later one is needed, even if it is not the newest: some node may have used it.
+func (tracker *Tracker) findInsertionIndex(now clock.Network, serial uint64) (index int, isNeeded bool) {
+	tracker.held = slices.DeleteFunc(tracker.held, func(held heldBitmap) bool { return !isAlive(now, held.Serial()) })
+	commonIndex := tracker.findCommon(now.Add(-historyDuration))
+	tracker.held = slices.Delete(tracker.held, 0, max(commonIndex, 0))
+	index, isHeld := tracker.findSerial(serial)
+	return index, !isHeld && (index > 0 || commonIndex < 0) && isAlive(now, serial) && len(tracker.held) < maxHeldCount && !tracker.HasConflict()
+}
+
+func (tracker *Tracker) findSerial(serial uint64) (index int, isHeld bool) {
+	return slices.BinarySearchFunc(tracker.held, serial, func(held heldBitmap, serial uint64) int { return cmp.Compare(held.Serial(), serial) })
 }
 
 func getSecond(now clock.Network) uint64 { return uint64(now) / uint64(time.Second) }

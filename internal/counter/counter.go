@@ -42,6 +42,7 @@ const (
 	ProbeSent
 	ProbeAnswered
 	BitmapRejected
+	TreeSplit
 	RosterInstalled
 	RosterRefused
 	RosterDownloadFailed
@@ -83,6 +84,7 @@ var descriptions = [EventCount][2]string{
 	LinkClosedProtocolError: {"links_closed_protocol_error", "Links closed because the neighbor broke the protocol."},
 	ProbeSent:               {"probes_sent", "Reachability probes sent."},
 	ProbeAnswered:           {"probes_answered", "Reachability probes answered in time."},
+	TreeSplit:               {"trees_split", "Trees, cover included, of rounds in which a late availability bitmap may have split the nodes."},
 	BitmapRejected:          {"bitmaps_rejected", "Availability bitmaps that the directory did not sign."},
 	RosterInstalled:         {"rosters_installed", "Roster updates that this node has accepted."},
 	RosterRefused:           {"rosters_refused", "Roster updates that were invalid, not newer, or unsafe for a running node."},

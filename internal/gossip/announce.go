@@ -69,9 +69,9 @@ func (gossip *Gossip) GetMissedUntil() clock.Network {
 	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil)
 }
 
-// announceIfDue starts a frame if it is the link's turn, or a keepalive or bitmapSerial is due.
-func (gossip *Gossip) announceIfDue(now clock.Instant, neighbor *link, bitmapSerial uint64) {
-	if a := &neighbor.announcer; neighbor.canAnnounce() && (now.Local >= a.dueAt || a.isKeepaliveDue(now.Local) || neighbor.isBitmapAwaited(bitmapSerial)) {
+// announceIfDue starts a frame if it is the link's turn, or a keepalive is due.
+func (gossip *Gossip) announceIfDue(now clock.Instant, neighbor *link) {
+	if a := &neighbor.announcer; neighbor.canAnnounce() && (now.Local >= a.dueAt || a.isKeepaliveDue(now.Local)) {
 		if now.Local >= a.dueAt {
 			a.dueAt = getNextMultiple(now.Local, a.dueAt, announceInterval)
 		}
@@ -126,11 +126,9 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 		Settled:      gossip.getDurableSettled(neighbor), // which also marks what the neighbor holds
 		HopSuccess:   gossip.environment.HopSuccess,
 		IsCaughtUp:   gossip.environment.HasMajority && !gossip.progress.isCatchingUp,
-		BitmapSerial: gossip.Availability.GetSerial(now.Network),
 		RosterSerial: gossip.Rosters.GetNewest().Serial,
 	}
-	isBitmapAwaited := neighbor.isBitmapAwaited(status.BitmapSerial)
-	if neighbor.pending == nil && !isBitmapAwaited && now.Local.Sub(a.lastStatusAt) < acknowledgeDelay && !a.isUrgent(&status, ends) {
+	if neighbor.pending == nil && now.Local.Sub(a.lastStatusAt) < acknowledgeDelay && !a.isUrgent(&status, ends) {
 		return
 	}
 	previous, room := a.next, maxFrameAnnouncedCount
@@ -138,7 +136,7 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 		room -= gossip.announceStream(neighbor, stream, ends[stream], room)
 	}
 	if a.next == previous && status.Settled == a.lastStatus.Settled && status.IsCaughtUp == a.lastStatus.IsCaughtUp &&
-		!isBitmapAwaited && !a.isKeepaliveDue(now.Local) {
+		!a.isKeepaliveDue(now.Local) {
 		return
 	}
 	switch {

@@ -85,10 +85,9 @@ type Gossip struct {
 	isFlooded      bool // as of the last sweep
 	refusedHolders recent.Map[message.Key, holderSet]
 
-	nextSweepAt         clock.Local
-	nextAnnounceAt      clock.Local
-	nextServeAt         clock.Local
-	nextBitmapRequestAt clock.Local
+	nextSweepAt    clock.Local
+	nextAnnounceAt clock.Local
+	nextServeAt    clock.Local
 	// activeUntil: until then, links may have announcements or acknowledgements.
 	activeUntil  clock.Local
 	fingerprints [64]message.Fingerprint
@@ -133,11 +132,11 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.pullRoster(now.Local)
 		gossip.dialNeighbors(now.Local)
 	}
+	gossip.forwardBitmaps(now)
 	if now.Local >= gossip.nextAnnounceAt {
 		gossip.nextAnnounceAt = getNextMultiple(now.Local, gossip.startedAt, announcePhaseInterval)
-		bitmapSerial := gossip.Availability.GetSerial(now.Network)
 		for _, neighbor := range gossip.links {
-			gossip.announceIfDue(now, neighbor, bitmapSerial)
+			gossip.announceIfDue(now, neighbor)
 		}
 	}
 	if now.Local >= gossip.nextServeAt {
@@ -157,10 +156,10 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return
 	}
-	gossip.exchangeBitmap(now, neighbor, frame)
 	gossip.serve(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.serveListing(now.Local, neighbor)
 	gossip.pull(now.Local, neighbor)
+	gossip.exchangeBitmaps(now, neighbor, frame)
 	gossip.piggybackAnnouncement(now, neighbor)
 }
 

@@ -3,6 +3,7 @@ package gossip
 import (
 	"slices"
 
+	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/inbox"
@@ -43,13 +44,7 @@ type link struct {
 	declines  declines
 	roster    rosterLink
 	queries   []query // unanswered, oldest first
-
-	comparisonAt                      clock.Local
-	bitmapSerial                      uint64 // in the neighbor's latest Status
-	requestedSerial                   uint64 // the bitmapSerial at the last request
-	isBitmapRequested                 bool
-	isBitmapOwed                      bool // the last request has not brought the bitmap that was advertised
-	bitmapRequestedAt, bitmapServedAt clock.Local
+	bitmaps   availability.Stream
 }
 
 // audit compares what an outbound neighbor announces with what this node logs.

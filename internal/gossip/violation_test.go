@@ -115,7 +115,7 @@ func drawFrame(t *rapid.T, neighbor *link, chain []*message.Message, salt messag
 			frame.Bodies = append(frame.Bodies, body)
 		}
 	case "status":
-		frame.Status = &wire.Status{Settled: neighbor.announcer.next, AnnouncedUntil: 1<<63 - 1, IsCaughtUp: true, BitmapSerial: position}
+		frame.Status = &wire.Status{Settled: neighbor.announcer.next, AnnouncedUntil: 1<<63 - 1, IsCaughtUp: true}
 	case "range":
 		frame.Range = &wire.Range{First: [wire.StreamCount]uint64{position}, MissedUntil: 1<<63 - 1}
 	case "query":

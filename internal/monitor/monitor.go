@@ -79,7 +79,8 @@ func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
 	}
 	monitor.judgeRounds(now)
 	if now.Local >= monitor.nextIssueAt && monitor.signed.add(now.Network) {
-		monitor.nextIssueAt = now.Local.Add(issueInterval)
+		// Activation counts from the start of the second, so an issue then has the most time to spread.
+		monitor.nextIssueAt = now.Local.Add(issueInterval - time.Duration(now.Network)%time.Second)
 		monitor.issueBitmap(now)
 	}
 }

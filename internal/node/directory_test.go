@@ -18,9 +18,8 @@ import (
 // what that returns in place of each bitmap, as from a colluding neighbor.
 type statusTap struct {
 	node.Core
-	status  *node.Status
-	forge   func(serial uint64) []byte
-	serials map[wire.LinkID]uint64
+	status *node.Status
+	forge  func(issuedAt clock.Network) []byte
 }
 
 func (tap statusTap) Tick(now clock.Local) {
@@ -29,13 +28,10 @@ func (tap statusTap) Tick(now clock.Local) {
 }
 
 func (tap statusTap) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
-	const certificateMarker = 2
-	if frame.Status != nil {
-		tap.serials[link] = frame.Status.BitmapSerial
-	}
-	if tap.forge != nil && frame.Bitmap != nil && frame.Bitmap[0] != certificateMarker {
+	const conflictMarker = 2
+	if tap.forge != nil && frame.Bitmap != nil && frame.Bitmap[0] != conflictMarker {
 		frame = new(*frame)
-		frame.Bitmap = tap.forge(tap.serials[link])
+		frame.Bitmap = tap.forge(tap.status.Time.Network.Add(200 * time.Millisecond))
 	}
 	tap.Core.HandleFrame(now, link, frame)
 }
@@ -51,11 +47,11 @@ func TestDirectoryThatGivesOneNodeItsOwnBitmapIsIgnoredByAll(t *testing.T) {
 			phase = [{duration_s = 20, rate = 1, payload_size = 8}]`)
 		statuses, configs := make([]node.Status, len(plan.Peers)), make([]node.Config, len(plan.Peers))
 		result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
-			tap := statusTap{Core: core, status: &statuses[config.Self], serials: map[wire.LinkID]uint64{}}
+			tap := statusTap{Core: core, status: &statuses[config.Self]}
 			if configs[config.Self] = config; isEquivocating && config.Self == victim {
-				tap.forge = func(serial uint64) []byte {
+				tap.forge = func(issuedAt clock.Network) []byte {
 					directory, _ := config.Roster.Directory()
-					findings := availability.Findings{IssuedAt: clock.Network(time.Duration(serial) * time.Second), Absent: []roster.Index{3}, HopSuccess: 255}
+					findings := availability.Findings{IssuedAt: issuedAt, Absent: []roster.Index{3}, HopSuccess: 255}
 					return availability.SignBitmap(config.Roster, configs[directory].Identity, findings).Bytes()
 				}
 			}

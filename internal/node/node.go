@@ -78,6 +78,9 @@ type Node struct {
 	wallet        *token.Wallet
 	issuer        *token.Issuer
 
+	// unreviewedTrees are in the order of emission.
+	unreviewedTrees []emittedTree
+
 	// hopSuccess is in the scale of wire.Status, and burstSize follows from it.
 	hopSuccess uint8
 	burstSize  int
@@ -140,6 +143,7 @@ func (node *Node) Tick(now clock.Local) {
 		node.inbox.Expire(instant.Network)
 	}
 	node.availability.Tick(now)
+	node.reviewTrees()
 	if node.monitor != nil {
 		node.monitor.Tick(instant, isSynchronized && hasMajority)
 	}

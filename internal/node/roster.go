@@ -6,7 +6,6 @@ import (
 
 	"treecast/internal/clock"
 	"treecast/internal/counter"
-	"treecast/internal/message"
 	"treecast/internal/monitor"
 	"treecast/internal/onion"
 	"treecast/internal/roster"
@@ -76,15 +75,6 @@ func (node *Node) updateMonitor() {
 	default:
 		node.monitor.SetRoster(node.roster)
 	}
-}
-
-// takeContent fills a tree. A tree over pools that nobody else uses would name its
-// sender, so with a stale roster even a burst that has begun waits.
-func (node *Node) takeContent(releaseAt clock.Local, exposure float64) *message.Message {
-	if node.hasStaleRoster() {
-		return nil
-	}
-	return node.outbox.TakeAttempt(releaseAt, exposure)
 }
 
 func (node *Node) hasStaleRoster() bool { return node.rosters.IsStale(node.getRound()) }

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/inbox/memorylog"
 	"treecast/internal/onion"
 	"treecast/internal/outbox"
+	"treecast/internal/relay"
 	"treecast/internal/roster/rostertest"
 )
 
@@ -21,16 +22,16 @@ func TestBurstThatHasBegunWaitsWhileTheRosterIsStale(t *testing.T) {
 	}
 	node.TakeActions()
 	node.HandleOutboxWritten(now, true)
-	if node.takeContent(now, 1) == nil {
+	if node.takeContent(relay.Tree{ReleaseAt: now}) == nil {
 		t.Fatal("got cover; expected the first attempt")
 	}
 
 	next := rostertest.SignUpdate(t, network.Operator, network.Roster, nil)
 	node.rosters.RecordCertificate(next.Certificate())
-	if node.takeContent(now, 1) != nil {
+	if node.takeContent(relay.Tree{ReleaseAt: now}) != nil {
 		t.Error("got an attempt over the pools of a stale roster; expected cover")
 	}
-	if err := node.HandleRoster(now.Add(localActivationDelay), next, headerCipher); err != nil || node.takeContent(now, 1) == nil {
+	if err := node.HandleRoster(now.Add(localActivationDelay), next, headerCipher); err != nil || node.takeContent(relay.Tree{ReleaseAt: now}) == nil {
 		t.Errorf("got %v or cover; expected the second attempt under the new roster", err)
 	}
 }

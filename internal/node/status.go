@@ -59,6 +59,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
 	warn(node.availability.HasConflict(), "directory_conflict",
 		"the directory has signed conflicting lists of relays and is ignored; broadcasts are slower until the operator replaces it")
+	warn(status.IsReady && node.availability.IsOftenLate(), "directory_late",
+		"the directory's lists of relays reach this node late, which ends anonymous channels early; if many nodes say so, the operator should replace the directory")
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
 	return status

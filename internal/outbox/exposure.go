@@ -24,6 +24,13 @@ func (outbox *Outbox) addExposure(tag message.Tag, exposure float64) {
 	}
 }
 
+// ChargeSplit spends a share of the whole budget of the channel with tag, for an attempt
+// that may show which of two availability bitmaps this node had. One that surely does
+// halves the suspects, which is all that P4 leaves to spare.
+func (outbox *Outbox) ChargeSplit(tag message.Tag, share float64) {
+	outbox.addExposure(tag, share*exposurePerBroadcast*float64(outbox.Roster.Parameters.MaxChannelLength))
+}
+
 // countAffordable returns the broadcasts that remain in an anonymous channel's budget.
 func (outbox *Outbox) countAffordable(channel Channel) int {
 	return int(max(float64(outbox.Roster.Parameters.MaxChannelLength)-math.Ceil(float64(channel.Exposure)/exposurePerBroadcast), 0))

@@ -38,8 +38,16 @@ type Config struct {
 	Output       *wire.Output
 	Counters     *counter.Set
 	// TakeContent returns the message for the next tree, or nil for cover.
-	// releaseAt is when the tree's leaves release it, and exposure is Sampler.GetExposure.
-	TakeContent func(releaseAt clock.Local, exposure float64) *message.Message
+	TakeContent func(tree Tree) *message.Message
+}
+
+// Tree describes a tree that this node is about to emit.
+type Tree struct {
+	Schedule *schedule.Schedule
+	Round    uint64
+	// ReleaseAt is when its leaves release it, and Exposure is Sampler.GetExposure.
+	ReleaseAt clock.Local
+	Exposure  float64
 }
 
 // Relay is the relay-tree side of a node.
@@ -118,10 +126,10 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 		return // the node has just started, or was paused
 	}
 	sampler := generation.schedule.NewSampler(relay.random, round, relay.Self, relay.Availability.GetActive(slot.Start).Absence())
-	releaseAt := now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration()))
-	cells, exposure := relay.buildPathProbe(generation, round, sampler), sampler.GetExposure()
+	cells := relay.buildPathProbe(generation, round, sampler)
+	tree := Tree{generation.schedule, round, now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration())), sampler.GetExposure()}
 	for range generation.Parameters.TreesPerRound {
-		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(releaseAt, exposure), sampler.SampleChildren)...)
+		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(tree), sampler.SampleChildren)...)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
 	relay.scheduleCells(now, slot, cells)

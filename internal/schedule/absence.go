@@ -42,22 +42,29 @@ func (schedule *Schedule) GetEligibleShare(round uint64, layer int, part Group, 
 	if len(absence) == 0 {
 		return 1
 	}
-	schedule.updateRingAbsence(round/epochRoundCount, absence)
-	ringSize := schedule.members.RelayCount()
-	start := (schedule.getPoolStart(round, layer) + part.Start) % ringSize
-	absentCount := schedule.absence.count(start, min(start+part.Size, ringSize)) + schedule.absence.count(0, start+part.Size-ringSize)
-	share, bound := float64(absentCount)/float64(part.Size), schedule.members.Parameters.FaultBound
-	if share > bound+absentShareDeviations*math.Sqrt(bound*(1-bound)/float64(part.Size)) || absentCount == part.Size {
-		return 1
-	}
-	return 1 - share
+	schedule.updateRingAbsence(&schedule.absence, round/epochRoundCount, absence)
+	return 1 - float64(schedule.countSkipped(&schedule.absence, round, layer, part))/float64(part.Size)
 }
 
-func (schedule *Schedule) updateRingAbsence(epoch uint64, absence Absence) {
-	ring := &schedule.absence
+// countSkipped returns the absent relays of part, or 0 if they are implausibly many.
+func (schedule *Schedule) countSkipped(ring *ringAbsence, round uint64, layer int, part Group) int {
+	absentCount, size, bound := schedule.countAbsent(ring, round, layer, part), float64(part.Size), schedule.members.Parameters.FaultBound
+	if float64(absentCount)/size > bound+absentShareDeviations*math.Sqrt(bound*(1-bound)/size) || absentCount == part.Size {
+		return 0
+	}
+	return absentCount
+}
+
+func (schedule *Schedule) countAbsent(ring *ringAbsence, round uint64, layer int, part Group) int {
+	ringSize := schedule.members.RelayCount()
+	start := (schedule.getPoolStart(round, layer) + part.Start) % ringSize
+	return ring.count(start, min(start+part.Size, ringSize)) + ring.count(0, start+part.Size-ringSize)
+}
+
+func (schedule *Schedule) updateRingAbsence(ring *ringAbsence, epoch uint64, absence Absence) {
 	if ring.epoch != epoch || ring.words == nil {
 		*ring = ringAbsence{epoch: epoch, words: make([]uint64, (schedule.members.RelayCount()+63)/64)}
-	} else if len(ring.source) == len(absence) && &ring.source[0] == &absence[0] {
+	} else if len(absence) > 0 && len(ring.source) == len(absence) && &ring.source[0] == &absence[0] {
 		return
 	}
 	for index := range (schedule.members.MemberCount() + 7) / 8 {

@@ -69,7 +69,6 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			AnnouncedUntil: reader.readTime(),
 			HopSuccess:     reader.readByte("hop success", math.MaxUint8),
 			IsCaughtUp:     reader.readByte("caught-up flag", 1) == 1,
-			BitmapSerial:   reader.readVarint("bitmap serial", maxPosition),
 			RosterSerial:   reader.readRosterSerial(),
 		}
 	}
@@ -101,7 +100,6 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	frame.Answers = readList(reader, parts&hasAnswers, "answer count", MaxQueryCount, func() Answer {
 		return Answer{Presence: Presence(reader.readByte("presence", byte(PresenceLogged))), Position: reader.readPosition()}
 	})
-	frame.IsBitmapRequested = parts&hasBitmapRequest != 0
 	if parts&hasBitmap != 0 {
 		frame.Bitmap = bytes.Clone(reader.readBytes(reader.readCount("bitmap size", MaxBitmapSize)))
 	}

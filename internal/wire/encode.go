@@ -17,7 +17,6 @@ const (
 	hasBodies
 	hasQueries
 	hasAnswers
-	hasBitmapRequest
 	hasBitmap
 	hasRosterOffer
 	hasRosterRequest
@@ -54,7 +53,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	for bit, isPresent := range [...]bool{
 		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
-		frame.IsBitmapRequested, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
+		len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
 		len(frame.Declines) > 0, frame.ListingRequest != nil, frame.Listing != nil,
 	} {
 		if isPresent {
@@ -76,7 +75,6 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeFixed(uint64(status.AnnouncedUntil))
 		writer.writeByte(status.HopSuccess)
 		writer.writeBool(status.IsCaughtUp)
-		writer.writeVarint(status.BitmapSerial)
 		writer.writeVarint(status.RosterSerial)
 	}
 	writer.writeCount(len(frame.Runs))

@@ -69,10 +69,8 @@ type Frame struct {
 	Queries []message.Fingerprint
 	// Answers answer Queries in order.
 	Answers []Answer
-	// IsBitmapRequested asks for the availability bitmap, and Bitmap is the answer,
-	// not yet verified.
-	IsBitmapRequested bool
-	Bitmap            []byte
+	// Bitmap is the next item of the link's availability.Stream, not yet verified.
+	Bitmap []byte
 	// RosterOffer goes to a neighbor with an older roster, which then pulls it.
 	RosterOffer   *RosterOffer
 	RosterRequest *RosterRequest
@@ -148,8 +146,6 @@ type Status struct {
 	HopSuccess uint8
 	// IsCaughtUp: the sender believes that its own log is complete.
 	IsCaughtUp bool
-	// BitmapSerial identifies the sender's availability bitmap, or is 0.
-	BitmapSerial uint64
 	// RosterSerial identifies the newest roster that the sender holds.
 	RosterSerial uint64
 }

@@ -29,7 +29,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 	return &wire.Frame{
 		Hello:    &wire.Hello{Salt: math.MaxUint64, CompleteUntil: math.MaxInt64, IsQuiet: true},
 		Range:    &wire.Range{First: positions, MissedUntil: math.MaxInt64},
-		Status:   &wire.Status{Settled: positions, AnnouncedUntil: math.MaxInt64, HopSuccess: 255, IsCaughtUp: true, BitmapSerial: maxPosition},
+		Status:   &wire.Status{Settled: positions, AnnouncedUntil: math.MaxInt64, HopSuccess: 255, IsCaughtUp: true, RosterSerial: maxPosition},
 		Runs:     []wire.Run{{Stream: wire.StreamHistory, First: maxPosition, Hour: math.MaxUint32, ShortIDs: []message.ShortID{math.MaxUint64}}},
 		Requests: []wire.Request{{Stream: wire.StreamOrphan, IsTokenRequired: true, Position: maxPosition}},
 		Bodies:   []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
@@ -37,10 +37,9 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		Answers:  []wire.Answer{{Presence: wire.PresenceLogged, Position: maxPosition}},
 		Declines: []message.Tag{{1}},
 
-		IsBitmapRequested: true,
-		Bitmap:            []byte{1},
-		ListingRequest:    &wire.ListingRequest{From: math.MaxInt64, First: maxPosition},
-		Listing:           &wire.Listing{First: maxPosition - wire.MaxListingCount, Keys: []message.Key{{Hour: math.MaxUint32, Short: 1}, {}}},
+		Bitmap:         []byte{1},
+		ListingRequest: &wire.ListingRequest{From: math.MaxInt64, First: maxPosition},
+		Listing:        &wire.Listing{First: maxPosition - wire.MaxListingCount, Keys: []message.Key{{Hour: math.MaxUint32, Short: 1}, {}}},
 	}
 }
 
@@ -66,10 +65,9 @@ func TestFramesRoundTrip(t *testing.T) {
 			Answers:  drawList(t, "answers", rapid.SampledFrom([]wire.Answer{{}, {Presence: wire.PresenceRemoved}, full.Answers[0]})),
 			Declines: drawList(t, "declines", rapid.SampledFrom(full.Declines)),
 
-			IsBitmapRequested: rapid.Bool().Draw(t, "isBitmapRequested"),
-			Bitmap:            drawList(t, "bitmap", rapid.Byte()),
-			ListingRequest:    rapid.SampledFrom([]*wire.ListingRequest{nil, {}, full.ListingRequest}).Draw(t, "listingRequest"),
-			Listing:           rapid.SampledFrom([]*wire.Listing{nil, full.Listing, {Keys: drawList(t, "keys", rapid.Make[message.Key]())}}).Draw(t, "listing"),
+			Bitmap:         drawList(t, "bitmap", rapid.Byte()),
+			ListingRequest: rapid.SampledFrom([]*wire.ListingRequest{nil, {}, full.ListingRequest}).Draw(t, "listingRequest"),
+			Listing:        rapid.SampledFrom([]*wire.Listing{nil, full.Listing, {Keys: drawList(t, "keys", rapid.Make[message.Key]())}}).Draw(t, "listing"),
 		}
 		encoded := wire.AppendFrame(nil, frame)
 		parsed, err := wire.ParseFrame(network, encoded)

@@ -17,6 +17,7 @@ const textByWarningCode = {
   tokens_required: 'The network is flooded, so each desk may send only its share of tips for now.',
   fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
+  directory_late: 'The network’s directory answers late, so anonymous channels may end early. Tell the operator if this lasts.',
   directory_conflict: 'The network’s directory gives conflicting answers, so tips may be slower. Tell the operator.',
   key_file_not_written: 'Treecast cannot write its key file, so it cannot erase old keys. Run “treecast status” for the cause.',
   onion_key_missing: 'This computer has lost a key, and cannot pass on other desks’ tips. Run “treecast status” for the cause.',

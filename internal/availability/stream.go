@@ -1,0 +1,97 @@
+package availability
+
+import (
+	"bytes"
+	"time"
+
+	"treecast/internal/clock"
+)
+
+// rejectionPause is how long a Stream is not verified after an invalid item. It stays
+// open, because an honest neighbor may know of another directory for a moment.
+const rejectionPause = time.Second
+
+// Stream is the exchange of bitmaps on one link. Each side forwards every bitmap that it
+// keeps, once and at once. So whatever one honest node uses, all get a moment later, and
+// no neighbor can delay that by withholding.
+type Stream struct {
+	// sent and received are the bases of the next deltas. received may be unverified.
+	sent, received []byte
+	// The bitmaps up to sentNumber, and those before firstSerial, are not sent.
+	sentNumber, firstSerial uint64
+	pausedUntil             clock.Local
+}
+
+// TakeUnsent returns the next item for the neighbor, or nil.
+func (tracker *Tracker) TakeUnsent(now clock.Network, stream *Stream) []byte {
+	if stream.sentNumber == tracker.addedCount {
+		return nil
+	}
+	if active := tracker.GetActive(now); stream.sentNumber == 0 && active != nil {
+		stream.firstSerial = active.Serial()
+	}
+	var next *heldBitmap
+	for index := range tracker.held {
+		held := &tracker.held[index]
+		if held.number > stream.sentNumber && held.Serial() >= stream.firstSerial && !isSameSlice(held.encoded, stream.received) &&
+			(next == nil || held.number < next.number) {
+			next = held
+		}
+	}
+	if next == nil {
+		if stream.sentNumber = tracker.addedCount; tracker.HasConflict() {
+			return tracker.conflict.encode()
+		}
+		return nil
+	}
+	encoded := tracker.encodeDelta(stream.sent, next.encoded)
+	stream.sent, stream.sentNumber = next.encoded, next.number
+	return encoded
+}
+
+// Install keeps a neighbor's result of TakeUnsent if it is valid and needed.
+func (tracker *Tracker) Install(now clock.Instant, stream *Stream, encoded []byte) error {
+	err := tracker.installItem(now, stream, encoded)
+	if err != nil {
+		stream.pausedUntil = now.Local.Add(rejectionPause)
+	}
+	return err
+}
+
+func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded []byte) error {
+	isIgnored := tracker.HasConflict() || now.Local < stream.pausedUntil
+	if len(encoded) > 0 && encoded[0] == conflictMarker {
+		found, err := parseConflict(encoded)
+		if err != nil || isIgnored {
+			return err
+		}
+		return tracker.addConflict(found)
+	}
+	encoded, err := tracker.expandDelta(stream.received, encoded)
+	if err != nil {
+		return err
+	}
+	claimed, err := parseUnverified(encoded)
+	if err != nil {
+		return err
+	}
+	if stream.received = encoded; isIgnored {
+		return nil
+	}
+	if index, isHeld := tracker.findSerial(claimed.Serial()); isHeld {
+		held := tracker.held[index]
+		if !bytes.Equal(held.encoded, encoded) {
+			return tracker.addConflict(conflict{held.buildCertificate(), claimed.buildCertificate()})
+		}
+		stream.received = held.encoded
+		return nil
+	}
+	if _, isNeeded := tracker.findInsertionIndex(now.Network, claimed.Serial()); !isNeeded {
+		return nil
+	}
+	bitmap, err := ParseBitmap(tracker.Roster, encoded)
+	if err == nil {
+		tracker.Add(now.Network, bitmap)
+	}
+	return err
+}
