@@ -6,12 +6,15 @@
 package adversary
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/clock"
@@ -49,10 +52,14 @@ func NewSimulatedConfig(plan *scenario.Plan) Config {
 	return config
 }
 
-// Adversary is the coalition of all colluders. It is immutable.
+// Adversary is the coalition of all colluders.
 type Adversary struct {
 	Config
 	newBehavior func(colluder *Colluder) Behavior
+	// directoryKey is known once the directory has started, and splitBitmaps caches by round
+	// what colluders sign with it.
+	directoryKey atomic.Pointer[ed25519.PrivateKey]
+	splitBitmaps sync.Map
 }
 
 // New returns the Adversary of config, or an error if its behavior is unknown.
@@ -62,7 +69,7 @@ func New(config Config) (*Adversary, error) {
 		return nil, fmt.Errorf("adversary.behavior is %q; it must be one of %s",
 			config.Settings.Behavior, strings.Join(ListBehaviors(), ", "))
 	}
-	return &Adversary{config, newBehavior}, nil
+	return &Adversary{Config: config, newBehavior: newBehavior}, nil
 }
 
 // ListBehaviors returns the values of adversary.behavior in alphabetical order.
@@ -71,10 +78,13 @@ func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
 // WrapCore returns a Colluder around the core of a colluding member, a wrapper
 // around that of a corrupt directory, and any other core unchanged. It is safe for concurrent use.
 func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Core {
-	if adversary.Settings.HasCorruptDirectory && config.Roster.Member(config.Self).IsDirectory {
+	switch isDirectory := config.Roster.Member(config.Self).IsDirectory; {
+	case isDirectory && adversary.Settings.Behavior == scenario.BehaviorSplit:
+		adversary.directoryKey.Store(&config.Identity)
+		return &silentDirectory{Core: core, adversary: adversary, self: config.Self}
+	case isDirectory && adversary.Settings.HasCorruptDirectory:
 		return corruptDirectory{core, adversary}
-	}
-	if !adversary.IsColluder[config.Self] {
+	case !adversary.IsColluder[config.Self]:
 		return core
 	}
 	return &Colluder{
@@ -82,6 +92,12 @@ func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Co
 		Random:   rand.New(rand.NewChaCha8(deriveSeed("adversary", config.Seed))),
 		behavior: Honest{},
 	}
+}
+
+// hasStarted reports whether adversary.start_s has passed at a member.
+func (adversary *Adversary) hasStarted(self roster.Index, now clock.Local) bool {
+	start := adversary.Settings.Start.Duration()
+	return start == 0 || adversary.GetScenarioTime(self, now) >= start
 }
 
 func deriveSeed(purpose string, nodeSeed [32]byte) [32]byte {

@@ -34,9 +34,10 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"drop-ends": func(colluder *Colluder) Behavior {
 		return layerDropper{layers: []int{1, colluder.Node.Roster.Parameters.Fanout.LayerCount()}}
 	},
-	"drop-first": func(*Colluder) Behavior { return layerDropper{layers: []int{1}} },
-	"frame":      newFramer,
-	"flood":      newFlooder,
+	"drop-first":           func(*Colluder) Behavior { return layerDropper{layers: []int{1}} },
+	scenario.BehaviorSplit: newSplitter,
+	"frame":                newFramer,
+	"flood":                newFlooder,
 }
 
 // Behavior is how one colluder deviates from the protocol.

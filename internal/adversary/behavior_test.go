@@ -136,7 +136,12 @@ func TestColludersFollowTheProtocolUntilTheStart(t *testing.T) {
 		t.Errorf("colluders that never start gave %+v, and unwrapped cores gave %+v", actual, unwrapped)
 	}
 	countInvalid := func(startSeconds int) uint64 {
-		return simulateBehavior(t, fmt.Sprintf(`behavior = "tag", start_s = %d`, startSeconds), 1).Counters[counter.CellDroppedInvalid]
+		// A directory would exclude the colluders equally soon after either start.
+		plan := newPlan(t, fmt.Sprintf(`behavior = "tag", start_s = %d`, startSeconds))
+		for index := range plan.Peers {
+			plan.Peers[index].IsDirectory = false
+		}
+		return runSimulation(t, plan, 1, newSimulatedAdversary(t, plan).WrapCore).Counters[counter.CellDroppedInvalid]
 	}
 	if early, late := countInvalid(0), countInvalid(15); late == 0 || 5*late > 4*early {
 		t.Errorf("%d cells were tagged from 15 s on, and %d from the beginning; expected fewer, but some", late, early)

@@ -50,11 +50,7 @@ func (colluder *Colluder) isSelected() bool {
 // advanceTime starts the behavior with the first event from adversary.start_s on.
 func (colluder *Colluder) advanceTime(now clock.Local) {
 	colluder.now = now
-	if colluder.hasStarted {
-		return
-	}
-	adversary := colluder.Adversary
-	if start := adversary.Settings.Start.Duration(); start == 0 || adversary.GetScenarioTime(colluder.Node.Self, now) >= start {
+	if adversary := colluder.Adversary; !colluder.hasStarted && adversary.hasStarted(colluder.Node.Self, now) {
 		colluder.behavior, colluder.hasStarted = adversary.newBehavior(colluder), true
 	}
 }

@@ -2,7 +2,6 @@ package adversary
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -99,7 +98,7 @@ func newFramer(colluder *Colluder) Behavior {
 
 // isVictim selects the same share of the honest members at every colluder.
 func (adversary *Adversary) isVictim(member roster.Index, share float64) bool {
-	return !adversary.IsColluder[member] && rand.New(rand.NewPCG(uint64(member), 0)).Float64() < share
+	return !adversary.IsColluder[member] && hashToShare(member, 0) < share
 }
 
 func (behavior *framer) isVictim(member roster.Index) bool {

@@ -56,7 +56,7 @@ func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Finding
 // ParseBitmap verifies that the roster's directory signed encoded. The Bitmap
 // refers to encoded, which must not change afterwards.
 func ParseBitmap(members *roster.Roster, encoded []byte) (*Bitmap, error) {
-	bitmap, err := parseUnverified(encoded)
+	bitmap, err := ParseUnverified(encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,8 @@ func ParseBitmap(members *roster.Roster, encoded []byte) (*Bitmap, error) {
 	return bitmap, nil
 }
 
-func parseUnverified(encoded []byte) (*Bitmap, error) {
+// ParseUnverified is ParseBitmap without the check of the signature.
+func ParseUnverified(encoded []byte) (*Bitmap, error) {
 	if len(encoded) < prefixSize+ed25519.SignatureSize || encoded[0] != FormatVersion {
 		return nil, fmt.Errorf("%d bytes are not an availability bitmap of format version %d", len(encoded), FormatVersion)
 	}
@@ -78,7 +79,7 @@ func (bitmap *Bitmap) Serial() uint64 { return binary.BigEndian.Uint64(bitmap.en
 
 // GetActivation returns the time from which senders use the bitmap.
 func (bitmap *Bitmap) GetActivation() clock.Network {
-	return clock.Network((bitmap.Serial() + activationSeconds) * uint64(time.Second))
+	return clock.Network(bitmap.Serial() * uint64(time.Second)).Add(ActivationDelay)
 }
 
 // Bytes returns the encoding. The caller must not modify it.

@@ -71,7 +71,7 @@ func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded [
 	if err != nil {
 		return err
 	}
-	claimed, err := parseUnverified(encoded)
+	claimed, err := ParseUnverified(encoded)
 	if err != nil {
 		return err
 	}

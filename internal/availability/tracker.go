@@ -17,9 +17,9 @@ const (
 	// MaxOrderLeadRounds is how far ahead the directory may order a path probe.
 	MaxOrderLeadRounds = 8
 
-	// activationSeconds lets a bitmap reach every node before any uses it, so that all
+	// ActivationDelay lets a bitmap reach every node before any uses it, so that all
 	// sample from the same pools.
-	activationSeconds = 3
+	ActivationDelay = 3 * time.Second
 	// After currentSeconds the directory counts as down. Its last bitmap serves until
 	// lifetimeSeconds, because the relays that dropped will probably go on.
 	currentSeconds  = 20

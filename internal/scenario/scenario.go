@@ -134,6 +134,8 @@ const (
 	BehaviorRelay = "relay"
 	// BehaviorDrop logs, and forwards neither cells nor messages.
 	BehaviorDrop = "drop"
+	// BehaviorSplit times the bitmaps of a corrupt directory. Only the simulator has it.
+	BehaviorSplit = "split"
 	// BehaviorLie falsifies the claims that a neighbor cannot verify.
 	BehaviorLie = "lie"
 )

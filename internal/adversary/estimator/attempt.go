@@ -31,6 +31,7 @@ type attempt struct {
 	byPath, bySharedLayer, byCrossing []suspect
 	// dropScores is shared by the attempts of a round. See graph.scoreDrops.
 	dropScores []float32
+	split      splitEvidence
 }
 
 // spread is the interval in which a message's announcements can reveal a leaf.
@@ -47,7 +48,8 @@ func measureSpread(seen *observation.Message) spread {
 }
 
 // traceRound returns the attempts of one round, by index into Log.Messages.
-func (view *network) traceRound(round *observation.Round, spreads []spread) (map[int]attempt, dropCounts) {
+func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attempt, dropCounts) {
+	round := view.Rounds[roundIndex]
 	attempts, duties := map[int]attempt{}, view.listPools(round.Number)
 	g := newGraph(view, round, duties)
 	dropScores := g.scoreDrops()
@@ -59,10 +61,11 @@ func (view *network) traceRound(round *observation.Round, spreads []spread) (map
 		if len(leaves) == 0 && !isSpreading {
 			continue
 		}
-		traced := attempt{round: round.Number, isCertain: len(leaves) > 0, dropScores: dropScores}
+		traced := attempt{round: round.Number, isCertain: len(leaves) > 0, dropScores: dropScores, split: view.newSplitEvidence(roundIndex)}
 		var seeds frontier
 		for _, leaf := range leaves {
 			seeds.add(leaf, 1)
+			traced.split.addColludingLeaves(leaf)
 			traced.byPath = append(traced.byPath, tracePaths(leaf, leaf.receptions)...)
 		}
 		traced.bySharedLayer = g.traceBack(seeds, false)
@@ -74,6 +77,7 @@ func (view *network) traceRound(round *observation.Round, spreads []spread) (map
 			evidence := g.findLeaves(seen, duties.leaves, attemptProbability)
 			traced.isCertain = traced.isCertain || isFirstRelease && len(evidence.announcers) > 0
 			g.addHonestLeaves(&seeds, &evidence)
+			traced.split.addHonestLeaves(&evidence)
 		}
 		traced.byCrossing = g.traceBack(seeds, true)
 		attempts[index] = traced

@@ -48,6 +48,7 @@ var definitions = []definition{
 	{name: "continuation_time", evidence: []evidenceKind{evidenceContinuation}},
 	{name: "crash_time", evidence: append([]evidenceKind{evidenceCrash}, soundEvidence...)},
 	{name: "missed_attempt", evidence: append([]evidenceKind{evidenceMissedAttempts}, soundEvidence...)},
+	{name: "split_view", evidence: append([]evidenceKind{evidenceSplits, evidenceMissedAttempts}, soundEvidence...)},
 	{name: "never_pull", evidence: []evidenceKind{evidenceRequests}},
 }
 
@@ -103,7 +104,7 @@ func (view *network) traceBroadcasts() ([]broadcast, map[uint64]dropCounts) {
 	spreads := make([]spread, len(view.Messages))
 	runParallel(len(spreads), func(index int) { spreads[index] = measureSpread(view.Messages[index]) })
 	attemptsByRound, drops := make([]map[int]attempt, len(view.Rounds)), make([]dropCounts, len(view.Rounds))
-	runParallel(len(view.Rounds), func(index int) { attemptsByRound[index], drops[index] = view.traceRound(view.Rounds[index], spreads) })
+	runParallel(len(view.Rounds), func(index int) { attemptsByRound[index], drops[index] = view.traceRound(index, spreads) })
 	dropsByRound := map[uint64]dropCounts{}
 	for index, round := range view.Rounds {
 		dropsByRound[round.Number] = drops[index]

@@ -40,6 +40,7 @@ const (
 	evidenceCrash
 	evidenceRequests
 	evidenceMissedAttempts
+	evidenceSplits
 	evidenceKindCount
 )
 
@@ -57,6 +58,7 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceContinuation:   (*analysis).addContinuation,
 	evidenceCrash:          (*analysis).addCrashes,
 	evidenceRequests:       (*analysis).addRequests,
+	evidenceSplits:         (*analysis).addSplits,
 	evidenceMissedAttempts: (*analysis).addMissedAttempts,
 }
 

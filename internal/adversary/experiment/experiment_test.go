@@ -61,6 +61,7 @@ func TestPositiveControls(t *testing.T) {
 		{"leave-on-accept", "crash_time", "combined"},
 		{"late-messages", "missed_attempt", "combined"},
 		{"small-groups", "channel_intersection", "drop_pattern"},
+		{"split-views", "split_view", "missed_attempt"},
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
 	} {

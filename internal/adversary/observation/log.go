@@ -11,6 +11,7 @@ import (
 	"treecast/internal/clock"
 	"treecast/internal/message"
 	"treecast/internal/roster"
+	"treecast/internal/schedule"
 )
 
 // Log is the pooled knowledge of all colluders. Its order is canonical, so equal
@@ -35,6 +36,10 @@ type Round struct {
 	Hops   []Hop  `json:"hops"`
 	// Present holds the peers from which some colluder got a packet or a frame.
 	Present PeerSet `json:"present"`
+	// Early holds the peers to which colluders sent this round's availability bitmap just
+	// before it began, and Absence that bitmap's relays. Only the simulator records them.
+	Early   PeerSet          `json:"early,omitempty"`
+	Absence schedule.Absence `json:"absence,omitempty"`
 }
 
 // Cell is a cell that a colluder received and peeled.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"treecast/internal/availability"
 	"treecast/internal/clock"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
@@ -171,11 +172,33 @@ func (recorder *recorder) recordRequests(peer roster.Index, requests []wire.Requ
 	}
 }
 
+// recordBitmap notes a whole bitmap that leaves after the last round before its activation has begun.
+func (recorder *recorder) recordBitmap(peer roster.Index, encoded []byte) {
+	bitmap, err := availability.ParseUnverified(encoded)
+	if err != nil || recorder.timetable.GetRound(bitmap.GetActivation()-1) != recorder.presentRound {
+		return
+	}
+	recorder.collector.updateRound(recorder.presentRound+1, func(round *Round) {
+		if round.Early == nil {
+			round.Early = make(PeerSet, len(round.Present))
+		}
+		if round.Early.Add(peer); bytes.Compare(bitmap.Absence(), round.Absence) > 0 {
+			round.Absence = bitmap.Absence()
+		}
+	})
+}
+
 func (recorder *recorder) TakeActions() node.Actions {
 	actions := recorder.Core.TakeActions()
 	for _, outgoing := range actions.Packets {
 		if cell := outgoing.Packet.Cell; cell != nil && cell.Layer > 1 {
 			recorder.collector.updateRound(cell.Round, func(round *Round) { round.Hops = append(round.Hops, recorder.buildHop(outgoing, true)) })
+		}
+	}
+	for _, outgoing := range actions.Frames {
+		// The core's own bitmaps share their frame with a Status, or are deltas.
+		if outgoing.Frame.Bitmap != nil && outgoing.Frame.Status == nil {
+			recorder.recordBitmap(recorder.peers[outgoing.Link], outgoing.Frame.Bitmap)
 		}
 	}
 	for _, link := range actions.Closes {
