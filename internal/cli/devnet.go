@@ -13,7 +13,7 @@ import (
 
 const (
 	defaultNodeCount = 16
-	// defaultOnionKeyLifetimeS is short enough for a session to see rotations.
+	// defaultOnionKeyLifetimeS is short enough for rotations to occur in one run.
 	defaultOnionKeyLifetimeS = 3600
 	// startTimeout allows for a thousand nodes that catch up on few cores.
 	startTimeout = 5 * time.Minute
