@@ -12,22 +12,25 @@ import (
 const (
 	// A node enters strict mode once it has learned of burstDuration's worth of messages,
 	// and at least minBurstCount, beyond the threshold rate. That tolerates a stall of
-	// several seconds. Within maxStrictDuration of a flood, repeatBurstDuration applies.
-	burstDuration       = 3 * time.Second
-	repeatBurstDuration = 500 * time.Millisecond
-	minBurstCount       = 64
+	// several seconds. Within maxStrictDuration of a flood, it tolerates only one round,
+	// whose releases all arrive at once.
+	burstDuration = 3 * time.Second
+	minBurstCount = 64
 	// The first strict mode is reported at once, but enforced only after graceDuration
 	// or a further graceBurstDuration's worth of messages. Until then the trees of an
 	// honest overload carry no tokens, and refusing them would idle the network.
-	graceDuration      = 10 * time.Second
+	graceDuration      = 15 * time.Second
 	graceBurstDuration = 25 * time.Second
 	// Strict mode hides the flood, so it can only end by a timeout. That doubles for a
 	// flood that returns within maxStrictDuration.
-	minStrictDuration = 30 * time.Second
+	minStrictDuration = 20 * time.Second
 	maxStrictDuration = 16 * time.Minute
+	// holdDuration is how long strict mode outlasts a load that it does not hide, as that
+	// of an honest overload.
+	holdDuration = 8 * time.Second
 	// reportMargin is how long a node still reports strict mode after it. Senders then
 	// attach tokens throughout a flood that returns at once.
-	reportMargin = 20 * time.Second
+	reportMargin = 10 * time.Second
 	// reportCount is the probe replies that vote. With 22% liars among them, a wrong
 	// majority has probability 2e-4.
 	reportCount = 32
@@ -40,6 +43,7 @@ const (
 type Limiter struct {
 	hasTokens     bool
 	thresholdRate float64
+	roundDuration time.Duration
 	// excessCount is the level of a leaky bucket that drains at thresholdRate.
 	excessCount    float64
 	drainedAt      clock.Local
@@ -47,7 +51,7 @@ type Limiter struct {
 	strictUntil    clock.Local
 	strictDuration time.Duration // 0 before the first flood
 	// One bit per probe reply, the newest lowest.
-	strictReports, issuedReports uint32
+	strictReports, enforcedReports, issuedReports uint32
 }
 
 // NewLimiter returns a Limiter that has seen no flood.
@@ -59,7 +63,7 @@ func NewLimiter(members *roster.Roster) *Limiter {
 
 // SetRoster changes the threshold, and keeps the measurements.
 func (limiter *Limiter) SetRoster(members *roster.Roster) {
-	limiter.hasTokens = members.HasTokens()
+	limiter.hasTokens, limiter.roundDuration = members.HasTokens(), roster.ToDuration(members.Parameters.RoundMs)
 	limiter.thresholdRate = float64(members.Parameters.MaxBroadcastRate) * float64(members.Parameters.TokenThresholdPercent) / 100
 }
 
@@ -73,19 +77,24 @@ func (limiter *Limiter) RecordMessage(now clock.Local) {
 		}
 		return
 	}
-	isRepeat, tolerated := limiter.strictDuration > 0 && now.Sub(limiter.strictUntil) <= maxStrictDuration, burstDuration
+	isRepeat, tolerated := limiter.strictDuration > 0 && now.Sub(limiter.strictUntil) <= maxStrictDuration, max(burstDuration, limiter.roundDuration)
 	if isRepeat {
-		tolerated = repeatBurstDuration
+		tolerated = limiter.roundDuration
 	}
-	if limiter.excessCount <= max(limiter.thresholdRate*tolerated.Seconds(), minBurstCount) {
+	toleratedCount := max(limiter.thresholdRate*tolerated.Seconds(), minBurstCount)
+	if limiter.excessCount <= toleratedCount {
 		return
 	}
-	if !isRepeat {
-		limiter.strictDuration, limiter.graceUntil = minStrictDuration, now.Add(graceDuration)
-	} else if now >= limiter.strictUntil {
+	switch limiter.excessCount = toleratedCount; {
+	case !isRepeat:
+		limiter.excessCount, limiter.strictDuration, limiter.graceUntil = 0, minStrictDuration, now.Add(graceDuration)
+		limiter.strictUntil = limiter.graceUntil.Add(minStrictDuration)
+	case now >= limiter.strictUntil:
 		limiter.strictDuration = min(2*limiter.strictDuration, maxStrictDuration)
+		limiter.strictUntil = now.Add(limiter.strictDuration)
+	default:
+		limiter.strictUntil = max(limiter.strictUntil, now.Add(holdDuration))
 	}
-	limiter.excessCount, limiter.strictUntil = 0, max(now, limiter.graceUntil).Add(limiter.strictDuration)
 }
 
 // IsStrict reports whether this node refuses messages that have no token and that
@@ -103,15 +112,33 @@ func (limiter *Limiter) WasStrict(now clock.Local) bool {
 	return limiter.isTriggered(now.Add(-reportMargin))
 }
 
+// GetReport returns what this node's probe replies say about strict mode.
+func (limiter *Limiter) GetReport(now clock.Local) (report wire.FloodReport) {
+	if limiter.WasStrict(now) {
+		if report = wire.ReportStrict; now >= limiter.graceUntil {
+			report |= wire.ReportEnforced
+		}
+	}
+	return report
+}
+
 // RecordReport takes the report of a uniformly sampled relay.
 func (limiter *Limiter) RecordReport(report wire.FloodReport) {
 	limiter.strictReports = limiter.strictReports<<1 | uint32(min(report&wire.ReportStrict, 1))
+	limiter.enforcedReports = limiter.enforcedReports<<1 | uint32(min(report&wire.ReportEnforced, 1))
 	limiter.issuedReports = limiter.issuedReports<<1 | uint32(min(report&wire.ReportIssued, 1))
 }
 
 // AreTokensRequired reports whether most relays are in strict mode.
-func (limiter *Limiter) AreTokensRequired() bool {
-	return limiter.hasTokens && (limiter.thresholdRate == 0 || 2*bits.OnesCount32(limiter.strictReports) > reportCount)
+func (limiter *Limiter) AreTokensRequired() bool { return limiter.isReported(limiter.strictReports) }
+
+// AreTokensEnforced reports whether most relays have also ended their grace period.
+func (limiter *Limiter) AreTokensEnforced() bool {
+	return limiter.isReported(limiter.strictReports & limiter.enforcedReports)
+}
+
+func (limiter *Limiter) isReported(reports uint32) bool {
+	return limiter.hasTokens && (limiter.thresholdRate == 0 || 2*bits.OnesCount32(reports) > reportCount)
 }
 
 // AreTokensCommon reports whether the issuer has served most relays. If it served

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -44,7 +45,7 @@ func TestStrictModeBeginsBeyondTheThresholdAndDoubles(t *testing.T) {
 		t.Errorf("the threshold rate caused strict mode for %v s", actual)
 	}
 	// The first duration includes the last second of the grace period.
-	if actual := listStrictDurations(newLimiter(t, key, 80), 90, time.Hour); !slices.Equal(actual[:7], []int{31, 60, 120, 240, 480, 960, 960}) {
+	if actual := listStrictDurations(newLimiter(t, key, 80), 90, time.Hour); !slices.Equal(actual[:7], []int{21, 40, 80, 160, 320, 640, 960}) {
 		t.Errorf("a flood caused strict mode for %v s", actual)
 	}
 	if actual := listStrictDurations(newLimiter(t, roster.TokenKey{}, 80), 1000, time.Minute); actual != nil {
@@ -55,17 +56,45 @@ func TestStrictModeBeginsBeyondTheThresholdAndDoubles(t *testing.T) {
 	}
 }
 
+func TestStrictModeEndsSoonAfterALastingOverload(t *testing.T) {
+	limiter, now := newLimiter(t, fasttoken.NewKey(0), 90), clock.Local(time.Hour)
+	for second := range 300 {
+		for range 11 * capacity / 10 {
+			limiter.RecordMessage(now)
+		}
+		if now = now.Add(time.Second); second > 60 && !limiter.IsStrict(now) {
+			t.Fatalf("strict mode ended in second %d of the overload", second)
+		}
+	}
+	if limiter.IsStrict(now.Add(10*time.Second)) || limiter.GetReport(now.Add(20*time.Second)) != 0 {
+		t.Error("strict mode lasts 10 s after the overload, or is reported for 20 s")
+	}
+}
+
+func TestDefaultsSustain400BroadcastsPerSecondWithoutTokens(t *testing.T) {
+	members := rostertest.NewRosterWithTokens(t, 4, fasttoken.NewKey(0), func(parameters *roster.Parameters) {
+		parameters.Scalars = roster.NewDefaultParameters(50_000).Scalars
+	})
+	limiter, random := admission.NewLimiter(members), rand.New(rand.NewPCG(1, 2))
+	for now := clock.Local(time.Hour); now < clock.Local(7*time.Hour); now = now.Add(time.Duration(random.ExpFloat64() * float64(time.Second) / 400)) {
+		if limiter.RecordMessage(now); limiter.WasStrict(now) {
+			t.Fatalf("strict mode began after %v", now.Sub(clock.Local(time.Hour)))
+		}
+	}
+}
+
 func TestSendersFollowOnlyAMajorityOfReports(t *testing.T) {
 	for reportingCount := range 5 {
 		limiter := newLimiter(t, fasttoken.NewKey(0), 80)
 		for index := range 100 {
 			if index%4 < reportingCount {
-				limiter.RecordReport(wire.ReportStrict)
+				limiter.RecordReport(wire.ReportStrict | wire.ReportEnforced)
 			} else {
 				limiter.RecordReport(wire.ReportIssued)
 			}
 		}
-		if limiter.AreTokensRequired() != (reportingCount > 2) || limiter.AreTokensCommon() != (reportingCount < 2) {
+		if limiter.AreTokensRequired() != (reportingCount > 2) || limiter.AreTokensEnforced() != (reportingCount > 2) ||
+			limiter.AreTokensCommon() != (reportingCount < 2) {
 			t.Errorf("with %d of 4 relays strict and the others served, tokens are required: %t, common: %t",
 				reportingCount, limiter.AreTokensRequired(), limiter.AreTokensCommon())
 		}
@@ -73,10 +102,10 @@ func TestSendersFollowOnlyAMajorityOfReports(t *testing.T) {
 }
 
 func TestFirstFloodIsReportedBeforeItIsRefused(t *testing.T) {
-	for rate, expectedSeconds := range map[int]int{2 * capacity: 10, 6 * capacity: 4} {
+	for rate, expectedSeconds := range map[int]int{1.5 * capacity: 15, 6 * capacity: 4} {
 		limiter, graceSeconds := newLimiter(t, fasttoken.NewKey(0), 80), 0
 		for now := clock.Local(time.Hour); !limiter.IsStrict(now); now = now.Add(time.Second) {
-			if limiter.WasStrict(now) {
+			if limiter.GetReport(now) == wire.ReportStrict {
 				graceSeconds++
 			}
 			for range rate {

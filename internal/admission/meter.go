@@ -20,19 +20,35 @@ import (
 
 const (
 	updateInterval = time.Second
-	// rateSampleCount is the updates over which the broadcast rate is averaged.
-	rateSampleCount = 3
+	// rateSampleCount is the updates over which the broadcast rate is averaged. Releases
+	// come once per round, so it spans about a whole number of default rounds.
+	rateSampleCount = 4
 	// spreadDuration is the most that the wait for a round, the rest of a burst and
 	// gossip add to a tree's duration.
 	spreadDuration = 3 * time.Second
 	observedCount  = int(spreadDuration/updateInterval) + rateSampleCount
 	// The probability rises by at most growthPerUpdate, and by at most growthPerLag
 	// before its effect can be seen.
-	growthPerUpdate = 1.3
-	growthPerLag    = 3
-	// The probability falls only to toleratedLoad times the capacity. Part of an excess
-	// is retries, which end by themselves before the correction can be undone.
-	toleratedLoad = 1.15
+	growthPerUpdate = 2
+	growthPerLag    = 5
+	// The probability rises to targetLoad times the capacity, and falls to toleratedLoad
+	// times. At 1, an interval of 5 s with only three releases would often be under 0.8.
+	targetLoad    = 1.1
+	toleratedLoad = 1.2
+	// A node that is congestionLag behind its neighbors sees saturated uplinks. The
+	// usual lag is under 1 s. Beyond maxQueueLag, the node rather has a fault of its own.
+	congestionLag = 2 * time.Second
+	maxQueueLag   = 20 * time.Second
+	// queueDelayPerLag converts the lag, which covers the last hops, into the time that
+	// a broadcast has queued on all hops. The simulator shows 1.25 to 1.35, and a value
+	// that is too high lets the uplinks idle.
+	queueDelayPerLag = 1.15
+	// The uplinks have then been saturated for at least onsetSampleCount updates.
+	onsetSampleCount = 2
+	// demandMemoryCount is the time constant, in updates, of the demand during a backlog.
+	demandMemoryCount = 25
+	// drainLoad is the share of what saturated uplinks carry that is admitted meanwhile.
+	drainLoad = 0.75
 	// maxSubmissionsPerTree is the highest demand that the probability follows.
 	maxSubmissionsPerTree = 16
 	// priorityRoundCount is how long a message keeps its priority at the leaves, so
@@ -40,10 +56,13 @@ const (
 	priorityRoundCount = 16
 	// priorityCount is the 16-bit words of an ID, which serve as its priority in turn.
 	priorityCount = len(message.ID{}) / 2
-	// Leaves are shedding if signaturePercent of at least minSignatureCount broadcasts
-	// are in the better half of one priority. Chance does that with probability 4e-6.
-	signaturePercent  = 80
-	minSignatureCount = 64
+	// Leaves have halved the load if signaturePercent of at least signatureCount broadcasts
+	// are in the better half of one priority. Chance does that with probability 4e-6. Each
+	// further halving, up to maxSheddingLevel, needs half as many, as far as a second
+	// of the capacity is fewer.
+	signaturePercent = 80
+	signatureCount   = 64
+	maxSheddingLevel = 4
 	// From flashCrowdLevel on, the shed broadcasts alone can fill the network.
 	flashCrowdLevel = 2
 	// flashCrowdRateFactor is the least by which demand then exceeds the rate. It is below
@@ -55,11 +74,12 @@ const (
 type Meter struct {
 	capacity       float64
 	treesPerSecond float64
-	// probabilities has one value per update, newest last. The last lagCount are within
-	// the feedback lag, and the oldest observedCount of those can have caused the observed
-	// rate. What the earlier ones admitted can still be in it as retries.
-	probabilities []float64
-	lagCount      int
+	// probabilities has one value per update, newest last. The last pathCount have not
+	// arrived yet if nothing queues. The last lagCount are within the feedback lag, and
+	// the oldest observedCount of those can have caused the observed rate. What the
+	// retryCount before them admitted can still be in it as retries.
+	probabilities                   []float64
+	pathCount, lagCount, retryCount int
 	// submissionFactor is how much likelier a submission is admitted than a broadcast
 	// from before a flash crowd is retried. Demand may have ended with the crowd or
 	// may last, and the network must be kept busy but not flooded in either case.
@@ -74,27 +94,31 @@ type Meter struct {
 	signature   signature
 }
 
-// signature counts recent broadcasts, and how many were in the best half and the
-// best quarter of each priority.
+// signature counts recent broadcasts, and how many were in the best half, quarter
+// and so on of each priority.
 type signature struct {
 	count, updateCount int
-	favoredCounts      [flashCrowdLevel][priorityCount]int
+	favoredCounts      [maxSheddingLevel][priorityCount]int
 }
 
 // backlog measures demand while the uplinks are saturated. The rate then shows only
-// what they carry, but once they have drained, all that was admitted has arrived.
+// what they carry, but the node's lag shows when the arriving broadcasts were admitted.
 type backlog struct {
-	// admittedSeconds is the integral of the probability, or 0 without a backlog.
-	admittedSeconds float64
-	firstCount      uint64
-	// limit is the probability before the backlog. A short backlog ends before all
-	// has arrived, and so understates demand.
+	// remainingCount is the updates until the measurement ends, or 0 without a backlog.
+	remainingCount int
+	// admittedSeconds is the integral of the probability since the admission of the first
+	// of arrivedCount broadcasts. Both forget their oldest part gradually.
+	admittedSeconds, arrivedCount float64
+	// laterSeconds is its part from after the congestion began.
+	laterSeconds float64
+	// limit is the probability before the backlog.
 	limit float64
 }
 
 type sample struct {
 	takenAt        clock.Local
 	broadcastCount uint64
+	lag            time.Duration
 }
 
 // NewMeter returns a Meter that admits everything.
@@ -103,17 +127,18 @@ func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 	lagCount := int(treeDuration/updateInterval) + observedCount
 	retryCount := int((treeDuration + roster.ToDuration(parameters.RetryDelayMs)) / updateInterval)
 	return &Meter{
-		lagCount: lagCount, submissionFactor: 1,
+		pathCount: int((treeDuration + spreadDuration/2 + updateInterval/2) / updateInterval), lagCount: lagCount, retryCount: retryCount, submissionFactor: 1,
 		capacity:       float64(parameters.MaxBroadcastRate),
 		treesPerSecond: float64(members.ActiveCount()) * float64(parameters.TreesPerRound) / roster.ToDuration(parameters.RoundMs).Seconds(),
-		probabilities:  slices.Repeat([]float64{1}, retryCount+lagCount),
+		probabilities:  slices.Repeat([]float64{1}, max(retryCount, int(math.Ceil(queueDelayPerLag*maxQueueLag.Seconds())))+lagCount),
 	}
 }
 
 // SetRoster changes the capacity and the feedback lag, and keeps the measurements.
 func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration) {
 	next := NewMeter(members, treeDuration)
-	meter.capacity, meter.treesPerSecond, meter.lagCount = next.capacity, next.treesPerSecond, next.lagCount
+	meter.capacity, meter.treesPerSecond = next.capacity, next.treesPerSecond
+	meter.pathCount, meter.lagCount, meter.retryCount = next.pathCount, next.lagCount, next.retryCount
 	meter.probabilities = slices.Repeat([]float64{meter.GetProbability()}, len(next.probabilities))
 }
 
@@ -128,32 +153,39 @@ func (meter *Meter) GetSubmissionProbability() float64 {
 // GetRate returns the network's recent broadcasts per second.
 func (meter *Meter) GetRate() float64 { return meter.rate }
 
+// HasBacklog reports whether the network's load explains why this node is behind.
+func (meter *Meter) HasBacklog() bool { return meter.backlog.remainingCount > 0 }
+
 // RecordBroadcast takes the ID of each new live broadcast.
 func (meter *Meter) RecordBroadcast(id message.ID) {
 	meter.broadcastCount++
 	meter.signature.count++
 	for index := range priorityCount {
-		for level := range min(bits.LeadingZeros8(id[2*index]), flashCrowdLevel) {
+		for level := range min(bits.LeadingZeros8(id[2*index]), maxSheddingLevel) {
 			meter.signature.favoredCounts[level][index]++
 		}
 	}
 }
 
 // DiscardSamples forgets the recent broadcasts, and keeps the probability. What a node
-// receives while it catches up says nothing about the network's load.
+// receives while it catches up says nothing about the network's load, unless that load
+// made it fall behind.
 func (meter *Meter) DiscardSamples() {
-	meter.samples, meter.signature, meter.backlog = meter.samples[:0], signature{}, backlog{}
+	if !meter.HasBacklog() {
+		meter.samples, meter.signature = meter.samples[:0], signature{}
+	}
 }
 
-// Update derives the probability anew. Call it at least once a second.
-func (meter *Meter) Update(now clock.Local, isCongested bool) {
+// Update derives the probability anew. Call it at least once a second. lag is how far
+// the node is behind its neighbors.
+func (meter *Meter) Update(now clock.Local, lag time.Duration) {
 	if count := len(meter.samples); count > 0 && now.Sub(meter.samples[count-1].takenAt) < updateInterval {
 		return
 	}
 	// Shedding keeps the rate moderate, so only its selection shows it to every node.
-	sheddingLevel := meter.signature.takeLevel()
+	sheddingLevel := meter.signature.takeLevel(int(meter.capacity))
 	broadcastCount := meter.broadcastCount
-	meter.samples = append(meter.samples, sample{now, broadcastCount})
+	meter.samples = append(meter.samples, sample{now, broadcastCount, lag})
 	if len(meter.samples) <= rateSampleCount {
 		return
 	}
@@ -163,24 +195,13 @@ func (meter *Meter) Update(now clock.Local, isCongested bool) {
 
 	// The floor stays within capacity even if every node has a broadcast waiting.
 	floor := min(meter.capacity/meter.treesPerSecond, 1)
-	probability := min(floor/meter.submissionFactor, meter.GetProbability())
-	switch {
-	case sheddingLevel == flashCrowdLevel:
+	var probability float64
+	switch isCongested := lag > congestionLag && lag <= maxQueueLag && meter.rate >= meter.capacity/2; {
+	case sheddingLevel >= flashCrowdLevel:
 		meter.handleFlashCrowd(floor)
 		probability = meter.GetProbability()
-	case isCongested && meter.rate >= meter.capacity/2:
-		if meter.backlog.admittedSeconds == 0 {
-			meter.backlog.firstCount, meter.backlog.limit = first.broadcastCount, meter.GetProbability()
-			for _, earlier := range meter.getLagged() {
-				meter.backlog.admittedSeconds += earlier * updateInterval.Seconds()
-			}
-		}
-		meter.backlog.admittedSeconds += probability * updateInterval.Seconds()
-	case meter.backlog.admittedSeconds > 0:
-		demand := float64(broadcastCount-meter.backlog.firstCount) / meter.backlog.admittedSeconds
-		probability, meter.backlog = max(min(meter.capacity/demand, meter.backlog.limit), probability), backlog{}
-		meter.probabilities = slices.Repeat([]float64{probability}, len(meter.probabilities))
-		meter.frozenCount = meter.lagCount
+	case isCongested || meter.HasBacklog():
+		probability = max(meter.followBacklog(lag, isCongested), min(floor/meter.submissionFactor, meter.GetProbability()))
 	default:
 		probability = meter.followRate(math.Ldexp(meter.rate, sheddingLevel))
 	}
@@ -195,6 +216,49 @@ func (meter *Meter) Update(now clock.Local, isCongested bool) {
 // getLagged returns the probabilities within the feedback lag.
 func (meter *Meter) getLagged() []float64 {
 	return meter.probabilities[len(meter.probabilities)-meter.lagCount:]
+}
+
+// sumAdmitted returns the integral of the probability since the admission of the
+// broadcasts that arrived with lag, updateCount updates ago.
+func (meter *Meter) sumAdmitted(lag time.Duration, updateCount int) (seconds float64) {
+	remaining := float64(meter.pathCount+updateCount) + queueDelayPerLag*lag.Seconds()/updateInterval.Seconds()
+	for _, probability := range slices.Backward(meter.probabilities) {
+		seconds += min(max(remaining, 0), 1) * probability * updateInterval.Seconds()
+		remaining--
+	}
+	return seconds
+}
+
+// followBacklog returns 0 until the rest of what caused the backlog would arrive within
+// one path, so that the uplinks neither idle afterwards nor drain slowly. From then on
+// it returns the probability that turns the measured demand into the capacity.
+func (meter *Meter) followBacklog(lag time.Duration, isCongested bool) float64 {
+	b, presentSeconds := &meter.backlog, meter.GetProbability()*updateInterval.Seconds()
+	if meter.HasBacklog() {
+		b.admittedSeconds, b.laterSeconds = b.admittedSeconds+presentSeconds, b.laterSeconds+presentSeconds
+		b.arrivedCount += float64(meter.broadcastCount - meter.samples[len(meter.samples)-2].broadcastCount)
+	} else {
+		first := meter.samples[len(meter.samples)-1-onsetSampleCount]
+		*b = backlog{
+			admittedSeconds: meter.sumAdmitted(first.lag, onsetSampleCount),
+			arrivedCount:    float64(meter.broadcastCount - first.broadcastCount), limit: meter.GetProbability(),
+		}
+	}
+	inFlightSeconds := meter.sumAdmitted(lag, 0)
+	arrivedSeconds := max(b.admittedSeconds-inFlightSeconds, 0)
+	secondsPerBroadcast := arrivedSeconds / (b.arrivedCount + 1)
+	b.admittedSeconds, b.arrivedCount = b.admittedSeconds-arrivedSeconds/demandMemoryCount, b.arrivedCount*(1-1.0/demandMemoryCount)
+	load := meter.capacity
+	if b.remainingCount--; isCongested {
+		if b.remainingCount < meter.lagCount-1 {
+			b.laterSeconds = 0
+		}
+		b.remainingCount, load = meter.lagCount, min(load, drainLoad*meter.rate)
+		if inFlightSeconds-b.laterSeconds > meter.rate*float64(meter.pathCount+1)*updateInterval.Seconds()*secondsPerBroadcast {
+			return 0
+		}
+	}
+	return min(load*secondsPerBroadcast, b.limit)
 }
 
 // handleFlashCrowd freezes the probability at floor for the broadcasts that were shed,
@@ -212,25 +276,27 @@ func (meter *Meter) handleFlashCrowd(floor float64) {
 
 // takeLevel returns how often the leaves have at least halved the load. It carries too
 // small a count over to the next updates.
-func (s *signature) takeLevel() (level int) {
-	if s.updateCount++; s.count < minSignatureCount && s.updateCount < rateSampleCount {
+func (s *signature) takeLevel(capacity int) (level int) {
+	if s.updateCount++; s.count < signatureCount && s.updateCount < rateSampleCount {
 		return 0
 	}
-	for s.count >= minSignatureCount && level < flashCrowdLevel && 100*slices.Max(s.favoredCounts[level][:]) >= signaturePercent*s.count {
-		level++
+	for index := range s.favoredCounts {
+		if s.count >= max(signatureCount>>index, min(capacity, signatureCount)) && 100*slices.Max(s.favoredCounts[index][:]) >= signaturePercent*s.count {
+			level = index + 1
+		}
 	}
 	*s = signature{}
 	return level
 }
 
-// followRate returns the probability that turns rate into the capacity. It is not
+// followRate returns the probability that turns rate into the target load. It is not
 // known which of the earlier probabilities caused that rate, so the present one
 // changes only as far as all of them agree. Otherwise a correction would be repeated
 // at each update until its effect arrives.
 func (meter *Meter) followRate(rate float64) float64 {
 	observedEnd, present := len(meter.probabilities)-meter.lagCount+observedCount, meter.GetProbability()
-	lowest := slices.Min(meter.getLagged()[:observedCount]) * min(meter.capacity/rate, growthPerLag)
-	highest := slices.Max(meter.probabilities[:observedEnd]) * toleratedLoad * meter.capacity / rate
+	lowest := slices.Min(meter.getLagged()[:observedCount]) * min(targetLoad*meter.capacity/rate, growthPerLag)
+	highest := slices.Max(meter.probabilities[observedEnd-observedCount-meter.retryCount:observedEnd]) * toleratedLoad * meter.capacity / rate
 	return min(max(present, lowest), highest, present*growthPerUpdate, 1)
 }
 

@@ -29,10 +29,15 @@ type network struct {
 	broadcastCount float64 // not yet recorded
 	lastID         message.ID
 	// inFlight has one entry per second from an admission to its arrival at every node.
-	inFlight    []float64
-	isCongested bool
-	// The uplinks carry at most maxRate broadcasts per second, and queuedCount wait.
-	maxRate, queuedCount float64
+	inFlight []float64
+	// The uplinks carry at most maxRate broadcasts per second. queue has one entry for
+	// each second since the arrival of its oldest broadcast.
+	maxRate float64
+	queue   []float64
+	// ownLag is added to the lag that the queue causes.
+	ownLag time.Duration
+	// delivered has the broadcasts that arrived in each second.
+	delivered []float64
 }
 
 func newNetwork(t *testing.T) *network { return newNetworkWithLag(t, 3*time.Second, 5) }
@@ -50,13 +55,19 @@ func (n *network) offer(demand float64, secondCount int) []float64 {
 	for range secondCount {
 		n.now = n.now.Add(time.Second)
 		slot := &n.inFlight[int(n.now.Sub(0)/time.Second)%len(n.inFlight)]
-		arrivedCount := min(n.queuedCount+*slot, n.maxRate)
-		n.broadcastCount, n.queuedCount = n.broadcastCount+arrivedCount, n.queuedCount+*slot-arrivedCount
+		arrivedCount := 0.0
+		for n.queue = append(n.queue, *slot); len(n.queue) > 0 && arrivedCount+n.queue[0] <= n.maxRate; n.queue = n.queue[1:] {
+			arrivedCount += n.queue[0]
+		}
+		if len(n.queue) > 0 {
+			n.queue[0], arrivedCount = n.queue[0]-(n.maxRate-arrivedCount), n.maxRate
+		}
+		n.broadcastCount, n.delivered = n.broadcastCount+arrivedCount, append(n.delivered, arrivedCount)
 		for ; n.broadcastCount >= 1; n.broadcastCount-- {
 			n.lastID = sha256.Sum256(n.lastID[:])
 			n.RecordBroadcast(n.lastID)
 		}
-		n.Update(n.now, n.isCongested || n.queuedCount > 2*n.maxRate)
+		n.Update(n.now, n.ownLag+time.Duration(len(n.queue))*time.Second*10/13)
 		*slot = demand * n.GetProbability()
 		admitted = append(admitted, *slot)
 	}
@@ -76,11 +87,11 @@ func TestOverloadSettlesNearCapacityAndEnds(t *testing.T) {
 	for _, demand := range []float64{1.2 * capacity, 2 * capacity, 10 * capacity, treesPerSecond, 3 * treesPerSecond} {
 		n := newNetwork(t)
 		n.offer(demand, 90)
-		if admitted := n.offer(demand, 120); slices.Min(admitted) < 0.9*capacity || slices.Max(admitted) > 1.2*capacity {
+		if admitted := n.offer(demand, 120); slices.Min(admitted) < 1.05*capacity || slices.Max(admitted) > 1.25*capacity {
 			t.Errorf("demand %v: admitted %v to %v per second", demand, slices.Min(admitted), slices.Max(admitted))
 		}
-		if n.offer(capacity/4, 60); n.GetProbability() != 1 {
-			t.Errorf("demand %v: the probability is %v a minute after the overload", demand, n.GetProbability())
+		if n.offer(capacity/4, 45); n.GetProbability() != 1 {
+			t.Errorf("demand %v: the probability is %v 45 s after the overload", demand, n.GetProbability())
 		}
 	}
 }
@@ -90,23 +101,46 @@ func TestOnsetOfOverloadKeepsAdmissionNearCapacity(t *testing.T) {
 		for extraSeconds := 1; extraSeconds <= 3; extraSeconds++ {
 			n := newNetworkWithLag(t, treeDuration, int(treeDuration.Seconds())+extraSeconds)
 			n.offer(capacity/2, 20)
-			if admitted := n.offer(5*capacity, 90); slices.Min(admitted) < 0.8*capacity || slices.Max(admitted[15:]) > 1.2*capacity {
+			if admitted := n.offer(5*capacity, 90); slices.Min(admitted) < 0.8*capacity || slices.Max(admitted[15:]) > 1.25*capacity {
 				t.Errorf("tree of %v, %d s of gossip: admitted %.0f", treeDuration, extraSeconds, admitted)
 			}
 		}
 	}
 }
 
-func TestAdmissionResumesNearCapacityAfterSaturatedUplinksDrain(t *testing.T) {
-	n := newNetworkWithLag(t, 5*time.Second, 7)
-	n.maxRate = 1.7 * capacity
-	n.offer(capacity/2, 20)
-	n.offer(5*capacity, 20)
-	for n.queuedCount > 0 {
-		n.offer(5*capacity, 1)
+func TestSaturatedUplinksDrainWithoutIdling(t *testing.T) {
+	for _, maxRate := range []float64{1.2 * capacity, 1.5 * capacity, 1.8 * capacity} {
+		for _, demand := range []float64{2 * capacity, 3 * capacity, 5 * capacity} {
+			n := newNetworkWithLag(t, 3800*time.Millisecond, 5)
+			n.maxRate = maxRate
+			n.offer(capacity/2, 20)
+			n.offer(demand, 120)
+			for second := 25; second+5 <= len(n.delivered); second++ {
+				if step := n.delivered[second : second+5]; step[0]+step[1]+step[2]+step[3]+step[4] < 5*0.8*capacity {
+					t.Fatalf("maxRate %v, demand %v: delivered %.0f from second %d", maxRate, demand, step, second)
+				}
+			}
+			if len(n.queue) > 4 {
+				t.Errorf("maxRate %v, demand %v: the queue is %d s long after 2 minutes", maxRate, demand, len(n.queue))
+			}
+		}
 	}
-	if admitted := n.offer(5*capacity, 60); slices.Min(admitted) < 0.8*capacity || slices.Max(admitted) > n.maxRate {
-		t.Errorf("admitted %.0f after the backlog", admitted)
+}
+
+func TestOnlyTheNetworksLoadExplainsALag(t *testing.T) {
+	for lag, expected := range map[time.Duration]bool{12 * time.Second: true, 30 * time.Second: false} {
+		n := newNetwork(t)
+		n.offer(capacity, 20)
+		n.ownLag = 3 * time.Second
+		n.offer(capacity, 1)
+		n.ownLag = lag
+		for range 15 {
+			n.DiscardSamples()
+			n.offer(5*capacity, 1)
+		}
+		if n.HasBacklog() != expected {
+			t.Errorf("lag %v: HasBacklog is %t", lag, !expected)
+		}
 	}
 }
 
@@ -114,7 +148,7 @@ func TestCongestionLowersAdmissionOnlyUnderLoad(t *testing.T) {
 	for demand, isLimited := range map[float64]bool{0.2 * capacity: false, 0.9 * capacity: true} {
 		n := newNetwork(t)
 		n.offer(demand, 20)
-		n.isCongested = true
+		n.ownLag = 3 * time.Second
 		if n.offer(demand, 1); n.GetProbability() < 1 != isLimited || n.GetProbability() <= 0 {
 			t.Errorf("demand %v: the probability is %v", demand, n.GetProbability())
 		}
@@ -170,6 +204,22 @@ func TestEveryNodeSeesThatLeavesAreShedding(t *testing.T) {
 	}
 }
 
+func TestFewBroadcastsShowAFlashCrowdOnlyAtALowCapacity(t *testing.T) {
+	for rate, isLimited := range map[uint32]bool{10: true, 500: false} {
+		n := newNetwork(t)
+		n.SetRoster(rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
+			parameters.TreesPerRound, parameters.MaxBroadcastRate = 250, rate
+		}).Roster, 3*time.Second)
+		n.offer(0, 8)
+		for range 12 {
+			n.RecordBroadcast(message.ID{})
+		}
+		if n.offer(0, 4); n.GetProbability() < 1 != isLimited {
+			t.Errorf("max_broadcast_rate %d: the probability is %v", rate, n.GetProbability())
+		}
+	}
+}
+
 func TestCongestionAfterAFlashCrowdLowersSubmissionsToTheFloor(t *testing.T) {
 	n := newNetwork(t)
 	n.offer(capacity, 10)
@@ -177,7 +227,7 @@ func TestCongestionAfterAFlashCrowdLowersSubmissionsToTheFloor(t *testing.T) {
 		n.RecordBroadcast(message.ID{})
 	}
 	n.offer(capacity, 1)
-	n.isCongested = true
+	n.ownLag = 3 * time.Second
 	if n.offer(capacity, 1); n.GetSubmissionProbability() > 1.01*capacity/treesPerSecond {
 		t.Errorf("%v of the submissions are admitted", n.GetSubmissionProbability())
 	}

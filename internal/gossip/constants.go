@@ -101,10 +101,8 @@ const (
 	// Lag is the age of the newest moment up to which this node has everything that
 	// a quorum of neighbors had. Gossip is backlogged beyond backlogLag, and the
 	// node is catching up from catchUpLag until it is back within backlogLag.
-	// Saturated uplinks show earlier, as congestionLag: the usual lag is under 1 s.
-	congestionLag = 2 * time.Second
-	backlogLag    = 4 * time.Second
-	catchUpLag    = 10 * time.Second
+	backlogLag = 4 * time.Second
+	catchUpLag = 10 * time.Second
 	// historyMargin is how long before CompleteUntil a new link starts announcing.
 	// It covers messages that were still spreading at that time.
 	historyMargin = 30 * time.Second

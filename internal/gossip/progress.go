@@ -46,8 +46,8 @@ func (gossip *Gossip) IsCatchingUp() bool { return gossip.progress.isCatchingUp 
 // IsBacklogged reports whether this node is behind its neighbors.
 func (gossip *Gossip) IsBacklogged() bool { return gossip.progress.lag > backlogLag }
 
-// IsCongested reports whether messages are queueing on their way to this node.
-func (gossip *Gossip) IsCongested() bool { return gossip.progress.lag > congestionLag }
+// GetLag returns how far this node is behind its neighbors.
+func (gossip *Gossip) GetLag() time.Duration { return gossip.progress.lag }
 
 // IsStalled reports whether too few neighbors announce or acknowledge.
 func (gossip *Gossip) IsStalled() bool { return gossip.progress.isStalled }

@@ -259,7 +259,7 @@ func (node *Node) updateConditions(now clock.Local) {
 	if node.gossip.IsCatchingUp() {
 		node.meter.DiscardSamples()
 	}
-	node.meter.Update(now, node.gossip.IsCongested())
+	node.meter.Update(now, node.gossip.GetLag())
 	if hopSuccess := node.measureHopSuccess(); hopSuccess != node.hopSuccess || node.burstSize == 0 {
 		node.hopSuccess = hopSuccess
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, node.getHopSuccess())
@@ -267,7 +267,7 @@ func (node *Node) updateConditions(now clock.Local) {
 	conditions := outbox.Conditions{
 		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
 		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale(now),
-		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensCommon: node.limiter.AreTokensCommon(),
+		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensEnforced: node.limiter.AreTokensEnforced(), AreTokensCommon: node.limiter.AreTokensCommon(),
 	}
 	if obstacle, exists := node.findObstacle(); exists {
 		conditions.NotReadyReason = obstacle.Message

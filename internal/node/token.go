@@ -36,9 +36,7 @@ func (node *Node) handleTokenBatch(now clock.Local, from roster.Index, batch *wi
 }
 
 func (node *Node) getFloodReport() (report wire.FloodReport) {
-	if node.limiter.WasStrict(node.now.Local) {
-		report |= wire.ReportStrict
-	}
+	report = node.limiter.GetReport(node.now.Local)
 	if node.wallet.HasReceived() {
 		report |= wire.ReportIssued
 	}

@@ -28,15 +28,16 @@ const (
 func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *message.Message {
 	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
 	if index < 0 {
+		draw := outbox.random.Float64()
 		index = slices.IndexFunc(outbox.entries, func(e *entry) bool {
-			return e.isBurstDue && !e.isStoring() && !outbox.isHeld(e, releaseAt) && outbox.prepareBurst(e)
+			return e.isBurstDue && !e.isStoring() && !outbox.isHeld(e, releaseAt) && outbox.mayStartBurst(e, draw) && outbox.prepareBurst(e)
 		})
-		if index < 0 || outbox.conditions.NotReadyReason != "" || !outbox.sampleBurstStart(outbox.entries[index]) {
+		if index < 0 || outbox.conditions.NotReadyReason != "" {
 			return nil
 		}
 		started := outbox.entries[index]
 		started.attemptsLeft, started.isBurstDue, started.heldUntil = outbox.getBurstSize(started), false, 0
-		started.burstCount++
+		started.burstCount, started.precededStrictMode = started.burstCount+1, false
 	}
 	sent := outbox.entries[index]
 	sent.attemptsLeft--
@@ -48,10 +49,11 @@ func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *mess
 	return sent.Message
 }
 
-// sampleBurstStart applies what the admission probability has lost since due was
+// mayStartBurst applies what the admission probability has lost since due was
 // admitted. Applying all of it again would queue every broadcast of a steady overload.
-func (outbox *Outbox) sampleBurstStart(due *entry) bool {
-	return outbox.random.Float64()*cmp.Or(due.admissionProbability, 1) < outbox.conditions.AdmissionProbability
+// All broadcasts share a tree's uniform draw, so more of them start no more bursts.
+func (outbox *Outbox) mayStartBurst(due *entry, draw float64) bool {
+	return draw*cmp.Or(due.admissionProbability, 1) < outbox.conditions.AdmissionProbability
 }
 
 // setDeadlines fixes the next decisions relative to the node's own schedule. The
@@ -116,13 +118,15 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
 		pending.retryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs))
 		// A message that has come back needs no more trees: gossip offers it to every
-		// neighbor until a quorum has it. A node that is not ready cannot tell yet.
-		pending.isBurstDue = (!hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned && (isReady || pending.isBurstDue)
+		// neighbor until a quorum has it. A node that is behind or not ready cannot tell yet.
+		canTell := isReady && !outbox.conditions.IsBacklogged
+		pending.isBurstDue = (!hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned && (canTell || pending.isBurstDue)
 	}
 	if now.Local < pending.acceptAt {
 		return
 	}
 	pending.acceptAt = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs))
+	pending.precededStrictMode = pending.precededStrictMode || hasReturned && !outbox.conditions.AreTokensEnforced
 	// Neighbors also acknowledge what they have delivered and removed. Nodes that
 	// missed such a message cannot obtain it any more.
 	mayBeUnobtainable := pending.wasUnconfirmable || now.Local.Sub(pending.retainedAt) > removalMargin

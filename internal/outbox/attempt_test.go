@@ -276,3 +276,23 @@ func TestSteadyOverloadDoesNotDelayAnAdmittedBroadcast(t *testing.T) {
 		t.Error("the next tree carries cover")
 	}
 }
+
+func TestSlowedBroadcastDoesNotBlockALaterOne(t *testing.T) {
+	f := newFixture(t)
+	slowed := f.submit("")
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 1e-9, SubmissionProbability: 1})
+	later := f.submit("")
+	f.runUntil(3)
+	f.assertAttempts(slowed)
+	f.assertAttempts(later, 1)
+}
+
+func TestBacklogPostponesARetry(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 1, IsBacklogged: true})
+	f.runUntil(1 + treeRounds + 2*retryRounds)
+	f.SetConditions(ready)
+	f.runUntil(2 + treeRounds + 3*retryRounds)
+	f.assertAttempts(sent, 1, 1+treeRounds+3*retryRounds, 2+treeRounds+3*retryRounds)
+}

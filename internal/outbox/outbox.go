@@ -43,8 +43,8 @@ type Conditions struct {
 	// SubmissionProbability replaces it for submissions if it is higher.
 	SubmissionProbability float64
 	// AreTokensRequired: a burst needs a rate-limit token. Spending one is safe only
-	// if AreTokensCommon.
-	AreTokensRequired, AreTokensCommon bool
+	// if AreTokensCommon. Bursts without one are refused only if AreTokensEnforced.
+	AreTokensRequired, AreTokensEnforced, AreTokensCommon bool
 }
 
 // Outbox is the sending side of a node.
@@ -89,6 +89,9 @@ type entry struct {
 	withToken *message.Message
 	// hasTokenBurst: the latest burst carries withToken.
 	hasTokenBurst bool
+	// precededStrictMode: the message was back at an acceptance check after its latest
+	// burst, while tokens were not enforced.
+	precededStrictMode bool
 	// spread is the most that the neighbors' announcements have shown, and undoubtedAt
 	// the last time at which the broadcast was not waiting for more.
 	spread      inbox.Spread

@@ -30,15 +30,20 @@ func (outbox *Outbox) prepareBurst(started *entry) bool {
 	return started.hasTokenBurst
 }
 
-// hasSpareToken reports whether a token remains after each pending broadcast has one.
+// hasSpareToken reports whether a token remains after each broadcast that needs one has it.
 func (outbox *Outbox) hasSpareToken() bool {
 	spareCount := outbox.Wallet.CountTokens()
 	for _, candidate := range outbox.entries {
-		if !candidate.isFinal() && candidate.withToken == nil {
+		if !candidate.isFinal() && candidate.withToken == nil && (candidate.isBurstDue || outbox.lacksToken(candidate)) {
 			spareCount--
 		}
 	}
 	return outbox.conditions.AreTokensCommon && spareCount > 0
+}
+
+// lacksToken reports whether nodes in strict mode may have refused the latest burst.
+func (outbox *Outbox) lacksToken(pending *entry) bool {
+	return outbox.conditions.AreTokensEnforced && !pending.hasTokenBurst && !pending.precededStrictMode
 }
 
 // floodDoubt is what a flood leaves open about a pending broadcast.
@@ -52,9 +57,9 @@ type floodDoubt struct {
 }
 
 // reviewFlood updates the evidence that a flood demands. A burst without a token that
-// meets a flood is repeated whether or not the message has come back.
+// meets strict mode is repeated whether or not the message has come back.
 func (outbox *Outbox) reviewFlood(now clock.Local, pending *entry, position inbox.Position, isLogged bool) floodDoubt {
-	lacksToken := outbox.conditions.AreTokensRequired && !pending.hasTokenBurst
+	lacksToken := outbox.lacksToken(pending)
 	if isLogged {
 		pending.spread = max(pending.spread, outbox.RateSpread(position))
 	}

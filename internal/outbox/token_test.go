@@ -15,7 +15,7 @@ import (
 func (f *fixture) startFlood(tokenCount int, areTokensCommon bool) {
 	f.Wallet = token.NewWallet(fasttoken.Scheme{}, f.Roster, rand.NewChaCha8([32]byte{}), fasttoken.NewStock(&f.Roster.TokenKey, [32]byte{}, tokenCount))
 	flooded := ready
-	flooded.AreTokensRequired, flooded.AreTokensCommon = true, areTokensCommon
+	flooded.AreTokensRequired, flooded.AreTokensEnforced, flooded.AreTokensCommon = true, true, areTokensCommon
 	f.SetConditions(flooded)
 }
 
@@ -38,6 +38,21 @@ func TestBurstThatMeetsAFloodIsRepeatedWithOneToken(t *testing.T) {
 	f.spread = inbox.SpreadQuorum
 	f.runUntil(60)
 	f.assertState(sent, outbox.StateAccepted)
+}
+
+func TestMessageThatReturnedDuringTheGracePeriodNeedsNoToken(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize + treeRounds)
+	f.receive(sent)
+	f.spread = inbox.SpreadQuorum
+	f.acknowledgeDuringFlood()
+	f.SetConditions(outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1, AreTokensRequired: true, IsBacklogged: true})
+	f.runUntil(acceptRound)
+	f.startFlood(0, true)
+	f.runUntil(acceptRound + acceptRounds)
+	f.assertState(sent, outbox.StateAccepted)
+	f.assertAttempts(sent, 1, 2)
 }
 
 func TestAcknowledgementsFromAFloodNeverSufficeAfterARestart(t *testing.T) {

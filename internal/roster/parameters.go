@@ -100,7 +100,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 			RetryDelayMs:          4000,
 			AcceptDelayMs:         7000,
 			MaxBroadcastRate:      500,
-			TokenThresholdPercent: 80,
+			TokenThresholdPercent: 90,
 			TokenIssueRate:        1000,
 			MaxChannelLength:      32,
 			MessageLifetimeHours:  24,

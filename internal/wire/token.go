@@ -27,10 +27,12 @@ type FloodReport uint8
 
 // The flags of a FloodReport.
 const (
-	// ReportStrict: the relay is in strict mode, or has just left it.
+	// ReportStrict: the relay is in strict mode, about to enter it, or has just left it.
 	ReportStrict FloodReport = 1 << iota
 	// ReportIssued: the issuer has given the relay tokens, spent or not.
 	ReportIssued
+	// ReportEnforced: as ReportStrict, but the grace period has ended.
+	ReportEnforced
 	allReports = 1<<iota - 1
 )
 
