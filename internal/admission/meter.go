@@ -145,6 +145,9 @@ func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration
 // GetProbability returns the admission probability, which also slows waiting bursts.
 func (meter *Meter) GetProbability() float64 { return meter.probabilities[len(meter.probabilities)-1] }
 
+// GetFloor returns the probability that stays within capacity even if every node has a broadcast waiting.
+func (meter *Meter) GetFloor() float64 { return min(meter.capacity/meter.treesPerSecond, 1) }
+
 // GetSubmissionProbability returns the share of submissions to admit.
 func (meter *Meter) GetSubmissionProbability() float64 {
 	return min(meter.submissionFactor*meter.GetProbability(), 1)
@@ -193,8 +196,7 @@ func (meter *Meter) Update(now clock.Local, lag time.Duration) {
 	meter.rate = float64(broadcastCount-first.broadcastCount) / now.Sub(first.takenAt).Seconds()
 	meter.samples = slices.Delete(meter.samples, 0, 1)
 
-	// The floor stays within capacity even if every node has a broadcast waiting.
-	floor := min(meter.capacity/meter.treesPerSecond, 1)
+	floor := meter.GetFloor()
 	var probability float64
 	switch isCongested := lag > congestionLag && lag <= maxQueueLag && meter.rate >= meter.capacity/2; {
 	case sheddingLevel >= flashCrowdLevel:

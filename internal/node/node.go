@@ -269,6 +269,7 @@ func (node *Node) updateConditions(now clock.Local) {
 		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale(now),
 		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensEnforced: node.limiter.AreTokensEnforced(), AreTokensCommon: node.limiter.AreTokensCommon(),
 	}
+	conditions.FloorProbability = node.meter.GetFloor()
 	if obstacle, exists := node.findObstacle(); exists {
 		conditions.NotReadyReason = obstacle.Message
 	}

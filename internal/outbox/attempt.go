@@ -15,6 +15,9 @@ const (
 	lastBurstCount = 4
 	// After countPromptBursts the retry delay doubles with each burst, up to maxRetryDelay.
 	maxRetryDelay = 5 * time.Minute
+	// After starvationTimeout, bursts start at the floor of the admission probability or
+	// above. Traffic that ignores admission can keep the probability below it for ever.
+	starvationTimeout = 2 * time.Minute
 	// expiryMargin is how long before its expiry a broadcast fails, so that an
 	// accepted one has time to reach every node.
 	expiryMargin = 10 * time.Minute
@@ -53,7 +56,7 @@ func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *mess
 // admitted. Applying all of it again would queue every broadcast of a steady overload.
 // All broadcasts share a tree's uniform draw, so more of them start no more bursts.
 func (outbox *Outbox) mayStartBurst(due *entry, draw float64) bool {
-	return draw*cmp.Or(due.admissionProbability, 1) < outbox.conditions.AdmissionProbability
+	return draw < due.minStartProbability || draw*cmp.Or(due.admissionProbability, 1) < outbox.conditions.AdmissionProbability
 }
 
 // setDeadlines fixes the next decisions relative to the node's own schedule. The
@@ -92,6 +95,9 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 
 func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry) {
 	parameters, isReady := outbox.Roster.Parameters, outbox.conditions.NotReadyReason == ""
+	if now.Network.Sub(pending.submittedAt) > starvationTimeout {
+		pending.minStartProbability = outbox.conditions.FloorProbability
+	}
 	key := outbox.Inbox.GetKey(pending.Message.Fingerprint())
 	position, isLogged := outbox.Log.Find(key)
 	hasReturned := isLogged || outbox.Inbox.HasOrphan(key)

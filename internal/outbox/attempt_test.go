@@ -51,6 +51,14 @@ func TestBurstIsNeverCancelledResizedOrInterleaved(t *testing.T) {
 	f.assertAttempts(second, 6, 7, 8)
 }
 
+func TestBurstStartsAtTheFloorOnceTheBroadcastHasWaitedTwoMinutes(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 0, FloorProbability: 1})
+	f.runUntil(122)
+	f.assertAttempts(sent, 121)
+}
+
 func TestAcceptanceNeedsEveryPieceOfEvidence(t *testing.T) {
 	for name, test := range map[string]struct {
 		isReturned, isSpread bool

@@ -37,7 +37,9 @@ type Conditions struct {
 	IsBacklogged   bool
 	// IsEvidenceStale: the network may have changed since the neighbors acknowledged.
 	IsEvidenceStale bool
-	BurstSize       int
+	// FloorProbability is the share of all trees that the network can carry.
+	FloorProbability float64
+	BurstSize        int
 	// AdmissionProbability applies to submissions, and a later fall of it to the start of bursts.
 	AdmissionProbability float64
 	// SubmissionProbability replaces it for submissions if it is higher.
@@ -76,6 +78,8 @@ type entry struct {
 	heldUntil clock.Local
 	// admissionProbability applied to the submission. It is 0 after a restart.
 	admissionProbability float64
+	// minStartProbability is 0 until starvationTimeout.
+	minStartProbability float64
 	// isSpread: a quorum acknowledged the message while the log could still serve it.
 	isSpread bool
 	// retainedAt is the last time at which retention had not removed the message.
