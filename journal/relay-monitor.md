@@ -64,7 +64,5 @@ Only the probes use the bandwidth that dying cells leave: their rate rises tenfo
   so networks under 2,000 members get 16. Trusted first hops would remove the need for [holds](missed-attempts.md).
 - **Several directories.** They would remove the slow case of a network that never had a bitmap, and outvote one liar. A
   second signer also doubles the ways in which views can differ.
-- **A defense against a directory that times its bitmaps.** Two bitmaps for one second are provable, and disable it. But one
-  that reaches half of the nodes just in time splits the views for a round, and a route then says which half drew it. Holding
-  back when a bitmap is late leaks the same bit. Charging the budget for large changes would let ordinary on-and-off droppers
-  shorten every channel.
+
+The defense against a directory that times its bitmaps has [its own entry](bitmap-timing.md).

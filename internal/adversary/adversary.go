@@ -6,7 +6,6 @@
 package adversary
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -14,13 +13,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"treecast/internal/clock"
 	"treecast/internal/node"
 	"treecast/internal/roster"
 	"treecast/internal/scenario"
+	"treecast/internal/schedule"
 	"treecast/internal/sim"
 )
 
@@ -56,9 +55,7 @@ func NewSimulatedConfig(plan *scenario.Plan) Config {
 type Adversary struct {
 	Config
 	newBehavior func(colluder *Colluder) Behavior
-	// directoryKey is known once the directory has started, and splitBitmaps caches by round
-	// what colluders sign with it.
-	directoryKey atomic.Pointer[ed25519.PrivateKey]
+	// splitBitmaps holds, by round, what a splitDirectory has signed some rounds earlier.
 	splitBitmaps sync.Map
 }
 
@@ -76,12 +73,14 @@ func New(config Config) (*Adversary, error) {
 func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
 
 // WrapCore returns a Colluder around the core of a colluding member, a wrapper
-// around that of a corrupt directory, and any other core unchanged. It is safe for concurrent use.
+// around that of a corrupt directory, and any other core unchanged except under split. It is safe for concurrent use.
 func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Core {
-	switch isDirectory := config.Roster.Member(config.Self).IsDirectory; {
-	case isDirectory && adversary.Settings.Behavior == scenario.BehaviorSplit:
-		adversary.directoryKey.Store(&config.Identity)
-		return &silentDirectory{Core: core, adversary: adversary, self: config.Self}
+	isDirectory, isSplit := config.Roster.Member(config.Self).IsDirectory, adversary.Settings.Behavior == scenario.BehaviorSplit
+	switch {
+	case isDirectory && isSplit:
+		return &splitDirectory{corruptDirectory: corruptDirectory{core, adversary}, config: config, duties: schedule.New(config.Roster)}
+	case isSplit && !adversary.IsColluder[config.Self]:
+		return &splitTarget{Core: core, adversary: adversary, timetable: schedule.NewTimetable(config.Roster.Parameters)}
 	case isDirectory && adversary.Settings.HasCorruptDirectory:
 		return corruptDirectory{core, adversary}
 	case !adversary.IsColluder[config.Self]:

@@ -1,8 +1,6 @@
 package adversary
 
 import (
-	"time"
-
 	"treecast/internal/roster"
 	"treecast/internal/wire"
 )
@@ -22,8 +20,6 @@ type Link struct {
 	neighborHello *wire.Hello
 	// unansweredCount is the requests sent whose bodies have not arrived.
 	unansweredCount int
-	// delay is the one-way delay, if the behavior measures it.
-	delay time.Duration
 }
 
 func (link *Link) recordReceived(frame *wire.Frame) {

@@ -3,7 +3,6 @@ package adversary
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"treecast/internal/availability"
@@ -14,110 +13,143 @@ import (
 	"treecast/internal/wire"
 )
 
+// Under the behavior split, a corrupt directory signs a bitmap for every round. Colluders
+// give it to one in adversary.count of their neighbors at the instant at which that round
+// starts, so the others get it too late. It and its predecessor leave out different leaves and
+// parents of leaves, so a message's route shows which one its sender had.
 const (
-	// defaultSplitDivisor gives each bitmap to half of the peers.
 	defaultSplitDivisor = 2
-	// markedShare of the last two pools are left out, which is within the fault bound.
-	markedShare = 0.31
-	// splitMargin covers the error in a link's delay.
-	splitMargin = 25 * time.Millisecond
-	// splitStartDelay skips the seconds for which the directory itself has signed.
-	splitStartDelay = 4 * time.Second
+	// markedShare of the last two pools and the offline relays are within the fault bound.
+	markedShare = 0.25
+	// splitLead covers a link's delay.
+	splitLead = 400 * time.Millisecond
+	// signingLeadRounds skips the seconds for which the directory has published bitmaps.
+	signingLeadRounds = 4
 	// splitHopSuccess asks for the largest bursts.
 	splitHopSuccess = 200
 )
 
-// splitter signs a bitmap for every round with a corrupt directory's key, and sends it to one
-// in adversary.count of its neighbors so that it arrives just before that round. The others
-// get it too late. The two bitmaps leave out different leaves and parents of leaves, so a
-// message's route shows which one its sender had. It also drops as a first hop.
-type splitter struct {
-	layerDropper
-	colluder    *Colluder
-	duties      *schedule.Schedule
-	clockOffset time.Duration
-	// round is the next one to split, and served the links that have its bitmap.
-	round  uint64
-	served []*Link
+func (adversary *Adversary) getSplitBitmap(round uint64) []byte {
+	stored, _ := adversary.splitBitmaps.Load(round)
+	encoded, _ := stored.([]byte)
+	return encoded
 }
 
-func newSplitter(colluder *Colluder) Behavior {
-	behavior := &splitter{layerDropper: layerDropper{layers: []int{1}}, colluder: colluder, duties: schedule.New(colluder.Node.Roster)}
-	behavior.selectRound(colluder.now, splitStartDelay)
-	return behavior
+// splitDirectory publishes no bitmap from adversary.start_s on, and signs for the splitters.
+type splitDirectory struct {
+	corruptDirectory
+	config   node.Config
+	duties   *schedule.Schedule
+	isSilent bool
 }
 
-func (behavior *splitter) selectRound(now clock.Local, delay time.Duration) {
-	networkNow := behavior.colluder.GetStatus(now).Time.Network
-	behavior.clockOffset = networkNow.Sub(clock.Network(now))
-	behavior.round, behavior.served = behavior.duties.GetRound(networkNow.Add(delay))+1, nil
+func (directory *splitDirectory) Tick(now clock.Local) {
+	directory.Core.Tick(now)
+	status := directory.GetStatus(now)
+	if directory.isSilent = directory.isSilent || status.HasBitmap && directory.adversary.hasStarted(directory.config.Self, now); !directory.isSilent {
+		return
+	}
+	if round := directory.duties.GetRound(status.Time.Network) + signingLeadRounds; directory.adversary.getSplitBitmap(round) == nil {
+		directory.adversary.splitBitmaps.Store(round, directory.signBitmap(round, status.Absence))
+	}
 }
 
-func (behavior *splitter) getRoundStart() clock.Local {
-	return clock.Local(behavior.duties.GetRoundStart(behavior.round).Add(-behavior.clockOffset))
-}
-
-func (behavior *splitter) RewriteReceivedFrame(now clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
-	if frame.Status != nil {
-		if delay := clock.Network(now).Add(behavior.clockOffset).Sub(frame.Status.AnnouncedUntil); delay > 0 && delay < time.Second {
-			link.delay = (3*cmp.Or(link.delay, delay) + delay) / 4
+func (directory *splitDirectory) signBitmap(round uint64, offline schedule.Absence) []byte {
+	members := directory.config.Roster
+	findings := availability.Findings{IssuedAt: directory.duties.GetRoundStart(round).Add(-availability.ActivationDelay), HopSuccess: splitHopSuccess}
+	for member := range roster.Index(members.MemberCount()) {
+		if offline.Contains(member) {
+			findings.Absent = append(findings.Absent, member)
 		}
 	}
-	return frame
-}
-
-// getSendTime returns clock.Never for a link that needs nothing in this round.
-func (behavior *splitter) getSendTime(link *Link) clock.Local {
-	adversary := behavior.colluder.Adversary
-	if adversary.directoryKey.Load() == nil || link.delay == 0 || adversary.IsColluder[link.Peer] || slices.Contains(behavior.served, link) ||
-		hashToShare(link.Peer, behavior.round)*float64(cmp.Or(adversary.Settings.Count, defaultSplitDivisor)) >= 1 {
-		return clock.Never
-	}
-	return behavior.getRoundStart().Add(-link.delay - splitMargin)
-}
-
-func (behavior *splitter) NextTick() clock.Local {
-	due := behavior.getRoundStart()
-	for _, link := range behavior.colluder.links {
-		due = min(due, behavior.getSendTime(link))
-	}
-	return max(due, behavior.colluder.now)
-}
-
-func (behavior *splitter) RewriteActions(now clock.Local, actions *node.Actions) {
-	removeBitmaps(actions)
-	for _, link := range behavior.colluder.links {
-		if now >= behavior.getSendTime(link) {
-			behavior.served = append(behavior.served, link)
-			actions.Frames = append(actions.Frames, wire.AddressedFrame{Link: link.ID, Frame: &wire.Frame{Bitmap: behavior.signBitmap()}})
-		}
-	}
-	if now >= behavior.getRoundStart() {
-		behavior.selectRound(now, behavior.duties.RoundDuration()/2)
-	}
-}
-
-// signBitmap returns the same bytes at every colluder.
-func (behavior *splitter) signBitmap() []byte {
-	adversary, members := behavior.colluder.Adversary, behavior.colluder.Node.Roster
-	if signed, exists := adversary.splitBitmaps.Load(behavior.round); exists {
-		return signed.([]byte)
-	}
-	findings := availability.Findings{IssuedAt: behavior.duties.GetRoundStart(behavior.round).Add(-availability.ActivationDelay), HopSuccess: splitHopSuccess}
 	// It is the new bitmap in this round, and the old one in the next.
 	for age := range uint64(2) {
-		round, layerCount := behavior.round+age, members.Parameters.Fanout.LayerCount()
+		layerCount := members.Parameters.Fanout.LayerCount()
 		for layer := max(layerCount-1, 1); layer <= layerCount; layer++ {
-			for offset := range behavior.duties.GetPoolSize(layer) {
-				relay := behavior.duties.GetPoolMember(round, layer, offset)
-				if uint64(hashToShare(relay, ^round)/markedShare) == age {
+			for offset := range directory.duties.GetPoolSize(layer) {
+				if relay := directory.duties.GetPoolMember(round+age, layer, offset); uint64(hashToShare(relay, ^(round+age))/markedShare) == age {
 					findings.Absent = append(findings.Absent, relay)
 				}
 			}
 		}
 	}
-	signed, _ := adversary.splitBitmaps.LoadOrStore(behavior.round, availability.SignBitmap(members, *adversary.directoryKey.Load(), findings).Bytes())
-	return signed.([]byte)
+	return availability.SignBitmap(members, directory.config.Identity, findings).Bytes()
+}
+
+// HandleFrame hides the split bitmaps from the core, whose own would conflict with them.
+func (directory *splitDirectory) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	directory.Core.HandleFrame(now, link, removeBitmap(frame))
+}
+
+func (directory *splitDirectory) TakeActions() node.Actions {
+	actions := directory.Core.TakeActions()
+	if directory.isSilent {
+		removeBitmaps(&actions)
+	}
+	return actions
+}
+
+// splitter is a colluder that sends the split bitmaps, and drops as a first hop.
+type splitter struct {
+	layerDropper
+	colluder  *Colluder
+	timetable schedule.Timetable
+	sendAt    clock.Local
+}
+
+func newSplitter(colluder *Colluder) Behavior {
+	return &splitter{layerDropper{layers: []int{1}}, colluder, schedule.NewTimetable(colluder.Node.Roster.Parameters), colluder.now}
+}
+
+func (behavior *splitter) NextTick() clock.Local { return behavior.sendAt }
+
+func (behavior *splitter) RewriteActions(now clock.Local, actions *node.Actions) {
+	if removeBitmaps(actions); now < behavior.sendAt {
+		return
+	}
+	adversary, instant := behavior.colluder.Adversary, behavior.colluder.GetStatus(now).Time
+	round := behavior.timetable.GetRound(instant.Network) + 1
+	behavior.sendAt = instant.ToLocal(behavior.timetable.GetRoundStart(round + 1).Add(-splitLead))
+	frame := &wire.Frame{Bitmap: adversary.getSplitBitmap(round)}
+	for _, link := range behavior.colluder.links {
+		if frame.Bitmap != nil && !adversary.IsColluder[link.Peer] && link.neighborHello != nil &&
+			hashToShare(link.Peer, round)*float64(cmp.Or(adversary.Settings.Count, defaultSplitDivisor)) < 1 {
+			actions.Frames = append(actions.Frames, wire.AddressedFrame{Link: link.ID, Frame: frame})
+		}
+	}
+}
+
+// splitTarget is an honest node for which a splitter's frame waits until its round starts.
+// That grants the colluders exact knowledge of every link's delay and every clock.
+type splitTarget struct {
+	node.Core
+	adversary *Adversary
+	timetable schedule.Timetable
+	held      wire.AddressedFrame
+	heldUntil clock.Network
+}
+
+func (target *splitTarget) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	if frame.Bitmap == nil || frame.Status != nil {
+		target.Core.HandleFrame(now, link, frame)
+		return
+	}
+	if bitmap, err := availability.ParseUnverified(frame.Bitmap); err == nil {
+		round := target.timetable.GetRound(bitmap.GetActivation()-1) + 1
+		if start := target.timetable.GetRoundStart(round); target.adversary.getSplitBitmap(round) != nil && start.Sub(target.GetStatus(now).Time.Network) > splitLead/8 {
+			target.held, target.heldUntil = wire.AddressedFrame{Link: link, Frame: &wire.Frame{Bitmap: frame.Bitmap}}, start
+			frame = removeBitmap(frame)
+		}
+	}
+	target.Core.HandleFrame(now, link, frame)
+}
+
+func (target *splitTarget) Tick(now clock.Local) {
+	if target.held.Frame != nil && target.GetStatus(now).Time.Network >= target.heldUntil {
+		target.Core.HandleFrame(now, target.held.Link, target.held.Frame)
+		target.held.Frame = nil
+	}
+	target.Core.Tick(now)
 }
 
 // hashToShare returns a uniform number below 1, the same at every colluder.
@@ -125,32 +157,17 @@ func hashToShare(member roster.Index, salt uint64) float64 {
 	return rand.New(rand.NewPCG(uint64(member), salt)).Float64()
 }
 
+func removeBitmap(frame *wire.Frame) *wire.Frame {
+	if frame.Bitmap == nil {
+		return frame
+	}
+	copied := *frame
+	copied.Bitmap = nil
+	return &copied
+}
+
 func removeBitmaps(actions *node.Actions) {
 	for index, outgoing := range actions.Frames {
-		if outgoing.Frame.Bitmap != nil {
-			copied := *outgoing.Frame
-			copied.Bitmap, actions.Frames[index].Frame = nil, &copied
-		}
+		actions.Frames[index].Frame = removeBitmap(outgoing.Frame)
 	}
-}
-
-// silentDirectory leaves the bitmaps to the splitters from adversary.start_s on.
-type silentDirectory struct {
-	node.Core
-	adversary *Adversary
-	self      roster.Index
-	isSilent  bool
-}
-
-func (directory *silentDirectory) Tick(now clock.Local) {
-	directory.isSilent = directory.adversary.hasStarted(directory.self, now)
-	directory.Core.Tick(now)
-}
-
-func (directory *silentDirectory) TakeActions() node.Actions {
-	actions := directory.Core.TakeActions()
-	if directory.isSilent {
-		removeBitmaps(&actions)
-	}
-	return actions
 }
