@@ -72,8 +72,60 @@ file in `internal/fuzz/testdata/`.
 | 589, with tokens | Strict neighbors acknowledged what they refused, seconds before the probes told the sender of the flood. Accepted, and never at 7 of 13 peers | A refused request marks the entry as doubtful |
 | 1046, with the stricter check below | Liars were most of one half of a partition. Two false gaps there convinced the rest after the heal | The claims must also exceed the fault bound among all probed relays |
 | 2309 | The same while 45% were down | The claims need a margin: 42.5% of the probed relays |
-| **1319 and 2916, not fixed** | One false gap. In 1319, 2 of a node's 5 other relays lie, and win a sample of 64 by chance. In 2916, 31% lie and another 40% return from an absence | None. A higher threshold risks a silent miss where the gap is real, which is worse |
-| **6947, not fixed** | 7 of 10 peers, with every honest relay, lost their disks within 12 s, after retention had removed a channel's first message. One peer kept the second, and the others miss it without a gap | None that is safe. One holder cannot be told from one forger. Skipping on its word would let any colluder give a new node entries that nobody acknowledges. Reporting a gap on its word was built and removed: it reached only the holder's neighbors, 4 of 7 |
+| 1319, 2916 | One false gap. In 1319, 2 of a node's 5 other relays lie, and win a sample of 64 by chance. In 2916, 31% lie and another 40% return from an absence | [A sequential test](#false-time-gaps). I had first rejected a higher threshold, because it risked a silent miss |
+| **6947, unsolvable** | 7 of 10 peers, with every honest relay, lost their disks within 12 s, after retention had removed a channel's first message. One peer kept the second, and the others miss it without a gap | [None](#the-last-holders-of-an-orphan) |
+
+## False time gaps
+
+The verdict came from the last 64 probe replies, and was read four times a second for as long as a node was catching up. With a third
+lying, a window in which half lie is 3 standard deviations out, so a long catch-up found one. Each false gap then made its node an
+honest witness for the next. Raising the threshold alone was unsafe, because the node gave up waiting after 10 s.
+
+The decision now has three outcomes: proven, refuted and open. While it is open, the stored complete moment stays put, so a fault
+delays the gap and cannot cancel it. Silences count against the proof and not for the refutation.
+
+| Schedule 1319 with the simulator's seeds 1 to 200 | Runs with a false gap |
+|---|---|
+| The window of 64 | 34 |
+| The sequential tests | 0 |
+
+Not built: letting a node whose own check is open abstain from the probes. After a restart of the whole network all would abstain for ever.
+A real gap that fewer than about 42% of the relays claim is therefore still refuted by the others.
+
+## The last holders of an orphan
+
+Seed 6947 moved off its failing path, but its schedule fails with 18 of the 79 simulator seeds up to 100 that end below the fault bound. In all 18 the
+message is the second of its channel, nobody can serve the first, and at most 3 of the 10 peers hold it.
+`internal/fuzz/testdata/unsolvable/` has one. A node with an empty disk gets the same input in two runs:
+
+| Run | The peers that offer the second message and say that the first is removed | Required |
+|---|---|---|
+| A | Are honest. The others lost their disks, and retention removed the first | The second message, or a gap |
+| B | Collude, within the fault bound. Retention has removed nothing. They were leaves of the second message's tree and dropped the first, whose sender is paused and will retry | No gap, and the second only after the first |
+
+In both, all other peers have empty logs, the same keys and the same roster, and the colluders of B can send every byte that the holders of A send.
+Delivering the second message breaks P3 in B. A channel gap makes the node reject the first message for good, and a time gap is false. So no rule is right in both.
+
+| Way out | Why not |
+|---|---|
+| Report a gap on a holder's word | Built and removed: it reached only the holder's neighbors, 4 of 7, and is wrong in B |
+| Report a gap whenever most logs are new | Wrong at every network's first start, and wherever a holder restores everything |
+| Keep the first message while the second is retained | A live channel would never leave the disk |
+| Signed acknowledgements as proof of delivery | A colluder has about 6 colluders among its 32 candidates, so a proof needs a large sample of signatures per message |
+
+## Found by later seeds
+
+| Seed and file | Failure and cause | Fix |
+|---|---|---|
+| 20130 at 275a6aa, `links-from-a-short-outage` | Accepted, and never at 9 of 22 peers. During a flood, 54% restarted within 3 s, too fast for the probes. The others replaced their dead links with each other. The restarted half had forgotten strict mode and accepted a message without a token, which no link of the strict half corroborated | Poll the lost peers, and sample all links again when most are back. With the simulator's seeds 1 to 120, 8 runs failed before and none after |
+| 31054 at 0651e79, `forgers-exceed-the-capacity` | Pending after 20 minutes. Forgers exceeded the capacity of a network without tokens, so the admission probability stayed at a sixteenth of the floor | Bursts start at the floor after 2 minutes |
+
+My first version of the polling took any new link for a return. A member whose links the others close then sampled again without end, which a roster test
+showed. A return now needs an absence of 1 s, and a link that lasts. Returning to the lost peer instead of sampling again was not built, because a colluder
+could then keep its link from ever being the oldest. Storing strict mode would not cover empty disks.
+
+`single-attempt-bursts` leaves one broadcast pending after 20 minutes with 2 of 60 other seeds. It spends its prompt bursts while over half
+of the peers are faulty, and the doubling delay then allows about 7 more. That delay bounds exposure, and I left it.
 
 ## Review of the checker
 
