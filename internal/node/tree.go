@@ -38,7 +38,8 @@ func (node *Node) reviewTrees() {
 	for len(node.unreviewedTrees) > 0 && node.now.Local >= node.unreviewedTrees[0].reviewAt {
 		tree := node.unreviewedTrees[0]
 		node.unreviewedTrees = slices.Delete(node.unreviewedTrees, 0, 1)
-		if share := node.measureSplits(tree.Tree); share > 0 {
+		share := node.measureSplits(tree.Tree)
+		if node.outbox.RecordSplit(share); share > 0 {
 			node.counters.Increment(counter.TreeSplit)
 			if tree.content != nil {
 				node.outbox.ChargeSplit(tree.content.Tag(), share)

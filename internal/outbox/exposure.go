@@ -14,6 +14,13 @@ import (
 // excluded and a tenth offline, and 15 while nobody is left out and they all drop.
 const exposurePerBroadcast = 30
 
+const (
+	// splitSmoothingCount is the time constant of meanSplitShare, in trees.
+	splitSmoothingCount = 4
+	// minSplitShare is more than late bitmaps of an honest directory cost.
+	minSplitShare = 0.25
+)
+
 // addExposure charges an attempt to the open channel with tag, if there is one. The
 // next write stores it.
 func (outbox *Outbox) addExposure(tag message.Tag, exposure float64) {
@@ -28,7 +35,31 @@ func (outbox *Outbox) addExposure(tag message.Tag, exposure float64) {
 // that may show which of two availability bitmaps this node had. One that surely does
 // halves the suspects, which is all that P4 leaves to spare.
 func (outbox *Outbox) ChargeSplit(tag message.Tag, share float64) {
-	outbox.addExposure(tag, share*exposurePerBroadcast*float64(outbox.Roster.Parameters.MaxChannelLength))
+	outbox.addExposure(tag, share*outbox.getBudget())
+}
+
+func (outbox *Outbox) getBudget() float64 {
+	return exposurePerBroadcast * float64(outbox.Roster.Parameters.MaxChannelLength)
+}
+
+// RecordSplit takes the share that ChargeSplit would spend for each tree, cover included.
+func (outbox *Outbox) RecordSplit(share float64) {
+	outbox.meanSplitShare += (share - outbox.meanSplitShare) / splitSmoothingCount
+}
+
+// checkSplits returns a *BusyError if the channel's pending broadcasts will probably spend
+// its budget. Charges come seconds after an attempt, too late for what has been queued by then.
+func (outbox *Outbox) checkSplits(channel Channel) error {
+	attemptCount := 0
+	for _, queued := range outbox.entries {
+		if !queued.isFinal() && queued.Receipt.Tag == channel.Tag {
+			attemptCount += outbox.getBurstSize(queued)
+		}
+	}
+	if expected := float64(attemptCount) * outbox.meanSplitShare; !channel.IsUnlimited && expected >= minSplitShare && expected >= 1-float64(channel.Exposure)/outbox.getBudget() {
+		return &BusyError{"the directory's lists of relays arrive late, so this channel sends one broadcast at a time", busyRetryDelay}
+	}
+	return nil
 }
 
 // countAffordable returns the broadcasts that remain in an anonymous channel's budget.

@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"errors"
 	"testing"
 
 	"treecast/internal/outbox"
@@ -42,4 +43,20 @@ func TestExposureNeverStopsAPendingBroadcastOrAnUnlimitedChannel(t *testing.T) {
 	if receipt := f.stage(outbox.Submission{Payload: tip, Channel: "open"}); receipt.Remaining != outbox.UnlimitedRemaining {
 		t.Errorf("the receipt is %+v", receipt)
 	}
+}
+
+func TestSplitRoundsAllowOnePendingBroadcastAndThenEndTheChannel(t *testing.T) {
+	f := newFixture(t)
+	for range 8 {
+		f.RecordSplit(1)
+	}
+	first := f.submit("a")
+	var busy *outbox.BusyError
+	if _, err := f.Submit(f.getTime().Network, outbox.Submission{Payload: tip, Channel: "a"}); !errors.As(err, &busy) {
+		t.Errorf("the second broadcast gave %v; expected busy", err)
+	}
+	f.submit("")
+	f.submit("b")
+	f.ChargeSplit(first.Tag(), 1)
+	f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
 }

@@ -59,6 +59,8 @@ type Outbox struct {
 	writer     writer
 	receipts   []Receipt // changes that the driver has not taken yet
 	closures   []Closure // results that the driver has not taken yet
+	// meanSplitShare is the recent share of a budget that split rounds cost an attempt.
+	meanSplitShare float64
 	// restoredSealed are the sealed receipts of earlier processes, until forgetSealedAt.
 	restoredSealed []SealedReceipt
 	forgetSealedAt clock.Local

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 	"unicode/utf8"
@@ -38,7 +39,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := outbox.checkCapacity(); err != nil {
+	if err := cmp.Or(outbox.checkSplits(channel), outbox.checkCapacity()); err != nil {
 		return Receipt{}, err
 	}
 	signed, err := message.Sign(outbox.Roster.NetworkID(), channel.Key, channel.Last, message.GetHour(now), submission.Payload)

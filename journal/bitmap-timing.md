@@ -1,0 +1,44 @@
+# A directory that times its bitmaps
+
+## Problem
+
+Senders sample from the bitmap that they hold when a round starts. A corrupt directory can give a bitmap to half of the nodes just in
+time, or to one node and supersede it before it spreads. Colluders see the leaves of a message and their parents, and so which
+bitmap its sender had. That is a bit per attempt, and 11 bits name one of 2,000.
+
+## Options
+
+All but the last were rejected on paper. Each rule for late bitmaps has a deadline of its own, at which the directory can aim instead.
+
+| Option | Why not |
+|---|---|
+| Ignore a late bitmap, or send only cover when in doubt | The split moves to "in doubt or not". With cover it is worse, because every message that appears then comes from the early side |
+| Use the bitmap of a random instant in the last seconds | The directory alternates two bitmaps, so the leak only falls to the spread time over the issue interval, about a fifth. An estimate still names 8% of channels of 32 among 2,000 |
+| Use an old bitmap for the last two layers only | Whether an attempt succeeds also depends on the bitmap |
+| Byzantine broadcast with a committee of relays | It is the only real agreement, and takes a round of gossip per tolerated colluder: 12 s or more, added to every exclusion. The p99 when droppers begin is 26 s of an allowed 30 |
+| Each node turns a late directory off | The directory picks which nodes do so and when, and that split lasts |
+| **Let every node notice a split, and charge the channel** | Chosen. It costs nothing while bitmaps are in time |
+
+A split needs a bitmap that reached the first honest node at most one spread time before the round. If every bitmap is flooded, each
+node then gets it within a spread time of that round, on one side or the other. Pulling only the newest bitmap did not give that: a
+superseded one never spread, and each colluder that advertised and withheld added 0.6 s. Flooding also made the random comparisons for
+[conflicts](../docs/monitor.md#the-bitmap) unnecessary. In `turn.toml` at 3,000 peers it raised ingress from 1.69 to 1.71, and
+p99 from 25.7 to 25.9 s, although the burst size now follows the active bitmap instead of the newest.
+
+## Measurements
+
+`treecast-lab sim scenarios/split-directory.toml --peers 2000`, about 440 channels, one run each.
+
+| Attack | Nodes | Named | Channels |
+|---|---|---|---|
+| Colluders estimate each link's delay from timestamps | No charge | 3.2%, and not by `split_view` | Nearly every node had the bitmap in time |
+| The simulator delivers at the exact instant | No charge | **97%**: 12% after 4 broadcasts, 34% after 8, 75% after 16 | 300 reached 32 |
+| The same | Charged | 0.7% | Ended after 1 to 3 broadcasts |
+| The same from 105 s on, when channels have about 25 broadcasts | Charged | 1.4% | One reached 31, and was named |
+
+The first attack looked like a success of the defense until the build without the charge survived it too. A few frames that arrive
+50 ms early are enough for flooding to undo a split, so real colluders need good clocks. The lab grants them perfect ones.
+
+The checker reported the last run as a violation, because 1 of 1 channels of length 31 is significantly above 5%. The likely cause is real: a
+channel outlives the onset only by having broadcasts queued, and those are still sent. Holding them back would let a corrupt directory
+keep tips pending until they expire. Once splits have been seen, a channel may have only one broadcast pending.
