@@ -62,8 +62,12 @@ func FuzzParseBitmap(f *testing.F) {
 func TestAllNodesSwitchBitmapsAtTheSameSecond(t *testing.T) {
 	network := newNetwork(t)
 	tracker := newTracker(network)
-	// The first bitmap applies at once, and each later one 3 s after its issue.
-	for index, expected := range []uint64{10, 10, 10, 10, 10, 12, 12, 14, 14, 16} {
+	tracker.Add(at(6), availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(6)}))
+	if tracker.GetActive(at(8)) != nil {
+		t.Error("the first bitmap applies before its activation")
+	}
+	// Each bitmap applies 3 s after its issue.
+	for index, expected := range []uint64{6, 6, 6, 10, 10, 12, 12, 14, 14, 16} {
 		if second := 10 + index; second%2 == 0 {
 			tracker.Add(at(second), availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(second)}))
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"treecast/internal/clock"
 	"treecast/internal/keys"
 	"treecast/internal/roster"
 )
@@ -87,12 +88,15 @@ func parseConflict(encoded []byte) (conflict, error) {
 }
 
 // addConflict keeps found if it is a proof.
-func (tracker *Tracker) addConflict(found conflict) error {
+func (tracker *Tracker) addConflict(now clock.Network, found conflict) error {
 	if !found.first.conflictsWith(&found.second) {
 		return errors.New("the two availability certificates do not conflict")
 	}
 	if err := errors.Join(found.first.verify(tracker.Roster), found.second.verify(tracker.Roster)); err != nil {
 		return err
+	}
+	if len(tracker.held) > 0 && !tracker.isUnready {
+		tracker.incompleteUntil = now
 	}
 	tracker.conflict, tracker.held = &found, nil
 	tracker.addedCount++

@@ -34,7 +34,7 @@ func TestTwoBitmapsOfOneSecondDisableTheDirectoryEverywhere(t *testing.T) {
 	// A proof that expired would let the directory choose how long a node ignores it.
 	later := at(12).Add(48 * time.Hour)
 	bystander.Add(later, availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: later}))
-	if bystander.GetActive(later) != nil || !bystander.HasConflict() {
+	if bystander.GetNewest(later) != nil || !bystander.HasConflict() {
 		t.Error("expected the directory to stay ignored")
 	}
 	restarted := newTracker(network)
@@ -57,7 +57,7 @@ func TestReplacedDirectoryLosesItsBitmapsAndItsConflict(t *testing.T) {
 	for _, next := range []*roster.Roster{unchanged, replaced} {
 		holder.SetRoster(next)
 		witness.SetRoster(next)
-		if isKept := next == unchanged; (holder.GetActive(at(12)) != nil) != isKept || witness.HasConflict() != isKept {
+		if isKept := next == unchanged; (holder.GetActive(at(15)) != nil) != isKept || witness.HasConflict() != isKept {
 			t.Errorf("roster %d: expected the bitmap and the conflict to be kept: %t", next.Serial, isKept)
 		}
 	}

@@ -26,24 +26,27 @@ const (
 	minLateCount = 6
 )
 
-// Split says that, with some probability, some nodes used Bitmap in a round and others Common.
+// Split says that, with some probability, some nodes used Bitmap in a round and others
+// Common, which is nil if they had none.
 type Split struct {
 	Common, Bitmap *Bitmap
 	Probability    float64
 }
 
 // ListSplits returns the splits of the round that began at start. isComplete is false if
-// this node has refused bitmaps since, because they were too many.
+// this node has discarded bitmaps since shortly before, because they conflicted or were too many.
 func (tracker *Tracker) ListSplits(start clock.Network) (splits []Split, isComplete bool) {
-	// A node that has just started cannot tell late bitmaps from others.
-	if commonIndex := tracker.findCommon(start); commonIndex >= 0 {
-		for _, held := range tracker.held[commonIndex+1:] {
-			if held.GetActivation() <= start {
-				splits = append(splits, Split{tracker.held[commonIndex].Bitmap, held.Bitmap, held.getSplitProbability(start)})
-			}
+	var common *Bitmap
+	commonIndex := tracker.findCommon(start)
+	if commonIndex >= 0 && isAlive(start, tracker.held[commonIndex].Serial()) {
+		common = tracker.held[commonIndex].Bitmap
+	}
+	for _, held := range tracker.held[commonIndex+1:] {
+		if held.GetActivation() <= start && isAlive(start, held.Serial()) {
+			splits = append(splits, Split{common, held.Bitmap, held.getSplitProbability(start)})
 		}
 	}
-	return splits, len(tracker.held) < maxHeldCount
+	return splits, tracker.incompleteUntil == 0 || start.Sub(tracker.incompleteUntil) >= maxSpreadDuration
 }
 
 // findCommon returns the index of the newest bitmap that was in effect at every node at a time, or -1.
@@ -59,6 +62,9 @@ func (tracker *Tracker) findCommon(at clock.Network) int {
 // getSplitProbability rises gradually, so that a neighbor that is a little faster than the
 // others changes little in what this node does.
 func (held heldBitmap) getSplitProbability(at clock.Network) float64 {
+	if held.isBaseline {
+		return 0
+	}
 	return min(max(float64(maxSpreadDuration-at.Sub(held.arrivedAt))/float64(maxSpreadDuration-minSpreadDuration), 0), 1)
 }
 

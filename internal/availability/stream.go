@@ -2,6 +2,7 @@ package availability
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"treecast/internal/clock"
@@ -19,12 +20,13 @@ type Stream struct {
 	sent, received []byte
 	// The bitmaps up to sentNumber, and those before firstSerial, are not sent.
 	sentNumber, firstSerial uint64
+	sentAt                  clock.Network
 	pausedUntil             clock.Local
 }
 
 // TakeUnsent returns the next item for the neighbor, or nil.
 func (tracker *Tracker) TakeUnsent(now clock.Network, stream *Stream) []byte {
-	if stream.sentNumber == tracker.addedCount {
+	if stream.sentNumber == tracker.addedCount || now < tracker.incompleteUntil && now.Sub(stream.sentAt).Abs() < overflowSendInterval {
 		return nil
 	}
 	if active := tracker.GetActive(now); stream.sentNumber == 0 && active != nil {
@@ -45,7 +47,7 @@ func (tracker *Tracker) TakeUnsent(now clock.Network, stream *Stream) []byte {
 		return nil
 	}
 	encoded := tracker.encodeDelta(stream.sent, next.encoded)
-	stream.sent, stream.sentNumber = next.encoded, next.number
+	stream.sent, stream.sentNumber, stream.sentAt = next.encoded, next.number, now
 	return encoded
 }
 
@@ -65,7 +67,7 @@ func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded [
 		if err != nil || isIgnored {
 			return err
 		}
-		return tracker.addConflict(found)
+		return tracker.addConflict(now.Network, found)
 	}
 	encoded, err := tracker.expandDelta(stream.received, encoded)
 	if err != nil {
@@ -78,10 +80,14 @@ func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded [
 	if stream.received = encoded; isIgnored {
 		return nil
 	}
+	// The slack allows for a newer roster with more members.
+	if memberCount := tracker.Roster.MemberCount(); len(claimed.Absence()) > memberCount/4+128 {
+		return fmt.Errorf("an availability bitmap of %d bytes is too large for %d members", len(encoded), memberCount)
+	}
 	if index, isHeld := tracker.findSerial(claimed.Serial()); isHeld {
 		held := tracker.held[index]
 		if !bytes.Equal(held.encoded, encoded) {
-			return tracker.addConflict(conflict{held.buildCertificate(), claimed.buildCertificate()})
+			return tracker.addConflict(now.Network, conflict{held.buildCertificate(), claimed.buildCertificate()})
 		}
 		stream.received = held.encoded
 		return nil

@@ -3,6 +3,7 @@ package availability_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"treecast/internal/availability"
@@ -115,4 +116,28 @@ func FuzzInstall(f *testing.F) {
 			t.Errorf("installed what the directory did not sign: %v", err)
 		}
 	})
+}
+
+func TestBurstOfBitmapsIsForwardedAtABoundedRateAndEndsWithTheNewest(t *testing.T) {
+	network := newLargeNetwork(t)
+	sender, receiver, forward, sentCount := newTracker(network), newTracker(network), new(link), 0
+	for step := range 600 {
+		now := at(1000 + float64(step)/100)
+		if step < 500 {
+			sender.Add(now, signSecond(network, step))
+		}
+		sizes, _ := forward.transfer(now, sender, receiver)
+		sentCount += len(sizes)
+	}
+	if serial := receiver.GetActive(at(1006)).Serial(); sentCount > 60 || serial != 499 {
+		t.Errorf("%d of 500 bitmaps were sent, and %d is active; expected at most 60, and 499", sentCount, serial)
+	}
+}
+
+func TestBitmapFarLargerThanTheRosterIsRejected(t *testing.T) {
+	network := newNetwork(t)
+	oversized := availability.SignBitmap(rostertest.NewNetwork(t, 2000, nil).Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(10)})
+	if err := new(link).install(at(10), newTracker(network), oversized.Bytes()); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("got %v; expected an error about the size", err)
+	}
 }

@@ -26,9 +26,11 @@ const (
 	lifetimeSeconds = 24 * 60 * 60
 	// maxLeadSeconds is how far the directory's clock may be ahead.
 	maxLeadSeconds = 2
-	// maxHeldCount bounds what a corrupt directory can make the network store and forward
-	// in historyDuration. An honest one needs 6.
+	// maxHeldCount bounds what a corrupt directory can make a node store. An honest one needs
+	// 6. The lowest serial is evicted, because a node that refused a higher one would stay split.
 	maxHeldCount = 16
+	// While the table overflows, a link carries one bitmap per overflowSendInterval.
+	overflowSendInterval = 250 * time.Millisecond
 )
 
 // Config connects a Tracker to the rest of its node.
@@ -47,7 +49,10 @@ type Tracker struct {
 	// addedCount numbers the bitmaps and conflicts in the order of their arrival.
 	addedCount uint64
 	// lateArrivals has one bit for each of the latest bitmaps.
-	lateArrivals    uint16
+	lateArrivals uint16
+	// incompleteUntil is the end of the latest overflow or conflict, which discard bitmaps.
+	incompleteUntil clock.Network
+	isUnready       bool
 	lastDelta       delta
 	nextHeartbeatAt clock.Local
 }
@@ -56,6 +61,8 @@ type heldBitmap struct {
 	*Bitmap
 	arrivedAt clock.Network
 	number    uint64
+	// isBaseline: it arrived while the node was not ready, and so could not tell it from a late one.
+	isBaseline bool
 }
 
 // NewTracker returns a Tracker without a bitmap.
@@ -74,6 +81,14 @@ func (tracker *Tracker) SetRoster(members *roster.Roster) {
 	tracker.Roster = members
 }
 
+// SetReady takes the node's readiness, and follows backward steps of network time.
+func (tracker *Tracker) SetReady(now clock.Network, isReady bool) {
+	tracker.isUnready, tracker.incompleteUntil = !isReady, min(tracker.incompleteUntil, now.Add(overflowSendInterval))
+	for index := range tracker.held {
+		tracker.held[index].arrivedAt = min(tracker.held[index].arrivedAt, now)
+	}
+}
+
 // Tick sends a heartbeat if one is due. Call it several times a second.
 func (tracker *Tracker) Tick(now clock.Local) {
 	directory, exists := tracker.Roster.Directory()
@@ -83,11 +98,10 @@ func (tracker *Tracker) Tick(now clock.Local) {
 	}
 }
 
-// GetActive returns the bitmap by which senders sample at now, or nil. A node that has
-// just started may use one before its activation.
+// GetActive returns the bitmap by which senders sample at now, or nil.
 func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
-	for index, held := range slices.Backward(tracker.held) {
-		if (index == 0 || held.GetActivation() <= now) && isAlive(now, held.Serial()) {
+	for _, held := range slices.Backward(tracker.held) {
+		if held.GetActivation() <= now && isAlive(now, held.Serial()) {
 			return held.Bitmap
 		}
 	}
@@ -104,18 +118,28 @@ func (tracker *Tracker) GetNewest(now clock.Network) *Bitmap {
 
 // GetCurrent returns the active bitmap if the directory has issued it recently, or nil.
 func (tracker *Tracker) GetCurrent(now clock.Network) *Bitmap {
-	if bitmap := tracker.GetActive(now); bitmap != nil && bitmap.Serial()+currentSeconds > getSecond(now) {
+	if bitmap := tracker.GetActive(now); bitmap.IsCurrent(now) {
 		return bitmap
 	}
 	return nil
+}
+
+// IsCurrent reports whether bitmap is not nil and was issued shortly before now.
+func (bitmap *Bitmap) IsCurrent(now clock.Network) bool {
+	return bitmap != nil && bitmap.Serial()+currentSeconds > getSecond(now)
 }
 
 // Add keeps a bitmap if it is needed.
 func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
 	if index, isNeeded := tracker.findInsertionIndex(now, bitmap.Serial()); isNeeded {
 		tracker.addedCount++
-		added := heldBitmap{bitmap, now, tracker.addedCount}
-		tracker.held = slices.Insert(tracker.held, index, added)
+		added := heldBitmap{bitmap, now, tracker.addedCount, tracker.isUnready}
+		if tracker.held = slices.Insert(tracker.held, index, added); len(tracker.held) > maxHeldCount {
+			tracker.held = slices.Delete(tracker.held, 0, 1)
+		}
+		if len(tracker.held) == maxHeldCount {
+			tracker.incompleteUntil = now.Add(overflowSendInterval)
+		}
 		tracker.recordArrival(added)
 	}
 }
@@ -123,11 +147,18 @@ func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
 // findInsertionIndex first discards the bitmaps that no node has used for historyDuration.
 // Any later one is needed, even if it is not the newest: some node may have used it.
 func (tracker *Tracker) findInsertionIndex(now clock.Network, serial uint64) (index int, isNeeded bool) {
-	tracker.held = slices.DeleteFunc(tracker.held, func(held heldBitmap) bool { return !isAlive(now, held.Serial()) })
-	commonIndex := tracker.findCommon(now.Add(-historyDuration))
+	historyStart := max(now.Add(-historyDuration), 0)
+	wasAlive := func(serial uint64) bool { return isAlive(now, serial) || isAlive(historyStart, serial) }
+	tracker.held = slices.DeleteFunc(tracker.held, func(held heldBitmap) bool { return !wasAlive(held.Serial()) })
+	commonIndex := tracker.findCommon(historyStart)
+	for index, held := range tracker.held {
+		if held.isBaseline && held.GetActivation() <= now {
+			commonIndex = max(commonIndex, index) // so replays cannot fill the table of a starting node
+		}
+	}
 	tracker.held = slices.Delete(tracker.held, 0, max(commonIndex, 0))
 	index, isHeld := tracker.findSerial(serial)
-	return index, !isHeld && (index > 0 || commonIndex < 0) && isAlive(now, serial) && len(tracker.held) < maxHeldCount && !tracker.HasConflict()
+	return index, !isHeld && (index > 0 || commonIndex < 0 && len(tracker.held) < maxHeldCount) && wasAlive(serial) && !tracker.HasConflict()
 }
 
 func (tracker *Tracker) findSerial(serial uint64) (index int, isHeld bool) {

@@ -142,6 +142,7 @@ func (node *Node) Tick(now clock.Local) {
 	if node.clock.IsSettled() && hasMajority {
 		node.inbox.Expire(instant.Network)
 	}
+	node.availability.SetReady(instant.Network, node.isReady())
 	node.availability.Tick(now)
 	node.reviewTrees()
 	if node.monitor != nil {
@@ -260,9 +261,9 @@ func (node *Node) updateConditions(now clock.Local) {
 		node.meter.DiscardSamples()
 	}
 	node.meter.Update(now, node.gossip.GetLag())
-	if hopSuccess := node.measureHopSuccess(); hopSuccess != node.hopSuccess || node.burstSize == 0 {
+	if hopSuccess := node.measureHopSuccess(node.now.Network, node.availability.GetActive(node.now.Network)); hopSuccess != node.hopSuccess || node.burstSize == 0 {
 		node.hopSuccess = hopSuccess
-		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, node.getHopSuccess())
+		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(hopSuccess))
 	}
 	conditions := outbox.Conditions{
 		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
@@ -278,8 +279,8 @@ func (node *Node) updateConditions(now clock.Local) {
 
 // measureHopSuccess prefers the directory's probes to the batch sizes that the
 // neighbors report, which also fall when members emit no cover.
-func (node *Node) measureHopSuccess() uint8 {
-	if bitmap := node.availability.GetCurrent(node.now.Network); bitmap != nil {
+func (node *Node) measureHopSuccess(now clock.Network, bitmap *availability.Bitmap) uint8 {
+	if bitmap.IsCurrent(now) {
 		return bitmap.HopSuccess()
 	}
 	return node.gossip.GetHopSuccess(node.getOwnHopSuccess())
@@ -292,11 +293,11 @@ func (node *Node) getOwnHopSuccess() uint8 {
 	return 0
 }
 
-func (node *Node) getHopSuccess() float64 {
-	if node.hopSuccess == 0 {
+func decodeHopSuccess(hopSuccess uint8) float64 {
+	if hopSuccess == 0 {
 		return defaultHopSuccess
 	}
-	return float64(node.hopSuccess) / math.MaxUint8
+	return float64(hopSuccess) / math.MaxUint8
 }
 
 func (node *Node) release(release relay.Release) {

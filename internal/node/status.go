@@ -29,7 +29,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(),
-		HopSuccess:     node.getHopSuccess(), BurstSize: node.burstSize,
+		HopSuccess:     decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,
 	}

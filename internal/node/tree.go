@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"slices"
 
 	"treecast/internal/availability"
@@ -50,12 +49,13 @@ func (node *Node) reviewTrees() {
 
 // measureSplits returns the expected number of splits of which tree shows the side.
 func (node *Node) measureSplits(tree relay.Tree) (expectedCount float64) {
-	splits, isComplete := node.availability.ListSplits(tree.Schedule.GetRoundStart(tree.Round))
+	start := tree.Schedule.GetRoundStart(tree.Round)
+	splits, isComplete := node.availability.ListSplits(start)
 	if !isComplete {
 		return 1
 	}
 	getBurstSize := func(bitmap *availability.Bitmap) int {
-		return outbox.ComputeBurstSize(node.roster.Parameters, float64(bitmap.HopSuccess())/math.MaxUint8)
+		return outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(node.measureHopSuccess(start, bitmap)))
 	}
 	for _, split := range splits {
 		difference := 1.0 // leaves see the length of a burst
