@@ -10,7 +10,7 @@ import (
 	"treecast/internal/wire"
 )
 
-// defaultDelay makes some cells miss a slot of the default length, while gossip
+// defaultDelay makes some cells miss a slot of the default length, while most gossip
 // replies stay within the request timeout.
 const defaultDelay = 500 * time.Millisecond
 
