@@ -60,3 +60,12 @@ func TestSplitRoundsAllowOnePendingBroadcastAndThenEndTheChannel(t *testing.T) {
 	f.ChargeSplit(first.Tag(), 1)
 	f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
 }
+
+func TestQueuedBroadcastOfAChannelHasSingleAttemptsWhileRoundsAreSplit(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit("a"), f.submit("a")
+	f.RecordSplit(1)
+	f.runUntil(2 * burstSize)
+	f.assertAttempts(first, 1, 2)
+	f.assertAttempts(second, 3)
+}

@@ -27,7 +27,9 @@ func (outbox *Outbox) needsHold(due *entry) bool {
 
 // getBurstSize returns the attempts of the burst that is due.
 func (outbox *Outbox) getBurstSize(due *entry) int {
-	if outbox.needsHold(due) && due.burstCount == 0 {
+	// In split rounds, each attempt that arrives shows more of a channel's sender.
+	isSplit := outbox.meanSplitShare >= minSplitShare && due.Receipt.Sequence > 1 && due.Receipt.Remaining != UnlimitedRemaining
+	if isSplit || outbox.needsHold(due) && due.burstCount == 0 {
 		return 1
 	}
 	return outbox.conditions.BurstSize
