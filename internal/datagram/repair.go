@@ -18,8 +18,6 @@ const (
 	// RepairRequestCount copies of a request are sent, and each is answered, because a
 	// slot has no time for a second round trip.
 	RepairRequestCount = 2
-	// RepairRequestDatagramSize is the size of a request for one fragment.
-	RepairRequestDatagramSize = Overhead + packetIDSize + 1
 
 	repairRequestSize = 0
 	// A sent packet is kept for sentTimeout, within maxSentBytes for all.
