@@ -50,6 +50,10 @@ type Limiter struct {
 	graceUntil     clock.Local
 	strictUntil    clock.Local
 	strictDuration time.Duration // 0 before the first flood
+	// timeoutAt is strictUntil without holds. wasOverload: messages were still delivered
+	// beyond the threshold rate after it, which a flood without tokens cannot cause.
+	timeoutAt   clock.Local
+	wasOverload bool
 	// One bit per probe reply, the newest lowest.
 	strictReports, enforcedReports, issuedReports uint32
 }
@@ -78,6 +82,9 @@ func (limiter *Limiter) RecordMessage(now clock.Local) {
 		return
 	}
 	isRepeat, tolerated := limiter.strictDuration > 0 && now.Sub(limiter.strictUntil) <= maxStrictDuration, max(burstDuration, limiter.roundDuration)
+	if limiter.wasOverload && now >= limiter.strictUntil {
+		isRepeat = false // the broadcasts that waited for a token are now sent without one
+	}
 	if isRepeat {
 		tolerated = limiter.roundDuration
 	}
@@ -94,6 +101,15 @@ func (limiter *Limiter) RecordMessage(now clock.Local) {
 		limiter.strictUntil = now.Add(limiter.strictDuration)
 	default:
 		limiter.strictUntil = max(limiter.strictUntil, now.Add(holdDuration))
+		return
+	}
+	limiter.timeoutAt, limiter.wasOverload = limiter.strictUntil, false
+}
+
+// RecordDeliveryRate takes the recent rate of messages that this node has taken.
+func (limiter *Limiter) RecordDeliveryRate(now clock.Local, rate float64) {
+	if now >= limiter.timeoutAt && now < limiter.strictUntil && rate > limiter.thresholdRate {
+		limiter.wasOverload = true
 	}
 }
 

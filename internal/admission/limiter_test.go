@@ -71,6 +71,23 @@ func TestStrictModeEndsSoonAfterALastingOverload(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOverloadIsFollowedByAnotherGracePeriod(t *testing.T) {
+	for deliveryRate, isEnforced := range map[float64]bool{capacity: false, capacity / 2: true} {
+		limiter, now := newLimiter(t, fasttoken.NewKey(0), 90), clock.Local(time.Hour)
+		for second := range 131 {
+			if now = now.Add(time.Second); second < 100 || second == 130 {
+				for range 4 * capacity {
+					limiter.RecordMessage(now)
+				}
+				limiter.RecordDeliveryRate(now, deliveryRate)
+			}
+		}
+		if !limiter.WasStrict(now) || limiter.IsStrict(now) != isEnforced {
+			t.Errorf("delivery rate %v: the report is %v, and IsStrict is %t", deliveryRate, limiter.GetReport(now), limiter.IsStrict(now))
+		}
+	}
+}
+
 func TestDefaultsSustain400BroadcastsPerSecondWithoutTokens(t *testing.T) {
 	members := rostertest.NewRosterWithTokens(t, 4, fasttoken.NewKey(0), func(parameters *roster.Parameters) {
 		parameters.Scalars = roster.NewDefaultParameters(50_000).Scalars

@@ -261,6 +261,7 @@ func (node *Node) updateConditions(now clock.Local) {
 		node.meter.DiscardSamples()
 	}
 	node.meter.Update(now, node.gossip.GetLag())
+	node.limiter.RecordDeliveryRate(now, node.meter.GetRate())
 	if hopSuccess := node.measureHopSuccess(node.now.Network, node.availability.GetActive(node.now.Network)); hopSuccess != node.hopSuccess || node.burstSize == 0 {
 		node.hopSuccess = hopSuccess
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(hopSuccess))

@@ -82,6 +82,24 @@ func TestFirstRequestsAreSpreadUnlessFlooded(t *testing.T) {
 	}
 }
 
+func TestRepeatedRequestsDoNotStayInStep(t *testing.T) {
+	const walletCount = 200
+	members, countsByTick := newRoster(t, 0), map[clock.Local]int{}
+	for index := range walletCount {
+		wallet := token.NewWallet(fasttoken.Scheme{}, members, rand.NewChaCha8([32]byte{byte(index)}), nil)
+		for now := clock.Local(0); now < clock.Local(time.Minute); now = now.Add(tickInterval) {
+			if wallet.TakeRequest(now, true) != nil && now > clock.Local(20*time.Second) {
+				if countsByTick[now]++; countsByTick[now] > walletCount/2 {
+					t.Fatalf("over half of the wallets repeated their request at %v", now)
+				}
+			}
+		}
+	}
+	if len(countsByTick) == 0 {
+		t.Error("no request was repeated")
+	}
+}
+
 func TestIssuerBoundsAGreedyMember(t *testing.T) {
 	for isFlooded, expected := range map[bool]int{false: 2 * token.StockSize, true: token.StockSize + 3600*issueRate/memberCount} {
 		issuer, issuedCount := token.NewIssuer(fasttoken.Scheme{}, newRoster(t, 0)), 0

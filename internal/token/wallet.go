@@ -80,7 +80,8 @@ func (wallet *Wallet) TakeRequest(now clock.Local, isFlooded bool) *wire.TokenBa
 	if wallet.request == nil || now < wallet.repeatAt {
 		return nil
 	}
-	wallet.repeatAt = now.Add(wallet.repeatDelay)
+	// A flood starts all members' requests together, and the issuer cannot save its idle time.
+	wallet.repeatAt = now.Add(wallet.repeatDelay/2 + time.Duration(rand.New(wallet.random).Int64N(int64(wallet.repeatDelay))))
 	wallet.repeatDelay = min(2*wallet.repeatDelay, max(baseRepeatLimit, 2*wallet.members.GetTokenInterval()))
 	return wallet.request
 }
