@@ -12,6 +12,9 @@ func (g *generator) writeFaults() {
 			scenario.FaultStaleRoster)
 		g.writeFault(kind)
 	}
+	if g.hasInjector {
+		g.writeLateCrash()
+	}
 	if g.sampleChance(0.1) {
 		g.writeUnsyncedPowerLoss()
 	}
@@ -19,6 +22,13 @@ func (g *generator) writeFaults() {
 	if g.wrongClockShare == 0 && !g.hasRetention && g.sampleChance(0.1) {
 		g.writeNetworkTimeStep()
 	}
+}
+
+// writeLateCrash makes some peers catch up when a flood has made the others strict.
+func (g *generator) writeLateCrash() {
+	g.writeFaultHeader(scenario.FaultCrash, g.sampleUniform(0.5, 0.9)*g.duration, g.sampleLogUniform(1, 30))
+	g.writeKey("share", g.sampleUniform(0.05, 0.2))
+	g.writeDisk()
 }
 
 // writeUnsyncedPowerLoss stops the syncs of all disks, or of all but one, and then
