@@ -22,7 +22,7 @@ import (
 
 const (
 	// With 35% faulty, fewer than a quarter of 24 voters are honest with probability
-	// 1e-5. Forcing a message in takes more colluders than corroborationCount does.
+	// 1e-5. Together with corroborationCount, about 5% of the members can force a message in.
 	maxVoterCount = 24
 	// A review starts at a random time within reviewJitter, once RefusedFrom is
 	// reviewDelay old. That bounds the reviews of a long flood, and keeps the nodes from

@@ -18,7 +18,6 @@ import (
 const (
 	// With 3 of 8, a message spreads to all once about 7% of the nodes hold it, and a
 	// node with 20% withholding neighbors needs a review for it with probability 1e-3.
-	// It takes about 6% of the members, all announcing the same messages, to force one in.
 	corroborationCount = 3
 	// refusedCapacity refused messages keep their holders, for announcers that are slow.
 	refusedCapacity = 8192
