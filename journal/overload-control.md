@@ -70,6 +70,60 @@ and 74% for two steps of 3 s, after the backlog: the floor holds until the uplin
 Admitting more meanwhile would prolong the backlog, during which nothing is accepted. A flash crowd of 50 s of capacity at 200
 peers had one wave and then 73 to 120%. The flash at 50,000 peers was not run again.
 
+## A lasting overload
+
+Real machines still showed steps of 66 and 68%. The runs below are from the simulator, with five times the capacity and 20% dropping, in
+steps of 5 s as above. *Saturated* runs have 150 peers, a capacity of 100/s and two long layers. They were built without leaf shedding
+and with a floor of 1.4%, as at 50,000 peers, where leaves cannot see a fivefold load. The later ones also had 16 times the stock of tokens,
+because each of so few desks stands for many.
+
+**Noise.** A step holds 3 or 4 rounds of 1.4 s, so 43% of the steps have about 84% of the mean. At 50/s, Poisson noise adds a standard deviation of
+6 points, and at 500/s of 2. The controller's mean of 105% therefore gave lowest steps of 80 to 83% with no fault at all. It now aims at 110 to 120%.
+
+**Saturated uplinks** were much worse than the earlier figures suggested: the probability alternated between its floor and too high a value.
+
+| Version | Lowest step, % of capacity, with uplinks that carry 1.2 and 1.6 times that |
+|---|---|
+| Before: the floor until the backlog has drained | 21; at three times the capacity, 17 |
+| Demand from the lag, and a congestion window on what is in flight | 30 and 67. The lag is the age of the oldest message, so the window closed just as the backlog ended |
+| One pause, and then a paced rate | 64 and 81. Nodes 10 s behind were catching up, and refused everything |
+| Those stay ready | 73 and 95, but with a backlog of 55 s at the first |
+| The lag counted 1.3 times, which matches the queueing on all hops | 69 and 81: the pause was too long |
+| 1.15 times, and a longer grace period | 56 and 95. The switch to tokens repeated the whole first wave, and its slowed bursts blocked each desk's new broadcasts |
+| Later broadcasts pass slowed ones, and what came back in the grace period needs no token | 115 and 104 |
+| Demand forgets with a time constant of 25 s, so that the backlog ends although demand has grown | 97 and 100 |
+
+I first took the dips after the pause for errors of the estimate, and tuned its constant twice. Printing admissions beside deliveries showed that
+broadcasts were admitted and then not sent.
+
+| At commit aa93782 or just before; the last two rows at e75174f | Lowest step | Other figures |
+|---|---|---|
+| 1,000 peers, ten layers, 50/s, 180 s, three seeds | 94, 94, 96 | p99 from submission 19 to 20 s, before 38 s. Tokens ended after 25 s, before after 55 to 60 s |
+| Saturated, 180 s: 1.6 times with two seeds, 1.2 times | 97, 87, 89 | Accepted broadcasts reached 99% within 3.2 s |
+| Saturated, 1,000 peers, the usual stock, 80 s | 98 | Within 3.9 s |
+| 200 peers at 500/s with 24 to 54 Mbit/s, 70 s | 108; before, 50 in steps of 3 s | Within 11.5 s, before 1.7 s |
+| 1,000 peers that start without tokens, 90 s, two seeds | 97, 95 | Nothing pending at the end |
+| 48 real processes, 50/s, 180 s | 92 | Mean PSS 21.6 to 22.9 MiB from 25 s on |
+
+The price is a longer backlog: 20 to 45 s without acceptance instead of 15 to 20, and a first wave of 200 to 260% for 25 s where the uplinks carry it.
+
+**The grace period.** Enforcing strict mode while the first wave is still queued slows it to the pace of corroboration. At 500/s the lowest
+step was 87, 108 and 120 with 10, 15 and 20 s, in builds that differed a little otherwise. A flood gains as much: `flooding-member.toml` had 168 busy answers, a p99 of 27.6 s and an ingress of 28
+with 15 s, against 126, 25.8 s and 18 at an earlier commit with 10 s. No accepted broadcast was late.
+
+**Token supply.** With empty stocks the issuer signed two thirds of its rate, in waves of 20 s, because all members repeated their requests in step. Delivery
+fell to 74%. The repeats now have jitter. In the same run, the broadcasts that had waited for a token left together when strict mode ended, restarted it
+with no grace period, and were refused: 360 were still pending 100 s later. An overload is therefore not remembered as a flood. The evidence for
+that is the delivered rate. Announcements would let a member that pauses its flood earn a grace period each time.
+
+**400 broadcasts/s.** A threshold of exactly 400/s is crossed by chance sooner or later. At 450/s, strict mode was still being renewed 55 s after it had begun,
+because a round's releases arrive together and exceeded the tolerance of 0.5 s. The largest excess at 400/s is about 540 messages, and one round tolerates 630. After 8 s at 800/s,
+300 peers at 400/s needed tokens for 45 s and then none for 130 s, and 140 of 78,545 submissions were busy, all in the first 25 s.
+
+**A flash crowd** of 70 s of capacity was delivered within 97 s at 2,000 peers and 20/s, and within 105 s at 4,000 peers and 40/s, with a median of 47 and 49 s.
+Before, the smaller one never drained: 268 of 1,418 after 200 s. A wave released fewer than the 64 broadcasts that the leaves' signature needed, so
+all retried together for ever. A stronger selection now needs fewer broadcasts, where the capacity is low.
+
 ## Left open
 
 Leaves and senders both obey the protocol voluntarily. A member that injects straight into gossip is not metered.
