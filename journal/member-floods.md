@@ -70,8 +70,8 @@ stayed at 1,000, so the flooder's own share of 25 tokens a second exceeded the c
 
 At 3,000 peers, 5 of 13 seeds left tips from just before the flood pending. The flood had pushed them out of the table of holders before
 the node noticed it, so the table now keeps 16,384 entries instead of 2,048. My first guess, that too few refused messages were remembered,
-changed none of the 13 runs. With the larger table, seeds 1 to 26 pass. In seed 1, one returning peer had also missed 4 tips; nothing in the
-fix addresses that, so the run has probably just taken another course.
+changed none of the 13 runs. With the larger table, seeds 1 to 26 pass. In seed 1, one returning peer had also missed 4 tips; that had
+[another cause](review-of-refusals.md).
 
 ## What it costs in normal times
 
