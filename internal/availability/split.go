@@ -62,10 +62,14 @@ func (tracker *Tracker) findCommon(at clock.Network) int {
 // getSplitProbability rises gradually, so that a neighbor that is a little faster than the
 // others changes little in what this node does.
 func (held heldBitmap) getSplitProbability(at clock.Network) float64 {
-	if held.isBaseline {
+	if held.isBaseline || held.wasQueued && held.arrivedAt <= at {
 		return 0
 	}
 	return min(max(float64(maxSpreadDuration-at.Sub(held.arrivedAt))/float64(maxSpreadDuration-minSpreadDuration), 0), 1)
+}
+
+func (tracker *Tracker) wasPaused(now clock.Network) bool {
+	return tracker.runningAt != 0 && now.Sub(tracker.runningAt) > maxSpreadDuration
 }
 
 func (tracker *Tracker) recordArrival(added heldBitmap) {

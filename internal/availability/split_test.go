@@ -107,3 +107,18 @@ func TestBackwardClockStepLeavesNoLastingSplit(t *testing.T) {
 		t.Errorf("%d splits are listed, complete: %t; expected 0 and true", len(splits), isComplete)
 	}
 }
+
+func TestBitmapReadAfterAPauseIsASplitOnlyForEarlierRounds(t *testing.T) {
+	network := newLargeNetwork(t)
+	tracker := newTracker(network)
+	tracker.Add(at(8), signSecond(network, 8))
+	tracker.SetReady(at(9), true)
+	tracker.Add(at(16), signSecond(network, 10))
+	tracker.SetReady(at(16), true)
+	tracker.Add(at(16.1), signSecond(network, 12))
+	for start, expectedCount := range map[float64]int{15.9: 2, 16.2: 0} {
+		if splits, _ := tracker.ListSplits(at(start)); len(splits) != expectedCount {
+			t.Errorf("the round of second %v has %d splits; expected %d", start, len(splits), expectedCount)
+		}
+	}
+}

@@ -52,9 +52,11 @@ type Tracker struct {
 	lateArrivals uint16
 	// incompleteUntil is the end of the latest overflow or conflict, which discard bitmaps.
 	incompleteUntil clock.Network
-	isUnready       bool
-	lastDelta       delta
-	nextHeartbeatAt clock.Local
+	// runningAt is the last call of SetReady, and resumedAt the end of the last pause.
+	runningAt, resumedAt clock.Network
+	isUnready            bool
+	lastDelta            delta
+	nextHeartbeatAt      clock.Local
 }
 
 type heldBitmap struct {
@@ -63,6 +65,8 @@ type heldBitmap struct {
 	number    uint64
 	// isBaseline: it arrived while the node was not ready, and so could not tell it from a late one.
 	isBaseline bool
+	// wasQueued: it may have waited in a socket while the node was paused.
+	wasQueued bool
 }
 
 // NewTracker returns a Tracker without a bitmap.
@@ -81,8 +85,13 @@ func (tracker *Tracker) SetRoster(members *roster.Roster) {
 	tracker.Roster = members
 }
 
-// SetReady takes the node's readiness, and follows backward steps of network time.
+// SetReady takes the node's readiness, and notices pauses and backward steps of network
+// time. Call it several times a second.
 func (tracker *Tracker) SetReady(now clock.Network, isReady bool) {
+	if tracker.wasPaused(now) {
+		tracker.resumedAt = now
+	}
+	tracker.runningAt = now
 	tracker.isUnready, tracker.incompleteUntil = !isReady, min(tracker.incompleteUntil, now.Add(overflowSendInterval))
 	for index := range tracker.held {
 		tracker.held[index].arrivedAt = min(tracker.held[index].arrivedAt, now)
@@ -133,7 +142,7 @@ func (bitmap *Bitmap) IsCurrent(now clock.Network) bool {
 func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
 	if index, isNeeded := tracker.findInsertionIndex(now, bitmap.Serial()); isNeeded {
 		tracker.addedCount++
-		added := heldBitmap{bitmap, now, tracker.addedCount, tracker.isUnready}
+		added := heldBitmap{bitmap, now, tracker.addedCount, tracker.isUnready, tracker.wasPaused(now) || now.Sub(tracker.resumedAt).Abs() < minSpreadDuration}
 		if tracker.held = slices.Insert(tracker.held, index, added); len(tracker.held) > maxHeldCount {
 			tracker.held = slices.Delete(tracker.held, 0, 1)
 		}
