@@ -32,4 +32,7 @@ func tuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}
+	if os.Getenv("GOGC") == "" {
+		adjustGCPercent(defaultGCPercent)
+	}
 }
