@@ -122,7 +122,7 @@ func (gossip *Gossip) advanceReview(now clock.Instant) {
 	}
 	// Voters that cannot be reached must not raise the share that the others need.
 	reachedCount := r.countVoters(func(v *voter) bool { return v.state != voterFailed || v.link != nil })
-	threshold := max((reachedCount+3)/4, gossip.getCorroborationCount())
+	threshold := gossip.getVoteThreshold(reachedCount)
 	for index := range r.voters {
 		gossip.offerVotes(now.Local, r, index, threshold)
 	}
@@ -139,6 +139,10 @@ func (gossip *Gossip) advanceReview(now clock.Instant) {
 	if r.countVoters(func(v *voter) bool { return v.isDone() || v.state == voterFailed }) == len(r.voters) || now.Local.Sub(r.activeAt) > timeout {
 		gossip.finishReview(now, r)
 	}
+}
+
+func (gossip *Gossip) getVoteThreshold(voterCount int) int {
+	return max((voterCount+3)/4, gossip.getCorroborationCount())
 }
 
 func (gossip *Gossip) startReviewIfDue(now clock.Instant) {
@@ -282,7 +286,7 @@ func (gossip *Gossip) finishReview(now clock.Instant, r *review) {
 			missedUntil = append(missedUntil, v.link.receiver.missedUntil)
 		}
 	}
-	if 2*len(missedUntil) <= len(r.voters) || !gossip.environment.HasMajority {
+	if 2*len(missedUntil) <= len(r.voters) || !gossip.environment.HasMajority || gossip.hasUndecidedKey(r) {
 		gossip.Counters.Increment(counter.ReviewFailed)
 		state.failureCount = min(state.failureCount+1, maxReviewBackoff)
 		return
@@ -298,6 +302,21 @@ func (gossip *Gossip) finishReview(now clock.Instant, r *review) {
 		stored.RefusedFrom = state.reviewedUntil // that message may still have been spreading
 	}
 	gossip.Log.SetProgress(stored)
+}
+
+// hasUndecidedKey reports whether a message would have had enough votes without the voters
+// that were reached and did not finish. Those may be the honest ones.
+func (gossip *Gossip) hasUndecidedKey(r *review) bool {
+	if r.countVoters(func(v *voter) bool { return v.link != nil && !v.isDone() }) == 0 {
+		return false
+	}
+	threshold := gossip.getVoteThreshold(r.countVoters((*voter).isDone))
+	for key, voterSet := range r.voterSets {
+		if _, isLogged := gossip.Log.Find(key); !isLogged && bits.OnesCount32(voterSet) >= threshold {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *review) countVoters(isCounted func(*voter) bool) (count int) {

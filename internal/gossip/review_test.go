@@ -134,11 +134,22 @@ func TestReviewPassesKeysThatOnlyOneVoterLists(t *testing.T) {
 	n.assertLogs(n.peers, plain...)
 }
 
-func TestReviewIsRepeatedUntilMostVotersAnswer(t *testing.T) {
+func TestReviewIsRepeatedUntilMostVotersAnswer(t *testing.T) { assertReviewIsRepeated(t, 0) }
+
+// The 6 withholders and 4 honest voters are a majority, in which 4 votes are too few.
+func TestReviewIsRepeatedIfSilentVotersMayHaveKeptAMessageOut(t *testing.T) {
+	assertReviewIsRepeated(t, 4)
+}
+
+// assertReviewIsRepeated lets only answeringCount honest voters answer the first review.
+func assertReviewIsRepeated(t *testing.T, answeringCount int) {
 	n, plain := newRefusalNetwork(t, 1)
 	var silent []*peer
 	for _, voting := range n.peers[1:] {
-		if voting.editFrame == nil {
+		if voting.editFrame != nil {
+			continue
+		}
+		if answeringCount--; answeringCount < 0 {
 			voting.editFrame, silent = func(frame *wire.Frame) { frame.Listing = nil }, append(silent, voting)
 		}
 	}
