@@ -18,4 +18,8 @@ of 4,864 bytes each, and the log's tail. The collector lets the heap reach twice
 | 100 simulated peers, 20% dropping, 200/s all in channels of 8: p99 to 99% | 9.27 s | 9.27 s, no body dropped |
 | The same with 100 forged orphans a second instead: p99, and ingress per payload byte | 14.6 s, 4.07 | 13.6 s, 3.67 |
 
-The cost is a second download, or a retry by the sender, for an honest message that waits behind 490 newer orphans of the largest size.
+That was not enough. Over 7 minutes with unlimited channels, mean PSS levelled off at 32 MiB, but single nodes reached 39.9 and 42.1 MiB in two runs. I took those
+peaks for short backlogs that the collector doubles, without a profile of one. The node now lowers `GOGC` while its live heap is 11 to 22 MiB, which gave a mean of
+27.7 MiB, a largest of 32.6, and 303 instead of 301 µs of CPU per delivery. A fixed `GOMEMLIMIT` was not built: a heap above it would collect without pause.
+
+The cost of the orphan bound is a second download, or a retry by the sender, for an honest message that waits behind 490 newer orphans of the largest size.

@@ -145,8 +145,13 @@ the counts of a repair exclude them. A regular dial displaces a spare link, so t
 
 ## Counts
 
-| Command, on 4 or 5 cores | Code | Passed |
+| Command, on 2 to 5 cores | Code | Passed |
 |---|---|---|
+| `treecast-lab fuzz --first-seed 39001 --count 1000` | Commit e9e5dbf | 1,000 |
+| `treecast-lab fuzz --first-seed 34001 --count 2000`, and 1,500 from 37001 | Commit 4293050 | 3,500 |
+| `treecast-lab fuzz --first-seed 32001 --count 1000` | Commit f0e22b7 | 1,000 |
+| `treecast-lab fuzz --first-seed 30001 --count 1200` | Commit 0651e79; seed 31054 fails | 1,199 |
+| `treecast-lab fuzz --first-seed 20001 --count 1500` | Commit 275a6aa; seed 20130 fails | 1,499 |
 | `treecast-lab fuzz --first-seed 2001 --count 1500` | With the margin for gap claims; seed 2916 fails | 1,499 |
 | `treecast-lab fuzz --first-seed 1 --count 3000` | Commit ccfea04, with the stricter checker; seeds 1319, 2309 and 2916 fail | 2,997 |
 | `treecast-lab fuzz --first-seed 1 --count 3000` | Commit fb8c1f8; seeds 765 and 2462 fail | 2,998 |
@@ -154,6 +159,6 @@ the counts of a repair exclude them. A regular dial displaces a spare link, so t
 | `treecast-lab fuzz --first-seed 8001 --count 3500` | Before the last change to the outbox | 3,493 |
 | The first 2,200 seeds of the first generator | Before any fix | 2,159 |
 
-About 30,000 schedules ran in all, on successive versions of the core and the generator.
+About 40,000 schedules ran in all, on successive versions of the core and the generator.
 
 Each of the 43 parser fuzz targets ran for 4 to 6 s. One failed: a log record with another tag in its header decoded.
