@@ -41,4 +41,27 @@ The first attack looked like a success of the defense until the build without th
 
 The checker reported the last run as a violation, because 1 of 1 channels of length 31 is significantly above 5%. The likely cause is real: a
 channel outlives the onset only by having broadcasts queued, and those are still sent. Holding them back would let a corrupt directory
-keep tips pending until they expire. Once splits have been seen, a channel may have only one broadcast pending.
+keep tips pending until they expire.
+
+## Queued broadcasts
+
+A charge comes 3 s after its attempt, and a channel that is submitted at once has up to 9 attempts queued by then.
+
+| Once splits have been seen | Channels of 3, submitted together at the onset, 1,000 peers | Submitted 0.3 s apart, 2,000 peers, all broadcasts |
+|---|---|---|
+| A channel may have only one broadcast pending | 13.5, 4.3 and 6.2% named | 3.7% |
+| **And its queued ones go in bursts of one attempt** | 2.7, 2.9 and 2.5%, of about 75 each | 1.3 and 0.5% |
+
+A directory that first reports a hop success high enough for single attempts lets a desk queue 9 broadcasts instead of 3. That was not measured.
+
+## What an independent review found
+
+| Defect in the first version | Fix |
+|---|---|
+| A full table refused bitmaps, so colluders could keep a restarted node on replayed ones | It evicts the lowest serial |
+| No charge for a split between a bitmap and none, around a conflict, or in whether the hop success is current | Each counts |
+| A bitmap could have 129 KiB at any roster size, and was now flooded | The roster bounds it |
+| Pausing 15% of 1,000 peers for 7 s ended honest channels: 30 of 1,303 submissions were refused | Bitmaps that waited during a pause are not late. None was refused |
+
+Left open, both from reading: a node that rejects a bitmap, because its clock or roster is behind, keeps the older one uncharged until the
+next arrives; and a crash within seconds of a split round forgets its charge.
