@@ -59,6 +59,14 @@ The shipped run counts no finished review, so only the longer one shows their co
 
 Of 300 random schedules with a flooder (seeds 10, 20, ... 3,000), all passed. 207 finished a review, 123 pulled a message through one, and 58 had one fail and wait for a repeat.
 
+## Reviews that ended or began too late
+
+- **A majority of voters is not enough.** With 8 colluders and 5 honest voters done and 11 slow, a tip had one vote too few and the review ended. It now fails if a
+  key has a quarter of the votes of those that finished.
+- **A minute is too late for P1.** Random schedule 1580, with 31% withholding, delivered a tip to 1 of 27 honest peers 53 s after its acceptance. That is no artifact of its
+  size: at the fault bound 2.5% of the nodes have under 3 honest neighbors. Six in seven of them have 2, so a message that stays one holder short now starts a review within
+  8 s. Starting every review sooner would have made all nodes list their logs four times as often in any flood; now only two colluding neighbors can cause that.
+
 ## What failed
 
 - Stress scenarios with many waves of empty disks. A neighbor that catches up announces old tips as live ones, which probably heals the earlier waves. With failing runs taking

@@ -47,7 +47,11 @@ type reviewer struct {
 	current *review
 	// dueAt is when the next review starts, or 0 if none is scheduled.
 	dueAt        clock.Local
+	lastStartAt  clock.Local
 	failureCount int
+	// isUrgent: one of nearMisses has stayed missing since the last start.
+	isUrgent   bool
+	nearMisses []nearMiss
 	// reviewedUntil is when the last successful review of this process started.
 	reviewedUntil clock.Network
 	refusedAt     clock.Local
@@ -112,6 +116,7 @@ func (gossip *Gossip) requireReview(now clock.Local, neighbor *link) {
 
 // advanceReview runs once per sweep.
 func (gossip *Gossip) advanceReview(now clock.Instant) {
+	gossip.checkNearMisses(now.Local)
 	r := gossip.reviewer.current
 	if r == nil {
 		gossip.startReviewIfDue(now)
@@ -135,7 +140,10 @@ func (gossip *Gossip) advanceReview(now clock.Instant) {
 		gossip.requestListing(r, &r.voters[index])
 	}
 	entryCount := gossip.Log.End() - gossip.Log.FindFirstAfter(r.from)
-	timeout := (reviewTimeout + time.Duration(entryCount)*listingEntryTimeout) << gossip.reviewer.failureCount
+	timeout := reviewTimeout + time.Duration(entryCount)*listingEntryTimeout
+	if !gossip.reviewer.isUrgent {
+		timeout <<= gossip.reviewer.failureCount
+	}
 	if r.countVoters(func(v *voter) bool { return v.isDone() || v.state == voterFailed }) == len(r.voters) || now.Local.Sub(r.activeAt) > timeout {
 		gossip.finishReview(now, r)
 	}
@@ -149,7 +157,7 @@ func (gossip *Gossip) startReviewIfDue(now clock.Instant) {
 	state, refusedFrom := &gossip.reviewer, gossip.Log.Progress().RefusedFrom
 	age := now.Network.Sub(refusedFrom)
 	switch {
-	case refusedFrom == 0 || age.Abs() < reviewDelay || gossip.progress.isCatchingUp || !gossip.environment.HasMajority:
+	case refusedFrom == 0 || age.Abs() < reviewDelay && !state.isUrgent || gossip.progress.isCatchingUp || !gossip.environment.HasMajority:
 		return
 	case state.dueAt == 0:
 		state.dueAt = now.Local.Add(time.Duration(gossip.Random.Int64N(int64(reviewJitter << state.failureCount))))
@@ -165,7 +173,7 @@ func (gossip *Gossip) startReviewIfDue(now clock.Instant) {
 	for _, peer := range candidates[:min(len(candidates), maxVoterCount)] {
 		started.voters = append(started.voters, voter{peer: peer})
 	}
-	state.current, state.dueAt = started, 0
+	state.current, state.dueAt, state.lastStartAt, state.isUrgent = started, 0, now.Local, false
 }
 
 // connectVoter finds or dials the voter's link, and notices its loss.

@@ -30,14 +30,18 @@ func withholdLog(frame *wire.Frame) {
 	}
 }
 
-// newRefusalNetwork returns a strict network in which 6 of the first peer's 8 outbound
+// newRefusalNetwork returns a strict network in which 7 of the first peer's 8 outbound
 // neighbors withhold. All other peers hold count messages without a token.
 func newRefusalNetwork(t *testing.T, count int) (*network, []*message.Message) {
+	return newWithholdingNetwork(t, count, 7)
+}
+
+func newWithholdingNetwork(t *testing.T, count, maxWithholderCount int) (*network, []*message.Message) {
 	n := newNetworkOfSize(t, reviewedPeerCount)
 	n.requireTokens()
 	withholderCount := 0
 	for _, neighbor := range n.peers[0].links {
-		if neighbor.isUniform && withholderCount < 6 {
+		if neighbor.isUniform && withholderCount < maxWithholderCount {
 			n.peers[neighbor.peer].editFrame = withholdLog
 			withholderCount++
 		}
@@ -63,6 +67,14 @@ func TestReviewRecoversAMessageThatTooFewNeighborsAnnounced(t *testing.T) {
 	if outboundCount, _ := recovering.CountLinks(); outboundCount != outboundLinkTarget || recovering.log.Progress().RefusedFrom != 0 {
 		t.Errorf("%d outbound links and progress %+v remain; expected the review to have ended", outboundCount, recovering.log.Progress())
 	}
+}
+
+func TestMessageThatLacksOneAnnouncerIsRecoveredPromptly(t *testing.T) {
+	n, plain := newWithholdingNetwork(t, 1, outboundLinkTarget-corroborationCount+1)
+	n.run(nearMissDelay - time.Second)
+	n.assertLogs(n.peers[:1])
+	n.run(promptReviewJitter + 4*time.Second)
+	n.assertLogs(n.peers, plain...)
 }
 
 func TestReviewOutlastsARestart(t *testing.T) {
@@ -136,7 +148,7 @@ func TestReviewPassesKeysThatOnlyOneVoterLists(t *testing.T) {
 
 func TestReviewIsRepeatedUntilMostVotersAnswer(t *testing.T) { assertReviewIsRepeated(t, 0) }
 
-// The 6 withholders and 4 honest voters are a majority, in which 4 votes are too few.
+// The 7 withholders and 4 honest voters are a majority, in which 4 votes are too few.
 func TestReviewIsRepeatedIfSilentVotersMayHaveKeptAMessageOut(t *testing.T) {
 	assertReviewIsRepeated(t, 4)
 }

@@ -181,6 +181,7 @@ func (gossip *Gossip) refuseOffer(now clock.Local, neighbor *link, queue wire.St
 	wanted.wasRefused = true
 	if !gossip.isExemptFromToken(wanted) {
 		gossip.requireReview(now, neighbor)
+		gossip.recordNearMiss(now, wanted)
 		gossip.removeOffer(neighbor, queue, wanted)
 	}
 }
