@@ -203,6 +203,12 @@ func TestEachCheck(t *testing.T) {
 			f.accept(0)
 			f.deliverToAll(0)
 		}},
+		{"accepted in a minority just after a pause", "P1 broadcasts accepted within a minority", func(f *fixture) {
+			f.setAbsent(440, AbsenceCutOff, 4*second, 20*second)
+			f.setAbsent(440, AbsencePaused, 5*second, 10*second-time.Millisecond)
+			f.accept(0)
+			f.deliverToAll(0)
+		}},
 		{"submitted before the partition", "", func(f *fixture) {
 			f.setAbsent(349, AbsenceCutOff, 9*second, 20*second)
 			f.accept(0)
