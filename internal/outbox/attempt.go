@@ -134,8 +134,11 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	pending.acceptAt = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs))
 	pending.precededStrictMode = pending.precededStrictMode || hasReturned && !outbox.conditions.AreTokensEnforced
 	// Neighbors also acknowledge what they have delivered and removed. Nodes that
-	// missed such a message cannot obtain it any more.
-	mayBeUnobtainable := pending.wasUnconfirmable || now.Local.Sub(pending.retainedAt) > removalMargin
+	// missed such a message cannot obtain it any more. A time gap is recorded long after
+	// its end, so a message can return between the two, as in a minority partition.
+	missedUntil := outbox.Log.Progress().MissedUntil
+	hasReturnedAfterGap := missedUntil > pending.submittedAt && position >= outbox.Log.FindFirstAfter(missedUntil+1)
+	mayBeUnobtainable := pending.wasUnconfirmable || hasReturnedAfterGap || now.Local.Sub(pending.retainedAt) > removalMargin
 	switch {
 	case !isReady:
 	case outbox.isExpiring(now.Network, pending.Message), pending.isSpread && mayBeUnobtainable:

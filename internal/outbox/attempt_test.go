@@ -156,6 +156,19 @@ func TestMessageIsAcceptedOnlyIfItReturnedBeforeATimeGap(t *testing.T) {
 	f.assertState(after, outbox.StateFailed)
 }
 
+func TestMessageThatReturnedAfterATimeGapFailsIfTheGapIsRecordedLater(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	missedUntil := f.getTime().Network
+	f.runUntil(f.round + 1)
+	f.receive(sent)
+	f.runUntil(f.round + 1)
+	f.log.SetProgress(inbox.Progress{MissedUntil: missedUntil, SpreadEnd: f.log.End()})
+	f.runUntil(40)
+	f.assertState(sent, outbox.StateFailed)
+}
+
 func TestFailedMessageIsResentOnlyForABlockedSuccessor(t *testing.T) {
 	f := newFixture(t)
 	failed := f.failInTimeGap("a")
