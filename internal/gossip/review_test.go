@@ -77,6 +77,20 @@ func TestMessageThatLacksOneAnnouncerIsRecoveredPromptly(t *testing.T) {
 	n.assertLogs(n.peers, plain...)
 }
 
+func TestPromptReviewsKeepTheirInterval(t *testing.T) {
+	n, _ := newWithholdingNetwork(t, 1, outboundLinkTarget-corroborationCount+1)
+	n.run(nearMissDelay + promptReviewJitter + time.Second)
+	state := &n.peers[0].reviewer
+	firstStartAt, plain := state.lastStartAt, n.signChain(1)
+	for _, holder := range n.peers[1:] {
+		n.release(holder, plain...)
+	}
+	n.run(promptReviewInterval + time.Second)
+	if interval := state.lastStartAt.Sub(firstStartAt); firstStartAt == 0 || interval < promptReviewInterval {
+		t.Errorf("reviews started at %v and %v later; expected an interval of at least %v", firstStartAt, interval, promptReviewInterval)
+	}
+}
+
 func TestReviewOutlastsARestart(t *testing.T) {
 	n, plain := newRefusalNetwork(t, 1)
 	n.run(historyMargin + 10*time.Second)
