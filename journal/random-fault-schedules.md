@@ -113,6 +113,35 @@ Delivering the second message breaks P3 in B. A channel gap makes the node rejec
 | Keep the first message while the second is retained | A live channel would never leave the disk |
 | Signed acknowledgements as proof of delivery | A colluder has about 6 colluders among its 32 candidates, so a proof needs a large sample of signatures per message |
 
+## The last holders in a flood
+
+In two schedules nearly all disks are erased while a flood goes on. Only peers that were down at that moment keep their logs. Traces at commit 131a70b:
+
+| Seed | Honest holders | Accepted, and missed by the others without a gap | Flood messages that only the holders have |
+|---|---|---|---|
+| 411180 | 1 of 10 peers | 14, all without a token. Those with a token were restored | Over 2,500 |
+| 420950 | 2 of 18 peers | 15 without a token, and their 18 successors, which have tokens and stay orphans | Over 300 |
+
+The holders announce everything, and the reviews list it. But a message without a token needs 3 outbound neighbors, or 3 and 5 votes in these networks.
+In 420950, messages of the three flooders got up to 4 votes and were rightly left out. A sender there also stays pending on a successor, which fails as
+unconfirmed after about 20 minutes. `internal/fuzz/testdata/unsolvable/one-holder-in-a-flood.toml` is 411180.
+
+A node with an empty disk gets the same input in two runs. In A, the holders are honest and the others lost their disks. In B, the network is new and the
+holders are flooders within the fault bound, who signed those messages under throwaway keys. A demands the messages or a gap. In B, taking them lifts the
+limit on a flood, and a gap is false. No rule is right in both.
+
+| Way out, judged on paper | Why not |
+|---|---|
+| Take everything while most logs are new | A flooder can fill every disk after each such loss, and at a network's first start |
+| A holder spends its own tokens on what the others lack | It cannot tell the 14 tips from the flood in its log, and has 64 tokens in stock |
+| A token on every message | Sending would always depend on the directory. An operator can choose that with `token_threshold_percent = 0` |
+
+Seed 410630 at commit 7ed77a5 looked alike, and was a bug in the outbox. A sender in a minority logged its own message 85 s after the others, who had removed
+it by then. It recorded the time gap only after the heal, so the rule for a message that returns after a gap did not apply, and it accepted. The rule now
+compares the message's position with the gap's end. At that commit this turns the one false acceptance into a failure. At 131a70b the schedule takes another
+path, with its own seed and with seeds 1 to 100, so only a unit test keeps the case. With seeds 1 to 24, 50 s of retention and a drain of 100 s, the rule lowers
+the accepted broadcasts from 2,154 to 2,115. A message that returns before the gap's end is still accepted for as long as the sender's own log retains it.
+
 ## Found by later seeds
 
 | Seed and file | Failure and cause | Fix |
