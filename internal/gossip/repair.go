@@ -19,8 +19,11 @@ type repair struct {
 	// supply the predecessor.
 	tally
 	lackingCount int
-	isOffered    bool
-	tag          message.Tag
+	// descendant is about the announced orphan, if that is not the successor. Neighbors
+	// whose own channel gap covers the successor have delivered only later messages.
+	descendant tally
+	isOffered  bool
+	tag        message.Tag
 	// lackingLinks are all links, inbound ones too, that cannot supply the predecessor.
 	lackingLinks []*link
 }
@@ -62,12 +65,16 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 	if !isMissing || slices.ContainsFunc(gossip.repairs, func(started *repair) bool { return started.key == key }) {
 		return
 	}
-	started := &repair{key: key, deadline: now.Add(repairTimeout), tag: gossip.Inbox.GetOrphan(orphan).Tag}
+	announced := gossip.Inbox.GetOrphan(orphan)
+	started := &repair{key: key, deadline: now.Add(repairTimeout), tag: announced.Tag}
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
 		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
 			gossip.sendQuery(neighbor, predecessor, query{tally: &started.tally, repair: started})
 			gossip.sendQuery(neighbor, successor, query{tally: &started.tally})
+			if announced.Fingerprint != successor && gossip.isWithinTimeGap(key.Hour) && len(neighbor.queries) < wire.MaxQueryCount {
+				gossip.sendQuery(neighbor, announced.Fingerprint, query{tally: &started.descendant})
+			}
 		}
 	}
 }
@@ -134,7 +141,7 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 }
 
 // finishRepairs skips a predecessor that a quorum of neighbors cannot supply, if a
-// quorum has delivered its successor. Without that, a node could deliver an orphan
+// quorum has delivered a later message. Without that, a node could deliver an orphan
 // whose predecessor never existed, and which its neighbors can never acknowledge.
 // Only a node that was itself away beyond their retention does so; any other
 // node keeps waiting, so lying neighbors cannot make it lose a message.
@@ -143,9 +150,9 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 		if gossip.hasMessage(started.key) {
 			return true
 		}
-		isRemoved := min(started.lackingCount, started.deliveredCount) >= gossip.dialer.getQuorum() && gossip.isWithinTimeGap(started.key.Hour)
+		isRemoved := started.lackingCount >= gossip.dialer.getQuorum() && gossip.hasChannelContinued(started) && gossip.isWithinTimeGap(started.key.Hour)
 		isUnspread := started.undeliveredCount >= gossip.dialer.getQuorum() && !started.isOffered
-		isConclusive := (isRemoved || isUnspread) && started.unansweredCount == 0 && !started.isOffered
+		isConclusive := (isRemoved || isUnspread) && started.unansweredCount+started.descendant.unansweredCount == 0 && !started.isOffered
 		if now.Local < started.deadline && !isConclusive {
 			return false
 		}
@@ -160,6 +167,14 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 		}
 		return true
 	})
+}
+
+// hasChannelContinued reports whether a quorum has delivered the successor or the descendant.
+// Half of the neighbors suffice if none of the others is ready: those may await the same
+// verdict, and where all members are neighbors, no rotation breaks the tie.
+func (gossip *Gossip) hasChannelContinued(started *repair) bool {
+	return max(started.deliveredCount, started.descendant.deliveredCount) >= gossip.dialer.getQuorum() ||
+		2*started.deliveredCount >= gossip.dialer.target && started.undeliveredCount+started.unansweredCount == 0 && gossip.environment.HasMajority
 }
 
 func (gossip *Gossip) hasMessage(key message.Key) bool {
