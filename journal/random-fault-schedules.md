@@ -156,6 +156,35 @@ could then keep its link from ever being the oldest. Storing strict mode would n
 `single-attempt-bursts` leaves one broadcast pending after 20 minutes with 2 of 60 other seeds. It spends its prompt bursts while over half
 of the peers are faulty, and the doubling delay then allows about 7 more. That delay bounds exposure, and I left it.
 
+## Repairs that split the neighbors
+
+In seed 411921, 5 of 9 peers lose their disks while a forger's channel goes on and retention removes its start. Each of the five saw 4 neighbors
+that had delivered the orphan and 4 that were catching up themselves. A skip needs 5 that delivered, and a decline 5 ready ones that did not. All members
+were neighbors, so rotation changed nothing, and the four holders had no quorum of witnesses either.
+
+| Rule for a skip, cumulative | Failures with the simulator's seeds 1 to 24 | File |
+|---|---|---|
+| 5 have delivered the successor | 14 | |
+| Or 4, if all have answered, no other is ready and the node has a majority | 7 | `half-of-the-neighbors-hold-a-channel` |
+| Or 5 have delivered the announced orphan | 2 | `successor-behind-neighbors-gaps` |
+
+The last rule covers neighbors that skipped at a later message. They answer "unknown" for this node's oldest orphan, although they deliver the rest of
+the channel. Removing either rule makes its file fail. The cost of the second: 4 colluders among 8 neighbors, instead of 5, can cause a channel gap or the
+delivery of a forged orphan, but only in an hour of a time gap and while the other 4 are not ready.
+
+**Open:** `open/too-few-ready-peers-for-a-repair`. In both remaining runs, 3 ready peers hold the channel, and the fourth announces forged orphans that
+only 3 ready neighbors can deny. A node that catches up has 4 complete links and needs 5. Counting denials of neighbors that are not ready was not built:
+after a mass return they lack accepted messages too, and a wrong decline is a silent miss.
+
+## A roster from the future
+
+**Open:** seed 421042, `open/time-steps-back-before-roster`. All clocks step back an hour and the network restarts, but one sender keeps running with
+roster 2 in force. Network time is then before that roster's activation. The restarted peers use roster 1, and the sender is `roster_stale`. Its broadcast is
+accepted after 3,599 s with `drain_limit_s = 4000`, or after 118 s if the network restarts again at 120 s.
+
+Returning to the previous roster in a running node was not built. It would readmit revoked members on the word of network time, the relay has
+dropped that generation and its onion key, and the monitor assumes that a roster never shrinks. Sending over roster 2 would name the sender.
+
 ## Review of the checker
 
 | Excuse | Verdict |
@@ -176,6 +205,7 @@ the counts of a repair exclude them. A regular dial displaces a spare link, so t
 
 | Command, on 2 to 5 cores | Code | Passed |
 |---|---|---|
+| `treecast-lab fuzz --first-seed 411501 --count 1000` | With the rules for split repairs | 1,000 |
 | `treecast-lab fuzz --first-seed 39001 --count 1000` | Commit e9e5dbf | 1,000 |
 | `treecast-lab fuzz --first-seed 34001 --count 2000`, and 1,500 from 37001 | Commit 4293050 | 3,500 |
 | `treecast-lab fuzz --first-seed 32001 --count 1000` | Commit f0e22b7 | 1,000 |
