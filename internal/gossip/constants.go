@@ -36,6 +36,9 @@ const (
 	// each one delays acceptance.
 	suspicionTimeout = 2500 * time.Millisecond
 	maxSilenceCount  = 3
+	// maxConfirmationAge is how old the probes that confirm a majority may be at an
+	// acceptance. With the outbox's sync it stays under the 5 s that a minority may take to stop.
+	maxConfirmationAge = 4500 * time.Millisecond
 	// helloTimeout, silenceTimeout and stallTimeout close a link that has not
 	// answered Hello, has sent nothing, or has left requests or announcements
 	// unanswered.

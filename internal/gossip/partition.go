@@ -4,11 +4,14 @@ import "treecast/internal/clock"
 
 // The probes need many seconds to tell a nearly even split from a network at its
 // fault bound. The uniform links show it sooner: a side with half of the relays
-// keeps all 8 of them with probability 0.004.
+// keeps all 8 of them with probability 0.004. Only the probes can stop such a node.
 
-// isPartitionSuspected reports whether a uniform link is silent or was lost, and the
-// probes sent since then have not proven a majority.
+// isPartitionSuspected reports whether the recent probes do not confirm a majority, or
+// a uniform link is silent or was lost and the probes since then have not proven one.
 func (gossip *Gossip) isPartitionSuspected(now clock.Local) bool {
+	if now.Sub(gossip.environment.MajorityConfirmedAt) > maxConfirmationAge {
+		return true
+	}
 	suspectedAt := gossip.progress.linkLostAt
 	for _, neighbor := range gossip.links {
 		if silentAt := neighbor.heardAt.Add(suspicionTimeout); neighbor.isEvidence() && silentAt < now {

@@ -44,3 +44,21 @@ func TestNeighborsWithoutAMajorityAreNoEvidence(t *testing.T) {
 		t.Error("the message counts as spread, although too few neighbors have a majority")
 	}
 }
+
+// A node whose uniform links all end on its own side of a partition hears every one of them.
+func TestEvidenceIsStaleWithoutARecentConfirmation(t *testing.T) {
+	n := newNetwork(t)
+	sender := n.peers[0]
+	n.release(sender, n.signChain(1)...)
+	if n.run(2 * redialDelay); !sender.hasSpreadAll() || sender.IsEvidenceStale(n.now.Local) {
+		t.Fatal("expected current evidence of spread before the partition")
+	}
+	sender.isUnconfirmed = true
+	if n.run(maxConfirmationAge); !sender.IsEvidenceStale(n.now.Local) {
+		t.Errorf("the evidence is current after %s without a confirmed majority", maxConfirmationAge)
+	}
+	sender.isUnconfirmed = false
+	if n.run(time.Second); sender.IsEvidenceStale(n.now.Local) {
+		t.Error("the evidence is stale although the probes confirm a majority again")
+	}
+}
