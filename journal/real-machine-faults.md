@@ -81,6 +81,44 @@ With two hosts' clocks stepped by hours, only the 27 of their nodes that had res
 the clocks were corrected. The offset was relative to the wall time at the node's start. Status now uses the present wall time:
 all 83 nodes warned, and none after the correction. No check covers this; it showed in the timeline.
 
+## Failure 5: acceptance 5.5 s into a minority
+
+At commit 7ed77a5, nodes 653 and 873 of a minority of 45% each accepted a broadcast, 5.4 and 5.5 s after the cut was ordered. The cut took up to 0.8 s to
+reach all hosts, so dating it by its end would have passed. I kept the start: the check before had 3 acceptances at 4.7 s, and the other side had 4 up to
+9.6 s. No timeout explains those.
+
+My first guess was a silent link that is replaced without being recorded as lost. A simulator build that printed the links showed something else: all 8
+outbound links of such a node lay on its own side, 9 times in 4 cuts of 400 peers, where 0.48^8 and 0.52^8 predict 7. That node hears no silence, and its evidence
+from before the cut stayed valid until the majority score had drained. The real nodes' links were not recorded, so for them this is an inference.
+
+| Option | Verdict |
+|---|---|
+| Let silent inbound links raise the suspicion | Not built: colluders choose to be inbound neighbors, and could block acceptance |
+| Demand the proof of 6.9 nats after each lapse of the confirmation | Not built: with 28% unreachable, lapses are frequent and a proof takes about 10 s |
+| Demand 2 nats from the last 4.5 s | Chosen. A check passes with probability 0.02 at 45% reachable, 0.44 at 65%, 0.73 at 72% and 0.999 at 90% |
+
+| Simulator, 100 peers | Before | After |
+|---|---|---|
+| Cuts of 48% that broke the rule, seeds 1 to 80 of `minority-with-all-outbound-neighbors.toml` | 7 | 3 |
+| The same, seeds 1 to 60 of `open/minority-with-a-false-confirmation.toml`, whose acceptance delay is short | 2 | 2 |
+| p99 from submission to acceptance, three seeds: 10% offline | 9.2 to 9.4 s | The same |
+| 28% offline | 15.5 to 15.8 s | 28.8 to 29.3 s |
+| 33% offline | 22.1 to 22.7 s | 36.8 to 43.1 s |
+
+I expected a twentieth to remain, not 3 of 7: a deferred broadcast is checked again for as long as the score lasts. The fix stops only acceptances on old
+evidence, whose broadcasts had spread. The second row is the worse case, acknowledgements from after the cut, and it is unchanged. At 8 probes a second, no
+test tells 48% from 65% within 5 s reliably; more probes or more outbound links would. The delay is also a timing mark that colluders can aim, and no estimator tries it yet.
+
+## A flood that outlasts strict mode
+
+With restarts and a longer drain added to `flood.toml`, no promise broke, but each node took about 6,000 flood messages between 75 and 170 s. I suspected the
+reviews, which had recovered only 14 messages per node, and then the restarts. The simulator showed the same without restarts (200 peers, threshold 18/s): after
+the first timeout, between 8 and 156 nodes were strict at a time, and every log grew by 11 a second. The others take a share of the flood that is too small to
+make them strict again, and are more than the 7% from which a message reaches everyone. The rate stays below the threshold, which a member may use anyway, so
+only `docs/floods.md` changed. The earlier run ended with 28 MiB per node; why its flood did not return is unknown.
+
+The scenarios for several hosts now set `require_recovery`. Without it, a node that reported a gap instead of catching up, or failed every broadcast, would have passed.
+
 ## Overload
 
 With the first admission control, at 250/s against a capacity of 50/s, deliveries per node and second in steps of 5 s were 122, 26, 13, 17, 35, and then 33
@@ -89,5 +127,5 @@ The mean over 90 s is 85 to 86% of the capacity, but only 76% without the first 
 
 ## Not tested
 
-P4 across hosts; 200/s at 1,000 nodes; the soak with an adversary or at 1,000 nodes; a real NAT, since dial-only peers
+P4 under faults; 200/s under faults; the fix of Failure 5 on real machines; the soak with an adversary or at 1,000 nodes; a real NAT, since dial-only peers
 just do not listen; a host whose disk is gone with its record.
