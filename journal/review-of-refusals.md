@@ -65,7 +65,8 @@ Of 300 random schedules with a flooder (seeds 10, 20, ... 3,000), all passed. 20
   key has a quarter of the votes of those that finished.
 - **A minute is too late for P1.** Random schedule 1580, with 31% withholding, delivered a tip to 1 of 27 honest peers 53 s after its acceptance. That is no artifact of its
   size: at the fault bound 2.5% of the nodes have under 3 honest neighbors. Six in seven of them have 2, so a message that stays one holder short now starts a review within
-  8 s. Starting every review sooner would have made all nodes list their logs four times as often in any flood; now only two colluding neighbors can cause that.
+  8 s. Starting every review sooner would have made all nodes list their logs four times as often in any flood; now that takes near misses. A single flooder causes them in a
+  small network: in one of 10 peers, nodes reviewed every 21 s.
 
 ## What failed
 

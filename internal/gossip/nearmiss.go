@@ -17,7 +17,7 @@ const (
 	// maxNearMissCount is more than honest tips cause in that time. Any others start a review themselves.
 	maxNearMissCount = 2048
 	// A prompt review starts within promptReviewJitter, and no sooner than promptReviewInterval
-	// after the previous start, because two colluding neighbors can cause near misses at will.
+	// after the previous start, because colluders can cause near misses at will.
 	promptReviewJitter   = 4 * time.Second
 	promptReviewInterval = 15 * time.Second
 )
