@@ -119,6 +119,17 @@ only `docs/floods.md` changed. The earlier run ended with 28 MiB per node; why i
 
 The scenarios for several hosts now set `require_recovery`. Without it, a node that reported a gap instead of catching up, or failed every broadcast, would have passed.
 
+## Review of the checker's decision time
+
+Commit 2c76fcf dates an acceptance that is reported in the instant of a resume at the preceding stop. For today's node that loses nothing: a decision
+is reported when its outbox write ends, 20 ms later in the simulator, and a new process decides nothing before its first tick. Real records have
+nanosecond times, so the exemption does not arise there.
+
+The checker assumes that order and does not verify it. I made `outbox.New` accept every pending broadcast, and restarted 30 simulated peers from 9 to 20 s,
+with 30% cut off from 10 s. The old rule reported 18 acceptances in the minority, and the new rule none. The run still failed, because 15 broadcasts
+were lost. A defect that accepted only spread broadcasts at a start would escape this rule in the simulator. Not built: the simulator could pass the
+time at which the accepting snapshot was handed to the disk.
+
 ## Overload
 
 With the first admission control, at 250/s against a capacity of 50/s, deliveries per node and second in steps of 5 s were 122, 26, 13, 17, 35, and then 33
@@ -127,5 +138,5 @@ The mean over 90 s is 85 to 86% of the capacity, but only 76% without the first 
 
 ## Not tested
 
-P4 under faults; 200/s under faults; the fix of Failure 5 on real machines; the soak with an adversary or at 1,000 nodes; a real NAT, since dial-only peers
+P4 under faults; 200/s under faults; how often Failure 5 remains on real machines, where one cut passed after the fix; the soak with an adversary or at 1,000 nodes; a real NAT, since dial-only peers
 just do not listen; a host whose disk is gone with its record.
