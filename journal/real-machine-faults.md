@@ -127,8 +127,8 @@ nanosecond times, so the exemption does not arise there.
 
 The checker assumes that order and does not verify it. I made `outbox.New` accept every pending broadcast, and restarted 30 simulated peers from 9 to 20 s,
 with 30% cut off from 10 s. The old rule reported 18 acceptances in the minority, and the new rule none. The run still failed, because 15 broadcasts
-were lost. A defect that accepted only spread broadcasts at a start would escape this rule in the simulator. Not built: the simulator could pass the
-time at which the accepting snapshot was handed to the disk.
+were lost. A defect that accepted only spread broadcasts at a start would escape this rule in the simulator. So that rule was replaced: the simulator now
+passes the time at which the accepting snapshot was handed to the disk, and the same broken build is reported again.
 
 ## Overload
 

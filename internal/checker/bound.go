@@ -102,23 +102,13 @@ func (checker *Checker) checkMinorityAcceptance(report *Report) {
 	var found finding
 	for _, number := range checker.listAccepted() {
 		record := &checker.broadcasts[number]
-		decidedAt := checker.getSender(number).getDecisionTime(record.acceptedAt)
+		decidedAt := record.acceptedAt - record.reportDelay
 		span := interval{max(record.submittedAt, decidedAt-PartitionDetectionLimit), decidedAt}
 		if checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span) {
 			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		}
 	}
 	report.addViolation("P1", "broadcasts accepted within a minority partition", found)
-}
-
-// getDecisionTime returns the latest time at which the node can have decided what it reported
-// at reportedAt. It stores a decision first, so one that it reports in the very instant in
-// which it resumes is from before it stopped.
-func (recorder *Recorder) getDecisionTime(reportedAt time.Duration) time.Duration {
-	if index := slices.IndexFunc(recorder.stops, func(stop interval) bool { return stop.until == reportedAt }); index >= 0 {
-		return recorder.stops[index].from
-	}
-	return reportedAt
 }
 
 // isMinorityCutOff reports whether under half of the relays were cut off throughout span.

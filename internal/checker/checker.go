@@ -86,6 +86,8 @@ type broadcast struct {
 	// storedAt is the time of the first receipt, and receipt its content.
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
+	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.
+	reportDelay time.Duration
 	// deliveredAs lists the distinct identities with which the payload was delivered.
 	deliveredAs []identity
 }
@@ -144,6 +146,12 @@ func (checker *Checker) RecordReceipt(number int, at time.Duration, receipt outb
 	case outbox.StateRefused:
 		checker.RecordRefusal(number, RefusalStorage)
 	}
+}
+
+// RecordReportDelay says how long before its report the node decided to accept. A node
+// that is stopped between the two may report it during a later partition.
+func (checker *Checker) RecordReportDelay(number int, delay time.Duration) {
+	checker.broadcasts[number].reportDelay = delay
 }
 
 // Message is a delivered message in the form that a Recorder takes. It is immutable.

@@ -31,8 +31,6 @@ const (
 	// AbsenceCutOff: the peer is on the minority side of a partition.
 	AbsenceCutOff
 	AbsenceDiskFull
-
-	absenceStopped = AbsenceDown | AbsencePaused
 )
 
 type interval struct{ from, until time.Duration }
@@ -66,9 +64,7 @@ type Recorder struct {
 	absentFor Absence
 	absences  []interval
 	// cutOffs are the intervals of AbsenceCutOff alone.
-	cutOffs []interval
-	// stops are the intervals in which the node's process did not run.
-	stops     []interval
+	cutOffs   []interval
 	logResets []time.Duration
 
 	// delays holds, by submission number, the ticks from the planned time of the
@@ -98,9 +94,6 @@ func (recorder *Recorder) BeginAbsence(at time.Duration, cause Absence) {
 	if cause&^recorder.absentFor&AbsenceCutOff != 0 {
 		recorder.cutOffs = append(recorder.cutOffs, interval{at, forever})
 	}
-	if cause&absenceStopped != 0 && recorder.absentFor&absenceStopped == 0 {
-		recorder.stops = append(recorder.stops, interval{at, forever})
-	}
 	recorder.absentFor |= cause
 }
 
@@ -112,9 +105,6 @@ func (recorder *Recorder) EndAbsence(at time.Duration, cause Absence) {
 	}
 	if cause&recorder.absentFor&AbsenceCutOff != 0 {
 		recorder.cutOffs[len(recorder.cutOffs)-1].until = at
-	}
-	if recorder.absentFor&absenceStopped != 0 && recorder.absentFor&^cause&absenceStopped == 0 {
-		recorder.stops[len(recorder.stops)-1].until = at
 	}
 	recorder.absentFor &^= cause
 }

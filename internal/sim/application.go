@@ -30,6 +30,9 @@ type openSubmission struct {
 	id     message.ID
 	// isStored: the node has reported the broadcast as pending.
 	isStored bool
+	// isDecided: the outbox has held the broadcast as accepted since its write at decidedAt.
+	isDecided bool
+	decidedAt time.Duration
 }
 
 // resolvedMessages caches checker.Resolve for messages that peers share.
@@ -80,6 +83,9 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	}
 	open := client.open[index]
 	peer.simulation.checker.RecordReceipt(open.number, peer.now, receipt)
+	if open.isDecided {
+		peer.simulation.checker.RecordReportDelay(open.number, peer.now-open.decidedAt)
+	}
 	if kill := peer.simulation.plan.Submissions[open.number].Kill; kill != nil {
 		isNewlyPending := receipt.State == outbox.StatePending && !open.isStored
 		if (kill.When == scenario.KillWhenPending && isNewlyPending) ||
@@ -93,6 +99,19 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	}
 	client.open = slices.Delete(client.open, index, index+1)
 	peer.scheduleSuccessor(open.number)
+}
+
+// recordDecisions takes each snapshot that the node writes or starts from.
+func (peer *peer) recordDecisions(snapshot *outbox.Snapshot) {
+	for index := range peer.application.open {
+		open := &peer.application.open[index]
+		if !open.isDecided {
+			open.decidedAt = peer.now
+		}
+		open.isDecided = slices.ContainsFunc(snapshot.Records, func(record outbox.Record) bool {
+			return record.Receipt.State == outbox.StateAccepted && record.Receipt.ID == open.id
+		})
+	}
 }
 
 // scheduleSuccessor releases the submission that waits for the outcome of number.
@@ -113,6 +132,7 @@ func (peer *peer) reconnectApplication(hasLostData bool) {
 		client.cursor = 0
 	}
 	peer.readLog()
+	peer.recordDecisions(&peer.disk.outbox)
 	interrupted := client.open
 	client.open = nil
 	for _, open := range interrupted {

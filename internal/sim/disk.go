@@ -75,6 +75,7 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 
 func (peer *peer) beginOutboxWrite(snapshot *outbox.Snapshot) {
 	peer.disk.writing = snapshot
+	peer.recordDecisions(snapshot)
 	peer.setTimer(peer.now+outboxWriteDelay, event{kind: eventOutboxWritten})
 }
 
