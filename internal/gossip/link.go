@@ -105,6 +105,16 @@ func (gossip *Gossip) HandleLinkDown(now clock.Local, id wire.LinkID) {
 	}
 }
 
+// findOutboundLink returns the oldest link that this node has dialed to peer, or nil.
+func (gossip *Gossip) findOutboundLink(peer roster.Index) *link {
+	for _, neighbor := range gossip.links {
+		if neighbor.isOutbound && neighbor.peer == peer {
+			return neighbor
+		}
+	}
+	return nil
+}
+
 // CountLinks returns the number of links in each direction.
 func (gossip *Gossip) CountLinks() (outboundCount, inboundCount int) {
 	for _, neighbor := range gossip.links {

@@ -67,8 +67,7 @@ func (gossip *Gossip) pollAbsentPeers(now clock.Local) {
 	case now >= o.pollAt:
 		o.pollAt, gossip.dialer.spareCloseAt = now.Add(outagePollInterval), max(gossip.dialer.spareCloseAt, now.Add(helloTimeout))
 		for _, peer := range listCandidates(gossip.Roster, gossip.Self) {
-			if slices.Contains(o.absentPeers, peer) && !gossip.dialer.hasDialed(peer) &&
-				!slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isOutbound && l.peer == peer }) {
+			if slices.Contains(o.absentPeers, peer) && !gossip.dialer.hasDialed(peer) && gossip.findOutboundLink(peer) == nil {
 				gossip.startDial(dial{peer: peer, startedAt: now, isSpare: true})
 			}
 		}

@@ -178,15 +178,15 @@ func (gossip *Gossip) startReviewIfDue(now clock.Instant) {
 
 // connectVoter finds or dials the voter's link, and notices its loss.
 func (gossip *Gossip) connectVoter(now clock.Local, v *voter) {
-	index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isOutbound && l.peer == v.peer })
+	outbound := gossip.findOutboundLink(v.peer)
 	switch {
 	case v.state == voterFailed:
 	case v.link != nil:
 		if !slices.Contains(gossip.links, v.link) && !v.isDone() {
 			v.state = voterFailed
 		}
-	case index >= 0:
-		v.link, v.state = gossip.links[index], voterIdle
+	case outbound != nil:
+		v.link, v.state = outbound, voterIdle
 	case gossip.dialer.hasDialed(v.peer):
 	case v.state == voterUndialed:
 		gossip.startDial(dial{peer: v.peer, startedAt: now, isSpare: true, isQuiet: true})
