@@ -31,14 +31,8 @@ const (
 	// maxGuestLinkCount of those may come from members that do not have this node as
 	// a candidate. An honest member with an outdated roster needs one to update it.
 	maxGuestLinkCount = 4
-	// suspicionTimeout is the silence after which a link may be the first sign of a
-	// partition. A uniform link is closed after maxSilenceCount such silences, because
-	// each one delays acceptance.
-	suspicionTimeout = 2500 * time.Millisecond
-	maxSilenceCount  = 3
-	// maxConfirmationAge is how old the probes that confirm a majority may be at an
-	// acceptance. With the outbox's sync it stays under the 5 s that a minority may take to stop.
-	maxConfirmationAge = 4500 * time.Millisecond
+	// A link that is closed after lossTimeout of silence counts as lost in an outage.
+	lossTimeout = 2500 * time.Millisecond
 	// helloTimeout, silenceTimeout and stallTimeout close a link that has not
 	// answered Hello, has sent nothing, or has left requests or announcements
 	// unanswered.

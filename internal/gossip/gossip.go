@@ -51,9 +51,8 @@ type Config struct {
 type Environment struct {
 	IsClockSynchronized bool
 	HasMajority         bool
-	// The probes sent since MajorityConfirmedAt show a majority. Those sent since
-	// MajorityProvenAt do so with as much evidence as a starting node needs.
-	MajorityConfirmedAt, MajorityProvenAt clock.Local
+	// The probes sent since MajorityProvenAt prove a majority.
+	MajorityProvenAt clock.Local
 	// HopSuccess is passed to neighbors as wire.Status.HopSuccess.
 	HopSuccess uint8
 }
@@ -151,7 +150,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	if neighbor == nil {
 		return
 	}
-	neighbor.recordFrame(now.Local)
+	neighbor.heardAt = now.Local
 	if err := gossip.applyFrame(now, neighbor, frame); err != nil {
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return

@@ -28,13 +28,11 @@ type link struct {
 	isQuiet            bool
 	isListingRequested bool
 	// isGuest: this node is not among the candidates of the peer that dialed it.
-	isGuest bool
-	// silenceCount is how often the link has resumed after suspicionTimeout.
-	silenceCount uint8
-	openedAt     clock.Local
-	heardAt      clock.Local
-	hopSuccess   uint8
-	pending      *wire.Frame
+	isGuest    bool
+	openedAt   clock.Local
+	heardAt    clock.Local
+	hopSuccess uint8
+	pending    *wire.Frame
 
 	announcer announcer
 	receiver  receiver
@@ -159,7 +157,7 @@ func (gossip *Gossip) auditLinks(now clock.Instant) {
 		neighbor.isUniform = neighbor.isUniform && gossip.environment.HasMajority
 		switch {
 		case neighbor.isUnresponsive(now.Local) || neighbor.isOutbound && !neighbor.isQuiet && gossip.isWithholding(now.Local, neighbor):
-			if now.Local.Sub(neighbor.heardAt) > suspicionTimeout {
+			if now.Local.Sub(neighbor.heardAt) > lossTimeout {
 				gossip.recordLinkLoss(now.Local, neighbor)
 			}
 			gossip.closeLink(neighbor, counter.LinkClosedUnresponsive)
@@ -173,10 +171,12 @@ func (gossip *Gossip) auditLinks(now clock.Instant) {
 	}
 }
 
+func (neighbor *link) isEvidence() bool { return neighbor.isUniform && neighbor.receiver.hasRange }
+
 func (neighbor *link) isUnresponsive(now clock.Local) bool {
 	requests := neighbor.puller.requests
 	return !neighbor.receiver.hasRange && now.Sub(neighbor.openedAt) > helloTimeout ||
-		now.Sub(neighbor.heardAt) > silenceTimeout || neighbor.isUniform && neighbor.silenceCount >= maxSilenceCount ||
+		now.Sub(neighbor.heardAt) > silenceTimeout ||
 		len(requests) > 0 && now.Sub(requests[0].sentAt) > stallTimeout
 }
 

@@ -56,15 +56,10 @@ type peer struct {
 	log *memorylog.Log
 	// isCutOff: the peer has no links and no majority.
 	isCutOff bool
-	// isUnconfirmed: no probe confirms the majority that the peer believes in.
-	isUnconfirmed bool
+	// isUnproven: no probes prove the majority that the peer believes in.
+	isUnproven    bool
+	provenAt      clock.Local
 	isDiskStalled bool
-	// isMute: the frames that the peer sends are held back in mutedFrames.
-	isMute      bool
-	mutedFrames []wire.AddressedFrame
-	confirmedAt clock.Local
-	// proofDelay is how much longer the probes take to prove a majority anew.
-	proofDelay time.Duration
 	// editFrame, if set, changes the frames that the peer sends.
 	editFrame func(frame *wire.Frame)
 	// falseMissedUntil, if set, is what the peer claims in its replies to probes.
@@ -157,24 +152,17 @@ func (n *network) step(running *peer) {
 	if !running.isDiskStalled {
 		running.log.Sync()
 	}
-	if !running.isCutOff && !running.isUnconfirmed {
-		running.confirmedAt = n.now.Local.Add(-500 * time.Millisecond)
+	if !running.isCutOff && !running.isUnproven {
+		running.provenAt = n.now.Local.Add(-500 * time.Millisecond)
 	}
 	if n.now.Local.Sub(0)%probeInterval == 0 && !running.isCutOff {
 		n.probeAll(running)
 	}
 	if n.now.Local >= running.NextTick() {
-		running.Tick(n.now, Environment{
-			IsClockSynchronized: true, HasMajority: !running.isCutOff,
-			MajorityConfirmedAt: running.confirmedAt, MajorityProvenAt: running.confirmedAt.Add(-running.proofDelay),
-		})
+		running.Tick(n.now, Environment{IsClockSynchronized: true, HasMajority: !running.isCutOff, MajorityProvenAt: running.provenAt})
 	}
 	running.Flush()
 	output := running.Output.Take()
-	output.Frames, running.mutedFrames = append(running.mutedFrames, output.Frames...), nil
-	if running.isMute {
-		output.Frames, running.mutedFrames = nil, output.Frames
-	}
 	for _, sent := range output.Frames {
 		if running.editFrame != nil {
 			running.editFrame(sent.Frame)

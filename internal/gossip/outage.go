@@ -35,7 +35,12 @@ type outage struct {
 	endedAt clock.Local
 }
 
-func (o *outage) recordLoss(now clock.Local, peer roster.Index) {
+// recordLinkLoss notes the end of a link that this node did not choose to replace.
+func (gossip *Gossip) recordLinkLoss(now clock.Local, lost *link) {
+	if !lost.isEvidence() {
+		return
+	}
+	o, peer := &gossip.dialer.outage, lost.peer
 	if o.lostCount < minOutageLinkCount && now.Sub(o.lostAt) > silenceTimeout {
 		*o = outage{endedAt: o.endedAt}
 	}

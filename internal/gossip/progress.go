@@ -24,15 +24,13 @@ type progress struct {
 	isStalled, isBlocked bool
 	// acknowledgedEnd is SpreadEnd without regard to declined channels.
 	acknowledgedEnd inbox.Position
-	// linkLostAt is when a uniform link was last lost.
-	linkLostAt  clock.Local
-	checkpoints []checkpoint
+	checkpoints     []checkpoint
 	// hasTimeSteppedBack: the stored CompleteUntil is in the future.
 	hasTimeSteppedBack bool
 }
 
 // checkpoint is what a quorum of neighbors vouched for at one time. It counts once
-// probes sent after that time have found a majority, which rules out that those
+// probes sent after that time have proven a majority, which rules out that those
 // neighbors were a minority partition.
 type checkpoint struct {
 	takenAt                    clock.Local
@@ -125,10 +123,9 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	if len(p.checkpoints) < maxCheckpointCount {
 		p.checkpoints = append(p.checkpoints, taken)
 	}
-	majorityAt := gossip.getMajorityEvidenceTime()
 	confirmed, confirmedCount := gossip.Log.Progress(), 0
 	for _, candidate := range p.checkpoints {
-		if candidate.takenAt > majorityAt {
+		if candidate.takenAt > gossip.environment.MajorityProvenAt {
 			break
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)

@@ -30,9 +30,7 @@ type spreadSample struct {
 
 // IsEvidenceStale reports whether the network may have changed since the neighbors
 // acknowledged the entries before SpreadEnd.
-func (gossip *Gossip) IsEvidenceStale(now clock.Local) bool {
-	return !gossip.recheck.isDone || gossip.isPartitionSuspected(now)
-}
+func (gossip *Gossip) IsEvidenceStale() bool { return !gossip.recheck.isDone }
 
 // recheckSpread moves SpreadEnd back to before the oldest sample that the neighbors lack.
 func (gossip *Gossip) recheckSpread(now clock.Instant) {

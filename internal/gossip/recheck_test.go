@@ -27,11 +27,11 @@ func TestReturningPeerRestoresWhatAllOthersLost(t *testing.T) {
 			n.start(other.Self)
 		}
 		n.run(2 * historyMargin)
-		if n.start(holder.Self); !holder.IsEvidenceStale(n.now.Local) {
+		if n.start(holder.Self); !holder.IsEvidenceStale() {
 			t.Error("a starting peer trusts its stored evidence")
 		}
 		n.run(10 * time.Second)
-		if n.assertLogs(n.peers, chain...); !holder.hasSpreadAll() || holder.IsEvidenceStale(n.now.Local) {
+		if n.assertLogs(n.peers, chain...); !holder.hasSpreadAll() || holder.IsEvidenceStale() {
 			t.Errorf("after the loss of %d messages, the holder has no new evidence", lostCount)
 		}
 	}
@@ -42,7 +42,7 @@ func TestRecheckReplacesNoLinkIfNothingWasLost(t *testing.T) {
 	n.release(n.peers[0], n.signChain(100)...)
 	n.run(2 * historyMargin)
 	n.start(0)
-	if n.run(3 * time.Second); n.peers[0].Counters[counter.LinkReplaced] > 0 || n.peers[0].IsEvidenceStale(n.now.Local) {
+	if n.run(3 * time.Second); n.peers[0].Counters[counter.LinkReplaced] > 0 || n.peers[0].IsEvidenceStale() {
 		t.Errorf("the restarted peer replaced %d links, or its evidence is stale", n.peers[0].Counters[counter.LinkReplaced])
 	}
 }

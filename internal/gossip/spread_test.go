@@ -113,15 +113,15 @@ func TestSpreadNeedsDurableAcknowledgementsFromAQuorum(t *testing.T) {
 	}
 }
 
-func TestSpreadNeedsLaterProbesToConfirmAMajority(t *testing.T) {
+func TestSpreadNeedsLaterProbesToProveAMajority(t *testing.T) {
 	n := newNetwork(t)
 	leaf := n.peers[0]
-	leaf.isUnconfirmed = true
+	leaf.isUnproven = true
 	n.release(leaf, n.signChain(1)...)
 	if n.run(30 * time.Second); leaf.hasSpreadAll() {
 		t.Fatal("the message counts as spread without fresh probes")
 	}
-	leaf.isUnconfirmed = false
+	leaf.isUnproven = false
 	if n.run(2 * time.Second); !leaf.hasSpreadAll() {
 		t.Error("the message does not count as spread after fresh probes")
 	}
@@ -158,20 +158,18 @@ func TestStalledDiskBoundsUnsyncedEntriesAndLosesNothing(t *testing.T) {
 	n.assertLogs(n.peers, chain...)
 }
 
-func TestLostLinkSuspendsEvidenceUntilAMajorityIsProven(t *testing.T) {
+func TestNeighborsWithoutAMajorityAreNoEvidence(t *testing.T) {
 	n := newNetwork(t)
-	sender := n.peers[0]
-	sender.proofDelay = 10 * time.Second
-	n.release(sender, n.signChain(1)...)
-	if n.run(3 * time.Second); !sender.hasSpreadAll() {
-		t.Fatal("no evidence of spread while all links are up")
+	leaf := n.peers[0]
+	for _, neighbor := range n.peers[leaf.dialer.getQuorum():] {
+		neighbor.editFrame = func(frame *wire.Frame) {
+			if frame.Status != nil {
+				frame.Status.IsCaughtUp = false
+			}
+		}
 	}
-	n.cutOff(n.peers[1])
-	n.release(sender, n.signChain(1)...)
-	if n.run(sender.proofDelay); sender.hasSpreadAll() {
-		t.Error("evidence of spread before the probes have proven a majority")
-	}
-	if n.run(2 * time.Second); !sender.hasSpreadAll() {
-		t.Error("no evidence of spread after the probes have proven a majority")
+	n.release(leaf, n.signChain(1)...)
+	if n.run(5 * time.Second); leaf.hasSpreadAll() {
+		t.Error("the message counts as spread, although too few neighbors have a majority")
 	}
 }

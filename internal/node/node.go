@@ -161,7 +161,6 @@ func (node *Node) Tick(now clock.Local) {
 	node.gossip.Tick(instant, gossip.Environment{
 		IsClockSynchronized: isSynchronized,
 		HasMajority:         hasMajority,
-		MajorityConfirmedAt: node.prober.GetConfirmedAt(),
 		MajorityProvenAt:    node.prober.GetProvenAt(),
 		HopSuccess:          node.getOwnHopSuccess(),
 	})
@@ -268,7 +267,7 @@ func (node *Node) updateConditions(now clock.Local) {
 	}
 	conditions := outbox.Conditions{
 		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
-		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale(now),
+		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale() || !node.prober.HasRecentProof(now),
 		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensEnforced: node.limiter.AreTokensEnforced(), AreTokensCommon: node.limiter.AreTokensCommon(),
 	}
 	conditions.FloorProbability = node.meter.GetFloor()

@@ -47,6 +47,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	if refusal := node.rosters.GetRefusal(); refusal != nil {
 		warn(true, "roster_refused", refusal.Error())
 	}
+	warn(status.IsReady && !node.prober.HasRecentProof(now), "majority_unproven",
+		"too few relays answer to rule out a partition; broadcasts stay pending until more do")
 	warn(status.IsReady && node.gossip.IsBacklogged(), "backlogged",
 		"this node is behind its neighbors; broadcasts stay pending until it has caught up")
 	warn(status.IsReady && node.gossip.IsStalled(), "neighbors_unresponsive",

@@ -1,7 +1,7 @@
-// Package probe samples the relays uniformly, at a constant rate, to learn the
-// network's time and whether this node can reach a majority. Gossip neighbors
-// cannot tell it that: dead links are replaced, so after a partition all
-// neighbors are on the node's own side.
+// Package probe samples the relays uniformly to learn the network's time and
+// whether this node can reach a majority. Gossip neighbors cannot tell it that:
+// dead links are replaced, so after a partition all neighbors are on the node's
+// own side. The probe rate depends only on the replies, never on the outbox.
 package probe
 
 import (
@@ -20,11 +20,13 @@ const (
 	// an interval later, so that packet loss does not look like a partition.
 	batchInterval = 500 * time.Millisecond
 	timeout       = 2 * batchInterval
-	batchSize     = 4
-	// startupBatchSize applies for at most startupDuration, until the clock is
+	// The first surveySize probes of a batch are its survey, which feeds the clock, the
+	// majority test and the callbacks at a constant rate. The others serve only the proof.
+	surveySize = 4
+	// startupSurveySize applies for at most startupDuration, until the clock is
 	// synchronized and a majority is found.
-	startupBatchSize = 24
-	startupDuration  = 20 * time.Second
+	startupSurveySize = 24
+	startupDuration   = 20 * time.Second
 	// shareSmoothing is the weight of one probe in the reported reachable share.
 	shareSmoothing = 1.0 / 32
 )
@@ -40,7 +42,7 @@ type Config struct {
 	// GetFloodReport fills this node's replies, and RecordFloodReport takes those of others.
 	GetFloodReport    func() wire.FloodReport
 	RecordFloodReport func(wire.FloodReport)
-	// RecordBatch takes the MissedUntil of each reply to a batch of sampleCount probes.
+	// RecordBatch takes the MissedUntil of each reply to a survey of sampleCount probes.
 	RecordBatch func(now clock.Local, missedUntil []clock.Network, sampleCount int)
 }
 
@@ -51,6 +53,7 @@ type Prober struct {
 	nextBatchAt    clock.Local
 	batches        []*batch // oldest first
 	majority       majorityTest
+	proof          majorityProof
 	reachableShare float64
 	// hasMinoritySamples: the clock may follow a minority, in which liars or wrong
 	// clocks can prevail.
@@ -58,17 +61,25 @@ type Prober struct {
 }
 
 type batch struct {
-	// sentAt is indexed by transmission, which is also the lowest bit of the nonce.
-	sentAt     [2]clock.Local
-	size       int
+	*tally
+	// repeatedAt is the time of the second transmission, whose nonces are odd.
+	repeatedAt clock.Local
 	unanswered []target
-	// missedUntil has the value of each reply.
+	survey     tally
+	// missedUntil has the value of each reply to the survey.
 	missedUntil []clock.Network
 }
 
 type target struct {
-	peer  roster.Index
-	nonce uint64 // even
+	nonce      uint64 // even
+	peer       roster.Index
+	isSurveyed bool
+}
+
+func (open *batch) countAnswer(answered target) {
+	if open.answeredCount++; answered.isSurveyed {
+		open.survey.answeredCount++
+	}
 }
 
 // New returns a Prober that sends its first batch at now.
@@ -86,12 +97,14 @@ func (prober *Prober) SetRoster(members *roster.Roster) {
 // minority partition.
 func (prober *Prober) HasMajority() bool { return prober.majority.hasMajority }
 
-// GetConfirmedAt returns the latest time such that the probes sent since then
-// are by themselves evidence of a majority.
-func (prober *Prober) GetConfirmedAt() clock.Local { return prober.majority.confirmed.reachedAt }
+// GetProvenAt returns the latest time such that the probes sent since then prove a
+// majority by themselves.
+func (prober *Prober) GetProvenAt() clock.Local { return prober.proof.provenAt }
 
-// GetProvenAt is GetConfirmedAt with the evidence that gaining a majority takes.
-func (prober *Prober) GetProvenAt() clock.Local { return prober.majority.proven.reachedAt }
+// HasRecentProof reports whether the probes of the last maxProofAge prove a majority.
+func (prober *Prober) HasRecentProof(now clock.Local) bool {
+	return now.Sub(prober.proof.provenAt) <= maxProofAge
+}
 
 // GetReachableShare returns the smoothed share of probes that were answered.
 func (prober *Prober) GetReachableShare() float64 { return prober.reachableShare }
@@ -107,21 +120,35 @@ func (prober *Prober) Tick(now clock.Local) {
 	prober.nextBatchAt = now.Add(batchInterval)
 	prober.closeBatches(now)
 	for _, open := range prober.batches {
-		prober.transmit(now, open, 1)
+		open.repeatedAt = now
+		prober.transmit(open, 1)
 	}
-	next := &batch{size: batchSize}
+	next := prober.sampleBatch(now)
+	prober.transmit(next, 0)
+	prober.batches = append(prober.batches, next)
+	prober.proof.addBatch(next.tally)
+}
+
+func (prober *Prober) sampleBatch(now clock.Local) *batch {
+	next := &batch{tally: &tally{sentAt: now}, survey: tally{size: surveySize}}
 	if now.Sub(prober.startedAt) < startupDuration && (!prober.HasMajority() || !prober.Clock.IsSynchronized()) {
-		next.size = startupBatchSize
+		next.survey.size = startupSurveySize
 	}
-	for range next.size {
+	if next.size = next.survey.size; prober.HasMajority() {
+		next.size = max(next.size, prober.proof.getNextBatchSize())
+	}
+	next.unanswered = make([]target, 0, next.size)
+	for index := range next.size {
+		peer := prober.Roster.Relay(prober.Random.IntN(prober.Roster.RelayCount()))
 		// The sample includes this node, which is on its own side of any partition.
-		if peer := prober.Roster.Relay(prober.Random.IntN(prober.Roster.RelayCount())); peer != prober.Self {
-			next.unanswered = append(next.unanswered, target{peer, prober.Random.Uint64() &^ 1})
+		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size}); peer == prober.Self {
+			next.countAnswer(sampled)
+		} else {
+			next.unanswered = append(next.unanswered, sampled)
 			prober.Counters.Increment(counter.ProbeSent)
 		}
 	}
-	prober.transmit(now, next, 0)
-	prober.batches = append(prober.batches, next)
+	return next
 }
 
 // HandleProbe answers a probe. missedUntil is how far back this node's log goes.
@@ -132,43 +159,50 @@ func (prober *Prober) HandleProbe(now clock.Instant, from roster.Index, probe *w
 // HandleReply records a reply to an open probe and ignores any other.
 func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wire.ProbeReply) {
 	for _, open := range prober.batches {
-		index := slices.Index(open.unanswered, target{from, reply.Nonce &^ 1})
-		if sentAt := open.sentAt[reply.Nonce&1]; index >= 0 && now.Sub(sentAt) < timeout {
-			open.unanswered = slices.Delete(open.unanswered, index, index+1)
+		index := slices.IndexFunc(open.unanswered, func(probed target) bool { return probed.nonce == reply.Nonce&^1 && probed.peer == from })
+		sentAt := [...]clock.Local{open.sentAt, open.repeatedAt}[reply.Nonce&1]
+		if index < 0 || now.Sub(sentAt) >= timeout {
+			continue
+		}
+		answered := open.unanswered[index]
+		open.unanswered = slices.Delete(open.unanswered, index, index+1)
+		if open.countAnswer(answered); answered.isSurveyed {
 			prober.Clock.AddSample(sentAt, now, reply.Time)
 			open.missedUntil = append(open.missedUntil, reply.MissedUntil)
 			prober.RecordFloodReport(reply.Flood)
-			prober.Counters.Increment(counter.ProbeAnswered)
-			prober.closeBatches(now)
-			return
 		}
+		if prober.Counters.Increment(counter.ProbeAnswered); len(open.unanswered) == 0 {
+			prober.closeBatches(now)
+		}
+		return
 	}
 }
 
-func (prober *Prober) transmit(now clock.Local, open *batch, transmission uint64) {
-	open.sentAt[transmission] = now
+func (prober *Prober) transmit(open *batch, transmission uint64) {
 	for _, unanswered := range open.unanswered {
 		prober.Output.SendPacket(unanswered.peer, wire.Packet{Probe: &wire.Probe{Nonce: unanswered.nonce | transmission}})
 	}
 }
 
-// closeBatches scores the oldest batches that are fully answered or timed out.
+// closeBatches updates the proof, and scores the surveys of the oldest batches that are
+// fully answered or timed out.
 func (prober *Prober) closeBatches(now clock.Local) {
+	prober.proof.updateProvenAt()
 	for len(prober.batches) > 0 {
 		oldest := prober.batches[0]
-		if len(oldest.unanswered) > 0 && now.Sub(oldest.sentAt[0]) < timeout {
+		if len(oldest.unanswered) > 0 && now.Sub(oldest.sentAt) < timeout {
 			return
 		}
-		answeredCount := oldest.size - len(oldest.unanswered)
-		prober.majority.record(oldest.sentAt[0], answeredCount, len(oldest.unanswered))
-		prober.RecordBatch(now, oldest.missedUntil, oldest.size)
+		survey := oldest.survey
+		prober.majority.record(survey.answeredCount, survey.size-survey.answeredCount)
+		prober.RecordBatch(now, oldest.missedUntil, survey.size)
 		if prober.majority.score == 0 {
 			prober.hasMinoritySamples = true
 		} else if prober.hasMinoritySamples && prober.HasMajority() {
 			prober.hasMinoritySamples = false
 			prober.Clock.DiscardSamples()
 		}
-		prober.reachableShare += shareSmoothing * (float64(answeredCount) - float64(oldest.size)*prober.reachableShare)
+		prober.reachableShare += shareSmoothing * (float64(survey.answeredCount) - float64(survey.size)*prober.reachableShare)
 		prober.Clock.Update()
 		prober.batches = slices.Delete(prober.batches, 0, 1)
 	}

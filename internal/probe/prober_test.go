@@ -53,7 +53,7 @@ func TestProberFollowsAPartitionAndItsHeal(t *testing.T) {
 	if f.run(2*time.Second, f.reply); !f.HasMajority() || !f.Clock.IsSynchronized() {
 		t.Fatal("no majority or no time within 2 s of the start")
 	}
-	if probeCount := f.run(30*time.Second, f.reply); probeCount > 60*batchSize {
+	if probeCount := f.run(30*time.Second, f.reply); probeCount > 60*proofBatchSizes[0] {
 		t.Errorf("%d probes in 60 batches", probeCount)
 	}
 	cutAt := f.now
@@ -62,12 +62,31 @@ func TestProberFollowsAPartitionAndItsHeal(t *testing.T) {
 			f.reply(to, nonce)
 		}
 	})
-	if f.HasMajority() || f.GetConfirmedAt() >= cutAt || f.GetReachableShare() > 0.4 {
-		t.Errorf("in a minority: majority %t, confirmed %v after the cut, share %v", f.HasMajority(), f.GetConfirmedAt().Sub(cutAt), f.GetReachableShare())
+	if f.HasMajority() || f.GetProvenAt() >= cutAt || f.GetReachableShare() > 0.4 {
+		t.Errorf("in a minority: majority %t, proven %v after the cut, share %v", f.HasMajority(), f.GetProvenAt().Sub(cutAt), f.GetReachableShare())
 	}
 	healedAt := f.now
-	if f.run(6*time.Second, f.reply); !f.HasMajority() || f.GetConfirmedAt() < healedAt {
+	if f.run(6*time.Second, f.reply); !f.HasMajority() || f.GetProvenAt() < healedAt {
 		t.Error("no fresh majority within 6 s of the heal")
+	}
+}
+
+func TestProofExpiresInAnEvenSplitAndTheProbeRateFallsWithTheMajority(t *testing.T) {
+	f := newFixture(t)
+	if f.run(30*time.Second, f.reply); !f.HasRecentProof(f.now) {
+		t.Fatal("no recent proof although every probe was answered")
+	}
+	replyFromHalf := func(to roster.Index, nonce uint64) {
+		if to < 50 {
+			f.reply(to, nonce)
+		}
+	}
+	if f.run(maxProofAge, replyFromHalf); f.HasRecentProof(f.now) || !f.HasMajority() {
+		t.Errorf("%v into an even split: recent proof %t, majority %t; expected only the majority", maxProofAge, f.HasRecentProof(f.now), f.HasMajority())
+	}
+	f.run(2*time.Minute, replyFromHalf)
+	if probeCount := f.run(10*batchInterval, replyFromHalf); probeCount > 2*10*surveySize {
+		t.Errorf("%d probes in 10 batches without a majority; expected only the surveys and their repetitions", probeCount)
 	}
 }
 
@@ -99,8 +118,8 @@ func TestOnlyTheProbedRelayCanAnswerAndOnlyOnceAndInTime(t *testing.T) {
 		},
 	} {
 		f := newFixture(t)
-		if f.run(30*time.Second, func(to roster.Index, nonce uint64) { handle(f, to, nonce) }); f.HasMajority() || len(f.batches) > 2 {
-			t.Errorf("%s: majority %t with %d open batches", name, f.HasMajority(), len(f.batches))
+		if f.run(30*time.Second, func(to roster.Index, nonce uint64) { handle(f, to, nonce) }); f.HasMajority() || f.GetProvenAt() != 0 || len(f.batches) > 2 {
+			t.Errorf("%s: majority %t, proven at %d, with %d open batches", name, f.HasMajority(), f.GetProvenAt(), len(f.batches))
 		}
 	}
 }
@@ -145,7 +164,7 @@ func TestBatchReportsItsRepliesTogetherWithItsUnansweredProbes(t *testing.T) {
 			f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, MissedUntil: 2})
 		}
 	})
-	if claimCount < sentCount-2*batchSize || claimCount > sentCount || sampleCount < 3*claimCount {
+	if claimCount < sentCount-2*surveySize || claimCount > sentCount || sampleCount < 3*claimCount {
 		t.Errorf("25 of 100 relays sent %d replies; reported %d in %d samples", sentCount, claimCount, sampleCount)
 	}
 }

@@ -11,6 +11,7 @@ const textByWarningCode = {
   no_majority: 'This computer cannot reach most of the network, so you cannot send. Check its internet connection.',
   roster_stale: 'Treecast is fetching the new list of members. You cannot send until it has.',
   catching_up: 'Treecast is fetching the tips that it missed. You cannot send until it has.',
+  majority_unproven: 'This computer reaches too little of the network. Your tips stay pending until it reaches more.',
   backlogged: 'This computer is behind the network. Your tips stay pending until it catches up.',
   neighbors_unresponsive: 'Other members are slow to answer. Your tips may stay pending for longer.',
   network_overloaded: 'The network is very busy, and may ask you to try again.',
