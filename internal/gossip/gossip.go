@@ -78,7 +78,8 @@ type Gossip struct {
 	// hasHeldWants spares the sweep a scan of all offers during a backlog.
 	hasHeldWants   bool
 	repairs        []*repair
-	tracedKeys     map[message.Key]bool // by findMissingAncestor, in this sweep
+	deadlocks      recent.Map[message.Key, deadlock] // by repair.key
+	tracedKeys     map[message.Key]bool              // by findMissingAncestor, in this sweep
 	replyLatency   time.Duration
 	holders        holderTable
 	isFlooded      bool // as of the last sweep
@@ -100,6 +101,7 @@ func New(config Config, now clock.Local) *Gossip {
 		progress:       progress{isCatchingUp: true},
 		holders:        holderTable{first: config.Log.End() - min(config.Log.End(), floodHolderCapacity)},
 		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},
+		deadlocks:      recent.Map[message.Key, deadlock]{Capacity: 4 * maxRepairCount},
 		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]bool{},
 	}
 }

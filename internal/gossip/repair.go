@@ -151,7 +151,7 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 			return true
 		}
 		isRemoved := started.lackingCount >= gossip.dialer.getQuorum() && gossip.hasChannelContinued(started) && gossip.isWithinTimeGap(started.key.Hour)
-		isUnspread := started.undeliveredCount >= gossip.dialer.getQuorum() && !started.isOffered
+		isUnspread := gossip.isUnspread(started)
 		isConclusive := (isRemoved || isUnspread) && started.unansweredCount+started.descendant.unansweredCount == 0 && !started.isOffered
 		if now.Local < started.deadline && !isConclusive {
 			return false
@@ -160,8 +160,9 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 			gossip.Inbox.SkipMessage(now.Network, started.key)
 			gossip.markActive(now.Local)
 		}
+		isDeclined := gossip.updateDeadlock(now, started) || isUnspread
 		for _, neighbor := range gossip.links {
-			if isUnspread && slices.Contains(started.lackingLinks, neighbor) {
+			if isDeclined && slices.Contains(started.lackingLinks, neighbor) {
 				gossip.declineChannel(neighbor, started.tag)
 			}
 		}
@@ -175,6 +176,11 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 func (gossip *Gossip) hasChannelContinued(started *repair) bool {
 	return max(started.deliveredCount, started.descendant.deliveredCount) >= gossip.dialer.getQuorum() ||
 		2*started.deliveredCount >= gossip.dialer.target && started.undeliveredCount+started.unansweredCount == 0 && gossip.environment.HasMajority
+}
+
+// isUnspread reports whether a quorum of ready neighbors lacks the successor, and none offers the predecessor.
+func (gossip *Gossip) isUnspread(started *repair) bool {
+	return started.undeliveredCount >= gossip.dialer.getQuorum() && !started.isOffered
 }
 
 func (gossip *Gossip) hasMessage(key message.Key) bool {
