@@ -130,6 +130,20 @@ with 30% cut off from 10 s. The old rule reported 18 acceptances in the minority
 were lost. A defect that accepted only spread broadcasts at a start would escape this rule in the simulator. So that rule was replaced: the simulator now
 passes the time at which the accepting snapshot was handed to the disk, and the same broken build is reported again.
 
+A second independent review found that replacement weaker too: it believed a snapshot however long before the report the node had written it, and
+no test had a broken node for it. The table counts acceptances in the minority, for 30 peers of which 30% are cut off after the last submission.
+
+| Broken build | Dated by the report | By the write (fd67f0e) | By the write only if a stop interrupted it |
+|---|---|---|---|
+| Counts an unanswered probe as answered | 7 | 7 | 7 |
+| Accepts whenever it is not ready | 14 | 14 | 14 |
+| Accepts in `outbox.New`, or when asked after a restart | 29 | 29 | 29 |
+| Keeps running, and reports 10 s after the write | 17 | **0, and the run passed** | 17 |
+| Stores pending broadcasts as accepted, and restarts | 29 | **0** | 29 |
+
+The last column is the present rule, and `TestOnlyAnInterruptedWriteExcusesAReportInAMinority` keeps the last three rows. It also takes back the 20 ms that
+every write had added to the limit. A decision whose write was lost in a crash is now forgotten before the new process acts, not after.
+
 ## Overload
 
 With the first admission control, at 250/s against a capacity of 50/s, deliveries per node and second in steps of 5 s were 122, 26, 13, 17, 35, and then 33

@@ -33,6 +33,8 @@ type openSubmission struct {
 	// isDecided: the outbox has held the broadcast as accepted since its write at decidedAt.
 	isDecided bool
 	decidedAt time.Duration
+	// isReportOverdue: the node has seen the end of that write, and did not report the acceptance.
+	isReportOverdue bool
 }
 
 // resolvedMessages caches checker.Resolve for messages that peers share.
@@ -83,7 +85,8 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	}
 	open := client.open[index]
 	peer.simulation.checker.RecordReceipt(open.number, peer.now, receipt)
-	if open.isDecided {
+	// Only a write that a crash or a pause interrupted dates an acceptance before its report.
+	if open.isDecided && !open.isReportOverdue && peer.runningSince > open.decidedAt {
 		peer.simulation.checker.RecordReportDelay(open.number, peer.now-open.decidedAt)
 	}
 	if kill := peer.simulation.plan.Submissions[open.number].Kill; kill != nil {
@@ -114,6 +117,15 @@ func (peer *peer) recordDecisions(snapshot *outbox.Snapshot) {
 	}
 }
 
+// markOverdueReports follows the actions at the end of a write, which may begin the next one.
+func (peer *peer) markOverdueReports() {
+	for index := range peer.application.open {
+		if open := &peer.application.open[index]; open.isDecided && open.decidedAt < peer.now {
+			open.isReportOverdue = true
+		}
+	}
+}
+
 // scheduleSuccessor releases the submission that waits for the outcome of number.
 func (peer *peer) scheduleSuccessor(number int) {
 	submissions := peer.simulation.plan.Submissions
@@ -132,7 +144,6 @@ func (peer *peer) reconnectApplication(hasLostData bool) {
 		client.cursor = 0
 	}
 	peer.readLog()
-	peer.recordDecisions(&peer.disk.outbox)
 	interrupted := client.open
 	client.open = nil
 	for _, open := range interrupted {

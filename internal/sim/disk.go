@@ -71,6 +71,7 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 		}
 	}
 	disk.writing = nil
+	peer.recordDecisions(&disk.outbox)
 }
 
 func (peer *peer) beginOutboxWrite(snapshot *outbox.Snapshot) {
@@ -87,6 +88,7 @@ func (peer *peer) finishOutboxWrite() {
 	disk.writing = nil
 	peer.core.HandleOutboxWritten(peer.getLocalTime(), !disk.isFull)
 	peer.applyActions()
+	peer.markOverdueReports()
 }
 
 func (peer *peer) beginSync() {
