@@ -25,6 +25,9 @@ const (
 	// A relay is offline after it has missed two heartbeats.
 	offlineTimeout = 5 * availability.HeartbeatInterval / 2
 	issueInterval  = 2 * time.Second
+	// A bitmap that is signed over maxIssueDelay into a second gets the serial of the next
+	// one, so a slow poll does not shorten its time to spread.
+	maxIssueDelay = 250 * time.Millisecond
 )
 
 // Config connects a Monitor to the rest of the directory's node.
@@ -47,14 +50,20 @@ type Monitor struct {
 	hops        hopEstimator
 	signed      signedSeconds
 	tickedAt    clock.Local
-	nextIssueAt clock.Local
 	hasIssued   bool
 	isConnected bool
+	// No bitmap is issued before collectingUntil.
+	collectingUntil clock.Local
+	// poll is the open one, or nil. At pollDueAt it is started, repeated or has failed.
+	poll      *poll
+	pollDueAt clock.Local
+	// polledHops is hops as of the last successful poll.
+	polledHops hopEstimator
 }
 
 // New returns a Monitor that collects heartbeats before it issues its first bitmap.
 func New(config Config, now clock.Local) *Monitor {
-	monitor := &Monitor{Config: config, random: rand.New(config.Random), tickedAt: now, nextIssueAt: now.Add(offlineTimeout)}
+	monitor := &Monitor{Config: config, random: rand.New(config.Random), tickedAt: now, pollDueAt: now.Add(offlineTimeout)}
 	monitor.SetRoster(config.Roster)
 	return monitor
 }
@@ -66,23 +75,57 @@ func (monitor *Monitor) SetRoster(members *roster.Roster) {
 	monitor.standings = append(monitor.standings, make([]standing, members.MemberCount()-len(monitor.standings))...)
 }
 
-// Tick judges the probes and issues a bitmap when those are due. Call it several
-// times a second. isConnected says that this node has network time and a majority.
+// Tick judges the probes, polls and issues a bitmap when those are due. Call it several
+// times a second, and at NextTick. isConnected says that this node has network time and a majority.
 func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
 	if now.Local.Sub(monitor.tickedAt) > availability.HeartbeatInterval {
-		// This node was paused or its clock has stepped, so it has missed heartbeats and reports.
-		monitor.rounds, monitor.nextIssueAt = nil, now.Local.Add(offlineTimeout)
+		monitor.recordOutage(now.Local) // this node was paused, or its clock has stepped
 	}
 	if monitor.tickedAt, monitor.isConnected = now.Local, isConnected; !isConnected {
-		monitor.rounds = nil
+		monitor.discardMeasurements()
 		return
 	}
 	monitor.judgeRounds(now)
-	if now.Local >= monitor.nextIssueAt && monitor.signed.add(now.Network) {
-		// Activation counts from the start of the second, so an issue then has the most time to spread.
-		monitor.nextIssueAt = now.Local.Add(issueInterval - time.Duration(now.Network)%time.Second)
-		monitor.issueBitmap(now)
+	switch {
+	case monitor.poll.hasMajority():
+		// Activation counts from the start of the second, so a poll then leaves the most time to spread.
+		monitor.poll, monitor.pollDueAt = nil, now.Local.Add(issueInterval-time.Duration(now.Network)%time.Second)
+		monitor.polledHops = monitor.hops
+		if issuedAt := now.Network.Add(time.Second - maxIssueDelay); now.Local >= monitor.collectingUntil && monitor.signed.add(issuedAt) {
+			monitor.issueBitmap(now, issuedAt)
+		}
+	case now.Local < monitor.pollDueAt:
+	case monitor.poll == nil:
+		monitor.startPoll(now.Local)
+	case !monitor.poll.isRepeated:
+		monitor.poll.isRepeated = true
+		monitor.sendPoll(now.Local)
+	default:
+		monitor.recordOutage(now.Local)
 	}
+}
+
+// NextTick returns when the poll next needs a Tick.
+func (monitor *Monitor) NextTick() clock.Local {
+	switch {
+	case !monitor.isConnected:
+		return clock.Never
+	case monitor.poll.hasMajority():
+		return monitor.tickedAt
+	}
+	return monitor.pollDueAt
+}
+
+// recordOutage delays the next bitmap, because this node has missed heartbeats and reports.
+func (monitor *Monitor) recordOutage(now clock.Local) {
+	monitor.collectingUntil = now.Add(offlineTimeout)
+	monitor.discardMeasurements()
+}
+
+// discardMeasurements also discards the hops since the last successful poll, in which a
+// report that this node missed counts as a loss.
+func (monitor *Monitor) discardMeasurements() {
+	monitor.rounds, monitor.poll, monitor.hops = nil, nil, monitor.polledHops
 }
 
 // HandleHeartbeat records that a relay is online, and may answer with an order. Other
@@ -108,7 +151,7 @@ func (monitor *Monitor) isOffline(now clock.Local, relay roster.Index) bool {
 
 // issueBitmap leaves out the offline relays, and as many excluded ones as fit
 // within the fault bound, beginning with those that failed their latest probes.
-func (monitor *Monitor) issueBitmap(now clock.Instant) {
+func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 	members, previous := monitor.Roster, monitor.Availability.GetNewest(now.Network)
 	var absent, failing, recovering []roster.Index
 	for rank := range members.RelayCount() {
@@ -136,7 +179,7 @@ func (monitor *Monitor) issueBitmap(now clock.Instant) {
 	excluded = excluded[:min(len(excluded), limit)]
 	monitor.hasIssued = true
 	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
-		IssuedAt: now.Network, Absent: append(absent, excluded...), ExcludedCount: len(excluded),
+		IssuedAt: issuedAt, Absent: append(absent, excluded...), ExcludedCount: len(excluded),
 		HopSuccess: uint8(max(math.Round(monitor.hops.getSuccess()*math.MaxUint8), 1)),
 	}))
 }

@@ -78,7 +78,18 @@ func (f *fixture) run(secondCount int) {
 			f.reportProbes(orders)
 		}
 		f.monitor.Tick(f.getTime(), true)
+		f.answerPoll()
 	}
+}
+
+func (f *fixture) answerPoll() {
+	for _, sent := range f.Output.Take().Packets {
+		if !f.isOffline(sent.To) {
+			f.monitor.HandleProbeReply(sent.To, &wire.ProbeReply{Nonce: sent.Packet.Probe.Nonce})
+		}
+	}
+	f.monitor.Tick(f.getTime(), true)
+	f.Output.Take()
 }
 
 func (f *fixture) reportProbes(orders []wire.AddressedPacket) {

@@ -172,6 +172,9 @@ func (node *Node) NextTick() clock.Local {
 	if node.clock.IsSynchronized() {
 		due = min(due, node.relay.NextTick(node.clock.GetInstant(node.now.Local)))
 	}
+	if node.monitor != nil {
+		due = min(due, node.monitor.NextTick())
+	}
 	return max(due, node.now.Local)
 }
 
@@ -184,6 +187,9 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 		node.prober.HandleProbe(instant, from, packet.Probe, node.gossip.GetMissedUntil())
 	case packet.ProbeReply != nil:
 		node.prober.HandleReply(now, from, packet.ProbeReply)
+		if node.monitor != nil {
+			node.monitor.HandleProbeReply(from, packet.ProbeReply)
+		}
 	case packet.TokenBatch != nil:
 		node.handleTokenBatch(now, from, packet.TokenBatch)
 	case packet.PathOrder != nil:
