@@ -55,3 +55,38 @@ replaced on the node's own side, nothing did. With 1,000 simulated peers, 23 bro
 
 No probe or frame was added. Having neighbors report their suspicion too was not built: colluders could keep most nodes in
 suspicion, and so stall all.
+
+## One proof, at a variable probe rate
+
+The rules above still [failed](real-machine-faults.md#failure-5-acceptance-55-s-into-a-minority) for a node with all 8 links on its own side, and each patch gave colluders another
+way to delay one node's acceptance. All of them worked around one assumption: that the probe rate must be constant. It must only be independent
+of the outbox. A rate that follows the replies reveals nothing but the replies.
+
+The fixed alternative wasted probes too. Testing 65% against 50% gains 0.20 nats per probe where 90% answer, and the best test 0.37. A uniform mixture
+over the alternatives gains that much at every share, for a price of about 2 nats, and its bound holds for any batch sizes.
+
+I compared schedules in a model with random replies, a threshold of 13.8 nats and a maximum age of 4 s. "Switch" is the share of nodes without
+a proof at the worst moment after 90% become 70%, which colluders can do to any node.
+
+| Batch sizes, by batches since the last proof | Probes/s at 100, 90, 70 and 65% | No proof at 90, 70 and 65% | Switch |
+|---|---|---|---|
+| Always 8 | 16 | 10%, 99%, 100% | 100% |
+| Always 64 | 128 | 0, 0.1%, 20% | 0.2% |
+| From the smoothed share, for a proof in 4 batches, then doubling | 12, 25, 122, 195 | 0, 0, 0 | 0 |
+| 4, doubling to 256 | 21, 34, 96, 149 | 0, 0, 1.0% | 0 |
+| **8, 8, 8, 16, 32, 128, 256** | 16, 27, 95, 141 | 0, 0.01%, 2.3% | 0.02% |
+
+The estimating controller never lapses, but costs a third more under attack, needs an estimator, and takes a batch longer in a healthy network, where small networks
+check after 3 s. The table is one line. A maximum age of 4.5 s saves about 15% of the probes at 70%, but leaves only 0.5 s for the outbox's sync.
+Probing peers that answered before would show a cut with fewer probes. It was not built, because it needs a second estimate, of the share that those peers are.
+
+| Simulator | 8ccc1b8 | 67808ba |
+|---|---|---|
+| Cuts of 48% among 100 peers that broke the rule: seeds 1 to 100 of both `internal/fuzz/testdata/minority-with-a*.toml` | 6 of 200 | 0 |
+| Cuts of 49.9% among 1,000 peers, at 100 broadcasts/s | 2 of 12 | 0 |
+| p99 from submission to acceptance, 100 peers and three seeds: 10% offline | 9.2 to 9.3 s | The same |
+| 28% offline | 28.6 to 29.1 s | 9.3 to 9.5 s |
+| 33% offline | 37.1 to 43.1 s | 9.4 to 10.1 s |
+
+Links no longer take part, so the suspicion, its exemption for new links and the count of silences are gone. The majority test still reads only 8 probes a second:
+with all of them it would err as often per excursion, and so up to 18 times as often per hour, and each error replaces all links.

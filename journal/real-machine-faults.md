@@ -100,14 +100,15 @@ from before the cut stayed valid until the majority score had drained. The real 
 | Simulator, 100 peers | Before | After |
 |---|---|---|
 | Cuts of 48% that broke the rule, seeds 1 to 80 of `minority-with-all-outbound-neighbors.toml` | 7 | 3 |
-| The same, seeds 1 to 60 of `open/minority-with-a-false-confirmation.toml`, whose acceptance delay is short | 2 | 2 |
+| The same, seeds 1 to 60 of `minority-with-a-false-confirmation.toml`, whose acceptance delay is short | 2 | 2 |
 | p99 from submission to acceptance, three seeds: 10% offline | 9.2 to 9.4 s | The same |
 | 28% offline | 15.5 to 15.8 s | 28.8 to 29.3 s |
 | 33% offline | 22.1 to 22.7 s | 36.8 to 43.1 s |
 
 I expected a twentieth to remain, not 3 of 7: a deferred broadcast is checked again for as long as the score lasts. The fix stops only acceptances on old
 evidence, whose broadcasts had spread. The second row is the worse case, acknowledgements from after the cut, and it is unchanged. At 8 probes a second, no
-test tells 48% from 65% within 5 s reliably; more probes or more outbound links would. The delay is also a timing mark that colluders can aim, and no estimator tries it yet.
+test tells 48% from 65% within 5 s reliably; more probes or more outbound links would. The delay is also a timing mark that colluders can aim, and no estimator tried it.
+[More probes](majority-evidence.md#one-proof-at-a-variable-probe-rate) replaced this rule.
 
 ## A flood that outlasts strict mode
 
