@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -13,7 +14,8 @@ const (
 	// agreementRange is how far a sample may be from the estimate and still agree.
 	agreementRange = time.Second
 	// A step beyond agreementRange needs this many samples of a full window on one
-	// side. 35% of lying members reach it with probability 2e-5 per window.
+	// side, scaled by the answered share of the probes. 35% of lying members reach it
+	// with probability 2e-5 per window.
 	stepSampleCount = 39
 	// settleSampleCount is how long an estimate must last before it is settled. The
 	// honest members undo a wrong step within a window or two.
@@ -34,12 +36,25 @@ type Estimator struct {
 	// stepSampleIndex is the value of sampleCount at the last step.
 	stepSampleIndex int
 	offset          time.Duration
-	isSynchronized  bool
+	// majorityOffset is the value of offset at the last Update with a majority.
+	majorityOffset time.Duration
+	hasMajority    bool
+	isSynchronized bool
 }
 
 // GetInstant returns now in both time bases.
 func (estimator *Estimator) GetInstant(now Local) Instant {
-	return Instant{now, max(Network(now).Add(estimator.offset), 0)}
+	return applyOffset(now, estimator.offset)
+}
+
+// GetReportedInstant is GetInstant for replies to probes. It omits the corrections made without
+// a majority. Otherwise a minority's wrong time would spread to each member that returns.
+func (estimator *Estimator) GetReportedInstant(now Local) Instant {
+	return applyOffset(now, estimator.majorityOffset)
+}
+
+func applyOffset(now Local, offset time.Duration) Instant {
+	return Instant{now, max(Network(now).Add(offset), 0)}
 }
 
 // IsSynchronized reports whether enough members agree with the estimate.
@@ -52,7 +67,9 @@ func (estimator *Estimator) IsSettled() bool {
 }
 
 // DiscardSamples keeps the offset, which new samples must confirm or correct.
-func (estimator *Estimator) DiscardSamples() { *estimator = Estimator{offset: estimator.offset} }
+func (estimator *Estimator) DiscardSamples() {
+	*estimator = Estimator{offset: estimator.offset, majorityOffset: estimator.majorityOffset}
+}
 
 // AddSample records the clocks that a member read between sentAt and receivedAt.
 func (estimator *Estimator) AddSample(sentAt, receivedAt Local, remote Instant) {
@@ -63,42 +80,63 @@ func (estimator *Estimator) AddSample(sentAt, receivedAt Local, remote Instant) 
 	estimator.sampleCount++
 }
 
-// Update recomputes the estimate from the samples added so far.
-func (estimator *Estimator) Update() {
+// Update recomputes the estimate from the samples added so far. answeredShare is the share of
+// recent probes that were answered. With a majority, the others count against a step and against
+// synchronization, so that absent members do not add weight to wrong clocks. Without one, the
+// estimate is provisional: a node with an outdated roster needs it to link and get a newer one.
+func (estimator *Estimator) Update(hasMajority bool, answeredShare float64) {
+	if hasMajority && !estimator.hasMajority {
+		estimator.setOffset(estimator.majorityOffset)
+		estimator.isSynchronized = false
+	}
+	if estimator.hasMajority = hasMajority; !hasMajority {
+		estimator.followSamples(1)
+		return
+	}
+	estimator.followSamples(answeredShare)
+	estimator.majorityOffset = estimator.offset
+}
+
+func (estimator *Estimator) setOffset(offset time.Duration) {
+	if !estimator.agreesWith(offset) {
+		estimator.stepSampleIndex = estimator.sampleCount
+	}
+	estimator.offset = offset
+}
+
+func (estimator *Estimator) followSamples(sampleWeight float64) {
 	count := min(estimator.sampleCount, windowSize)
 	if count < minSampleCount {
 		return
 	}
-	median := computeMedian(estimator.networkOffsets, count)
-	behindCount, aheadCount := estimator.countDisagreeing(count)
-	isStep := (median - estimator.offset).Abs() > agreementRange
-	if !isStep || count == windowSize && max(behindCount, aheadCount) >= stepSampleCount {
-		if isStep {
-			estimator.stepSampleIndex = estimator.sampleCount
+	offsets := estimator.networkOffsets
+	sorted := offsets[:count]
+	slices.Sort(sorted)
+	// A step goes only as far as requiredCount samples do. The median may be a wrong clock's.
+	if requiredCount := math.Ceil(stepSampleCount / sampleWeight); count == windowSize && requiredCount <= windowSize {
+		target := min(max(estimator.offset, sorted[count-int(requiredCount)]), sorted[int(requiredCount)-1])
+		if !estimator.agreesWith(target) {
+			estimator.setOffset(target)
 		}
-		pull := computeMedian(estimator.localOffsets, count) - median
-		estimator.offset = median + min(max(pull, -maxAnchorPull), maxAnchorPull)
-		behindCount, aheadCount = estimator.countDisagreeing(count)
 	}
-	if agreeingCount := count - behindCount - aheadCount; 2*agreeingCount > count {
+	if median := sorted[count/2]; estimator.agreesWith(median) {
+		localOffsets := estimator.localOffsets
+		slices.Sort(localOffsets[:count])
+		estimator.offset = median + min(max(localOffsets[count/2]-median, -maxAnchorPull), maxAnchorPull)
+	}
+	agreeingCount := 0
+	for _, offset := range sorted {
+		if estimator.agreesWith(offset) {
+			agreeingCount++
+		}
+	}
+	if 2*sampleWeight*float64(agreeingCount) > float64(count) {
 		estimator.isSynchronized = true
 	} else if 4*agreeingCount < count {
 		estimator.isSynchronized = false
 	}
 }
 
-func (estimator *Estimator) countDisagreeing(count int) (behindCount, aheadCount int) {
-	for _, offset := range estimator.networkOffsets[:count] {
-		if offset < estimator.offset-agreementRange {
-			behindCount++
-		} else if offset > estimator.offset+agreementRange {
-			aheadCount++
-		}
-	}
-	return behindCount, aheadCount
-}
-
-func computeMedian(offsets [windowSize]time.Duration, count int) time.Duration {
-	slices.Sort(offsets[:count])
-	return offsets[count/2]
+func (estimator *Estimator) agreesWith(offset time.Duration) bool {
+	return (offset - estimator.offset).Abs() <= agreementRange
 }

@@ -20,6 +20,9 @@ type sampler struct {
 	random     *rand.Rand
 	trueNow    clock.Local
 	localError time.Duration
+	// isMinority and absentShare determine the arguments of Update.
+	isMinority  bool
+	absentShare float64
 }
 
 func newSampler(seed uint64, localError time.Duration) *sampler {
@@ -39,7 +42,7 @@ func (s *sampler) addBatches(batchCount int, liarShare float64, lie time.Duratio
 			local := s.trueNow.Add(s.localError)
 			s.AddSample(local.Add(-40*time.Millisecond), local.Add(40*time.Millisecond), clock.Instant{Local: remote, Network: clock.Network(remote)})
 		}
-		s.Update()
+		s.Update(!s.isMinority, 1-s.absentShare)
 	}
 }
 
@@ -90,6 +93,34 @@ func TestEstimatorIsNotSynchronizedWhileItsClockIsContradicted(t *testing.T) {
 	}
 }
 
+func TestTimeOfAMinorityIsNeitherReportedNorKept(t *testing.T) {
+	s := newSampler(1, time.Hour)
+	s.addBatches(20, 0, 0)
+	s.isMinority, s.absentShare = true, 0.7
+	if s.addBatches(20, 1, 24*time.Hour); !s.IsSynchronized() || s.getError() < 23*time.Hour {
+		t.Fatalf("synchronized %t with error %v; expected the minority's time", s.IsSynchronized(), s.getError())
+	}
+	if reportedError := s.GetReportedInstant(s.trueNow.Add(s.localError)).Network.Sub(clock.Network(s.trueNow)); reportedError.Abs() > time.Second {
+		t.Errorf("the reported time is off by %v", reportedError)
+	}
+	if s.Update(true, 0.5); s.IsSynchronized() || s.getError() > time.Second {
+		t.Errorf("with a majority: synchronized %t with error %v; expected the earlier time, unconfirmed", s.IsSynchronized(), s.getError())
+	}
+}
+
+func TestAbsentMembersAddNoWeightToWrongClocks(t *testing.T) {
+	// With a local clock that is behind, all samples are on the side of the wrong ones.
+	for _, localError := range []time.Duration{0, -time.Minute} {
+		s := newSampler(1, localError)
+		s.absentShare = 0.38
+		for range 2000 {
+			if s.addBatches(1, 0.35/(1-s.absentShare), 24*time.Hour); s.getError() > time.Minute {
+				t.Fatalf("with localError %v, the error is %v", localError, s.getError())
+			}
+		}
+	}
+}
+
 func TestEstimatorSurvivesExtremeSamples(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		s := newSampler(1, 0)
@@ -97,7 +128,7 @@ func TestEstimatorSurvivesExtremeSamples(t *testing.T) {
 		remote := clock.Instant{Local: clock.Local(extreme.Draw(t, "local")), Network: clock.Network(extreme.Draw(t, "network"))}
 		for range 64 {
 			s.AddSample(trueStart, trueStart, remote)
-			s.Update()
+			s.Update(true, 1)
 		}
 		if network := s.GetInstant(trueStart).Network; network < 0 {
 			t.Fatalf("network time is %d", network)

@@ -184,7 +184,7 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 	case packet.Cell != nil:
 		node.relay.HandleCell(instant, from, packet.Cell)
 	case packet.Probe != nil:
-		node.prober.HandleProbe(instant, from, packet.Probe, node.gossip.GetMissedUntil())
+		node.prober.HandleProbe(node.clock.GetReportedInstant(now), from, packet.Probe, node.gossip.GetMissedUntil())
 	case packet.ProbeReply != nil:
 		node.prober.HandleReply(now, from, packet.ProbeReply)
 		if node.monitor != nil {

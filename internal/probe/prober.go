@@ -203,7 +203,7 @@ func (prober *Prober) closeBatches(now clock.Local) {
 			prober.Clock.DiscardSamples()
 		}
 		prober.reachableShare += shareSmoothing * (float64(survey.answeredCount) - float64(survey.size)*prober.reachableShare)
-		prober.Clock.Update()
+		prober.Clock.Update(prober.HasMajority(), prober.reachableShare)
 		prober.batches = slices.Delete(prober.batches, 0, 1)
 	}
 }
