@@ -37,7 +37,18 @@ type Options struct {
 
 // Run runs a node until ctx ends or the node fails. It returns nil after a clean
 // shutdown, with everything synced and every socket and file closed.
-func Run(ctx context.Context, config config.Node, options Options) (err error) {
+func Run(ctx context.Context, config config.Node, options Options) error {
+	for {
+		runCtx, cancel := context.WithCancel(ctx)
+		err := runOnce(runCtx, config, options, cancel)
+		if cancel(); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// runOnce calls cancel, which ends ctx, if the core needs a restart.
+func runOnce(ctx context.Context, config config.Node, options Options, cancel context.CancelFunc) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -91,6 +102,10 @@ func Run(ctx context.Context, config config.Node, options Options) (err error) {
 	}
 	daemon.driver = newDriver(core, daemon.transport, local)
 	daemon.driver.roster = member.roster
+	daemon.driver.requestRestart = sync.OnceFunc(func() {
+		daemon.logger.Warn("restarting, because network time is before the activation of the roster in force")
+		cancel()
+	})
 	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.store.WriteOutbox)
 	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
 

@@ -54,6 +54,8 @@ type driver struct {
 	// These never block, because the core has at most one of each outstanding.
 	outboxWrites chan *outbox.Snapshot
 	rosterChunks chan *gossip.RosterChunk
+	// requestRestart ends the daemon's present run. It may be called more than once.
+	requestRestart func()
 
 	mutex sync.Mutex
 	core  node.Core
@@ -100,6 +102,9 @@ func (driver *driver) applyActions() {
 	if actions.Roster != nil {
 		driver.roster = actions.Roster
 		driver.network.SetRoster(actions.Roster)
+	}
+	if actions.NeedsRestart {
+		driver.requestRestart()
 	}
 	if actions.RosterChunk != nil {
 		driver.rosterChunks <- actions.RosterChunk

@@ -9,12 +9,14 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"treecast/client"
 	"treecast/internal/config"
 	"treecast/internal/keys"
+	"treecast/internal/node"
 	"treecast/internal/roster"
 	"treecast/internal/roster/rostertest"
 	"treecast/internal/transport/transporttest"
@@ -167,4 +169,32 @@ func TestInvalidRostersAreRefusedAndTheNewestSurvivesARestart(t *testing.T) {
 		running.stop()
 	}
 	startNode(t, network.configs[0], Options{}).waitForStatus(ctx, t, "serial 2", func(status client.Status) bool { return status.RosterSerial == 2 })
+}
+
+type restartingCore struct{ node.Core }
+
+func (core restartingCore) TakeActions() node.Actions {
+	actions := core.Core.TakeActions()
+	actions.NeedsRestart = true
+	return actions
+}
+
+func TestDaemonStartsANewCoreWhenTheCoreNeedsARestart(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var startCount atomic.Int32
+	running := startNode(t, writeNetwork(t, 8)[0], Options{WrapCore: func(core node.Core, _ node.Config) node.Core {
+		if startCount.Add(1) == 1 {
+			return restartingCore{core}
+		}
+		return core
+	}})
+	waitUntil(ctx, t, "the API of the second start", func() error {
+		if count := startCount.Load(); count != 2 {
+			return fmt.Errorf("startCount is %d", count)
+		}
+		_, err := running.GetStatus(ctx)
+		return err
+	})
 }

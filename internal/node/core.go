@@ -90,6 +90,8 @@ type Actions struct {
 	Receipts []outbox.Receipt
 	// Closures are the results of CloseChannel.
 	Closures []outbox.Closure
+	// NeedsRestart: the driver must stop the node and start it again from its stored state.
+	NeedsRestart bool
 }
 
 // Status is a node's health.

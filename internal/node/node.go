@@ -249,7 +249,7 @@ func (node *Node) TakeActions() Actions {
 	output, activated := node.output.Take(), node.activatedRoster
 	node.activatedRoster = nil
 	return Actions{
-		Roster: activated, RosterChunk: node.gossip.TakeRosterChunk(),
+		Roster: activated, RosterChunk: node.gossip.TakeRosterChunk(), NeedsRestart: node.needsRestart(),
 		Packets: output.Packets, Frames: output.Frames, Closes: output.Closes, Dials: output.Dials,
 		OutboxWrite: node.outbox.TakeWrite(node.now.Local), Receipts: node.outbox.TakeReceipts(), Closures: node.outbox.TakeClosures(),
 	}

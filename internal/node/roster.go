@@ -17,6 +17,10 @@ import (
 // older roster may all be gone.
 const localActivationDelay = 5 * time.Second
 
+// maxReactivationWait is how long a node waits for network time to reach the activation of
+// its roster again, instead of restarting.
+const maxReactivationWait = time.Minute
+
 // HandleRoster implements Core.
 func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
 	instant := node.advanceTime(now)
@@ -75,6 +79,13 @@ func (node *Node) updateMonitor() {
 	default:
 		node.monitor.SetRoster(node.roster)
 	}
+}
+
+// needsRestart reports whether network time has settled before the activation of the roster in
+// force. No part of a running node can return to an older roster, whose onion key it has erased.
+func (node *Node) needsRestart() bool {
+	return node.clock.IsSettled() && node.prober.HasMajority() &&
+		node.rosters.IsPreviousInForce(node.relay.Schedule.GetRound(node.now.Network.Add(maxReactivationWait)))
 }
 
 func (node *Node) hasStaleRoster() bool { return node.rosters.IsStale(node.getRound()) }

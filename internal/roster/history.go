@@ -105,6 +105,14 @@ func (history *History) IsStale(round uint64) bool {
 	return round < history.current.ActivationRound || history.missing != nil && round >= history.missing.ActivationRound
 }
 
+// IsPreviousInForce reports whether the rest of the network uses the previous roster in round,
+// and a new process would start from it. With a skipped serial, the network may use that one.
+func (history *History) IsPreviousInForce(round uint64) bool {
+	previous, current := history.previous, history.current
+	return previous != nil && history.pending == nil && previous.Serial+1 == current.Serial &&
+		previous.ActivationRound <= round && round < current.ActivationRound
+}
+
 // IsRevoked reports whether a roster that revokes this member is in force in round.
 func (history *History) IsRevoked(round uint64) bool {
 	return history.refused != nil && !history.refused.IsActive(history.self) && round >= history.refused.ActivationRound

@@ -128,6 +128,30 @@ func TestChunksRestoreTheRosterFromTheChangedEntries(t *testing.T) {
 	}
 }
 
+func TestPreviousRosterIsInForceOnlyInItsRoundsAndWithoutASkippedSerial(t *testing.T) {
+	network := rostertest.NewNetwork(t, 4, nil)
+	history := roster.NewHistory(network.Roster, 0)
+	activateSerial := func(serial uint64) {
+		next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+			header.Serial, header.ActivationRound = serial, 100*serial
+			return members
+		})
+		if err := history.Add(next); err != nil || history.Activate(next.ActivationRound) != next {
+			t.Fatalf("roster %d is not in force (error: %v)", serial, err)
+		}
+	}
+	activateSerial(2)
+	activateSerial(3)
+	for round, expected := range map[uint64]bool{199: false, 200: true, 299: true, 300: false} {
+		if actual := history.IsPreviousInForce(round); actual != expected {
+			t.Errorf("IsPreviousInForce(%d) is %t; expected %t", round, actual, expected)
+		}
+	}
+	if activateSerial(5); history.IsPreviousInForce(499) {
+		t.Error("roster 3 counts as in force, although roster 4 may be")
+	}
+}
+
 func FuzzParseCertificate(f *testing.F) {
 	network := rostertest.NewNetwork(f, 4, nil)
 	signed := network.Roster.Certificate().Bytes()

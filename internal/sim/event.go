@@ -30,6 +30,7 @@ const (
 	eventLinkAbort
 	eventOutboxWritten
 	eventRosterChunkWritten
+	eventSelfRestart
 	eventSyncBegin
 	eventSyncEnd
 

@@ -9,6 +9,7 @@ import (
 	"treecast/internal/counter"
 	"treecast/internal/node"
 	"treecast/internal/roster"
+	"treecast/internal/scenario"
 )
 
 // epoch is the true wall time at simulated time 0. It is 10 s before a full
@@ -145,6 +146,9 @@ func (peer *peer) deliverToProcess(next *event) {
 		peer.finishOutboxWrite()
 	case eventRosterChunkWritten:
 		peer.finishRosterChunk()
+	case eventSelfRestart:
+		peer.crash(true)
+		peer.start(scenario.DiskKept)
 	case eventSyncBegin:
 		peer.beginSync()
 	case eventSyncEnd:
@@ -184,6 +188,9 @@ func (peer *peer) applyActions() {
 	}
 	for _, receipt := range actions.Receipts {
 		peer.handleReceipt(receipt)
+	}
+	if actions.NeedsRestart {
+		peer.setTimer(peer.now, event{kind: eventSelfRestart})
 	}
 	peer.tickTime = never
 	if due := peer.core.NextTick(); due != clock.Never {
