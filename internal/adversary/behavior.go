@@ -38,6 +38,7 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	scenario.BehaviorSplit: newSplitter,
 	"frame":                newFramer,
 	"flood":                newFlooder,
+	"postpone":             newPostponer,
 }
 
 // Behavior is how one colluder deviates from the protocol.

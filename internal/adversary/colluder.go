@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"treecast/internal/adversary/observation"
 	"treecast/internal/clock"
 	"treecast/internal/node"
 	"treecast/internal/roster"
@@ -26,6 +27,13 @@ type Colluder struct {
 	links      []*Link     // in the order of opening
 	// actions is the result of TakeActions, kept here to avoid an allocation per event.
 	actions node.Actions
+	// recordMark is nil unless the colluder's observations are recorded.
+	recordMark func(round uint64, mark observation.Mark)
+}
+
+// SetMarkRecorder implements observation.Marker.
+func (colluder *Colluder) SetMarkRecorder(record func(round uint64, mark observation.Mark)) {
+	colluder.recordMark = record
 }
 
 // GetLink returns an open link, or nil.

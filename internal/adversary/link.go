@@ -20,6 +20,9 @@ type Link struct {
 	neighborHello *wire.Hello
 	// unansweredCount is the requests sent whose bodies have not arrived.
 	unansweredCount int
+	// A postponer holds these back. The first acknowledgement is the last one sent.
+	acknowledgements []acknowledgement
+	heldFrames       []wire.AddressedFrame
 }
 
 func (link *Link) recordReceived(frame *wire.Frame) {

@@ -49,6 +49,7 @@ var definitions = []definition{
 	{name: "crash_time", evidence: append([]evidenceKind{evidenceCrash}, soundEvidence...)},
 	{name: "missed_attempt", evidence: append([]evidenceKind{evidenceMissedAttempts}, soundEvidence...)},
 	{name: "split_view", evidence: append([]evidenceKind{evidenceSplits, evidenceMissedAttempts}, soundEvidence...)},
+	{name: "late_acceptance", evidence: append([]evidenceKind{evidencePostponements}, soundEvidence...)},
 	{name: "never_pull", evidence: []evidenceKind{evidenceRequests}},
 }
 
@@ -70,6 +71,7 @@ type analysis struct {
 	// burstSpan is the usual number of rounds from a burst's first attempt to its last.
 	burstSpan uint64
 	timer
+	postponement
 }
 
 // Estimate runs every estimator. Equal logs give equal results.
@@ -81,6 +83,7 @@ func Estimate(log *observation.Log) []Result {
 		abstentionScores: view.scoreAbstentions(), burstSpan: view.measureBurstSpan(broadcasts),
 		timer: view.measureTimer(broadcasts, dropsByRound),
 	}
+	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {
 		results[index] = Result{defined.name, !defined.isPerBroadcast, make([]roster.Index, len(broadcasts))}

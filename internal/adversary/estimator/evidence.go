@@ -41,6 +41,7 @@ const (
 	evidenceRequests
 	evidenceMissedAttempts
 	evidenceSplits
+	evidencePostponements
 	evidenceKindCount
 )
 
@@ -60,6 +61,7 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceRequests:       (*analysis).addRequests,
 	evidenceSplits:         (*analysis).addSplits,
 	evidenceMissedAttempts: (*analysis).addMissedAttempts,
+	evidencePostponements:  (*analysis).addPostponements,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

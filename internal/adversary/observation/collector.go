@@ -127,6 +127,17 @@ func (round *Round) normalize() {
 		}
 	}
 	round.Hops = merged
+
+	slices.SortFunc(round.Marks, func(a, b Mark) int { return cmp.Compare(a.getSortKey(), b.getSortKey()) })
+	round.Marks = slices.Compact(round.Marks)
+}
+
+func (mark Mark) getSortKey() uint64 {
+	key := uint64(mark.Peer)<<33 | uint64(mark.Relay)<<1
+	if mark.IsNeighbor {
+		key++
+	}
+	return key
 }
 
 func compareCells(a, b Cell) int {

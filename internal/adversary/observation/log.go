@@ -40,6 +40,21 @@ type Round struct {
 	// before it began, and Absence that bitmap's relays. Only the simulator records them.
 	Early   PeerSet          `json:"early,omitempty"`
 	Absence schedule.Absence `json:"absence,omitempty"`
+	// Marks are aimed at the first acceptance check of this round's attempts. Only the simulator records them.
+	Marks []Mark `json:"marks,omitempty"`
+}
+
+// Mark says that the colluder Relay tried to make an acceptance check of Peer fail.
+type Mark struct {
+	Peer  roster.Index `json:"peer"`
+	Relay roster.Index `json:"relay"`
+	// IsNeighbor: it did so on a link that Peer had dialed, and otherwise by ignoring a probe.
+	IsNeighbor bool `json:"is_neighbor"`
+}
+
+// Marker is a colluder's core that reports its marks.
+type Marker interface {
+	SetMarkRecorder(record func(round uint64, mark Mark))
 }
 
 // Cell is a cell that a colluder received and peeled.

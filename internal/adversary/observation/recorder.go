@@ -53,6 +53,11 @@ func (collector *Collector) WrapCore(core node.Core, config node.Config) node.Co
 	if collector.roster == nil || config.Roster.Serial < collector.roster.Serial {
 		collector.roster = config.Roster
 	}
+	if marker, isMarker := core.(Marker); isMarker && !collector.isStreaming {
+		marker.SetMarkRecorder(func(number uint64, mark Mark) {
+			collector.updateRound(number, func(round *Round) { round.Marks = append(round.Marks, mark) })
+		})
+	}
 	return &recorder{
 		Core: core, collector: collector, config: config, codec: onion.NewCodec(config.Roster, config.HeaderCipher),
 		timetable: schedule.NewTimetable(config.Roster.Parameters), peers: map[wire.LinkID]roster.Index{},
