@@ -37,6 +37,7 @@ const (
 	LinkOpened
 	LinkRefused
 	LinkReplaced
+	QuorumDenied
 	LinkClosedUnresponsive
 	LinkClosedProtocolError
 	ProbeSent
@@ -80,6 +81,7 @@ var descriptions = [EventCount][2]string{
 	LinkOpened:              {"links_opened", "Gossip links established."},
 	LinkRefused:             {"links_refused", "Links refused at the link limit or before the clock was synchronized."},
 	LinkReplaced:            {"links_replaced", "Links closed to make way for a fresh one."},
+	QuorumDenied:            {"quorums_denied", "Times that all outbound links were replaced because too many of them lagged."},
 	LinkClosedUnresponsive:  {"links_closed_unresponsive", "Links closed because the neighbor was silent or stalled."},
 	LinkClosedProtocolError: {"links_closed_protocol_error", "Links closed because the neighbor broke the protocol."},
 	ProbeSent:               {"probes_sent", "Reachability probes sent."},

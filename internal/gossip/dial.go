@@ -16,7 +16,9 @@ type dialer struct {
 	rotatedAt clock.Local
 	// spareDialAt and spareCloseAt are the earliest times to dial and to close a spare link.
 	spareDialAt, spareCloseAt clock.Local
-	outage                    outage
+	// resampleAt is the earliest time for resampleIfDenied.
+	resampleAt clock.Local
+	outage     outage
 }
 
 type dial struct {

@@ -130,6 +130,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.renewAllowances(now.Local)
 		gossip.reviewFlood(now.Local)
 		gossip.updateProgress(now)
+		gossip.resampleIfDenied(now)
 		gossip.pullRoster(now.Local)
 		gossip.dialNeighbors(now.Local)
 	}

@@ -48,7 +48,10 @@ func (gossip *Gossip) recheckSpread(now clock.Instant) {
 	case r.samples == nil:
 		gossip.querySamples(now)
 	}
-	if now.Local < r.deadline && slices.ContainsFunc(r.samples, func(s *spreadSample) bool { return s.deliveredCount < quorum && s.unansweredCount > 0 }) {
+	if now.Local < r.deadline && slices.ContainsFunc(r.samples, func(s *spreadSample) bool {
+		// Neighbors whose answers cannot change the result must not delay it.
+		return s.deliveredCount < min(quorum, s.undeliveredCount+s.unansweredCount) && s.unansweredCount > 0
+	}) {
 		return
 	}
 	for index, sample := range slices.Backward(r.samples) {

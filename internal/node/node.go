@@ -273,7 +273,7 @@ func (node *Node) updateConditions(now clock.Local) {
 	}
 	conditions := outbox.Conditions{
 		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
-		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale() || !node.prober.HasRecentProof(now),
+		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale(), IsMajorityUnproven: !node.prober.HasRecentProof(now),
 		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensEnforced: node.limiter.AreTokensEnforced(), AreTokensCommon: node.limiter.AreTokensCommon(),
 	}
 	conditions.FloorProbability = node.meter.GetFloor()

@@ -68,7 +68,7 @@ func (outbox *Outbox) setDeadlines(sent *entry, releaseAt clock.Local) {
 		retryDelay = max(retryDelay, min(retryDelay<<doublingCount, maxRetryDelay))
 	}
 	sent.retryAt = releaseAt.Add(retryDelay)
-	sent.acceptAt = releaseAt.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs))
+	sent.acceptAt, sent.wasChecked = releaseAt.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs)), false
 }
 
 // deadlineTolerance lets a deadline that falls on the start of a round apply to
@@ -128,10 +128,11 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		canTell := isReady && !outbox.conditions.IsBacklogged
 		pending.isBurstDue = (!hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned && (canTell || pending.isBurstDue)
 	}
+	hasEvidence := outbox.updateEvidence(now.Local, pending)
 	if now.Local < pending.acceptAt {
 		return
 	}
-	pending.acceptAt = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs))
+	pending.acceptAt, pending.wasChecked = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs)), true
 	pending.precededStrictMode = pending.precededStrictMode || hasReturned && !outbox.conditions.AreTokensEnforced
 	// Neighbors also acknowledge what they have delivered and removed. Nodes that
 	// missed such a message cannot obtain it any more. A time gap is recorded long after
@@ -149,9 +150,9 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		if pending.Receipt.Remaining != 0 {
 			pending.Message = abandoned // for resendFailedPredecessors
 		}
-	case hasReturned && (!pending.isSpread || doubt.isUnproven):
+	case hasReturned && (!pending.isSpread && !hasEvidence || doubt.isUnproven):
 		outbox.resendFailedPredecessors(now, pending, earlier)
-	case pending.isSpread && !outbox.conditions.IsBacklogged && !outbox.conditions.IsEvidenceStale &&
+	case hasEvidence && !outbox.conditions.IsMajorityUnproven &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
 		outbox.updateRemaining(&pending.Receipt)
 		outbox.finish(now.Local, pending, StateAccepted)

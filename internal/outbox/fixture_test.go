@@ -56,6 +56,16 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+// newAnonymousFixture has a network that is large enough to hide a sender, and long channels.
+func newAnonymousFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = f.Roster.Parameters
+		parameters.MaxChannelLength = 100
+	}).Roster
+	return f
+}
+
 func (f *fixture) start(config outbox.Config) {
 	now := f.getTime().Local
 	config.RateSpread = func(inbox.Position) inbox.Spread { return f.spread }

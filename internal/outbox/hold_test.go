@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"treecast/internal/outbox"
-	"treecast/internal/roster"
-	"treecast/internal/roster/rostertest"
 )
 
 func TestBurstsOfALongAnonymousChannelStartAfterARandomHold(t *testing.T) {
@@ -19,11 +17,7 @@ func TestBurstsOfALongAnonymousChannelStartAfterARandomHold(t *testing.T) {
 		"unlimited": {outbox.Submission{Payload: tip, Channel: "a", IsUnlimited: true}, []int{0}},
 		"one-shot":  {outbox.Submission{Payload: tip}, []int{0}},
 	} {
-		f := newFixture(t)
-		f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
-			*parameters = f.Roster.Parameters
-			parameters.MaxChannelLength = 100
-		}).Roster
+		f := newAnonymousFixture(t)
 		firstDelays, retryDelays := map[int]bool{}, map[int]bool{}
 		for index := range 60 {
 			receipt, submitRound := f.stage(test.submission), f.round

@@ -37,6 +37,8 @@ type Conditions struct {
 	IsBacklogged   bool
 	// IsEvidenceStale: the network may have changed since the neighbors acknowledged.
 	IsEvidenceStale bool
+	// IsMajorityUnproven: the latest probes do not prove a majority.
+	IsMajorityUnproven bool
 	// FloorProbability is the share of all trees that the network can carry.
 	FloorProbability float64
 	BurstSize        int
@@ -76,6 +78,10 @@ type entry struct {
 	burstCount   int
 	retryAt      clock.Local
 	acceptAt     clock.Local
+	// wasChecked: there has been an acceptance check since the latest attempt.
+	wasChecked bool
+	// evidenceExpiresAt is one accept delay after the neighbors' evidence was last complete.
+	evidenceExpiresAt clock.Local
 	// heldUntil is the earliest release of the burst that is due, or 0 until that is drawn.
 	heldUntil clock.Local
 	// admissionProbability applied to the submission. It is 0 after a restart.

@@ -62,6 +62,7 @@ func TestPositiveControls(t *testing.T) {
 		{"late-messages", "missed_attempt", "combined"},
 		{"small-groups", "channel_intersection", "drop_pattern"},
 		{"split-views", "split_view", "missed_attempt"},
+		{"late-acceptance", "late_acceptance", "combined"},
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
 	} {

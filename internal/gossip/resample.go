@@ -1,0 +1,64 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/roster"
+)
+
+// Colluders hold 4 of the 8 uniform links of about a tenth of the nodes. They could deny
+// those the quorum whenever they like, and see which channel then pauses. So a node whose
+// quorum is denied draws a new sample. It replaces the responsive links too, because
+// keeping them would favor neighbors that fake their progress (journal/acceptance-timing.md).
+
+const (
+	// If minCurrentLinkCount links are within currentLag, the delay is not this node's own,
+	// as it would be in an overload.
+	minCurrentLinkCount = 3
+	currentLag          = 2500 * time.Millisecond
+	// A new link has settleTimeout to exchange its history.
+	settleTimeout = 2500 * time.Millisecond
+	// A node draws at most resampleBurstCount samples at once, and one per resampleInterval in the long run.
+	resampleBurstCount = 4
+	resampleInterval   = time.Minute
+)
+
+// resampleIfDenied closes all regular links if the lagging ones leave no quorum.
+func (gossip *Gossip) resampleIfDenied(now clock.Instant) {
+	d := &gossip.dialer
+	// A small network cannot hide a sender anyway. A node that catches up lags behind every honest neighbor.
+	if now.Local < d.resampleAt || gossip.Roster.MemberCount() < roster.MinAnonymousMemberCount || gossip.progress.isCatchingUp {
+		return
+	}
+	isTimely := gossip.newLagTest(now.Network.Add(-backlogLag))
+	laggingCount := gossip.countLinks(func(l *link) bool {
+		return l.isEvidence() && now.Local.Sub(l.openedAt) > settleTimeout && !isTimely(l)
+	})
+	if d.target-laggingCount >= d.getQuorum() || gossip.countLinks(gossip.newLagTest(now.Network.Add(-currentLag))) < minCurrentLinkCount {
+		return
+	}
+	d.resampleAt = max(d.resampleAt, now.Local.Add(-(resampleBurstCount-1)*resampleInterval)).Add(resampleInterval)
+	gossip.Counters.Increment(counter.QuorumDenied)
+	for _, neighbor := range slices.Clone(gossip.links) {
+		if neighbor.isRegular() {
+			if now.Local.Sub(neighbor.heardAt) > lossTimeout {
+				gossip.recordLinkLoss(now.Local, neighbor)
+			}
+			gossip.closeLink(neighbor, counter.LinkReplaced)
+			// The other candidates are independent of this sample.
+			d.dials = append(d.dials, dial{peer: neighbor.peer, startedAt: now.Local})
+		}
+	}
+}
+
+// newLagTest returns a test for a witness that has announced all that it logged before
+// since, and has acknowledged all that this node did.
+func (gossip *Gossip) newLagTest(since clock.Network) func(*link) bool {
+	end := gossip.Log.FindFirstAfter(since)
+	return func(l *link) bool {
+		return l.isWitness() && l.receiver.completeUntil >= since && l.getExactHeldEnd() >= end
+	}
+}

@@ -1,0 +1,104 @@
+package gossip
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/counter"
+	"treecast/internal/roster"
+	"treecast/internal/roster/rostertest"
+	"treecast/internal/wire"
+)
+
+// denialMethods are the ways in which a neighbor withholds evidence without a timeout.
+var denialMethods = map[string]func(status *wire.Status, onset clock.Network){
+	"progress": func(status *wire.Status, onset clock.Network) {
+		status.AnnouncedUntil = min(status.AnnouncedUntil, onset)
+	},
+	"acknowledgements": func(status *wire.Status, _ clock.Network) { clear(status.Settled[:]) },
+	"readiness":        func(status *wire.Status, _ clock.Network) { status.IsCaughtUp = false },
+}
+
+// newResamplingNetwork runs the few relays of a large roster.
+func newResamplingNetwork(t *testing.T) *network {
+	const relayCount = 2*outboundLinkTarget + 1
+	n := newNetworkOfSize(t, relayCount)
+	n.run(2 * redialDelay)
+	n.peers[0].Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(_ *roster.Parameters, members []roster.Member) {
+		for index := range members {
+			members[index].IsRelay = index < relayCount
+		}
+	}).Roster
+	return n
+}
+
+// denyEvidence applies method at denyingCount of victim's neighbors, and returns all its regular links.
+func (n *network) denyEvidence(victim *peer, denyingCount int, method func(*wire.Status, clock.Network)) []*link {
+	for _, other := range n.peers {
+		other.editFrame = nil
+	}
+	onset := n.now.Network
+	regularLinks := slices.DeleteFunc(slices.Clone(victim.links), func(l *link) bool { return !l.isRegular() })
+	for _, denying := range regularLinks[:denyingCount] {
+		n.peers[denying.peer].editFrame = func(frame *wire.Frame) {
+			if frame.Status != nil {
+				method(frame.Status, onset)
+			}
+		}
+	}
+	victim.dialer.rotatedAt = n.now.Local
+	return regularLinks
+}
+
+func TestNeighborsThatDenyTheQuorumAreReplacedWithAllOthers(t *testing.T) {
+	for name, method := range denialMethods {
+		expectedCounts := map[int]uint64{3: 0, 4: 1, 5: 1}
+		if name == "progress" {
+			expectedCounts[outboundLinkTarget] = 0 // this is how the node's own backlog appears
+		}
+		for denyingCount, expectedCount := range expectedCounts {
+			n := newResamplingNetwork(t)
+			victim := n.peers[0]
+			oldLinks := n.denyEvidence(victim, denyingCount, method)
+			n.release(victim, n.signChain(1)...)
+			n.run(backlogLag + settleTimeout)
+			if count := victim.Counters[counter.QuorumDenied]; count != expectedCount {
+				t.Fatalf("%d neighbors withhold %s: drew %d samples; expected %d", denyingCount, name, count, expectedCount)
+			}
+			if expectedCount > 0 && slices.ContainsFunc(oldLinks, func(old *link) bool { return slices.Contains(victim.links, old) }) {
+				t.Errorf("%d neighbors withhold %s: an old link remains", denyingCount, name)
+			}
+			hasEvidence := victim.hasSpreadAll() && !victim.IsBacklogged() && !victim.IsEvidenceStale(n.now.Local)
+			if hasEvidence != (denyingCount < outboundLinkTarget) {
+				t.Errorf("%d neighbors withhold %s: hasEvidence is %t", denyingCount, name, hasEvidence)
+			}
+		}
+	}
+}
+
+func TestNewSamplesAreRateLimited(t *testing.T) {
+	n := newResamplingNetwork(t)
+	for range resampleBurstCount + 1 {
+		n.denyEvidence(n.peers[0], 4, denialMethods["progress"])
+		n.run(backlogLag + time.Second)
+	}
+	if count := n.peers[0].Counters[counter.QuorumDenied]; count != resampleBurstCount {
+		t.Errorf("drew %d samples; expected %d", count, resampleBurstCount)
+	}
+}
+
+func TestRecheckDoesNotAwaitAnswersThatCannotChangeIt(t *testing.T) {
+	for deliveredCount, expected := range map[int]bool{3: false, 4: true} {
+		n := newNetwork(t)
+		n.run(2 * redialDelay)
+		checking := n.peers[0]
+		checking.dialer.target = outboundLinkTarget
+		sample := &spreadSample{tally: tally{deliveredCount: deliveredCount, unansweredCount: outboundLinkTarget - deliveredCount}}
+		checking.recheck = recheck{samples: []*spreadSample{sample}, deadline: n.now.Local.Add(repairTimeout)}
+		if checking.recheckSpread(n.now); checking.recheck.isDone != expected {
+			t.Errorf("isDone is %t after %d answers; expected %t", !expected, deliveredCount, expected)
+		}
+	}
+}
