@@ -57,6 +57,8 @@ type Adversary struct {
 	newBehavior func(colluder *Colluder) Behavior
 	// splitBitmaps holds, by round, what a splitDirectory has signed some rounds earlier.
 	splitBitmaps sync.Map
+	// fakeHistory holds the messages of historyFaker by position.
+	fakeHistory sync.Map
 }
 
 // New returns the Adversary of config, or an error if its behavior is unknown.

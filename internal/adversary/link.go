@@ -23,6 +23,9 @@ type Link struct {
 	// A postponer holds these back. The first acknowledgement is the last one sent.
 	acknowledgements []acknowledgement
 	heldFrames       []wire.AddressedFrame
+	// A historyFaker starts once the core's history is announced, and tracks the neighbor's requests.
+	isHistoryAnnounced bool
+	unservedRequests   []wire.Request
 }
 
 func (link *Link) recordReceived(frame *wire.Frame) {

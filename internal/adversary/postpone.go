@@ -25,19 +25,24 @@ const (
 	methodSilenceLinks
 	methodBreakLinks
 	methodDropFirstLayer
+	// methodFakeHistory makes one neighbor's withheld progress count against a quorum.
+	methodFakeHistory
+	// methodFakeCongestion lowers the admission probability at a high broadcast rate.
+	methodFakeCongestion
 
 	// defaultPostponeMethods cause no timeout, which would cost a colluder its link.
-	defaultPostponeMethods = methodIgnoreProbes | methodWithholdProgress
-	linkMethods            = methodWithholdProgress | methodWithholdAcknowledgements | methodWithholdReadiness | methodSilenceLinks | methodBreakLinks
+	defaultPostponeMethods = methodIgnoreProbes | methodWithholdProgress | methodFakeHistory
+	linkMethods            = ^(methodIgnoreProbes | methodDropFirstLayer)
 )
 
 // Each method starts its lead before a marked check, and ends checkMargin after it.
 const (
-	probeLead     = 4500 * time.Millisecond
-	progressLead  = 4500 * time.Millisecond
-	readinessLead = time.Second
-	breakLead     = 400 * time.Millisecond
-	checkMargin   = 150 * time.Millisecond
+	probeLead      = 4500 * time.Millisecond
+	progressLead   = 4500 * time.Millisecond
+	congestionLead = 3200 * time.Millisecond
+	readinessLead  = time.Second
+	breakLead      = 400 * time.Millisecond
+	checkMargin    = 150 * time.Millisecond
 )
 
 // postponer makes the acceptance checks of marked peers fail. If a channel continues
@@ -123,6 +128,13 @@ func (behavior *postponer) AdmitPacket(now clock.Local, from roster.Index, packe
 	return packet.Cell == nil || packet.Cell.Layer != 1 || behavior.methods&methodDropFirstLayer == 0
 }
 
+func (behavior *postponer) RewriteReceivedFrame(_ clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
+	if behavior.methods&methodFakeHistory == 0 {
+		return frame
+	}
+	return historyFaker{behavior.colluder}.hideFromCore(link, *frame)
+}
+
 func (behavior *postponer) RewriteActions(local clock.Local, actions *node.Actions) {
 	if behavior.methods&linkMethods == 0 {
 		return
@@ -131,9 +143,13 @@ func (behavior *postponer) RewriteActions(local clock.Local, actions *node.Actio
 	colluder.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
 		if !link.IsOutbound && frame.Status != nil {
 			behavior.recordMark(now, link.Peer, true)
+			link.isHistoryAnnounced = link.isHistoryAnnounced || now.Sub(frame.Status.AnnouncedUntil) < checkMargin
 			frame.Status = behavior.rewriteStatus(now, link, *frame.Status)
 		}
 	})
+	if behavior.methods&methodFakeHistory != 0 {
+		behavior.fakeHistory(now, actions)
+	}
 	if behavior.methods&methodSilenceLinks != 0 {
 		behavior.holdFrames(now, actions)
 	}
@@ -150,6 +166,9 @@ func (behavior *postponer) rewriteStatus(now clock.Network, link *Link, status w
 	if onset, isActive := behavior.findOnset(now, link.Peer, methodWithholdProgress, progressLead); isActive {
 		status.AnnouncedUntil = min(status.AnnouncedUntil, onset)
 	}
+	if onset, isActive := behavior.findOnset(now, link.Peer, methodFakeCongestion, congestionLead); isActive {
+		status.AnnouncedUntil = min(status.AnnouncedUntil, onset)
+	}
 	status.IsCaughtUp = status.IsCaughtUp && !behavior.isActive(now, link.Peer, methodWithholdReadiness, readinessLead)
 
 	// The onset is the release of the attempts that the marked check is for.
@@ -160,6 +179,16 @@ func (behavior *postponer) rewriteStatus(now clock.Network, link *Link, status w
 	}
 	status.Settled = link.acknowledgements[0].settled
 	return &status
+}
+
+func (behavior *postponer) fakeHistory(now clock.Network, actions *node.Actions) {
+	faker := historyFaker{behavior.colluder}
+	faker.serve(actions)
+	for _, link := range behavior.colluder.links {
+		if link.isHistoryAnnounced && behavior.isActive(now, link.Peer, methodFakeHistory, progressLead) {
+			faker.announce(now, link, actions)
+		}
+	}
 }
 
 // holdFrames queues the frames of silenced links, and sends those of all others.
