@@ -13,12 +13,17 @@ import (
 // maxCheckpointCount bounds the checkpoints that await probes.
 const maxCheckpointCount = 64
 
+// promptLag is above the lag of an honest link while no uplink is saturated.
+const promptLag = 1500 * time.Millisecond
+
 // progress turns the neighbors' acknowledgements into inbox.Progress.
 type progress struct {
 	// completeUntil: this node has all that a quorum of neighbors logged earlier.
 	completeUntil clock.Network
 	isCatchingUp  bool
 	lag           time.Duration
+	// hasPromptLinks: minCurrentLinkCount uniform links are within promptLag.
+	hasPromptLinks bool
 	// isStalled: the neighbors have given no recent evidence in one direction.
 	// isBlocked: the same, but declined channels and refuted gap claims count as no evidence.
 	isStalled, isBlocked bool
@@ -44,8 +49,16 @@ func (gossip *Gossip) IsCatchingUp() bool { return gossip.progress.isCatchingUp 
 // IsBacklogged reports whether this node is behind its neighbors.
 func (gossip *Gossip) IsBacklogged() bool { return gossip.progress.lag > backlogLag }
 
-// GetLag returns how far this node is behind its neighbors.
-func (gossip *Gossip) GetLag() time.Duration { return gossip.progress.lag }
+// GetLag returns how far this node is behind its neighbors, but at most promptLag if it
+// keeps up with some. The others could otherwise fake an overload at this node alone.
+func (gossip *Gossip) GetLag() time.Duration {
+	if gossip.progress.hasPromptLinks {
+		return min(gossip.progress.lag, promptLag)
+	}
+	return gossip.progress.lag
+}
+
+func (neighbor *link) getCompleteUntil() clock.Network { return neighbor.receiver.completeUntil }
 
 // IsStalled reports whether too few neighbors announce or acknowledge.
 func (gossip *Gossip) IsStalled() bool { return gossip.progress.isStalled }
@@ -79,9 +92,14 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 			limit = min(limit, neighbor.receiver.completeUntil)
 		}
 	}
-	completeUntil := min(limit, selectRank(gossip.links, quorum, func(l *link) clock.Network { return l.receiver.completeUntil }))
+	completeUntil := selectRank(gossip.links, quorum, (*link).getCompleteUntil)
+	if p.isCatchingUp {
+		// Any member can sign new history, so one link must not take a node's readiness away.
+		completeUntil = min(completeUntil, limit)
+	}
 	p.completeUntil = min(max(p.completeUntil, completeUntil), now.Network)
 	p.lag = now.Network.Sub(p.completeUntil)
+	p.hasPromptLinks = now.Network.Sub(selectRank(gossip.links, min(minCurrentLinkCount, quorum), (*link).getCompleteUntil)) < promptLag
 	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
 
 	taken := checkpoint{takenAt: now.Local}

@@ -70,7 +70,7 @@ func TestNeighborsThatDenyTheQuorumAreReplacedWithAllOthers(t *testing.T) {
 			if expectedCount > 0 && slices.ContainsFunc(oldLinks, func(old *link) bool { return slices.Contains(victim.links, old) }) {
 				t.Errorf("%d neighbors withhold %s: an old link remains", denyingCount, name)
 			}
-			hasEvidence := victim.hasSpreadAll() && !victim.IsBacklogged() && !victim.IsEvidenceStale(n.now.Local)
+			hasEvidence := victim.hasSpreadAll() && !victim.IsBacklogged() && !victim.IsEvidenceStale()
 			if hasEvidence != (denyingCount < outboundLinkTarget) {
 				t.Errorf("%d neighbors withhold %s: hasEvidence is %t", denyingCount, name, hasEvidence)
 			}
