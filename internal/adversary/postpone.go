@@ -31,7 +31,7 @@ const (
 	methodFakeCongestion
 
 	// defaultPostponeMethods cause no timeout, which would cost a colluder its link.
-	defaultPostponeMethods = methodIgnoreProbes | methodWithholdProgress | methodFakeHistory
+	defaultPostponeMethods = methodWithholdProgress | methodFakeHistory
 	linkMethods            = ^(methodIgnoreProbes | methodDropFirstLayer)
 )
 
@@ -39,7 +39,7 @@ const (
 const (
 	probeLead      = 4500 * time.Millisecond
 	progressLead   = 4500 * time.Millisecond
-	congestionLead = 3200 * time.Millisecond
+	congestionLead = 3000 * time.Millisecond
 	readinessLead  = time.Second
 	breakLead      = 400 * time.Millisecond
 	checkMargin    = 150 * time.Millisecond
@@ -95,6 +95,9 @@ func (behavior *postponer) isMarked(peer roster.Index, round uint64) bool {
 // findOnset returns the time that is lead before peer's next marked check, and whether
 // method is enabled and that time has passed.
 func (behavior *postponer) findOnset(now clock.Network, peer roster.Index, method postponeMethod, lead time.Duration) (clock.Network, bool) {
+	if behavior.markRoundCount > 1 {
+		lead += behavior.timetable.RoundDuration() // the effect then lasts between the checks too
+	}
 	for round := behavior.getCheckedRound(now); behavior.methods&method != 0; round++ {
 		onset := behavior.timetable.GetRoundStart(round).Add(behavior.checkDelay - lead)
 		if onset > now || behavior.isMarked(peer, round) {

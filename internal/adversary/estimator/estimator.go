@@ -49,7 +49,7 @@ var definitions = []definition{
 	{name: "crash_time", evidence: append([]evidenceKind{evidenceCrash}, soundEvidence...)},
 	{name: "missed_attempt", evidence: append([]evidenceKind{evidenceMissedAttempts}, soundEvidence...)},
 	{name: "split_view", evidence: append([]evidenceKind{evidenceSplits, evidenceMissedAttempts}, soundEvidence...)},
-	{name: "late_acceptance", evidence: append([]evidenceKind{evidencePostponements}, soundEvidence...)},
+	{name: "late_acceptance", evidence: append([]evidenceKind{evidencePostponements, evidenceMissedAttempts}, soundEvidence...)},
 	{name: "never_pull", evidence: []evidenceKind{evidenceRequests}},
 }
 

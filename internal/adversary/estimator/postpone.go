@@ -123,7 +123,7 @@ func (a *analysis) findInterval(sent *broadcast) (interval, bool) {
 	return found, sent.firstRound > lastRound && found.patterns != nil
 }
 
-// learnPostponements sets a.postponement.
+// learnPostponements sets a.postponement. Colluders that mark assume that channels continue on acceptance.
 func (a *analysis) learnPostponements(broadcasts []broadcast) {
 	a.patterns = a.listMarkPatterns()
 	var channels [][]interval
@@ -138,6 +138,10 @@ func (a *analysis) learnPostponements(broadcasts []broadcast) {
 			counts[found.class][found.roundCount][0]++
 		}
 	}
+	if len(channels) == 0 {
+		return
+	}
+	a.measureChainedDelays(broadcasts, &counts[0])
 	weights := make([][][patternCount]float64, len(channels))
 	for range iterationCount {
 		for class := range counts {
@@ -151,6 +155,25 @@ func (a *analysis) learnPostponements(broadcasts []broadcast) {
 					counts[found.class][found.roundCount][pattern] += weight
 				}
 			}
+		}
+	}
+}
+
+// measureChainedDelays replaces the delays behind a timer by those behind the commonest
+// interval of promptCounts, which is that of a broadcast without a hold or a failure.
+func (a *analysis) measureChainedDelays(broadcasts []broadcast, promptCounts *intervalTable) {
+	promptRoundCount := 0
+	for roundCount, row := range promptCounts {
+		if row[0] > promptCounts[promptRoundCount][0] {
+			promptRoundCount = roundCount
+		}
+	}
+	clear(a.delayShares[:])
+	for index := range broadcasts {
+		sent := &broadcasts[index]
+		found, _ := a.findInterval(sent)
+		if sent.delay = max(found.roundCount-promptRoundCount, 0); sent.delay < maxDelayRounds {
+			a.delayShares[sent.delay] += 1 / float64(len(broadcasts))
 		}
 	}
 }
