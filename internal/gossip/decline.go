@@ -3,7 +3,9 @@ package gossip
 import (
 	"errors"
 	"slices"
+	"time"
 
+	"treecast/internal/clock"
 	"treecast/internal/inbox"
 	"treecast/internal/message"
 	"treecast/internal/wire"
@@ -45,6 +47,33 @@ func (gossip *Gossip) declineChannel(neighbor *link, tag message.Tag) {
 			gossip.dropOffer(queued.want)
 		}
 	}
+}
+
+// declineRetryInterval is the least time between two passes of retryDeclinedRepair.
+const declineRetryInterval = 5 * time.Second
+
+// declineRetry is a pass over the orphans.
+type declineRetry struct {
+	nextIndex int
+	dueAt     clock.Local
+}
+
+// retryDeclinedRepair starts one repair for a declined orphan whose predecessor may lie in a
+// time gap. The neighbors that denied it may have been colluders, or absent like this node,
+// and no link announces it again.
+func (gossip *Gossip) retryDeclinedRepair(now clock.Local) {
+	retry, orphans := &gossip.declineRetry, gossip.Inbox.ListOrphans()
+	if now < retry.dueAt || 2*len(gossip.repairs) >= maxRepairCount {
+		return
+	}
+	for retry.nextIndex < len(orphans) {
+		held := orphans[retry.nextIndex]
+		if retry.nextIndex++; held.WasDeclined && gossip.isWithinTimeGap(held.Predecessor.Hour) {
+			gossip.startRepair(now, gossip.Inbox.GetKey(held.Fingerprint), nil)
+			return
+		}
+	}
+	*retry = declineRetry{dueAt: now.Add(declineRetryInterval)}
 }
 
 // handleDeclines must run before the frame's Status is applied.

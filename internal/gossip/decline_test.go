@@ -3,6 +3,8 @@ package gossip
 import (
 	"testing"
 	"time"
+
+	"treecast/internal/wire"
 )
 
 func TestUndeliverableEntryBlocksOnlyItsOwnChannel(t *testing.T) {
@@ -26,4 +28,20 @@ func TestUndeliverableEntryBlocksOnlyItsOwnChannel(t *testing.T) {
 	if n.assertLogs(n.peers[1:], later...); spreadCount < 50 {
 		t.Errorf("the later entry counted as spread in %d of 60 s", spreadCount)
 	}
+}
+
+func TestChannelDeclinedOnFalseDenialsIsDeliveredLater(t *testing.T) {
+	n := newNetwork(t)
+	liars := n.peers[1:4]
+	for _, liar := range liars {
+		liar.editFrame = func(frame *wire.Frame) { clear(frame.Answers) }
+	}
+	chain := missRemovedMessages(n, 0)
+	n.run(2 * historyMargin)
+	n.assertLogs(n.peers[:1], nil)
+	for _, liar := range liars {
+		liar.editFrame = nil
+	}
+	n.run(2 * declineRetryInterval)
+	n.assertLogs(n.peers[:1], nil, nil, chain[2], chain[3])
 }

@@ -79,7 +79,8 @@ type Gossip struct {
 	hasHeldWants   bool
 	repairs        []*repair
 	deadlocks      recent.Map[message.Key, deadlock] // by repair.key
-	tracedKeys     map[message.Key]bool              // by findMissingAncestor, in this sweep
+	declineRetry   declineRetry
+	tracedKeys     map[message.Key]bool // by findMissingAncestor, in this sweep
 	replyLatency   time.Duration
 	holders        holderTable
 	isFlooded      bool // as of the last sweep
@@ -124,6 +125,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.expireRequests(now.Local)
 		gossip.reviewOffers(now)
 		gossip.finishRepairs(now)
+		gossip.retryDeclinedRepair(now.Local)
 		gossip.advanceReview(now)
 		gossip.pullFromAll(now.Local)
 		gossip.recheckSpread(now)

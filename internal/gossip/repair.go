@@ -23,7 +23,7 @@ type repair struct {
 	// whose own channel gap covers the successor have delivered only later messages.
 	descendant tally
 	isOffered  bool
-	tag        message.Tag
+	announced  *inbox.Orphan
 	// lackingLinks are all links, inbound ones too, that cannot supply the predecessor.
 	lackingLinks []*link
 }
@@ -66,7 +66,7 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 		return
 	}
 	announced := gossip.Inbox.GetOrphan(orphan)
-	started := &repair{key: key, deadline: now.Add(repairTimeout), tag: announced.Tag}
+	started := &repair{key: key, deadline: now.Add(repairTimeout), announced: announced}
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
 		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
@@ -161,9 +161,10 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 			gossip.markActive(now.Local)
 		}
 		isDeclined := gossip.updateDeadlock(now, started) || isUnspread
+		started.announced.WasDeclined = started.announced.WasDeclined || isDeclined
 		for _, neighbor := range gossip.links {
 			if isDeclined && slices.Contains(started.lackingLinks, neighbor) {
-				gossip.declineChannel(neighbor, started.tag)
+				gossip.declineChannel(neighbor, started.announced.Tag)
 			}
 		}
 		return true

@@ -28,7 +28,9 @@ const (
 type Orphan struct {
 	Fingerprint, Predecessor message.Fingerprint
 	Tag                      message.Tag
-	sequence                 uint32
+	// WasDeclined is set by gossip when a repair for this orphan ends in a decline.
+	WasDeclined bool
+	sequence    uint32
 	// body is nil once maxOrphanBodySize has forced it out.
 	body                *message.Message
 	key, predecessorKey message.Key
@@ -83,6 +85,9 @@ func (inbox *Inbox) ReadOrphan(number uint64) *message.Message {
 
 // GetOrphan returns the orphan with key, or nil if there is none.
 func (inbox *Inbox) GetOrphan(key message.Key) *Orphan { return inbox.orphans.byKey[key] }
+
+// ListOrphans returns the orphans, oldest first. The result is valid until the Inbox changes.
+func (inbox *Inbox) ListOrphans() []*Orphan { return inbox.orphans.byAge }
 
 func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.Message) Result {
 	set := &inbox.orphans
