@@ -57,9 +57,11 @@ const (
 // capture is all that one peer received and sent, over all of its processes.
 type capture struct {
 	// codec has the peer's private key, which gives the checks the ground truth.
-	codec    *onion.Codec
-	cellsIn  []*wire.Cell
-	cellsOut []sentCell
+	codec       *onion.Codec
+	cellsIn     []*wire.Cell
+	cellsOut    []sentCell
+	probesOut   []sentProbe
+	isDirectory bool
 	// orderedRounds are those for which the directory ordered a path probe.
 	orderedRounds   []uint64
 	frames          []capturedFrame
@@ -71,6 +73,12 @@ type capture struct {
 
 type sentCell struct {
 	*wire.Cell
+	sentAt clock.Local
+}
+
+type sentProbe struct {
+	wire.Probe
+	to     roster.Index
 	sentAt clock.Local
 }
 
@@ -118,6 +126,8 @@ func (t *tap) TakeActions() node.Actions {
 	for _, sent := range actions.Packets {
 		if sent.Packet.Cell != nil {
 			t.cellsOut = append(t.cellsOut, sentCell{sent.Packet.Cell, t.now})
+		} else if sent.Packet.Probe != nil {
+			t.probesOut = append(t.probesOut, sentProbe{*sent.Packet.Probe, sent.To, t.now})
 		}
 	}
 	for _, sent := range actions.Frames {
@@ -145,6 +155,7 @@ func (e experiment) run(t *testing.T) []*capture {
 			captures[config.Self] = &capture{codec: onion.NewCodec(config.Roster, config.HeaderCipher), ownMessages: messageSet{}}
 		}
 		captured := captures[config.Self]
+		captured.isDirectory = config.Roster.Member(config.Self).IsDirectory
 		if e.defect != nil {
 			core = e.defect(core, captured)
 		}

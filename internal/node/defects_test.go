@@ -54,6 +54,10 @@ func editSenderCells(replace func(to roster.Index, cell wire.Cell) []wire.Addres
 	}
 }
 
+var sendExtraProbes = editSenderCells(func(to roster.Index, cell wire.Cell) []wire.AddressedPacket {
+	return append(addressCell(to, cell), wire.AddressedPacket{To: to, Packet: wire.Packet{Probe: &wire.Probe{}}})
+})
+
 func addressCell(to roster.Index, cell wire.Cell) []wire.AddressedPacket {
 	return []wire.AddressedPacket{{To: to, Packet: wire.Packet{Cell: &cell}}}
 }

@@ -42,15 +42,20 @@ func assertCatches(t *testing.T, name string, check trafficCheck, broken experim
 func TestTrafficHidesTheSender(t *testing.T) {
 	t.Parallel()
 	sending := experiment{workload: sendingWorkload}.run(t)
+	idle := experiment{workload: idleWorkload}.run(t)
 	withDefect := func(broken defect) experiment { return experiment{workload: sendingWorkload, defect: broken} }
 
 	t.Run("cells are the same whether a node sends or not", func(t *testing.T) {
-		idle := experiment{workload: idleWorkload}.run(t)
 		check := func(captures []*capture) error { return compareEmissions(captures, idle) }
 		assertHolds(t, check, sending)
 		assertCatches(t, "extra cells", check, withDefect(sendExtraCopies))
 		assertCatches(t, "larger cells", check, withDefect(sendLargerCells))
 		assertCatches(t, "another slot", check, withDefect(sendInAnotherSlot))
+	})
+	t.Run("probes are the same whether a node sends or not", func(t *testing.T) {
+		check := func(captures []*capture) error { return compareProbes(captures, idle) }
+		assertHolds(t, check, sending)
+		assertCatches(t, "extra probes", check, withDefect(sendExtraProbes))
 	})
 	t.Run("no bytes link a relay's input to its output", func(t *testing.T) {
 		assertHolds(t, checkNoCommonBytes, sending)
@@ -117,6 +122,27 @@ func compareEmissions(captures, idle []*capture) error {
 	}
 	if senderCount == 0 {
 		return errTooLittleTraffic
+	}
+	return nil
+}
+
+// compareProbes requires each peer to send the same probes at the same times, for as
+// long as the idle run lasted. It skips the directory, whose polls also use probes and
+// share a generator with its answers to heartbeats.
+func compareProbes(captures, idle []*capture) error {
+	for peer, captured := range captures {
+		if captured.isDirectory {
+			continue
+		}
+		actual, expected := captured.probesOut, idle[peer].probesOut
+		if len(expected) == 0 || len(actual) < len(expected) {
+			return errTooLittleTraffic
+		}
+		for index := range expected {
+			if actual[index] != expected[index] {
+				return fmt.Errorf("probe %d of peer %d is %+v; while idle it was %+v", index, peer, actual[index], expected[index])
+			}
+		}
 	}
 	return nil
 }

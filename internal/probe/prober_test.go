@@ -168,3 +168,13 @@ func TestBatchReportsItsRepliesTogetherWithItsUnansweredProbes(t *testing.T) {
 		t.Errorf("25 of 100 relays sent %d replies; reported %d in %d samples", sentCount, claimCount, sampleCount)
 	}
 }
+
+// One large batch can be a whole proof, so a proof can be as recent as the cut.
+func TestProofExpiresBeforeThePromisedFiveSeconds(t *testing.T) {
+	const maxAge = 4500 * time.Millisecond // the outbox's sync needs the rest
+	f := newFixture(t)
+	cutAt := f.now
+	if f.run(batchInterval, f.reply); f.GetProvenAt() != cutAt || f.HasRecentProof(cutAt.Add(maxAge)) {
+		t.Errorf("proven at %d; expected a proof at %d that has expired %v later", f.GetProvenAt(), cutAt, maxAge)
+	}
+}

@@ -89,3 +89,44 @@ func TestColludersCannotExpireAProofAtAChosenTime(t *testing.T) {
 		t.Errorf("of %d proofs, %v had expired after each batch that a fifth of the relays ignored; expected at most 0.1%%", trialCount, expiredCounts)
 	}
 }
+
+// The exact probability that fair coin flips ever form a proof, if it is checked after each.
+func TestFalseProofProbabilityIsAtMostOneInAMillion(t *testing.T) {
+	const maxProbeCount = 2500
+	probabilityByAnsweredCount, provenProbability := [maxProbeCount + 1]float64{1}, 0.0
+	for probeCount := 1; probeCount <= maxProbeCount; probeCount++ {
+		for answeredCount := probeCount; answeredCount >= 0; answeredCount-- {
+			probability := probabilityByAnsweredCount[answeredCount] / 2
+			if answeredCount > 0 {
+				probability += probabilityByAnsweredCount[answeredCount-1] / 2
+			}
+			if isMajorityProven(probeCount, answeredCount) {
+				provenProbability, probability = provenProbability+probability, 0
+			}
+			probabilityByAnsweredCount[answeredCount] = probability
+		}
+	}
+	if t.Logf("an even split is proven with probability %.3g", provenProbability); provenProbability > 1e-6 {
+		t.Error("expected at most 1e-6")
+	}
+}
+
+func TestUnprovenBatchesAreBounded(t *testing.T) {
+	run := newProofRun()
+	for range 10 * maxUnprovenBatchCount {
+		run.sendBatch(0)
+	}
+	if len(run.unproven) != maxUnprovenBatchCount {
+		t.Errorf("%d batches are kept; expected %d", len(run.unproven), maxUnprovenBatchCount)
+	}
+}
+
+func TestProofDatesFromItsOldestBatch(t *testing.T) {
+	run := newProofRun()
+	for range 10 {
+		run.sendBatch(1)
+	}
+	if age := run.now.Sub(run.provenAt); age != 3*batchInterval {
+		t.Errorf("the proof is %v old; expected %v, because it takes 24 answers", age, 3*batchInterval)
+	}
+}
