@@ -122,3 +122,16 @@ func TestBitmapReadAfterAPauseIsASplitOnlyForEarlierRounds(t *testing.T) {
 		}
 	}
 }
+
+// Such a bitmap replaces the older ones, so the rule for pauses would compare it with none.
+func TestBitmapThatArrivesWhileUnreadyIsNoSplitForEarlierRounds(t *testing.T) {
+	network := newLargeNetwork(t)
+	tracker := newTracker(network)
+	tracker.Add(at(8), signSecond(network, 8))
+	tracker.SetReady(at(15), false)
+	tracker.Add(at(15), signSecond(network, 10))
+	tracker.Add(at(15), signSecond(network, 14))
+	if splits, _ := tracker.ListSplits(at(14)); len(splits) > 0 {
+		t.Errorf("the round has %d splits; expected 0", len(splits))
+	}
+}
