@@ -65,3 +65,41 @@ A directory that first reports a hop success high enough for single attempts let
 
 Left open, both from reading: a node that rejects a bitmap, because its clock or roster is behind, keeps the older one uncharged until the
 next arrives; and a crash within seconds of a split round forgets its charge.
+
+## An honest directory behind a partition
+
+On real machines, about three rounds were charged whenever a cut-off directory returned. The simulator showed why. The directory kept its majority for some
+seconds after the cut and signed two or three more bitmaps, with the silence in them: a hop success of 171 of 255, or 730 of 1,000 relays offline. At the heal the
+last one reached the majority late, and asked for another burst size. Its nodes all switched between two rounds in the runs that I traced, but none can know that:
+it is what the attack looks like. My first run, 30 s without droppers, charged nothing, because senders ignore so long a list and so old a hop success.
+
+| Option | Verdict |
+|---|---|
+| Do not charge a bitmap that is very late | On paper: a corrupt directory would sign old serials |
+| Forward a very late bitmap, but do not use it | On paper: a starting node must use it, so the directory could give each one a lasting view of its own |
+| Sign only while heartbeats arrive | On paper: they still arrive when only the directory's outbound traffic is cut |
+| **Poll 128 relays before each bitmap** | Chosen. No rule for receivers changes, so a corrupt directory gains nothing |
+
+Trees charged among 1,000 simulated peers, of which 20% drop. One run each; 15% are cut off with the directory in both directions, unless stated.
+
+| Cut | Before | With the poll |
+|---|---|---|
+| 3, 6.5, 10, 30 and 50 s | 1,598, 1,362, 2,043, 1,362 and 2,732 | 0 |
+| 10 s, only inbound or only outbound | 2,043 each | 0 |
+| 10 s, 45% | 1,242 | 0 |
+| 10 and 30 s, with one other peer | 2,736 and 1,596 | 0 |
+| 10 s, from 50 ms after the start of a poll | 2,043 | 0 |
+| 10 s, from 80 ms and from 110 ms after it, with 10% churning | Not run | 1,241 and 0 |
+
+No poll can remove the last case, a cut between the replies and the bitmap's first hop. Its three rounds cost 1, 7 and 31% of a budget, against
+94 to 100% for a cut of 10 s without the poll. `split-directory.toml` named 0.2 and 1.0% of the broadcasts at 1,000 peers afterwards, and 0.9% at 2,000. Its control named 42%.
+In `turn.toml` at 1,000 peers, p99 for three seeds went from 25.6, 25.9 and 26.2 s to 25.9, 26.2 and 25.7 s.
+
+## Why there are two exemptions
+
+A bitmap that arrives while the node is not ready is in time for all rounds, and one read after a pause only for later rounds. I tried each rule for both cases.
+
+| One rule | Result |
+|---|---|
+| In time for all rounds | A split round just before a pause goes uncharged |
+| In time for later rounds only | After a cut of 5 s with the directory in the majority, 46 of the minority's 118 honest nodes paid a whole budget for equal lists. Such a bitmap replaces the older ones, so that replays cannot fill the table, and was compared with none |
