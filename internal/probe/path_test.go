@@ -47,11 +47,15 @@ func (f *fixture) measureProof(network path, duration time.Duration) (expiredSha
 	return float64(expiredCount) / float64(duration/step), float64(probeCount) / duration.Seconds()
 }
 
-func TestProofStaysRecentOnLossyPaths(t *testing.T) {
+func TestProofStaysRecentOnSlowAndLossyPaths(t *testing.T) {
 	for _, expected := range []struct {
 		path
 		maxExpiredShare, maxProbeRate float64
 	}{
+		{path{100, 900 * time.Millisecond, 0}, 0, 50},
+		{path{90, 600 * time.Millisecond, 0}, 0, 110},
+		{path{66, 600 * time.Millisecond, 0}, 0.15, 360},
+		{path{90, 100 * time.Millisecond, 0.2}, 0.01, 180},
 		{path{70, 100 * time.Millisecond, 0.05}, 0.03, 190},
 	} {
 		expiredShare, probeRate := newFixture(t).measureProof(expected.path, 10*time.Minute)

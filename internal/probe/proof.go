@@ -47,10 +47,18 @@ func (proof *majorityProof) addBatch(newest *tally) {
 	proof.unproven = append(proof.unproven, newest)
 }
 
-// updateProvenAt evaluates the replies that have arrived.
+// updateProvenAt evaluates the replies that have arrived. A proof may end before the newest
+// batch, which has no replies yet if the round trip exceeds batchInterval. The bound of
+// proofScore covers all ends at once.
 func (proof *majorityProof) updateProvenAt() {
+	proof.findProof(len(proof.unproven))
+	proof.findProof(max(len(proof.unproven)-1, 0))
+}
+
+// findProof advances provenAt to the shortest suffix of unproven[:end] that is a proof, if any.
+func (proof *majorityProof) findProof(end int) {
 	probeCount, answeredCount := 0, 0
-	for index, batch := range slices.Backward(proof.unproven) {
+	for index, batch := range slices.Backward(proof.unproven[:end]) {
 		probeCount, answeredCount = probeCount+batch.size, answeredCount+batch.answeredCount
 		if isMajorityProven(probeCount, answeredCount) {
 			proof.provenAt, proof.unproven = batch.sentAt, slices.Delete(proof.unproven, 0, index+1)
