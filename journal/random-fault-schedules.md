@@ -153,8 +153,10 @@ My first version of the polling took any new link for a return. A member whose l
 showed. A return now needs an absence of 1 s, and a link that lasts. Returning to the lost peer instead of sampling again was not built, because a colluder
 could then keep its link from ever being the oldest. Storing strict mode would not cover empty disks.
 
-`single-attempt-bursts` leaves one broadcast pending after 20 minutes with 2 of 60 other seeds. It spends its prompt bursts while over half
-of the peers are faulty, and the doubling delay then allows about 7 more. That delay bounds exposure, and I left it.
+`single-attempt-bursts` still left one broadcast pending after 20 minutes, with 5 of 300 other seeds. It spent its prompt bursts while over half
+of the peers were faulty, and the doubling delay then allowed about 7 more. A shorter maximum delay would add exposure for ever, and a reset at each
+recovery would do so under repeated outages. Bursts from beyond the bound are now left out of the count while the network is within it, so outages at
+most double the prompt bursts. None of the 300 seeds fails.
 
 ## Repairs that split the neighbors
 

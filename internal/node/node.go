@@ -276,7 +276,7 @@ func (node *Node) updateConditions(now clock.Local) {
 		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale(), IsMajorityUnproven: !node.prober.HasRecentProof(now),
 		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensEnforced: node.limiter.AreTokensEnforced(), AreTokensCommon: node.limiter.AreTokensCommon(),
 	}
-	conditions.FloorProbability = node.meter.GetFloor()
+	conditions.FloorProbability, conditions.IsBeyondFaultBound = node.meter.GetFloor(), node.isBeyondFaultBound()
 	if obstacle, exists := node.findObstacle(); exists {
 		conditions.NotReadyReason = obstacle.Message
 	}

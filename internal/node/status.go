@@ -57,7 +57,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
 	warn(node.limiter.AreTokensRequired(), "tokens_required",
 		"the network is flooded or overloaded, and each member may send only its share of broadcasts")
-	warn(status.IsReady && status.HopSuccess < 1-node.roster.Parameters.FaultBound, "fault_bound_exceeded",
+	warn(status.IsReady && node.isBeyondFaultBound(), "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
 	warn(node.availability.HasConflict(), "directory_conflict",
 		"the directory has signed conflicting lists of relays and is ignored; broadcasts are slower until the operator replaces it")
@@ -95,6 +95,10 @@ func (node *Node) findObstacle() (Warning, bool) {
 		return warningCatchingUp, true
 	}
 	return Warning{}, false
+}
+
+func (node *Node) isBeyondFaultBound() bool {
+	return decodeHopSuccess(node.hopSuccess) < 1-node.roster.Parameters.FaultBound
 }
 
 func (node *Node) isReady() bool {

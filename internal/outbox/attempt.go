@@ -13,8 +13,6 @@ import (
 const (
 	// lastBurstCount is the bursts of a message for which no evidence may ever come.
 	lastBurstCount = 4
-	// After countPromptBursts the retry delay doubles with each burst, up to maxRetryDelay.
-	maxRetryDelay = 5 * time.Minute
 	// After starvationTimeout, bursts start at the floor of the admission probability or
 	// above. Traffic that ignores admission can keep the probability below it for ever.
 	starvationTimeout = 2 * time.Minute
@@ -41,6 +39,9 @@ func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *mess
 		started := outbox.entries[index]
 		started.attemptsLeft, started.isBurstDue, started.heldUntil = outbox.getBurstSize(started), false, 0
 		started.burstCount, started.precededStrictMode = started.burstCount+1, false
+		if outbox.conditions.IsBeyondFaultBound {
+			started.outageBurstCount++
+		}
 	}
 	sent := outbox.entries[index]
 	sent.attemptsLeft--
@@ -63,11 +64,8 @@ func (outbox *Outbox) mayStartBurst(due *entry, draw float64) bool {
 // time at which the message comes back must not show in when the node retries or
 // answers, because neighbors know that time.
 func (outbox *Outbox) setDeadlines(sent *entry, releaseAt clock.Local) {
-	retryDelay := roster.ToDuration(outbox.Roster.Parameters.RetryDelayMs)
-	if doublingCount := min(sent.burstCount-countPromptBursts(outbox.Roster.Parameters), 16); doublingCount > 0 {
-		retryDelay = max(retryDelay, min(retryDelay<<doublingCount, maxRetryDelay))
-	}
-	sent.retryAt = releaseAt.Add(retryDelay)
+	sent.retryAt = releaseAt.Add(computeRetryDelay(outbox.Roster.Parameters, sent.burstCount))
+	sent.recoveredRetryAt = releaseAt.Add(computeRetryDelay(outbox.Roster.Parameters, sent.burstCount-sent.outageBurstCount))
 	sent.acceptAt, sent.wasChecked = releaseAt.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs)), false
 }
 
@@ -121,8 +119,11 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	doubt := outbox.reviewFlood(now.Local, pending, position, isLogged)
 	isAbandoned := isUnconfirmable && pending.burstCount >= lastBurstCount || doubt.isTimedOut
 
+	if !outbox.conditions.IsBeyondFaultBound {
+		pending.retryAt = min(pending.retryAt, pending.recoveredRetryAt)
+	}
 	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
-		pending.retryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs))
+		pending.retryAt, pending.recoveredRetryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs)), clock.Never
 		// A message that has come back needs no more trees: gossip offers it to every
 		// neighbor until a quorum has it. A node that is behind or not ready cannot tell yet.
 		canTell := isReady && !outbox.conditions.IsBacklogged

@@ -317,3 +317,31 @@ func TestBacklogPostponesARetry(t *testing.T) {
 	f.runUntil(2 + treeRounds + 3*retryRounds)
 	f.assertAttempts(sent, 1, 1+treeRounds+3*retryRounds, 2+treeRounds+3*retryRounds)
 }
+
+func TestBurstsBeyondTheFaultBoundDoNotSlowRetriesAfterTheRecovery(t *testing.T) {
+	const phaseRounds = 2000
+	healthy := newFixture(t)
+	id := healthy.submit("").ID()
+	healthy.runUntil(phaseRounds)
+	expectedCount := len(healthy.attemptRounds[id])
+
+	f, outage := newFixture(t), ready
+	id, outage.IsBeyondFaultBound = f.submit("").ID(), true
+	f.SetConditions(outage)
+	if f.runUntil(phaseRounds); len(f.attemptRounds[id]) != expectedCount {
+		t.Fatalf("%d attempts during the outage; expected the %d of a healthy network", len(f.attemptRounds[id]), expectedCount)
+	}
+	f.SetConditions(ready)
+	if f.runUntil(2 * phaseRounds); len(f.attemptRounds[id]) != 2*expectedCount {
+		t.Fatalf("%d attempts after the recovery; expected %d", len(f.attemptRounds[id])-expectedCount, expectedCount)
+	}
+	for range 10 {
+		for _, conditions := range []outbox.Conditions{outage, ready} {
+			f.SetConditions(conditions)
+			f.runUntil(f.round + 10)
+		}
+	}
+	if count := len(f.attemptRounds[id]) - 2*expectedCount; count > 2*burstSize {
+		t.Errorf("10 further outages caused %d attempts; expected at most %d", count, 2*burstSize)
+	}
+}

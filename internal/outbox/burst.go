@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"math"
+	"time"
 
 	"treecast/internal/roster"
 )
@@ -11,7 +12,10 @@ import (
 // more broadcasts wait for a second burst.
 const TargetBurstFailure = 0.01
 
-const maxPromptBurstCount = 64
+const (
+	maxPromptBurstCount = 64
+	maxRetryDelay       = 5 * time.Minute
+)
 
 // ComputeBurstSize returns the least number of attempts that meets the target when
 // each hop succeeds with probability hopSuccess, up to max_burst_size.
@@ -30,4 +34,10 @@ func countPromptBursts(parameters roster.Parameters) int {
 	attemptFailure := 1 - parameters.Fanout.PathProbability(1-parameters.FaultBound)
 	attemptCount := math.Log(TargetBurstFailure) / math.Log(attemptFailure)
 	return int(min(max(math.Ceil(attemptCount/float64(parameters.MaxBurstSize)), lastBurstCount), maxPromptBurstCount))
+}
+
+// computeRetryDelay doubles the delay with each burst after countPromptBursts, up to maxRetryDelay.
+func computeRetryDelay(parameters roster.Parameters, burstCount int) time.Duration {
+	delay, doublingCount := roster.ToDuration(parameters.RetryDelayMs), min(max(burstCount-countPromptBursts(parameters), 0), 16)
+	return max(delay, min(delay<<doublingCount, maxRetryDelay))
 }

@@ -39,6 +39,8 @@ type Conditions struct {
 	IsEvidenceStale bool
 	// IsMajorityUnproven: the latest probes do not prove a majority.
 	IsMajorityUnproven bool
+	// IsBeyondFaultBound: more cells are lost than fault_bound allows.
+	IsBeyondFaultBound bool
 	// FloorProbability is the share of all trees that the network can carry.
 	FloorProbability float64
 	BurstSize        int
@@ -78,6 +80,10 @@ type entry struct {
 	burstCount   int
 	retryAt      clock.Local
 	acceptAt     clock.Local
+	// outageBurstCount of the bursts began beyond the fault bound. recoveredRetryAt is
+	// retryAt without those, and applies once the network is within the bound.
+	outageBurstCount int
+	recoveredRetryAt clock.Local
 	// wasChecked: there has been an acceptance check since the latest attempt.
 	wasChecked bool
 	// evidenceExpiresAt is one accept delay after the neighbors' evidence was last complete.
