@@ -90,3 +90,7 @@ Probing peers that answered before would show a cut with fewer probes. It was no
 
 Links no longer take part, so the suspicion, its exemption for new links and the count of silences are gone. The majority test still reads only 8 probes a second:
 with all of them it would err as often per excursion, and so up to 18 times as often per hour, and each error replaces all links.
+
+My model had no round trips, and an independent review found what that hid. Above 500 ms the newest batch, which is also the largest, has no replies yet when the
+proof is evaluated. With 33% offline, 90 of 195 simulated broadcasts stayed pending. A proof may now end one batch earlier, and none stays pending. A batch also closed
+before its repeated probes could be answered on such a path; it now lasts 500 ms longer.

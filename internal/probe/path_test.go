@@ -55,6 +55,7 @@ func TestProofStaysRecentOnSlowAndLossyPaths(t *testing.T) {
 		{path{100, 900 * time.Millisecond, 0}, 0, 50},
 		{path{90, 600 * time.Millisecond, 0}, 0, 110},
 		{path{66, 600 * time.Millisecond, 0}, 0.15, 360},
+		{path{70, 600 * time.Millisecond, 0.1}, 0.25, 400},
 		{path{90, 100 * time.Millisecond, 0.2}, 0.01, 180},
 		{path{70, 100 * time.Millisecond, 0.05}, 0.03, 190},
 	} {

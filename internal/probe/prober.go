@@ -19,7 +19,8 @@ const (
 	// A batch is sent every batchInterval. Its unanswered probes are repeated once,
 	// an interval later, so that packet loss does not look like a partition.
 	batchInterval = 500 * time.Millisecond
-	timeout       = 2 * batchInterval
+	// timeout applies to each transmission.
+	timeout = 2 * batchInterval
 	// The first surveySize probes of a batch are its survey, which feeds the clock, the
 	// majority test and the callbacks at a constant rate. The others serve only the proof.
 	surveySize = 4
@@ -120,8 +121,10 @@ func (prober *Prober) Tick(now clock.Local) {
 	prober.nextBatchAt = now.Add(batchInterval)
 	prober.closeBatches(now)
 	for _, open := range prober.batches {
-		open.repeatedAt = now
-		prober.transmit(open, 1)
+		if open.repeatedAt == 0 {
+			open.repeatedAt = now
+			prober.transmit(open, 1)
+		}
 	}
 	next := prober.sampleBatch(now)
 	prober.transmit(next, 0)
@@ -190,7 +193,7 @@ func (prober *Prober) closeBatches(now clock.Local) {
 	prober.proof.updateProvenAt()
 	for len(prober.batches) > 0 {
 		oldest := prober.batches[0]
-		if len(oldest.unanswered) > 0 && now.Sub(oldest.sentAt) < timeout {
+		if len(oldest.unanswered) > 0 && now.Sub(oldest.sentAt) < batchInterval+timeout {
 			return
 		}
 		survey := oldest.survey

@@ -118,7 +118,7 @@ func TestOnlyTheProbedRelayCanAnswerAndOnlyOnceAndInTime(t *testing.T) {
 		},
 	} {
 		f := newFixture(t)
-		if f.run(30*time.Second, func(to roster.Index, nonce uint64) { handle(f, to, nonce) }); f.HasMajority() || f.GetProvenAt() != 0 || len(f.batches) > 2 {
+		if f.run(30*time.Second, func(to roster.Index, nonce uint64) { handle(f, to, nonce) }); f.HasMajority() || f.GetProvenAt() != 0 || len(f.batches) > 3 {
 			t.Errorf("%s: majority %t, proven at %d, with %d open batches", name, f.HasMajority(), f.GetProvenAt(), len(f.batches))
 		}
 	}
