@@ -22,6 +22,7 @@ type progress struct {
 	completeUntil clock.Network
 	isCatchingUp  bool
 	lag           time.Duration
+	dispute       dispute
 	// hasPromptLinks: minCurrentLinkCount uniform links are within promptLag.
 	hasPromptLinks bool
 	// isStalled: the neighbors have given no recent evidence in one direction.
@@ -93,8 +94,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 		}
 	}
 	completeUntil := selectRank(gossip.links, quorum, (*link).getCompleteUntil)
-	if p.isCatchingUp {
-		// Any member can sign new history, so one link must not take a node's readiness away.
+	if gossip.updateDispute(now, completeUntil) {
 		completeUntil = min(completeUntil, limit)
 	}
 	p.completeUntil = min(max(p.completeUntil, completeUntil), now.Network)
