@@ -22,7 +22,9 @@ func (outbox *Outbox) updateEvidence(now clock.Local, pending *entry) bool {
 	if !outbox.hidesFirstCheck(pending) {
 		return isComplete
 	}
-	if isComplete && pending.wasChecked {
+	if outbox.conditions.IsMajorityUnproven || outbox.conditions.NotReadyReason != "" {
+		pending.evidenceExpiresAt = 0 // the neighbors may lose their disks during an outage
+	} else if isComplete && pending.wasChecked {
 		pending.evidenceExpiresAt = now.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs))
 	}
 	return pending.wasChecked && now < pending.evidenceExpiresAt

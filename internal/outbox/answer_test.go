@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"treecast/internal/inbox"
+	"treecast/internal/message"
 	"treecast/internal/outbox"
 )
 
@@ -42,5 +43,49 @@ func TestOneFailedCheckDoesNotShowInAChannelsAcceptance(t *testing.T) {
 		if round := f.finalRounds[receipt.ID]; round != test.expectedRound {
 			t.Errorf("%s: accepted in round %d; expected %d", name, round, test.expectedRound)
 		}
+	}
+}
+
+// withdrawEvidence returns a channel's broadcast whose evidence was complete after its first
+// check, and was then withdrawn. The broadcast returns after the time gap, if there is one.
+func (f *fixture) withdrawEvidence(hasTimeGap bool) *message.Message {
+	sent := f.submit("a")
+	f.runUntil(burstSize)
+	var progress inbox.Progress
+	if hasTimeGap {
+		progress.MissedUntil = f.getTime().Network
+	}
+	f.runUntil(f.round + 1)
+	f.receive(sent)
+	f.runUntil(acceptRound)
+	for _, progress.SpreadEnd = range []inbox.Position{f.log.End(), 0} {
+		f.log.SetProgress(progress)
+		f.runUntil(f.round + 1)
+	}
+	return sent
+}
+
+func TestEarlierEvidenceDoesNotAcceptAMessageThatReturnedAfterATimeGap(t *testing.T) {
+	f := newAnonymousFixture(t)
+	sent := f.withdrawEvidence(true)
+	f.runUntil(acceptRound + acceptRounds)
+	f.assertState(sent, outbox.StatePending)
+}
+
+// Most disks may have been erased during the outage.
+func TestEvidenceFromBeforeAnOutageDoesNotCount(t *testing.T) {
+	for name, outage := range map[string]outbox.Conditions{"no proof": {IsMajorityUnproven: true}, "not ready": {NotReadyReason: "catching up"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newAnonymousFixture(t)
+			sent := f.withdrawEvidence(false)
+			f.SetConditions(outage)
+			f.runUntil(f.round + 1)
+			f.SetConditions(ready)
+			f.runUntil(acceptRound + acceptRounds)
+			f.assertState(sent, outbox.StatePending)
+			f.confirmSpread()
+			f.runUntil(acceptRound + 2*acceptRounds)
+			f.assertState(sent, outbox.StateAccepted)
+		})
 	}
 }

@@ -141,6 +141,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	missedUntil := outbox.Log.Progress().MissedUntil
 	hasReturnedAfterGap := missedUntil > pending.submittedAt && position >= outbox.Log.FindFirstAfter(missedUntil+1)
 	mayBeUnobtainable := pending.wasUnconfirmable || hasReturnedAfterGap || now.Local.Sub(pending.retainedAt) > removalMargin
+	hasEvidence = hasEvidence && !mayBeUnobtainable // it can outlast isSpread
 	switch {
 	case !isReady:
 	case outbox.isExpiring(now.Network, pending.Message), pending.isSpread && mayBeUnobtainable:
