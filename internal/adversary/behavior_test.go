@@ -97,17 +97,17 @@ func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 		effect
 		factor float64
 	}{
-		`behavior = "drop"`:                                     {newCounterEffect(counter.LinkClosedUnresponsive), 1.5},
-		`behavior = "silent"`:                                   {unansweredProbes, 1.5},
-		`behavior = "delay"`:                                    {newCounterEffect(counter.CellDroppedLate), 10},
-		`behavior = "tag"`:                                      {newCounterEffect(counter.CellDroppedInvalid), 10},
-		`behavior = "replay"`:                                   {newCounterEffect(counter.CellDroppedReplay), 10},
-		`behavior = "stall"`:                                    {newCounterEffect(counter.RequestTimedOut), 10},
-		`behavior = "stall", delay_ms = 700`:                    {newCounterEffect(counter.MessageDuplicate), 10},
-		`behavior = "download"`:                                 {servedShare, 1.1},
-		`behavior = "download", count = 2`:                      {servedShare, 2},
-		`behavior = "postpone", count = 511, probability = 0.1`: {unansweredProbes, 1.2},
-		`behavior = "forge"`:                                    {newCounterEffect(counter.CellDroppedInvalid), 10},
+		`behavior = "drop"`:                                      {newCounterEffect(counter.LinkClosedUnresponsive), 1.5},
+		`behavior = "silent"`:                                    {unansweredProbes, 1.5},
+		`behavior = "delay"`:                                     {newCounterEffect(counter.CellDroppedLate), 10},
+		`behavior = "tag"`:                                       {newCounterEffect(counter.CellDroppedInvalid), 10},
+		`behavior = "replay"`:                                    {newCounterEffect(counter.CellDroppedReplay), 10},
+		`behavior = "stall"`:                                     {newCounterEffect(counter.RequestTimedOut), 10},
+		`behavior = "stall", delay_ms = 700`:                     {newCounterEffect(counter.MessageDuplicate), 10},
+		`behavior = "download"`:                                  {servedShare, 1.1},
+		`behavior = "download", count = 2`:                       {servedShare, 2},
+		`behavior = "postpone", count = 1023, probability = 0.1`: {unansweredProbes, 1.2},
+		`behavior = "forge"`:                                     {newCounterEffect(counter.CellDroppedInvalid), 10},
 	} {
 		t.Run(settings, func(t *testing.T) {
 			t.Parallel()

@@ -22,6 +22,7 @@ type Link struct {
 	unansweredCount int
 	// A postponer holds these back. The first acknowledgement is the last one sent.
 	acknowledgements []acknowledgement
+	heldRuns         []wire.Run
 	heldFrames       []wire.AddressedFrame
 	// A historyFaker starts once the core's history is announced, and tracks the neighbor's requests.
 	isHistoryAnnounced bool

@@ -29,6 +29,8 @@ const (
 	methodFakeHistory
 	// methodFakeCongestion lowers the admission probability at a high broadcast rate.
 	methodFakeCongestion
+	// methodFakeRefusal makes a neighbor demand announcements as evidence, and withholds those.
+	methodFakeRefusal
 
 	// defaultPostponeMethods cause no timeout, which would cost a colluder its link.
 	defaultPostponeMethods = methodWithholdProgress | methodFakeHistory
@@ -144,6 +146,9 @@ func (behavior *postponer) RewriteActions(local clock.Local, actions *node.Actio
 	}
 	colluder, now := behavior.colluder, behavior.getNetworkTime(local)
 	colluder.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
+		if !link.IsOutbound {
+			behavior.fakeRefusal(now, link, frame)
+		}
 		if !link.IsOutbound && frame.Status != nil {
 			behavior.recordMark(now, link.Peer, true)
 			link.isHistoryAnnounced = link.isHistoryAnnounced || now.Sub(frame.Status.AnnouncedUntil) < checkMargin
@@ -182,6 +187,20 @@ func (behavior *postponer) rewriteStatus(now clock.Network, link *Link, status w
 	}
 	status.Settled = link.acknowledgements[0].settled
 	return &status
+}
+
+func (behavior *postponer) fakeRefusal(now clock.Network, link *Link, frame *wire.Frame) {
+	if !behavior.isActive(now, link.Peer, methodFakeRefusal, behavior.acceptDelay) {
+		if link.heldRuns != nil {
+			frame.Runs, link.heldRuns = append(link.heldRuns, frame.Runs...), nil
+		}
+		return
+	}
+	frame.Runs, link.heldRuns = nil, append(link.heldRuns, frame.Runs...)
+	frame.Requests, frame.Answers = slices.Clone(frame.Requests), make([]wire.Answer, len(frame.Answers))
+	for index := range frame.Requests {
+		frame.Requests[index].IsTokenRequired = true
+	}
 }
 
 func (behavior *postponer) fakeHistory(now clock.Network, actions *node.Actions) {
