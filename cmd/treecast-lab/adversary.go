@@ -11,7 +11,7 @@ type behaviorFlags struct {
 	Behavior            string   `placeholder:"NAME" help:"The colluders' behavior, instead of adversary.behavior."`
 	BehaviorDelayMs     *uint16  `placeholder:"MS" help:"Instead of adversary.delay_ms."`
 	BehaviorProbability *float64 `placeholder:"P" help:"Instead of adversary.probability."`
-	BehaviorCount       *uint8   `placeholder:"N" help:"Instead of adversary.count."`
+	BehaviorCount       *uint16  `placeholder:"N" help:"Instead of adversary.count."`
 }
 
 func (flags *behaviorFlags) overrideAdversary(settings *scenario.Adversary) {

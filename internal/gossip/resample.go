@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/clock"
 	"treecast/internal/counter"
+	"treecast/internal/inbox"
 	"treecast/internal/roster"
 )
 
@@ -30,18 +31,16 @@ const (
 func (gossip *Gossip) resampleIfDenied(now clock.Instant) {
 	d := &gossip.dialer
 	// A small network cannot hide a sender anyway. A node that catches up lags behind every honest neighbor.
-	if now.Local < d.resampleAt || gossip.Roster.MemberCount() < roster.MinAnonymousMemberCount || gossip.progress.isCatchingUp {
-		return
-	}
-	isTimely := gossip.newLagTest(now.Network.Add(-backlogLag))
-	laggingCount := gossip.countLinks(func(l *link) bool {
-		return l.isEvidence() && now.Local.Sub(l.openedAt) > settleTimeout && !isTimely(l)
-	})
-	if d.target-laggingCount >= d.getQuorum() || gossip.countLinks(gossip.newLagTest(now.Network.Add(-currentLag))) < minCurrentLinkCount {
+	if now.Local < d.resampleAt || gossip.Roster.MemberCount() < roster.MinAnonymousMemberCount || gossip.progress.isCatchingUp || !gossip.isQuorumDenied(now) {
 		return
 	}
 	d.resampleAt = max(d.resampleAt, now.Local.Add(-(resampleBurstCount-1)*resampleInterval)).Add(resampleInterval)
 	gossip.Counters.Increment(counter.QuorumDenied)
+	for index, holders := range gossip.holders.entries {
+		if holders.count() < d.getQuorum() {
+			gossip.holders.entries[index] = 0 // the liars of two samples must not add up
+		}
+	}
 	for _, neighbor := range slices.Clone(gossip.links) {
 		if neighbor.isRegular() {
 			if now.Local.Sub(neighbor.heardAt) > lossTimeout {
@@ -52,6 +51,34 @@ func (gossip *Gossip) resampleIfDenied(now clock.Instant) {
 			d.dials = append(d.dials, dial{peer: neighbor.peer, startedAt: now.Local})
 		}
 	}
+}
+
+func (gossip *Gossip) isQuorumDenied(now clock.Instant) bool {
+	isTimely, holders := gossip.newLagTest(now.Network.Add(-backlogLag)), gossip.findOverdueHolders(now.Network)
+	laggingCount := gossip.countLinks(func(l *link) bool {
+		return l.isEvidence() && now.Local.Sub(l.openedAt) > settleTimeout && (!isTimely(l) || holders&l.holderBit == 0)
+	})
+	return gossip.dialer.target-laggingCount < gossip.dialer.getQuorum() &&
+		gossip.countLinks(gossip.newLagTest(now.Network.Add(-currentLag))) >= minCurrentLinkCount
+}
+
+// findOverdueHolders returns the holders of a recent entry that needs a quorum of them and
+// lacks it, although every honest neighbor would take it. Without one it returns the full set.
+func (gossip *Gossip) findOverdueHolders(now clock.Network) holderSet {
+	next := &gossip.holders.auditedEnd
+	end := min(gossip.Log.Progress().FloodEnd, gossip.Log.FindFirstAfter(now.Add(-backlogLag)))
+	if *next < end {
+		*next = max(*next, gossip.Log.FindFirstAfter(now.Add(-catchUpLag)))
+	}
+	for ; *next < end; *next++ {
+		if gossip.RateSpread(*next) != inbox.SpreadCorroborated {
+			continue
+		}
+		if logged := gossip.Log.ReadMessage(*next); logged != nil && (logged.HasToken() || !gossip.Limiter.AreTokensRequired()) {
+			return gossip.holders.get(*next)
+		}
+	}
+	return ^holderSet(0)
 }
 
 // newLagTest returns a test for a witness that has announced all that it logged before

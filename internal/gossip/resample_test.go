@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/clock"
 	"treecast/internal/counter"
+	"treecast/internal/inbox"
 	"treecast/internal/roster"
 	"treecast/internal/roster/rostertest"
 	"treecast/internal/wire"
@@ -74,6 +75,23 @@ func TestNeighborsThatDenyTheQuorumAreReplacedWithAllOthers(t *testing.T) {
 			if hasEvidence != (denyingCount < outboundLinkTarget) {
 				t.Errorf("%d neighbors withhold %s: hasEvidence is %t", denyingCount, name, hasEvidence)
 			}
+		}
+	}
+}
+
+func TestNeighborsThatWithholdADoubtedAnnouncementAreReplaced(t *testing.T) {
+	for floodEnd, expected := range []inbox.Spread{inbox.SpreadCorroborated, inbox.SpreadQuorum} {
+		n := newResamplingNetwork(t)
+		victim := n.peers[0]
+		for _, denying := range n.denyEvidence(victim, 0, nil)[:4] {
+			n.peers[denying.peer].editFrame = func(frame *wire.Frame) { frame.Runs, frame.Answers = nil, nil }
+		}
+		n.release(victim, n.signChain(1)...)
+		stored := victim.log.Progress()
+		stored.FloodEnd = inbox.Position(floodEnd)
+		victim.log.SetProgress(stored)
+		if n.run(backlogLag + time.Second); victim.RateSpread(0) != expected {
+			t.Errorf("FloodEnd is %d: the spread is %d; expected %d", floodEnd, victim.RateSpread(0), expected)
 		}
 	}
 }

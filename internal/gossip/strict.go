@@ -39,6 +39,8 @@ func (holders holderSet) count() int { return bits.OnesCount8(uint8(holders)) }
 type holderTable struct {
 	first   inbox.Position
 	entries []holderSet
+	// auditedEnd is where findOverdueHolders continues.
+	auditedEnd inbox.Position
 }
 
 func (table *holderTable) get(position inbox.Position) holderSet {

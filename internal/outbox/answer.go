@@ -17,9 +17,10 @@ func (outbox *Outbox) hidesFirstCheck(pending *entry) bool {
 }
 
 // updateEvidence reports whether the neighbors' evidence would suffice for a check at now.
-func (outbox *Outbox) updateEvidence(now clock.Local, pending *entry) bool {
-	isComplete := pending.isSpread && !outbox.conditions.IsBacklogged && !outbox.conditions.IsEvidenceStale
-	if !outbox.hidesFirstCheck(pending) {
+func (outbox *Outbox) updateEvidence(now clock.Local, pending *entry, doubt floodDoubt) bool {
+	isComplete := pending.isSpread && !doubt.isUnproven && !outbox.conditions.IsBacklogged && !outbox.conditions.IsEvidenceStale
+	// A flood that most relays report may have stopped the message since. One neighbor can fake any other doubt.
+	if !outbox.hidesFirstCheck(pending) || doubt.isUnproven && outbox.conditions.AreTokensRequired {
 		return isComplete
 	}
 	if outbox.conditions.IsMajorityUnproven || outbox.conditions.NotReadyReason != "" {

@@ -35,7 +35,7 @@ func TestOneFailedCheckDoesNotShowInAChannelsAcceptance(t *testing.T) {
 			conditions := ready
 			if f.confirmSpread(); round >= test.firstRound && round <= test.lastRound {
 				conditions.IsBacklogged, conditions.IsEvidenceStale, conditions.IsMajorityUnproven = true, true, test.isMajorityUnproven
-				f.log.SetProgress(inbox.Progress{})
+				f.log.SetProgress(inbox.Progress{FloodEnd: f.log.End()})
 			}
 			f.SetConditions(conditions)
 			f.runUntil(round)

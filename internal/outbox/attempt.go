@@ -129,7 +129,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		canTell := isReady && !outbox.conditions.IsBacklogged
 		pending.isBurstDue = (!hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned && (canTell || pending.isBurstDue)
 	}
-	hasEvidence := outbox.updateEvidence(now.Local, pending)
+	hasEvidence := outbox.updateEvidence(now.Local, pending, doubt)
 	if now.Local < pending.acceptAt {
 		return
 	}
@@ -152,7 +152,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		if pending.Receipt.Remaining != 0 {
 			pending.Message = abandoned // for resendFailedPredecessors
 		}
-	case hasReturned && (!pending.isSpread && !hasEvidence || doubt.isUnproven):
+	case hasReturned && (!pending.isSpread || doubt.isUnproven) && !hasEvidence:
 		outbox.resendFailedPredecessors(now, pending, earlier)
 	case hasEvidence && !outbox.conditions.IsMajorityUnproven &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
