@@ -3,6 +3,9 @@ package gossip
 import (
 	"testing"
 	"time"
+
+	"treecast/internal/clock"
+	"treecast/internal/wire"
 )
 
 func TestOneLinkThatSuppliesHistoryCausesNoBacklog(t *testing.T) {
@@ -26,6 +29,24 @@ func TestFiveNeighborsCannotFakeCongestion(t *testing.T) {
 		n.denyEvidence(n.peers[0], denyingCount, denialMethods["progress"])
 		if n.run(3 * time.Second); n.peers[0].GetLag() > promptLag != isCongested {
 			t.Errorf("%d neighbors withhold progress: the lag is %s; expected isCongested = %t", denyingCount, n.peers[0].GetLag(), isCongested)
+		}
+	}
+}
+
+func TestSmallNetworkRotatesAwayFromNeighborsThatDenyTheQuorum(t *testing.T) {
+	n := newNetworkOfSize(t, 2*outboundLinkTarget+1)
+	n.run(2 * redialDelay)
+	victim := n.peers[0]
+	// A lag below catchUpLag causes no stall.
+	n.denyEvidence(victim, outboundLinkTarget/2, func(status *wire.Status, _ clock.Network) {
+		status.AnnouncedUntil = n.now.Network.Add(-backlogLag - time.Second)
+	})
+	if n.run(backlogLag + sweepInterval); !victim.IsBacklogged() {
+		t.Fatal("4 lagging neighbors caused no backlog")
+	}
+	for end := n.now.Local.Add(rotationInterval / 2); victim.IsBacklogged(); n.run(time.Second) {
+		if n.now.Local >= end {
+			t.Fatal("still backlogged after half of rotationInterval")
 		}
 	}
 }

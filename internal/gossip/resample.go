@@ -30,8 +30,12 @@ const (
 // resampleIfDenied closes all regular links if the lagging ones leave no quorum.
 func (gossip *Gossip) resampleIfDenied(now clock.Instant) {
 	d := &gossip.dialer
-	// A small network cannot hide a sender anyway. A node that catches up lags behind every honest neighbor.
-	if now.Local < d.resampleAt || gossip.Roster.MemberCount() < roster.MinAnonymousMemberCount || gossip.progress.isCatchingUp || !gossip.isQuorumDenied(now) {
+	// A node that catches up lags behind every honest neighbor.
+	if now.Local < d.resampleAt || gossip.progress.isCatchingUp || !gossip.isQuorumDenied(now) {
+		return
+	}
+	if gossip.Roster.MemberCount() < roster.MinAnonymousMemberCount {
+		gossip.progress.isBlocked = true // it cannot hide a sender anyway, so faster rotation suffices
 		return
 	}
 	d.resampleAt = max(d.resampleAt, now.Local.Add(-(resampleBurstCount-1)*resampleInterval)).Add(resampleInterval)
