@@ -104,7 +104,8 @@ message is the second of its channel, nobody can serve the first, and at most 3 
 | B | Collude, within the fault bound. Retention has removed nothing. They were leaves of the second message's tree and dropped the first, whose sender is paused and will retry | No gap, and the second only after the first |
 
 In both, all other peers have empty logs, the same keys and the same roster, and the colluders of B can send every byte that the holders of A send.
-Delivering the second message breaks P3 in B. A channel gap makes the node reject the first message for good, and a time gap is false. So no rule is right in both.
+Delivering the second message breaks P3 in B. A channel gap makes the node reject the first message for good, and a time gap is false. So no rule is right in both,
+unless [a relay knows that it has lost its log](#a-gap-after-most-logs-are-lost).
 
 | Way out | Why not |
 |---|---|
@@ -142,12 +143,29 @@ compares the message's position with the gap's end. At that commit this turns th
 path, with its own seed and with seeds 1 to 100, so only a unit test keeps the case. With seeds 1 to 24, 50 s of retention and a drain of 100 s, the rule lowers
 the accepted broadcasts from 2,154 to 2,115. A message that returns before the gap's end is still accepted for as long as the sender's own log retains it.
 
+## A gap after most logs are lost
+
+Both arguments assume that a relay cannot tell an erased disk from its first start. It can: `key_file` is outside the data directory, and records when the relay
+first saw its key listed. Delivery stays impossible, but a gap does not. In a prototype for the simulator, a node that had run before and had an empty log claimed
+a time gap up to its start, until it had stored a complete moment. The existing test on the probes then proves the gap once erased relays and liars exceed the fault bound.
+
+| Run | Without | With the prototype |
+|---|---|---|
+| `one-holder-of-an-orphan`, simulator seeds 1 to 100 | 17 with a miss and no gap | 0 |
+| Fuzz seeds 4785, 411180 and 420950 | 3 with a miss and no gap | 0 |
+| Fuzz seeds 520001 to 520600 | No miss without a gap | 42 report a gap although retention removed nothing, and 21 fail a pending broadcast |
+
+Not adopted in that form. A gap makes senders fail their pending broadcasts, and the checker rejects every gap without retention. It needs a kind of gap that
+only informs readers, and a checker that allows it after such a loss. It would not cover disks that are rolled back, as in seed 522313: those nodes notice nothing.
+
 ## Found by later seeds
 
 | Seed and file | Failure and cause | Fix |
 |---|---|---|
 | 20130 at 275a6aa, `links-from-a-short-outage` | Accepted, and never at 9 of 22 peers. During a flood, 54% restarted within 3 s, too fast for the probes. The others replaced their dead links with each other. The restarted half had forgotten strict mode and accepted a message without a token, which no link of the strict half corroborated | Poll the lost peers, and sample all links again when most are back. With the simulator's seeds 1 to 120, 8 runs failed before and none after |
 | 31054 at 0651e79, `forgers-exceed-the-capacity` | Pending after 20 minutes. Forgers exceeded the capacity of a network without tokens, so the admission probability stayed at a sixteenth of the floor | Bursts start at the floor after 2 minutes |
+| 520058 and 522206 at e8c77f7, `fake-history-after-a-restart` | Catching up for ever. One colluding neighbor signed new messages and supplied them as history, which overrode any quorum | That lasts 10 s, and then holds back only the stored progress. With the simulator's seeds 1 to 20, 19 runs failed before and none after. The cost: 5 liars among 8 neighbors can make a node ready early. Against neighbors that are not ready, 26 messages a second still prolong it |
+| 521171 at e8c77f7 | Backlogged after 20 minutes. 4 colluding neighbors lagged by 5 s, too little for a stall | A small network rotates every 5 s while its quorum is denied |
 
 My first version of the polling took any new link for a return. A member whose links the others close then sampled again without end, which a roster test
 showed. A return now needs an absence of 1 s, and a link that lasts. Returning to the lost peer instead of sampling again was not built, because a colluder
@@ -174,18 +192,55 @@ The last rule covers neighbors that skipped at a later message. They answer "unk
 the channel. Removing either rule makes its file fail. The cost of the second: 4 colluders among 8 neighbors, instead of 5, can cause a channel gap or the
 delivery of a forged orphan, but only in an hour of a time gap and while the other 4 are not ready.
 
-**Open:** `open/too-few-ready-peers-for-a-repair`. In both remaining runs, 3 ready peers hold the channel, and the fourth announces forged orphans that
-only 3 ready neighbors can deny. A node that catches up has 4 complete links and needs 5. Counting denials of neighbors that are not ready was not built:
-after a mass return they lack accepted messages too, and a wrong decline is a silent miss.
+In `too-few-ready-peers-for-a-repair`, 3 ready peers hold the channel, and the fourth announces forged orphans that only 3 ready neighbors can deny. A verdict
+needs ready neighbors, and readiness needs a verdict. Counting denials of neighbors that are not ready was not built: a wrong decline is a silent miss, and one
+silent colluder would still block it. Skipping on fewer holders would let colluders rule out a pending predecessor. So the node declines after 80 s and extends
+its time gap. With the simulator's seeds 1 to 200, 18 runs failed before and none after. Colluders can only lengthen a gap that the probes have proven, and
+only if 4 of the node's 8 links stay incomplete through two full rotations.
+
+Seed 502379 at 8ccc1b8 showed that a decline can be wrong within the fault bound too. Colluders and peers that returned together were 5 of a returning node's
+neighbors, and denied an accepted message whose predecessor lay in its time gap. No link announced it again. The node now repeats that repair.
+`channel-denied-to-a-returning-peer` failed with 2 of 100 seeds before and none after. A skip still needs 5 neighbors, as when a colluder announces the orphan again.
+
+**Open:** the repetition depends on the rotation of links, so it can take minutes, and a restart forgets the orphan. In schedule 502379, where 31% deny and 30% return,
+failures fell only from 4 to 2 of 100 seeds: one late delivery and one miss without a gap.
+
+## A minority's time
+
+In seed 432967, `restart-adopts-a-time-a-day-ahead`, 7 of 14 peers restarted first, and 3 of them were a day ahead. One right clock followed them by chance and reported
+that time, and each peer that returned later met a majority for it.
+
+| Rule | Why |
+|---|---|
+| A silence counts against a step and against synchronization | Wrong clocks within the fault bound stay within it, however many others are absent |
+| Without a majority, the old rule gives a provisional time, which is neither reported nor kept | With the first rule alone, a node with a wrong clock and a roster of mostly retired relays could never link |
+| A step goes to the 39th clock of 64, not to the median | In seed 500268, a node was 3 s ahead, so all replies were on one side, and their median was a day behind |
+
+One prober among 100 members, for 2 minutes from its start:
+
+| Members a day ahead, absent | Of 5,000 runs, those that ever trusted that time: before | After |
+|---|---|---|
+| 20, 10 | 0 | 0 |
+| 29, 40 | 3,557 | 0 |
+| 35, 0 | 9 | 3 |
+| 35, 30 | 4,531 | 8 |
+
+Colluders gain a short delay of a node whose own clock is wrong. With 20% confirming its error and 10% absent, the median of 1,000 starts rose from 2 to 2.5 s, and the maximum from 3 to 4.5 s.
+The schedule failed with 40 of 300 simulator seeds before, and with 1 after, in which 4 of the 11 relays are wrong. The generator bounds wrong clocks among all peers, not among relays.
 
 ## A roster from the future
 
-**Open:** seed 421042, `open/time-steps-back-before-roster`. All clocks step back an hour and the network restarts, but one sender keeps running with
-roster 2 in force. Network time is then before that roster's activation. The restarted peers use roster 1, and the sender is `roster_stale`. Its broadcast is
-accepted after 3,599 s with `drain_limit_s = 4000`, or after 118 s if the network restarts again at 120 s.
+In seed 421042, `time-steps-back-before-roster`, all clocks step back an hour and the network restarts, but one sender keeps running with roster 2 in force.
+The restarted peers use roster 1, and the sender stayed `roster_stale` for the hour.
 
-Returning to the previous roster in a running node was not built. It would readmit revoked members on the word of network time, the relay has
-dropped that generation and its onion key, and the monitor assumes that a roster never shrinks. Sending over roster 2 would name the sender.
+| Option | Verdict |
+|---|---|
+| Send over roster 2 | Not built. It names the sender |
+| Return to roster 1 in the running node | Not built. The relay has dropped that generation and its onion key, and the monitor and the links assume that a roster never shrinks |
+| The core asks its driver for a restart | Chosen. With the simulator's seeds 1 to 200, 104 runs failed before and none after |
+
+A restart readmits revoked members on the word of network time, as every start does. So it needs a majority and a time that has held for 1,024 samples, which
+honest relays would undo within about 64. It does not depend on the outbox, so it marks no sender.
 
 ## Review of the checker
 
