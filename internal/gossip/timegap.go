@@ -1,11 +1,10 @@
 package gossip
 
 import (
-	"math"
-
 	"treecast/internal/clock"
 	"treecast/internal/counter"
 	"treecast/internal/inbox"
+	"treecast/internal/probe"
 )
 
 // A node that catches up cannot verify a neighbor's claim that retention has removed
@@ -45,13 +44,13 @@ func (gossip *Gossip) getGapStart() clock.Network {
 // result of GetMissedUntil at each relay that answered.
 func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network, sampleCount int) {
 	computeScore := func(from clock.Network, sampleCount int) float64 {
-		claimCount, faultBound := 0, gossip.Roster.Parameters.FaultBound
+		claimCount := 0
 		for _, until := range missedUntil {
 			if until > from {
 				claimCount++
 			}
 		}
-		return float64(claimCount)*math.Log(0.5/faultBound) + float64(sampleCount-claimCount)*math.Log(0.5/(1-faultBound))
+		return -probe.ComputeScore(gossip.Roster.Parameters.FaultBound, sampleCount-claimCount, claimCount)
 	}
 	if state := &gossip.reviewer; gossip.Log.Progress().RefusedFrom != 0 {
 		state.claimScore = max(state.claimScore+computeScore(gossip.getReviewGapStart(), sampleCount), 0)

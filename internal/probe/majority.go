@@ -16,18 +16,17 @@ const (
 // majorityTest is a sequential probability ratio test on probe outcomes. It decides
 // readiness, so it changes its verdict slowly. Acceptance also needs a majorityProof.
 type majorityTest struct {
-	answeredScore, unansweredScore float64
-
 	score       float64
 	hasMajority bool
 }
 
-func newMajorityTest(faultBound float64) majorityTest {
-	return majorityTest{answeredScore: math.Log((1 - faultBound) / 0.5), unansweredScore: math.Log(faultBound / 0.5)}
+// ComputeScore returns the log-likelihood ratio, in nats, of "faultBound of the relays
+// fail a probe" against "half do".
+func ComputeScore(faultBound float64, passedCount, failedCount int) float64 {
+	return float64(passedCount)*math.Log((1-faultBound)/0.5) + float64(failedCount)*math.Log(faultBound/0.5)
 }
 
-func (test *majorityTest) record(answeredCount, unansweredCount int) {
-	score := float64(answeredCount)*test.answeredScore + float64(unansweredCount)*test.unansweredScore
+func (test *majorityTest) record(score float64) {
 	test.score = min(max(test.score+score, 0), maxScore)
 	test.hasMajority = test.score >= majorityGainScore || test.hasMajority && test.score > majorityLossScore
 }

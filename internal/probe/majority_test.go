@@ -24,10 +24,10 @@ func TestMajorityVerdictErrorRates(t *testing.T) {
 		{1 - faultBound, 0.995, 1},
 		{0.9, 0.9999, 1},
 	} {
-		test, random, majorityCount := newMajorityTest(faultBound), rand.New(rand.NewPCG(1, 1)), 0
+		test, random, majorityCount := majorityTest{}, rand.New(rand.NewPCG(1, 1)), 0
 		for range batchCount {
 			answeredCount := sampleAnsweredCount(random, surveySize, expected.reachableShare)
-			if test.record(answeredCount, surveySize-answeredCount); test.hasMajority {
+			if test.record(ComputeScore(faultBound, answeredCount, surveySize-answeredCount)); test.hasMajority {
 				majorityCount++
 			}
 		}

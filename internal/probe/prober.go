@@ -85,14 +85,11 @@ func (open *batch) countAnswer(answered target) {
 
 // New returns a Prober that sends its first batch at now.
 func New(config Config, now clock.Local) *Prober {
-	return &Prober{Config: config, startedAt: now, nextBatchAt: now, majority: newMajorityTest(config.Roster.Parameters.FaultBound)}
+	return &Prober{Config: config, startedAt: now, nextBatchAt: now}
 }
 
 // SetRoster changes the relays to sample and the fault bound, and keeps the evidence.
-func (prober *Prober) SetRoster(members *roster.Roster) {
-	next := newMajorityTest(members.Parameters.FaultBound)
-	prober.Roster, prober.majority.answeredScore, prober.majority.unansweredScore = members, next.answeredScore, next.unansweredScore
-}
+func (prober *Prober) SetRoster(members *roster.Roster) { prober.Roster = members }
 
 // HasMajority reports whether the probes show that this node is not in a
 // minority partition.
@@ -197,7 +194,7 @@ func (prober *Prober) closeBatches(now clock.Local) {
 			return
 		}
 		survey := oldest.survey
-		prober.majority.record(survey.answeredCount, survey.size-survey.answeredCount)
+		prober.majority.record(ComputeScore(prober.Roster.Parameters.FaultBound, survey.answeredCount, survey.size-survey.answeredCount))
 		prober.RecordBatch(now, oldest.missedUntil, survey.size)
 		if prober.majority.score == 0 {
 			prober.hasMinoritySamples = true
