@@ -16,9 +16,9 @@ type dialer struct {
 	rotatedAt clock.Local
 	// spareDialAt and spareCloseAt are the earliest times to dial and to close a spare link.
 	spareDialAt, spareCloseAt clock.Local
-	// resampleAt is the earliest time for resampleIfDenied.
-	resampleAt clock.Local
-	outage     outage
+	// resampleAt is the earliest time for resampleIfDenied. resampledAt is when it last closed the links.
+	resampleAt, resampledAt clock.Local
+	outage                  outage
 }
 
 type dial struct {
@@ -89,7 +89,7 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 	})
 	gossip.adjustSpareLinks(now)
 	gossip.pollAbsentPeers(now)
-	missingCount := d.target - gossip.countLinks((*link).isRegular) - d.countDialsInProgress(false)
+	missingCount := d.target - gossip.countLinks((*link).isRegular) - d.countDialsInProgress(false) + d.countOverdueDials(now)
 	if missingCount <= 0 {
 		return
 	}

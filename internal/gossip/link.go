@@ -60,6 +60,9 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	added.puller.window, added.server.liveAllowance = initialInboundWindow, wire.MaxRequestCount
 	if isOutbound {
 		finished := gossip.dialer.finishDial(peer)
+		if !finished.isSpare && gossip.dialer.resampledAt != 0 && gossip.countLinks((*link).isRegular) >= gossip.dialer.target {
+			finished = dial{isSpare: true} // its substitute was faster
+		}
 		added.isUniform, added.isSpare, added.isQuiet = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare, finished.isQuiet
 		added.puller.window, added.holderBit, added.unqueriedEnd = initialOutboundWindow, gossip.assignHolderBit(), gossip.Log.End()
 	} else {

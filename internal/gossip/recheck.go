@@ -35,7 +35,8 @@ func (gossip *Gossip) IsEvidenceStale() bool { return !gossip.recheck.isDone }
 // recheckSpread moves SpreadEnd back to before the oldest sample that the neighbors lack.
 func (gossip *Gossip) recheckSpread(now clock.Instant) {
 	r, quorum := &gossip.recheck, gossip.dialer.getQuorum()
-	if !slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isUniform }) {
+	// A lack of links just after resampleIfDenied is no outage.
+	if !slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isUniform }) && now.Local.Sub(gossip.dialer.resampledAt) >= hedgeDelay {
 		// Logs differ in order, so the samples can miss the loss of the last few entries.
 		gossip.rewindSpread(gossip.Log.FindFirstAfter(gossip.Log.Progress().CompleteUntil.Add(-historyMargin)))
 	}

@@ -22,6 +22,10 @@ const (
 	currentLag          = 2500 * time.Millisecond
 	// A new link has settleTimeout to exchange its history.
 	settleTimeout = 2500 * time.Millisecond
+	// Until hedgeDuration after a new sample, a dial that takes hedgeDelay gets a substitute.
+	// Colluders could otherwise deny the quorum with fewer links while dials to offline relays time out.
+	hedgeDelay    = time.Second
+	hedgeDuration = 5 * time.Second
 	// A node draws at most resampleBurstCount samples at once, and one per resampleInterval in the long run.
 	resampleBurstCount = 4
 	resampleInterval   = time.Minute
@@ -39,6 +43,7 @@ func (gossip *Gossip) resampleIfDenied(now clock.Instant) {
 		return
 	}
 	d.resampleAt = max(d.resampleAt, now.Local.Add(-(resampleBurstCount-1)*resampleInterval)).Add(resampleInterval)
+	d.resampledAt = now.Local
 	gossip.Counters.Increment(counter.QuorumDenied)
 	for index, holders := range gossip.holders.entries {
 		if holders.count() < d.getQuorum() {
@@ -55,6 +60,15 @@ func (gossip *Gossip) resampleIfDenied(now clock.Instant) {
 			d.dials = append(d.dials, dial{peer: neighbor.peer, startedAt: now.Local})
 		}
 	}
+}
+
+func (d *dialer) countOverdueDials(now clock.Local) (count int) {
+	for _, started := range d.dials {
+		if started.isInProgress && !started.isSpare && now.Sub(started.startedAt) >= hedgeDelay && now.Sub(d.resampledAt) < hedgeDuration {
+			count++
+		}
+	}
+	return count
 }
 
 func (gossip *Gossip) isQuorumDenied(now clock.Instant) bool {

@@ -24,7 +24,7 @@ var denialMethods = map[string]func(status *wire.Status, onset clock.Network){
 
 // newResamplingNetwork runs the few relays of a large roster.
 func newResamplingNetwork(t *testing.T) *network {
-	const relayCount = 2*outboundLinkTarget + 1
+	const relayCount = 3*outboundLinkTarget + 1
 	n := newNetworkOfSize(t, relayCount)
 	n.run(2 * redialDelay)
 	n.peers[0].Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(_ *roster.Parameters, members []roster.Member) {
@@ -93,6 +93,43 @@ func TestNeighborsThatWithholdADoubtedAnnouncementAreReplaced(t *testing.T) {
 		if n.run(backlogLag + time.Second); victim.RateSpread(0) != expected {
 			t.Errorf("FloodEnd is %d: the spread is %d; expected %d", floodEnd, victim.RateSpread(0), expected)
 		}
+	}
+}
+
+func TestANewSampleKeepsTheEvidenceOfSpread(t *testing.T) {
+	n := newResamplingNetwork(t)
+	victim := n.peers[0]
+	n.release(victim, n.signChain(1)...)
+	n.run(3 * time.Second)
+	for _, denying := range n.denyEvidence(victim, 0, nil)[:4] {
+		denying.receiver.isPeerCaughtUp = false
+	}
+	victim.resampleIfDenied(n.now)
+	if victim.recheckSpread(n.now); victim.countLinks((*link).isRegular) > 0 || !victim.hasSpreadAll() {
+		t.Fatal("expected no regular link, and an unchanged SpreadEnd")
+	}
+	n.now.Local = n.now.Local.Add(hedgeDelay)
+	if victim.recheckSpread(n.now); victim.hasSpreadAll() {
+		t.Error("SpreadEnd is unchanged, although no dial has succeeded")
+	}
+}
+
+func TestOverdueDialsOfANewSampleGetSubstitutes(t *testing.T) {
+	n := newResamplingNetwork(t)
+	victim := n.peers[0]
+	for _, denying := range n.denyEvidence(victim, 0, nil)[:4] {
+		denying.receiver.isPeerCaughtUp = false
+	}
+	victim.resampleIfDenied(n.now)
+	victim.dialNeighbors(n.now.Local)
+	victim.dialNeighbors(n.now.Local.Add(hedgeDelay))
+	dials := victim.Output.Take().Dials
+	for _, dialed := range dials {
+		n.nextLinkID++
+		victim.HandleLinkUp(n.now.Local.Add(hedgeDelay), n.nextLinkID, dialed, true)
+	}
+	if count := victim.countLinks(func(l *link) bool { return l.isUniform }); len(dials) != 2*outboundLinkTarget || count != outboundLinkTarget {
+		t.Errorf("%d dials gave %d uniform links; expected %d and %d", len(dials), count, 2*outboundLinkTarget, outboundLinkTarget)
 	}
 }
 
