@@ -2,6 +2,8 @@ package control
 
 import (
 	"crypto/sha256"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -12,6 +14,7 @@ import (
 	"treecast/internal/node"
 	"treecast/internal/onion"
 	"treecast/internal/outbox"
+	"treecast/internal/roster"
 	"treecast/internal/schedule"
 	"treecast/internal/wire"
 )
@@ -23,6 +26,7 @@ var weaknesses = map[string]func(base *sender) node.Core{
 	"never_pull":          func(base *sender) node.Core { return neverPull{base} },
 	"continue_on_arrival": func(base *sender) node.Core { return continueOnArrival{base} },
 	"stop_on_arrival":     newStopOnArrival,
+	"slowest_neighbor":    func(base *sender) node.Core { return slowestNeighbor{base, map[wire.LinkID]clock.Network{}} },
 }
 
 func (s *sender) getKey(own *message.Message) message.Key {
@@ -83,6 +87,42 @@ func (weak continueOnArrival) TakeActions() node.Actions {
 			record.Receipt.State = outbox.StateAccepted
 			actions.Receipts = append(actions.Receipts, record.Receipt)
 		}
+	}
+	return actions
+}
+
+// slowestNeighbor takes the progress of its slowest outbound neighbor for that of all, so
+// one colluder can make it backlogged.
+type slowestNeighbor struct {
+	*sender
+	claims map[wire.LinkID]clock.Network
+}
+
+func (weak slowestNeighbor) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
+	if isOutbound {
+		weak.claims[link] = math.MaxInt64
+	}
+	weak.sender.HandleLinkUp(now, link, peer, isOutbound)
+}
+
+func (weak slowestNeighbor) HandleLinkDown(now clock.Local, link wire.LinkID) {
+	delete(weak.claims, link)
+	weak.sender.HandleLinkDown(now, link)
+}
+
+func (weak slowestNeighbor) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	if _, isOutbound := weak.claims[link]; isOutbound && frame.Status != nil {
+		weak.claims[link], frame = frame.Status.AnnouncedUntil, new(*frame)
+		frame.Status = new(*frame.Status)
+		frame.Status.AnnouncedUntil = slices.Min(slices.Collect(maps.Values(weak.claims)))
+	}
+	weak.sender.HandleFrame(now, link, frame)
+}
+
+func (weak slowestNeighbor) TakeActions() node.Actions {
+	actions := weak.sender.TakeActions()
+	for _, link := range actions.Closes {
+		delete(weak.claims, link)
 	}
 	return actions
 }
