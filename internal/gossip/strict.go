@@ -69,12 +69,18 @@ func (table *holderTable) trim(end, capacity inbox.Position) {
 	}
 }
 
-// assignHolderBit returns a bit that no link has. A bit outlives its link, so a
-// replaced link's successor never adds to the same message.
+// assignHolderBit returns a bit that no link has, so a replaced link's successor never adds
+// to the same message. It removes past links from the log entries without a quorum, because
+// rotation would otherwise collect a quorum from any few holders.
 func (gossip *Gossip) assignHolderBit() holderSet {
 	var used holderSet
 	for _, neighbor := range gossip.links {
 		used |= neighbor.getHolderBit()
+	}
+	for index, holders := range gossip.holders.entries {
+		if holders.count() < gossip.dialer.getQuorum() {
+			gossip.holders.entries[index] &= used
+		}
 	}
 	return ^used & (used + 1)
 }
