@@ -166,6 +166,9 @@ only informs readers, and a checker that allows it after such a loss. It would n
 | 31054 at 0651e79, `forgers-exceed-the-capacity` | Pending after 20 minutes. Forgers exceeded the capacity of a network without tokens, so the admission probability stayed at a sixteenth of the floor | Bursts start at the floor after 2 minutes |
 | 520058 and 522206 at e8c77f7, `fake-history-after-a-restart` | Catching up for ever. One colluding neighbor signed new messages and supplied them as history, which overrode any quorum | That lasts 10 s, and then holds back only the stored progress. With the simulator's seeds 1 to 20, 19 runs failed before and none after. The cost: 5 liars among 8 neighbors can make a node ready early. Against neighbors that are not ready, 26 messages a second still prolong it |
 | 521171 at e8c77f7 | Backlogged after 20 minutes. 4 colluding neighbors lagged by 5 s, too little for a stall | A small network rotates every 5 s while its quorum is denied |
+| 522750 at e8c77f7, `open/minority-returns-into-a-flood` | Accepted, and at only 11 of 30 peers. During a long flood, the holders of successive links added up to a quorum | Only simultaneous holders count. **Open:** with 3 or 4 holders, the broadcast gets no burst with a token and stays pending. Such a burst after 30 s makes the schedule pass, but 4 colluding neighbors could cause it |
+| 540259 at fea7ef6 | Pending after 20 minutes. Time stepped back across two activations, and the oldest roster was deleted | **Open** |
+| 551697 at 8d88d7b, `open/acceptance-among-erased-senders` | Accepted, and at only 3 of 11 peers. With the simulator's seeds 1 to 60, none fails at 8ccc1b8, 2 at 67808ba and 3 at 8d88d7b | **Open**, cause unknown |
 
 My first version of the polling took any new link for a return. A member whose links the others close then sampled again without end, which a roster test
 showed. A return now needs an absence of 1 s, and a link that lasts. Returning to the lost peer instead of sampling again was not built, because a colluder
@@ -260,8 +263,13 @@ the counts of a repair exclude them. A regular dial displaces a spare link, so t
 
 ## Counts
 
-| Command, on 2 to 5 cores | Code | Passed |
+| Command, on 2 to 8 cores | Code | Passed |
 |---|---|---|
+| `treecast-lab fuzz --first-seed 550001 --count 4000` | Commit 8d88d7b; seed 551697 fails | 3,999 |
+| `treecast-lab fuzz --first-seed 540001 --count 2500` | Commit fea7ef6; seed 540259 fails | 2,499 |
+| `treecast-lab fuzz --first-seed 530001 --count 4000` | Commit 05ec55f; seed 532019 fails after the loss of most disks | 3,999 |
+| `treecast-lab fuzz --first-seed 520001 --count 3000` | Commit e8c77f7; 4 fail under `postpone`, 4 after the loss of most disks, and seed 522750 | 2,991 |
+| `treecast-lab fuzz --first-seed 510001 --count 3000` | Commit 19200e9; seed 512080 fails after the loss of most disks | 2,999 |
 | `treecast-lab fuzz --first-seed 411501 --count 1000` | With the rules for split repairs | 1,000 |
 | `treecast-lab fuzz --first-seed 39001 --count 1000` | Commit e9e5dbf | 1,000 |
 | `treecast-lab fuzz --first-seed 34001 --count 2000`, and 1,500 from 37001 | Commit 4293050 | 3,500 |
