@@ -168,7 +168,7 @@ only informs readers, and a checker that allows it after such a loss. It would n
 | 521171 at e8c77f7 | Backlogged after 20 minutes. 4 colluding neighbors lagged by 5 s, too little for a stall | A small network rotates every 5 s while its quorum is denied |
 | 522750 at e8c77f7, `open/minority-returns-into-a-flood` | Accepted, and at only 11 of 30 peers. During a long flood, the holders of successive links added up to a quorum | Only simultaneous holders count. **Open:** with 3 or 4 holders, the broadcast gets no burst with a token and stays pending. Such a burst after 30 s makes the schedule pass, but 4 colluding neighbors could cause it |
 | 540259 at fea7ef6 | Pending after 20 minutes. Time stepped back across two activations, and the oldest roster was deleted | **Open** |
-| 551697 at 8d88d7b, `open/acceptance-among-erased-senders` | Accepted, and at only 3 of 11 peers. With the simulator's seeds 1 to 60, none fails at 8ccc1b8, 2 at 67808ba and 3 at 8d88d7b | **Open**, cause unknown |
+| 551697 at 8d88d7b | Accepted, and at only 3 of 11 peers. With the simulator's seeds 1 to 60, none fails at 8ccc1b8, 2 at 67808ba and 3 at 8d88d7b | **Open**, see [below](#a-channel-that-only-the-surviving-disks-continue) |
 
 My first version of the polling took any new link for a return. A member whose links the others close then sampled again without end, which a roster test
 showed. A return now needs an absence of 1 s, and a link that lasts. Returning to the lost peer instead of sampling again was not built, because a colluder
@@ -178,6 +178,24 @@ could then keep its link from ever being the oldest. Storing strict mode would n
 of the peers were faulty, and the doubling delay then allowed about 7 more. A shorter maximum delay would add exposure for ever, and a reset at each
 recovery would do so under repeated outages. Bursts from beyond the bound are now left out of the count while the network is within it, so outages at
 most double the prompt bursts. None of the 300 seeds fails.
+
+## A channel that only the surviving disks continue
+
+In seed 551697, 8 of 15 disks are erased within 12 s, after retention has removed the first two messages of a channel. Only the others can deliver the third.
+Its sender is blocked, rotates a link every 5 s, and after 38 s has 5 of them as neighbors. Since the schedule never failed before the proof of a majority, in 260 seeds, I suspected that
+proof. But the reduced schedule `open/channel-after-most-disks-are-erased` fails as often without it.
+
+| Disks erased | Failures of 24 seeds at 8ccc1b8 | At 8d88d7b |
+|---|---|---|
+| 33% at once | 0 | 0 |
+| 47% | 1 | 0 |
+| 53% | 8 | 5 |
+| 60% | 17 | 15 |
+| 25%, four times 35 s apart, among 30 peers: `channel-after-gradual-erasure` | | 0 of 12 |
+
+I built a rule by which neighbors abstain if the predecessor lies in their own time gap, so that 2 holders suffice for a skip. The same seeds failed: the erased
+nodes have no time gap, because the 40% that claim one cannot be told from liars. It could work together with a gap from `key_file`, as above; that was not tried. Counting
+earlier samples' declines at the sender was not built. It lowers the probability only, because 40% of a large network are 5 of the first 8 neighbors in one case of six.
 
 ## Repairs that split the neighbors
 
