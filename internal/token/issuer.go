@@ -14,10 +14,8 @@ const (
 	// calmTokenInterval lets a member that restarts replace its stock once an hour. It
 	// bounds what a member can save up while there is no flood.
 	calmTokenInterval = time.Hour / StockSize
-	// maxSigningCount bounds the batches that are being signed.
-	maxSigningCount = 8
-	// keptReplyCount replies are kept for members that repeat their request.
-	keptReplyCount = 1024
+	// At least minKeptReplyCount replies are kept for members that repeat their request.
+	minKeptReplyCount = 1024
 )
 
 // Issuer signs each member's allowance of tokens. It runs on the directory, and
@@ -28,6 +26,7 @@ type Issuer struct {
 	// accounts is indexed by member, and total limits all of them together.
 	accounts []account
 	total    account
+	fairness fairness
 	signing  []func() (*wire.TokenBlocks, bool)
 	replies  recent.Map[roster.Index, pendingReply]
 }
@@ -45,7 +44,7 @@ type pendingReply struct {
 
 // NewIssuer returns an Issuer at which every member may draw a full stock.
 func NewIssuer(scheme Scheme, members *roster.Roster) *Issuer {
-	return &Issuer{scheme: scheme, members: members, replies: recent.Map[roster.Index, pendingReply]{Capacity: keptReplyCount}}
+	return &Issuer{scheme: scheme, members: members}
 }
 
 // SetRoster changes the members and their allowance. A new key clears all accounts.
@@ -61,10 +60,12 @@ func (issuer *Issuer) SetRoster(members *roster.Roster) {
 func (issuer *Issuer) HandleRequest(now clock.Local, from roster.Index, request *wire.TokenBatch, isFlooded bool) *wire.TokenBatch {
 	reply, exists := issuer.replies.Get(from)
 	if !exists || reply.nonce != request.Nonce {
-		if !issuer.chargeBatch(now, from, isFlooded) {
+		if !issuer.chargeBatch(now, from, request.Nonce&firstRequestBit != 0, isFlooded) {
 			return nil
 		}
 		reply = pendingReply{request.Nonce, issuer.scheme.StartSigning(&issuer.members.TokenKey, &request.Blocks)}
+		// A wallet repeats its request within the time in which each member earns 3 tokens.
+		issuer.replies.Capacity = max(minKeptReplyCount, 3*issuer.members.MemberCount()/wire.TokenBatchSize)
 		issuer.replies.Set(from, reply)
 		issuer.signing = append(issuer.signing, reply.poll)
 	}
@@ -76,7 +77,7 @@ func (issuer *Issuer) HandleRequest(now clock.Local, from roster.Index, request 
 
 // chargeBatch reports whether the member's allowance and the issuer's capacity
 // cover one more batch, and if so charges both.
-func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFlooded bool) bool {
+func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFirstRequest, isFlooded bool) bool {
 	issuer.signing = slices.DeleteFunc(issuer.signing, func(poll func() (*wire.TokenBlocks, bool)) bool {
 		_, hasEnded := poll()
 		return hasEnded
@@ -91,10 +92,10 @@ func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFlooded 
 	}
 	member.credit(now, interval)
 	issuer.total.credit(now, time.Second/time.Duration(issueRate))
-	// When requests exceed the issuer's capacity, those who have drawn least come first.
+	// When requests exceed token_issue_rate, those who have drawn least come first.
 	priority := 1 - member.debt/StockSize
 	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= priority*float64(issueRate) ||
-		float64(len(issuer.signing)) >= priority*maxSigningCount {
+		!issuer.fairness.admitBatch(issuer.members, from, isFirstRequest, len(issuer.signing)) {
 		return false
 	}
 	member.debt += wire.TokenBatchSize

@@ -74,7 +74,10 @@ func (wallet *Wallet) TakeRequest(now clock.Local, isFlooded bool) *wire.TokenBa
 		if err != nil {
 			return nil // the roster's key is unusable, which is the same as an absent issuer
 		}
-		wallet.request, wallet.unblind = &wire.TokenBatch{Nonce: wallet.random.Uint64(), Blocks: blinded}, unblind
+		wallet.request, wallet.unblind = &wire.TokenBatch{Nonce: wallet.random.Uint64() &^ firstRequestBit, Blocks: blinded}, unblind
+		if !wallet.HasReceived() {
+			wallet.request.Nonce |= firstRequestBit
+		}
 		wallet.requestedAt, wallet.repeatAt, wallet.repeatDelay = now, now, minRepeatDelay
 	}
 	if wallet.request == nil || now < wallet.repeatAt {
