@@ -85,3 +85,20 @@ a closed link would only make it dial again. With 20% greedy colluders (`behavio
 without a limit, 6.01 with a half, and 4.89 with a third, against 3.18 when they relay. Under `drop`, a third left p50 and the
 request timeouts about as they were (879 against 824). A fixed third slowed a test with six peers and one source, so the share
 grows where nodes have fewer than 8 outbound links.
+
+## An issuer that is slower than its allowance
+
+[On 4-core hosts](real-machine-faults.md), 13 broadcasts waited over 100 s for a token. The issuer preferred members with little debt, but debt decays at `token_issue_rate`.
+An issuer that signs more slowly therefore sees no debt at all, and served whoever asked when a slot was free.
+
+| 1,000 wallets and 16 batches/s: `go test ./internal/token -run SlowIssuer -v` | Longest wait after a restart | For a second batch |
+|---|---|---|
+| Priority by debt | 290 s | 484 s |
+| Wallets with few tokens ask up to 16 times as often | 68 s | 208 s |
+| Priority by batches since the last service, up to one per member; first requests ahead | 24 s | 151 s |
+| **The same up to two per member** | 21 s | 76 s |
+
+A member can falsely claim a first request, which works once per cycle.
+
+The same test with 50,000 wallets showed a second defect. A wallet fetches its reply by asking again, after up to 150 s at that size, and the issuer kept only 1,024 to 2,048 replies.
+Of at most 19,200 batches signed in 10 minutes, a first one reached 1,932 wallets before, and 15,229 after both changes. The replies can now take about 80 MB at that size.
