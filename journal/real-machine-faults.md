@@ -25,6 +25,9 @@ to be the limit. At 40 nodes per host, idle CPU was 49 to 81% at 50/s and 42 to 
 gossip batches its writes. We stayed at 150/s, where senders with one tree per round already refuse 1 in 6. 200/s was not
 tried at 1,000 nodes.
 
+With 4 cores per host, 75/s and MTU 60,000, seven scenarios ran back to back in 31 minutes, or 41 core-hours. Hosts were about 35% busy without load, 60% with
+it, and 88% with loss at MTU 1,500. The smaller directory host exposed Failure 6.
+
 At 5% loss, 493 of about 22,000 cells that crossed hosts were incomplete (2.2%). Independent loss of five or six
 datagrams with one parity predicts 2.3 to 3.3%. Loss of whole segmented writes would have given none.
 
@@ -108,7 +111,18 @@ from before the cut stayed valid until the majority score had drained. The real 
 I expected a twentieth to remain, not 3 of 7: a deferred broadcast is checked again for as long as the score lasts. The fix stops only acceptances on old
 evidence, whose broadcasts had spread. The second row is the worse case, acknowledgements from after the cut, and it is unchanged. At 8 probes a second, no
 test tells 48% from 65% within 5 s reliably; more probes or more outbound links would. The delay is also a timing mark that colluders can aim, and no estimator tried it.
-[More probes](majority-evidence.md#one-proof-at-a-variable-probe-rate) replaced this rule.
+[More probes](majority-evidence.md#one-proof-at-a-variable-probe-rate) replaced this rule. At commit 8d88d7b, three real minorities of 45% accepted
+260 broadcasts after their cuts, the last after 3.2 s.
+
+## Failure 6: broadcasts that stayed pending in a flood
+
+At commit 8d88d7b, `flood.toml` ended with 13 broadcasts pending at 6 running senders, 100 s after the load. It had passed twice on hosts with 8 cores. These
+had 4, and were up to 97% busy. Five of the senders had restarted in strict mode. Eight of the broadcasts had been at all 800 honest nodes for over a minute,
+and two at none. Nothing accepted was lost or late.
+
+My first guess was the newest commit, which counts only simultaneous holders, together with 33,000 replaced links. The diagnosis that followed was a wait
+for tokens: a restart empties the wallet, a burst without a token is repeated even if its message has spread, and the saturated issuer, with 2 signing cores, served
+requests by chance. The record has no wallet sizes, so this is an inference. Commit 2e71256 serves the requests in turn.
 
 ## A flood that outlasts strict mode
 
@@ -145,6 +159,14 @@ no test had a broken node for it. The table counts acceptances in the minority, 
 The last column is the present rule, and `TestOnlyAnInterruptedWriteExcusesAReportInAMinority` keeps the last three rows. It also takes back the 20 ms that
 every write had added to the limit. A decision whose write was lost in a crash is now forgotten before the new process acts, not after.
 
+## A second reading of the records
+
+For the runs at commit 8d88d7b, a throwaway script that shares no code with the checker read the raw records. Both first caught the same 6 deliveries from a
+build that answers busy and sends anyway, and the same 17 acceptances in a declared cut that had not happened. They then agreed on every run's outcomes,
+and on Failure 6. Heartbeats between the hosts every 100 ms last arrived at most 0.15 s after a cut was ordered.
+
+A misconfigured rehearsal, in which all 131 submissions were busy, passed both. Busy breaks no promise, so read the accepted count beside the verdict.
+
 ## Overload
 
 With the first admission control, at 250/s against a capacity of 50/s, deliveries per node and second in steps of 5 s were 122, 26, 13, 17, 35, and then 33
@@ -153,5 +175,5 @@ The mean over 90 s is 85 to 86% of the capacity, but only 76% without the first 
 
 ## Not tested
 
-P4 under faults; 200/s under faults; how often Failure 5 remains on real machines, where one cut passed after the fix; the soak with an adversary or at 1,000 nodes; a real NAT, since dial-only peers
+P4 under faults; 200/s under faults; cuts closer to even than 45% on real machines; the soak with an adversary or at 1,000 nodes; a real NAT, since dial-only peers
 just do not listen; a host whose disk is gone with its record.
