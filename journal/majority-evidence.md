@@ -94,3 +94,9 @@ with all of them it would err as often per excursion, and so up to 18 times as o
 My model had no round trips, and an independent review found what that hid. Above 500 ms the newest batch, which is also the largest, has no replies yet when the
 proof is evaluated. With 33% offline, 90 of 195 simulated broadcasts stayed pending. A proof may now end one batch earlier, and none stays pending. A batch also closed
 before its repeated probes could be answered on such a path; it now lasts 500 ms longer.
+
+On real processes with all relays reachable, so at 16 probes a second instead of 8, the cost is within the noise. I ran
+`bench/compare --rounds 1 --size 4096 --duration 8s --direct-nodes 0` alternately at 8ccc1b8 and 8d88d7b. CPU per delivery, adjusted to one tree, went from 85, 71 and 96 µs
+to 76, 81 and 97, and ingress per payload byte from 1.11, 1.16 and 1.08 to 1.16, 1.15 and 1.10. Unadjusted CPU went from 176, 177 and 205 µs to 182, 209 and 202, which is
+0.216 to 0.225 and 0.223 to 0.229 of GossipSub's. An idle node went from 0.67, 0.69 and 0.78% of a core to 0.69, 0.71 and 0.83%, and from 0.85, 0.88 and 0.86 Mbit/s to
+0.88, 0.88 and 0.87. The host was contended during the last old run and the last two new ones. The higher probe rates were not timed.
