@@ -34,7 +34,7 @@ objections fell: a receiver asks only for what is missing, so a complete cell ca
 timer. The request goes twice, because a slot has no time for a second round.
 
 The real sealer and opener, 200,000 cells of 4,800 bytes per row, independent loss, round trips of 30 to 160 ms, and both
-ends polling every 50 ms: `go test ./internal/datagram -run '^$' -bench LossRecovery -benchtime 200000x`.
+ends polling every 50 ms: `go test ./internal/host/datagram -run '^$' -bench LossRecovery -benchtime 200000x`.
 
 | Design | Loss | Bytes per cell byte | µs per cell, both ends | Cells missing after 150 ms | 250 ms | 350 ms |
 |---|---|---|---|---|---|---|

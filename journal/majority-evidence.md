@@ -82,7 +82,7 @@ Probing peers that answered before would show a cut with fewer probes. It was no
 
 | Simulator | 8ccc1b8 | 67808ba |
 |---|---|---|
-| Cuts of 48% among 100 peers that broke the rule: seeds 1 to 100 of both `internal/fuzz/testdata/minority-with-a*.toml` | 6 of 200 | 0 |
+| Cuts of 48% among 100 peers that broke the rule: seeds 1 to 100 of both `internal/lab/fuzz/testdata/minority-with-a*.toml` | 6 of 200 | 0 |
 | Cuts of 49.9% among 1,000 peers, at 100 broadcasts/s | 2 of 12 | 0 |
 | p99 from submission to acceptance, 100 peers and three seeds: 10% offline | 9.2 to 9.3 s | The same |
 | 28% offline | 28.6 to 29.1 s | 9.3 to 9.5 s |

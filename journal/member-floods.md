@@ -21,7 +21,7 @@ became dangerous once it told each neighbor about different messages.
 | A token on every message | It is `token_threshold_percent = 0`. It adds 353 bytes, 8.6% of a full payload, and 144 µs to a delivery that costs about 175. A busy desk needs 1,800 tokens an hour, and nobody could send for long without the issuer |
 | Tokens only during a flood | Chosen |
 
-The first three were judged on paper. A core signs 187 tokens a second (`go test ./internal/token/rsatoken -bench .`), because
+The first three were judged on paper. A core signs 187 tokens a second (`go test ./internal/host/rsatoken -bench .`), because
 circl does not use the Chinese remainder theorem.
 
 ## What made it hard
@@ -91,7 +91,7 @@ grows where nodes have fewer than 8 outbound links.
 [On 4-core hosts](real-machine-faults.md), 13 broadcasts waited over 100 s for a token. The issuer preferred members with little debt, but debt decays at `token_issue_rate`.
 An issuer that signs more slowly therefore sees no debt at all, and served whoever asked when a slot was free.
 
-| 1,000 wallets and 16 batches/s: `go test ./internal/token -run SlowIssuer -v` | Longest wait after a restart | For a second batch |
+| 1,000 wallets and 16 batches/s: `go test ./internal/core/token -run SlowIssuer -v` | Longest wait after a restart | For a second batch |
 |---|---|---|
 | Priority by debt | 290 s | 484 s |
 | Wallets with few tokens ask up to 16 times as often | 68 s | 208 s |

@@ -6,7 +6,7 @@ in the core needed an absence together with short retention, lost disks or a wro
 
 ## Bugs in the core
 
-Each has a file in `internal/fuzz/testdata/`. Later changes to the core moved four files off their failing path, which
+Each has a file in `internal/lab/fuzz/testdata/`. Later changes to the core moved four files off their failing path, which
 only reverting each fix showed; three got another seed or duration, and the fourth became `retry-returns-after-retention`.
 
 | File | How it showed | Fix |
@@ -60,7 +60,7 @@ Each rule was removed in turn, and seeds from 1 ran until the first violation. T
 ## The failures that were left
 
 Seeds are those of `treecast-lab fuzz --print` at commit 6b08590, except 589, 1046, 1319, 2309 and 2916, which are from ccfea04 and shortly before. Each fix has a unit test, and most have a
-file in `internal/fuzz/testdata/`.
+file in `internal/lab/fuzz/testdata/`.
 
 | Seeds | Failure and cause | Fix |
 |---|---|---|
@@ -96,7 +96,7 @@ A real gap that fewer than about 42% of the relays claim is therefore still refu
 
 Seed 6947 moved off its failing path, but its schedule fails with 18 of the 79 simulator seeds up to 100 that end below the fault bound. In all 18 the
 message is the second of its channel, nobody can serve the first, and at most 3 of the 10 peers hold it.
-`internal/fuzz/testdata/unsolvable/` has one. A node with an empty disk gets the same input in two runs:
+`internal/lab/fuzz/testdata/unsolvable/` has one. A node with an empty disk gets the same input in two runs:
 
 | Run | The peers that offer the second message and say that the first is removed | Required |
 |---|---|---|
@@ -125,7 +125,7 @@ In two schedules nearly all disks are erased while a flood goes on. Only peers t
 
 The holders announce everything, and the reviews list it. But a message without a token needs 3 outbound neighbors, or 3 and 5 votes in these networks.
 In 420950, messages of the three flooders got up to 4 votes and were rightly left out. A sender there also stays pending on a successor, which fails as
-unconfirmed after about 20 minutes. `internal/fuzz/testdata/unsolvable/one-holder-in-a-flood.toml` is 411180.
+unconfirmed after about 20 minutes. `internal/lab/fuzz/testdata/unsolvable/one-holder-in-a-flood.toml` is 411180.
 
 A node with an empty disk gets the same input in two runs. In A, the holders are honest and the others lost their disks. In B, the network is new and the
 holders are flooders within the fault bound, who signed those messages under throwaway keys. A demands the messages or a gap. In B, taking them lifts the

@@ -58,7 +58,7 @@ adversary can make batches look emptier, and a fourth attempt breaks the retried
 ## Check against the design's first model
 
 The first model was a separate Monte Carlo: a passive adversary, batches of 64, offline peers sampled, attempts up to the
-first success. `go test ./internal/model -run ReferenceModel -v` repeats it. Each cell is first model / this model, in
+first success. `go test ./internal/lab/model -run ReferenceModel -v` repeats it. Each cell is first model / this model, in
 percent.
 
 | Shape | One broadcast | Channel of 8 | Channel of 32 |

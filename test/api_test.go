@@ -19,7 +19,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"treecast/client"
-	"treecast/internal/devnet"
+	"treecast/internal/host/devnet"
 )
 
 func TestAPIDocumentation(t *testing.T) {

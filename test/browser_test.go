@@ -19,7 +19,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"treecast/internal/devnet"
+	"treecast/internal/host/devnet"
 )
 
 // requireBrowserVariable turns a missing browser from a skip into a failure.

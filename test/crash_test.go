@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"treecast/client"
-	"treecast/internal/devnet"
+	"treecast/internal/host/devnet"
 )
 
 func TestSenderKilledAtAcceptanceLosesNothing(t *testing.T) {

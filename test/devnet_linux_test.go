@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"treecast/client"
-	"treecast/internal/devnet"
+	"treecast/internal/host/devnet"
 )
 
 func startCommand(t *testing.T, arguments ...string) *exec.Cmd {

@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/clock"
-	"treecast/internal/devnet"
-	"treecast/internal/keys"
-	"treecast/internal/message"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+	"treecast/internal/host/devnet"
 )
 
 // secret is a byte string that would mark its holder as a sender.

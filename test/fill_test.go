@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/clock"
-	"treecast/internal/devnet"
-	"treecast/internal/inbox"
-	"treecast/internal/store"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/host/devnet"
+	"treecast/internal/host/store"
 )
 
 // fillLog lets fill append to the log of a node that is not running, and passes it

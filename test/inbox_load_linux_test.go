@@ -17,11 +17,11 @@ import (
 	"github.com/prometheus/procfs"
 
 	"treecast/client"
-	"treecast/internal/api"
-	"treecast/internal/clock"
-	"treecast/internal/keys"
-	"treecast/internal/outbox"
-	"treecast/internal/store"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/host/api"
+	"treecast/internal/host/store"
 )
 
 var (

@@ -18,10 +18,10 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"treecast/client"
-	"treecast/internal/clock"
-	"treecast/internal/inbox"
-	"treecast/internal/message"
-	"treecast/internal/message/messagetest"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/testutil/messagetest"
 )
 
 var screenshotPath = flag.String("screenshot", "", "the PNG file that TestInboxScreenshot writes")

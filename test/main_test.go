@@ -12,10 +12,10 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"treecast/client"
-	"treecast/internal/cli"
-	"treecast/internal/config"
-	"treecast/internal/devnet"
-	"treecast/internal/roster"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/cli"
+	"treecast/internal/host/config"
+	"treecast/internal/host/devnet"
 )
 
 // testTimeout only ends a test that has hung. No test asserts a speed.

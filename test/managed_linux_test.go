@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/config"
-	"treecast/internal/devnet"
-	"treecast/internal/operator"
+	"treecast/internal/admin/operator"
+	"treecast/internal/host/config"
+	"treecast/internal/host/devnet"
 )
 
 const maxDeskCount = 10

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/operator"
+	"treecast/internal/admin/operator"
 )
 
 // The two networks mostly wait, so they share one of the parallel test slots.

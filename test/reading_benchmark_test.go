@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/clock"
-	"treecast/internal/inbox"
-	"treecast/internal/keys"
-	"treecast/internal/message"
-	"treecast/internal/message/messagetest"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+	"treecast/internal/testutil/messagetest"
 )
 
 var logMessageCount = flag.Int("messages", 100_000, "the number of messages in the log of BenchmarkReading")

@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/config"
-	"treecast/internal/daemon"
-	"treecast/internal/devnet"
-	"treecast/internal/keys"
-	"treecast/internal/node"
-	"treecast/internal/onion"
-	"treecast/internal/roster"
-	"treecast/internal/wire"
+	"treecast/internal/core/node"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/host/config"
+	"treecast/internal/host/daemon"
+	"treecast/internal/host/devnet"
 )
 
 // cellRecorder is a member that keeps the cells that it passes to one relay.

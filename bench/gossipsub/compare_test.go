@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"treecast/internal/checker"
+	"treecast/internal/lab/checker"
 )
 
 func TestSubtractCover(t *testing.T) {

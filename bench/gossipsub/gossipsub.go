@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"treecast/internal/runner"
-	"treecast/internal/scenario"
+	"treecast/internal/lab/runner"
+	"treecast/internal/lab/scenario"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"math"
 	"time"
 
-	"treecast/internal/message"
-	"treecast/internal/roster"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 )
 
 const (

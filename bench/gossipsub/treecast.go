@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"treecast/internal/checker"
+	"treecast/internal/lab/checker"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"treecast/internal/config"
-	"treecast/internal/roster"
-	"treecast/internal/scenario"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/lab/scenario"
 )
 
 // workload describes one run of either system. A rate of 0 is an idle network.

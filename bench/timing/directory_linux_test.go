@@ -19,12 +19,12 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"treecast/internal/clock"
-	"treecast/internal/keys"
-	"treecast/internal/roster"
-	"treecast/internal/runner"
-	"treecast/internal/schedule"
-	"treecast/internal/wire"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/lab/runner"
 )
 
 const heartbeatRate, reportRate = 25_000, 10_000

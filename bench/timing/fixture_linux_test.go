@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/clock"
-	"treecast/internal/config"
-	"treecast/internal/keys"
-	"treecast/internal/message"
-	"treecast/internal/roster"
-	"treecast/internal/roster/rostertest"
-	"treecast/internal/store"
-	"treecast/internal/transport/transporttest"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/host/store"
+	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/transporttest"
 )
 
 const (

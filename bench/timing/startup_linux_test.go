@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"treecast/internal/config"
-	"treecast/internal/devnet"
-	"treecast/internal/message"
+	"treecast/internal/format/message"
+	"treecast/internal/host/config"
+	"treecast/internal/host/devnet"
 )
 
 // evictFromPageCache makes the next read of each file under directory go to the disk.

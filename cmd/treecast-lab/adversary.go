@@ -3,7 +3,7 @@ package main
 import (
 	"cmp"
 
-	"treecast/internal/scenario"
+	"treecast/internal/lab/scenario"
 )
 
 // behaviorFlags replace keys of the scenario's [adversary] table.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"os"
 
-	"treecast/internal/adversary/experiment"
-	"treecast/internal/checker"
-	"treecast/internal/record"
-	"treecast/internal/scenario"
+	"treecast/internal/lab/adversary/experiment"
+	"treecast/internal/lab/checker"
+	"treecast/internal/lab/record"
+	"treecast/internal/lab/scenario"
 )
 
 // checkCommand checks the records of a run across hosts.

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/checker"
+	"treecast/internal/lab/checker"
 )
 
 // twoHostScenario puts 8 peers on host 0 and 4 on host 1.

@@ -10,14 +10,14 @@ import (
 	"path/filepath"
 	"time"
 
-	"treecast/internal/adversary"
-	"treecast/internal/adversary/observation"
-	"treecast/internal/config"
-	"treecast/internal/daemon"
-	"treecast/internal/devnet"
-	"treecast/internal/node"
-	"treecast/internal/runner"
-	"treecast/internal/scenario"
+	"treecast/internal/core/node"
+	"treecast/internal/host/config"
+	"treecast/internal/host/daemon"
+	"treecast/internal/host/devnet"
+	"treecast/internal/lab/adversary"
+	"treecast/internal/lab/adversary/observation"
+	"treecast/internal/lab/runner"
+	"treecast/internal/lab/scenario"
 )
 
 // colluderCommand runs one colluding node for runCommand.

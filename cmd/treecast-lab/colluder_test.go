@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"treecast/internal/checker"
+	"treecast/internal/lab/checker"
 )
 
 // greedyScenario shows in the report whether its colluders have started.

@@ -1,8 +1,8 @@
 package main
 
 import (
-	"treecast/internal/defect"
-	"treecast/internal/node"
+	"treecast/internal/core/node"
+	"treecast/internal/lab/defect"
 )
 
 // addDefect applies the named defect inside wrap. An empty name leaves wrap unchanged.

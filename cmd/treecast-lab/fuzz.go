@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"treecast/internal/checker"
-	"treecast/internal/fuzz"
+	"treecast/internal/lab/checker"
+	"treecast/internal/lab/fuzz"
 )
 
 // fuzzGCPercent suits runs whose live heap is a few megabytes.

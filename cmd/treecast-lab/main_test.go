@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"treecast/internal/checker"
+	"treecast/internal/lab/checker"
 )
 
 func TestBadInputExitsWith2(t *testing.T) {

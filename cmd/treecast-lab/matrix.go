@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"treecast/internal/checker"
+	"treecast/internal/lab/checker"
 )
 
 // matrixCommand simulates one scenario under several behaviors.

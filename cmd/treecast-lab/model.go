@@ -7,8 +7,8 @@ import (
 	"os"
 	"strings"
 
-	"treecast/internal/model"
-	"treecast/internal/shape"
+	"treecast/internal/format/shape"
+	"treecast/internal/lab/model"
 )
 
 // modelCommand prints the published model's values for one shape.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"treecast/internal/model"
+	"treecast/internal/lab/model"
 )
 
 // runModelCommand runs a model or plan command line and returns its output.

@@ -6,8 +6,8 @@ import (
 	"os"
 	"strings"
 
-	"treecast/internal/model"
-	"treecast/internal/shape"
+	"treecast/internal/format/shape"
+	"treecast/internal/lab/model"
 )
 
 // planCommand searches shapes, batch sizes and burst sizes.

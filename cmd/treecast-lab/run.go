@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"treecast/internal/devnet"
-	"treecast/internal/record"
-	"treecast/internal/runner"
-	"treecast/internal/scenario"
+	"treecast/internal/host/devnet"
+	"treecast/internal/lab/record"
+	"treecast/internal/lab/runner"
+	"treecast/internal/lab/scenario"
 )
 
 // runCommand runs a scenario on node processes.

@@ -7,10 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"treecast/internal/adversary/experiment"
-	"treecast/internal/checker"
-	"treecast/internal/scenario"
-	"treecast/internal/shape"
+	"treecast/internal/format/shape"
+	"treecast/internal/lab/adversary/experiment"
+	"treecast/internal/lab/checker"
+	"treecast/internal/lab/scenario"
 )
 
 var errBrokenPromise = errors.New("a promise was broken")

@@ -11,11 +11,11 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"treecast/internal/adversary"
-	"treecast/internal/adversary/experiment"
-	"treecast/internal/counter"
-	"treecast/internal/scenario"
-	"treecast/internal/sim"
+	"treecast/internal/core/counter"
+	"treecast/internal/lab/adversary"
+	"treecast/internal/lab/adversary/experiment"
+	"treecast/internal/lab/scenario"
+	"treecast/internal/lab/sim"
 )
 
 const (

@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"treecast/internal/cli"
+	"treecast/internal/host/cli"
 )
 
 func main() { os.Exit(cli.Run(os.Args[1:])) }

@@ -8,10 +8,10 @@ import (
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 
-	"treecast/internal/model"
-	"treecast/internal/outbox"
-	"treecast/internal/roster"
-	"treecast/internal/shape"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+	"treecast/internal/lab/model"
 )
 
 // network holds the default conditions of treecast-lab plan.

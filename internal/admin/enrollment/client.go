@@ -1,0 +1,120 @@
+package enrollment
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+	"unicode"
+
+	"treecast/internal/admin/rotation"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	// RequestTimeout covers a queue of relay tests, and a roster on a slow link.
+	RequestTimeout = 3 * time.Minute
+)
+
+// Client calls the join service as one member.
+type Client struct {
+	service    Service
+	httpClient *http.Client
+}
+
+// NewClient returns a Client that accepts only the pinned service. It uses no
+// proxy, because the service tests the address that it sees.
+func NewClient(service Service, member keys.MemberPrivate) (*Client, error) {
+	certificate, err := newCertificate(member.Identity, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{service, &http.Client{
+		Timeout:       RequestTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout, DisableKeepAlives: true,
+			TLSClientConfig: &tls.Config{
+				MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
+				// VerifyConnection replaces chain verification. TLS still checks that the
+				// server holds the certificate's key.
+				InsecureSkipVerify: true, VerifyConnection: service.verifyServer,
+			},
+		},
+	}}, nil
+}
+
+// Join redeems an invitation. After an error that is not a *Refusal the service may
+// have recorded the keys, and the caller can repeat the request.
+func (client *Client) Join(ctx context.Context, request JoinRequest) (response JoinResponse, err error) {
+	encoded, _ := json.Marshal(request) // No field can fail.
+	if encoded, err = client.post(ctx, PathJoin, encoded, MaxMessageSize); err == nil {
+		err = json.Unmarshal(encoded, &response)
+	}
+	response.Name, response.NonRelayReason = removeControls(response.Name), removeControls(response.NonRelayReason)
+	return response, err
+}
+
+// CheckIn tells the service that the node runs, and asks whether it is listed.
+func (client *Client) CheckIn(ctx context.Context) (response CheckInResponse, err error) {
+	encoded, err := client.post(ctx, PathCheckIn, nil, MaxMessageSize)
+	if err == nil {
+		err = json.Unmarshal(encoded, &response)
+	}
+	response.Reason = removeControls(response.Reason)
+	return response, err
+}
+
+// SendOffer asks the operator to list a relay's next onion key.
+func (client *Client) SendOffer(ctx context.Context, offer rotation.Offer) error {
+	encoded, _ := json.Marshal(offer) // No field can fail.
+	_, err := client.post(ctx, PathOffer, encoded, MaxMessageSize)
+	return err
+}
+
+// FetchRoster returns the newest roster, verified. Only its members get it.
+func (client *Client) FetchRoster(ctx context.Context) (*roster.Roster, error) {
+	encoded, err := client.post(ctx, PathRoster, nil, roster.MaxEncodedSize)
+	if err != nil {
+		return nil, err
+	}
+	return roster.Parse(encoded, client.service.Operator)
+}
+
+func (client *Client) post(ctx context.Context, path string, body []byte, maxResponseSize int64) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+client.service.Address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.httpClient.Do(request)
+	if urlErr, ok := errors.AsType[*url.Error](err); ok {
+		return nil, fmt.Errorf("cannot reach the operator's join service at %s: %w", client.service.Address, urlErr.Err)
+	}
+	defer response.Body.Close()
+	encoded, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	var refusal Refusal
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("read the join service's answer: %w", err)
+	case response.StatusCode == http.StatusOK:
+		return encoded, nil
+	case response.StatusCode == http.StatusForbidden && json.Unmarshal(encoded, &refusal) == nil:
+		return nil, &Refusal{removeControls(refusal.Reason)}
+	}
+	return nil, fmt.Errorf("the operator's join service answered with status %d; try again later", response.StatusCode)
+}
+
+// removeControls keeps the service's text from controlling a terminal.
+func removeControls(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
+}

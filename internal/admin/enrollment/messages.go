@@ -1,0 +1,91 @@
+package enrollment
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"treecast/internal/format/keys"
+)
+
+// The endpoints of the join service. Each identifies its caller by the identity
+// key in the TLS client certificate.
+const (
+	PathJoin    = "/v1/join"
+	PathCheckIn = "/v1/check-in"
+	PathOffer   = "/v1/onion-key"
+	PathRoster  = "/v1/roster"
+)
+
+// MaxMessageSize bounds every JSON body.
+const MaxMessageSize = 4096
+
+// MemberKeys is a keys.MemberPublic that JSON encodes in hexadecimal.
+type MemberKeys keys.MemberPublic
+
+// MarshalText implements encoding.TextMarshaler.
+func (public MemberKeys) MarshalText() ([]byte, error) {
+	encoded, err := binary.Append(nil, binary.BigEndian, public)
+	return hex.AppendEncode(nil, encoded), err
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (public *MemberKeys) UnmarshalText(text []byte) error {
+	encoded, err := hex.AppendDecode(nil, text)
+	if size := binary.Size(public); err != nil || len(encoded) != size {
+		return fmt.Errorf("member keys are not %d hexadecimal digits", 2*size)
+	}
+	_, err = binary.Decode(encoded, binary.BigEndian, public)
+	return err
+}
+
+// JoinRequest redeems an invitation. A repeat with the same keys succeeds.
+type JoinRequest struct {
+	Secret Secret     `json:"secret"`
+	Keys   MemberKeys `json:"keys"`
+	// Relay is nil if the desk declines to relay.
+	Relay *RelayOffer `json:"relay,omitempty"`
+}
+
+// RelayOffer asks the service to test a port at the request's source address.
+type RelayOffer struct {
+	// Port is 0 if the desk could not bind it. A relay whose running node holds the
+	// port then keeps its address.
+	Port  uint16 `json:"port"`
+	Token Secret `json:"token"`
+	// IsRequired: if the test fails, refuse the request and keep the invitation.
+	IsRequired bool `json:"required"`
+}
+
+// JoinResponse says how the desk will be listed.
+type JoinResponse struct {
+	Name string `json:"name"`
+	// RelayAddress is the zero value, and NonRelayReason is set, unless it relays.
+	RelayAddress   netip.AddrPort `json:"relay_address"`
+	NonRelayReason string         `json:"non_relay_reason,omitempty"`
+	// UploadMbitsPerSecond is 0 unless it was measured.
+	UploadMbitsPerSecond float64 `json:"upload_mbit_s,omitempty"`
+}
+
+// CheckInResponse answers a running node whose key is not in force yet.
+type CheckInResponse struct {
+	// IsListed: the newest roster lists the key. Otherwise Reason says why not.
+	IsListed     bool      `json:"listed"`
+	Reason       string    `json:"reason,omitempty"`
+	NetworkTime  time.Time `json:"network_time"`
+	RetryAfterMs int64     `json:"retry_after_ms"`
+}
+
+// Refusal is the service's final answer to a request, sent with status 403.
+type Refusal struct {
+	Reason string `json:"reason"`
+}
+
+func (refusal *Refusal) Error() string { return refusal.Reason }
+
+// NewRefusal formats a Refusal.
+func NewRefusal(format string, arguments ...any) error {
+	return &Refusal{fmt.Sprintf(format, arguments...)}
+}

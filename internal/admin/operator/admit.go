@@ -1,0 +1,149 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/cloudflare/circl/dh/x25519"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/keys"
+)
+
+// relayTester is enrollment.MeasureRelay, or a function that queues for it.
+type relayTester func(ctx context.Context, address netip.AddrPort, token enrollment.Secret) (float64, error)
+
+// join redeems an invitation for a desk at source. The registry is not held during
+// the relay test, so the request is checked before and after it.
+func (operator *Operator) join(ctx context.Context, request enrollment.JoinRequest, source netip.Addr, testRelay relayTester) (response enrollment.JoinResponse, err error) {
+	var desk *Desk
+	var directory netip.Addr
+	if err := operator.view(func(registry *registry) (err error) {
+		directory = registry.Addresses.Directory.Addr()
+		desk, err = registry.checkJoin(request)
+		return err
+	}); err != nil {
+		return response, err
+	}
+	var reason error
+	switch offer := request.Relay; {
+	case offer == nil:
+		reason = errors.New("it joined with --relay no")
+	case desk.IsRelayBarred:
+		reason = errors.New("the operator does not admit it as a relay")
+	case !isReachableLike(source, directory):
+		reason = fmt.Errorf("members that reach %s may be unable to reach its address %s", directory, source)
+	case offer.Port == 0 && desk.Entry != nil && desk.Entry.Address.Addr() == source:
+		response.RelayAddress = desk.Entry.Address
+	case offer.Port == 0:
+		reason = errors.New("its port is in use; stop the program that has it, or choose another with --port")
+	default:
+		response.RelayAddress = netip.AddrPortFrom(source, offer.Port)
+		response.UploadMbitsPerSecond, reason = testRelay(ctx, response.RelayAddress, offer.Token)
+	}
+	if ctx.Err() != nil {
+		return response, ctx.Err()
+	}
+	err = operator.update(func(registry *registry) (err error) {
+		if desk, err = registry.checkJoin(request); err != nil {
+			return err
+		}
+		if reason == nil {
+			reason = registry.checkAddressIsFree(response.RelayAddress, desk)
+		}
+		if response.Name = desk.Name; reason != nil {
+			if request.Relay != nil && request.Relay.IsRequired {
+				return enrollment.NewRefusal("this desk cannot relay: %v. The invitation is still valid", reason)
+			}
+			response.RelayAddress, response.NonRelayReason = netip.AddrPort{}, reason.Error()
+		}
+		desk.IsRedeemed, desk.Joined = true, &Entry{request.Keys, response.RelayAddress}
+		return errors.Join(registry.claimEntry(desk, *desk.Joined), registry.putDesk(desk))
+	})
+	return response, err
+}
+
+// checkJoin returns the desk whose invitation the request may redeem.
+func (registry *registry) checkJoin(request enrollment.JoinRequest) (*Desk, error) {
+	digest := digestSecret(request.Secret)
+	desk, err := registry.findClaimant(digest)
+	switch {
+	case err != nil:
+		return nil, err
+	case desk == nil || !bytes.Equal(desk.InvitationDigest, digest):
+		return nil, enrollment.NewRefusal("the invitation was cancelled or replaced; ask the operator for a new one")
+	case desk.Joined != nil && desk.Joined.Keys == request.Keys:
+		return desk, nil
+	case desk.IsRedeemed:
+		return nil, enrollment.NewRefusal("the invitation was already used. If this desk used it, run \"treecast node\"; otherwise tell the operator at once")
+	case !time.Now().Before(desk.InvitationExpiry):
+		return nil, enrollment.NewRefusal("the invitation expired at %s; ask the operator for a new one", desk.InvitationExpiry.Format(time.DateTime+" MST"))
+	case isLowOrder(request.Keys.Transport) || isLowOrder(request.Keys.Onion):
+		return nil, enrollment.NewRefusal("the transport or onion key is not a valid X25519 key")
+	}
+	for _, claim := range (Entry{Keys: request.Keys}).listClaims() {
+		// The desk's own earlier join may have recorded the key, with its answer lost.
+		switch owner, err := registry.findClaimant(claim); {
+		case err != nil:
+			return nil, err
+		case owner != nil && (owner.Name != desk.Name || owner.Entry != nil && owner.Entry.Keys.Identity == request.Keys.Identity):
+			return nil, enrollment.NewRefusal("the key was registered before; delete the file node.key.draft and join again")
+		}
+	}
+	return desk, nil
+}
+
+func isLowOrder(public [keys.Size]byte) bool {
+	var shared x25519.Key
+	return !x25519.Shared(&shared, &x25519.Key{1}, (*x25519.Key)(&public))
+}
+
+// isReachableLike reports whether everyone who can reach directory can reach ip.
+func isReachableLike(ip, directory netip.Addr) bool {
+	switch {
+	case ip.Is4() != directory.Is4():
+		return false
+	case directory.IsLoopback():
+		return ip.IsLoopback()
+	}
+	return ip.IsGlobalUnicast() && (!ip.IsPrivate() || directory.IsPrivate())
+}
+
+func (registry *registry) checkAddressIsFree(address netip.AddrPort, desk *Desk) error {
+	owner, err := registry.findClaimant([]byte(address.String()))
+	if owner != nil && owner.Name != desk.Name &&
+		(owner.IsRelay() && owner.Entry.Address == address || owner.Joined != nil && owner.Joined.Address == address) {
+		return fmt.Errorf("another relay has the address %s; choose another port with --port", address)
+	}
+	return err
+}
+
+// checkIn returns the desk whose running node holds identity, and lets the next
+// roster list that key if it has only joined so far.
+func (operator *Operator) checkIn(identity keys.IdentityPublic) (desk *Desk, err error) {
+	hasJoined := false
+	findDesk := func(registry *registry) (err error) {
+		if desk, err = registry.findClaimant(identity[:]); err != nil {
+			return err
+		}
+		if hasJoined = desk != nil && desk.Joined != nil && desk.Joined.Keys.Identity == identity; hasJoined ||
+			desk != nil && desk.isMember() && desk.Entry.Keys.Identity == identity {
+			return nil
+		}
+		return enrollment.NewRefusal("the operator has revoked or replaced this desk's key; ask for a new invitation")
+	}
+	if err := operator.view(findDesk); err != nil || !hasJoined {
+		return desk, err
+	}
+	err = operator.update(func(registry *registry) error {
+		if err := findDesk(registry); err != nil || !hasJoined {
+			return err
+		}
+		return registry.activateEntry(desk, *desk.Joined)
+	})
+	return desk, err
+}

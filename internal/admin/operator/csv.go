@@ -1,0 +1,194 @@
+package operator
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"treecast/internal/format/roster"
+)
+
+const (
+	maxCSVSize = 64 << 20
+	// maxTitleRowCount is how many rows may precede the header.
+	maxTitleRowCount = 50
+)
+
+type column int
+
+const (
+	columnName column = iota
+	columnEmail
+	columnDomain
+	columnRelay
+	columnCount
+)
+
+// columnByHeader has headers in lower case, without spaces, hyphens and underscores.
+var columnByHeader = map[string]column{
+	"name": columnName, "desk": columnName, "deskname": columnName,
+	"email": columnEmail, "emailaddress": columnEmail,
+	"domain": columnDomain, "failuredomain": columnDomain,
+	"relay": columnRelay,
+}
+
+var headerNormalizer = strings.NewReplacer(" ", "", "-", "", "_", "")
+
+// table reads the rows that follow a header.
+type table struct {
+	*csv.Reader
+	header []string
+	// fieldIndexes is -1 for an absent column.
+	fieldIndexes [columnCount]int
+}
+
+// ParseInvitees reads a list of desks as a spreadsheet saves it. It also returns the
+// headers of the columns that it ignored.
+func ParseInvitees(input io.Reader) (invitees []Invitee, ignoredHeaders []string, err error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxCSVSize+1))
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(text) > maxCSVSize {
+		return nil, nil, fmt.Errorf("the file has more than %d MiB", maxCSVSize>>20)
+	}
+	if !bytes.Contains(text, []byte("\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n")) // "CSV (Macintosh)"
+	}
+	rows, err := findTable(text)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, header := range rows.header {
+		if !slices.Contains(rows.fieldIndexes[:], index) && !isBlank(header) {
+			ignoredHeaders = append(ignoredHeaders, header)
+		}
+	}
+	invitees, err = rows.readInvitees()
+	return invitees, ignoredHeaders, err
+}
+
+// findTable returns the header that has a name column and the most fields. A title
+// such as "Desk" is so not taken for the header of a wider table.
+func findTable(text []byte) (best *table, err error) {
+	for _, separator := range ",;\t|" {
+		candidate := newTable(text, separator)
+		for rowIndex := range maxTitleRowCount {
+			header, err := candidate.Read()
+			if errors.Is(err, io.EOF) {
+				break
+			}
+			if hasName := slices.ContainsFunc(header, isNameHeader); err != nil || !hasName || best != nil && countFilled(header) <= countFilled(best.header) {
+				continue
+			}
+			if best != nil && countFilled(best.header) > 1 && best.Comma == separator {
+				break // a desk that is named like the header
+			}
+			best = newTable(text, separator)
+			for range rowIndex + 1 {
+				best.header, _ = best.Read()
+			}
+		}
+	}
+	if best == nil {
+		return nil, errors.New(`found no header row with a column "name"; the optional columns are "email", "domain" and "relay". Save a spreadsheet as "CSV UTF-8"`)
+	}
+	for index, header := range best.header {
+		if known, isKnown := findColumn(header); isKnown {
+			if other := best.fieldIndexes[known]; other >= 0 {
+				return nil, fmt.Errorf("the columns %q and %q mean the same; rename or remove one", best.header[other], header)
+			}
+			best.fieldIndexes[known] = index
+		}
+	}
+	return best, nil
+}
+
+func newTable(text []byte, separator rune) *table {
+	reader := csv.NewReader(bytes.NewReader(text))
+	// Trimming would also remove the tab after an empty field.
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	return &table{Reader: reader, fieldIndexes: [columnCount]int{-1, -1, -1, -1}}
+}
+
+func findColumn(header string) (column, bool) {
+	known, isKnown := columnByHeader[headerNormalizer.Replace(string(normalizeName(header)))]
+	return known, isKnown
+}
+
+func isNameHeader(header string) bool {
+	known, isKnown := findColumn(header)
+	return isKnown && known == columnName
+}
+
+func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
+
+func countFilled(fields []string) (count int) {
+	for _, field := range fields {
+		if !isBlank(field) {
+			count++
+		}
+	}
+	return count
+}
+
+func (rows *table) readInvitees() (invitees []Invitee, err error) {
+	lineByName := map[string]int{}
+	for {
+		fields, err := rows.Read()
+		switch {
+		case errors.Is(err, io.EOF) && len(invitees) == 0:
+			return nil, errors.New("no desk follows the header row")
+		case errors.Is(err, io.EOF):
+			return invitees, nil
+		case err != nil:
+			return nil, err
+		case countFilled(fields) == 0 || slices.Equal(fields, rows.header):
+			continue
+		case len(invitees) == roster.MaxMemberCount:
+			return nil, fmt.Errorf("the file has more than %d desks", roster.MaxMemberCount)
+		}
+		line, _ := rows.FieldPos(0)
+		invitee, err := rows.parseRow(fields)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		name := string(normalizeName(invitee.Name))
+		if firstLine, exists := lineByName[name]; exists {
+			return nil, fmt.Errorf("line %d: the name %q is also on line %d; every desk needs its own", line, invitee.Name, firstLine)
+		}
+		invitees, lineByName[name] = append(invitees, invitee), line
+	}
+}
+
+func (rows *table) parseRow(fields []string) (Invitee, error) {
+	if len(fields) > len(rows.header) && countFilled(fields[len(rows.header):]) > 0 {
+		return Invitee{}, fmt.Errorf("the row has %d fields and the header %d; put a value that contains %q in quotation marks", len(fields), len(rows.header), rows.Comma)
+	}
+	// Every desk is a vote against the fault bound, so a footer must not become one.
+	if len(fields) == 1 && countFilled(rows.header) > 1 {
+		return Invitee{}, fmt.Errorf("the row %.100q has no separator %q; remove it if it is a note", fields[0], rows.Comma)
+	}
+	getField := func(known column) string {
+		if index := rows.fieldIndexes[known]; index >= 0 && index < len(fields) {
+			return fields[index]
+		}
+		return ""
+	}
+	invitee := Invitee{Name: getField(columnName), Email: getField(columnEmail), Domain: getField(columnDomain)}
+	switch relay := string(normalizeName(getField(columnRelay))); relay {
+	case "", "yes", "y", "true", "1", "auto":
+	case "no", "n", "false", "0":
+		invitee.IsRelayBarred = true
+	default:
+		return Invitee{}, fmt.Errorf(`relay is %.100q; expected "yes", "no" or nothing`, relay)
+	}
+	return invitee, invitee.normalize()
+}

@@ -1,0 +1,195 @@
+package operator
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/roster"
+)
+
+const maxFieldLength = 100
+
+// Desk is the registry's record of one desk.
+type Desk struct {
+	Name  string `json:"name"`
+	Email string `json:"email,omitempty"`
+	// Domain names a failure domain. If it is empty, the relay's subnet is one.
+	Domain        string `json:"domain,omitempty"`
+	IsRelayBarred bool   `json:"relay_barred,omitempty"`
+
+	// InvitationDigest is the SHA-256 of the latest invitation's secret, or nil.
+	InvitationDigest []byte    `json:"invitation_digest,omitempty"`
+	InvitationExpiry time.Time `json:"invitation_expiry,omitzero"`
+	IsRedeemed       bool      `json:"redeemed,omitempty"`
+
+	// Joined becomes Entry when its node first runs. Listing a relay before that would
+	// count against the fault bound.
+	Joined *Entry `json:"joined,omitempty"`
+	// Entry is what rosters list at Index, or nil if the desk has no index yet.
+	Entry     *Entry       `json:"entry,omitempty"`
+	Index     roster.Index `json:"index,omitempty"`
+	IsRevoked bool         `json:"revoked,omitempty"`
+}
+
+// Entry is a desk's public keys and, if it is a relay, its verified address.
+type Entry struct {
+	Keys    enrollment.MemberKeys `json:"keys"`
+	Address netip.AddrPort        `json:"address,omitzero"`
+}
+
+// State is a desk's stage.
+type State string
+
+// The stages of a desk.
+const (
+	StateInvited  State = "invited"
+	StateExpired  State = "expired"
+	StateJoined   State = "joined" // its node has not run yet
+	StateMember   State = "member"
+	StateRotating State = "rotating" // a member with an open invitation or a joined key
+	StateRevoked  State = "revoked"
+)
+
+// GetState returns the desk's stage at now.
+func (desk *Desk) GetState(now time.Time) State {
+	isMember, isInvited := desk.isMember(), desk.InvitationDigest != nil && !desk.IsRedeemed && now.Before(desk.InvitationExpiry)
+	switch {
+	case isMember && (isInvited || desk.Joined != nil):
+		return StateRotating
+	case isMember:
+		return StateMember
+	case desk.Joined != nil:
+		return StateJoined
+	case isInvited:
+		return StateInvited
+	case desk.IsRevoked:
+		return StateRevoked
+	}
+	return StateExpired
+}
+
+func (desk *Desk) isMember() bool { return desk.Entry != nil && !desk.IsRevoked }
+
+// IsRelay reports whether rosters list the desk as a relay.
+func (desk *Desk) IsRelay() bool { return desk.isMember() && desk.Entry.Address.IsValid() }
+
+func (desk *Desk) isDirectory() bool { return desk.Name == directoryName }
+
+// normalizeName makes names equal that differ only in case, spacing or composition.
+func normalizeName(name string) []byte {
+	return norm.NFC.Bytes(bytes.ToLower([]byte(collapseSpaces(name))))
+}
+
+func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+// checkField keeps text from controlling a terminal or a spreadsheet.
+func checkField(field, text string) error {
+	isHidden := func(character rune) bool {
+		return !unicode.IsGraphic(character) && !unicode.Is(unicode.Join_Control, character)
+	}
+	switch {
+	case !utf8.ValidString(text):
+		return fmt.Errorf("the %s %.100q is not UTF-8; in a spreadsheet, save as \"CSV UTF-8\"", field, text)
+	case utf8.RuneCountInString(text) > maxFieldLength:
+		return fmt.Errorf("the %s %.20q... has more than %d characters", field, text, maxFieldLength)
+	case strings.ContainsFunc(text, isHidden):
+		return fmt.Errorf("the %s %q has a control character", field, text)
+	case strings.IndexAny(text, "=+-@") == 0:
+		return fmt.Errorf("the %s %q starts with %q, which a spreadsheet would run as a formula", field, text, text[:1])
+	}
+	return nil
+}
+
+// activateEntry makes entry the one that rosters list for desk.
+func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
+	if desk.Entry == nil {
+		if registry.MemberCount == roster.MaxMemberCount {
+			return enrollment.NewRefusal("the network is full, with %d members", roster.MaxMemberCount)
+		}
+		desk.Index = roster.Index(registry.MemberCount)
+		registry.MemberCount++
+	}
+	desk.Entry, desk.Joined, desk.IsRevoked = &entry, nil, false
+	return errors.Join(registry.claimEntry(desk, entry), registry.putDesk(desk))
+}
+
+// listClaims returns the values of an entry that no other desk may have.
+func (entry Entry) listClaims() [][]byte {
+	claims := [][]byte{entry.Keys.Identity[:], entry.Keys.Transport[:], entry.Keys.Onion[:]}
+	if entry.Address.IsValid() {
+		claims = append(claims, []byte(entry.Address.String()))
+	}
+	return claims
+}
+
+func (registry *registry) claimEntry(desk *Desk, entry Entry) (err error) {
+	for _, claim := range entry.listClaims() {
+		err = errors.Join(err, registry.putClaim(claim, desk))
+	}
+	return err
+}
+
+// ListDesks returns all desks in the order of their names.
+func (operator *Operator) ListDesks() (desks []*Desk, err error) {
+	err = operator.view(func(registry *registry) (err error) {
+		desks, err = registry.listDesks()
+		return err
+	})
+	return desks, err
+}
+
+// Revoke shuts the named desks out and cancels their invitations, all or none.
+func (operator *Operator) Revoke(names []string) error {
+	return operator.update(func(registry *registry) error {
+		revokesRelay := false
+		for _, name := range names {
+			desk, err := registry.getDesk(name)
+			if err != nil {
+				return err
+			}
+			if desk.isDirectory() {
+				return errors.New("the directory node cannot be revoked; replace its key with \"treecast operator rotate directory\"")
+			}
+			revokesRelay = revokesRelay || desk.IsRelay()
+			desk.IsRevoked, desk.InvitationDigest, desk.Joined = true, nil, nil
+			if err := registry.putDesk(desk); err != nil {
+				return err
+			}
+		}
+		if !revokesRelay || registry.Serial == 0 {
+			return nil
+		}
+		members, err := registry.listMembers()
+		if _, relayCount := countMembers(members); err == nil && relayCount < roster.MinRelayCount {
+			err = fmt.Errorf("that would leave %d relays, and a network needs %d; admit another relay first", relayCount, roster.MinRelayCount)
+		}
+		return err
+	})
+}
+
+// RotateDirectoryKey gives the directory node a new key from the next roster on.
+func (operator *Operator) RotateDirectoryKey() error {
+	return operator.update(func(registry *registry) error {
+		directory, err := registry.getDesk(directoryName)
+		if err != nil {
+			return err
+		}
+		member, err := operator.createDirectoryKey()
+		if err != nil {
+			return err
+		}
+		return registry.activateEntry(directory, Entry{Keys: enrollment.MemberKeys(member.Public()), Address: directory.Entry.Address})
+	})
+}
+
+// IsDirectoryName reports whether name is the directory node's.
+func IsDirectoryName(name string) bool { return string(normalizeName(name)) == directoryName }

@@ -1,0 +1,182 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/host/desk"
+	"treecast/internal/host/wait"
+)
+
+const (
+	sampleInterval = time.Second
+	// smoothingSampleCount is the time constant of the fault share, in samples. One
+	// sample rests on a few dozen probes, and alone would raise false alarms.
+	smoothingSampleCount = 60
+	// warmUpSampleCount samples after the directory node's start are skipped, because
+	// its own averages start from zero.
+	warmUpSampleCount = 15
+	// alarmShareOfBound is the share of fault_bound from which the alarm is on.
+	alarmShareOfBound = 0.8
+	// maxMembersPerRelay keeps cover traffic under a quarter of the slowest relay's upload.
+	maxMembersPerRelay = 4
+	healthTimeout      = 10 * time.Second
+)
+
+// Health describes the network as its directory node sees it. Nothing in it depends
+// on who sends.
+type Health struct {
+	// HasStarted: a roster exists. IsReady: the directory node takes broadcasts.
+	HasStarted bool             `json:"started"`
+	IsReady    bool             `json:"ready"`
+	Warnings   []client.Warning `json:"warnings"`
+
+	// These describe the roster that was published last, which may be pending.
+	PublishedSerial       uint64    `json:"published_serial"`
+	ActivationTime        time.Time `json:"activation_time,omitzero"`
+	MemberCount           int       `json:"member_count"`
+	RelayCount            int       `json:"relay_count"`
+	FaultBound            float64   `json:"fault_bound"`
+	HasUnpublishedChanges bool      `json:"unpublished_changes"`
+	// SerialInForce is the roster that the directory node uses.
+	SerialInForce uint64 `json:"serial_in_force"`
+
+	// FaultShare estimates the share of relays that are offline or drop cells.
+	FaultShare           float64      `json:"fault_share"`
+	ReachableShare       float64      `json:"reachable_share"`
+	ExcludedShare        float64      `json:"excluded_share"`
+	HopSuccess           float64      `json:"hop_success"`
+	BroadcastRate        float64      `json:"broadcast_rate"`
+	AdmissionProbability float64      `json:"admission_probability"`
+	Canaries             CanaryReport `json:"canaries"`
+}
+
+// healthMonitor holds the part of Health that comes from the directory node.
+type healthMonitor struct {
+	mutex       sync.Mutex
+	health      Health
+	clockOffset time.Duration
+	sampleCount int
+}
+
+func (monitor *healthMonitor) editHealth(edit func(*Health)) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	edit(&monitor.health)
+}
+
+func (monitor *healthMonitor) getHealth() (health Health) {
+	monitor.editHealth(func(current *Health) { health = *current })
+	return health
+}
+
+// getNetworkTime is the local time until the directory node has been ready.
+func (monitor *healthMonitor) getNetworkTime() time.Time {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return time.Now().Add(monitor.clockOffset)
+}
+
+func (monitor *healthMonitor) recordStatus(status client.Status) {
+	monitor.editHealth(func(health *Health) {
+		health.IsReady, health.Warnings = status.IsReady, status.Warnings
+		if status.MemberCount == 0 {
+			return // The node has no roster, or is not running.
+		}
+		if status.IsReady {
+			monitor.clockOffset = time.Duration(status.ClockOffsetSeconds * float64(time.Second))
+		}
+		health.HasStarted, health.SerialInForce = true, status.RosterSerial
+		health.ReachableShare, health.ExcludedShare, health.HopSuccess = status.ReachableShare, status.ExcludedShare, status.HopSuccess
+		health.BroadcastRate, health.AdmissionProbability = status.BroadcastRate, status.AdmissionProbability
+		if monitor.sampleCount++; monitor.sampleCount > warmUpSampleCount {
+			health.FaultShare += (estimateFaultShare(status) - health.FaultShare) / smoothingSampleCount
+		}
+	})
+}
+
+// estimateFaultShare counts the relays that are offline, those that are excluded for
+// dropping, and the losses among the rest. Without a bitmap, those losses include
+// the offline relays.
+func estimateFaultShare(status client.Status) float64 {
+	if !status.HasBitmap {
+		return 1 - min(status.ReachableShare, status.HopSuccess)
+	}
+	return 1 - max(status.ReachableShare-status.ExcludedShare, 0)*status.HopSuccess
+}
+
+func (health Health) isNearFaultBound() bool {
+	return health.FaultShare >= alarmShareOfBound*health.FaultBound && health.FaultBound > 0
+}
+
+func (server *server) sampleHealth(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, sampleInterval) {
+		status, _ := server.node.GetStatus(ctx) // A node that does not answer is not ready.
+		server.health.recordStatus(status)
+	}
+}
+
+// describeHealth adds the publisher's state to the directory node's.
+func (server *server) describeHealth() Health {
+	health, state := server.health.getHealth(), server.state.Load()
+	health.HasUnpublishedChanges = state.revision != state.network.Revision
+	if newest := state.newest; newest != nil {
+		health.PublishedSerial, health.ActivationTime = newest.Serial, desk.GetActivationTime(newest.Header)
+		health.MemberCount, health.RelayCount, health.FaultBound = newest.ActiveCount(), newest.RelayCount(), newest.Parameters.FaultBound
+	}
+	health.Warnings = slices.DeleteFunc(append([]client.Warning{}, health.Warnings...), func(warning client.Warning) bool { return warning.Code == client.WarningJoining })
+	warn := func(code, message string) {
+		health.Warnings = append(health.Warnings, client.Warning{Code: code, Message: message})
+	}
+	if health.isNearFaultBound() {
+		warn("fault_bound_near", fmt.Sprintf("about %.0f%% of relays are offline or drop cells; the promises hold below %.0f%%", 100*health.FaultShare, 100*health.FaultBound))
+	}
+	if health.MemberCount > maxMembersPerRelay*health.RelayCount {
+		warn("too_few_relays", fmt.Sprintf("only %d of %d members relay, so each relay carries over %d members' cover traffic, and a few colluders are a large share of them",
+			health.RelayCount, health.MemberCount, maxMembersPerRelay))
+	}
+	if health.SerialInForce > state.network.Serial {
+		warn("roster_unknown", newUnknownRosterError(health.SerialInForce).Error())
+	} else if state.obstacle != nil {
+		warn("publication_blocked", "no roster can be published: "+state.obstacle.Error())
+	}
+	if health.Canaries.Failure != "" {
+		warn("canary_failed", "the last canary broadcast failed: "+health.Canaries.Failure)
+	}
+	return health
+}
+
+func (server *server) newHealthHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(server.describeHealth()) // It fails only if the client has gone.
+	})
+	mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		_, _ = writer.Write(formatMetrics(server.describeHealth()))
+	})
+	return mux
+}
+
+// FetchHealth asks the running service.
+func (operator *Operator) FetchHealth() (health Health, err error) {
+	network, err := operator.ReadNetwork()
+	if err != nil {
+		return health, err
+	}
+	httpClient := http.Client{Timeout: healthTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := httpClient.Get("http://" + network.Addresses.GetMetricsAddress().String() + "/status")
+	if err != nil {
+		return health, fmt.Errorf("\"treecast operator serve\" is not running; the network works without it, but desks cannot join and changes wait: %w", errors.Unwrap(err))
+	}
+	defer response.Body.Close()
+	return health, json.NewDecoder(response.Body).Decode(&health)
+}

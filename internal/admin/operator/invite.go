@@ -1,0 +1,123 @@
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"treecast/internal/admin/enrollment"
+)
+
+// Limits on an invitation's lifetime.
+const (
+	minInvitationLifetime = time.Second
+	maxInvitationLifetime = 90 * 24 * time.Hour
+)
+
+// Invitee is a desk to invite.
+type Invitee struct {
+	Name, Email, Domain string
+	IsRelayBarred       bool
+}
+
+func (invitee *Invitee) normalize() error {
+	invitee.Name, invitee.Email, invitee.Domain = collapseSpaces(invitee.Name), collapseSpaces(invitee.Email), collapseSpaces(invitee.Domain)
+	switch {
+	case invitee.Name == "":
+		return errors.New("the name is empty")
+	case IsDirectoryName(invitee.Name):
+		return fmt.Errorf("the name %q is reserved for the operator's own node", invitee.Name)
+	}
+	return cmp.Or(checkField("name", invitee.Name), checkField("email", invitee.Email), checkField("domain", invitee.Domain))
+}
+
+// Issued is the result for one desk.
+type Issued struct {
+	*Desk
+	// Invitation is nil if the desk was skipped.
+	Invitation *enrollment.Invitation
+}
+
+// Invite issues an invitation to each invitee that is new or whose invitation has
+// expired, and with isRenewal also to those that have not become members. It skips the
+// others, so a list can be imported again. The registry keeps no secret.
+func (operator *Operator) Invite(invitees []Invitee, lifetime time.Duration, isRenewal bool) (results []Issued, err error) {
+	now := time.Now()
+	err = operator.update(func(registry *registry) error {
+		for _, invitee := range invitees {
+			if err := invitee.normalize(); err != nil {
+				return err
+			}
+			desk, err := registry.findDesk(invitee.Name)
+			if err != nil {
+				return err
+			}
+			result := Issued{Desk: cmp.Or(desk, &Desk{Name: invitee.Name})}
+			if state := result.GetState(now); state == StateExpired || isRenewal && (state == StateInvited || state == StateJoined) {
+				result.Email, result.Domain, result.IsRelayBarred = invitee.Email, invitee.Domain, invitee.IsRelayBarred
+				result.Invitation = registry.drawInvitation()
+			}
+			results = append(results, result)
+		}
+		return registry.storeInvitations(results, now, lifetime)
+	})
+	return results, err
+}
+
+// Rotate issues an invitation with which a desk replaces its key. A member's old key
+// works until the new one is in force, and a revoked desk returns with its new key.
+func (operator *Operator) Rotate(name string, lifetime time.Duration) (result Issued, err error) {
+	err = operator.update(func(registry *registry) error {
+		if result.Desk, err = registry.getDesk(name); err != nil {
+			return err
+		}
+		result.Invitation = registry.drawInvitation()
+		return registry.storeInvitations([]Issued{result}, time.Now(), lifetime)
+	})
+	return result, err
+}
+
+func (network Network) drawInvitation() *enrollment.Invitation {
+	invitation := &enrollment.Invitation{Service: enrollment.Service{Address: network.Addresses.Join, Operator: network.Operator, MinSerial: network.MinSerial}}
+	_, _ = rand.Read(invitation.Secret[:]) // crypto/rand.Read never fails.
+	return invitation
+}
+
+// storeInvitations writes in key order. bbolt splits pages only when it commits, so
+// any other order takes quadratic time.
+func (registry *registry) storeInvitations(results []Issued, now time.Time, lifetime time.Duration) (err error) {
+	if lifetime < minInvitationLifetime || lifetime > maxInvitationLifetime {
+		return fmt.Errorf("the invitation's lifetime is %v; expected %v to %v", lifetime, minInvitationLifetime, maxInvitationLifetime)
+	}
+	type keyedDesk struct {
+		key []byte
+		*Desk
+	}
+	var desks []keyedDesk
+	for _, result := range results {
+		if result.Invitation != nil {
+			result.InvitationDigest, result.InvitationExpiry = digestSecret(result.Invitation.Secret), now.Add(lifetime).UTC()
+			result.IsRedeemed, result.Joined = false, nil
+			desks = append(desks, keyedDesk{normalizeName(result.Name), result.Desk})
+		}
+	}
+	slices.SortFunc(desks, func(a, b keyedDesk) int { return bytes.Compare(a.key, b.key) })
+	for _, desk := range desks {
+		err = cmp.Or(err, registry.putDesk(desk.Desk))
+	}
+	slices.SortFunc(desks, func(a, b keyedDesk) int { return bytes.Compare(a.InvitationDigest, b.InvitationDigest) })
+	for _, desk := range desks {
+		err = cmp.Or(err, registry.putClaim(desk.InvitationDigest, desk.Desk))
+	}
+	return err
+}
+
+func digestSecret(secret enrollment.Secret) []byte {
+	digest := sha256.Sum256(secret[:])
+	return digest[:]
+}

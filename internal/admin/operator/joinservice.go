@@ -1,0 +1,136 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/admin/rotation"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/desk"
+)
+
+const (
+	// maxRelayTestCount tests share the host's download, at 20 Mbit/s or more each.
+	maxRelayTestCount = 4
+	// checkInsPerDelay is how often a waiting node asks within one activation delay.
+	checkInsPerDelay = 10
+	minCheckInDelay  = 500 * time.Millisecond
+)
+
+func (server *server) newJoinHandler() http.Handler {
+	mux := http.NewServeMux()
+	for path, serve := range map[string]func(*http.Request, keys.IdentityPublic) ([]byte, error){
+		enrollment.PathJoin: server.serveJoin, enrollment.PathCheckIn: server.serveCheckIn, enrollment.PathRoster: server.serveRoster,
+		enrollment.PathOffer: server.serveOffer,
+	} {
+		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
+			var body []byte
+			identity, err := enrollment.GetClientIdentity(request.TLS)
+			if serial := server.health.getHealth().SerialInForce; serial > server.state.Load().network.Serial {
+				err = newUnknownRosterError(serial) // An index that is assigned now could be another member's.
+			} else if err == nil {
+				body, err = serve(request, identity)
+			}
+			if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); isRefusal {
+				body, _ = json.Marshal(refusal)
+				writer.WriteHeader(http.StatusForbidden)
+			} else if err != nil {
+				server.Logger.Warn("a join request failed", "error", err)
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+			_, _ = writer.Write(body)
+		})
+	}
+	return http.MaxBytesHandler(mux, enrollment.MaxMessageSize)
+}
+
+func (server *server) serveJoin(request *http.Request, identity keys.IdentityPublic) ([]byte, error) {
+	var join enrollment.JoinRequest
+	if err := json.NewDecoder(request.Body).Decode(&join); err != nil {
+		return nil, enrollment.NewRefusal("the request is malformed: %v", err)
+	}
+	if join.Keys.Identity != identity {
+		return nil, enrollment.NewRefusal("the identity key differs from the one in the client certificate")
+	}
+	source, err := netip.ParseAddrPort(request.RemoteAddr)
+	if err != nil {
+		return nil, err
+	}
+	response, err := server.operator.join(request.Context(), join, source.Addr().Unmap(), server.testRelay)
+	if err != nil {
+		return nil, err
+	}
+	server.Logger.Info("a desk joined", "name", response.Name, "is_relay", response.RelayAddress.IsValid())
+	return json.Marshal(response)
+}
+
+func (server *server) testRelay(ctx context.Context, address netip.AddrPort, token enrollment.Secret) (float64, error) {
+	select {
+	case server.relayTestPermits <- struct{}{}:
+		defer func() { <-server.relayTestPermits }()
+		return enrollment.MeasureRelay(ctx, address, token)
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic) ([]byte, error) {
+	caller, err := server.operator.checkIn(identity)
+	if err != nil {
+		return nil, err
+	}
+	state := server.state.Load()
+	response := enrollment.CheckInResponse{
+		IsListed: isListed(state.newest, caller), NetworkTime: server.health.getNetworkTime(),
+		RetryAfterMs: max(chooseActivationDelay(server.ActivationDelay, state.network.MemberCount)/checkInsPerDelay, minCheckInDelay).Milliseconds(),
+	}
+	switch {
+	case response.IsListed:
+	case state.newest == nil && state.obstacle != nil:
+		response.Reason = fmt.Sprintf("the network starts once %d desks that can relay have joined and run their nodes", roster.MinRelayCount-1)
+	case state.obstacle != nil:
+		response.Reason = "the operator's roster updates are held up; the operator's status says why"
+	case state.isPending(response.NetworkTime):
+		response.Reason = "the operator lists this desk in its next roster, which it publishes after " + desk.GetActivationTime(state.newest.Header).UTC().Format(time.DateTime+" MST")
+	default:
+		response.Reason = "the operator is about to publish a roster that lists this desk"
+	}
+	return json.Marshal(response)
+}
+
+func (server *server) serveRoster(_ *http.Request, identity keys.IdentityPublic) ([]byte, error) {
+	caller, err := server.operator.checkIn(identity)
+	if err != nil {
+		return nil, err
+	}
+	newest := server.state.Load().newest
+	if !isListed(newest, caller) {
+		return nil, enrollment.NewRefusal("no roster lists this desk yet")
+	}
+	return newest.Bytes(), nil
+}
+
+func (server *server) serveOffer(request *http.Request, identity keys.IdentityPublic) ([]byte, error) {
+	var offer rotation.Offer
+	if err := json.NewDecoder(request.Body).Decode(&offer); err != nil || isLowOrder(offer.Next) {
+		return nil, enrollment.NewRefusal("the offer is malformed, or its key is not a valid X25519 key")
+	}
+	// The roster authenticates an offer, so that offers never wait for the registry.
+	if newest := server.state.Load().newest; newest != nil {
+		if index, isMember := newest.FindMember(identity); isMember && server.offers.Add(newest, index, offer) == nil {
+			return nil, nil
+		}
+	}
+	return nil, enrollment.NewRefusal("%v", rotation.ErrOutdatedOffer)
+}
+
+func isListed(newest *roster.Roster, caller *Desk) bool {
+	return newest != nil && newest.IsActive(caller.Index) && newest.Member(caller.Index).Keys.Identity == caller.Entry.Keys.Identity
+}

@@ -1,0 +1,192 @@
+// Package operator manages a network: its desks, invitations, parameters and keys,
+// and the service that publishes them as rosters.
+//
+// Commands change only the registry. Serve is the one publisher: it signs a new
+// roster whenever the registry differs from the last one.
+package operator
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/host/desk"
+	"treecast/internal/host/store"
+)
+
+// DefaultPort is the directory node's port for peers.
+const DefaultPort = 7410
+
+// The other ports, as offsets from the directory node's.
+const (
+	joinPortOffset = 1 + iota
+	metricsPortOffset
+	apiPortOffset
+)
+
+// Names within the operator's directory.
+const (
+	operatorKeyFileName = "operator.key"
+	registryFileName    = "registry.db"
+	rosterFileName      = "roster.bin"
+	serveLockFileName   = "serve.lock"
+	nodeConfigFileName  = directoryName + "/node.toml"
+	// directoryName is also the directory node's name among the desks.
+	directoryName = "directory"
+)
+
+// directoryIndex is the directory node's index, because it is the first member.
+const directoryIndex roster.Index = 0
+
+// serialsPerSigningKey is the size of the range of serials that one signing key gets.
+const serialsPerSigningKey = 1_000_000
+
+// Operator is a network's state directory. It is safe for concurrent use, by several
+// processes too.
+type Operator struct {
+	path string
+	// mutex queues this process's transactions, which the file lock would make poll.
+	mutex sync.Mutex
+}
+
+// New does no I/O.
+func New(path string) *Operator { return &Operator{path: path} }
+
+// GetOperatorKeyFile returns where Create writes the operator key.
+func (operator *Operator) GetOperatorKeyFile() string { return operator.getPath(operatorKeyFileName) }
+
+// GetNodeConfigFile returns the configuration file of the directory node.
+func (operator *Operator) GetNodeConfigFile() string {
+	return operator.getPath(nodeConfigFileName)
+}
+
+func (operator *Operator) getPath(name string) string { return filepath.Join(operator.path, name) }
+
+// Addresses are where the operator's host listens.
+type Addresses struct {
+	// Directory is the directory node's address for peers.
+	Directory netip.AddrPort `json:"directory"`
+	// Join is the address in invitations. The service listens on the port after the
+	// directory node's, which a firewall may map to another.
+	Join string `json:"join"`
+}
+
+// GetMetricsAddress returns the default address of the metrics.
+func (addresses Addresses) GetMetricsAddress() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), addresses.Directory.Port()+metricsPortOffset)
+}
+
+// getJoinListenAddress has all interfaces, unless the whole network is on loopback.
+func (addresses Addresses) getJoinListenAddress() netip.AddrPort {
+	ip := addresses.Directory.Addr()
+	if !ip.IsLoopback() {
+		ip = netip.Addr{}
+	}
+	return netip.AddrPortFrom(ip, addresses.Directory.Port()+joinPortOffset)
+}
+
+func (addresses *Addresses) validate() error {
+	ip, port := addresses.Directory.Addr(), addresses.Directory.Port()
+	if !ip.IsGlobalUnicast() && !ip.IsLoopback() || ip.Zone() != "" || port == 0 || port > math.MaxUint16-apiPortOffset {
+		return fmt.Errorf("the address is %s; expected the IP address at which desks reach this host, and a port from 1 to %d", addresses.Directory, math.MaxUint16-apiPortOffset)
+	}
+	if addresses.Directory = netip.AddrPortFrom(ip.Unmap(), port); addresses.Join == "" {
+		addresses.Join = netip.AddrPortFrom(ip.Unmap(), port+joinPortOffset).String()
+	}
+	return enrollment.CheckServiceAddress(addresses.Join)
+}
+
+// Create makes a network whose only member is its directory node. The registry is
+// written last, so an interrupted call can be repeated.
+func (operator *Operator) Create(addresses Addresses) (Network, error) {
+	if err := addresses.validate(); err != nil {
+		return Network{}, err
+	}
+	if err := os.MkdirAll(filepath.Dir(operator.GetNodeConfigFile()), 0o700); err != nil {
+		return Network{}, err
+	}
+	lock, err := store.LockFile(operator.getPath(serveLockFileName))
+	if err != nil {
+		return Network{}, fmt.Errorf("%s is in use: %w", operator.path, err)
+	}
+	defer lock.Close()
+	for _, name := range []string{registryFileName, rosterFileName} {
+		if _, err := os.Stat(operator.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+			return Network{}, fmt.Errorf("%s already holds a network; a new one needs another directory", operator.path)
+		}
+	}
+	operatorSeed := drawSeed()
+	network := Network{Version: registryVersion, Addresses: addresses}
+	network.delegate(keys.NewOperatorPrivate(operatorSeed), 0)
+	if err := store.WriteFileAtomically(operator.GetOperatorKeyFile(), config.FormatOperatorKey(operatorSeed), config.SecretFileMode); err != nil {
+		return Network{}, err
+	}
+	member, err := operator.createDirectoryNode(network)
+	if err != nil {
+		return Network{}, err
+	}
+	return network, operator.createRegistry(network, func(registry *registry) error {
+		return registry.activateEntry(&Desk{Name: directoryName}, Entry{Keys: enrollment.MemberKeys(member.Public()), Address: addresses.Directory})
+	})
+}
+
+// createDirectoryNode writes the directory node's configuration and a pending key.
+func (operator *Operator) createDirectoryNode(network Network) (keys.MemberPrivate, error) {
+	settings := desk.NewSettings(network.Operator, network.Addresses.Directory.Port()+apiPortOffset)
+	settings.RosterFile, settings.ShowsCanaries = "../"+rosterFileName, true
+	if err := desk.SaveSettings(operator.GetNodeConfigFile(), settings); err != nil {
+		return keys.MemberPrivate{}, err
+	}
+	return operator.createDirectoryKey()
+}
+
+func (operator *Operator) createDirectoryKey() (keys.MemberPrivate, error) {
+	settings, err := config.Load(operator.GetNodeConfigFile())
+	if err != nil {
+		return keys.MemberPrivate{}, err
+	}
+	return desk.CreateKey(desk.GetPendingKeyFile(settings))
+}
+
+// RotateSigningKey replaces the signing key. The next roster skips past every serial
+// that the old key may sign, so nodes that have it refuse the old key for good.
+func (operator *Operator) RotateSigningKey(operatorKeyFile string) error {
+	operatorKey, err := config.ReadOperatorKey(operatorKeyFile)
+	if err != nil {
+		return err
+	}
+	return operator.update(func(registry *registry) error {
+		network := &registry.Network
+		if operatorKey.Public() != network.Operator {
+			return fmt.Errorf("%s holds the operator key of another network", operatorKeyFile)
+		}
+		network.delegate(operatorKey, max(network.Delegation.MaxSerial, network.Serial)/serialsPerSigningKey+1)
+		return nil
+	})
+}
+
+// delegate draws the signing key of a generation, which starts at 0.
+func (network *Network) delegate(operatorKey keys.OperatorPrivate, generation uint64) {
+	network.SigningSeed, network.MinSerial = drawSeed(), generation*serialsPerSigningKey
+	signer := roster.NewSigner(operatorKey, keys.NewSigningPrivate(network.SigningSeed), network.MinSerial+serialsPerSigningKey-1)
+	network.Operator, network.Delegation = signer.Operator, signer.Delegation
+}
+
+func (network Network) getSigner() roster.Signer {
+	return roster.Signer{Operator: network.Operator, Delegation: network.Delegation, Key: keys.NewSigningPrivate(network.SigningSeed)}
+}
+
+func drawSeed() (seed [keys.Size]byte) {
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never fails.
+	return seed
+}

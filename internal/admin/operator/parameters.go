@@ -1,0 +1,162 @@
+package operator
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/model"
+)
+
+// designMemberCount is the largest network for which the promises are measured.
+const designMemberCount = 50_000
+
+// defaultValue makes a parameter follow the defaults again.
+const defaultValue = "default"
+
+// Override is a parameter with its value, a number or a list of numbers.
+type Override struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
+
+// ParseOverride reads NAME=VALUE.
+func ParseOverride(text string) (Override, error) {
+	name, value, hasValue := strings.Cut(strings.ToLower(text), "=")
+	override := Override{strings.ReplaceAll(strings.TrimSpace(name), "-", "_"), strings.Trim(value, " []")}
+	known := formatParameters(roster.NewDefaultParameters(0))
+	switch {
+	case !hasValue:
+		return override, fmt.Errorf("%q is not NAME=VALUE", text)
+	case !slices.ContainsFunc(known, override.hasSameName):
+		return override, fmt.Errorf("no parameter is named %q; \"treecast operator parameters\" shows them all", name)
+	case override.Value == defaultValue:
+		return override, nil
+	}
+	return override, override.apply(&roster.Parameters{})
+}
+
+func (override Override) hasSameName(other Override) bool { return override.Name == other.Name }
+
+func (override Override) apply(parameters *roster.Parameters) error {
+	format, expected := "%s = %s", "a number in the parameter's range, with a point before any decimals"
+	if override.Name == "fanout" {
+		format, expected = "%s = [%s]", "a list such as 3,1,1,2"
+	}
+	isNumeric := strings.Trim(override.Value, "0123456789., ") == ""
+	if document := fmt.Appendf(nil, format, override.Name, override.Value); !isNumeric ||
+		toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(parameters) != nil {
+		return fmt.Errorf("%s is %q; expected %s, or %q", override.Name, override.Value, expected, defaultValue)
+	}
+	return nil
+}
+
+// formatParameters returns every parameter, in the order of the roster.
+func formatParameters(parameters roster.Parameters) (values []Override) {
+	document, _ := toml.Marshal(parameters) // Numbers always encode.
+	for line := range strings.Lines(strings.NewReplacer(" ", "", "[", "", "]", "").Replace(string(document))) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), "=")
+		values = append(values, Override{name, value})
+	}
+	return values
+}
+
+// resolveParameters returns the defaults for memberCount with the overrides applied.
+func (network Network) resolveParameters(memberCount int) (roster.Parameters, error) {
+	parameters := roster.NewDefaultParameters(memberCount)
+	// A running network cannot change its round, so it starts with that of a large one.
+	parameters.RoundMs = roster.NewDefaultParameters(designMemberCount).RoundMs
+	for _, override := range network.Overrides {
+		if err := override.apply(&parameters); err != nil {
+			return parameters, err
+		}
+	}
+	// An override stays when revocations shrink the network.
+	parameters.MaxChannelLength = min(parameters.MaxChannelLength, getChannelLengthLimit(memberCount))
+	return parameters, parameters.Validate()
+}
+
+// getChannelLengthLimit returns the largest max_channel_length for memberCount. The
+// defaults are set by the members' uptime, which names senders whatever the tree is
+// and which the model omits.
+func getChannelLengthLimit(memberCount int) uint32 {
+	return roster.NewDefaultParameters(max(memberCount, roster.MinAnonymousMemberCount)).MaxChannelLength
+}
+
+// checkAnonymity judges the overrides for every size that the network may reach,
+// because they stay while it grows.
+func (network Network) checkAnonymity() error {
+	for _, memberCount := range []int{max(network.MemberCount, designMemberCount), roster.MinAnonymousMemberCount} {
+		parameters, err := network.resolveParameters(memberCount)
+		if err != nil {
+			return fmt.Errorf("with the defaults for %d members, %w", memberCount, err)
+		}
+		if err := model.CheckAnonymity(parameters, memberCount); err != nil {
+			return fmt.Errorf("these parameters would break the anonymity promise: %w", err)
+		}
+	}
+	return nil
+}
+
+// SetParameters applies all changes, or none if the result is invalid, cannot be
+// applied by running nodes, or would break the anonymity promise.
+func (operator *Operator) SetParameters(changes []Override) error {
+	return operator.update(func(registry *registry) error {
+		for _, change := range changes {
+			if registry.Overrides = slices.DeleteFunc(registry.Overrides, change.hasSameName); change.Value != defaultValue {
+				registry.Overrides = append(registry.Overrides, change)
+			}
+		}
+		parameters, err := registry.resolveCurrentParameters()
+		if err != nil {
+			return err
+		}
+		if err := checkChannelLength(changes, parameters.MaxChannelLength); err != nil {
+			return err
+		}
+		published, err := operator.readRoster(registry.Operator)
+		if err == nil && published != nil {
+			err = roster.CheckParameterChange(published.Parameters, parameters)
+		}
+		if err != nil {
+			return err
+		}
+		return registry.checkAnonymity()
+	})
+}
+
+// checkChannelLength refuses a change that resolveParameters has lowered to resolvedLength.
+func checkChannelLength(changes []Override, resolvedLength uint32) error {
+	var requested roster.Parameters
+	for _, change := range changes {
+		_ = change.apply(&requested) // Only defaultValue fails, and it requests no length.
+	}
+	if requested.MaxChannelLength > resolvedLength {
+		return fmt.Errorf("max_channel_length is %d; above %d it would break the anonymity promise at this network's size, because each tip of a channel rules out the members that are offline",
+			requested.MaxChannelLength, resolvedLength)
+	}
+	return nil
+}
+
+func (registry *registry) resolveCurrentParameters() (roster.Parameters, error) {
+	members, err := registry.listMembers()
+	if err != nil {
+		return roster.Parameters{}, err
+	}
+	activeCount, _ := countMembers(members)
+	return registry.resolveParameters(activeCount)
+}
+
+// ListParameters returns the parameters of the next roster, and which are overrides.
+func (operator *Operator) ListParameters() (all, overrides []Override, err error) {
+	err = operator.view(func(registry *registry) error {
+		parameters, err := registry.resolveCurrentParameters()
+		all, overrides = formatParameters(parameters), registry.Overrides
+		return err
+	})
+	return all, overrides, err
+}

@@ -1,0 +1,184 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"reflect"
+	"time"
+
+	"treecast/internal/admin/rotation"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/host/store"
+)
+
+// The default times from a roster's publication to its activation. A colluding
+// neighbor can delay a node's download of a large roster by minutes.
+const (
+	smallNetworkActivationDelay = 20 * time.Second
+	largeNetworkActivationDelay = 15 * time.Minute
+	// MinActivationDelay lets an update spread and a joining desk fetch it.
+	MinActivationDelay = 3 * time.Second
+)
+
+// The prefix lengths of the subnet that is a relay's default failure domain.
+const (
+	ipv4DomainBits = 24
+	ipv6DomainBits = 48
+)
+
+var errUnchanged = errors.New("the newest roster matches the registry")
+
+// listMembers returns the entries of the next roster.
+func (registry *registry) listMembers() ([]roster.Member, error) {
+	desks, err := registry.listDesks()
+	if err != nil {
+		return nil, err
+	}
+	members := make([]roster.Member, registry.MemberCount)
+	for _, desk := range desks {
+		if desk.Entry == nil {
+			continue
+		}
+		member := roster.Member{Keys: keys.MemberPublic(desk.Entry.Keys), IsRevoked: desk.IsRevoked, IsDirectory: desk.isDirectory()}
+		if desk.IsRelay() {
+			member.IsRelay, member.Address, member.Domain = true, desk.Entry.Address, desk.getDomain()
+		}
+		members[desk.Index] = member
+	}
+	return members, nil
+}
+
+// getDomain hashes the domain's name, so that its number does not depend on other desks.
+func (desk *Desk) getDomain() roster.Domain {
+	name := normalizeName(desk.Domain)
+	if ip := desk.Entry.Address.Addr(); len(name) == 0 {
+		bitCount := ipv6DomainBits
+		if ip.Is4() {
+			bitCount = ipv4DomainBits
+		}
+		subnet, _ := ip.Prefix(bitCount)
+		name = subnet.AppendTo(nil)
+	}
+	return roster.Domain(crc32.ChecksumIEEE(name))
+}
+
+func countMembers(members []roster.Member) (activeCount, relayCount int) {
+	for _, member := range members {
+		if !member.IsRevoked {
+			activeCount++
+		}
+		if member.IsRelay {
+			relayCount++
+		}
+	}
+	return activeCount, relayCount
+}
+
+// readRoster returns the roster that was published last, or nil if there is none.
+func (operator *Operator) readRoster(operatorKey keys.OperatorPublic) (*roster.Roster, error) {
+	encoded, err := os.ReadFile(operator.getPath(rosterFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return roster.Parse(encoded, operatorKey)
+}
+
+// findNewestRoster returns the newest roster that the directory node has, or nil.
+func (operator *Operator) findNewestRoster() (newest *roster.Roster, err error) {
+	settings, err := config.Load(operator.GetNodeConfigFile())
+	if err != nil {
+		return nil, err
+	}
+	if newest, err = operator.readRoster(settings.OperatorKey); err != nil {
+		return nil, err
+	}
+	for _, stored := range store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll() {
+		if newest == nil || stored.Serial > newest.Serial {
+			newest = stored
+		}
+	}
+	return newest, nil
+}
+
+// publish signs a roster if the registry differs from the network's newest, and
+// writes it to the directory node's roster_file. Otherwise it returns errUnchanged.
+// An activationDelay of 0 selects the default for the network's size.
+func (operator *Operator) publish(now time.Time, activationDelay time.Duration, offers *rotation.Queue) (signed *roster.Roster, err error) {
+	newest, err := operator.findNewestRoster()
+	if err != nil {
+		return nil, err
+	}
+	err = operator.update(func(registry *registry) error {
+		if newest != nil && (newest.Serial > registry.Serial || newest.MemberCount() > registry.MemberCount) {
+			return newUnknownRosterError(newest.Serial)
+		}
+		members, err := registry.listMembers()
+		if err == nil && newest != nil {
+			err = registry.applyOffers(offers.TakeBatch(newest, time.Now()), members)
+		}
+		if err != nil {
+			return err
+		}
+		activeCount, relayCount := countMembers(members)
+		if relayCount < roster.MinRelayCount {
+			return fmt.Errorf("the network needs %d relays and has %d; more desks must join as relays and start their nodes", roster.MinRelayCount, relayCount)
+		}
+		// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
+		header := roster.Header{Serial: max(registry.Serial+1, registry.MinSerial), Seed: drawSeed()}
+		if header.Parameters, err = registry.resolveParameters(activeCount); err != nil {
+			return err
+		}
+		if newest != nil {
+			if newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && hasContent(newest, header.Parameters, members) {
+				return errUnchanged
+			}
+			activation := now.Add(chooseActivationDelay(activationDelay, activeCount))
+			header.ActivationRound = uint64(activation.UnixMilli())/uint64(header.Parameters.RoundMs) + 1
+		}
+		if header.TokenKey, err = chooseTokenKey(now, newest, members); err != nil {
+			return err
+		}
+		if signed, err = registry.getSigner().Sign(header, members); err == nil && newest != nil {
+			err = newest.CheckUpdate(signed.Certificate())
+		}
+		registry.Serial = header.Serial
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return signed, store.WriteFileAtomically(operator.getPath(rosterFileName), signed.Bytes(), config.SecretFileMode)
+}
+
+func newUnknownRosterError(serial uint64) error {
+	return fmt.Errorf("the network has roster %d, which this registry did not sign: it was restored from a backup, or its signing key was stolen; see \"treecast operator recover --help\"", serial)
+}
+
+func chooseActivationDelay(configured time.Duration, memberCount int) time.Duration {
+	switch {
+	case configured != 0:
+		return configured
+	case memberCount < roster.MinAnonymousMemberCount:
+		return smallNetworkActivationDelay
+	}
+	return largeNetworkActivationDelay
+}
+
+func hasContent(signed *roster.Roster, parameters roster.Parameters, members []roster.Member) bool {
+	if signed.MemberCount() != len(members) || !reflect.DeepEqual(signed.Parameters, parameters) {
+		return false
+	}
+	for index, member := range members {
+		if signed.Member(roster.Index(index)) != member {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,202 @@
+package operator
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/host/store"
+)
+
+const (
+	registryVersion = 1
+	// lockTimeout is how long a transaction waits for another process's.
+	lockTimeout = time.Minute
+)
+
+// The registry's buckets.
+var (
+	networkBucket = []byte("network") // one Network in JSON, under the bucket's own name
+	deskBucket    = []byte("desks")   // Desk in JSON, by normalized name
+	// claimBucket maps an invitation's digest, a public key or a relay's address to
+	// the name of the desk that last had it. Nothing is removed, so no key is ever listed twice.
+	claimBucket = []byte("claims")
+)
+
+// Network is the registry's record of the network as a whole.
+type Network struct {
+	Version int `json:"version"`
+	// Revision counts the changes of the registry.
+	Revision  uint64              `json:"revision"`
+	Addresses Addresses           `json:"addresses"`
+	Operator  keys.OperatorPublic `json:"operator"`
+
+	// The signing key may sign the serials from MinSerial to Delegation.MaxSerial.
+	SigningSeed [keys.Size]byte   `json:"signing_seed"`
+	Delegation  roster.Delegation `json:"delegation"`
+	MinSerial   uint64            `json:"min_serial"`
+	// Serial is the highest one used. It is stored before its roster is written, so
+	// that no crash makes two rosters share a serial.
+	Serial uint64 `json:"serial"`
+
+	// MemberCount is the number of roster indexes that are assigned.
+	MemberCount int `json:"member_count"`
+	// Overrides are the parameters that do not follow the defaults.
+	Overrides []Override `json:"overrides"`
+}
+
+// registry is one transaction. Changes to Network are stored when it commits.
+type registry struct {
+	Network
+	transaction *bbolt.Tx
+}
+
+// createRegistry builds the file under another name, so that it never exists empty.
+func (operator *Operator) createRegistry(network Network, fill func(*registry) error) error {
+	draftFile := operator.getPath(registryFileName + ".draft")
+	_ = os.Remove(draftFile)
+	defer os.Remove(draftFile)
+	database, err := bbolt.Open(draftFile, config.SecretFileMode, nil)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(database.Update(func(transaction *bbolt.Tx) error {
+		for _, name := range [][]byte{networkBucket, deskBucket, claimBucket} {
+			if _, err := transaction.CreateBucket(name); err != nil {
+				return err
+			}
+		}
+		return (&registry{network, transaction}).applyChange(fill)
+	}), database.Close())
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(draftFile)
+	if err != nil {
+		return err
+	}
+	return store.WriteFileAtomically(operator.getPath(registryFileName), content, config.SecretFileMode)
+}
+
+// view runs read on a consistent state.
+func (operator *Operator) view(read func(*registry) error) error {
+	return operator.transact(false, read)
+}
+
+// update stores all that change does durably, or nothing if it returns an error.
+func (operator *Operator) update(change func(*registry) error) error {
+	return operator.transact(true, func(registry *registry) error { return registry.applyChange(change) })
+}
+
+func (registry *registry) applyChange(change func(*registry) error) error {
+	if err := change(registry); err != nil {
+		return err
+	}
+	registry.Revision++
+	encoded, _ := json.Marshal(registry.Network) // No field can fail.
+	return registry.transaction.Bucket(networkBucket).Put(networkBucket, encoded)
+}
+
+// transact holds the file, and so its lock, for one transaction only.
+func (operator *Operator) transact(isWritable bool, run func(*registry) error) error {
+	operator.mutex.Lock()
+	defer operator.mutex.Unlock()
+	path := operator.getPath(registryFileName)
+	database, err := bbolt.Open(path, config.SecretFileMode, &bbolt.Options{
+		Timeout: lockTimeout, ReadOnly: !isWritable,
+		OpenFile: func(name string, flag int, mode fs.FileMode) (*os.File, error) {
+			return os.OpenFile(name, flag&^os.O_CREATE, mode)
+		},
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s holds no network; create one with \"treecast operator init\", or name its directory with --state-dir", operator.path)
+	} else if err != nil {
+		return fmt.Errorf("open %s: %w", path, err)
+	}
+	defer database.Close()
+	runTransaction := database.View
+	if isWritable {
+		runTransaction = database.Update
+	}
+	return runTransaction(func(transaction *bbolt.Tx) error {
+		opened := &registry{transaction: transaction}
+		if bucket := transaction.Bucket(networkBucket); bucket != nil {
+			err = json.Unmarshal(bucket.Get(networkBucket), &opened.Network)
+		}
+		if opened.Version != registryVersion {
+			return fmt.Errorf("%s has format version %d; this build reads version %d", path, opened.Version, registryVersion)
+		} else if err != nil {
+			return fmt.Errorf("%s is damaged; restore a backup: %w", path, err)
+		}
+		return run(opened)
+	})
+}
+
+// ReadNetwork returns the network's record.
+func (operator *Operator) ReadNetwork() (network Network, err error) {
+	err = operator.view(func(registry *registry) error {
+		network = registry.Network
+		return nil
+	})
+	return network, err
+}
+
+// findDesk returns nil if no desk has this name.
+func (registry *registry) findDesk(name string) (*Desk, error) {
+	encoded := registry.transaction.Bucket(deskBucket).Get(normalizeName(name))
+	if encoded == nil {
+		return nil, nil
+	}
+	return decodeDesk(encoded)
+}
+
+func (registry *registry) getDesk(name string) (*Desk, error) {
+	desk, err := registry.findDesk(name)
+	if err == nil && desk == nil {
+		err = fmt.Errorf("no desk is named %q; \"treecast operator list\" shows them all", name)
+	}
+	return desk, err
+}
+
+// findClaimant returns the desk that last had a value, or nil.
+func (registry *registry) findClaimant(value []byte) (*Desk, error) {
+	return registry.findDesk(string(registry.transaction.Bucket(claimBucket).Get(value)))
+}
+
+func (registry *registry) putClaim(value []byte, desk *Desk) error {
+	return registry.transaction.Bucket(claimBucket).Put(value, []byte(desk.Name))
+}
+
+func (registry *registry) putDesk(desk *Desk) error {
+	encoded, err := json.Marshal(desk)
+	if err != nil {
+		return err
+	}
+	return registry.transaction.Bucket(deskBucket).Put(normalizeName(desk.Name), encoded)
+}
+
+// listDesks returns all desks in the order of their names.
+func (registry *registry) listDesks() (desks []*Desk, err error) {
+	err = registry.transaction.Bucket(deskBucket).ForEach(func(_, encoded []byte) error {
+		desk, err := decodeDesk(encoded)
+		desks = append(desks, desk)
+		return err
+	})
+	return desks, err
+}
+
+func decodeDesk(encoded []byte) (*Desk, error) {
+	var desk Desk
+	if err := json.Unmarshal(encoded, &desk); err != nil {
+		return nil, fmt.Errorf("the registry is damaged; restore a backup: %w", err)
+	}
+	return &desk, nil
+}

@@ -1,0 +1,102 @@
+// Package availability lets senders avoid relays that are offline or drop cells.
+// The roster's directory member measures the relays (package monitor) and signs a
+// bitmap of those to leave out, which spreads by gossip.
+//
+// The bitmap only steers a sender's own sampling. Relays check cells against the
+// schedule alone, so nodes with different bitmaps, or none, still work together.
+package availability
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+)
+
+// FormatVersion is the version of the bitmap encoding:
+//
+//	version(1) serial(8) hop success(1) excluded count(4) one bit per member, lowest bit first signature(64)
+const FormatVersion = 1
+
+const (
+	hopSuccessOffset    = 1 + 8
+	excludedCountOffset = hopSuccessOffset + 1
+	prefixSize          = excludedCountOffset + 4
+)
+
+// Bitmap is a verified list of absent relays. It is immutable.
+type Bitmap struct{ encoded []byte }
+
+// Findings are the contents of a Bitmap.
+type Findings struct {
+	IssuedAt clock.Network
+	// Absent lists the relays to leave out. ExcludedCount of them are online but failed
+	// path probes.
+	Absent        []roster.Index
+	ExcludedCount int
+	// HopSuccess is that of the path probes, in the scale of wire.Status.
+	HopSuccess uint8
+}
+
+// SignBitmap returns the bitmap of findings.
+func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Findings) *Bitmap {
+	encoded := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, getSecond(findings.IssuedAt)), findings.HopSuccess)
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(findings.ExcludedCount))
+	encoded = append(encoded, make([]byte, (members.MemberCount()+7)/8)...)
+	for _, relay := range findings.Absent {
+		encoded[prefixSize+relay/8] |= 1 << (relay % 8)
+	}
+	return &Bitmap{append(encoded, ed25519.Sign(key, buildSignedInput(members, buildClaim(encoded)))...)}
+}
+
+// ParseBitmap verifies that the roster's directory signed encoded. The Bitmap
+// refers to encoded, which must not change afterwards.
+func ParseBitmap(members *roster.Roster, encoded []byte) (*Bitmap, error) {
+	bitmap, err := ParseUnverified(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := new(bitmap.buildCertificate()).verify(members); err != nil {
+		return nil, err
+	}
+	return bitmap, nil
+}
+
+// ParseUnverified is ParseBitmap without the check of the signature.
+func ParseUnverified(encoded []byte) (*Bitmap, error) {
+	if len(encoded) < prefixSize+ed25519.SignatureSize || encoded[0] != FormatVersion {
+		return nil, fmt.Errorf("%d bytes are not an availability bitmap of format version %d", len(encoded), FormatVersion)
+	}
+	return &Bitmap{encoded}, nil
+}
+
+// Serial returns the second of network time in which the bitmap was issued.
+func (bitmap *Bitmap) Serial() uint64 { return binary.BigEndian.Uint64(bitmap.encoded[1:]) }
+
+// GetActivation returns the time from which senders use the bitmap.
+func (bitmap *Bitmap) GetActivation() clock.Network {
+	return clock.Network(bitmap.Serial() * uint64(time.Second)).Add(ActivationDelay)
+}
+
+// Bytes returns the encoding. The caller must not modify it.
+func (bitmap *Bitmap) Bytes() []byte { return bitmap.encoded }
+
+// HopSuccess returns Findings.HopSuccess.
+func (bitmap *Bitmap) HopSuccess() uint8 { return bitmap.encoded[hopSuccessOffset] }
+
+// ExcludedCount returns Findings.ExcludedCount.
+func (bitmap *Bitmap) ExcludedCount() int {
+	return int(binary.BigEndian.Uint32(bitmap.encoded[excludedCountOffset:]))
+}
+
+// Absence returns the relays to leave out, which is none if bitmap is nil.
+func (bitmap *Bitmap) Absence() schedule.Absence {
+	if bitmap == nil {
+		return nil
+	}
+	return bitmap.encoded[prefixSize : len(bitmap.encoded)-ed25519.SignatureSize]
+}

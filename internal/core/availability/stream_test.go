@@ -1,0 +1,143 @@
+package availability_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
+)
+
+// link has the two ends of one Stream.
+type link struct{ sender, receiver availability.Stream }
+
+// transfer passes on all that is unsent, and returns the size of each item.
+func (l *link) transfer(now clock.Network, sender, receiver *availability.Tracker) (sizes []int, err error) {
+	for encoded := sender.TakeUnsent(now, &l.sender); encoded != nil && err == nil; encoded = sender.TakeUnsent(now, &l.sender) {
+		sizes, err = append(sizes, len(encoded)), l.install(now, receiver, encoded)
+	}
+	return sizes, err
+}
+
+func (l *link) install(now clock.Network, receiver *availability.Tracker, encoded []byte) error {
+	return receiver.Install(clock.Instant{Local: clock.Local(now), Network: now}, &l.receiver, bytes.Clone(encoded))
+}
+
+func newLargeNetwork(t testing.TB) rostertest.Network {
+	return rostertest.NewNetwork(t, 1000, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true })
+}
+
+// signSecond returns the bitmap of a second, in which the member with that index is absent.
+func signSecond(network rostertest.Network, second int) *availability.Bitmap {
+	return availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(second), Absent: []roster.Index{roster.Index(second)}})
+}
+
+func TestLinkCarriesEachBitmapOnceAndThenDeltas(t *testing.T) {
+	network := newLargeNetwork(t)
+	sender, receiver, forward := newTracker(network), newTracker(network), new(link)
+	for second := 6; second <= 12; second += 2 {
+		sender.Add(at(second), signSecond(network, second))
+	}
+	// A new link starts at the active bitmap, which is that of second 8.
+	fullSize := len(signSecond(network, 12).Bytes())
+	if sizes, err := forward.transfer(at(12), sender, receiver); err != nil || len(sizes) != 3 || sizes[0] != fullSize || slices.Max(sizes[1:]) > fullSize/2 {
+		t.Fatalf("sent items of %v bytes, with %v; expected one of %d and two deltas", sizes, err, fullSize)
+	}
+	if !bytes.Equal(receiver.GetNewest(at(12)).Bytes(), signSecond(network, 12).Bytes()) || receiver.GetActive(at(12)).Serial() != 8 {
+		t.Error("the receiver does not have the sender's bitmaps")
+	}
+	sender.Add(at(14), signSecond(network, 14))
+	if sizes, _ := forward.transfer(at(14), sender, receiver); len(sizes) != 1 || receiver.TakeUnsent(at(14), new(availability.Stream)) == nil {
+		t.Errorf("sent %d items; expected only the new bitmap, and the receiver to forward", len(sizes))
+	}
+}
+
+// A bitmap that was not forwarded could be given to a single node, whose routes it would mark.
+func TestSupersededBitmapIsStillForwarded(t *testing.T) {
+	network := newLargeNetwork(t)
+	trackers, links := []*availability.Tracker{newTracker(network), newTracker(network), newTracker(network)}, [2]link{}
+	forward := func(now clock.Network) {
+		for index := range links {
+			if _, err := links[index].transfer(now, trackers[index], trackers[index+1]); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for _, second := range []int{6, 12} {
+		trackers[0].Add(at(second), signSecond(network, second))
+		forward(at(second))
+	}
+	trackers[0].Add(at(12.5), signSecond(network, 10))
+	if forward(at(12.5)); trackers[2].GetActive(at(13)).Serial() != 10 {
+		t.Errorf("the last node uses the bitmap %d; expected 10", trackers[2].GetActive(at(13)).Serial())
+	}
+}
+
+func TestInvalidItemPausesAStreamAndKeepsItsBase(t *testing.T) {
+	network := newLargeNetwork(t)
+	sender, receiver, forward := newTracker(network), newTracker(network), new(link)
+	sender.Add(at(10), availability.SignBitmap(network.Roster, network.Keys[1].Identity, availability.Findings{IssuedAt: at(10)}))
+	if _, err := forward.transfer(at(10), sender, receiver); err == nil {
+		t.Fatal("a bitmap of another signer was accepted")
+	}
+	for _, test := range []struct {
+		second  int
+		now     clock.Network
+		isTaken bool
+	}{{11, at(10.5), false}, {12, at(12), true}} {
+		sender.Add(test.now, signSecond(network, test.second))
+		if _, err := forward.transfer(test.now, sender, receiver); err != nil || (receiver.GetNewest(test.now) != nil) != test.isTaken {
+			t.Errorf("bitmap %d gave %v; expected it to be taken: %t", test.second, err, test.isTaken)
+		}
+	}
+}
+
+func FuzzInstall(f *testing.F) {
+	network := newLargeNetwork(f)
+	sender, stream := newTracker(network), new(availability.Stream)
+	sender.Add(at(12), signSecond(network, 10))
+	sender.Add(at(12), signSecond(network, 12))
+	base, delta := sender.TakeUnsent(at(12), stream), sender.TakeUnsent(at(12), stream)
+	for _, seed := range [][]byte{delta, delta[:len(delta)-1], delta[:len(delta)-2], append(delta[:65:65], 0xff, 0x7f, 1), {0}, base, append([]byte{2}, make([]byte, 208)...)} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		receiver, forward := newTracker(network), new(link)
+		if err := forward.install(at(12), receiver, base); err != nil {
+			t.Fatal(err)
+		}
+		err := forward.install(at(12), receiver, encoded)
+		if newest := receiver.GetNewest(at(12)); newest == nil ||
+			!bytes.Equal(newest.Bytes(), base) && (err != nil || !bytes.Equal(newest.Bytes(), sender.GetNewest(at(12)).Bytes())) {
+			t.Errorf("installed what the directory did not sign: %v", err)
+		}
+	})
+}
+
+func TestBurstOfBitmapsIsForwardedAtABoundedRateAndEndsWithTheNewest(t *testing.T) {
+	network := newLargeNetwork(t)
+	sender, receiver, forward, sentCount := newTracker(network), newTracker(network), new(link), 0
+	for step := range 600 {
+		now := at(1000 + float64(step)/100)
+		if step < 500 {
+			sender.Add(now, signSecond(network, step))
+		}
+		sizes, _ := forward.transfer(now, sender, receiver)
+		sentCount += len(sizes)
+	}
+	if serial := receiver.GetActive(at(1006)).Serial(); sentCount > 60 || serial != 499 {
+		t.Errorf("%d of 500 bitmaps were sent, and %d is active; expected at most 60, and 499", sentCount, serial)
+	}
+}
+
+func TestBitmapFarLargerThanTheRosterIsRejected(t *testing.T) {
+	network := newNetwork(t)
+	oversized := availability.SignBitmap(rostertest.NewNetwork(t, 2000, nil).Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(10)})
+	if err := new(link).install(at(10), newTracker(network), oversized.Bytes()); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("got %v; expected an error about the size", err)
+	}
+}

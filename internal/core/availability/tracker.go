@@ -1,0 +1,181 @@
+package availability
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// HeartbeatInterval gives the directory of 50,000 relays 25,000 heartbeats per second.
+	HeartbeatInterval = 2 * time.Second
+	// MaxOrderLeadRounds is how far ahead the directory may order a path probe.
+	MaxOrderLeadRounds = 8
+
+	// ActivationDelay lets a bitmap reach every node before any uses it, so that all
+	// sample from the same pools.
+	ActivationDelay = 3 * time.Second
+	// After currentSeconds the directory counts as down. Its last bitmap serves until
+	// lifetimeSeconds, because the relays that dropped will probably go on.
+	currentSeconds  = 20
+	lifetimeSeconds = 24 * 60 * 60
+	// maxLeadSeconds is how far the directory's clock may be ahead.
+	maxLeadSeconds = 2
+	// maxHeldCount bounds what a corrupt directory can make a node store. An honest one needs
+	// 6. The lowest serial is evicted, because a node that refused a higher one would stay split.
+	maxHeldCount = 16
+	// While the table overflows, a link carries one bitmap per overflowSendInterval.
+	overflowSendInterval = 250 * time.Millisecond
+)
+
+// Config connects a Tracker to the rest of its node.
+type Config struct {
+	Roster *roster.Roster
+	Self   roster.Index
+	Output *wire.Output
+}
+
+// Tracker sends a node's heartbeats and holds its bitmaps.
+type Tracker struct {
+	Config
+	// held is in ascending order of serial.
+	held     []heldBitmap
+	conflict *conflict
+	// addedCount numbers the bitmaps and conflicts in the order of their arrival.
+	addedCount uint64
+	// lateArrivals has one bit for each of the latest bitmaps.
+	lateArrivals uint16
+	// incompleteUntil is the end of the latest overflow or conflict, which discard bitmaps.
+	incompleteUntil clock.Network
+	// runningAt is the last call of SetReady, and resumedAt the end of the last pause.
+	runningAt, resumedAt clock.Network
+	isUnready            bool
+	lastDelta            delta
+	nextHeartbeatAt      clock.Local
+}
+
+type heldBitmap struct {
+	*Bitmap
+	arrivedAt clock.Network
+	number    uint64
+	// isBaseline: it arrived while the node was not ready, and so could not tell it from a late one.
+	isBaseline bool
+	// wasQueued: it may have waited in a socket while the node was paused.
+	wasQueued bool
+}
+
+// NewTracker returns a Tracker without a bitmap.
+func NewTracker(config Config, random *rand.Rand, now clock.Local) *Tracker {
+	// A random phase spreads the load of relays that start together.
+	return &Tracker{Config: config, nextHeartbeatAt: now.Add(time.Duration(random.Int64N(int64(HeartbeatInterval))))}
+}
+
+// SetRoster discards what a replaced directory has signed. A node that starts later
+// could not verify those bitmaps, and would sample from other pools.
+func (tracker *Tracker) SetRoster(members *roster.Roster) {
+	previous, _ := getDirectoryKey(tracker.Roster)
+	if next, _ := getDirectoryKey(members); next != previous {
+		tracker.held, tracker.conflict, tracker.lateArrivals = nil, nil, 0
+	}
+	tracker.Roster = members
+}
+
+// SetReady takes the node's readiness, and notices pauses and backward steps of network
+// time. Call it several times a second.
+func (tracker *Tracker) SetReady(now clock.Network, isReady bool) {
+	if tracker.wasPaused(now) {
+		tracker.resumedAt = now
+	}
+	tracker.runningAt = now
+	tracker.isUnready, tracker.incompleteUntil = !isReady, min(tracker.incompleteUntil, now.Add(overflowSendInterval))
+	for index := range tracker.held {
+		tracker.held[index].arrivedAt = min(tracker.held[index].arrivedAt, now)
+	}
+}
+
+// Tick sends a heartbeat if one is due. Call it several times a second.
+func (tracker *Tracker) Tick(now clock.Local) {
+	directory, exists := tracker.Roster.Directory()
+	if _, isRelay := tracker.Roster.RelayRank(tracker.Self); exists && isRelay && directory != tracker.Self && now >= tracker.nextHeartbeatAt {
+		tracker.nextHeartbeatAt = max(tracker.nextHeartbeatAt.Add(HeartbeatInterval), now.Add(HeartbeatInterval/2))
+		tracker.Output.SendPacket(directory, wire.Packet{IsHeartbeat: true})
+	}
+}
+
+// GetActive returns the bitmap by which senders sample at now, or nil.
+func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
+	for _, held := range slices.Backward(tracker.held) {
+		if held.GetActivation() <= now && isAlive(now, held.Serial()) {
+			return held.Bitmap
+		}
+	}
+	return nil
+}
+
+// GetNewest returns the bitmap with the highest serial, or nil.
+func (tracker *Tracker) GetNewest(now clock.Network) *Bitmap {
+	if count := len(tracker.held); count > 0 && isAlive(now, tracker.held[count-1].Serial()) {
+		return tracker.held[count-1].Bitmap
+	}
+	return nil
+}
+
+// GetCurrent returns the active bitmap if the directory has issued it recently, or nil.
+func (tracker *Tracker) GetCurrent(now clock.Network) *Bitmap {
+	if bitmap := tracker.GetActive(now); bitmap.IsCurrent(now) {
+		return bitmap
+	}
+	return nil
+}
+
+// IsCurrent reports whether bitmap is not nil and was issued shortly before now.
+func (bitmap *Bitmap) IsCurrent(now clock.Network) bool {
+	return bitmap != nil && bitmap.Serial()+currentSeconds > getSecond(now)
+}
+
+// Add keeps a bitmap if it is needed.
+func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
+	if index, isNeeded := tracker.findInsertionIndex(now, bitmap.Serial()); isNeeded {
+		tracker.addedCount++
+		added := heldBitmap{bitmap, now, tracker.addedCount, tracker.isUnready, tracker.wasPaused(now) || now.Sub(tracker.resumedAt).Abs() < minSpreadDuration}
+		if tracker.held = slices.Insert(tracker.held, index, added); len(tracker.held) > maxHeldCount {
+			tracker.held = slices.Delete(tracker.held, 0, 1)
+		}
+		if len(tracker.held) == maxHeldCount {
+			tracker.incompleteUntil = now.Add(overflowSendInterval)
+		}
+		tracker.recordArrival(added)
+	}
+}
+
+// findInsertionIndex first discards the bitmaps that no node has used for historyDuration.
+// Any later one is needed, even if it is not the newest: some node may have used it.
+func (tracker *Tracker) findInsertionIndex(now clock.Network, serial uint64) (index int, isNeeded bool) {
+	historyStart := max(now.Add(-historyDuration), 0)
+	wasAlive := func(serial uint64) bool { return isAlive(now, serial) || isAlive(historyStart, serial) }
+	tracker.held = slices.DeleteFunc(tracker.held, func(held heldBitmap) bool { return !wasAlive(held.Serial()) })
+	commonIndex := tracker.findCommon(historyStart)
+	for index, held := range tracker.held {
+		if held.isBaseline && held.GetActivation() <= now {
+			commonIndex = max(commonIndex, index) // so replays cannot fill the table of a starting node
+		}
+	}
+	tracker.held = slices.Delete(tracker.held, 0, max(commonIndex, 0))
+	index, isHeld := tracker.findSerial(serial)
+	return index, !isHeld && (index > 0 || commonIndex < 0 && len(tracker.held) < maxHeldCount) && wasAlive(serial) && !tracker.HasConflict()
+}
+
+func (tracker *Tracker) findSerial(serial uint64) (index int, isHeld bool) {
+	return slices.BinarySearchFunc(tracker.held, serial, func(held heldBitmap, serial uint64) int { return cmp.Compare(held.Serial(), serial) })
+}
+
+func getSecond(now clock.Network) uint64 { return uint64(now) / uint64(time.Second) }
+
+func isAlive(now clock.Network, serial uint64) bool {
+	return serial <= getSecond(now)+maxLeadSeconds && serial+lifetimeSeconds > getSecond(now)
+}

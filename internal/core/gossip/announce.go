@@ -1,0 +1,255 @@
+package gossip
+
+import (
+	"fmt"
+	"sort"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
+)
+
+// announcer is the sending side of a link's streams.
+type announcer struct {
+	hasHello bool
+	salt     message.Salt
+	// next is the first position not yet announced, and settled the first that the
+	// neighbor has not acknowledged.
+	next, settled  [wire.StreamCount]uint64
+	historyEnd     uint64
+	held           heldSet
+	settledAt      clock.Local
+	dueAt          clock.Local
+	announcedUntil clock.Network
+	lastStatus     wire.Status
+	lastStatusAt   clock.Local
+}
+
+func (a *announcer) hasUnsettled() bool { return a.next != a.settled }
+
+// getHeldEnd returns the position before which the neighbor holds this node's log.
+func (a *announcer) getHeldEnd() inbox.Position {
+	if a.settled[wire.StreamHistory] < a.historyEnd {
+		return inbox.Position(a.settled[wire.StreamHistory])
+	}
+	return inbox.Position(a.settled[wire.StreamLive])
+}
+
+// handleHello starts the streams. History covers what the neighbor may lack, and
+// also all that this node does not yet know to have spread.
+func (gossip *Gossip) handleHello(now clock.Instant, neighbor *link, hello *wire.Hello) {
+	log, a := gossip.Log, &neighbor.announcer
+	a.hasHello, a.salt, a.historyEnd, a.settledAt = true, hello.Salt, uint64(log.End()), now.Local
+	a.next[wire.StreamLive] = a.historyEnd
+	a.next[wire.StreamHistory] = uint64(min(log.FindFirstAfter(hello.CompleteUntil), max(log.Progress().SpreadEnd, log.Start())))
+	_, a.next[wire.StreamOrphan] = gossip.Inbox.GetOrphanNumbers()
+	if neighbor.isQuiet = neighbor.isQuiet || hello.IsQuiet && !neighbor.isOutbound; neighbor.isQuiet {
+		a.next[wire.StreamHistory] = a.historyEnd
+	}
+	a.settled = a.next
+	gossip.sendRange(neighbor)
+	gossip.announce(now, neighbor)
+	phase := time.Duration(gossip.Random.IntN(announcePhaseCount))
+	a.dueAt = getNextMultiple(now.Local, gossip.startedAt, announceInterval).Add(phase * announcePhaseInterval)
+}
+
+// sendRange tells the neighbor where the streams start and what the log lacks.
+func (gossip *Gossip) sendRange(neighbor *link) {
+	frame := gossip.getFrame(neighbor)
+	if frame.Range == nil {
+		frame.Range = &wire.Range{First: neighbor.announcer.next}
+	}
+	frame.Range.MissedUntil = gossip.GetMissedUntil()
+}
+
+// GetMissedUntil returns the time before which this node's log lacks messages.
+func (gossip *Gossip) GetMissedUntil() clock.Network {
+	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil)
+}
+
+// announceIfDue starts a frame if it is the link's turn, or a keepalive is due.
+func (gossip *Gossip) announceIfDue(now clock.Instant, neighbor *link) {
+	if a := &neighbor.announcer; neighbor.canAnnounce() && (now.Local >= a.dueAt || a.isKeepaliveDue(now.Local)) {
+		if now.Local >= a.dueAt {
+			a.dueAt = getNextMultiple(now.Local, a.dueAt, announceInterval)
+		}
+		gossip.announce(now, neighbor)
+	}
+}
+
+// piggybackAnnouncement adds an announcement to a frame that leaves anyway, in
+// place of the link's next turn.
+func (gossip *Gossip) piggybackAnnouncement(now clock.Instant, neighbor *link) {
+	if a := &neighbor.announcer; neighbor.pending != nil && neighbor.canAnnounce() && now.Local.Sub(a.lastStatusAt) >= announcePhaseInterval {
+		a.dueAt = now.Local.Add(announceInterval - announcePhaseInterval/2)
+		gossip.announce(now, neighbor)
+	}
+}
+
+// canAnnounce is false while the frame under construction has an announcement,
+// because it has capacity for only one.
+func (neighbor *link) canAnnounce() bool {
+	return neighbor.announcer.hasHello && (neighbor.pending == nil || neighbor.pending.Status == nil)
+}
+
+// isKeepaliveDue is true half a sweep early, because ticks are a sweep apart on an idle node.
+func (a *announcer) isKeepaliveDue(now clock.Local) bool {
+	return now.Sub(a.lastStatusAt) > keepaliveInterval-sweepInterval/2
+}
+
+// isUrgent reports whether the neighbor is waiting for something that a frame with
+// status and the streams up to ends would tell it.
+func (a *announcer) isUrgent(status *wire.Status, ends [wire.StreamCount]uint64) bool {
+	for stream := range wire.StreamCount {
+		unannouncedCount := ends[stream] - min(a.next[stream], ends[stream])
+		if unannouncedCount > 0 && (stream != wire.StreamLive || !a.holdsAllBefore(ends[stream])) ||
+			max(unannouncedCount, status.Settled[stream]-a.lastStatus.Settled[stream]) > streamWindow/4 {
+			return true
+		}
+	}
+	return status.IsCaughtUp != a.lastStatus.IsCaughtUp
+}
+
+// announce sends new runs and the link's Status, if there is anything to say.
+func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
+	a := &neighbor.announcer
+	_, orphanEnd := gossip.Inbox.GetOrphanNumbers()
+	ends := [wire.StreamCount]uint64{
+		wire.StreamLive: uint64(gossip.Log.End()), wire.StreamOrphan: orphanEnd, wire.StreamHistory: a.historyEnd,
+	}
+	if neighbor.isQuiet {
+		ends = a.next
+	}
+	status := wire.Status{
+		Settled:      gossip.getDurableSettled(neighbor), // which also marks what the neighbor holds
+		HopSuccess:   gossip.environment.HopSuccess,
+		IsCaughtUp:   gossip.environment.HasMajority && !gossip.progress.isCatchingUp,
+		RosterSerial: gossip.Rosters.GetNewest().Serial,
+	}
+	if neighbor.pending == nil && now.Local.Sub(a.lastStatusAt) < acknowledgeDelay && !a.isUrgent(&status, ends) {
+		return
+	}
+	previous, room := a.next, maxFrameAnnouncedCount
+	for stream := range wire.StreamCount {
+		room -= gossip.announceStream(neighbor, stream, ends[stream], room)
+	}
+	if a.next == previous && status.Settled == a.lastStatus.Settled && status.IsCaughtUp == a.lastStatus.IsCaughtUp &&
+		!a.isKeepaliveDue(now.Local) {
+		return
+	}
+	switch {
+	case a.next[wire.StreamHistory] < a.historyEnd:
+		a.announcedUntil = gossip.findTimeBefore(a.next[wire.StreamHistory], a.announcedUntil, now.Network)
+	case a.next[wire.StreamLive] < ends[wire.StreamLive]:
+		a.announcedUntil = gossip.findTimeBefore(a.next[wire.StreamLive], a.announcedUntil, now.Network)
+	default:
+		a.announcedUntil = now.Network
+	}
+	status.AnnouncedUntil = a.announcedUntil
+	a.lastStatus, a.lastStatusAt = status, now.Local
+	sent := status
+	gossip.getFrame(neighbor).Status = &sent
+}
+
+func getWindow(stream wire.Stream, hasReceiverDialed bool) int {
+	if stream == wire.StreamHistory && hasReceiverDialed {
+		return catchUpWindow
+	}
+	return streamWindow
+}
+
+// announceStream announces up to room positions before end, as far as the
+// stream's window allows, and returns their number.
+func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uint64, room int) int {
+	a := &neighbor.announcer
+	if a.next[stream] >= end {
+		return 0
+	}
+	first, _ := gossip.Inbox.GetOrphanNumbers()
+	if stream != wire.StreamOrphan {
+		if first = uint64(gossip.Log.Start()); first > a.next[stream] {
+			gossip.sendRange(neighbor) // retention has overtaken the stream
+		}
+	}
+	first = min(max(first, a.next[stream]), end)
+	end = max(first, min(end, a.settled[stream]+uint64(getWindow(stream, !neighbor.isOutbound)), first+uint64(room)))
+	if end == a.next[stream] {
+		return 0
+	}
+	if stream == wire.StreamLive && first > a.next[stream] {
+		a.held = heldSet{} // the bits of the removed positions would apply to later ones
+	}
+	frame := gossip.getFrame(neighbor)
+	shortIDs := make([]message.ShortID, 0, end-first)
+	runEnd := a.next[stream] // the position after the last run
+	var run *wire.Run
+	for position := first; position < end; {
+		for _, fingerprint := range gossip.readFingerprints(stream, position, end) {
+			isHeld := stream == wire.StreamLive && a.takeHeld(position)
+			if !isHeld && fingerprint != (message.Fingerprint{}) {
+				if run == nil || position != runEnd || fingerprint.Hour != run.Hour {
+					frame.Runs = append(frame.Runs, wire.Run{Stream: stream, First: position, Hour: fingerprint.Hour})
+					run, shortIDs = &frame.Runs[len(frame.Runs)-1], shortIDs[len(shortIDs):]
+				}
+				shortIDs = append(shortIDs, fingerprint.Key(a.salt).Short)
+				run.ShortIDs, runEnd = shortIDs, position+1
+			}
+			position++
+		}
+	}
+	if runEnd != end {
+		skip := wire.Run{Stream: stream, First: end}
+		if run != nil {
+			skip.Hour = run.Hour // the shorter encoding
+		}
+		frame.Runs = append(frame.Runs, skip)
+	}
+	a.next[stream] = end
+	gossip.addCredit(neighbor, stream, int(end-first))
+	return int(end - first)
+}
+
+// readFingerprints returns at least one fingerprint from first on, and none from
+// end on. The result is valid until the next call.
+func (gossip *Gossip) readFingerprints(stream wire.Stream, first, end uint64) []message.Fingerprint {
+	fingerprints := gossip.fingerprints[:min(end-first, uint64(len(gossip.fingerprints)))]
+	if stream != wire.StreamOrphan {
+		return fingerprints[:gossip.Log.ReadFingerprints(inbox.Position(first), fingerprints)]
+	}
+	for index := range fingerprints {
+		fingerprints[index] = gossip.Inbox.GetOrphanFingerprint(first + uint64(index))
+	}
+	return fingerprints
+}
+
+// findTimeBefore returns the latest time, in whole seconds from earliest and at
+// most latest, such that every entry logged earlier is before position.
+func (gossip *Gossip) findTimeBefore(position uint64, earliest, latest clock.Network) clock.Network {
+	secondCount := sort.Search(int(max(latest.Sub(earliest), 0)/time.Second), func(seconds int) bool {
+		return uint64(gossip.Log.FindFirstAfter(earliest.Add(time.Duration(seconds+1)*time.Second))) > position
+	})
+	return earliest.Add(time.Duration(secondCount) * time.Second)
+}
+
+func (gossip *Gossip) handleStatus(now clock.Instant, neighbor *link, status *wire.Status) error {
+	if status == nil {
+		return nil
+	}
+	a := &neighbor.announcer
+	for stream, settled := range status.Settled {
+		if settled > a.next[stream] {
+			return fmt.Errorf("stream %d is settled to %d but announced only to %d", stream, settled, a.next[stream])
+		}
+		if settled > a.settled[stream] {
+			if a.next[stream]-a.settled[stream] > streamWindow/2 {
+				gossip.markActive(now.Local) // the stream may be waiting for this
+			}
+			a.settled[stream], a.settledAt = settled, now.Local
+		}
+	}
+	neighbor.hopSuccess = status.HopSuccess
+	neighbor.receiver.addMark(min(status.AnnouncedUntil, now.Network), status.IsCaughtUp)
+	return nil
+}

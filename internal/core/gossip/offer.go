@@ -1,0 +1,311 @@
+package gossip
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
+)
+
+// wantState is how far this node is from having a message.
+type wantState uint8
+
+const (
+	wantMissing wantState = iota
+	wantRequested
+	// wantHeld: the message is an orphan in the inbox.
+	wantHeld
+	// wantDone: the message is in the log, or can never be.
+	wantDone
+)
+
+// want is a message that some neighbor has announced and the log lacks.
+type want struct {
+	key message.Key
+	// changedAt is when the want was created or last became held. After a deferral
+	// it lies in the future, and the want is not requested before then.
+	changedAt     clock.Local
+	requestedFrom *link
+	// position is that of the message in the log, if isLogged.
+	position    inbox.Position
+	offerCount  int32
+	isLogged    bool
+	state       wantState
+	hasTimedOut bool
+	holders     holderSet
+	wasRefused  bool
+	// isVouched: a review has found that enough relays hold the message.
+	isVouched bool
+}
+
+// offer is one neighbor's announcement of a want.
+type offer struct {
+	position uint64
+	want     *want // nil once the neighbor has said that it is unavailable
+}
+
+// repairQueue holds the offers that came as answers to queries or from a review. The queues before
+// it are indexed by wire.Stream.
+const repairQueue = wire.StreamCount
+
+// offerQueue holds the unsettled offers of one stream.
+type offerQueue struct {
+	offers []offer
+	// Offers before head are settled, and those before scanIndex have been
+	// considered for a request since the last sweep.
+	head, scanIndex int
+	next            uint64 // the position after the last announced one
+}
+
+func (queue *offerQueue) getOffers() []offer { return queue.offers[queue.head:] }
+
+// getSettled returns the position before which nothing more is needed.
+func (queue *offerQueue) getSettled() uint64 {
+	if queue.head < len(queue.offers) {
+		return queue.offers[queue.head].position
+	}
+	return queue.next
+}
+
+// receiver is the receiving side of a link's streams.
+type receiver struct {
+	hasRange   bool
+	historyEnd uint64
+	queues     [wire.StreamCount + 1]offerQueue
+
+	// unsynced becomes durable once the log is synced up to unsyncedEnd.
+	durable, unsynced [wire.StreamCount]uint64
+	unsyncedEnd       inbox.Position
+
+	marks []mark
+	// historyFrom is this node's CompleteUntil when the link was opened.
+	historyFrom clock.Network
+	// completeUntil: this node has all that the neighbor logged before this time.
+	completeUntil clock.Network
+	// missedUntil is the neighbor's claim, and expiredUntil ends the last hour of
+	// which it announced a message that this node lacks and that has expired.
+	missedUntil, expiredUntil clock.Network
+	isPeerCaughtUp            bool
+	// historyBodyAt is when the neighbor last supplied a new message of history.
+	historyBodyAt clock.Local
+}
+
+// mark says that the receiver is complete until a time once it has settled the
+// history and live streams up to two positions.
+type mark struct {
+	until         clock.Network
+	history, live uint64
+}
+
+const maxMarkCount = 16
+
+func (r *receiver) handleRange(streamRange *wire.Range) {
+	r.missedUntil = max(r.missedUntil, streamRange.MissedUntil)
+	if r.hasRange {
+		return
+	}
+	r.hasRange, r.historyEnd = true, streamRange.First[wire.StreamLive]
+	for stream, first := range streamRange.First {
+		r.queues[stream].next = first
+	}
+}
+
+func (r *receiver) addMark(until clock.Network, isPeerCaughtUp bool) {
+	added := mark{until: until, history: r.queues[wire.StreamHistory].next}
+	if added.history >= r.historyEnd {
+		added.live = r.queues[wire.StreamLive].next
+	}
+	r.marks = append(r.marks[:min(len(r.marks), maxMarkCount-1)], added)
+	r.isPeerCaughtUp = isPeerCaughtUp
+}
+
+// handleRuns queues an offer for each announced message that the log lacks.
+func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.Run) error {
+	r := &neighbor.receiver
+	for _, run := range runs {
+		queue := &r.queues[run.Stream]
+		if !r.hasRange || run.First < queue.next {
+			return fmt.Errorf("run at position %d of stream %d is out of order", run.First, run.Stream)
+		}
+		queue.next = run.First + uint64(len(run.ShortIDs))
+		if run.Stream == wire.StreamLive {
+			neighbor.audit.announcedCount += uint64(len(run.ShortIDs))
+		}
+		holder := neighbor.getHolderBit()
+		if run.Stream == wire.StreamOrphan {
+			holder = 0
+		}
+		isExpired := gossip.Inbox.IsExpired(now.Network, run.Hour)
+		for offset, short := range run.ShortIDs {
+			key := message.Key{Hour: run.Hour, Short: short}
+			if position, isLogged := gossip.Log.Find(key); isLogged {
+				if run.Stream != wire.StreamOrphan && neighbor.isOutbound {
+					neighbor.announcer.markHeld(position)
+				}
+				gossip.holders.add(position, holder)
+				continue
+			}
+			if isExpired {
+				r.expiredUntil = max(r.expiredUntil, (run.Hour + 1).Start())
+				continue
+			}
+			gossip.addOffer(now.Local, queue, run.First+uint64(offset), key, holder)
+		}
+		if len(queue.getOffers()) > getWindow(run.Stream, neighbor.isOutbound) {
+			return errors.New("announcements exceed the stream window")
+		}
+		gossip.markActive(now.Local)
+	}
+	return nil
+}
+
+func (gossip *Gossip) addOffer(now clock.Local, queue *offerQueue, position uint64, key message.Key, holder holderSet) {
+	wanted, isAdded := gossip.findOrAddWant(now, key)
+	if isAdded && !wanted.wasRefused {
+		gossip.recordLoad(now)
+	}
+	wanted.holders |= holder
+	queue.addOffer(position, wanted)
+}
+
+func (gossip *Gossip) findOrAddWant(now clock.Local, key message.Key) (wanted *want, isAdded bool) {
+	if wanted = gossip.wants[key]; wanted != nil {
+		return wanted, false
+	}
+	wanted = &want{key: key, changedAt: now}
+	wanted.holders, wanted.wasRefused = gossip.refusedHolders.Get(key)
+	if gossip.Inbox.HasOrphan(key) {
+		wanted.state, gossip.hasHeldWants = wantHeld, true
+	}
+	gossip.wants[key] = wanted
+	return wanted, true
+}
+
+func (queue *offerQueue) addOffer(position uint64, wanted *want) {
+	wanted.offerCount++
+	queue.offers = append(queue.offers, offer{position, wanted})
+}
+
+// dropOffer forgets a want with its last offer.
+func (gossip *Gossip) dropOffer(wanted *want) {
+	if wanted == nil {
+		return
+	}
+	if wanted.offerCount--; wanted.offerCount == 0 && wanted.state != wantDone {
+		gossip.finishWant(wanted)
+	}
+}
+
+// removeOffer settles neighbor's offer of a want without the message.
+func (gossip *Gossip) removeOffer(neighbor *link, queue wire.Stream, wanted *want) {
+	offers := neighbor.receiver.queues[queue].getOffers()
+	if index := slices.IndexFunc(offers, func(queued offer) bool { return queued.want == wanted }); index >= 0 {
+		offers[index].want = nil
+		gossip.dropOffer(wanted)
+	}
+}
+
+func (gossip *Gossip) finishWant(wanted *want) {
+	wanted.state, wanted.requestedFrom = wantDone, nil
+	wanted.position, wanted.isLogged = gossip.Log.Find(wanted.key)
+	gossip.keepHolders(wanted)
+	delete(gossip.wants, wanted.key)
+}
+
+// settleOffers removes the leading offers that need nothing more, and applies the
+// marks that this reaches. An orphan settles an offer of the orphan stream only:
+// acknowledging a log entry promises that it has been delivered here too, and
+// so does a review.
+func (gossip *Gossip) settleOffers(neighbor *link) {
+	r := &neighbor.receiver
+	for index := range r.queues {
+		queue, isLogStream := &r.queues[index], index == int(wire.StreamLive) || index == int(wire.StreamHistory)
+		if isLogStream && neighbor.isOutbound {
+			neighbor.announcer.markLoggedOffers(queue)
+		}
+		for ; queue.head < len(queue.offers); queue.head++ {
+			wanted := queue.offers[queue.head].want
+			if wanted != nil && wanted.state != wantDone && (isLogStream || wanted.isVouched && index == int(repairQueue) || wanted.state != wantHeld) {
+				break
+			}
+			gossip.dropOffer(wanted)
+		}
+		if queue.head > 0 && 2*queue.head >= len(queue.offers) {
+			queue.offers = slices.Delete(queue.offers, 0, queue.head)
+			if cap(queue.offers) > streamWindow/4 && len(queue.offers) < cap(queue.offers)/4 {
+				queue.offers = append([]offer(nil), queue.offers...) // free the memory of a past backlog
+			}
+			queue.head, queue.scanIndex = 0, max(queue.scanIndex-queue.head, 0)
+		}
+	}
+	history, live, reachedCount := r.queues[wire.StreamHistory].getSettled(), r.queues[wire.StreamLive].getSettled(), 0
+	for ; reachedCount < len(r.marks) && r.marks[reachedCount].history <= history && r.marks[reachedCount].live <= live; reachedCount++ {
+		r.completeUntil = r.marks[reachedCount].until
+	}
+	r.marks = slices.Delete(r.marks, 0, reachedCount)
+}
+
+// getDurableSettled returns the link's acknowledgements. They wait for the sync,
+// so that evidence of spread survives a power loss of the whole network.
+func (gossip *Gossip) getDurableSettled(neighbor *link) [wire.StreamCount]uint64 {
+	gossip.settleOffers(neighbor)
+	r, syncedEnd := &neighbor.receiver, gossip.Log.SyncedEnd()
+	if syncedEnd >= r.unsyncedEnd {
+		r.durable, r.unsyncedEnd = r.unsynced, gossip.Log.End()
+		for stream := range r.unsynced {
+			r.unsynced[stream] = r.queues[stream].getSettled()
+		}
+	}
+	if syncedEnd >= r.unsyncedEnd {
+		r.durable = r.unsynced
+	}
+	return r.durable
+}
+
+// reviewOffers follows what has become of held orphans, and makes every queue
+// eligible for requests again.
+func (gossip *Gossip) reviewOffers(now clock.Instant) {
+	clear(gossip.tracedKeys)
+	hasHeldWants := gossip.hasHeldWants
+	gossip.hasHeldWants = false
+	// History comes first, because its repairs unblock the live stream too.
+	for _, index := range [...]wire.Stream{wire.StreamHistory, wire.StreamLive, wire.StreamOrphan, repairQueue} {
+		for _, neighbor := range gossip.links {
+			queue := &neighbor.receiver.queues[index]
+			queue.scanIndex = queue.head
+			if !hasHeldWants {
+				continue
+			}
+			for _, queued := range queue.getOffers() {
+				if queued.want != nil && queued.want.state == wantHeld {
+					gossip.hasHeldWants = true
+					gossip.reviewHeld(now, neighbor, queued.want, index)
+				}
+			}
+		}
+	}
+	for _, neighbor := range gossip.links {
+		gossip.settleOffers(neighbor)
+	}
+}
+
+func (gossip *Gossip) reviewHeld(now clock.Instant, neighbor *link, wanted *want, queue wire.Stream) {
+	if gossip.Inbox.HasOrphan(wanted.key) {
+		switch heldDuration := now.Local.Sub(wanted.changedAt); {
+		case queue == wire.StreamOrphan || heldDuration <= repairDelay:
+		case heldDuration > repairDelay+repairTimeout && gossip.Limiter.IsStrict(now.Local) && !gossip.isExemptFromToken(wanted):
+			// Its predecessor may be one that this node refuses, which must not stall the link.
+			gossip.refuseOffer(now.Local, neighbor, queue, wanted)
+		default:
+			gossip.startRepair(now.Local, wanted.key, neighbor)
+		}
+	} else if _, isLogged := gossip.Log.Find(wanted.key); isLogged {
+		gossip.finishWant(wanted)
+	} else {
+		wanted.state = wantMissing // evicted
+	}
+}

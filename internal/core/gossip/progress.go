@@ -1,0 +1,175 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+)
+
+// maxCheckpointCount bounds the checkpoints that await probes.
+const maxCheckpointCount = 64
+
+// promptLag is above the lag of an honest link while no uplink is saturated.
+const promptLag = 1500 * time.Millisecond
+
+// progress turns the neighbors' acknowledgements into inbox.Progress.
+type progress struct {
+	// completeUntil: this node has all that a quorum of neighbors logged earlier.
+	completeUntil clock.Network
+	isCatchingUp  bool
+	lag           time.Duration
+	dispute       dispute
+	// hasPromptLinks: minCurrentLinkCount uniform links are within promptLag.
+	hasPromptLinks bool
+	// isStalled: the neighbors have given no recent evidence in one direction.
+	// isBlocked: the same, but declined channels and refuted gap claims count as no evidence.
+	isStalled, isBlocked bool
+	// acknowledgedEnd is SpreadEnd without regard to declined channels.
+	acknowledgedEnd inbox.Position
+	checkpoints     []checkpoint
+	// hasTimeSteppedBack: the stored CompleteUntil is in the future.
+	hasTimeSteppedBack bool
+}
+
+// checkpoint is what a quorum of neighbors vouched for at one time. It counts once
+// probes sent after that time have proven a majority, which rules out that those
+// neighbors were a minority partition.
+type checkpoint struct {
+	takenAt                    clock.Local
+	completeUntil              clock.Network
+	spreadEnd, acknowledgedEnd inbox.Position
+}
+
+// IsCatchingUp reports whether the log may lack messages that others delivered.
+func (gossip *Gossip) IsCatchingUp() bool { return gossip.progress.isCatchingUp }
+
+// IsBacklogged reports whether this node is behind its neighbors.
+func (gossip *Gossip) IsBacklogged() bool { return gossip.progress.lag > backlogLag }
+
+// GetLag returns how far this node is behind its neighbors, but at most promptLag if it
+// keeps up with some. The others could otherwise fake an overload at this node alone.
+func (gossip *Gossip) GetLag() time.Duration {
+	if gossip.progress.hasPromptLinks {
+		return min(gossip.progress.lag, promptLag)
+	}
+	return gossip.progress.lag
+}
+
+func (neighbor *link) getCompleteUntil() clock.Network { return neighbor.receiver.completeUntil }
+
+// IsStalled reports whether too few neighbors announce or acknowledge.
+func (gossip *Gossip) IsStalled() bool { return gossip.progress.isStalled }
+
+// getCompleteUntil returns the time from which a new link must announce history.
+// After network time has stepped back, the stored value would skip what a neighbor
+// with a new log has logged since, so only this process's own evidence counts.
+func (gossip *Gossip) getCompleteUntil() clock.Network {
+	if gossip.progress.hasTimeSteppedBack {
+		return gossip.progress.completeUntil
+	}
+	return gossip.Log.Progress().CompleteUntil
+}
+
+func (gossip *Gossip) updateProgress(now clock.Instant) {
+	p, quorum := &gossip.progress, gossip.dialer.getQuorum()
+	p.hasTimeSteppedBack = gossip.Log.Progress().CompleteUntil > now.Network
+	if p.completeUntil.Sub(now.Network) > catchUpLag {
+		// Network time has stepped back, so the links asked for too little history.
+		p.completeUntil = 0
+		for _, neighbor := range slices.Clone(gossip.links) {
+			gossip.closeLink(neighbor, counter.LinkReplaced)
+		}
+	}
+	isGapUndecided, needsOtherNeighbors := gossip.checkTimeGap(now)
+	// A link that still supplies history proves that the log is incomplete,
+	// whatever a quorum claims.
+	limit := now.Network
+	for _, neighbor := range gossip.links {
+		if neighbor.isUniform && now.Local.Sub(neighbor.receiver.historyBodyAt) < historyActiveDuration {
+			limit = min(limit, neighbor.receiver.completeUntil)
+		}
+	}
+	completeUntil := selectRank(gossip.links, quorum, (*link).getCompleteUntil)
+	if gossip.updateDispute(now, completeUntil) {
+		completeUntil = min(completeUntil, limit)
+	}
+	p.completeUntil = min(max(p.completeUntil, completeUntil), now.Network)
+	p.lag = now.Network.Sub(p.completeUntil)
+	p.hasPromptLinks = now.Network.Sub(selectRank(gossip.links, min(minCurrentLinkCount, quorum), (*link).getCompleteUntil)) < promptLag
+	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
+
+	taken := checkpoint{takenAt: now.Local}
+	taken.completeUntil = min(limit, selectRank(gossip.links, quorum, func(l *link) clock.Network {
+		if !l.receiver.isPeerCaughtUp {
+			return 0 // it will log older messages later, and a future link would skip them
+		}
+		return l.receiver.completeUntil
+	}))
+	if isGapUndecided {
+		taken.completeUntil = 0 // the gap would start at the stored value
+	}
+	selectHeldEnd := func(getEnd func(*link) inbox.Position) inbox.Position {
+		return selectRank(gossip.links, quorum, func(l *link) inbox.Position {
+			if !l.isWitness() {
+				return 0
+			}
+			return getEnd(l)
+		})
+	}
+	exactEnd, acknowledgedEnd := selectHeldEnd((*link).getExactHeldEnd), selectHeldEnd(func(l *link) inbox.Position { return l.announcer.getHeldEnd() })
+	if gossip.recheck.isDone {
+		taken.spreadEnd, taken.acknowledgedEnd = min(exactEnd, gossip.Log.SyncedEnd()), min(acknowledgedEnd, gossip.Log.SyncedEnd())
+	}
+	isStalledAt := func(heldEnd inbox.Position) bool {
+		return gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
+			heldEnd < gossip.Log.End() && heldEnd < gossip.Log.FindFirstAfter(now.Network.Add(-catchUpLag)))
+	}
+	p.isStalled, p.isBlocked = isStalledAt(acknowledgedEnd), isStalledAt(exactEnd) || needsOtherNeighbors
+	gossip.confirmCheckpoints(taken)
+}
+
+func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
+	p := &gossip.progress
+	if !gossip.environment.HasMajority {
+		p.checkpoints = nil
+		return
+	}
+	if len(p.checkpoints) < maxCheckpointCount {
+		p.checkpoints = append(p.checkpoints, taken)
+	}
+	confirmed, confirmedCount := gossip.Log.Progress(), 0
+	for _, candidate := range p.checkpoints {
+		if candidate.takenAt > gossip.environment.MajorityProvenAt {
+			break
+		}
+		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
+		confirmed.SpreadEnd = max(confirmed.SpreadEnd, candidate.spreadEnd)
+		p.acknowledgedEnd = candidate.acknowledgedEnd
+		confirmedCount++
+	}
+	if confirmedCount > 0 {
+		p.checkpoints = slices.Delete(p.checkpoints, 0, confirmedCount)
+		gossip.Log.SetProgress(confirmed)
+	}
+}
+
+// selectRank returns the rank-th highest value among the uniform links, or the
+// zero value if there are fewer. Fewer than rank liars cannot raise it.
+func selectRank[Value cmp.Ordered](links []*link, rank int, getValue func(*link) Value) Value {
+	values := make([]Value, 0, outboundLinkTarget)
+	for _, neighbor := range links {
+		if neighbor.isEvidence() {
+			values = append(values, getValue(neighbor))
+		}
+	}
+	if len(values) < rank {
+		var zero Value
+		return zero
+	}
+	slices.Sort(values)
+	return values[len(values)-rank]
+}

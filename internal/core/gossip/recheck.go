@@ -1,0 +1,109 @@
+package gossip
+
+import (
+	"slices"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
+)
+
+// recheck tests SpreadEnd again after this node has been without a quorum of
+// neighbors. Meanwhile most members may have lost their disks, or restored old
+// copies. They then agree that their logs are complete and ask for no history, so
+// only a node that still has the messages can notice the loss.
+type recheck struct {
+	isDone bool
+	// samples are entries 1, 2, 4, ... positions before SpreadEnd. It is nil until
+	// the neighbors have been asked.
+	samples  []*spreadSample
+	deadline clock.Local
+}
+
+// spreadSample collects the neighbors' answers about one entry.
+type spreadSample struct {
+	position inbox.Position
+	tally
+}
+
+// IsEvidenceStale reports whether the network may have changed since the neighbors
+// acknowledged the entries before SpreadEnd.
+func (gossip *Gossip) IsEvidenceStale() bool { return !gossip.recheck.isDone }
+
+// recheckSpread moves SpreadEnd back to before the oldest sample that the neighbors lack.
+func (gossip *Gossip) recheckSpread(now clock.Instant) {
+	r, quorum := &gossip.recheck, gossip.dialer.getQuorum()
+	// A lack of links just after resampleIfDenied is no outage.
+	if !slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isUniform }) && now.Local.Sub(gossip.dialer.resampledAt) >= hedgeDelay {
+		// Logs differ in order, so the samples can miss the loss of the last few entries.
+		gossip.rewindSpread(gossip.Log.FindFirstAfter(gossip.Log.Progress().CompleteUntil.Add(-historyMargin)))
+	}
+	switch {
+	case gossip.countLinks((*link).isWitness) < quorum:
+		*r = recheck{}
+		return
+	case r.isDone:
+		return
+	case r.samples == nil:
+		gossip.querySamples(now)
+	}
+	if now.Local < r.deadline && slices.ContainsFunc(r.samples, func(s *spreadSample) bool {
+		// Neighbors whose answers cannot change the result must not delay it.
+		return s.deliveredCount < min(quorum, s.undeliveredCount+s.unansweredCount) && s.unansweredCount > 0
+	}) {
+		return
+	}
+	for index, sample := range slices.Backward(r.samples) {
+		if sample.deliveredCount < quorum && sample.undeliveredCount > sample.deliveredCount {
+			position := gossip.Log.Start()
+			if index+2 < len(r.samples) {
+				position = r.samples[index+2].position
+			}
+			gossip.rewindSpread(position)
+			break
+		}
+	}
+	*r = recheck{isDone: true}
+}
+
+func (gossip *Gossip) querySamples(now clock.Instant) {
+	r, start, end := &gossip.recheck, gossip.Log.Start(), gossip.Log.Progress().SpreadEnd
+	r.samples, r.deadline = []*spreadSample{}, now.Local.Add(repairTimeout)
+	for distance := inbox.Position(1); start+distance/2 < end; distance *= 2 {
+		sample := &spreadSample{position: end - min(distance, end-start)}
+		fingerprint := gossip.readFingerprints(wire.StreamHistory, uint64(sample.position), uint64(sample.position)+1)[0]
+		if fingerprint == (message.Fingerprint{}) || gossip.Inbox.IsExpired(now.Network, fingerprint.Hour) {
+			continue
+		}
+		r.samples = append(r.samples, sample)
+		for _, neighbor := range gossip.links {
+			if neighbor.isWitness() && len(neighbor.queries) < wire.MaxQueryCount {
+				gossip.sendQuery(neighbor, fingerprint, query{tally: &sample.tally})
+			}
+		}
+	}
+}
+
+// rewindSpread demands new acknowledgements from position on. It replaces the
+// uniform links, because their history streams began later.
+func (gossip *Gossip) rewindSpread(position inbox.Position) {
+	stored := gossip.Log.Progress()
+	if position >= stored.SpreadEnd {
+		return
+	}
+	stored.SpreadEnd, gossip.progress.acknowledgedEnd, gossip.progress.checkpoints = position, 0, nil
+	gossip.Log.SetProgress(stored)
+	for _, neighbor := range slices.Clone(gossip.links) {
+		if neighbor.isUniform {
+			gossip.closeLink(neighbor, counter.LinkReplaced)
+		}
+	}
+}
+
+// isWitness reports whether the neighbor is evidence and says that it is ready. Its
+// probes for a majority are independent of this node's.
+func (neighbor *link) isWitness() bool {
+	return neighbor.isEvidence() && neighbor.receiver.isPeerCaughtUp
+}

@@ -1,0 +1,235 @@
+package gossip
+
+import (
+	"errors"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// A download moves to another neighbor after rosterChunkTimeout without a chunk.
+	// A link that failed is not asked again for rosterRetryDelay.
+	rosterChunkTimeout = 3 * time.Second
+	rosterRetryDelay   = 5 * time.Second
+	// After maxDeltaFailureCount invalid downloads the node asks for every entry, in
+	// case its base differs from its neighbors' roster of the same serial.
+	maxDeltaFailureCount = 3
+)
+
+// RosterChunk is the next part of a download, for a roster.Assembler. A chunk
+// whose First is 0 starts a new download.
+type RosterChunk struct {
+	Certificate *roster.Certificate
+	Base        *roster.Roster
+	roster.Chunk
+}
+
+// rosterLink is the state of roster exchange on one link.
+type rosterLink struct {
+	// peerSerial is unverified. It only selects what this node offers.
+	peerSerial    uint64
+	offeredSerial uint64
+	// credit is the number of entries that the neighbor may still request. It is
+	// renewed for one roster with each offer, and otherwise once per rosterRetryDelay.
+	credit        int
+	renewCreditAt clock.Local
+	request       *wire.RosterRequest // unanswered
+	// offer is the neighbor's latest certificate, if it was newer than this node's.
+	offer   *roster.Certificate
+	retryAt clock.Local
+}
+
+// rosterDownload pulls a roster from one neighbor, a chunk at a time.
+type rosterDownload struct {
+	source      *link // nil while there is no download
+	certificate *roster.Certificate
+	base        *roster.Roster
+	request     wire.RosterRequest
+	startedAt   clock.Local
+	requestedAt clock.Local
+	// isStoring: the driver has not yet reported on the last chunk. untaken is that
+	// chunk until the driver takes it.
+	isStoring    bool
+	untaken      *RosterChunk
+	failureCount int
+}
+
+// SetRoster changes the roster from which neighbors are sampled.
+func (gossip *Gossip) SetRoster(members *roster.Roster) {
+	gossip.Roster, gossip.dialer.target = members, getOutboundTarget(members, gossip.Self)
+}
+
+// HandleRosterAdded offers a new roster of the History to the neighbors.
+func (gossip *Gossip) HandleRosterAdded() {
+	gossip.download.failureCount = 0
+	for _, neighbor := range gossip.links {
+		gossip.offerRoster(neighbor)
+	}
+}
+
+// TakeRosterChunk returns the chunk that the driver must store next, or nil.
+func (gossip *Gossip) TakeRosterChunk() *RosterChunk {
+	chunk := gossip.download.untaken
+	gossip.download.untaken = nil
+	return chunk
+}
+
+// HandleRosterChunkStored continues or ends the download.
+func (gossip *Gossip) HandleRosterChunkStored(now clock.Local, isValid bool) {
+	d := &gossip.download
+	d.isStoring = false
+	switch {
+	case d.source == nil:
+	case !isValid:
+		d.failureCount++
+		gossip.abandonDownload(now)
+	case int(d.request.First) == d.certificate.MemberCount():
+		d.source = nil
+	default:
+		gossip.requestChunk(now)
+	}
+	gossip.pullRoster(now)
+}
+
+// exchangeRoster processes the roster parts of a frame.
+func (gossip *Gossip) exchangeRoster(now clock.Local, neighbor *link, frame *wire.Frame) error {
+	state := &neighbor.roster
+	if frame.Status != nil {
+		state.peerSerial = frame.Status.RosterSerial
+	}
+	// The first offer leaves with the first Status, so a node that missed an update
+	// knows it before it can become ready.
+	gossip.offerRoster(neighbor)
+	if frame.RosterRequest != nil {
+		state.request = frame.RosterRequest
+		gossip.serveRoster(now, neighbor)
+	}
+	if frame.RosterChunk != nil {
+		gossip.handleChunk(now, neighbor, frame.RosterChunk)
+	}
+	offer := frame.RosterOffer
+	if offer == nil || offer.Serial <= gossip.Rosters.GetNewest().Serial {
+		return nil
+	}
+	certificate, err := roster.ParseCertificate(offer.Certificate, gossip.Roster.Operator())
+	if err != nil || certificate.Serial != offer.Serial || state.offer != nil && offer.Serial <= state.offer.Serial {
+		return errors.New("roster offer is not signed by the operator, or not newer than the link's last")
+	}
+	state.offer = certificate
+	gossip.Rosters.RecordCertificate(certificate)
+	gossip.pullRoster(now)
+	return nil
+}
+
+func (gossip *Gossip) offerRoster(neighbor *link) {
+	state := &neighbor.roster
+	// An offer that is still in the frame under construction is not replaced.
+	if next := gossip.Rosters.FindSuccessor(state.peerSerial); next != nil && next.Serial > state.offeredSerial &&
+		gossip.getFrame(neighbor).RosterOffer == nil {
+		state.offeredSerial, state.renewCreditAt = next.Serial, 0
+		neighbor.pending.RosterOffer = &wire.RosterOffer{Serial: next.Serial, Certificate: next.Certificate().Bytes()}
+	}
+}
+
+// serveRoster answers the link's request when the uplink has room, as for history.
+func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
+	state := &neighbor.roster
+	request := state.request
+	if request == nil {
+		return
+	}
+	if !gossip.Uplink.HasSpare(now) {
+		gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
+		return
+	}
+	state.request = nil
+	requested := gossip.Rosters.Find(request.Serial)
+	if requested == nil || !requested.Contains(request.First) {
+		return
+	}
+	if now >= state.renewCreditAt {
+		state.credit, state.renewCreditAt = requested.MemberCount(), now.Add(rosterRetryDelay)
+	} else if state.credit <= 0 {
+		return
+	}
+	var base *roster.Roster
+	if request.BaseSerial != 0 {
+		base = gossip.Rosters.Find(request.BaseSerial)
+	}
+	chunk := requested.BuildChunk(base, request.First)
+	state.credit -= int(chunk.End - chunk.First)
+	gossip.Uplink.Spend(now, len(chunk.Records))
+	gossip.getFrame(neighbor).RosterChunk = &wire.RosterChunk{Serial: request.Serial, Chunk: chunk}
+}
+
+// pullRoster ends a download that has stalled, and starts one if a neighbor offers
+// a roster that this node needs.
+func (gossip *Gossip) pullRoster(now clock.Local) {
+	d, best := &gossip.download, gossip.selectRosterSource(now)
+	switch {
+	case d.isStoring:
+		return
+	case d.source == nil:
+	case !gossip.Rosters.RecordCertificate(d.certificate) || gossip.findLink(d.source.id) == nil:
+		d.source = nil
+	case now.Sub(d.requestedAt) > rosterChunkTimeout,
+		// Anyone can open an inbound link and send chunks slowly.
+		!d.source.isOutbound && best != nil && best.isOutbound && now.Sub(d.startedAt) > rosterChunkTimeout:
+		gossip.abandonDownload(now)
+		best = gossip.selectRosterSource(now)
+	}
+	if d.source != nil || best == nil {
+		return
+	}
+	d.source, d.certificate, d.base, d.startedAt = best, best.roster.offer, gossip.Rosters.GetNewest(), now
+	d.request = wire.RosterRequest{Serial: d.certificate.Serial}
+	if d.failureCount < maxDeltaFailureCount {
+		d.request.BaseSerial = d.base.Serial
+	}
+	gossip.requestChunk(now)
+}
+
+// selectRosterSource prefers outbound links, and then the one that failed longest ago.
+func (gossip *Gossip) selectRosterSource(now clock.Local) (best *link) {
+	for _, neighbor := range gossip.links {
+		state := &neighbor.roster
+		if state.offer == nil || state.offer.Serial <= gossip.Rosters.GetNewest().Serial ||
+			!gossip.Rosters.RecordCertificate(state.offer) || now < state.retryAt {
+			continue
+		}
+		if best == nil || neighbor.isOutbound && !best.isOutbound || neighbor.isOutbound == best.isOutbound && state.retryAt < best.roster.retryAt {
+			best = neighbor
+		}
+	}
+	return best
+}
+
+func (gossip *Gossip) requestChunk(now clock.Local) {
+	d := &gossip.download
+	d.requestedAt = now
+	if request := d.request; gossip.findLink(d.source.id) != nil {
+		gossip.getFrame(d.source).RosterRequest = &request
+	}
+}
+
+func (gossip *Gossip) handleChunk(now clock.Local, neighbor *link, chunk *wire.RosterChunk) {
+	d := &gossip.download
+	if d.source != neighbor || d.isStoring || chunk.Serial != d.request.Serial || chunk.First != d.request.First {
+		return // it answers a request that has timed out
+	}
+	// Only the last chunk may be short, which bounds the number of chunks.
+	if int(chunk.End) != d.certificate.MemberCount() && len(chunk.Records) != roster.MaxChunkSize {
+		gossip.abandonDownload(now)
+		return
+	}
+	d.request.First, d.isStoring, d.untaken = chunk.End, true, &RosterChunk{d.certificate, d.base, chunk.Chunk}
+}
+
+func (gossip *Gossip) abandonDownload(now clock.Local) {
+	gossip.Counters.Increment(counter.RosterDownloadFailed)
+	gossip.download.source.roster.retryAt, gossip.download.source = now.Add(rosterRetryDelay), nil
+}

@@ -1,0 +1,133 @@
+package gossip
+
+import (
+	"errors"
+	"slices"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
+)
+
+// serveTurnSize is the bodies that one link gets before the next link's turn,
+// while the uplink is the limit.
+const serveTurnSize = 4
+
+// An honest neighbor spreads its requests over its outbound links. Beyond
+// liveShareFactor times an even share of what this node announces, which is a third
+// with 8 links, and liveAllowanceRate bodies a second, its live requests wait. Up to
+// streamWindow unused ones carry over, for a backlog.
+const (
+	liveShareFactor   = 8.0 / 3
+	liveAllowanceRate = 4
+)
+
+// server is the answering side of a link.
+type server struct {
+	requests []wire.Request // unanswered, oldest first
+	// credit bounds the bodies that the neighbor may still request, so that one
+	// that only downloads costs a bounded number of copies. It is kept per stream,
+	// so that history cannot be requested at the priority of live traffic.
+	credit [wire.StreamCount]int
+	// liveAllowance is the live bodies that the neighbor may get without waiting.
+	liveAllowance  float64
+	listingRequest *wire.ListingRequest // unanswered
+}
+
+// addCredit accounts for count positions that this node has announced.
+func (gossip *Gossip) addCredit(neighbor *link, stream wire.Stream, count int) {
+	s := &neighbor.server
+	s.credit[stream] += creditPerAnnouncement * count
+	if stream != wire.StreamHistory {
+		s.addLiveAllowance(liveShareFactor / float64(gossip.dialer.target) * float64(count))
+	}
+}
+
+func (s *server) addLiveAllowance(count float64) {
+	s.liveAllowance = min(s.liveAllowance+count, streamWindow)
+}
+
+// renewAllowances runs once per sweep.
+func (gossip *Gossip) renewAllowances(now clock.Local) {
+	for _, neighbor := range gossip.links {
+		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
+		gossip.serve(now, neighbor, wire.MaxRequestCount)
+	}
+}
+
+func (gossip *Gossip) handleRequests(neighbor *link, requests []wire.Request) error {
+	s := &neighbor.server
+	unsentCount := len(s.requests)
+	if neighbor.pending != nil {
+		unsentCount += len(neighbor.pending.Bodies)
+	}
+	if unsentCount+len(requests) > wire.MaxRequestCount {
+		return errors.New("requests exceed the window")
+	}
+	for _, requested := range requests {
+		if s.credit[requested.Stream]--; s.credit[requested.Stream] < 0 {
+			return errors.New("requests exceed the credit")
+		}
+	}
+	s.requests = append(s.requests, requests...)
+	return nil
+}
+
+// serveAll lets the links take turns, from a random one on, until the requests or
+// the uplink's budget run out.
+func (gossip *Gossip) serveAll(now clock.Local) {
+	if len(gossip.links) == 0 {
+		return
+	}
+	for index, idleCount := gossip.Random.IntN(len(gossip.links)), 0; idleCount < len(gossip.links); index++ {
+		if idleCount++; gossip.serve(now, gossip.links[index%len(gossip.links)], serveTurnSize) > 0 {
+			idleCount = 0
+		}
+		gossip.serveListing(now, gossip.links[index%len(gossip.links)])
+		gossip.serveRoster(now, gossip.links[index%len(gossip.links)])
+	}
+}
+
+// serve answers up to maxCount requests and returns their number. History always
+// waits for the uplink's budget; live traffic does so only while cells are due.
+func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
+	s, count := &neighbor.server, 0
+	for ; count < min(len(s.requests), maxCount); count++ {
+		next := s.requests[count]
+		if next.Stream != wire.StreamHistory && s.liveAllowance < 1 {
+			break
+		}
+		if !gossip.Uplink.HasSpare(now) && (next.Stream == wire.StreamHistory || gossip.Uplink.IsReserved(now)) {
+			gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
+			break
+		}
+		body := gossip.readBody(neighbor, next)
+		if body != nil && next.IsTokenRequired && !body.HasToken() {
+			body = nil
+			gossip.recordRefusal(neighbor, next)
+		}
+		if body != nil {
+			gossip.Uplink.Spend(now, len(body.Bytes()))
+			if next.Stream != wire.StreamHistory {
+				s.liveAllowance--
+			}
+		}
+		frame := gossip.getFrame(neighbor)
+		frame.Bodies = append(slices.Grow(frame.Bodies, len(s.requests)-count), body)
+	}
+	s.requests = slices.Delete(s.requests, 0, count)
+	return count
+}
+
+func (gossip *Gossip) readBody(neighbor *link, requested wire.Request) *message.Message {
+	if requested.Stream == wire.StreamOrphan {
+		return gossip.Inbox.ReadOrphan(requested.Position)
+	}
+	position := inbox.Position(requested.Position)
+	body := gossip.Log.ReadMessage(position)
+	if body == nil && position < gossip.Log.Start() {
+		gossip.sendRange(neighbor) // retention removed it after it was announced
+	}
+	return body
+}

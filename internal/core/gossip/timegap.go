@@ -1,0 +1,122 @@
+package gossip
+
+import (
+	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/probe"
+	"treecast/internal/format/clock"
+)
+
+// A node that catches up cannot verify a neighbor's claim that retention has removed
+// what it missed. Two sequential probability ratio tests on the probed relays decide
+// between "at most fault_bound of them make that claim" and "at least half do". Until
+// one of them concludes, the stored CompleteUntil stays where the gap would start.
+
+// Thresholds on the log-likelihood ratios, in nats.
+const (
+	// claimProofScore is ln(10^6). By Wald's bound, liars within the fault bound reach it
+	// with probability at most 10^-6 per excursion, however many others are absent.
+	claimProofScore = 13.8
+	// denialProofScore is ln(1000). The neighbors' own claims are a second safeguard.
+	denialProofScore = 6.9
+	maxDenialScore   = 11.5
+)
+
+// gapCheck is the evidence about one absence of this node.
+type gapCheck struct {
+	// catchingUpAt is the last time at which the node was catching up. No gap ends later.
+	catchingUpAt clock.Network
+	// An unanswered probe lowers claimScore, and leaves denialScore as it is.
+	claimScore, denialScore float64
+	// isClaimProven: claimScore has reached claimProofScore.
+	isClaimProven bool
+	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 before the first.
+	witnessesDueAt clock.Local
+}
+
+// getGapStart returns the time up to which the log is complete or has recorded a gap.
+func (gossip *Gossip) getGapStart() clock.Network {
+	stored := gossip.Log.Progress()
+	return max(stored.CompleteUntil, stored.MissedUntil)
+}
+
+// RecordProbes takes the outcome of sampleCount uniform probes. missedUntil has the
+// result of GetMissedUntil at each relay that answered.
+func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network, sampleCount int) {
+	computeScore := func(from clock.Network, sampleCount int) float64 {
+		claimCount := 0
+		for _, until := range missedUntil {
+			if until > from {
+				claimCount++
+			}
+		}
+		return -probe.ComputeScore(gossip.Roster.Parameters.FaultBound, sampleCount-claimCount, claimCount)
+	}
+	if state := &gossip.reviewer; gossip.Log.Progress().RefusedFrom != 0 {
+		state.claimScore = max(state.claimScore+computeScore(gossip.getReviewGapStart(), sampleCount), 0)
+	}
+	check, from := &gossip.gapCheck, gossip.getGapStart()
+	if check.catchingUpAt == 0 && !gossip.progress.isCatchingUp {
+		return
+	}
+	check.claimScore = max(check.claimScore+computeScore(from, sampleCount), 0)
+	check.denialScore = min(max(check.denialScore-computeScore(from, len(missedUntil)), 0), maxDenialScore)
+	if !gossip.environment.HasMajority {
+		check.denialScore = 0 // the relays of a minority have missed the same messages
+	}
+	if check.claimScore >= claimProofScore && !check.isClaimProven {
+		// Neighbors that were absent as well learn of the gap at about this time.
+		check.isClaimProven, check.witnessesDueAt = true, now.Add(witnessTimeout)
+	}
+}
+
+// checkTimeGap records a gap for an interval that this node missed, if the probes have
+// proven the claim and half of the neighbors make it. needsOtherNeighbors is true if the
+// probes deny what so many neighbors claim.
+func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNeighbors bool) {
+	check, from, quorum := &gossip.gapCheck, gossip.getGapStart(), gossip.dialer.getQuorum()
+	if gossip.progress.isCatchingUp {
+		check.catchingUpAt = now.Network
+	} else if from >= check.catchingUpAt {
+		*check = gapCheck{}
+		return false, false
+	}
+	getClaim := func(l *link) clock.Network {
+		return min(max(l.receiver.missedUntil, l.receiver.expiredUntil), check.catchingUpAt)
+	}
+	getProvenClaim := func(l *link) clock.Network {
+		if check.isClaimProven {
+			return getClaim(l)
+		}
+		return min(l.receiver.expiredUntil, check.catchingUpAt)
+	}
+	witnessCount := max(quorum-1, 1)
+	if until := selectRank(gossip.links, witnessCount, getProvenClaim); until > from {
+		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: until})
+		from = until
+	}
+	claimCount := gossip.countLinks(func(l *link) bool { return l.isEvidence() && getClaim(l) > from })
+	if check.witnessesDueAt == 0 && claimCount > 0 {
+		check.witnessesDueAt = now.Local.Add(witnessTimeout)
+	}
+	isDenied := check.denialScore >= denialProofScore
+	isContested := claimCount >= witnessCount && gossip.countLinks((*link).isEvidence)-claimCount < quorum
+	return now.Local < check.witnessesDueAt || isContested || !isDenied && !check.isClaimProven, isContested && isDenied
+}
+
+// recordTimeGap tells readers and neighbors about a gap.
+func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
+	stored := gossip.Log.Progress()
+	if stored.RefusedFrom != 0 { // no review can recover that interval any more
+		gap.From, gossip.reviewer.claimScore = min(gap.From, gossip.getReviewGapStart()), 0
+	}
+	gossip.Log.AppendGap(gap, now)
+	gossip.Counters.Increment(counter.GapRecorded)
+	stored.MissedUntil = gap.Until
+	gossip.Log.SetProgress(stored)
+	for _, neighbor := range gossip.links {
+		if neighbor.announcer.hasHello {
+			gossip.sendRange(neighbor)
+		}
+	}
+}

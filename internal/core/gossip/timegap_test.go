@@ -1,0 +1,77 @@
+package gossip
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
+)
+
+// sampleClaims gives a peer that is catching up batchCount batches of 4 probes.
+func sampleClaims(prober *peer, claimingShare, denyingShare float64, batchCount int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	prober.progress.isCatchingUp, prober.gapCheck = true, gapCheck{}
+	for range batchCount {
+		var missedUntil []clock.Network
+		for range 4 {
+			if draw := random.Float64(); draw < claimingShare {
+				missedUntil = append(missedUntil, math.MaxInt64)
+			} else if draw < claimingShare+denyingShare {
+				missedUntil = append(missedUntil, 0)
+			}
+		}
+		prober.RecordProbes(0, missedUntil, 4)
+	}
+}
+
+func TestGapClaimIsProvenOnlyBeyondTheFaultBound(t *testing.T) {
+	prober := newNetwork(t).peers[0]
+	for _, test := range []struct {
+		claimingShare, denyingShare float64
+		batchCount                  int
+		isProven, isDenied          bool
+	}{
+		{claimingShare: 0.34, denyingShare: 0, batchCount: 7200}, // one hour
+		{claimingShare: 0.34, denyingShare: 0.26, batchCount: 7200},
+		{claimingShare: 0.2, denyingShare: 0.7, batchCount: 60, isDenied: true},
+		{claimingShare: 0.65, denyingShare: 0.35, batchCount: 60, isProven: true},
+	} {
+		sampleClaims(prober, test.claimingShare, test.denyingShare, test.batchCount)
+		if check := prober.gapCheck; check.isClaimProven != test.isProven || check.denialScore >= denialProofScore != test.isDenied {
+			t.Errorf("the evidence is %+v; expected %+v", check, test)
+		}
+	}
+}
+
+func TestLiarsAmongFewPeersCauseNoGapAndOnlyDelayProgress(t *testing.T) {
+	n := newNetwork(t)
+	returned, chain := n.peers[0], n.signChain(2)
+	for _, liar := range n.peers[1:3] {
+		liar.falseMissedUntil = math.MaxInt64
+		liar.editFrame = func(frame *wire.Frame) {
+			if frame.Range != nil {
+				frame.Range.MissedUntil = math.MaxInt64
+			}
+		}
+	}
+	n.cutOff(returned)
+	n.release(n.peers[1], chain...)
+	n.run(time.Minute)
+	n.cutOff(n.peers[3])
+	n.cutOff(n.peers[4])
+	n.start(0)
+	absentSince := returned.log.Progress().CompleteUntil
+	if n.run(2 * time.Minute); returned.log.Progress().CompleteUntil != absentSince {
+		t.Error("CompleteUntil advanced while 2 of 3 reachable peers claimed a gap")
+	}
+	n.start(3)
+	n.start(4)
+	n.run(2 * time.Minute) // 2 claims in 5 replies are near the test's indifference point
+	if n.assertLogs(n.peers, chain...); n.countEvents(counter.GapRecorded) > 0 || n.now.Network.Sub(returned.log.Progress().CompleteUntil) > backlogLag {
+		t.Errorf("%d gaps, and progress is %+v; expected no gap and a complete log", n.countEvents(counter.GapRecorded), returned.log.Progress())
+	}
+}

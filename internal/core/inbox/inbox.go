@@ -1,0 +1,204 @@
+// Package inbox decides which messages are delivered, and in which order: each
+// at most once, only before it expires, and after its predecessor.
+package inbox
+
+import (
+	"slices"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+// maxChannelGapCount bounds the unexpired channel gaps. At the limit, orphans
+// wait for their predecessor to expire instead of skipping it.
+const maxChannelGapCount = 1 << 15
+
+// Result is what became of a message that was added.
+type Result uint8
+
+// The values of Result.
+const (
+	// ResultDelivered: the message is in the log.
+	ResultDelivered Result = iota
+	// ResultOrphaned: the message is in memory until its predecessor is delivered.
+	ResultOrphaned
+	// ResultDuplicate: the message was already in the log or in memory.
+	ResultDuplicate
+	// ResultRejected: the message can never be delivered.
+	ResultRejected
+	// ResultDeferred: the message was dropped, but may be added again later.
+	ResultDeferred
+)
+
+// Inbox orders messages into a Log.
+type Inbox struct {
+	log           Log
+	salt          message.Salt
+	lifetimeHours message.Hour
+	counters      *counter.Set
+	orphans       orphanSet
+	channelGaps   map[message.Tag]Gap
+	sweptHour     message.Hour
+	// isTimeDoubtful is the opposite of the last value passed to SetTimeTrusted.
+	isTimeDoubtful bool
+}
+
+// New returns an Inbox that appends to log.
+func New(log Log, parameters roster.Parameters, counters *counter.Set) *Inbox {
+	inbox := &Inbox{
+		log: log, salt: log.Salt(), lifetimeHours: message.Hour(parameters.MessageLifetimeHours),
+		counters: counters, orphans: newOrphanSet(), channelGaps: map[message.Tag]Gap{},
+	}
+	for _, gap := range log.ReadChannelGaps() {
+		if gap.Sequence > inbox.channelGaps[gap.Tag].Sequence {
+			inbox.channelGaps[gap.Tag] = gap
+		}
+	}
+	return inbox
+}
+
+// GetKey returns this node's key for a fingerprint.
+func (inbox *Inbox) GetKey(fingerprint message.Fingerprint) message.Key {
+	return fingerprint.Key(inbox.salt)
+}
+
+// GetExpiry returns when the messages of hour expire.
+func (inbox *Inbox) GetExpiry(hour message.Hour) clock.Network {
+	return (hour + 1 + inbox.lifetimeHours).Start()
+}
+
+// IsExpired reports whether the messages of hour can no longer be delivered. An
+// hour whose keys are forgotten stays expired even if the clock steps back.
+func (inbox *Inbox) IsExpired(now clock.Network, hour message.Hour) bool {
+	return hour < max(inbox.getFirstLiveHour(now), inbox.log.FirstIndexedHour())
+}
+
+func (inbox *Inbox) getFirstLiveHour(now clock.Network) message.Hour {
+	return max(message.GetHour(now), inbox.lifetimeHours) - inbox.lifetimeHours
+}
+
+// Add delivers added, and the orphans that it unblocks, or holds it as an orphan.
+func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
+	key := inbox.GetKey(added.Fingerprint())
+	if _, isLogged := inbox.log.Find(key); isLogged || inbox.HasOrphan(key) {
+		return ResultDuplicate
+	}
+	if added.Hour() > message.GetHour(now.Network)+1 {
+		return ResultDeferred // this node's clock may be the wrong one
+	}
+	if !inbox.isDeliverable(now.Network, added.Hour(), added.Tag(), added.Sequence()) {
+		inbox.counters.Increment(counter.MessageRejected)
+		return ResultRejected
+	}
+	if !inbox.resolvePredecessor(now.Network, added) {
+		return inbox.addOrphan(now.Local, key, added)
+	}
+	inbox.deliver(now.Network, []*message.Message{added})
+	return ResultDelivered
+}
+
+// SkipMessage gives up on a message that orphans are waiting for: it records a
+// gap and delivers the orphans.
+func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) {
+	if len(inbox.channelGaps) >= maxChannelGapCount {
+		return
+	}
+	for _, held := range inbox.orphans.byPredecessor[key] {
+		if gap := (Gap{Tag: held.Tag, Sequence: held.sequence - 1, Hour: key.Hour}); gap.Sequence > inbox.channelGaps[gap.Tag].Sequence {
+			inbox.recordChannelGap(now, gap)
+			inbox.channelGaps[gap.Tag] = gap
+		}
+	}
+	inbox.deliver(now, inbox.orphans.takeSuccessors(key))
+	// Orphans behind the new gap can never be delivered, and would await a repair for ever.
+	for _, held := range slices.Clone(inbox.orphans.byAge) {
+		if !inbox.isDeliverable(now, held.Fingerprint.Hour, held.Tag, held.sequence) {
+			inbox.orphans.remove(held)
+		}
+	}
+}
+
+// Expire applies a change of the hour. Call it only while network time is trusted.
+func (inbox *Inbox) Expire(now clock.Network) {
+	firstLiveHour := inbox.getFirstLiveHour(now)
+	if firstLiveHour == inbox.sweptHour {
+		return
+	}
+	inbox.sweptHour = firstLiveHour
+	// Keys outlive their messages by another lifetime, so that a successor can tell
+	// an expired predecessor that was delivered from one that was not.
+	inbox.log.ForgetHoursBefore(max(firstLiveHour, inbox.lifetimeHours) - inbox.lifetimeHours)
+	for tag, gap := range inbox.channelGaps {
+		if inbox.IsExpired(now, gap.Hour) {
+			delete(inbox.channelGaps, tag)
+		}
+	}
+	inbox.releaseOrphans(now)
+}
+
+// SetTimeTrusted says whether a majority stands behind network time. A minority's
+// time may be far ahead, and a predecessor skipped as expired would then arrive later.
+func (inbox *Inbox) SetTimeTrusted(now clock.Network, isTrusted bool) {
+	wasDoubtful := inbox.isTimeDoubtful
+	if inbox.isTimeDoubtful = !isTrusted; isTrusted && wasDoubtful {
+		inbox.releaseOrphans(now)
+	}
+}
+
+// releaseOrphans adds again the orphans whose predecessors have expired.
+func (inbox *Inbox) releaseOrphans(now clock.Network) {
+	for _, held := range slices.Clone(inbox.orphans.byAge) {
+		if !inbox.HasOrphan(held.key) || !inbox.IsExpired(now, held.Predecessor.Hour) {
+			continue
+		}
+		if body := inbox.orphans.takeBody(held); body != nil {
+			inbox.Add(clock.Instant{Local: held.addedAt, Network: now}, body)
+		}
+	}
+}
+
+// isDeliverable reports whether a message is unexpired and not behind a gap.
+func (inbox *Inbox) isDeliverable(now clock.Network, hour message.Hour, tag message.Tag, sequence uint32) bool {
+	return !inbox.IsExpired(now, hour) && sequence > inbox.channelGaps[tag].Sequence
+}
+
+// resolvePredecessor reports whether successor need not wait. It records a gap
+// for a predecessor that expired without being delivered.
+func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Message) bool {
+	if !successor.HasPredecessor() || successor.Sequence()-1 == inbox.channelGaps[successor.Tag()].Sequence {
+		return true
+	}
+	predecessor := successor.PredecessorFingerprint()
+	if _, isLogged := inbox.log.Find(inbox.GetKey(predecessor)); isLogged {
+		return true
+	}
+	if inbox.isTimeDoubtful || !inbox.IsExpired(now, predecessor.Hour) {
+		return false
+	}
+	if predecessor.Hour >= inbox.log.FirstIndexedHour() {
+		inbox.recordChannelGap(now, Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: predecessor.Hour})
+	}
+	return true
+}
+
+func (inbox *Inbox) recordChannelGap(now clock.Network, gap Gap) {
+	inbox.log.AppendGap(gap, now)
+	inbox.counters.Increment(counter.GapRecorded)
+}
+
+// deliver appends messages whose predecessors are resolved, and their orphans.
+func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
+	for ; len(queue) > 0; queue = queue[1:] {
+		if !inbox.isDeliverable(now, queue[0].Hour(), queue[0].Tag(), queue[0].Sequence()) {
+			inbox.counters.Increment(counter.MessageRejected)
+			continue
+		}
+		// After network time has stepped back, an entry dated before CompleteUntil would be
+		// left out of the history of a node that was complete until then as well.
+		inbox.log.AppendMessage(queue[0], max(now, inbox.log.Progress().CompleteUntil))
+		inbox.counters.Increment(counter.MessageDelivered)
+		queue = append(queue, inbox.orphans.takeSuccessors(inbox.GetKey(queue[0].Fingerprint()))...)
+	}
+}

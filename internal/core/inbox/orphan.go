@@ -1,0 +1,159 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+const (
+	// maxOrphanCount bounds the orphans in memory. Dropping one loses nothing: neighbors
+	// announce it again when they deliver it.
+	maxOrphanCount = 2048
+	// maxOrphanBodySize bounds the bytes of their bodies, to about 490 of the largest.
+	// Older orphans stay known without a body, so gossip downloads them again only once
+	// they can be delivered, and forged ones never.
+	maxOrphanBodySize = 2 << 20
+	// minOrphanAge protects young orphans from eviction, so that a full set does
+	// not make the node download the same messages in a loop.
+	minOrphanAge = 10 * time.Second
+	// maxNumberedCount is the number of recent orphans that neighbors can request.
+	maxNumberedCount = 2 * maxOrphanCount
+)
+
+// Orphan is a message that awaits its predecessor.
+type Orphan struct {
+	Fingerprint, Predecessor message.Fingerprint
+	Tag                      message.Tag
+	// WasDeclined is set by gossip when a repair for this orphan ends in a decline.
+	WasDeclined bool
+	sequence    uint32
+	// body is nil once maxOrphanBodySize has forced it out.
+	body                *message.Message
+	key, predecessorKey message.Key
+	addedAt             clock.Local
+}
+
+type orphanSet struct {
+	byKey         map[message.Key]*Orphan
+	byPredecessor map[message.Key][]*Orphan
+	// The first bodilessCount orphans of byAge have no body, and the others bodySize bytes.
+	byAge                   []*Orphan
+	bodilessCount, bodySize int
+	// numbered lists recent orphans in order of arrival, from firstNumber on, even
+	// after they have left the set. Gossip announces them by number.
+	numbered    []message.Fingerprint
+	firstNumber uint64
+}
+
+func newOrphanSet() orphanSet {
+	return orphanSet{byKey: map[message.Key]*Orphan{}, byPredecessor: map[message.Key][]*Orphan{}}
+}
+
+// HasOrphan reports whether the message with key is held as an orphan.
+func (inbox *Inbox) HasOrphan(key message.Key) bool { return inbox.orphans.byKey[key] != nil }
+
+// GetOrphanNumbers returns the range of numbers that GetOrphanFingerprint knows.
+func (inbox *Inbox) GetOrphanNumbers() (first, end uint64) {
+	return inbox.orphans.firstNumber, inbox.orphans.firstNumber + uint64(len(inbox.orphans.numbered))
+}
+
+// GetOrphanFingerprint returns the fingerprint of the orphan with this number, or
+// the zero Fingerprint if the number is out of range.
+func (inbox *Inbox) GetOrphanFingerprint(number uint64) message.Fingerprint {
+	if first, end := inbox.GetOrphanNumbers(); number >= first && number < end {
+		return inbox.orphans.numbered[number-first]
+	}
+	return message.Fingerprint{}
+}
+
+// ReadOrphan returns the orphan with this number, even if it has been delivered
+// since, or nil if it is gone.
+func (inbox *Inbox) ReadOrphan(number uint64) *message.Message {
+	key := inbox.GetKey(inbox.GetOrphanFingerprint(number))
+	if held := inbox.GetOrphan(key); held != nil {
+		return held.body
+	}
+	if position, isLogged := inbox.log.Find(key); isLogged {
+		return inbox.log.ReadMessage(position)
+	}
+	return nil
+}
+
+// GetOrphan returns the orphan with key, or nil if there is none.
+func (inbox *Inbox) GetOrphan(key message.Key) *Orphan { return inbox.orphans.byKey[key] }
+
+// ListOrphans returns the orphans, oldest first. The result is valid until the Inbox changes.
+func (inbox *Inbox) ListOrphans() []*Orphan { return inbox.orphans.byAge }
+
+func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.Message) Result {
+	set := &inbox.orphans
+	if len(set.byAge) == maxOrphanCount {
+		inbox.counters.Increment(counter.OrphanEvicted)
+		if now.Sub(set.byAge[0].addedAt) < minOrphanAge {
+			return ResultDeferred
+		}
+		set.remove(set.byAge[0])
+	}
+	held := &Orphan{
+		Fingerprint: added.Fingerprint(), Predecessor: added.PredecessorFingerprint(), Tag: added.Tag(), sequence: added.Sequence(),
+		body: added, key: key, predecessorKey: inbox.GetKey(added.PredecessorFingerprint()), addedAt: now,
+	}
+	set.byKey[key] = held
+	set.byPredecessor[held.predecessorKey] = append(set.byPredecessor[held.predecessorKey], held)
+	set.byAge = append(set.byAge, held)
+	for set.bodySize += len(added.Bytes()); set.bodySize > maxOrphanBodySize; set.bodilessCount++ {
+		oldest := set.byAge[set.bodilessCount]
+		set.bodySize, oldest.body = set.bodySize-len(oldest.body.Bytes()), nil
+		inbox.counters.Increment(counter.OrphanBodyDropped)
+	}
+	if len(set.numbered) == maxNumberedCount {
+		set.numbered, set.firstNumber = set.numbered[1:], set.firstNumber+1
+	}
+	set.numbered = append(set.numbered, added.Fingerprint())
+	return ResultOrphaned
+}
+
+// takeSuccessors removes the orphans that await the message with key, and returns their
+// bodies. There is more than one only where a channel has forked.
+func (set *orphanSet) takeSuccessors(key message.Key) []*message.Message {
+	var successors []*message.Message
+	for _, held := range slices.Clone(set.byPredecessor[key]) {
+		if body := set.takeBody(held); body != nil {
+			successors = append(successors, body)
+		}
+	}
+	return successors
+}
+
+// takeBody removes an orphan that need not wait any longer. If it has no body, its
+// descendants without one are removed too, so that gossip requests them all together.
+func (set *orphanSet) takeBody(held *Orphan) *message.Message {
+	if set.remove(held); held.body == nil {
+		for _, successor := range slices.Clone(set.byPredecessor[held.key]) {
+			if successor.body == nil {
+				set.takeBody(successor)
+			}
+		}
+	}
+	return held.body
+}
+
+func (set *orphanSet) remove(held *Orphan) {
+	isHeld := func(other *Orphan) bool { return other == held }
+	delete(set.byKey, held.key)
+	set.byAge = slices.DeleteFunc(set.byAge, isHeld)
+	if held.body == nil {
+		set.bodilessCount--
+	} else {
+		set.bodySize -= len(held.body.Bytes())
+	}
+	if siblings := slices.DeleteFunc(set.byPredecessor[held.predecessorKey], isHeld); len(siblings) > 0 {
+		set.byPredecessor[held.predecessorKey] = siblings
+	} else {
+		delete(set.byPredecessor, held.predecessorKey)
+	}
+}

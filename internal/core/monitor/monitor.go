@@ -1,0 +1,185 @@
+// Package monitor is the directory's side of the availability bitmap. It leaves out
+// the relays that send no heartbeats, and those that drop its path probes.
+//
+// A path probe is a root copy of cover that a random member emits on the monitor's
+// order. Every relay reports a digest of each cell that it mixes, so the monitor
+// sees how far the probe came (probes.go) and scores the relays on its path
+// (standing.go). It can match a digest only if it chose the cell's keys, so it
+// learns nothing about any other cell.
+package monitor
+
+import (
+	"crypto/ed25519"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// A relay is offline after it has missed two heartbeats.
+	offlineTimeout = 5 * availability.HeartbeatInterval / 2
+	issueInterval  = 2 * time.Second
+	// A bitmap that is signed over maxIssueDelay into a second gets the serial of the next
+	// one, so a slow poll does not shorten its time to spread.
+	maxIssueDelay = 250 * time.Millisecond
+)
+
+// Config connects a Monitor to the rest of the directory's node.
+type Config struct {
+	Roster   *roster.Roster
+	Identity ed25519.PrivateKey
+	Random   *rand.ChaCha8
+	Output   *wire.Output
+	// Availability receives the bitmaps.
+	Availability *availability.Tracker
+}
+
+// Monitor measures the relays and issues bitmaps.
+type Monitor struct {
+	Config
+	schedule    *schedule.Schedule
+	random      *rand.Rand
+	standings   []standing // by member
+	rounds      []*probeRound
+	hops        hopEstimator
+	signed      signedSeconds
+	tickedAt    clock.Local
+	hasIssued   bool
+	isConnected bool
+	// No bitmap is issued before collectingUntil.
+	collectingUntil clock.Local
+	// poll is the open one, or nil. At pollDueAt it is started, repeated or has failed.
+	poll      *poll
+	pollDueAt clock.Local
+	// polledHops is hops as of the last successful poll.
+	polledHops hopEstimator
+}
+
+// New returns a Monitor that collects heartbeats before it issues its first bitmap.
+func New(config Config, now clock.Local) *Monitor {
+	monitor := &Monitor{Config: config, random: rand.New(config.Random), tickedAt: now, pollDueAt: now.Add(offlineTimeout)}
+	monitor.SetRoster(config.Roster)
+	return monitor
+}
+
+// SetRoster keeps the standings, and abandons the probes under way.
+func (monitor *Monitor) SetRoster(members *roster.Roster) {
+	monitor.Roster, monitor.schedule, monitor.rounds = members, schedule.New(members), nil
+	monitor.schedule.EnableCache()
+	monitor.standings = append(monitor.standings, make([]standing, members.MemberCount()-len(monitor.standings))...)
+}
+
+// Tick judges the probes, polls and issues a bitmap when those are due. Call it several
+// times a second, and at NextTick. isConnected says that this node has network time and a majority.
+func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
+	if now.Local.Sub(monitor.tickedAt) > availability.HeartbeatInterval {
+		monitor.recordOutage(now.Local) // this node was paused, or its clock has stepped
+	}
+	if monitor.tickedAt, monitor.isConnected = now.Local, isConnected; !isConnected {
+		monitor.discardMeasurements()
+		return
+	}
+	monitor.judgeRounds(now)
+	switch {
+	case monitor.poll.hasMajority():
+		// Activation counts from the start of the second, so a poll then leaves the most time to spread.
+		monitor.poll, monitor.pollDueAt = nil, now.Local.Add(issueInterval-time.Duration(now.Network)%time.Second)
+		monitor.polledHops = monitor.hops
+		if issuedAt := now.Network.Add(time.Second - maxIssueDelay); now.Local >= monitor.collectingUntil && monitor.signed.add(issuedAt) {
+			monitor.issueBitmap(now, issuedAt)
+		}
+	case now.Local < monitor.pollDueAt:
+	case monitor.poll == nil:
+		monitor.startPoll(now.Local)
+	case !monitor.poll.isRepeated:
+		monitor.poll.isRepeated = true
+		monitor.sendPoll(now.Local)
+	default:
+		monitor.recordOutage(now.Local)
+	}
+}
+
+// NextTick returns when the poll next needs a Tick.
+func (monitor *Monitor) NextTick() clock.Local {
+	switch {
+	case !monitor.isConnected:
+		return clock.Never
+	case monitor.poll.hasMajority():
+		return monitor.tickedAt
+	}
+	return monitor.pollDueAt
+}
+
+// recordOutage delays the next bitmap, because this node has missed heartbeats and reports.
+func (monitor *Monitor) recordOutage(now clock.Local) {
+	monitor.collectingUntil = now.Add(offlineTimeout)
+	monitor.discardMeasurements()
+}
+
+// discardMeasurements also discards the hops since the last successful poll, in which a
+// report that this node missed counts as a loss.
+func (monitor *Monitor) discardMeasurements() {
+	monitor.rounds, monitor.poll, monitor.hops = nil, nil, monitor.polledHops
+}
+
+// HandleHeartbeat records that a relay is online, and may answer with an order. Other
+// members get none: only colluders among them would ask, and no probe would judge them.
+func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index) {
+	if _, isRelay := monitor.Roster.RelayRank(from); !isRelay {
+		return
+	}
+	sender := &monitor.standings[from]
+	sender.heardAt = now.Local
+	// Extra heartbeats must not give a member a larger part in the measurements.
+	if monitor.hasIssued && monitor.isConnected && !sender.isOutOfPools() && now.Local >= sender.nextOrderAt {
+		sender.nextOrderAt = now.Local.Add(max(availability.HeartbeatInterval*3/4, monitor.schedule.RoundDuration()+transitTimeout))
+		if monitor.random.Float64() < monitor.getOrderProbability() {
+			monitor.orderProbe(now, from)
+		}
+	}
+}
+
+func (monitor *Monitor) isOffline(now clock.Local, relay roster.Index) bool {
+	return now.Sub(monitor.standings[relay].heardAt) > offlineTimeout && !monitor.Roster.Member(relay).IsDirectory
+}
+
+// issueBitmap leaves out the offline relays, and as many excluded ones as fit
+// within the fault bound, beginning with those that failed their latest probes.
+func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
+	members, previous := monitor.Roster, monitor.Availability.GetNewest(now.Network)
+	var absent, failing, recovering []roster.Index
+	for rank := range members.RelayCount() {
+		relay := members.Relay(rank)
+		record := &monitor.standings[relay]
+		if monitor.isOffline(now.Local, relay) {
+			record.excuseOutage()
+			absent = append(absent, relay)
+			continue
+		}
+		if !monitor.hasIssued && previous != nil && previous.ExcludedCount() > 0 && previous.Absence().Contains(relay) {
+			record.inheritExclusion(now.Local)
+		}
+		if record.readmitIfDue(now.Local); record.score == exclusionScore {
+			failing = append(failing, relay)
+		} else if record.isExcluded {
+			recovering = append(recovering, relay)
+		}
+	}
+	excluded := append(failing, recovering...)
+	limit := max(int(members.Parameters.FaultBound*float64(members.RelayCount()))-len(absent), 0)
+	for index, relay := range excluded {
+		monitor.standings[relay].isListed = index < limit
+	}
+	excluded = excluded[:min(len(excluded), limit)]
+	monitor.hasIssued = true
+	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
+		IssuedAt: issuedAt, Absent: append(absent, excluded...), ExcludedCount: len(excluded),
+		HopSuccess: uint8(max(math.Round(monitor.hops.getSuccess()*math.MaxUint8), 1)),
+	}))
+}

@@ -1,0 +1,293 @@
+package monitor_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/monitor"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/rostertest"
+)
+
+const (
+	memberCount = 100
+	startSecond = 1_900_000_000
+)
+
+var fanout = shape.Fanout{2, 1, 1, 1, 2}
+
+// fixture plays all relays toward the monitor of member 0, one second at a time.
+type fixture struct {
+	monitor.Config
+	monitor *monitor.Monitor
+	random  *rand.Rand
+	second  int
+	// clockError is the error of the monitor's network time.
+	clockError time.Duration
+	// isLost says whether a probe dies on its way from one member to the next.
+	isLost       func(from, to roster.Index) bool
+	isOffline    func(member roster.Index) bool
+	losesReports bool
+	// withholdsProbes says whether a member ignores its orders.
+	withholdsProbes func(member roster.Index) bool
+}
+
+func newFixture(t *testing.T) *fixture { return newFixtureWithRelays(t, memberCount) }
+
+// newFixtureWithRelays makes the first relayCount members relays. All members send heartbeats.
+func newFixtureWithRelays(t *testing.T, relayCount int) *fixture {
+	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
+		parameters.Fanout, parameters.MinPoolSize, members[0].IsDirectory = fanout, memberCount, true
+		for index := range members {
+			members[index].IsRelay = index < relayCount
+		}
+	})
+	f := &fixture{
+		random: rand.New(rand.NewPCG(1, 1)), isLost: func(_, _ roster.Index) bool { return false }, isOffline: func(roster.Index) bool { return false },
+		Config: monitor.Config{Roster: network.Roster, Identity: network.Keys[0].Identity, Random: rand.NewChaCha8([32]byte{}), Output: &wire.Output{}},
+	}
+	f.Availability = availability.NewTracker(availability.Config{Roster: network.Roster, Output: f.Output}, f.random, f.getTime().Local)
+	f.restart()
+	f.run(10)
+	return f
+}
+
+func (f *fixture) restart() { f.monitor = monitor.New(f.Config, f.getTime().Local) }
+
+func (f *fixture) getTime() clock.Instant {
+	now := time.Duration(startSecond+f.second) * time.Second
+	return clock.Instant{Local: clock.Local(now), Network: clock.Network(now + f.clockError)}
+}
+
+func (f *fixture) run(secondCount int) {
+	for range secondCount {
+		f.second++
+		for member := roster.Index(1); member < memberCount; member++ {
+			if int(member)%2 == f.second%2 && !f.isOffline(member) {
+				f.monitor.HandleHeartbeat(f.getTime(), member)
+			}
+		}
+		if orders := f.Output.Take().Packets; !f.losesReports {
+			f.reportProbes(orders)
+		}
+		f.monitor.Tick(f.getTime(), true)
+		f.answerPoll()
+	}
+}
+
+func (f *fixture) answerPoll() {
+	for _, sent := range f.Output.Take().Packets {
+		if !f.isOffline(sent.To) {
+			f.monitor.HandleProbeReply(sent.To, &wire.ProbeReply{Nonce: sent.Packet.Probe.Nonce})
+		}
+	}
+	f.monitor.Tick(f.getTime(), true)
+	f.Output.Take()
+}
+
+func (f *fixture) reportProbes(orders []wire.AddressedPacket) {
+	var reports [memberCount][shape.MaxLayerCount]wire.DutyReport
+	for _, sent := range orders {
+		order, parent, isAlive := sent.Packet.PathOrder, sent.To, f.withholdsProbes == nil || !f.withholdsProbes(sent.To)
+		for index, relay := range order.Path {
+			report := &reports[relay][index]
+			report.Round, report.Layer = order.Round, uint8(index+1)
+			if isAlive = isAlive && !f.isOffline(relay) && (index == 0 || !f.isLost(parent, relay)); isAlive {
+				report.Digests = append(report.Digests, onion.ComputePathDigest(order, index+1))
+			}
+			parent = relay
+		}
+	}
+	for relay := range roster.Index(memberCount) {
+		for _, report := range reports[relay] {
+			if slices.Sort(report.Digests); report.Layer > 0 && !f.isOffline(relay) {
+				f.monitor.HandleReport(relay, &report)
+			}
+		}
+	}
+}
+
+func (f *fixture) getBitmap() *availability.Bitmap {
+	return f.Availability.GetNewest(f.getTime().Network)
+}
+
+// countLeftOut counts the members from first to last that the bitmap leaves out.
+func (f *fixture) countLeftOut(first, last roster.Index) (count int) {
+	for member := first; member <= last; member++ {
+		if f.getBitmap().Absence().Contains(member) {
+			count++
+		}
+	}
+	return count
+}
+
+// isColluder holds for a fifth of the members.
+func isColluder(member roster.Index) bool { return member >= 80 }
+
+func dropAtColluders(from, _ roster.Index) bool { return isColluder(from) }
+
+func TestDroppersLeaveAndHonestRelaysStay(t *testing.T) {
+	f := newFixture(t)
+	f.isLost = dropAtColluders
+	if f.run(8); f.getBitmap().HopSuccess() >= 245 {
+		t.Errorf("hop success is %d of 255 while a fifth of the relays drop", f.getBitmap().HopSuccess())
+	}
+	for _, secondCount := range []int{20, 600} {
+		if f.run(secondCount); f.countLeftOut(80, 99) != 20 || f.countLeftOut(0, 79) != 0 || f.getBitmap().ExcludedCount() != 20 || f.getBitmap().HopSuccess() < 250 {
+			t.Errorf("second %d: %d droppers and %d honest relays are left out, and hop success is %d; expected 20, 0 and nearly 255",
+				f.second, f.countLeftOut(80, 99), f.countLeftOut(0, 79), f.getBitmap().HopSuccess())
+		}
+	}
+	f.restart()
+	if f.run(8); f.countLeftOut(80, 99) != 20 {
+		t.Errorf("%d droppers are left out after the monitor's restart; expected 20", f.countLeftOut(80, 99))
+	}
+}
+
+func TestOfflineRelayReturnsWithItsFirstHeartbeat(t *testing.T) {
+	f := newFixture(t)
+	f.isOffline = func(member roster.Index) bool { return member >= 90 }
+	if f.run(10); f.countLeftOut(0, 99) != 10 || f.getBitmap().ExcludedCount() != 0 {
+		t.Errorf("%d relays are left out and %d excluded; expected 10 and 0", f.countLeftOut(0, 99), f.getBitmap().ExcludedCount())
+	}
+	f.isOffline = func(roster.Index) bool { return false }
+	if f.run(4); f.countLeftOut(0, 99) != 0 {
+		t.Errorf("%d relays are still left out", f.countLeftOut(0, 99))
+	}
+}
+
+func TestRelayThatRecoversReturnsAndLaterEachTime(t *testing.T) {
+	f := newFixture(t)
+	runUntil := func(expectedCount int) (secondCount int) {
+		for ; f.countLeftOut(50, 50) != expectedCount; secondCount++ {
+			if f.run(1); secondCount > 1000 {
+				t.Fatalf("the relay's absence did not become %d", expectedCount)
+			}
+		}
+		return secondCount
+	}
+	var absentSeconds []int
+	for range 7 {
+		f.isLost = func(from, _ roster.Index) bool { return from == 50 }
+		runUntil(1)
+		f.isLost = func(_, _ roster.Index) bool { return false }
+		absentSeconds = append(absentSeconds, runUntil(0))
+	}
+	if absentSeconds[0] > 180 || absentSeconds[6] < 600 {
+		t.Errorf("the relay was left out for %v seconds; expected at most 180 at first and at least 600 in the end", absentSeconds)
+	}
+}
+
+func TestColludersCannotKeepHonestRelaysOut(t *testing.T) {
+	f := newFixture(t)
+	isVictim := func(member roster.Index) bool { return member < 20 }
+	f.isLost = func(from, to roster.Index) bool {
+		return isColluder(from) && isVictim(to) || isVictim(from) && isColluder(to)
+	}
+	leftOutCount := 0
+	for range 60 {
+		f.run(10)
+		leftOutCount += f.countLeftOut(0, 79)
+	}
+	if mean := float64(leftOutCount) / 60; mean > 6 {
+		t.Errorf("%.1f of 20 victims are left out on average; expected at most 6", mean)
+	}
+}
+
+func TestNobodyIsExcludedBecauseReportsAreLost(t *testing.T) {
+	f := newFixture(t)
+	f.losesReports = true
+	if f.run(120); f.countLeftOut(0, 99) != 0 {
+		t.Errorf("%d relays are left out", f.countLeftOut(0, 99))
+	}
+}
+
+func TestExclusionsStayWithinTheFaultBound(t *testing.T) {
+	f := newFixture(t)
+	f.isLost, f.isOffline = func(from, _ roster.Index) bool { return from >= 60 }, func(member roster.Index) bool { return member < 11 }
+	if f.run(120); f.countLeftOut(1, 10) != 10 || f.countLeftOut(0, 99) != 35 {
+		t.Errorf("%d relays are left out, %d of them offline; expected 35 and 10", f.countLeftOut(0, 99), f.countLeftOut(1, 10))
+	}
+}
+
+func TestMembersThatAreNotRelaysCannotFrameRelays(t *testing.T) {
+	const relayCount = 20
+	f := newFixtureWithRelays(t, relayCount)
+	f.withholdsProbes = func(member roster.Index) bool { return member >= relayCount }
+	if f.run(120); f.countLeftOut(0, 99) != 0 || f.getBitmap().HopSuccess() != 255 {
+		t.Errorf("%d relays are left out, and hop success is %d; expected 0 and 255", f.countLeftOut(0, 99), f.getBitmap().HopSuccess())
+	}
+}
+
+func TestAllRelaysReturnAfterEveryCellWasLost(t *testing.T) {
+	for _, relayCount := range []int{4, 12, 60} {
+		f := newFixtureWithRelays(t, relayCount)
+		f.isLost = func(_, _ roster.Index) bool { return true }
+		f.run(300)
+		f.isLost = func(_, _ roster.Index) bool { return false }
+		if f.run(1200); f.countLeftOut(0, 99) != 0 || f.getBitmap().HopSuccess() < 250 {
+			t.Errorf("%d of %d relays are left out, and hop success is %d; expected 0 and nearly 255", f.countLeftOut(0, 99), relayCount, f.getBitmap().HopSuccess())
+		}
+	}
+}
+
+func TestHopSuccessCountsDroppersThatStayInThePools(t *testing.T) {
+	f := newFixture(t)
+	f.isLost, f.isOffline = dropAtColluders, func(member roster.Index) bool { return member <= 30 }
+	// The bitmap has room for 5 of the 20 droppers, so 15 of the 65 relays in the pools drop.
+	if f.run(120); f.getBitmap().HopSuccess() > 230 {
+		t.Errorf("hop success is %d of 255; expected at most 230", f.getBitmap().HopSuccess())
+	}
+}
+
+func TestPausedMonitorReportsNobodyAsOffline(t *testing.T) {
+	f := newFixture(t)
+	f.second += 10
+	for range 10 {
+		if f.run(1); f.countLeftOut(0, 99) != 0 {
+			t.Fatalf("second %d: %d relays are left out", f.second, f.countLeftOut(0, 99))
+		}
+	}
+	if age := startSecond + f.second - int(f.getBitmap().Serial()); age > 2 {
+		t.Errorf("the newest bitmap is %d s old", age)
+	}
+}
+
+func TestMonitorNeverSignsASecondTwiceAfterAClockStep(t *testing.T) {
+	f := newFixture(t)
+	bitmapsBySerial := map[uint64]*availability.Bitmap{}
+	for _, f.clockError = range []time.Duration{0, 30 * time.Second, 0, 0, 0, 0, -20 * time.Second, 0} {
+		for range 10 {
+			if f.run(1); f.getBitmap() == nil {
+				continue
+			}
+			if earlier := bitmapsBySerial[f.getBitmap().Serial()]; earlier != nil && earlier != f.getBitmap() {
+				t.Fatalf("second %d was signed twice", earlier.Serial())
+			}
+			bitmapsBySerial[f.getBitmap().Serial()] = f.getBitmap()
+		}
+	}
+	if age := startSecond + f.second - int(f.getBitmap().Serial()); age > 2 {
+		t.Errorf("the newest bitmap is %d s old", age)
+	}
+}
+
+func TestRepeatedOutagesDoNotLengthenTheTerm(t *testing.T) {
+	f := newFixture(t)
+	f.isLost = func(from, _ roster.Index) bool { return (int(from)+f.second)%10 == 0 } // so that every heartbeat gets an order
+	for outage := range 12 {
+		f.isOffline = func(member roster.Index) bool { return member == 50 }
+		f.run(12)
+		f.isOffline = func(roster.Index) bool { return false }
+		if f.run(60); f.countLeftOut(50, 50) != 0 {
+			t.Fatalf("the relay is still left out a minute after outage %d", outage+1)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+	"treecast/internal/format/wire"
+	"treecast/internal/lab/memorylog"
+	"treecast/internal/testutil/rostertest"
+)
+
+const trueHour, lifetimeHours = message.Hour(500_000), 24
+
+// probingNode is a node whose only input is the replies to its probes.
+type probingNode struct {
+	*node.Node
+	t            *testing.T
+	network      rostertest.Network
+	log          *memorylog.Log
+	now          clock.Local
+	needsRestart bool
+}
+
+func newProbingNode(t *testing.T) *probingNode {
+	network := rostertest.NewNetwork(t, 8, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.Fanout, parameters.TreesPerRound, parameters.MessageLifetimeHours = shape.Fanout{1}, 1, lifetimeHours
+	})
+	log, now := memorylog.New(1), clock.Local(trueHour.Start())
+	return &probingNode{t: t, network: network, log: log, now: now, Node: node.New(node.Config{
+		Roster: network.Roster, HeaderCipher: onion.NewHPKECipher(network.Roster, network.Keys[0].Onion), Log: log, UploadMbitPerSecond: 100,
+	}, now)}
+}
+
+// answerProbes runs the node while all replies report a time that is off by offset.
+func (core *probingNode) answerProbes(duration, offset time.Duration) {
+	for end := core.now.Add(duration); core.now < end; core.now = core.now.Add(100 * time.Millisecond) {
+		core.Tick(core.now)
+		actions := core.TakeActions()
+		core.needsRestart = core.needsRestart || actions.NeedsRestart
+		for _, sent := range actions.Packets {
+			if probe := sent.Packet.Probe; probe != nil {
+				reported := clock.Instant{Local: core.now.Add(offset), Network: clock.Network(core.now.Add(offset))}
+				core.HandlePacket(core.now, sent.To, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Time: reported}})
+			}
+		}
+	}
+	if actual := time.Duration(core.GetStatus(core.now).Time.Network) - time.Duration(core.now); (actual - offset).Abs() > time.Second {
+		core.t.Fatalf("the clock offset is %v; expected %v", actual, offset)
+	}
+}
+
+// Forgetting an hour is permanent: the node rejects that hour's messages for ever.
+func TestBrieflyWrongNetworkTimeForgetsNoLiveHour(t *testing.T) {
+	core := newProbingNode(t)
+	core.answerProbes(5*time.Minute, 0)
+	if expected := trueHour - 2*lifetimeHours; core.log.FirstIndexedHour() != expected {
+		t.Fatalf("the first indexed hour is %d; expected %d", core.log.FirstIndexedHour(), expected)
+	}
+	core.answerProbes(20*time.Second, 365*24*time.Hour)
+	core.answerProbes(20*time.Second, 0)
+	if core.log.FirstIndexedHour() > trueHour-lifetimeHours {
+		t.Errorf("the node rejects all messages before hour %d, and it is hour %d", core.log.FirstIndexedHour(), trueHour)
+	}
+}
+
+// A restart readmits the members that the newer roster revoked.
+func TestOnlyASettledTimeBeforeTheRosterCausesARestart(t *testing.T) {
+	core := newProbingNode(t)
+	next := rostertest.SignUpdate(t, core.network.Operator, core.network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.ActivationRound = schedule.NewTimetable(header.Parameters).GetRound(trueHour.Start())
+		return members
+	})
+	if err := core.HandleRoster(core.now, next, onion.NewHPKECipher(next, core.network.Keys[0].Onion)); err != nil {
+		t.Fatal(err)
+	}
+	core.answerProbes(5*time.Minute, 0)
+	core.answerProbes(30*time.Second, -time.Hour)
+	if core.answerProbes(20*time.Second, 0); core.needsRestart {
+		t.Fatal("NeedsRestart is true after 30 s of a wrong time")
+	}
+	if core.answerProbes(5*time.Minute, -time.Hour); !core.needsRestart {
+		t.Error("NeedsRestart is false after 5 minutes before the roster's activation")
+	}
+}

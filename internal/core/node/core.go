@@ -1,0 +1,138 @@
+package node
+
+import (
+	"treecast/internal/core/counter"
+	"treecast/internal/core/gossip"
+	"treecast/internal/core/outbox"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// Core is the protocol state machine as a driver sees it: events in, actions
+// out. Node implements it, and a wrapper can stand between a Node and its driver.
+//
+// A driver makes one call at a time, with a non-decreasing now. After one or
+// more events it calls TakeActions and carries out the result, and it calls Tick
+// no later than NextTick.
+type Core interface {
+	// Tick runs everything that is due. It is safe to call early.
+	Tick(now clock.Local)
+	// NextTick returns when Tick is next due. Any event can change it.
+	NextTick() clock.Local
+
+	// HandlePacket processes a packet that the transport authenticated as from's.
+	HandlePacket(now clock.Local, from roster.Index, packet wire.Packet)
+
+	// HandleLinkUp reports an authenticated link. Each entry of Actions.Dials leads
+	// to one HandleLinkUp with isOutbound set, or to one HandleDialFailure.
+	HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool)
+	HandleDialFailure(now clock.Local, peer roster.Index)
+	// HandleFrame processes a link's next frame. It and HandleLinkDown ignore a
+	// link that the core has closed.
+	HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame)
+	HandleLinkDown(now clock.Local, link wire.LinkID)
+
+	// Submit stages a broadcast, or refuses it with an error of package outbox. A
+	// new broadcast is in outbox.StateStoring; every later state appears in
+	// Actions.Receipts. The core does not retain submission.Payload.
+	Submit(now clock.Local, submission outbox.Submission) (outbox.Receipt, error)
+	// HandleOutboxWritten reports the result of Actions.OutboxWrite. isStored must
+	// be false only if the previous snapshot is certainly still the stored one.
+	HandleOutboxWritten(now clock.Local, isStored bool)
+	// GetReceipt looks up one of this node's recent broadcasts.
+	GetReceipt(id message.ID) (outbox.Receipt, bool)
+	// ListChannels describes this node's channels.
+	ListChannels() []outbox.ChannelSummary
+	// CloseChannel erases a channel. The result appears in Actions.Closures.
+	CloseChannel(name string) (outbox.ClosureID, error)
+
+	// HandleRoster adds a verified roster of this network, which takes effect at its
+	// ActivationRound, or returns why it is refused. headerCipher seals to its
+	// members. After roster.ErrUpdatePending the driver may call again later.
+	HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error
+	// HandleRosterChunkStored reports the result of Actions.RosterChunk. If the chunk
+	// completed a roster, the driver first passes that to HandleRoster.
+	HandleRosterChunkStored(now clock.Local, isValid bool)
+
+	// GetStatus describes the node's health.
+	GetStatus(now clock.Local) Status
+
+	// TakeActions returns the work that events have produced since the last call.
+	// The slices in it are valid only until the next call of any method; the
+	// packets, frames and snapshot that they refer to stay valid.
+	TakeActions() Actions
+}
+
+// Actions is work for the driver. No action may block the core.
+type Actions struct {
+	// Roster, if not nil, has come into force. The transport follows it before the
+	// other actions are carried out.
+	Roster *roster.Roster
+	// RosterChunk, if not nil, is to be assembled and stored. At most one is
+	// outstanding; the driver reports its result with HandleRosterChunkStored.
+	RosterChunk *gossip.RosterChunk
+	// Packets are sent at once and ahead of frames. The core paces them. A packet
+	// for a member that is not a relay always answers a packet just received, and
+	// goes to the address from which that came.
+	Packets []wire.AddressedPacket
+	Frames  []wire.AddressedFrame
+	// Closes are links to close, before Dials are started.
+	Closes []wire.LinkID
+	Dials  []roster.Index
+	// OutboxWrite, if not nil, replaces the stored snapshot. At most one write is
+	// outstanding; the driver reports its result with HandleOutboxWritten.
+	OutboxWrite *outbox.Snapshot
+	// Receipts are the broadcasts whose state has changed.
+	Receipts []outbox.Receipt
+	// Closures are the results of CloseChannel.
+	Closures []outbox.Closure
+	// NeedsRestart: the driver must stop the node and start it again from its stored state.
+	NeedsRestart bool
+}
+
+// Status is a node's health.
+type Status struct {
+	// IsReady: the clock is synchronized, a majority is reachable, the roster is
+	// current and the log has caught up. Otherwise submissions are refused as busy.
+	IsReady      bool
+	IsCatchingUp bool
+	Warnings     []Warning
+
+	Self    roster.Index
+	IsRelay bool
+	// MemberCount excludes revoked members. It and RosterSerial describe the roster in force.
+	MemberCount  int
+	RosterSerial uint64
+
+	Time              clock.Instant
+	OutboundLinkCount int
+	InboundLinkCount  int
+	// ReachableShare is the share of recent probes that were answered.
+	ReachableShare float64
+	// HasBitmap: the node has a fresh availability bitmap from the directory.
+	HasBitmap bool
+	// Absence holds the relays that senders leave out. ExcludedShare is the share of all
+	// relays that are in it because they failed the directory's path probes.
+	Absence       schedule.Absence
+	ExcludedShare float64
+	// HopSuccess is the estimated share of cells that survive one hop, and
+	// BurstSize the number of attempts per burst that follows from it.
+	HopSuccess float64
+	BurstSize  int
+	// BroadcastRate is the network's recent broadcasts per second, and
+	// AdmissionProbability the share of submissions admitted at that load.
+	BroadcastRate        float64
+	AdmissionProbability float64
+	PendingCount         int
+	Counters             counter.Set
+}
+
+// Warning is a health problem, with a stable code and an explanation for users.
+type Warning struct {
+	Code    string
+	Message string
+}

@@ -1,0 +1,126 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/lab/sim"
+	"treecast/internal/testutil/scenariotest"
+)
+
+const (
+	// splitStart and splitEnd count from the start of a node.
+	splitStart, splitEnd = 12 * time.Second, 24 * time.Second
+	// promisedStopDelay is how long a node may still accept after a partition has begun.
+	promisedStopDelay = 5 * time.Second
+)
+
+// probeSplitter drops the probe replies of half of the relays from splitStart to splitEnd. All
+// links stay up, as for a node whose neighbors are all on its own side of a partition.
+type probeSplitter struct {
+	node.Core
+	config             node.Config
+	startedAt          clock.Local
+	uptime             time.Duration
+	isSubmittedInSplit map[message.ID]bool
+	counts             *splitCounts
+}
+
+type splitCounts struct {
+	submittedInSplit, unprovenWarnings int
+	violationCounts
+}
+
+type violationCounts struct{ wronglyAccepted, unprovenProgress, missingWarnings, earlyWarnings int }
+
+func (s *probeSplitter) isSplitFor(duration time.Duration) bool {
+	return s.uptime >= splitStart+duration && s.uptime < splitEnd
+}
+
+func (s *probeSplitter) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	if packet.ProbeReply == nil || !s.isSplitFor(0) || from%2 == s.config.Self%2 {
+		s.Core.HandlePacket(now, from, packet)
+	}
+}
+
+func (s *probeSplitter) Submit(now clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
+	receipt, err := s.Core.Submit(now, submission)
+	if err == nil && s.isSplitFor(0) {
+		s.isSubmittedInSplit[receipt.ID] = true
+		s.counts.submittedInSplit++
+	}
+	return receipt, err
+}
+
+func (s *probeSplitter) Tick(now clock.Local) {
+	s.startedAt = min(s.startedAt, now)
+	s.uptime = now.Sub(s.startedAt)
+	s.Core.Tick(now)
+	if s.isSplitFor(0) && s.config.Log.Progress().CompleteUntil > clock.Network(s.startedAt.Add(splitStart)) {
+		s.counts.unprovenProgress++
+	}
+	hasWarning := func(code string) bool {
+		return slices.ContainsFunc(s.GetStatus(now).Warnings, func(warning node.Warning) bool { return warning.Code == code })
+	}
+	switch isUnproven := hasWarning("majority_unproven"); {
+	case isUnproven && s.uptime < splitStart:
+		s.counts.earlyWarnings++
+	case isUnproven:
+		s.counts.unprovenWarnings++
+	case s.isSplitFor(promisedStopDelay) && !hasWarning("no_majority"):
+		s.counts.missingWarnings++
+	}
+}
+
+func (s *probeSplitter) TakeActions() node.Actions {
+	actions := s.Core.TakeActions()
+	for _, receipt := range actions.Receipts {
+		if receipt.State == outbox.StateAccepted && (s.isSplitFor(promisedStopDelay) || s.isSplitFor(0) && s.isSubmittedInSplit[receipt.ID]) {
+			s.counts.wronglyAccepted++
+		}
+	}
+	return actions
+}
+
+// With the short delay, a check can fall within the lifetime of a proof that is older than the
+// broadcast. With the long one, a broadcast can have spread before the split and be checked in it.
+func TestNodeWithoutAProofAcceptsNothingAndWarns(t *testing.T) {
+	for _, acceptDelay := range []string{"accept_delay_ms=2000", "accept_delay_ms=10000"} {
+		t.Run(acceptDelay, func(t *testing.T) {
+			plan := scenariotest.ParsePlan(t, `
+				peers = 16
+				cipher_suite = "fast"
+				warm_up_s = 5
+				require_recovery = true
+				[network]
+				round_trip_ms = [10, 60]
+				[[phase]]
+				duration_s = 12
+				rate = 10
+				payload_size = 64
+				[parameters]
+				fanout = [2]
+				`+acceptDelay)
+			var counts splitCounts
+			result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
+				return &probeSplitter{Core: core, config: config, startedAt: clock.Never, isSubmittedInSplit: map[message.ID]bool{}, counts: &counts}
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if counts.submittedInSplit == 0 || counts.unprovenWarnings == 0 || counts.violationCounts != (violationCounts{}) {
+				t.Errorf("the counts are %+v; expected only submittedInSplit and unprovenWarnings above 0", counts)
+			}
+			if report := result.Report; len(report.Violations) > 0 || report.Accepted <= counts.submittedInSplit {
+				t.Errorf("expected no violation, and the pending broadcasts accepted after the split:\n%s", report.FormatSummary())
+			}
+		})
+	}
+}

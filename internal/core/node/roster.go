@@ -1,0 +1,93 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/monitor"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+)
+
+// localActivationDelay is how long a starting node waits for network time before
+// its own clock decides whether the pending roster is in force. The relays of the
+// older roster may all be gone.
+const localActivationDelay = 5 * time.Second
+
+// maxReactivationWait is how long a node waits for network time to reach the activation of
+// its roster again, instead of restarting.
+const maxReactivationWait = time.Minute
+
+// HandleRoster implements Core.
+func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
+	instant := node.advanceTime(now)
+	if next.Equal(node.rosters.GetNewest()) {
+		return nil
+	}
+	if err := node.rosters.Add(next); err != nil {
+		if errors.Is(err, roster.ErrMemberChanged) {
+			node.gossip.HandleRosterAdded()
+		}
+		if !errors.Is(err, roster.ErrUpdatePending) {
+			node.counters.Increment(counter.RosterRefused)
+		}
+		return err
+	}
+	node.counters.Increment(counter.RosterInstalled)
+	node.relay.AddRoster(instant.Network, next, headerCipher)
+	node.gossip.HandleRosterAdded()
+	node.activateRoster()
+	return nil
+}
+
+// HandleRosterChunkStored implements Core.
+func (node *Node) HandleRosterChunkStored(now clock.Local, isValid bool) {
+	node.gossip.HandleRosterChunkStored(node.advanceTime(now).Local, isValid)
+}
+
+// activateRoster moves every part to the pending roster once its round has begun.
+// The relay has it already, because it selects a roster for each round.
+func (node *Node) activateRoster() {
+	if !node.clock.IsSynchronized() && node.now.Local.Sub(node.startedAt) < localActivationDelay {
+		return
+	}
+	next := node.rosters.Activate(node.getRound())
+	if next == nil {
+		return
+	}
+	node.roster, node.activatedRoster, node.outbox.Roster = next, next, next
+	node.prober.SetRoster(next)
+	node.availability.SetRoster(next)
+	node.updateMonitor()
+	node.gossip.SetRoster(next)
+	node.setTokenRoster(next)
+	node.meter.SetRoster(next, schedule.NewTimetable(next.Parameters).TreeDuration())
+	node.burstSize = 0 // updateConditions computes it again
+}
+
+// updateMonitor runs the monitor while the roster in force makes this node the directory.
+func (node *Node) updateMonitor() {
+	switch directory, exists := node.roster.Directory(); {
+	case !exists || directory != node.self:
+		node.monitor = nil
+	case node.monitor == nil:
+		node.monitorConfig.Roster = node.roster
+		node.monitor = monitor.New(node.monitorConfig, node.now.Local)
+	default:
+		node.monitor.SetRoster(node.roster)
+	}
+}
+
+// needsRestart reports whether network time has settled before the activation of the roster in
+// force. No part of a running node can return to an older roster, whose onion key it has erased.
+func (node *Node) needsRestart() bool {
+	return node.clock.IsSettled() && node.prober.HasMajority() &&
+		node.rosters.IsPreviousInForce(node.relay.Schedule.GetRound(node.now.Network.Add(maxReactivationWait)))
+}
+
+func (node *Node) hasStaleRoster() bool { return node.rosters.IsStale(node.getRound()) }
+
+func (node *Node) getRound() uint64 { return node.relay.Schedule.GetRound(node.now.Network) }

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/core/relay"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/onion"
+	"treecast/internal/lab/memorylog"
+	"treecast/internal/testutil/rostertest"
+)
+
+func TestBurstThatHasBegunWaitsWhileTheRosterIsStale(t *testing.T) {
+	network, now := rostertest.NewNetwork(t, 4, nil), clock.Local(500_000*time.Hour)
+	headerCipher := onion.NewHPKECipher(network.Roster, network.Keys[0].Onion)
+	node := New(Config{Roster: network.Roster, HeaderCipher: headerCipher, Log: memorylog.New(0), UploadMbitPerSecond: 20}, now)
+	node.outbox.SetConditions(outbox.Conditions{BurstSize: 2, AdmissionProbability: 1})
+	if _, err := node.outbox.Submit(node.now.Network, outbox.Submission{Payload: []byte("tip")}); err != nil {
+		t.Fatal(err)
+	}
+	node.TakeActions()
+	node.HandleOutboxWritten(now, true)
+	if node.takeContent(relay.Tree{ReleaseAt: now}) == nil {
+		t.Fatal("got cover; expected the first attempt")
+	}
+
+	next := rostertest.SignUpdate(t, network.Operator, network.Roster, nil)
+	node.rosters.RecordCertificate(next.Certificate())
+	if node.takeContent(relay.Tree{ReleaseAt: now}) != nil {
+		t.Error("got an attempt over the pools of a stale roster; expected cover")
+	}
+	if err := node.HandleRoster(now.Add(localActivationDelay), next, headerCipher); err != nil || node.takeContent(relay.Tree{ReleaseAt: now}) == nil {
+		t.Errorf("got %v or cover; expected the second attempt under the new roster", err)
+	}
+}

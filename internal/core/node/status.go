@@ -1,0 +1,107 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+)
+
+// maxQuietClockOffset is the clock error beyond which the user is told.
+const maxQuietClockOffset = time.Minute
+
+// The warnings that keep a node from being ready.
+var (
+	warningRevoked             = Warning{"revoked", "the operator has revoked this desk; it can neither send nor receive until it joins with a new invitation"}
+	warningClockUnsynchronized = Warning{"clock_unsynchronized", "too few members have answered to agree on the network's time"}
+	warningNoMajority          = Warning{"no_majority", "this node cannot reach a majority of the relays: it is cut off, or too many are down"}
+	warningRosterStale         = Warning{"roster_stale", "the network uses a roster that this node does not have in force; it sends no broadcasts until it does"}
+	warningCatchingUp          = Warning{"catching_up", "this node is catching up with the messages that it missed"}
+)
+
+// GetStatus implements Core.
+func (node *Node) GetStatus(now clock.Local) Status {
+	_, isRelay := node.roster.RelayRank(node.self)
+	status := Status{
+		IsReady: node.isReady(), IsCatchingUp: node.gossip.IsCatchingUp(),
+		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
+		Time:           node.clock.GetInstant(now),
+		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
+		ReachableShare: node.prober.GetReachableShare(),
+		HopSuccess:     decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
+		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
+		PendingCount: node.outbox.CountPending(), Counters: node.counters,
+	}
+	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
+	if bitmap := node.availability.GetActive(node.now.Network); bitmap != nil {
+		status.Absence, status.ExcludedShare = bitmap.Absence(), min(float64(bitmap.ExcludedCount())/float64(node.roster.RelayCount()), 1)
+	}
+	warn := func(applies bool, code, message string) {
+		if applies {
+			status.Warnings = append(status.Warnings, Warning{code, message})
+		}
+	}
+	obstacle, hasObstacle := node.findObstacle()
+	warn(hasObstacle, obstacle.Code, obstacle.Message)
+	if refusal := node.rosters.GetRefusal(); refusal != nil {
+		warn(true, "roster_refused", refusal.Error())
+	}
+	warn(status.IsReady && !node.prober.HasRecentProof(now), "majority_unproven",
+		"too few relays answer to rule out a partition; broadcasts stay pending until more do")
+	warn(status.IsReady && node.gossip.IsBacklogged(), "backlogged",
+		"this node is behind its neighbors; broadcasts stay pending until it has caught up")
+	warn(status.IsReady && node.gossip.IsStalled(), "neighbors_unresponsive",
+		"too few neighbors confirm what they receive; broadcasts stay pending while they are replaced")
+	warn(status.AdmissionProbability < 1, "network_overloaded",
+		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
+	warn(node.limiter.AreTokensRequired(), "tokens_required",
+		"the network is flooded or overloaded, and each member may send only its share of broadcasts")
+	warn(status.IsReady && node.isBeyondFaultBound(), "fault_bound_exceeded",
+		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
+	warn(node.availability.HasConflict(), "directory_conflict",
+		"the directory has signed conflicting lists of relays and is ignored; broadcasts are slower until the operator replaces it")
+	warn(status.IsReady && node.availability.IsOftenLate(), "directory_late",
+		"the directory's lists of relays reach this node late, which ends anonymous channels early; if many nodes say so, the operator should replace the directory")
+	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
+		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
+	return status
+}
+
+// SetWallTime makes Time.Local the host's present wall time, and warns if that is far
+// from network time. The core's own local time does not follow steps of the wall clock.
+func (status *Status) SetWallTime(wallTime clock.Local) {
+	status.Time.Local = wallTime
+	if offset := status.Time.Network.Sub(clock.Network(status.Time.Local)).Abs(); offset > maxQuietClockOffset {
+		status.Warnings = append(status.Warnings, Warning{
+			"clock_offset", fmt.Sprintf("this machine's clock is off by %v; the node uses the network's time instead", offset.Round(time.Second)),
+		})
+	}
+}
+
+// findObstacle returns the first reason why the node is not ready.
+func (node *Node) findObstacle() (Warning, bool) {
+	switch {
+	case node.rosters.IsRevoked(node.getRound()):
+		return warningRevoked, true
+	case !node.clock.IsSynchronized():
+		return warningClockUnsynchronized, true
+	case node.hasStaleRoster():
+		return warningRosterStale, true
+	case !node.prober.HasMajority():
+		return warningNoMajority, true
+	case node.gossip.IsCatchingUp() && !node.meter.HasBacklog():
+		// A backlog makes all nodes fall behind. If all refused, the uplinks would idle after it.
+		return warningCatchingUp, true
+	}
+	return Warning{}, false
+}
+
+func (node *Node) isBeyondFaultBound() bool {
+	return decodeHopSuccess(node.hopSuccess) < 1-node.roster.Parameters.FaultBound
+}
+
+func (node *Node) isReady() bool {
+	_, hasObstacle := node.findObstacle()
+	return !hasObstacle
+}

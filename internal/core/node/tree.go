@@ -1,0 +1,68 @@
+package node
+
+import (
+	"slices"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/counter"
+	"treecast/internal/core/outbox"
+	"treecast/internal/core/relay"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+// emittedTree is a tree of whose round this node may yet learn that it was split.
+type emittedTree struct {
+	relay.Tree
+	content  *message.Message // nil for cover
+	reviewAt clock.Local
+}
+
+// takeContent fills a tree. A tree over pools that nobody else uses would name its
+// sender, so with a stale roster even a burst that has begun waits.
+func (node *Node) takeContent(tree relay.Tree) (content *message.Message) {
+	if !node.hasStaleRoster() {
+		content = node.outbox.TakeAttempt(tree.ReleaseAt, tree.Exposure)
+	}
+	if node.roster.MemberCount() >= roster.MinAnonymousMemberCount {
+		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, content, node.now.Local.Add(availability.ReviewDelay)})
+	}
+	return content
+}
+
+// reviewTrees charges channels for attempts in rounds in which nodes may have sampled from
+// different bitmaps. It measures cover too, so that its duration does not show a sender.
+func (node *Node) reviewTrees() {
+	for len(node.unreviewedTrees) > 0 && node.now.Local >= node.unreviewedTrees[0].reviewAt {
+		tree := node.unreviewedTrees[0]
+		node.unreviewedTrees = slices.Delete(node.unreviewedTrees, 0, 1)
+		share := node.measureSplits(tree.Tree)
+		if node.outbox.RecordSplit(share); share > 0 {
+			node.counters.Increment(counter.TreeSplit)
+			if tree.content != nil {
+				node.outbox.ChargeSplit(tree.content.Tag(), share)
+			}
+		}
+	}
+}
+
+// measureSplits returns the expected number of splits of which tree shows the side.
+func (node *Node) measureSplits(tree relay.Tree) (expectedCount float64) {
+	start := tree.Schedule.GetRoundStart(tree.Round)
+	splits, isComplete := node.availability.ListSplits(start)
+	if !isComplete {
+		return 1
+	}
+	getBurstSize := func(bitmap *availability.Bitmap) int {
+		return outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(node.measureHopSuccess(start, bitmap)))
+	}
+	for _, split := range splits {
+		difference := 1.0 // leaves see the length of a burst
+		if getBurstSize(split.Common) == getBurstSize(split.Bitmap) {
+			difference = tree.Schedule.MeasureDifference(tree.Round, node.self, split.Common.Absence(), split.Bitmap.Absence())
+		}
+		expectedCount += split.Probability * difference
+	}
+	return expectedCount
+}

@@ -1,0 +1,32 @@
+package outbox
+
+import (
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+)
+
+// An application may submit a channel's next broadcast when the last is accepted, so a
+// check that colluding neighbors make fail shows in the channel's timing. A broadcast that
+// can have an anonymous successor is therefore accepted from its second check on, and the
+// neighbors' evidence may date from any moment since the check before. Gossip replaces
+// neighbors that deny it sooner than that (journal/acceptance-timing.md).
+
+// hidesFirstCheck is false in a network that is too small to hide a sender anyway.
+func (outbox *Outbox) hidesFirstCheck(pending *entry) bool {
+	return pending.Receipt.Remaining > 0 && outbox.Roster.MemberCount() >= roster.MinAnonymousMemberCount
+}
+
+// updateEvidence reports whether the neighbors' evidence would suffice for a check at now.
+func (outbox *Outbox) updateEvidence(now clock.Local, pending *entry, doubt floodDoubt) bool {
+	isComplete := pending.isSpread && !doubt.isUnproven && !outbox.conditions.IsBacklogged && !outbox.conditions.IsEvidenceStale
+	// A flood that most relays report may have stopped the message since. One neighbor can fake any other doubt.
+	if !outbox.hidesFirstCheck(pending) || doubt.isUnproven && outbox.conditions.AreTokensRequired {
+		return isComplete
+	}
+	if outbox.conditions.IsMajorityUnproven || outbox.conditions.NotReadyReason != "" {
+		pending.evidenceExpiresAt = 0 // the neighbors may lose their disks during an outage
+	} else if isComplete && pending.wasChecked {
+		pending.evidenceExpiresAt = now.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs))
+	}
+	return pending.wasChecked && now < pending.evidenceExpiresAt
+}

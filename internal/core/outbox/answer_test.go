@@ -1,0 +1,91 @@
+package outbox_test
+
+import (
+	"testing"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+)
+
+func TestOneFailedCheckDoesNotShowInAChannelsAcceptance(t *testing.T) {
+	const secondRound, thirdRound = acceptRound + acceptRounds, acceptRound + 2*acceptRounds
+	anonymous := outbox.Submission{Payload: tip, Channel: "a"}
+	for name, test := range map[string]struct {
+		submission outbox.Submission
+		// The neighbors' evidence is missing from firstRound to lastRound.
+		firstRound, lastRound int
+		isMajorityUnproven    bool
+		expectedRound         int
+	}{
+		"no denial":           {anonymous, 0, 0, false, secondRound},
+		"first check denied":  {anonymous, 1, secondRound - 1, false, secondRound},
+		"second check denied": {anonymous, acceptRound + 2, secondRound, false, secondRound},
+		"both checks denied":  {anonymous, acceptRound, secondRound, false, thirdRound},
+		"partition":           {anonymous, secondRound, secondRound, true, thirdRound},
+		"one-shot":            {outbox.Submission{Payload: tip}, 0, 0, false, acceptRound},
+		"unlimited":           {outbox.Submission{Payload: tip, Channel: "a", IsUnlimited: true}, 0, 0, false, acceptRound},
+	} {
+		f := newAnonymousFixture(t)
+		receipt := f.stage(test.submission)
+		f.store()
+		f.runUntil(burstSize)
+		f.receive(f.stored.Records[0].Message)
+		for round := burstSize + 1; round <= thirdRound; round++ {
+			conditions := ready
+			if f.confirmSpread(); round >= test.firstRound && round <= test.lastRound {
+				conditions.IsBacklogged, conditions.IsEvidenceStale, conditions.IsMajorityUnproven = true, true, test.isMajorityUnproven
+				f.log.SetProgress(inbox.Progress{FloodEnd: f.log.End()})
+			}
+			f.SetConditions(conditions)
+			f.runUntil(round)
+		}
+		if round := f.finalRounds[receipt.ID]; round != test.expectedRound {
+			t.Errorf("%s: accepted in round %d; expected %d", name, round, test.expectedRound)
+		}
+	}
+}
+
+// withdrawEvidence returns a channel's broadcast whose evidence was complete after its first
+// check, and was then withdrawn. The broadcast returns after the time gap, if there is one.
+func (f *fixture) withdrawEvidence(hasTimeGap bool) *message.Message {
+	sent := f.submit("a")
+	f.runUntil(burstSize)
+	var progress inbox.Progress
+	if hasTimeGap {
+		progress.MissedUntil = f.getTime().Network
+	}
+	f.runUntil(f.round + 1)
+	f.receive(sent)
+	f.runUntil(acceptRound)
+	for _, progress.SpreadEnd = range []inbox.Position{f.log.End(), 0} {
+		f.log.SetProgress(progress)
+		f.runUntil(f.round + 1)
+	}
+	return sent
+}
+
+func TestEarlierEvidenceDoesNotAcceptAMessageThatReturnedAfterATimeGap(t *testing.T) {
+	f := newAnonymousFixture(t)
+	sent := f.withdrawEvidence(true)
+	f.runUntil(acceptRound + acceptRounds)
+	f.assertState(sent, outbox.StatePending)
+}
+
+// Most disks may have been erased during the outage.
+func TestEvidenceFromBeforeAnOutageDoesNotCount(t *testing.T) {
+	for name, outage := range map[string]outbox.Conditions{"no proof": {IsMajorityUnproven: true}, "not ready": {NotReadyReason: "catching up"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newAnonymousFixture(t)
+			sent := f.withdrawEvidence(false)
+			f.SetConditions(outage)
+			f.runUntil(f.round + 1)
+			f.SetConditions(ready)
+			f.runUntil(acceptRound + acceptRounds)
+			f.assertState(sent, outbox.StatePending)
+			f.confirmSpread()
+			f.runUntil(acceptRound + 2*acceptRounds)
+			f.assertState(sent, outbox.StateAccepted)
+		})
+	}
+}

@@ -1,0 +1,193 @@
+package outbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+const (
+	// lastBurstCount is the bursts of a message for which no evidence may ever come.
+	lastBurstCount = 4
+	// After starvationTimeout, bursts start at the floor of the admission probability or
+	// above. Traffic that ignores admission can keep the probability below it for ever.
+	starvationTimeout = 2 * time.Minute
+	// expiryMargin is how long before its expiry a broadcast fails, so that an
+	// accepted one has time to reach every node.
+	expiryMargin = 10 * time.Minute
+	// removalMargin is how long after retention has removed a message it can still be
+	// accepted. Nodes that have come online since then can no longer obtain it.
+	removalMargin = 10 * time.Second
+)
+
+// TakeAttempt returns the message for a tree that is released at releaseAt, or
+// nil for cover. A burst that has begun comes first, and is never cancelled.
+func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *message.Message {
+	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
+	if index < 0 {
+		draw := outbox.random.Float64()
+		index = slices.IndexFunc(outbox.entries, func(e *entry) bool {
+			return e.isBurstDue && !e.isStoring() && !outbox.isHeld(e, releaseAt) && outbox.mayStartBurst(e, draw) && outbox.prepareBurst(e)
+		})
+		if index < 0 || outbox.conditions.NotReadyReason != "" {
+			return nil
+		}
+		started := outbox.entries[index]
+		started.attemptsLeft, started.isBurstDue, started.heldUntil = outbox.getBurstSize(started), false, 0
+		started.burstCount, started.precededStrictMode = started.burstCount+1, false
+		if outbox.conditions.IsBeyondFaultBound {
+			started.outageBurstCount++
+		}
+	}
+	sent := outbox.entries[index]
+	sent.attemptsLeft--
+	outbox.addExposure(sent.Receipt.Tag, exposure)
+	outbox.setDeadlines(sent, releaseAt)
+	if sent.hasTokenBurst {
+		return sent.withToken
+	}
+	return sent.Message
+}
+
+// mayStartBurst applies what the admission probability has lost since due was
+// admitted. Applying all of it again would queue every broadcast of a steady overload.
+// All broadcasts share a tree's uniform draw, so more of them start no more bursts.
+func (outbox *Outbox) mayStartBurst(due *entry, draw float64) bool {
+	return draw < due.minStartProbability || draw*cmp.Or(due.admissionProbability, 1) < outbox.conditions.AdmissionProbability
+}
+
+// setDeadlines fixes the next decisions relative to the node's own schedule. The
+// time at which the message comes back must not show in when the node retries or
+// answers, because neighbors know that time.
+func (outbox *Outbox) setDeadlines(sent *entry, releaseAt clock.Local) {
+	sent.retryAt = releaseAt.Add(computeRetryDelay(outbox.Roster.Parameters, sent.burstCount))
+	sent.recoveredRetryAt = releaseAt.Add(computeRetryDelay(outbox.Roster.Parameters, sent.burstCount-sent.outageBurstCount))
+	sent.acceptAt, sent.wasChecked = releaseAt.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs)), false
+}
+
+// deadlineTolerance lets a deadline that falls on the start of a round apply to
+// that round, although the clock's offset has moved since it was set.
+const deadlineTolerance = 100 * time.Millisecond
+
+// Tick makes the decisions whose deadlines have passed. Call it before the trees
+// of a round are built, and several times a second.
+func (outbox *Outbox) Tick(now clock.Instant) {
+	for index, pending := range outbox.entries {
+		if pending.Receipt.State == StatePending && pending.attemptsLeft == 0 {
+			outbox.decide(now, pending, outbox.entries[:index])
+		}
+	}
+	outbox.entries = slices.DeleteFunc(outbox.entries, func(candidate *entry) bool {
+		isForgotten := candidate.isFinal() && now.Local >= candidate.forgetAt
+		outbox.writer.isDirty = outbox.writer.isDirty || isForgotten
+		return isForgotten
+	})
+	if len(outbox.restoredSealed) > 0 && now.Local >= outbox.forgetSealedAt {
+		outbox.restoredSealed, outbox.writer.isDirty = nil, true
+	}
+}
+
+func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry) {
+	parameters, isReady := outbox.Roster.Parameters, outbox.conditions.NotReadyReason == ""
+	if now.Network.Sub(pending.submittedAt) > starvationTimeout {
+		pending.minStartProbability = outbox.conditions.FloorProbability
+	}
+	key := outbox.Inbox.GetKey(pending.Message.Fingerprint())
+	position, isLogged := outbox.Log.Find(key)
+	hasReturned := isLogged || outbox.Inbox.HasOrphan(key)
+	// SpreadEnd also passes entries that were never announced, because retention had
+	// removed them or they were unreadable.
+	isPassed := isLogged && (position < outbox.Log.Progress().SpreadEnd ||
+		outbox.IsSpreadPastDeclines != nil && outbox.IsSpreadPastDeclines(position, pending.Receipt.Tag))
+	pending.isSpread = isPassed && (pending.isSpread || outbox.Log.ReadMessage(position) != nil)
+	isRemoved := isLogged && position < outbox.Log.Start()
+	if !isRemoved {
+		pending.retainedAt = now.Local
+	}
+	// No evidence may ever come for a message that this log cannot serve, or that the
+	// network delivered in a time gap of this log: gossip spreads a message only once.
+	// It gets lastBurstCount more bursts, in case the network lacks it, and then fails.
+	isUnconfirmable := !pending.isSpread && (isPassed || isRemoved || !isLogged && outbox.Log.Progress().MissedUntil > pending.submittedAt)
+	if isUnconfirmable && !pending.wasUnconfirmable {
+		pending.wasUnconfirmable, pending.burstCount = true, 0
+		pending.retryAt = min(pending.retryAt, pending.acceptAt)
+	}
+	doubt := outbox.reviewFlood(now.Local, pending, position, isLogged)
+	isAbandoned := isUnconfirmable && pending.burstCount >= lastBurstCount || doubt.isTimedOut
+
+	if !outbox.conditions.IsBeyondFaultBound {
+		pending.retryAt = min(pending.retryAt, pending.recoveredRetryAt)
+	}
+	if now.Local.Add(deadlineTolerance) >= pending.retryAt {
+		pending.retryAt, pending.recoveredRetryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs)), clock.Never
+		// A message that has come back needs no more trees: gossip offers it to every
+		// neighbor until a quorum has it. A node that is behind or not ready cannot tell yet.
+		canTell := isReady && !outbox.conditions.IsBacklogged
+		pending.isBurstDue = (!hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned && (canTell || pending.isBurstDue)
+	}
+	hasEvidence := outbox.updateEvidence(now.Local, pending, doubt)
+	if now.Local < pending.acceptAt {
+		return
+	}
+	pending.acceptAt, pending.wasChecked = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs)), true
+	pending.precededStrictMode = pending.precededStrictMode || hasReturned && !outbox.conditions.AreTokensEnforced
+	// Neighbors also acknowledge what they have delivered and removed. Nodes that
+	// missed such a message cannot obtain it any more. A time gap is recorded long after
+	// its end, so a message can return between the two, as in a minority partition.
+	missedUntil := outbox.Log.Progress().MissedUntil
+	hasReturnedAfterGap := missedUntil > pending.submittedAt && position >= outbox.Log.FindFirstAfter(missedUntil+1)
+	mayBeUnobtainable := pending.wasUnconfirmable || hasReturnedAfterGap || now.Local.Sub(pending.retainedAt) > removalMargin
+	hasEvidence = hasEvidence && !mayBeUnobtainable // it can outlast isSpread
+	switch {
+	case !isReady:
+	case outbox.isExpiring(now.Network, pending.Message), pending.isSpread && mayBeUnobtainable:
+		outbox.finish(now.Local, pending, StateFailed)
+	case isAbandoned:
+		abandoned := pending.Message
+		outbox.finish(now.Local, pending, StateFailed)
+		if pending.Receipt.Remaining != 0 {
+			pending.Message = abandoned // for resendFailedPredecessors
+		}
+	case hasReturned && (!pending.isSpread || doubt.isUnproven) && !hasEvidence:
+		outbox.resendFailedPredecessors(now, pending, earlier)
+	case hasEvidence && !outbox.conditions.IsMajorityUnproven &&
+		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
+		outbox.updateRemaining(&pending.Receipt)
+		outbox.finish(now.Local, pending, StateAccepted)
+	}
+}
+
+func (outbox *Outbox) isExpiring(now clock.Network, candidate *message.Message) bool {
+	return now.Add(expiryMargin) >= outbox.Inbox.GetExpiry(candidate.Hour())
+}
+
+// resendFailedPredecessors unblocks a channel. Nodes hold blocked back until they
+// have its predecessors, so if it does not spread, a failed one may never have arrived.
+func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry, earlier []*entry) {
+	for _, failed := range earlier {
+		if failed.Receipt.State == StateFailed && failed.Receipt.Tag == blocked.Receipt.Tag && failed.Message != nil &&
+			failed.attemptsLeft == 0 && now.Local >= failed.retryAt && !outbox.isExpiring(now.Network, failed.Message) {
+			failed.isBurstDue = true
+		}
+	}
+}
+
+// finish erases the message and leaves only its receipt.
+func (outbox *Outbox) finish(now clock.Local, finished *entry, state State) {
+	finished.Receipt.State, finished.Message, finished.isBurstDue = state, nil, false
+	finished.withToken, finished.hasTokenBurst = nil, false
+	finished.forgetAt = now.Add(getReceiptLifetime(state))
+	outbox.writer.finished = append(outbox.writer.finished, finished.Receipt)
+	outbox.writer.isDirty = true
+}
+
+func getReceiptLifetime(state State) time.Duration {
+	if state == StateFailed {
+		return FailedReceiptLifetime
+	}
+	return AcceptedReceiptLifetime
+}

@@ -1,0 +1,347 @@
+package outbox_test
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+)
+
+func TestBurstsRepeatAtFixedDeadlinesAndThenBackOff(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(20)
+	f.assertAttempts(sent, 1, 2, 9, 10, 17, 18)
+	f.runUntil(3000)
+	if rounds := f.attemptRounds[sent.ID()]; len(rounds) > 40 || rounds[len(rounds)-1] < 2600 {
+		t.Errorf("attempts in 50 minutes: %v; expected few, and no end", rounds)
+	}
+}
+
+func TestTimeOfReturnShowsInNeitherAttemptsNorAcceptance(t *testing.T) {
+	for returnRound := 1; returnRound < burstSize+treeRounds+retryRounds; returnRound++ {
+		f := newFixture(t)
+		sent := f.submit("")
+		f.runUntil(returnRound)
+		f.receive(sent)
+		f.confirmSpread()
+		f.runUntil(40)
+		f.assertAttempts(sent, 1, 2)
+		if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] != acceptRound {
+			t.Errorf("returned in round %d and accepted in round %d; expected %d", returnRound, f.finalRounds[sent.ID()], acceptRound)
+		}
+	}
+}
+
+func TestBurstIsNeverCancelledResizedOrInterleaved(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit(""), f.submit("")
+	f.runUntil(1)
+	f.SetConditions(outbox.Conditions{NotReadyReason: "cut off", BurstSize: 5, AdmissionProbability: 1})
+	f.runUntil(4)
+	f.SetConditions(outbox.Conditions{BurstSize: 3, AdmissionProbability: 0})
+	f.runUntil(5)
+	f.SetConditions(outbox.Conditions{BurstSize: 3, AdmissionProbability: 1})
+	f.runUntil(8)
+	f.assertAttempts(first, 1, 2)
+	f.assertAttempts(second, 6, 7, 8)
+}
+
+func TestBurstStartsAtTheFloorOnceTheBroadcastHasWaitedTwoMinutes(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 0, FloorProbability: 1})
+	f.runUntil(122)
+	f.assertAttempts(sent, 121)
+}
+
+func TestAcceptanceNeedsEveryPieceOfEvidence(t *testing.T) {
+	for name, test := range map[string]struct {
+		isReturned, isSpread bool
+		conditions           outbox.Conditions
+	}{
+		"not returned": {false, true, ready},
+		"not spread":   {true, false, ready},
+		"not ready":    {true, true, outbox.Conditions{NotReadyReason: "cut off"}},
+		"backlogged":   {true, true, outbox.Conditions{IsBacklogged: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			sent := f.submit("")
+			f.runUntil(burstSize)
+			if test.isReturned {
+				f.receive(sent)
+			}
+			if test.isSpread {
+				f.confirmSpread()
+			}
+			f.SetConditions(test.conditions)
+			f.runUntil(60)
+			f.assertState(sent, outbox.StatePending)
+			f.receive(sent)
+			f.confirmSpread()
+			f.SetConditions(ready)
+			f.runUntil(120)
+			f.assertState(sent, outbox.StateAccepted)
+		})
+	}
+}
+
+func TestSuccessorIsNotResentAndNotAcceptedBeforeItsPredecessor(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit("a"), f.submit("a")
+	f.runUntil(5)
+	f.receive(second)
+	f.runUntil(10)
+	f.receive(first)
+	f.confirmSpread()
+	f.runUntil(60)
+	f.assertAttempts(second, 3, 4)
+	if f.assertState(second, outbox.StateAccepted); f.finalRounds[second.ID()] < f.finalRounds[first.ID()] {
+		t.Errorf("accepted in rounds %d and %d", f.finalRounds[first.ID()], f.finalRounds[second.ID()])
+	}
+}
+
+// Announcements skip what retention has removed, so SpreadEnd passes it unsent.
+func TestMessageThatRetentionRemovedBeforeItSpreadIsNotAccepted(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.SetConditions(outbox.Conditions{NotReadyReason: "cut off"})
+	f.runUntil(60)
+	f.log.RetainLast(0)
+	f.confirmSpread()
+	f.SetConditions(ready)
+	f.runUntil(120)
+	f.assertState(sent, outbox.StateFailed)
+}
+
+// failInTimeGap returns a message that fails because it may have spread while its sender was away.
+func (f *fixture) failInTimeGap(channel string) *message.Message {
+	f.t.Helper()
+	sent := f.submit(channel)
+	f.runUntil(burstSize)
+	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
+	f.runUntil(100)
+	f.assertState(sent, outbox.StateFailed)
+	return sent
+}
+
+func TestMessageInATimeGapFailsAfterFourMoreBursts(t *testing.T) {
+	f := newFixture(t)
+	f.assertAttempts(f.failInTimeGap(""), 1, 2, 9, 10, 17, 18, 25, 26, 33, 34)
+	if f.stored.Records[0].Message != nil {
+		t.Error("a failed message that can have no successor is still stored")
+	}
+}
+
+func TestMessageIsAcceptedOnlyIfItReturnedBeforeATimeGap(t *testing.T) {
+	f := newFixture(t)
+	before, after := f.submit(""), f.submit("")
+	f.runUntil(2 * burstSize)
+	f.receive(before)
+	progress := inbox.Progress{MissedUntil: f.getTime().Network}
+	f.log.SetProgress(progress)
+	f.runUntil(f.round + 1)
+	f.receive(after)
+	progress.SpreadEnd = f.log.End()
+	f.log.SetProgress(progress)
+	f.runUntil(40)
+	f.assertState(before, outbox.StateAccepted)
+	f.assertState(after, outbox.StateFailed)
+}
+
+func TestMessageThatReturnedAfterATimeGapFailsIfTheGapIsRecordedLater(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	missedUntil := f.getTime().Network
+	f.runUntil(f.round + 1)
+	f.receive(sent)
+	f.runUntil(f.round + 1)
+	f.log.SetProgress(inbox.Progress{MissedUntil: missedUntil, SpreadEnd: f.log.End()})
+	f.runUntil(40)
+	f.assertState(sent, outbox.StateFailed)
+}
+
+func TestFailedMessageIsResentOnlyForABlockedSuccessor(t *testing.T) {
+	f := newFixture(t)
+	failed := f.failInTimeGap("a")
+	successor, attemptCount := f.submit("a"), len(f.attemptRounds[failed.ID()])
+	f.runUntil(100 + burstSize)
+	f.receive(successor)
+	if f.runUntil(100 + acceptRound - 1); len(f.attemptRounds[failed.ID()]) != attemptCount {
+		t.Error("the failed message was resent before its successor's first acceptance check")
+	}
+	if f.runUntil(100 + acceptRound + burstSize); len(f.attemptRounds[failed.ID()]) != attemptCount+burstSize {
+		t.Errorf("the failed message was sent in rounds %v; expected one more burst", f.attemptRounds[failed.ID()])
+	}
+	f.receive(failed)
+	f.confirmSpread()
+	f.runUntil(130)
+	f.assertState(successor, outbox.StateAccepted)
+}
+
+func TestMessageThatRetentionRemovedAfterItSpreadIsAccepted(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	f.runUntil(f.round + 1)
+	f.log.RetainLast(0)
+	f.runUntil(acceptRound)
+	f.assertState(sent, outbox.StateAccepted)
+}
+
+func TestMessageThatRetentionRemovedLongBeforeItsAcceptanceFails(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	f.SetConditions(outbox.Conditions{IsBacklogged: true})
+	f.runUntil(f.round + 1)
+	f.log.RetainLast(0)
+	f.runUntil(60)
+	f.assertState(sent, outbox.StateFailed)
+	f.assertAttempts(sent, 1, 2)
+}
+
+func TestRestartWaitsForEarlierAttemptsAndForCatchUp(t *testing.T) {
+	f := newFixture(t)
+	lost, returned := f.submit(""), f.submit("")
+	f.restart()
+	f.runUntil(treeRounds + retryRounds - 1)
+	f.SetConditions(outbox.Conditions{NotReadyReason: "catching up"})
+	f.runUntil(20)
+	f.assertAttempts(lost)
+	f.receive(returned)
+	f.SetConditions(ready)
+	f.runUntil(20 + retryRounds + burstSize)
+	f.assertAttempts(lost, 23, 24)
+	f.assertAttempts(returned)
+}
+
+func TestAcceptanceErasesTheMessageAndLaterTheReceipt(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	if f.runUntil(acceptRound); f.stored.Records[0].Message != nil || f.CountPending() != 0 {
+		t.Error("the accepted message is still stored or pending")
+	}
+	f.restart()
+	f.assertState(sent, outbox.StateAccepted)
+	f.runUntil(acceptRound + int(outbox.AcceptedReceiptLifetime/time.Second))
+	if _, exists := f.GetReceipt(sent.ID()); exists || len(f.stored.Records) != 0 {
+		t.Error("the receipt outlives its lifetime")
+	}
+}
+
+func TestErasureIsRepeatedAfterAFailedWrite(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	f.runUntil(acceptRound - 1)
+	f.round++
+	f.Tick(f.getTime())
+	f.TakeWrite(f.getTime().Local)
+	f.HandleWritten(f.getTime().Local, false)
+	if f.runUntil(f.round + 2); f.stored.Records[0].Message != nil || f.finalRounds[sent.ID()] == 0 {
+		t.Error("the message is still stored, or its acceptance was not reported")
+	}
+}
+
+func TestExpiredBroadcastFailsAndDoesNotBlockItsSuccessor(t *testing.T) {
+	const hourRounds = 3600
+	f := newFixture(t)
+	expiring := f.submit("a")
+	f.runUntil(hourRounds)
+	successor := f.submit("a")
+	f.receive(successor)
+	f.runUntil(2*hourRounds - 1)
+	f.assertState(expiring, outbox.StateFailed)
+	f.assertState(successor, outbox.StatePending)
+	f.runUntil(2 * hourRounds)
+	f.confirmSpread()
+	f.runUntil(2*hourRounds + acceptRounds)
+	f.assertState(successor, outbox.StateAccepted)
+}
+
+func TestBurstSizeGrowsWithLossUpToItsCap(t *testing.T) {
+	parameters := roster.Parameters{Fanout: shape.Fanout{1}, Scalars: roster.Scalars{MaxBurstSize: 4}}
+	for hopSuccess, expected := range map[float64]int{1: 1, 0.995: 1, 0.95: 2, 0.8: 3, 0.6: 4, 0.1: 4, 0: 4} {
+		if actual := outbox.ComputeBurstSize(parameters, hopSuccess); actual != expected {
+			t.Errorf("hop success %v gave %d attempts; expected %d", hopSuccess, actual, expected)
+		}
+	}
+}
+
+func TestSteadyOverloadDoesNotDelayAnAdmittedBroadcast(t *testing.T) {
+	f := newFixture(t)
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 0.01})
+	for f.CountPending() == 0 {
+		_, _ = f.Submit(f.getTime().Network, outbox.Submission{Payload: []byte("tip")}) // mostly busy
+	}
+	f.TakeWrite(f.getTime().Local)
+	if f.HandleWritten(f.getTime().Local, true); f.TakeAttempt(f.getTime().Local, 0) == nil {
+		t.Error("the next tree carries cover")
+	}
+}
+
+func TestSlowedBroadcastDoesNotBlockALaterOne(t *testing.T) {
+	f := newFixture(t)
+	slowed := f.submit("")
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 1e-9, SubmissionProbability: 1})
+	later := f.submit("")
+	f.runUntil(3)
+	f.assertAttempts(slowed)
+	f.assertAttempts(later, 1)
+}
+
+func TestBacklogPostponesARetry(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 1, IsBacklogged: true})
+	f.runUntil(1 + treeRounds + 2*retryRounds)
+	f.SetConditions(ready)
+	f.runUntil(2 + treeRounds + 3*retryRounds)
+	f.assertAttempts(sent, 1, 1+treeRounds+3*retryRounds, 2+treeRounds+3*retryRounds)
+}
+
+func TestBurstsBeyondTheFaultBoundDoNotSlowRetriesAfterTheRecovery(t *testing.T) {
+	const phaseRounds = 2000
+	healthy := newFixture(t)
+	id := healthy.submit("").ID()
+	healthy.runUntil(phaseRounds)
+	expectedCount := len(healthy.attemptRounds[id])
+
+	f, outage := newFixture(t), ready
+	id, outage.IsBeyondFaultBound = f.submit("").ID(), true
+	f.SetConditions(outage)
+	if f.runUntil(phaseRounds); len(f.attemptRounds[id]) != expectedCount {
+		t.Fatalf("%d attempts during the outage; expected the %d of a healthy network", len(f.attemptRounds[id]), expectedCount)
+	}
+	f.SetConditions(ready)
+	if f.runUntil(2 * phaseRounds); len(f.attemptRounds[id]) != 2*expectedCount {
+		t.Fatalf("%d attempts after the recovery; expected %d", len(f.attemptRounds[id])-expectedCount, expectedCount)
+	}
+	for range 10 {
+		for _, conditions := range []outbox.Conditions{outage, ready} {
+			f.SetConditions(conditions)
+			f.runUntil(f.round + 10)
+		}
+	}
+	if count := len(f.attemptRounds[id]) - 2*expectedCount; count > 2*burstSize {
+		t.Errorf("10 further outages caused %d attempts; expected at most %d", count, 2*burstSize)
+	}
+}

@@ -1,0 +1,43 @@
+package outbox
+
+import (
+	"math"
+	"time"
+
+	"treecast/internal/format/roster"
+)
+
+// TargetBurstFailure is the share of bursts that may fail. A lower target sends
+// more attempts that turn out unneeded, and each adds exposure; a higher one makes
+// more broadcasts wait for a second burst.
+const TargetBurstFailure = 0.01
+
+const (
+	maxPromptBurstCount = 64
+	maxRetryDelay       = 5 * time.Minute
+)
+
+// ComputeBurstSize returns the least number of attempts that meets the target when
+// each hop succeeds with probability hopSuccess, up to max_burst_size.
+func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
+	attemptFailure := 1 - parameters.Fanout.PathProbability(hopSuccess)
+	size := 1
+	for size < int(parameters.MaxBurstSize) && math.Pow(attemptFailure, float64(size)) > TargetBurstFailure {
+		size++
+	}
+	return size
+}
+
+// countPromptBursts returns the bursts after which a failure means that the network is
+// beyond its fault bound. Retries then slow down, because every attempt adds exposure.
+func countPromptBursts(parameters roster.Parameters) int {
+	attemptFailure := 1 - parameters.Fanout.PathProbability(1-parameters.FaultBound)
+	attemptCount := math.Log(TargetBurstFailure) / math.Log(attemptFailure)
+	return int(min(max(math.Ceil(attemptCount/float64(parameters.MaxBurstSize)), lastBurstCount), maxPromptBurstCount))
+}
+
+// computeRetryDelay doubles the delay with each burst after countPromptBursts, up to maxRetryDelay.
+func computeRetryDelay(parameters roster.Parameters, burstCount int) time.Duration {
+	delay, doublingCount := roster.ToDuration(parameters.RetryDelayMs), min(max(burstCount-countPromptBursts(parameters), 0), 16)
+	return max(delay, min(delay<<doublingCount, maxRetryDelay))
+}

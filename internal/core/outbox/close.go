@@ -1,0 +1,84 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"treecast/internal/format/message"
+)
+
+// Errors of closing a channel.
+var (
+	ErrUnknownChannel   = errors.New("unknown channel")
+	ErrClosureNotStored = errors.New("the node could not write its outbox; the channel is still open, and its key is not erased")
+)
+
+// ChannelSummary describes a channel without its key.
+type ChannelSummary struct {
+	Name string
+	// Tag is zero for an exhausted channel whose records have been erased.
+	Tag       message.Tag
+	Sequence  uint32
+	Remaining int
+}
+
+// ClosureID identifies one call of CloseChannel.
+type ClosureID uint64
+
+// Closure is the result of CloseChannel.
+type Closure struct {
+	ID ClosureID
+	// IsStored is false if the write failed. The channel is then as it was last stored.
+	IsStored bool
+	// PendingCount is the number of the channel's broadcasts that were not final.
+	PendingCount int
+}
+
+// ListChannels returns the channels in the order in which they were opened.
+func (outbox *Outbox) ListChannels() []ChannelSummary {
+	summaries := make([]ChannelSummary, len(outbox.channels))
+	for index, channel := range outbox.channels {
+		summaries[index] = ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel)}
+	}
+	return summaries
+}
+
+// CloseChannel removes a channel from the next write, whose result appears in
+// TakeClosures. The name is free at once, and a reuse draws a new key. Pending
+// broadcasts are already signed and may have been released, so they continue.
+func (outbox *Outbox) CloseChannel(name string) (ClosureID, error) {
+	index := outbox.findChannel(name)
+	if index < 0 {
+		return 0, fmt.Errorf("%w: this node has no channel named %.200q", ErrUnknownChannel, name)
+	}
+	w := &outbox.writer
+	w.lastClosureID++
+	closure := Closure{ID: w.lastClosureID}
+	for _, candidate := range outbox.entries {
+		if !candidate.isFinal() && candidate.Receipt.Tag == outbox.channels[index].Tag {
+			closure.PendingCount++
+		}
+	}
+	outbox.channels = slices.Delete(outbox.channels, index, index+1)
+	w.closures, w.isDirty = append(w.closures, closure), true
+	return closure.ID, nil
+}
+
+// TakeClosures returns the closures whose write has ended since the last call.
+func (outbox *Outbox) TakeClosures() []Closure {
+	closures := outbox.closures
+	outbox.closures = nil
+	return closures
+}
+
+// eraseExhaustedTags removes the last link between the node and an exhausted
+// channel, once none of the channel's broadcasts has a record.
+func (outbox *Outbox) eraseExhaustedTags() {
+	for index := range outbox.channels {
+		if channel := &outbox.channels[index]; channel.Key == (message.ChannelKey{}) && channel.Tag != (message.Tag{}) &&
+			!slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == channel.Tag }) {
+			channel.Tag = message.Tag{}
+		}
+	}
+}

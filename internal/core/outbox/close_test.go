@@ -1,0 +1,92 @@
+package outbox_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+)
+
+func (f *fixture) closeChannel(name string) outbox.ClosureID {
+	f.t.Helper()
+	id, err := f.CloseChannel(name)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return id
+}
+
+func (f *fixture) assertClosures(expected ...outbox.Closure) {
+	f.t.Helper()
+	if actual := f.TakeClosures(); !slices.Equal(actual, expected) {
+		f.t.Fatalf("the closures are %+v; expected %+v", actual, expected)
+	}
+}
+
+func TestClosedChannelIsErasedAndItsPendingBroadcastIsAccepted(t *testing.T) {
+	f := newFixture(t)
+	pending, other := f.submit("a"), f.submit("b")
+	id := f.closeChannel("a")
+	f.assertClosures()
+	f.store()
+	f.assertClosures(outbox.Closure{ID: id, IsStored: true, PendingCount: 1})
+	f.restart()
+	if actual, expected := f.ListChannels(), (outbox.ChannelSummary{Name: "b", Tag: other.Tag(), Sequence: 1, Remaining: channelLength - 1}); len(actual) != 1 || actual[0] != expected {
+		t.Errorf("the channels are %+v; expected only %+v", actual, expected)
+	}
+	if _, err := f.CloseChannel("a"); !errors.Is(err, outbox.ErrUnknownChannel) {
+		t.Errorf("the second closure returned %v", err)
+	}
+	if reopened := f.submit("a"); reopened.Tag() == pending.Tag() || reopened.Sequence() != 1 {
+		t.Errorf("the reused name continues the closed channel, at sequence %d", reopened.Sequence())
+	}
+	f.receive(pending)
+	f.confirmSpread()
+	f.runUntil(acceptRound)
+	f.assertState(pending, outbox.StateAccepted)
+}
+
+func TestFailedWriteLeavesChannelsOpenAndReportsEveryClosure(t *testing.T) {
+	f := newFixture(t)
+	first := f.submit("a")
+	f.submit("b")
+	inWrite := f.closeChannel("a")
+	f.TakeWrite(f.getTime().Local)
+	afterWrite := f.closeChannel("b")
+	f.stage(outbox.Submission{Payload: tip, Channel: "a"})
+	f.HandleWritten(f.getTime().Local, false)
+	f.assertClosures(outbox.Closure{ID: inWrite, PendingCount: 1}, outbox.Closure{ID: afterWrite, PendingCount: 1})
+	if next := f.submit("a"); next.PredecessorID() != first.ID() || len(f.stored.Channels) != 2 {
+		t.Errorf("%d channels are stored, and the next broadcast has sequence %d", len(f.stored.Channels), next.Sequence())
+	}
+}
+
+func TestClosureDuringAWriteWaitsForTheNextWrite(t *testing.T) {
+	f := newFixture(t)
+	f.stage(outbox.Submission{Payload: tip, Channel: "a"})
+	f.TakeWrite(f.getTime().Local)
+	id := f.closeChannel("a")
+	f.HandleWritten(f.getTime().Local, true)
+	f.assertClosures()
+	f.store()
+	f.assertClosures(outbox.Closure{ID: id, IsStored: true, PendingCount: 1})
+}
+
+func TestExhaustedChannelLosesItsTagWithItsLastRecordAndCanBeClosed(t *testing.T) {
+	f := newFixture(t)
+	for range channelLength {
+		f.receive(f.submit("a"))
+	}
+	f.confirmSpread()
+	f.runUntil(30 + int(outbox.AcceptedReceiptLifetime/time.Second))
+	if expected := (outbox.Channel{Name: "a", Last: message.Reference{Sequence: channelLength}}); f.stored.Channels[0] != expected {
+		t.Errorf("the exhausted channel is stored as %+v", f.stored.Channels[0])
+	}
+	f.closeChannel("a")
+	if reopened := f.submit("a"); reopened.Sequence() != 1 {
+		t.Errorf("the reused name starts at sequence %d", reopened.Sequence())
+	}
+}

@@ -1,0 +1,79 @@
+package outbox
+
+import (
+	"math"
+	"slices"
+
+	"treecast/internal/format/message"
+)
+
+// exposurePerBroadcast is a channel's budget for each of its max_channel_length
+// broadcasts, in the unit of schedule.Sampler.GetExposure. Evidence adds up per
+// attempt, so a channel ends early if attacks or a corrupt directory make its attempts
+// many or its pools small. A broadcast spends about 21 while a fifth of the relays are
+// excluded and a tenth offline, and 15 while nobody is left out and they all drop.
+const exposurePerBroadcast = 30
+
+const (
+	// splitSmoothingCount is the time constant of meanSplitShare, in trees.
+	splitSmoothingCount = 4
+	// minSplitShare is more than late bitmaps of an honest directory cost.
+	minSplitShare = 0.25
+)
+
+// addExposure charges an attempt to the open channel with tag, if there is one. The
+// next write stores it.
+func (outbox *Outbox) addExposure(tag message.Tag, exposure float64) {
+	if index := outbox.findTag(tag); index >= 0 && !outbox.channels[index].IsUnlimited {
+		charged := outbox.channels[index]
+		charged.Exposure += float32(exposure)
+		outbox.saveChannel(charged)
+	}
+}
+
+// ChargeSplit spends a share of the whole budget of the channel with tag, for an attempt
+// that may show which of two availability bitmaps this node had. One that surely does
+// halves the suspects, which is all that P4 leaves to spare.
+func (outbox *Outbox) ChargeSplit(tag message.Tag, share float64) {
+	outbox.addExposure(tag, share*outbox.getBudget())
+}
+
+func (outbox *Outbox) getBudget() float64 {
+	return exposurePerBroadcast * float64(outbox.Roster.Parameters.MaxChannelLength)
+}
+
+// RecordSplit takes the share that ChargeSplit would spend for each tree, cover included.
+func (outbox *Outbox) RecordSplit(share float64) {
+	outbox.meanSplitShare += (share - outbox.meanSplitShare) / splitSmoothingCount
+}
+
+// checkSplits returns a *BusyError if the channel's pending broadcasts will probably spend
+// its budget. Charges come seconds after an attempt, too late for what has been queued by then.
+func (outbox *Outbox) checkSplits(channel Channel) error {
+	attemptCount := 0
+	for _, queued := range outbox.entries {
+		if !queued.isFinal() && queued.Receipt.Tag == channel.Tag {
+			attemptCount += outbox.getBurstSize(queued)
+		}
+	}
+	if expected := float64(attemptCount) * outbox.meanSplitShare; !channel.IsUnlimited && expected >= minSplitShare && expected >= 1-float64(channel.Exposure)/outbox.getBudget() {
+		return &BusyError{"the directory's lists of relays arrive late, so this channel sends one broadcast at a time", busyRetryDelay}
+	}
+	return nil
+}
+
+// countAffordable returns the broadcasts that remain in an anonymous channel's budget.
+func (outbox *Outbox) countAffordable(channel Channel) int {
+	return int(max(float64(outbox.Roster.Parameters.MaxChannelLength)-math.Ceil(float64(channel.Exposure)/exposurePerBroadcast), 0))
+}
+
+// updateRemaining lowers a receipt's count by what its channel's attempts have spent since.
+func (outbox *Outbox) updateRemaining(receipt *Receipt) {
+	if index := outbox.findTag(receipt.Tag); index >= 0 && receipt.Remaining > 0 {
+		receipt.Remaining = min(receipt.Remaining, outbox.countAffordable(outbox.channels[index]))
+	}
+}
+
+func (outbox *Outbox) findTag(tag message.Tag) int {
+	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return channel.Tag == tag })
+}

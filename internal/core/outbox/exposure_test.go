@@ -1,0 +1,71 @@
+package outbox_test
+
+import (
+	"errors"
+	"testing"
+
+	"treecast/internal/core/outbox"
+)
+
+func TestExposedAttemptsShortenAChannel(t *testing.T) {
+	// The budget is 30 for each of 3 broadcasts, and a burst has 2 attempts.
+	for exposure, expectedRemaining := range map[float64]int{15: 2, 16: 1, 31: 0} {
+		f := newFixture(t)
+		f.exposure = exposure
+		sent := f.submit("a")
+		f.runUntil(burstSize)
+		f.receive(sent)
+		f.confirmSpread()
+		f.runUntil(acceptRound)
+		f.restart()
+		if receipt, _ := f.GetReceipt(sent.ID()); receipt.State != outbox.StateAccepted || receipt.Remaining != expectedRemaining {
+			t.Errorf("exposure %v: the receipt is %+v; expected acceptance with %d remaining", exposure, receipt, expectedRemaining)
+		}
+		if expectedRemaining > 0 {
+			f.submit("a")
+			f.runUntil(acceptRound + burstSize)
+		}
+		if expectedRemaining > 1 {
+			f.submit("a")
+		}
+		f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
+	}
+}
+
+func TestExposureNeverStopsAPendingBroadcastOrAnUnlimitedChannel(t *testing.T) {
+	f := newFixture(t)
+	f.exposure = 1000
+	f.stage(outbox.Submission{Payload: tip, Channel: "open", IsUnlimited: true})
+	sent := f.submit("a")
+	if f.runUntil(20); len(f.attemptRounds[sent.ID()]) < 2*burstSize {
+		t.Errorf("attempts were sent in rounds %v; expected a second burst", f.attemptRounds[sent.ID()])
+	}
+	if receipt := f.stage(outbox.Submission{Payload: tip, Channel: "open"}); receipt.Remaining != outbox.UnlimitedRemaining {
+		t.Errorf("the receipt is %+v", receipt)
+	}
+}
+
+func TestSplitRoundsAllowOnePendingBroadcastAndThenEndTheChannel(t *testing.T) {
+	f := newFixture(t)
+	for range 8 {
+		f.RecordSplit(1)
+	}
+	first := f.submit("a")
+	var busy *outbox.BusyError
+	if _, err := f.Submit(f.getTime().Network, outbox.Submission{Payload: tip, Channel: "a"}); !errors.As(err, &busy) {
+		t.Errorf("the second broadcast gave %v; expected busy", err)
+	}
+	f.submit("")
+	f.submit("b")
+	f.ChargeSplit(first.Tag(), 1)
+	f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
+}
+
+func TestQueuedBroadcastOfAChannelHasSingleAttemptsWhileRoundsAreSplit(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit("a"), f.submit("a")
+	f.RecordSplit(1)
+	f.runUntil(2 * burstSize)
+	f.assertAttempts(first, 1, 2)
+	f.assertAttempts(second, 3)
+}

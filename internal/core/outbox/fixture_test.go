@@ -1,0 +1,146 @@
+package outbox_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/memorylog"
+	"treecast/internal/testutil/rostertest"
+)
+
+// Times are in rounds of one second.
+const (
+	startHour     = message.Hour(500_000)
+	treeRounds    = 3
+	retryRounds   = 4
+	acceptRounds  = 7
+	burstSize     = 2
+	channelLength = 3
+	// acceptRound is the first acceptance check of a burst that began in round 1.
+	acceptRound = burstSize + treeRounds + acceptRounds
+)
+
+var ready = outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1}
+
+// fixture drives an Outbox with one tree per round and a disk that never fails.
+type fixture struct {
+	*outbox.Outbox
+	t      *testing.T
+	log    *memorylog.Log
+	round  int
+	stored outbox.Snapshot
+	// exposure is that of each attempt.
+	exposure float64
+	// spread is what the neighbors' announcements show of every log entry.
+	spread inbox.Spread
+	// attemptRounds and finalRounds record what an observer of the node could time.
+	attemptRounds map[message.ID][]int
+	finalRounds   map[message.ID]int
+}
+
+func newFixture(t *testing.T) *fixture {
+	members := rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxChannelLength, parameters.MessageLifetimeHours = 1, 1000, channelLength, 1
+		parameters.RetryDelayMs, parameters.AcceptDelayMs = 1000*retryRounds, 1000*acceptRounds
+	}).Roster
+	f := &fixture{t: t, log: memorylog.New(1), attemptRounds: map[message.ID][]int{}, finalRounds: map[message.ID]int{}}
+	f.start(outbox.Config{Roster: members, Inbox: inbox.New(f.log, members.Parameters, &counter.Set{}), Log: f.log, Random: rand.NewChaCha8([32]byte{})})
+	return f
+}
+
+// newAnonymousFixture has a network that is large enough to hide a sender, and long channels.
+func newAnonymousFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = f.Roster.Parameters
+		parameters.MaxChannelLength = 100
+	}).Roster
+	return f
+}
+
+func (f *fixture) start(config outbox.Config) {
+	now := f.getTime().Local
+	config.RateSpread = func(inbox.Position) inbox.Spread { return f.spread }
+	f.Outbox = outbox.New(config, f.stored, now, now.Add(treeRounds*time.Second))
+	f.SetConditions(ready)
+}
+
+func (f *fixture) restart() { f.start(f.Config) }
+
+func (f *fixture) getTime() clock.Instant {
+	now := startHour.Start().Add(time.Duration(f.round) * time.Second)
+	return clock.Instant{Local: clock.Local(now), Network: now}
+}
+
+// stage submits without storing.
+func (f *fixture) stage(submission outbox.Submission) outbox.Receipt {
+	f.t.Helper()
+	receipt, err := f.Submit(f.getTime().Network, submission)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return receipt
+}
+
+// submit returns the message of a new, stored broadcast.
+func (f *fixture) submit(channel string) *message.Message {
+	f.t.Helper()
+	f.stage(outbox.Submission{Payload: []byte("tip"), Channel: channel})
+	f.store()
+	return f.stored.Records[len(f.stored.Records)-1].Message
+}
+
+func (f *fixture) store() {
+	if snapshot := f.TakeWrite(f.getTime().Local); snapshot != nil {
+		f.stored = *snapshot
+		f.HandleWritten(f.getTime().Local, true)
+	}
+	for _, receipt := range f.TakeReceipts() {
+		if receipt.State != outbox.StatePending {
+			f.finalRounds[receipt.ID] = f.round
+		}
+	}
+}
+
+func (f *fixture) runUntil(round int) {
+	for f.round < round {
+		f.round++
+		f.Inbox.Expire(f.getTime().Network)
+		f.Tick(f.getTime())
+		if sent := f.TakeAttempt(f.getTime().Local.Add(treeRounds*time.Second), f.exposure); sent != nil {
+			f.attemptRounds[sent.ID()] = append(f.attemptRounds[sent.ID()], f.round)
+		}
+		f.store()
+	}
+}
+
+// receive is the return of a message through gossip.
+func (f *fixture) receive(returned *message.Message) {
+	f.Inbox.Add(f.getTime(), returned)
+	f.log.Sync()
+}
+
+// confirmSpread is the neighbors' acknowledgement of the whole log.
+func (f *fixture) confirmSpread() { f.log.SetProgress(inbox.Progress{SpreadEnd: f.log.End()}) }
+
+func (f *fixture) assertState(sent *message.Message, expected outbox.State) {
+	f.t.Helper()
+	if receipt, exists := f.GetReceipt(sent.ID()); !exists || receipt.State != expected {
+		f.t.Fatalf("round %d: sequence %d is %s (known: %t); expected %s", f.round, sent.Sequence(), receipt.State, exists, expected)
+	}
+}
+
+func (f *fixture) assertAttempts(sent *message.Message, expectedRounds ...int) {
+	f.t.Helper()
+	if actual := f.attemptRounds[sent.ID()]; !slices.Equal(actual, expectedRounds) {
+		f.t.Fatalf("attempts were sent in rounds %v; expected %v", actual, expectedRounds)
+	}
+}

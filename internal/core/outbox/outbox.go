@@ -1,0 +1,175 @@
+// Package outbox holds a node's own broadcasts from submission to acceptance.
+//
+// A broadcast is stored (submit.go, snapshot.go) and then sent in bursts until
+// the evidence for acceptance holds (attempt.go). The outbox reads the inbox and
+// fills trees that would be emitted anyway. Nothing else reads the outbox, so
+// nothing else can behave differently at a sender.
+package outbox
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/token"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+// Config connects an Outbox to the rest of its node.
+type Config struct {
+	Roster *roster.Roster
+	Inbox  *inbox.Inbox
+	Log    inbox.Log
+	// IsSpreadPastDeclines, if not nil, gives evidence for entries from SpreadEnd on.
+	IsSpreadPastDeclines func(inbox.Position, message.Tag) bool
+	// RateSpread says how many neighbors say that they hold a log entry.
+	RateSpread func(inbox.Position) inbox.Spread
+	Random     *rand.ChaCha8
+	Wallet     *token.Wallet
+}
+
+// Conditions is the state of the network, derived from public evidence alone.
+type Conditions struct {
+	// NotReadyReason is empty if the node is ready to send.
+	NotReadyReason string
+	IsBacklogged   bool
+	// IsEvidenceStale: the network may have changed since the neighbors acknowledged.
+	IsEvidenceStale bool
+	// IsMajorityUnproven: the latest probes do not prove a majority.
+	IsMajorityUnproven bool
+	// IsBeyondFaultBound: more cells are lost than fault_bound allows.
+	IsBeyondFaultBound bool
+	// FloorProbability is the share of all trees that the network can carry.
+	FloorProbability float64
+	BurstSize        int
+	// AdmissionProbability applies to submissions, and a later fall of it to the start of bursts.
+	AdmissionProbability float64
+	// SubmissionProbability replaces it for submissions if it is higher.
+	SubmissionProbability float64
+	// AreTokensRequired: a burst needs a rate-limit token. Spending one is safe only
+	// if AreTokensCommon. Bursts without one are refused only if AreTokensEnforced.
+	AreTokensRequired, AreTokensEnforced, AreTokensCommon bool
+}
+
+// Outbox is the sending side of a node.
+type Outbox struct {
+	Config
+	random     *rand.Rand
+	conditions Conditions
+	channels   []Channel
+	entries    []*entry // in submission order
+	writer     writer
+	receipts   []Receipt // changes that the driver has not taken yet
+	closures   []Closure // results that the driver has not taken yet
+	// meanSplitShare is the recent share of a budget that split rounds cost an attempt.
+	meanSplitShare float64
+	// restoredSealed are the sealed receipts of earlier processes, until forgetSealedAt.
+	restoredSealed []SealedReceipt
+	forgetSealedAt clock.Local
+}
+
+// entry is one broadcast: its durable Record and its place in the retry schedule.
+type entry struct {
+	Record
+	// A pending entry is in one of three phases: sending a burst, while
+	// attemptsLeft > 0; due for a burst, while isBurstDue; or awaiting a deadline.
+	attemptsLeft int
+	isBurstDue   bool
+	burstCount   int
+	retryAt      clock.Local
+	acceptAt     clock.Local
+	// outageBurstCount of the bursts began beyond the fault bound. recoveredRetryAt is
+	// retryAt without those, and applies once the network is within the bound.
+	outageBurstCount int
+	recoveredRetryAt clock.Local
+	// wasChecked: there has been an acceptance check since the latest attempt.
+	wasChecked bool
+	// evidenceExpiresAt is one accept delay after the neighbors' evidence was last complete.
+	evidenceExpiresAt clock.Local
+	// heldUntil is the earliest release of the burst that is due, or 0 until that is drawn.
+	heldUntil clock.Local
+	// admissionProbability applied to the submission. It is 0 after a restart.
+	admissionProbability float64
+	// minStartProbability is 0 until starvationTimeout.
+	minStartProbability float64
+	// isSpread: a quorum acknowledged the message while the log could still serve it.
+	isSpread bool
+	// retainedAt is the last time at which retention had not removed the message.
+	retainedAt clock.Local
+	// submittedAt is the start of the message's hour after a restart.
+	submittedAt clock.Network
+	// wasUnconfirmable: the message was once in a time gap or unservable, and
+	// burstCount has been reset for its last bursts.
+	wasUnconfirmable bool
+	// withToken is the message with its token, if it has one. It is never stored.
+	withToken *message.Message
+	// hasTokenBurst: the latest burst carries withToken.
+	hasTokenBurst bool
+	// precededStrictMode: the message was back at an acceptance check after its latest
+	// burst, while tokens were not enforced.
+	precededStrictMode bool
+	// spread is the most that the neighbors' announcements have shown, and undoubtedAt
+	// the last time at which the broadcast was not waiting for more.
+	spread      inbox.Spread
+	undoubtedAt clock.Local
+	// forgetAt is when a final entry is erased.
+	forgetAt clock.Local
+}
+
+// New returns an Outbox that resumes from a stored snapshot. Attempts from before
+// the restart may be released until releaseAt, so their deadlines count from then.
+func New(config Config, snapshot Snapshot, now, releaseAt clock.Local) *Outbox {
+	outbox := &Outbox{
+		Config: config, random: rand.New(config.Random),
+		conditions: Conditions{NotReadyReason: "the node is starting"},
+		channels:   slices.Clone(snapshot.Channels),
+		writer:     writer{storedChannels: snapshot.Channels},
+
+		restoredSealed: snapshot.Sealed[:min(len(snapshot.Sealed), maxRestoredSealedCount)],
+		forgetSealedAt: now.Add(AcceptedReceiptLifetime),
+	}
+	for _, record := range snapshot.Records {
+		resumed := &entry{Record: record, undoubtedAt: now, forgetAt: now.Add(getReceiptLifetime(record.Receipt.State))}
+		if record.Message != nil {
+			resumed.submittedAt = record.Message.Hour().Start()
+		}
+		outbox.setDeadlines(resumed, releaseAt)
+		outbox.entries = append(outbox.entries, resumed)
+	}
+	return outbox
+}
+
+// SetConditions updates what the outbox knows of the network.
+func (outbox *Outbox) SetConditions(conditions Conditions) { outbox.conditions = conditions }
+
+// GetReceipt returns the receipt of a broadcast that has not been erased yet.
+func (outbox *Outbox) GetReceipt(id message.ID) (Receipt, bool) {
+	for _, candidate := range outbox.entries {
+		if candidate.Receipt.ID == id {
+			return candidate.Receipt, true
+		}
+	}
+	return Receipt{}, false
+}
+
+// CountPending returns the number of broadcasts that are not final.
+func (outbox *Outbox) CountPending() int {
+	count := 0
+	for _, candidate := range outbox.entries {
+		if !candidate.isFinal() {
+			count++
+		}
+	}
+	return count
+}
+
+// TakeReceipts returns the changes of state since the last call.
+func (outbox *Outbox) TakeReceipts() []Receipt {
+	receipts := outbox.receipts
+	outbox.receipts = nil
+	return receipts
+}
+
+func (e *entry) isFinal() bool { return e.Receipt.State > StatePending }

@@ -1,0 +1,105 @@
+package outbox
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"treecast/internal/format/message"
+)
+
+const (
+	// sealedBlockCount is the multiple to which each process pads its sealed
+	// receipts. With one tree per second, fewer are accepted within their lifetime.
+	sealedBlockCount = 128
+	// maxRestoredSealedCount bounds the padding that a crash loop accumulates.
+	maxRestoredSealedCount = 512 * sealedBlockCount
+)
+
+// SealedReceipt is a Receipt encrypted under its idempotency key, with the channel
+// name and payload as associated data. Without that key it looks like random bytes.
+type SealedReceipt struct {
+	// Label is derived from the idempotency key, and finds the receipt.
+	Label      [16]byte
+	Nonce      [12]byte
+	Ciphertext [len(message.ID{}) + len(message.Tag{}) + 4 + 4 + 16]byte
+}
+
+type receiptPlaintext struct {
+	ID        message.ID
+	Tag       message.Tag
+	Sequence  uint32
+	Remaining int32
+}
+
+// receiptCipher seals and opens the receipt of one Submission, with AES-GCM.
+type receiptCipher struct {
+	label          [16]byte
+	aead           cipher.AEAD
+	associatedData []byte
+}
+
+func newReceiptCipher(submission Submission) receiptCipher {
+	// No call can fail, because all sizes are constants.
+	derived, _ := hkdf.Key(sha256.New, []byte(submission.IdempotencyKey), nil, "treecast sealed receipt", 32)
+	block, _ := aes.NewCipher(derived[16:])
+	aead, _ := cipher.NewGCM(block)
+	return receiptCipher{[16]byte(derived), aead, append(fmt.Appendf(nil, "%q", submission.Channel), submission.Payload...)}
+}
+
+func (c receiptCipher) sealReceipt(random io.Reader, receipt Receipt) SealedReceipt {
+	sealed := SealedReceipt{Label: c.label}
+	_, _ = random.Read(sealed.Nonce[:]) // ChaCha8.Read never fails
+	plaintext, _ := binary.Append(nil, binary.BigEndian, receiptPlaintext{receipt.ID, receipt.Tag, receipt.Sequence, int32(receipt.Remaining)})
+	c.aead.Seal(sealed.Ciphertext[:0], sealed.Nonce[:], plaintext, c.associatedData)
+	return sealed
+}
+
+func (c receiptCipher) openReceipt(sealed SealedReceipt, state State) (Receipt, error) {
+	plaintext, err := c.aead.Open(nil, sealed.Nonce[:], sealed.Ciphertext[:], c.associatedData)
+	if err != nil {
+		return Receipt{}, fmt.Errorf("%w: the idempotency key was used for another payload or channel", ErrInvalidSubmission)
+	}
+	var opened receiptPlaintext
+	_, err = binary.Decode(plaintext, binary.BigEndian, &opened)
+	return Receipt{opened.ID, opened.Tag, opened.Sequence, int(opened.Remaining), state}, err
+}
+
+// findSealedReceipt returns the receipt with this label and its broadcast's state.
+func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, state State, exists bool) {
+	if index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.Sealed.Label == label }); index >= 0 {
+		return outbox.entries[index].Sealed, outbox.entries[index].Receipt.State, true
+	}
+	if index := slices.IndexFunc(outbox.restoredSealed, func(s SealedReceipt) bool { return s.Label == label }); index >= 0 {
+		return outbox.restoredSealed[index], StateAccepted, true
+	}
+	return SealedReceipt{}, 0, false
+}
+
+// Conceal returns the snapshot to store in place of this one. Of each accepted
+// broadcast for which isReported holds, it keeps only the SealedReceipt. It pads those
+// from random, so that the result does not show whether there are any.
+func (snapshot Snapshot) Conceal(isReported func(message.ID) bool, random io.Reader) *Snapshot {
+	var sealed []SealedReceipt
+	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(record Record) bool {
+		isConcealed := record.Receipt.State == StateAccepted && isReported(record.Receipt.ID)
+		if isConcealed && record.Sealed != (SealedReceipt{}) {
+			sealed = append(sealed, record.Sealed)
+		}
+		return isConcealed
+	})
+	for len(sealed) == 0 || len(sealed)%sealedBlockCount != 0 {
+		var padding SealedReceipt
+		for _, field := range [][]byte{padding.Label[:], padding.Nonce[:], padding.Ciphertext[:]} {
+			_, _ = random.Read(field) // crypto/rand.Reader never fails
+		}
+		sealed = append(sealed, padding)
+	}
+	snapshot.Sealed = append(sealed, snapshot.Sealed...)
+	return &snapshot
+}

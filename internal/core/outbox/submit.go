@@ -1,0 +1,109 @@
+package outbox
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+const (
+	// maxQueueRoundCount is the rounds of attempts that may wait for a tree. More
+	// would admit more from a busy desk, and make its broadcasts later.
+	maxQueueRoundCount = 9
+	// The pending broadcasts are bounded per tree and round, and in total.
+	maxPendingPerTree = 64
+	maxPendingCount   = 2048
+	// busyRetryDelay is suggested when the cause of busy has no known end.
+	busyRetryDelay = 2 * time.Second
+)
+
+// Submit signs a submission and stages it for the next write. A repeated
+// idempotency key returns the earlier broadcast, even while the node is busy.
+func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt, error) {
+	if err := submission.validate(); err != nil {
+		return Receipt{}, err
+	}
+	var sealer receiptCipher
+	if submission.IdempotencyKey != "" {
+		sealer = newReceiptCipher(submission)
+		if sealed, state, exists := outbox.findSealedReceipt(sealer.label); exists {
+			return sealer.openReceipt(sealed, state)
+		}
+	}
+	channel, err := outbox.openChannel(submission)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if err := cmp.Or(outbox.checkSplits(channel), outbox.checkCapacity()); err != nil {
+		return Receipt{}, err
+	}
+	signed, err := message.Sign(outbox.Roster.NetworkID(), channel.Key, channel.Last, message.GetHour(now), submission.Payload)
+	if err != nil {
+		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
+	}
+	record := Record{Message: signed}
+	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
+	if channel.Name != "" {
+		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
+		record.Receipt.Remaining = outbox.countRemaining(channel)
+		outbox.saveChannel(channel)
+	}
+	if submission.IdempotencyKey != "" {
+		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
+	}
+	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true, submittedAt: now, admissionProbability: outbox.conditions.AdmissionProbability})
+	outbox.writer.isDirty = true
+	return record.Receipt, nil
+}
+
+func (submission Submission) validate() error {
+	switch {
+	case len(submission.Payload) > message.MaxPayloadSize:
+		return fmt.Errorf("%w: %d bytes; the limit is %d", ErrPayloadTooLarge, len(submission.Payload), message.MaxPayloadSize)
+	case len(submission.Payload) == 0:
+		return fmt.Errorf("%w: the payload is empty", ErrInvalidSubmission)
+	case len(submission.Channel) > MaxChannelNameSize:
+		return fmt.Errorf("%w: the channel name has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.Channel), MaxChannelNameSize)
+	case !utf8.ValidString(submission.Channel), submission.Channel == ".", submission.Channel == "..":
+		// Such a name could not be listed as JSON, or closed by its URL.
+		return fmt.Errorf("%w: the channel name is %q; expected UTF-8 text other than \".\" and \"..\"", ErrInvalidSubmission, submission.Channel)
+	case len(submission.IdempotencyKey) > MaxIdempotencyKeySize:
+		return fmt.Errorf("%w: the idempotency key has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.IdempotencyKey), MaxIdempotencyKeySize)
+	case submission.IsUnlimited && submission.Channel == "":
+		return fmt.Errorf("%w: unlimited applies only to a named channel", ErrInvalidSubmission)
+	}
+	return nil
+}
+
+// checkCapacity returns a *BusyError if a new broadcast could not be sent in time.
+func (outbox *Outbox) checkCapacity() error {
+	conditions, parameters := outbox.conditions, outbox.Roster.Parameters
+	if conditions.NotReadyReason != "" {
+		return &BusyError{conditions.NotReadyReason, busyRetryDelay}
+	}
+	treeCount, queuedCount := int(parameters.TreesPerRound), 0
+	for _, queued := range outbox.entries {
+		if queuedCount += queued.attemptsLeft; queued.isBurstDue {
+			queuedCount += outbox.getBurstSize(queued)
+		}
+	}
+	if excess := queuedCount + conditions.BurstSize - treeCount*maxQueueRoundCount; excess > 0 && queuedCount > 0 {
+		roundCount := (excess + treeCount - 1) / treeCount
+		return &BusyError{"this node's send queue is full", time.Duration(roundCount) * roster.ToDuration(parameters.RoundMs)}
+	}
+	if outbox.CountPending() >= min(treeCount*maxPendingPerTree, maxPendingCount) {
+		return &BusyError{"too many of this node's broadcasts are pending", busyRetryDelay}
+	}
+	if conditions.AreTokensRequired && !outbox.hasSpareToken() {
+		return &BusyError{"the network is rationing broadcasts, and this node has no rate-limit token left", busyRetryDelay}
+	}
+	if outbox.random.Float64() >= max(conditions.AdmissionProbability, conditions.SubmissionProbability) {
+		return &BusyError{"the network is at its maximum broadcast rate", busyRetryDelay}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"treecast/internal/format/message"
+)
+
+// Limits on a Submission and on the outbox's tables.
+const (
+	MaxChannelNameSize    = 128
+	MaxIdempotencyKeySize = 256
+	MaxChannelCount       = 4096
+)
+
+// How long the node keeps running with a Receipt after the broadcast left the
+// pending state. A restart begins the interval again. An accepted broadcast's
+// receipt marks the node as its sender, so it is kept briefly.
+const (
+	AcceptedReceiptLifetime = 2 * time.Minute
+	FailedReceiptLifetime   = 24 * time.Hour
+)
+
+// Submission is a request to broadcast.
+type Submission struct {
+	Payload []byte
+	// Channel is a local name. If empty, the broadcast gets a throwaway key.
+	Channel string
+	// IsUnlimited lifts max_channel_length if this submission opens Channel.
+	IsUnlimited bool
+	// IdempotencyKey, if not empty, makes a repeated submission return the first
+	// one's Receipt.
+	IdempotencyKey string
+}
+
+// State is the stage of a stored broadcast.
+type State uint8
+
+// The states of a broadcast. Accepted and failed are final.
+const (
+	// StateStoring: the outbox write is in progress. Nothing has been sent.
+	StateStoring State = iota
+	// StatePending: durable, and being sent.
+	StatePending
+	// StateAccepted: the network no longer needs the sender.
+	StateAccepted
+	// StateFailed: the message expired, or this node can no longer learn whether it
+	// has spread. Other nodes may have delivered it.
+	StateFailed
+	// StateRefused: the outbox write failed. The message is never sent.
+	StateRefused
+)
+
+// String returns the state's name in the API.
+func (state State) String() string {
+	return [...]string{"storing", "pending", "accepted", "failed", "refused"}[state]
+}
+
+// UnlimitedRemaining is Receipt.Remaining for an unlimited channel.
+const UnlimitedRemaining = -1
+
+// Receipt describes a stored broadcast to its submitter.
+type Receipt struct {
+	ID       message.ID
+	Tag      message.Tag
+	Sequence uint32
+	// Remaining is the number of broadcasts that the channel allows after this one.
+	Remaining int
+	State     State
+}
+
+// Errors of a refused Submission, which is not stored and never sent. Returned
+// errors wrap these or are a *BusyError.
+var (
+	ErrInvalidSubmission = errors.New("invalid submission")
+	ErrPayloadTooLarge   = errors.New("payload too large")
+	ErrChannelExhausted  = errors.New("channel exhausted")
+)
+
+// BusyError refuses a Submission that may succeed later.
+type BusyError struct {
+	Reason     string
+	RetryAfter time.Duration
+}
+
+func (err *BusyError) Error() string { return fmt.Sprintf("busy: %s", err.Reason) }
+
+// Snapshot is the whole durable state of an outbox. The driver replaces the
+// stored snapshot atomically, so that no erased record remains in any file.
+type Snapshot struct {
+	Channels []Channel
+	// Records are in submission order.
+	Records []Record
+	// Sealed are the receipts of accepted broadcasts that have no Record, newest
+	// first and mixed with padding.
+	Sealed []SealedReceipt
+}
+
+// Channel is the signing state of a named channel.
+type Channel struct {
+	Name        string
+	Key         message.ChannelKey
+	Tag         message.Tag
+	IsUnlimited bool
+	Last        message.Reference
+	// Exposure sums schedule.Sampler.GetExposure over the attempts of an anonymous channel.
+	Exposure float32
+}
+
+// Record is the durable state of one broadcast.
+type Record struct {
+	// Receipt.State is pending, accepted or failed.
+	Receipt Receipt
+	// Message is nil unless the broadcast is pending, or has failed and a successor
+	// in its channel may need it.
+	Message *message.Message
+	// Sealed is zero if the submission had no idempotency key.
+	Sealed SealedReceipt
+}

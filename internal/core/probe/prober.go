@@ -1,0 +1,209 @@
+// Package probe samples the relays uniformly to learn the network's time and
+// whether this node can reach a majority. Gossip neighbors cannot tell it that:
+// dead links are replaced, so after a partition all neighbors are on the node's
+// own side. The probe rate depends only on the replies, never on the outbox.
+package probe
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// A batch is sent every batchInterval. Its unanswered probes are repeated once,
+	// an interval later, so that packet loss does not look like a partition.
+	batchInterval = 500 * time.Millisecond
+	// timeout applies to each transmission.
+	timeout = 2 * batchInterval
+	// The first surveySize probes of a batch are its survey, which feeds the clock, the
+	// majority test and the callbacks at a constant rate. The others serve only the proof.
+	surveySize = 4
+	// startupSurveySize applies for at most startupDuration, until the clock is
+	// synchronized and a majority is found.
+	startupSurveySize = 24
+	startupDuration   = 20 * time.Second
+	// shareSmoothing is the weight of one probe in the reported reachable share.
+	shareSmoothing = 1.0 / 32
+)
+
+// Config connects a Prober to the rest of its node.
+type Config struct {
+	Roster   *roster.Roster
+	Self     roster.Index
+	Random   *rand.Rand
+	Clock    *clock.Estimator
+	Output   *wire.Output
+	Counters *counter.Set
+	// GetFloodReport fills this node's replies, and RecordFloodReport takes those of others.
+	GetFloodReport    func() wire.FloodReport
+	RecordFloodReport func(wire.FloodReport)
+	// RecordBatch takes the MissedUntil of each reply to a survey of sampleCount probes.
+	RecordBatch func(now clock.Local, missedUntil []clock.Network, sampleCount int)
+}
+
+// Prober sends and answers probes.
+type Prober struct {
+	Config
+	startedAt      clock.Local
+	nextBatchAt    clock.Local
+	batches        []*batch // oldest first
+	majority       majorityTest
+	proof          majorityProof
+	reachableShare float64
+	// hasMinoritySamples: the clock may follow a minority, in which liars or wrong
+	// clocks can prevail.
+	hasMinoritySamples bool
+}
+
+type batch struct {
+	*tally
+	// repeatedAt is the time of the second transmission, whose nonces are odd.
+	repeatedAt clock.Local
+	unanswered []target
+	survey     tally
+	// missedUntil has the value of each reply to the survey.
+	missedUntil []clock.Network
+}
+
+type target struct {
+	nonce      uint64 // even
+	peer       roster.Index
+	isSurveyed bool
+}
+
+func (open *batch) countAnswer(answered target) {
+	if open.answeredCount++; answered.isSurveyed {
+		open.survey.answeredCount++
+	}
+}
+
+// New returns a Prober that sends its first batch at now.
+func New(config Config, now clock.Local) *Prober {
+	return &Prober{Config: config, startedAt: now, nextBatchAt: now}
+}
+
+// SetRoster changes the relays to sample and the fault bound, and keeps the evidence.
+func (prober *Prober) SetRoster(members *roster.Roster) { prober.Roster = members }
+
+// HasMajority reports whether the probes show that this node is not in a
+// minority partition.
+func (prober *Prober) HasMajority() bool { return prober.majority.hasMajority }
+
+// GetProvenAt returns the latest time such that the probes sent since then prove a
+// majority by themselves.
+func (prober *Prober) GetProvenAt() clock.Local { return prober.proof.provenAt }
+
+// HasRecentProof reports whether the probes of the last maxProofAge prove a majority.
+func (prober *Prober) HasRecentProof(now clock.Local) bool {
+	return now.Sub(prober.proof.provenAt) <= maxProofAge
+}
+
+// GetReachableShare returns the smoothed share of probes that were answered.
+func (prober *Prober) GetReachableShare() float64 { return prober.reachableShare }
+
+// NextTick returns when Tick is next due.
+func (prober *Prober) NextTick() clock.Local { return prober.nextBatchAt }
+
+// Tick closes, repeats and sends batches.
+func (prober *Prober) Tick(now clock.Local) {
+	if now < prober.nextBatchAt {
+		return
+	}
+	prober.nextBatchAt = now.Add(batchInterval)
+	prober.closeBatches(now)
+	for _, open := range prober.batches {
+		if open.repeatedAt == 0 {
+			open.repeatedAt = now
+			prober.transmit(open, 1)
+		}
+	}
+	next := prober.sampleBatch(now)
+	prober.transmit(next, 0)
+	prober.batches = append(prober.batches, next)
+	prober.proof.addBatch(next.tally)
+}
+
+func (prober *Prober) sampleBatch(now clock.Local) *batch {
+	next := &batch{tally: &tally{sentAt: now}, survey: tally{size: surveySize}}
+	if now.Sub(prober.startedAt) < startupDuration && (!prober.HasMajority() || !prober.Clock.IsSynchronized()) {
+		next.survey.size = startupSurveySize
+	}
+	if next.size = next.survey.size; prober.HasMajority() {
+		next.size = max(next.size, prober.proof.getNextBatchSize())
+	}
+	next.unanswered = make([]target, 0, next.size)
+	for index := range next.size {
+		peer := prober.Roster.Relay(prober.Random.IntN(prober.Roster.RelayCount()))
+		// The sample includes this node, which is on its own side of any partition.
+		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size}); peer == prober.Self {
+			next.countAnswer(sampled)
+		} else {
+			next.unanswered = append(next.unanswered, sampled)
+			prober.Counters.Increment(counter.ProbeSent)
+		}
+	}
+	return next
+}
+
+// HandleProbe answers a probe. missedUntil is how far back this node's log goes.
+func (prober *Prober) HandleProbe(now clock.Instant, from roster.Index, probe *wire.Probe, missedUntil clock.Network) {
+	prober.Output.SendPacket(from, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Time: now, MissedUntil: missedUntil, Flood: prober.GetFloodReport()}})
+}
+
+// HandleReply records a reply to an open probe and ignores any other.
+func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wire.ProbeReply) {
+	for _, open := range prober.batches {
+		index := slices.IndexFunc(open.unanswered, func(probed target) bool { return probed.nonce == reply.Nonce&^1 && probed.peer == from })
+		sentAt := [...]clock.Local{open.sentAt, open.repeatedAt}[reply.Nonce&1]
+		if index < 0 || now.Sub(sentAt) >= timeout {
+			continue
+		}
+		answered := open.unanswered[index]
+		open.unanswered = slices.Delete(open.unanswered, index, index+1)
+		if open.countAnswer(answered); answered.isSurveyed {
+			prober.Clock.AddSample(sentAt, now, reply.Time)
+			open.missedUntil = append(open.missedUntil, reply.MissedUntil)
+			prober.RecordFloodReport(reply.Flood)
+		}
+		if prober.Counters.Increment(counter.ProbeAnswered); len(open.unanswered) == 0 {
+			prober.closeBatches(now)
+		}
+		return
+	}
+}
+
+func (prober *Prober) transmit(open *batch, transmission uint64) {
+	for _, unanswered := range open.unanswered {
+		prober.Output.SendPacket(unanswered.peer, wire.Packet{Probe: &wire.Probe{Nonce: unanswered.nonce | transmission}})
+	}
+}
+
+// closeBatches updates the proof, and scores the surveys of the oldest batches that are
+// fully answered or timed out.
+func (prober *Prober) closeBatches(now clock.Local) {
+	prober.proof.updateProvenAt()
+	for len(prober.batches) > 0 {
+		oldest := prober.batches[0]
+		if len(oldest.unanswered) > 0 && now.Sub(oldest.sentAt) < batchInterval+timeout {
+			return
+		}
+		survey := oldest.survey
+		prober.majority.record(ComputeScore(prober.Roster.Parameters.FaultBound, survey.answeredCount, survey.size-survey.answeredCount))
+		prober.RecordBatch(now, oldest.missedUntil, survey.size)
+		if prober.majority.score == 0 {
+			prober.hasMinoritySamples = true
+		} else if prober.hasMinoritySamples && prober.HasMajority() {
+			prober.hasMinoritySamples = false
+			prober.Clock.DiscardSamples()
+		}
+		prober.reachableShare += shareSmoothing * (float64(survey.answeredCount) - float64(survey.size)*prober.reachableShare)
+		prober.Clock.Update(prober.HasMajority(), prober.reachableShare)
+		prober.batches = slices.Delete(prober.batches, 0, 1)
+	}
+}

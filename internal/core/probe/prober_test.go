@@ -1,0 +1,180 @@
+package probe
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/rostertest"
+)
+
+// fixture is member 0 of a network of 100.
+type fixture struct {
+	*Prober
+	now clock.Local
+}
+
+func newFixture(t *testing.T) *fixture {
+	members := rostertest.NewNetwork(t, 100, func(parameters *roster.Parameters, _ []roster.Member) { parameters.FaultBound = faultBound }).Roster
+	now := clock.Local(1000 * time.Hour)
+	return &fixture{New(Config{
+		GetFloodReport: func() wire.FloodReport { return 0 }, RecordFloodReport: func(wire.FloodReport) {},
+		RecordBatch: func(clock.Local, []clock.Network, int) {},
+		Roster:      members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
+	}, now), now}
+}
+
+// run passes each probe of the next duration to handle, and returns their number.
+func (f *fixture) run(duration time.Duration, handle func(to roster.Index, nonce uint64)) int {
+	probeCount := 0
+	for end := f.now.Add(duration); f.now < end; f.now = f.NextTick() {
+		f.Tick(f.now)
+		for _, sent := range f.Output.Take().Packets {
+			if sent.Packet.Probe != nil {
+				probeCount++
+				handle(sent.To, sent.Packet.Probe.Nonce)
+			}
+		}
+	}
+	return probeCount
+}
+
+func (f *fixture) reply(from roster.Index, nonce uint64) {
+	f.HandleReply(f.now, from, &wire.ProbeReply{Nonce: nonce, Time: clock.Instant{Local: f.now, Network: clock.Network(f.now)}})
+}
+
+func TestProberFollowsAPartitionAndItsHeal(t *testing.T) {
+	f := newFixture(t)
+	if f.run(2*time.Second, f.reply); !f.HasMajority() || !f.Clock.IsSynchronized() {
+		t.Fatal("no majority or no time within 2 s of the start")
+	}
+	if probeCount := f.run(30*time.Second, f.reply); probeCount > 60*proofBatchSizes[0] {
+		t.Errorf("%d probes in 60 batches", probeCount)
+	}
+	cutAt := f.now
+	f.run(15*time.Second, func(to roster.Index, nonce uint64) {
+		if to < 20 {
+			f.reply(to, nonce)
+		}
+	})
+	if f.HasMajority() || f.GetProvenAt() >= cutAt || f.GetReachableShare() > 0.4 {
+		t.Errorf("in a minority: majority %t, proven %v after the cut, share %v", f.HasMajority(), f.GetProvenAt().Sub(cutAt), f.GetReachableShare())
+	}
+	healedAt := f.now
+	if f.run(6*time.Second, f.reply); !f.HasMajority() || f.GetProvenAt() < healedAt {
+		t.Error("no fresh majority within 6 s of the heal")
+	}
+}
+
+func TestProofExpiresInAnEvenSplitAndTheProbeRateFallsWithTheMajority(t *testing.T) {
+	f := newFixture(t)
+	if f.run(30*time.Second, f.reply); !f.HasRecentProof(f.now) {
+		t.Fatal("no recent proof although every probe was answered")
+	}
+	replyFromHalf := func(to roster.Index, nonce uint64) {
+		if to < 50 {
+			f.reply(to, nonce)
+		}
+	}
+	if f.run(maxProofAge, replyFromHalf); f.HasRecentProof(f.now) || !f.HasMajority() {
+		t.Errorf("%v into an even split: recent proof %t, majority %t; expected only the majority", maxProofAge, f.HasRecentProof(f.now), f.HasMajority())
+	}
+	f.run(2*time.Minute, replyFromHalf)
+	if probeCount := f.run(10*batchInterval, replyFromHalf); probeCount > 2*10*surveySize {
+		t.Errorf("%d probes in 10 batches without a majority; expected only the surveys and their repetitions", probeCount)
+	}
+}
+
+func TestLostProbeIsRepeated(t *testing.T) {
+	f := newFixture(t)
+	f.run(30*time.Second, func(to roster.Index, nonce uint64) {
+		if isRepetition := nonce&1 == 1; isRepetition {
+			f.reply(to, nonce)
+		}
+	})
+	if !f.HasMajority() || f.GetReachableShare() < 0.95 {
+		t.Errorf("majority %t with share %v, although every repeated probe was answered", f.HasMajority(), f.GetReachableShare())
+	}
+}
+
+func TestOnlyTheProbedRelayCanAnswerAndOnlyOnceAndInTime(t *testing.T) {
+	for name, handle := range map[string]func(f *fixture, to roster.Index, nonce uint64){
+		"another member": func(f *fixture, to roster.Index, nonce uint64) { f.reply(to+1, nonce) },
+		"another nonce":  func(f *fixture, to roster.Index, nonce uint64) { f.reply(to, nonce+2) },
+		"late": func(f *fixture, to roster.Index, nonce uint64) {
+			f.HandleReply(f.now.Add(timeout), to, &wire.ProbeReply{Nonce: nonce})
+		},
+		"a minority repeats itself": func(f *fixture, to roster.Index, nonce uint64) {
+			for range 10 {
+				if to < 20 {
+					f.reply(to, nonce)
+				}
+			}
+		},
+	} {
+		f := newFixture(t)
+		if f.run(30*time.Second, func(to roster.Index, nonce uint64) { handle(f, to, nonce) }); f.HasMajority() || f.GetProvenAt() != 0 || len(f.batches) > 3 {
+			t.Errorf("%s: majority %t, proven at %d, with %d open batches", name, f.HasMajority(), f.GetProvenAt(), len(f.batches))
+		}
+	}
+}
+
+func TestProbeIsAnsweredWithItsNonceAndBothClocks(t *testing.T) {
+	f, now := newFixture(t), clock.Instant{Local: 1, Network: 2}
+	f.HandleProbe(now, 9, &wire.Probe{Nonce: 5}, 3)
+	if sent := f.Output.Packets; len(sent) != 1 || sent[0].To != 9 || *sent[0].Packet.ProbeReply != (wire.ProbeReply{Nonce: 5, Time: now, MissedUntil: 3}) {
+		t.Errorf("sent %+v", sent)
+	}
+}
+
+func TestTimeFromAMinorityIsNotTrustedWithTheNextMajority(t *testing.T) {
+	f := newFixture(t)
+	f.run(time.Minute, func(to roster.Index, nonce uint64) {
+		if ahead := f.now.Add(24 * time.Hour); to < 20 {
+			f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, Time: clock.Instant{Local: ahead, Network: clock.Network(ahead)}})
+		}
+	})
+	for range 60 {
+		f.run(batchInterval, f.reply)
+		if offset := f.Clock.GetInstant(f.now).Network.Sub(clock.Network(f.now)); f.HasMajority() && f.Clock.IsSynchronized() && offset > time.Second {
+			t.Fatalf("the node has a majority and trusts a time that is %v ahead", offset)
+		}
+	}
+	if !f.HasMajority() || !f.Clock.IsSynchronized() {
+		t.Error("no majority or no time 30 s after the heal")
+	}
+}
+
+func TestBatchReportsItsRepliesTogetherWithItsUnansweredProbes(t *testing.T) {
+	f, sentCount, claimCount, sampleCount := newFixture(t), 0, 0, 0
+	f.RecordBatch = func(_ clock.Local, missedUntil []clock.Network, batchSampleCount int) {
+		claimCount, sampleCount = claimCount+len(missedUntil), sampleCount+batchSampleCount
+		if slices.ContainsFunc(missedUntil, func(until clock.Network) bool { return until != 2 }) {
+			t.Errorf("missedUntil is %v; expected only the value 2", missedUntil)
+		}
+	}
+	f.run(time.Minute, func(to roster.Index, nonce uint64) {
+		if to < 25 {
+			sentCount++
+			f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, MissedUntil: 2})
+		}
+	})
+	if claimCount < sentCount-2*surveySize || claimCount > sentCount || sampleCount < 3*claimCount {
+		t.Errorf("25 of 100 relays sent %d replies; reported %d in %d samples", sentCount, claimCount, sampleCount)
+	}
+}
+
+// One large batch can be a whole proof, so a proof can be as recent as the cut.
+func TestProofExpiresBeforeThePromisedFiveSeconds(t *testing.T) {
+	const maxAge = 4500 * time.Millisecond // the outbox's sync needs the rest
+	f := newFixture(t)
+	cutAt := f.now
+	if f.run(batchInterval, f.reply); f.GetProvenAt() != cutAt || f.HasRecentProof(cutAt.Add(maxAge)) {
+		t.Errorf("proven at %d; expected a proof at %d that has expired %v later", f.GetProvenAt(), cutAt, maxAge)
+	}
+}

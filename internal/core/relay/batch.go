@@ -1,0 +1,160 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// A relay mixes at most limitFactor times the mean batch plus limitSlack cells, which
+// honest traffic rarely exceeds. The limits per parent keep colluders from adding much
+// more, so a random choice among the cells still has most of the honest ones.
+const (
+	limitFactor = 2.5
+	limitSlack  = 12
+)
+
+// batch collects the cells of one duty: one layer of one round.
+type batch struct {
+	generation    *generation
+	round         uint64
+	layer         int
+	slot          schedule.Slot
+	countByParent map[roster.Index]int
+	headerIDs     map[onion.HeaderID]struct{}
+	cells         []mixedCell
+}
+
+// mixedCell has children, or at a leaf a message unless it is cover.
+type mixedCell struct {
+	digest   wire.KeyDigest
+	children []wire.AddressedPacket
+	content  *message.Message
+}
+
+// Release is the result of a leaf duty.
+type Release struct {
+	Round uint64
+	// Messages are in random order. The other CellCount - len(Messages) cells
+	// were cover.
+	Messages  []*message.Message
+	CellCount int
+}
+
+// openBatches creates this node's batches of round. A slot that has already
+// begun gets none, because an earlier process may have forwarded its cells. So
+// each batch exists once, and the replay check needs no state on disk.
+func (relay *Relay) openBatches(now clock.Network, round uint64) {
+	generation := relay.findGeneration(round)
+	for layer := 1; generation != nil && layer <= generation.Parameters.Fanout.LayerCount(); layer++ {
+		if slot := generation.schedule.GetSlot(round, layer); slot.Start >= now && generation.schedule.IsOnDuty(relay.Self, round, layer) {
+			relay.batches = append(relay.batches, &batch{
+				generation: generation, round: round, layer: layer, slot: slot,
+				countByParent: map[roster.Index]int{}, headerIDs: map[onion.HeaderID]struct{}{},
+			})
+		}
+	}
+}
+
+// HandleCell adds a cell to its batch, or counts why it was dropped. The parent
+// gets no feedback either way.
+func (relay *Relay) HandleCell(now clock.Instant, parent roster.Index, cell *wire.Cell) {
+	relay.Counters.Increment(relay.admitCell(now.Network, parent, cell))
+}
+
+func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire.Cell) counter.Event {
+	layer, generation := int(cell.Layer), relay.findGeneration(cell.Round)
+	if generation == nil {
+		return counter.CellDroppedLate
+	}
+	if layer < 1 || layer > generation.Parameters.Fanout.LayerCount() {
+		return counter.CellDroppedInvalid
+	}
+	if cell.Round >= relay.nextOpenRound {
+		return counter.CellDroppedEarly
+	}
+	if now >= generation.schedule.GetSlot(cell.Round, layer).End {
+		return counter.CellDroppedLate
+	}
+	batchIndex := slices.IndexFunc(relay.batches, func(b *batch) bool { return b.round == cell.Round && b.layer == layer })
+	if batchIndex < 0 || !generation.schedule.HasEdge(cell.Round, layer, parent, relay.Self) {
+		return counter.CellDroppedMisrouted
+	}
+	target := relay.batches[batchIndex]
+	if target.countByParent[parent] >= generation.schedule.GetEdgeLimit(layer) {
+		return counter.CellDroppedOverLimit
+	}
+	target.countByParent[parent]++
+	peeled, err := generation.codec.Peel(cell)
+	if err != nil {
+		return counter.CellDroppedInvalid
+	}
+	if _, isReplay := target.headerIDs[peeled.HeaderID]; isReplay {
+		return counter.CellDroppedReplay
+	}
+	for _, child := range peeled.Children {
+		if !generation.schedule.HasEdge(cell.Round, layer+1, relay.Self, child.To) {
+			return counter.CellDroppedMisrouted
+		}
+	}
+	mixed := mixedCell{digest: peeled.ComputeKeyDigest(relay.Self), children: peeled.Children}
+	if len(peeled.Content) > 0 {
+		if mixed.content, err = message.Parse(relay.Roster.NetworkID(), bytes.Clone(peeled.Content)); err != nil {
+			return counter.CellDroppedInvalid
+		}
+	}
+	target.headerIDs[peeled.HeaderID] = struct{}{}
+	target.cells = append(target.cells, mixed)
+	return counter.CellAccepted
+}
+
+// getExpectedBatchSize allows for the excluded relays, which send cells and get none.
+func (relay *Relay) getExpectedBatchSize(now clock.Network, closed *batch) float64 {
+	size := closed.generation.schedule.GetMeanBatchSize(closed.layer)
+	if bitmap := relay.Availability.GetActive(now); bitmap != nil {
+		size /= 1 - min(float64(bitmap.ExcludedCount())/float64(closed.generation.RelayCount()), closed.generation.Parameters.FaultBound)
+	}
+	return size
+}
+
+// closeBatches ends the duties whose slot is over: it schedules their cells for
+// the next slot and returns what the leaf duties release.
+func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release {
+	var releases []Release
+	relay.batches = slices.DeleteFunc(relay.batches, func(closed *batch) bool {
+		if now.Network < closed.slot.End {
+			return false
+		}
+		duties := closed.generation.schedule
+		relay.random.Shuffle(len(closed.cells), func(i, j int) { closed.cells[i], closed.cells[j] = closed.cells[j], closed.cells[i] })
+		if limit := int(limitFactor*duties.GetMeanBatchSize(closed.layer)) + limitSlack; len(closed.cells) > limit {
+			relay.Counters.Increment(counter.BatchFlooded)
+			closed.cells = closed.cells[:limit]
+		}
+		relay.reportDuty(closed)
+		if isMeasuring {
+			relay.fill.record(now.Local, closed.layer, len(closed.cells), relay.getExpectedBatchSize(now.Network, closed))
+		}
+		var children []wire.AddressedPacket
+		release := Release{Round: closed.round, CellCount: len(closed.cells)}
+		for _, mixed := range closed.cells {
+			if children = append(children, mixed.children...); mixed.content != nil {
+				release.Messages = append(release.Messages, mixed.content)
+			}
+		}
+		if closed.layer == closed.generation.Parameters.Fanout.LayerCount() {
+			releases = append(releases, release)
+		} else {
+			relay.scheduleCells(now, duties.GetSlot(closed.round, closed.layer+1), children)
+		}
+		return true
+	})
+	return releases
+}

@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"math"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/shape"
+)
+
+// fillHalfLife trades noise against how fast the estimate follows a change. A
+// relay in a large network has a duty about every three seconds.
+const fillHalfLife = 6 * time.Second
+
+// fillEstimator infers the share of cells that survive one hop from how full
+// this node's batches are: layer l receives hopSuccess^(l-1) of its mean.
+type fillEstimator struct {
+	updatedAt       clock.Local
+	received        float64
+	expectedByLayer [shape.MaxLayerCount + 1]float64
+	hopSuccess      float64
+	hasEstimate     bool
+}
+
+func (estimator *fillEstimator) record(now clock.Local, layer, cellCount int, meanCellCount float64) {
+	if layer == 1 {
+		return // its cells have crossed no relay
+	}
+	decay := math.Exp2(-float64(now.Sub(estimator.updatedAt)) / float64(fillHalfLife))
+	estimator.updatedAt = now
+	estimator.received = estimator.received*decay + float64(cellCount)
+	for index := range estimator.expectedByLayer {
+		estimator.expectedByLayer[index] *= decay
+	}
+	estimator.expectedByLayer[layer] += meanCellCount
+
+	low, high := 0.0, 1.0
+	for range 10 {
+		if middle := (low + high) / 2; estimator.predictCellCount(middle) < estimator.received {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	estimator.hopSuccess, estimator.hasEstimate = high, true
+}
+
+func (estimator *fillEstimator) predictCellCount(hopSuccess float64) float64 {
+	count, survival := 0.0, 1.0
+	for _, expected := range estimator.expectedByLayer[1:] {
+		count += expected * survival
+		survival *= hopSuccess
+	}
+	return count
+}

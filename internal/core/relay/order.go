@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"slices"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/counter"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// HandlePathOrder keeps the directory's order for a round that is about to begin.
+// A node holds one order at a time, which bounds what a corrupt directory can make it send.
+func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order *wire.PathOrder) {
+	generation, present := relay.findGeneration(order.Round), relay.Schedule.GetRound(now)
+	if generation == nil || order.Round <= present || order.Round > present+availability.MaxOrderLeadRounds ||
+		len(order.Path) != generation.Parameters.Fanout.LayerCount() || slices.Contains(order.Path, relay.Self) {
+		return
+	}
+	if directory, exists := generation.Directory(); !exists || from != directory {
+		return
+	}
+	parent := relay.Self
+	for index, member := range order.Path {
+		if !generation.schedule.HasEdge(order.Round, index+1, parent, member) {
+			return
+		}
+		parent = member
+	}
+	relay.order, relay.orderGeneration = order, generation
+}
+
+// buildPathProbe returns the probe that is ordered for round. It comes on top of the
+// node's trees, so it says nothing about whether those carry a message.
+func (relay *Relay) buildPathProbe(generation *generation, round uint64, sampler *schedule.Sampler) []wire.AddressedPacket {
+	if relay.order == nil || relay.order.Round != round || relay.orderGeneration != generation {
+		return nil
+	}
+	relay.Counters.Increment(counter.PathProbeEmitted)
+	sampler.AvoidFirstHop(relay.order.Path[0])
+	return []wire.AddressedPacket{generation.codec.BuildPathProbe(relay.Random, relay.order, sampler.SampleChildren)}
+}
+
+// reportDuty tells the directory which cells a batch has mixed.
+func (relay *Relay) reportDuty(closed *batch) {
+	if directory, exists := closed.generation.Directory(); exists && directory != relay.Self {
+		digests := make([]wire.KeyDigest, min(len(closed.cells), wire.MaxKeyDigestCount))
+		for index := range digests {
+			digests[index] = closed.cells[index].digest
+		}
+		slices.Sort(digests)
+		relay.Output.SendPacket(directory, wire.Packet{DutyReport: &wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests}})
+	}
+}

@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// groupSize is the number of cells sent per wake-up. Eight cells occupy a
+	// 20 Mbit/s uplink for about 20 ms.
+	groupSize = 8
+	// maxSpeedup bounds the burst of a node whose configured upload rate is too high.
+	maxSpeedup = 3
+)
+
+// group is cells that leave together.
+type group struct {
+	sendAt, deadline clock.Local
+	cells            []wire.AddressedPacket
+}
+
+// scheduleCells shuffles cells and paces them at the upload rate, so that the rest of
+// slot absorbs delays. They always fit into what remains of its sending part.
+func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells []wire.AddressedPacket) {
+	relay.random.Shuffle(len(cells), func(i, j int) { cells[i], cells[j] = cells[j], cells[i] })
+	groupCount := (len(cells) + groupSize - 1) / groupSize
+	sendAt, window := now.Local, max(slot.SendEnd.Sub(now.Network), 0)
+	for chunk := range slices.Chunk(cells, groupSize) {
+		relay.groups = append(relay.groups, group{sendAt, now.ToLocal(slot.End), chunk})
+		relay.Uplink.Reserve(sendAt)
+		maxInterval := window / time.Duration(groupCount)
+		interval := relay.Uplink.GetDuration(len(chunk) * estimateWireSize(chunk[0]))
+		sendAt = sendAt.Add(min(max(interval, maxInterval/maxSpeedup), maxInterval))
+	}
+	slices.SortStableFunc(relay.groups, func(a, b group) int { return cmp.Compare(a.sendAt, b.sendAt) })
+}
+
+// sendDueCells sends the groups that are due, unless this node has stalled past
+// their slot.
+func (relay *Relay) sendDueCells(now clock.Local) {
+	for len(relay.groups) > 0 && relay.groups[0].sendAt <= now {
+		for _, cell := range relay.groups[0].cells {
+			if now >= relay.groups[0].deadline {
+				relay.Counters.Increment(counter.CellDroppedUnsent)
+				continue
+			}
+			if cell.Packet.Cell.Layer > 1 {
+				relay.Counters.Increment(counter.CellForwarded)
+			}
+			relay.Uplink.Spend(now, estimateWireSize(cell))
+			relay.Output.SendPacket(cell.To, cell.Packet)
+		}
+		relay.groups = slices.Delete(relay.groups, 0, 1)
+	}
+}
+
+// estimateWireSize adds a third for parity and datagram headers.
+func estimateWireSize(cell wire.AddressedPacket) int { return cell.Packet.Size() * 4 / 3 }

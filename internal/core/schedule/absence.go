@@ -1,0 +1,89 @@
+package schedule
+
+import (
+	"math"
+	"math/bits"
+
+	"treecast/internal/format/roster"
+)
+
+// absentShareDeviations is how many standard deviations a pool's share of absent
+// relays may lie above the fault bound by chance.
+const absentShareDeviations = 2.5
+
+// Absence has one bit per member, lowest bit first, set for a relay that senders
+// leave out. It is immutable, and may be shorter than the roster, or nil.
+type Absence []byte
+
+// Contains reports whether member is left out.
+func (absence Absence) Contains(member roster.Index) bool {
+	return absence.getByte(int(member/8))&(1<<(member%8)) != 0
+}
+
+func (absence Absence) getByte(index int) byte {
+	if index < len(absence) {
+		return absence[index]
+	}
+	return 0
+}
+
+// ringAbsence is an Absence in the ring order of one epoch, in which a pool is a
+// range of bits. Updates cost one lookup per changed relay.
+type ringAbsence struct {
+	epoch  uint64
+	source Absence
+	words  []uint64
+}
+
+// GetEligibleShare returns the share of a part of a pool that senders sample. It is 1
+// if absence leaves out implausibly many. Senders check each pool and group, because
+// those are public: a corrupt directory could remove all honest relays from a few.
+func (schedule *Schedule) GetEligibleShare(round uint64, layer int, part Group, absence Absence) float64 {
+	if len(absence) == 0 {
+		return 1
+	}
+	schedule.updateRingAbsence(&schedule.absence, round/epochRoundCount, absence)
+	return 1 - float64(schedule.countSkipped(&schedule.absence, round, layer, part))/float64(part.Size)
+}
+
+// countSkipped returns the absent relays of part, or 0 if they are implausibly many.
+func (schedule *Schedule) countSkipped(ring *ringAbsence, round uint64, layer int, part Group) int {
+	absentCount, size, bound := schedule.countAbsent(ring, round, layer, part), float64(part.Size), schedule.members.Parameters.FaultBound
+	if float64(absentCount)/size > bound+absentShareDeviations*math.Sqrt(bound*(1-bound)/size) || absentCount == part.Size {
+		return 0
+	}
+	return absentCount
+}
+
+func (schedule *Schedule) countAbsent(ring *ringAbsence, round uint64, layer int, part Group) int {
+	ringSize := schedule.members.RelayCount()
+	start := (schedule.getPoolStart(round, layer) + part.Start) % ringSize
+	return ring.count(start, min(start+part.Size, ringSize)) + ring.count(0, start+part.Size-ringSize)
+}
+
+func (schedule *Schedule) updateRingAbsence(ring *ringAbsence, epoch uint64, absence Absence) {
+	if ring.epoch != epoch || ring.words == nil {
+		*ring = ringAbsence{epoch: epoch, words: make([]uint64, (schedule.members.RelayCount()+63)/64)}
+	} else if len(absence) > 0 && len(ring.source) == len(absence) && &ring.source[0] == &absence[0] {
+		return
+	}
+	for index := range (schedule.members.MemberCount() + 7) / 8 {
+		for changed := ring.source.getByte(index) ^ absence.getByte(index); changed != 0; changed &= changed - 1 {
+			if rank, isRelay := schedule.members.RelayRank(roster.Index(8*index + bits.TrailingZeros8(changed))); isRelay {
+				ringIndex := schedule.order.apply(epoch, rank)
+				ring.words[ringIndex/64] ^= 1 << (ringIndex % 64)
+			}
+		}
+	}
+	ring.source = absence
+}
+
+// count returns the set bits from start to before end.
+func (ring *ringAbsence) count(start, end int) (count int) {
+	for start < end {
+		width := min(64-start%64, end-start)
+		count += bits.OnesCount64(ring.words[start/64] >> (start % 64) << (64 - width))
+		start += width
+	}
+	return count
+}

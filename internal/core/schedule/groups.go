@@ -1,0 +1,77 @@
+package schedule
+
+import (
+	"math"
+
+	"treecast/internal/format/roster"
+)
+
+// Each pool is divided into groups, and in a round a parent may send to one of them.
+// A relay then has few parents, and a limit per parent bounds what colluders can
+// add to its batch. The groups of consecutive layers cut across each other, so
+// after two hops a cell can be anywhere.
+const (
+	// firstGroupSize is the least number of first hops among which a sender chooses. With
+	// the default batch and tree, 576 members share them.
+	firstGroupSize = 24
+	groupSize      = 64
+
+	// A parent's limit covers crowdingFactor times its mean, as when a fifth of the
+	// relays are excluded and a tenth offline, plus limitDeviations standard deviations.
+	crowdingFactor  = 1.85
+	limitDeviations = 3.5
+	// First hops are nearly always distinct in a group of at least minSpreadPoolSize
+	// relays, and spreadFactor for each root copy.
+	minSpreadPoolSize = 16
+	spreadFactor      = 4
+)
+
+// Group is a range of offsets in a pool.
+type Group struct{ Start, Size int }
+
+func (schedule *Schedule) countGroups(layer int) int {
+	if layer == 1 {
+		return max(schedule.GetPoolSize(1)/max(firstGroupSize, spreadFactor*schedule.members.Parameters.Fanout[0]), 1)
+	}
+	return max(min(schedule.GetPoolSize(layer-1), schedule.GetPoolSize(layer))/groupSize, 1)
+}
+
+func (schedule *Schedule) getGroup(layer, index int) Group {
+	poolSize, groupCount := schedule.GetPoolSize(layer), schedule.countGroups(layer)
+	start := index * poolSize / groupCount
+	return Group{start, (index+1)*poolSize/groupCount - start}
+}
+
+// GetChildGroup returns the part of the pool of layer to which parent may send in
+// round. It returns false if parent is not on duty in the previous layer.
+func (schedule *Schedule) GetChildGroup(round uint64, layer int, parent roster.Index) (Group, bool) {
+	if layer == 1 {
+		index := schedule.order.hash(round, uint32(parent)) % uint32(schedule.countGroups(1))
+		return schedule.getGroup(1, int(index)), schedule.members.IsActive(parent)
+	}
+	offset, isOnDuty := schedule.getOffset(parent, round, layer-1)
+	return schedule.getGroup(layer, offset%schedule.countGroups(layer)), isOnDuty
+}
+
+// HasEdge reports whether parent may send a cell for layer to child in round.
+func (schedule *Schedule) HasEdge(round uint64, layer int, parent, child roster.Index) bool {
+	group, isParentOnDuty := schedule.GetChildGroup(round, layer, parent)
+	offset, isChildOnDuty := schedule.getOffset(child, round, layer)
+	return isParentOnDuty && isChildOnDuty && offset >= group.Start && offset < group.Start+group.Size
+}
+
+// GetEdgeLimit returns the most cells that a relay of layer takes from one parent in a round.
+func (schedule *Schedule) GetEdgeLimit(layer int) int {
+	parameters := schedule.members.Parameters
+	switch {
+	case layer > 1:
+		parentCount := float64(schedule.GetPoolSize(layer-1)) / float64(schedule.countGroups(layer))
+		mean := crowdingFactor * schedule.GetMeanBatchSize(layer) / parentCount
+		// Chance matters more in a small pool, where a few absent relays are a large share.
+		return int(math.Ceil(mean+limitDeviations*math.Sqrt(mean))) + groupSize/int(parentCount+1)
+	case schedule.GetPoolSize(1) >= max(minSpreadPoolSize, spreadFactor*parameters.Fanout[0]):
+		return int(parameters.TreesPerRound)
+	default:
+		return int(parameters.TreesPerRound)*parameters.Fanout[0] + 1 // with a path probe
+	}
+}

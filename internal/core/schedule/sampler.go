@@ -1,0 +1,93 @@
+package schedule
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+)
+
+// maxSampleCount bounds the search for a relay that meets the soft constraints.
+const maxSampleCount = 32
+
+// Sampler draws the relays of one sender's trees in one round.
+type Sampler struct {
+	schedule *Schedule
+	random   *rand.Rand
+	round    uint64
+	sender   roster.Index
+	absence  Absence
+	// isPoolPlausible is indexed by layer.
+	isPoolPlausible [shape.MaxLayerCount + 1]bool
+	// takenFirstHops have a cell of the sender already.
+	takenFirstHops []roster.Index
+}
+
+// NewSampler returns a Sampler that avoids the relays in absence.
+func (schedule *Schedule) NewSampler(random *rand.Rand, round uint64, sender roster.Index, absence Absence) *Sampler {
+	sampler := &Sampler{schedule: schedule, random: random, round: round, sender: sender, absence: absence}
+	for layer := 1; layer < len(schedule.pools); layer++ {
+		sampler.isPoolPlausible[layer] = schedule.GetEligibleShare(round, layer, Group{0, schedule.GetPoolSize(layer)}, absence) < 1
+	}
+	return sampler
+}
+
+// AvoidFirstHop leaves room for another cell within the limit of relay.
+func (sampler *Sampler) AvoidFirstHop(relay roster.Index) {
+	sampler.takenFirstHops = append(sampler.takenFirstHops, relay)
+}
+
+func (sampler *Sampler) getEligibleShare(layer int, group Group) float64 {
+	if !sampler.isPoolPlausible[layer] {
+		return 1
+	}
+	return sampler.schedule.GetEligibleShare(sampler.round, layer, group, sampler.absence)
+}
+
+// exposureExponent is how the exposure of an attempt grows with the colluders' share of
+// one pool. In the model, 1.3 times the share in each of nine layers gives 7.3 times the exposure.
+const exposureExponent = 0.85
+
+// GetExposure returns how much more an attempt of this round can reveal than one over
+// whole pools. It assumes that every relay that is left out is honest.
+func (sampler *Sampler) GetExposure() float64 {
+	product := 1.0
+	for layer := 1; layer < len(sampler.schedule.pools); layer++ {
+		sum, groupCount := 0.0, sampler.schedule.countGroups(layer)
+		for index := range groupCount {
+			sum += 1 / sampler.getEligibleShare(layer, sampler.schedule.getGroup(layer, index))
+		}
+		product *= sum / float64(groupCount)
+	}
+	return math.Pow(product, exposureExponent)
+}
+
+// SampleChildren draws the children of parent uniformly from its group in the pool of
+// layer. It never draws the sender. Where the group allows, it avoids parent and absent
+// relays, and puts siblings in different failure domains.
+func (sampler *Sampler) SampleChildren(layer int, parent roster.Index) []roster.Index {
+	schedule := sampler.schedule
+	group, _ := schedule.GetChildGroup(sampler.round, layer, parent)
+	skipsAbsent := sampler.getEligibleShare(layer, group) < 1
+	children := make([]roster.Index, 0, schedule.members.Parameters.Fanout.ChildCount(layer-1))
+	for sampleCount := 1; len(children) < cap(children); sampleCount++ {
+		candidate := schedule.GetPoolMember(sampler.round, layer, group.Start+sampler.random.IntN(group.Size))
+		isUnfit := candidate == parent || slices.Contains(children, candidate) || skipsAbsent && sampler.absence.Contains(candidate) ||
+			layer == 1 && slices.Contains(sampler.takenFirstHops, candidate)
+		if candidate == sampler.sender || isUnfit && sampleCount < maxSampleCount ||
+			sampleCount < maxSampleCount/2 && sampler.hasSharedDomain(candidate, children) {
+			continue
+		}
+		children, sampleCount = append(children, candidate), 0
+	}
+	return children
+}
+
+func (sampler *Sampler) hasSharedDomain(candidate roster.Index, siblings []roster.Index) bool {
+	members := sampler.schedule.members
+	return slices.ContainsFunc(siblings, func(sibling roster.Index) bool {
+		return members.Member(sibling).Domain == members.Member(candidate).Domain
+	})
+}

@@ -1,0 +1,112 @@
+package token
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/core/recent"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// calmTokenInterval lets a member that restarts replace its stock once an hour. It
+	// bounds what a member can save up while there is no flood.
+	calmTokenInterval = time.Hour / StockSize
+	// At least minKeptReplyCount replies are kept for members that repeat their request.
+	minKeptReplyCount = 1024
+)
+
+// Issuer signs each member's allowance of tokens. It runs on the directory, and
+// stores nothing: after a restart every member may draw one more stock.
+type Issuer struct {
+	scheme  Scheme
+	members *roster.Roster
+	// accounts is indexed by member, and total limits all of them together.
+	accounts []account
+	total    account
+	fairness fairness
+	signing  []func() (*wire.TokenBlocks, bool)
+	replies  recent.Map[roster.Index, pendingReply]
+}
+
+// account counts the tokens drawn and not yet earned.
+type account struct {
+	debt      float64
+	updatedAt clock.Local
+}
+
+type pendingReply struct {
+	nonce uint64
+	poll  func() (*wire.TokenBlocks, bool)
+}
+
+// NewIssuer returns an Issuer at which every member may draw a full stock.
+func NewIssuer(scheme Scheme, members *roster.Roster) *Issuer {
+	return &Issuer{scheme: scheme, members: members}
+}
+
+// SetRoster changes the members and their allowance. A new key clears all accounts.
+func (issuer *Issuer) SetRoster(members *roster.Roster) {
+	if members.TokenKey.Modulus != issuer.members.TokenKey.Modulus {
+		*issuer = *NewIssuer(issuer.scheme, members)
+	}
+	issuer.members = members
+}
+
+// HandleRequest returns the reply to a request once it is signed, and otherwise nil.
+// A repeated request gets the same reply and costs the member nothing.
+func (issuer *Issuer) HandleRequest(now clock.Local, from roster.Index, request *wire.TokenBatch, isFlooded bool) *wire.TokenBatch {
+	reply, exists := issuer.replies.Get(from)
+	if !exists || reply.nonce != request.Nonce {
+		if !issuer.chargeBatch(now, from, request.Nonce&firstRequestBit != 0, isFlooded) {
+			return nil
+		}
+		reply = pendingReply{request.Nonce, issuer.scheme.StartSigning(&issuer.members.TokenKey, &request.Blocks)}
+		// A wallet repeats its request within the time in which each member earns 3 tokens.
+		issuer.replies.Capacity = max(minKeptReplyCount, 3*issuer.members.MemberCount()/wire.TokenBatchSize)
+		issuer.replies.Set(from, reply)
+		issuer.signing = append(issuer.signing, reply.poll)
+	}
+	if signatures, _ := reply.poll(); signatures != nil {
+		return &wire.TokenBatch{IsReply: true, Nonce: request.Nonce, Blocks: *signatures}
+	}
+	return nil
+}
+
+// chargeBatch reports whether the member's allowance and the issuer's capacity
+// cover one more batch, and if so charges both.
+func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFirstRequest, isFlooded bool) bool {
+	issuer.signing = slices.DeleteFunc(issuer.signing, func(poll func() (*wire.TokenBlocks, bool)) bool {
+		_, hasEnded := poll()
+		return hasEnded
+	})
+	if !issuer.members.HasTokens() || !issuer.members.IsActive(from) {
+		return false
+	}
+	issuer.accounts = append(issuer.accounts, make([]account, issuer.members.MemberCount()-len(issuer.accounts))...)
+	member, interval, issueRate := &issuer.accounts[from], issuer.members.GetTokenInterval(), issuer.members.GetTokenIssueRate()
+	if !isFlooded {
+		interval = max(interval, calmTokenInterval)
+	}
+	member.credit(now, interval)
+	issuer.total.credit(now, time.Second/time.Duration(issueRate))
+	// When requests exceed token_issue_rate, those who have drawn least come first.
+	priority := 1 - member.debt/StockSize
+	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= priority*float64(issueRate) ||
+		!issuer.fairness.admitBatch(issuer.members, from, isFirstRequest, len(issuer.signing)) {
+		return false
+	}
+	member.debt += wire.TokenBatchSize
+	issuer.total.debt += wire.TokenBatchSize
+	return true
+}
+
+// credit deducts one token for each interval since the last call.
+func (a *account) credit(now clock.Local, interval time.Duration) {
+	if a.debt > 0 {
+		a.debt = max(a.debt-float64(now.Sub(a.updatedAt))/float64(interval), 0)
+	}
+	a.updatedAt = now
+}

@@ -1,0 +1,146 @@
+package clock_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/testutil/propertytest"
+)
+
+const trueStart = clock.Local(1_900_000_000 * time.Second)
+
+// sampler feeds an Estimator whose local clock is off by localError.
+type sampler struct {
+	clock.Estimator
+	random     *rand.Rand
+	trueNow    clock.Local
+	localError time.Duration
+	// isMinority and absentShare determine the arguments of Update.
+	isMinority  bool
+	absentShare float64
+}
+
+func newSampler(seed uint64, localError time.Duration) *sampler {
+	return &sampler{random: rand.New(rand.NewPCG(seed, 0)), trueNow: trueStart, localError: localError}
+}
+
+// addBatches adds batches of 4 samples. Honest members are within 20 ms of the true
+// time, and liars are off by lie.
+func (s *sampler) addBatches(batchCount int, liarShare float64, lie time.Duration) {
+	for range batchCount {
+		s.trueNow = s.trueNow.Add(500 * time.Millisecond)
+		for range 4 {
+			remote := s.trueNow.Add(time.Duration(s.random.Int64N(41)-20) * time.Millisecond)
+			if s.random.Float64() < liarShare {
+				remote = s.trueNow.Add(lie)
+			}
+			local := s.trueNow.Add(s.localError)
+			s.AddSample(local.Add(-40*time.Millisecond), local.Add(40*time.Millisecond), clock.Instant{Local: remote, Network: clock.Network(remote)})
+		}
+		s.Update(!s.isMinority, 1-s.absentShare)
+	}
+}
+
+func (s *sampler) getError() time.Duration {
+	return s.GetInstant(s.trueNow.Add(s.localError)).Network.Sub(clock.Network(s.trueNow)).Abs()
+}
+
+func TestEstimatorTrustsTheLocalClockUntilEnoughMembersAnswer(t *testing.T) {
+	s := newSampler(1, 300*time.Millisecond)
+	if s.addBatches(2, 0, 0); s.IsSynchronized() || s.getError() != 300*time.Millisecond {
+		t.Errorf("after 8 samples: synchronized %t with error %v; expected the unconfirmed local clock", s.IsSynchronized(), s.getError())
+	}
+	if s.addBatches(1, 0, 0); !s.IsSynchronized() || s.getError() > 30*time.Millisecond {
+		t.Errorf("after 12 samples: synchronized %t with error %v", s.IsSynchronized(), s.getError())
+	}
+}
+
+func TestEstimatorCorrectsAnHourDespiteLiarsAtTheFaultBound(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		localError := rapid.SampledFrom([]time.Duration{-time.Hour, 0, time.Hour}).Draw(t, "localError")
+		lie := rapid.SampledFrom([]time.Duration{localError, -localError, 900 * time.Millisecond, -24 * time.Hour}).Draw(t, "lie")
+		s := newSampler(rapid.Uint64().Draw(t, "seed"), localError)
+		s.addBatches(120, 0.35, lie)
+		// Liars are the majority of about one window in a hundred, and may then move
+		// the estimate by up to a second.
+		accurateCount := 0
+		for range 200 {
+			if s.addBatches(1, 0.35, lie); !s.IsSynchronized() || s.getError() > 1100*time.Millisecond {
+				t.Fatalf("synchronized %t with error %v", s.IsSynchronized(), s.getError())
+			}
+			if s.getError() < 40*time.Millisecond {
+				accurateCount++
+			}
+		}
+		if accurateCount < 160 {
+			t.Fatalf("%d of 200 estimates were within 40 ms", accurateCount)
+		}
+	})
+}
+
+func TestEstimatorIsNotSynchronizedWhileItsClockIsContradicted(t *testing.T) {
+	s := newSampler(1, time.Hour)
+	if s.addBatches(15, 0, 0); s.IsSynchronized() {
+		t.Error("synchronized although every sample disagrees and the window is not full")
+	}
+	if s.addBatches(1, 0, 0); !s.IsSynchronized() || s.getError() > 30*time.Millisecond {
+		t.Errorf("with a full window: synchronized %t with error %v", s.IsSynchronized(), s.getError())
+	}
+}
+
+func TestTimeOfAMinorityIsNeitherReportedNorKept(t *testing.T) {
+	s := newSampler(1, time.Hour)
+	s.addBatches(20, 0, 0)
+	s.isMinority, s.absentShare = true, 0.7
+	if s.addBatches(20, 1, 24*time.Hour); !s.IsSynchronized() || s.getError() < 23*time.Hour {
+		t.Fatalf("synchronized %t with error %v; expected the minority's time", s.IsSynchronized(), s.getError())
+	}
+	if reportedError := s.GetReportedInstant(s.trueNow.Add(s.localError)).Network.Sub(clock.Network(s.trueNow)); reportedError.Abs() > time.Second {
+		t.Errorf("the reported time is off by %v", reportedError)
+	}
+	if s.Update(true, 0.5); s.IsSynchronized() || s.getError() > time.Second {
+		t.Errorf("with a majority: synchronized %t with error %v; expected the earlier time, unconfirmed", s.IsSynchronized(), s.getError())
+	}
+}
+
+func TestAbsentMembersAddNoWeightToWrongClocks(t *testing.T) {
+	// With a local clock that is behind, all samples are on the side of the wrong ones.
+	for _, localError := range []time.Duration{0, -time.Minute} {
+		s := newSampler(1, localError)
+		s.absentShare = 0.38
+		for range 2000 {
+			if s.addBatches(1, 0.35/(1-s.absentShare), 24*time.Hour); s.getError() > time.Minute {
+				t.Fatalf("with localError %v, the error is %v", localError, s.getError())
+			}
+		}
+	}
+}
+
+func TestEstimatorSurvivesExtremeSamples(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		s := newSampler(1, 0)
+		extreme := rapid.OneOf(rapid.Int64(), rapid.SampledFrom([]int64{math.MinInt64, -1, 0, math.MaxInt64}))
+		remote := clock.Instant{Local: clock.Local(extreme.Draw(t, "local")), Network: clock.Network(extreme.Draw(t, "network"))}
+		for range 64 {
+			s.AddSample(trueStart, trueStart, remote)
+			s.Update(true, 1)
+		}
+		if network := s.GetInstant(trueStart).Network; network < 0 {
+			t.Fatalf("network time is %d", network)
+		}
+		if s.addBatches(16, 0, 0); s.getError() > 30*time.Millisecond {
+			t.Fatalf("the error is %v after a window of honest samples", s.getError())
+		}
+	})
+}
+
+func TestToLocalAppliesTheCurrentOffset(t *testing.T) {
+	if actual := (clock.Instant{Local: 100, Network: 1000}).ToLocal(1050); actual != 150 {
+		t.Errorf("ToLocal returned %d; expected 150", actual)
+	}
+}

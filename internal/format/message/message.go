@@ -1,0 +1,219 @@
+// Package message defines a broadcast and its identifiers.
+//
+// Encoding, with integers in big-endian order, of a channel's first message and of
+// a successor:
+//
+//	[marker(1) token(352)] version(1) hour(4) sequence(4) key(32) payload
+//	[marker(1) token(352)] version(1) hour(4) sequence(4) key(32) origin(16) predecessor hour(4) digest(32) payload signature(64)
+//
+// The digest is the SHA-256 of everything but the token and the signature, and the
+// signature is over the ID. The tag is a hash of the key and the origin, which is
+// the start of the first message's digest. So the tag itself authenticates the first
+// message, and the key its successors (journal/first-message-signature.md).
+package message
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"treecast/internal/format/keys"
+)
+
+// FormatVersion is the version of the message encoding.
+const FormatVersion = 1
+
+// Sizes in bytes.
+const (
+	MaxPayloadSize = 4096
+	MaxEncodedSize = tokenPrefixSize + headerSize + predecessorSize + MaxPayloadSize + ed25519.SignatureSize
+
+	hourOffset     = 1
+	sequenceOffset = hourOffset + 4
+	keyOffset      = sequenceOffset + 4
+	headerSize     = keyOffset + ed25519.PublicKeySize
+	// originSize resists second preimages. A collision would only let a channel's
+	// owner fork it, which the key does anyway.
+	originSize      = 16
+	predecessorSize = originSize + 4 + sha256.Size
+)
+
+// ChannelKey is the secret seed of a channel's signing key.
+type ChannelKey [ed25519.SeedSize]byte
+
+// Reference names a message within its channel. The zero value precedes the
+// first message of a channel, which has sequence 1.
+type Reference struct {
+	Sequence uint32
+	Hour     Hour
+	Digest   [sha256.Size]byte
+	// Origin is the same for all messages of a channel.
+	Origin [originSize]byte
+}
+
+func computeTag(network keys.NetworkID, publicKey []byte, origin [originSize]byte) Tag {
+	input := append(make([]byte, 0, 128), "treecast tag"...)
+	return sha256.Sum256(append(append(append(input, network[:]...), publicKey...), origin[:]...))
+}
+
+// computeID binds a reference to its network and tag. A predecessor's ID is
+// computed this way too, so it always has its successor's tag and sequence - 1.
+func (reference Reference) computeID(network keys.NetworkID, tag Tag) ID {
+	input := append(make([]byte, 0, 128), "treecast message"...)
+	input = append(append(input, network[:]...), tag[:]...)
+	input = binary.BigEndian.AppendUint32(input, reference.Sequence)
+	input = binary.BigEndian.AppendUint32(input, uint32(reference.Hour))
+	return sha256.Sum256(append(input, reference.Digest[:]...))
+}
+
+// Message is an immutable broadcast that its tag authenticates. It is
+// safe for concurrent use.
+type Message struct {
+	id            ID
+	predecessorID ID
+	tag           Tag
+	reference     Reference
+	encoded       []byte
+}
+
+// Sign returns the message that follows predecessor in key's channel. Its hour
+// is raised to the predecessor's if it is earlier.
+func Sign(network keys.NetworkID, key ChannelKey, predecessor Reference, hour Hour, payload []byte) (*Message, error) {
+	private := ed25519.NewKeyFromSeed(key[:])
+	encoded := append(make([]byte, 0, MaxEncodedSize-tokenPrefixSize-MaxPayloadSize+len(payload)), FormatVersion)
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(max(hour, predecessor.Hour)))
+	encoded = binary.BigEndian.AppendUint32(encoded, predecessor.Sequence+1)
+	encoded = append(encoded, private[ed25519.SeedSize:]...)
+	if predecessor.Sequence > 0 {
+		encoded = binary.BigEndian.AppendUint32(append(encoded, predecessor.Origin[:]...), uint32(predecessor.Hour))
+		encoded = append(encoded, predecessor.Digest[:]...)
+	}
+	encoded = append(append(encoded, payload...), make([]byte, getSignatureSize(predecessor.Sequence+1))...)
+	message, err := ParseTrusted(network, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if message.HasPredecessor() {
+		copy(message.getSignature(), ed25519.Sign(private, message.id[:]))
+	}
+	return message, nil
+}
+
+// Parse decodes a message and verifies its signature. The Message refers to
+// encoded, which must not change afterwards.
+func Parse(network keys.NetworkID, encoded []byte) (*Message, error) {
+	message, err := ParseTrusted(network, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := Verify(message); err != nil {
+		return nil, err
+	}
+	return message, nil
+}
+
+// ParseTrusted is Parse without the signature check, for checksummed bytes that
+// this node verified before it stored them, or if the caller calls Verify.
+func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
+	encoded := skipToken(whole)
+	if len(encoded) < headerSize {
+		return nil, fmt.Errorf("message is truncated at %d bytes", len(encoded))
+	}
+	if encoded[0] != FormatVersion {
+		return nil, fmt.Errorf("message has format version %d; this build reads version %d", encoded[0], FormatVersion)
+	}
+	message := &Message{encoded: whole, reference: Reference{
+		Hour:     Hour(binary.BigEndian.Uint32(encoded[hourOffset:])),
+		Sequence: binary.BigEndian.Uint32(encoded[sequenceOffset:]),
+	}}
+	if message.Sequence() == 0 {
+		return nil, errors.New("message has sequence 0; sequences start at 1")
+	}
+	signedSize := len(encoded) - getSignatureSize(message.Sequence())
+	if payloadSize := signedSize - message.getPayloadOffset(); payloadSize < 1 || payloadSize > MaxPayloadSize {
+		return nil, fmt.Errorf("message payload has %d bytes; expected 1 to %d", payloadSize, MaxPayloadSize)
+	}
+	message.reference.Digest = sha256.Sum256(encoded[:signedSize])
+	if message.reference.Origin = [originSize]byte(message.reference.Digest[:]); message.HasPredecessor() {
+		message.reference.Origin = [originSize]byte(encoded[headerSize:])
+	}
+	message.tag = computeTag(network, message.PublicKey(), message.reference.Origin)
+	if message.HasPredecessor() {
+		predecessor := Reference{
+			Sequence: message.Sequence() - 1,
+			Hour:     message.getPredecessorHour(),
+			Digest:   [sha256.Size]byte(encoded[headerSize+originSize+4:]),
+		}
+		if predecessor.Hour > message.Hour() {
+			return nil, fmt.Errorf("message of hour %d has a predecessor of the later hour %d", message.Hour(), predecessor.Hour)
+		}
+		message.predecessorID = predecessor.computeID(network, message.Tag())
+	}
+	message.id = message.reference.computeID(network, message.Tag())
+	return message, nil
+}
+
+// ID returns the message's ID.
+func (message *Message) ID() ID { return message.id }
+
+// Tag returns the message's channel tag.
+func (message *Message) Tag() Tag { return message.tag }
+
+// PublicKey returns the channel's Ed25519 key. The caller must not modify it.
+func (message *Message) PublicKey() []byte { return message.getSigned()[keyOffset:headerSize] }
+
+// Sequence returns the message's number within its channel, starting at 1.
+func (message *Message) Sequence() uint32 { return message.reference.Sequence }
+
+// Hour returns the hour in which the message was submitted.
+func (message *Message) Hour() Hour { return message.reference.Hour }
+
+// Reference returns the value from which Sign builds the message's successor.
+func (message *Message) Reference() Reference { return message.reference }
+
+// Fingerprint returns the message's fingerprint.
+func (message *Message) Fingerprint() Fingerprint { return NewFingerprint(message.Hour(), message.id) }
+
+// HasPredecessor reports whether an earlier message of the channel exists.
+func (message *Message) HasPredecessor() bool { return message.Sequence() > 1 }
+
+// PredecessorID returns the predecessor's ID. HasPredecessor must hold.
+func (message *Message) PredecessorID() ID { return message.predecessorID }
+
+// PredecessorFingerprint returns the predecessor's fingerprint. HasPredecessor must hold.
+func (message *Message) PredecessorFingerprint() Fingerprint {
+	return NewFingerprint(message.getPredecessorHour(), message.predecessorID)
+}
+
+// Payload returns the submitted bytes. The caller must not modify them.
+func (message *Message) Payload() []byte {
+	signed := message.getSigned()
+	return signed[message.getPayloadOffset() : len(signed)-getSignatureSize(message.Sequence())]
+}
+
+// Bytes returns the encoding. The caller must not modify it.
+func (message *Message) Bytes() []byte { return message.encoded }
+
+func (message *Message) getPredecessorHour() Hour {
+	return Hour(binary.BigEndian.Uint32(message.getSigned()[headerSize+originSize:]))
+}
+
+func (message *Message) getPayloadOffset() int {
+	if message.HasPredecessor() {
+		return headerSize + predecessorSize
+	}
+	return headerSize
+}
+
+func (message *Message) getSignature() []byte {
+	return message.encoded[len(message.encoded)-ed25519.SignatureSize:]
+}
+
+func getSignatureSize(sequence uint32) int {
+	if sequence > 1 {
+		return ed25519.SignatureSize
+	}
+	return 0
+}

@@ -1,0 +1,220 @@
+package roster
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+
+	"treecast/internal/format/keys"
+	"treecast/internal/format/shape"
+)
+
+// FormatVersion is the version of the roster encoding.
+const FormatVersion = 1
+
+// Limits on a roster's size.
+const (
+	MinRelayCount  = 4
+	MaxMemberCount = 1 << 20
+	// MaxEncodedSize exceeds the size of every roster.
+	MaxEncodedSize = (MaxMemberCount + 8) * (memberSize + 4)
+)
+
+// Layout of one member entry, after its three keys.
+const (
+	addressOffset = 3 * keys.Size
+	portOffset    = addressOffset + 16
+	domainOffset  = portOffset + 2
+	rankOffset    = domainOffset + 4
+	memberSize    = rankOffset + 4
+
+	noRank      = math.MaxUint32 // the relay rank of a member that is not a relay
+	revokedRank = noRank - 1     // the relay rank of a revoked member
+	noDirectory = math.MaxUint32
+)
+
+var magic = [8]byte{'T', 'C', 'R', 'O', 'S', 'T', 'E', 'R'}
+
+// preamble is the fixed-size start of the encoding.
+type preamble struct {
+	Magic           [8]byte
+	FormatVersion   uint16
+	Operator        keys.OperatorPublic
+	Delegation      Delegation
+	Serial          uint64
+	ActivationRound uint64
+	Seed            [keys.Size]byte
+	Fanout          [shape.MaxLayerCount]uint8 // padded with zeros
+	Scalars         Scalars
+	TokenKey        TokenKey
+	Directory       Index
+	MemberCount     uint32
+	RelayCount      uint32
+}
+
+// Sign is Signer.Sign for an operator that never rotates its signing key.
+func Sign(operator keys.OperatorPrivate, header Header, members []Member) (*Roster, error) {
+	return NewSigner(operator, operator.DeriveSigningKey(), math.MaxUint64).Sign(header, members)
+}
+
+// Sign encodes and signs a roster, and applies all checks of Parse to it.
+func (signer Signer) Sign(header Header, members []Member) (*Roster, error) {
+	if err := header.Parameters.Validate(); err != nil {
+		return nil, fmt.Errorf("roster parameters: %w", err)
+	}
+	var entries, relays []byte
+	directory := Index(noDirectory)
+	indexByIdentity := make(map[keys.IdentityPublic]int, len(members))
+	for index, member := range members {
+		if firstIndex, exists := indexByIdentity[member.Keys.Identity]; exists {
+			return nil, fmt.Errorf("roster members %d and %d have the same identity key", firstIndex, index)
+		}
+		indexByIdentity[member.Keys.Identity] = index
+		if member.IsDirectory {
+			if directory != noDirectory {
+				return nil, fmt.Errorf("roster members %d and %d are both the directory", directory, index)
+			}
+			directory = Index(index)
+		}
+		rank := uint32(noRank)
+		if member.IsRevoked {
+			rank = revokedRank
+		} else if member.IsRelay {
+			rank = uint32(len(relays) / 4)
+			relays = binary.BigEndian.AppendUint32(relays, uint32(index))
+		}
+		entries = appendMember(entries, member, rank)
+	}
+	start := preamble{
+		Magic: magic, FormatVersion: FormatVersion, Operator: signer.Operator, Delegation: signer.Delegation,
+		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, TokenKey: header.TokenKey, Directory: directory,
+		Scalars: header.Parameters.Scalars, MemberCount: uint32(len(members)), RelayCount: uint32(len(relays) / 4),
+	}
+	for layer, childCount := range header.Parameters.Fanout {
+		start.Fanout[layer] = uint8(childCount)
+	}
+	encoded, err := binary.Append(nil, binary.BigEndian, start)
+	if err != nil {
+		return nil, fmt.Errorf("encode roster: %w", err)
+	}
+	encoded = append(append(encoded, entries...), relays...)
+	return Parse(append(encoded, signer.Key.Sign(sha256.Sum256(buildSignedPart(encoded)))...), signer.Operator)
+}
+
+// Parse verifies that operator signed encoded and that it is well-formed. The
+// Roster refers to encoded, which must not change while the Roster is reachable.
+func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
+	start, err := parsePreamble(encoded, operator)
+	if err != nil {
+		return nil, err
+	}
+	relaysOffset := preambleSize + int(start.MemberCount)*memberSize
+	signatureOffset := relaysOffset + int(start.RelayCount)*4
+	if expected := signatureOffset + ed25519.SignatureSize; len(encoded) != expected {
+		return nil, fmt.Errorf("roster has %d bytes; expected %d for %d members", len(encoded), expected, start.MemberCount)
+	}
+	certificate, err := ParseCertificate(append(buildSignedPart(encoded[:signatureOffset]), encoded[signatureOffset:]...), operator)
+	if err != nil {
+		return nil, err
+	}
+	roster := &Roster{
+		Header: certificate.Header, certificate: certificate,
+		operator: operator, networkID: operator.NetworkID(), directory: start.Directory, encoded: encoded,
+		members: encoded[preambleSize:relaysOffset], relays: encoded[relaysOffset:signatureOffset],
+	}
+	if err := roster.validateRelays(); err != nil {
+		return nil, err
+	}
+	for index := range Index(roster.MemberCount()) {
+		if roster.IsActive(index) {
+			roster.activeCount++
+		}
+	}
+	return roster, nil
+}
+
+// parsePreamble checks the start of a roster or a certificate, but no signature.
+func parsePreamble(encoded []byte, operator keys.OperatorPublic) (start preamble, err error) {
+	_, err = binary.Decode(encoded, binary.BigEndian, &start)
+	switch {
+	case !bytes.HasPrefix(encoded, magic[:]):
+		err = errors.New("not a Treecast roster: the magic number is missing")
+	case err != nil:
+		err = fmt.Errorf("roster is truncated at %d bytes", len(encoded))
+	case start.FormatVersion != FormatVersion:
+		err = fmt.Errorf("roster has format version %d; this build reads version %d", start.FormatVersion, FormatVersion)
+	case start.Operator != operator:
+		err = fmt.Errorf("roster is from operator key %x; expected %x", start.Operator, operator)
+	case start.Serial > start.Delegation.MaxSerial:
+		err = fmt.Errorf("roster has serial %d; its signing key is valid up to serial %d", start.Serial, start.Delegation.MaxSerial)
+	case start.MemberCount > MaxMemberCount || start.RelayCount > start.MemberCount || start.RelayCount < MinRelayCount:
+		err = fmt.Errorf("roster has %d members and %d relays; expected at most %d members and at least %d relays",
+			start.MemberCount, start.RelayCount, MaxMemberCount, MinRelayCount)
+	}
+	return start, err
+}
+
+// validateRelays checks that the relay table and the ranks in the member
+// entries are inverses, that every relay has an address, that no address lacks its
+// port, and that the directory is a relay.
+func (roster *Roster) validateRelays() error {
+	relayCount := 0
+	for index := range Index(roster.MemberCount()) {
+		if entry := roster.getEntry(index); binary.BigEndian.Uint16(entry[portOffset:]) == 0 && [16]byte(entry[addressOffset:]) != [16]byte{} {
+			return fmt.Errorf("roster member %d has an IP address but no port", index)
+		}
+		rank, isRelay := roster.RelayRank(index)
+		if !isRelay {
+			continue
+		}
+		if rank != relayCount || rank >= roster.RelayCount() || roster.Relay(rank) != index {
+			return fmt.Errorf("roster member %d has relay rank %d, which does not match the relay table", index, rank)
+		}
+		if address := roster.Member(index).Address; !address.IsValid() || address.Addr().IsUnspecified() {
+			return fmt.Errorf("roster member %d is a relay but has no IP address and port", index)
+		}
+		relayCount++
+	}
+	if _, isRelay := roster.RelayRank(roster.directory); !isRelay && roster.directory != noDirectory {
+		return fmt.Errorf("roster member %d is the directory but not a relay", roster.directory)
+	}
+	if relayCount != roster.RelayCount() {
+		return fmt.Errorf("roster has %d relay entries; its relay table has %d", relayCount, roster.RelayCount())
+	}
+	return nil
+}
+
+func appendMember(encoded []byte, member Member, rank uint32) []byte {
+	address := member.Address.Addr().As16()
+	encoded = append(encoded, member.Keys.Identity[:]...)
+	encoded = append(encoded, member.Keys.Transport[:]...)
+	encoded = append(encoded, member.Keys.Onion[:]...)
+	encoded = append(encoded, address[:]...)
+	encoded = binary.BigEndian.AppendUint16(encoded, member.Address.Port())
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(member.Domain))
+	return binary.BigEndian.AppendUint32(encoded, rank)
+}
+
+func decodeMember(entry []byte) Member {
+	member := Member{
+		Keys: keys.MemberPublic{
+			Identity:  keys.IdentityPublic(entry),
+			Transport: keys.TransportPublic(entry[keys.Size:]),
+			Onion:     keys.OnionPublic(entry[2*keys.Size:]),
+		},
+		Domain:    Domain(binary.BigEndian.Uint32(entry[domainOffset:])),
+		IsRelay:   getRank(entry) < revokedRank,
+		IsRevoked: getRank(entry) == revokedRank,
+	}
+	if port := binary.BigEndian.Uint16(entry[portOffset:]); port != 0 {
+		member.Address = netip.AddrPortFrom(netip.AddrFrom16([16]byte(entry[addressOffset:])).Unmap(), port)
+	}
+	return member
+}
+
+func getRank(entry []byte) uint32 { return binary.BigEndian.Uint32(entry[rankOffset:]) }

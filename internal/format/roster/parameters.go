@@ -1,0 +1,169 @@
+package roster
+
+import (
+	"fmt"
+	"time"
+
+	"treecast/internal/format/shape"
+)
+
+// MinAnonymousMemberCount is the smallest network for which the anonymity
+// promise is made. In smaller networks guessing alone names many senders.
+const MinAnonymousMemberCount = 1000
+
+// maxSubtreeRelayCount bounds the relays below one first-layer relay, whose
+// cell carries a header for each of them.
+const maxSubtreeRelayCount = 400
+
+// Parameters are the settings that all members must share. The operator signs
+// them as part of the roster.
+type Parameters struct {
+	// Fanout is the shape of every relay tree. Each added layer cuts exposure
+	// and lowers the share of attempts that succeed.
+	Fanout shape.Fanout `toml:"fanout" json:"fanout"`
+	Scalars
+}
+
+// Scalars are the fixed-size Parameters, in the order of the roster format.
+type Scalars struct {
+	// TreesPerRound is the number of trees that every node emits per round. It
+	// limits one node's attempt rate, and cover traffic is proportional to it.
+	TreesPerRound uint32 `toml:"trees_per_round" json:"trees_per_round"`
+	// BatchSize is the mean number of cells that a relay on duty mixes. A layer's
+	// pool has members * TreesPerRound * width / BatchSize relays. Larger batches
+	// hide more, and need more upload within one slot.
+	BatchSize uint32 `toml:"batch_size" json:"batch_size"`
+	// MinPoolSize keeps a few faulty relays from dominating a pool in a small
+	// network, at the cost of batches below BatchSize.
+	MinPoolSize uint32 `toml:"min_pool_size" json:"min_pool_size"`
+	// RoundMs is the interval between a node's emissions.
+	RoundMs uint32 `toml:"round_ms" json:"round_ms"`
+	// SlotMs is the time for a layer to send one cell per cell received.
+	SlotMs uint32 `toml:"slot_ms" json:"slot_ms"`
+	// BranchSlotMs is added to a relay layer's slot for each further child.
+	BranchSlotMs uint32 `toml:"branch_slot_ms" json:"branch_slot_ms"`
+	// GuardMs is the end of each slot in which nothing is sent. It must cover the
+	// one-way delay plus the error of network time.
+	GuardMs uint32 `toml:"guard_ms" json:"guard_ms"`
+	// ParityFragments is the number of datagrams of one cell that may be lost.
+	// Each adds about a quarter to cell traffic.
+	ParityFragments uint32 `toml:"parity_fragments" json:"parity_fragments"`
+	// MaxBurstSize caps the attempts in one burst. Every attempt adds exposure,
+	// and an adversary can drop cells to raise the burst size up to this cap.
+	MaxBurstSize uint32 `toml:"max_burst_size" json:"max_burst_size"`
+	// RetryDelayMs is the time from the release of a burst's last attempt to the
+	// decision to retry. It must exceed the tail of gossip latency, or the
+	// decision reveals when the broadcast reached its sender.
+	RetryDelayMs uint32 `toml:"retry_delay_ms" json:"retry_delay_ms"`
+	// AcceptDelayMs is the time from that release to the first acceptance check,
+	// and between further checks. It must also cover the collection of evidence.
+	AcceptDelayMs uint32 `toml:"accept_delay_ms" json:"accept_delay_ms"`
+	// MaxBroadcastRate is the network's capacity in broadcasts per second.
+	MaxBroadcastRate uint32 `toml:"max_broadcast_rate" json:"max_broadcast_rate"`
+	// TokenThresholdPercent is the share of MaxBroadcastRate beyond which messages need
+	// rate-limit tokens, and so the most that a flood without tokens can fill. A lower
+	// value rations honest members sooner. At 0, tokens are always needed.
+	TokenThresholdPercent uint32 `toml:"token_threshold_percent" json:"token_threshold_percent"`
+	// TokenIssueRate is the tokens per second that the directory signs during a flood.
+	// Each member gets an equal share. Below twice MaxBroadcastRate, it limits what a
+	// long overload delivers. A core signs about 200 a second.
+	TokenIssueRate uint32 `toml:"token_issue_rate" json:"token_issue_rate"`
+	// MaxChannelLength limits the broadcasts of one anonymous channel, because
+	// evidence against a sender adds up over a channel.
+	MaxChannelLength uint32 `toml:"max_channel_length" json:"max_channel_length"`
+	// MessageLifetimeHours is how long after the end of its hour a message can be
+	// delivered. It bounds both catch-up and the IDs that a node must remember.
+	MessageLifetimeHours uint32 `toml:"message_lifetime_hours" json:"message_lifetime_hours"`
+	// OnionKeyLifetimeS is the age by which a relay offers its next onion key. A seized
+	// relay opens the recorded cells of about this long. Each node downloads 170 bytes
+	// per relay and lifetime.
+	OnionKeyLifetimeS uint32 `toml:"onion_key_lifetime_s" json:"onion_key_lifetime_s"`
+	// FaultBound is the share of faulty plus adversarial members, and of relays,
+	// below which the promises hold.
+	FaultBound float64 `toml:"fault_bound" json:"fault_bound"`
+}
+
+// NewDefaultParameters returns the defaults for a network of memberCount members.
+func NewDefaultParameters(memberCount int) Parameters {
+	parameters := Parameters{
+		Fanout: shape.Fanout{2, 1, 1, 1, 1, 1, 1, 1, 1, 2},
+		Scalars: Scalars{
+			TreesPerRound:         1,
+			BatchSize:             48,
+			MinPoolSize:           24,
+			RoundMs:               1400,
+			SlotMs:                360,
+			BranchSlotMs:          160,
+			GuardMs:               150,
+			ParityFragments:       1,
+			MaxBurstSize:          3,
+			RetryDelayMs:          4000,
+			AcceptDelayMs:         7000,
+			MaxBroadcastRate:      500,
+			TokenThresholdPercent: 90,
+			TokenIssueRate:        1000,
+			MaxChannelLength:      32,
+			MessageLifetimeHours:  24,
+			OnionKeyLifetimeS:     24 * 3600,
+			FaultBound:            0.35,
+		},
+	}
+	if memberCount < 2*MinAnonymousMemberCount {
+		// Each broadcast rules out the members that are offline, and 32 would leave too few.
+		parameters.MaxChannelLength = 16
+	}
+	if memberCount < MinAnonymousMemberCount {
+		// No tree hides a sender among so few, so this one favors delivery, with or
+		// without a directory. Gossip needs fewer hops too.
+		parameters.Fanout, parameters.MaxChannelLength = shape.Fanout{3, 1, 1, 1, 1, 2}, 3
+		parameters.BatchSize, parameters.RoundMs, parameters.SlotMs, parameters.BranchSlotMs = 128, 1000, 550, 350
+		parameters.RetryDelayMs, parameters.AcceptDelayMs = 2000, 3000
+	}
+	return parameters
+}
+
+// Validate checks that a node can run with the parameters.
+func (parameters Parameters) Validate() error {
+	if err := parameters.Fanout.Validate(); err != nil {
+		return err
+	}
+	if count := parameters.Fanout.DescendantCount(1); count > maxSubtreeRelayCount {
+		return fmt.Errorf("fanout %s has %d relays below each first hop; a cell holds headers for at most %d",
+			parameters.Fanout, count, maxSubtreeRelayCount)
+	}
+	for _, limit := range []struct {
+		name            string
+		value, min, max uint32
+	}{
+		{"trees_per_round", parameters.TreesPerRound, 1, 256},
+		{"batch_size", parameters.BatchSize, 1, 1024},
+		{"min_pool_size", parameters.MinPoolSize, 2, 1 << 20},
+		{"round_ms", parameters.RoundMs, 50, 60_000},
+		{"slot_ms", parameters.SlotMs, 20, 60_000},
+		{"branch_slot_ms", parameters.BranchSlotMs, 0, 60_000},
+		{"guard_ms", parameters.GuardMs, 1, parameters.SlotMs - 1},
+		{"parity_fragments", parameters.ParityFragments, 0, 8},
+		{"max_burst_size", parameters.MaxBurstSize, 1, 16},
+		{"retry_delay_ms", parameters.RetryDelayMs, 100, 600_000},
+		{"accept_delay_ms", parameters.AcceptDelayMs, parameters.RetryDelayMs, 600_000},
+		{"max_broadcast_rate", parameters.MaxBroadcastRate, 1, 10_000},
+		{"token_threshold_percent", parameters.TokenThresholdPercent, 0, 100},
+		{"token_issue_rate", parameters.TokenIssueRate, 1, 10_000},
+		{"max_channel_length", parameters.MaxChannelLength, 1, 1 << 20},
+		{"message_lifetime_hours", parameters.MessageLifetimeHours, 1, 168},
+		{"onion_key_lifetime_s", parameters.OnionKeyLifetimeS, 4, 366 * 24 * 3600},
+	} {
+		if limit.value < limit.min || limit.value > limit.max {
+			return fmt.Errorf("%s is %d; expected %d to %d", limit.name, limit.value, limit.min, limit.max)
+		}
+	}
+	if !(parameters.FaultBound >= 0.05 && parameters.FaultBound <= 0.45) {
+		return fmt.Errorf("fault_bound is %v; expected 0.05 to 0.45", parameters.FaultBound)
+	}
+	return nil
+}
+
+// ToDuration converts one of the millisecond parameters.
+func ToDuration(milliseconds uint32) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}

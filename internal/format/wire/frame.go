@@ -1,0 +1,195 @@
+// Package wire defines what nodes send to each other, and its encoding: packets
+// for the datagram transport and frames for gossip links. The core works on the
+// structs, so a simulator may pass them on without encoding them.
+package wire
+
+import (
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+// Version is the version of the packet and frame encodings. The transport puts
+// it in every datagram and negotiates it for every link.
+const Version = 1
+
+// Limits on one Frame. ParseFrame enforces them.
+const (
+	MaxFrameSize = 512 << 10
+	// MaxAnnouncedCount bounds the runs, and the short IDs of all runs together.
+	MaxAnnouncedCount = 4096
+	// MaxRequestCount bounds Requests, and also Bodies.
+	MaxRequestCount = 48
+	// MaxQueryCount bounds Queries, and also Answers.
+	MaxQueryCount = 64
+	// MaxDeclineCount bounds Declines, over all frames of a link.
+	MaxDeclineCount = 64
+	// MaxListingCount bounds Listing.Keys.
+	MaxListingCount = 1024
+	// MaxBitmapSize holds one bit for each member of the largest roster.
+	MaxBitmapSize = 129 << 10
+	// MaxCertificateSize bounds RosterOffer.Certificate.
+	MaxCertificateSize = 1024
+)
+
+// LinkID identifies one gossip connection. The driver assigns it and never
+// reuses it within a process.
+type LinkID uint64
+
+// Stream is one of the ordered announcement sequences in each direction of a link.
+type Stream uint8
+
+// The streams, in the order in which their bodies are requested.
+const (
+	// StreamLive announces the log from where it ended when the link was set up.
+	StreamLive Stream = iota
+	// StreamOrphan announces messages that still await their predecessor. Its
+	// positions number the announcer's orphans, not its log.
+	StreamOrphan
+	// StreamHistory announces the part of the log before StreamLive.
+	StreamHistory
+	StreamCount
+)
+
+// Frame is everything that a node has for one neighbor at one moment, so that it
+// all shares one write. It is immutable once it has been handed over.
+type Frame struct {
+	// Hello is set in the first frame in each direction.
+	Hello *Hello
+	// Range answers the neighbor's Hello, and is repeated when MissedUntil rises.
+	Range *Range
+	// Status is set periodically, and whenever Runs is not empty.
+	Status *Status
+	Runs   []Run
+	// Requests ask for announced bodies.
+	Requests []Request
+	// Bodies answer Requests in order. Nil means no longer available.
+	Bodies []*message.Message
+	// Queries ask about missing predecessors.
+	Queries []message.Fingerprint
+	// Answers answer Queries in order.
+	Answers []Answer
+	// Bitmap is the next item of the link's availability.Stream, not yet verified.
+	Bitmap []byte
+	// RosterOffer goes to a neighbor with an older roster, which then pulls it.
+	RosterOffer   *RosterOffer
+	RosterRequest *RosterRequest
+	RosterChunk   *RosterChunk
+	// Declines are channels that Status.Settled no longer covers on this link.
+	Declines []message.Tag
+	// Listing answers ListingRequest. One request may be unanswered at a time.
+	ListingRequest *ListingRequest
+	Listing        *Listing
+}
+
+// ListingRequest asks for the keys of the log entries from time From and position First on.
+type ListingRequest struct {
+	From  clock.Network
+	First uint64
+}
+
+// Listing has the keys of consecutive log entries from First, under the salt of its
+// receiver. An entry without a message has the zero key. Fewer than MaxListingCount
+// keys mean that the log ends there.
+type Listing struct {
+	First uint64
+	Keys  []message.Key
+}
+
+// RosterOffer says that the sender can serve a roster.
+type RosterOffer struct {
+	Serial uint64
+	// Certificate is the encoding of a roster.Certificate, not yet verified.
+	Certificate []byte
+}
+
+// RosterRequest asks for the chunk of roster Serial that starts at member First.
+type RosterRequest struct {
+	Serial uint64
+	// BaseSerial names the roster whose entries the chunk may omit, or is 0.
+	BaseSerial uint64
+	First      roster.Index
+}
+
+// RosterChunk answers a RosterRequest.
+type RosterChunk struct {
+	Serial uint64
+	roster.Chunk
+}
+
+// Hello tells a neighbor how and from when to announce.
+type Hello struct {
+	Salt          message.Salt
+	CompleteUntil clock.Network
+	// IsQuiet, from the dialer, says that neither side announces on this link.
+	IsQuiet bool
+}
+
+// Range gives the first position of each stream. StreamHistory ends where
+// StreamLive starts.
+type Range struct {
+	First [StreamCount]uint64
+	// MissedUntil: the announcer lacks messages delivered before this time.
+	MissedUntil clock.Network
+}
+
+// Status reports the sender's progress on the link.
+type Status struct {
+	// Settled is, for each stream that the sender receives, the position before
+	// which it needs nothing more and has synced what it took.
+	Settled [StreamCount]uint64
+	// AnnouncedUntil: with this frame, the streams cover all that the sender logged
+	// before this time.
+	AnnouncedUntil clock.Network
+	// HopSuccess is the sender's own estimate of the share of cells that survive a
+	// hop, scaled to 1..255, or 0 if it has none.
+	HopSuccess uint8
+	// IsCaughtUp: the sender believes that its own log is complete.
+	IsCaughtUp bool
+	// RosterSerial identifies the newest roster that the sender holds.
+	RosterSerial uint64
+}
+
+// Run announces messages of one hour at consecutive positions from First.
+// Positions that a stream skips hold no message, or one that the acceptor of the
+// link has announced from its own log. A Run without ShortIDs only skips.
+type Run struct {
+	Stream   Stream
+	First    uint64
+	Hour     message.Hour
+	ShortIDs []message.ShortID
+}
+
+func (run *Run) getEnd() uint64 { return run.First + uint64(len(run.ShortIDs)) }
+
+// isContinuedBy reports whether next is encoded by its distance from run, which may be nil.
+func (run *Run) isContinuedBy(next *Run) bool {
+	return run != nil && next.Stream == run.Stream && next.Hour == run.Hour && next.First >= run.getEnd()
+}
+
+// Request names an announced message by its position.
+type Request struct {
+	Stream Stream
+	// IsTokenRequired asks for nil in place of a body that has no token.
+	IsTokenRequired bool
+	Position        uint64
+}
+
+// Presence says whether a node can serve a message.
+type Presence uint8
+
+// The values of Presence.
+const (
+	// PresenceUnknown: the node has not delivered the message.
+	PresenceUnknown Presence = iota
+	// PresenceRemoved: the node has delivered the message, and retention has removed it.
+	PresenceRemoved
+	// PresenceLogged: the body is at Answer.Position of the node's log.
+	PresenceLogged
+)
+
+// Answer answers one query.
+type Answer struct {
+	Presence Presence
+	Position uint64
+}

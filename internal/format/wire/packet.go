@@ -1,0 +1,145 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// CellBodySize is the size of every cell body: a two-byte length and a message
+// padded to the largest size.
+const CellBodySize = 2 + message.MaxEncodedSize
+
+// MaxPacketSize bounds the encoding of a Packet.
+const MaxPacketSize = 48 << 10
+
+// Packet is what the datagram transport carries whole or not at all. Exactly one
+// field is set. Its contents are immutable once it has been handed over.
+type Packet struct {
+	Cell       *Cell
+	Probe      *Probe
+	ProbeReply *ProbeReply
+	// IsHeartbeat tells the directory that the packet's sender is online.
+	IsHeartbeat bool
+	DutyReport  *DutyReport
+	PathOrder   *PathOrder
+	TokenBatch  *TokenBatch
+}
+
+// Cell is one hop of a relay tree.
+type Cell struct {
+	Round uint64
+	// Layer is the layer of the relay that receives the cell.
+	Layer  uint8
+	Header []byte
+	// Body has CellBodySize bytes. Siblings share it.
+	Body []byte
+}
+
+// Probe asks a relay for a ProbeReply.
+type Probe struct{ Nonce uint64 }
+
+// ProbeReply proves that its sender is reachable, and reports its clocks and how far
+// back its log goes.
+type ProbeReply struct {
+	Nonce uint64
+	Time  clock.Instant
+	// MissedUntil is as in Range.
+	MissedUntil clock.Network
+	Flood       FloodReport
+}
+
+const (
+	kindCell byte = iota + 1
+	kindProbe
+	kindProbeReply
+	kindHeartbeat
+	kindDutyReport
+	kindPathOrder
+	kindTokenRequest
+	kindTokenReply
+
+	cellPrefixSize = 1 + 8 + 1
+	// A probe is padded to the size of its reply, so a replayed one amplifies nothing.
+	probeSize = 1 + 4*8 + 1
+)
+
+// Size returns the length of the packet's encoding.
+func (packet Packet) Size() int {
+	switch {
+	case packet.Cell != nil:
+		return cellPrefixSize + len(packet.Cell.Header) + len(packet.Cell.Body)
+	case packet.IsHeartbeat:
+		return 1
+	case packet.DutyReport != nil:
+		return packet.DutyReport.getSize()
+	case packet.PathOrder != nil:
+		return packet.PathOrder.getSize()
+	case packet.TokenBatch != nil:
+		return tokenBatchPacketSize
+	}
+	return probeSize
+}
+
+// AppendPacket appends the encoding of packet to encoded.
+func AppendPacket(encoded []byte, packet Packet) []byte {
+	switch {
+	case packet.Cell != nil:
+		encoded = binary.BigEndian.AppendUint64(append(encoded, kindCell), packet.Cell.Round)
+		return append(append(append(encoded, packet.Cell.Layer), packet.Cell.Header...), packet.Cell.Body...)
+	case packet.IsHeartbeat:
+		return append(encoded, kindHeartbeat)
+	case packet.DutyReport != nil:
+		return appendDutyReport(encoded, packet.DutyReport)
+	case packet.PathOrder != nil:
+		return appendPathOrder(encoded, packet.PathOrder)
+	case packet.TokenBatch != nil:
+		return appendTokenBatch(encoded, packet.TokenBatch)
+	case packet.Probe != nil:
+		return appendProbe(encoded, kindProbe, ProbeReply{Nonce: packet.Probe.Nonce})
+	default:
+		return appendProbe(encoded, kindProbeReply, *packet.ProbeReply)
+	}
+}
+
+func appendProbe(encoded []byte, kind byte, fields ProbeReply) []byte {
+	encoded = binary.BigEndian.AppendUint64(append(encoded, kind), fields.Nonce)
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Local))
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Network))
+	return append(binary.BigEndian.AppendUint64(encoded, uint64(fields.MissedUntil)), byte(fields.Flood))
+}
+
+// ParsePacket is the inverse of AppendPacket. A Cell refers to encoded, which
+// must not change afterwards.
+func ParsePacket(encoded []byte) (Packet, error) {
+	switch size := len(encoded); {
+	case size > cellPrefixSize+CellBodySize && size <= MaxPacketSize && encoded[0] == kindCell:
+		return Packet{Cell: &Cell{
+			Round:  binary.BigEndian.Uint64(encoded[1:]),
+			Layer:  encoded[cellPrefixSize-1],
+			Header: encoded[cellPrefixSize : size-CellBodySize],
+			Body:   encoded[size-CellBodySize:],
+		}}, nil
+	case size == 1 && encoded[0] == kindHeartbeat:
+		return Packet{IsHeartbeat: true}, nil
+	case size == tokenBatchPacketSize && (encoded[0] == kindTokenRequest || encoded[0] == kindTokenReply):
+		return Packet{TokenBatch: parseTokenBatch(encoded)}, nil
+	case size == probeSize:
+		fields := ProbeReply{Nonce: binary.BigEndian.Uint64(encoded[1:]), Time: clock.Instant{
+			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
+			Network: clock.Network(binary.BigEndian.Uint64(encoded[17:])),
+		}, MissedUntil: clock.Network(binary.BigEndian.Uint64(encoded[25:])), Flood: FloodReport(encoded[33])}
+		if encoded[0] == kindProbeReply && fields.Flood <= allReports {
+			return Packet{ProbeReply: &fields}, nil
+		}
+		if encoded[0] == kindProbe && fields == (ProbeReply{Nonce: fields.Nonce}) {
+			return Packet{Probe: &Probe{Nonce: fields.Nonce}}, nil
+		}
+	}
+	if packet, isValid := parseMonitorPacket(encoded); isValid {
+		return packet, nil
+	}
+	return Packet{}, fmt.Errorf("packet of %d bytes is malformed or of an unknown kind", len(encoded))
+}

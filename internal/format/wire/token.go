@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"treecast/internal/format/message"
+)
+
+// TokenBatchSize is the number of tokens in one request to the issuer.
+const TokenBatchSize = 8
+
+const tokenBatchPacketSize = 1 + 8 + TokenBatchSize*message.IssuerSignatureSize
+
+// TokenBlocks are blinded token keys, or the issuer's signatures of them.
+type TokenBlocks [TokenBatchSize][message.IssuerSignatureSize]byte
+
+// TokenBatch is a member's request for tokens, or the issuer's reply. A member
+// repeats a request unchanged until the reply with its Nonce arrives.
+type TokenBatch struct {
+	IsReply bool
+	Nonce   uint64
+	Blocks  TokenBlocks
+}
+
+// FloodReport is what a relay tells those that probe it about floods.
+type FloodReport uint8
+
+// The flags of a FloodReport.
+const (
+	// ReportStrict: the relay is in strict mode, about to enter it, or has just left it.
+	ReportStrict FloodReport = 1 << iota
+	// ReportIssued: the issuer has given the relay tokens, spent or not.
+	ReportIssued
+	// ReportEnforced: as ReportStrict, but the grace period has ended.
+	ReportEnforced
+	allReports = 1<<iota - 1
+)
+
+func appendTokenBatch(encoded []byte, batch *TokenBatch) []byte {
+	kind := kindTokenRequest
+	if batch.IsReply {
+		kind = kindTokenReply
+	}
+	encoded = binary.BigEndian.AppendUint64(append(encoded, kind), batch.Nonce)
+	for index := range batch.Blocks {
+		encoded = append(encoded, batch.Blocks[index][:]...)
+	}
+	return encoded
+}
+
+// parseTokenBatch decodes a packet of tokenBatchPacketSize bytes.
+func parseTokenBatch(encoded []byte) *TokenBatch {
+	batch := &TokenBatch{IsReply: encoded[0] == kindTokenReply, Nonce: binary.BigEndian.Uint64(encoded[1:])}
+	for index := range batch.Blocks {
+		copy(batch.Blocks[index][:], encoded[1+8+index*message.IssuerSignatureSize:])
+	}
+	return batch
+}

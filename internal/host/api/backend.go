@@ -1,0 +1,54 @@
+// Package api serves a node's HTTP API.
+//
+// NewHandler(token, backend, log) returns the handler. It sets its own body and
+// write deadlines, so the http.Server needs only ReadHeaderTimeout and
+// IdleTimeout. Streams end when the context of their request is cancelled, which
+// the server's BaseContext should do at shutdown.
+package api
+
+import (
+	"context"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+)
+
+// Backend is the running node. Its methods are called concurrently, and return
+// an error if ctx ends or the node stops before they have a result.
+type Backend interface {
+	// Submit hands submission to the core and waits until the broadcast is
+	// accepted, failed or refused. Once timeout has passed, or when the node stops,
+	// it returns as soon as the broadcast is pending; it never returns a receipt in
+	// outbox.StateStoring. A refusal by the core is returned as the core's error.
+	// Any other error means that the broadcast may or may not have been stored.
+	Submit(ctx context.Context, submission outbox.Submission, timeout time.Duration) (outbox.Receipt, error)
+	// GetReceipt looks up one of this node's recent broadcasts.
+	GetReceipt(ctx context.Context, id message.ID) (receipt outbox.Receipt, exists bool, err error)
+	// ListChannels describes this node's channels.
+	ListChannels(ctx context.Context) ([]outbox.ChannelSummary, error)
+	// CloseChannel returns once the channel's erasure is durable.
+	CloseChannel(ctx context.Context, name string) (outbox.Closure, error)
+	// GetStatus describes the node's health.
+	GetStatus(ctx context.Context) (Status, error)
+}
+
+// Status is the health of the core and of its driver.
+type Status struct {
+	node.Status
+	// StoreError is the error of the latest write if that failed, and otherwise nil.
+	StoreError error
+	// TransportCounters must not depend on whether the node itself sends.
+	TransportCounters []Counter
+}
+
+// Counter is a count that never decreases within one process.
+type Counter struct {
+	// Name is in snake case, such as "datagrams_dropped_invalid". The metric is
+	// treecast_transport_NAME_total.
+	Name string
+	// Help is a sentence that explains the count.
+	Help  string
+	Value uint64
+}

@@ -1,0 +1,116 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+)
+
+// How long a submission waits for acceptance.
+const (
+	defaultSubmitTimeout = 30 * time.Second
+	maxSubmitTimeout     = time.Hour
+)
+
+func (handler *handler) serveSubmission(writer http.ResponseWriter, request *http.Request, query url.Values) error {
+	timeout, err := parseTimeout(query)
+	if err != nil {
+		return err
+	}
+	submission, err := readSubmission(request, query)
+	if err != nil {
+		return err
+	}
+	receipt, err := handler.backend.Submit(request.Context(), submission, timeout)
+	if err != nil {
+		return err
+	}
+	switch receipt.State {
+	case outbox.StateAccepted:
+		writeJSON(writer, http.StatusCreated, convertReceipt(receipt))
+	case outbox.StatePending:
+		writeJSON(writer, http.StatusGatewayTimeout, convertReceipt(receipt))
+	case outbox.StateFailed:
+		return newError(client.CodeBroadcastFailed, "broadcast %s could not be confirmed; some nodes may have delivered it", receipt.ID)
+	case outbox.StateRefused:
+		return newError(client.CodeStorageFailed, "the node could not write its outbox; the broadcast is not stored and never sent")
+	default:
+		return newError(client.CodeUnavailable, "the outbox write has not finished; repeat the request with the same Idempotency-Key")
+	}
+	return nil
+}
+
+func parseTimeout(query url.Values) (time.Duration, error) {
+	if !query.Has("timeout") {
+		return defaultSubmitTimeout, nil
+	}
+	timeout, err := time.ParseDuration(query.Get("timeout"))
+	if err != nil || timeout < 0 || timeout > maxSubmitTimeout {
+		return 0, newError(client.CodeInvalidRequest, "timeout is %.100q; expected a duration such as 30s, from 0s to %s",
+			query.Get("timeout"), maxSubmitTimeout)
+	}
+	return timeout, nil
+}
+
+func readSubmission(request *http.Request, query url.Values) (submission outbox.Submission, err error) {
+	submission.Channel = query.Get("channel")
+	if query.Has("channel") && submission.Channel == "" {
+		return submission, newError(client.CodeInvalidRequest, "channel is empty; omit the parameter to broadcast without a channel")
+	}
+	if query.Has("unlimited") {
+		if submission.IsUnlimited, err = strconv.ParseBool(query.Get("unlimited")); err != nil {
+			return submission, newError(client.CodeInvalidRequest, "unlimited is %.100q; expected true or false", query.Get("unlimited"))
+		}
+	}
+	if keys := request.Header.Values("Idempotency-Key"); len(keys) > 0 {
+		if len(keys) > 1 || keys[0] == "" {
+			return submission, newError(client.CodeInvalidRequest, "the Idempotency-Key header is empty or repeated")
+		}
+		submission.IdempotencyKey = keys[0]
+	}
+	submission.Payload, err = io.ReadAll(io.LimitReader(request.Body, message.MaxPayloadSize+1))
+	switch {
+	case err != nil:
+		return submission, newError(client.CodeInvalidRequest, "read the payload: %v", err)
+	case len(submission.Payload) == 0:
+		return submission, newError(client.CodeInvalidRequest, "the payload is empty; expected 1 to %d bytes", message.MaxPayloadSize)
+	case len(submission.Payload) > message.MaxPayloadSize:
+		return submission, newError(client.CodePayloadTooLarge, "the payload exceeds %d bytes", message.MaxPayloadSize)
+	}
+	return submission, nil
+}
+
+func (handler *handler) serveReceipt(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	idText := strings.TrimPrefix(request.URL.Path, receiptPathPrefix)
+	id, err := message.ParseID(idText)
+	if err != nil {
+		return newError(client.CodeInvalidRequest, "broadcast ID is %.100q; expected %d hexadecimal digits", idText, 2*len(id))
+	}
+	receipt, exists, err := handler.backend.GetReceipt(request.Context(), id)
+	if err != nil {
+		return err
+	}
+	if !exists || receipt.State == outbox.StateStoring || receipt.State == outbox.StateRefused {
+		return newError(client.CodeNotFound, "this node has no record of broadcast %s; it erases a record %s after acceptance, or at an earlier restart",
+			id, outbox.AcceptedReceiptLifetime)
+	}
+	writeJSON(writer, http.StatusOK, convertReceipt(receipt))
+	return nil
+}
+
+func convertReceipt(receipt outbox.Receipt) client.Receipt {
+	converted := client.Receipt{
+		ID: receipt.ID.String(), State: client.State(receipt.State.String()), Tag: receipt.Tag.String(), Sequence: receipt.Sequence,
+	}
+	if receipt.Remaining != outbox.UnlimitedRemaining {
+		converted.Remaining = &receipt.Remaining
+	}
+	return converted
+}

@@ -1,0 +1,106 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/segmentio/asm/base64"
+
+	"treecast/client"
+	"treecast/internal/format/clock"
+	"treecast/internal/host/store"
+)
+
+// entryEncoder formats a receive time once for all entries of one second.
+type entryEncoder struct {
+	second     clock.Network
+	secondText []byte
+}
+
+// appendEvents appends entries as server-sent events, or a keep-alive comment if
+// there are none.
+func (encoder *entryEncoder) appendEvents(buffer []byte, entries []store.Entry) []byte {
+	if len(entries) == 0 {
+		return append(buffer, ": keep-alive\n\n"...)
+	}
+	for _, entry := range entries {
+		buffer = append(append(append(buffer, "id: "...), entry.Cursor...), "\ndata: "...)
+		buffer = append(encoder.appendEntry(buffer, entry), "\n\n"...)
+	}
+	return buffer
+}
+
+// appendListItem appends the entry at index of a JSON array. Package client relies
+// on each entry having a line of its own.
+func (encoder *entryEncoder) appendListItem(buffer []byte, entry store.Entry, index int) []byte {
+	if index > 0 {
+		buffer = append(buffer, ',')
+	}
+	return encoder.appendEntry(append(buffer, '\n'), entry)
+}
+
+// appendEntry appends the JSON of a client.Entry. It runs for every delivery, so
+// it encodes a message by hand; cursors are URL-safe base64 and need no escaping.
+// The members that differ between nodes come first, so that the lab can compare the
+// rest as bytes. The payload is last, which lets package client decode it without a
+// JSON scan.
+func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byte {
+	if entry.Gap != nil {
+		encoded, _ := json.Marshal(convertGap(entry.Cursor, entry.Gap)) // Every clock.Network has a valid year.
+		return append(buffer, encoded...)
+	}
+	id, tag := entry.Message.ID(), entry.Message.Tag()
+	buffer = append(append(buffer, `{"cursor":"`...), entry.Cursor...)
+	if second := entry.AppendTime / clock.Network(time.Second); second != encoder.second || encoder.secondText == nil {
+		encoder.second, encoder.secondText = second, time.Unix(int64(second), 0).UTC().AppendFormat(encoder.secondText[:0], time.RFC3339)
+	}
+	buffer = append(append(buffer, `","received_at":"`...), encoder.secondText...)
+	buffer = appendHex(append(buffer, `","id":"`...), id)
+	buffer = appendHex(append(buffer, `","tag":"`...), tag)
+	buffer = strconv.AppendUint(append(buffer, `","sequence":`...), uint64(entry.Message.Sequence()), 10)
+	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.Message.Payload())
+	return append(buffer, `"}`...)
+}
+
+// hexDigitPairs maps a byte to its two digits.
+var hexDigitPairs = func() (pairs [256][2]byte) {
+	for value := range pairs {
+		hex.Encode(pairs[value][:], []byte{byte(value)})
+	}
+	return pairs
+}()
+
+// appendHex takes one lookup per byte, where encoding/hex takes two.
+func appendHex(buffer []byte, data [32]byte) []byte {
+	var digits [2 * len(data)]byte
+	for index, value := range data {
+		*(*[2]byte)(digits[2*index:]) = hexDigitPairs[value]
+	}
+	return append(buffer, digits[:]...)
+}
+
+// appendBase64 uses vector instructions, which encoding/base64 lacks.
+func appendBase64(buffer, data []byte) []byte {
+	size := base64.StdEncoding.EncodedLen(len(data))
+	buffer = slices.Grow(buffer, size)
+	base64.StdEncoding.Encode(buffer[len(buffer):][:size], data)
+	return buffer[:len(buffer)+size]
+}
+
+func convertGap(cursor string, gap *store.Gap) client.Entry {
+	entry := client.Entry{Cursor: cursor, Gap: &client.Gap{EntryCount: gap.EntryCount}}
+	switch missed := gap.Missed; {
+	case gap.Reason == store.GapRetention:
+		entry.Gap.Kind = client.GapRetention
+	case gap.Reason == store.GapUnreadable:
+		entry.Gap.Kind = client.GapUnreadable
+	case missed.IsChannelGap():
+		entry.Gap.Kind, entry.Tag, entry.Sequence = client.GapChannel, missed.Tag.String(), missed.Sequence
+	default:
+		entry.Gap.Kind, entry.Gap.From, entry.Gap.Until = client.GapTime, convertTime(missed.From), convertTime(missed.Until)
+	}
+	return entry
+}

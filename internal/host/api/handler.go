@@ -1,0 +1,163 @@
+package api
+
+import (
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/host/web"
+)
+
+// transferTimeout bounds the reading of a request body and each write. A client
+// that stalls for longer is disconnected.
+const transferTimeout = 30 * time.Second
+
+const receiptPathPrefix = "/v1/broadcasts/"
+
+// securityHeaders keep every response out of caches, frames and other origins.
+var securityHeaders = http.Header{
+	"Cache-Control":                {"no-store"},
+	"Content-Security-Policy":      {web.ContentSecurityPolicy},
+	"Cross-Origin-Opener-Policy":   {"same-origin"},
+	"Cross-Origin-Resource-Policy": {"same-origin"},
+	"Referrer-Policy":              {"same-origin"},
+	"X-Content-Type-Options":       {"nosniff"},
+}
+
+//go:embed openapi.yaml
+var openAPIDescription []byte
+
+// handler never logs or counts requests, because that would mark a sender.
+type handler struct {
+	auth    *authenticator
+	backend Backend
+	log     LogReader
+	routes  []route
+}
+
+// route is one endpoint. serve returns an error only if it has written nothing.
+type route struct {
+	// path may end in a {parameter}, which matches any rest.
+	method, path   string
+	access         accessLevel
+	parameterNames []string
+	serve          func(writer http.ResponseWriter, request *http.Request, query url.Values) error
+}
+
+// NewHandler returns the API and the web inbox of one node. Every API request must
+// present token, or a session token that derives from it.
+func NewHandler(token string, backend Backend, log LogReader) http.Handler {
+	handler := &handler{auth: newAuthenticator(token), backend: backend, log: log}
+	handler.routes = []route{
+		{http.MethodPost, "/v1/broadcasts", accessSession, []string{"channel", "unlimited", "timeout"}, handler.serveSubmission},
+		{http.MethodGet, receiptPathPrefix + "{id}", accessSession, nil, handler.serveReceipt},
+		{http.MethodGet, "/v1/channels", accessSession, nil, handler.serveChannelList},
+		{http.MethodDelete, channelPathPrefix + "{name}", accessSession, nil, handler.serveChannelClosure},
+		{http.MethodGet, "/v1/messages", accessSession, []string{"after", "limit"}, handler.servePage},
+		{http.MethodGet, "/v1/messages/stream", accessSession, []string{"after"}, handler.serveStream},
+		{http.MethodGet, "/v1/messages/search", accessSession, []string{"text", "tag", "until", "limit"}, handler.serveSearch},
+		{http.MethodGet, "/v1/status", accessSession, nil, handler.serveStatus},
+		{http.MethodGet, "/metrics", accessSession, nil, handler.serveMetrics},
+		{http.MethodGet, "/openapi.yaml", accessSession, nil, serveOpenAPIDescription},
+		{http.MethodPost, "/v1/login-codes", accessAPIToken, nil, handler.auth.serveLoginCode},
+		{http.MethodPost, "/v1/sessions", accessPublic, nil, handler.auth.serveSession},
+		{http.MethodGet, "/", accessPublic, nil, serveAsset},
+		{http.MethodGet, "/assets/{name}", accessPublic, nil, serveAsset},
+	}
+	return handler
+}
+
+// findRoute returns the route of path. No path has two methods.
+func (handler *handler) findRoute(path string) (route, bool) {
+	for _, endpoint := range handler.routes {
+		if prefix, _, hasParameter := strings.Cut(endpoint.path, "{"); path == prefix || hasParameter && strings.HasPrefix(path, prefix) {
+			return endpoint, true
+		}
+	}
+	return route{access: accessSession}, false
+}
+
+func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	maps.Copy(writer.Header(), securityHeaders)
+	if request.ContentLength != 0 {
+		// The server lifts this deadline at the end of the body.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout))
+	}
+	if err := handler.dispatchRequest(writer, request); err != nil {
+		writeError(writer, err)
+	}
+}
+
+func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *http.Request) error {
+	if err := checkRequestSource(request); err != nil {
+		return err
+	}
+	endpoint, exists := handler.findRoute(request.URL.Path)
+	if handler.auth.getAccessLevel(getBearerToken(request)) < endpoint.access {
+		return newError(client.CodeUnauthorized, "expected the header \"Authorization: Bearer TOKEN\" with this node's api_token")
+	}
+	if !exists {
+		return newError(client.CodeNotFound, "no endpoint has the path %.100q", request.URL.Path)
+	}
+	if request.Method != endpoint.method {
+		writer.Header().Set("Allow", endpoint.method)
+		return newError(client.CodeMethodNotAllowed, "method is %.20s; expected %s", request.Method, endpoint.method)
+	}
+	query, err := parseQuery(request.URL.RawQuery, endpoint.parameterNames)
+	if err != nil {
+		return newError(client.CodeInvalidRequest, "%v", err)
+	}
+	return endpoint.serve(writer, request, query)
+}
+
+func serveOpenAPIDescription(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	writer.Header().Set("Content-Type", "application/yaml")
+	writeBatch(writer, openAPIDescription)
+	return nil
+}
+
+func serveAsset(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	content, contentType, exists := web.ReadAsset(request.URL.Path)
+	if !exists {
+		return newError(client.CodeNotFound, "the page has no file %.100q", request.URL.Path)
+	}
+	writer.Header().Set("Content-Type", contentType)
+	writeBatch(writer, content)
+	return nil
+}
+
+// parseQuery refuses unknown parameters: a misspelled channel would otherwise
+// silently lose its order.
+func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("malformed query: %w", err)
+	}
+	for name, values := range query {
+		if !slices.Contains(parameterNames, name) {
+			return nil, fmt.Errorf("unknown query parameter %.100q; this endpoint takes %q", name, parameterNames)
+		}
+		if len(values) > 1 {
+			return nil, fmt.Errorf("query parameter %s appears %d times", name, len(values))
+		}
+	}
+	return query, nil
+}
+
+func writeJSON[Body client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | *client.Error](writer http.ResponseWriter, statusCode int, body Body) {
+	writer.Header().Set("Content-Type", "application/json")
+	extendWriteDeadline(writer)
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has gone.
+}
+
+func extendWriteDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
+}

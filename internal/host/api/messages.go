@@ -1,0 +1,123 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/host/store"
+)
+
+const (
+	defaultPageLimit = 1000
+	maxPageLimit     = 10_000
+	// batchEntryCount bounds a response's memory, at about 10 KiB per entry.
+	batchEntryCount = 64
+	// keepAliveInterval is the longest silence on a stream.
+	keepAliveInterval = 15 * time.Second
+)
+
+// LogReader reads the durable part of the delivery log. *store.Store implements it.
+type LogReader interface {
+	ReadEntries(after string, limit int) (entries []store.Entry, nextCursor string, err error)
+	SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error)
+	WaitForEntries(ctx context.Context, after string) error
+	EndCursor() string
+}
+
+var _ LogReader = (*store.Store)(nil)
+
+func (handler *handler) servePage(writer http.ResponseWriter, _ *http.Request, query url.Values) error {
+	limit, err := parseLimit(query, defaultPageLimit, maxPageLimit)
+	if err != nil {
+		return err
+	}
+	entries, cursor, err := handler.log.ReadEntries(query.Get("after"), min(limit, batchEntryCount))
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	var encoder entryEncoder
+	buffer := []byte(`{"messages":[`)
+	for entryCount := 0; len(entries) > 0; {
+		for _, entry := range entries {
+			buffer = encoder.appendListItem(buffer, entry, entryCount)
+			entryCount++
+		}
+		if entryCount >= limit {
+			break
+		}
+		// An error only shortens this page; the request for the next one reports it.
+		nextEntries, nextCursor, err := handler.log.ReadEntries(cursor, min(limit-entryCount, batchEntryCount))
+		if err != nil || len(nextEntries) == 0 {
+			break
+		}
+		if !writeBatch(writer, buffer) {
+			return nil
+		}
+		entries, cursor, buffer = nextEntries, nextCursor, buffer[:0]
+	}
+	buffer = append(append(buffer, "\n],\"next_cursor\":\""...), cursor...)
+	writeBatch(writer, append(buffer, "\"}\n"...))
+	return nil
+}
+
+func parseLimit(query url.Values, defaultLimit, maxLimit int) (int, error) {
+	if !query.Has("limit") {
+		return defaultLimit, nil
+	}
+	limit, err := strconv.Atoi(query.Get("limit"))
+	if err != nil || limit < 1 {
+		return 0, newError(client.CodeInvalidRequest, "limit is %.100q; expected a positive integer", query.Get("limit"))
+	}
+	return min(limit, maxLimit), nil
+}
+
+// serveStream ends the stream on any later error. The client's reconnection then
+// gets that error as a response.
+func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Request, query url.Values) error {
+	// A reconnecting client repeats its first URL, so the header has priority.
+	after := cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("after"))
+	entries, cursor, err := handler.log.ReadEntries(after, batchEntryCount)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "text/event-stream")
+	// Chunked encoding would split each batch into three system calls.
+	writer.Header().Set("Transfer-Encoding", "identity")
+	var buffer []byte
+	var encoder entryEncoder
+	for err == nil {
+		buffer = encoder.appendEvents(buffer[:0], entries)
+		if !writeBatch(writer, buffer) || http.NewResponseController(writer).Flush() != nil {
+			break
+		}
+		entries, cursor, err = handler.waitForBatch(request.Context(), cursor)
+	}
+	return nil
+}
+
+// waitForBatch returns no entries if none arrive within keepAliveInterval.
+func (handler *handler) waitForBatch(ctx context.Context, after string) ([]store.Entry, string, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, keepAliveInterval)
+	defer cancel()
+	if err := handler.log.WaitForEntries(waitCtx, after); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return nil, "", err
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, "", err
+	}
+	return handler.log.ReadEntries(after, batchEntryCount)
+}
+
+// writeBatch reports whether the client is still reading.
+func writeBatch(writer http.ResponseWriter, batch []byte) bool {
+	extendWriteDeadline(writer)
+	_, err := writer.Write(batch)
+	return err == nil
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"net/http"
+	"net/url"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+)
+
+func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	status, err := handler.backend.GetStatus(request.Context())
+	if err != nil {
+		return err
+	}
+	converted := convertStatus(status)
+	converted.EndCursor = handler.log.EndCursor()
+	writeJSON(writer, http.StatusOK, converted)
+	return nil
+}
+
+func convertStatus(status Status) client.Status {
+	converted := client.Status{
+		IsReady:              status.IsReady && status.StoreError == nil,
+		IsCatchingUp:         status.IsCatchingUp,
+		Warnings:             []client.Warning{},
+		Index:                uint32(status.Self),
+		IsRelay:              status.IsRelay,
+		MemberCount:          status.MemberCount,
+		RosterSerial:         status.RosterSerial,
+		NetworkTime:          convertTime(status.Time.Network),
+		ClockOffsetSeconds:   status.Time.Network.Sub(clock.Network(status.Time.Local)).Seconds(),
+		OutboundLinkCount:    status.OutboundLinkCount,
+		InboundLinkCount:     status.InboundLinkCount,
+		ReachableShare:       status.ReachableShare,
+		HasBitmap:            status.HasBitmap,
+		ExcludedShare:        status.ExcludedShare,
+		IsLeftOut:            status.Absence.Contains(status.Self),
+		HopSuccess:           status.HopSuccess,
+		BurstSize:            status.BurstSize,
+		BroadcastRate:        status.BroadcastRate,
+		AdmissionProbability: status.AdmissionProbability,
+		PendingCount:         status.PendingCount,
+		Counters:             map[string]uint64{},
+	}
+	if status.StoreError != nil {
+		converted.Warnings = append(converted.Warnings, client.Warning{
+			Code: string(client.CodeStorageFailed), Message: "The node cannot write to its data directory: " + status.StoreError.Error(),
+		})
+	}
+	for _, warning := range status.Warnings {
+		converted.Warnings = append(converted.Warnings, client.Warning(warning))
+	}
+	for _, count := range listCounters(status) {
+		converted.Counters[count.Name] = count.Value
+	}
+	return converted
+}
+
+// listCounters returns the core's and the transport's counters.
+func listCounters(status Status) []Counter {
+	var counters []Counter
+	for event := range counter.EventCount {
+		name, help := event.Describe()
+		counters = append(counters, Counter{Name: name, Help: help, Value: status.Counters[event]})
+	}
+	for _, count := range status.TransportCounters {
+		count.Name = "transport_" + count.Name
+		counters = append(counters, count)
+	}
+	return counters
+}
+
+// convertTime maps 0, which means unknown, to the zero Time.
+func convertTime(networkTime clock.Network) time.Time {
+	if networkTime == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(networkTime)).UTC()
+}

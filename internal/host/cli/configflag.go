@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"treecast/client"
+	"treecast/internal/host/config"
+)
+
+// ConfigFlag is the flag by which a command finds its node.
+type ConfigFlag struct {
+	Config string `default:"${config_file}" placeholder:"FILE" env:"TREECAST_CONFIG" help:"The node's configuration file. Default: ~/.treecast/node.toml."`
+}
+
+func getDefaultConfigFile() string { return getHomePath(filepath.Join(".treecast", "node.toml")) }
+
+func getDefaultStateDirectory() string { return getHomePath(".treecast-operator") }
+
+// getHomePath falls back on the working directory for a user without a home.
+func getHomePath(name string) string {
+	home, _ := os.UserHomeDir()
+	return filepath.Join(home, name)
+}
+
+func (flag ConfigFlag) loadSettings() (config.Node, error) {
+	settings, err := config.Load(flag.Config)
+	if !errors.Is(err, fs.ErrNotExist) || flag.Config != getDefaultConfigFile() {
+		return settings, err
+	}
+	if _, err := os.Stat(getDefaultStateDirectory()); err == nil {
+		return settings, errors.New(`this user is a network's operator and has no desk; see "treecast operator --help", or name a desk's file with --config`)
+	}
+	return settings, fmt.Errorf(`this user has not joined a network, so %s does not exist; run "treecast join", or name a file with --config`, flag.Config)
+}
+
+func (flag ConfigFlag) newClient() (*client.Client, error) {
+	settings, err := flag.loadSettings()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(settings.APIURL(), settings.APIToken), nil
+}
+
+// formatFlag returns what another command needs to find the same node.
+func (flag ConfigFlag) formatFlag() string {
+	if flag.Config == getDefaultConfigFile() {
+		return ""
+	}
+	return fmt.Sprintf(" --config %q", flag.Config)
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/host/desk"
+)
+
+type joinCommand struct {
+	ConfigFlag
+	Relay      desk.RelayMode `default:"auto" enum:"auto,yes,no" help:"Whether to relay for others. auto: if the operator can reach this host and its upload suffices; yes: fail otherwise; no: never."`
+	Port       uint16         `placeholder:"P" help:"The TCP and UDP port of a relay. The local API of a new desk takes the next one. Default: 7400."`
+	Invitation string         `arg:"" optional:"" help:"The operator's invitation. Default: standard input."`
+}
+
+func (command *joinCommand) Run() error {
+	invitation, err := command.readInvitation()
+	if err != nil {
+		return err
+	}
+	ctx, stop := newSignalContext()
+	defer stop()
+	result, err := desk.Join(ctx, invitation, desk.JoinOptions{ConfigFile: command.Config, Relay: command.Relay, Port: command.Port})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Joined as %q. The configuration is %s.\n", result.Name, command.Config)
+	if result.RelayAddress.IsValid() {
+		fmt.Printf("This desk relays for others at %s. Keep its node running, and that port open for TCP and UDP.\n", result.RelayAddress)
+	} else {
+		fmt.Printf("This desk sends and reads, but does not relay for others: %s.\n", result.NonRelayReason)
+	}
+	if result.IsRejoin {
+		fmt.Println("A running node changes to the new key by itself, and keeps its messages. If none runs, start it:")
+	} else {
+		fmt.Println("Start the node, and leave it running:")
+	}
+	fmt.Printf("  treecast node%s\n", command.formatFlag())
+	return nil
+}
+
+// readInvitation reads standard input only until the invitation is complete, so that
+// a user who pastes it need not end the input.
+func (command *joinCommand) readInvitation() (enrollment.Invitation, error) {
+	if command.Invitation != "" {
+		return enrollment.ParseInvitation(command.Invitation)
+	}
+	fmt.Fprintln(os.Stderr, "Paste the invitation, and press Enter:")
+	input, text := bufio.NewReader(io.LimitReader(os.Stdin, enrollment.MaxInvitationSize+1)), ""
+	for {
+		line, readErr := input.ReadString('\n')
+		text += line
+		invitation, err := enrollment.ParseInvitation(text)
+		if isEnded := strings.TrimSpace(line) == "" && strings.TrimSpace(text) != ""; err == nil || readErr != nil || isEnded {
+			return invitation, err
+		}
+		if isFirstLine := strings.TrimSpace(line) != "" && strings.TrimSpace(text) == strings.TrimSpace(line); isFirstLine {
+			fmt.Fprintln(os.Stderr, "That is not a whole invitation yet. Paste the rest, or press Enter to stop.")
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"treecast/internal/admin/operator"
+)
+
+const timeLayout = time.DateTime + " MST"
+
+// LifetimeFlag is the flag of the commands that issue invitations.
+type LifetimeFlag struct {
+	Expires time.Duration `default:"168h" help:"How long an invitation is valid."`
+}
+
+type inviteCommand struct {
+	LifetimeFlag
+	CSV     string `placeholder:"FILE" xor:"domain,relay" help:"Invite the desks in this file, with the column name and optionally email, domain and relay. Prints CSV."`
+	Domain  string `placeholder:"NAME" xor:"domain" help:"The desk's failure domain, such as its hosting provider. Default: its subnet."`
+	NoRelay bool   `xor:"relay" help:"Do not let the desk relay."`
+	Renew   bool   `help:"Also replace invitations that are still open. The earlier ones stop working."`
+	Name    string `arg:"" optional:"" help:"The desk's name, which only you see."`
+}
+
+// Validate implements kong's check of a command's arguments.
+func (command *inviteCommand) Validate() error {
+	if (command.CSV == "") == (command.Name == "") {
+		return errors.New("expected either a desk's name or --csv FILE")
+	}
+	return nil
+}
+
+func (command *inviteCommand) Run(state *operator.Operator) error {
+	if command.CSV != "" {
+		return command.inviteFromFile(state)
+	}
+	results, err := state.Invite([]operator.Invitee{{Name: command.Name, Domain: command.Domain, IsRelayBarred: command.NoRelay}}, command.Expires, command.Renew)
+	if err != nil {
+		return err
+	}
+	if result := results[0]; result.Invitation == nil {
+		return fmt.Errorf("the desk %q exists, in state %s; for a new invitation run: treecast operator rotate %[1]q", result.Name, result.GetState(time.Now()))
+	}
+	return printInvitation(results[0])
+}
+
+func printInvitation(result operator.Issued) error {
+	fmt.Fprintf(os.Stderr, "Send this to %q privately. It works once, until %s, with \"treecast join INVITATION\".\n", result.Name, result.InvitationExpiry.Format(timeLayout))
+	_, err := fmt.Println(result.Invitation)
+	return err
+}
+
+func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
+	file, err := os.Open(command.CSV)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	invitees, ignoredHeaders, err := operator.ParseInvitees(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", command.CSV, err)
+	}
+	if len(ignoredHeaders) > 0 {
+		fmt.Fprintf(os.Stderr, "Ignored the columns %.100q.\n", ignoredHeaders)
+	}
+	results, err := state.Invite(invitees, command.Expires, command.Renew)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{"name", "email", "invitation", "expires"}}
+	for _, result := range results {
+		if result.Invitation != nil {
+			rows = append(rows, []string{result.Name, result.Email, result.Invitation.String(), result.InvitationExpiry.Format(timeLayout)})
+		}
+	}
+	if err := writeCSV(rows); err != nil {
+		return fmt.Errorf("the invitations were not printed; repeat the command with --renew: %w", err)
+	}
+	fmt.Fprintf(os.Stderr, "Invited %d desks, and skipped %d that were invited, admitted or revoked before.\n", len(rows)-1, len(results)-len(rows)+1)
+	return nil
+}
+
+// writeCSV starts with a byte order mark, by which spreadsheets recognize UTF-8.
+func writeCSV(rows [][]string) error {
+	fmt.Print("\ufeff")
+	return csv.NewWriter(os.Stdout).WriteAll(rows)
+}
+
+type listCommand struct {
+	CSV bool `help:"Print CSV."`
+}
+
+func (command *listCommand) Run(state *operator.Operator) error {
+	desks, err := state.ListDesks()
+	if err != nil {
+		return err
+	}
+	rows, now := [][]string{{"name", "state", "index", "relay", "address", "domain", "email"}}, time.Now()
+	for _, desk := range desks {
+		index, relay, address := "", "", ""
+		if desk.Entry != nil {
+			index = strconv.Itoa(int(desk.Index))
+		}
+		if desk.IsRelay() {
+			relay, address = "yes", desk.Entry.Address.String()
+		} else if desk.Entry != nil || desk.IsRelayBarred {
+			relay = "no"
+		}
+		rows = append(rows, []string{desk.Name, string(desk.GetState(now)), index, relay, address, desk.Domain, desk.Email})
+	}
+	if command.CSV {
+		return writeCSV(rows)
+	}
+	var output strings.Builder
+	table := tabwriter.NewWriter(&output, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		fmt.Fprintln(table, strings.Join(row, "\t"))
+	}
+	_ = table.Flush() // A strings.Builder never fails.
+	_, err = fmt.Print(output.String())
+	return err
+}
+
+type revokeCommand struct {
+	Names []string `arg:"" name:"NAME" sep:"none" help:"The desks' names."`
+}
+
+func (command *revokeCommand) Run(state *operator.Operator) error {
+	if err := state.Revoke(command.Names); err != nil {
+		return err
+	}
+	fmt.Println("Stored the revocation.", publicationNote)
+	return nil
+}
+
+type rotateCommand struct {
+	LifetimeFlag
+	Name string `arg:"" help:"The desk's name. \"directory\" replaces the key of your own node, with no invitation."`
+}
+
+func (command *rotateCommand) Run(state *operator.Operator) error {
+	if operator.IsDirectoryName(command.Name) {
+		// Members get the roster only through the links of the old key.
+		if health, err := state.FetchHealth(); err != nil || !health.IsReady {
+			return errors.New("the directory node must be running and ready to replace its key; see \"treecast operator status\"")
+		}
+		if err := state.RotateDirectoryKey(); err != nil {
+			return err
+		}
+		fmt.Println("Created a new key for the directory node; make a new backup.", publicationNote)
+		return nil
+	}
+	result, err := state.Rotate(command.Name, command.Expires)
+	if err != nil {
+		return err
+	}
+	return printInvitation(result)
+}

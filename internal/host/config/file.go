@@ -1,0 +1,162 @@
+package config
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"treecast/internal/format/keys"
+	"treecast/internal/host/tomlfile"
+)
+
+// document is the TOML form of a Node.
+type document struct {
+	DataDir              string  `toml:"data_dir"`
+	KeyFile              string  `toml:"key_file"`
+	RosterFile           string  `toml:"roster_file"`
+	OperatorKey          string  `toml:"operator_key"`
+	JoinAddress          string  `toml:"join_address,omitempty"`
+	JoinMinSerial        uint64  `toml:"join_min_serial,omitempty"`
+	ListenAddress        string  `toml:"listen_address,omitempty"`
+	APIAddress           string  `toml:"api_address"`
+	APIToken             string  `toml:"api_token"`
+	RetentionAge         string  `toml:"retention_age"`
+	RetentionSize        string  `toml:"retention_size"`
+	UploadMbitsPerSecond float64 `toml:"upload_mbit_s"`
+	LogLevel             string  `toml:"log_level"`
+	ShowsCanaries        bool    `toml:"show_canaries"`
+}
+
+// Load reads and validates a configuration file. It resolves relative paths
+// against the file's directory, and returns them as absolute paths.
+func Load(path string) (Node, error) {
+	node, err := Read(path)
+	if err != nil {
+		return Node{}, err
+	}
+	return node.ResolvePaths(path)
+}
+
+// Read is Load with the paths left as they are in the file.
+func Read(path string) (Node, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Node{}, fmt.Errorf("read configuration: %w", err)
+	}
+	node, err := parseNode(text)
+	if err != nil {
+		return Node{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return node, nil
+}
+
+// ResolvePaths returns node with absolute paths, given that of its file.
+func (node Node) ResolvePaths(path string) (Node, error) {
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Node{}, fmt.Errorf("resolve the directory of %s: %w", path, err)
+	}
+	for _, setting := range []*string{&node.DataDir, &node.KeyFile, &node.RosterFile} {
+		if !filepath.IsAbs(*setting) {
+			*setting = filepath.Join(directory, *setting)
+		}
+	}
+	return node, nil
+}
+
+// Save writes a configuration file that only its owner can read, because it
+// contains the API token.
+func Save(path string, node Node) error {
+	text, err := Format(node)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return os.WriteFile(path, text, SecretFileMode)
+}
+
+// Format validates node and returns the text of its file.
+func Format(node Node) ([]byte, error) {
+	if err := node.Validate(); err != nil {
+		return nil, err
+	}
+	return toml.Marshal(newDocument(node))
+}
+
+func parseNode(text []byte) (Node, error) {
+	decoded := newDocument(NewDefaultNode())
+	if err := tomlfile.Decode(text, &decoded); err != nil {
+		return Node{}, err
+	}
+	node, err := decoded.toNode()
+	if err != nil {
+		return Node{}, err
+	}
+	return node, node.Validate()
+}
+
+func newDocument(node Node) document {
+	encoded := document{
+		DataDir: node.DataDir, KeyFile: node.KeyFile, RosterFile: node.RosterFile,
+		JoinAddress: node.JoinAddress, JoinMinSerial: node.JoinMinSerial, ShowsCanaries: node.ShowsCanaries,
+		OperatorKey:          hex.EncodeToString(node.OperatorKey[:]),
+		APIToken:             node.APIToken,
+		RetentionAge:         node.RetentionAge.String(),
+		RetentionSize:        formatSize(node.RetentionBytes),
+		UploadMbitsPerSecond: node.UploadMbitsPerSecond,
+		LogLevel:             strings.ToLower(node.LogLevel.String()),
+	}
+	if node.ListenAddress.IsValid() {
+		encoded.ListenAddress = node.ListenAddress.String()
+	}
+	if node.APIAddress.IsValid() {
+		encoded.APIAddress = node.APIAddress.String()
+	}
+	return encoded
+}
+
+func (decoded document) toNode() (Node, error) {
+	node := Node{
+		DataDir: decoded.DataDir, KeyFile: decoded.KeyFile, RosterFile: decoded.RosterFile,
+		JoinAddress: decoded.JoinAddress, JoinMinSerial: decoded.JoinMinSerial, ShowsCanaries: decoded.ShowsCanaries,
+		APIToken: decoded.APIToken, UploadMbitsPerSecond: decoded.UploadMbitsPerSecond,
+	}
+	const addressExample = `an IP address and port such as "127.0.0.1:7400"`
+	err := errors.Join(
+		parseSetting(&node.OperatorKey, "operator_key", decoded.OperatorKey, parseOperatorKey, "64 hexadecimal digits"),
+		parseSetting(&node.ListenAddress, "listen_address", decoded.ListenAddress, parseOptionalAddress, addressExample),
+		parseSetting(&node.APIAddress, "api_address", decoded.APIAddress, parseOptionalAddress, addressExample),
+		parseSetting(&node.RetentionAge, "retention_age", decoded.RetentionAge, time.ParseDuration, `a duration such as "24h"`),
+		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, parseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
+		parseSetting(&node.LogLevel, "log_level", decoded.LogLevel, parseLogLevel, `"debug", "info", "warn" or "error"`),
+	)
+	return node, err
+}
+
+func parseSetting[Value any](setting *Value, key, text string, parse func(string) (Value, error), expected string) error {
+	value, err := parse(text)
+	if err != nil {
+		return fmt.Errorf("%s is %q; expected %s", key, text, expected)
+	}
+	*setting = value
+	return nil
+}
+
+func parseOperatorKey(text string) (keys.OperatorPublic, error) { return parseHexKey(text) }
+
+func parseOptionalAddress(text string) (address netip.AddrPort, err error) {
+	err = address.UnmarshalText([]byte(text))
+	return address, err
+}
+
+func parseLogLevel(text string) (level slog.Level, err error) {
+	err = level.UnmarshalText([]byte(text))
+	return level, err
+}

@@ -1,0 +1,122 @@
+// Package config reads and writes a node's configuration file and key files.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/netip"
+	"strings"
+	"time"
+
+	"treecast/internal/format/keys"
+)
+
+// Defaults of the optional settings.
+const (
+	DefaultRetentionAge         = 24 * time.Hour
+	DefaultRetentionBytes       = 4 << 30
+	DefaultUploadMbitsPerSecond = 20
+)
+
+// Limits on the settings.
+const (
+	MinAPITokenSize         = 16
+	MinRetentionAge         = time.Second
+	MinRetentionBytes       = 1 << 20
+	MinUploadMbitsPerSecond = 0.1
+)
+
+// Node holds the settings of one node. Settings that all members share are in
+// the roster.
+type Node struct {
+	// DataDir holds the inbox log and the outbox. A node that loses it catches up
+	// from its neighbors, but loses its pending broadcasts and its channels.
+	DataDir string
+	// KeyFile holds the member's secret seed; see ReadMemberKey. Keep it outside
+	// DataDir, so that the membership survives the loss of that disk.
+	KeyFile string
+	// RosterFile is the operator-signed list of members.
+	RosterFile string
+	// OperatorKey must have signed RosterFile. It is configured separately so that
+	// whoever supplies the roster file cannot substitute another network.
+	OperatorKey keys.OperatorPublic
+	// JoinAddress is the operator's join service, which a node contacts only to get a
+	// key listed. It refuses a signing key that ends below JoinMinSerial.
+	JoinAddress   string
+	JoinMinSerial uint64
+	// ListenAddress is the TCP and UDP address for peers. The zero value selects
+	// the member's roster port, on its roster IP if that is loopback and otherwise
+	// on all interfaces. Set it when a NAT maps the roster address to another port.
+	ListenAddress netip.AddrPort
+	// APIAddress is the address of the HTTP API. It must be loopback, because the
+	// API is not encrypted and a submission on the wire would name its sender.
+	APIAddress netip.AddrPort
+	// APIToken authorizes API requests. It keeps other users of the host, and web
+	// pages in a local browser, from sending or reading.
+	APIToken string
+	// RetentionAge and RetentionBytes bound the inbox log; the first one reached
+	// applies. A longer log lets readers and neighbors be away for longer, and
+	// needs broadcast rate * payload size of disk: 2.7 GiB per hour at 200/s of 4 KiB.
+	RetentionAge   time.Duration
+	RetentionBytes int64
+	// UploadMbitsPerSecond is the uplink capacity that the node may use. Above the
+	// real capacity, cells queue behind gossip in the network and miss their slot;
+	// below it, the node serves its neighbors more slowly than it could.
+	UploadMbitsPerSecond float64
+	// LogLevel is the lowest level that is logged. No level records a submission.
+	LogLevel slog.Level
+	// ShowsCanaries makes the API return the operator's test broadcasts.
+	ShowsCanaries bool
+}
+
+// NewDefaultNode returns a Node in which only the optional settings are set.
+func NewDefaultNode() Node {
+	return Node{
+		RetentionAge:         DefaultRetentionAge,
+		RetentionBytes:       DefaultRetentionBytes,
+		UploadMbitsPerSecond: DefaultUploadMbitsPerSecond,
+		LogLevel:             slog.LevelInfo,
+	}
+}
+
+// APIURL returns the base URL of the node's HTTP API.
+func (node Node) APIURL() string { return "http://" + node.APIAddress.String() }
+
+// Validate checks that every required setting is present and within its limits.
+// Errors name the keys of the configuration file.
+func (node Node) Validate() error {
+	for _, required := range []struct {
+		key   string
+		isSet bool
+	}{
+		{"data_dir", node.DataDir != ""},
+		{"key_file", node.KeyFile != ""},
+		{"roster_file", node.RosterFile != ""},
+		{"operator_key", node.OperatorKey != keys.OperatorPublic{}},
+		{"api_address", node.APIAddress.IsValid()},
+		{"api_token", node.APIToken != ""},
+	} {
+		if !required.isSet {
+			return fmt.Errorf("required key %s is missing or empty", required.key)
+		}
+	}
+	isOutsideVisibleASCII := func(character rune) bool { return character <= ' ' || character > '~' }
+	switch {
+	case !node.APIAddress.Addr().IsLoopback():
+		return fmt.Errorf("api_address is %s; expected a loopback address such as 127.0.0.1:%d, because the API is not encrypted",
+			node.APIAddress, node.APIAddress.Port())
+	case node.APIAddress.Port() == 0:
+		return errors.New("api_address has port 0; clients need a fixed port")
+	case len(node.APIToken) < MinAPITokenSize || strings.ContainsFunc(node.APIToken, isOutsideVisibleASCII):
+		return fmt.Errorf("api_token must be at least %d visible ASCII characters, without spaces", MinAPITokenSize)
+	case node.RetentionAge < MinRetentionAge:
+		return fmt.Errorf("retention_age is %s; expected at least %s", node.RetentionAge, MinRetentionAge)
+	case node.RetentionBytes < MinRetentionBytes:
+		return fmt.Errorf("retention_size is %d bytes; expected at least %s", node.RetentionBytes, formatSize(MinRetentionBytes))
+	case !(node.UploadMbitsPerSecond >= MinUploadMbitsPerSecond) || math.IsInf(node.UploadMbitsPerSecond, 0):
+		return fmt.Errorf("upload_mbit_s is %v; expected a finite number of at least %v", node.UploadMbitsPerSecond, MinUploadMbitsPerSecond)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/host/api"
+	"treecast/internal/host/transport"
+)
+
+var errStopped = errors.New("the node is shutting down")
+
+// backend implements api.Backend on a driver.
+type backend struct {
+	driver        *driver
+	getStoreError func() error
+	getCounts     func() transport.Counts
+	// getInvalidRosterCount counts the refused rosters that never reached the core.
+	getInvalidRosterCount func() uint64
+	getKeyWarnings        func() []node.Warning
+	// recordReport gets each receipt that is returned to a client.
+	recordReport func(outbox.Receipt)
+	// editWarnings is Options.EditWarnings.
+	editWarnings func([]node.Warning) []node.Warning
+	// fail stops the daemon with an error.
+	fail func(error)
+	// isClosed refuses further calls of the core. The driver's mutex guards it.
+	isClosed bool
+}
+
+// Submit implements api.Backend. At shutdown, ctx ends after the last outbox write.
+func (backend *backend) Submit(ctx context.Context, submission outbox.Submission, timeout time.Duration) (outbox.Receipt, error) {
+	driver := backend.driver
+	var receipt outbox.Receipt
+	var updates chan outbox.Receipt
+	err := backend.callCore(func(now clock.Local) (err error) {
+		if receipt, err = driver.core.Submit(now, submission); err == nil {
+			updates = driver.watchers.add(receipt.ID)
+		}
+		return err
+	})
+	if err != nil {
+		return outbox.Receipt{}, err
+	}
+	defer func() {
+		driver.mutex.Lock()
+		defer driver.mutex.Unlock()
+		driver.watchers.remove(receipt.ID, updates)
+	}()
+
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// The timeout does not apply while the outbox write is in progress.
+	if receipt = waitWhileInState(ctx, outbox.StateStoring, receipt, updates); receipt.State == outbox.StateStoring {
+		return outbox.Receipt{}, fmt.Errorf("stopped waiting for the outbox write: %w", context.Cause(ctx))
+	}
+	receipt = waitWhileInState(waitCtx, outbox.StatePending, receipt, updates)
+	backend.recordReport(receipt)
+	return receipt, nil
+}
+
+// waitWhileInState returns the latest receipt once it has left state or ctx has ended.
+func waitWhileInState(ctx context.Context, state outbox.State, receipt outbox.Receipt, updates <-chan outbox.Receipt) outbox.Receipt {
+	for receipt.State == state {
+		select {
+		case receipt = <-updates:
+		case <-ctx.Done():
+			if len(updates) == 0 {
+				return receipt
+			}
+		}
+	}
+	return receipt
+}
+
+// GetReceipt implements api.Backend.
+func (backend *backend) GetReceipt(_ context.Context, id message.ID) (receipt outbox.Receipt, exists bool, err error) {
+	err = backend.callCore(func(clock.Local) error {
+		receipt, exists = backend.driver.core.GetReceipt(id)
+		return nil
+	})
+	backend.recordReport(receipt)
+	return receipt, exists, err
+}
+
+// GetStatus implements api.Backend.
+func (backend *backend) GetStatus(context.Context) (status api.Status, err error) {
+	err = backend.callCore(func(now clock.Local) error {
+		status.Status = backend.driver.core.GetStatus(now)
+		status.SetWallTime(clock.Local(time.Now().UnixNano()))
+		status.Counters[counter.RosterRefused] += backend.getInvalidRosterCount()
+		status.Warnings = append(status.Warnings, backend.getKeyWarnings()...)
+		status.StoreError = backend.getStoreError()
+		return nil
+	})
+	if backend.editWarnings != nil {
+		status.Warnings = backend.editWarnings(status.Warnings)
+	}
+	for index, value := range backend.getCounts() {
+		name, help := transport.Counter(index).Describe()
+		status.TransportCounters = append(status.TransportCounters, api.Counter{Name: name, Help: help, Value: value})
+	}
+	return status, err
+}
+
+// callCore runs call as an event unless the backend is closed.
+func (backend *backend) callCore(call func(now clock.Local) error) (err error) {
+	// net/http would swallow a panic and leave the core running in an unknown state.
+	defer func() {
+		if cause := recover(); cause != nil {
+			backend.fail(fmt.Errorf("core panicked: %v\n%s", cause, debug.Stack()))
+			err = errStopped
+		}
+	}()
+	driver := backend.driver
+	driver.mutex.Lock()
+	defer driver.mutex.Unlock()
+	if backend.isClosed {
+		return errStopped
+	}
+	driver.runEventLocked(func(now clock.Local) { err = call(now) })
+	return err
+}
+
+// close makes every later call fail.
+func (backend *backend) close() {
+	backend.driver.mutex.Lock()
+	defer backend.driver.mutex.Unlock()
+	backend.isClosed = true
+}

@@ -1,0 +1,49 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+
+	"treecast/internal/admin/canary"
+	"treecast/internal/format/keys"
+	"treecast/internal/host/api"
+	"treecast/internal/host/store"
+)
+
+// canaryFilter is a log without the operator's canaries.
+type canaryFilter struct {
+	api.LogReader
+	operator keys.OperatorPublic
+}
+
+func (filter canaryFilter) isCanary(entry store.Entry) bool {
+	return entry.Message != nil && canary.IsCanary(filter.operator, entry.Message.Payload())
+}
+
+// ReadEntries implements api.LogReader. It reads on past canaries, because readers
+// take a short result for the end of the log.
+func (filter canaryFilter) ReadEntries(after string, limit int) (entries []store.Entry, nextCursor string, err error) {
+	for nextCursor = after; ; {
+		missingCount := limit - len(entries)
+		var batch []store.Entry
+		if batch, nextCursor, err = filter.LogReader.ReadEntries(nextCursor, missingCount); err != nil {
+			return nil, "", err
+		}
+		isAtEnd := len(batch) < missingCount
+		if batch = slices.DeleteFunc(batch, filter.isCanary); entries == nil {
+			entries = batch
+		} else {
+			entries = append(entries, batch...)
+		}
+		if isAtEnd || len(entries) == limit {
+			return entries, nextCursor, nil
+		}
+	}
+}
+
+// SearchEntries implements api.LogReader.
+func (filter canaryFilter) SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error) {
+	visit := search.Visit
+	search.Visit = func(entry store.Entry) bool { return filter.isCanary(entry) || visit(entry) }
+	return filter.LogReader.SearchEntries(ctx, search)
+}

@@ -1,0 +1,186 @@
+// Package daemon runs a node: it drives the protocol core with real sockets, a
+// real clock and a real disk, and serves the HTTP API.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"treecast/internal/admin/rotation"
+	"treecast/internal/core/node"
+	"treecast/internal/host/api"
+	"treecast/internal/host/config"
+	"treecast/internal/host/rsatoken"
+	"treecast/internal/host/store"
+	"treecast/internal/host/transport"
+)
+
+// Options are the settings of Run that are not in the configuration file.
+type Options struct {
+	// Logger receives the node's log, which never mentions a submission. If it is
+	// nil, the log is discarded.
+	Logger *slog.Logger
+	// SendOffer passes a relay's next onion key to the operator. If it is nil, the
+	// key does not rotate.
+	SendOffer func(context.Context, rotation.Offer) error
+	// EditWarnings, if not nil, returns the warnings to report in place of the core's.
+	EditWarnings func([]node.Warning) []node.Warning
+	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
+	// in the product; the lab uses it to observe or change a node from outside.
+	WrapCore func(core node.Core, nodeConfig node.Config) node.Core
+}
+
+// Run runs a node until ctx ends or the node fails. It returns nil after a clean
+// shutdown, with everything synced and every socket and file closed.
+func Run(ctx context.Context, config config.Node, options Options) error {
+	for {
+		runCtx, cancel := context.WithCancel(ctx)
+		err := runOnce(runCtx, config, options, cancel)
+		if cancel(); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// runOnce calls cancel, which ends ctx, if the core needs a restart.
+func runOnce(ctx context.Context, config config.Node, options Options, cancel context.CancelFunc) (err error) {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	daemon := &daemon{logger: options.Logger, apiToken: config.APIToken, editWarnings: options.EditWarnings}
+	if daemon.logger == nil {
+		daemon.logger = slog.New(slog.DiscardHandler)
+	}
+	member, err := loadMembership(config, daemon.logger)
+	if err != nil {
+		return err
+	}
+
+	// Binding comes before the store: it waits for a killed predecessor to exit,
+	// which also releases the lock on the data directory.
+	daemon.transport, err = transport.Listen(ctx, transport.Config{
+		Roster: member.roster, Self: member.self, Keys: member.keys, ListenAddress: config.ListenAddress,
+	})
+	if err != nil {
+		return err
+	}
+	defer daemon.transport.Close()
+	if daemon.apiListener, err = transport.ListenTCP(ctx, config.APIAddress); err != nil {
+		return fmt.Errorf("bind the API address: %w", err)
+	}
+	defer func() { _ = daemon.apiListener.Close() }()
+
+	daemon.store, err = store.Open(config.DataDir, store.Options{
+		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, daemon.store.Close()) }()
+
+	if daemon.apiLog = daemon.store; !config.ShowsCanaries {
+		daemon.apiLog = canaryFilter{daemon.store, config.OperatorKey}
+	}
+
+	member.copyRosterFile(daemon.logger)
+	daemon.transport.SetRoster(member.roster)
+	daemon.rotator = &keyRotator{keyFile: config.KeyFile, self: member.self, secrets: member.secrets, logger: daemon.logger, sendOffer: options.SendOffer}
+	nodeConfig, err := member.newNodeConfig(daemon.store, daemon.rotator, config.UploadMbitsPerSecond)
+	if err != nil {
+		return err
+	}
+	nodeConfig.TokenScheme = &issuingScheme{Scheme: &rsatoken.Scheme{Transport: member.keys.Transport, Logger: daemon.logger}}
+	local := localClock{start: time.Now()}
+	var core node.Core = node.New(nodeConfig, local.readTime())
+	if options.WrapCore != nil {
+		core = options.WrapCore(core, nodeConfig)
+	}
+	daemon.driver = newDriver(core, daemon.transport, local)
+	daemon.driver.roster = member.roster
+	daemon.driver.requestRestart = sync.OnceFunc(func() {
+		daemon.logger.Warn("restarting, because network time is before the activation of the roster in force")
+		cancel()
+	})
+	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.store.WriteOutbox)
+	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
+
+	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.ActiveCount(),
+		"is_relay", member.roster.Member(member.self).IsRelay, "api_url", config.APIURL())
+	defer daemon.logger.Info("node stopped")
+	return daemon.serve(ctx)
+}
+
+// daemon holds the open parts of a node.
+type daemon struct {
+	logger       *slog.Logger
+	transport    *transport.Transport
+	store        *store.Store
+	driver       *driver
+	updater      *rosterUpdater
+	outboxWriter *outboxWriter
+	rotator      *keyRotator
+	apiListener  net.Listener
+	apiToken     string
+	apiLog       api.LogReader
+	editWarnings func([]node.Warning) []node.Warning
+}
+
+// serve runs all goroutines until ctx ends or one fails, and returns that failure.
+func (daemon *daemon) serve(ctx context.Context) error {
+	// failure is apart from ctx, so that a failure during shutdown is reported too.
+	failure, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	backend := &backend{
+		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
+		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
+		getKeyWarnings: daemon.rotator.getWarnings,
+		editWarnings:   daemon.editWarnings,
+	}
+
+	sleeper, err := newSleeper()
+	if err != nil {
+		return fmt.Errorf("create the poll timer: %w", err)
+	}
+	defer sleeper.close()
+	daemon.transport.Start()
+	stopLoop := startWorker(func(ctx context.Context) { daemon.driver.runLoop(ctx, sleeper.sleep) })
+	stopUpdater := startWorker(daemon.updater.run)
+	stopRotator := startWorker(func(ctx context.Context) { daemon.rotator.run(ctx, daemon.driver.getRosterAndTime) })
+	stopOutboxWriter := startWorker(func(ctx context.Context) {
+		if err := daemon.outboxWriter.run(ctx); err != nil {
+			fail(err)
+		}
+	})
+	stopAPIServer := startAPIServer(daemon.apiListener, api.NewHandler(daemon.apiToken, backend, daemon.apiLog), daemon.logger, fail)
+
+	select {
+	case <-ctx.Done():
+	case <-failure.Done():
+	}
+	// Event sources stop first, then the outbox writer, and the API last, so that
+	// every waiting submitter learns whether its broadcast was stored.
+	backend.close()
+	stopLoop()
+	stopUpdater()
+	stopRotator()
+	stopOutboxWriter()
+	daemon.transport.Close()
+	stopAPIServer()
+	return context.Cause(failure)
+}
+
+// startWorker runs work on a goroutine. stop ends its context and waits for it.
+func startWorker(work func(ctx context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var worker sync.WaitGroup
+	worker.Go(func() { work(ctx) })
+	return func() {
+		cancel()
+		worker.Wait()
+	}
+}

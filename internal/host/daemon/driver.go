@@ -1,0 +1,204 @@
+package daemon
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"treecast/internal/core/gossip"
+	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/host/transport"
+)
+
+const (
+	// Input waits in the sockets for at most activePollInterval while messages are
+	// spreading, which adds 1.5 times that to each hop of gossip. A longer interval
+	// saves wake-ups (journal/node-cost.md).
+	activePollInterval = 25 * time.Millisecond
+	// idlePollInterval applies from activeDuration after the last announcement or request.
+	idlePollInterval = 50 * time.Millisecond
+	activeDuration   = 500 * time.Millisecond
+	// maxBackdating is how much earlier than the true time input may be dated. A relay
+	// that is delayed by less can still forward its batch within the next slot.
+	maxBackdating = 200 * time.Millisecond
+)
+
+// network is a transport.Transport. No method blocks.
+type network interface {
+	Receive(handler transport.Handler) (maxWait time.Duration)
+	ReceivePackets(handler transport.Handler) (maxWait time.Duration)
+	Flush()
+	SendPacket(to roster.Index, packet wire.Packet)
+	SendFrame(link wire.LinkID, frame *wire.Frame)
+	CloseLink(link wire.LinkID)
+	Dial(peer roster.Index)
+	SetRoster(members *roster.Roster)
+}
+
+// localClock reads clock.Local.
+type localClock struct{ start time.Time }
+
+func (local localClock) readTime() clock.Local {
+	return clock.Local(local.start.UnixNano()).Add(time.Since(local.start))
+}
+
+// driver runs the core and the network under one mutex. One goroutine polls the
+// network and calls Tick; the API and the disk run their events on their own.
+type driver struct {
+	network network
+	clock   localClock
+	// These never block, because the core has at most one of each outstanding.
+	outboxWrites chan *outbox.Snapshot
+	rosterChunks chan *gossip.RosterChunk
+	// requestRestart ends the daemon's present run. It may be called more than once.
+	requestRestart func()
+
+	mutex sync.Mutex
+	core  node.Core
+	// roster is the one in force.
+	roster      *roster.Roster
+	activeUntil clock.Local
+	// now is the time of the latest event.
+	now      clock.Local
+	watchers receiptWatchers
+	// closureWatchers has a buffered channel for each closure without a result.
+	closureWatchers map[outbox.ClosureID]chan<- outbox.Closure
+}
+
+func newDriver(core node.Core, network network, local localClock) *driver {
+	return &driver{
+		network:      network,
+		clock:        local,
+		outboxWrites: make(chan *outbox.Snapshot, 1),
+		rosterChunks: make(chan *gossip.RosterChunk, 1),
+		core:         core,
+		watchers:     receiptWatchers{},
+
+		closureWatchers: map[outbox.ClosureID]chan<- outbox.Closure{},
+	}
+}
+
+// runEvent calls event with exclusive access to the core, and carries out the
+// resulting actions.
+func (driver *driver) runEvent(event func(now clock.Local)) {
+	driver.mutex.Lock()
+	defer driver.mutex.Unlock()
+	driver.runEventLocked(event)
+}
+
+func (driver *driver) runEventLocked(event func(now clock.Local)) {
+	driver.now = driver.clock.readTime()
+	event(driver.now)
+	driver.applyActions()
+	driver.network.Flush()
+}
+
+func (driver *driver) applyActions() {
+	actions := driver.core.TakeActions()
+	if actions.Roster != nil {
+		driver.roster = actions.Roster
+		driver.network.SetRoster(actions.Roster)
+	}
+	if actions.NeedsRestart {
+		driver.requestRestart()
+	}
+	if actions.RosterChunk != nil {
+		driver.rosterChunks <- actions.RosterChunk
+	}
+	for _, packet := range actions.Packets {
+		driver.network.SendPacket(packet.To, packet.Packet)
+	}
+	for _, frame := range actions.Frames {
+		driver.network.SendFrame(frame.Link, frame.Frame)
+	}
+	for _, link := range actions.Closes {
+		driver.network.CloseLink(link)
+	}
+	for _, peer := range actions.Dials {
+		driver.network.Dial(peer)
+	}
+	if actions.OutboxWrite != nil {
+		driver.outboxWrites <- actions.OutboxWrite
+	}
+	for _, receipt := range actions.Receipts {
+		driver.watchers.publish(receipt)
+	}
+	for _, closure := range actions.Closures {
+		driver.closureWatchers[closure.ID] <- closure
+		delete(driver.closureWatchers, closure.ID)
+	}
+}
+
+// runLoop polls until ctx ends. sleep may return early.
+func (driver *driver) runLoop(ctx context.Context, sleep func(time.Duration)) {
+	for ctx.Err() == nil {
+		sleep(driver.poll().Sub(driver.clock.readTime()))
+	}
+}
+
+// poll passes all input to the core, calls Tick if it is due, and returns when to
+// poll again.
+func (driver *driver) poll() clock.Local {
+	driver.mutex.Lock()
+	defer driver.mutex.Unlock()
+	start := driver.clock.readTime()
+	driver.dateInput(start)
+	maxWait := driver.network.Receive(driver)
+	if now := driver.clock.readTime(); now >= driver.core.NextTick() {
+		// Tick may close a batch whose last cells arrived while the links were read.
+		driver.dateInput(now)
+		maxWait = min(maxWait, driver.network.ReceivePackets(driver))
+		driver.now = driver.clock.readTime()
+		driver.core.Tick(driver.now)
+		driver.applyActions()
+	}
+	driver.network.Flush()
+	interval := idlePollInterval
+	if start < driver.activeUntil {
+		interval = activePollInterval
+	}
+	return min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
+}
+
+// dateInput sets the time of the input that is read at now to just before a tick that
+// is due, so that this node's own delay does not make the cells in its socket late.
+func (driver *driver) dateInput(now clock.Local) {
+	driver.now = max(driver.now, min(now, driver.core.NextTick()-1), now.Add(-maxBackdating))
+}
+
+// HandlePacket implements transport.Handler.
+func (driver *driver) HandlePacket(from roster.Index, packet wire.Packet) {
+	driver.core.HandlePacket(driver.now, from, packet)
+	driver.applyActions()
+}
+
+// HandleLinkUp implements transport.Handler.
+func (driver *driver) HandleLinkUp(link wire.LinkID, peer roster.Index, isOutbound bool) {
+	driver.core.HandleLinkUp(driver.now, link, peer, isOutbound)
+	driver.applyActions()
+}
+
+// HandleDialFailure implements transport.Handler.
+func (driver *driver) HandleDialFailure(peer roster.Index) {
+	driver.core.HandleDialFailure(driver.now, peer)
+	driver.applyActions()
+}
+
+// HandleFrame implements transport.Handler.
+func (driver *driver) HandleFrame(link wire.LinkID, frame *wire.Frame) {
+	if len(frame.Runs) > 0 || len(frame.Requests) > 0 {
+		driver.activeUntil = driver.now.Add(activeDuration)
+	}
+	driver.core.HandleFrame(driver.now, link, frame)
+	driver.applyActions()
+}
+
+// HandleLinkDown implements transport.Handler.
+func (driver *driver) HandleLinkDown(link wire.LinkID) {
+	driver.core.HandleLinkDown(driver.now, link)
+	driver.applyActions()
+}

@@ -1,0 +1,273 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/host/store"
+	"treecast/internal/host/transport"
+)
+
+// scriptedCore holds one broadcast, which its next tick accepts once it is pending.
+type scriptedCore struct {
+	node.Core
+	actions  node.Actions
+	nextTick clock.Local
+	ticks    []clock.Local
+	packetAt clock.Local
+	receipt  *outbox.Receipt
+}
+
+func (core *scriptedCore) NextTick() clock.Local { return core.nextTick }
+
+func (core *scriptedCore) TakeActions() (actions node.Actions) {
+	actions, core.actions = core.actions, actions
+	return actions
+}
+
+func (core *scriptedCore) Tick(now clock.Local) {
+	core.ticks, core.nextTick = append(core.ticks, now), clock.Never
+	if core.receipt != nil && core.receipt.State == outbox.StatePending {
+		core.setState(outbox.StateAccepted)
+	}
+}
+
+func (core *scriptedCore) Submit(_ clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
+	if len(submission.Payload) == 0 {
+		return outbox.Receipt{}, outbox.ErrInvalidSubmission
+	}
+	if core.receipt == nil {
+		core.receipt = &outbox.Receipt{ID: message.ID{1}}
+		core.actions.OutboxWrite = &outbox.Snapshot{Records: make([]outbox.Record, 1)}
+	}
+	return *core.receipt, nil
+}
+
+const (
+	writeDuration = 2 * time.Second
+	acceptDelay   = 5 * time.Second
+)
+
+func (core *scriptedCore) HandleOutboxWritten(now clock.Local, isStored bool) {
+	if !isStored {
+		core.setState(outbox.StateRefused)
+		return
+	}
+	core.setState(outbox.StatePending)
+	core.nextTick = now.Add(acceptDelay)
+}
+
+func (core *scriptedCore) setState(state outbox.State) {
+	core.receipt.State = state
+	core.actions.Receipts = append(core.actions.Receipts, *core.receipt)
+}
+
+// recordingNetwork lists the calls that it gets.
+type recordingNetwork []string
+
+func (calls *recordingNetwork) record(name string) { *calls = append(*calls, name) }
+
+func (*recordingNetwork) Receive(transport.Handler) time.Duration        { return time.Hour }
+func (*recordingNetwork) ReceivePackets(transport.Handler) time.Duration { return time.Hour }
+func (*recordingNetwork) Flush()                                         {}
+func (calls *recordingNetwork) SendPacket(roster.Index, wire.Packet)     { calls.record("packet") }
+func (calls *recordingNetwork) SendFrame(wire.LinkID, *wire.Frame)       { calls.record("frame") }
+func (calls *recordingNetwork) CloseLink(wire.LinkID)                    { calls.record("close") }
+func (calls *recordingNetwork) SetRoster(*roster.Roster)                 { calls.record("roster") }
+func (calls *recordingNetwork) Dial(roster.Index)                        { calls.record("dial") }
+
+// startBackend runs a scriptedCore whose outbox writes return writeErr. ctx ends
+// when the daemon would fail.
+func startBackend(t *testing.T, writeErr error) (context.Context, *backend, *scriptedCore) {
+	core := &scriptedCore{nextTick: clock.Never}
+	driver := newDriver(core, &recordingNetwork{}, localClock{time.Now()})
+	ctx, fail := context.WithCancelCause(t.Context())
+	t.Cleanup(startWorker(func(ctx context.Context) { driver.runLoop(ctx, time.Sleep) }))
+	waitForFirstWrite := sync.OnceFunc(func() { time.Sleep(writeDuration) })
+	writer := newOutboxWriter(driver, outbox.Snapshot{}, func(snapshot *outbox.Snapshot) error {
+		if len(snapshot.Records) > 0 {
+			waitForFirstWrite()
+		}
+		return writeErr
+	})
+	go func() { fail(writer.run(ctx)) }()
+	synctest.Wait()
+	return ctx, &backend{driver: driver, recordReport: writer.recordReport, fail: fail}, core
+}
+
+var submission = outbox.Submission{Payload: []byte("payload")}
+
+func TestActionsAreAppliedInOrder(t *testing.T) {
+	var calls recordingNetwork
+	core := &scriptedCore{actions: node.Actions{
+		Dials: make([]roster.Index, 1), Closes: make([]wire.LinkID, 1),
+		Frames: make([]wire.AddressedFrame, 1), Packets: make([]wire.AddressedPacket, 1),
+	}}
+	newDriver(core, &calls, localClock{time.Now()}).runEvent(func(clock.Local) {})
+	if expected := []string{"packet", "frame", "close", "dial"}; !slices.Equal(calls, expected) {
+		t.Errorf("got %v; expected %v", calls, expected)
+	}
+}
+
+func TestLoopFollowsNextTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, backend, core := startBackend(t, nil)
+		start := backend.driver.clock.readTime()
+		for _, delays := range [][]time.Duration{{time.Hour, 1001 * time.Millisecond}, {3 * time.Second, 3507 * time.Millisecond}} {
+			for _, delay := range delays {
+				backend.driver.runEvent(func(clock.Local) { core.nextTick = start.Add(delay) })
+			}
+			time.Sleep(2 * time.Second)
+		}
+		backend.driver.runEvent(func(clock.Local) {
+			if expected := []clock.Local{start.Add(1001 * time.Millisecond), start.Add(3507 * time.Millisecond)}; !slices.Equal(core.ticks, expected) {
+				t.Errorf("ticks at %v; expected %v", core.ticks, expected)
+			}
+		})
+	})
+}
+
+// cellNetwork has one cell for every Receive.
+type cellNetwork struct{ recordingNetwork }
+
+func (*cellNetwork) Receive(handler transport.Handler) time.Duration {
+	handler.HandlePacket(0, wire.Packet{Cell: &wire.Cell{}})
+	return time.Hour
+}
+
+func (core *scriptedCore) HandlePacket(now clock.Local, _ roster.Index, _ wire.Packet) {
+	core.packetAt = now
+}
+
+func TestInputIsDatedBeforeADueTickUnlessTheNodeStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		core, local := &scriptedCore{}, localClock{time.Now()}
+		driver := newDriver(core, &cellNetwork{}, local)
+		for lateness, expectedAge := range map[time.Duration]time.Duration{-time.Second: 0, 0: 1, time.Millisecond: time.Millisecond + 1, time.Second: maxBackdating} {
+			time.Sleep(time.Minute)
+			now := local.readTime()
+			core.nextTick = now.Add(-lateness)
+			if driver.poll(); now.Sub(core.packetAt) != expectedAge {
+				t.Errorf("%v after the tick was due, a packet was dated back by %v; expected %v", lateness, now.Sub(core.packetAt), expectedAge)
+			}
+		}
+	})
+}
+
+// slowNetwork takes 150 ms to read its links, and a cell arrives meanwhile.
+type slowNetwork struct{ recordingNetwork }
+
+func (*slowNetwork) Receive(transport.Handler) time.Duration {
+	time.Sleep(150 * time.Millisecond)
+	return time.Hour
+}
+
+func (*slowNetwork) ReceivePackets(handler transport.Handler) time.Duration {
+	return new(cellNetwork).Receive(handler)
+}
+
+func TestCellThatArrivesDuringASlowPollPrecedesTheTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local := localClock{time.Now()}
+		slotEnd := local.readTime().Add(20 * time.Millisecond)
+		core := &scriptedCore{nextTick: slotEnd}
+		newDriver(core, &slowNetwork{}, local).poll()
+		if core.packetAt != slotEnd-1 || !slices.Equal(core.ticks, []clock.Local{local.readTime()}) {
+			t.Errorf("a cell at %d and ticks at %v; expected %d and %d", core.packetAt, core.ticks, slotEnd-1, local.readTime())
+		}
+	})
+}
+
+func TestSleeperWaitsAndCanBeReused(t *testing.T) {
+	timer, err := newSleeper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer timer.close()
+	for _, duration := range []time.Duration{5 * time.Millisecond, -time.Second, 0, 5 * time.Millisecond} {
+		start := time.Now()
+		if timer.sleep(duration); time.Since(start) < duration {
+			t.Errorf("slept %v; expected at least %v", time.Since(start), duration)
+		}
+	}
+}
+
+func TestSubmitReportsOnlyStoredOutcomes(t *testing.T) {
+	for name, test := range map[string]struct {
+		writeErr           error
+		timeout, stopAfter time.Duration
+		expectedState      outbox.State
+		expectedDuration   time.Duration
+	}{
+		"accepted":              {nil, time.Minute, time.Hour, outbox.StateAccepted, writeDuration + acceptDelay},
+		"timeout while pending": {nil, 3 * time.Second, time.Hour, outbox.StatePending, 3 * time.Second},
+		"timeout while storing": {nil, 0, time.Hour, outbox.StatePending, writeDuration},
+		"stop while pending":    {nil, time.Minute, 4 * time.Second, outbox.StatePending, 4 * time.Second},
+		"write failure":         {errors.New("disk full"), 0, time.Hour, outbox.StateRefused, writeDuration},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, backend, _ := startBackend(t, test.writeErr)
+				ctx, cancel := context.WithTimeout(ctx, test.stopAfter)
+				defer cancel()
+				start := time.Now()
+				// The second submitter repeats the first one's broadcast.
+				for range 2 {
+					go func() {
+						receipt, err := backend.Submit(ctx, submission, test.timeout)
+						if err != nil || receipt.State != test.expectedState || time.Since(start) != test.expectedDuration {
+							t.Errorf("got %v, %v after %v; expected %v after %v",
+								receipt.State, err, time.Since(start), test.expectedState, test.expectedDuration)
+						}
+					}()
+				}
+				time.Sleep(2 * time.Minute)
+				synctest.Wait()
+				if count := len(backend.driver.watchers); count != 0 {
+					t.Errorf("%d broadcasts are still watched", count)
+				}
+			})
+		})
+	}
+}
+
+func TestUnknownWriteOutcomeIsFatal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, backend, core := startBackend(t, fmt.Errorf("sync: %w", store.ErrOutcomeUnknown))
+		if _, err := backend.Submit(ctx, submission, 0); !errors.Is(err, store.ErrOutcomeUnknown) {
+			t.Errorf("got %v; expected ErrOutcomeUnknown", err)
+		}
+		if core.receipt.State != outbox.StateStoring {
+			t.Errorf("core was told an outcome, and is in state %v", core.receipt.State)
+		}
+	})
+}
+
+func TestRefusalsAndCorePanic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, backend, core := startBackend(t, nil)
+		if _, err := backend.Submit(ctx, outbox.Submission{}, 0); !errors.Is(err, outbox.ErrInvalidSubmission) {
+			t.Errorf("got %v; expected the core's refusal", err)
+		}
+		// scriptedCore has no GetReceipt, so the call panics.
+		if _, _, err := backend.GetReceipt(ctx, message.ID{}); err == nil || ctx.Err() == nil {
+			t.Errorf("after a panic: error %v, daemon error %v", err, ctx.Err())
+		}
+		backend.close()
+		if _, err := backend.Submit(t.Context(), submission, 0); !errors.Is(err, errStopped) || core.receipt != nil {
+			t.Errorf("after close: error %v, receipt %v", err, core.receipt)
+		}
+	})
+}

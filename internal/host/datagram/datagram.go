@@ -1,0 +1,26 @@
+package datagram
+
+import (
+	"errors"
+
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+)
+
+// The reasons for which a datagram is dropped or a packet cannot be sealed.
+var (
+	ErrMalformed      = errors.New("datagram has an invalid size or fragment index")
+	ErrVersion        = errors.New("datagram has an unsupported version")
+	ErrUnknownMember  = errors.New("index is not in the roster, or is revoked")
+	ErrLowOrderKey    = errors.New("member's transport key is a low-order point")
+	ErrAuthentication = errors.New("datagram failed authentication")
+)
+
+// NewEndpoint returns the sending and the receiving half for member self, whose
+// transport key is private. The halves share state, and must not run concurrently.
+func NewEndpoint(members *roster.Roster, self roster.Index, private keys.TransportPrivate) (*Sealer, *Opener) {
+	cache := newKeyCache(members, self, private)
+	parityFragments := int(members.Parameters.ParityFragments)
+	sealer := &Sealer{self: self, keys: cache, parityFragments: parityFragments}
+	return sealer, &Opener{sealer: sealer, keys: cache, parityFragments: parityFragments, reassembler: newReassembler()}
+}

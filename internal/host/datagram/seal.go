@@ -1,0 +1,85 @@
+package datagram
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// Sealer turns packets into datagrams.
+type Sealer struct {
+	self            roster.Index
+	keys            *keyCache
+	parityFragments int
+
+	ciphers   cipherCache
+	coders    coderCache
+	buffer    []byte
+	fragments [][]byte
+	sent      sentPackets
+}
+
+// SetRoster changes the members of both halves of the endpoint.
+// The local member's key and parity_fragments must stay.
+func (sealer *Sealer) SetRoster(members *roster.Roster) { sealer.keys.setRoster(members) }
+
+// Seal returns the datagrams that carry packet to a member, concatenated. Each
+// has layout.DatagramSize bytes. They are valid until the next call, and must not be
+// modified.
+func (sealer *Sealer) Seal(to roster.Index, packet []byte) (datagrams []byte, layout Layout, err error) {
+	if !isValidPacketSize(len(packet)) {
+		return nil, layout, fmt.Errorf("packet has %d bytes; expected 1 to %d", len(packet), wire.MaxPacketSize)
+	}
+	if datagrams, layout, err = sealer.sealFragments(to, packet, len(packet)); err == nil && layout.DataCount > 1 {
+		sealer.sent.add(to, datagrams, layout)
+		sealer.buffer = nil
+	}
+	return datagrams, layout, err
+}
+
+// sealFragments writes sizeField in place of the packet size.
+func (sealer *Sealer) sealFragments(to roster.Index, packet []byte, sizeField int) (datagrams []byte, layout Layout, err error) {
+	shared, err := sealer.keys.getKeys(to)
+	if err != nil {
+		return nil, layout, err
+	}
+	aead, err := sealer.ciphers.getCipher(shared.send)
+	if err != nil {
+		return nil, layout, err
+	}
+	layout = GetLayout(len(packet), sealer.parityFragments)
+	if datagrams, err = sealer.splitPacket(packet, layout); err != nil {
+		return nil, layout, err
+	}
+
+	var header [headerSize]byte
+	binary.BigEndian.PutUint32(header[:], wire.Version<<24|uint32(sealer.self))
+	_, _ = rand.Read(header[nonceOffset:indexOffset]) // crypto/rand.Read never fails.
+	for datagram := range slices.Chunk(datagrams, layout.DatagramSize) {
+		copy(datagram, header[:])
+		plaintext := datagram[headerSize : len(datagram)-tagSize]
+		binary.BigEndian.PutUint16(plaintext, uint16(sizeField))
+		aead.Seal(plaintext[:0], datagram[nonceOffset:headerSize], plaintext, datagram[:nonceOffset])
+		header[indexOffset]++
+	}
+	return datagrams, layout, nil
+}
+
+// splitPacket returns the buffer of all datagrams with only their fragments set.
+func (sealer *Sealer) splitPacket(packet []byte, layout Layout) ([]byte, error) {
+	size := layout.DatagramCount() * layout.DatagramSize
+	sealer.buffer = slices.Grow(sealer.buffer[:0], size)[:size]
+	sealer.fragments = sealer.fragments[:0]
+	for datagram := range slices.Chunk(sealer.buffer, layout.DatagramSize) {
+		fragment := datagram[headerSize+lengthSize : len(datagram)-tagSize]
+		copiedSize := copy(fragment, packet)
+		clear(fragment[copiedSize:])
+		packet = packet[copiedSize:]
+		sealer.fragments = append(sealer.fragments, fragment)
+	}
+	return sealer.buffer, sealer.coders.computeParity(layout, sealer.fragments)
+}

@@ -1,0 +1,169 @@
+package desk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/core/node"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/host/store"
+	"treecast/internal/host/wait"
+)
+
+const (
+	pollInterval    = time.Second
+	retryInterval   = 5 * time.Second
+	maxPollInterval = 5 * time.Minute
+)
+
+// keyWatcher follows the pending key until a roster that lists it is in force.
+type keyWatcher struct {
+	configFile string
+	settings   config.Node
+	logger     *slog.Logger
+	// progress says what the key waits for. It is nil while no key is pending.
+	progress atomic.Pointer[string]
+
+	// key is the pending key. listing is nil until a roster lists it.
+	key         keys.MemberPublic
+	listing     *roster.Header
+	nextCheckIn time.Time
+	// clockOffset is network time minus local time, as last learned.
+	clockOffset time.Duration
+}
+
+// waitUntilInForce returns false if ctx ends first.
+func (watcher *keyWatcher) waitUntilInForce(ctx context.Context) bool {
+	for {
+		delay := pollInterval
+		if err := watcher.findListing(ctx); errors.Is(err, fs.ErrNotExist) {
+			watcher.progress.Store(nil)
+		} else if err != nil && ctx.Err() == nil {
+			watcher.setProgress(err.Error())
+		} else if listing := watcher.listing; listing != nil {
+			watcher.readNodeClock(ctx)
+			activation := GetActivationTime(*listing)
+			if delay = min(delay, time.Until(activation)-watcher.clockOffset); delay <= 0 {
+				return true
+			}
+			watcher.setProgress(fmt.Sprintf("roster %d lists this desk's new key, and takes effect at %s (round %d)",
+				listing.Serial, activation.Format(time.DateTime+" MST"), listing.ActivationRound))
+		}
+		if wait.Sleep(ctx, delay) != nil {
+			return false
+		}
+	}
+}
+
+// GetActivationTime returns the network time at which a roster takes effect.
+func GetActivationTime(header roster.Header) time.Time {
+	return time.UnixMilli(int64(header.ActivationRound) * int64(header.Parameters.RoundMs))
+}
+
+// findListing asks the service and then searches the disk, to which gossip brings
+// rosters while the service is down. Its error says what the key waits for.
+func (watcher *keyWatcher) findListing(ctx context.Context) error {
+	member, err := config.ReadMemberKey(GetPendingKeyFile(watcher.settings))
+	if err != nil {
+		return err
+	}
+	if public := member.Public(); public != watcher.key {
+		watcher.key, watcher.listing, watcher.nextCheckIn = public, nil, time.Time{}
+	}
+	if watcher.listing != nil || time.Now().Before(watcher.nextCheckIn) {
+		return nil
+	}
+	// A join may have changed the service's address since the node started.
+	settings, err := config.Load(watcher.configFile)
+	if err != nil {
+		return err
+	}
+	err = errors.New("no roster lists this node's new key yet")
+	if settings.JoinAddress != "" {
+		err = watcher.checkIn(ctx, settings)
+	}
+	if watcher.listing = watcher.findStoredListing(); watcher.listing != nil {
+		return nil
+	}
+	return err
+}
+
+// checkIn stores the service's roster in roster_file once that lists the key.
+func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) error {
+	watcher.nextCheckIn = time.Now().Add(retryInterval)
+	service, err := newServiceClient(settings, GetPendingKeyFile(settings))
+	if err != nil {
+		return err
+	}
+	response, err := service.CheckIn(ctx)
+	if err != nil {
+		return err
+	}
+	watcher.clockOffset = time.Until(response.NetworkTime)
+	if !response.IsListed {
+		watcher.nextCheckIn = time.Now().Add(min(time.Duration(response.RetryAfterMs)*time.Millisecond, maxPollInterval))
+		return errors.New(response.Reason)
+	}
+	newest, err := service.FetchRoster(ctx)
+	if err != nil {
+		return err
+	}
+	return store.WriteFileAtomically(settings.RosterFile, newest.Bytes(), config.SecretFileMode)
+}
+
+// findStoredListing returns the first roster to take effect that lists the key, or nil.
+func (watcher *keyWatcher) findStoredListing() (first *roster.Header) {
+	settings := watcher.settings
+	rosters := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll()
+	if fileRoster, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err == nil {
+		rosters = append(rosters, fileRoster)
+	}
+	for _, candidate := range rosters {
+		index, isMember := candidate.FindMember(watcher.key.Identity)
+		if isMember && candidate.IsActive(index) && (first == nil || candidate.ActivationRound < first.ActivationRound) {
+			first = new(candidate.Header)
+		}
+	}
+	return first
+}
+
+// readNodeClock takes network time from the node, if that runs with its old key.
+func (watcher *keyWatcher) readNodeClock(ctx context.Context) {
+	nodeClient := client.New(watcher.settings.APIURL(), watcher.settings.APIToken)
+	defer nodeClient.CloseIdleConnections()
+	if status, err := nodeClient.GetStatus(ctx); err == nil && status.IsReady {
+		watcher.clockOffset = time.Until(status.NetworkTime)
+	}
+}
+
+func (watcher *keyWatcher) setProgress(message string) {
+	if previous := watcher.progress.Swap(&message); previous == nil || *previous != message {
+		watcher.logger.Info("the new key is not in force yet", "reason", message)
+	}
+}
+
+func (watcher *keyWatcher) getProgress() string {
+	if message := watcher.progress.Load(); message != nil {
+		return *message
+	}
+	return "contacting the operator"
+}
+
+// editWarnings reports a pending key in place of the core's refusal of its roster.
+func (watcher *keyWatcher) editWarnings(warnings []node.Warning) []node.Warning {
+	message := watcher.progress.Load()
+	if message == nil {
+		return warnings
+	}
+	warnings = slices.DeleteFunc(warnings, func(warning node.Warning) bool { return warning.Code == "roster_refused" })
+	return append(warnings, node.Warning{Code: "key_pending", Message: *message})
+}

@@ -1,0 +1,301 @@
+// Package devnet runs a network of node processes on one host.
+//
+// Generate and Open give a Network: a directory of keys, configurations and a
+// signed roster, with its ports reserved. A Cluster runs that network's processes.
+package devnet
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+
+	"treecast/client"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/host/rsatoken"
+)
+
+// Limits on Spec.NodeCount.
+const (
+	MinNodeCount = roster.MinRelayCount
+	MaxNodeCount = 10_000
+)
+
+// Names within a network's directory, and within a node's directory nodes/INDEX.
+const (
+	rosterFileName      = "roster.bin"
+	operatorKeyFileName = "operator.key"
+	configFileName      = "node.toml"
+	keyFileName         = "node.key"
+	logFileName         = "node.log"
+	dataDirName         = "data"
+)
+
+// loopbackMbitsPerSecond effectively turns off upload pacing.
+const loopbackMbitsPerSecond = 10_000
+
+// Spec describes a network to generate.
+type Spec struct {
+	NodeCount int
+	// BasePort is the first of 2*NodeCount ports: node i has BasePort+2i for peers
+	// and BasePort+2i+1 for its API. If it is 0, Generate finds free ports.
+	BasePort int
+	// EditRoster, if not nil, may change the default parameters and each member's
+	// address, domain and relay flag before the roster is signed.
+	EditRoster func(*roster.Parameters, []roster.Member)
+	// EditConfig, if not nil, may change a node's configuration before it is saved.
+	EditConfig func(index int, node *config.Node)
+}
+
+// Network is a generated directory. It reserves its ports until Close.
+type Network struct {
+	// Directory is absolute.
+	Directory string
+	Roster    *roster.Roster
+	// Nodes is in roster order.
+	Nodes []Node
+
+	ports *reservation
+}
+
+// Node locates one member's files and API.
+type Node struct {
+	Index      int
+	ConfigFile string
+	LogFile    string
+	Config     config.Node
+	Client     *client.Client
+	// IsDirectory is as in the roster.
+	IsDirectory bool
+}
+
+// Exists reports whether directory holds a completely generated network.
+func Exists(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, rosterFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Generate creates a network in directory. By default every member is a relay
+// in its own failure domain.
+func Generate(directory string, spec Spec) (*Network, error) {
+	if err := checkNodeCount(spec.NodeCount); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(getNodeDirectory(directory, 0), dataDirName)); err == nil || Exists(directory) {
+		return nil, fmt.Errorf("%s already holds a roster or node data; a new network needs another directory", directory)
+	}
+	ports, err := reserveRange(spec.BasePort, spec.NodeCount)
+	if err != nil {
+		return nil, err
+	}
+	return createNetwork(directory, spec, ports.endpoints, ports, drawRandomSeed)
+}
+
+func checkNodeCount(nodeCount int) error {
+	if nodeCount < MinNodeCount || nodeCount > MaxNodeCount {
+		return fmt.Errorf("node count is %d; expected %d to %d", nodeCount, MinNodeCount, MaxNodeCount)
+	}
+	return nil
+}
+
+// createNetwork releases ports if it fails.
+func createNetwork(directory string, spec Spec, endpoints []endpoint, ports *reservation, drawSeed func() [keys.Size]byte) (network *Network, err error) {
+	if err = writeNetwork(directory, spec, endpoints, drawSeed); err == nil {
+		network, err = loadNetwork(directory, func(index int) bool { return endpoints[index].api.IsValid() })
+	}
+	if err != nil {
+		ports.release()
+		return nil, err
+	}
+	network.ports = ports
+	return network, nil
+}
+
+// Open resumes a generated network. It fails if another process uses its ports.
+func Open(directory string) (*Network, error) {
+	network, err := loadNetwork(directory, func(int) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	endpoints := make([]endpoint, len(network.Nodes))
+	for index, node := range network.Nodes {
+		endpoints[index] = endpoint{peer: node.Config.ListenAddress, api: node.Config.APIAddress}
+		if !node.Config.ListenAddress.IsValid() {
+			endpoints[index].peer = network.GetPeerAddress(index)
+		}
+	}
+	if network.ports, err = reserveWhenFree(endpoints); err != nil {
+		return nil, fmt.Errorf("resume %s (is it, or one of its nodes, already running?): %w", directory, err)
+	}
+	return network, nil
+}
+
+// GetPeerAddress returns the TCP and UDP address that the roster lists for a node.
+func (network *Network) GetPeerAddress(index int) netip.AddrPort {
+	return network.Roster.Member(roster.Index(index)).Address
+}
+
+// Close releases the network's ports and API connections.
+func (network *Network) Close() {
+	for _, node := range network.Nodes {
+		if node.Client != nil {
+			node.Client.CloseIdleConnections()
+		}
+	}
+	network.ports.release()
+}
+
+// writeNetwork writes the roster last, so that its presence marks completion.
+func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed func() [keys.Size]byte) error {
+	operatorSeed := drawSeed()
+	operator := keys.NewOperatorPrivate(operatorSeed)
+	memberSeeds := make([][keys.Size]byte, spec.NodeCount)
+	members := make([]roster.Member, spec.NodeCount)
+	for index := range members {
+		memberSeeds[index] = drawSeed()
+		members[index] = roster.Member{
+			Address: endpoints[index].peer,
+			Domain:  roster.Domain(index),
+			IsRelay: true,
+			// Node 0 doubles as the operator's directory.
+			IsDirectory: index == 0,
+		}
+	}
+	derivePublicKeys(memberSeeds, members)
+	parameters := roster.NewDefaultParameters(spec.NodeCount)
+	if spec.EditRoster != nil {
+		spec.EditRoster(&parameters, members)
+	}
+	tokenKey, err := rsatoken.DeriveKey(drawSeed(), members)
+	if err != nil {
+		return err
+	}
+	signed, err := roster.Sign(operator, roster.Header{Serial: 1, Seed: drawSeed(), Parameters: parameters, TokenKey: tokenKey}, members)
+	if err != nil {
+		return err
+	}
+	for index, seed := range memberSeeds {
+		if !endpoints[index].api.IsValid() { // It runs on another host.
+			continue
+		}
+		settings := newNodeConfig(operator.Public(), endpoints[index].api)
+		if spec.EditConfig != nil {
+			spec.EditConfig(index, &settings)
+		}
+		if err := writeNode(getNodeDirectory(directory, index), settings, seed); err != nil {
+			return err
+		}
+	}
+	if err := config.WriteOperatorKey(filepath.Join(directory, operatorKeyFileName), operatorSeed); err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(directory, rosterFileName), signed.Bytes())
+}
+
+// derivePublicKeys uses all cores, because 50,000 members take one core 4 s.
+func derivePublicKeys(seeds [][keys.Size]byte, members []roster.Member) {
+	var group sync.WaitGroup
+	workerCount := runtime.GOMAXPROCS(0)
+	for first := range workerCount {
+		group.Go(func() {
+			for index := first; index < len(members); index += workerCount {
+				members[index].Keys = keys.NewMemberPrivate(seeds[index]).Public()
+			}
+		})
+	}
+	group.Wait()
+}
+
+// newNodeConfig uses relative paths, so that the directory can be moved.
+func newNodeConfig(operator keys.OperatorPublic, apiAddress netip.AddrPort) config.Node {
+	settings := config.NewDefaultNode()
+	settings.DataDir, settings.KeyFile, settings.RosterFile = dataDirName, keyFileName, "../../"+rosterFileName
+	settings.OperatorKey = operator
+	settings.APIAddress, settings.APIToken = apiAddress, rand.Text()
+	settings.UploadMbitsPerSecond = loopbackMbitsPerSecond
+	return settings
+}
+
+func writeNode(nodeDirectory string, settings config.Node, seed [keys.Size]byte) error {
+	if err := os.MkdirAll(nodeDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := config.WriteMemberKey(filepath.Join(nodeDirectory, keyFileName), seed); err != nil {
+		return err
+	}
+	return config.Save(filepath.Join(nodeDirectory, configFileName), settings)
+}
+
+func loadNetwork(directory string, isLocal func(index int) bool) (*Network, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	firstIndex := 0
+	for !isLocal(firstIndex) {
+		firstIndex++
+	}
+	first, err := loadNode(directory, firstIndex)
+	if err != nil {
+		return nil, err
+	}
+	rosterFile := filepath.Join(directory, rosterFileName)
+	encoded, err := os.ReadFile(rosterFile)
+	if err != nil {
+		return nil, err
+	}
+	network := &Network{Directory: directory}
+	if network.Roster, err = roster.Parse(encoded, first.Config.OperatorKey); err != nil {
+		return nil, fmt.Errorf("%s: %w", rosterFile, err)
+	}
+	network.Nodes = make([]Node, network.Roster.MemberCount())
+	for index := range network.Nodes {
+		if !isLocal(index) {
+			continue
+		}
+		if network.Nodes[index], err = loadNode(directory, index); err != nil {
+			return nil, err
+		}
+		network.Nodes[index].IsDirectory = network.Roster.Member(roster.Index(index)).IsDirectory
+	}
+	return network, nil
+}
+
+func loadNode(directory string, index int) (Node, error) {
+	nodeDirectory := getNodeDirectory(directory, index)
+	configFile := filepath.Join(nodeDirectory, configFileName)
+	settings, err := config.Load(configFile)
+	if err != nil {
+		return Node{}, err
+	}
+	return Node{
+		Index: index, ConfigFile: configFile, LogFile: filepath.Join(nodeDirectory, logFileName),
+		Config: settings, Client: client.New(settings.APIURL(), settings.APIToken),
+	}, nil
+}
+
+func getNodeDirectory(directory string, index int) string {
+	return filepath.Join(directory, "nodes", strconv.Itoa(index))
+}
+
+func drawRandomSeed() (seed [keys.Size]byte) {
+	rand.Read(seed[:])
+	return seed
+}
+
+// replaceFile writes path so that no reader sees partial content.
+func replaceFile(path string, content []byte) error {
+	temporaryPath := path + ".tmp"
+	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
+}

@@ -1,0 +1,230 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
+)
+
+func requireKeys(t failer, log inbox.Log, messages []*message.Message) {
+	t.Helper()
+	for position, stored := range messages {
+		if found, isFound := log.Find(getKey(log, stored)); !isFound || int(found) != position {
+			t.Fatalf("Find returned %d, %v; expected position %d", found, isFound, position)
+		}
+	}
+}
+
+// findUnreadable checks that each message is read in order or replaced by a gap,
+// and returns the positions of the gaps.
+func findUnreadable(t failer, store *Store, messages []*message.Message) (positions []int) {
+	t.Helper()
+	entries, _, err := store.ReadEntries("", len(messages)+1)
+	requireNoError(t, err)
+	requireEqual(t, "entry count", len(entries), len(messages))
+	for position, entry := range entries {
+		if entry.Gap != nil {
+			requireEqual(t, "gap", *entry.Gap, Gap{Reason: GapUnreadable, EntryCount: 1})
+			positions = append(positions, position)
+		} else {
+			requireSameMessage(t, entry.Message, messages[position])
+		}
+	}
+	return positions
+}
+
+// Damage to any one file costs no key, and no message apart from the damaged records.
+func TestDamageToOneFile(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			files := newMemoryFileSystem()
+			options := Options{files: files, segmentSize: 30_000, tailSize: 1, keyFlushCount: 250}
+			store := openStore(t, testDirectory, options)
+			defer func() { _ = store.Close() }() // After a failure, this ends the goroutines.
+			var messages []*message.Message
+			for range 7 {
+				messages = append(messages, appendMessages(store.Log(), 100, 10)...)
+				advanceTime(time.Second)
+			}
+			isRunning := rapid.Bool().Draw(t, "isRunning")
+			if !isRunning {
+				killStore(t, store, files)
+			}
+
+			suffix := rapid.SampledFrom([]string{segmentSuffix, indexSuffix, keyFileSuffix}).Draw(t, "suffix")
+			paths := files.findPaths(suffix)
+			path := paths[rapid.IntRange(0, len(paths)-1).Draw(t, "fileIndex")]
+			damage := rapid.SampledFrom([]string{"flip", "zero", "truncate", "delete"}).Draw(t, "damage")
+			files.modifyFile(path, func(data []byte) []byte {
+				offset := len(data) - 1 - int(rapid.Uint64().Draw(t, "offset")%uint64(len(data)))
+				switch damage {
+				case "flip":
+					data[offset] ^= 1
+				case "zero":
+					clear(data[offset:min(offset+4096, len(data))])
+				default:
+					return data[:offset]
+				}
+				return data
+			})
+			if damage == "delete" {
+				requireNoError(t, files.remove(path))
+			}
+
+			if !isRunning {
+				store = openStore(t, testDirectory, options)
+			} else if rapid.Bool().Draw(t, "mergesFirst") && suffix == keyFileSuffix {
+				messages = append(messages, appendMessages(store.Log(), 300, 10)...)
+				advanceTime(time.Second)
+			}
+			for range 2 {
+				requireKeys(t, store.Log(), messages)
+				unreadableCount := len(findUnreadable(t, store, messages))
+				if (suffix != segmentSuffix && unreadableCount > 0) || (damage == "flip" && unreadableCount > 1) {
+					t.Fatalf("%d entries are unreadable", unreadableCount)
+				}
+				advanceTime(time.Second)
+				requireNoError(t, store.Err())
+				requireNoError(t, store.Close())
+				store = openStore(t, testDirectory, options)
+				messages = append(messages, appendMessages(store.Log(), 1, 10)...)
+				advanceTime(time.Second)
+			}
+		})
+	})
+}
+
+func TestLaterBatchProvesThatDamagedRecordWasSynced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := newMemoryFileSystem()
+		store := openStore(t, testDirectory, Options{files: files})
+		messages := appendMessages(store.Log(), 3, 100)
+		advanceTime(time.Second)
+		messages = append(messages, appendMessages(store.Log(), 3, 100)...)
+		advanceTime(time.Second)
+		killStore(t, store, files)
+		requireNoError(t, files.remove(files.findPaths(indexSuffix)[0]))
+		files.modifyFile(files.findPaths(segmentSuffix)[0], func(data []byte) []byte {
+			data[len(data)/4] ^= 1
+			return data
+		})
+
+		store = openStore(t, testDirectory, Options{files: files})
+		if positions := findUnreadable(t, store, messages); !slices.Equal(positions, []int{1}) {
+			t.Errorf("the unreadable positions are %v; expected [1]", positions)
+		}
+		requireNoError(t, store.Close())
+	})
+}
+
+func TestTransientReadErrorIsNotAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := newMemoryFileSystem()
+		store := openStore(t, testDirectory, Options{files: files, tailSize: 1})
+		messages := appendMessages(store.Log(), 3, 100)
+		advanceTime(time.Second)
+		files.failOperation(operationOpen, syscall.EMFILE)
+		if _, _, err := store.ReadEntries("", 3); !errors.Is(err, syscall.EMFILE) {
+			t.Errorf("ReadEntries returned %v; expected %v", err, syscall.EMFILE)
+		}
+		files.setFault(nil)
+		requireEqual(t, "unreadable count", len(findUnreadable(t, store, messages)), 0)
+		requireNoError(t, store.Close())
+	})
+}
+
+func TestBadSectorCostsOnlyItsRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := newMemoryFileSystem()
+		store := openStore(t, testDirectory, Options{files: files, tailSize: 1})
+		messages := appendMessages(store.Log(), 4, 4096)
+		advanceTime(time.Second)
+		hasFailed := false
+		files.setFault(func(called operation, path string) error {
+			if called == operationRead && strings.HasSuffix(path, segmentSuffix) && !hasFailed {
+				hasFailed = true
+				return syscall.EIO
+			}
+			return nil
+		})
+		if positions := findUnreadable(t, store, messages); !slices.Equal(positions, []int{0}) {
+			t.Errorf("the unreadable positions are %v; expected [0]", positions)
+		}
+		requireNoError(t, store.Close())
+	})
+}
+
+func TestOpenRefusesInvalidManifest(t *testing.T) {
+	path := filepath.Join(testDirectory, logDirectoryName, manifestName)
+	flipByte := func(offset int) func(*memoryFileSystem) {
+		return func(files *memoryFileSystem) {
+			files.modifyFile(path, func(data []byte) []byte { data[offset] ^= 2; return data })
+		}
+	}
+	for name, test := range map[string]struct {
+		damage   func(*memoryFileSystem)
+		expected error
+	}{
+		"version": {flipByte(fileHeaderSize - 1), ErrUnknownVersion},
+		"content": {flipByte(60), ErrCorrupt},
+		"missing": {func(files *memoryFileSystem) { delete(files.cached, path) }, ErrCorrupt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := newMemoryFileSystem()
+			store := openStore(t, testDirectory, Options{files: files})
+			appendMessages(store.Log(), 1, 1)
+			requireNoError(t, store.Close())
+			test.damage(files)
+			if _, err := Open(testDirectory, Options{Network: testNetwork, files: files}); !errors.Is(err, test.expected) {
+				t.Errorf("Open returned %v; expected %v", err, test.expected)
+			}
+			requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 1)
+		})
+	}
+}
+
+// Open deletes the files that the manifest does not list, so it must first make
+// that manifest durable.
+func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			files := newMemoryFileSystem()
+			options := Options{files: files, RetentionAge: time.Hour}
+			store := openStore(t, testDirectory, options)
+			messages := appendMessages(store.Log(), 3, 1)
+			advanceTime(time.Second)
+			files.setFault(func(called operation, _ string) error {
+				// The rename that lists the key file in place of the segment is not synced.
+				if called == operationRename {
+					files.fault = func(called operation, _ string) error {
+						if called == operationSyncDirectory {
+							return errHalted
+						}
+						return nil
+					}
+				}
+				return nil
+			})
+			advanceTime(time.Hour)
+			killStore(t, store, files)
+			store = openStore(t, testDirectory, options)
+			requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 0)
+			killStore(t, store, files)
+			files.losePower(seed)
+
+			store = openStore(t, testDirectory, options)
+			requireKeys(t, store.Log(), messages)
+			requireNoError(t, store.Close())
+		})
+	}
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"testing"
+
+	"treecast/internal/core/inbox"
+)
+
+// The targets add a valid checksum to their input, which a fuzzer cannot guess.
+
+func getDocumentBody(f *testing.F, magic string, data []byte) []byte {
+	body, err := decodeDocument(magic, testNetwork, data)
+	requireNoError(f, err)
+	return body
+}
+
+func FuzzDecodeDocument(f *testing.F) {
+	document := encodeDocument(outboxMagic, testNetwork, []byte("body"))
+	f.Add(document[:len(document)-checksumSize])
+	f.Fuzz(func(t *testing.T, content []byte) {
+		data := appendChecksum(slices.Clone(content), 0, 0)
+		if body, err := decodeDocument(outboxMagic, testNetwork, data); err == nil {
+			requireEqual(t, "the encoding is equal", bytes.Equal(encodeDocument(outboxMagic, testNetwork, body), data), true)
+		}
+	})
+}
+
+func FuzzDecodeManifest(f *testing.F) {
+	root := manifest{epochs: []epoch{{ID: 1}}, segments: []segment{{Count: 2}}, keyFiles: []keyFileInfo{{ID: 3}}, channelGaps: []inbox.Gap{{Sequence: 1}}}
+	f.Add(getDocumentBody(f, manifestMagic, root.encode(testNetwork)))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		data := encodeDocument(manifestMagic, testNetwork, body)
+		if decoded, err := decodeManifest(testNetwork, data); err == nil {
+			requireEqual(t, "the encoding is equal", bytes.Equal(decoded.encode(testNetwork), data), true)
+		}
+	})
+}
+
+func FuzzDecodeOutbox(f *testing.F) {
+	snapshot := newSnapshot(1)
+	f.Add(getDocumentBody(f, outboxMagic, encodeOutbox(testNetwork, &snapshot)))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if decoded, err := decodeOutbox(testNetwork, encodeDocument(outboxMagic, testNetwork, body)); err == nil {
+			again, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &decoded))
+			requireNoError(t, err)
+			requireEqual(t, "the snapshots are equal", reflect.DeepEqual(again, decoded), true)
+		}
+	})
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	for _, entry := range []logEntry{{message: newMessage(1, 1, 10)}, {gap: &inbox.Gap{Until: 1}}} {
+		data := record{entry, 2, 1}.appendTo(nil, 7)
+		f.Add(data[:len(data)-checksumSize])
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		data := appendChecksum(slices.Clone(content), 0, 7)
+		if decoded, size := decodeRecord(testNetwork, data, 7); size > 0 {
+			requireEqual(t, "the encoding is equal", bytes.Equal(decoded.appendTo(nil, 7), data[:size]), true)
+		}
+	})
+}
+
+func FuzzDecodeIndexEntry(f *testing.F) {
+	f.Add(newIndexEntry(logEntry{message: newMessage(1, 1, 10)}, 16, 200).appendTo(nil, 7))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		data := appendChecksum(resize(slices.Clone(content), indexEntrySize-checksumSize), 0, 7)
+		if decoded := decodeIndexEntry((*[indexEntrySize]byte)(data), 7); !isUnknown(decoded) {
+			requireEqual(t, "the encoding is equal", bytes.Equal(decoded.appendTo(nil, 7), data), true)
+		}
+	})
+}
+
+func FuzzDecodeCursor(f *testing.F) {
+	f.Add(cursor{1, 2}.encode())
+	f.Fuzz(func(t *testing.T, text string) {
+		if decoded, err := decodeCursor(text); err == nil {
+			requireEqual(t, "encoding", decoded.encode(), text)
+		}
+	})
+}
+
+// A damaged key file yields the right position or reports the damage.
+func FuzzReadKeyFile(f *testing.F) {
+	f.Add(uint16(keyBlockSize), []byte("damage"))
+	f.Add(uint16(3*keyBlockSize), []byte("damage"))
+	entries := make([]keyEntry, keysPerBlock+10)
+	for i := range entries {
+		entries[i].short, entries[i].position = 1<<40, inbox.Position(i)
+		if i > 0 {
+			entries[i].short += entries[i-1].short
+		}
+	}
+	f.Fuzz(func(t *testing.T, offset uint16, damage []byte) {
+		files := newMemoryFileSystem()
+		log := &diskLog{files: files}
+		written, err := log.writeKeyFile(keyFileInfo{}, []keySource{newSliceSource(entries)})
+		requireNoError(t, err)
+		files.modifyFile(written.getName(), func(data []byte) []byte {
+			copy(data[int(offset)%len(data):], damage)
+			return data
+		})
+		opened, err := log.openKeyFile(written.keyFileInfo)
+		requireNoError(t, err)
+		for _, entry := range entries {
+			if position, isFound := opened.find(entry.short, &log.lookupBuffer); isFound {
+				requireEqual(t, "position", position, entry.position)
+			} else {
+				requireEqual(t, "isDamaged", opened.isDamaged.Load(), true)
+			}
+		}
+	})
+}

@@ -1,0 +1,243 @@
+package store
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
+)
+
+const (
+	keyFileSuffix = ".keys"
+
+	// keyBlockSize sets the memory for fence pointers: 8 bytes per block, or
+	// 1.35 MB for 48 hours at 500 keys per second.
+	keyBlockSize = 8192
+	keyEntrySize = 16
+	keysPerBlock = (keyBlockSize - checksumSize) / keyEntrySize
+)
+
+// keyFileInfo describes an immutable file of one hour's keys in ascending order.
+type keyFileInfo struct {
+	// ID is random. It names the file and seeds its checksums.
+	ID       uint64
+	Hour     message.Hour
+	KeyCount uint32
+	// First and End delimit the positions of the keys.
+	First, End inbox.Position
+}
+
+func (info keyFileInfo) getName() string {
+	return fmt.Sprintf("%d-%016x%s", info.Hour, info.ID, keyFileSuffix)
+}
+
+func (info keyFileInfo) getBlockCount() int {
+	return (int(info.KeyCount) + keysPerBlock - 1) / keysPerBlock
+}
+
+// getSeed returns the checksum seed of a block. The fence pointers count as the
+// block after the last.
+func (info keyFileInfo) getSeed(blockIndex int) uint32 { return uint32(info.ID) + uint32(blockIndex) }
+
+// getBlockOffset leaves the first block to the file header, to align the others.
+func getBlockOffset(blockIndex int) int64 { return int64(blockIndex+1) * keyBlockSize }
+
+type keyEntry struct {
+	short    message.ShortID
+	position inbox.Position
+}
+
+func compareKeyEntries(a, b keyEntry) int { return cmp.Compare(a.short, b.short) }
+
+// keyBlock is the verified keys of one block.
+type keyBlock []byte
+
+func (block keyBlock) getCount() int { return len(block) / keyEntrySize }
+
+func (block keyBlock) getEntry(index int) keyEntry {
+	data := block[index*keyEntrySize:][:keyEntrySize]
+	return keyEntry{message.ShortID(byteOrder.Uint64(data)), inbox.Position(byteOrder.Uint64(data[8:]))}
+}
+
+// keyFile is an open key file.
+type keyFile struct {
+	keyFileInfo
+	// file is nil if the file is missing.
+	file file
+	// fences has the first key of each block. It is nil if they are unreadable.
+	fences []message.ShortID
+	// filter, if not nil, has every key of the file.
+	filter atomic.Pointer[keyFilter]
+	// isDamaged asks maintenance to rewrite the file.
+	isDamaged atomic.Bool
+	// rebuilt caches the result of rebuildKeys.
+	rebuilt atomic.Pointer[[]keyEntry]
+}
+
+func (log *diskLog) openKeyFile(info keyFileInfo) (*keyFile, error) {
+	opened := &keyFile{keyFileInfo: info}
+	var err error
+	if opened.file, err = log.files.openFile(log.getPath(info.getName()), os.O_RDONLY, 0); err != nil && !isDamage(err) {
+		return nil, err
+	}
+	opened.loadFences()
+	return opened, nil
+}
+
+func (opened *keyFile) loadFences() {
+	blockCount := opened.getBlockCount()
+	content := opened.readChecksummed(blockCount, make([]byte, 8*blockCount+checksumSize))
+	opened.fences = slices.Grow(opened.fences, len(content)/8)
+	for fence := range slices.Chunk(content, 8) {
+		opened.fences = append(opened.fences, message.ShortID(byteOrder.Uint64(fence)))
+	}
+}
+
+// readChecksummed fills buffer from a block's offset and returns the content, or
+// nil after marking the file as damaged.
+func (opened *keyFile) readChecksummed(blockIndex int, buffer []byte) []byte {
+	if opened.file != nil {
+		if count, _ := opened.file.ReadAt(buffer, getBlockOffset(blockIndex)); count == len(buffer) {
+			if content, isValid := verifyChecksum(buffer, opened.getSeed(blockIndex)); isValid {
+				return content
+			}
+		}
+	}
+	opened.isDamaged.Store(true)
+	return nil
+}
+
+// readBlock returns nil if the block is damaged.
+func (opened *keyFile) readBlock(blockIndex int, buffer *[keyBlockSize]byte) keyBlock {
+	keyCount := min(keysPerBlock, int(opened.KeyCount)-blockIndex*keysPerBlock)
+	return opened.readChecksummed(blockIndex, buffer[:keyCount*keyEntrySize+checksumSize])
+}
+
+// find needs no read if the filter excludes short, and otherwise one, or
+// one per block if the fence pointers are damaged.
+func (opened *keyFile) find(short message.ShortID, buffer *[keyBlockSize]byte) (inbox.Position, bool) {
+	if filter := opened.filter.Load(); filter != nil && !filter.mayContain(short) {
+		return 0, false
+	}
+	first, end := 0, opened.getBlockCount()
+	if opened.fences != nil {
+		end = sort.Search(end, func(i int) bool { return opened.fences[i] > short })
+		first = max(end-1, 0)
+	}
+	for blockIndex := first; blockIndex < end; blockIndex++ {
+		block := opened.readBlock(blockIndex, buffer)
+		index, isFound := sort.Find(block.getCount(), func(i int) int { return cmp.Compare(short, block.getEntry(i).short) })
+		if isFound {
+			return block.getEntry(index).position, true
+		}
+	}
+	return 0, false
+}
+
+func (opened *keyFile) close() {
+	if opened.file != nil {
+		closeQuietly(opened.file)
+	}
+}
+
+// keySource yields batches of keys in ascending order, and then an empty one. A
+// batch is valid until the next call.
+type keySource func() []keyEntry
+
+func newSliceSource(entries []keyEntry) keySource {
+	return func() (batch []keyEntry) {
+		batch, entries = entries, nil
+		return batch
+	}
+}
+
+// newSource skips damaged blocks.
+func (opened *keyFile) newSource() keySource {
+	buffer, batch, blockIndex := new([keyBlockSize]byte), make([]keyEntry, 0, keysPerBlock), 0
+	return func() []keyEntry {
+		for batch = batch[:0]; len(batch) == 0 && blockIndex < opened.getBlockCount(); blockIndex++ {
+			block := opened.readBlock(blockIndex, buffer)
+			for i := range block.getCount() {
+				batch = append(batch, block.getEntry(i))
+			}
+		}
+		return batch
+	}
+}
+
+// mergeKeySources calls emit for each distinct key in ascending order.
+func mergeKeySources(sources []keySource, emit func(keyEntry)) {
+	batches := make([][]keyEntry, len(sources))
+	for i, source := range sources {
+		batches[i] = source()
+	}
+	var previous message.ShortID
+	for isFirst := true; ; isFirst = false {
+		least := -1
+		for i, batch := range batches {
+			if len(batch) > 0 && (least < 0 || batch[0].short < batches[least][0].short) {
+				least = i
+			}
+		}
+		if least < 0 {
+			return
+		}
+		if entry := batches[least][0]; isFirst || entry.short != previous {
+			emit(entry)
+			previous = entry.short
+		}
+		if batches[least] = batches[least][1:]; len(batches[least]) == 0 {
+			batches[least] = sources[least]()
+		}
+	}
+}
+
+// writeKeyFile merges sources into a durable file. It sets info's ID and KeyCount.
+func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFile, error) {
+	info.ID, info.KeyCount = generateRandomID(), 0
+	created := &keyFile{keyFileInfo: info}
+	path := log.getPath(info.getName())
+	var err error
+	if created.file, err = log.files.openFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode); err != nil {
+		return nil, err
+	}
+	output := bufio.NewWriterSize(io.NewOffsetWriter(created.file, 0), 16*keyBlockSize)
+	block := appendFileHeader(make([]byte, 0, keyBlockSize), keyFileMagic)
+	writeBlock := func() {
+		clear(block[len(block):keyBlockSize])
+		_, _ = output.Write(block[:keyBlockSize]) // Flush returns the first error.
+		block = block[:0]
+	}
+	writeBlock()
+	finishBlock := func() {
+		block = appendChecksum(block, 0, info.getSeed(len(created.fences)-1))
+		writeBlock()
+	}
+	mergeKeySources(sources, func(entry keyEntry) {
+		if len(block) == 0 {
+			created.fences = append(created.fences, entry.short)
+		}
+		block = byteOrder.AppendUint64(byteOrder.AppendUint64(block, uint64(entry.short)), uint64(entry.position))
+		if created.KeyCount++; len(block) == keysPerBlock*keyEntrySize {
+			finishBlock()
+		}
+	})
+	if len(block) > 0 {
+		finishBlock()
+	}
+	created.fences = slices.Clone(created.fences)
+	_, _ = output.Write(appendChecksum(appendValue(nil, created.fences), 0, info.getSeed(len(created.fences))))
+	if err := errors.Join(output.Flush(), created.file.syncData(), log.files.syncDirectory(log.directory)); err != nil {
+		created.close()
+		return nil, errors.Join(err, log.files.remove(path))
+	}
+	return created, nil
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"math/bits"
+
+	"treecast/internal/format/message"
+)
+
+// filteredHourCount is the number of latest hours whose key files have a filter.
+// Live traffic belongs to them, and each of its keys is looked up several times
+// before it is in the log.
+const filteredHourCount = 2
+
+// keyFilter is a Bloom filter of one byte per key, with about 3% false positives.
+// A key sets four bits of one word. Short IDs are uniform, so they are not hashed.
+type keyFilter []uint64
+
+func newKeyFilter(keyCount uint32) keyFilter { return make(keyFilter, keyCount/8+1) }
+
+func (filter keyFilter) locateBits(short message.ShortID) (word *uint64, mask uint64) {
+	index, _ := bits.Mul64(uint64(short), uint64(len(filter)))
+	return &filter[index], 1<<(short&63) | 1<<(short>>6&63) | 1<<(short>>12&63) | 1<<(short>>18&63)
+}
+
+func (filter keyFilter) add(short message.ShortID) {
+	word, mask := filter.locateBits(short)
+	*word |= mask
+}
+
+func (filter keyFilter) mayContain(short message.ShortID) bool {
+	word, mask := filter.locateBits(short)
+	return *word&mask == mask
+}
+
+// buildFilter sets no filter if the file is damaged, because it would lack keys.
+func (opened *keyFile) buildFilter() {
+	filter, source := newKeyFilter(opened.KeyCount), opened.newSource()
+	for batch := source(); len(batch) > 0; batch = source() {
+		for _, entry := range batch {
+			filter.add(entry.short)
+		}
+	}
+	if !opened.isDamaged.Load() {
+		opened.filter.Store(&filter)
+	}
+}
+
+// updateKeyFilters builds the filters of the latest hours and releases the others.
+func (log *diskLog) updateKeyFilters() {
+	var files []*keyFile
+	var latestHour message.Hour
+	log.mutex.Lock()
+	for _, filesOfHour := range log.keyFiles {
+		for _, opened := range filesOfHour {
+			files, latestHour = append(files, opened), max(latestHour, opened.Hour)
+		}
+	}
+	log.mutex.Unlock()
+	for _, opened := range files {
+		if latestHour-opened.Hour >= filteredHourCount {
+			opened.filter.Store(nil)
+		} else if opened.filter.Load() == nil && !opened.isDamaged.Load() {
+			opened.buildFilter()
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+func TestOnlyTheLatestHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hourCount, keysPerHour = filteredHourCount + 1, 2000
+		store := openStore(t, testDirectory, Options{files: newMemoryFileSystem(), keyFlushCount: keysPerHour})
+		defer store.Close()
+		log := store.log
+		buildMessage := func(serial int) *message.Message { return newMessage(serial, message.Hour(1+serial/keysPerHour), 1) }
+		for serial := range hourCount * keysPerHour {
+			log.AppendMessage(buildMessage(serial), clock.Network(serial))
+		}
+		advanceTime(time.Second)
+
+		for serial := range hourCount * keysPerHour {
+			position, isFound := log.Find(getKey(log, buildMessage(serial)))
+			requireEqual(t, "isFound", isFound, true)
+			requireEqual(t, "position", int(position), serial)
+		}
+		for hour, files := range log.keyFiles {
+			requireEqual(t, "presence of a filter", files[0].filter.Load() != nil, hour > 1)
+		}
+		filter, falsePositiveCount := log.keyFiles[hourCount][0].filter.Load(), 0
+		for serial := range keysPerHour {
+			if filter.mayContain(getKey(log, buildMessage(serial)).Short) {
+				falsePositiveCount++
+			}
+		}
+		if falsePositiveCount > keysPerHour/10 {
+			t.Errorf("%d of %d missing keys passed the filter; expected about 3%%", falsePositiveCount, keysPerHour)
+		}
+	})
+}

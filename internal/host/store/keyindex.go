@@ -1,0 +1,203 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
+)
+
+// keyFileRatio is the least size ratio between successive key files of one hour.
+// It keeps a few late keys from causing a rewrite of their whole hour.
+const keyFileRatio = 8
+
+func (log *diskLog) Find(key message.Key) (inbox.Position, bool) {
+	log.lookupMutex.Lock()
+	defer log.lookupMutex.Unlock()
+
+	log.mutex.Lock()
+	position, isFound := log.recentKeys[key]
+	if isFound {
+		log.mutex.Unlock()
+		return position, true
+	}
+	candidates := log.keyFiles[key.Hour]
+	log.mutex.Unlock()
+
+	for _, candidate := range slices.Backward(candidates) {
+		if position, isFound := candidate.find(key.Short, &log.lookupBuffer); isFound {
+			return position, true
+		}
+		if candidate.isDamaged.Load() {
+			log.maintenanceSignal.send()
+			entries, err := log.rebuildKeys(candidate)
+			log.reportReadError(err)
+			if i, isFound := slices.BinarySearchFunc(entries, keyEntry{short: key.Short}, compareKeyEntries); isFound {
+				return entries[i].position, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// rebuildKeys returns, in order, those keys of a damaged file that the segments'
+// indexes still have.
+func (log *diskLog) rebuildKeys(damaged *keyFile) ([]keyEntry, error) {
+	if cached := damaged.rebuilt.Load(); cached != nil {
+		return *cached, nil
+	}
+	var entries []keyEntry
+	start := log.Start()
+	err := log.visitSummaries(max(start, damaged.First), damaged.End, func(position inbox.Position, entry indexEntry) {
+		if entry.kind == kindMessage && entry.fingerprint.Hour == damaged.Hour {
+			entries = append(entries, keyEntry{entry.fingerprint.Key(log.salt).Short, position})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(entries, compareKeyEntries)
+	damaged.rebuilt.Store(&entries)
+	if damaged.First < start {
+		log.options.Logger.Error("a key file is damaged; messages that retention has removed may be delivered again", "file", damaged.getName())
+	} else {
+		log.options.Logger.Warn("a key file is damaged; rebuilding it", "file", damaged.getName())
+	}
+	return entries, nil
+}
+
+// flushKeys moves the keys of all synced entries into key files.
+func (log *diskLog) flushKeys() error {
+	log.mutex.Lock()
+	first, end := log.root.IndexedEnd, log.root.getSyncedEnd()
+	entriesByHour := map[message.Hour][]keyEntry{}
+	for key, position := range log.recentKeys {
+		if first <= position && position < end && key.Hour >= log.root.FirstIndexedHour {
+			entriesByHour[key.Hour] = append(entriesByHour[key.Hour], keyEntry{key.Short, position})
+		}
+	}
+	log.mutex.Unlock()
+
+	for _, hour := range slices.Sorted(maps.Keys(entriesByHour)) {
+		slices.SortFunc(entriesByHour[hour], compareKeyEntries)
+		if err := log.mergeKeys(keyFileInfo{Hour: hour, First: first, End: end}, entriesByHour[hour]); err != nil {
+			return err
+		}
+	}
+
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.root.IndexedEnd = end
+	// The latest keys stay in memory as well, since most lookups are for them. A
+	// new map returns the memory of one that grew during a failure.
+	kept := map[message.Key]inbox.Position{}
+	for key, position := range log.recentKeys {
+		if position+inbox.Position(log.options.keyFlushCount/8) >= end {
+			kept[key] = position
+		}
+	}
+	log.recentKeys = kept
+	return nil
+}
+
+// mergeKeys replaces the small and the damaged key files of info.Hour with one
+// file that also has entries, whose positions info delimits.
+func (log *diskLog) mergeKeys(info keyFileInfo, entries []keyEntry) error {
+	log.mutex.Lock()
+	existing := log.keyFiles[info.Hour]
+	log.mutex.Unlock()
+
+	sources, keyCount := []keySource{newSliceSource(entries)}, len(entries)
+	var replaced, intact []*keyFile
+	for _, candidate := range slices.Backward(existing) {
+		if candidate.isDamaged.Load() {
+			rebuilt, err := log.rebuildKeys(candidate)
+			if err != nil {
+				return err
+			}
+			sources = append(sources, newSliceSource(rebuilt))
+		} else if int(candidate.KeyCount) <= max(keyFileRatio*keyCount, log.options.keyFlushCount) {
+			intact = append(intact, candidate)
+		} else {
+			continue
+		}
+		sources, replaced = append(sources, candidate.newSource()), append(replaced, candidate)
+		keyCount += int(candidate.KeyCount)
+		info.First, info.End = min(info.First, candidate.First), max(info.End, candidate.End)
+	}
+	created, err := log.writeKeyFile(info, sources)
+	if err != nil {
+		return fmt.Errorf("write a key file: %w", err)
+	}
+	log.hasGarbage = true
+	if slices.ContainsFunc(intact, func(merged *keyFile) bool { return merged.isDamaged.Load() }) {
+		// The merge skipped a block, so it has to be repeated with the rebuilt keys.
+		created.close()
+		return log.mergeKeys(info, entries)
+	}
+
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.retireKeyFilesLocked(replaced)
+	log.root.keyFiles = append(log.root.keyFiles, created.keyFileInfo)
+	log.keyFiles[info.Hour] = append(slices.Clip(log.keyFiles[info.Hour]), created)
+	return nil
+}
+
+// repairKeyFiles rewrites the files in which a read has found damage.
+func (log *diskLog) repairKeyFiles() error {
+	var damaged []keyFileInfo
+	log.mutex.Lock()
+	for _, files := range log.keyFiles {
+		if i := slices.IndexFunc(files, func(opened *keyFile) bool { return opened.isDamaged.Load() }); i >= 0 {
+			damaged = append(damaged, files[i].keyFileInfo)
+		}
+	}
+	log.mutex.Unlock()
+	for _, info := range damaged {
+		if err := log.mergeKeys(info, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropForgottenHours unlists what ForgetHoursBefore allows to be dropped. The
+// manifest that omits it also has the new FirstIndexedHour.
+func (log *diskLog) dropForgottenHours() {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.root.FirstIndexedHour != log.saved.FirstIndexedHour {
+		log.root.channelGaps = log.dropForgottenGapsLocked(log.root.channelGaps)
+	}
+	for hour, files := range log.keyFiles {
+		if hour < log.root.FirstIndexedHour {
+			log.retireKeyFilesLocked(files)
+			delete(log.keyFiles, hour)
+		}
+	}
+}
+
+func (log *diskLog) retireKeyFilesLocked(retired []*keyFile) {
+	for _, opened := range retired {
+		log.root.keyFiles = slices.DeleteFunc(log.root.keyFiles, func(info keyFileInfo) bool { return info == opened.keyFileInfo })
+		log.keyFiles[opened.Hour] = slices.DeleteFunc(slices.Clone(log.keyFiles[opened.Hour]), func(other *keyFile) bool { return other == opened })
+		log.retiredKeyFiles, log.hasGarbage = append(log.retiredKeyFiles, opened), true
+	}
+}
+
+func (log *diskLog) closeRetiredKeyFiles() {
+	if len(log.retiredKeyFiles) == 0 {
+		return
+	}
+	// Wait for a lookup that began before the files were retired.
+	log.lookupMutex.Lock()
+	retired := log.retiredKeyFiles
+	log.retiredKeyFiles = nil
+	log.lookupMutex.Unlock()
+	for _, opened := range retired {
+		opened.close()
+	}
+}

@@ -1,0 +1,326 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// diskLog implements inbox.Log. Appends go to the tail in memory; the commit
+// goroutine moves them to segments, and the maintenance goroutine moves keys to
+// key files and applies retention.
+//
+// Locks are taken in the order of their declaration. Only mutex is needed to
+// append or to read the tail, and it is never held across I/O.
+type diskLog struct {
+	files     fileSystem
+	directory string
+	options   Options
+	salt      message.Salt
+
+	commitSignal, largeBatchSignal, maintenanceSignal signal
+	stopped                                           chan struct{}
+	goroutines                                        sync.WaitGroup
+	// lastReportedSegment is 1 + the first position of the segment whose damage
+	// was logged last.
+	lastReportedSegment atomic.Uint64
+
+	// hasGarbage and retiredKeyFiles belong to the maintenance goroutine.
+	hasGarbage      bool
+	retiredKeyFiles []*keyFile
+
+	writerMutex sync.Mutex
+	// writer appends to the last segment. It is nil if that is sealed.
+	writer      *segmentWriter
+	writeBuffer []byte
+
+	manifestMutex sync.Mutex
+
+	// lookupMutex is held while Find reads key files, so that none is closed.
+	lookupMutex  sync.Mutex
+	lookupBuffer [keyBlockSize]byte
+
+	mutex sync.Mutex
+	root  manifest
+	// saved is the durable manifest's header, written at saveTime.
+	saved    manifestHeader
+	saveTime time.Time
+	// tail holds every unsynced entry and the latest synced ones, from tailFirst
+	// on, which is at least root.Start.
+	tail                   []logEntry
+	tailFirst              inbox.Position
+	tailSize, unsyncedSize int
+	lastAppendTime         clock.Network
+	// recentKeys holds every key from root.IndexedEnd on, and some earlier ones.
+	recentKeys map[message.Key]inbox.Position
+	// keyFiles are those of root.keyFiles. The slices are replaced, never modified.
+	keyFiles map[message.Hour][]*keyFile
+	// progress was set when End was progressEnd.
+	progress    inbox.Progress
+	progressEnd inbox.Position
+	// syncNotification, if not nil, is closed when the synced end next advances.
+	syncNotification          chan struct{}
+	commitErr, maintenanceErr error
+}
+
+// signal wakes a goroutine. Signals that are sent before it wakes merge into one.
+type signal chan struct{}
+
+func (target signal) send() {
+	select {
+	case target <- struct{}{}:
+	default:
+	}
+}
+
+func (log *diskLog) Salt() message.Salt { return log.salt }
+
+func (log *diskLog) Start() inbox.Position {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.root.Start
+}
+
+func (log *diskLog) End() inbox.Position {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.getEndLocked()
+}
+
+func (log *diskLog) getEndLocked() inbox.Position {
+	return log.tailFirst + inbox.Position(len(log.tail))
+}
+
+func (log *diskLog) getUnsyncedLocked() []logEntry {
+	return log.tail[log.root.getSyncedEnd()-log.tailFirst:]
+}
+
+func (log *diskLog) SyncedEnd() inbox.Position {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.root.getSyncedEnd()
+}
+
+func (log *diskLog) RemovedUntil() clock.Network {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.root.RemovedUntil
+}
+
+func (log *diskLog) AppendMessage(appended *message.Message, appendTime clock.Network) {
+	log.appendEntry(logEntry{message: appended, appendTime: appendTime})
+}
+
+func (log *diskLog) AppendGap(gap inbox.Gap, appendTime clock.Network) {
+	log.appendEntry(logEntry{gap: &gap, appendTime: appendTime})
+}
+
+func (log *diskLog) appendEntry(entry logEntry) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	entry.appendTime = max(entry.appendTime, log.lastAppendTime)
+	log.lastAppendTime = entry.appendTime
+	if entry.message != nil {
+		log.recentKeys[entry.getFingerprint().Key(log.salt)] = log.getEndLocked()
+	}
+	if log.unsyncedSize == 0 {
+		log.commitSignal.send()
+	}
+	log.tail = append(log.tail, entry)
+	log.tailSize += entry.getMemorySize()
+	log.unsyncedSize += entry.getMemorySize()
+	if log.unsyncedSize >= largeBatchSize {
+		log.largeBatchSignal.send()
+	}
+}
+
+// span is consecutive positions that are stored in one way.
+type span struct {
+	// count is 0 at the end of the log.
+	count     int
+	isRemoved bool
+	// tail is a copy of the entries if they are in memory. Otherwise segment has them.
+	tail    []logEntry
+	segment segment
+}
+
+// locateSpan returns a span of at most limit positions from first on.
+func (log *diskLog) locateSpan(first inbox.Position, limit int) span {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	countUntil := func(end inbox.Position) int { return int(min(end-first, inbox.Position(limit))) }
+	switch {
+	case first >= log.getEndLocked():
+		return span{}
+	case first < log.root.Start:
+		return span{count: countUntil(log.root.Start), isRemoved: true}
+	case first >= log.tailFirst:
+		count := countUntil(log.getEndLocked())
+		return span{count: count, tail: slices.Clone(log.tail[first-log.tailFirst:][:count])}
+	}
+	segments := log.root.segments
+	listed := segments[sort.Search(len(segments), func(i int) bool { return segments[i].getEnd() > first })]
+	return span{count: countUntil(min(listed.getEnd(), log.tailFirst)), segment: listed}
+}
+
+// readEntries returns between 1 and limit entries from first on, none at the end
+// of the log, or errRemoved.
+func (log *diskLog) readEntries(first inbox.Position, limit int) ([]logEntry, error) {
+	located := log.locateSpan(first, min(limit, ioBufferSize/maxRecordSize))
+	switch {
+	case located.isRemoved:
+		return nil, errRemoved
+	case located.count == len(located.tail):
+		return located.tail, nil
+	}
+	return log.readRecords(located.segment, first, located.count)
+}
+
+// readSummaries is readEntries without the records. It returns a zero indexEntry
+// for a removed position, and offsets only for entries that are not in memory.
+func (log *diskLog) readSummaries(first inbox.Position, limit int) ([]indexEntry, error) {
+	const maxCount = 4096
+	located := log.locateSpan(first, min(limit, maxCount))
+	if !located.isRemoved && located.count > len(located.tail) {
+		entries, err := log.readIndex(located.segment, first, located.count)
+		if !errors.Is(err, errRemoved) {
+			return entries, err
+		}
+	}
+	entries := make([]indexEntry, located.count)
+	for i, entry := range located.tail {
+		entries[i] = newIndexEntry(entry, 0, 0)
+	}
+	return entries, nil
+}
+
+// visitSummaries calls visit for each position in [first, end) that is before End.
+func (log *diskLog) visitSummaries(first, end inbox.Position, visit func(inbox.Position, indexEntry)) error {
+	for first < end {
+		entries, err := log.readSummaries(first, int(min(end-first, maxSegmentEntryCount)))
+		if len(entries) == 0 {
+			return err
+		}
+		for _, entry := range entries {
+			visit(first, entry)
+			first++
+		}
+	}
+	return nil
+}
+
+// reportReadError logs an error of a method that cannot return one.
+func (log *diskLog) reportReadError(err error) {
+	if err != nil && !errors.Is(err, errRemoved) {
+		log.options.Logger.Error("cannot read the inbox", "error", err)
+	}
+}
+
+func (log *diskLog) ReadMessage(position inbox.Position) *message.Message {
+	entries, err := log.readEntries(position, 1)
+	if len(entries) == 0 {
+		log.reportReadError(err)
+		return nil
+	}
+	return entries[0].message
+}
+
+func (log *diskLog) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) int {
+	log.mutex.Lock()
+	end := log.getEndLocked()
+	fingerprints = fingerprints[:min(inbox.Position(len(fingerprints)), end-min(first, end))]
+	if first >= log.tailFirst {
+		for i := range fingerprints {
+			fingerprints[i] = log.tail[int(first-log.tailFirst)+i].getFingerprint()
+		}
+		log.mutex.Unlock()
+		return len(fingerprints)
+	}
+	log.mutex.Unlock()
+
+	clear(fingerprints)
+	log.reportReadError(log.visitSummaries(first, first+inbox.Position(len(fingerprints)), func(position inbox.Position, entry indexEntry) {
+		fingerprints[position-first] = entry.fingerprint
+	}))
+	return len(fingerprints)
+}
+
+func (log *diskLog) FindFirstAfter(appendTime clock.Network) inbox.Position {
+	log.mutex.Lock()
+	segments := log.root.segments
+	tailIndex := sort.Search(len(log.tail), func(i int) bool { return log.tail[i].appendTime >= appendTime })
+	segmentIndex := sort.Search(len(segments), func(i int) bool { return segments[i].LastAppendTime >= appendTime })
+	if tailIndex > 0 || segmentIndex == len(segments) || segments[segmentIndex].First >= log.tailFirst {
+		defer log.mutex.Unlock()
+		return log.tailFirst + inbox.Position(tailIndex)
+	}
+	listed := segments[segmentIndex]
+	log.mutex.Unlock()
+
+	count := sort.Search(int(listed.Count), func(i int) bool {
+		entries, err := log.readSummaries(listed.First+inbox.Position(i), 1)
+		log.reportReadError(err)
+		// A position that is too early only causes more announcements.
+		return err != nil || entries[0].kind == kindLost || entries[0].appendTime >= appendTime
+	})
+	return max(log.Start(), listed.First+inbox.Position(count))
+}
+
+func (log *diskLog) FirstIndexedHour() message.Hour {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.root.FirstIndexedHour
+}
+
+func (log *diskLog) ForgetHoursBefore(hour message.Hour) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if hour > log.root.FirstIndexedHour {
+		log.root.FirstIndexedHour = hour
+		log.maintenanceSignal.send()
+	}
+}
+
+func (log *diskLog) ReadChannelGaps() []inbox.Gap {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.dropForgottenGapsLocked(appendChannelGaps(slices.Clone(log.root.channelGaps), log.getUnsyncedLocked()))
+}
+
+func (log *diskLog) dropForgottenGapsLocked(gaps []inbox.Gap) []inbox.Gap {
+	return slices.DeleteFunc(gaps, func(gap inbox.Gap) bool { return gap.Hour < log.root.FirstIndexedHour })
+}
+
+func appendChannelGaps(gaps []inbox.Gap, entries []logEntry) []inbox.Gap {
+	for _, entry := range entries {
+		if entry.gap != nil && entry.gap.IsChannelGap() {
+			gaps = append(gaps, *entry.gap)
+		}
+	}
+	return gaps
+}
+
+func (log *diskLog) Progress() inbox.Progress {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.progress
+}
+
+func (log *diskLog) SetProgress(progress inbox.Progress) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if progress == log.progress {
+		return
+	}
+	if log.progress == log.saved.Progress {
+		log.maintenanceSignal.send()
+	}
+	log.progress, log.progressEnd = progress, log.getEndLocked()
+}

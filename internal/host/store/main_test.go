@@ -1,0 +1,99 @@
+package store
+
+import (
+	"flag"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+)
+
+const testDirectory = "data"
+
+var testNetwork = keys.NetworkID{1}
+
+func TestMain(m *testing.M) {
+	// These are defaults: the command line is parsed later.
+	for _, setting := range [][2]string{{"rapid.seed", "1"}, {"rapid.checks", "200"}, {"rapid.nofailfile", "true"}} {
+		if err := flag.Set(setting[0], setting[1]); err != nil {
+			panic(err)
+		}
+	}
+	goleak.VerifyTestMain(m)
+}
+
+// failer is what testing.T and rapid.T have in common.
+type failer interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
+
+func requireNoError(t failer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+func requireEqual[Value comparable](t failer, name string, actual, expected Value) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v; expected %v", name, actual, expected)
+	}
+}
+
+// newMessage returns a distinct message for each serial. Deriving a key for each
+// would dominate the tests' time.
+func newMessage(serial int, hour message.Hour, payloadSize int) *message.Message {
+	encoded := byteOrder.AppendUint32(byteOrder.AppendUint32([]byte{message.FormatVersion}, uint32(hour)), 1)
+	encoded = byteOrder.AppendUint64(encoded, uint64(serial))
+	encoded = append(encoded, make([]byte, len(message.Tag{})-8+payloadSize)...)
+	parsed, err := message.ParseTrusted(testNetwork, encoded)
+	if err != nil {
+		panic(err)
+	}
+	return parsed
+}
+
+func getKey(log inbox.Log, stored *message.Message) message.Key {
+	return stored.Fingerprint().Key(log.Salt())
+}
+
+func openStore(t failer, directory string, options Options) *Store {
+	t.Helper()
+	options.Network = testNetwork
+	store, err := Open(directory, options)
+	requireNoError(t, err)
+	return store
+}
+
+// appendMessages appends count messages, each with its position as serial and time.
+func appendMessages(log inbox.Log, count, payloadSize int) (appended []*message.Message) {
+	for range count {
+		appended = append(appended, newMessage(int(log.End()), 1, payloadSize))
+		log.AppendMessage(appended[len(appended)-1], clock.Network(log.End()))
+	}
+	return appended
+}
+
+// advanceTime runs the store's goroutines for duration. It needs a synctest bubble.
+func advanceTime(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+// killStore ends a store as a killed process does, with no further I/O.
+func killStore(t failer, store *Store, files *memoryFileSystem) {
+	t.Helper()
+	files.haltAfter(0)
+	if store.Close() == nil {
+		t.Fatalf("Close succeeded on a halted machine")
+	}
+	files.setFault(nil)
+}

@@ -1,0 +1,353 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+	"syscall"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// logModel is what a log that never removes anything would contain.
+type logModel struct {
+	entries []logEntry
+	// progresses maps each value passed to SetProgress to End at that time.
+	progresses       map[inbox.Progress]inbox.Position
+	progress         inbox.Progress
+	firstIndexedHour message.Hour
+	// cursors maps the cursors that must be honored to their positions.
+	cursors map[string]inbox.Position
+}
+
+func (model logModel) clone() logModel {
+	model.entries, model.progresses, model.cursors = slices.Clone(model.entries), maps.Clone(model.progresses), maps.Clone(model.cursors)
+	return model
+}
+
+// logMachine applies random actions to a Store and to its model.
+type logMachine struct {
+	logModel
+	options Options
+	files   *memoryFileSystem
+	store   *Store
+	log     inbox.Log
+	salt    message.Salt
+
+	serial       int
+	lostMessages []*message.Message
+	// issuedCursors has every cursor with the last entry before it.
+	issuedCursors map[string]logEntry
+	backupFiles   *memoryFileSystem
+	backupModel   logModel
+	backupSynced  inbox.Position
+}
+
+func TestLogMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			machine := &logMachine{
+				logModel: logModel{progresses: map[inbox.Progress]inbox.Position{{}: 0}, cursors: map[string]inbox.Position{}},
+				files:    newMemoryFileSystem(), issuedCursors: map[string]logEntry{},
+				options: Options{
+					RetentionAge:  rapid.SampledFrom([]time.Duration{0, 10 * time.Second, time.Hour}).Draw(t, "age"),
+					RetentionSize: rapid.SampledFrom([]int64{0, 8000, 40_000}).Draw(t, "size"),
+					segmentSize:   rapid.SampledFrom([]int64{1, 2000, 1 << 20}).Draw(t, "segmentSize"),
+					tailSize:      rapid.SampledFrom([]int{1, 3000}).Draw(t, "tailSize"),
+					keyFlushCount: rapid.SampledFrom([]int{1, 16, 1000}).Draw(t, "keyFlushCount"),
+				},
+			}
+			machine.open(t)
+			machine.salt = machine.log.Salt()
+			defer func() { _ = machine.store.Close() }() // After a failure, this ends the goroutines.
+			t.Repeat(map[string]func(*rapid.T){
+				"append": machine.appendEntries, "wait": machine.wait, "setProgress": machine.setProgress,
+				"forgetHours": machine.forgetHours, "reopen": machine.reopen, "crash": machine.crash,
+				"failWrites": machine.failWrites, "backUp": machine.backUp, "rollBack": machine.rollBack,
+				"": machine.check,
+			})
+			requireNoError(t, machine.store.Close())
+			requireEqual(t, "count of open files", machine.files.openCount, 0)
+		})
+	})
+}
+
+func (machine *logMachine) open(t *rapid.T) {
+	machine.options.files = machine.files
+	machine.store = openStore(t, testDirectory, machine.options)
+	machine.log = machine.store.Log()
+}
+
+func (machine *logMachine) appendEntries(t *rapid.T) {
+	for range rapid.IntRange(1, 20).Draw(t, "count") {
+		machine.serial++
+		hour := message.Hour(rapid.IntRange(1, 4).Draw(t, "hour"))
+		appendTime := clock.Network(machine.serial - rapid.IntRange(0, 3).Draw(t, "clockStep"))
+		entry := logEntry{appendTime: max(appendTime, 0)}
+		if count := len(machine.entries); count > 0 {
+			entry.appendTime = max(appendTime, machine.entries[count-1].appendTime)
+		}
+		if kind := rapid.IntRange(0, 9).Draw(t, "kind"); kind >= 8 {
+			entry.gap = &inbox.Gap{Sequence: uint32(kind - 8), Hour: hour, Until: clock.Network(machine.serial)}
+			machine.log.AppendGap(*entry.gap, appendTime)
+		} else {
+			entry.message = newMessage(machine.serial, hour, 1+40*kind)
+			machine.log.AppendMessage(entry.message, appendTime)
+		}
+		machine.entries = append(machine.entries, entry)
+	}
+}
+
+func (machine *logMachine) wait(t *rapid.T) {
+	advanceTime(rapid.SampledFrom([]time.Duration{2 * time.Second, time.Minute}).Draw(t, "duration"))
+	requireNoError(t, machine.store.Err())
+	requireEqual(t, "SyncedEnd", machine.log.SyncedEnd(), machine.log.End())
+}
+
+func (machine *logMachine) setProgress(*rapid.T) {
+	machine.serial++
+	machine.progress = inbox.Progress{CompleteUntil: clock.Network(machine.serial)}
+	machine.progresses[machine.progress] = machine.log.End()
+	machine.log.SetProgress(machine.progress)
+}
+
+func (machine *logMachine) forgetHours(t *rapid.T) {
+	hour := message.Hour(rapid.IntRange(0, 3).Draw(t, "hour"))
+	machine.firstIndexedHour = max(machine.firstIndexedHour, hour)
+	machine.log.ForgetHoursBefore(hour)
+}
+
+func (machine *logMachine) reopen(t *rapid.T) {
+	requireNoError(t, machine.store.Close())
+	machine.open(t)
+}
+
+// crash halts in the middle of some work, perhaps again during the recovery.
+func (machine *logMachine) crash(t *rapid.T) {
+	machine.files.haltAfter(rapid.IntRange(0, 60).Draw(t, "operationCount"))
+	machine.setProgress(t)
+	machine.appendEntries(t)
+	machine.setProgress(t)
+	advanceTime(rapid.SampledFrom([]time.Duration{time.Second, time.Minute}).Draw(t, "duration"))
+	machine.restart(t)
+}
+
+func (machine *logMachine) restart(t *rapid.T) {
+	killStore(t, machine.store, machine.files)
+	syncedEnd := machine.log.SyncedEnd()
+	for {
+		if rapid.Bool().Draw(t, "losesPower") {
+			machine.files.losePower(rapid.Uint64().Draw(t, "powerLossSeed"))
+		}
+		if !rapid.Bool().Draw(t, "crashesInRecovery") {
+			break
+		}
+		machine.files.haltAfter(rapid.IntRange(0, 30).Draw(t, "operationCount"))
+		options := machine.options
+		options.Network = testNetwork
+		if store, err := Open(testDirectory, options); err == nil {
+			killStore(t, store, machine.files)
+			syncedEnd = store.Log().SyncedEnd()
+		} else if !errors.Is(err, errHalted) {
+			t.Fatalf("Open failed with %v; expected %v", err, errHalted)
+		}
+		machine.files.setFault(nil)
+	}
+	machine.open(t)
+	machine.acceptLoss(t, syncedEnd)
+}
+
+// acceptLoss checks that a restart lost no more than it may, and updates the model.
+func (machine *logMachine) acceptLoss(t *rapid.T, syncedEnd inbox.Position) {
+	end := machine.log.End()
+	if end < syncedEnd || end > inbox.Position(len(machine.entries)) {
+		t.Fatalf("End is %d; expected %d to %d", end, syncedEnd, len(machine.entries))
+	}
+	for _, entry := range machine.entries[end:] {
+		if entry.message != nil {
+			machine.lostMessages = append(machine.lostMessages, entry.message)
+		}
+	}
+	machine.entries = machine.entries[:end]
+	maps.DeleteFunc(machine.progresses, func(_ inbox.Progress, setEnd inbox.Position) bool { return setEnd > end })
+	machine.progress = machine.log.Progress()
+	if _, isValid := machine.progresses[machine.progress]; !isValid {
+		t.Fatalf("Progress %v was set after an entry that was lost", machine.progress)
+	}
+	machine.firstIndexedHour = min(machine.firstIndexedHour, machine.log.FirstIndexedHour())
+}
+
+// failWrites fails one operation for a while, and then repairs it or restarts.
+func (machine *logMachine) failWrites(t *rapid.T) {
+	failed := rapid.SampledFrom([]operation{operationWrite, operationSync, operationSyncDirectory, operationRename, operationOpen, operationRemove}).Draw(t, "operation")
+	successCount := rapid.IntRange(0, 6).Draw(t, "successCount")
+	machine.files.setFault(func(called operation, _ string) error {
+		if called == failed {
+			if successCount--; successCount < 0 {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})
+	for range 2 {
+		machine.appendEntries(t)
+		advanceTime(2 * time.Second)
+	}
+	if machine.log.SyncedEnd() < machine.log.End() && !errors.Is(machine.store.Err(), syscall.ENOSPC) {
+		t.Fatalf("Err is %v while entries stay unsynced", machine.store.Err())
+	}
+	if rapid.Bool().Draw(t, "restarts") {
+		machine.restart(t)
+	} else {
+		machine.files.setFault(nil)
+		machine.wait(t)
+	}
+}
+
+func (machine *logMachine) backUp(*rapid.T) {
+	machine.backupFiles, machine.backupModel, machine.backupSynced = machine.files.clone(), machine.clone(), machine.log.SyncedEnd()
+}
+
+func (machine *logMachine) rollBack(t *rapid.T) {
+	if machine.backupFiles == nil {
+		t.Skip("there is no backup")
+	}
+	requireNoError(t, machine.store.Close())
+	machine.files, machine.logModel, machine.lostMessages = machine.backupFiles.clone(), machine.backupModel.clone(), nil
+	machine.open(t)
+	machine.acceptLoss(t, machine.backupSynced)
+}
+
+func (machine *logMachine) check(t *rapid.T) {
+	advanceTime(0)
+	machine.checkLog(t)
+	machine.checkKeys(t)
+	machine.checkCursors(t)
+}
+
+func (machine *logMachine) checkLog(t *rapid.T) {
+	log, start, end := machine.log, machine.log.Start(), inbox.Position(len(machine.entries))
+	requireEqual(t, "End", log.End(), end)
+	requireEqual(t, "Salt", log.Salt(), machine.salt)
+	requireEqual(t, "Progress", log.Progress(), machine.progress)
+	requireEqual(t, "FirstIndexedHour", log.FirstIndexedHour(), machine.firstIndexedHour)
+	var removedUntil clock.Network
+	if start > 0 {
+		removedUntil = machine.entries[start-1].appendTime
+		requireEqual(t, "retention is enabled", machine.options.RetentionAge > 0 || machine.options.RetentionSize > 0, true)
+	}
+	requireEqual(t, "RemovedUntil", log.RemovedUntil(), removedUntil)
+
+	first := inbox.Position(rapid.IntRange(0, int(end)).Draw(t, "first"))
+	fingerprints := make([]message.Fingerprint, rapid.IntRange(0, 50).Draw(t, "fingerprintCount"))
+	count := log.ReadFingerprints(first, fingerprints)
+	requireEqual(t, "fingerprint count", count, min(len(fingerprints), int(end-first)))
+	for i, fingerprint := range fingerprints[:count] {
+		position, expected := first+inbox.Position(i), logEntry{}
+		if position >= start {
+			expected = machine.entries[position]
+		}
+		requireEqual(t, "fingerprint", fingerprint, expected.getFingerprint())
+		requireSameMessage(t, log.ReadMessage(position), expected.message)
+	}
+	requireSameMessage(t, log.ReadMessage(end), nil)
+
+	appendTime := clock.Network(rapid.IntRange(0, machine.serial+1).Draw(t, "appendTime"))
+	expected := sort.Search(int(end), func(i int) bool { return machine.entries[i].appendTime >= appendTime })
+	requireEqual(t, "FindFirstAfter", log.FindFirstAfter(appendTime), max(start, inbox.Position(expected)))
+}
+
+func requireSameMessage(t failer, actual, expected *message.Message) {
+	t.Helper()
+	if (actual == nil) != (expected == nil) || (actual != nil && !bytes.Equal(actual.Bytes(), expected.Bytes())) {
+		t.Fatalf("the message is %v; expected %v", actual, expected)
+	}
+}
+
+func (machine *logMachine) checkKeys(t *rapid.T) {
+	var gaps []inbox.Gap
+	for position, entry := range machine.entries {
+		if entry.gap != nil && entry.gap.IsChannelGap() && entry.gap.Hour >= machine.firstIndexedHour {
+			gaps = append(gaps, *entry.gap)
+		}
+		if entry.message != nil && entry.message.Hour() >= machine.firstIndexedHour {
+			if found, isFound := machine.log.Find(getKey(machine.log, entry.message)); !isFound || int(found) != position {
+				t.Fatalf("Find returned %d, %v; expected position %d", found, isFound, position)
+			}
+		}
+	}
+	for _, lost := range machine.lostMessages {
+		if found, isFound := machine.log.Find(getKey(machine.log, lost)); isFound {
+			t.Fatalf("Find returned position %d for a message that a crash lost", found)
+		}
+	}
+	if actual := machine.log.ReadChannelGaps(); !slices.Equal(actual, gaps) {
+		t.Fatalf("the channel gaps are %v; expected %v", actual, gaps)
+	}
+}
+
+func (machine *logMachine) checkCursors(t *rapid.T) {
+	machine.recordCursor(machine.store.EndCursor(), machine.log.SyncedEnd())
+	// A cursor is honored only if the log still has the history that it has read.
+	for text, previous := range machine.issuedCursors {
+		position, err := machine.store.log.resolveCursor(text)
+		if expected, isValid := machine.cursors[text]; isValid {
+			requireNoError(t, err)
+			requireEqual(t, "cursor position", position, expected)
+		} else if !errors.Is(err, ErrUnknownCursor) && (err != nil || machine.getPreviousEntry(position) != previous) {
+			t.Fatalf("a cursor of a lost history gave position %d and error %v", position, err)
+		}
+	}
+
+	after, position := "", inbox.Position(0)
+	// Epoch IDs are random, so only a choice by position is reproducible.
+	limitPosition := inbox.Position(rapid.IntRange(0, len(machine.entries)).Draw(t, "afterPosition"))
+	for text, candidate := range machine.cursors {
+		if position < candidate && candidate <= limitPosition {
+			after, position = text, candidate
+		}
+	}
+	limit := rapid.IntRange(0, 60).Draw(t, "limit")
+	entries, nextCursor, err := machine.store.ReadEntries(after, limit)
+	requireNoError(t, err)
+	for _, entry := range entries {
+		if start := machine.log.Start(); position < start {
+			requireEqual(t, "gap", *entry.Gap, Gap{Reason: GapRetention, EntryCount: uint64(start - position)})
+			position = start
+		} else {
+			requireSameMessage(t, entry.Message, machine.entries[position].message)
+			if gap := machine.entries[position].gap; gap != nil {
+				requireEqual(t, "gap", *entry.Gap, Gap{Reason: GapMissed, Missed: *gap})
+			}
+			position++
+		}
+		requireEqual(t, "exactly one of Message and Gap is set", (entry.Gap == nil) != (entry.Message == nil), true)
+		machine.recordCursor(entry.Cursor, position)
+	}
+	if syncedEnd := machine.log.SyncedEnd(); len(entries) > limit || position > syncedEnd || (len(entries) < limit && position < syncedEnd) {
+		t.Fatalf("read %d of %d entries up to position %d; SyncedEnd is %d", len(entries), limit, position, syncedEnd)
+	}
+	machine.recordCursor(nextCursor, position)
+}
+
+func (machine *logMachine) getPreviousEntry(position inbox.Position) logEntry {
+	if position == 0 {
+		return logEntry{}
+	}
+	return machine.entries[position-1]
+}
+
+func (machine *logMachine) recordCursor(text string, position inbox.Position) {
+	machine.cursors[text] = position
+	if _, isIssued := machine.issuedCursors[text]; !isIssued {
+		machine.issuedCursors[text] = machine.getPreviousEntry(position)
+	}
+}

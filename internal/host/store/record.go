@@ -1,0 +1,173 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+)
+
+// entryKind says what a position of the log holds.
+type entryKind uint8
+
+const (
+	// kindUnknown marks an entry that failed its checksum. It is never stored.
+	kindUnknown entryKind = iota
+	kindMessage
+	kindGap
+	// kindLost marks, in an index, a synced entry of which nothing could be read.
+	kindLost
+)
+
+const (
+	// The header ends with the tag, which a search could otherwise find only by hashing.
+	recordHeaderSize = 1 + 2 + 8 + 8 + 8 + 32
+	maxRecordSize    = recordHeaderSize + message.MaxEncodedSize + checksumSize
+	indexEntrySize   = 1 + 2 + 4 + 8 + 20 + checksumSize
+)
+
+// logEntry is the content of one position. Its zero value is an unreadable entry.
+type logEntry struct {
+	message    *message.Message
+	gap        *inbox.Gap
+	appendTime clock.Network
+}
+
+func (entry logEntry) getKind() entryKind {
+	switch {
+	case entry.message != nil:
+		return kindMessage
+	case entry.gap != nil:
+		return kindGap
+	}
+	return kindUnknown
+}
+
+func (entry logEntry) getFingerprint() message.Fingerprint {
+	if entry.message == nil {
+		return message.Fingerprint{}
+	}
+	return entry.message.Fingerprint()
+}
+
+// getMemorySize estimates the bytes that the entry keeps alive.
+func (entry logEntry) getMemorySize() int {
+	const overhead = 200
+	if entry.message == nil {
+		return overhead
+	}
+	return overhead + len(entry.message.Bytes())
+}
+
+// getTag returns the zero Tag for a gap.
+func (entry logEntry) getTag() message.Tag {
+	if entry.message == nil {
+		return message.Tag{}
+	}
+	return entry.message.Tag()
+}
+
+// record is a logEntry in a segment file.
+type record struct {
+	logEntry
+	position inbox.Position
+	// syncedEnd is the log's when the record was written. It proves to recovery
+	// that an invalid record before it is corrupt, not torn.
+	syncedEnd inbox.Position
+}
+
+func (stored record) appendTo(output []byte, seed uint32) []byte {
+	var body []byte
+	tag := stored.getTag()
+	if stored.message != nil {
+		body = stored.message.Bytes()
+	} else {
+		body = appendValue(nil, *stored.gap)
+	}
+	start := len(output)
+	output = byteOrder.AppendUint16(append(output, byte(stored.getKind())), uint16(len(body)))
+	output = byteOrder.AppendUint64(output, uint64(stored.position))
+	output = byteOrder.AppendUint64(output, uint64(stored.syncedEnd))
+	output = byteOrder.AppendUint64(output, uint64(stored.appendTime))
+	return appendChecksum(append(append(output, tag[:]...), body...), start, seed)
+}
+
+// decodeRecord returns the record at the start of data and its size, or size 0 if
+// there is no valid one. A decoded message refers to data.
+func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded record, size int) {
+	if len(data) < recordHeaderSize {
+		return record{}, 0
+	}
+	kind := entryKind(data[0])
+	size = recordHeaderSize + int(byteOrder.Uint16(data[1:])) + checksumSize
+	if (kind != kindMessage && kind != kindGap) || size > min(len(data), maxRecordSize) {
+		return record{}, 0
+	}
+	content, isValid := verifyChecksum(data[:size], seed)
+	if !isValid {
+		return record{}, 0
+	}
+	decoded.position = inbox.Position(byteOrder.Uint64(content[3:]))
+	decoded.syncedEnd = inbox.Position(byteOrder.Uint64(content[11:]))
+	decoded.appendTime = clock.Network(byteOrder.Uint64(content[19:]))
+	body := content[recordHeaderSize:]
+	var err error
+	if kind == kindMessage {
+		decoded.message, err = message.ParseTrusted(network, body)
+	} else if len(body) == binary.Size(inbox.Gap{}) {
+		decoded.gap = new(inbox.Gap)
+		_, err = binary.Decode(body, byteOrder, decoded.gap)
+	}
+	if err != nil || decoded.getKind() != kind || decoded.getTag() != message.Tag(content[recordHeaderSize-len(message.Tag{}):]) {
+		return record{}, 0
+	}
+	return decoded, size
+}
+
+// indexEntry locates and summarizes a record. It is written only after the
+// record is synced.
+type indexEntry struct {
+	kind        entryKind
+	size        uint16
+	offset      uint32
+	appendTime  clock.Network
+	fingerprint message.Fingerprint
+}
+
+func newIndexEntry(entry logEntry, offset int64, size int) indexEntry {
+	return indexEntry{entry.getKind(), uint16(size), uint32(offset), entry.appendTime, entry.getFingerprint()}
+}
+
+func (entry indexEntry) getEndOffset() int64 { return int64(entry.offset) + int64(entry.size) }
+
+func (entry indexEntry) appendTo(output []byte, seed uint32) []byte {
+	start := len(output)
+	output = byteOrder.AppendUint16(append(output, byte(entry.kind)), entry.size)
+	output = byteOrder.AppendUint32(output, entry.offset)
+	output = byteOrder.AppendUint64(output, uint64(entry.appendTime))
+	output = byteOrder.AppendUint32(output, uint32(entry.fingerprint.Hour))
+	output = byteOrder.AppendUint64(output, entry.fingerprint.High)
+	output = byteOrder.AppendUint64(output, entry.fingerprint.Low)
+	return appendChecksum(output, start, seed)
+}
+
+// decodeIndexEntry returns an entry of kindUnknown if data is not valid.
+func decodeIndexEntry(data *[indexEntrySize]byte, seed uint32) indexEntry {
+	kind := entryKind(data[0])
+	if _, isValid := verifyChecksum(data[:], seed); !isValid || kind == kindUnknown || kind > kindLost {
+		return indexEntry{}
+	}
+	return indexEntry{
+		kind:       kind,
+		size:       byteOrder.Uint16(data[1:]),
+		offset:     byteOrder.Uint32(data[3:]),
+		appendTime: clock.Network(byteOrder.Uint64(data[7:])),
+		fingerprint: message.Fingerprint{
+			Hour: message.Hour(byteOrder.Uint32(data[15:])),
+			High: byteOrder.Uint64(data[19:]),
+			Low:  byteOrder.Uint64(data[27:]),
+		},
+	}
+}

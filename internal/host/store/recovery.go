@@ -1,0 +1,237 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
+)
+
+// openLog recovers or creates the log in directory and starts its goroutines.
+func openLog(files fileSystem, directory string, options Options) (*diskLog, error) {
+	log := &diskLog{
+		files: files, directory: directory, options: options,
+		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
+		stopped:    make(chan struct{}),
+		recentKeys: map[message.Key]inbox.Position{},
+		keyFiles:   map[message.Hour][]*keyFile{},
+	}
+	if err := log.load(); err != nil {
+		log.closeKeyFiles()
+		return nil, err
+	}
+	log.goroutines.Go(log.runCommits)
+	log.goroutines.Go(log.runMaintenance)
+	return log, nil
+}
+
+func (log *diskLog) load() error {
+	if err := log.loadManifest(); err != nil {
+		return err
+	}
+	log.salt, log.progress, log.lastAppendTime = log.root.Salt, log.root.Progress, log.root.RemovedUntil
+	log.saved, log.saveTime = log.root.manifestHeader, time.Now()
+	listedEnd := log.root.getSyncedEnd()
+	if count := len(log.root.segments); count > 0 {
+		last := &log.root.segments[count-1]
+		if err := log.recoverSegment(last); err != nil {
+			return fmt.Errorf("recover %s: %w", last.getName(segmentSuffix), err)
+		}
+		log.lastAppendTime = last.LastAppendTime
+		if last.Count == 0 {
+			log.root.segments = log.root.segments[:count-1]
+		}
+	}
+	end := log.root.getSyncedEnd()
+	log.tailFirst, log.root.epochs = end, appendEpoch(log.root.epochs, end)
+
+	for _, info := range log.root.keyFiles {
+		opened, err := log.openKeyFile(info)
+		if err != nil {
+			return err
+		}
+		log.keyFiles[info.Hour] = append(log.keyFiles[info.Hour], opened)
+	}
+	var gapPositions []inbox.Position
+	err := log.visitSummaries(log.root.IndexedEnd, end, func(position inbox.Position, entry indexEntry) {
+		if entry.kind == kindMessage {
+			log.recentKeys[entry.fingerprint.Key(log.salt)] = position
+		} else if entry.kind == kindGap && position >= listedEnd {
+			gapPositions = append(gapPositions, position)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, position := range gapPositions {
+		entries, err := log.readEntries(position, 1)
+		if err != nil {
+			return err
+		}
+		log.root.channelGaps = appendChannelGaps(log.root.channelGaps, entries)
+	}
+	log.root.channelGaps = log.dropForgottenGapsLocked(log.root.channelGaps)
+	return log.deleteGarbage()
+}
+
+// loadManifest reads the manifest, or creates one in a directory without a log.
+func (log *diskLog) loadManifest() error {
+	path := log.getPath(manifestName)
+	data, err := readFile(log.files, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return log.createManifest()
+	}
+	if err == nil {
+		log.root, err = decodeManifest(log.options.Network, data)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%s: %w; delete %s to start with an empty inbox", path, err, log.directory)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	// A killed process may have renamed the manifest without syncing the rename.
+	return log.files.syncDirectory(log.directory)
+}
+
+func (log *diskLog) createManifest() error {
+	if err := log.files.makeDirectory(log.directory); err != nil {
+		return err
+	}
+	names, err := log.files.listDirectory(log.directory)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(names, isLogFile) {
+		return fmt.Errorf("%w: %s has log files but no %s; delete it to start with an empty inbox", ErrCorrupt, log.directory, manifestName)
+	}
+	dataDirectory := filepath.Dir(log.directory)
+	if err := log.files.syncDirectory(dataDirectory); err != nil {
+		return err
+	}
+	// The data directory may be new too. Its parent need not be readable.
+	if err := log.files.syncDirectory(filepath.Dir(dataDirectory)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	log.root.Salt, log.root.epochs = message.Salt(generateRandomID()), appendEpoch(nil, 0)
+	return log.writeManifest()
+}
+
+// recoverSegment finds the end of the last segment and truncates a torn tail.
+//
+// The manifest, an index entry or a later batch each prove that an entry was
+// synced; such an entry keeps its position even if it is unreadable. Of the other
+// entries, those before the first invalid record are kept.
+func (log *diskLog) recoverSegment(last *segment) error {
+	maxCount := int64(last.Count)
+	for suffix, minEntrySize := range map[string]int64{segmentSuffix: recordHeaderSize, indexSuffix: indexEntrySize} {
+		size, err := getFileSize(log.files, log.getPath(last.getName(suffix)))
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		maxCount = max(maxCount, size/minEntrySize)
+	}
+	entries, err := log.readRawIndex(*last, last.First, int(min(maxCount, maxSegmentEntryCount)))
+	if err != nil {
+		return err
+	}
+	indexedPrefixCount, provenCount := 0, int(last.Count)
+	for i, entry := range entries {
+		if !isUnknown(entry) {
+			provenCount = max(provenCount, i+1)
+			if indexedPrefixCount == i {
+				indexedPrefixCount++
+			}
+		}
+	}
+	syncedEnd, err := log.scanRecords(*last, entries)
+	if err != nil {
+		return err
+	}
+	provenCount = max(provenCount, int(syncedEnd-last.First))
+	count := provenCount
+	for count < len(entries) && !isUnknown(entries[count]) {
+		count++
+	}
+	entries = entries[:count]
+	log.markLostEntries(*last, entries)
+	if count > int(last.Count) {
+		last.Count, last.LastWriteTime = uint32(count), time.Now().UnixNano()
+		last.Size = max(last.Size, entries[count-1].getEndOffset())
+		last.LastAppendTime = max(last.LastAppendTime, entries[count-1].appendTime)
+	}
+	unprovenOffset := last.Size
+	if provenCount < count {
+		unprovenOffset = int64(entries[provenCount].offset)
+	}
+	if err := log.resyncSegment(*last, unprovenOffset); err != nil {
+		return err
+	}
+	if indexedPrefixCount < count {
+		// A full disk must not prevent a start: readIndex can rebuild the index.
+		if err := log.rewriteIndex(*last, entries); err != nil {
+			log.options.Logger.Warn("cannot complete an inbox index", "error", err)
+		}
+	}
+	return nil
+}
+
+// resyncSegment truncates a segment to its Size, and writes the records from
+// offset on again: after a failed sync they may exist in the page cache alone.
+func (log *diskLog) resyncSegment(last segment, offset int64) error {
+	records, err := log.files.openFile(log.getPath(last.getName(segmentSuffix)), os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(records)
+	fileSize, err := records.getSize()
+	if err != nil {
+		return err
+	}
+	if fileSize > last.Size {
+		log.options.Logger.Info("truncating an incomplete inbox write", "file", last.getName(segmentSuffix), "byte_count", fileSize-last.Size)
+		if err := records.Truncate(last.Size); err != nil {
+			return err
+		}
+	}
+	buffer := make([]byte, min(ioBufferSize, last.Size-offset))
+	for ; offset < last.Size; offset += ioBufferSize {
+		chunk := buffer[:min(ioBufferSize, last.Size-offset)]
+		if _, err := records.ReadAt(chunk, offset); err != nil {
+			return err
+		}
+		if _, err := records.WriteAt(chunk, offset); err != nil {
+			return err
+		}
+	}
+	return records.syncData()
+}
+
+// close stops the goroutines and makes everything durable.
+func (log *diskLog) close() error {
+	close(log.stopped)
+	log.goroutines.Wait()
+	err := log.commit()
+	log.writerMutex.Lock()
+	log.sealSegment()
+	log.writerMutex.Unlock()
+	err = errors.Join(err, log.writeManifest())
+	log.closeKeyFiles()
+	return err
+}
+
+func (log *diskLog) closeKeyFiles() {
+	for _, files := range log.keyFiles {
+		log.retiredKeyFiles = append(log.retiredKeyFiles, files...)
+	}
+	log.closeRetiredKeyFiles()
+}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"treecast/internal/core/inbox"
+)
+
+// A search in steps of any size visits, in reverse, what ReadEntries returns.
+func TestSearchEqualsReversedRead(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			retentionSize := rapid.SampledFrom([]int64{0, 100_000}).Draw(t, "retentionSize")
+			store := openStore(t, testDirectory, Options{files: newMemoryFileSystem(), segmentSize: 60_000, tailSize: 1, RetentionSize: retentionSize})
+			defer func() { _ = store.Close() }()
+			for range rapid.IntRange(0, 4).Draw(t, "batchCount") {
+				appendMessages(store.Log(), 300, 10)
+				if rapid.Bool().Draw(t, "hasGap") {
+					store.Log().AppendGap(inbox.Gap{Until: 1}, 1)
+				}
+				advanceTime(time.Minute)
+			}
+			tag := newMessage(rapid.IntRange(1, 1200).Draw(t, "serial"), 1, 10).Tag()
+			isOther := func(entry Entry) bool { return entry.Gap == nil && entry.Message.Tag() != tag }
+			expected, _, err := store.ReadEntries("", 2000)
+			requireNoError(t, err)
+			slices.Reverse(expected)
+
+			var visited []Entry
+			search := Search{
+				MaxEntryCount: rapid.Uint64Range(20, 2000).Draw(t, "maxEntryCount"),
+				MayMatch:      func(record []byte) bool { return bytes.Contains(record, tag[:]) },
+				Visit: func(entry Entry) bool {
+					visited = append(visited, entry)
+					return isOther(entry)
+				},
+			}
+			for remainingCount := uint64(1); remainingCount > 0; {
+				search.Until, remainingCount, err = store.SearchEntries(t.Context(), search)
+				requireNoError(t, err)
+				requireEqual(t, "end of the scan", search.Until == "", remainingCount == 0)
+			}
+			visited, expected = slices.DeleteFunc(visited, isOther), slices.DeleteFunc(expected, isOther)
+			if len(visited)+len(expected) > 0 && !reflect.DeepEqual(visited, expected) {
+				t.Fatalf("search visited %v; expected %v", visited, expected)
+			}
+		})
+	})
+}

@@ -1,0 +1,179 @@
+// Package store keeps a node's durable state in one directory: the delivery log,
+// its key index and the outbox. docs/disk-format.md describes the files and what
+// survives which failure.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/keys"
+)
+
+// Errors that the errors of this package wrap.
+var (
+	// ErrLocked: another Store has the directory open.
+	ErrLocked = errors.New("it is in use by another process")
+	// ErrWrongNetwork: a file was written for another Options.Network.
+	ErrWrongNetwork = errors.New("the file belongs to another network")
+	// ErrUnknownVersion: a file was written by an incompatible build.
+	ErrUnknownVersion = errors.New("unknown format version")
+	// ErrCorrupt: the manifest or the outbox is damaged.
+	ErrCorrupt = errors.New("corrupt data")
+	// ErrOutcomeUnknown: a replacement failed so late that after a restart the file
+	// may have either its previous or its new content.
+	ErrOutcomeUnknown = errors.New("the file may or may not have been replaced")
+	// ErrMalformedCursor: the text is not a cursor.
+	ErrMalformedCursor = errors.New("malformed cursor")
+	// ErrUnknownCursor: the cursor is from another log, or from a part of this one
+	// that was lost when it was restored from an older copy.
+	ErrUnknownCursor = errors.New("the cursor is not from this node's log, or the log was deleted or restored from an older copy")
+	// ErrClosed: Close has been called.
+	ErrClosed = errors.New("the store is closed")
+)
+
+const (
+	lockName         = "lock"
+	logDirectoryName = "inbox"
+)
+
+// Options configures a Store.
+type Options struct {
+	// Network is the only network for which the directory can be opened.
+	Network keys.NetworkID
+	// RetentionAge is how long an entry is kept after it was written, by the local
+	// clock; it may be kept 1/16 longer. Zero means no limit.
+	RetentionAge time.Duration
+	// RetentionSize bounds the bytes of entries. Key files come on top, with 16
+	// bytes per message. Zero means no limit.
+	RetentionSize int64
+	// CommitInterval is the least time between two syncs of the log at a normal
+	// load. A longer one saves syncs and delays delivery. The default is 250 ms.
+	CommitInterval time.Duration
+	// Logger receives failures and repairs. By default they are discarded.
+	Logger *slog.Logger
+
+	// Tests replace the defaults of these fields.
+	files fileSystem
+	// segmentSize is the size at which a segment is full.
+	segmentSize int64
+	// tailSize bounds the bytes of entries in memory, unless they are unsynced.
+	tailSize int
+	// keyFlushCount is the number of entries between two writes of key files.
+	keyFlushCount int
+}
+
+func (options *Options) applyDefaults() {
+	options.CommitInterval = cmp.Or(options.CommitInterval, 250*time.Millisecond)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.files = cmp.Or[fileSystem](options.files, osFileSystem{})
+	options.segmentSize = cmp.Or(options.segmentSize, maxSegmentSize)
+	if options.RetentionSize > 0 {
+		options.segmentSize = min(options.segmentSize, options.RetentionSize/retentionGranularity)
+	}
+	options.tailSize = cmp.Or(options.tailSize, 3<<20)
+	// With the 1/8 that stays in memory after a flush, this fits a map of 32,768 slots.
+	options.keyFlushCount = cmp.Or(options.keyFlushCount, 22_000)
+}
+
+// Store is an open data directory. Its methods are safe for concurrent use.
+type Store struct {
+	directory string
+	lock      io.Closer
+	log       *diskLog
+
+	// mutex serializes Close and the outbox's I/O.
+	mutex    sync.Mutex
+	isClosed bool
+}
+
+// Open creates or recovers the state in directory and locks it until Close.
+func Open(directory string, options Options) (*Store, error) {
+	if options.RetentionAge < 0 || options.RetentionSize < 0 || options.CommitInterval < 0 {
+		return nil, fmt.Errorf("retention age %v, retention size %d and commit interval %v must not be negative",
+			options.RetentionAge, options.RetentionSize, options.CommitInterval)
+	}
+	options.applyDefaults()
+	store := &Store{directory: directory}
+	if err := store.open(options); err != nil {
+		if store.lock != nil {
+			closeQuietly(store.lock)
+		}
+		return nil, fmt.Errorf("open the data directory %s: %w", directory, err)
+	}
+	return store, nil
+}
+
+func (store *Store) open(options Options) (err error) {
+	files := options.files
+	if err := files.makeDirectory(store.directory); err != nil {
+		return err
+	}
+	if store.lock, err = files.lockFile(filepath.Join(store.directory, lockName)); err != nil {
+		return err
+	}
+	// A killed process may have left a partial outbox, or a rename that is not synced.
+	if err := removeIfExists(files, filepath.Join(store.directory, outboxName+temporarySuffix)); err != nil {
+		return err
+	}
+	if err := files.syncDirectory(store.directory); err != nil {
+		return err
+	}
+	store.syncExistingFiles(options)
+	store.log, err = openLog(files, filepath.Join(store.directory, logDirectoryName), options)
+	return err
+}
+
+// syncExistingFiles makes a directory durable that was just restored from a copy,
+// which tools such as cp leave in the page cache. A failure does not prevent the
+// start, because a full or partly damaged disk must not.
+func (store *Store) syncExistingFiles(options Options) {
+	paths, logDirectory := []string{filepath.Join(store.directory, outboxName)}, filepath.Join(store.directory, logDirectoryName)
+	names, _ := options.files.listDirectory(logDirectory) // openLog creates it, or reports the error.
+	for _, name := range names {
+		paths = append(paths, filepath.Join(logDirectory, name))
+	}
+	for _, path := range paths {
+		// Windows syncs only a file that is open for writing.
+		opened, err := options.files.openFile(path, os.O_RDWR, 0)
+		if err == nil {
+			err = errors.Join(opened.syncData(), opened.Close())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			options.Logger.Warn("cannot sync an existing file", "file", filepath.Base(path), "error", err)
+		}
+	}
+}
+
+// Log returns the delivery log. It must not be used after Close.
+func (store *Store) Log() inbox.Log { return store.log }
+
+// Err returns the failure that currently keeps the log from being written, such
+// as a full disk, or nil. The Store retries every second and keeps the unsynced
+// entries in memory meanwhile.
+func (store *Store) Err() error {
+	store.log.mutex.Lock()
+	defer store.log.mutex.Unlock()
+	return cmp.Or(store.log.commitErr, store.log.maintenanceErr)
+}
+
+// Close syncs everything and releases the directory. After an error, entries from
+// SyncedEnd on may be lost. Further calls do nothing.
+func (store *Store) Close() error {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if store.isClosed {
+		return nil
+	}
+	store.isClosed = true
+	return errors.Join(store.log.close(), store.lock.Close())
+}

@@ -1,0 +1,106 @@
+// Package adversary turns nodes into colluders. It wraps the unchanged protocol
+// core and rewrites what enters and leaves it, so the simulator and real
+// processes run the same attacks. docs/behaviors.md describes them.
+//
+// Only treecast-lab may import this package.
+package adversary
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/scenario"
+	"treecast/internal/lab/sim"
+)
+
+// Config describes the colluders of one run.
+type Config struct {
+	Settings scenario.Adversary
+	// IsColluder has one entry per roster member.
+	IsColluder []bool
+	// GetScenarioTime converts a colluder's clock to the time since the end of the
+	// warm-up. It is called concurrently for different colluders.
+	GetScenarioTime func(self roster.Index, now clock.Local) time.Duration
+}
+
+// NewConfig returns the part of a Config that plan determines.
+func NewConfig(plan *scenario.Plan) Config {
+	config := Config{Settings: plan.Adversary, IsColluder: make([]bool, len(plan.Peers))}
+	for index, planned := range plan.Peers {
+		config.IsColluder[index] = planned.IsAdversary
+	}
+	return config
+}
+
+// NewSimulatedConfig returns the adversary of plan on the simulator's clock.
+func NewSimulatedConfig(plan *scenario.Plan) Config {
+	config := NewConfig(plan)
+	config.GetScenarioTime = func(self roster.Index, now clock.Local) time.Duration {
+		return sim.GetScenarioTime(plan.Peers[self], now)
+	}
+	return config
+}
+
+// Adversary is the coalition of all colluders.
+type Adversary struct {
+	Config
+	newBehavior func(colluder *Colluder) Behavior
+	// splitBitmaps holds, by round, what a splitDirectory has signed some rounds earlier.
+	splitBitmaps sync.Map
+	// fakeHistory holds the messages of historyFaker by position.
+	fakeHistory sync.Map
+}
+
+// New returns the Adversary of config, or an error if its behavior is unknown.
+func New(config Config) (*Adversary, error) {
+	newBehavior, isKnown := behaviors[config.Settings.Behavior]
+	if !isKnown {
+		return nil, fmt.Errorf("adversary.behavior is %q; it must be one of %s",
+			config.Settings.Behavior, strings.Join(ListBehaviors(), ", "))
+	}
+	return &Adversary{Config: config, newBehavior: newBehavior}, nil
+}
+
+// ListBehaviors returns the values of adversary.behavior in alphabetical order.
+func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
+
+// WrapCore returns a Colluder around the core of a colluding member, a wrapper
+// around that of a corrupt directory, and any other core unchanged except under split. It is safe for concurrent use.
+func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Core {
+	isDirectory, isSplit := config.Roster.Member(config.Self).IsDirectory, adversary.Settings.Behavior == scenario.BehaviorSplit
+	switch {
+	case isDirectory && isSplit:
+		return &splitDirectory{corruptDirectory: corruptDirectory{core, adversary}, config: config, duties: schedule.New(config.Roster)}
+	case isSplit && !adversary.IsColluder[config.Self]:
+		return &splitTarget{Core: core, adversary: adversary, timetable: schedule.NewTimetable(config.Roster.Parameters)}
+	case isDirectory && adversary.Settings.HasCorruptDirectory:
+		return corruptDirectory{core, adversary}
+	case !adversary.IsColluder[config.Self]:
+		return core
+	}
+	return &Colluder{
+		Core: core, Adversary: adversary, Node: config,
+		Random:   rand.New(rand.NewChaCha8(deriveSeed("adversary", config.Seed))),
+		behavior: Honest{},
+	}
+}
+
+// hasStarted reports whether adversary.start_s has passed at a member.
+func (adversary *Adversary) hasStarted(self roster.Index, now clock.Local) bool {
+	start := adversary.Settings.Start.Duration()
+	return start == 0 || adversary.GetScenarioTime(self, now) >= start
+}
+
+func deriveSeed(purpose string, nodeSeed [32]byte) [32]byte {
+	return sha256.Sum256(append([]byte(purpose), nodeSeed[:]...))
+}

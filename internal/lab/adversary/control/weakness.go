@@ -1,0 +1,165 @@
+package control
+
+import (
+	"crypto/sha256"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// weaknesses maps each value of control.weakness to the wrapper of a weakened node.
+var weaknesses = map[string]func(base *sender) node.Core{
+	"no_cover":            func(base *sender) node.Core { return noCover{base} },
+	"self_release":        func(base *sender) node.Core { return selfRelease{base} },
+	"never_pull":          func(base *sender) node.Core { return neverPull{base} },
+	"continue_on_arrival": func(base *sender) node.Core { return continueOnArrival{base} },
+	"stop_on_arrival":     newStopOnArrival,
+	"slowest_neighbor":    func(base *sender) node.Core { return slowestNeighbor{base, map[wire.LinkID]clock.Network{}} },
+}
+
+func (s *sender) getKey(own *message.Message) message.Key {
+	return own.Fingerprint().Key(s.config.Log.Salt())
+}
+
+func (s *sender) hasArrived(record outbox.Record) bool {
+	_, isLogged := s.config.Log.Find(s.getKey(record.Message))
+	return isLogged
+}
+
+// deliverLocally adds own to the log, unless it is there or its predecessor is not.
+func (s *sender) deliverLocally(now clock.Local, own *message.Message) {
+	inbox.New(s.config.Log, s.config.Roster.Parameters, &counter.Set{}).Add(s.GetStatus(now).Time, own)
+}
+
+// noCover emits a tree only when it carries a message.
+type noCover struct{ *sender }
+
+func (weak noCover) TakeActions() node.Actions {
+	actions := weak.sender.TakeActions()
+	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
+		return isFirstHop(outgoing) && !slices.Contains(weak.attemptCells, outgoing.Packet.Cell)
+	})
+	return actions
+}
+
+// selfRelease gossips its own messages directly.
+type selfRelease struct{ *sender }
+
+func (weak selfRelease) HandleOutboxWritten(now clock.Local, isStored bool) {
+	weak.sender.HandleOutboxWritten(now, isStored)
+	for _, record := range weak.pending {
+		weak.deliverLocally(now, record.Message)
+	}
+}
+
+// neverPull takes its own message from the outbox when a neighbor announces it.
+type neverPull struct{ *sender }
+
+func (weak neverPull) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	for _, record := range weak.pending {
+		if slices.ContainsFunc(frame.Runs, func(run wire.Run) bool { return slices.Contains(run.ShortIDs, weak.getKey(record.Message).Short) }) {
+			weak.deliverLocally(now, record.Message)
+		}
+	}
+	weak.sender.HandleFrame(now, link, frame)
+}
+
+// continueOnArrival reports a broadcast as accepted as soon as it has come back,
+// which times the application's next one.
+type continueOnArrival struct{ *sender }
+
+func (weak continueOnArrival) TakeActions() node.Actions {
+	actions := weak.sender.TakeActions()
+	for _, record := range weak.pending {
+		if weak.hasArrived(record) {
+			record.Receipt.State = outbox.StateAccepted
+			actions.Receipts = append(actions.Receipts, record.Receipt)
+		}
+	}
+	return actions
+}
+
+// slowestNeighbor takes the progress of its slowest outbound neighbor for that of all, so
+// one colluder can make it backlogged.
+type slowestNeighbor struct {
+	*sender
+	claims map[wire.LinkID]clock.Network
+}
+
+func (weak slowestNeighbor) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
+	if isOutbound {
+		weak.claims[link] = math.MaxInt64
+	}
+	weak.sender.HandleLinkUp(now, link, peer, isOutbound)
+}
+
+func (weak slowestNeighbor) HandleLinkDown(now clock.Local, link wire.LinkID) {
+	delete(weak.claims, link)
+	weak.sender.HandleLinkDown(now, link)
+}
+
+func (weak slowestNeighbor) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	if _, isOutbound := weak.claims[link]; isOutbound && frame.Status != nil {
+		weak.claims[link], frame = frame.Status.AnnouncedUntil, new(*frame)
+		frame.Status = new(*frame.Status)
+		frame.Status.AnnouncedUntil = slices.Min(slices.Collect(maps.Values(weak.claims)))
+	}
+	weak.sender.HandleFrame(now, link, frame)
+}
+
+func (weak slowestNeighbor) TakeActions() node.Actions {
+	actions := weak.sender.TakeActions()
+	for _, link := range actions.Closes {
+		delete(weak.claims, link)
+	}
+	return actions
+}
+
+// stopOnArrival sends an attempt in every round until the message has come back.
+type stopOnArrival struct {
+	*sender
+	duties  *schedule.Schedule
+	builder *onion.Codec
+	source  *rand.ChaCha8
+	round   uint64 // of the latest tree
+}
+
+func newStopOnArrival(base *sender) node.Core {
+	return &stopOnArrival{
+		sender: base, duties: schedule.New(base.config.Roster), builder: onion.NewCodec(base.config.Roster, base.config.HeaderCipher),
+		source: rand.NewChaCha8(sha256.Sum256(base.config.Seed[:])),
+	}
+}
+
+// TakeActions replaces the node's trees by one of its own per round.
+func (weak *stopOnArrival) TakeActions() node.Actions {
+	actions := weak.sender.TakeActions()
+	index := slices.IndexFunc(actions.Packets, isFirstHop)
+	if index < 0 {
+		return actions
+	}
+	round := actions.Packets[index].Packet.Cell.Round
+	if actions.Packets = slices.DeleteFunc(actions.Packets, isFirstHop); round == weak.round {
+		return actions
+	}
+	weak.round = round
+	var content *message.Message
+	if index := slices.IndexFunc(weak.pending, func(record outbox.Record) bool { return !weak.hasArrived(record) }); index >= 0 {
+		content = weak.pending[index].Message
+	}
+	sampler := weak.duties.NewSampler(rand.New(weak.source), round, weak.config.Self, nil)
+	actions.Packets = append(actions.Packets, weak.builder.BuildTree(weak.source, round, weak.config.Self, content, sampler.SampleChildren)...)
+	return actions
+}

@@ -1,0 +1,122 @@
+package estimator
+
+import (
+	"math"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/adversary/observation"
+)
+
+const (
+	// unseenAttemptProbability is the prior for an attempt in a round after the first
+	// release when no colluding leaf saw one.
+	unseenAttemptProbability = 0.2
+	// copySurvival is about the probability that a copy is seen at a leaf once it has
+	// passed the first layer.
+	copySurvival = 0.5
+	// minPassRate keeps an estimate of zero from excluding a sender for certain.
+	minPassRate = 0.005
+	// probeProbability is about the probability that one of a peer's copies was a path
+	// probe, so that its tree has a copy that no colluder saw.
+	probeProbability = 0.1
+)
+
+// attempt is the trace of one message in one round.
+type attempt struct {
+	round uint64
+	// isCertain: a colluding leaf saw the message, or gossip began with this release.
+	isCertain bool
+	// The senders found along chains of colluders, through layers that each have a
+	// colluder, and across honest layers too.
+	byPath, bySharedLayer, byCrossing []suspect
+	// dropScores is shared by the attempts of a round. See graph.scoreDrops.
+	dropScores []float32
+	split      splitEvidence
+}
+
+// spread is the interval in which a message's announcements can reveal a leaf.
+type spread struct{ firstMs, meanMs int64 }
+
+func measureSpread(seen *observation.Message) spread {
+	firstMs, sum, count := int64(math.MaxUint32), int64(0), int64(0)
+	for _, announcedMs := range seen.AnnouncedMs {
+		if announcedMs != 0 {
+			firstMs, sum, count = min(firstMs, int64(announcedMs)), sum+int64(announcedMs), count+1
+		}
+	}
+	return spread{firstMs, sum / max(count, 1)}
+}
+
+// traceRound returns the attempts of one round, by index into Log.Messages.
+func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attempt, dropCounts) {
+	round := view.Rounds[roundIndex]
+	attempts, duties := map[int]attempt{}, view.listPools(round.Number)
+	g := newGraph(view, round, duties)
+	dropScores := g.scoreDrops()
+	for index, seen := range view.Messages {
+		leaves, releaseMs := g.leaves[seen.Digest], view.getReleaseMs(seen, round.Number)
+		hasBegun := spreads[index].firstMs < releaseMs+min(leafWindowMs, view.RoundDuration().Milliseconds())
+		isFirstRelease := hasBegun && spreads[index].firstMs >= releaseMs
+		isSpreading := isFirstRelease || hasBegun && releaseMs < spreads[index].meanMs
+		if len(leaves) == 0 && !isSpreading {
+			continue
+		}
+		traced := attempt{round: round.Number, isCertain: len(leaves) > 0, dropScores: dropScores, split: view.newSplitEvidence(roundIndex)}
+		var seeds frontier
+		for _, leaf := range leaves {
+			seeds.add(leaf, 1)
+			traced.split.addColludingLeaves(leaf)
+			traced.byPath = append(traced.byPath, tracePaths(leaf, leaf.receptions)...)
+		}
+		traced.bySharedLayer = g.traceBack(seeds, false)
+		if isSpreading {
+			attemptProbability := unseenAttemptProbability
+			if traced.isCertain || isFirstRelease {
+				attemptProbability = 1
+			}
+			evidence := g.findLeaves(seen, duties.leaves, attemptProbability)
+			traced.isCertain = traced.isCertain || isFirstRelease && len(evidence.announcers) > 0
+			g.addHonestLeaves(&seeds, &evidence)
+			traced.split.addHonestLeaves(&evidence)
+		}
+		traced.byCrossing = g.traceBack(seeds, true)
+		attempts[index] = traced
+	}
+	return attempts, g.countDrops()
+}
+
+// scoreDrops returns, by peer, the log probability that a tree of this round came
+// through, given which of the peer's copies colluders forwarded or dropped.
+func (g *graph) scoreDrops() []float32 {
+	// passRate is the share of copies that honest first-layer relays pass on. It is
+	// low when their batches are flooded, and when peers emit no cover.
+	honestShare := float64(len(g.suspects)) / float64(g.peerCount)
+	passRate := 1.0
+	if g.fanout.LayerCount() > 1 {
+		passRate = min(max(g.hiddenCounts[2]/(g.meanBatchSizes[2]*honestShare*honestShare), minPassRate), 1)
+	}
+	copyCount := float64(g.fanout[0]) * float64(g.Roster.Parameters.TreesPerRound)
+	seenCounts, forwardedCounts := map[roster.Index]float64{}, map[roster.Index]float64{}
+	for _, root := range g.roots {
+		sender := root.receptions[0].Parent
+		seenCounts[sender]++
+		if !root.isDropped {
+			forwardedCounts[sender]++
+		}
+	}
+	computeScore := func(seenCount, forwardedCount float64) float32 {
+		passedCount := forwardedCount + passRate*max(copyCount-seenCount, 0)
+		if _, hasDirectory := g.Roster.Directory(); hasDirectory && seenCount == copyCount {
+			passedCount += passRate * probeProbability
+		}
+		return float32(math.Log(1 - math.Pow(1-copySurvival, passedCount) + minPassRate*minPassRate))
+	}
+	scores, unseenScore := make([]float32, g.peerCount), computeScore(0, 0)
+	for peer := range scores {
+		scores[peer] = unseenScore
+	}
+	for sender, seenCount := range seenCounts {
+		scores[sender] = computeScore(seenCount, forwardedCounts[sender])
+	}
+	return scores
+}

@@ -1,0 +1,115 @@
+package estimator
+
+import (
+	"math"
+
+	"treecast/internal/lab/adversary/observation"
+)
+
+// broadcast is one message with everything that has been traced of it.
+type broadcast struct {
+	*observation.Message
+	// attempts are in ascending order, and rounds lists those that are certain.
+	attempts []attempt
+	rounds   []uint64
+	// firstRound is that of the first attempt that came through, or 0 if it is unknown.
+	firstRound uint64
+	// delay is the rounds by which firstRound is behind the timer of its channel.
+	delay int
+	// predecessor is the previous message of the channel, or nil.
+	predecessor *broadcast
+}
+
+// scores holds a log-likelihood ratio for each peer being the sender.
+type scores []float32
+
+// evidenceKind is one source of scores.
+type evidenceKind int
+
+const (
+	evidenceFirstAnnouncer evidenceKind = iota
+	evidencePath
+	evidenceSharedLayer
+	evidenceFirstAttempt
+	evidenceAllAttempts
+	evidenceDrops
+	evidenceUptime
+	evidenceRetryDeadline
+	evidenceLastAttempt
+	evidenceContinuation
+	evidenceCrash
+	evidenceRequests
+	evidenceMissedAttempts
+	evidenceSplits
+	evidencePostponements
+	evidenceKindCount
+)
+
+// evidenceSources holds the function that adds each kind's scores for one broadcast.
+var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
+	evidenceFirstAnnouncer: (*analysis).addFirstAnnouncer,
+	evidencePath:           (*analysis).addPaths,
+	evidenceSharedLayer:    (*analysis).addSharedLayers,
+	evidenceFirstAttempt:   (*analysis).addFirstAttempt,
+	evidenceAllAttempts:    (*analysis).addAllAttempts,
+	evidenceDrops:          (*analysis).addDrops,
+	evidenceUptime:         (*analysis).addUptime,
+	evidenceRetryDeadline:  (*analysis).addRetryDeadline,
+	evidenceLastAttempt:    (*analysis).addLastAttempt,
+	evidenceContinuation:   (*analysis).addContinuation,
+	evidenceCrash:          (*analysis).addCrashes,
+	evidenceRequests:       (*analysis).addRequests,
+	evidenceSplits:         (*analysis).addSplits,
+	evidenceMissedAttempts: (*analysis).addMissedAttempts,
+	evidencePostponements:  (*analysis).addPostponements,
+}
+
+// proofOdds stands in for the infinite odds of a trace that leaves no doubt.
+const proofOdds = 1e9
+
+// addSuspects scores each trace against the prior of one tree among all of a round.
+// The 1 is the likelihood of the far more common case that a copy is not traced.
+func (a *analysis) addSuspects(total scores, suspects []suspect) {
+	for _, found := range suspects {
+		probability := float64(found.probability)
+		total[found.peer] += float32(math.Log1p(a.treeCount * probability / (1 - probability + 1/proofOdds)))
+	}
+}
+
+func (a *analysis) addPaths(total scores, sent *broadcast) {
+	for _, traced := range sent.attempts {
+		a.addSuspects(total, traced.byPath)
+	}
+}
+
+func (a *analysis) addSharedLayers(total scores, sent *broadcast) {
+	for _, traced := range sent.attempts {
+		a.addSuspects(total, traced.bySharedLayer)
+	}
+}
+
+func (a *analysis) addFirstAttempt(total scores, sent *broadcast) {
+	if len(sent.attempts) > 0 {
+		a.addSuspects(total, sent.attempts[0].byCrossing)
+	}
+}
+
+func (a *analysis) addAllAttempts(total scores, sent *broadcast) {
+	for _, traced := range sent.attempts {
+		a.addSuspects(total, traced.byCrossing)
+	}
+}
+
+func (a *analysis) addDrops(total scores, sent *broadcast) {
+	for _, traced := range sent.attempts {
+		if traced.isCertain {
+			total.addAll(traced.dropScores)
+		}
+	}
+}
+
+func (total scores) addAll(added scores) {
+	for peer, score := range added {
+		total[peer] += score
+	}
+}

@@ -1,0 +1,139 @@
+package estimator
+
+import (
+	"math"
+
+	"treecast/internal/format/roster"
+)
+
+const (
+	// announceDelayMs is the usual delay from a message's arrival at a peer to that
+	// peer's first announcement, and maxAnnounceDelayMs the longest.
+	announceDelayMs    = 40
+	maxAnnounceDelayMs = 250
+	// deadlineToleranceMs is how much earlier than its deadline a node may decide.
+	deadlineToleranceMs = 100
+
+	// contradictionScore is the score for an observation that the hypothesis rules out.
+	// It is finite, because observations are noisy.
+	contradictionScore = -3
+	// unseenBurstScore and unseenAttemptScore are about the log probabilities that no
+	// colluding leaf sees a burst or an attempt.
+	unseenBurstScore   = -1.5
+	unseenAttemptScore = -1.3
+)
+
+// addFirstAnnouncer votes for the peer that announced first.
+func (a *analysis) addFirstAnnouncer(total scores, sent *broadcast) {
+	firstMs := measureSpread(sent.Message).firstMs
+	for peer, announcedMs := range sent.AnnouncedMs {
+		if int64(announcedMs) == firstMs {
+			total[peer]++
+		}
+	}
+}
+
+// addRequests assumes that a sender never requests its own message. Not requesting
+// says the more, the more often a peer requests from colluders otherwise.
+func (a *analysis) addRequests(total scores, sent *broadcast) {
+	for _, peer := range a.suspects {
+		if sent.Requesters.Contains(peer) {
+			total[peer] += contradictionScore
+		} else {
+			total[peer] += a.abstentionScores[peer]
+		}
+	}
+}
+
+func (view *network) scoreAbstentions() scores {
+	abstentionScores := make(scores, view.peerCount)
+	for _, peer := range view.suspects {
+		requestCount := 0
+		for _, seen := range view.Messages {
+			if seen.Requesters.Contains(peer) {
+				requestCount++
+			}
+		}
+		abstentionScores[peer] = float32(-math.Log1p(-float64(requestCount) / float64(len(view.Messages)+1)))
+	}
+	return abstentionScores
+}
+
+// addRetryDeadline uses the protocol's own rule: a sender starts another burst if
+// and only if the message has not come back by a fixed deadline.
+func (a *analysis) addRetryDeadline(total scores, sent *broadcast) {
+	if len(sent.rounds) == 0 {
+		return
+	}
+	// The unseen attempts of the last burst may lie before or after the seen ones.
+	lastRound := sent.rounds[len(sent.rounds)-1]
+	firstRound := a.findBurstStart(sent.rounds)
+	waitMs := a.TreeDuration().Milliseconds() + int64(a.Roster.Parameters.RetryDelayMs) - deadlineToleranceMs
+	roundMs := a.RoundDuration().Milliseconds()
+	previousDeadlineMs := sent.ToMs(a.GetRoundStart(lastRound-a.burstSpan)) - (roundMs - waitMs%roundMs)
+	nextDeadlineMs := sent.ToMs(a.GetRoundStart(firstRound+a.burstSpan)) + waitMs
+	a.addByAnnouncement(total, sent, func(announcedMs int64) float32 {
+		if announcedMs < previousDeadlineMs {
+			return contradictionScore
+		}
+		return unseenBurstScore * min(max(float32(announcedMs-nextDeadlineMs)/maxAnnounceDelayMs, 0), 1)
+	})
+}
+
+// addByAnnouncement scores each peer by when it announced a message. A peer that
+// no colluder heard gets the mean likelihood; with no score it would always win.
+func (a *analysis) addByAnnouncement(total scores, announced *broadcast, computeScore func(announcedMs int64) float32) {
+	var unheard []roster.Index
+	likelihoodSum := math.Exp(contradictionScore) // keeps the mean above zero
+	for _, peer := range a.suspects {
+		if announcedMs := announced.AnnouncedMs[peer]; announcedMs == 0 {
+			unheard = append(unheard, peer)
+		} else {
+			score := computeScore(int64(announcedMs))
+			total[peer] += score
+			likelihoodSum += math.Exp(float64(score))
+		}
+	}
+	meanScore := float32(math.Log(likelihoodSum / float64(len(a.suspects)-len(unheard)+1)))
+	for _, peer := range unheard {
+		total[peer] += meanScore
+	}
+}
+
+// findBurstStart returns the first of rounds that belongs to the last burst.
+func (view *network) findBurstStart(rounds []uint64) uint64 {
+	index := len(rounds) - 1
+	for index > 0 && rounds[len(rounds)-1]-rounds[index-1] < uint64(view.Roster.Parameters.MaxBurstSize) {
+		index--
+	}
+	return rounds[index]
+}
+
+// addLastAttempt assumes that a sender stops as soon as its message comes back.
+func (a *analysis) addLastAttempt(total scores, sent *broadcast) {
+	if len(sent.rounds) > 0 {
+		a.addArrivalRound(total, sent, sent.rounds[len(sent.rounds)-1], unseenAttemptScore, contradictionScore)
+	}
+}
+
+// addContinuation assumes that a channel continues as soon as its previous message
+// comes back.
+func (a *analysis) addContinuation(total scores, sent *broadcast) {
+	if sent.predecessor != nil && len(sent.rounds) > 0 {
+		a.addArrivalRound(total, sent.predecessor, sent.rounds[0]-1, contradictionScore, unseenAttemptScore)
+	}
+}
+
+// addArrivalRound favors the peers that received the message arrived during round. Each round
+// that a peer is later or earlier costs lateScore or earlyScore.
+func (a *analysis) addArrivalRound(total scores, arrived *broadcast, round uint64, lateScore, earlyScore float32) {
+	startMs, roundMs := arrived.ToMs(a.GetRoundStart(round)), float32(a.RoundDuration().Milliseconds())
+	// The uncertain delay of the announcement blurs each edge of the round.
+	countRounds := func(excessMs float32) float32 {
+		return min(max(excessMs/(2*announceDelayMs), 0), 1) + max(excessMs/roundMs-1, 0)
+	}
+	a.addByAnnouncement(total, arrived, func(announcedMs int64) float32 {
+		offsetMs := float32(announcedMs - announceDelayMs - startMs)
+		return lateScore*countRounds(offsetMs-roundMs) + earlyScore*countRounds(-offsetMs)
+	})
+}

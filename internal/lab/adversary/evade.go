@@ -1,0 +1,144 @@
+package adversary
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// The behaviors in this file attack the monitor.
+
+const (
+	// cycleRoundCount is the period of an alternator, of which it drops for
+	// defaultDropRoundCount rounds unless adversary.count is set.
+	cycleRoundCount       = 32
+	defaultDropRoundCount = 8
+	// absenceRefreshInterval is how often a colluder reads its core's bitmap.
+	absenceRefreshInterval = time.Second
+)
+
+// evader relays while it is left out of the pools, when it gets only path probes, and
+// passes the cells that an excluded neighbor marks as probes. Of the others it drops
+// adversary.probability of those that teach it the least: between two honest relays, or
+// after an honest first hop.
+type evader struct {
+	Honest
+	colluder  *Colluder
+	codec     *onion.Codec
+	absence   schedule.Absence
+	refreshAt clock.Local
+	// It drops in the first dropRoundCount of every cycleRoundCount rounds.
+	dropRoundCount uint64
+}
+
+func newEvader(colluder *Colluder) *evader {
+	return &evader{colluder: colluder, codec: onion.NewCodec(colluder.Node.Roster, colluder.Node.HeaderCipher), dropRoundCount: cycleRoundCount}
+}
+
+// newAlternator returns an evader that all colluders turn on and off together.
+func newAlternator(colluder *Colluder) Behavior {
+	behavior := newEvader(colluder)
+	behavior.dropRoundCount = uint64(cmp.Or(colluder.Adversary.Settings.Count, defaultDropRoundCount))
+	return behavior
+}
+
+func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet wire.Packet) bool {
+	colluder, cell := behavior.colluder, packet.Cell
+	if cell == nil {
+		return true
+	}
+	if now >= behavior.refreshAt {
+		behavior.absence, behavior.refreshAt = colluder.GetStatus(now).Absence, now.Add(absenceRefreshInterval)
+	}
+	if behavior.absence.Contains(colluder.Node.Self) || cell.Layer > 1 && behavior.absence.Contains(from) {
+		return true
+	}
+	isColluder := colluder.Adversary.IsColluder
+	if int(cell.Layer) == colluder.Node.Roster.Parameters.Fanout.LayerCount() {
+		return false // the monitor cannot judge a leaf
+	}
+	if cell.Layer == 1 || isColluder[from] || cell.Round%cycleRoundCount >= behavior.dropRoundCount || !colluder.isSelected() {
+		return true
+	}
+	peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
+	return cell.Layer > 2 && slices.ContainsFunc(peeled.Children, func(child wire.AddressedPacket) bool { return isColluder[child.To] })
+}
+
+// layerDropper drops only in some layers: as a first hop, where the parent is a sender,
+// or as a leaf, where it sees which cells carry a message.
+type layerDropper struct {
+	Honest
+	layers []int
+}
+
+func (behavior layerDropper) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
+	cell := packet.Cell
+	return cell == nil || !slices.Contains(behavior.layers, int(cell.Layer))
+}
+
+// framer tries to get adversary.probability of the honest relays excluded, which
+// would raise the colluders' share of the pools. It drops every cell from or to those
+// victims, and breaks each probe that it emits right after the first victim.
+type framer struct {
+	Honest
+	colluder *Colluder
+	duties   *schedule.Schedule
+}
+
+func newFramer(colluder *Colluder) Behavior {
+	return &framer{colluder: colluder, duties: schedule.New(colluder.Node.Roster)}
+}
+
+// isVictim selects the same share of the honest members at every colluder.
+func (adversary *Adversary) isVictim(member roster.Index, share float64) bool {
+	return !adversary.IsColluder[member] && hashToShare(member, 0) < share
+}
+
+func (behavior *framer) isVictim(member roster.Index) bool {
+	adversary := behavior.colluder.Adversary
+	return adversary.isVictim(member, adversary.Settings.Probability)
+}
+
+func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet wire.Packet) bool {
+	if order := packet.PathOrder; order != nil {
+		broken := *order
+		broken.Path = slices.Clone(order.Path)
+		if layer := slices.IndexFunc(order.Path, behavior.isVictim) + 2; layer > 1 && layer <= len(order.Path) {
+			sampler := behavior.duties.NewSampler(behavior.colluder.Random, order.Round, behavior.colluder.Node.Self, nil)
+			for ; layer <= len(order.Path); layer++ {
+				broken.Path[layer-1] = sampler.SampleChildren(layer, broken.Path[layer-2])[0]
+			}
+		}
+		behavior.colluder.Core.HandlePacket(now, from, wire.Packet{PathOrder: &broken})
+		return false
+	}
+	cell := packet.Cell
+	return cell == nil || cell.Layer == 1 || !behavior.isVictim(from)
+}
+
+func (behavior *framer) RewriteActions(_ clock.Local, actions *node.Actions) {
+	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
+		return outgoing.Packet.Cell != nil && behavior.isVictim(outgoing.To)
+	})
+}
+
+// corruptDirectory never finds a dropper, and reports adversary.directory_victim_share
+// of the honest relays as offline.
+type corruptDirectory struct {
+	node.Core
+	adversary *Adversary
+}
+
+func (directory corruptDirectory) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	adversary := directory.adversary
+	if packet.DutyReport == nil && (!packet.IsHeartbeat || !adversary.isVictim(from, adversary.Settings.DirectoryVictimShare)) {
+		directory.Core.HandlePacket(now, from, packet)
+	}
+}

@@ -1,0 +1,94 @@
+package experiment
+
+import (
+	"cmp"
+	"slices"
+
+	"treecast/internal/lab/adversary/estimator"
+	"treecast/internal/lab/checker"
+)
+
+// trial is one forced guess.
+type trial struct {
+	truth Truth
+	// messageIndex and channelIndex refer to Log.Messages, or are -1 if no colluder saw
+	// the message. The guess of an estimator that uses channels is the one after
+	// channelIndex, and any other's is the one for messageIndex.
+	messageIndex, channelIndex int
+}
+
+// score compares every estimator's guesses with the truth.
+func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
+	indexes := map[string]int{}
+	for index, seen := range outcome.Log.Messages {
+		indexes[seen.ID] = index
+	}
+	// A broadcast within max_channel_length is exposed by all of its channel up to that
+	// length. One beyond it is in an unlimited channel, for which nothing is promised.
+	var promised, retried []trial
+	byLength, lastIndexes := map[int][]trial{}, map[string]int{}
+	for _, truth := range slices.SortedStableFunc(slices.Values(outcome.Truths), func(a, b Truth) int { return cmp.Compare(a.Sequence, b.Sequence) }) {
+		index, isSeen := indexes[truth.ID]
+		if !isSeen {
+			index = -1
+		}
+		prefix := trial{truth, index, index}
+		byLength[int(truth.Sequence)] = append(byLength[int(truth.Sequence)], prefix)
+		if truth.Sequence == 1 && truth.BurstCount > 1 {
+			retried = append(retried, prefix)
+		}
+		if truth.Sequence <= outcome.Log.Roster.Parameters.MaxChannelLength {
+			if promised = append(promised, prefix); isSeen || truth.Sequence == 1 {
+				lastIndexes[truth.Tag] = index
+			}
+		}
+	}
+	for index := range promised {
+		promised[index].channelIndex = lastIndexes[promised[index].truth.Tag]
+	}
+
+	shares := checker.NamedShares{
+		All: scoreBest(results, promised), ByEstimator: map[string]checker.NamedShare{}, ByChannelLength: map[int]checker.NamedShare{},
+	}
+	if len(retried) > 0 {
+		shares.Retried = new(scoreBest(results, retried))
+	}
+	for _, result := range results {
+		shares.ByEstimator[result.Name] = scoreEstimator(result, promised)
+	}
+	for length, trials := range byLength {
+		shares.ByChannelLength[length] = scoreBest(results, trials)
+	}
+	return shares
+}
+
+func scoreBest(results []estimator.Result, trials []trial) checker.NamedShare {
+	best := scoreEstimator(results[0], trials)
+	for _, result := range results[1:] {
+		if share := scoreEstimator(result, trials); share.NamedCount > best.NamedCount {
+			best = share
+		}
+	}
+	return best
+}
+
+func scoreEstimator(result estimator.Result, trials []trial) checker.NamedShare {
+	namedCount, countsByTag := 0, map[string]int{}
+	for _, next := range trials {
+		index := next.messageIndex
+		if result.UsesChannel {
+			index = next.channelIndex
+		}
+		if index >= 0 && result.Guesses[index] == next.truth.Sender {
+			namedCount++
+		}
+		countsByTag[next.truth.Tag]++
+	}
+	// The broadcasts of a channel are named together, so they count as fewer
+	// independent samples (Kish's effective sample size).
+	squareSum := 0
+	for _, count := range countsByTag {
+		squareSum += count * count
+	}
+	return checker.NewNamedShare(result.Name, namedCount, len(trials), float64(len(trials)*len(trials))/float64(squareSum))
+}

@@ -1,0 +1,129 @@
+package adversary
+
+import (
+	"cmp"
+	"slices"
+
+	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// injectionFactor times max_broadcast_rate is the rate of one injector.
+	injectionFactor = 4
+	// blockSize consecutive log entries are announced to the same neighbor.
+	blockSize = 16
+)
+
+// injector is a member that floods the network with validly signed messages of the
+// largest size. Once per round it appends them to its own log, from where its core
+// announces them. It skips admission and relay trees. It announces each entry to one
+// neighbor only, so that all of its upload carries new messages.
+type injector struct {
+	*forger
+	// injectMessages sends the messages of one round.
+	injectMessages func(round uint64, count int, actions *node.Actions)
+	nextRound      uint64
+}
+
+// newInjection returns the constructor of a behavior in which the first
+// adversary.count colluders inject, and the others drop.
+func newInjection(configure func(*injector) Behavior) func(*Colluder) Behavior {
+	return func(colluder *Colluder) Behavior {
+		if colluder.countEarlierColluders() >= cmp.Or(colluder.Adversary.Settings.Count, 1) {
+			return newDropper(colluder)
+		}
+		behavior := &injector{forger: newForger(colluder).(*forger)}
+		behavior.passedStreams = []wire.Stream{wire.StreamLive, wire.StreamOrphan, wire.StreamHistory}
+		return configure(behavior)
+	}
+}
+
+func (colluder *Colluder) countEarlierColluders() (count int) {
+	for _, isColluder := range colluder.Adversary.IsColluder[:colluder.Node.Self] {
+		if isColluder {
+			count++
+		}
+	}
+	return count
+}
+
+// RewriteActions acts when the core emits cover, which gives the network's round.
+func (behavior *injector) RewriteActions(_ clock.Local, actions *node.Actions) {
+	behavior.colluder.RewriteSentFrames(actions, behavior.divideRuns)
+	index := slices.IndexFunc(actions.Packets, isOwnCell)
+	if index < 0 || actions.Packets[index].Packet.Cell.Round < behavior.nextRound {
+		return
+	}
+	round, parameters := actions.Packets[index].Packet.Cell.Round, behavior.colluder.Node.Roster.Parameters
+	rate := injectionFactor * behavior.colluder.Adversary.Settings.Probability * float64(parameters.MaxBroadcastRate)
+	behavior.nextRound = round + 1
+	behavior.injectMessages(round, int(rate*roster.ToDuration(parameters.RoundMs).Seconds()), actions)
+}
+
+// divideRuns keeps the blocks that are this link's turn, and skips the others.
+func (behavior *injector) divideRuns(link *Link, frame *wire.Frame) {
+	links := behavior.colluder.links
+	var kept []wire.Run
+	for _, run := range frame.Runs {
+		end := run.First + uint64(len(run.ShortIDs))
+		for first := run.First; first < end; first += blockSize - first%blockSize {
+			if links[first/blockSize%uint64(len(links))] == link {
+				part := run
+				part.First, part.ShortIDs = first, run.ShortIDs[first-run.First:min(first+blockSize-first%blockSize, end)-run.First]
+				kept = append(kept, part)
+			}
+		}
+		kept = append(kept, wire.Run{Stream: run.Stream, First: end})
+	}
+	frame.Runs = kept
+}
+
+// appendMessages makes the injector log messages from build.
+func (behavior *injector) appendMessages(build func(message.Hour) *message.Message) *injector {
+	behavior.injectMessages = func(round uint64, count int, _ *node.Actions) {
+		now := behavior.schedule.GetRoundStart(round)
+		for range count {
+			behavior.colluder.Node.Log.AppendMessage(build(message.GetHour(now)), now)
+		}
+	}
+	return behavior
+}
+
+func (behavior *injector) signOneShot(hour message.Hour) *message.Message {
+	return behavior.signMessage(behavior.generateBytes(), message.Reference{}, hour)
+}
+
+func injectOneShots(behavior *injector) Behavior {
+	return behavior.appendMessages(behavior.signOneShot)
+}
+
+func injectOrphans(behavior *injector) Behavior { return behavior.appendMessages(behavior.signOrphan) }
+
+// injectTrees fills each first-layer relay's limit per parent with cells, each
+// with a message of its own.
+func injectTrees(behavior *injector) Behavior {
+	config, duties := behavior.colluder.Node, behavior.schedule
+	cellsPerRelay := int(config.Roster.Parameters.TreesPerRound) * config.Roster.Parameters.Fanout[0]
+	behavior.injectMessages = func(round uint64, count int, actions *node.Actions) {
+		sampler := duties.NewSampler(behavior.colluder.Random, round, config.Self, nil)
+		for index := range min(count, duties.GetPoolSize(1)*cellsPerRelay) {
+			firstHop := duties.GetPoolMember(round, 1, index%duties.GetPoolSize(1))
+			if firstHop == config.Self {
+				continue
+			}
+			content := behavior.signOneShot(message.GetHour(duties.GetRoundStart(round)))
+			actions.Packets = append(actions.Packets, behavior.codec.BuildTree(behavior.source, round, config.Self, content,
+				func(layer int, parent roster.Index) []roster.Index {
+					if layer == 1 {
+						return []roster.Index{firstHop}
+					}
+					return sampler.SampleChildren(layer, parent)
+				})...)
+		}
+	}
+	return behavior
+}

@@ -1,0 +1,44 @@
+package adversary
+
+import (
+	"fmt"
+	"testing"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/lab/sim"
+	"treecast/internal/testutil/scenariotest"
+)
+
+func simulateInjection(t *testing.T, behavior string, hasDirectory bool) *sim.Result {
+	plan := scenariotest.ParsePlan(t, fmt.Sprintf(`
+		peers = 40
+		cipher_suite = "fast"
+		no_directory = %t
+		allow_pending = %t
+		adversary = {share = 0.1, behavior = %q, start_s = 3}
+		network = {round_trip_ms = [30, 160], uplink_mbit = [20, 50]}
+		parameters = {fanout = [2, 1, 2], trees_per_round = 2, max_broadcast_rate = 20}
+		[[phase]]
+		duration_s = 40
+		rate = 3
+		payload_size = 4096`, !hasDirectory, !hasDirectory, behavior))
+	return runSimulation(t, plan, 1, newSimulatedAdversary(t, plan).WrapCore)
+}
+
+func TestTokensBoundOneMembersFlood(t *testing.T) {
+	for behavior, refusal := range map[string]counter.Event{
+		"inject": counter.OfferRefused, "inject-orphans": counter.OfferRefused, "inject-tokens": counter.TokenInvalid, "inject-trees": counter.ReleaseRefused,
+	} {
+		t.Run(behavior, func(t *testing.T) {
+			t.Parallel()
+			// A network without a directory has no tokens.
+			bounded, unbounded := simulateInjection(t, behavior, true), simulateInjection(t, behavior, false)
+			if report := bounded.Report; len(report.Violations) > 0 || report.Accepted < report.Submitted*2/3 || bounded.Counters[refusal] == 0 {
+				t.Errorf("expected no violation, two thirds accepted, and refusals (%d):\n%s", bounded.Counters[refusal], report.FormatSummary())
+			}
+			if *bounded.Report.IngressRatio > *unbounded.Report.IngressRatio*2/3 {
+				t.Errorf("ingress is %.1f with tokens and %.1f without; expected at most two thirds", *bounded.Report.IngressRatio, *unbounded.Report.IngressRatio)
+			}
+		})
+	}
+}

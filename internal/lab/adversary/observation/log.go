@@ -1,0 +1,157 @@
+// Package observation records what colluders see, and reads and writes it in the
+// export format of docs/adversary.md. It knows nothing else about a run.
+package observation
+
+import (
+	"encoding/binary"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+// Log is the pooled knowledge of all colluders. Its order is canonical, so equal
+// runs give equal logs.
+type Log struct {
+	Roster    *roster.Roster
+	Colluders PeerSet
+	// Rounds are in ascending order, and Messages in the order of tag and sequence.
+	Rounds   []*Round
+	Messages []*Message
+}
+
+// Digest is the first 64 bits of a ciphertext or of a message ID.
+type Digest uint64
+
+func getDigest(data []byte) Digest { return Digest(binary.BigEndian.Uint64(data)) }
+
+// Round is what colluders saw of one round.
+type Round struct {
+	Number uint64 `json:"number"`
+	Cells  []Cell `json:"cells"`
+	Hops   []Hop  `json:"hops"`
+	// Present holds the peers from which some colluder got a packet or a frame.
+	Present PeerSet `json:"present"`
+	// Early holds the peers to which colluders sent this round's availability bitmap just
+	// before it began, and Absence that bitmap's relays. Only the simulator records them.
+	Early   PeerSet          `json:"early,omitempty"`
+	Absence schedule.Absence `json:"absence,omitempty"`
+	// Marks are aimed at the first acceptance check of this round's attempts. Only the simulator records them.
+	Marks []Mark `json:"marks,omitempty"`
+}
+
+// Mark says that the colluder Relay tried to make an acceptance check of Peer fail.
+type Mark struct {
+	Peer  roster.Index `json:"peer"`
+	Relay roster.Index `json:"relay"`
+	// IsNeighbor: it did so on a link that Peer had dialed, and otherwise by ignoring a probe.
+	IsNeighbor bool `json:"is_neighbor"`
+}
+
+// Marker is a colluder's core that reports its marks.
+type Marker interface {
+	SetMarkRecorder(record func(round uint64, mark Mark))
+}
+
+// Cell is a cell that a colluder received and peeled.
+type Cell struct {
+	// Input is the body as received, and Output the body after peeling. At a leaf,
+	// Output is the message's Digest, or 0 for cover.
+	Input  Digest       `json:"input,string"`
+	Output Digest       `json:"output,string"`
+	Parent roster.Index `json:"parent"`
+	Relay  roster.Index `json:"relay"`
+	// ReceivedMs counts from the start of the round.
+	ReceivedMs int32 `json:"received_ms"`
+	Layer      uint8 `json:"layer"`
+}
+
+// Hop is a child of a Cell.
+type Hop struct {
+	Body  Digest       `json:"body,string"`
+	Relay roster.Index `json:"relay"`
+	Child roster.Index `json:"child"`
+	// Layer is the child's.
+	Layer uint8 `json:"layer"`
+	// IsSent is false if the colluder dropped the cell.
+	IsSent bool `json:"is_sent"`
+}
+
+// Message is what colluders saw of one message.
+type Message struct {
+	// ID and Tag are in hexadecimal.
+	ID       string       `json:"id"`
+	Digest   Digest       `json:"digest,string"`
+	Tag      string       `json:"tag"`
+	Sequence uint32       `json:"sequence"`
+	Hour     message.Hour `json:"hour"`
+	// AnnouncedMs holds, by peer, the time of its first announcement to any colluder,
+	// from the start of Hour. It is 0 for none.
+	AnnouncedMs []uint32 `json:"announced_ms"`
+	// Requesters holds the peers that asked a colluder for the body.
+	Requesters PeerSet `json:"requesters"`
+
+	// In a colluder's own process the two fields above are nil, and their updates go
+	// to unwritten. That is nil too if the message is not observed.
+	unwritten *messageUpdate
+}
+
+// ToMs converts a time to the scale of AnnouncedMs.
+func (seen *Message) ToMs(t clock.Network) int64 {
+	return int64(t.Sub(seen.Hour.Start()) / time.Millisecond)
+}
+
+// addAnnouncement keeps the earliest time. It is safe for concurrent use.
+func (seen *Message) addAnnouncement(peer roster.Index, milliseconds int64) {
+	candidate := uint32(min(max(milliseconds, 1), math.MaxUint32))
+	if update := seen.unwritten; update != nil {
+		update.Announcers, update.AnnouncedMs = append(update.Announcers, uint32(peer)), append(update.AnnouncedMs, candidate)
+	}
+	if seen.AnnouncedMs == nil {
+		return
+	}
+	for slot := &seen.AnnouncedMs[peer]; ; {
+		current := atomic.LoadUint32(slot)
+		if current != 0 && current <= candidate || atomic.CompareAndSwapUint32(slot, current, candidate) {
+			return
+		}
+	}
+}
+
+func (seen *Message) addRequester(peer roster.Index) {
+	if update := seen.unwritten; update != nil {
+		update.Requesters = append(update.Requesters, uint32(peer))
+	}
+	if seen.Requesters != nil {
+		seen.Requesters.Add(peer)
+	}
+}
+
+// PeerSet is a bitmap: peer i is bit i%32 of word i/32.
+type PeerSet []uint32
+
+// NewPeerSet returns an empty set for a roster of memberCount members.
+func NewPeerSet(memberCount int) PeerSet { return make(PeerSet, (memberCount+31)/32) }
+
+// Contains reports whether peer is in the set.
+func (set PeerSet) Contains(peer roster.Index) bool {
+	return atomic.LoadUint32(&set[peer/32])&(1<<(peer%32)) != 0
+}
+
+// Add inserts peer. It is safe for concurrent use.
+func (set PeerSet) Add(peer roster.Index) {
+	if !set.Contains(peer) { // a write would take the cache line from other cores
+		atomic.OrUint32(&set[peer/32], 1<<(peer%32))
+	}
+}
+
+// AddAll inserts the peers of a set of the same size. It is not safe for concurrent use.
+func (set PeerSet) AddAll(other PeerSet) {
+	for index, word := range other {
+		set[index] |= word
+	}
+}

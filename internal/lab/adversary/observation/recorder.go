@@ -1,0 +1,213 @@
+package observation
+
+import (
+	"bytes"
+	"time"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/node"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// clockRefreshInterval is how often a recorder reads its core's clock offset.
+	clockRefreshInterval = time.Second
+	// maxClaimError bounds how far a neighbor's own timestamp may be from the time
+	// of arrival. Within it, the timestamp is used, because it omits the link's delay.
+	maxClaimError = time.Second
+)
+
+// recorder is a node.Core around one colluder. It sees the inputs before the
+// colluder's behavior filters them, and the outputs that really leave.
+type recorder struct {
+	node.Core
+	collector *Collector
+	config    node.Config
+	codec     *onion.Codec
+	timetable schedule.Timetable
+	peers     map[wire.LinkID]roster.Index
+	shortIDs  shortIDTable
+
+	now            clock.Network
+	clockOffset    time.Duration
+	clockRefreshAt clock.Local
+	// present belongs to presentRound.
+	present      PeerSet
+	presentRound uint64
+}
+
+// WrapCore returns a recording wrapper around the core of a colluder, and any
+// other core unchanged. It is safe for concurrent use.
+func (collector *Collector) WrapCore(core node.Core, config node.Config) node.Core {
+	if !collector.colluders.Contains(config.Self) {
+		return core
+	}
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	if collector.roster == nil || config.Roster.Serial < collector.roster.Serial {
+		collector.roster = config.Roster
+	}
+	if marker, isMarker := core.(Marker); isMarker && !collector.isStreaming {
+		marker.SetMarkRecorder(func(number uint64, mark Mark) {
+			collector.updateRound(number, func(round *Round) { round.Marks = append(round.Marks, mark) })
+		})
+	}
+	return &recorder{
+		Core: core, collector: collector, config: config, codec: onion.NewCodec(config.Roster, config.HeaderCipher),
+		timetable: schedule.NewTimetable(config.Roster.Parameters), peers: map[wire.LinkID]roster.Index{},
+		shortIDs: newShortIDTable(),
+	}
+}
+
+// recordContact advances the time and notes that peer is running.
+func (recorder *recorder) recordContact(now clock.Local, peer roster.Index) {
+	if now >= recorder.clockRefreshAt {
+		recorder.clockRefreshAt = now.Add(clockRefreshInterval)
+		recorder.clockOffset = recorder.GetStatus(now).Time.Network.Sub(clock.Network(now))
+		recorder.shortIDs.expire(now)
+	}
+	recorder.now = clock.Network(now).Add(recorder.clockOffset)
+	if number := recorder.timetable.GetRound(recorder.now); recorder.present == nil || number != recorder.presentRound {
+		recorder.collector.updateRound(number, func(round *Round) { recorder.present, recorder.presentRound = round.Present, number })
+	}
+	recorder.present.Add(peer)
+}
+
+func (recorder *recorder) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	recorder.recordContact(now, from)
+	if packet.Cell != nil {
+		recorder.recordCell(from, packet.Cell)
+	}
+	recorder.Core.HandlePacket(now, from, packet)
+}
+
+func (recorder *recorder) recordCell(parent roster.Index, cell *wire.Cell) {
+	peeled, err := recorder.codec.Peel(cell)
+	if err != nil {
+		return
+	}
+	received := Cell{
+		Input: getDigest(cell.Body), Parent: parent, Relay: recorder.config.Self, Layer: cell.Layer,
+		ReceivedMs: int32(recorder.now.Sub(recorder.timetable.GetRoundStart(cell.Round)).Milliseconds()),
+	}
+	if len(peeled.Children) > 0 {
+		received.Output = getDigest(peeled.Children[0].Packet.Cell.Body)
+	} else if len(peeled.Content) > 0 {
+		content, err := message.Parse(recorder.config.Roster.NetworkID(), bytes.Clone(peeled.Content))
+		if err != nil {
+			return
+		}
+		received.Output = recorder.recordBody(content).Digest
+	}
+	recorder.collector.updateRound(cell.Round, func(round *Round) {
+		round.Cells = append(round.Cells, received)
+		for _, child := range peeled.Children {
+			round.Hops = append(round.Hops, recorder.buildHop(child, false))
+		}
+	})
+}
+
+func (recorder *recorder) buildHop(child wire.AddressedPacket, isSent bool) Hop {
+	cell := child.Packet.Cell
+	return Hop{Body: getDigest(cell.Body), Relay: recorder.config.Self, Child: child.To, Layer: cell.Layer, IsSent: isSent}
+}
+
+func (recorder *recorder) recordBody(body *message.Message) *Message {
+	seen := recorder.collector.addMessage(body, recorder.config.Roster.MemberCount())
+	recorder.shortIDs.resolve(body.Fingerprint().Key(recorder.config.Log.Salt()).Short, seen)
+	return seen
+}
+
+func (recorder *recorder) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
+	recorder.peers[link] = peer
+	recorder.Core.HandleLinkUp(now, link, peer, isOutbound)
+}
+
+func (recorder *recorder) HandleLinkDown(now clock.Local, link wire.LinkID) {
+	delete(recorder.peers, link)
+	recorder.Core.HandleLinkDown(now, link)
+}
+
+func (recorder *recorder) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	if peer, isOpen := recorder.peers[link]; isOpen {
+		recorder.recordContact(now, peer)
+		for _, body := range frame.Bodies {
+			if body != nil {
+				recorder.recordBody(body)
+			}
+		}
+		if !recorder.collector.colluders.Contains(peer) {
+			recorder.recordAnnouncements(peer, frame)
+			recorder.recordRequests(peer, frame.Requests)
+		}
+	}
+	recorder.Core.HandleFrame(now, link, frame)
+}
+
+// recordAnnouncements skips history, whose timing says nothing about arrival.
+func (recorder *recorder) recordAnnouncements(peer roster.Index, frame *wire.Frame) {
+	sentAt := recorder.now
+	if frame.Status != nil && frame.Status.AnnouncedUntil.Sub(sentAt).Abs() < maxClaimError {
+		sentAt = frame.Status.AnnouncedUntil
+	}
+	for _, run := range frame.Runs {
+		if run.Stream == wire.StreamHistory {
+			continue
+		}
+		for _, short := range run.ShortIDs {
+			recorder.shortIDs.addAnnouncement(short, announcement{peer, sentAt})
+		}
+	}
+}
+
+func (recorder *recorder) recordRequests(peer roster.Index, requests []wire.Request) {
+	for _, request := range requests {
+		if request.Stream == wire.StreamOrphan {
+			continue // its position is not one of the log
+		}
+		if body := recorder.config.Log.ReadMessage(inbox.Position(request.Position)); body != nil {
+			recorder.collector.addMessage(body, recorder.config.Roster.MemberCount()).addRequester(peer)
+		}
+	}
+}
+
+// recordBitmap notes a whole bitmap that leaves after the last round before its activation has begun.
+func (recorder *recorder) recordBitmap(peer roster.Index, encoded []byte) {
+	bitmap, err := availability.ParseUnverified(encoded)
+	if err != nil || recorder.timetable.GetRound(bitmap.GetActivation()-1) != recorder.presentRound {
+		return
+	}
+	recorder.collector.updateRound(recorder.presentRound+1, func(round *Round) {
+		if round.Early == nil {
+			round.Early = make(PeerSet, len(round.Present))
+		}
+		if round.Early.Add(peer); bytes.Compare(bitmap.Absence(), round.Absence) > 0 {
+			round.Absence = bitmap.Absence()
+		}
+	})
+}
+
+func (recorder *recorder) TakeActions() node.Actions {
+	actions := recorder.Core.TakeActions()
+	for _, outgoing := range actions.Packets {
+		if cell := outgoing.Packet.Cell; cell != nil && cell.Layer > 1 {
+			recorder.collector.updateRound(cell.Round, func(round *Round) { round.Hops = append(round.Hops, recorder.buildHop(outgoing, true)) })
+		}
+	}
+	for _, outgoing := range actions.Frames {
+		// The core's own bitmaps share their frame with a Status, or are deltas.
+		if outgoing.Frame.Bitmap != nil && outgoing.Frame.Status == nil {
+			recorder.recordBitmap(recorder.peers[outgoing.Link], outgoing.Frame.Bitmap)
+		}
+	}
+	for _, link := range actions.Closes {
+		delete(recorder.peers, link)
+	}
+	return actions
+}

@@ -1,0 +1,129 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/scenario"
+)
+
+// AcceptedBroadcast is the truth against which an adversary's guesses are scored.
+type AcceptedBroadcast struct {
+	ID       message.ID
+	Tag      message.Tag
+	Sequence uint32
+	Sender   roster.Index
+}
+
+// NamedShare is how often one estimator's forced guess was the sender.
+type NamedShare struct {
+	Estimator   string  `json:"estimator"`
+	NamedCount  int     `json:"named"`
+	SampleCount int     `json:"samples"`
+	Share       float64 `json:"share"`
+	// Low and High delimit the 95% confidence interval.
+	Low  float64 `json:"low"`
+	High float64 `json:"high"`
+}
+
+// NewNamedShare computes a share and its Wilson interval. independentCount is the
+// number of independent samples that the sampleCount samples are worth.
+func NewNamedShare(estimator string, namedCount, sampleCount int, independentCount float64) NamedShare {
+	const z = 1.96
+	share, prior := float64(namedCount)/float64(sampleCount), z*z/independentCount
+	center, margin := share+prior/2, math.Sqrt(prior*share*(1-share)+prior*prior/4)
+	round := func(value float64) float64 { return math.Round(max(value, 0)*1e5) / 1e5 }
+	return NamedShare{estimator, namedCount, sampleCount, round(share), round((center - margin) / (1 + prior)), round((center + margin) / (1 + prior))}
+}
+
+// String returns the share and its interval in percent.
+func (named NamedShare) String() string {
+	return fmt.Sprintf("%.1f%% (%.1f to %.1f, n=%d)", 100*named.Share, 100*named.Low, 100*named.High, named.SampleCount)
+}
+
+// NamedShares is the adversary's result. Each share but those in ByEstimator is
+// that of the best estimator for its samples.
+type NamedShares struct {
+	// All and ByEstimator cover the accepted broadcasts up to max_channel_length.
+	All         NamedShare            `json:"all"`
+	ByEstimator map[string]NamedShare `json:"by_estimator"`
+	// Retried covers the broadcasts that took more than one burst, each taken alone.
+	// It is nil if there are none.
+	Retried *NamedShare `json:"retried"`
+	// ByChannelLength covers the channels after their first so many broadcasts. A
+	// one-shot broadcast is a channel of length 1.
+	ByChannelLength map[int]NamedShare `json:"by_channel_length"`
+}
+
+// Anonymity is the part of a Report that AddAnonymity fills.
+type Anonymity struct {
+	NamedShare                *float64           `json:"named_share"`
+	NamedShareRetried         *float64           `json:"named_share_retried"`
+	NamedShareByEstimator     map[string]float64 `json:"named_share_by_estimator"`
+	NamedShareByChannelLength map[int]float64    `json:"named_share_by_channel_length"`
+	// NamedShareDetails repeats the shares with sample counts and intervals.
+	NamedShareDetails *NamedShares `json:"named_share_details"`
+}
+
+// AddAnonymity adds the adversary's result to the report, with a violation of P4
+// for each share that is significantly above MaxNamedShare.
+func (report *Report) AddAnonymity(plan *scenario.Plan, shares NamedShares) {
+	report.Anonymity = Anonymity{
+		NamedShare: &shares.All.Share, NamedShareDetails: &shares,
+		NamedShareByEstimator: extractShares(shares.ByEstimator), NamedShareByChannelLength: extractShares(shares.ByChannelLength),
+	}
+	isPromised := plan.PeerCount >= roster.MinAnonymousMemberCount && plan.Adversary.Share <= MaxAdversaryShare
+	checkShare := func(subject string, named NamedShare) {
+		if isPromised && named.Low > MaxNamedShare {
+			report.Violations = append(report.Violations,
+				Violation{"P4", fmt.Sprintf("of %s, %s named %s; the limit is 5%%", subject, named.Estimator, named)})
+		}
+	}
+	checkShare("the accepted broadcasts", shares.All)
+	if shares.Retried != nil {
+		report.NamedShareRetried = &shares.Retried.Share
+		checkShare("the retried broadcasts", *shares.Retried)
+	}
+	for _, length := range slices.Sorted(maps.Keys(shares.ByChannelLength)) {
+		if length <= int(plan.Parameters.MaxChannelLength) {
+			checkShare(fmt.Sprintf("the channels of length %d", length), shares.ByChannelLength[length])
+		}
+	}
+}
+
+func extractShares[Key comparable](detailed map[Key]NamedShare) map[Key]float64 {
+	shares := map[Key]float64{}
+	for key, named := range detailed {
+		shares[key] = named.Share
+	}
+	return shares
+}
+
+func (checker *Checker) collectAcceptedBroadcasts() []AcceptedBroadcast {
+	var accepted []AcceptedBroadcast
+	for number, record := range checker.broadcasts {
+		if record.outcome == outcomeAccepted {
+			accepted = append(accepted,
+				AcceptedBroadcast{record.receipt.id, record.receipt.tag, record.receipt.sequence, checker.plan.Submissions[number].Sender})
+		}
+	}
+	return accepted
+}
+
+// formatLines returns the summary lines of the shares.
+func (shares *NamedShares) formatLines() []string {
+	lines := []string{fmt.Sprintf("  senders named: %s by %s", shares.All, shares.All.Estimator)}
+	if shares.Retried != nil {
+		lines = append(lines, fmt.Sprintf("    retried: %s by %s", shares.Retried, shares.Retried.Estimator))
+	}
+	for _, length := range slices.Sorted(maps.Keys(shares.ByChannelLength)) {
+		if named := shares.ByChannelLength[length]; len(shares.ByChannelLength) > 1 && (length <= 4 || length&(length-1) == 0) {
+			lines = append(lines, fmt.Sprintf("    channels of %d: %s by %s", length, named, named.Estimator))
+		}
+	}
+	return lines
+}

@@ -1,0 +1,129 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/format/roster"
+)
+
+// excesses lists the intervals in which the absent and adversarial peers were not
+// below the fault bound.
+type excesses []interval
+
+func (checker *Checker) findExcesses() excesses {
+	type change struct {
+		at    time.Duration
+		peer  roster.Index
+		count int
+	}
+	var changes []change
+	for peer := range roster.Index(len(checker.recorders)) {
+		absences := checker.recorders[peer].absences
+		if !checker.recorders[peer].isHonest {
+			absences = []interval{{-forever, forever}}
+		}
+		for _, absence := range absences {
+			changes = append(changes, change{absence.from, peer, 1}, change{absence.until, peer, -1})
+		}
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	var found excesses
+	tally := checker.plan.NewFaultTally()
+	for index, applied := range changes[:max(len(changes)-1, 0)] {
+		tally.Add(applied.peer, applied.count)
+		switch next := changes[index+1].at; {
+		case next == applied.at || tally.IsBelowBound():
+		case len(found) > 0 && found[len(found)-1].until == applied.at:
+			found[len(found)-1].until = next
+		default:
+			found = append(found, interval{applied.at, next})
+		}
+	}
+	return found
+}
+
+// suspendDeadline reports whether the network was beyond the fault bound around
+// the acceptance of a broadcast. P1 then sets no deadline, but every peer must
+// still catch up on the broadcast.
+func (found excesses) suspendDeadline(record *broadcast) bool {
+	return slices.ContainsFunc(found, record.getDeadlineSpan().overlaps)
+}
+
+// getDeadlineSpan returns the interval throughout which a peer must be present,
+// and the network below the fault bound, for the deadline to apply.
+func (record *broadcast) getDeadlineSpan() interval {
+	return interval{record.acceptedAt - UptimeBeforeAcceptance, record.acceptedAt + DeliveryDeadline}
+}
+
+// isErased reports whether the adversarial peers and those that lost an accepted
+// broadcast with their disks reach the fault bound, and no holder has been present
+// since to restore it.
+func (checker *Checker) isErased(number int) bool {
+	hasMissedRestore, tally := false, checker.plan.NewFaultTally()
+	for peer := range roster.Index(len(checker.recorders)) {
+		recorder, hasLost := &checker.recorders[peer], false
+		for _, resetAt := range recorder.logResets {
+			if delay := recorder.getDelay(number); delay != neverDelivered && checker.toTime(number, delay) < resetAt {
+				hasLost = true
+				hasMissedRestore = hasMissedRestore || !checker.hasHolder(number, resetAt)
+			}
+		}
+		if hasLost && !recorder.hasLogged(number) || !recorder.isHonest {
+			tally.Add(peer, 1)
+		}
+	}
+	return hasMissedRestore && !tally.IsBelowBound()
+}
+
+// hasHolder reports whether a peer that has a broadcast was present for
+// DeliveryDeadline at some time after lostAt, before retention by age removed it.
+func (checker *Checker) hasHolder(number int, lostAt time.Duration) bool {
+	maxAge := checker.plan.Retention.MaxAge.Duration()
+	for index := range checker.recorders {
+		recorder := &checker.recorders[index]
+		if recorder.hasLogged(number) && slices.ContainsFunc(recorder.absences, func(absence interval) bool {
+			from := max(lostAt, absence.until)
+			span := interval{from, from + DeliveryDeadline}
+			return from != forever && recorder.isPresentThroughout(span) &&
+				(maxAge == 0 || span.until <= checker.broadcasts[number].submittedAt+maxAge)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkMinorityAcceptance checks that a sender whose side of a partition has under
+// half of the relays accepts nothing that it was given there, and nothing at all
+// after PartitionDetectionLimit.
+func (checker *Checker) checkMinorityAcceptance(report *Report) {
+	var found finding
+	for _, number := range checker.listAccepted() {
+		record := &checker.broadcasts[number]
+		decidedAt := record.acceptedAt - record.reportDelay
+		span := interval{max(record.submittedAt, decidedAt-PartitionDetectionLimit), decidedAt}
+		if checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span) {
+			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
+		}
+	}
+	report.addViolation("P1", "broadcasts accepted within a minority partition", found)
+}
+
+// isMinorityCutOff reports whether under half of the relays were cut off throughout span.
+func (checker *Checker) isMinorityCutOff(span interval) bool {
+	relayCount, cutOffCount := 0, 0
+	for peer, planned := range checker.plan.Peers {
+		if planned.IsRelay() {
+			if relayCount++; checker.recorders[peer].isCutOffThroughout(span) {
+				cutOffCount++
+			}
+		}
+	}
+	return 2*cutOffCount < relayCount
+}
+
+func (recorder *Recorder) isCutOffThroughout(span interval) bool {
+	return slices.ContainsFunc(recorder.cutOffs, func(cutOff interval) bool { return cutOff.from <= span.from && span.until <= cutOff.until })
+}

@@ -1,0 +1,183 @@
+// Package checker records what the clients of a network sent and read, checks
+// the record against the promises P1 to P5, and builds the report.
+//
+// All times are the driver's true time since the end of the warm-up, never a
+// node's clock. The report does not depend on the order of concurrent calls.
+//
+// Concurrency: each Recorder is used by one goroutine at a time, and so is each
+// submission number. Resolve is safe for concurrent use. IsDrained and
+// BuildReport must not overlap any other call.
+package checker
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/scenario"
+)
+
+// The constants of the promises.
+const (
+	// DeliveryDeadline is the time after acceptance within which ReachPercent of the
+	// peers that count must deliver (P1).
+	DeliveryDeadline = 30 * time.Second
+	ReachPercent     = 99
+	// UptimeBeforeAcceptance: a peer counts for a broadcast if it is honest and
+	// present from this long before acceptance until DeliveryDeadline after.
+	UptimeBeforeAcceptance = 10 * time.Second
+	// PartitionDetectionLimit is how long after a cut a sender in the minority may
+	// still accept on evidence from before the cut.
+	PartitionDetectionLimit = 5 * time.Second
+	// MaxNamedShare bounds the share of senders that an adversary of at most
+	// MaxAdversaryShare names (P4).
+	MaxNamedShare     = 0.05
+	MaxAdversaryShare = 0.2
+)
+
+// Checker holds the record of one run.
+type Checker struct {
+	plan       *scenario.Plan
+	recorders  []Recorder
+	broadcasts []broadcast
+	// resolveMutex guards broadcast.deliveredAs.
+	resolveMutex sync.Mutex
+}
+
+// outcome is the latest answer to a submission.
+type outcome uint8
+
+const (
+	outcomeSkipped outcome = iota
+	outcomeUnanswered
+	outcomePending
+	outcomeAccepted
+	outcomeFailed
+	outcomeRefused
+)
+
+// Refusal is the reason for which a node did not store a submission.
+type Refusal uint8
+
+// The refusals.
+const (
+	RefusalBusy Refusal = iota
+	RefusalChannelExhausted
+	// RefusalStorage: the outbox write failed.
+	RefusalStorage
+	// RefusalInvalid: any other error. Every planned submission is valid, so this is a violation.
+	RefusalInvalid
+)
+
+// identity is what a node calls a broadcast.
+type identity struct {
+	id       message.ID
+	tag      message.Tag
+	sequence uint32
+}
+
+// broadcast is the record of one submission.
+type broadcast struct {
+	outcome outcome
+	refusal Refusal
+	// storedAt is the time of the first receipt, and receipt its content.
+	submittedAt, storedAt, acceptedAt time.Duration
+	receipt                           identity
+	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.
+	reportDelay time.Duration
+	// deliveredAs lists the distinct identities with which the payload was delivered.
+	deliveredAs []identity
+}
+
+func (record *broadcast) isStored() bool {
+	return record.outcome == outcomePending || record.outcome == outcomeAccepted || record.outcome == outcomeFailed
+}
+
+// New returns an empty record of a run of plan. Every peer begins as AbsenceDown.
+func New(plan *scenario.Plan) *Checker {
+	checker := &Checker{
+		plan: plan, recorders: make([]Recorder, len(plan.Peers)), broadcasts: make([]broadcast, len(plan.Submissions)),
+	}
+	for index, peer := range plan.Peers {
+		checker.recorders[index] = Recorder{plan: plan, isHonest: !peer.IsAdversary}
+		checker.recorders[index].BeginAbsence(-forever, AbsenceDown)
+	}
+	return checker
+}
+
+// GetRecorder returns the recorder of peer.
+func (checker *Checker) GetRecorder(peer roster.Index) *Recorder { return &checker.recorders[peer] }
+
+// RecordSubmit records that a submission was handed to its sender. A submission
+// without this call counts as skipped.
+func (checker *Checker) RecordSubmit(number int, at time.Duration) {
+	checker.broadcasts[number].outcome, checker.broadcasts[number].submittedAt = outcomeUnanswered, at
+}
+
+// RecordSkip undoes RecordSubmit for a submission that never reached its sender.
+func (checker *Checker) RecordSkip(number int) { checker.broadcasts[number].outcome = outcomeSkipped }
+
+// RecordRefusal records that the sender refused a submission.
+func (checker *Checker) RecordRefusal(number int, refusal Refusal) {
+	checker.broadcasts[number].outcome, checker.broadcasts[number].refusal = outcomeRefused, refusal
+}
+
+// RecordReceipt records a state that the sender reported. It ignores
+// outbox.StateStoring, and every receipt after acceptance.
+func (checker *Checker) RecordReceipt(number int, at time.Duration, receipt outbox.Receipt) {
+	record := &checker.broadcasts[number]
+	if record.outcome == outcomeAccepted {
+		return
+	}
+	if !record.isStored() {
+		record.storedAt, record.receipt = at, identity{receipt.ID, receipt.Tag, receipt.Sequence}
+	}
+	switch receipt.State {
+	case outbox.StateStoring:
+	case outbox.StatePending:
+		record.outcome = outcomePending
+	case outbox.StateAccepted:
+		record.outcome, record.acceptedAt = outcomeAccepted, at
+	case outbox.StateFailed:
+		record.outcome = outcomeFailed
+	case outbox.StateRefused:
+		checker.RecordRefusal(number, RefusalStorage)
+	}
+}
+
+// RecordReportDelay says how long before its report the node decided to accept. A node
+// that is stopped between the two may report it during a later partition.
+func (checker *Checker) RecordReportDelay(number int, delay time.Duration) {
+	checker.broadcasts[number].reportDelay = delay
+}
+
+// Message is a delivered message in the form that a Recorder takes. It is immutable.
+type Message struct {
+	// Number is the submission whose payload the message carries, or scenario.None
+	// if its payload is corrupt.
+	Number    int
+	plannedAt time.Duration
+	channel   int
+	sequence  uint32
+	tag       message.Tag
+}
+
+// Resolve verifies the payload of a message that some peer delivers. It takes
+// microseconds, so a driver calls it once per distinct message and keeps the result.
+func (checker *Checker) Resolve(id message.ID, tag message.Tag, sequence uint32, payload []byte) *Message {
+	number, isIntact := checker.plan.IdentifyPayload(payload)
+	if !isIntact {
+		return &Message{Number: scenario.None}
+	}
+	checker.resolveMutex.Lock()
+	defer checker.resolveMutex.Unlock()
+	record, delivered := &checker.broadcasts[number], identity{id, tag, sequence}
+	if !slices.Contains(record.deliveredAs, delivered) {
+		record.deliveredAs = append(record.deliveredAs, delivered)
+	}
+	planned := checker.plan.Submissions[number]
+	return &Message{Number: number, plannedAt: planned.At, channel: planned.Channel, sequence: sequence, tag: tag}
+}

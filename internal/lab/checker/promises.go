@@ -1,0 +1,248 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"treecast/internal/lab/scenario"
+)
+
+// finding counts the cases of one kind of violation and describes the first.
+type finding struct {
+	count   int
+	example string
+}
+
+func (found *finding) add(count int, format string, arguments ...any) {
+	if found.count == 0 && count > 0 {
+		found.example = fmt.Sprintf(format, arguments...)
+	}
+	found.count += count
+}
+
+// addViolation adds a violation if found has any case, and returns their count.
+func (report *Report) addViolation(promise, description string, found finding) int {
+	if found.count > 0 {
+		message := fmt.Sprintf("%s: %d (first: %s)", description, found.count, found.example)
+		report.Violations = append(report.Violations, Violation{promise, message})
+	}
+	return found.count
+}
+
+// checkReach checks P1 for the peers that count, and reports the latencies.
+func (checker *Checker) checkReach(report *Report, reaches []reach, excesses excesses, end time.Duration) {
+	var lost, late finding
+	var submitToReach, acceptToReach, submitToAccept []time.Duration
+	for _, number := range checker.listAccepted() {
+		record, result := &checker.broadcasts[number], reaches[number]
+		submitToAccept = append(submitToAccept, record.acceptedAt-record.submittedAt)
+		report.MissedDeliveries += result.missedCount
+		deadline := record.acceptedAt + DeliveryDeadline
+		// If no peer counts, as around a restart of the whole network, one delivery
+		// shows that the broadcast survived, and checkCatchUp demands the others.
+		isReached := result.reachedAt != forever && result.deliveredCount > 0
+		switch {
+		case !isReached && end < deadline:
+			report.Undecided++
+		case excesses.suspendDeadline(record) && result.deliveredCount > 0:
+			report.BeyondBound++ // checkCatchUp demands it of every peer
+		case !isReached:
+			lost.add(1, "broadcast %d, accepted at %.1f s, reached %d of %d peers",
+				number, record.acceptedAt.Seconds(), result.countedCount-result.missedCount, result.countedCount)
+		case result.reachedAt > deadline:
+			late.add(1, "broadcast %d, %.1f s after acceptance", number, (result.reachedAt - record.acceptedAt).Seconds())
+		}
+		if result.countedCount > 0 {
+			// For a broadcast that never got there, the end of the run is a lower bound.
+			reachedAt := min(result.reachedAt, end)
+			submitToReach = append(submitToReach, reachedAt-record.submittedAt)
+			acceptToReach = append(acceptToReach, max(0, reachedAt-record.acceptedAt))
+		}
+	}
+	report.Lost = report.addViolation("P1", "accepted broadcasts that never reached 99% of the peers that count", lost)
+	report.Late = report.addViolation("P1", "accepted broadcasts that reached 99% of the peers that count after more than 30 s", late)
+	report.SubmitTo99P50S = computePercentile(submitToReach, 50)
+	report.SubmitTo99P99S = computePercentile(submitToReach, 99)
+	report.SubmitTo99MaxS = computePercentile(submitToReach, 100)
+	report.AcceptTo99MaxS = computePercentile(acceptToReach, 100)
+	report.SubmitToAcceptP50S = computePercentile(submitToAccept, 50)
+	report.SubmitToAcceptP99S = computePercentile(submitToAccept, 99)
+	report.SubmitToAcceptMaxS = computePercentile(submitToAccept, 100)
+}
+
+// checkCatchUp checks the peers that were away and have been present for the
+// last DeliveryDeadline of the run.
+func (checker *Checker) checkCatchUp(report *Report, excesses excesses, end time.Duration) {
+	accepted := checker.listAccepted()
+	acceptedCount := len(accepted)
+	accepted = slices.DeleteFunc(accepted, checker.isErased)
+	report.Erased = acceptedCount - len(accepted)
+	missing := make([]finding, len(checker.recorders))
+	forEachInParallel(len(missing), func() func(int) {
+		return func(peer int) {
+			recorder := &checker.recorders[peer]
+			if !recorder.isHonest || !recorder.isPresentThroughout(interval{end - DeliveryDeadline, end}) {
+				return
+			}
+			for _, number := range accepted {
+				record := &checker.broadcasts[number]
+				if !recorder.hasLogged(number) && record.acceptedAt+DeliveryDeadline <= end &&
+					recorder.mustCatchUpOn(record, excesses) && !recorder.hasGapFor(record) {
+					missing[peer].add(1, "broadcast %d", number)
+				}
+			}
+		}
+	})
+	var behind finding
+	for peer, found := range missing {
+		behind.add(min(found.count, 1), "peer %d lacks %d, starting with %s", peer, found.count, found.example)
+	}
+	report.NotCaughtUp = report.addViolation("P1", "peers that returned and neither caught up nor showed a gap", behind)
+}
+
+// checkIntegrity checks P2.
+func (checker *Checker) checkIntegrity(report *Report) {
+	var duplicates, corrupt, mislabeled finding
+	for peer := range checker.recorders {
+		recorder := &checker.recorders[peer]
+		duplicates.add(recorder.duplicateCount, "peer %d", peer)
+		corrupt.add(recorder.corruptCount, "peer %d", peer)
+		report.Deliveries += recorder.deliveryCount
+		if recorder.isHonest {
+			report.Gaps += recorder.gapCount
+		}
+	}
+	for number := range checker.broadcasts {
+		record := &checker.broadcasts[number]
+		if len(record.deliveredAs) > 1 || (len(record.deliveredAs) == 1 && record.isStored() && record.deliveredAs[0] != record.receipt) {
+			mislabeled.add(1, "broadcast %d", number)
+		}
+	}
+	report.Duplicates = report.addViolation("P2", "repeated deliveries within one log", duplicates)
+	report.Corrupt = report.addViolation("P2", "deliveries of bytes that nobody submitted", corrupt) +
+		report.addViolation("P2", "broadcasts delivered with another ID, tag or sequence than their receipt's", mislabeled)
+}
+
+// checkOrder checks P3 in two steps: peers deliver in the order of sequences,
+// and sequences follow the order in which the sender stored the submissions.
+func (checker *Checker) checkOrder(report *Report) {
+	var inverted, skipped, misnumbered finding
+	for peer := range checker.recorders {
+		recorder := &checker.recorders[peer]
+		skipped.add(recorder.skipCount, "peer %d", peer)
+		for _, pair := range recorder.inversions {
+			if !checker.canBeForked(int(pair.number), int(pair.deliveredFirst)) {
+				inverted.add(1, "peer %d delivered broadcast %d after %d", peer, pair.number, pair.deliveredFirst)
+			}
+		}
+	}
+	storedByChannel := make([][]int, checker.plan.ChannelCount)
+	for number, planned := range checker.plan.Submissions {
+		record := &checker.broadcasts[number]
+		if planned.Channel == scenario.None || !record.isStored() {
+			continue
+		}
+		for _, other := range storedByChannel[planned.Channel] {
+			if !isNumberedInOrder(record, &checker.broadcasts[other]) && !checker.canBeForked(number, other) {
+				misnumbered.add(1, "broadcasts %d and %d", other, number)
+				break
+			}
+		}
+		storedByChannel[planned.Channel] = append(storedByChannel[planned.Channel], number)
+	}
+	report.Reordered = report.addViolation("P3", "deliveries after a later broadcast of the same channel", inverted) +
+		report.addViolation("P3", "deliveries that skip a predecessor without a gap, or that a gap had ruled out", skipped) +
+		report.addViolation("P3", "broadcasts whose tag or sequence contradicts the order of storage", misnumbered)
+}
+
+// isNumberedInOrder reports whether two receipts of one channel agree with the
+// order of storage. Submissions that overlap in time may have either order.
+func isNumberedInOrder(a, b *broadcast) bool {
+	if a.receipt.sequence > b.receipt.sequence {
+		a, b = b, a
+	}
+	return a.receipt.tag == b.receipt.tag && a.receipt.sequence < b.receipt.sequence && a.submittedAt <= b.storedAt
+}
+
+// canBeForked reports whether the sender lost synced data between two submissions
+// of one channel, after which both branches are delivered in any relative order.
+func (checker *Checker) canBeForked(a, b int) bool {
+	timeA, timeB := checker.broadcasts[a].submittedAt, checker.broadcasts[b].submittedAt
+	return checker.getSender(a).hasResetLog(interval{min(timeA, timeB), max(timeA, timeB)})
+}
+
+// checkAnswers counts the outcomes and checks that P5's answers are explicit and true.
+func (checker *Checker) checkAnswers(report *Report, reaches []reach) {
+	var unanswered, stalled, invalid, refusedButDelivered finding
+	for number := range checker.broadcasts {
+		record, sender := &checker.broadcasts[number], checker.plan.Submissions[number].Sender
+		*report.getOutcomeCount(record)++
+		var found *finding
+		switch {
+		case record.outcome == outcomeUnanswered && checker.isInProgress(number):
+			found = &unanswered
+		case checker.isInProgress(number) && !checker.plan.AllowsPending:
+			found = &stalled
+		case record.outcome == outcomeRefused && reaches[number].deliveredCount > 0:
+			found = &refusedButDelivered
+		case record.outcome == outcomeRefused && record.refusal == RefusalInvalid:
+			found = &invalid
+		default:
+			continue
+		}
+		found.add(1, "broadcast %d, submitted to peer %d at %.1f s", number, sender, record.submittedAt.Seconds())
+	}
+	report.Submitted = len(checker.broadcasts) - report.Skipped
+	report.RefusedButDelivered = report.addViolation("P5", "refused submissions that were delivered", refusedButDelivered)
+	report.addViolation("P5", "submissions that a running sender never answered", unanswered)
+	report.addViolation("P5", "broadcasts still pending at a running sender when the run ended", stalled)
+	report.addViolation("P5", "valid submissions refused with an unexpected error", invalid)
+}
+
+func (report *Report) getOutcomeCount(record *broadcast) *int {
+	if record.outcome == outcomeRefused {
+		return [...]*int{
+			RefusalBusy: &report.Busy, RefusalChannelExhausted: &report.ChannelExhausted,
+			RefusalStorage: &report.RefusedOther, RefusalInvalid: &report.RefusedOther,
+		}[record.refusal]
+	}
+	return [...]*int{
+		outcomeSkipped: &report.Skipped, outcomeUnanswered: &report.Unanswered, outcomePending: &report.Pending,
+		outcomeAccepted: &report.Accepted, outcomeFailed: &report.Failed,
+	}[record.outcome]
+}
+
+// checkRecovery applies require_recovery: without a retention limit, nothing
+// justifies giving up on a broadcast, or a gap.
+func (checker *Checker) checkRecovery(report *Report) {
+	plan := checker.plan
+	if !plan.RequiresRecovery || plan.Retention != (scenario.Retention{}) {
+		return
+	}
+	var failed, gaps finding
+	for number := range checker.broadcasts {
+		if checker.broadcasts[number].outcome == outcomeFailed {
+			failed.add(1, "broadcast %d", number)
+		}
+	}
+	for peer := range checker.recorders {
+		if recorder := &checker.recorders[peer]; recorder.isHonest {
+			gaps.add(recorder.gapCount, "peer %d", peer)
+		}
+	}
+	report.addViolation("P5", "broadcasts that failed although retention removed nothing", failed)
+	report.addViolation("P1", "gaps although retention removed nothing", gaps)
+}
+
+// checkSenderCopies checks P5's bound on a sender's upload.
+func (checker *Checker) checkSenderCopies(report *Report, copyCount int) {
+	if copyCount == 0 {
+		return
+	}
+	report.SenderCopiesMax = &copyCount
+	if limit := slices.Max(checker.plan.Parameters.Fanout); copyCount > limit {
+		message := fmt.Sprintf("a sender uploaded %d copies for one attempt; b is %d", copyCount, limit)
+		report.Violations = append(report.Violations, Violation{"P5", message})
+	}
+}

@@ -1,0 +1,234 @@
+package checker
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"treecast/internal/format/message"
+	"treecast/internal/lab/scenario"
+)
+
+const (
+	forever = time.Duration(math.MaxInt64)
+	// tick is the resolution of delivery times, which are rounded up.
+	tick = 5 * time.Millisecond
+	// In Recorder.delays, 0 means not delivered and overflowDelay refers to longDelays.
+	overflowDelay = math.MaxUint16
+	// neverDelivered is above every delay in ticks.
+	neverDelivered = math.MaxUint32
+)
+
+// Absence is a reason for which a peer does not count. Several can hold at once.
+type Absence uint8
+
+// The reasons for absence.
+const (
+	AbsenceDown Absence = 1 << iota
+	AbsencePaused
+	// AbsenceCutOff: the peer is on the minority side of a partition.
+	AbsenceCutOff
+	AbsenceDiskFull
+)
+
+type interval struct{ from, until time.Duration }
+
+func (span interval) overlaps(other interval) bool {
+	return span.from < other.until && other.from < span.until
+}
+
+// channelGap stands for all messages of tag up to sequence.
+type channelGap struct {
+	tag      message.Tag
+	sequence uint32
+}
+
+// channelHead is the delivered message of a channel with the highest sequence.
+type channelHead struct {
+	number   int32
+	sequence uint32
+}
+
+// inversion is a delivery of number after that of a message with no lower sequence.
+type inversion struct{ number, deliveredFirst int32 }
+
+// Recorder records the presence of one peer and what its application reads. It
+// takes 17 bits per submission and 8 bytes per channel, and ignores the
+// deliveries of an adversarial peer.
+type Recorder struct {
+	plan     *scenario.Plan
+	isHonest bool
+
+	absentFor Absence
+	absences  []interval
+	// cutOffs are the intervals of AbsenceCutOff alone.
+	cutOffs   []interval
+	logResets []time.Duration
+
+	// delays holds, by submission number, the ticks from the planned time of the
+	// submission to its first delivery in any log.
+	delays     []uint16
+	longDelays map[int]uint32
+
+	// These describe the current log.
+	isLogged        []uint64
+	heads           []channelHead
+	timeGaps        []interval
+	channelGaps     []channelGap
+	hasRetentionGap bool
+
+	inversions                                                       []inversion
+	deliveryCount, duplicateCount, corruptCount, skipCount, gapCount int
+
+	// Neighbors in Checker.recorders are written by different cores.
+	_ cpu.CacheLinePad
+}
+
+// BeginAbsence records that cause holds from at on.
+func (recorder *Recorder) BeginAbsence(at time.Duration, cause Absence) {
+	if recorder.absentFor == 0 {
+		recorder.absences = append(recorder.absences, interval{at, forever})
+	}
+	if cause&^recorder.absentFor&AbsenceCutOff != 0 {
+		recorder.cutOffs = append(recorder.cutOffs, interval{at, forever})
+	}
+	recorder.absentFor |= cause
+}
+
+// EndAbsence records that cause no longer holds. A driver calls it with
+// AbsenceDown whenever it starts the peer, the first time included.
+func (recorder *Recorder) EndAbsence(at time.Duration, cause Absence) {
+	if recorder.absentFor != 0 && recorder.absentFor&^cause == 0 {
+		recorder.absences[len(recorder.absences)-1].until = at
+	}
+	if cause&recorder.absentFor&AbsenceCutOff != 0 {
+		recorder.cutOffs[len(recorder.cutOffs)-1].until = at
+	}
+	recorder.absentFor &^= cause
+}
+
+// BeginLog records a restart with an empty or rolled-back disk. The driver then
+// records the new log from its first entry, including those that a rollback kept.
+func (recorder *Recorder) BeginLog(at time.Duration) {
+	recorder.logResets = append(recorder.logResets, at)
+	clear(recorder.isLogged)
+	clear(recorder.heads)
+	recorder.timeGaps, recorder.channelGaps, recorder.hasRetentionGap = nil, nil, false
+}
+
+// RecordDelivery records the next entry of the peer's log, when it is readable.
+func (recorder *Recorder) RecordDelivery(at time.Duration, delivered *Message) {
+	if !recorder.isHonest {
+		return
+	}
+	recorder.deliveryCount++
+	number := delivered.Number
+	if number == scenario.None {
+		recorder.corruptCount++
+		return
+	}
+	if recorder.delays == nil {
+		recorder.delays = make([]uint16, len(recorder.plan.Submissions))
+		recorder.isLogged = make([]uint64, len(recorder.delays)/64+1)
+		// Write the fresh pages first: a read would map the shared zero page, and
+		// replacing that interrupts every core.
+		clear(recorder.delays)
+		clear(recorder.isLogged)
+		recorder.heads = make([]channelHead, recorder.plan.ChannelCount)
+		recorder.longDelays = map[int]uint32{}
+	}
+	if recorder.hasLogged(number) {
+		recorder.duplicateCount++
+		return
+	}
+	recorder.isLogged[number/64] |= 1 << (number % 64)
+	if recorder.delays[number] == 0 {
+		ticks := max(1, (at-delivered.plannedAt+tick-1)/tick)
+		recorder.delays[number] = uint16(min(ticks, overflowDelay))
+		if ticks >= overflowDelay {
+			recorder.longDelays[number] = uint32(ticks)
+		}
+	}
+	if delivered.channel != scenario.None {
+		recorder.recordChannelOrder(delivered)
+	}
+}
+
+func (recorder *Recorder) recordChannelOrder(delivered *Message) {
+	head := &recorder.heads[delivered.channel]
+	if delivered.sequence <= head.sequence {
+		// Only the final analysis knows whether the sender forked the channel.
+		recorder.inversions = append(recorder.inversions, inversion{int32(delivered.Number), head.number})
+		return
+	}
+	isAfterSilentGap := delivered.sequence > head.sequence+1 && !recorder.hasRetentionGap &&
+		!recorder.hasChannelGap(delivered.tag, delivered.sequence-1)
+	if isAfterSilentGap || recorder.hasChannelGap(delivered.tag, delivered.sequence) {
+		recorder.skipCount++
+	}
+	*head = channelHead{int32(delivered.Number), delivered.sequence}
+}
+
+// RecordTimeGap records an entry which says that messages that the network
+// delivered between from and until may be missing.
+func (recorder *Recorder) RecordTimeGap(from, until time.Duration) {
+	recorder.timeGaps = append(recorder.timeGaps, interval{from, until})
+	if until > 0 { // a peer that starts during the warm-up has missed nothing
+		recorder.gapCount++
+	}
+}
+
+// RecordRetentionGap records that the node removed entries that the application
+// had not read by at.
+func (recorder *Recorder) RecordRetentionGap(at time.Duration) {
+	recorder.RecordTimeGap(-forever, at)
+	recorder.hasRetentionGap = true
+}
+
+// RecordChannelGap records an entry which says that the messages of tag up to
+// sequence will not be delivered.
+func (recorder *Recorder) RecordChannelGap(tag message.Tag, sequence uint32) {
+	recorder.channelGaps = append(recorder.channelGaps, channelGap{tag, sequence})
+	recorder.gapCount++
+}
+
+func (recorder *Recorder) hasLogged(number int) bool {
+	return recorder.isLogged != nil && recorder.isLogged[number/64]&(1<<(number%64)) != 0
+}
+
+func (recorder *Recorder) hasChannelGap(tag message.Tag, sequence uint32) bool {
+	return slices.ContainsFunc(recorder.channelGaps, func(gap channelGap) bool { return gap.sequence >= sequence && gap.tag == tag })
+}
+
+// hasGapFor reports whether the current log has a gap that covers an accepted broadcast.
+func (recorder *Recorder) hasGapFor(record *broadcast) bool {
+	spreading := interval{record.submittedAt, record.acceptedAt + DeliveryDeadline}
+	return slices.ContainsFunc(recorder.timeGaps, spreading.overlaps) ||
+		recorder.hasChannelGap(record.receipt.tag, record.receipt.sequence)
+}
+
+// getDelay returns the ticks from a submission's planned time to its first delivery.
+func (recorder *Recorder) getDelay(number int) uint32 {
+	switch {
+	case recorder.delays == nil || recorder.delays[number] == 0:
+		return neverDelivered
+	case recorder.delays[number] == overflowDelay:
+		return recorder.longDelays[number]
+	}
+	return uint32(recorder.delays[number])
+}
+
+func (recorder *Recorder) isPresentThroughout(span interval) bool {
+	return !slices.ContainsFunc(recorder.absences, span.overlaps)
+}
+
+// countsFor reports whether P1 applies to the peer for an accepted broadcast.
+func (recorder *Recorder) countsFor(record *broadcast) bool {
+	return recorder.isPresentThroughout(record.getDeadlineSpan())
+}
+
+func (recorder *Recorder) hasResetLog(span interval) bool {
+	return slices.ContainsFunc(recorder.logResets, func(at time.Duration) bool { return span.from <= at && at <= span.until })
+}

@@ -1,0 +1,184 @@
+package checker
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"treecast/internal/format/shape"
+	"treecast/internal/lab/scenario"
+)
+
+// Measurements is what a driver knows besides the record. A nil or zero field
+// was not measured, and its report fields are null.
+type Measurements struct {
+	// Driver is "sim" or "run".
+	Driver string
+	// End is the time at which the run ended, and Wall the real time that it took.
+	End, Wall time.Duration
+	// IngressBytes and UploadBytes are totals over the honest peers, with transport
+	// overhead, from plan.MeasureFrom to plan.MeasureUntil. So is CPU.
+	IngressBytes, UploadBytes uint64
+	CPU                       time.Duration
+	// RelayLoads has the cells accepted in that interval by each honest relay that
+	// ran throughout it.
+	RelayLoads []uint64
+	// MaxSenderCopies is the most cells that an honest sender uploaded for one tree.
+	MaxSenderCopies int
+	// MaxPSSBytes is the largest proportional set size of an honest node.
+	MaxPSSBytes uint64
+	// NotApplied names the scenario's settings that the driver ignored.
+	NotApplied []string
+	// Failures are problems that only the driver can see, such as a node that exited
+	// by itself. Each becomes a violation.
+	Failures []string
+}
+
+// Violation is one broken promise.
+type Violation struct {
+	// Promise is "P1" to "P5", or "health" for a Measurements.Failures entry.
+	Promise string `json:"promise"`
+	Message string `json:"message"`
+}
+
+// Report is the result of a run. docs/scenarios.md describes each field.
+type Report struct {
+	Scenario      string       `json:"scenario"`
+	Driver        string       `json:"driver"`
+	Seed          uint64       `json:"seed"`
+	Peers         int          `json:"peers"`
+	Fanout        shape.Fanout `json:"fanout"`
+	TreesPerRound uint32       `json:"trees_per_round"`
+	Violations    []Violation  `json:"violations"`
+	NotApplied    []string     `json:"not_applied"`
+
+	// Submitted is the sum of the counts from Accepted to Unanswered.
+	Submitted        int `json:"submitted"`
+	Accepted         int `json:"accepted"`
+	Busy             int `json:"busy"`
+	ChannelExhausted int `json:"channel_exhausted"`
+	RefusedOther     int `json:"refused_other"`
+	Failed           int `json:"failed"`
+	Pending          int `json:"pending"`
+	Unanswered       int `json:"unanswered"`
+	Skipped          int `json:"skipped"`
+
+	Lost                int `json:"lost"`
+	Late                int `json:"late"`
+	Undecided           int `json:"undecided"`
+	BeyondBound         int `json:"beyond_bound"`
+	Erased              int `json:"erased"`
+	Duplicates          int `json:"duplicates"`
+	Corrupt             int `json:"corrupt"`
+	Reordered           int `json:"reordered"`
+	RefusedButDelivered int `json:"refused_but_delivered"`
+	NotCaughtUp         int `json:"not_caught_up"`
+	Deliveries          int `json:"deliveries"`
+	MissedDeliveries    int `json:"missed_deliveries"`
+	Gaps                int `json:"gaps"`
+
+	SubmitTo99P50S     *float64 `json:"submit_to_99_p50_s"`
+	SubmitTo99P99S     *float64 `json:"submit_to_99_p99_s"`
+	SubmitTo99MaxS     *float64 `json:"submit_to_99_max_s"`
+	AcceptTo99MaxS     *float64 `json:"accept_to_99_max_s"`
+	SubmitToAcceptP50S *float64 `json:"submit_to_accept_p50_s"`
+	SubmitToAcceptP99S *float64 `json:"submit_to_accept_p99_s"`
+	SubmitToAcceptMaxS *float64 `json:"submit_to_accept_max_s"`
+
+	IngressRatio         *float64     `json:"ingress_ratio"`
+	UploadRatio          *float64     `json:"upload_ratio"`
+	RelayLoadMaxOverMean *float64     `json:"relay_load_max_over_mean"`
+	SenderCopiesMax      *int         `json:"sender_copies_max"`
+	Pools                []PoolSample `json:"pools,omitempty"`
+	CPUUsPerDelivery     *float64     `json:"cpu_us_per_delivery"`
+	PSSMaxMiB            *float64     `json:"pss_max_mib"`
+
+	CPUPercentPerNode   *float64 `json:"cpu_percent_per_node"`
+	IngressMbitSPerNode *float64 `json:"ingress_mbit_s_per_node"`
+	UploadMbitSPerNode  *float64 `json:"upload_mbit_s_per_node"`
+
+	// AcceptedBroadcasts names the senders, so it is not part of the report file.
+	AcceptedBroadcasts []AcceptedBroadcast `json:"-"`
+	Anonymity
+	MaxChannelLength uint32 `json:"max_channel_length"`
+
+	WallS float64 `json:"wall_s"`
+	// SimulatedS includes the warm-up and the drain.
+	SimulatedS float64 `json:"simulated_s"`
+}
+
+// BuildReport checks the record against every promise but P4, which
+// Report.AddAnonymity checks.
+func (checker *Checker) BuildReport(measurements Measurements) *Report {
+	plan := checker.plan
+	report := &Report{
+		Scenario: plan.Name, Driver: measurements.Driver, Seed: plan.Seed, Peers: plan.PeerCount,
+		Fanout: plan.Parameters.Fanout, TreesPerRound: plan.Parameters.TreesPerRound,
+		Violations: []Violation{}, NotApplied: append([]string{}, measurements.NotApplied...),
+		MaxChannelLength: plan.Parameters.MaxChannelLength,
+		WallS:            measurements.Wall.Seconds(), SimulatedS: (measurements.End + plan.WarmUp.Duration()).Seconds(),
+	}
+	reaches, excesses := checker.computeReaches(), checker.findExcesses()
+	checker.checkReach(report, reaches, excesses, measurements.End)
+	checker.checkCatchUp(report, excesses, measurements.End)
+	checker.checkMinorityAcceptance(report)
+	checker.checkIntegrity(report)
+	checker.checkOrder(report)
+	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts()
+	checker.checkAnswers(report, reaches)
+	checker.checkRecovery(report)
+	checker.checkSenderCopies(report, measurements.MaxSenderCopies)
+	for _, failure := range measurements.Failures {
+		report.Violations = append(report.Violations, Violation{"health", failure})
+	}
+	report.addCosts(plan, reaches, measurements)
+	report.addNodeRates(plan, measurements)
+	return report
+}
+
+func (report *Report) addCosts(plan *scenario.Plan, reaches []reach, measurements Measurements) {
+	var deliveryCount, payloadBytes, totalLoad, maxLoad float64
+	for number, result := range reaches {
+		deliveryCount += float64(result.measuredCount)
+		payloadBytes += float64(result.measuredCount) * float64(plan.Submissions[number].PayloadSize)
+	}
+	for _, load := range measurements.RelayLoads {
+		totalLoad, maxLoad = totalLoad+float64(load), max(maxLoad, float64(load))
+	}
+	report.IngressRatio = computeRatio(float64(measurements.IngressBytes), payloadBytes)
+	report.UploadRatio = computeRatio(float64(measurements.UploadBytes), payloadBytes)
+	report.RelayLoadMaxOverMean = computeRatio(maxLoad*float64(len(measurements.RelayLoads)), totalLoad)
+	report.CPUUsPerDelivery = computeRatio(float64(measurements.CPU.Microseconds()), deliveryCount)
+	report.PSSMaxMiB = computeRatio(float64(measurements.MaxPSSBytes), 1<<20)
+}
+
+// addNodeRates adds the costs that are defined without deliveries, so also for an idle network.
+func (report *Report) addNodeRates(plan *scenario.Plan, measurements Measurements) {
+	var nodeSeconds float64
+	for _, peer := range plan.Peers {
+		if !peer.IsAdversary && !peer.IsInitiallyOffline {
+			nodeSeconds += (plan.MeasureUntil - plan.MeasureFrom).Seconds()
+		}
+	}
+	report.CPUPercentPerNode = computeRatio(100*measurements.CPU.Seconds(), nodeSeconds)
+	report.IngressMbitSPerNode = computeRatio(8e-6*float64(measurements.IngressBytes), nodeSeconds)
+	report.UploadMbitSPerNode = computeRatio(8e-6*float64(measurements.UploadBytes), nodeSeconds)
+}
+
+// computeRatio returns nil if either value was not measured.
+func computeRatio(numerator, denominator float64) *float64 {
+	if numerator == 0 || denominator == 0 {
+		return nil
+	}
+	return new(math.Round(numerator/denominator*1e4) / 1e4)
+}
+
+// computePercentile sorts durations and returns the nearest-rank percentile in
+// seconds, or nil if there are none.
+func computePercentile(durations []time.Duration, percent int) *float64 {
+	if len(durations) == 0 {
+		return nil
+	}
+	slices.Sort(durations)
+	return new(float64(durations[(len(durations)*percent+99)/100-1].Milliseconds()) / 1000)
+}

@@ -1,0 +1,53 @@
+// Package defect breaks honest nodes on purpose, to show that each check of
+// package checker fails when it should. docs/behaviors.md lists the defects.
+//
+// Only treecast-lab may import this package.
+package defect
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"treecast/internal/core/node"
+)
+
+// memberInterval makes every fourth member defective. The others carry the network.
+const memberInterval = 4
+
+// Wrapper returns the core to drive in place of core.
+type Wrapper func(core node.Core, config node.Config) node.Core
+
+var wrappers = map[string]Wrapper{
+	"accept-early":   newReceiptEditor(acceptEarly),
+	"never-accept":   newReceiptEditor(neverAccept),
+	"misnumber":      newReceiptEditor(reverseSequence),
+	"forget-pending": func(core node.Core, _ node.Config) node.Core { return receiptForgetter{core} },
+	"send-refused":   func(core node.Core, _ node.Config) node.Core { return refusedSender{core} },
+	"swallow":        func(core node.Core, _ node.Config) node.Core { return submissionSwallower{core} },
+	"refuse-valid":   func(core node.Core, _ node.Config) node.Core { return submissionRefuser{core} },
+	"extra-copies":   func(core node.Core, _ node.Config) node.Core { return copySender{core} },
+	"duplicate":      newLogWriter(duplicateMessage),
+	"corrupt":        newLogWriter(corruptMessage),
+	"reorder":        newLogWriter(deliverUnordered),
+	"deliver-late":   func(core node.Core, _ node.Config) node.Core { return &lateReceiver{Core: core} },
+	"skip-catch-up":  func(core node.Core, _ node.Config) node.Core { return historySkipper{core} },
+}
+
+// ListNames returns the names of all defects in alphabetical order.
+func ListNames() []string { return slices.Sorted(maps.Keys(wrappers)) }
+
+// New returns a Wrapper that gives the named defect to every fourth member.
+func New(name string) (Wrapper, error) {
+	wrap, isKnown := wrappers[name]
+	if !isKnown {
+		return nil, fmt.Errorf("defect is %q; it must be one of %s", name, strings.Join(ListNames(), ", "))
+	}
+	return func(core node.Core, config node.Config) node.Core {
+		if config.Self%memberInterval != memberInterval-1 {
+			return core
+		}
+		return wrap(core, config)
+	}, nil
+}

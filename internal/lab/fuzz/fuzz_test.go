@@ -1,0 +1,75 @@
+package fuzz
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"treecast/internal/lab/adversary"
+	"treecast/internal/lab/checker"
+)
+
+// quickSeedCount schedules take about 10 s on two cores.
+const quickSeedCount = 40
+
+func TestFirstSeedsKeepThePromises(t *testing.T) {
+	var runCount, acceptedCount int
+	err := CheckSeeds(t.Context(), 1, quickSeedCount, func(seed uint64, report *checker.Report) {
+		runCount, acceptedCount = runCount+1, acceptedCount+report.Accepted
+		if len(report.Violations) > 0 {
+			t.Errorf("seed %d:\n%s", seed, report.FormatSummary())
+		}
+	})
+	if err != nil || runCount != quickSeedCount || acceptedCount == 0 {
+		t.Errorf("%d schedules ran and accepted %d broadcasts (error: %v); expected %d schedules, with broadcasts",
+			runCount, acceptedCount, err, quickSeedCount)
+	}
+}
+
+func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
+	var documents strings.Builder
+	for seed := range uint64(300) {
+		document := Generate(seed)
+		if Generate(seed) != document {
+			t.Fatalf("seed %d gave two different scenarios", seed)
+		}
+		documents.WriteString(document)
+	}
+	features := strings.Fields(`"crash" "kill_sender" "host_loss" "restart_all" "directory_loss" "pause" "clock_step"
+		"full_disk" "stale_roster" "partition" "kept" "torn" "rolled_back" "empty" "both" "inbound" "outbound" "accepted" "pending"
+		duplication slow_share nat_share far_off_share mean_duration_s max_age_s max_broadcast_rate burst_share
+		unlimited next_after_accept`)
+	for _, behavior := range adversary.ListBehaviors() {
+		features = append(features, `behavior = "`+behavior+`"`)
+	}
+	for _, feature := range features {
+		if !strings.Contains(documents.String(), feature) {
+			t.Errorf("no scenario contains %s", feature)
+		}
+	}
+}
+
+// Each file in testdata is a schedule that once broke a promise.
+func TestRegressionsKeepThePromises(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.toml")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found no scenario in testdata (error: %v)", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			document, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			report, err := Check(t.Context(), string(document))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if len(report.Violations) > 0 || report.Accepted == 0 {
+				t.Errorf("expected accepted broadcasts and no violation:\n%s", report.FormatSummary())
+			}
+		})
+	}
+}

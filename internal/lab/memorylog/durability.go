@@ -1,0 +1,67 @@
+package memorylog
+
+import (
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// State identifies the contents of a Log at one moment. A crash or rollback
+// invalidates the States that were taken after the one that it returns to.
+type State struct {
+	start, end       inbox.Position
+	firstIndexedHour message.Hour
+	progress         inbox.Progress
+}
+
+// GetState returns the current State, including entries that are not synced.
+func (log *Log) GetState() State { return log.current }
+
+// GetSyncedState returns the durable State.
+func (log *Log) GetSyncedState() State { return log.synced }
+
+// Sync makes everything durable.
+func (log *Log) Sync() { log.SyncTo(log.current) }
+
+// SyncTo completes a sync that began when GetState returned state. Syncs must
+// complete in the order in which they began.
+func (log *Log) SyncTo(state State) {
+	state.start = log.Start()
+	log.synced = state
+}
+
+// Crash loses all unsynced changes, except for the first keptCount unsynced
+// entries, which become durable.
+func (log *Log) Crash(keptCount int) {
+	state := log.synced
+	state.end = min(state.end+inbox.Position(keptCount), log.End())
+	log.RollBack(state)
+}
+
+// RollBack returns the log to state, as a restore from a backup does. The zero
+// State is an empty log with the same salt; an empty disk is a New log.
+func (log *Log) RollBack(state State) {
+	losesEntries := state.end < log.End()
+	log.current, log.synced = state, state
+	if losesEntries {
+		log.gaps = log.gaps[:log.countGapsBefore(state.end)]
+		timeCount := log.countTimesBefore(state.end)
+		log.numbers, log.appendTimes, log.timePositions = log.numbers[:state.end], log.appendTimes[:timeCount], log.timePositions[:timeCount]
+		log.rebuildIndex()
+	}
+}
+
+// RetainLast removes synced entries until at most entryCount entries remain.
+func (log *Log) RetainLast(entryCount int) {
+	log.removeBefore(log.End() - min(inbox.Position(entryCount), log.End()))
+}
+
+// RetainSince removes the synced entries whose append time is before appendTime.
+func (log *Log) RetainSince(appendTime clock.Network) {
+	log.removeBefore(log.FindFirstAfter(appendTime))
+}
+
+func (log *Log) removeBefore(position inbox.Position) {
+	start := max(log.Start(), min(position, log.SyncedEnd()))
+	log.current.start, log.synced.start = start, start
+}

@@ -1,0 +1,75 @@
+package memorylog
+
+import (
+	"math/bits"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
+)
+
+const minSlotCount = 64
+
+// keyIndex is a hash table with linear probing. A slot holds position + 1 in
+// the bits of mask and more bits of the key in the others, so a lookup reads
+// about one cache line and almost never compares a key that does not match.
+// The keys themselves are recomputed from the catalog.
+type keyIndex struct {
+	slots []uint32
+	mask  uint32
+}
+
+// newKeyIndex returns an empty index that entryCount entries fill to 4/7.
+func newKeyIndex(entryCount inbox.Position) keyIndex {
+	slotCount := max(uint32(entryCount/4*7), minSlotCount)
+	return keyIndex{slots: make([]uint32, slotCount), mask: 1<<bits.Len32(slotCount) - 1}
+}
+
+// getCapacity returns the first position that the index cannot hold.
+func (index *keyIndex) getCapacity() inbox.Position { return inbox.Position(len(index.slots) / 5 * 4) }
+
+// splitHash returns the first slot to probe for key and the bits that its slot has outside mask.
+func (index *keyIndex) splitHash(key message.Key) (slotIndex int, hashBits uint32) {
+	return int(uint64(key.Short>>32) * uint64(len(index.slots)) >> 32), uint32(key.Short) &^ index.mask
+}
+
+func (index *keyIndex) getNextSlot(slotIndex int) int {
+	if slotIndex+1 == len(index.slots) {
+		return 0
+	}
+	return slotIndex + 1
+}
+
+func (index *keyIndex) insert(key message.Key, position inbox.Position) {
+	slotIndex, hashBits := index.splitHash(key)
+	for index.slots[slotIndex] != 0 {
+		slotIndex = index.getNextSlot(slotIndex)
+	}
+	index.slots[slotIndex] = hashBits | uint32(position+1)
+}
+
+// Find implements inbox.Log.
+func (log *Log) Find(key message.Key) (inbox.Position, bool) {
+	if key.Hour < log.synced.firstIndexedHour {
+		return 0, false
+	}
+	index := &log.index
+	slotIndex, hashBits := index.splitHash(key)
+	for ; index.slots[slotIndex] != 0; slotIndex = index.getNextSlot(slotIndex) {
+		if slot := index.slots[slotIndex]; slot&^index.mask == hashBits {
+			if position := inbox.Position(slot&index.mask - 1); log.getEntry(position).fingerprint.Key(log.salt) == key {
+				return position, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// rebuildIndex indexes all entries in a table that has capacity for more.
+func (log *Log) rebuildIndex() {
+	log.index = newKeyIndex(log.End())
+	for position, number := range log.numbers {
+		if number != gapNumber {
+			log.index.insert(log.getEntry(inbox.Position(position)).fingerprint.Key(log.salt), inbox.Position(position))
+		}
+	}
+}

@@ -1,0 +1,165 @@
+// Package memorylog implements inbox.Log in memory, for the simulator and for
+// tests. Syncs, retention and crashes happen only when the caller asks for them.
+//
+// Logs share a Catalog, so an entry costs about 13 bytes. Retention only
+// hides entries, which lets a log be rolled back to any earlier State.
+package memorylog
+
+import (
+	"slices"
+	"sort"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+type positionedGap struct {
+	position inbox.Position
+	gap      inbox.Gap
+}
+
+// Log is an inbox.Log in memory. It is not safe for concurrent use.
+type Log struct {
+	catalog *Catalog
+	salt    message.Salt
+	index   keyIndex
+	// numbers holds each entry's number in catalog.
+	numbers []uint32
+	// appendTimes are distinct and ascending. Each applies from the position at
+	// the same index of timePositions on.
+	appendTimes   []clock.Network
+	timePositions []uint32
+
+	current State
+	synced  State
+	gaps    []positionedGap // ascending by position
+}
+
+var _ inbox.Log = (*Log)(nil)
+
+// New returns an empty log with a catalog of its own.
+func New(salt message.Salt) *Log { return new(Catalog).NewLog(salt) }
+
+// Salt implements inbox.Log.
+func (log *Log) Salt() message.Salt { return log.salt }
+
+// Start implements inbox.Log.
+func (log *Log) Start() inbox.Position { return log.current.start }
+
+// End implements inbox.Log.
+func (log *Log) End() inbox.Position { return log.current.end }
+
+// SyncedEnd implements inbox.Log.
+func (log *Log) SyncedEnd() inbox.Position { return log.synced.end }
+
+// RemovedUntil implements inbox.Log.
+func (log *Log) RemovedUntil() clock.Network {
+	if log.Start() == 0 {
+		return 0
+	}
+	return log.appendTimes[log.countTimesBefore(log.Start())-1]
+}
+
+// AppendMessage implements inbox.Log.
+func (log *Log) AppendMessage(appended *message.Message, appendTime clock.Network) {
+	position := log.End()
+	log.appendEntry(log.catalog.addMessage(appended), appendTime)
+	log.index.insert(appended.Fingerprint().Key(log.salt), position)
+}
+
+// AppendGap implements inbox.Log.
+func (log *Log) AppendGap(gap inbox.Gap, appendTime clock.Network) {
+	log.gaps = append(log.gaps, positionedGap{log.End(), gap})
+	log.appendEntry(gapNumber, appendTime)
+}
+
+func (log *Log) appendEntry(number uint32, appendTime clock.Network) {
+	position := log.End()
+	if position >= log.index.getCapacity() {
+		log.rebuildIndex()
+	}
+	if position == 0 || appendTime > log.appendTimes[len(log.appendTimes)-1] {
+		log.appendTimes, log.timePositions = append(log.appendTimes, appendTime), append(log.timePositions, uint32(position))
+	}
+	log.numbers = append(log.numbers, number)
+	log.current.end++
+}
+
+// FindFirstAfter implements inbox.Log.
+func (log *Log) FindFirstAfter(appendTime clock.Network) inbox.Position {
+	index, _ := slices.BinarySearch(log.appendTimes, appendTime)
+	if index == len(log.appendTimes) {
+		return log.End()
+	}
+	return max(inbox.Position(log.timePositions[index]), log.Start())
+}
+
+// ReadMessage implements inbox.Log.
+func (log *Log) ReadMessage(position inbox.Position) *message.Message {
+	if position < log.Start() || position >= log.End() {
+		return nil
+	}
+	return log.getEntry(position).message
+}
+
+// ReadGap returns the gap at position, or false if that entry is not a retained gap.
+func (log *Log) ReadGap(position inbox.Position) (inbox.Gap, bool) {
+	index := log.countGapsBefore(position)
+	if position < log.Start() || index == len(log.gaps) || log.gaps[index].position != position {
+		return inbox.Gap{}, false
+	}
+	return log.gaps[index].gap, true
+}
+
+// ReadFingerprints implements inbox.Log.
+func (log *Log) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) int {
+	count := min(len(fingerprints), int(log.End()-min(first, log.End())))
+	for offset := range count {
+		fingerprints[offset] = message.Fingerprint{}
+		if position := first + inbox.Position(offset); position >= log.Start() {
+			fingerprints[offset] = log.getEntry(position).fingerprint
+		}
+	}
+	return count
+}
+
+// FirstIndexedHour implements inbox.Log.
+func (log *Log) FirstIndexedHour() message.Hour { return log.current.firstIndexedHour }
+
+// ForgetHoursBefore implements inbox.Log. Find stops reporting the keys of
+// earlier hours after the next sync.
+func (log *Log) ForgetHoursBefore(hour message.Hour) {
+	log.current.firstIndexedHour = max(log.current.firstIndexedHour, hour)
+}
+
+// ReadChannelGaps implements inbox.Log.
+func (log *Log) ReadChannelGaps() []inbox.Gap {
+	var channelGaps []inbox.Gap
+	for _, entry := range log.gaps {
+		if entry.gap.IsChannelGap() && entry.gap.Hour >= log.FirstIndexedHour() {
+			channelGaps = append(channelGaps, entry.gap)
+		}
+	}
+	return channelGaps
+}
+
+// Progress implements inbox.Log.
+func (log *Log) Progress() inbox.Progress { return log.current.progress }
+
+// SetProgress implements inbox.Log.
+func (log *Log) SetProgress(progress inbox.Progress) { log.current.progress = progress }
+
+func (log *Log) getEntry(position inbox.Position) *catalogEntry {
+	return &log.catalog.getEntries()[log.numbers[position]]
+}
+
+// countTimesBefore returns the number of appendTimes of the entries before position.
+func (log *Log) countTimesBefore(position inbox.Position) int {
+	count, _ := slices.BinarySearch(log.timePositions, uint32(position))
+	return count
+}
+
+func (log *Log) countGapsBefore(position inbox.Position) int {
+	return sort.Search(len(log.gaps), func(index int) bool { return log.gaps[index].position >= position })
+}

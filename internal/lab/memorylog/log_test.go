@@ -1,0 +1,130 @@
+package memorylog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+)
+
+const testHour = 100
+
+// appendMessages appends count new messages, each with its position as append time.
+func appendMessages(t *testing.T, log *Log, label string, count int) []*message.Message {
+	t.Helper()
+	messages := make([]*message.Message, count)
+	for index := range messages {
+		signed, err := message.Sign(keys.NetworkID{}, message.ChannelKey{}, message.Reference{}, testHour, fmt.Append(nil, label, index))
+		if err != nil {
+			t.Fatal(err)
+		}
+		messages[index] = signed
+		log.AppendMessage(signed, clock.Network(log.End()))
+	}
+	return messages
+}
+
+func assertFound(t *testing.T, log *Log, first inbox.Position, messages []*message.Message) {
+	t.Helper()
+	for offset, expected := range messages {
+		if position, isFound := log.Find(expected.Fingerprint().Key(log.salt)); !isFound || position != first+inbox.Position(offset) {
+			t.Fatalf("Find = %d, %t; expected %d", position, isFound, first+inbox.Position(offset))
+		}
+	}
+}
+
+func assertAbsent(t *testing.T, log *Log, messages []*message.Message) {
+	t.Helper()
+	for _, absent := range messages {
+		if position, isFound := log.Find(absent.Fingerprint().Key(log.salt)); isFound {
+			t.Fatalf("Find returned position %d for an absent message", position)
+		}
+	}
+}
+
+func TestFindAndReadAcrossChunksAndGaps(t *testing.T) {
+	log := New(7)
+	gap := inbox.Gap{Sequence: 3, Hour: testHour}
+	for range 100 {
+		log.AppendGap(gap, 0)
+	}
+	messages := appendMessages(t, log, "a", 3*512)
+	assertFound(t, log, 100, messages)
+	assertAbsent(t, log, appendMessages(t, New(7), "b", 200))
+
+	fingerprints := []message.Fingerprint{{Hour: 1}, {}}
+	if count := log.ReadFingerprints(99, fingerprints); count != 2 || !slices.Equal(fingerprints, []message.Fingerprint{{}, messages[0].Fingerprint()}) {
+		t.Errorf("ReadFingerprints = %d, %v; expected a gap and the first message", count, fingerprints)
+	}
+	if count := log.ReadFingerprints(log.End()+1, fingerprints); count != 0 {
+		t.Errorf("ReadFingerprints past End = %d; expected 0", count)
+	}
+	if actual, isGap := log.ReadGap(99); !isGap || actual != gap || log.ReadMessage(99) != nil {
+		t.Errorf("ReadGap(99) = %v, %t; expected %v", actual, isGap, gap)
+	}
+	if _, isGap := log.ReadGap(100); isGap || log.ReadMessage(100) != messages[0] {
+		t.Error("position 100 does not hold the first message")
+	}
+}
+
+func TestAppendTimesNeverDecrease(t *testing.T) {
+	log := New(1)
+	log.AppendGap(inbox.Gap{}, 50)
+	appendMessages(t, log, "a", 1)
+	log.Sync()
+	log.RetainLast(0)
+	if log.RemovedUntil() != 50 {
+		t.Errorf("RemovedUntil = %d; expected 50", log.RemovedUntil())
+	}
+}
+
+func TestCrashKeepsSyncedEntriesAndAPrefix(t *testing.T) {
+	log := New(1)
+	synced := appendMessages(t, log, "a", 10)
+	log.SetProgress(inbox.Progress{SpreadEnd: 10})
+	begun := log.GetState()
+	unsynced := appendMessages(t, log, "b", 10)
+	log.AppendGap(inbox.Gap{Sequence: 1, Hour: testHour}, 0)
+	log.SetProgress(inbox.Progress{SpreadEnd: 20})
+	log.SyncTo(begun)
+
+	log.Crash(3)
+	if log.End() != 13 || log.SyncedEnd() != 13 || log.Progress().SpreadEnd != 10 || len(log.ReadChannelGaps()) != 0 {
+		t.Fatalf("state after the crash is %+v with gaps %v; expected 13 synced messages", log.GetState(), log.ReadChannelGaps())
+	}
+	assertFound(t, log, 0, append(synced, unsynced[:3]...))
+	assertAbsent(t, log, unsynced[3:])
+	assertFound(t, log, 13, appendMessages(t, log, "c", 100))
+}
+
+func TestRetentionKeepsKeysAndRollBackRestoresEntries(t *testing.T) {
+	log := New(1)
+	messages := appendMessages(t, log, "a", 10)
+	log.Sync()
+	backup := log.GetSyncedState()
+	later := appendMessages(t, log, "b", 10)
+
+	log.RetainSince(4)
+	if log.Start() != 4 || log.RemovedUntil() != 3 || log.ReadMessage(3) != nil || log.FindFirstAfter(0) != 4 {
+		t.Fatalf("state after RetainSince(4) is %+v; expected start 4", log.GetState())
+	}
+	if log.RetainLast(1); log.Start() != 10 {
+		t.Fatalf("Start = %d; expected retention to stop at SyncedEnd 10", log.Start())
+	}
+	assertFound(t, log, 0, messages)
+	log.ForgetHoursBefore(testHour + 1)
+	assertFound(t, log, 0, messages)
+	log.Sync()
+	assertAbsent(t, log, messages)
+
+	log.RollBack(backup)
+	if log.ReadMessage(0) != messages[0] {
+		t.Error("the rollback did not restore position 0")
+	}
+	assertFound(t, log, 0, messages)
+	assertAbsent(t, log, later)
+}

@@ -1,0 +1,116 @@
+package model
+
+import (
+	"math"
+
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/roster"
+)
+
+// MaxLatencySeconds is the horizon of ComputeLatencyQuantile.
+const MaxLatencySeconds = 120
+
+// senderGroup is a range of senders with nearly equal rates.
+type senderGroup struct {
+	trafficShare float64
+	senderRate   float64 // Broadcasts per second of each sender.
+}
+
+// groupSenders partitions the Zipf ranks into ranges that grow by a quarter.
+func groupSenders(network Network) []senderGroup {
+	var groups []senderGroup
+	totalWeight := 0.0
+	for firstRank := 1; firstRank <= network.PeerCount; {
+		count := min(1+firstRank/4, network.PeerCount-firstRank+1)
+		weight := math.Pow(float64(firstRank)+float64(count-1)/2, -network.ZipfExponent)
+		groups = append(groups, senderGroup{weight * float64(count), weight * network.BroadcastRate})
+		totalWeight += weight * float64(count)
+		firstRank += count
+	}
+	for index := range groups {
+		groups[index].trafficShare /= totalWeight
+		groups[index].senderRate /= totalWeight
+	}
+	return groups
+}
+
+// latencyModel is the distribution of the time from submit to delivery at 99%
+// of peers. It is the sum of the wait for the next round, the wait behind the
+// sender's other broadcasts, the offset of the first attempt that succeeds, the
+// tree and gossip.
+type latencyModel struct {
+	success      float64
+	burstSize    int
+	burstRounds  int // Interval between the starts of two bursts.
+	roundSeconds float64
+	fixedSeconds float64
+	// serviceSeconds is the mean time for which one broadcast occupies its
+	// sender, which emits one tree per round.
+	serviceSeconds float64
+	senders        []senderGroup
+}
+
+func newLatencyModel(design Design, adversaryDrops bool) latencyModel {
+	if adversaryDrops {
+		design = design.settle()
+	}
+	model := latencyModel{
+		success:      design.ComputeSuccess(adversaryDrops),
+		burstSize:    design.ComputeBurstSize(adversaryDrops),
+		roundSeconds: roster.ToDuration(design.Parameters.RoundMs).Seconds(),
+		senders:      groupSenders(design.Network),
+	}
+	treeSeconds := schedule.NewTimetable(design.Parameters).TreeDuration().Seconds()
+	retrySeconds := treeSeconds + roster.ToDuration(design.Parameters.RetryDelayMs).Seconds()
+	// A decision that falls on the start of a round is assumed to miss that round.
+	model.burstRounds = model.burstSize + int(retrySeconds/model.roundSeconds+1e-9)
+	model.fixedSeconds = treeSeconds + design.Network.GossipSeconds
+	model.serviceSeconds = model.roundSeconds * design.computeMeanAttemptCount(adversaryDrops)
+	return model
+}
+
+// computeTail returns the share of broadcasts that take longer than seconds.
+func (model latencyModel) computeTail(seconds float64) float64 {
+	tail, allFailed := 0.0, 1.0
+	for attempt := 0; ; attempt++ {
+		round := attempt/model.burstSize*model.burstRounds + attempt%model.burstSize
+		slackSeconds := seconds - model.fixedSeconds - float64(round)*model.roundSeconds
+		if slackSeconds <= 0 {
+			return tail + allFailed
+		}
+		tail += allFailed * model.success * model.computeWaitTail(slackSeconds)
+		allFailed *= 1 - model.success
+	}
+}
+
+// computeWaitTail returns the probability that a broadcast waits longer than
+// seconds for its first attempt. Each sender is an M/D/1 queue, approximated by
+// an exponential wait of the same mean. Every broadcast of a saturated sender
+// counts as late, although a real node refuses some of them as busy.
+func (model latencyModel) computeWaitTail(seconds float64) float64 {
+	alignmentTail := max(0, 1-seconds/model.roundSeconds)
+	queueSeconds := max(0, seconds-model.roundSeconds/2)
+	tail := 0.0
+	for _, group := range model.senders {
+		utilization := min(1, group.senderRate*model.serviceSeconds)
+		queueTail := math.Exp(-2 * (1 - utilization) * queueSeconds / model.serviceSeconds)
+		tail += group.trafficShare * ((1-utilization)*alignmentTail + utilization*queueTail)
+	}
+	return tail
+}
+
+// ComputeLatencyQuantile returns a quantile, such as 0.99, of the seconds from
+// submit to delivery at 99% of peers, when the adversary either drops or relays
+// everything. It returns MaxLatencySeconds if the quantile is not below that.
+func (design Design) ComputeLatencyQuantile(quantile float64, adversaryDrops bool) float64 {
+	model := newLatencyModel(design, adversaryDrops)
+	low, high := 0.0, float64(MaxLatencySeconds)
+	for high-low > 0.01 {
+		if middle := (low + high) / 2; model.computeTail(middle) > 1-quantile {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return high
+}

@@ -1,0 +1,55 @@
+package runner
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"testing"
+
+	"treecast/internal/lab/scenario"
+)
+
+func TestHostsGenerateOneRosterAndOnlyTheirOwnNodes(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("binds loopback addresses that only Linux has by default")
+	}
+	parsed, err := scenario.Parse([]byte("peers = 21\nphase = [{duration_s = 1}]"), scenario.Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := parsed.Expand()
+	if err != nil {
+		t.Fatal(err)
+	}
+	addresses := []netip.Addr{netip.MustParseAddr("127.0.0.4"), netip.MustParseAddr("127.0.0.5"), netip.MustParseAddr("127.0.0.6")}
+	basePort := 10_000 + 2*rand.IntN(10_000)
+	var firstRoster []byte
+	for hostIndex, expectedCount := range []int{1, 10, 10} {
+		options := Options{
+			Directory: t.TempDir(), RecordDirectory: t.TempDir(), BasePort: basePort,
+			Hosts: &Hosts{Addresses: addresses, Index: hostIndex, HasDirectoryHost: true},
+		}
+		network, err := generateNetwork(plan, options, buildHeader(plan, options).Host)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(network.Close)
+		if hostIndex == 0 {
+			firstRoster = network.Roster.Bytes()
+		}
+		localCount := 0
+		for index, node := range network.Nodes {
+			if node.Client == nil {
+				continue
+			}
+			expected := netip.AddrPortFrom(addresses[hostIndex], uint16(basePort+2*localCount))
+			if localCount++; network.GetPeerAddress(index) != expected || plan.Peers[index].IsDirectory != (hostIndex == 0) {
+				t.Errorf("host %d runs node %d at %s; expected %s, and the directory on host 0", hostIndex, index, network.GetPeerAddress(index), expected)
+			}
+		}
+		if localCount != expectedCount || !bytes.Equal(network.Roster.Bytes(), firstRoster) {
+			t.Errorf("host %d has %d nodes; expected %d, and the roster of host 0", hostIndex, localCount, expectedCount)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package scenario
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+	"treecast/internal/host/tomlfile"
+)
+
+// Overrides replace values of a scenario file. A nil field replaces nothing.
+type Overrides struct {
+	PeerCount *int
+	Seed      *uint64
+	Fanout    shape.Fanout
+}
+
+// Load reads and parses the scenario file at path.
+func Load(path string, overrides Overrides) (*Scenario, error) {
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	scenario, err := Parse(document, overrides)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	scenario.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	return scenario, nil
+}
+
+// Parse decodes a scenario, fills in defaults, applies overrides and validates the result.
+func Parse(document []byte, overrides Overrides) (*Scenario, error) {
+	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
+	// The default parameters depend on the peer count, which the first pass reads.
+	var firstPass Scenario
+	if err := tomlfile.Decode(document, &firstPass); err != nil {
+		return nil, err
+	}
+	peerCount := *cmp.Or(overrides.PeerCount, &firstPass.PeerCount)
+	scenario := newDefaultScenario(peerCount)
+	if err := tomlfile.Decode(document, scenario); err != nil {
+		return nil, err
+	}
+	scenario.fillListDefaults()
+	if err := scenario.validate(findKeyLines(document)); err != nil {
+		return nil, err
+	}
+	if peerCount < MinPeerCount || peerCount > roster.MaxMemberCount {
+		return nil, fmt.Errorf("the peer count is %d; expected %d to %d", peerCount, MinPeerCount, roster.MaxMemberCount)
+	}
+	scenario.scaleTo(peerCount)
+	if overrides.Seed != nil {
+		scenario.Seed = *overrides.Seed
+	}
+	if overrides.Fanout != nil {
+		scenario.Parameters.Fanout = overrides.Fanout
+	}
+	if scenario.CipherSuite == CipherSuiteAuto {
+		scenario.CipherSuite = CipherSuiteFast
+		if peerCount <= MaxRealCipherPeerCount {
+			scenario.CipherSuite = CipherSuiteReal
+		}
+	}
+	return scenario, scenario.Parameters.Validate()
+}
+
+func newDefaultScenario(peerCount int) *Scenario {
+	return &Scenario{
+		Seed: 1, CipherSuite: CipherSuiteAuto, PeersPerHost: 1, Scale: ScaleNone, WarmUp: 12, DrainLimit: 120,
+		Parameters: roster.NewDefaultParameters(peerCount),
+		Network:    Network{SlowUplinkMbit: 2},
+		Clock:      Clock{FarOff: 3600},
+		Adversary:  Adversary{Behavior: BehaviorRelay, Probability: 1},
+	}
+}
+
+// fillListDefaults sets the defaults of list entries, which do not exist before decoding.
+func (scenario *Scenario) fillListDefaults() {
+	for index := range scenario.Phases {
+		phase := &scenario.Phases[index]
+		phase.PayloadSize = cmp.Or(phase.PayloadSize, Range{message.MaxPayloadSize, message.MaxPayloadSize})
+		phase.BurstWindow = cmp.Or(phase.BurstWindow, min(1, phase.Duration))
+		phase.ChannelLength = cmp.Or(phase.ChannelLength, int(scenario.Parameters.MaxChannelLength))
+	}
+	for index := range scenario.Faults {
+		fault := &scenario.Faults[index]
+		fault.Until = cmp.Or(fault.Until, maxSeconds)
+		fault.When = cmp.Or(fault.When, KillWhenAccepted)
+		fault.HostCount = cmp.Or(fault.HostCount, 1)
+		fault.Disk = cmp.Or(fault.Disk, DiskKept)
+		fault.Rollback = cmp.Or(fault.Rollback, 5)
+		fault.Direction = cmp.Or(fault.Direction, DirectionBoth)
+	}
+}
+
+// scaleTo changes the peer count. A host keeps its share of the network.
+func (scenario *Scenario) scaleTo(peerCount int) {
+	treesPerRound := float64(scenario.Parameters.TreesPerRound)
+	for index := range scenario.Phases {
+		phase := &scenario.Phases[index]
+		// The busiest sender's share of a phase is 1 / (the sum of the Zipf weights).
+		factor := min(1, newZipf(peerCount, phase.SenderZipf).getTotalWeight()/
+			newZipf(scenario.PeerCount, phase.SenderZipf).getTotalWeight())
+		switch scenario.Scale {
+		case ScaleRate:
+			phase.Rate *= factor
+		case ScaleTreesPerRound:
+			raised := math.Ceil(treesPerRound / factor)
+			scenario.Parameters.TreesPerRound = max(scenario.Parameters.TreesPerRound, uint32(raised))
+		case ScaleNone:
+		}
+	}
+	scenario.PeersPerHost = max(1, int(int64(scenario.PeersPerHost)*int64(peerCount)/int64(scenario.PeerCount)))
+	scenario.PeerCount = peerCount
+}
+
+// UnmarshalTOML reads one number or a pair. Any other value becomes NaN, which
+// validation reports with its key and line.
+func (interval *Range) UnmarshalTOML(value []byte) error {
+	document := append([]byte("value = "), value...)
+	var single struct{ Value float64 }
+	var pair struct{ Value []float64 }
+	switch {
+	case toml.Unmarshal(document, &single) == nil:
+		*interval = Range{single.Value, single.Value}
+	case toml.Unmarshal(document, &pair) == nil && len(pair.Value) == 2:
+		*interval = Range{pair.Value[0], pair.Value[1]}
+	default:
+		*interval = Range{math.NaN(), math.NaN()}
+	}
+	return nil
+}

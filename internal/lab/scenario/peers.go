@@ -1,0 +1,70 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"treecast/internal/format/roster"
+)
+
+// expandPeers assigns the attributes. Adversary and offline exclude each other,
+// as do slow and NAT; all else is independent.
+func (plan *Plan) expandPeers() error {
+	network := plan.Network
+	adversaryCount, offlineCount := plan.countShare(plan.Adversary.Share), plan.countShare(plan.Offline.Share)
+	slowCount, natCount := plan.countShare(network.SlowShare), plan.countShare(network.NATShare)
+	if adversaryCount+offlineCount >= plan.PeerCount {
+		return fmt.Errorf("adversary.share and offline.share leave none of %d peers honest and online", plan.PeerCount)
+	}
+	if plan.PeerCount-slowCount-natCount < roster.MinRelayCount {
+		return fmt.Errorf("network.slow_share and network.nat_share leave fewer than %d of %d peers as relays",
+			roster.MinRelayCount, plan.PeerCount)
+	}
+	random := rand.New(plan.newSource("peers", 0))
+	roleRanks, accessRanks, clockRanks := random.Perm(plan.PeerCount), random.Perm(plan.PeerCount), random.Perm(plan.PeerCount)
+	plan.Peers = make([]Peer, plan.PeerCount)
+	for index := range plan.Peers {
+		role, access := roleRanks[index], accessRanks[index]
+		peer := Peer{
+			Host:               roster.Domain(index / plan.PeersPerHost),
+			IsAdversary:        role < adversaryCount,
+			IsInitiallyOffline: role >= adversaryCount && role < adversaryCount+offlineCount,
+			IsSlow:             access < slowCount,
+			IsBehindNAT:        access >= slowCount && access < slowCount+natCount,
+			// A round trip crosses the access links of both peers twice.
+			AccessDelay:         Milliseconds(network.RoundTripMs.sample(random) / 4).Duration(),
+			UplinkBitsPerSecond: int64(network.UplinkMbit.sample(random) * 1e6),
+			ClockOffset:         (plan.Clock.Spread * Milliseconds(2*random.Float64()-1)).Duration(),
+		}
+		if peer.IsSlow {
+			peer.UplinkBitsPerSecond = int64(network.SlowUplinkMbit * 1e6)
+		}
+		if rank := clockRanks[index]; rank < plan.countShare(plan.Clock.FarOffShare) {
+			peer.ClockOffset += (plan.Clock.FarOff * Seconds(1-2*(rank%2))).Duration()
+		}
+		plan.Peers[index] = peer
+	}
+	canServe := func(peer Peer) bool { return peer.IsRelay() && !peer.IsAdversary && !peer.IsInitiallyOffline }
+	if index := slices.IndexFunc(plan.Peers, canServe); index >= 0 && !plan.HasNoDirectory {
+		directory := &plan.Peers[index]
+		if directory.IsDirectory = true; directory.UplinkBitsPerSecond > 0 {
+			directory.UplinkBitsPerSecond += directoryBitsPerPeer * int64(plan.PeerCount)
+		}
+	}
+	return nil
+}
+
+// directoryBitsPerPeer is the directory's further upload per second, for its orders.
+const directoryBitsPerPeer = 2000
+
+// selectPeers returns, in ascending order, the peers for which isSelected holds.
+func (plan *Plan) selectPeers(isSelected func(roster.Index) bool) []roster.Index {
+	var selected []roster.Index
+	for index := range roster.Index(plan.PeerCount) {
+		if isSelected(index) {
+			selected = append(selected, index)
+		}
+	}
+	return selected
+}

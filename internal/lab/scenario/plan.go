@@ -1,0 +1,184 @@
+package scenario
+
+import (
+	"fmt"
+	"time"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/roster"
+)
+
+// Plan is a Scenario with every random choice made. It is immutable and safe
+// for concurrent use.
+//
+// A driver starts the peers that are not IsInitiallyOffline at -WarmUp, carries
+// out Events and Submissions, and from DrainStart on runs until the checker
+// reports that the network has drained, at the latest until Deadline.
+type Plan struct {
+	*Scenario
+	// Peers is indexed by roster.Index.
+	Peers []Peer
+	// Submissions is sorted by At and indexed by Number.
+	Submissions []Submission
+	// ChannelCount bounds Submission.Channel.
+	ChannelCount int
+	// Events is sorted by At. Events of equal time apply in order.
+	Events []Event
+	// MeasureFrom and MeasureUntil delimit the interval over which drivers measure
+	// bytes, relay load and CPU: the workload phases, delayed by the time that a
+	// broadcast needs to reach gossip.
+	MeasureFrom, MeasureUntil time.Duration
+	DrainStart, Deadline      time.Duration
+}
+
+// Peer holds the attributes of one peer.
+type Peer struct {
+	Host roster.Domain
+	// IsDirectory marks the honest relay that signs availability bitmaps.
+	IsDirectory        bool
+	IsAdversary        bool
+	IsInitiallyOffline bool
+	IsSlow             bool
+	// IsBehindNAT: the peer accepts no inbound connection or unsolicited datagram.
+	IsBehindNAT bool
+	// AccessDelay is the peer's part of a one-way delay. See Plan.GetDelay.
+	AccessDelay time.Duration
+	// UplinkBitsPerSecond is 0 for an unlimited uplink.
+	UplinkBitsPerSecond int64
+	ClockOffset         time.Duration
+}
+
+// IsRelay returns the peer's relay flag in the roster.
+func (peer Peer) IsRelay() bool { return !peer.IsSlow && !peer.IsBehindNAT }
+
+// GetDelay returns the one-way delay between two peers, without jitter.
+func (plan *Plan) GetDelay(from, to roster.Index) time.Duration {
+	return plan.Peers[from].AccessDelay + plan.Peers[to].AccessDelay
+}
+
+// None is the value of Submission.Channel and Submission.Next where there is none.
+const None = -1
+
+// Submission is one request to broadcast. A driver skips it if its sender is not
+// running at that time, and does not repeat it after a refusal.
+type Submission struct {
+	Number      int
+	At          time.Duration
+	Sender      roster.Index
+	PayloadSize int
+	// Channel numbers the channel, or is None for a one-shot broadcast.
+	Channel     int
+	IsUnlimited bool
+	// IsChained: the driver submits this at At or when the submission that names it
+	// as Next has been accepted, refused, failed or skipped, whichever is later.
+	IsChained bool
+	Next      int
+	// Kill is nil unless the sender is killed during this submission.
+	Kill *SenderKill
+}
+
+// SenderKill is a crash that a submission's progress triggers.
+type SenderKill struct {
+	When KillPoint
+	// RestartAfter is 0 if the sender does not restart.
+	RestartAfter time.Duration
+	// Disk is never DiskRolledBack.
+	Disk Disk
+}
+
+// GetKillDelay spreads the kills of KillWhenSubmitted over the 3 ms in which a node
+// reads, signs, stores and answers a submission.
+func (submission Submission) GetKillDelay() time.Duration {
+	if submission.Kill == nil || submission.Kill.When != KillWhenSubmitted {
+		return 0
+	}
+	return time.Duration(submission.Number%30) * 100 * time.Microsecond
+}
+
+// BuildSubmission returns the request for the submission with this number.
+func (plan *Plan) BuildSubmission(number int) outbox.Submission {
+	planned := plan.Submissions[number]
+	submission := outbox.Submission{Payload: plan.BuildPayload(number), IsUnlimited: planned.IsUnlimited}
+	if planned.Channel != None {
+		submission.Channel = fmt.Sprintf("channel-%d", planned.Channel)
+	}
+	return submission
+}
+
+// Event is a change to a set of peers. A driver ignores it for a peer that is
+// already in the resulting state, which a SenderKill can cause.
+type Event struct {
+	At   time.Duration
+	Kind EventKind
+	// Peers is sorted. For EventPartition and EventHeal it is the minority side.
+	Peers []roster.Index
+	// Disk applies to EventStart, Step to EventStepClock, Direction to EventPartition.
+	Disk      Disk
+	Step      time.Duration
+	Direction Direction
+	// ActivationAt applies to EventIssueRoster.
+	ActivationAt time.Duration
+}
+
+// EventKind is the kind of an Event.
+type EventKind string
+
+// The kinds of Event.
+const (
+	// EventCrash stops the peers without warning.
+	EventCrash EventKind = "crash"
+	EventStart EventKind = "start"
+	// EventCopyDisk saves the state that a later DiskRolledBack restores. It can
+	// occur during the warm-up, and for a peer that is not running.
+	EventCopyDisk  EventKind = "copy_disk"
+	EventPause     EventKind = "pause"
+	EventResume    EventKind = "resume"
+	EventStepClock EventKind = "step_clock"
+	// EventFillDisk makes every write fail until EventFreeDisk.
+	EventFillDisk EventKind = "fill_disk"
+	EventFreeDisk EventKind = "free_disk"
+	// EventPartition lasts until EventHeal. Partitions never overlap.
+	EventPartition EventKind = "partition"
+	EventHeal      EventKind = "heal"
+	// EventIssueRoster gives the peers the next roster, which has a new seed and
+	// takes effect in the first round from ActivationAt on.
+	EventIssueRoster EventKind = "issue_roster"
+	// EventStaleRoster keeps the peers from downloading rosters until EventRefreshRoster.
+	EventStaleRoster   EventKind = "stale_roster"
+	EventRefreshRoster EventKind = "refresh_roster"
+)
+
+// Expand makes the scenario's random choices. Equal scenarios give equal plans.
+func (scenario *Scenario) Expand() (*Plan, error) {
+	plan := &Plan{Scenario: scenario}
+	var loadDuration time.Duration
+	for _, phase := range scenario.Phases {
+		loadDuration += phase.Duration.Duration()
+	}
+	if err := plan.expandPeers(); err != nil {
+		return nil, err
+	}
+	if err := plan.expandWorkload(plan.expandEvents(loadDuration)); err != nil {
+		return nil, err
+	}
+	plan.MeasureFrom = estimateReleaseDelay(scenario.Parameters)
+	plan.MeasureUntil = plan.MeasureFrom + loadDuration
+	plan.DrainStart = plan.MeasureUntil
+	if count := len(plan.Submissions); count > 0 {
+		plan.DrainStart = max(plan.DrainStart, plan.Submissions[count-1].At)
+	}
+	if count := len(plan.Events); count > 0 {
+		plan.DrainStart = max(plan.DrainStart, plan.Events[count-1].At)
+	}
+	plan.Deadline = plan.DrainStart + scenario.DrainLimit.Duration()
+	return plan, nil
+}
+
+// estimateReleaseDelay returns the wait for the next round plus the slots of one tree.
+func estimateReleaseDelay(parameters roster.Parameters) time.Duration {
+	milliseconds := parameters.RoundMs + parameters.SlotMs
+	for _, childCount := range parameters.Fanout[1:] {
+		milliseconds += parameters.SlotMs + uint32(childCount-1)*parameters.BranchSlotMs
+	}
+	return roster.ToDuration(milliseconds)
+}

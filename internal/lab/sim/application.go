@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/lab/checker"
+	"treecast/internal/lab/scenario"
+)
+
+// application is the client of one node. It survives the node's crashes, and it
+// is the checker's only source of receipts and deliveries.
+type application struct {
+	// cursor is the next log entry to read.
+	cursor inbox.Position
+	// open holds the submissions without a final state, in the order of submission.
+	open     []openSubmission
+	failures []string
+}
+
+type openSubmission struct {
+	number int
+	id     message.ID
+	// isStored: the node has reported the broadcast as pending.
+	isStored bool
+	// isDecided: the outbox has held the broadcast as accepted since its write at decidedAt.
+	isDecided bool
+	decidedAt time.Duration
+	// isReportOverdue: the node has seen the end of that write, and did not report the acceptance.
+	isReportOverdue bool
+}
+
+// resolvedMessages caches checker.Resolve for messages that peers share.
+type resolvedMessages map[*message.Message]*checker.Message
+
+// submitPlanned makes a planned submission, or skips it if the node is not running.
+func (peer *peer) submitPlanned(number int) {
+	if !peer.isRunning() {
+		peer.scheduleSuccessor(number)
+		return
+	}
+	peer.simulation.checker.RecordSubmit(number, peer.now)
+	if planned := peer.simulation.plan.Submissions[number]; planned.Kill != nil && planned.Kill.When == scenario.KillWhenSubmitted {
+		peer.setTimer(peer.now+planned.GetKillDelay(), event{kind: eventKill, number: int32(number)})
+	}
+	peer.submit(number)
+}
+
+func (peer *peer) submit(number int) {
+	submission := peer.simulation.plan.BuildSubmission(number)
+	submission.IdempotencyKey = strconv.Itoa(number)
+	if receipt, err := peer.core.Submit(peer.getLocalTime(), submission); err != nil {
+		peer.simulation.checker.RecordRefusal(number, classifyRefusal(err))
+		peer.scheduleSuccessor(number)
+	} else {
+		peer.application.open = append(peer.application.open, openSubmission{number: number, id: receipt.ID})
+		peer.handleReceipt(receipt)
+	}
+	peer.applyActions()
+}
+
+func classifyRefusal(err error) checker.Refusal {
+	if _, isBusy := errors.AsType[*outbox.BusyError](err); isBusy {
+		return checker.RefusalBusy
+	}
+	if errors.Is(err, outbox.ErrChannelExhausted) {
+		return checker.RefusalChannelExhausted
+	}
+	return checker.RefusalInvalid
+}
+
+// handleReceipt records a state of an open submission. It does not call the core.
+func (peer *peer) handleReceipt(receipt outbox.Receipt) {
+	client := &peer.application
+	index := slices.IndexFunc(client.open, func(open openSubmission) bool { return open.id == receipt.ID })
+	if index < 0 || receipt.State == outbox.StateStoring {
+		return
+	}
+	open := client.open[index]
+	peer.simulation.checker.RecordReceipt(open.number, peer.now, receipt)
+	// Only a write that a crash or a pause interrupted dates an acceptance before its report.
+	if open.isDecided && !open.isReportOverdue && peer.runningSince > open.decidedAt {
+		peer.simulation.checker.RecordReportDelay(open.number, peer.now-open.decidedAt)
+	}
+	if kill := peer.simulation.plan.Submissions[open.number].Kill; kill != nil {
+		isNewlyPending := receipt.State == outbox.StatePending && !open.isStored
+		if (kill.When == scenario.KillWhenPending && isNewlyPending) ||
+			(kill.When == scenario.KillWhenAccepted && receipt.State == outbox.StateAccepted) {
+			peer.setTimer(peer.now, event{kind: eventKill, number: int32(open.number)})
+		}
+	}
+	if receipt.State == outbox.StatePending {
+		client.open[index].isStored = true
+		return
+	}
+	client.open = slices.Delete(client.open, index, index+1)
+	peer.scheduleSuccessor(open.number)
+}
+
+// recordDecisions takes each snapshot that the node writes or starts from.
+func (peer *peer) recordDecisions(snapshot *outbox.Snapshot) {
+	for index := range peer.application.open {
+		open := &peer.application.open[index]
+		if !open.isDecided {
+			open.decidedAt = peer.now
+		}
+		open.isDecided = slices.ContainsFunc(snapshot.Records, func(record outbox.Record) bool {
+			return record.Receipt.State == outbox.StateAccepted && record.Receipt.ID == open.id
+		})
+	}
+}
+
+// markOverdueReports follows the actions at the end of a write, which may begin the next one.
+func (peer *peer) markOverdueReports() {
+	for index := range peer.application.open {
+		if open := &peer.application.open[index]; open.isDecided && open.decidedAt < peer.now {
+			open.isReportOverdue = true
+		}
+	}
+}
+
+// scheduleSuccessor releases the submission that waits for the outcome of number.
+func (peer *peer) scheduleSuccessor(number int) {
+	submissions := peer.simulation.plan.Submissions
+	if next := submissions[number].Next; next != scenario.None {
+		peer.setTimer(max(peer.now, submissions[next].At), event{kind: eventSubmit, number: int32(next)})
+	}
+}
+
+// reconnectApplication resumes after a start. The application polls its pending
+// broadcasts and repeats the unanswered ones. After a loss of data it abandons
+// both, because the node no longer knows their idempotency keys.
+func (peer *peer) reconnectApplication(hasLostData bool) {
+	client := &peer.application
+	if hasLostData {
+		peer.recorder.BeginLog(peer.now)
+		client.cursor = 0
+	}
+	peer.readLog()
+	interrupted := client.open
+	client.open = nil
+	for _, open := range interrupted {
+		switch {
+		case hasLostData:
+			peer.scheduleSuccessor(open.number)
+		case !open.isStored:
+			peer.submit(open.number)
+		default:
+			receipt, isKnown := peer.core.GetReceipt(open.id)
+			if !isKnown {
+				client.failures = append(client.failures,
+					fmt.Sprintf("peer %d restarted at %.1f s and no longer knows its pending broadcast %d", peer.index, peer.now.Seconds(), open.number))
+				continue
+			}
+			client.open = append(client.open, open)
+			peer.handleReceipt(receipt)
+		}
+	}
+}
+
+// readLog passes the newly synced entries to the checker.
+func (peer *peer) readLog() {
+	log, client := peer.disk.log, &peer.application
+	if client.cursor < log.Start() {
+		peer.recorder.RecordRetentionGap(peer.getLatestTrueTime(log.RemovedUntil()))
+		client.cursor = log.Start()
+	}
+	for ; client.cursor < log.SyncedEnd(); client.cursor++ {
+		if delivered := log.ReadMessage(client.cursor); delivered != nil {
+			if !scenario.IsColluderPayload(delivered.Tag(), delivered.Payload()) {
+				peer.recorder.RecordDelivery(peer.now, peer.resolveMessage(delivered))
+			}
+		} else if gap, isGap := log.ReadGap(client.cursor); isGap {
+			peer.recordGap(gap)
+		}
+	}
+}
+
+func (peer *peer) recordGap(gap inbox.Gap) {
+	if gap.IsChannelGap() {
+		peer.recorder.RecordChannelGap(gap.Tag, gap.Sequence)
+		return
+	}
+	peer.recorder.RecordTimeGap(gap.From.Sub(clock.Network(epoch)), peer.getLatestTrueTime(gap.Until))
+}
+
+// getLatestTrueTime converts the end of a gap for the checker, which uses true time.
+// Network time is a median of clocks, and so errs by up to their spread.
+func (peer *peer) getLatestTrueTime(until clock.Network) time.Duration {
+	return until.Sub(clock.Network(epoch)) + peer.simulation.plan.Clock.Spread.Duration()
+}
+
+// resolveMessage verifies a payload. With the real cipher suite every peer has
+// its own copy, and each is verified.
+func (peer *peer) resolveMessage(delivered *message.Message) *checker.Message {
+	resolved := peer.worker.resolved[delivered]
+	if resolved == nil {
+		resolved = peer.simulation.checker.Resolve(delivered.ID(), delivered.Tag(), delivered.Sequence(), delivered.Payload())
+		if peer.simulation.plan.CipherSuite == scenario.CipherSuiteFast {
+			peer.worker.resolved[delivered] = resolved
+		}
+	}
+	return resolved
+}

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+)
+
+// fastPrefixSize is the random start of a header, in place of HPKE's encapsulated key.
+const fastPrefixSize = len(onion.HeaderID{})
+
+// fastCipher replaces HPKE in large runs. It is AES-GCM under one key for the
+// whole run, with the recipient and the random prefix as further associated
+// data. It is as opaque as HPKE only to code that cannot reach that key.
+type fastCipher struct {
+	aead    cipher.AEAD
+	self    roster.Index
+	scratch []byte
+}
+
+var _ onion.HeaderCipher = (*fastCipher)(nil)
+
+func newFastAEAD(seed [32]byte) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(seed[:16])
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+func (fast *fastCipher) bindData(recipient roster.Index, prefix, associatedData []byte) []byte {
+	fast.scratch = binary.BigEndian.AppendUint32(fast.scratch[:0], uint32(recipient))
+	fast.scratch = append(append(fast.scratch, prefix...), associatedData...)
+	return fast.scratch
+}
+
+func (fast *fastCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+	prefix := make([]byte, fastPrefixSize, onion.HeaderOverhead+len(plaintext))
+	if _, err := io.ReadFull(random, prefix); err != nil {
+		return nil, fmt.Errorf("draw the header prefix: %w", err)
+	}
+	return fast.aead.Seal(prefix, prefix[:fast.aead.NonceSize()], plaintext, fast.bindData(recipient, prefix, associatedData)), nil
+}
+
+func (fast *fastCipher) Open(associatedData, sealed []byte) ([]byte, error) {
+	if len(sealed) < onion.HeaderOverhead {
+		return nil, errors.New("sealed header is truncated")
+	}
+	prefix := sealed[:fastPrefixSize]
+	return fast.aead.Open(nil, prefix[:fast.aead.NonceSize()], sealed[fastPrefixSize:], fast.bindData(fast.self, prefix, associatedData))
+}

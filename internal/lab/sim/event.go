@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// never is later than every simulated time.
+const never = time.Duration(math.MaxInt64)
+
+type eventKind uint8
+
+// The kinds of event, with the meaning of event.number for each.
+const (
+	// Arrivals from the network. number is their size on the wire.
+	eventDatagrams eventKind = iota // packet is zero if too few arrived to restore it
+	eventDuplicateDatagrams
+	eventHandshake
+	eventFrame
+	eventReset
+
+	// Timers of a process. number is the peer's startCount when they were set.
+	eventHandshakeTimeout
+	eventDialFailure   // link is the index of the dialed peer
+	eventRepairRequest // link is the index of the requesting peer
+	eventLinkAbort
+	eventOutboxWritten
+	eventRosterChunkWritten
+	eventSelfRestart
+	eventSyncBegin
+	eventSyncEnd
+
+	// Timers that a pause does not delay and a crash does not cancel.
+	eventUplinkReady
+	eventBoot
+	eventPlanned // number indexes plan.Events
+	eventSubmit  // number indexes plan.Submissions, here and below
+	eventKill
+	eventRestart
+)
+
+func (kind eventKind) isDatagrams() bool { return kind <= eventDuplicateDatagrams }
+
+func (kind eventKind) isArrival() bool { return kind <= eventReset }
+
+func (kind eventKind) isProcessTimer() bool {
+	return kind >= eventHandshakeTimeout && kind <= eventSyncEnd
+}
+
+// event is something that happens at peer to.
+type event struct {
+	at       time.Duration
+	from, to roster.Index
+	// sequence numbers the events that from has created.
+	sequence      uint64
+	number        int32
+	kind          eventKind
+	handshakeStep uint8
+	missingCount  uint8
+	link          wire.LinkID
+	frame         *wire.Frame
+	packet        wire.Packet
+}
+
+// compareEvents is the total order in which a peer processes its events. It
+// does not depend on shards or workers, which makes a run deterministic.
+func compareEvents(a, b event) int {
+	if a.at != b.at {
+		return cmp.Compare(a.at, b.at)
+	}
+	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.sequence, b.sequence))
+}

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"treecast/internal/core/counter"
+	"treecast/internal/format/wire"
+	"treecast/internal/lab/checker"
+)
+
+// Traffic counts what peers sent and received in the plan's measurement
+// interval. Bytes include IP, UDP, TCP and TLS overhead.
+type Traffic struct {
+	DatagramUploadBytes, StreamUploadBytes uint64
+	IngressBytes                           [IngressCauseCount]uint64
+	// PacketCount and FrameCount count what was sent.
+	PacketCount, FrameCount uint64
+}
+
+func (traffic *Traffic) add(other Traffic) {
+	traffic.DatagramUploadBytes += other.DatagramUploadBytes
+	traffic.StreamUploadBytes += other.StreamUploadBytes
+	for cause, size := range other.IngressBytes {
+		traffic.IngressBytes[cause] += size
+	}
+	traffic.PacketCount += other.PacketCount
+	traffic.FrameCount += other.FrameCount
+}
+
+// emission counts the first-layer cells that one process sends per round, less one
+// if the directory has ordered a path probe for that round.
+type emission struct {
+	orderedRound            uint64
+	round                   uint64
+	startCount              int32
+	cellCount, maxCellCount int
+}
+
+func (peer *peer) isMeasuring() bool {
+	return peer.now >= peer.simulation.plan.MeasureFrom && peer.now < peer.simulation.plan.MeasureUntil
+}
+
+func (peer *peer) countBytes(total *uint64, size int) {
+	if peer.isMeasuring() {
+		*total += uint64(size)
+	}
+}
+
+func (peer *peer) countPacket(packet wire.Packet) {
+	if peer.isMeasuring() {
+		peer.traffic.PacketCount++
+	}
+	if packet.Cell == nil || packet.Cell.Layer != 1 {
+		return
+	}
+	emitted := &peer.emission
+	if emitted.round != packet.Cell.Round || emitted.startCount != peer.startCount {
+		emitted.round, emitted.startCount, emitted.cellCount = packet.Cell.Round, peer.startCount, 0
+		if emitted.orderedRound == emitted.round {
+			emitted.cellCount--
+		}
+	}
+	emitted.cellCount++
+	emitted.maxCellCount = max(emitted.maxCellCount, emitted.cellCount)
+}
+
+// addCounters adds the counters of the peer's process, if it has one, to total.
+func (peer *peer) addCounters(total *counter.Set) {
+	if peer.core != nil {
+		addCounterSet(total, peer.core.GetStatus(peer.getLocalTime()).Counters)
+	}
+}
+
+func addCounterSet(total *counter.Set, added counter.Set) {
+	for index, count := range added {
+		total[index] += count
+	}
+}
+
+// collectRelayLoads returns the cells received by each honest relay that has run
+// since the measurement began. It is called when the measurement ends.
+func (simulation *simulation) collectRelayLoads() []uint64 {
+	var loads []uint64
+	for index, planned := range simulation.plan.Peers {
+		relay := &simulation.peers[index]
+		if planned.IsRelay() && !planned.IsAdversary && relay.isRunning() && relay.runningSince <= simulation.plan.MeasureFrom {
+			loads = append(loads, relay.receivedCellCount)
+		}
+	}
+	return loads
+}
+
+// buildResult adds the totals of the honest peers to measurements and checks the promises.
+func (simulation *simulation) buildResult(measurements checker.Measurements) *Result {
+	plan, result := simulation.plan, &Result{}
+	for index := range simulation.peers {
+		if plan.Peers[index].IsAdversary {
+			continue
+		}
+		honest := &simulation.peers[index]
+		result.Traffic.add(honest.traffic)
+		addCounterSet(&result.Counters, honest.pastCounters)
+		honest.addCounters(&result.Counters)
+		copyCount := divideUp(honest.emission.maxCellCount, int(plan.Parameters.TreesPerRound))
+		measurements.MaxSenderCopies = max(measurements.MaxSenderCopies, copyCount)
+		measurements.Failures = append(measurements.Failures, honest.application.failures...)
+	}
+	for _, size := range result.Traffic.IngressBytes {
+		measurements.IngressBytes += size
+	}
+	measurements.UploadBytes = result.Traffic.DatagramUploadBytes + result.Traffic.StreamUploadBytes
+	if simulation.options.WrapCore == nil && plan.Adversary.Share > 0 {
+		measurements.NotApplied = append(measurements.NotApplied, "adversary.behavior")
+	}
+	result.Report = simulation.checker.BuildReport(measurements)
+	return result
+}

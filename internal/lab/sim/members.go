@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/fasttoken"
+	"treecast/internal/lab/scenario"
+)
+
+// deriveSeed returns the seed for one purpose of one run.
+func deriveSeed(plan *scenario.Plan, purpose string, index roster.Index, count int32) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "sim %d %s %d %d", plan.Seed, purpose, index, count))
+}
+
+func deriveMemberKeys(plan *scenario.Plan, index roster.Index) keys.MemberPrivate {
+	return keys.NewMemberPrivate(deriveSeed(plan, "member", index, 0))
+}
+
+// buildRosters signs the plan's rosters and returns the first. They differ only in
+// their seeds. The fast cipher suite uses no member key but the directory's, so its
+// rosters have only random identities.
+func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster, error) {
+	members := make([]roster.Member, len(plan.Peers))
+	for index := range roster.Index(len(members)) {
+		member := roster.Member{
+			Keys:        keys.MemberPublic{Identity: deriveSeed(plan, "identity", index, 0)},
+			Address:     netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 1),
+			Domain:      plan.Peers[index].Host,
+			IsRelay:     plan.Peers[index].IsRelay(),
+			IsDirectory: plan.Peers[index].IsDirectory,
+		}
+		if plan.CipherSuite == scenario.CipherSuiteReal || member.IsDirectory {
+			member.Keys = deriveMemberKeys(plan, index).Public()
+		}
+		members[index] = member
+	}
+	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters, TokenKey: fasttoken.NewKey(0)}
+	operator := keys.NewOperatorPrivate(deriveSeed(plan, "operator", 0, 0))
+	first, err := roster.Sign(operator, header, members)
+	catalog.byEvent, catalog.bySerial = map[int32]*roster.Roster{}, map[uint64]*roster.Roster{header.Serial: first}
+	for number, planned := range plan.Events {
+		if planned.Kind != scenario.EventIssueRoster || err != nil {
+			continue
+		}
+		header.Serial++
+		header.Seed = deriveSeed(plan, "schedule", 0, int32(header.Serial))
+		header.ActivationRound = schedule.NewTimetable(plan.Parameters).GetRound(clock.Network(epoch).Add(planned.ActivationAt-1)) + 1
+		catalog.bySerial[header.Serial], err = roster.Sign(operator, header, members)
+		catalog.byEvent[int32(number)] = catalog.bySerial[header.Serial]
+	}
+	return first, err
+}
+
+func (simulation *simulation) newHeaderCipher(members *roster.Roster, index roster.Index) onion.HeaderCipher {
+	if simulation.plan.CipherSuite == scenario.CipherSuiteReal {
+		return onion.NewHPKECipher(members, deriveMemberKeys(simulation.plan, index).Onion)
+	}
+	return &fastCipher{aead: simulation.fastAEAD, self: index}
+}

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/checker"
+	"treecast/internal/lab/scenario"
+)
+
+// epoch is the true wall time at simulated time 0. It is 10 s before a full
+// hour, so that ordinary runs cross the boundary of a message hour.
+var epoch = time.Date(2030, time.January, 1, 11, 59, 50, 0, time.UTC).UnixNano()
+
+const (
+	// minTickInterval lets time advance if a core is due again right after a tick.
+	minTickInterval = 50 * time.Microsecond
+	// socketBufferSize bounds the datagrams that wait for a paused process.
+	socketBufferSize = 2 << 20
+)
+
+// peer is one host with its node process, its disk and its application. During a
+// window only the worker that runs it touches it.
+type peer struct {
+	simulation *simulation
+	shard      *shard
+	worker     *worker
+	index      roster.Index
+	now        time.Duration
+	eventCount uint64
+	random     rand.PCG
+
+	// core is nil while no process is running.
+	core node.Core
+	// tickTime is never unless a process is running and not paused.
+	tickTime time.Duration
+	// localEpoch is the process's clock.Local at simulated time 0.
+	localEpoch clock.Local
+	startCount int32
+	isHostUp   bool
+	isPaused   bool
+
+	uplink uplink
+	nat    *nat // nil without a NAT
+	links  linkTable
+	// backlogs are in the order of service. With isAwaitingUplink, a timer serves them.
+	backlogs         []*backlog
+	isAwaitingUplink bool
+	dialCount        uint32
+
+	traffic           Traffic
+	receivedCellCount uint64
+	emission          emission
+
+	disk        disk
+	application application
+	recorder    *checker.Recorder
+
+	// clockOffset is the error of the host's wall clock.
+	clockOffset  time.Duration
+	runningSince time.Duration
+	// recoveredStartCount is startCount once listUnrecovered has found the process healthy.
+	recoveredStartCount int32
+	// issuedRosterEvents numbers the events in which the operator gave the peer a roster.
+	issuedRosterEvents []int32
+	// deferred holds the events that await the end of a pause.
+	deferred             []event
+	deferredDatagramSize int
+	// pastCounters sums the counters of the processes that have ended.
+	pastCounters counter.Set
+	download     download
+	// staleRosterCount is the number of stale_roster faults that apply to the peer.
+	staleRosterCount int
+}
+
+func (peer *peer) getLocalTime() clock.Local { return peer.localEpoch.Add(peer.now) }
+
+func (peer *peer) isRunning() bool { return peer.core != nil && !peer.isPaused }
+
+func (peer *peer) handleEvent(next *event) {
+	switch {
+	case next.kind.isArrival():
+		peer.handleArrival(next)
+	case !next.kind.isProcessTimer():
+		peer.handleHostTimer(next)
+	case peer.core != nil && next.number == peer.startCount:
+		peer.deliverToProcess(next)
+	}
+}
+
+// handleArrival is the part of the NAT and the kernel.
+func (peer *peer) handleArrival(arrival *event) {
+	if !peer.isHostUp {
+		return
+	}
+	size := int(arrival.number)
+	if arrival.kind.isDatagrams() {
+		if peer.nat != nil && !peer.nat.admits(peer.now, arrival.from) {
+			return
+		}
+		peer.countIngress(arrival)
+		if peer.isPaused {
+			peer.deferredDatagramSize += size
+		}
+		if peer.core != nil && peer.deferredDatagramSize <= socketBufferSize {
+			peer.deliverToProcess(arrival)
+		}
+		return
+	}
+	peer.countIngress(arrival)
+	switch {
+	case peer.core != nil:
+		peer.sendControlBytes(getAcknowledgmentSize(size))
+		peer.deliverToProcess(arrival)
+	case arrival.kind != eventReset:
+		peer.refuseSegments(arrival)
+	}
+}
+
+func (peer *peer) deliverToProcess(next *event) {
+	if peer.isPaused {
+		peer.deferred = append(peer.deferred, *next)
+		return
+	}
+	switch next.kind {
+	case eventDatagrams, eventDuplicateDatagrams:
+		peer.receivePacket(next)
+	case eventHandshake, eventFrame:
+		peer.receiveSegments(next)
+	case eventReset, eventLinkAbort:
+		peer.failLink(next.link, next.kind == eventReset)
+	case eventHandshakeTimeout:
+		if found := peer.links.find(next.link); found != nil && !found.isEstablished {
+			peer.failLink(next.link, false)
+		}
+	case eventDialFailure:
+		peer.core.HandleDialFailure(peer.getLocalTime(), roster.Index(next.link))
+		peer.applyActions()
+	case eventRepairRequest:
+		peer.resendDatagrams(next)
+	case eventOutboxWritten:
+		peer.finishOutboxWrite()
+	case eventRosterChunkWritten:
+		peer.finishRosterChunk()
+	case eventSelfRestart:
+		peer.crash(true)
+		peer.start(scenario.DiskKept)
+	case eventSyncBegin:
+		peer.beginSync()
+	case eventSyncEnd:
+		peer.finishSync()
+	}
+}
+
+func (peer *peer) tick() {
+	peer.core.Tick(peer.getLocalTime())
+	peer.applyActions()
+	if peer.tickTime == peer.now {
+		peer.tickTime += minTickInterval
+	}
+}
+
+// applyActions carries out what the core asks for after an event.
+func (peer *peer) applyActions() {
+	actions := peer.core.TakeActions()
+	for _, addressed := range actions.Packets {
+		peer.countPacket(addressed.Packet)
+		peer.sendPacket(addressed.To, addressed.Packet)
+	}
+	for _, addressed := range actions.Frames {
+		peer.sendFrame(addressed.Link, addressed.Frame)
+	}
+	for _, id := range actions.Closes {
+		peer.closeLink(id)
+	}
+	for _, remote := range actions.Dials {
+		peer.dial(remote)
+	}
+	if actions.OutboxWrite != nil {
+		peer.beginOutboxWrite(actions.OutboxWrite)
+	}
+	if actions.RosterChunk != nil {
+		peer.storeRosterChunk(actions.RosterChunk)
+	}
+	for _, receipt := range actions.Receipts {
+		peer.handleReceipt(receipt)
+	}
+	if actions.NeedsRestart {
+		peer.setTimer(peer.now, event{kind: eventSelfRestart})
+	}
+	peer.tickTime = never
+	if due := peer.core.NextTick(); due != clock.Never {
+		peer.tickTime = peer.now + max(due, peer.getLocalTime()).Sub(peer.getLocalTime())
+	}
+}

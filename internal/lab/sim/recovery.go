@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"treecast/internal/core/node"
+)
+
+// recoveryWarnings are the warnings that must end once the faults have ended.
+var recoveryWarnings = []string{"clock_unsynchronized", "no_majority", "majority_unproven", "catching_up", "backlogged", "neighbors_unresponsive"}
+
+// listUnrecovered describes the running honest peers that have had one of
+// recoveryWarnings at every call. It is called during the drain, and returns nil
+// unless the scenario has require_recovery.
+func (simulation *simulation) listUnrecovered() []string {
+	if !simulation.plan.RequiresRecovery {
+		return nil
+	}
+	var descriptions []string
+	for index := range simulation.peers {
+		checked := &simulation.peers[index]
+		if simulation.plan.Peers[index].IsAdversary || !checked.isRunning() || checked.recoveredStartCount == checked.startCount {
+			continue
+		}
+		warnings := checked.core.GetStatus(checked.getLocalTime()).Warnings
+		if found := slices.IndexFunc(warnings, func(w node.Warning) bool { return slices.Contains(recoveryWarnings, w.Code) }); found >= 0 {
+			descriptions = append(descriptions, fmt.Sprintf("peer %d reports %s", index, warnings[found].Code))
+		} else {
+			checked.recoveredStartCount = checked.startCount
+		}
+	}
+	return descriptions
+}

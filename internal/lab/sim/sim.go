@@ -1,0 +1,152 @@
+// Package sim runs a scenario on the real protocol core, with a simulated
+// network, clocks and disks. Equal plans give equal results on any number of
+// cores. docs/simulator.md describes the model.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"crypto/cipher"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"runtime"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/node"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/checker"
+	"treecast/internal/lab/memorylog"
+	"treecast/internal/lab/scenario"
+)
+
+// drainCheckInterval is the simulated time between checks for the end of a run.
+const drainCheckInterval = time.Second
+
+// Options are the settings of a run that are not part of its scenario. Every
+// field is optional.
+type Options struct {
+	// WorkerCount bounds the goroutines that run peers. The default is GOMAXPROCS.
+	WorkerCount int
+	// Progress receives a line every few seconds of wall time.
+	Progress io.Writer
+	// WrapCore is called at each start of each peer, and returns the core to drive.
+	// Different peers run concurrently, in WrapCore and in their cores.
+	WrapCore func(core node.Core, config node.Config) node.Core
+	// AtBarrier is called after each window, while no peer runs. All events before
+	// now have happened. It must not pass events to a core.
+	AtBarrier func(now time.Duration)
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	Report *checker.Report
+	// Traffic and Counters are totals over the honest peers, for diagnosis. Counters
+	// come from the nodes and cover the whole run; the report does not use them.
+	Traffic  Traffic
+	Counters counter.Set
+}
+
+// simulation is the state of one run that its peers share.
+type simulation struct {
+	plan    *scenario.Plan
+	options Options
+	checker *checker.Checker
+	// roster is the first of rosters. All have the same members.
+	roster  *roster.Roster
+	rosters rosterCatalog
+	paths   paths
+	// fastAEAD is the key of every fastCipher.
+	fastAEAD      cipher.AEAD
+	catalog       memorylog.Catalog
+	maxEntryCount int
+
+	peers  []peer
+	engine *engine
+}
+
+// Run simulates plan until the network has drained or plan.Deadline has passed.
+// A broken promise is a violation in the report, not an error.
+func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, error) {
+	wallStart := time.Now()
+	simulation, err := newSimulation(plan, options)
+	if err != nil {
+		return nil, err
+	}
+	measurements := checker.Measurements{Driver: "sim"}
+	now, nextDrainCheck := simulation.engine.start, plan.DrainStart
+	lastProgress := progress{wallStart, now}
+	for now < plan.Deadline {
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("simulation interrupted at %.1f s: %w", now.Seconds(), ctx.Err())
+		}
+		wasMeasuring := now < plan.MeasureUntil
+		now = simulation.engine.runWindow()
+		if options.AtBarrier != nil {
+			options.AtBarrier(now)
+		}
+		if wasMeasuring && now >= plan.MeasureUntil {
+			measurements.RelayLoads = simulation.collectRelayLoads()
+		}
+		simulation.printProgress(&lastProgress, now)
+		if now > nextDrainCheck {
+			if len(simulation.listUnrecovered()) == 0 && simulation.checker.IsDrained(now) {
+				break
+			}
+			nextDrainCheck += drainCheckInterval
+		}
+	}
+	if unrecovered := simulation.listUnrecovered(); len(unrecovered) > 0 {
+		measurements.Failures = append(measurements.Failures,
+			fmt.Sprintf("nodes that did not recover after the faults: %d (first: %s)", len(unrecovered), unrecovered[0]))
+	}
+	measurements.End, measurements.Wall = now, time.Since(wallStart)
+	return simulation.buildResult(measurements), nil
+}
+
+func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
+	created := &simulation{
+		plan: plan, options: options, checker: checker.New(plan), paths: newPaths(plan),
+		maxEntryCount: getMaxEntryCount(plan), peers: make([]peer, len(plan.Peers)),
+	}
+	var err error
+	if created.roster, err = created.rosters.buildRosters(plan); err != nil {
+		return nil, fmt.Errorf("build the roster: %w", err)
+	}
+	if created.fastAEAD, err = newFastAEAD(deriveSeed(plan, "fast cipher", 0, 0)); err != nil {
+		return nil, fmt.Errorf("create the fast cipher: %w", err)
+	}
+	workerCount := cmp.Or(options.WorkerCount, runtime.GOMAXPROCS(0))
+	created.engine = newEngine(created.peers, -plan.WarmUp.Duration(), created.paths.getLeastDelay(), workerCount)
+	for index := range roster.Index(len(plan.Peers)) {
+		created.initializePeer(index)
+	}
+	for number, planned := range plan.Events {
+		for _, index := range planned.Peers {
+			created.peers[index].setTimer(planned.At, event{kind: eventPlanned, number: int32(number)})
+		}
+	}
+	for number, planned := range plan.Submissions {
+		if !planned.IsChained {
+			created.peers[planned.Sender].setTimer(planned.At, event{kind: eventSubmit, number: int32(number)})
+		}
+	}
+	return created, nil
+}
+
+func (simulation *simulation) initializePeer(index roster.Index) {
+	planned, start := simulation.plan.Peers[index], simulation.engine.start
+	created := &simulation.peers[index]
+	created.simulation, created.index, created.now, created.tickTime = simulation, index, start, never
+	created.recorder, created.clockOffset = simulation.checker.GetRecorder(index), planned.ClockOffset
+	created.uplink = newUplink(planned.UplinkBitsPerSecond, start)
+	seed := deriveSeed(simulation.plan, "host", index, 0)
+	created.random.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
+	if planned.IsBehindNAT {
+		created.nat = newNAT(start)
+	}
+	if !planned.IsInitiallyOffline {
+		created.setTimer(start, event{kind: eventBoot})
+	}
+}

@@ -1,0 +1,41 @@
+// Package messagetest builds deterministic messages for tests.
+package messagetest
+
+import (
+	"crypto/sha256"
+	"strconv"
+
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+)
+
+// Channel signs the messages of one channel. A copy of it forks the channel.
+type Channel struct {
+	network keys.NetworkID
+	key     message.ChannelKey
+	last    message.Reference
+}
+
+// NewChannel returns an empty channel whose key follows from name.
+func NewChannel(network keys.NetworkID, name string) *Channel {
+	return &Channel{network: network, key: sha256.Sum256([]byte(name))}
+}
+
+// Sign returns the channel's next message. It panics if payload has an invalid size.
+func (channel *Channel) Sign(hour message.Hour, payload string) *message.Message {
+	signed, err := message.Sign(channel.network, channel.key, channel.last, hour, []byte(payload))
+	if err != nil {
+		panic(err)
+	}
+	channel.last = signed.Reference()
+	return signed
+}
+
+// SignMany returns the channel's next count messages.
+func (channel *Channel) SignMany(hour message.Hour, count int) []*message.Message {
+	messages := make([]*message.Message, count)
+	for index := range messages {
+		messages[index] = channel.Sign(hour, strconv.Itoa(index))
+	}
+	return messages
+}
