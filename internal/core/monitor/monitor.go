@@ -17,6 +17,7 @@ import (
 	"treecast/internal/core/availability"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/csprng"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
@@ -34,7 +35,7 @@ const (
 type Config struct {
 	Roster   *roster.Roster
 	Identity ed25519.PrivateKey
-	Random   *rand.ChaCha8
+	Random   csprng.Source
 	Output   *wire.Output
 	// Availability receives the bitmaps.
 	Availability *availability.Tracker

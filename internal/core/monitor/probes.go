@@ -71,7 +71,7 @@ func (monitor *Monitor) orderProbe(now clock.Instant, emitter roster.Index) {
 	if !monitor.samplePath(now.Local, order, emitter) {
 		return
 	}
-	_, _ = monitor.Random.Read(order.Seed[:]) // ChaCha8.Read never fails
+	_, _ = monitor.Random.Read(order.Seed[:]) // Source.Read never fails
 	round := monitor.findRound(order.Round)
 	if round == nil {
 		round = &probeRound{number: order.Round, lastHops: map[duty]int32{}}

@@ -33,7 +33,7 @@ var pureNames = map[string][]string{
 	"crypto/ed25519": {"NewKeyFromSeed", "PrivateKey", "PublicKey", "PublicKeySize", "SeedSize", "Sign", "SignatureSize", "Verify"},
 	"fmt":            {"Appendf", "Errorf", "Sprintf"},
 	"io":             {"Reader", "Writer"},
-	"math/rand/v2":   {"ChaCha8", "New", "NewChaCha8", "Rand"},
+	"math/rand/v2":   {"ChaCha8", "New", "Rand", "Source"}, // NewChaCha8 is not forward-secure; see csprng
 	"runtime":        {"KeepAlive"},
 	"time":           {"Duration", "Hour", "Microsecond", "Millisecond", "Minute", "Nanosecond", "Second"},
 }

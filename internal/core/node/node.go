@@ -5,6 +5,7 @@ package node
 
 import (
 	"crypto/ed25519"
+	"io"
 	"math"
 	"math/rand/v2"
 
@@ -21,6 +22,7 @@ import (
 	"treecast/internal/core/token"
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
@@ -44,9 +46,11 @@ type Config struct {
 	// what the issuer would have given a node that has been running for long.
 	TokenScheme token.Scheme
 	TokenStock  []token.Unspent
-	// Seed is the node's only source of randomness. It must be secret, and new for
-	// every start.
+	// Seed makes a simulated node reproducible, and must be new for every start. Every
+	// copy of it reveals all keys that the node has drawn, so a real node sets Entropy.
 	Seed [32]byte
+	// Entropy, if not nil, replaces Seed. Only New reads it, and it must not fail.
+	Entropy io.Reader
 	// UploadMbitPerSecond is the rate that cells and gossip share while cells are due.
 	UploadMbitPerSecond float64
 }
@@ -92,12 +96,11 @@ func New(config Config, now clock.Local) *Node {
 	node.now = node.clock.GetInstant(now)
 	// Each part has its own generator, so that what one draws tells nothing about
 	// how much another has drawn.
-	seeds := rand.NewChaCha8(config.Seed)
-	newGenerator := func() *rand.ChaCha8 {
-		var seed [32]byte
-		_, _ = seeds.Read(seed[:]) // ChaCha8.Read never fails
-		return rand.NewChaCha8(seed)
+	entropy := config.Entropy
+	if entropy == nil {
+		entropy = csprng.New(config.Seed)
 	}
+	newGenerator := func() *csprng.Generator { return csprng.NewFromReader(entropy) }
 	duties, budget := schedule.New(config.Roster), uplink.NewBudget(config.UploadMbitPerSecond)
 
 	node.inbox = inbox.New(config.Log, config.Roster.Parameters, &node.counters)

@@ -13,6 +13,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/token"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
@@ -26,7 +27,7 @@ type Config struct {
 	IsSpreadPastDeclines func(inbox.Position, message.Tag) bool
 	// RateSpread says how many neighbors say that they hold a log entry.
 	RateSpread func(inbox.Position) inbox.Spread
-	Random     *rand.ChaCha8
+	Random     csprng.Source
 	Wallet     *token.Wallet
 }
 

@@ -54,7 +54,7 @@ func newReceiptCipher(submission Submission) receiptCipher {
 
 func (c receiptCipher) sealReceipt(random io.Reader, receipt Receipt) SealedReceipt {
 	sealed := SealedReceipt{Label: c.label}
-	_, _ = random.Read(sealed.Nonce[:]) // ChaCha8.Read never fails
+	_, _ = random.Read(sealed.Nonce[:]) // Source.Read never fails
 	plaintext, _ := binary.Append(nil, binary.BigEndian, receiptPlaintext{receipt.ID, receipt.Tag, receipt.Sequence, int32(receipt.Remaining)})
 	c.aead.Seal(sealed.Ciphertext[:0], sealed.Nonce[:], plaintext, c.associatedData)
 	return sealed

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/core/schedule"
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
@@ -33,7 +34,7 @@ type Config struct {
 	Availability *availability.Tracker
 	Self         roster.Index
 	HeaderCipher onion.HeaderCipher
-	Random       *rand.ChaCha8
+	Random       csprng.Source
 	Uplink       *uplink.Budget
 	Output       *wire.Output
 	Counters     *counter.Set

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -27,7 +28,7 @@ const (
 type Wallet struct {
 	scheme  Scheme
 	members *roster.Roster
-	random  *rand.ChaCha8
+	random  csprng.Source
 	stock   []Unspent // oldest first
 	// receivedCount is the tokens received under the present key, and dueCount those
 	// still to be requested.
@@ -44,7 +45,7 @@ type Wallet struct {
 }
 
 // NewWallet returns a Wallet. If stock is not empty, it stands for the first stock.
-func NewWallet(scheme Scheme, members *roster.Roster, random *rand.ChaCha8, stock []Unspent) *Wallet {
+func NewWallet(scheme Scheme, members *roster.Roster, random csprng.Source, stock []Unspent) *Wallet {
 	wallet := &Wallet{scheme: scheme, members: members, random: random, stock: stock, dueCount: StockSize}
 	if len(stock) > 0 {
 		wallet.receivedCount, wallet.dueCount = StockSize, 0

@@ -15,8 +15,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 
+	"treecast/internal/format/csprng"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -59,7 +59,7 @@ func GetHeaderSize(fanout shape.Fanout, layer int) int {
 // rootCopy is the state shared by the subtree of one first-layer relay. Its
 // arrays are indexed by layer.
 type rootCopy struct {
-	random         *rand.ChaCha8
+	random         csprng.Source
 	sampleChildren ChildSampler
 	keys           [shape.MaxLayerCount + 1]bodyKey
 	associatedData [shape.MaxLayerCount + 1][]byte
@@ -68,14 +68,14 @@ type rootCopy struct {
 // BuildTree returns the first-layer cells of a new tree that sender emits in
 // round. The leaves receive content, or nothing if content is nil. Both cases
 // do the same work.
-func (codec *Codec) BuildTree(random *rand.ChaCha8, round uint64, sender roster.Index,
+func (codec *Codec) BuildTree(random csprng.Source, round uint64, sender roster.Index,
 	content *message.Message, sampleChildren ChildSampler,
 ) []wire.AddressedPacket {
 	var packets []wire.AddressedPacket
 	for _, firstHop := range sampleChildren(1, sender) {
 		subtree := rootCopy{random: random, sampleChildren: sampleChildren}
 		for layer := codec.fanout.LayerCount(); layer >= 1; layer-- {
-			_, _ = random.Read(subtree.keys[layer][:]) // ChaCha8.Read never fails
+			_, _ = random.Read(subtree.keys[layer][:]) // Source.Read never fails
 		}
 		packets = append(packets, codec.buildRootCopy(&subtree, round, firstHop, content))
 	}

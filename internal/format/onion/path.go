@@ -3,9 +3,9 @@ package onion
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 
+	"treecast/internal/format/csprng"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
@@ -13,7 +13,7 @@ import (
 // BuildPathProbe returns a root copy of cover that contains the path of order,
 // which must have one relay per layer. sampleChildren supplies the other branches.
 // No relay can tell it from any other root copy of cover.
-func (codec *Codec) BuildPathProbe(random *rand.ChaCha8, order *wire.PathOrder, sampleChildren ChildSampler) wire.AddressedPacket {
+func (codec *Codec) BuildPathProbe(random csprng.Source, order *wire.PathOrder, sampleChildren ChildSampler) wire.AddressedPacket {
 	subtree := rootCopy{random: random, sampleChildren: func(layer int, parent roster.Index) []roster.Index {
 		children, next := sampleChildren(layer, parent), order.Path[layer-1]
 		if parent == order.Path[layer-2] && !slices.Contains(children, next) {

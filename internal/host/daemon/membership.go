@@ -129,8 +129,9 @@ func (member *membership) newNodeConfig(state *store.Store, rotator *keyRotator,
 		Identity:            member.keys.Identity,
 		Log:                 state.Log(),
 		Outbox:              snapshot,
+		Entropy:             rand.Reader,
 		UploadMbitPerSecond: uploadMbitPerSecond,
 	}
-	_, _ = rand.Read(nodeConfig.Seed[:]) // crypto/rand.Read never fails.
+	_, _ = rand.Read(nodeConfig.Seed[:]) // only Options.WrapCore uses it; crypto/rand.Read never fails
 	return nodeConfig, nil
 }
