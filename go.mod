@@ -1,6 +1,6 @@
 module treecast
 
-go 1.26.0
+go 1.26.8
 
 require (
 	github.com/alecthomas/kong v1.17.0

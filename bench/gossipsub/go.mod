@@ -1,6 +1,6 @@
 module treecast/bench/gossipsub
 
-go 1.26.6
+go 1.26.8
 
 require (
 	github.com/alecthomas/kong v1.17.0

@@ -1,6 +1,6 @@
 module treecast/tools/plots
 
-go 1.26.0
+go 1.26.8
 
 require (
 	gonum.org/v1/plot v0.17.0

@@ -112,7 +112,7 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 	if err := addresses.validate(); err != nil {
 		return Network{}, err
 	}
-	if err := os.MkdirAll(filepath.Dir(operator.GetNodeConfigFile()), 0o700); err != nil {
+	if err := store.CreateDirectory(filepath.Dir(operator.GetNodeConfigFile())); err != nil {
 		return Network{}, err
 	}
 	lock, err := store.LockFile(operator.getPath(serveLockFileName))

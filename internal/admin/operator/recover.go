@@ -18,10 +18,10 @@ import (
 // a new directory that can replace the operator's.
 func (operator *Operator) Backup(path string) error {
 	backup := New(path)
-	if err := os.Mkdir(path, 0o700); err != nil {
-		return err
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists; a backup needs a new directory", path)
 	}
-	if err := os.Mkdir(filepath.Dir(backup.GetNodeConfigFile()), 0o700); err != nil {
+	if err := store.CreateDirectory(filepath.Dir(backup.GetNodeConfigFile())); err != nil {
 		return err
 	}
 	return operator.view(func(registry *registry) error {

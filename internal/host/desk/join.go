@@ -15,7 +15,6 @@ import (
 	"math"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 
 	"treecast/internal/admin/enrollment"
@@ -91,7 +90,7 @@ func CreateKey(keyFile string) (keys.MemberPrivate, error) {
 // Join creates a key, has the operator record its public half, and writes the
 // configuration. It is safe to repeat after any failure.
 func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOptions) (JoinResult, error) {
-	if err := os.MkdirAll(filepath.Dir(options.ConfigFile), 0o700); err != nil {
+	if err := store.CreateDirectory(filepath.Dir(options.ConfigFile)); err != nil {
 		return JoinResult{}, err
 	}
 	lock, err := store.LockFile(options.ConfigFile + ".lock")
@@ -127,7 +126,7 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err := SaveSettings(options.ConfigFile, settings); err != nil {
 		return JoinResult{}, err
 	}
-	return JoinResult{response, isRejoin}, os.Rename(draftFile, GetPendingKeyFile(resolved))
+	return JoinResult{response, isRejoin}, store.RenameFile(draftFile, GetPendingKeyFile(resolved))
 }
 
 func loadOrCreateSettings(operator keys.OperatorPublic, options JoinOptions) (settings config.Node, exists bool, err error) {

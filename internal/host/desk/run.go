@@ -8,6 +8,7 @@ import (
 	"treecast/internal/admin/rotation"
 	"treecast/internal/host/config"
 	"treecast/internal/host/daemon"
+	"treecast/internal/host/store"
 )
 
 // Run runs the node of a configuration file until ctx ends or the node fails. When a
@@ -31,7 +32,7 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 		if !<-isInForce || err != nil || ctx.Err() != nil {
 			return err
 		}
-		if err := os.Rename(GetPendingKeyFile(settings), settings.KeyFile); err != nil {
+		if err := store.RenameFile(GetPendingKeyFile(settings), settings.KeyFile); err != nil {
 			return err
 		}
 		options.Logger.Info("the new key is in force")
