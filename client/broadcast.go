@@ -51,6 +51,9 @@ type Submission struct {
 	// IsUnlimited lifts the length limit, and with it the anonymity promise, if
 	// this submission opens Channel.
 	IsUnlimited bool
+	// IsNewChannel refuses the submission with CodeChannelExists if Channel is in
+	// use, instead of linking it to that channel's broadcasts.
+	IsNewChannel bool
 	// IdempotencyKey makes a repeated submission the same broadcast.
 	IdempotencyKey string
 }
@@ -69,6 +72,9 @@ func (client *Client) Submit(ctx context.Context, submission Submission, timeout
 	}
 	if submission.IsUnlimited {
 		query.Set("unlimited", "true")
+	}
+	if submission.IsNewChannel {
+		query.Set("new_channel", "true")
 	}
 	var hasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})

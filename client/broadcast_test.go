@@ -21,7 +21,7 @@ type scriptedResponse struct {
 
 var (
 	disconnection    = scriptedResponse{}
-	storedResponse   = scriptedResponse{504, `{"id":"01","state":"pending"}`}
+	storedResponse   = scriptedResponse{202, `{"id":"01","state":"pending"}`}
 	pendingResponse  = scriptedResponse{200, `{"id":"01","state":"pending"}`}
 	acceptedResponse = scriptedResponse{200, `{"id":"01","state":"accepted"}`}
 	busyResponse     = scriptedResponse{429, `{"error":"busy"}`}

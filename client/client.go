@@ -69,7 +69,7 @@ func (client *Client) sendRequest(request *http.Request) (io.ReadCloser, error) 
 		return nil, err
 	}
 	switch response.StatusCode {
-	case http.StatusOK, http.StatusCreated, http.StatusGatewayTimeout:
+	case http.StatusOK, http.StatusCreated, http.StatusAccepted:
 		return response.Body, nil
 	}
 	defer response.Body.Close()

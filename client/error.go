@@ -16,9 +16,12 @@ const (
 	CodeNotFound         ErrorCode = "not_found"
 	CodeMethodNotAllowed ErrorCode = "method_not_allowed"
 	CodeChannelExhausted ErrorCode = "channel_exhausted"
+	CodeChannelExists    ErrorCode = "channel_exists"
 	CodeUnknownCursor    ErrorCode = "unknown_cursor"
 	CodePayloadTooLarge  ErrorCode = "payload_too_large"
 	CodeBusy             ErrorCode = "busy"
+	// CodeRevoked: the operator has shut this node out, so a repeat cannot succeed.
+	CodeRevoked ErrorCode = "revoked"
 	// CodeBroadcastFailed: the node gave up on the broadcast. Some nodes may have delivered it.
 	CodeBroadcastFailed ErrorCode = "broadcast_failed"
 	// CodeStorageFailed: the node could not write its outbox or read its log.

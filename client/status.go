@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -50,13 +51,29 @@ type Status struct {
 	Counters map[string]uint64 `json:"counters"`
 }
 
-// WarningJoining is the code of the only warning of a node that is not a member yet.
-const WarningJoining = "joining"
+// Codes of warnings.
+const (
+	// WarningJoining is the first warning of a node that is not a member yet.
+	WarningJoining = "joining"
+	// WarningRevoked: the operator has shut the node out.
+	WarningRevoked = "revoked"
+	// WarningNetworkTooSmall: the network has too few members to hide a sender.
+	WarningNetworkTooSmall = "network_too_small"
+)
 
 // Warning is a health problem, with a stable code and an explanation.
 type Warning struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
+}
+
+// FindWarning returns the warning that has code.
+func (status Status) FindWarning(code string) (warning Warning, exists bool) {
+	index := slices.IndexFunc(status.Warnings, func(warning Warning) bool { return warning.Code == code })
+	if index < 0 {
+		return Warning{}, false
+	}
+	return status.Warnings[index], true
 }
 
 // GetStatus returns the node's health.

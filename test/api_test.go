@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
@@ -43,13 +44,26 @@ func runCurlExamples(ctx context.Context, t *testing.T, node devnet.Node) {
 	if expectedCount := strings.Count(string(page), `"$URL/`); len(examples) != expectedCount || expectedCount == 0 {
 		t.Fatalf("%d of %d examples state their output", len(examples), expectedCount)
 	}
-	for _, example := range examples {
-		command := exec.CommandContext(ctx, "bash", "-c", definition+example[1])
-		command.Env = append(os.Environ(), "URL="+node.Config.APIURL(), "TOKEN="+node.Config.APIToken, "no_proxy=*")
-		if output, err := command.CombinedOutput(); !strings.Contains(string(output), example[2]) {
-			t.Errorf("%s printed %q with error %v; expected %s", example[1], output, err, example[2])
+	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		t.Errorf("the proxy received %s %s", request.Method, request.URL)
+	}))
+	defer proxy.Close()
+	checkOutput := func(commandLine, expected string) {
+		command := exec.CommandContext(ctx, "bash", "-c", definition+commandLine)
+		command.Env = append(os.Environ(), "URL="+node.Config.APIURL(), "TOKEN="+node.Config.APIToken,
+			"http_proxy="+proxy.URL, "no_proxy=", "NO_PROXY=")
+		if output, err := command.CombinedOutput(); !strings.Contains(string(output), expected) {
+			t.Errorf("%s printed %q with error %v; expected %s", commandLine, output, err, expected)
 		}
 	}
+	for _, example := range examples {
+		checkOutput(example[1], example[2])
+	}
+
+	// A form would carry the file's name, and a repeat of a pending tip would be another broadcast.
+	checkOutput(`echo text | call -F 'tip=@-;filename=from-alice.txt' "$URL/v1/broadcasts"`, "multipart form")
+	checkOutput(`call --retry 2 --data-binary once "$URL/v1/broadcasts?channel=retry&timeout=0s"`, `"state":"pending"`)
+	checkOutput(`call --data-binary next "$URL/v1/broadcasts?channel=retry&timeout=0s"`, `"sequence":2,`)
 }
 
 // describedAPI checks a node's responses against the description that it serves.
@@ -113,7 +127,8 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 	checkNoError(t, err)
 
 	var receipt client.Receipt
-	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/broadcasts?channel=a&unlimited=true&timeout=0s", "first", 504), &receipt))
+	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/broadcasts?channel=a&unlimited=true&timeout=0s", "first", 202), &receipt))
+	api.checkResponse(ctx, "POST /v1/broadcasts?channel=a&new_channel=true", "unlinked", 409)
 	api.checkResponse(ctx, "POST /v1/broadcasts?channel=b&timeout=2m", "second", 201)
 	api.checkResponse(ctx, "POST /v1/broadcasts", strings.Repeat("x", client.MaxPayloadSize+1), 413)
 	api.checkResponse(ctx, "GET /v1/broadcasts/"+receipt.Tag, "", 404)

@@ -71,7 +71,7 @@ func checkUpdatesLoseNoTip(t *testing.T) {
 		waitUntil(network.ctx, t, relay.name+" has erased its onion key", func() bool { return relay.readKeys().Keyring.Current != listed })
 	}
 	west.waitForOutput("has revoked this desk", "status")
-	west.checkRefusal("exit status 75", "send", "from a revoked desk")
+	west.checkRefusal("exit status 1", "send", "from a revoked desk")
 	admin.checkRefusal("would leave 3 relays", "operator", "revoke", "South")
 	canaryCount := network.waitForHealth("the service answers", func(operator.Health) bool { return true }).Canaries.SucceededCount
 	network.waitForHealth("a canary succeeds", func(health operator.Health) bool { return health.Canaries.SucceededCount > canaryCount })

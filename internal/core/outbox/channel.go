@@ -11,6 +11,9 @@ import (
 // yet. A submission without a channel name always gets a new one.
 func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 	if index := outbox.findChannel(submission.Channel); index >= 0 {
+		if submission.IsNewChannel {
+			return Channel{}, fmt.Errorf("%w: the name %q is in use; choose another", ErrChannelExists, submission.Channel)
+		}
 		channel := outbox.channels[index]
 		if outbox.countRemaining(channel) == 0 {
 			return Channel{}, fmt.Errorf("%w: it has carried %d broadcasts, and more would endanger its sender; open another channel",

@@ -76,6 +76,8 @@ func (submission Submission) validate() error {
 		return fmt.Errorf("%w: the idempotency key has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.IdempotencyKey), MaxIdempotencyKeySize)
 	case submission.IsUnlimited && submission.Channel == "":
 		return fmt.Errorf("%w: unlimited applies only to a named channel", ErrInvalidSubmission)
+	case submission.IsNewChannel && submission.Channel == "":
+		return fmt.Errorf("%w: new_channel applies only to a named channel", ErrInvalidSubmission)
 	}
 	return nil
 }

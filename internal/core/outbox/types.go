@@ -30,6 +30,8 @@ type Submission struct {
 	Channel string
 	// IsUnlimited lifts max_channel_length if this submission opens Channel.
 	IsUnlimited bool
+	// IsNewChannel refuses the submission with ErrChannelExists if Channel is in use.
+	IsNewChannel bool
 	// IdempotencyKey, if not empty, makes a repeated submission return the first
 	// one's Receipt.
 	IdempotencyKey string
@@ -77,6 +79,7 @@ var (
 	ErrInvalidSubmission = errors.New("invalid submission")
 	ErrPayloadTooLarge   = errors.New("payload too large")
 	ErrChannelExhausted  = errors.New("channel exhausted")
+	ErrChannelExists     = errors.New("channel exists")
 )
 
 // BusyError refuses a Submission that may succeed later.

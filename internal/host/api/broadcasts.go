@@ -1,7 +1,10 @@
 package api
 
 import (
+	"cmp"
+	"errors"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -13,10 +16,10 @@ import (
 	"treecast/internal/format/message"
 )
 
-// How long a submission waits for acceptance.
+// How long a submission waits for its outcome.
 const (
-	defaultSubmitTimeout = 30 * time.Second
-	maxSubmitTimeout     = time.Hour
+	unlimitedSubmitTimeout = time.Duration(math.MaxInt64)
+	maxSubmitTimeout       = time.Hour
 )
 
 func (handler *handler) serveSubmission(writer http.ResponseWriter, request *http.Request, query url.Values) error {
@@ -29,6 +32,11 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 		return err
 	}
 	receipt, err := handler.backend.Submit(request.Context(), submission, timeout)
+	if _, isBusy := errors.AsType[*outbox.BusyError](err); isBusy {
+		if status, statusErr := handler.backend.GetStatus(request.Context()); statusErr == nil {
+			return cmp.Or(checkRevocation(convertStatus(status)), err)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -36,7 +44,8 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	case outbox.StateAccepted:
 		writeJSON(writer, http.StatusCreated, convertReceipt(receipt))
 	case outbox.StatePending:
-		writeJSON(writer, http.StatusGatewayTimeout, convertReceipt(receipt))
+		// HTTP clients repeat a request after a 5xx status, which would be another broadcast.
+		writeJSON(writer, http.StatusAccepted, convertReceipt(receipt))
 	case outbox.StateFailed:
 		return newError(client.CodeBroadcastFailed, "broadcast %s could not be confirmed; some nodes may have delivered it", receipt.ID)
 	case outbox.StateRefused:
@@ -47,9 +56,17 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	return nil
 }
 
+// checkRevocation returns the answer that replaces busy if a repeat cannot succeed, or nil.
+func checkRevocation(status client.Status) error {
+	if warning, isRevoked := status.FindWarning(client.WarningRevoked); isRevoked {
+		return newError(client.CodeRevoked, "%s", warning.Message)
+	}
+	return nil
+}
+
 func parseTimeout(query url.Values) (time.Duration, error) {
 	if !query.Has("timeout") {
-		return defaultSubmitTimeout, nil
+		return unlimitedSubmitTimeout, nil
 	}
 	timeout, err := time.ParseDuration(query.Get("timeout"))
 	if err != nil || timeout < 0 || timeout > maxSubmitTimeout {
@@ -59,15 +76,32 @@ func parseTimeout(query url.Values) (time.Duration, error) {
 	return timeout, nil
 }
 
+// parseFlag returns false for an absent parameter.
+func parseFlag(query url.Values, name string) (bool, error) {
+	if !query.Has(name) {
+		return false, nil
+	}
+	isSet, err := strconv.ParseBool(query.Get(name))
+	if err != nil {
+		return false, newError(client.CodeInvalidRequest, "%s is %.100q; expected true or false", name, query.Get(name))
+	}
+	return isSet, nil
+}
+
 func readSubmission(request *http.Request, query url.Values) (submission outbox.Submission, err error) {
 	submission.Channel = query.Get("channel")
 	if query.Has("channel") && submission.Channel == "" {
 		return submission, newError(client.CodeInvalidRequest, "channel is empty; omit the parameter to broadcast without a channel")
 	}
-	if query.Has("unlimited") {
-		if submission.IsUnlimited, err = strconv.ParseBool(query.Get("unlimited")); err != nil {
-			return submission, newError(client.CodeInvalidRequest, "unlimited is %.100q; expected true or false", query.Get("unlimited"))
-		}
+	if submission.IsUnlimited, err = parseFlag(query, "unlimited"); err != nil {
+		return submission, err
+	}
+	if submission.IsNewChannel, err = parseFlag(query, "new_channel"); err != nil {
+		return submission, err
+	}
+	if strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "multipart/") {
+		return submission, newError(client.CodeInvalidRequest, "the body is a multipart form, whose field and file names "+
+			"would be broadcast; expected the payload alone, as with curl --data-binary @FILE")
 	}
 	if keys := request.Header.Values("Idempotency-Key"); len(keys) > 0 {
 		if len(keys) > 1 || keys[0] == "" {

@@ -21,6 +21,8 @@ const transferTimeout = 30 * time.Second
 
 const receiptPathPrefix = "/v1/broadcasts/"
 
+var submissionParameterNames = []string{"channel", "new_channel", "unlimited", "timeout"}
+
 // securityHeaders keep every response out of caches, frames and other origins.
 var securityHeaders = http.Header{
 	"Cache-Control":                {"no-store"},
@@ -56,7 +58,7 @@ type route struct {
 func NewHandler(token string, backend Backend, log LogReader) http.Handler {
 	handler := &handler{auth: newAuthenticator(token), backend: backend, log: log}
 	handler.routes = []route{
-		{http.MethodPost, "/v1/broadcasts", accessSession, []string{"channel", "unlimited", "timeout"}, handler.serveSubmission},
+		{http.MethodPost, "/v1/broadcasts", accessSession, submissionParameterNames, handler.serveSubmission},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSession, nil, handler.serveReceipt},
 		{http.MethodGet, "/v1/channels", accessSession, nil, handler.serveChannelList},
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSession, nil, handler.serveChannelClosure},

@@ -63,6 +63,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"POST /v1/broadcasts?channel=", "tip", 400, "invalid_request"},
 		{"POST /v1/broadcasts?channel=%zz", "tip", 400, "invalid_request"},
 		{"POST /v1/broadcasts?channel=a&unlimited=maybe", "tip", 400, "invalid_request"},
+		{"POST /v1/broadcasts?channel=a&new_channel=", "tip", 400, "invalid_request"},
 		{"POST /v1/broadcasts?timeout=30", "tip", 400, "invalid_request"},
 		{"POST /v1/broadcasts?timeout=-1s", "tip", 400, "invalid_request"},
 		{"POST /v1/broadcasts?timeout=2h", "tip", 400, "invalid_request"},
@@ -88,6 +89,9 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		})
 	}
 	checkError(t, fixture.sendRequest("POST", "/v1/broadcasts", "tip", "Idempotency-Key", ""), 400, "invalid_request")
+	for _, contentType := range []string{"multipart/form-data; boundary=x", "Multipart/Mixed"} {
+		checkError(t, fixture.sendRequest("POST", "/v1/broadcasts", "tip", "Content-Type", contentType), 400, "invalid_request")
+	}
 	if len(backend.submissions) > 0 {
 		t.Errorf("%d refused submissions reached the backend", len(backend.submissions))
 	}
@@ -96,7 +100,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 func TestSubmissionReachesBackendUnchanged(t *testing.T) {
 	backend := &fakeBackend{receipt: outbox.Receipt{State: outbox.StateAccepted}}
 	payload := []byte("\ufeff\xff\r\n" + strings.Repeat("\x00", 4090))
-	submission := client.Submission{Payload: payload, Channel: "a&b ö", IsUnlimited: true, IdempotencyKey: "key"}
+	submission := client.Submission{Payload: payload, Channel: "a&b ö", IsUnlimited: true, IsNewChannel: true, IdempotencyKey: "key"}
 	if _, err := newFixture(t, backend).client.Submit(t.Context(), submission, 5*time.Second); err != nil {
 		t.Fatal(err)
 	}
@@ -115,7 +119,7 @@ func TestReceiptResponses(t *testing.T) {
 		expectedRemaining string
 	}{
 		{"POST /v1/broadcasts", outbox.StateAccepted, 0, 201, "0"},
-		{"POST /v1/broadcasts", outbox.StatePending, outbox.UnlimitedRemaining, 504, "null"},
+		{"POST /v1/broadcasts", outbox.StatePending, outbox.UnlimitedRemaining, 202, "null"},
 		{"GET /v1/broadcasts/" + id.String(), outbox.StatePending, 5, 200, "5"},
 		{"GET /v1/broadcasts/" + id.String(), outbox.StateFailed, 5, 200, "5"},
 	} {
@@ -142,11 +146,20 @@ func TestUnsuccessfulSubmissions(t *testing.T) {
 		{err: errors.New("stopping"), expectedStatus: 503, expectedCode: "unavailable"},
 		{err: fmt.Errorf("a: %w", outbox.ErrChannelExhausted), expectedStatus: 409, expectedCode: "channel_exhausted"},
 		{err: fmt.Errorf("a: %w", outbox.ErrInvalidSubmission), expectedStatus: 400, expectedCode: "invalid_request"},
+		{err: outbox.ErrChannelExists, expectedStatus: 409, expectedCode: "channel_exists"},
 		{err: outbox.ErrPayloadTooLarge, expectedStatus: 413, expectedCode: "payload_too_large"},
 		{err: &outbox.BusyError{Reason: "queue is full"}, expectedStatus: 429, expectedCode: "busy"},
 	} {
 		fixture := newFixture(t, &fakeBackend{receipt: outbox.Receipt{State: test.state}, err: test.err})
 		checkError(t, fixture.sendRequest("POST", "/v1/broadcasts", "tip"), test.expectedStatus, test.expectedCode)
+	}
+}
+
+func TestSubmissionWithoutTimeoutWaitsForTheOutcome(t *testing.T) {
+	backend := &fakeBackend{receipt: outbox.Receipt{State: outbox.StateAccepted}}
+	newFixture(t, backend).sendRequest("POST", "/v1/broadcasts", "tip")
+	if backend.lastTimeout < 365*24*time.Hour {
+		t.Errorf("the backend got the timeout %s; expected none that can pass", backend.lastTimeout)
 	}
 }
 
@@ -219,7 +232,7 @@ func FuzzParseQuery(f *testing.F) {
 		if len(query["channel"])+len(query["timeout"]) != len(query) {
 			t.Errorf("parseQuery(%q) accepted %v", rawQuery, query)
 		}
-		if timeout, err := parseTimeout(query); err == nil && (timeout < 0 || timeout > maxSubmitTimeout) {
+		if timeout, err := parseTimeout(query); err == nil && query.Has("timeout") && (timeout < 0 || timeout > maxSubmitTimeout) {
 			t.Errorf("parseTimeout accepted %s", timeout)
 		}
 	})

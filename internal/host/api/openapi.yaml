@@ -16,10 +16,12 @@ paths:
       summary: Broadcast a payload, which every member can read
       parameters:
         - {name: channel, in: query, schema: {type: string, minLength: 1}, description: A local name of at most 128 bytes. Its broadcasts share a tag and are delivered in order.}
+        - {name: new_channel, in: query, schema: {type: boolean}, description: Refuse the request with channel_exists if the channel's name is in use.}
         - {name: unlimited, in: query, schema: {type: boolean}, description: "If this request opens the channel, it has no length limit and no anonymity promise."}
-        - {name: timeout, in: query, schema: {type: string, default: 30s}, description: "How long to wait for acceptance, from 0s to 1h."}
+        - {name: timeout, in: query, schema: {type: string}, description: "How long to wait for acceptance, from 0s to 1h. By default until the outcome is final."}
         - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}, description: "Makes a repeat the same broadcast, until 2 minutes after acceptance."}
       requestBody:
+        description: The payload alone. A multipart form is refused.
         required: true
         content:
           application/octet-stream: {schema: {type: string, format: binary, minLength: 1, maxLength: 4096}}
@@ -27,8 +29,8 @@ paths:
         "201":
           description: Accepted. The network no longer needs this node to deliver the broadcast.
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
-        "504":
-          description: Pending at the timeout. The broadcast is stored, and the node keeps sending it.
+        "202":
+          description: Pending at the timeout, or when the node stops. The broadcast is stored, and the node keeps sending it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         "429": {$ref: "#/components/responses/Busy"}
         default: {$ref: "#/components/responses/Error"}
@@ -213,8 +215,8 @@ components:
       properties:
         error:
           type: string
-          enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, channel_exhausted, unknown_cursor,
-                 payload_too_large, busy, broadcast_failed, storage_failed, unavailable]
+          enum: [invalid_request, unauthorized, forbidden, revoked, not_found, method_not_allowed, channel_exhausted,
+                 channel_exists, unknown_cursor, payload_too_large, busy, broadcast_failed, storage_failed, unavailable]
         message: {type: string}
     Receipt:
       type: object

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 
@@ -8,18 +9,20 @@ import (
 )
 
 // NewWaitingHandler returns the API of a node that is not a member yet. Its status
-// has only the warning, and it refuses every other request with that warning.
-func NewWaitingHandler(token string, getWarning func() client.Warning) http.Handler {
+// has only the warnings, and it refuses every other request with the first of them.
+func NewWaitingHandler(token string, getWarnings func() []client.Warning) http.Handler {
 	auth := newAuthenticator(token)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		maps.Copy(writer.Header(), securityHeaders)
-		switch warning := getWarning(); {
+		status := client.Status{Warnings: getWarnings(), Counters: map[string]uint64{}}
+		switch {
 		case checkRequestSource(request) != nil || auth.getAccessLevel(getBearerToken(request)) < accessSession:
 			writeError(writer, newError(client.CodeUnauthorized, "this node has not joined its network yet; \"treecast status\" says why"))
 		case request.URL.Path == "/v1/status":
-			writeJSON(writer, http.StatusOK, client.Status{Warnings: []client.Warning{warning}, Counters: map[string]uint64{}})
+			writeJSON(writer, http.StatusOK, status)
 		default:
-			writeError(writer, newError(client.CodeBusy, "this node has not joined its network yet: %s", warning.Message))
+			busyErr := newError(client.CodeBusy, "this node has not joined its network yet: %s", status.Warnings[0].Message)
+			writeError(writer, cmp.Or[error](checkRevocation(status), busyErr))
 		}
 	})
 }

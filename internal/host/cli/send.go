@@ -22,7 +22,7 @@ type sendCommand struct {
 	IdempotencyKey string        `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
 	JSON           bool          `help:"Print the receipt as JSON."`
-	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Default: standard input, unchanged."`
+	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
 }
 
 // Validate refuses an empty --channel, such as an unset shell variable. Sending without
@@ -75,7 +75,7 @@ func (command *sendCommand) Run() error {
 // readPayload reads one byte past the limit, so that the node refuses an oversize
 // payload and an endless input ends.
 func (command *sendCommand) readPayload() ([]byte, error) {
-	if command.Text != nil {
+	if command.Text != nil && *command.Text != "-" {
 		return []byte(*command.Text), nil
 	}
 	payload, err := io.ReadAll(io.LimitReader(os.Stdin, client.MaxPayloadSize+1))

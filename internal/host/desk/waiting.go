@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"treecast/client"
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
 	"treecast/internal/host/transport"
@@ -19,9 +18,8 @@ func serveWaitingAPI(ctx context.Context, settings config.Node, watcher *keyWatc
 	if err != nil {
 		return fmt.Errorf("bind the API address: %w", err)
 	}
-	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: api.NewWaitingHandler(settings.APIToken, func() client.Warning {
-		return client.Warning{Code: client.WarningJoining, Message: watcher.getProgress()}
-	})}
+	handler := api.NewWaitingHandler(settings.APIToken, watcher.listJoiningWarnings)
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: handler}
 	// Every response is immediate, and none may outlive this server on an open connection.
 	server.SetKeepAlivesEnabled(false)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/admin/enrollment"
 	"treecast/internal/core/node"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
@@ -32,6 +33,8 @@ type keyWatcher struct {
 	logger     *slog.Logger
 	// progress says what the key waits for. It is nil while no key is pending.
 	progress atomic.Pointer[string]
+	// isRefused: the operator refused the pending key at the latest check-in.
+	isRefused atomic.Bool
 
 	// key is the pending key. listing is nil until a roster lists it.
 	key         keys.MemberPublic
@@ -105,6 +108,8 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 		return err
 	}
 	response, err := service.CheckIn(ctx)
+	_, isRefused := errors.AsType[*enrollment.Refusal](err)
+	watcher.isRefused.Store(isRefused)
 	if err != nil {
 		return err
 	}
@@ -158,12 +163,24 @@ func (watcher *keyWatcher) getProgress() string {
 	return "contacting the operator"
 }
 
-// editWarnings reports a pending key in place of the core's refusal of its roster.
+// listJoiningWarnings returns the warnings of a node that has no key in force.
+func (watcher *keyWatcher) listJoiningWarnings() []client.Warning {
+	warnings := []client.Warning{{Code: client.WarningJoining, Message: watcher.getProgress()}}
+	if watcher.isRefused.Load() {
+		warnings = append(warnings, client.Warning{Code: client.WarningRevoked, Message: "the operator refuses this desk's key"})
+	}
+	return warnings
+}
+
+// editWarnings reports a pending key in place of the core's refusal of its roster, and
+// of a revocation that the key will end.
 func (watcher *keyWatcher) editWarnings(warnings []node.Warning) []node.Warning {
 	message := watcher.progress.Load()
 	if message == nil {
 		return warnings
 	}
-	warnings = slices.DeleteFunc(warnings, func(warning node.Warning) bool { return warning.Code == "roster_refused" })
+	warnings = slices.DeleteFunc(warnings, func(warning node.Warning) bool {
+		return warning.Code == "roster_refused" || warning.Code == client.WarningRevoked && !watcher.isRefused.Load()
+	})
 	return append(warnings, node.Warning{Code: "key_pending", Message: *message})
 }

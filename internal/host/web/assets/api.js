@@ -20,7 +20,7 @@ async function sendRequest(method, path, { query = {}, headers, token = sessionS
   const response = await fetch(`${path}?${parameters}`, {
     ...options, method, cache: 'no-store', headers: { ...headers, Authorization: `Bearer ${token}` },
   });
-  if (response.ok || response.status === 504) return response; // 504 carries a pending receipt.
+  if (response.ok) return response;
   const body = await response.json();
   throw body.error === 'unavailable' ? new Error(body.message) : new APIError(body, response);
 }
