@@ -47,6 +47,9 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	if refusal := node.rosters.GetRefusal(); refusal != nil {
 		warn(true, "roster_refused", refusal.Error())
 	}
+	if err := node.rosters.GetUpgradeError(); err != nil {
+		warn(true, "upgrade_required", fmt.Sprintf("install the current release of Treecast, because the operator has signed %v", err))
+	}
 	warn(status.IsReady && !node.prober.HasRecentProof(now), "majority_unproven",
 		"too few relays answer to rule out a partition; broadcasts stay pending until more do")
 	warn(status.IsReady && node.gossip.IsBacklogged(), "backlogged",

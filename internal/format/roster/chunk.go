@@ -2,7 +2,6 @@ package roster
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -81,8 +80,9 @@ func (assembler *Assembler) WriteChunk(output io.Writer, chunk Chunk) error {
 	if chunk.First != assembler.next || chunk.End <= chunk.First || int64(chunk.End) > int64(certificate.memberCount) {
 		return fmt.Errorf("roster chunk covers members %d to %d; expected %d to at most %d", chunk.First, chunk.End, assembler.next, certificate.memberCount)
 	}
+	prefix, signature := certificate.splitEncoding()
 	if chunk.First == 0 {
-		if _, err := output.Write(certificate.encoded[:preambleSize]); err != nil {
+		if _, err := output.Write(prefix); err != nil {
 			return err
 		}
 	}
@@ -110,6 +110,6 @@ func (assembler *Assembler) WriteChunk(output io.Writer, chunk Chunk) error {
 	if assembler.next = chunk.End; !assembler.IsComplete() {
 		return nil
 	}
-	_, err := output.Write(slices.Concat(assembler.relays, certificate.encoded[preambleSize+sha256.Size:]))
+	_, err := output.Write(slices.Concat(assembler.relays, signature))
 	return err
 }

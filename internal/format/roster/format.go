@@ -9,20 +9,29 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 
+	"treecast/internal/format/extension"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/shape"
 )
 
-// FormatVersion is the version of the roster encoding.
-const FormatVersion = 1
+// The versions of the roster encoding. A roster has versionWithFields exactly if it has
+// extension fields, which follow its preamble after their size.
+const (
+	versionWithoutFields = 1
+	versionWithFields    = 2
+	fieldsLengthSize     = 2
+)
 
 // Limits on a roster's size.
 const (
 	MinRelayCount  = 4
 	MaxMemberCount = 1 << 20
+	// MaxCertificateSize exceeds the size of every certificate.
+	MaxCertificateSize = 1024 + extension.MaxSize
 	// MaxEncodedSize exceeds the size of every roster.
-	MaxEncodedSize = (MaxMemberCount + 8) * (memberSize + 4)
+	MaxEncodedSize = MaxCertificateSize + MaxMemberCount*(memberSize+4)
 )
 
 // Layout of one member entry, after its three keys.
@@ -67,17 +76,26 @@ func (signer Signer) Sign(header Header, members []Member) (*Roster, error) {
 	if err := header.Parameters.Validate(); err != nil {
 		return nil, fmt.Errorf("roster parameters: %w", err)
 	}
+	encoded, _, err := signer.Encode(header, members)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(encoded, signer.Operator)
+}
+
+// Encode returns a signed roster and its certificate, which this build may be unable to use.
+func (signer Signer) Encode(header Header, members []Member) (encoded, certificate []byte, err error) {
 	var entries, relays []byte
 	directory := Index(noDirectory)
 	indexByIdentity := make(map[keys.IdentityPublic]int, len(members))
 	for index, member := range members {
 		if firstIndex, exists := indexByIdentity[member.Keys.Identity]; exists {
-			return nil, fmt.Errorf("roster members %d and %d have the same identity key", firstIndex, index)
+			return nil, nil, fmt.Errorf("roster members %d and %d have the same identity key", firstIndex, index)
 		}
 		indexByIdentity[member.Keys.Identity] = index
 		if member.IsDirectory {
 			if directory != noDirectory {
-				return nil, fmt.Errorf("roster members %d and %d are both the directory", directory, index)
+				return nil, nil, fmt.Errorf("roster members %d and %d are both the directory", directory, index)
 			}
 			directory = Index(index)
 		}
@@ -90,42 +108,59 @@ func (signer Signer) Sign(header Header, members []Member) (*Roster, error) {
 		}
 		entries = appendMember(entries, member, rank)
 	}
+	fields := encodeFields(header.Parameters.listParameterFields(), header.UnknownFields)
 	start := preamble{
-		Magic: magic, FormatVersion: FormatVersion, Operator: signer.Operator, Delegation: signer.Delegation,
+		Magic: magic, FormatVersion: versionWithoutFields, Operator: signer.Operator, Delegation: signer.Delegation,
 		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, TokenKey: header.TokenKey, Directory: directory,
 		Scalars: header.Parameters.Scalars, MemberCount: uint32(len(members)), RelayCount: uint32(len(relays) / 4),
 	}
 	for layer, childCount := range header.Parameters.Fanout {
 		start.Fanout[layer] = uint8(childCount)
 	}
-	encoded, err := binary.Append(nil, binary.BigEndian, start)
+	prefix, err := encodePrefix(start, fields)
 	if err != nil {
-		return nil, fmt.Errorf("encode roster: %w", err)
+		return nil, nil, fmt.Errorf("encode roster: %w", err)
 	}
-	encoded = append(append(encoded, entries...), relays...)
-	return Parse(append(encoded, signer.Key.Sign(sha256.Sum256(buildSignedPart(encoded)))...), signer.Operator)
+	tables := slices.Concat(entries, relays)
+	signedPart := buildSignedPart(prefix, tables)
+	signature := signer.Key.Sign(sha256.Sum256(signedPart))
+	return slices.Concat(prefix, tables, signature), slices.Concat(signedPart, signature), nil
+}
+
+// encodePrefix returns the part of a roster that precedes its members.
+func encodePrefix(start preamble, fields []byte) ([]byte, error) {
+	if len(fields) == 0 {
+		return binary.Append(nil, binary.BigEndian, start)
+	}
+	start.FormatVersion = versionWithFields
+	prefix, err := binary.Append(nil, binary.BigEndian, start)
+	return append(binary.BigEndian.AppendUint16(prefix, uint16(len(fields))), fields...), err
 }
 
 // Parse verifies that operator signed encoded and that it is well-formed. The
 // Roster refers to encoded, which must not change while the Roster is reachable.
 func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
-	start, err := parsePreamble(encoded, operator)
+	start, err := parsePrefix(encoded, operator)
 	if err != nil {
 		return nil, err
 	}
-	relaysOffset := preambleSize + int(start.MemberCount)*memberSize
+	relaysOffset := start.size + int(start.MemberCount)*memberSize
 	signatureOffset := relaysOffset + int(start.RelayCount)*4
 	if expected := signatureOffset + ed25519.SignatureSize; len(encoded) != expected {
 		return nil, fmt.Errorf("roster has %d bytes; expected %d for %d members", len(encoded), expected, start.MemberCount)
 	}
-	certificate, err := ParseCertificate(append(buildSignedPart(encoded[:signatureOffset]), encoded[signatureOffset:]...), operator)
+	signedPart := buildSignedPart(encoded[:start.size], encoded[start.size:signatureOffset])
+	certificate, err := ParseCertificate(append(signedPart, encoded[signatureOffset:]...), operator)
 	if err != nil {
 		return nil, err
+	}
+	if certificate.upgradeError != nil {
+		return nil, certificate.upgradeError
 	}
 	roster := &Roster{
 		Header: certificate.Header, certificate: certificate,
 		operator: operator, networkID: operator.NetworkID(), directory: start.Directory, encoded: encoded,
-		members: encoded[preambleSize:relaysOffset], relays: encoded[relaysOffset:signatureOffset],
+		members: encoded[start.size:relaysOffset], relays: encoded[relaysOffset:signatureOffset],
 	}
 	if err := roster.validateRelays(); err != nil {
 		return nil, err
@@ -138,7 +173,29 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 	return roster, nil
 }
 
-// parsePreamble checks the start of a roster or a certificate, but no signature.
+// parsedPrefix is the part that a roster and its certificate share.
+type parsedPrefix struct {
+	preamble
+	fields []byte
+	size   int
+}
+
+// parsePrefix checks the start of a roster or a certificate, but no signature.
+func parsePrefix(encoded []byte, operator keys.OperatorPublic) (parsedPrefix, error) {
+	start, err := parsePreamble(encoded, operator)
+	if err != nil || start.FormatVersion == versionWithoutFields {
+		return parsedPrefix{preamble: start, size: preambleSize}, err
+	}
+	fieldsOffset := preambleSize + fieldsLengthSize
+	if len(encoded) >= fieldsOffset {
+		size := fieldsOffset + int(binary.BigEndian.Uint16(encoded[preambleSize:]))
+		if size > fieldsOffset && size <= len(encoded) {
+			return parsedPrefix{start, encoded[fieldsOffset:size], size}, nil
+		}
+	}
+	return parsedPrefix{}, errors.New("the roster's extension fields are truncated or empty")
+}
+
 func parsePreamble(encoded []byte, operator keys.OperatorPublic) (start preamble, err error) {
 	_, err = binary.Decode(encoded, binary.BigEndian, &start)
 	switch {
@@ -146,8 +203,9 @@ func parsePreamble(encoded []byte, operator keys.OperatorPublic) (start preamble
 		err = errors.New("not a Treecast roster: the magic number is missing")
 	case err != nil:
 		err = fmt.Errorf("roster is truncated at %d bytes", len(encoded))
-	case start.FormatVersion != FormatVersion:
-		err = fmt.Errorf("roster has format version %d; this build reads version %d", start.FormatVersion, FormatVersion)
+	case start.FormatVersion != versionWithoutFields && start.FormatVersion != versionWithFields:
+		err = fmt.Errorf("roster has format version %d; this build reads versions %d and %d",
+			start.FormatVersion, versionWithoutFields, versionWithFields)
 	case start.Operator != operator:
 		err = fmt.Errorf("roster is from operator key %x; expected %x", start.Operator, operator)
 	case start.Serial > start.Delegation.MaxSerial:

@@ -15,6 +15,8 @@ type History struct {
 	refused       *Roster
 	refusal       error
 	refusedSerial uint64
+	// unsupported is the newest known roster that only a later release can use, or nil.
+	unsupported *Certificate
 }
 
 // NewHistory returns the History of member self with initial in force.
@@ -50,13 +52,16 @@ func (history *History) FindSuccessor(serial uint64) *Roster {
 
 // RecordCertificate notes that a roster exists, and reports whether to download it now.
 func (history *History) RecordCertificate(next *Certificate) bool {
+	if next.upgradeError != nil && (history.unsupported == nil || next.Serial > history.unsupported.Serial) {
+		history.unsupported = next
+	}
 	if history.GetNewest().CheckUpdate(next) != nil {
 		return false
 	}
 	if history.missing == nil || next.ActivationRound < history.missing.ActivationRound {
 		history.missing = next
 	}
-	return next.Serial > history.refusedSerial && !history.mustWait(next)
+	return next.upgradeError == nil && next.Serial > history.refusedSerial && !history.mustWait(next)
 }
 
 // mustWait reports whether the pending roster has rounds of its own before next.
@@ -116,6 +121,14 @@ func (history *History) IsPreviousInForce(round uint64) bool {
 // IsRevoked reports whether a roster that revokes this member is in force in round.
 func (history *History) IsRevoked(round uint64) bool {
 	return history.refused != nil && !history.refused.IsActive(history.self) && round >= history.refused.ActivationRound
+}
+
+// GetUpgradeError returns why this build cannot use a roster that is newer than those held, or nil.
+func (history *History) GetUpgradeError() error {
+	if history.unsupported == nil || history.unsupported.Serial <= history.GetNewest().Serial {
+		return nil
+	}
+	return history.unsupported.upgradeError
 }
 
 // GetRefusal returns why this member cannot use the newest roster that it has seen, or nil.

@@ -24,7 +24,8 @@ type Parameters struct {
 	Scalars
 }
 
-// Scalars are the fixed-size Parameters, in the order of the roster format.
+// Scalars are the Parameters in the roster's preamble, in its order. Released rosters fix this
+// layout: a new parameter goes into Parameters and listParameterFields.
 type Scalars struct {
 	// TreesPerRound is the number of trees that every node emits per round. It
 	// limits one node's attempt rate, and cover traffic is proportional to it.

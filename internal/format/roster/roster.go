@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"runtime"
 
+	"treecast/internal/format/extension"
 	"treecast/internal/format/keys"
 )
 
@@ -48,6 +49,8 @@ type Header struct {
 	Seed       [keys.Size]byte
 	Parameters Parameters
 	TokenKey   TokenKey
+	// UnknownFields are the extension fields that this build skips.
+	UnknownFields []extension.Field
 }
 
 // Roster is a verified roster. It is immutable and safe for concurrent use.

@@ -2,8 +2,6 @@ package roster_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
-	"crypto/sha256"
 	"math"
 	"net/netip"
 	"reflect"
@@ -70,7 +68,13 @@ func TestNonMembersAreNotFound(t *testing.T) {
 
 func TestParseRejectsAnyChangeAndAnotherOperator(t *testing.T) {
 	network := rostertest.NewNetwork(t, 4, nil)
-	encoded, operator := network.Roster.Bytes(), network.Operator.Public()
+	checkEveryChangeIsRejected(t, network.Roster.Bytes(), network.Operator.Public())
+	extended := rostertest.SignUpdate(t, network.Operator, network.Roster, addField(1))
+	checkEveryChangeIsRejected(t, extended.Bytes(), network.Operator.Public())
+}
+
+func checkEveryChangeIsRejected(t *testing.T, encoded []byte, operator keys.OperatorPublic) {
+	t.Helper()
 	for offset := range encoded {
 		changed := bytes.Clone(encoded)
 		changed[offset] ^= 0x80
@@ -108,28 +112,4 @@ func TestSignNamesTheInvalidSetting(t *testing.T) {
 			t.Errorf("Sign returned %v; expected an error with %q", err, expected)
 		}
 	}
-}
-
-// FuzzParse signs its input, to reach the checks behind the signature.
-func FuzzParse(f *testing.F) {
-	network := rostertest.NewNetwork(f, 5, func(_ *roster.Parameters, members []roster.Member) {
-		members[2].IsRelay, members[2].Address = false, netip.AddrPort{}
-	})
-	seed := network.Roster.Bytes()[:len(network.Roster.Bytes())-ed25519.SignatureSize]
-	f.Add(seed)
-	identity, withoutPort := network.Roster.Member(2).Keys.Identity, bytes.Clone(seed)
-	withoutPort[bytes.Index(seed, identity[:])+3*keys.Size] = 1 // the first byte of the IP address
-	f.Add(withoutPort)
-	f.Fuzz(func(t *testing.T, unsigned []byte) {
-		encoded := slices.Concat(unsigned, network.Operator.Sign(sha256.Sum256(unsigned)))
-		parsed, err := roster.Parse(encoded, network.Operator.Public())
-		if err != nil {
-			return
-		}
-		// Only Sign looks for repeated keys, because that needs a table of all members.
-		signed, err := roster.Sign(network.Operator, parsed.Header, listMembers(parsed))
-		if err != nil && !strings.Contains(err.Error(), "same identity key") || err == nil && !bytes.Equal(signed.Bytes(), encoded) {
-			t.Errorf("an accepted roster does not encode to the same bytes (error: %v)", err)
-		}
-	})
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/extension"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -19,7 +20,8 @@ const maxPosition = 1 << 62
 var errTruncated = errors.New("truncated")
 
 // ParseFrame is the inverse of AppendFrame, and accepts no other encoding of a
-// frame. It verifies the signature of every body, and copies what it keeps.
+// frame. It verifies the signature of every body, and copies what it keeps. For a critical
+// extension field, its error wraps extension.ErrUpgradeRequired.
 func ParseFrame(network keys.NetworkID, encoded []byte) (*Frame, error) {
 	frame, err := ParseUnverifiedFrame(network, encoded)
 	if err != nil {
@@ -124,7 +126,21 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	if parts&hasListing != 0 {
 		frame.Listing = reader.readListing()
 	}
+	if parts&hasFields != 0 {
+		frame.UnknownFields = reader.readFields()
+	}
 	return frame
+}
+
+func (reader *frameReader) readFields() []extension.Field {
+	fields, err := extension.Parse(reader.readBytes(reader.readCount("size of the extension fields", extension.MaxSize)))
+	if err == nil {
+		err = extension.CheckSkippable(fields)
+	}
+	if err != nil {
+		reader.fail(err)
+	}
+	return fields
 }
 
 func (reader *frameReader) readListing() *Listing {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"treecast/internal/format/extension"
 	"treecast/internal/format/message"
 )
 
@@ -24,6 +25,7 @@ const (
 	hasDeclines
 	hasListingRequest
 	hasListing
+	hasFields
 	allParts = 1<<iota - 1
 )
 
@@ -55,6 +57,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
 		len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
 		len(frame.Declines) > 0, frame.ListingRequest != nil, frame.Listing != nil,
+		len(frame.UnknownFields) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -127,6 +130,9 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeBytes(frame.Declines[index][:])
 	}
 	writer.writeListingParts(frame)
+	fields := extension.Append(nil, frame.UnknownFields)
+	writer.writeCount(len(fields))
+	writer.writeBytes(fields)
 }
 
 func (writer *frameWriter) writeListingParts(frame *Frame) {

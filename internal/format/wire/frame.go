@@ -5,13 +5,14 @@ package wire
 
 import (
 	"treecast/internal/format/clock"
+	"treecast/internal/format/extension"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
 // Version is the version of the packet and frame encodings. The transport puts
 // it in every datagram and negotiates it for every link.
-const Version = 1
+const Version = 2
 
 // Limits on one Frame. ParseFrame enforces them.
 const (
@@ -29,7 +30,7 @@ const (
 	// MaxBitmapSize holds one bit for each member of the largest roster.
 	MaxBitmapSize = 129 << 10
 	// MaxCertificateSize bounds RosterOffer.Certificate.
-	MaxCertificateSize = 1024
+	MaxCertificateSize = roster.MaxCertificateSize
 )
 
 // LinkID identifies one gossip connection. The driver assigns it and never
@@ -80,6 +81,8 @@ type Frame struct {
 	// Listing answers ListingRequest. One request may be unanswered at a time.
 	ListingRequest *ListingRequest
 	Listing        *Listing
+	// UnknownFields are the optional extension fields of a later release, which this build skips.
+	UnknownFields []extension.Field
 }
 
 // ListingRequest asks for the keys of the log entries from time From and position First on.

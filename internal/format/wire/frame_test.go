@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"treecast/internal/format/extension"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -38,6 +39,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		Declines: []message.Tag{{1}},
 
 		Bitmap:         []byte{1},
+		UnknownFields:  []extension.Field{{Tag: 1}, {Tag: extension.Critical - 1, Value: []byte("value")}},
 		ListingRequest: &wire.ListingRequest{From: math.MaxInt64, First: maxPosition},
 		Listing:        &wire.Listing{First: maxPosition - wire.MaxListingCount, Keys: []message.Key{{Hour: math.MaxUint32, Short: 1}, {}}},
 	}
@@ -65,6 +67,7 @@ func TestFramesRoundTrip(t *testing.T) {
 			Answers:  drawList(t, "answers", rapid.SampledFrom([]wire.Answer{{}, {Presence: wire.PresenceRemoved}, full.Answers[0]})),
 			Declines: drawList(t, "declines", rapid.SampledFrom(full.Declines)),
 
+			UnknownFields:  rapid.SampledFrom([][]extension.Field{nil, full.UnknownFields}).Draw(t, "fields"),
 			Bitmap:         drawList(t, "bitmap", rapid.Byte()),
 			ListingRequest: rapid.SampledFrom([]*wire.ListingRequest{nil, {}, full.ListingRequest}).Draw(t, "listingRequest"),
 			Listing:        rapid.SampledFrom([]*wire.Listing{nil, full.Listing, {Keys: drawList(t, "keys", rapid.Make[message.Key]())}}).Draw(t, "listing"),
@@ -91,6 +94,7 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.Queries, frame.Answers = slices.Repeat(frame.Queries, wire.MaxQueryCount), slices.Repeat(frame.Answers, wire.MaxQueryCount)
 	frame.Declines = slices.Repeat(frame.Declines, wire.MaxDeclineCount)
 	frame.Listing.Keys = slices.Repeat(frame.Listing.Keys, wire.MaxListingCount/2)
+	frame.UnknownFields = []extension.Field{{Value: make([]byte, extension.MaxSize-4)}}
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)
 	frame.RosterOffer, frame.RosterRequest = &wire.RosterOffer{Certificate: make([]byte, wire.MaxCertificateSize)}, &wire.RosterRequest{}
 	frame.RosterChunk = &wire.RosterChunk{Chunk: roster.Chunk{Records: make([]byte, roster.MaxChunkSize)}}
@@ -107,7 +111,9 @@ func TestParseFrameNamesWhatIsMalformed(t *testing.T) {
 	for expected, encoded := range map[string][]byte{
 		"truncated":           encode(wire.Frame{Hello: &wire.Hello{}})[:5],
 		"bitmap size is":      encode(wire.Frame{Bitmap: make([]byte, wire.MaxBitmapSize+1)}),
-		"parts is":            {0x80, 0x80, 0x04},
+		"parts is":            {0x80, 0x80, 0x80, 0x40},
+		"upgrade required":    encode(wire.Frame{UnknownFields: []extension.Field{{Tag: extension.Critical}}}),
+		"out of order":        encode(wire.Frame{UnknownFields: []extension.Field{{Tag: 2}, {Tag: 1}}}),
 		"trailing":            append(encode(wire.Frame{}), 0),
 		"the limit":           make([]byte, wire.MaxFrameSize+1),
 		"minimal varint":      append(bytes.Clone(request[:len(request)-1]), 0x80, 0),
