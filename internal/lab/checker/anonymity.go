@@ -69,30 +69,16 @@ type Anonymity struct {
 	NamedShareDetails *NamedShares `json:"named_share_details"`
 }
 
-// AddAnonymity adds the adversary's result to the report, with a violation of P4
-// for each share that is significantly above MaxNamedShare.
+// AddAnonymity adds the adversary's result to the report, and checks P4.
 func (report *Report) AddAnonymity(plan *scenario.Plan, shares NamedShares) {
 	report.Anonymity = Anonymity{
 		NamedShare: &shares.All.Share, NamedShareDetails: &shares,
 		NamedShareByEstimator: extractShares(shares.ByEstimator), NamedShareByChannelLength: extractShares(shares.ByChannelLength),
 	}
-	isPromised := plan.PeerCount >= roster.MinAnonymousMemberCount && plan.Adversary.Share <= MaxAdversaryShare
-	checkShare := func(subject string, named NamedShare) {
-		if isPromised && named.Low > MaxNamedShare {
-			report.Violations = append(report.Violations,
-				Violation{"P4", fmt.Sprintf("of %s, %s named %s; the limit is 5%%", subject, named.Estimator, named)})
-		}
-	}
-	checkShare("the accepted broadcasts", shares.All)
 	if shares.Retried != nil {
 		report.NamedShareRetried = &shares.Retried.Share
-		checkShare("the retried broadcasts", *shares.Retried)
 	}
-	for _, length := range slices.Sorted(maps.Keys(shares.ByChannelLength)) {
-		if length <= int(plan.Parameters.MaxChannelLength) {
-			checkShare(fmt.Sprintf("the channels of length %d", length), shares.ByChannelLength[length])
-		}
-	}
+	report.checkExposure(plan, shares)
 }
 
 func extractShares[Key comparable](detailed map[Key]NamedShare) map[Key]float64 {

@@ -44,15 +44,15 @@ func (checker *Checker) findExcesses() excesses {
 	return found
 }
 
-// suspendDeadline reports whether the network was beyond the fault bound around
-// the acceptance of a broadcast. P1 then sets no deadline, but every peer must
-// still catch up on the broadcast.
-func (found excesses) suspendDeadline(record *broadcast) bool {
-	return slices.ContainsFunc(found, record.getDeadlineSpan().overlaps)
+// overlapDeadline reports whether the network was beyond the fault bound around the
+// acceptance of a broadcast. Every peer must then catch up on it.
+func (found excesses) overlapDeadline(record *broadcast) bool {
+	return slices.ContainsFunc(found, record.getDeadlineSpan().overlaps) ||
+		found.extendDeadline(record) > record.acceptedAt+DeliveryDeadline
 }
 
-// getDeadlineSpan returns the interval throughout which a peer must be present,
-// and the network below the fault bound, for the deadline to apply.
+// getDeadlineSpan returns the interval throughout which a peer must be present
+// to count for an accepted broadcast.
 func (record *broadcast) getDeadlineSpan() interval {
 	return interval{record.acceptedAt - UptimeBeforeAcceptance, record.acceptedAt + DeliveryDeadline}
 }

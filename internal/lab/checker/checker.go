@@ -29,6 +29,8 @@ const (
 	// UptimeBeforeAcceptance: a peer counts for a broadcast if it is honest and
 	// present from this long before acceptance until DeliveryDeadline after.
 	UptimeBeforeAcceptance = 10 * time.Second
+	// minAbsence: a shorter pause or partition is a delay, and the peer stays present.
+	minAbsence = time.Second
 	// PartitionDetectionLimit is how long after a cut a sender in the minority may
 	// still accept on evidence from before the cut.
 	PartitionDetectionLimit = 5 * time.Second
@@ -43,8 +45,10 @@ type Checker struct {
 	plan       *scenario.Plan
 	recorders  []Recorder
 	broadcasts []broadcast
-	// resolveMutex guards broadcast.deliveredAs.
+	// resolveMutex guards broadcast.deliveredAs and tagIndexes.
 	resolveMutex sync.Mutex
+	// tagIndexes numbers the tags of channels. A channel has several if its sender lost its key.
+	tagIndexes map[message.Tag]int
 }
 
 // outcome is the latest answer to a submission.
@@ -86,6 +90,8 @@ type broadcast struct {
 	// storedAt is the time of the first receipt, and receipt its content.
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
+	// rejectedAt is the time of a refusal or a failure.
+	rejectedAt time.Duration
 	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.
 	reportDelay time.Duration
 	// deliveredAs lists the distinct identities with which the payload was delivered.
@@ -96,10 +102,23 @@ func (record *broadcast) isStored() bool {
 	return record.outcome == outcomePending || record.outcome == outcomeAccepted || record.outcome == outcomeFailed
 }
 
+// getAnswerTime returns the time of the final answer, or forever.
+func (record *broadcast) getAnswerTime() time.Duration {
+	switch record.outcome {
+	case outcomeAccepted:
+		return record.acceptedAt
+	case outcomeRefused, outcomeFailed:
+		return record.rejectedAt
+	default:
+		return forever
+	}
+}
+
 // New returns an empty record of a run of plan. Every peer begins as AbsenceDown.
 func New(plan *scenario.Plan) *Checker {
 	checker := &Checker{
 		plan: plan, recorders: make([]Recorder, len(plan.Peers)), broadcasts: make([]broadcast, len(plan.Submissions)),
+		tagIndexes: map[message.Tag]int{},
 	}
 	for index, peer := range plan.Peers {
 		checker.recorders[index] = Recorder{plan: plan, isHonest: !peer.IsAdversary}
@@ -121,8 +140,9 @@ func (checker *Checker) RecordSubmit(number int, at time.Duration) {
 func (checker *Checker) RecordSkip(number int) { checker.broadcasts[number].outcome = outcomeSkipped }
 
 // RecordRefusal records that the sender refused a submission.
-func (checker *Checker) RecordRefusal(number int, refusal Refusal) {
-	checker.broadcasts[number].outcome, checker.broadcasts[number].refusal = outcomeRefused, refusal
+func (checker *Checker) RecordRefusal(number int, at time.Duration, refusal Refusal) {
+	record := &checker.broadcasts[number]
+	record.outcome, record.refusal, record.rejectedAt = outcomeRefused, refusal, at
 }
 
 // RecordReceipt records a state that the sender reported. It ignores
@@ -142,9 +162,9 @@ func (checker *Checker) RecordReceipt(number int, at time.Duration, receipt outb
 	case outbox.StateAccepted:
 		record.outcome, record.acceptedAt = outcomeAccepted, at
 	case outbox.StateFailed:
-		record.outcome = outcomeFailed
+		record.outcome, record.rejectedAt = outcomeFailed, at
 	case outbox.StateRefused:
-		checker.RecordRefusal(number, RefusalStorage)
+		checker.RecordRefusal(number, at, RefusalStorage)
 	}
 }
 
@@ -160,9 +180,10 @@ type Message struct {
 	// if its payload is corrupt.
 	Number    int
 	plannedAt time.Duration
-	channel   int
-	sequence  uint32
-	tag       message.Tag
+	// tagIndex is from Checker.tagIndexes, or scenario.None for a one-shot broadcast.
+	tagIndex int
+	sequence uint32
+	tag      message.Tag
 }
 
 // Resolve verifies the payload of a message that some peer delivers. It takes
@@ -179,5 +200,12 @@ func (checker *Checker) Resolve(id message.ID, tag message.Tag, sequence uint32,
 		record.deliveredAs = append(record.deliveredAs, delivered)
 	}
 	planned := checker.plan.Submissions[number]
-	return &Message{Number: number, plannedAt: planned.At, channel: planned.Channel, sequence: sequence, tag: tag}
+	resolved := &Message{Number: number, plannedAt: planned.At, tagIndex: scenario.None, sequence: sequence, tag: tag}
+	if planned.Channel != scenario.None {
+		if _, isKnown := checker.tagIndexes[tag]; !isKnown {
+			checker.tagIndexes[tag] = len(checker.tagIndexes)
+		}
+		resolved.tagIndex = checker.tagIndexes[tag]
+	}
+	return resolved
 }

@@ -116,6 +116,29 @@ func (f *fixture) eraseLogs(peerCount int, at time.Duration) {
 	}
 }
 
+// continueAfterDiskLoss accepts broadcast 0. Its sender then loses its disk, and
+// numbers the next two broadcasts from 1 again, under tag.
+func (f *fixture) continueAfterDiskLoss(tag message.Tag) {
+	f.accept(0)
+	f.recorders[0].BeginLog(acceptTime + second)
+	for _, number := range []int{1, 2} {
+		f.receipts[number].Tag, f.receipts[number].Sequence = tag, uint32(number)
+		receipt, at := f.receipts[number], acceptTime+time.Duration(1+number)*second
+		receipt.State = outbox.StateAccepted
+		f.RecordSubmit(number, at)
+		f.RecordReceipt(number, at, receipt)
+	}
+}
+
+func TestReusedSequenceOfAnAcceptedBroadcastBreaksP3(t *testing.T) {
+	f := newFixture(t)
+	f.continueAfterDiskLoss(f.receipts[0].Tag)
+	f.deliverToAll(0, 1, 2)
+	if report := f.BuildReport(f.measurements); report.Reordered != testPeerCount+1 {
+		t.Errorf("expected an inversion at each peer, and one misnumbered broadcast:\n%s", report.FormatSummary())
+	}
+}
+
 func TestEachCheck(t *testing.T) {
 	for _, test := range []struct {
 		name string
@@ -160,22 +183,42 @@ func TestEachCheck(t *testing.T) {
 			f.setAbsent(349, AbsencePaused, 20*second, 21*second)
 			f.deliver(0, 1000, 60*second, 0)
 		}},
-		{"late at the fault bound", "", func(f *fixture) {
+		{"slow at the fault bound", "", func(f *fixture) {
 			f.accept(0)
-			f.setAbsent(350, AbsencePaused, 20*second, 21*second)
+			f.setAbsent(350, AbsencePaused, 20*second, 30*second)
 			f.deliver(0, 1000, 60*second, 0)
 		}},
-		{"late with the relays at the fault bound", "", func(f *fixture) {
+		{"late although the excess extends the deadline", "P1 accepted broadcasts that reached", func(f *fixture) {
+			f.accept(0)
+			f.setAbsent(350, AbsencePaused, 20*second, 30*second)
+			f.deliver(0, 1000, 60*second+1, 0)
+		}},
+		{"late despite a brief excess", "P1 accepted broadcasts that reached", func(f *fixture) {
+			f.accept(0)
+			f.setAbsent(350, AbsenceDown, 20*second, 20*second+10*time.Millisecond)
+			f.deliver(0, 1000, 41*second, 0)
+		}},
+		{"late after an excess that ended before the acceptance", "P1 accepted broadcasts that reached", func(f *fixture) {
+			f.accept(0)
+			f.setAbsent(350, AbsenceDown, 2*second, 4*second)
+			f.deliver(0, 1000, 41*second, 0)
+		}},
+		{"late despite a brief pause of all peers", "P1 accepted broadcasts that reached", func(f *fixture) {
+			f.accept(0)
+			f.setAbsent(1000, AbsencePaused, 20*second, 20*second+10*time.Millisecond)
+			f.deliver(0, 1000, 41*second, 0)
+		}},
+		{"slow with the relays at the fault bound", "", func(f *fixture) {
 			for peer := 100; peer < 1000; peer++ {
 				f.plan.Peers[peer].IsBehindNAT = true
 			}
 			f.accept(0)
-			f.setAbsent(35, AbsencePaused, 20*second, 21*second)
+			f.setAbsent(35, AbsencePaused, 20*second, 30*second)
 			f.deliver(0, 1000, 60*second, 0)
 		}},
 		{"one peer never delivers beyond the fault bound", "P1 peers that returned", func(f *fixture) {
 			f.accept(0)
-			f.setAbsent(350, AbsencePaused, 20*second, 21*second)
+			f.setAbsent(350, AbsencePaused, 20*second, 30*second)
 			f.deliver(0, 999, 60*second, 0)
 		}},
 		{"every disk is lost", "", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(1000, 50*second) }},
@@ -267,19 +310,28 @@ func TestEachCheck(t *testing.T) {
 			f.accept(0, 1)
 			f.deliverToAll(1, 0)
 		}},
-		{"fork after a rollback", "", func(f *fixture) {
+		{"fork of a pending broadcast after a rollback", "", func(f *fixture) {
 			f.recorders[0].BeginLog(1500 * time.Millisecond)
 			f.receipts[2].Sequence = 2
 			f.accept(0, 1, 2)
 			f.deliverToAll(0, 2, 1)
 		}},
-		{"busy", "", func(f *fixture) { f.RecordSubmit(3, 0); f.RecordRefusal(3, RefusalBusy) }},
+		{"new tag after an erased disk", "", func(f *fixture) {
+			f.continueAfterDiskLoss(message.Tag{2})
+			f.deliverToAll(0, 1, 2)
+		}},
+		{"disorder within the new tag", "P3 deliveries that skip", func(f *fixture) {
+			f.continueAfterDiskLoss(message.Tag{2})
+			f.deliver(0, 999, second, 1)
+			f.deliverToAll(0, 2)
+		}},
+		{"busy", "", func(f *fixture) { f.RecordSubmit(3, 0); f.RecordRefusal(3, 0, RefusalBusy) }},
 		{"busy but delivered", "P5 refused submissions", func(f *fixture) {
 			f.RecordSubmit(3, 0)
-			f.RecordRefusal(3, RefusalBusy)
+			f.RecordRefusal(3, 0, RefusalBusy)
 			f.deliver(5, 6, second, 3)
 		}},
-		{"unexpected refusal", "P5 valid submissions", func(f *fixture) { f.RecordSubmit(3, 0); f.RecordRefusal(3, RefusalInvalid) }},
+		{"unexpected refusal", "P5 valid submissions", func(f *fixture) { f.RecordSubmit(3, 0); f.RecordRefusal(3, 0, RefusalInvalid) }},
 		{"no answer", "P5 submissions that a running sender", func(f *fixture) { f.RecordSubmit(3, 0) }},
 		{"no answer from a killed sender", "", func(f *fixture) { f.RecordSubmit(3, 0); f.recorders[0].BeginAbsence(1, AbsenceDown) }},
 		{"pending at the end", "P5 broadcasts still pending", func(f *fixture) { f.store(3, outbox.StatePending) }},
@@ -306,7 +358,7 @@ func TestReportFigures(t *testing.T) {
 	f.deliver(990, 1000, 50*second, 0) // after the measurement interval
 	f.deliver(0, 1000, 12*second, 3)
 	f.RecordSubmit(1, second)
-	f.RecordRefusal(1, RefusalBusy)
+	f.RecordRefusal(1, second, RefusalBusy)
 	f.measurements.IngressBytes, f.measurements.CPU, f.measurements.RelayLoads = 1990*150, 1990*time.Millisecond, []uint64{1, 1, 4}
 	encoded, err := json.Marshal(f.BuildReport(f.measurements))
 	if err != nil {

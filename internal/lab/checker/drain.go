@@ -35,9 +35,9 @@ func (checker *Checker) IsDrained(now time.Duration) bool {
 }
 
 // mustCatchUpOn reports whether the peer was away around the acceptance of a
-// broadcast or has lost its log since, or the broadcast has no deadline.
+// broadcast or has lost its log since, or the network was beyond the fault bound.
 func (recorder *Recorder) mustCatchUpOn(record *broadcast, excesses excesses) bool {
-	return !recorder.countsFor(record) || excesses.suspendDeadline(record) || recorder.hasResetLog(interval{record.acceptedAt, forever})
+	return !recorder.countsFor(record) || excesses.overlapDeadline(record) || recorder.hasResetLog(interval{record.acceptedAt, forever})
 }
 
 // isInProgress reports whether the sender is present and still owes the

@@ -30,49 +30,7 @@ func (report *Report) addViolation(promise, description string, found finding) i
 	return found.count
 }
 
-// checkReach checks P1 for the peers that count, and reports the latencies.
-func (checker *Checker) checkReach(report *Report, reaches []reach, excesses excesses, end time.Duration) {
-	var lost, late finding
-	var submitToReach, acceptToReach, submitToAccept []time.Duration
-	for _, number := range checker.listAccepted() {
-		record, result := &checker.broadcasts[number], reaches[number]
-		submitToAccept = append(submitToAccept, record.acceptedAt-record.submittedAt)
-		report.MissedDeliveries += result.missedCount
-		deadline := record.acceptedAt + DeliveryDeadline
-		// If no peer counts, as around a restart of the whole network, one delivery
-		// shows that the broadcast survived, and checkCatchUp demands the others.
-		isReached := result.reachedAt != forever && result.deliveredCount > 0
-		switch {
-		case !isReached && end < deadline:
-			report.Undecided++
-		case excesses.suspendDeadline(record) && result.deliveredCount > 0:
-			report.BeyondBound++ // checkCatchUp demands it of every peer
-		case !isReached:
-			lost.add(1, "broadcast %d, accepted at %.1f s, reached %d of %d peers",
-				number, record.acceptedAt.Seconds(), result.countedCount-result.missedCount, result.countedCount)
-		case result.reachedAt > deadline:
-			late.add(1, "broadcast %d, %.1f s after acceptance", number, (result.reachedAt - record.acceptedAt).Seconds())
-		}
-		if result.countedCount > 0 {
-			// For a broadcast that never got there, the end of the run is a lower bound.
-			reachedAt := min(result.reachedAt, end)
-			submitToReach = append(submitToReach, reachedAt-record.submittedAt)
-			acceptToReach = append(acceptToReach, max(0, reachedAt-record.acceptedAt))
-		}
-	}
-	report.Lost = report.addViolation("P1", "accepted broadcasts that never reached 99% of the peers that count", lost)
-	report.Late = report.addViolation("P1", "accepted broadcasts that reached 99% of the peers that count after more than 30 s", late)
-	report.SubmitTo99P50S = computePercentile(submitToReach, 50)
-	report.SubmitTo99P99S = computePercentile(submitToReach, 99)
-	report.SubmitTo99MaxS = computePercentile(submitToReach, 100)
-	report.AcceptTo99MaxS = computePercentile(acceptToReach, 100)
-	report.SubmitToAcceptP50S = computePercentile(submitToAccept, 50)
-	report.SubmitToAcceptP99S = computePercentile(submitToAccept, 99)
-	report.SubmitToAcceptMaxS = computePercentile(submitToAccept, 100)
-}
-
-// checkCatchUp checks the peers that were away and have been present for the
-// last DeliveryDeadline of the run.
+// checkCatchUp checks the peers that were away and are present at the end.
 func (checker *Checker) checkCatchUp(report *Report, excesses excesses, end time.Duration) {
 	accepted := checker.listAccepted()
 	acceptedCount := len(accepted)
@@ -82,7 +40,7 @@ func (checker *Checker) checkCatchUp(report *Report, excesses excesses, end time
 	forEachInParallel(len(missing), func() func(int) {
 		return func(peer int) {
 			recorder := &checker.recorders[peer]
-			if !recorder.isHonest || !recorder.isPresentThroughout(interval{end - DeliveryDeadline, end}) {
+			if !recorder.isHonest || recorder.absentFor != 0 {
 				return
 			}
 			for _, number := range accepted {
@@ -94,10 +52,16 @@ func (checker *Checker) checkCatchUp(report *Report, excesses excesses, end time
 			}
 		}
 	})
-	var behind finding
+	var behind, undecided finding
 	for peer, found := range missing {
-		behind.add(min(found.count, 1), "peer %d lacks %d, starting with %s", peer, found.count, found.example)
+		target := &undecided
+		if checker.recorders[peer].isPresentThroughout(interval{end - DeliveryDeadline, end}) {
+			target = &behind
+		}
+		target.add(min(found.count, 1), "peer %d lacks %d, starting with %s", peer, found.count, found.example)
 	}
+	report.addOmission(undecided.count > 0, "P1", "peers that had not caught up, within 30 s of their return: %d (first: %s)",
+		undecided.count, undecided.example)
 	report.NotCaughtUp = report.addViolation("P1", "peers that returned and neither caught up nor showed a gap", behind)
 }
 
@@ -126,13 +90,13 @@ func (checker *Checker) checkIntegrity(report *Report) {
 
 // checkOrder checks P3 in two steps: peers deliver in the order of sequences,
 // and sequences follow the order in which the sender stored the submissions.
-func (checker *Checker) checkOrder(report *Report) {
+func (checker *Checker) checkOrder(report *Report, excesses excesses) {
 	var inverted, skipped, misnumbered finding
 	for peer := range checker.recorders {
 		recorder := &checker.recorders[peer]
 		skipped.add(recorder.skipCount, "peer %d", peer)
 		for _, pair := range recorder.inversions {
-			if !checker.canBeForked(int(pair.number), int(pair.deliveredFirst)) {
+			if !checker.canBeForked(int(pair.number), int(pair.deliveredFirst), excesses) {
 				inverted.add(1, "peer %d delivered broadcast %d after %d", peer, pair.number, pair.deliveredFirst)
 			}
 		}
@@ -144,7 +108,7 @@ func (checker *Checker) checkOrder(report *Report) {
 			continue
 		}
 		for _, other := range storedByChannel[planned.Channel] {
-			if !isNumberedInOrder(record, &checker.broadcasts[other]) && !checker.canBeForked(number, other) {
+			if !isNumberedInOrder(record, &checker.broadcasts[other]) && !checker.canBeForked(number, other, excesses) {
 				misnumbered.add(1, "broadcasts %d and %d", other, number)
 				break
 			}
@@ -165,19 +129,28 @@ func isNumberedInOrder(a, b *broadcast) bool {
 	return a.receipt.tag == b.receipt.tag && a.receipt.sequence < b.receipt.sequence && a.submittedAt <= b.storedAt
 }
 
-// canBeForked reports whether the sender lost synced data between two submissions
-// of one channel, after which both branches are delivered in any relative order.
-func (checker *Checker) canBeForked(a, b int) bool {
-	timeA, timeB := checker.broadcasts[a].submittedAt, checker.broadcasts[b].submittedAt
-	return checker.getSender(a).hasResetLog(interval{min(timeA, timeB), max(timeA, timeB)})
+// canBeForked reports whether two submissions of one channel may be delivered in any relative
+// order: the sender lost synced data between them, and then began a new tag or could not learn
+// of the earlier one. It must learn of an accepted broadcast that the network still has.
+func (checker *Checker) canBeForked(a, b int, excesses excesses) bool {
+	if checker.broadcasts[a].submittedAt > checker.broadcasts[b].submittedAt {
+		a, b = b, a
+	}
+	earlier, later, sender := &checker.broadcasts[a], &checker.broadcasts[b], checker.getSender(a)
+	between := interval{earlier.submittedAt, later.submittedAt}
+	if !sender.hasResetLog(between) {
+		return false
+	}
+	return earlier.outcome != outcomeAccepted || earlier.receipt.tag != later.receipt.tag ||
+		sender.hasResetLog(interval{earlier.submittedAt, earlier.acceptedAt}) ||
+		slices.ContainsFunc(excesses, between.overlaps) || sender.hasGapFor(earlier) || checker.isErased(a)
 }
 
-// checkAnswers counts the outcomes and checks that P5's answers are explicit and true.
+// checkAnswers checks that P5's answers are explicit and true.
 func (checker *Checker) checkAnswers(report *Report, reaches []reach) {
 	var unanswered, stalled, invalid, refusedButDelivered finding
 	for number := range checker.broadcasts {
 		record, sender := &checker.broadcasts[number], checker.plan.Submissions[number].Sender
-		*report.getOutcomeCount(record)++
 		var found *finding
 		switch {
 		case record.outcome == outcomeUnanswered && checker.isInProgress(number):
@@ -193,24 +166,10 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach) {
 		}
 		found.add(1, "broadcast %d, submitted to peer %d at %.1f s", number, sender, record.submittedAt.Seconds())
 	}
-	report.Submitted = len(checker.broadcasts) - report.Skipped
 	report.RefusedButDelivered = report.addViolation("P5", "refused submissions that were delivered", refusedButDelivered)
 	report.addViolation("P5", "submissions that a running sender never answered", unanswered)
 	report.addViolation("P5", "broadcasts still pending at a running sender when the run ended", stalled)
 	report.addViolation("P5", "valid submissions refused with an unexpected error", invalid)
-}
-
-func (report *Report) getOutcomeCount(record *broadcast) *int {
-	if record.outcome == outcomeRefused {
-		return [...]*int{
-			RefusalBusy: &report.Busy, RefusalChannelExhausted: &report.ChannelExhausted,
-			RefusalStorage: &report.RefusedOther, RefusalInvalid: &report.RefusedOther,
-		}[record.refusal]
-	}
-	return [...]*int{
-		outcomeSkipped: &report.Skipped, outcomeUnanswered: &report.Unanswered, outcomePending: &report.Pending,
-		outcomeAccepted: &report.Accepted, outcomeFailed: &report.Failed,
-	}[record.outcome]
 }
 
 // checkRecovery applies require_recovery: without a retention limit, nothing

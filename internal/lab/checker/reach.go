@@ -17,9 +17,12 @@ type reach struct {
 	// deliveredCount counts first deliveries, and measuredCount those within the
 	// plan's measurement interval.
 	deliveredCount, measuredCount int
-	// The remaining fields are set for an accepted broadcast only. countedCount is
+	// The remaining fields are set for a stored broadcast only. countedCount is
 	// the number of peers that count for it, of which missedCount never delivered.
 	countedCount, missedCount int
+	// isSubstituted: no peer counts, as around a restart of the whole network, so
+	// the peers that were running at the acceptance stand in.
+	isSubstituted bool
 	// reachedAt is when ReachPercent of them had delivered, or forever.
 	reachedAt time.Duration
 }
@@ -55,6 +58,10 @@ func (checker *Checker) computeReaches() []reach {
 
 func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *[blockSize][]uint32) {
 	plan := checker.plan
+	var spans [blockSize]interval
+	for offset := range reaches {
+		spans[offset] = checker.findCountingSpan(first + offset)
+	}
 	for index := range checker.recorders {
 		recorder := &checker.recorders[index]
 		if !recorder.isHonest {
@@ -69,20 +76,52 @@ func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *
 					result.measuredCount++
 				}
 			}
-			if record := &checker.broadcasts[number]; record.outcome == outcomeAccepted && recorder.countsFor(record) {
+			if checker.broadcasts[number].isStored() && recorder.isPresentThroughout(spans[offset]) {
 				countedDelays[offset] = append(countedDelays[offset], delay)
 			}
 		}
 	}
 	for offset := range reaches {
 		delays, result := countedDelays[offset], &reaches[offset]
+		if len(delays) == 0 && checker.broadcasts[first+offset].isStored() {
+			delays, result.isSubstituted = checker.listSubstituteDelays(first+offset, spans[offset]), true
+		}
 		result.countedCount, result.missedCount = len(delays), len(delays)-countUpTo(delays, neverDelivered-1)
 		result.reachedAt = forever
-		if requiredCount := (len(delays)*ReachPercent + 99) / 100; len(delays)-result.missedCount >= requiredCount {
+		if requiredCount := max(1, countRequired(len(delays))); len(delays)-result.missedCount >= requiredCount {
 			result.reachedAt = checker.toTime(first+offset, findSmallest(delays, requiredCount))
 		}
 		countedDelays[offset] = delays[:0]
 	}
+}
+
+// findCountingSpan returns the interval throughout which a peer must be present to count for
+// a stored broadcast. Without an acceptance, the first delivery stands in for it.
+func (checker *Checker) findCountingSpan(number int) interval {
+	record := checker.broadcasts[number]
+	if record.outcome == outcomePending || record.outcome == outcomeFailed {
+		leastDelay := uint32(neverDelivered)
+		for index := range checker.recorders {
+			leastDelay = min(leastDelay, checker.recorders[index].getDelay(number))
+		}
+		if record.acceptedAt = record.storedAt; leastDelay != neverDelivered {
+			record.acceptedAt = checker.toTime(number, leastDelay)
+		}
+	}
+	return record.getDeadlineSpan()
+}
+
+// listSubstituteDelays returns the delays of the honest peers that were running at the
+// acceptance, or first delivery, from which span was derived.
+func (checker *Checker) listSubstituteDelays(number int, span interval) []uint32 {
+	var delays []uint32
+	at := span.from + UptimeBeforeAcceptance
+	for index := range checker.recorders {
+		if recorder := &checker.recorders[index]; recorder.isHonest && recorder.isRunningThroughout(interval{at, at}) {
+			delays = append(delays, recorder.getDelay(number))
+		}
+	}
+	return delays
 }
 
 func (checker *Checker) toTime(number int, delay uint32) time.Duration {

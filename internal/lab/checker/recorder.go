@@ -63,9 +63,11 @@ type Recorder struct {
 
 	absentFor Absence
 	absences  []interval
-	// cutOffs are the intervals of AbsenceCutOff alone.
-	cutOffs   []interval
-	logResets []time.Duration
+	// hasRestarted: the latest absence includes AbsenceDown.
+	hasRestarted bool
+	// cutOffs are the intervals of AbsenceCutOff, and stops those of AbsenceDown and AbsencePaused.
+	cutOffs, stops []interval
+	logResets      []time.Duration
 
 	// delays holds, by submission number, the ticks from the planned time of the
 	// submission to its first delivery in any log.
@@ -88,25 +90,33 @@ type Recorder struct {
 
 // BeginAbsence records that cause holds from at on.
 func (recorder *Recorder) BeginAbsence(at time.Duration, cause Absence) {
-	if recorder.absentFor == 0 {
-		recorder.absences = append(recorder.absences, interval{at, forever})
-	}
-	if cause&^recorder.absentFor&AbsenceCutOff != 0 {
-		recorder.cutOffs = append(recorder.cutOffs, interval{at, forever})
-	}
-	recorder.absentFor |= cause
+	recorder.hasRestarted = cause&AbsenceDown != 0 || recorder.hasRestarted && recorder.absentFor != 0
+	recorder.setAbsence(at, recorder.absentFor|cause)
 }
 
 // EndAbsence records that cause no longer holds. A driver calls it with
 // AbsenceDown whenever it starts the peer, the first time included.
 func (recorder *Recorder) EndAbsence(at time.Duration, cause Absence) {
-	if recorder.absentFor != 0 && recorder.absentFor&^cause == 0 {
-		recorder.absences[len(recorder.absences)-1].until = at
+	isReturning := recorder.absentFor != 0 && recorder.absentFor&^cause == 0
+	recorder.setAbsence(at, recorder.absentFor&^cause)
+	if last := len(recorder.absences) - 1; isReturning && !recorder.hasRestarted && at < recorder.absences[last].from+minAbsence {
+		recorder.absences = recorder.absences[:last]
 	}
-	if cause&recorder.absentFor&AbsenceCutOff != 0 {
-		recorder.cutOffs[len(recorder.cutOffs)-1].until = at
+}
+
+func (recorder *Recorder) setAbsence(at time.Duration, causes Absence) {
+	update := func(intervals *[]interval, mask Absence) {
+		switch wasAbsent, isAbsent := recorder.absentFor&mask != 0, causes&mask != 0; {
+		case isAbsent && !wasAbsent:
+			*intervals = append(*intervals, interval{at, forever})
+		case wasAbsent && !isAbsent:
+			(*intervals)[len(*intervals)-1].until = at
+		}
 	}
-	recorder.absentFor &^= cause
+	update(&recorder.absences, ^Absence(0))
+	update(&recorder.cutOffs, AbsenceCutOff)
+	update(&recorder.stops, AbsenceDown|AbsencePaused)
+	recorder.absentFor = causes
 }
 
 // BeginLog records a restart with an empty or rolled-back disk. The driver then
@@ -151,13 +161,16 @@ func (recorder *Recorder) RecordDelivery(at time.Duration, delivered *Message) {
 			recorder.longDelays[number] = uint32(ticks)
 		}
 	}
-	if delivered.channel != scenario.None {
+	if delivered.tagIndex != scenario.None {
 		recorder.recordChannelOrder(delivered)
 	}
 }
 
 func (recorder *Recorder) recordChannelOrder(delivered *Message) {
-	head := &recorder.heads[delivered.channel]
+	for delivered.tagIndex >= len(recorder.heads) {
+		recorder.heads = append(recorder.heads, channelHead{})
+	}
+	head := &recorder.heads[delivered.tagIndex]
 	if delivered.sequence <= head.sequence {
 		// Only the final analysis knows whether the sender forked the channel.
 		recorder.inversions = append(recorder.inversions, inversion{int32(delivered.Number), head.number})
@@ -222,6 +235,10 @@ func (recorder *Recorder) getDelay(number int) uint32 {
 
 func (recorder *Recorder) isPresentThroughout(span interval) bool {
 	return !slices.ContainsFunc(recorder.absences, span.overlaps)
+}
+
+func (recorder *Recorder) isRunningThroughout(span interval) bool {
+	return !slices.ContainsFunc(recorder.stops, span.overlaps)
 }
 
 // countsFor reports whether P1 applies to the peer for an accepted broadcast.

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"treecast/internal/format/shape"
@@ -50,18 +49,10 @@ type Report struct {
 	Fanout        shape.Fanout `json:"fanout"`
 	TreesPerRound uint32       `json:"trees_per_round"`
 	Violations    []Violation  `json:"violations"`
+	NotChecked    []Omission   `json:"not_checked"`
 	NotApplied    []string     `json:"not_applied"`
 
-	// Submitted is the sum of the counts from Accepted to Unanswered.
-	Submitted        int `json:"submitted"`
-	Accepted         int `json:"accepted"`
-	Busy             int `json:"busy"`
-	ChannelExhausted int `json:"channel_exhausted"`
-	RefusedOther     int `json:"refused_other"`
-	Failed           int `json:"failed"`
-	Pending          int `json:"pending"`
-	Unanswered       int `json:"unanswered"`
-	Skipped          int `json:"skipped"`
+	Outcomes
 
 	Lost                int `json:"lost"`
 	Late                int `json:"late"`
@@ -77,13 +68,8 @@ type Report struct {
 	MissedDeliveries    int `json:"missed_deliveries"`
 	Gaps                int `json:"gaps"`
 
-	SubmitTo99P50S     *float64 `json:"submit_to_99_p50_s"`
-	SubmitTo99P99S     *float64 `json:"submit_to_99_p99_s"`
-	SubmitTo99MaxS     *float64 `json:"submit_to_99_max_s"`
-	AcceptTo99MaxS     *float64 `json:"accept_to_99_max_s"`
-	SubmitToAcceptP50S *float64 `json:"submit_to_accept_p50_s"`
-	SubmitToAcceptP99S *float64 `json:"submit_to_accept_p99_s"`
-	SubmitToAcceptMaxS *float64 `json:"submit_to_accept_max_s"`
+	Service
+	ByPhase []PhaseReport `json:"by_phase"`
 
 	IngressRatio         *float64     `json:"ingress_ratio"`
 	UploadRatio          *float64     `json:"upload_ratio"`
@@ -114,16 +100,17 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	report := &Report{
 		Scenario: plan.Name, Driver: measurements.Driver, Seed: plan.Seed, Peers: plan.PeerCount,
 		Fanout: plan.Parameters.Fanout, TreesPerRound: plan.Parameters.TreesPerRound,
-		Violations: []Violation{}, NotApplied: append([]string{}, measurements.NotApplied...),
+		Violations: []Violation{}, NotChecked: []Omission{}, NotApplied: append([]string{}, measurements.NotApplied...),
 		MaxChannelLength: plan.Parameters.MaxChannelLength,
 		WallS:            measurements.Wall.Seconds(), SimulatedS: (measurements.End + plan.WarmUp.Duration()).Seconds(),
 	}
 	reaches, excesses := checker.computeReaches(), checker.findExcesses()
-	checker.checkReach(report, reaches, excesses, measurements.End)
+	checker.addService(report, reaches, measurements.End)
+	checker.checkDeadlines(report, reaches, excesses, measurements.End)
 	checker.checkCatchUp(report, excesses, measurements.End)
 	checker.checkMinorityAcceptance(report)
 	checker.checkIntegrity(report)
-	checker.checkOrder(report)
+	checker.checkOrder(report, excesses)
 	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts()
 	checker.checkAnswers(report, reaches)
 	checker.checkRecovery(report)
@@ -131,6 +118,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	for _, failure := range measurements.Failures {
 		report.Violations = append(report.Violations, Violation{"health", failure})
 	}
+	checker.addOmissions(report)
 	report.addCosts(plan, reaches, measurements)
 	report.addNodeRates(plan, measurements)
 	return report
@@ -171,14 +159,4 @@ func computeRatio(numerator, denominator float64) *float64 {
 		return nil
 	}
 	return new(math.Round(numerator/denominator*1e4) / 1e4)
-}
-
-// computePercentile sorts durations and returns the nearest-rank percentile in
-// seconds, or nil if there are none.
-func computePercentile(durations []time.Duration, percent int) *float64 {
-	if len(durations) == 0 {
-		return nil
-	}
-	slices.Sort(durations)
-	return new(float64(durations[(len(durations)*percent+99)/100-1].Milliseconds()) / 1000)
 }

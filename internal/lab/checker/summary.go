@@ -24,6 +24,7 @@ func (report *Report) FormatSummary() string {
 			[]*float64{report.SubmitTo99P50S, report.SubmitTo99P99S, report.SubmitTo99MaxS}},
 		{"submit to acceptance: p50 %.2f s, p99 %.2f s, max %.2f s",
 			[]*float64{report.SubmitToAcceptP50S, report.SubmitToAcceptP99S, report.SubmitToAcceptMaxS}},
+		{"submit to the final answer: p99 %.2f s", []*float64{report.AnswerP99S}},
 		{"bytes per payload byte: ingress %.2f, upload %.2f", []*float64{report.IngressRatio, report.UploadRatio}},
 		{"busiest relay: %.2f times the mean", []*float64{report.RelayLoadMaxOverMean}},
 		{"CPU per delivery %.0f µs, largest PSS %.1f MiB", []*float64{report.CPUUsPerDelivery, report.PSSMaxMiB}},
@@ -41,24 +42,19 @@ func (report *Report) FormatSummary() string {
 	if report.NamedShareDetails != nil {
 		lines = append(lines, report.NamedShareDetails.formatLines()...)
 	}
-	if report.Undecided > 0 {
-		lines = append(lines, fmt.Sprintf("  undecided: the run ended within the deadline of %d accepted broadcasts", report.Undecided))
+	if len(report.ByPhase) > 1 {
+		for index, phase := range report.ByPhase {
+			lines = append(lines, fmt.Sprintf("  phase %d: %s", index+1, phase.formatFigures()))
+		}
 	}
-	if report.BeyondBound > 0 || report.Erased > 0 {
-		lines = append(lines, fmt.Sprintf("  beyond the fault bound: %d accepted broadcasts had no deadline, and %d were erased with the disks",
-			report.BeyondBound, report.Erased))
-	}
-	if len(report.NotApplied) > 0 {
-		lines = append(lines, "  not applied: "+strings.Join(report.NotApplied, ", "))
-	}
-	for _, violation := range report.Violations {
-		lines = append(lines, fmt.Sprintf("BROKEN %s: %s", violation.Promise, violation.Message))
-	}
-	if len(report.Violations) == 0 {
-		lines = append(lines, "No promise was broken.")
-	}
-	if report.NamedShare == nil {
-		lines = append(lines, "Anonymity (P4) was not measured.")
-	}
+	lines = append(lines, report.formatVerdict()...)
 	return strings.Join(lines, "\n") + "\n"
+}
+
+func (phase *PhaseReport) formatFigures() string {
+	figures := fmt.Sprintf("submitted %d, accepted %d, refused %d", phase.Submitted, phase.Accepted, phase.countRefused())
+	if phase.SubmitTo99P99S != nil {
+		figures += fmt.Sprintf("; submit to 99%% of peers: p99 %.2f s", *phase.SubmitTo99P99S)
+	}
+	return figures
 }

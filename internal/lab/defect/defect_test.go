@@ -103,6 +103,21 @@ func TestSameScenariosPassWithoutADefect(t *testing.T) {
 	}
 }
 
+func TestBriefExcessWaivesNoDeadline(t *testing.T) {
+	wrap, err := New("deliver-late")
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan := scenariotest.ParsePlan(t, `fault = [{kind = "pause", at_s = 15, duration_s = 0.01, share = 1}]`+network)
+	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: wrap})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report := result.Report; report.Late == 0 || report.BeyondBound > 0 {
+		t.Errorf("expected late broadcasts, and none beyond the fault bound:\n%s", report.FormatSummary())
+	}
+}
+
 func TestUnknownDefectListsTheNames(t *testing.T) {
 	if _, err := New("unknown"); err == nil || !strings.Contains(err.Error(), "accept-early, corrupt") {
 		t.Errorf("New returned %v; expected an error that lists the defects", err)

@@ -193,7 +193,7 @@ func (replay *replayer) applySubmissionEvent(event Event) error {
 	case event.Kind == KindSkip:
 		replay.checker.RecordSkip(number)
 	case event.Kind == KindRefusal && event.Refusal <= checker.RefusalInvalid:
-		replay.checker.RecordRefusal(number, event.Refusal)
+		replay.checker.RecordRefusal(number, event.At, event.Refusal)
 		row.refusedCount++
 	case event.Kind == KindReceipt:
 		id, tag, err := event.Identity.Parse()

@@ -57,7 +57,7 @@ func (peer *peer) submit(number int) {
 	submission := peer.simulation.plan.BuildSubmission(number)
 	submission.IdempotencyKey = strconv.Itoa(number)
 	if receipt, err := peer.core.Submit(peer.getLocalTime(), submission); err != nil {
-		peer.simulation.checker.RecordRefusal(number, classifyRefusal(err))
+		peer.simulation.checker.RecordRefusal(number, peer.now, classifyRefusal(err))
 		peer.scheduleSuccessor(number)
 	} else {
 		peer.application.open = append(peer.application.open, openSubmission{number: number, id: receipt.ID})

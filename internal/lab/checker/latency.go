@@ -1,0 +1,131 @@
+package checker
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Service describes how the network served the submissions of a run, or of one phase.
+// docs/scenarios.md describes each field.
+type Service struct {
+	RefusedShare       *float64 `json:"refused_share"`
+	AnswerP99S         *float64 `json:"answer_p99_s"`
+	SubmitTo99P50S     *float64 `json:"submit_to_99_p50_s"`
+	SubmitTo99P99S     *float64 `json:"submit_to_99_p99_s"`
+	SubmitTo99MaxS     *float64 `json:"submit_to_99_max_s"`
+	AcceptTo99MaxS     *float64 `json:"accept_to_99_max_s"`
+	SubmitToAcceptP50S *float64 `json:"submit_to_accept_p50_s"`
+	SubmitToAcceptP99S *float64 `json:"submit_to_accept_p99_s"`
+	SubmitToAcceptMaxS *float64 `json:"submit_to_accept_max_s"`
+}
+
+// PhaseReport covers the submissions that were planned within one phase. The last
+// phase also has those of the channels that outlast it.
+type PhaseReport struct {
+	FromS  float64 `json:"from_s"`
+	UntilS float64 `json:"until_s"`
+	Outcomes
+	Service
+}
+
+// addService adds the outcomes and the latencies of the whole run and of each phase.
+func (checker *Checker) addService(report *Report, reaches []reach, end time.Duration) {
+	report.Outcomes, report.Service = checker.measureService(0, len(reaches), reaches, end)
+	plan := checker.plan
+	var from time.Duration
+	first := 0
+	for index, phase := range plan.Phases {
+		until, limit := from+phase.Duration.Duration(), first
+		for limit < len(reaches) && (plan.Submissions[limit].At < until || index == len(plan.Phases)-1) {
+			limit++
+		}
+		outcomes, service := checker.measureService(first, limit, reaches, end)
+		report.ByPhase = append(report.ByPhase, PhaseReport{from.Seconds(), until.Seconds(), outcomes, service})
+		from, first = until, limit
+	}
+}
+
+// measureService covers the submissions from first up to limit. For what had not
+// happened at end, that time is a lower bound.
+func (checker *Checker) measureService(first, limit int, reaches []reach, end time.Duration) (Outcomes, Service) {
+	var outcomes Outcomes
+	var submitToAnswer, submitToReach, acceptToReach, submitToAccept []time.Duration
+	for number := first; number < limit; number++ {
+		record, sender := &checker.broadcasts[number], checker.getSender(number)
+		outcomes.add(record)
+		answeredAt, reachedAt := min(record.getAnswerTime(), end), min(reaches[number].reachedAt, end)
+		if record.outcome != outcomeSkipped && sender.isRunningThroughout(interval{record.submittedAt, answeredAt}) {
+			submitToAnswer = append(submitToAnswer, answeredAt-record.submittedAt)
+		}
+		if record.isStored() && sender.isRunningThroughout(interval{record.submittedAt, min(answeredAt, reachedAt)}) {
+			submitToReach = append(submitToReach, reachedAt-record.submittedAt)
+		}
+		if record.outcome == outcomeAccepted {
+			submitToAccept = append(submitToAccept, record.acceptedAt-record.submittedAt)
+			acceptToReach = append(acceptToReach, max(0, reachedAt-record.acceptedAt))
+		}
+	}
+	return outcomes, Service{
+		RefusedShare:       outcomes.computeRefusedShare(),
+		AnswerP99S:         computePercentile(submitToAnswer, 99),
+		SubmitTo99P50S:     computePercentile(submitToReach, 50),
+		SubmitTo99P99S:     computePercentile(submitToReach, 99),
+		SubmitTo99MaxS:     computePercentile(submitToReach, 100),
+		AcceptTo99MaxS:     computePercentile(acceptToReach, 100),
+		SubmitToAcceptP50S: computePercentile(submitToAccept, 50),
+		SubmitToAcceptP99S: computePercentile(submitToAccept, 99),
+		SubmitToAcceptMaxS: computePercentile(submitToAccept, 100),
+	}
+}
+
+// Outcomes counts submissions by their latest answer.
+type Outcomes struct {
+	// Submitted is the sum of the counts from Accepted to Unanswered.
+	Submitted        int `json:"submitted"`
+	Accepted         int `json:"accepted"`
+	Busy             int `json:"busy"`
+	ChannelExhausted int `json:"channel_exhausted"`
+	RefusedOther     int `json:"refused_other"`
+	Failed           int `json:"failed"`
+	Pending          int `json:"pending"`
+	Unanswered       int `json:"unanswered"`
+	Skipped          int `json:"skipped"`
+}
+
+func (outcomes *Outcomes) add(record *broadcast) {
+	if record.outcome != outcomeSkipped {
+		outcomes.Submitted++
+	}
+	refusalCounts := [...]*int{
+		RefusalBusy: &outcomes.Busy, RefusalChannelExhausted: &outcomes.ChannelExhausted,
+		RefusalStorage: &outcomes.RefusedOther, RefusalInvalid: &outcomes.RefusedOther,
+	}
+	counts := [...]*int{
+		outcomeSkipped: &outcomes.Skipped, outcomeUnanswered: &outcomes.Unanswered, outcomePending: &outcomes.Pending,
+		outcomeAccepted: &outcomes.Accepted, outcomeFailed: &outcomes.Failed, outcomeRefused: refusalCounts[record.refusal],
+	}
+	*counts[record.outcome]++
+}
+
+func (outcomes *Outcomes) countRefused() int {
+	return outcomes.Busy + outcomes.ChannelExhausted + outcomes.RefusedOther
+}
+
+// computeRefusedShare rounds up, so that a share above a limit never shows as within it.
+func (outcomes *Outcomes) computeRefusedShare() *float64 {
+	if outcomes.Submitted == 0 {
+		return nil
+	}
+	return new(math.Ceil(1e5*float64(outcomes.countRefused())/float64(outcomes.Submitted)) / 1e5)
+}
+
+// computePercentile sorts durations and returns the nearest-rank percentile in
+// seconds, or nil if there are none.
+func computePercentile(durations []time.Duration, percent int) *float64 {
+	if len(durations) == 0 {
+		return nil
+	}
+	slices.Sort(durations)
+	return new(float64(durations[(len(durations)*percent+99)/100-1].Milliseconds()) / 1000)
+}
