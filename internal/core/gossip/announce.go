@@ -43,7 +43,7 @@ func (gossip *Gossip) handleHello(now clock.Instant, neighbor *link, hello *wire
 	log, a := gossip.Log, &neighbor.announcer
 	a.hasHello, a.salt, a.historyEnd, a.settledAt = true, hello.Salt, uint64(log.End()), now.Local
 	a.next[wire.StreamLive] = a.historyEnd
-	a.next[wire.StreamHistory] = uint64(min(log.FindFirstAfter(hello.CompleteUntil), max(log.Progress().SpreadEnd, log.Start())))
+	a.next[wire.StreamHistory] = uint64(min(gossip.findLowerBound(hello.CompleteUntil), max(log.Progress().SpreadEnd, log.Start())))
 	_, a.next[wire.StreamOrphan] = gossip.Inbox.GetOrphanNumbers()
 	if neighbor.isQuiet = neighbor.isQuiet || hello.IsQuiet && !neighbor.isOutbound; neighbor.isQuiet {
 		a.next[wire.StreamHistory] = a.historyEnd
@@ -181,17 +181,21 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 	if stream == wire.StreamLive && first > a.next[stream] {
 		a.held = heldSet{} // the bits of the removed positions would apply to later ones
 	}
-	frame := gossip.getFrame(neighbor)
+	var runs []wire.Run
 	shortIDs := make([]message.ShortID, 0, end-first)
 	runEnd := a.next[stream] // the position after the last run
 	var run *wire.Run
 	for position := first; position < end; {
-		for _, fingerprint := range gossip.readFingerprints(stream, position, end) {
+		fingerprints, err := gossip.readFingerprints(stream, position, end)
+		if err != nil {
+			end = position + uint64(len(fingerprints)) // a later announcement continues from there
+		}
+		for _, fingerprint := range fingerprints {
 			isHeld := stream == wire.StreamLive && a.takeHeld(position)
 			if !isHeld && fingerprint != (message.Fingerprint{}) {
 				if run == nil || position != runEnd || fingerprint.Hour != run.Hour {
-					frame.Runs = append(frame.Runs, wire.Run{Stream: stream, First: position, Hour: fingerprint.Hour})
-					run, shortIDs = &frame.Runs[len(frame.Runs)-1], shortIDs[len(shortIDs):]
+					runs = append(runs, wire.Run{Stream: stream, First: position, Hour: fingerprint.Hour})
+					run, shortIDs = &runs[len(runs)-1], shortIDs[len(shortIDs):]
 				}
 				shortIDs = append(shortIDs, fingerprint.Key(a.salt).Short)
 				run.ShortIDs, runEnd = shortIDs, position+1
@@ -204,31 +208,38 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 		if run != nil {
 			skip.Hour = run.Hour // the shorter encoding
 		}
-		frame.Runs = append(frame.Runs, skip)
+		runs = append(runs, skip)
+	}
+	if len(runs) > 0 {
+		frame := gossip.getFrame(neighbor)
+		frame.Runs = append(frame.Runs, runs...)
 	}
 	a.next[stream] = end
 	gossip.addCredit(neighbor, stream, int(end-first))
 	return int(end - first)
 }
 
-// readFingerprints returns at least one fingerprint from first on, and none from
-// end on. The result is valid until the next call.
-func (gossip *Gossip) readFingerprints(stream wire.Stream, first, end uint64) []message.Fingerprint {
+// readFingerprints returns at least one fingerprint from first on, or an error, and none
+// from end on. The result is valid until the next call.
+func (gossip *Gossip) readFingerprints(stream wire.Stream, first, end uint64) ([]message.Fingerprint, error) {
 	fingerprints := gossip.fingerprints[:min(end-first, uint64(len(gossip.fingerprints)))]
 	if stream != wire.StreamOrphan {
-		return fingerprints[:gossip.Log.ReadFingerprints(inbox.Position(first), fingerprints)]
+		count, err := gossip.Log.ReadFingerprints(inbox.Position(first), fingerprints)
+		return fingerprints[:count], err
 	}
 	for index := range fingerprints {
 		fingerprints[index] = gossip.Inbox.GetOrphanFingerprint(first + uint64(index))
 	}
-	return fingerprints
+	return fingerprints, nil
 }
 
 // findTimeBefore returns the latest time, in whole seconds from earliest and at
-// most latest, such that every entry logged earlier is before position.
+// most latest, such that every entry logged earlier is before position. After a
+// failed read, the result may be earlier.
 func (gossip *Gossip) findTimeBefore(position uint64, earliest, latest clock.Network) clock.Network {
 	secondCount := sort.Search(int(max(latest.Sub(earliest), 0)/time.Second), func(seconds int) bool {
-		return uint64(gossip.Log.FindFirstAfter(earliest.Add(time.Duration(seconds+1)*time.Second))) > position
+		first, err := gossip.Log.FindFirstAfter(earliest.Add(time.Duration(seconds+1) * time.Second))
+		return err != nil || uint64(first) > position
 	})
 	return earliest.Add(time.Duration(secondCount) * time.Second)
 }

@@ -94,7 +94,7 @@ func TestOneNeighborThatRetainsAMessagePreventsItsLoss(t *testing.T) {
 	n := newNetwork(t)
 	chain := missRemovedMessages(n, 1)
 	for _, expected := range chain {
-		if _, isLogged := n.peers[0].log.Find(n.peers[0].Inbox.GetKey(expected.Fingerprint())); !isLogged {
+		if _, isLogged := n.peers[0].log.GetPosition(n.peers[0].Inbox.GetKey(expected.Fingerprint())); !isLogged {
 			t.Errorf("sequence %d was not delivered", expected.Sequence())
 		}
 	}

@@ -73,6 +73,7 @@ type Gossip struct {
 	recheck      recheck
 	reviewer     reviewer
 	download     rosterDownload
+	readRetries  readRetries
 
 	wants map[message.Key]*want
 	// hasHeldWants spares the sweep a scan of all offers during a backlog.
@@ -123,6 +124,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.nextSweepAt = getNextMultiple(now.Local, gossip.startedAt, sweepInterval)
 		gossip.auditLinks(now)
 		gossip.expireRequests(now.Local)
+		gossip.retryReads(now)
 		gossip.reviewOffers(now)
 		gossip.finishRepairs(now)
 		gossip.retryDeclinedRepair(now.Local)
@@ -183,7 +185,7 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 		neighbor.handleDeclines(frame.Declines),
 		gossip.handleStatus(now, neighbor, frame.Status),
 		gossip.handleRequests(neighbor, frame.Requests),
-		gossip.handleQueries(neighbor, frame.Queries),
+		gossip.handleQueries(now.Local, neighbor, frame.Queries),
 		gossip.handleAnswers(now, neighbor, frame.Answers),
 		neighbor.handleListingRequest(frame.ListingRequest),
 		gossip.handleListing(now, neighbor, frame.Listing),

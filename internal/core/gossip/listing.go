@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/wire"
@@ -32,20 +33,34 @@ func (gossip *Gossip) serveListing(now clock.Local, neighbor *link) {
 		return
 	}
 	if !gossip.Uplink.HasSpare(now) {
-		gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
+		gossip.scheduleServeRetry(now)
 		return
 	}
-	logEnd := uint64(gossip.Log.End())
-	first := min(max(requested.First, uint64(gossip.Log.FindFirstAfter(requested.From-requested.From%listingTimeStep))), logEnd)
-	end := min(first+wire.MaxListingCount, logEnd)
-	page := &wire.Listing{First: first, Keys: make([]message.Key, 0, end-first)}
-	for position := first; position < end; position = first + uint64(len(page.Keys)) {
-		for _, fingerprint := range gossip.readFingerprints(wire.StreamHistory, position, end) {
-			page.Keys = append(page.Keys, fingerprint.Key(neighbor.announcer.salt))
-		}
+	page, err := gossip.readListing(requested, neighbor.announcer.salt)
+	if err != nil {
+		gossip.scheduleServeRetry(now)
+		return
 	}
 	neighbor.server.listingRequest, gossip.getFrame(neighbor).Listing = nil, page
 	gossip.sendRange(neighbor) // retention may have removed the start
 	gossip.addCredit(neighbor, wire.StreamHistory, len(page.Keys))
 	gossip.Uplink.Spend(now, (&wire.Frame{Listing: page}).Size())
+}
+
+// readListing returns a whole page or none, because a short page ends the listing.
+func (gossip *Gossip) readListing(requested *wire.ListingRequest, salt message.Salt) (*wire.Listing, error) {
+	first, err := gossip.Log.FindFirstAfter(requested.From - requested.From%listingTimeStep)
+	if err != nil {
+		return nil, err
+	}
+	first = min(max(inbox.Position(requested.First), first), gossip.Log.End())
+	fingerprints := make([]message.Fingerprint, min(wire.MaxListingCount, gossip.Log.End()-first))
+	if _, err := gossip.Log.ReadFingerprints(first, fingerprints); err != nil {
+		return nil, err
+	}
+	page := &wire.Listing{First: uint64(first), Keys: make([]message.Key, len(fingerprints))}
+	for index, fingerprint := range fingerprints {
+		page.Keys[index] = fingerprint.Key(salt)
+	}
+	return page, nil
 }

@@ -38,7 +38,10 @@ func (gossip *Gossip) recordNearMiss(now clock.Local, refused *want) {
 func (gossip *Gossip) checkNearMisses(now clock.Local) {
 	state := &gossip.reviewer
 	state.nearMisses = slices.DeleteFunc(state.nearMisses, func(missed nearMiss) bool {
-		_, isLogged := gossip.Log.Find(missed.key)
+		_, isLogged, err := gossip.Log.Find(missed.key)
+		if err != nil {
+			return false
+		}
 		isOverdue := now.Sub(missed.refusedAt) >= nearMissDelay
 		if isOverdue && !isLogged && !state.isUrgent {
 			dueAt := max(now.Add(time.Duration(gossip.Random.Int64N(int64(promptReviewJitter)))), state.lastStartAt.Add(promptReviewInterval))

@@ -209,7 +209,7 @@ func (n *network) assertLogs(peers []*peer, expected ...*message.Message) {
 			n.t.Fatalf("peer %d has %d entries; expected %d", checked.Self, checked.log.End(), len(expected))
 		}
 		for position := checked.log.Start(); position < checked.log.End(); position++ {
-			if checked.log.ReadMessage(position) != expected[position] {
+			if checked.log.GetMessage(position) != expected[position] {
 				n.t.Fatalf("peer %d has another entry at position %d", checked.Self, position)
 			}
 		}

@@ -16,6 +16,8 @@ type wantState uint8
 
 const (
 	wantMissing wantState = iota
+	// wantUnchecked: the lookup in the log has failed, so the message may be there.
+	wantUnchecked
 	wantRequested
 	// wantHeld: the message is an orphan in the inbox.
 	wantHeld
@@ -40,6 +42,8 @@ type want struct {
 	wasRefused  bool
 	// isVouched: a review has found that enough relays hold the message.
 	isVouched bool
+	// isExpired: a repeated lookup has found that the log lacks the message, and it has expired.
+	isExpired bool
 }
 
 // offer is one neighbor's announcement of a want.
@@ -142,7 +146,12 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 		isExpired := gossip.Inbox.IsExpired(now.Network, run.Hour)
 		for offset, short := range run.ShortIDs {
 			key := message.Key{Hour: run.Hour, Short: short}
-			if position, isLogged := gossip.Log.Find(key); isLogged {
+			position, isLogged, err := gossip.Log.Find(key)
+			if err != nil {
+				gossip.addUncheckedOffer(now.Local, queue, run.First+uint64(offset), key, holder)
+				continue
+			}
+			if isLogged {
 				if run.Stream != wire.StreamOrphan && neighbor.isOutbound {
 					neighbor.announcer.markHeld(position)
 				}
@@ -210,8 +219,14 @@ func (gossip *Gossip) removeOffer(neighbor *link, queue wire.Stream, wanted *wan
 }
 
 func (gossip *Gossip) finishWant(wanted *want) {
+	// After an error, only the record of the message's holders is lost.
+	position, isLogged, _ := gossip.Log.Find(wanted.key)
+	gossip.finishWantAt(wanted, position, isLogged)
+}
+
+func (gossip *Gossip) finishWantAt(wanted *want, position inbox.Position, isLogged bool) {
 	wanted.state, wanted.requestedFrom = wantDone, nil
-	wanted.position, wanted.isLogged = gossip.Log.Find(wanted.key)
+	wanted.position, wanted.isLogged = position, isLogged
 	gossip.keepHolders(wanted)
 	delete(gossip.wants, wanted.key)
 }
@@ -231,6 +246,9 @@ func (gossip *Gossip) settleOffers(neighbor *link) {
 			wanted := queue.offers[queue.head].want
 			if wanted != nil && wanted.state != wantDone && (isLogStream || wanted.isVouched && index == int(repairQueue) || wanted.state != wantHeld) {
 				break
+			}
+			if wanted != nil && wanted.isExpired {
+				r.expiredUntil = max(r.expiredUntil, (wanted.key.Hour + 1).Start())
 			}
 			gossip.dropOffer(wanted)
 		}
@@ -303,9 +321,9 @@ func (gossip *Gossip) reviewHeld(now clock.Instant, neighbor *link, wanted *want
 		default:
 			gossip.startRepair(now.Local, wanted.key, neighbor)
 		}
-	} else if _, isLogged := gossip.Log.Find(wanted.key); isLogged {
-		gossip.finishWant(wanted)
-	} else {
+	} else if position, isLogged, err := gossip.Log.Find(wanted.key); isLogged {
+		gossip.finishWantAt(wanted, position, true)
+	} else if err == nil {
 		wanted.state = wantMissing // evicted
 	}
 }

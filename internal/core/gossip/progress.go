@@ -126,7 +126,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	}
 	isStalledAt := func(heldEnd inbox.Position) bool {
 		return gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
-			heldEnd < gossip.Log.End() && heldEnd < gossip.Log.FindFirstAfter(now.Network.Add(-catchUpLag)))
+			heldEnd < gossip.Log.End() && heldEnd < gossip.findLowerBound(now.Network.Add(-catchUpLag)))
 	}
 	p.isStalled, p.isBlocked = isStalledAt(acknowledgedEnd), isStalledAt(exactEnd) || needsOtherNeighbors
 	gossip.confirmCheckpoints(taken)

@@ -184,13 +184,16 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 			gossip.RecordLiveMessage(received.ID())
 		}
 	}
+	if result == inbox.ResultUndecided {
+		gossip.readRetries.addUndecided(received, isLive)
+	}
 	key := gossip.Inbox.GetKey(received.Fingerprint())
 	switch wanted := gossip.wants[key]; {
 	case wanted == nil:
-		if result != inbox.ResultDuplicate {
+		if result != inbox.ResultDuplicate && result != inbox.ResultUndecided {
 			gossip.recordLoad(now.Local) // no announcement has counted it
 		}
-	case result == inbox.ResultDeferred:
+	case result == inbox.ResultDeferred || result == inbox.ResultUndecided:
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantMissing, nil, now.Local.Add(deferralDelay)
 	case result != inbox.ResultDelivered && gossip.Inbox.HasOrphan(key):
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantHeld, nil, now.Local

@@ -16,10 +16,11 @@ import (
 // only a node that still has the messages can notice the loss.
 type recheck struct {
 	isDone bool
-	// samples are entries 1, 2, 4, ... positions before SpreadEnd. It is nil until
-	// the neighbors have been asked.
-	samples  []*spreadSample
-	deadline clock.Local
+	// samples are entries 1, 2, 4, ... positions before end, which is SpreadEnd at the start.
+	// nextDistance is that of the next sample, or 0 before the start.
+	samples           []*spreadSample
+	end, nextDistance inbox.Position
+	deadline          clock.Local
 }
 
 // spreadSample collects the neighbors' answers about one entry.
@@ -38,7 +39,7 @@ func (gossip *Gossip) recheckSpread(now clock.Instant) {
 	// A lack of links just after resampleIfDenied is no outage.
 	if !slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isUniform }) && now.Local.Sub(gossip.dialer.resampledAt) >= hedgeDelay {
 		// Logs differ in order, so the samples can miss the loss of the last few entries.
-		gossip.rewindSpread(gossip.Log.FindFirstAfter(gossip.Log.Progress().CompleteUntil.Add(-historyMargin)))
+		gossip.rewindSpread(gossip.findLowerBound(gossip.Log.Progress().CompleteUntil.Add(-historyMargin)))
 	}
 	switch {
 	case gossip.countLinks((*link).isWitness) < quorum:
@@ -46,8 +47,11 @@ func (gossip *Gossip) recheckSpread(now clock.Instant) {
 		return
 	case r.isDone:
 		return
-	case r.samples == nil:
-		gossip.querySamples(now)
+	case r.nextDistance == 0:
+		r.end, r.nextDistance = gossip.Log.Progress().SpreadEnd, 1
+	}
+	if err := gossip.querySamples(now); err != nil {
+		return
 	}
 	if now.Local < r.deadline && slices.ContainsFunc(r.samples, func(s *spreadSample) bool {
 		// Neighbors whose answers cannot change the result must not delay it.
@@ -68,22 +72,27 @@ func (gossip *Gossip) recheckSpread(now clock.Instant) {
 	*r = recheck{isDone: true}
 }
 
-func (gossip *Gossip) querySamples(now clock.Instant) {
-	r, start, end := &gossip.recheck, gossip.Log.Start(), gossip.Log.Progress().SpreadEnd
-	r.samples, r.deadline = []*spreadSample{}, now.Local.Add(repairTimeout)
-	for distance := inbox.Position(1); start+distance/2 < end; distance *= 2 {
-		sample := &spreadSample{position: end - min(distance, end-start)}
-		fingerprint := gossip.readFingerprints(wire.StreamHistory, uint64(sample.position), uint64(sample.position)+1)[0]
+// querySamples asks the neighbors about the samples that it has not yet asked about.
+func (gossip *Gossip) querySamples(now clock.Instant) error {
+	r, start := &gossip.recheck, gossip.Log.Start()
+	for ; start+r.nextDistance/2 < r.end; r.nextDistance *= 2 {
+		sample := &spreadSample{position: r.end - min(r.nextDistance, r.end-start)}
+		fingerprints, err := gossip.readFingerprints(wire.StreamHistory, uint64(sample.position), uint64(sample.position)+1)
+		if err != nil {
+			return err
+		}
+		fingerprint := fingerprints[0]
 		if fingerprint == (message.Fingerprint{}) || gossip.Inbox.IsExpired(now.Network, fingerprint.Hour) {
 			continue
 		}
-		r.samples = append(r.samples, sample)
+		r.samples, r.deadline = append(r.samples, sample), now.Local.Add(repairTimeout)
 		for _, neighbor := range gossip.links {
 			if neighbor.isWitness() && len(neighbor.queries) < wire.MaxQueryCount {
 				gossip.sendQuery(neighbor, fingerprint, query{tally: &sample.tally})
 			}
 		}
 	}
+	return nil
 }
 
 // rewindSpread demands new acknowledgements from position on. It replaces the

@@ -87,23 +87,36 @@ func (gossip *Gossip) sendQuery(neighbor *link, fingerprint message.Fingerprint,
 	}
 }
 
-func (gossip *Gossip) handleQueries(neighbor *link, queries []message.Fingerprint) error {
-	for _, queried := range queries {
-		frame := gossip.getFrame(neighbor)
-		if len(frame.Answers) == wire.MaxQueryCount {
-			return errors.New("queries exceed the window")
-		}
+func (gossip *Gossip) handleQueries(now clock.Local, neighbor *link, queries []message.Fingerprint) error {
+	unsentCount := len(neighbor.server.queries)
+	if neighbor.pending != nil {
+		unsentCount += len(neighbor.pending.Answers)
+	}
+	if unsentCount+len(queries) > wire.MaxQueryCount {
+		return errors.New("queries exceed the window")
+	}
+	neighbor.server.queries = append(neighbor.server.queries, queries...)
+	gossip.serveQueries(now, neighbor)
+	return nil
+}
+
+// serveQueries answers the link's queries in order, until a lookup fails.
+func (gossip *Gossip) serveQueries(now clock.Local, neighbor *link) {
+	for s := &neighbor.server; len(s.queries) > 0; s.queries = s.queries[1:] {
 		var answer wire.Answer
-		switch position, isLogged := gossip.Log.Find(gossip.Inbox.GetKey(queried)); {
+		switch position, isLogged, err := gossip.Log.Find(gossip.Inbox.GetKey(s.queries[0])); {
+		case err != nil:
+			gossip.scheduleServeRetry(now)
+			return
 		case isLogged && position >= gossip.Log.Start():
 			answer = wire.Answer{Presence: wire.PresenceLogged, Position: uint64(position)}
 			gossip.addCredit(neighbor, wire.StreamHistory, 1)
 		case isLogged:
 			answer.Presence = wire.PresenceRemoved
 		}
+		frame := gossip.getFrame(neighbor)
 		frame.Answers = append(frame.Answers, answer)
 	}
-	return nil
 }
 
 func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers []wire.Answer) error {
@@ -131,9 +144,12 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 			if answered.lackingLinks = append(answered.lackingLinks, neighbor); neighbor.isRegular() {
 				answered.lackingCount++
 			}
-		case !gossip.hasMessage(answered.key) && len(queue.getOffers()) < streamWindow:
-			answered.isOffered = true
-			gossip.addOffer(now.Local, queue, answer.Position, answered.key, neighbor.getHolderBit())
+		case len(queue.getOffers()) < streamWindow:
+			// An error costs at most the download of a duplicate.
+			if isPresent, _ := gossip.hasMessage(answered.key); !isPresent {
+				answered.isOffered = true
+				gossip.addOffer(now.Local, queue, answer.Position, answered.key, neighbor.getHolderBit())
+			}
 		}
 	}
 	neighbor.queries = slices.Delete(neighbor.queries, 0, len(answers))
@@ -147,8 +163,8 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 // node keeps waiting, so lying neighbors cannot make it lose a message.
 func (gossip *Gossip) finishRepairs(now clock.Instant) {
 	gossip.repairs = slices.DeleteFunc(gossip.repairs, func(started *repair) bool {
-		if gossip.hasMessage(started.key) {
-			return true
+		if isPresent, err := gossip.hasMessage(started.key); isPresent || err != nil {
+			return isPresent
 		}
 		isRemoved := started.lackingCount >= gossip.dialer.getQuorum() && gossip.hasChannelContinued(started) && gossip.isWithinTimeGap(started.key.Hour)
 		isUnspread := gossip.isUnspread(started)
@@ -184,9 +200,12 @@ func (gossip *Gossip) isUnspread(started *repair) bool {
 	return started.undeliveredCount >= gossip.dialer.getQuorum() && !started.isOffered
 }
 
-func (gossip *Gossip) hasMessage(key message.Key) bool {
-	_, isLogged := gossip.Log.Find(key)
-	return isLogged || gossip.Inbox.HasOrphan(key)
+func (gossip *Gossip) hasMessage(key message.Key) (bool, error) {
+	if gossip.Inbox.HasOrphan(key) {
+		return true, nil
+	}
+	_, isLogged, err := gossip.Log.Find(key)
+	return isLogged, err
 }
 
 // isWithinTimeGap reports whether a message of hour may be among those that this

@@ -84,15 +84,23 @@ func (gossip *Gossip) isQuorumDenied(now clock.Instant) bool {
 // lacks it, although every honest neighbor would take it. Without one it returns the full set.
 func (gossip *Gossip) findOverdueHolders(now clock.Network) holderSet {
 	next := &gossip.holders.auditedEnd
-	end := min(gossip.Log.Progress().FloodEnd, gossip.Log.FindFirstAfter(now.Add(-backlogLag)))
+	end := min(gossip.Log.Progress().FloodEnd, gossip.findLowerBound(now.Add(-backlogLag)))
 	if *next < end {
-		*next = max(*next, gossip.Log.FindFirstAfter(now.Add(-catchUpLag)))
+		first, err := gossip.Log.FindFirstAfter(now.Add(-catchUpLag))
+		if err != nil {
+			return ^holderSet(0)
+		}
+		*next = max(*next, first)
 	}
 	for ; *next < end; *next++ {
 		if gossip.RateSpread(*next) != inbox.SpreadCorroborated {
 			continue
 		}
-		if logged := gossip.Log.ReadMessage(*next); logged != nil && (logged.HasToken() || !gossip.Limiter.AreTokensRequired()) {
+		logged, err := gossip.Log.ReadMessage(*next)
+		if err != nil {
+			break
+		}
+		if logged != nil && (logged.HasToken() || !gossip.Limiter.AreTokensRequired()) {
 			return gossip.holders.get(*next)
 		}
 	}
@@ -102,7 +110,7 @@ func (gossip *Gossip) findOverdueHolders(now clock.Network) holderSet {
 // newLagTest returns a test for a witness that has announced all that it logged before
 // since, and has acknowledged all that this node did.
 func (gossip *Gossip) newLagTest(since clock.Network) func(*link) bool {
-	end := gossip.Log.FindFirstAfter(since)
+	end := gossip.findLowerBound(since)
 	return func(l *link) bool {
 		return l.isWitness() && l.receiver.completeUntil >= since && l.getExactHeldEnd() >= end
 	}

@@ -139,7 +139,7 @@ func (gossip *Gossip) advanceReview(now clock.Instant) {
 		}
 		gossip.requestListing(r, &r.voters[index])
 	}
-	entryCount := gossip.Log.End() - gossip.Log.FindFirstAfter(r.from)
+	entryCount := gossip.Log.End() - gossip.findLowerBound(r.from)
 	timeout := reviewTimeout + time.Duration(entryCount)*listingEntryTimeout
 	if !gossip.reviewer.isUrgent {
 		timeout <<= gossip.reviewer.failureCount
@@ -221,7 +221,8 @@ func (gossip *Gossip) handleListing(now clock.Instant, neighbor *link, page *wir
 	}
 	v := &r.voters[index]
 	for offset, key := range page.Keys {
-		if _, isLogged := gossip.Log.Find(key); !isLogged && !gossip.Inbox.IsExpired(now.Network, key.Hour) && r.voterSets[key]&(1<<index) == 0 {
+		// After an error the key gets a vote, and offerVotes repeats the lookup.
+		if _, isLogged, _ := gossip.Log.Find(key); !isLogged && !gossip.Inbox.IsExpired(now.Network, key.Hour) && r.voterSets[key]&(1<<index) == 0 {
 			r.voterSets[key] |= 1 << index
 			v.votes = append(v.votes, vote{key: key, position: page.First + uint64(offset)})
 		}
@@ -242,7 +243,12 @@ func (gossip *Gossip) offerVotes(now clock.Local, r *review, index, threshold in
 		if bits.OnesCount32(r.voterSets[cast.key]) < threshold {
 			return false
 		}
-		if _, isLogged := gossip.Log.Find(cast.key); isLogged || cast.isOffered && gossip.wants[cast.key] == nil && slices.Contains(gossip.links, v.link) {
+		_, isLogged, err := gossip.Log.Find(cast.key)
+		if err != nil {
+			v.isSupplying = true
+			return false
+		}
+		if isLogged || cast.isOffered && gossip.wants[cast.key] == nil && slices.Contains(gossip.links, v.link) {
 			return true
 		}
 		v.isSupplying = true
@@ -320,7 +326,10 @@ func (gossip *Gossip) hasUndecidedKey(r *review) bool {
 	}
 	threshold := gossip.getVoteThreshold(r.countVoters((*voter).isDone))
 	for key, voterSet := range r.voterSets {
-		if _, isLogged := gossip.Log.Find(key); !isLogged && bits.OnesCount32(voterSet) >= threshold {
+		if bits.OnesCount32(voterSet) < threshold {
+			continue
+		}
+		if _, isLogged, err := gossip.Log.Find(key); !isLogged || err != nil {
 			return true
 		}
 	}

@@ -25,7 +25,8 @@ const (
 
 // server is the answering side of a link.
 type server struct {
-	requests []wire.Request // unanswered, oldest first
+	requests []wire.Request        // unanswered, oldest first
+	queries  []message.Fingerprint // unanswered, oldest first
 	// credit bounds the bodies that the neighbor may still request, so that one
 	// that only downloads costs a bounded number of copies. It is kept per stream,
 	// so that history cannot be requested at the priority of live traffic.
@@ -84,6 +85,7 @@ func (gossip *Gossip) serveAll(now clock.Local) {
 		if idleCount++; gossip.serve(now, gossip.links[index%len(gossip.links)], serveTurnSize) > 0 {
 			idleCount = 0
 		}
+		gossip.serveQueries(now, gossip.links[index%len(gossip.links)])
 		gossip.serveListing(now, gossip.links[index%len(gossip.links)])
 		gossip.serveRoster(now, gossip.links[index%len(gossip.links)])
 	}
@@ -99,10 +101,14 @@ func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
 			break
 		}
 		if !gossip.Uplink.HasSpare(now) && (next.Stream == wire.StreamHistory || gossip.Uplink.IsReserved(now)) {
-			gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
+			gossip.scheduleServeRetry(now)
 			break
 		}
-		body := gossip.readBody(neighbor, next)
+		body, err := gossip.readBody(neighbor, next)
+		if err != nil {
+			gossip.scheduleServeRetry(now)
+			break
+		}
 		if body != nil && next.IsTokenRequired && !body.HasToken() {
 			body = nil
 			gossip.recordRefusal(neighbor, next)
@@ -120,14 +126,14 @@ func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
 	return count
 }
 
-func (gossip *Gossip) readBody(neighbor *link, requested wire.Request) *message.Message {
+func (gossip *Gossip) readBody(neighbor *link, requested wire.Request) (*message.Message, error) {
 	if requested.Stream == wire.StreamOrphan {
 		return gossip.Inbox.ReadOrphan(requested.Position)
 	}
 	position := inbox.Position(requested.Position)
-	body := gossip.Log.ReadMessage(position)
+	body, err := gossip.Log.ReadMessage(position)
 	if body == nil && position < gossip.Log.Start() {
 		gossip.sendRange(neighbor) // retention removed it after it was announced
 	}
-	return body
+	return body, err
 }

@@ -165,8 +165,13 @@ func (gossip *Gossip) queryHolders(neighbor *link, floodEnd inbox.Position) {
 		if holders := gossip.holders.get(position); holders&neighbor.holderBit != 0 || holders.count() >= gossip.dialer.getQuorum() {
 			continue
 		}
-		if fingerprint := gossip.readFingerprints(wire.StreamHistory, uint64(position), uint64(position)+1)[0]; fingerprint != (message.Fingerprint{}) {
-			gossip.sendQuery(neighbor, fingerprint, query{position: position})
+		fingerprints, err := gossip.readFingerprints(wire.StreamHistory, uint64(position), uint64(position)+1)
+		if err != nil {
+			neighbor.unqueriedEnd++ // the next sweep repeats the read
+			return
+		}
+		if fingerprints[0] != (message.Fingerprint{}) {
+			gossip.sendQuery(neighbor, fingerprints[0], query{position: position})
 		}
 	}
 }

@@ -30,6 +30,8 @@ const (
 	ResultRejected
 	// ResultDeferred: the message was dropped, but may be added again later.
 	ResultDeferred
+	// ResultUndecided: the message was dropped, because a read of the log returned an error.
+	ResultUndecided
 )
 
 // Inbox orders messages into a Log.
@@ -82,8 +84,11 @@ func (inbox *Inbox) getFirstLiveHour(now clock.Network) message.Hour {
 // Add delivers added, and the orphans that it unblocks, or holds it as an orphan.
 func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
 	key := inbox.GetKey(added.Fingerprint())
-	if _, isLogged := inbox.log.Find(key); isLogged || inbox.HasOrphan(key) {
+	switch _, isLogged, err := inbox.log.Find(key); {
+	case isLogged || inbox.HasOrphan(key):
 		return ResultDuplicate
+	case err != nil:
+		return ResultUndecided
 	}
 	if added.Hour() > message.GetHour(now.Network)+1 {
 		return ResultDeferred // this node's clock may be the wrong one
@@ -92,7 +97,10 @@ func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
 		inbox.counters.Increment(counter.MessageRejected)
 		return ResultRejected
 	}
-	if !inbox.resolvePredecessor(now.Network, added) {
+	switch isResolved, err := inbox.resolvePredecessor(now.Network, added); {
+	case err != nil:
+		return ResultUndecided
+	case !isResolved:
 		return inbox.addOrphan(now.Local, key, added)
 	}
 	inbox.deliver(now.Network, []*message.Message{added})
@@ -166,21 +174,21 @@ func (inbox *Inbox) isDeliverable(now clock.Network, hour message.Hour, tag mess
 
 // resolvePredecessor reports whether successor need not wait. It records a gap
 // for a predecessor that expired without being delivered.
-func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Message) bool {
+func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Message) (bool, error) {
 	if !successor.HasPredecessor() || successor.Sequence()-1 == inbox.channelGaps[successor.Tag()].Sequence {
-		return true
+		return true, nil
 	}
 	predecessor := successor.PredecessorFingerprint()
-	if _, isLogged := inbox.log.Find(inbox.GetKey(predecessor)); isLogged {
-		return true
+	if _, isLogged, err := inbox.log.Find(inbox.GetKey(predecessor)); isLogged || err != nil {
+		return isLogged, err
 	}
 	if inbox.isTimeDoubtful || !inbox.IsExpired(now, predecessor.Hour) {
-		return false
+		return false, nil
 	}
 	if predecessor.Hour >= inbox.log.FirstIndexedHour() {
 		inbox.recordChannelGap(now, Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: predecessor.Hour})
 	}
-	return true
+	return true, nil
 }
 
 func (inbox *Inbox) recordChannelGap(now clock.Network, gap Gap) {

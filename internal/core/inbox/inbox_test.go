@@ -66,7 +66,7 @@ func (f *fixture) assertAdd(t *testing.T, expected inbox.Result, messages ...*me
 func (f *fixture) readLog() []*message.Message {
 	var entries []*message.Message
 	for position := range f.log.End() {
-		entries = append(entries, f.log.ReadMessage(position))
+		entries = append(entries, f.log.GetMessage(position))
 	}
 	return entries
 }
@@ -117,7 +117,7 @@ func TestOrphansWaitForTheFirstMissingPredecessor(t *testing.T) {
 	}
 	f.assertAdd(t, inbox.ResultDelivered, chain[0])
 	f.assertLog(t, chain...)
-	if f.ReadOrphan(0) != chain[2] || f.ReadOrphan(1) != chain[1] || f.ReadOrphan(2) != nil {
+	if f.readOrphan(0) != chain[2] || f.readOrphan(1) != chain[1] || f.readOrphan(2) != nil {
 		t.Error("expected delivered orphans to stay readable by their number")
 	}
 }
@@ -167,7 +167,7 @@ func TestExpiredOrphansAreDropped(t *testing.T) {
 	f, chain := newFixture(), newChannel("a").SignMany(hour, 3)
 	f.assertAdd(t, inbox.ResultOrphaned, chain[1:]...)
 	f.setTime(f.GetExpiry(hour))
-	if f.assertLog(t); f.ReadOrphan(0) != nil || f.ReadOrphan(1) != nil {
+	if f.assertLog(t); f.readOrphan(0) != nil || f.readOrphan(1) != nil {
 		t.Error("an expired orphan is still held")
 	}
 }
@@ -213,7 +213,7 @@ func TestOldestOrphansLoseTheirBodiesAndAreAcceptedAgainWithThePredecessor(t *te
 	f.assertAdd(t, inbox.ResultOrphaned, chain[1:]...)
 	bodilessCount := orphanCount - maxBodySize/len(chain[1].Bytes())
 	for number := range orphanCount {
-		if hasBody := f.ReadOrphan(uint64(number)) != nil; hasBody != (number >= bodilessCount) {
+		if hasBody := f.readOrphan(uint64(number)) != nil; hasBody != (number >= bodilessCount) {
 			t.Fatalf("orphan %d has a body: %t; expected one from orphan %d on", number, hasBody, bodilessCount)
 		}
 	}
@@ -224,4 +224,12 @@ func TestOldestOrphansLoseTheirBodiesAndAreAcceptedAgainWithThePredecessor(t *te
 	}
 	f.assertAdd(t, inbox.ResultDelivered, chain[1:1+bodilessCount]...)
 	f.assertLog(t, chain...)
+}
+
+func (f *fixture) readOrphan(number uint64) *message.Message {
+	body, err := f.ReadOrphan(number)
+	if err != nil {
+		panic(err)
+	}
+	return body
 }

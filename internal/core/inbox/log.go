@@ -57,9 +57,14 @@ const (
 )
 
 // Log is the delivery log as the core sees it. The driver implements it, as
-// storage is injected into a Raft core. No method waits for a sync or fails:
-// appends are buffered, visible to every method at once, and become durable in
-// order as SyncedEnd advances. The core calls it from one goroutine at a time.
+// storage is injected into a Raft core. No method waits for a sync: appends are
+// buffered, visible to every method at once, and become durable in order as
+// SyncedEnd advances. The core calls it from one goroutine at a time.
+//
+// An error always means that the answer is unknown for now, because a read has failed
+// or is still in progress. The caller must draw no conclusion and call again later.
+// Permanent damage is not an error: such an entry reads like a gap. Unsynced entries
+// never cause an error.
 type Log interface {
 	// Salt is chosen at random when the log is created and never changes.
 	Salt() message.Salt
@@ -82,16 +87,17 @@ type Log interface {
 	// Find returns the position of the message with this key under Salt, even if
 	// retention has removed the entry. It has no false negatives for hours from
 	// FirstIndexedHour on.
-	Find(key message.Key) (Position, bool)
+	Find(key message.Key) (position Position, isLogged bool, err error)
 	// FindFirstAfter returns the first position, at least Start, whose append time
-	// is at least appendTime, or End if there is none.
-	FindFirstAfter(appendTime clock.Network) Position
-	// ReadMessage returns nil if position is a gap, removed, unreadable or past End.
-	ReadMessage(position Position) *message.Message
+	// is at least appendTime, or End if there is none. With an error, it returns a
+	// lower bound of that position.
+	FindFirstAfter(appendTime clock.Network) (Position, error)
+	// ReadMessage returns nil if position is a gap, removed, damaged or past End.
+	ReadMessage(position Position) (*message.Message, error)
 	// ReadFingerprints fills fingerprints from position first on and returns the
-	// count, which is less than len(fingerprints) only at End. Gaps and removed or
-	// unreadable entries yield the zero Fingerprint.
-	ReadFingerprints(first Position, fingerprints []message.Fingerprint) int
+	// count, which is less than len(fingerprints) only at End or with an error. Gaps
+	// and removed or damaged entries yield the zero Fingerprint.
+	ReadFingerprints(first Position, fingerprints []message.Fingerprint) (int, error)
 
 	// FirstIndexedHour is the highest value ever passed to ForgetHoursBefore.
 	FirstIndexedHour() message.Hour

@@ -72,15 +72,16 @@ func (inbox *Inbox) GetOrphanFingerprint(number uint64) message.Fingerprint {
 
 // ReadOrphan returns the orphan with this number, even if it has been delivered
 // since, or nil if it is gone.
-func (inbox *Inbox) ReadOrphan(number uint64) *message.Message {
+func (inbox *Inbox) ReadOrphan(number uint64) (*message.Message, error) {
 	key := inbox.GetKey(inbox.GetOrphanFingerprint(number))
 	if held := inbox.GetOrphan(key); held != nil {
-		return held.body
+		return held.body, nil
 	}
-	if position, isLogged := inbox.log.Find(key); isLogged {
-		return inbox.log.ReadMessage(position)
+	position, isLogged, err := inbox.log.Find(key)
+	if !isLogged {
+		return nil, err
 	}
-	return nil
+	return inbox.log.ReadMessage(position)
 }
 
 // GetOrphan returns the orphan with key, or nil if there is none.

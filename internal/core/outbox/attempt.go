@@ -97,13 +97,33 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		pending.minStartProbability = outbox.conditions.FloorProbability
 	}
 	key := outbox.Inbox.GetKey(pending.Message.Fingerprint())
-	position, isLogged := outbox.Log.Find(key)
+	position, isLogged, err := outbox.Log.Find(key)
+	if err != nil {
+		return // a later Tick decides
+	}
 	hasReturned := isLogged || outbox.Inbox.HasOrphan(key)
 	// SpreadEnd also passes entries that were never announced, because retention had
 	// removed them or they were unreadable.
 	isPassed := isLogged && (position < outbox.Log.Progress().SpreadEnd ||
 		outbox.IsSpreadPastDeclines != nil && outbox.IsSpreadPastDeclines(position, pending.Receipt.Tag))
-	pending.isSpread = isPassed && (pending.isSpread || outbox.Log.ReadMessage(position) != nil)
+	if isPassed && !pending.isSpread {
+		logged, err := outbox.Log.ReadMessage(position)
+		if err != nil {
+			return
+		}
+		pending.isSpread = logged != nil
+	}
+	pending.isSpread = pending.isSpread && isPassed
+	// A time gap is recorded long after its end, so a message can return between the two,
+	// as in a minority partition.
+	hasReturnedAfterGap := false
+	if missedUntil := outbox.Log.Progress().MissedUntil; isLogged && missedUntil > pending.submittedAt {
+		firstAfterGap, err := outbox.Log.FindFirstAfter(missedUntil + 1)
+		if err != nil {
+			return
+		}
+		hasReturnedAfterGap = position >= firstAfterGap
+	}
 	isRemoved := isLogged && position < outbox.Log.Start()
 	if !isRemoved {
 		pending.retainedAt = now.Local
@@ -136,10 +156,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	pending.acceptAt, pending.wasChecked = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs)), true
 	pending.precededStrictMode = pending.precededStrictMode || hasReturned && !outbox.conditions.AreTokensEnforced
 	// Neighbors also acknowledge what they have delivered and removed. Nodes that
-	// missed such a message cannot obtain it any more. A time gap is recorded long after
-	// its end, so a message can return between the two, as in a minority partition.
-	missedUntil := outbox.Log.Progress().MissedUntil
-	hasReturnedAfterGap := missedUntil > pending.submittedAt && position >= outbox.Log.FindFirstAfter(missedUntil+1)
+	// missed such a message cannot obtain it any more.
 	mayBeUnobtainable := pending.wasUnconfirmable || hasReturnedAfterGap || now.Local.Sub(pending.retainedAt) > removalMargin
 	hasEvidence = hasEvidence && !mayBeUnobtainable // it can outlast isSpread
 	switch {

@@ -57,7 +57,7 @@ func BenchmarkFullLog(b *testing.B) {
 		b.Run(lookup.name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				expected := lookup.first + i%len(keys)*lookup.step
-				if position, isFound := log.Find(keys[i%len(keys)]); isFound != (expected < count) || (isFound && int(position) != expected) {
+				if position, isFound := findKey(b, log, keys[i%len(keys)]); isFound != (expected < count) || (isFound && int(position) != expected) {
 					b.Fatalf("Find returned %d, %v for serial %d", position, isFound, expected)
 				}
 			}
@@ -66,7 +66,7 @@ func BenchmarkFullLog(b *testing.B) {
 	b.Run("ReadOldMessage", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			position := i * 7919 % (count / 2)
-			tag := log.ReadMessage(inbox.Position(position)).Tag()
+			tag := readMessage(b, log, inbox.Position(position)).Tag()
 			requireEqual(b, "serial", byteOrder.Uint64(tag[:]), uint64(position))
 		}
 	})

@@ -19,7 +19,7 @@ import (
 func requireKeys(t failer, log inbox.Log, messages []*message.Message) {
 	t.Helper()
 	for position, stored := range messages {
-		if found, isFound := log.Find(getKey(log, stored)); !isFound || int(found) != position {
+		if found, isFound := findKey(t, log, getKey(log, stored)); !isFound || int(found) != position {
 			t.Fatalf("Find returned %d, %v; expected position %d", found, isFound, position)
 		}
 	}

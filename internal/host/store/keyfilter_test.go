@@ -22,7 +22,7 @@ func TestOnlyTheLatestHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T
 		advanceTime(time.Second)
 
 		for serial := range hourCount * keysPerHour {
-			position, isFound := log.Find(getKey(log, buildMessage(serial)))
+			position, isFound := findKey(t, log, getKey(log, buildMessage(serial)))
 			requireEqual(t, "isFound", isFound, true)
 			requireEqual(t, "position", int(position), serial)
 		}

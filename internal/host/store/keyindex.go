@@ -13,7 +13,7 @@ import (
 // It keeps a few late keys from causing a rewrite of their whole hour.
 const keyFileRatio = 8
 
-func (log *diskLog) Find(key message.Key) (inbox.Position, bool) {
+func (log *diskLog) Find(key message.Key) (inbox.Position, bool, error) {
 	log.lookupMutex.Lock()
 	defer log.lookupMutex.Unlock()
 
@@ -21,25 +21,27 @@ func (log *diskLog) Find(key message.Key) (inbox.Position, bool) {
 	position, isFound := log.recentKeys[key]
 	if isFound {
 		log.mutex.Unlock()
-		return position, true
+		return position, true, nil
 	}
 	candidates := log.keyFiles[key.Hour]
 	log.mutex.Unlock()
 
 	for _, candidate := range slices.Backward(candidates) {
 		if position, isFound := candidate.find(key.Short, &log.lookupBuffer); isFound {
-			return position, true
+			return position, true, nil
 		}
 		if candidate.isDamaged.Load() {
 			log.maintenanceSignal.send()
 			entries, err := log.rebuildKeys(candidate)
-			log.reportReadError(err)
+			if err != nil {
+				return 0, false, err
+			}
 			if i, isFound := slices.BinarySearchFunc(entries, keyEntry{short: key.Short}, compareKeyEntries); isFound {
-				return entries[i].position, true
+				return entries[i].position, true, nil
 			}
 		}
 	}
-	return 0, false
+	return 0, false, nil
 }
 
 // rebuildKeys returns, in order, those keys of a damaged file that the segments'

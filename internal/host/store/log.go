@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -216,23 +217,18 @@ func (log *diskLog) visitSummaries(first, end inbox.Position, visit func(inbox.P
 	return nil
 }
 
-// reportReadError logs an error of a method that cannot return one.
-func (log *diskLog) reportReadError(err error) {
-	if err != nil && !errors.Is(err, errRemoved) {
-		log.options.Logger.Error("cannot read the inbox", "error", err)
-	}
-}
-
-func (log *diskLog) ReadMessage(position inbox.Position) *message.Message {
+func (log *diskLog) ReadMessage(position inbox.Position) (*message.Message, error) {
 	entries, err := log.readEntries(position, 1)
-	if len(entries) == 0 {
-		log.reportReadError(err)
-		return nil
+	switch {
+	case errors.Is(err, errRemoved):
+		return nil, nil
+	case len(entries) == 0:
+		return nil, err
 	}
-	return entries[0].message
+	return entries[0].message, nil
 }
 
-func (log *diskLog) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) int {
+func (log *diskLog) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) (int, error) {
 	log.mutex.Lock()
 	end := log.getEndLocked()
 	fingerprints = fingerprints[:min(inbox.Position(len(fingerprints)), end-min(first, end))]
@@ -241,36 +237,38 @@ func (log *diskLog) ReadFingerprints(first inbox.Position, fingerprints []messag
 			fingerprints[i] = log.tail[int(first-log.tailFirst)+i].getFingerprint()
 		}
 		log.mutex.Unlock()
-		return len(fingerprints)
+		return len(fingerprints), nil
 	}
 	log.mutex.Unlock()
 
-	clear(fingerprints)
-	log.reportReadError(log.visitSummaries(first, first+inbox.Position(len(fingerprints)), func(position inbox.Position, entry indexEntry) {
-		fingerprints[position-first] = entry.fingerprint
-	}))
-	return len(fingerprints)
+	count := 0
+	err := log.visitSummaries(first, first+inbox.Position(len(fingerprints)), func(_ inbox.Position, entry indexEntry) {
+		fingerprints[count] = entry.fingerprint
+		count++
+	})
+	return count, err
 }
 
-func (log *diskLog) FindFirstAfter(appendTime clock.Network) inbox.Position {
+func (log *diskLog) FindFirstAfter(appendTime clock.Network) (inbox.Position, error) {
 	log.mutex.Lock()
 	segments := log.root.segments
 	tailIndex := sort.Search(len(log.tail), func(i int) bool { return log.tail[i].appendTime >= appendTime })
 	segmentIndex := sort.Search(len(segments), func(i int) bool { return segments[i].LastAppendTime >= appendTime })
 	if tailIndex > 0 || segmentIndex == len(segments) || segments[segmentIndex].First >= log.tailFirst {
 		defer log.mutex.Unlock()
-		return log.tailFirst + inbox.Position(tailIndex)
+		return log.tailFirst + inbox.Position(tailIndex), nil
 	}
 	listed := segments[segmentIndex]
 	log.mutex.Unlock()
 
+	var firstErr error
 	count := sort.Search(int(listed.Count), func(i int) bool {
 		entries, err := log.readSummaries(listed.First+inbox.Position(i), 1)
-		log.reportReadError(err)
+		firstErr = cmp.Or(firstErr, err)
 		// A position that is too early only causes more announcements.
 		return err != nil || entries[0].kind == kindLost || entries[0].appendTime >= appendTime
 	})
-	return max(log.Start(), listed.First+inbox.Position(count))
+	return max(log.Start(), listed.First+inbox.Position(count)), firstErr
 }
 
 func (log *diskLog) FirstIndexedHour() message.Hour {

@@ -97,3 +97,31 @@ func killStore(t failer, store *Store, files *memoryFileSystem) {
 	}
 	files.setFault(nil)
 }
+
+func findKey(t failer, log inbox.Log, key message.Key) (inbox.Position, bool) {
+	t.Helper()
+	position, isLogged, err := log.Find(key)
+	requireNoError(t, err)
+	return position, isLogged
+}
+
+func findFirstAfter(t failer, log inbox.Log, appendTime clock.Network) inbox.Position {
+	t.Helper()
+	position, err := log.FindFirstAfter(appendTime)
+	requireNoError(t, err)
+	return position
+}
+
+func readMessage(t failer, log inbox.Log, position inbox.Position) *message.Message {
+	t.Helper()
+	stored, err := log.ReadMessage(position)
+	requireNoError(t, err)
+	return stored
+}
+
+func readFingerprints(t failer, log inbox.Log, first inbox.Position, fingerprints []message.Fingerprint) int {
+	t.Helper()
+	count, err := log.ReadFingerprints(first, fingerprints)
+	requireNoError(t, err)
+	return count
+}

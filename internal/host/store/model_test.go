@@ -248,7 +248,7 @@ func (machine *logMachine) checkLog(t *rapid.T) {
 
 	first := inbox.Position(rapid.IntRange(0, int(end)).Draw(t, "first"))
 	fingerprints := make([]message.Fingerprint, rapid.IntRange(0, 50).Draw(t, "fingerprintCount"))
-	count := log.ReadFingerprints(first, fingerprints)
+	count := readFingerprints(t, log, first, fingerprints)
 	requireEqual(t, "fingerprint count", count, min(len(fingerprints), int(end-first)))
 	for i, fingerprint := range fingerprints[:count] {
 		position, expected := first+inbox.Position(i), logEntry{}
@@ -256,13 +256,13 @@ func (machine *logMachine) checkLog(t *rapid.T) {
 			expected = machine.entries[position]
 		}
 		requireEqual(t, "fingerprint", fingerprint, expected.getFingerprint())
-		requireSameMessage(t, log.ReadMessage(position), expected.message)
+		requireSameMessage(t, readMessage(t, log, position), expected.message)
 	}
-	requireSameMessage(t, log.ReadMessage(end), nil)
+	requireSameMessage(t, readMessage(t, log, end), nil)
 
 	appendTime := clock.Network(rapid.IntRange(0, machine.serial+1).Draw(t, "appendTime"))
 	expected := sort.Search(int(end), func(i int) bool { return machine.entries[i].appendTime >= appendTime })
-	requireEqual(t, "FindFirstAfter", log.FindFirstAfter(appendTime), max(start, inbox.Position(expected)))
+	requireEqual(t, "FindFirstAfter", findFirstAfter(t, log, appendTime), max(start, inbox.Position(expected)))
 }
 
 func requireSameMessage(t failer, actual, expected *message.Message) {
@@ -279,13 +279,13 @@ func (machine *logMachine) checkKeys(t *rapid.T) {
 			gaps = append(gaps, *entry.gap)
 		}
 		if entry.message != nil && entry.message.Hour() >= machine.firstIndexedHour {
-			if found, isFound := machine.log.Find(getKey(machine.log, entry.message)); !isFound || int(found) != position {
+			if found, isFound := findKey(t, machine.log, getKey(machine.log, entry.message)); !isFound || int(found) != position {
 				t.Fatalf("Find returned %d, %v; expected position %d", found, isFound, position)
 			}
 		}
 	}
 	for _, lost := range machine.lostMessages {
-		if found, isFound := machine.log.Find(getKey(machine.log, lost)); isFound {
+		if found, isFound := findKey(t, machine.log, getKey(machine.log, lost)); isFound {
 			t.Fatalf("Find returned position %d for a message that a crash lost", found)
 		}
 	}

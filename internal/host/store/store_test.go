@@ -104,9 +104,9 @@ func TestSteadyLoadCostsOneSyncPerIntervalAndNoRead(t *testing.T) {
 		for range 1000 {
 			appended := appendMessages(log, 1, 4096)[0]
 			log.SetProgress(inbox.Progress{SpreadEnd: log.End()})
-			position, _ := log.Find(getKey(log, appended))
-			requireSameMessage(t, log.ReadMessage(position), appended)
-			log.ReadFingerprints(position-min(position, 400), make([]message.Fingerprint, 400))
+			position, _ := findKey(t, log, getKey(log, appended))
+			requireSameMessage(t, readMessage(t, log, position), appended)
+			readFingerprints(t, log, position-min(position, 400), make([]message.Fingerprint, 400))
 			advanceTime(5 * time.Millisecond)
 		}
 		after := files.getCounts()

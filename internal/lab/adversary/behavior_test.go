@@ -164,7 +164,7 @@ func TestForksAreDeliveredInOrderAndJunkOrphansAreNot(t *testing.T) {
 	for peer, log := range honestLogs {
 		delivered, successorCounts := map[message.ID]bool{}, map[message.ID]int{}
 		for position := range log.End() {
-			logged := log.ReadMessage(position)
+			logged, _ := log.ReadMessage(position)
 			if logged == nil {
 				continue
 			}

@@ -92,7 +92,8 @@ func (behavior *forger) buildForgedTree(round uint64) []wire.AddressedPacket {
 func (behavior *forger) findVictim() *message.Message {
 	log := behavior.colluder.Node.Log
 	for position := log.End(); position > log.Start() && log.End()-position < victimSearchCount; position-- {
-		if logged := log.ReadMessage(position - 1); logged != nil && !scenario.IsColluderPayload(logged.Tag(), logged.Payload()) {
+		logged, _ := log.ReadMessage(position - 1)
+		if logged != nil && !scenario.IsColluderPayload(logged.Tag(), logged.Payload()) {
 			return logged
 		}
 	}

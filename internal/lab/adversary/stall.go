@@ -31,7 +31,7 @@ func (behavior *staller) RewriteReceivedFrame(now clock.Local, link *Link, frame
 		bodies := make([]*message.Message, len(frame.Requests))
 		for index, request := range frame.Requests {
 			if request.Stream != wire.StreamOrphan {
-				bodies[index] = behavior.colluder.Node.Log.ReadMessage(inbox.Position(request.Position))
+				bodies[index], _ = behavior.colluder.Node.Log.ReadMessage(inbox.Position(request.Position))
 			}
 		}
 		behavior.replies.push(now, wire.AddressedFrame{Link: link.ID, Frame: &wire.Frame{Bodies: bodies}})
@@ -70,7 +70,8 @@ func removeRuns(runs []wire.Run, streams ...wire.Stream) []wire.Run {
 func buildLiveRuns(log inbox.Log, first inbox.Position, salt message.Salt) []wire.Run {
 	fingerprints := make([]message.Fingerprint, min(log.End()-first, wire.MaxAnnouncedCount))
 	var runs []wire.Run
-	for offset, fingerprint := range fingerprints[:log.ReadFingerprints(first, fingerprints)] {
+	count, _ := log.ReadFingerprints(first, fingerprints)
+	for offset, fingerprint := range fingerprints[:count] {
 		// A gap has hour 0, so it gets a run of its own, which only skips.
 		if len(runs) == 0 || runs[len(runs)-1].Hour != fingerprint.Hour {
 			runs = append(runs, wire.Run{Stream: wire.StreamLive, First: uint64(first) + uint64(offset), Hour: fingerprint.Hour})

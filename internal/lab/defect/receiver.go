@@ -32,7 +32,7 @@ func (core logWriter) HandleFrame(now clock.Local, link wire.LinkID, frame *wire
 		if body == nil {
 			continue
 		}
-		if _, isLogged := log.Find(body.Fingerprint().Key(log.Salt())); isLogged {
+		if _, isLogged, err := log.Find(body.Fingerprint().Key(log.Salt())); isLogged || err != nil {
 			continue
 		}
 		for _, entry := range core.getEntries(core.config, body) {

@@ -58,7 +58,7 @@ func (log *Log) RetainLast(entryCount int) {
 
 // RetainSince removes the synced entries whose append time is before appendTime.
 func (log *Log) RetainSince(appendTime clock.Network) {
-	log.removeBefore(log.FindFirstAfter(appendTime))
+	log.removeBefore(log.GetFirstAfter(appendTime))
 }
 
 func (log *Log) removeBefore(position inbox.Position) {

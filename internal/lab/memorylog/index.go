@@ -48,7 +48,16 @@ func (index *keyIndex) insert(key message.Key, position inbox.Position) {
 }
 
 // Find implements inbox.Log.
-func (log *Log) Find(key message.Key) (inbox.Position, bool) {
+func (log *Log) Find(key message.Key) (inbox.Position, bool, error) {
+	position, isLogged := log.GetPosition(key)
+	if (!isLogged || position < log.SyncedEnd()) && log.isReadFailing() {
+		return 0, false, ErrInjected
+	}
+	return position, isLogged, nil
+}
+
+// GetPosition is Find without injected errors.
+func (log *Log) GetPosition(key message.Key) (inbox.Position, bool) {
 	if key.Hour < log.synced.firstIndexedHour {
 		return 0, false
 	}

@@ -6,6 +6,7 @@
 package memorylog
 
 import (
+	"errors"
 	"slices"
 	"sort"
 
@@ -34,7 +35,19 @@ type Log struct {
 	current State
 	synced  State
 	gaps    []positionedGap // ascending by position
+
+	// readFault, if not nil, reports whether the next read fails.
+	readFault func() bool
 }
+
+// ErrInjected is the error of a read that SetReadFault makes fail.
+var ErrInjected = errors.New("injected read error")
+
+// SetReadFault makes each read of synced entries call isFailing, and fail if it returns
+// true. A nil isFailing ends the fault. The methods named Get never fail.
+func (log *Log) SetReadFault(isFailing func() bool) { log.readFault = isFailing }
+
+func (log *Log) isReadFailing() bool { return log.readFault != nil && log.readFault() }
 
 var _ inbox.Log = (*Log)(nil)
 
@@ -87,7 +100,16 @@ func (log *Log) appendEntry(number uint32, appendTime clock.Network) {
 }
 
 // FindFirstAfter implements inbox.Log.
-func (log *Log) FindFirstAfter(appendTime clock.Network) inbox.Position {
+func (log *Log) FindFirstAfter(appendTime clock.Network) (inbox.Position, error) {
+	position := log.GetFirstAfter(appendTime)
+	if position < log.SyncedEnd() && log.isReadFailing() {
+		return log.Start(), ErrInjected
+	}
+	return position, nil
+}
+
+// GetFirstAfter is FindFirstAfter without injected errors.
+func (log *Log) GetFirstAfter(appendTime clock.Network) inbox.Position {
 	index, _ := slices.BinarySearch(log.appendTimes, appendTime)
 	if index == len(log.appendTimes) {
 		return log.End()
@@ -96,7 +118,15 @@ func (log *Log) FindFirstAfter(appendTime clock.Network) inbox.Position {
 }
 
 // ReadMessage implements inbox.Log.
-func (log *Log) ReadMessage(position inbox.Position) *message.Message {
+func (log *Log) ReadMessage(position inbox.Position) (*message.Message, error) {
+	if position < log.SyncedEnd() && log.isReadFailing() {
+		return nil, ErrInjected
+	}
+	return log.GetMessage(position), nil
+}
+
+// GetMessage is ReadMessage without injected errors.
+func (log *Log) GetMessage(position inbox.Position) *message.Message {
 	if position < log.Start() || position >= log.End() {
 		return nil
 	}
@@ -113,7 +143,10 @@ func (log *Log) ReadGap(position inbox.Position) (inbox.Gap, bool) {
 }
 
 // ReadFingerprints implements inbox.Log.
-func (log *Log) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) int {
+func (log *Log) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) (int, error) {
+	if first < log.SyncedEnd() && log.isReadFailing() {
+		return 0, ErrInjected
+	}
 	count := min(len(fingerprints), int(log.End()-min(first, log.End())))
 	for offset := range count {
 		fingerprints[offset] = message.Fingerprint{}
@@ -121,7 +154,7 @@ func (log *Log) ReadFingerprints(first inbox.Position, fingerprints []message.Fi
 			fingerprints[offset] = log.getEntry(position).fingerprint
 		}
 	}
-	return count
+	return count, nil
 }
 
 // FirstIndexedHour implements inbox.Log.

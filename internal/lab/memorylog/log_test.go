@@ -31,7 +31,7 @@ func appendMessages(t *testing.T, log *Log, label string, count int) []*message.
 func assertFound(t *testing.T, log *Log, first inbox.Position, messages []*message.Message) {
 	t.Helper()
 	for offset, expected := range messages {
-		if position, isFound := log.Find(expected.Fingerprint().Key(log.salt)); !isFound || position != first+inbox.Position(offset) {
+		if position, isFound := log.GetPosition(expected.Fingerprint().Key(log.salt)); !isFound || position != first+inbox.Position(offset) {
 			t.Fatalf("Find = %d, %t; expected %d", position, isFound, first+inbox.Position(offset))
 		}
 	}
@@ -40,7 +40,7 @@ func assertFound(t *testing.T, log *Log, first inbox.Position, messages []*messa
 func assertAbsent(t *testing.T, log *Log, messages []*message.Message) {
 	t.Helper()
 	for _, absent := range messages {
-		if position, isFound := log.Find(absent.Fingerprint().Key(log.salt)); isFound {
+		if position, isFound := log.GetPosition(absent.Fingerprint().Key(log.salt)); isFound {
 			t.Fatalf("Find returned position %d for an absent message", position)
 		}
 	}
@@ -57,16 +57,16 @@ func TestFindAndReadAcrossChunksAndGaps(t *testing.T) {
 	assertAbsent(t, log, appendMessages(t, New(7), "b", 200))
 
 	fingerprints := []message.Fingerprint{{Hour: 1}, {}}
-	if count := log.ReadFingerprints(99, fingerprints); count != 2 || !slices.Equal(fingerprints, []message.Fingerprint{{}, messages[0].Fingerprint()}) {
+	if count, err := log.ReadFingerprints(99, fingerprints); err != nil || count != 2 || !slices.Equal(fingerprints, []message.Fingerprint{{}, messages[0].Fingerprint()}) {
 		t.Errorf("ReadFingerprints = %d, %v; expected a gap and the first message", count, fingerprints)
 	}
-	if count := log.ReadFingerprints(log.End()+1, fingerprints); count != 0 {
+	if count, err := log.ReadFingerprints(log.End()+1, fingerprints); err != nil || count != 0 {
 		t.Errorf("ReadFingerprints past End = %d; expected 0", count)
 	}
-	if actual, isGap := log.ReadGap(99); !isGap || actual != gap || log.ReadMessage(99) != nil {
+	if actual, isGap := log.ReadGap(99); !isGap || actual != gap || log.GetMessage(99) != nil {
 		t.Errorf("ReadGap(99) = %v, %t; expected %v", actual, isGap, gap)
 	}
-	if _, isGap := log.ReadGap(100); isGap || log.ReadMessage(100) != messages[0] {
+	if _, isGap := log.ReadGap(100); isGap || log.GetMessage(100) != messages[0] {
 		t.Error("position 100 does not hold the first message")
 	}
 }
@@ -109,7 +109,7 @@ func TestRetentionKeepsKeysAndRollBackRestoresEntries(t *testing.T) {
 	later := appendMessages(t, log, "b", 10)
 
 	log.RetainSince(4)
-	if log.Start() != 4 || log.RemovedUntil() != 3 || log.ReadMessage(3) != nil || log.FindFirstAfter(0) != 4 {
+	if log.Start() != 4 || log.RemovedUntil() != 3 || log.GetMessage(3) != nil || log.GetFirstAfter(0) != 4 {
 		t.Fatalf("state after RetainSince(4) is %+v; expected start 4", log.GetState())
 	}
 	if log.RetainLast(1); log.Start() != 10 {
@@ -122,7 +122,7 @@ func TestRetentionKeepsKeysAndRollBackRestoresEntries(t *testing.T) {
 	assertAbsent(t, log, messages)
 
 	log.RollBack(backup)
-	if log.ReadMessage(0) != messages[0] {
+	if log.GetMessage(0) != messages[0] {
 		t.Error("the rollback did not restore position 0")
 	}
 	assertFound(t, log, 0, messages)

@@ -173,7 +173,7 @@ func (peer *peer) readLog() {
 		client.cursor = log.Start()
 	}
 	for ; client.cursor < log.SyncedEnd(); client.cursor++ {
-		if delivered := log.ReadMessage(client.cursor); delivered != nil {
+		if delivered := log.GetMessage(client.cursor); delivered != nil {
 			if !scenario.IsColluderPayload(delivered.Tag(), delivered.Payload()) {
 				peer.recorder.RecordDelivery(peer.now, peer.resolveMessage(delivered))
 			}

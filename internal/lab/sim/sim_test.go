@@ -177,7 +177,7 @@ type repeatingCore struct {
 }
 
 func (core *repeatingCore) Tick(now clock.Local) {
-	if last := core.log.ReadMessage(core.log.End() - 1); last != nil && !core.hasRepeated {
+	if last, _ := core.log.ReadMessage(core.log.End() - 1); last != nil && !core.hasRepeated {
 		core.log.AppendMessage(last, 0)
 		core.hasRepeated = true
 	}

@@ -34,7 +34,7 @@ func (s *sender) getKey(own *message.Message) message.Key {
 }
 
 func (s *sender) hasArrived(record outbox.Record) bool {
-	_, isLogged := s.config.Log.Find(s.getKey(record.Message))
+	_, isLogged, _ := s.config.Log.Find(s.getKey(record.Message))
 	return isLogged
 }
 

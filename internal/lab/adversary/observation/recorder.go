@@ -171,7 +171,7 @@ func (recorder *recorder) recordRequests(peer roster.Index, requests []wire.Requ
 		if request.Stream == wire.StreamOrphan {
 			continue // its position is not one of the log
 		}
-		if body := recorder.config.Log.ReadMessage(inbox.Position(request.Position)); body != nil {
+		if body, _ := recorder.config.Log.ReadMessage(inbox.Position(request.Position)); body != nil {
 			recorder.collector.addMessage(body, recorder.config.Roster.MemberCount()).addRequester(peer)
 		}
 	}

@@ -1,0 +1,85 @@
+package gossip
+
+import (
+	"slices"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// maxUndecidedCount bounds the received messages that await a lookup. Any others are downloaded again.
+const maxUndecidedCount = 256
+
+// readRetries is the received input for which a read of the log has returned an error.
+type readRetries struct {
+	// uncheckedWants have the state wantUnchecked, or had it at the last sweep.
+	uncheckedWants []*want
+	undecided      []undecidedMessage
+}
+
+// undecidedMessage is one for which the inbox has returned inbox.ResultUndecided.
+type undecidedMessage struct {
+	body   *message.Message
+	isLive bool
+}
+
+// addUncheckedOffer queues an offer that is neither requested nor settled until a lookup succeeds.
+func (gossip *Gossip) addUncheckedOffer(now clock.Local, queue *offerQueue, position uint64, key message.Key, holder holderSet) {
+	wanted, isAdded := gossip.findOrAddWant(now, key)
+	if isAdded && wanted.state == wantMissing {
+		wanted.state = wantUnchecked
+		gossip.readRetries.uncheckedWants = append(gossip.readRetries.uncheckedWants, wanted)
+	}
+	wanted.holders |= holder
+	queue.addOffer(position, wanted)
+}
+
+func (retries *readRetries) addUndecided(body *message.Message, isLive bool) {
+	if len(retries.undecided) < maxUndecidedCount {
+		retries.undecided = append(retries.undecided, undecidedMessage{body, isLive})
+	}
+}
+
+// retryReads runs once per sweep.
+func (gossip *Gossip) retryReads(now clock.Instant) {
+	retries := &gossip.readRetries
+	retries.uncheckedWants = slices.DeleteFunc(retries.uncheckedWants, func(unchecked *want) bool {
+		return unchecked.state != wantUnchecked || gossip.checkWant(now, unchecked) == nil
+	})
+	undecided := retries.undecided
+	retries.undecided = nil
+	for _, received := range undecided {
+		gossip.receive(now, received.body, received.isLive)
+	}
+}
+
+// checkWant repeats the lookup of a want in the state wantUnchecked.
+func (gossip *Gossip) checkWant(now clock.Instant, unchecked *want) error {
+	position, isLogged, err := gossip.Log.Find(unchecked.key)
+	switch {
+	case err != nil:
+		return err
+	case isLogged || gossip.Inbox.IsExpired(now.Network, unchecked.key.Hour):
+		unchecked.isExpired = !isLogged
+		gossip.finishWantAt(unchecked, position, isLogged)
+	default:
+		unchecked.state = wantMissing
+		if !unchecked.wasRefused {
+			gossip.recordLoad(now.Local)
+		}
+	}
+	gossip.markActive(now.Local)
+	return nil
+}
+
+// findLowerBound is Log.FindFirstAfter for callers to which an earlier position is safe.
+func (gossip *Gossip) findLowerBound(appendTime clock.Network) inbox.Position {
+	position, _ := gossip.Log.FindFirstAfter(appendTime)
+	return position
+}
+
+// scheduleServeRetry makes serveAll run again soon.
+func (gossip *Gossip) scheduleServeRetry(now clock.Local) {
+	gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
+}
