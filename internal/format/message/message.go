@@ -6,6 +6,8 @@
 //	[marker(1) token(352)] version(1) hour(4) sequence(4) key(32) payload
 //	[marker(1) token(352)] version(1) hour(4) sequence(4) key(32) origin(16) predecessor hour(4) digest(32) payload signature(64)
 //
+// Bits 2 to 6 of a successor's version byte are its final distance: see Message.FinalSequence.
+//
 // The digest is the SHA-256 of everything but the token and the signature, and the
 // signature is over the ID. The tag is a hash of the key and the origin, which is
 // the start of the first message's digest. So the tag itself authenticates the first
@@ -24,6 +26,12 @@ import (
 
 // FormatVersion is the version of the message encoding.
 const FormatVersion = 1
+
+// The version byte has the version in its low versionBitCount bits, and the final distance above them.
+const (
+	versionBitCount  = 2
+	maxFinalDistance = 31
+)
 
 // Sizes in bytes.
 const (
@@ -81,8 +89,20 @@ type Message struct {
 // Sign returns the message that follows predecessor in key's channel. Its hour
 // is raised to the predecessor's if it is earlier.
 func Sign(network keys.NetworkID, key ChannelKey, predecessor Reference, hour Hour, payload []byte) (*Message, error) {
+	return SignWithFinalSequence(network, key, predecessor, 0, hour, payload)
+}
+
+// SignWithFinalSequence is Sign for a message whose FinalSequence is finalSequence. It stores 0
+// instead if finalSequence is above predecessor.Sequence, or maxFinalDistance or more below it.
+func SignWithFinalSequence(
+	network keys.NetworkID, key ChannelKey, predecessor Reference, finalSequence uint32, hour Hour, payload []byte,
+) (*Message, error) {
+	versionByte := byte(FormatVersion)
+	if finalSequence > 0 && predecessor.Sequence-finalSequence < maxFinalDistance {
+		versionByte |= byte(predecessor.Sequence+1-finalSequence) << versionBitCount
+	}
 	private := ed25519.NewKeyFromSeed(key[:])
-	encoded := append(make([]byte, 0, MaxEncodedSize-tokenPrefixSize-MaxPayloadSize+len(payload)), FormatVersion)
+	encoded := append(make([]byte, 0, MaxEncodedSize-tokenPrefixSize-MaxPayloadSize+len(payload)), versionByte)
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(max(hour, predecessor.Hour)))
 	encoded = binary.BigEndian.AppendUint32(encoded, predecessor.Sequence+1)
 	encoded = append(encoded, private[ed25519.SeedSize:]...)
@@ -121,8 +141,8 @@ func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
 	if len(encoded) < headerSize {
 		return nil, fmt.Errorf("message is truncated at %d bytes", len(encoded))
 	}
-	if encoded[0] != FormatVersion {
-		return nil, fmt.Errorf("message has format version %d; this build reads version %d", encoded[0], FormatVersion)
+	if version := encoded[0] &^ (maxFinalDistance << versionBitCount); version != FormatVersion {
+		return nil, fmt.Errorf("message has format version %d; this build reads version %d", version, FormatVersion)
 	}
 	message := &Message{encoded: whole, reference: Reference{
 		Hour:     Hour(binary.BigEndian.Uint32(encoded[hourOffset:])),
@@ -130,6 +150,9 @@ func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
 	}}
 	if message.Sequence() == 0 {
 		return nil, errors.New("message has sequence 0; sequences start at 1")
+	}
+	if distance := message.getFinalDistance(); distance >= message.Sequence() {
+		return nil, fmt.Errorf("message has final distance %d; expected less than its sequence %d", distance, message.Sequence())
 	}
 	signedSize := len(encoded) - getSignatureSize(message.Sequence())
 	if payloadSize := signedSize - message.getPayloadOffset(); payloadSize < 1 || payloadSize > MaxPayloadSize {
@@ -185,6 +208,19 @@ func (message *Message) PredecessorID() ID { return message.predecessorID }
 // PredecessorFingerprint returns the predecessor's fingerprint. HasPredecessor must hold.
 func (message *Message) PredecessorFingerprint() Fingerprint {
 	return NewFingerprint(message.getPredecessorHour(), message.predecessorID)
+}
+
+// FinalSequence returns a sequence up to which all broadcasts of the channel had been accepted
+// or had failed when this one was signed, or 0. None of them can become accepted afterwards.
+func (message *Message) FinalSequence() uint32 {
+	if distance := message.getFinalDistance(); distance > 0 {
+		return message.Sequence() - distance
+	}
+	return 0
+}
+
+func (message *Message) getFinalDistance() uint32 {
+	return uint32(message.getSigned()[0] >> versionBitCount)
 }
 
 // Payload returns the submitted bytes. The caller must not modify them.

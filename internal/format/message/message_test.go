@@ -159,3 +159,30 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestFinalSequenceIsSignedIfItsDistanceFits(t *testing.T) {
+	predecessor := message.Reference{Sequence: 40}
+	for finalSequence, expected := range map[uint32]uint32{0: 0, 9: 0, 10: 10, 40: 40, 41: 0} {
+		signed, err := message.SignWithFinalSequence(network, message.ChannelKey{}, predecessor, finalSequence, 0, []byte("a tip"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		parsed, err := message.Parse(network, signed.WithToken(message.Token{}).Bytes())
+		if err != nil || parsed.FinalSequence() != expected {
+			t.Fatalf("final sequence %d parses as %+v, %v; expected %d", finalSequence, parsed, err, expected)
+		}
+		changed := bytes.Clone(signed.Bytes())
+		changed[0] ^= 1 << 2
+		if _, err := message.Parse(network, changed); err == nil {
+			t.Errorf("final sequence %d can be changed without the key", finalSequence)
+		}
+	}
+}
+
+func TestFinalDistanceCannotPrecedeTheChannel(t *testing.T) {
+	encoded := bytes.Clone(messagetest.NewChannel(network, "a").Sign(7, "a tip").Bytes())
+	encoded[0] |= 1 << 2
+	if _, err := message.Parse(network, encoded); err == nil || !strings.Contains(err.Error(), "final distance 1") {
+		t.Errorf("the error is %v; expected one about the final distance", err)
+	}
+}

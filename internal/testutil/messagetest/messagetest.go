@@ -14,6 +14,8 @@ type Channel struct {
 	network keys.NetworkID
 	key     message.ChannelKey
 	last    message.Reference
+	// FinalSequence is signed into the following messages.
+	FinalSequence uint32
 }
 
 // NewChannel returns an empty channel whose key follows from name.
@@ -23,7 +25,8 @@ func NewChannel(network keys.NetworkID, name string) *Channel {
 
 // Sign returns the channel's next message. It panics if payload has an invalid size.
 func (channel *Channel) Sign(hour message.Hour, payload string) *message.Message {
-	signed, err := message.Sign(channel.network, channel.key, channel.last, hour, []byte(payload))
+	signed, err := message.SignWithFinalSequence(
+		channel.network, channel.key, channel.last, channel.FinalSequence, hour, []byte(payload))
 	if err != nil {
 		panic(err)
 	}
