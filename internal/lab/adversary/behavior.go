@@ -32,9 +32,9 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"evade":                func(colluder *Colluder) Behavior { return newEvader(colluder) },
 	"alternate":            newAlternator,
 	"drop-ends": func(colluder *Colluder) Behavior {
-		return layerDropper{layers: []int{1, colluder.Node.Roster.Parameters.Fanout.LayerCount()}}
+		return layerDropper{colluder: colluder, layers: []int{1, colluder.Node.Roster.Parameters.Fanout.LayerCount()}}
 	},
-	"drop-first":           func(*Colluder) Behavior { return layerDropper{layers: []int{1}} },
+	"drop-first":           func(colluder *Colluder) Behavior { return newFirstHopDropper(colluder) },
 	scenario.BehaviorSplit: newSplitter,
 	"frame":                newFramer,
 	"flood":                newFlooder,

@@ -72,15 +72,21 @@ func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet w
 }
 
 // layerDropper drops only in some layers: as a first hop, where the parent is a sender,
-// or as a leaf, where it sees which cells carry a message.
+// or as a leaf, where it sees which cells carry a message. It drops each cell of those
+// layers with adversary.probability.
 type layerDropper struct {
 	Honest
-	layers []int
+	colluder *Colluder
+	layers   []int
+}
+
+func newFirstHopDropper(colluder *Colluder) layerDropper {
+	return layerDropper{colluder: colluder, layers: []int{1}}
 }
 
 func (behavior layerDropper) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
 	cell := packet.Cell
-	return cell == nil || !slices.Contains(behavior.layers, int(cell.Layer))
+	return cell == nil || !slices.Contains(behavior.layers, int(cell.Layer)) || !behavior.colluder.isSelected()
 }
 
 // framer tries to get adversary.probability of the honest relays excluded, which

@@ -92,13 +92,12 @@ func (directory *splitDirectory) TakeActions() node.Actions {
 // splitter is a colluder that sends the split bitmaps, and drops as a first hop.
 type splitter struct {
 	layerDropper
-	colluder  *Colluder
 	timetable schedule.Timetable
 	sendAt    clock.Local
 }
 
 func newSplitter(colluder *Colluder) Behavior {
-	return &splitter{layerDropper{layers: []int{1}}, colluder, schedule.NewTimetable(colluder.Node.Roster.Parameters), colluder.now}
+	return &splitter{newFirstHopDropper(colluder), schedule.NewTimetable(colluder.Node.Roster.Parameters), colluder.now}
 }
 
 func (behavior *splitter) NextTick() clock.Local { return behavior.sendAt }

@@ -51,6 +51,10 @@ type NamedShares struct {
 	// All and ByEstimator cover the accepted broadcasts up to max_channel_length.
 	All         NamedShare            `json:"all"`
 	ByEstimator map[string]NamedShare `json:"by_estimator"`
+	// Top10 is All with the estimator's 10 likeliest suspects in place of one.
+	Top10 NamedShare `json:"top10"`
+	// Confidence covers the same broadcasts, in ascending order of MinProbability.
+	Confidence []Confidence `json:"confidence"`
 	// Retried covers the broadcasts that took more than one burst, each taken alone.
 	// It is nil if there are none.
 	Retried *NamedShare `json:"retried"`
@@ -62,6 +66,7 @@ type NamedShares struct {
 // Anonymity is the part of a Report that AddAnonymity fills.
 type Anonymity struct {
 	NamedShare                *float64           `json:"named_share"`
+	NamedShareTop10           *float64           `json:"named_share_top10"`
 	NamedShareRetried         *float64           `json:"named_share_retried"`
 	NamedShareByEstimator     map[string]float64 `json:"named_share_by_estimator"`
 	NamedShareByChannelLength map[int]float64    `json:"named_share_by_channel_length"`
@@ -72,7 +77,7 @@ type Anonymity struct {
 // AddAnonymity adds the adversary's result to the report, and checks P4.
 func (report *Report) AddAnonymity(plan *scenario.Plan, shares NamedShares) {
 	report.Anonymity = Anonymity{
-		NamedShare: &shares.All.Share, NamedShareDetails: &shares,
+		NamedShare: &shares.All.Share, NamedShareTop10: &shares.Top10.Share, NamedShareDetails: &shares,
 		NamedShareByEstimator: extractShares(shares.ByEstimator), NamedShareByChannelLength: extractShares(shares.ByChannelLength),
 	}
 	if shares.Retried != nil {
@@ -103,6 +108,7 @@ func (checker *Checker) collectAcceptedBroadcasts() []AcceptedBroadcast {
 // formatLines returns the summary lines of the shares.
 func (shares *NamedShares) formatLines() []string {
 	lines := []string{fmt.Sprintf("  senders named: %s by %s", shares.All, shares.All.Estimator)}
+	lines = append(lines, shares.formatRankingLines()...)
 	if shares.Retried != nil {
 		lines = append(lines, fmt.Sprintf("    retried: %s by %s", shares.Retried, shares.Retried.Estimator))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // expandPeers assigns the attributes. Adversary and offline exclude each other,
-// as do slow and NAT; all else is independent.
+// as do slow and NAT; all else is independent, except under adversary.all_relays.
 func (plan *Plan) expandPeers() error {
 	network := plan.Network
 	adversaryCount, offlineCount := plan.countShare(plan.Adversary.Share), plan.countShare(plan.Offline.Share)
@@ -23,6 +23,13 @@ func (plan *Plan) expandPeers() error {
 	}
 	random := rand.New(plan.newSource("peers", 0))
 	roleRanks, accessRanks, clockRanks := random.Perm(plan.PeerCount), random.Perm(plan.PeerCount), random.Perm(plan.PeerCount)
+	if plan.Adversary.AreAllRelays {
+		if adversaryCount+slowCount+natCount >= plan.PeerCount {
+			return fmt.Errorf("adversary.all_relays, network.slow_share and network.nat_share leave no honest relay among %d peers",
+				plan.PeerCount)
+		}
+		accessRanks = rankLast(accessRanks, func(index int) bool { return roleRanks[index] < adversaryCount })
+	}
 	plan.Peers = make([]Peer, plan.PeerCount)
 	for index := range plan.Peers {
 		role, access := roleRanks[index], accessRanks[index]
@@ -53,6 +60,22 @@ func (plan *Plan) expandPeers() error {
 		}
 	}
 	return nil
+}
+
+// rankLast returns a permutation with the order of ranks, except that the selected indexes follow all others.
+func rankLast(ranks []int, isSelected func(index int) bool) []int {
+	indexesByRank := make([]int, 2*len(ranks))
+	for index, rank := range ranks {
+		if isSelected(index) {
+			rank += len(ranks)
+		}
+		indexesByRank[rank] = index + 1 // 0 marks an unused rank
+	}
+	reordered := make([]int, len(ranks))
+	for rank, index := range slices.DeleteFunc(indexesByRank, func(index int) bool { return index == 0 }) {
+		reordered[index-1] = rank
+	}
+	return reordered
 }
 
 // directoryBitsPerPeer is the directory's further upload per second, for its orders.

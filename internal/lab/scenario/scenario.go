@@ -105,6 +105,9 @@ type Retention struct {
 // Adversary describes the colluding peers.
 type Adversary struct {
 	Share float64 `toml:"share"`
+	// AreAllRelays: the slow peers and those behind a NAT are all honest, so the colluders'
+	// share of the relays exceeds Share.
+	AreAllRelays bool `toml:"all_relays"`
 	// Behavior is checked by the driver, which refuses a name that it does not know.
 	Behavior string `toml:"behavior"`
 	// Start is when Behavior begins. Earlier, the peers follow the protocol. 0

@@ -32,6 +32,7 @@ type attempt struct {
 	// dropScores is shared by the attempts of a round. See graph.scoreDrops.
 	dropScores []float32
 	split      splitEvidence
+	arrival    arrival
 }
 
 // spread is the interval in which a message's announcements can reveal a leaf.
@@ -62,6 +63,7 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 			continue
 		}
 		traced := attempt{round: round.Number, isCertain: len(leaves) > 0, dropScores: dropScores, split: view.newSplitEvidence(roundIndex)}
+		traced.arrival = countArrival(leaves)
 		var seeds frontier
 		for _, leaf := range leaves {
 			seeds.add(leaf, 1)
@@ -78,6 +80,9 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 			traced.isCertain = traced.isCertain || isFirstRelease && len(evidence.announcers) > 0
 			g.addHonestLeaves(&seeds, &evidence)
 			traced.split.addHonestLeaves(&evidence)
+			if leafCount := view.fanout.Width(view.fanout.LayerCount()); isFirstRelease && leafCount <= maxCountedLeafCount {
+				traced.arrival.honestWeights = evidence.weighHonestCounts(leafCount)
+			}
 		}
 		traced.byCrossing = g.traceBack(seeds, true)
 		attempts[index] = traced

@@ -3,7 +3,7 @@
 //
 // Each round is traced from the leaves to the senders (graph.go, leaves.go,
 // trace.go, attempt.go). Traces and side channels then become log-likelihood
-// ratios (evidence.go, gossip.go, uptime.go), and an estimator names the peer with
+// ratios (evidence.go, copies.go and others), and an estimator names the peer with
 // the highest sum of some of them.
 package estimator
 
@@ -31,10 +31,14 @@ type definition struct {
 // sender with a particular flaw or habit, and mislead against any other.
 var soundEvidence = []evidenceKind{evidenceAllAttempts, evidenceDrops, evidenceUptime, evidenceRetryDeadline}
 
+// countingEvidence counts the copies that arrive, where soundEvidence asks only whether one did.
+var countingEvidence = []evidenceKind{evidenceAllAttempts, evidenceCopyCounts, evidenceUptime, evidenceRetryDeadline}
+
 // definitions is in the order of preference among equally successful estimators.
 var definitions = []definition{
 	{name: "combined", evidence: soundEvidence},
-	{name: "frequent_sender", evidence: soundEvidence, usesFrequency: true},
+	{name: "root_copies", evidence: countingEvidence},
+	{name: "frequent_sender", evidence: countingEvidence, usesFrequency: true},
 	{name: "first_spy", evidence: []evidenceKind{evidenceFirstAnnouncer}},
 	{name: "adversarial_path", evidence: []evidenceKind{evidencePath}},
 	{name: "shared_layer", evidence: []evidenceKind{evidenceSharedLayer}},
@@ -50,6 +54,8 @@ var definitions = []definition{
 	{name: "missed_attempt", evidence: append([]evidenceKind{evidenceMissedAttempts}, soundEvidence...)},
 	{name: "split_view", evidence: append([]evidenceKind{evidenceSplits, evidenceMissedAttempts}, soundEvidence...)},
 	{name: "late_acceptance", evidence: append([]evidenceKind{evidencePostponements, evidenceMissedAttempts}, soundEvidence...)},
+	{name: "late_copies", evidence: append([]evidenceKind{evidenceMissedAttempts}, countingEvidence...)},
+	{name: "signed_hour", evidence: append([]evidenceKind{evidenceSignedHour, evidenceCrash}, countingEvidence...)},
 	{name: "never_pull", evidence: []evidenceKind{evidenceRequests}},
 }
 
@@ -59,14 +65,26 @@ type Result struct {
 	// UsesChannel: each guess rests on the message and on its channel's earlier ones.
 	UsesChannel bool
 	// Guesses is parallel to Log.Messages.
-	Guesses []roster.Index
+	Guesses []Guess
+}
+
+// RankedCount is the number of suspects in a Guess.
+const RankedCount = 10
+
+// Guess is an estimator's answer for one message.
+type Guess struct {
+	// Suspects begins with the likeliest sender. If the honest peers are fewer, the first one fills it.
+	Suspects [RankedCount]roster.Index
+	// Probability is the posterior of the first suspect. It is 0 for an estimator with
+	// a single kind of evidence, whose scores need not be likelihoods.
+	Probability float32
 }
 
 // analysis is a network with what has been learned from the whole log.
 type analysis struct {
 	*network
 	uptime
-	frequency        frequency
+	copyCounter
 	abstentionScores scores
 	// burstSpan is the usual number of rounds from a burst's first attempt to its last.
 	burstSpan uint64
@@ -79,28 +97,35 @@ func Estimate(log *observation.Log) []Result {
 	view := newNetwork(log)
 	broadcasts, dropsByRound := view.traceBroadcasts()
 	a := &analysis{
-		network: view, uptime: view.measureUptime(), frequency: view.measureFrequency(broadcasts),
+		network: view, uptime: view.measureUptime(), copyCounter: view.fitCopyCounter(broadcasts, dropsByRound),
 		abstentionScores: view.scoreAbstentions(), burstSpan: view.measureBurstSpan(broadcasts),
 		timer: view.measureTimer(broadcasts, dropsByRound),
 	}
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {
-		results[index] = Result{defined.name, !defined.isPerBroadcast, make([]roster.Index, len(broadcasts))}
+		results[index] = Result{defined.name, !defined.isPerBroadcast, make([]Guess, len(broadcasts))}
 	}
-	runParallel(len(broadcasts), func(first int) {
-		if broadcasts[first].predecessor != nil {
-			return
-		}
-		end := first + 1
-		for end < len(broadcasts) && broadcasts[end].predecessor != nil {
-			end++
-		}
-		a.guessChannel(broadcasts[first:end], func(estimator, offset int, guess roster.Index) {
-			results[estimator].Guesses[first+offset] = guess
+	channels, starts := splitChannels(broadcasts)
+	priors := a.learnPriors(channels)
+	runParallel(len(channels), func(index int) {
+		a.guessChannel(channels[index], priors[index%foldCount], func(estimator, offset int, guess Guess) {
+			results[estimator].Guesses[starts[index]+offset] = guess
 		})
 	})
 	return results
+}
+
+// splitChannels returns the broadcasts of each channel, and the index of its first one.
+func splitChannels(broadcasts []broadcast) (channels [][]broadcast, starts []int) {
+	start := 0
+	for end := 1; end <= len(broadcasts); end++ {
+		if end == len(broadcasts) || broadcasts[end].predecessor == nil {
+			channels, starts = append(channels, broadcasts[start:end]), append(starts, start)
+			start = end
+		}
+	}
+	return channels, starts
 }
 
 func (view *network) traceBroadcasts() ([]broadcast, map[uint64]dropCounts) {
@@ -147,12 +172,12 @@ func (view *network) measureBurstSpan(broadcasts []broadcast) uint64 {
 }
 
 // guessChannel reports each estimator's guess after each broadcast of a channel.
-func (a *analysis) guessChannel(channel []broadcast, report func(estimator, offset int, guess roster.Index)) {
+func (a *analysis) guessChannel(channel []broadcast, prior scores, report func(estimator, offset int, guess Guess)) {
 	var latest, accumulated [evidenceKindCount]scores
 	for kind := range evidenceKindCount {
 		latest[kind], accumulated[kind] = make(scores, a.peerCount), make(scores, a.peerCount)
 	}
-	prior, total := a.frequency.computePrior(channel), make(scores, a.peerCount)
+	total := make(scores, a.peerCount)
 	for offset := range channel {
 		for kind, addEvidence := range evidenceSources {
 			clear(latest[kind])
@@ -171,22 +196,48 @@ func (a *analysis) guessChannel(channel []broadcast, report func(estimator, offs
 			for _, kind := range defined.evidence {
 				total.addAll(sources[kind])
 			}
-			report(index, offset, a.findTopSuspect(total, channel[offset].Digest))
+			guess := Guess{Suspects: a.rankSuspects(total, channel[offset].Digest)}
+			if len(defined.evidence) > 1 {
+				guess.Probability = a.computePosterior(total, guess.Suspects[0])
+			}
+			report(index, offset, guess)
 		}
 	}
 }
 
-// findTopSuspect breaks ties by starting at a peer that the digest selects.
-func (view *network) findTopSuspect(total scores, digest observation.Digest) (top roster.Index) {
-	start, topScore := int(uint64(digest)%uint64(len(view.suspects))), float32(math.Inf(-1))
+// rankSuspects returns the honest peers with the highest scores. It breaks ties by starting at
+// a peer that the digest selects.
+func (view *network) rankSuspects(total scores, digest observation.Digest) (ranked [RankedCount]roster.Index) {
+	start, count := int(uint64(digest)%uint64(len(view.suspects))), 0
 	for _, part := range [...][]roster.Index{view.suspects[start:], view.suspects[:start]} {
 		for _, peer := range part {
-			if total[peer] > topScore {
-				top, topScore = peer, total[peer]
+			rank := count
+			for rank > 0 && total[peer] > total[ranked[rank-1]] {
+				rank--
+			}
+			if rank < RankedCount {
+				copy(ranked[rank+1:], ranked[rank:])
+				ranked[rank], count = peer, min(count+1, RankedCount)
 			}
 		}
 	}
-	return top
+	for ; count < RankedCount; count++ {
+		ranked[count] = ranked[0]
+	}
+	return ranked
+}
+
+// computePosterior returns the probability of the suspect with the highest score.
+func (view *network) computePosterior(total scores, top roster.Index) float32 {
+	sum := 0.0
+	for _, peer := range view.suspects {
+		if total[peer] == total[top] {
+			sum++ // also if both are infinite
+		} else {
+			sum += math.Exp(float64(total[peer] - total[top]))
+		}
+	}
+	return float32(1 / sum)
 }
 
 // runParallel calls run with each index below count, on all cores.

@@ -42,6 +42,8 @@ const (
 	evidenceMissedAttempts
 	evidenceSplits
 	evidencePostponements
+	evidenceCopyCounts
+	evidenceSignedHour
 	evidenceKindCount
 )
 
@@ -62,6 +64,8 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceSplits:         (*analysis).addSplits,
 	evidenceMissedAttempts: (*analysis).addMissedAttempts,
 	evidencePostponements:  (*analysis).addPostponements,
+	evidenceCopyCounts:     (*analysis).addCopyCounts,
+	evidenceSignedHour:     (*analysis).addSignedHour,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

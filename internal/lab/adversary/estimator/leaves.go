@@ -15,6 +15,8 @@ const (
 	// missedLeafRatio is the likelihood ratio of being a leaf for a peer that
 	// announced the message only after the window.
 	missedLeafRatio = 0.02
+	// minBystanderCount keeps an announcer in the first bin from being a leaf for certain.
+	minBystanderCount = 0.002
 )
 
 // leafDelayShares is the distribution of a leaf's first announcement to any of its
@@ -31,6 +33,13 @@ type leafEvidence struct {
 	announcers []roster.Index
 	// probabilities holds, by bin, the probability that such an announcer is a leaf.
 	probabilities [len(leafDelayShares)]float64
+	// densityRatios holds, by bin, the share of leaves divided by the expected number of other announcers.
+	densityRatios [len(leafDelayShares)]float64
+}
+
+// getBin takes one of the announcers.
+func (evidence *leafEvidence) getBin(announcer roster.Index) int64 {
+	return (int64(evidence.seen.AnnouncedMs[announcer]) - evidence.releaseMs) / leafBinMs
 }
 
 // findLeaves takes the probability that round had an attempt of seen at all.
@@ -53,6 +62,7 @@ func (g *graph) findLeaves(seen *observation.Message, pool observation.PeerSet, 
 		// Nobody but a leaf can announce in the first bin of a first release.
 		bystanderCount := (outsiderCounts[bin] + 0.1*float64(bin)) * min(poolRatio, 1)
 		evidence.probabilities[bin] = leafCount / (leafCount + bystanderCount)
+		evidence.densityRatios[bin] = share / max(bystanderCount, minBystanderCount)
 	}
 	return evidence
 }

@@ -53,7 +53,7 @@ func (evidence *splitEvidence) addColludingLeaves(leaf *ciphertext) {
 
 func (evidence *splitEvidence) addHonestLeaves(leaves *leafEvidence) {
 	for _, leaf := range leaves.announcers {
-		evidence.addRelay(leaf, leaves.probabilities[(int64(leaves.seen.AnnouncedMs[leaf])-leaves.releaseMs)/leafBinMs])
+		evidence.addRelay(leaf, leaves.probabilities[leaves.getBin(leaf)])
 	}
 }
 

@@ -63,6 +63,8 @@ func TestPositiveControls(t *testing.T) {
 		{"small-groups", "channel_intersection", "drop_pattern"},
 		{"split-views", "split_view", "missed_attempt"},
 		{"late-acceptance", "late_acceptance", "combined"},
+		{"counted-copies", "root_copies", "missed_attempt"},
+		{"signed-hour", "signed_hour", "crash_time"},
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
 	} {

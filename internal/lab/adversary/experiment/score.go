@@ -48,38 +48,76 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 	}
 
 	shares := checker.NamedShares{
-		All: scoreBest(results, promised), ByEstimator: map[string]checker.NamedShare{}, ByChannelLength: map[int]checker.NamedShare{},
+		All: scoreBest(results, promised, 1), Top10: scoreBest(results, promised, estimator.RankedCount),
+		Confidence:  scoreConfidence(results, promised),
+		ByEstimator: map[string]checker.NamedShare{}, ByChannelLength: map[int]checker.NamedShare{},
 	}
 	if len(retried) > 0 {
-		shares.Retried = new(scoreBest(results, retried))
+		shares.Retried = new(scoreBest(results, retried, 1))
 	}
 	for _, result := range results {
-		shares.ByEstimator[result.Name] = scoreEstimator(result, promised)
+		shares.ByEstimator[result.Name] = scoreEstimator(result, promised, 1)
 	}
 	for length, trials := range byLength {
-		shares.ByChannelLength[length] = scoreBest(results, trials)
+		shares.ByChannelLength[length] = scoreBest(results, trials, 1)
 	}
 	return shares
 }
 
-func scoreBest(results []estimator.Result, trials []trial) checker.NamedShare {
-	best := scoreEstimator(results[0], trials)
+// getGuess returns false if no colluder saw the message.
+func (next trial) getGuess(result estimator.Result) (estimator.Guess, bool) {
+	index := next.messageIndex
+	if result.UsesChannel {
+		index = next.channelIndex
+	}
+	if index < 0 {
+		return estimator.Guess{}, false
+	}
+	return result.Guesses[index], true
+}
+
+// scoreConfidence takes, for each level, the estimator with the most confident guesses that are
+// right, less those that are wrong. It omits a level that no estimator reaches.
+func scoreConfidence(results []estimator.Result, trials []trial) (levels []checker.Confidence) {
+	computeMargin := func(level checker.Confidence) int { return 2*level.Correct.NamedCount - level.Correct.SampleCount }
+	for _, minProbability := range []float64{0.5, 0.9} {
+		var candidates []checker.Confidence
+		for _, result := range results {
+			confident := slices.DeleteFunc(slices.Clone(trials), func(next trial) bool {
+				guess, _ := next.getGuess(result)
+				return float64(guess.Probability) < minProbability
+			})
+			if len(confident) > 0 {
+				candidates = append(candidates, checker.Confidence{
+					MinProbability: minProbability, ConfidentShare: float64(len(confident)) / float64(len(trials)),
+					Correct: scoreEstimator(result, confident, 1),
+				})
+			}
+		}
+		if len(candidates) > 0 {
+			levels = append(levels, slices.MaxFunc(candidates, func(a, b checker.Confidence) int {
+				return cmp.Compare(computeMargin(a), computeMargin(b))
+			}))
+		}
+	}
+	return levels
+}
+
+func scoreBest(results []estimator.Result, trials []trial, suspectCount int) checker.NamedShare {
+	best := scoreEstimator(results[0], trials, suspectCount)
 	for _, result := range results[1:] {
-		if share := scoreEstimator(result, trials); share.NamedCount > best.NamedCount {
+		if share := scoreEstimator(result, trials, suspectCount); share.NamedCount > best.NamedCount {
 			best = share
 		}
 	}
 	return best
 }
 
-func scoreEstimator(result estimator.Result, trials []trial) checker.NamedShare {
+// scoreEstimator counts the trials whose sender is among the first suspectCount suspects.
+func scoreEstimator(result estimator.Result, trials []trial, suspectCount int) checker.NamedShare {
 	namedCount, countsByTag := 0, map[string]int{}
 	for _, next := range trials {
-		index := next.messageIndex
-		if result.UsesChannel {
-			index = next.channelIndex
-		}
-		if index >= 0 && result.Guesses[index] == next.truth.Sender {
+		if guess, isSeen := next.getGuess(result); isSeen && slices.Contains(guess.Suspects[:suspectCount], next.truth.Sender) {
 			namedCount++
 		}
 		countsByTag[next.truth.Tag]++

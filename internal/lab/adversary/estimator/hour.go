@@ -1,0 +1,39 @@
+package estimator
+
+import (
+	"math"
+
+	"treecast/internal/format/roster"
+)
+
+// stalledScore is the lowest score of addSignedHour, for a peer that ran for the whole time
+// in which the message waited. Lasting failures of its attempts could explain that.
+const stalledScore = -7
+
+// addSignedHour uses the hour in a message. If that hour ended well before the first attempt,
+// the message waited at a sender that could not send: one that was not running in between.
+func (a *analysis) addSignedHour(total scores, sent *broadcast) {
+	signedRound := a.GetRound((sent.Hour + 1).Start())
+	if len(a.Rounds) == 0 || sent.firstRound == 0 {
+		return
+	}
+	// A running node sends within this many rounds of its start or of a failed burst.
+	delay := a.TreeDuration() + roster.ToDuration(a.Roster.Parameters.RetryDelayMs+readyDelayMs)
+	usualRoundCount := float64(delay) / float64(a.RoundDuration())
+	if float64(sent.firstRound) <= float64(signedRound)+usualRoundCount {
+		return
+	}
+	runningCounts := make([]float64, a.peerCount)
+	for round := max(signedRound, a.Rounds[0].Number); round < sent.firstRound; round++ {
+		for _, peer := range a.suspects {
+			if present := a.present[round]; present != nil && present.Contains(peer) {
+				runningCounts[peer]++
+			}
+		}
+	}
+	// Each further delay needs another failed burst, and a peer that has only just started cannot have sent.
+	for _, peer := range a.suspects {
+		delayCount := runningCounts[peer] / usualRoundCount
+		total[peer] += float32(max(contradictionScore*math.Abs(delayCount-1), stalledScore))
+	}
+}
