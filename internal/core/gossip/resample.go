@@ -7,7 +7,6 @@ import (
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/roster"
 )
 
 // Colluders hold 4 of the 8 uniform links of about a tenth of the nodes. They could deny
@@ -38,7 +37,7 @@ func (gossip *Gossip) resampleIfDenied(now clock.Instant) {
 	if now.Local < d.resampleAt || gossip.progress.isCatchingUp || !gossip.isQuorumDenied(now) {
 		return
 	}
-	if gossip.Roster.MemberCount() < roster.MinAnonymousMemberCount {
+	if !gossip.Roster.IsLarge() {
 		gossip.progress.isBlocked = true // it cannot hide a sender anyway, so faster rotation suffices
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
-	"treecast/internal/format/roster"
 )
 
 // emittedTree is a tree of whose round this node may yet learn that it was split.
@@ -25,7 +24,7 @@ func (node *Node) takeContent(tree relay.Tree) (content *message.Message) {
 	if !node.hasStaleRoster() {
 		content = node.outbox.TakeAttempt(tree.ReleaseAt, tree.Exposure)
 	}
-	if node.roster.MemberCount() >= roster.MinAnonymousMemberCount {
+	if node.roster.IsLarge() {
 		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, content, node.now.Local.Add(availability.ReviewDelay)})
 	}
 	return content

@@ -13,7 +13,7 @@ import (
 
 // hidesFirstCheck is false in a network that is too small to hide a sender anyway.
 func (outbox *Outbox) hidesFirstCheck(pending *entry) bool {
-	return pending.Receipt.Remaining > 0 && outbox.Roster.MemberCount() >= roster.MinAnonymousMemberCount
+	return pending.Receipt.Remaining > 0 && outbox.Roster.IsLarge()
 }
 
 // updateEvidence reports whether the neighbors' evidence would suffice for a check at now.

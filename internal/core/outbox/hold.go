@@ -22,7 +22,7 @@ const (
 // needsHold is false in a network that is too small to hide a sender anyway.
 func (outbox *Outbox) needsHold(due *entry) bool {
 	return due.Receipt.Sequence > promptBroadcastCount && due.Receipt.Remaining != UnlimitedRemaining &&
-		outbox.Roster.MemberCount() >= roster.MinAnonymousMemberCount
+		outbox.Roster.IsLarge()
 }
 
 // getBurstSize returns the attempts of the burst that is due.

@@ -64,6 +64,8 @@ type Roster struct {
 	encoded     []byte
 	members     []byte // memberSize bytes per member
 	relays      []byte // the ascending indexes of all relays, 4 bytes each
+
+	isSimulatedAsLarge bool
 }
 
 // Operator returns the key that signed the roster.

@@ -47,7 +47,8 @@ func (checker *Checker) checkCatchUp(report *Report, excesses excesses, end time
 				record := &checker.broadcasts[number]
 				if !recorder.hasLogged(number) && record.acceptedAt+DeliveryDeadline <= end &&
 					recorder.mustCatchUpOn(record, excesses) && !recorder.hasGapFor(record) {
-					missing[peer].add(1, "broadcast %d", number)
+					missing[peer].add(1, "broadcast %d, submitted at %.1f s and accepted at %.1f s",
+						number, record.submittedAt.Seconds(), record.acceptedAt.Seconds())
 				}
 			}
 		}
@@ -172,11 +173,12 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach) {
 	report.addViolation("P5", "valid submissions refused with an unexpected error", invalid)
 }
 
-// checkRecovery applies require_recovery: without a retention limit, nothing
+// checkRecovery applies require_recovery: without a retention limit or an expiry, nothing
 // justifies giving up on a broadcast, or a gap.
 func (checker *Checker) checkRecovery(report *Report) {
 	plan := checker.plan
-	if !plan.RequiresRecovery || plan.Retention != (scenario.Retention{}) {
+	canExpire := plan.Deadline >= time.Duration(plan.Parameters.MessageLifetimeHours)*time.Hour
+	if !plan.RequiresRecovery || plan.Retention != (scenario.Retention{}) || canExpire {
 		return
 	}
 	var failed, gaps finding

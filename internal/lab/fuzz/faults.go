@@ -9,18 +9,23 @@ func (g *generator) writeFaults() {
 			scenario.FaultCrash, scenario.FaultCrash, scenario.FaultCrash, scenario.FaultKillSender, scenario.FaultKillSender,
 			scenario.FaultPartition, scenario.FaultPartition, scenario.FaultPartition, scenario.FaultHostLoss,
 			scenario.FaultRestartAll, scenario.FaultDirectoryLoss, scenario.FaultPause, scenario.FaultClockStep, scenario.FaultFullDisk,
-			scenario.FaultStaleRoster)
-		g.writeFault(kind)
+			scenario.FaultStaleRoster, scenario.FaultSuspend)
+		if kind != scenario.FaultKillSender || !g.hasLongSuspend {
+			g.writeFault(kind)
+		}
 	}
 	if g.hasInjector {
 		g.writeLateCrash()
 	}
-	if g.sampleChance(0.1) {
+	if !g.hasLongSuspend && g.sampleChance(0.1) {
 		g.writeUnsyncedPowerLoss()
 	}
 	// The simulator's retention runs on true time, which network time must stay near.
 	if g.wrongClockShare == 0 && !g.hasRetention && g.sampleChance(0.1) {
 		g.writeNetworkTimeStep()
+	}
+	if g.hasLongSuspend {
+		g.writeLongSuspend()
 	}
 }
 
@@ -89,7 +94,7 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 		g.writeDisk()
 	case scenario.FaultRestartAll:
 		g.writeDisk()
-	case scenario.FaultPause, scenario.FaultFullDisk, scenario.FaultStaleRoster:
+	case scenario.FaultPause, scenario.FaultSuspend, scenario.FaultFullDisk, scenario.FaultStaleRoster:
 		g.writeKey("share", share)
 	case scenario.FaultClockStep:
 		g.writeKey("share", share)
@@ -102,6 +107,7 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 }
 
 func (g *generator) writeFaultHeader(kind scenario.FaultKind, at, duration float64) {
+	g.faultEnd = max(g.faultEnd, at+duration)
 	g.writeHeader("[[fault]]")
 	g.writeKey("kind", string(kind))
 	g.writeKey("at_s", at)

@@ -37,11 +37,15 @@ type generator struct {
 	maxRate float64
 	// partitionEnd is the end of the latest partition. Partitions must not overlap.
 	partitionEnd float64
+	// faultEnd is the latest end of any fault.
+	faultEnd float64
 	// wrongClockShare is the share of peers that already report a wrong time.
 	wrongClockShare float64
 	hasRetention    bool
 	// hasInjector: one member floods a network that has tokens and a low capacity.
 	hasInjector bool
+	// hasLongSuspend excludes churn and killed senders, which would run alone throughout the outage.
+	hasLongSuspend bool
 }
 
 // Generate returns the scenario document of seed. Its faults all end, and leave
@@ -99,6 +103,8 @@ func (g *generator) writeScenario(seed uint64) {
 	g.writeKey("cipher_suite", string(scenario.CipherSuiteFast))
 	g.writeKey("drain_limit_s", drainLimit)
 	g.writeKey("require_recovery", true)
+	g.writeKeyWithChance(0.5, "large_network_rules", true)
+	g.hasLongSuspend = g.sampleChance(0.06)
 	g.writeKeyWithChance(0.3, "peers_per_host", 1+g.random.IntN(g.peerCount/3))
 	if !g.hasInjector {
 		g.writeKeyWithChance(0.2, "no_directory", true)
@@ -118,7 +124,7 @@ func (g *generator) writeParameters() {
 		shape.Fanout{2, 1}, shape.Fanout{2, 1}, shape.Fanout{2, 2}))
 	g.writeKeyWithChance(0.15, "trees_per_round", 2)
 	g.writeKeyWithChance(0.15, "max_burst_size", 1)
-	g.writeKeyWithChance(0.2, "max_channel_length", 2+g.random.IntN(8))
+	g.writeKeyWithChance(0.2, "max_channel_length", 2+g.random.IntN(15))
 	g.maxRate = 15
 	if g.hasInjector {
 		g.writeKey("max_broadcast_rate", choose(g, 10, 20))
@@ -166,7 +172,9 @@ func (g *generator) writeEnvironment() {
 	if g.sampleChance(0.3) {
 		g.writeHeader("[offline]")
 		g.writeKey("share", g.sampleUniform(0.05, 0.25))
-		g.writeKeyWithChance(0.8, "mean_duration_s", g.sampleLogUniform(3, 60))
+		if !g.hasLongSuspend {
+			g.writeKeyWithChance(0.8, "mean_duration_s", g.sampleLogUniform(3, 60))
+		}
 	}
 	if g.hasRetention = g.sampleChance(0.25); g.hasRetention {
 		g.writeHeader("[retention]")

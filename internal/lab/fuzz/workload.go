@@ -6,15 +6,19 @@ import "treecast/internal/format/message"
 func (g *generator) writeWorkload() {
 	phaseCount := 1 + g.random.IntN(3)
 	for range phaseCount {
-		g.writeHeader("[[phase]]")
-		g.writeKey("duration_s", g.duration/float64(phaseCount))
-		g.writeKey("rate", g.sampleLogUniform(0.3, g.maxRate))
-		g.writeKey("payload_size", choose(g, []int{8, 64}, []int{8, message.MaxPayloadSize}))
-		g.writeKeyWithChance(0.2, "burst_share", 1)
-		g.writeKeyWithChance(0.4, "sender_zipf", g.sampleUniform(0.5, 1.5))
-		if g.sampleChance(0.7) {
-			g.writeChannels()
-		}
+		g.writePhase(g.duration / float64(phaseCount))
+	}
+}
+
+func (g *generator) writePhase(duration float64) {
+	g.writeHeader("[[phase]]")
+	g.writeKey("duration_s", duration)
+	g.writeKey("rate", g.sampleLogUniform(0.3, g.maxRate))
+	g.writeKey("payload_size", choose(g, []int{8, 64}, []int{8, message.MaxPayloadSize}))
+	g.writeKeyWithChance(0.2, "burst_share", 1)
+	g.writeKeyWithChance(0.4, "sender_zipf", g.sampleUniform(0.5, 1.5))
+	if g.sampleChance(0.7) {
+		g.writeChannels()
 	}
 }
 

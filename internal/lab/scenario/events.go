@@ -106,6 +106,8 @@ func (line *timeline) addFault(fault Fault) {
 		begin.Kind, undo.Kind, undo.Disk = EventCrash, EventStart, fault.Disk
 	case FaultPause:
 		begin.Kind, undo.Kind = EventPause, EventResume
+	case FaultSuspend:
+		begin.Kind, undo.Kind = EventSuspend, EventResume
 	case FaultClockStep:
 		begin.Kind, begin.Step = EventStepClock, fault.Step.Duration()
 		undo.Kind, undo.Step = EventStepClock, -begin.Step
@@ -118,7 +120,7 @@ func (line *timeline) addFault(fault Fault) {
 	}
 	peers := line.selectAffectedPeers(fault, undo.At)
 	begin.Peers, undo.Peers = peers, peers
-	if begin.Kind == EventCrash || begin.Kind == EventPause {
+	if begin.Kind == EventCrash || begin.Kind == EventPause || begin.Kind == EventSuspend {
 		for _, peer := range peers {
 			line.outages[peer] = append(line.outages[peer], outage{begin.At, undo.At})
 		}

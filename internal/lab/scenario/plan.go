@@ -130,8 +130,10 @@ const (
 	EventStart EventKind = "start"
 	// EventCopyDisk saves the state that a later DiskRolledBack restores. It can
 	// occur during the warm-up, and for a peer that is not running.
-	EventCopyDisk  EventKind = "copy_disk"
-	EventPause     EventKind = "pause"
+	EventCopyDisk EventKind = "copy_disk"
+	EventPause    EventKind = "pause"
+	// EventSuspend is a pause of the whole host, whose monotonic clock stops. EventResume ends both.
+	EventSuspend   EventKind = "suspend"
 	EventResume    EventKind = "resume"
 	EventStepClock EventKind = "step_clock"
 	// EventFillDisk makes every write fail until EventFreeDisk.

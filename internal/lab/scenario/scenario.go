@@ -28,6 +28,8 @@ type Scenario struct {
 	AllowsPending bool `toml:"allow_pending"`
 	// RequiresRecovery: every running honest node must become ready during the drain.
 	RequiresRecovery bool `toml:"require_recovery"`
+	// HasLargeNetworkRules: simulated nodes act as in a network of roster.MinAnonymousMemberCount.
+	HasLargeNetworkRules bool `toml:"large_network_rules"`
 	// HasNoDirectory: no peer signs availability bitmaps.
 	HasNoDirectory bool              `toml:"no_directory"`
 	Parameters     roster.Parameters `toml:"parameters"`
@@ -194,6 +196,7 @@ const (
 	FaultHostLoss      FaultKind = "host_loss"
 	FaultRestartAll    FaultKind = "restart_all"
 	FaultPause         FaultKind = "pause"
+	FaultSuspend       FaultKind = "suspend"
 	FaultClockStep     FaultKind = "clock_step"
 	FaultFullDisk      FaultKind = "full_disk"
 	FaultPartition     FaultKind = "partition"

@@ -18,7 +18,7 @@ const (
 	MinPeerCount       = 8
 	MaxSubmissionCount = 2_000_000
 
-	maxSeconds      = 86_400
+	maxSeconds      = 30 * 86_400
 	maxMilliseconds = 60_000
 	maxUplinkMbit   = 100_000
 	maxZipfExponent = 4
@@ -34,6 +34,7 @@ var faultKeys = map[FaultKind][]string{
 	FaultRestartAll:    {"disk", "rollback_s"},
 	FaultDirectoryLoss: {},
 	FaultPause:         {"share"},
+	FaultSuspend:       {"share"},
 	FaultClockStep:     {"share", "step_s"},
 	FaultFullDisk:      {"share"},
 	FaultPartition:     {"share", "direction"},
@@ -114,7 +115,7 @@ func (v *validator) checkEnvironment(scenario *Scenario) {
 	if scenario.Offline.MeanDuration != 0 {
 		checkNumber(v, "offline.mean_duration_s", scenario.Offline.MeanDuration, 1, maxSeconds)
 	}
-	checkNumber(v, "retention.max_age_s", scenario.Retention.MaxAge, 0, 7*maxSeconds)
+	checkNumber(v, "retention.max_age_s", scenario.Retention.MaxAge, 0, maxSeconds)
 	checkNumber(v, "retention.max_size_mib", scenario.Retention.MaxSizeMiB, 0, 1<<20)
 	adversary := scenario.Adversary
 	checkNumber(v, "adversary.share", adversary.Share, 0, maxShare)

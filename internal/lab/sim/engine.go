@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,6 +91,7 @@ func newEngine(peers []peer, start, windowLength time.Duration, workerCount int)
 
 // runWindow advances every peer through the next window and returns its end.
 func (engine *engine) runWindow() time.Duration {
+	engine.skipIdleWindows()
 	engine.windowEnd += engine.windowLength
 	var takenCount atomic.Int64
 	runShards := func(running *worker) {
@@ -105,6 +107,28 @@ func (engine *engine) runWindow() time.Duration {
 	group.Wait()
 	engine.window++
 	return engine.windowEnd
+}
+
+// skipIdleWindows advances to the next event if no process runs, so that an outage of days costs nothing.
+func (engine *engine) skipIdleWindows() {
+	for _, checked := range engine.shards {
+		if slices.Min(checked.tickTimes) != never {
+			return
+		}
+	}
+	for _, sender := range engine.workers {
+		if slices.ContainsFunc(sender.mailboxes[(engine.window+1)%2], func(mail []event) bool { return len(mail) > 0 }) {
+			return
+		}
+	}
+	var windows []int64
+	for _, checked := range engine.shards {
+		windows = slices.AppendSeq(windows, maps.Keys(checked.eventsByWindow))
+	}
+	if len(windows) > 0 {
+		engine.window = slices.Min(windows)
+		engine.windowEnd = engine.start + time.Duration(engine.window)*engine.windowLength
+	}
 }
 
 // store puts an event into the bucket of its window.

@@ -46,7 +46,10 @@ func (peer *peer) applyPlannedEvent(number int32) {
 		peer.disk.makeBackup()
 	case scenario.EventPause:
 		peer.pause()
+	case scenario.EventSuspend:
+		peer.suspend()
 	case scenario.EventResume:
+		peer.wake()
 		peer.resume()
 	case scenario.EventStepClock:
 		// clock.Local is monotonic, so a process sees the step only at its next start.
@@ -138,7 +141,7 @@ func (peer *peer) crash(isHostUp bool) {
 		}
 	}
 	peer.core, peer.tickTime, peer.isHostUp, peer.links, peer.backlogs = nil, never, isHostUp, linkTable{}, nil
-	peer.isPaused, peer.deferred, peer.deferredDatagramSize = false, nil, 0
+	peer.isPaused, peer.isSuspended, peer.deferred, peer.deferredDatagramSize = false, false, nil, 0
 	peer.recorder.BeginAbsence(peer.now, checker.AbsenceDown)
 	peer.recorder.EndAbsence(peer.now, checker.AbsencePaused)
 }

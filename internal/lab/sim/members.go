@@ -43,7 +43,14 @@ func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster,
 	}
 	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters, TokenKey: fasttoken.NewKey(0)}
 	operator := keys.NewOperatorPrivate(deriveSeed(plan, "operator", 0, 0))
-	first, err := roster.Sign(operator, header, members)
+	sign := func() (*roster.Roster, error) {
+		signed, err := roster.Sign(operator, header, members)
+		if err == nil && plan.HasLargeNetworkRules {
+			signed = signed.SimulateAsLarge()
+		}
+		return signed, err
+	}
+	first, err := sign()
 	catalog.byEvent, catalog.bySerial = map[int32]*roster.Roster{}, map[uint64]*roster.Roster{header.Serial: first}
 	for number, planned := range plan.Events {
 		if planned.Kind != scenario.EventIssueRoster || err != nil {
@@ -52,7 +59,7 @@ func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster,
 		header.Serial++
 		header.Seed = deriveSeed(plan, "schedule", 0, int32(header.Serial))
 		header.ActivationRound = schedule.NewTimetable(plan.Parameters).GetRound(clock.Network(epoch).Add(planned.ActivationAt-1)) + 1
-		catalog.bySerial[header.Serial], err = roster.Sign(operator, header, members)
+		catalog.bySerial[header.Serial], err = sign()
 		catalog.byEvent[int32(number)] = catalog.bySerial[header.Serial]
 	}
 	return first, err

@@ -43,6 +43,9 @@ type peer struct {
 	startCount int32
 	isHostUp   bool
 	isPaused   bool
+	// isSuspended implies isPaused.
+	isSuspended bool
+	suspendedAt time.Duration
 
 	uplink uplink
 	nat    *nat // nil without a NAT
@@ -99,7 +102,7 @@ func (peer *peer) handleArrival(arrival *event) {
 	}
 	size := int(arrival.number)
 	if arrival.kind.isDatagrams() {
-		if peer.nat != nil && !peer.nat.admits(peer.now, arrival.from) {
+		if peer.isSuspended || peer.nat != nil && !peer.nat.admits(peer.now, arrival.from) {
 			return
 		}
 		peer.countIngress(arrival)
