@@ -64,7 +64,7 @@ type diskLog struct {
 	// keyFiles are those of root.keyFiles. The slices are replaced, never modified.
 	keyFiles map[message.Hour][]*keyFile
 	// progress was set when End was progressEnd.
-	progress    inbox.Progress
+	progress    storedProgress
 	progressEnd inbox.Position
 	// syncNotification, if not nil, is closed when the synced end next advances.
 	syncNotification          chan struct{}
@@ -308,17 +308,17 @@ func appendChannelGaps(gaps []inbox.Gap, entries []logEntry) []inbox.Gap {
 func (log *diskLog) Progress() inbox.Progress {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	return log.progress
+	return inbox.Progress(log.progress)
 }
 
 func (log *diskLog) SetProgress(progress inbox.Progress) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if progress == log.progress {
+	if storedProgress(progress) == log.progress {
 		return
 	}
 	if log.progress == log.saved.Progress {
 		log.maintenanceSignal.send()
 	}
-	log.progress, log.progressEnd = progress, log.getEndLocked()
+	log.progress, log.progressEnd = storedProgress(progress), log.getEndLocked()
 }

@@ -35,7 +35,7 @@ type manifestHeader struct {
 	IndexedEnd       inbox.Position
 	FirstIndexedHour message.Hour
 	// Progress was set when the log had only entries that are now synced.
-	Progress inbox.Progress
+	Progress storedProgress
 }
 
 func (root *manifest) getSyncedEnd() inbox.Position {
@@ -55,7 +55,7 @@ func (root *manifest) clone() manifest {
 func (root *manifest) encode(network keys.NetworkID) []byte {
 	body := appendValue(nil, root.manifestHeader)
 	body = appendList(appendList(body, root.epochs), root.segments)
-	body = appendList(appendList(body, root.keyFiles), root.channelGaps)
+	body = appendGapList(appendList(body, root.keyFiles), root.channelGaps)
 	return encodeDocument(manifestMagic, network, body)
 }
 
@@ -67,7 +67,7 @@ func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
 	input := &decoder{remaining: body}
 	root := manifest{
 		decodeValue[manifestHeader](input), decodeList[epoch](input), decodeList[segment](input),
-		decodeList[keyFileInfo](input), decodeList[inbox.Gap](input),
+		decodeList[keyFileInfo](input), decodeGapList(input),
 	}
 	if err := input.finish(); err != nil {
 		return manifest{}, err

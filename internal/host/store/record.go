@@ -84,7 +84,7 @@ func (stored record) appendTo(output []byte, seed uint32) []byte {
 	if stored.message != nil {
 		body = stored.message.Bytes()
 	} else {
-		body = appendValue(nil, *stored.gap)
+		body = appendValue(nil, storedGap(*stored.gap))
 	}
 	start := len(output)
 	output = byteOrder.AppendUint16(append(output, byte(stored.getKind())), uint16(len(body)))
@@ -116,9 +116,10 @@ func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded rec
 	var err error
 	if kind == kindMessage {
 		decoded.message, err = message.ParseTrusted(network, body)
-	} else if len(body) == binary.Size(inbox.Gap{}) {
-		decoded.gap = new(inbox.Gap)
-		_, err = binary.Decode(body, byteOrder, decoded.gap)
+	} else if len(body) == binary.Size(storedGap{}) {
+		var gap storedGap
+		_, err = binary.Decode(body, byteOrder, &gap)
+		decoded.gap = (*inbox.Gap)(&gap)
 	}
 	if err != nil || decoded.getKind() != kind || decoded.getTag() != message.Tag(content[recordHeaderSize-len(message.Tag{}):]) {
 		return record{}, 0
