@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"treecast/internal/format/message"
+	"treecast/internal/host/config"
+	"treecast/internal/testutil/releasetest"
+)
+
+// A build that reads a format differently from how it was written, or writes it
+// differently, fails here.
+func TestLogOfTheFirstReleaseDecodesAndEncodesToTheSameBytes(t *testing.T) {
+	settings, err := config.Load(filepath.Join(releasetest.CopyDirectory(t, "desk"), "node.toml"))
+	requireNoError(t, err)
+	network := settings.OperatorKey.NetworkID()
+	readLogFile := func(name string) []byte {
+		data, err := os.ReadFile(filepath.Join(settings.DataDir, logDirectoryName, name))
+		requireNoError(t, err)
+		return data
+	}
+	root, err := decodeManifest(network, readLogFile(manifestName))
+	requireNoError(t, err)
+	requireEqual(t, "equality of the manifest", bytes.Equal(root.encode(network), readLogFile(manifestName)), true)
+	if progress := root.Progress; progress.MissedUntil == 0 || progress.MissedUntil >= progress.CompleteUntil || progress.SpreadEnd != 3 {
+		t.Errorf("the progress is %+v; expected a time gap before CompleteUntil, and SpreadEnd 3", progress)
+	}
+
+	listed := root.segments[0]
+	records := byteOrder.AppendUint32(appendFileHeader(nil, segmentMagic), listed.Seed)
+	index := appendFileHeader(nil, indexMagic)
+	for data := readLogFile(listed.getName(segmentSuffix)); len(records) < len(data); {
+		stored, size := decodeRecord(network, data[len(records):], listed.Seed)
+		requireEqual(t, "validity of a record", size > 0, true)
+		if stored.message != nil {
+			requireNoError(t, message.Verify(stored.message))
+		}
+		index = newIndexEntry(stored.logEntry, int64(len(records)), size).appendTo(index, listed.Seed+uint32(stored.position))
+		records = stored.appendTo(records, listed.Seed)
+	}
+	requireEqual(t, "equality of the segment", bytes.Equal(records, readLogFile(listed.getName(segmentSuffix))), true)
+	requireEqual(t, "equality of the index", bytes.Equal(index, readLogFile(listed.getName(indexSuffix))), true)
+
+	store, err := Open(settings.DataDir, Options{Network: network})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, store.Close()) }()
+	log := store.Log()
+	requireEqual(t, "channel gap count", len(log.ReadChannelGaps()), 1)
+	// Only the key file knows the channel's first message, which retention has removed.
+	second := readMessage(t, log, log.Start()+3)
+	requireEqual(t, "payload", string(second.Payload()), "second")
+	position, isLogged := findKey(t, log, second.PredecessorFingerprint().Key(log.Salt()))
+	requireEqual(t, "presence of a removed message", isLogged && position < log.Start(), true)
+}
