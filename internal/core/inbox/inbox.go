@@ -45,6 +45,8 @@ type Inbox struct {
 	sweptHour     message.Hour
 	// isTimeDoubtful is the opposite of the last value passed to SetTimeTrusted.
 	isTimeDoubtful bool
+	// retentionClock pairs the last value passed to Log.SetRetentionTime with its local time.
+	retentionClock clock.Instant
 }
 
 // New returns an Inbox that appends to log.

@@ -78,6 +78,9 @@ type Log interface {
 	// RemovedUntil is the append time of the newest entry that retention has
 	// removed, or 0 if it has removed none.
 	RemovedUntil() clock.Network
+	// SetRetentionTime sets the only time against which retention measures the age of
+	// append times. Before the first call, it removes nothing for its age.
+	SetRetentionTime(now clock.Network)
 
 	// AppendMessage and AppendGap add an entry. An appendTime earlier than the
 	// previous entry's is raised to that, so that append times never decrease.

@@ -142,7 +142,9 @@ func (node *Node) Tick(now clock.Local) {
 	node.activateRoster()
 	isSynchronized, hasMajority := node.clock.IsSynchronized(), node.prober.HasMajority()
 	node.inbox.SetTimeTrusted(instant.Network, isSynchronized && hasMajority)
-	if node.clock.IsSettled() && hasMajority {
+	isTimeProven := node.clock.IsSettled() && hasMajority
+	node.inbox.AdvanceRetention(instant, isTimeProven)
+	if isTimeProven {
 		node.inbox.Expire(instant.Network)
 	}
 	node.availability.SetReady(instant.Network, node.isReady())

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -215,6 +216,7 @@ func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
 				}
 				return nil
 			})
+			store.Log().SetRetentionTime(clock.Network(2 * time.Hour))
 			advanceTime(time.Hour)
 			killStore(t, store, files)
 			store = openStore(t, testDirectory, options)

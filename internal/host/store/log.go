@@ -59,6 +59,7 @@ type diskLog struct {
 	tailFirst              inbox.Position
 	tailSize, unsyncedSize int
 	lastAppendTime         clock.Network
+	retentionTime          clock.Network
 	// recentKeys holds every key from root.IndexedEnd on, and some earlier ones.
 	recentKeys map[message.Key]inbox.Position
 	// keyFiles are those of root.keyFiles. The slices are replaced, never modified.

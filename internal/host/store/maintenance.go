@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 )
 
 const (
@@ -37,15 +38,11 @@ func (log *diskLog) runMaintenance() {
 	}
 }
 
-// getMaintenanceDelay returns the time until a segment expires or progress is due.
+// getMaintenanceDelay returns the time until progress is due.
 func (log *diskLog) getMaintenanceDelay() time.Duration {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	delay := log.getProgressDelayLocked()
-	if len(log.root.segments) > 0 {
-		delay = min(delay, log.getRemainingLifetime(log.root.segments[0]))
-	}
-	return delay
+	return log.getProgressDelayLocked()
 }
 
 func (log *diskLog) getProgressDelayLocked() time.Duration {
@@ -55,11 +52,17 @@ func (log *diskLog) getProgressDelayLocked() time.Duration {
 	return progressInterval - time.Since(log.saveTime)
 }
 
-func (log *diskLog) getRemainingLifetime(listed segment) time.Duration {
-	if log.options.RetentionAge == 0 || listed.Count == 0 {
-		return math.MaxInt64
+func (log *diskLog) SetRetentionTime(now clock.Network) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.retentionTime = now
+	if len(log.root.segments) > 0 && log.isExpiredLocked(log.root.segments[0]) {
+		log.maintenanceSignal.send()
 	}
-	return log.options.RetentionAge - max(0, time.Since(time.Unix(0, listed.LastWriteTime)))
+}
+
+func (log *diskLog) isExpiredLocked(listed segment) bool {
+	return log.options.RetentionAge > 0 && listed.Count > 0 && log.retentionTime.Sub(listed.LastAppendTime) >= log.options.RetentionAge
 }
 
 // maintain carries on after an error, since a later step may free the space that
@@ -103,7 +106,7 @@ func (log *diskLog) getRetainedStartLocked() inbox.Position {
 	}
 	for i, listed := range log.root.segments {
 		isTooLarge := log.options.RetentionSize > 0 && totalSize > log.options.RetentionSize && i < len(log.root.segments)-1
-		if !isTooLarge && log.getRemainingLifetime(listed) > 0 {
+		if !isTooLarge && !log.isExpiredLocked(listed) {
 			return listed.First
 		}
 		totalSize -= listed.getDiskSize()

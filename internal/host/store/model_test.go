@@ -72,7 +72,7 @@ func TestLogMatchesModel(t *testing.T) {
 				"append": machine.appendEntries, "wait": machine.wait, "setProgress": machine.setProgress,
 				"forgetHours": machine.forgetHours, "reopen": machine.reopen, "crash": machine.crash,
 				"failWrites": machine.failWrites, "backUp": machine.backUp, "rollBack": machine.rollBack,
-				"": machine.check,
+				"setRetentionTime": machine.setRetentionTime, "": machine.check,
 			})
 			requireNoError(t, machine.store.Close())
 			requireEqual(t, "count of open files", machine.files.openCount, 0)
@@ -112,6 +112,10 @@ func (machine *logMachine) wait(t *rapid.T) {
 	requireEqual(t, "SyncedEnd", machine.log.SyncedEnd(), machine.log.End())
 }
 
+func (machine *logMachine) setRetentionTime(t *rapid.T) {
+	machine.log.SetRetentionTime(clock.Network(rapid.IntRange(0, machine.serial).Draw(t, "expiredTime")).Add(machine.options.RetentionAge))
+}
+
 func (machine *logMachine) setProgress(*rapid.T) {
 	machine.serial++
 	machine.progress = inbox.Progress{CompleteUntil: clock.Network(machine.serial)}
@@ -136,6 +140,7 @@ func (machine *logMachine) crash(t *rapid.T) {
 	machine.setProgress(t)
 	machine.appendEntries(t)
 	machine.setProgress(t)
+	machine.setRetentionTime(t)
 	advanceTime(rapid.SampledFrom([]time.Duration{time.Second, time.Minute}).Draw(t, "duration"))
 	machine.restart(t)
 }

@@ -32,8 +32,8 @@ type segment struct {
 	// Size is the offset after the last record.
 	Size           int64
 	LastAppendTime clock.Network
-	// LastWriteTime is the local wall clock in Unix nanoseconds. Retention uses it
-	// because it has no network time while the log is quiet.
+	// LastWriteTime is the local wall clock in Unix nanoseconds. Only the retention
+	// of the first release reads it, after a downgrade.
 	LastWriteTime int64
 }
 

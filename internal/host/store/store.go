@@ -50,8 +50,8 @@ const (
 type Options struct {
 	// Network is the only network for which the directory can be opened.
 	Network keys.NetworkID
-	// RetentionAge is how long an entry is kept after it was written, by the local
-	// clock; it may be kept 1/16 longer. Zero means no limit.
+	// RetentionAge is how long an entry is kept after its append time, by the time passed to
+	// SetRetentionTime; it may be kept 1/16 longer. Zero means no limit.
 	RetentionAge time.Duration
 	// RetentionSize bounds the bytes of entries. Key files come on top, with 16
 	// bytes per message. Zero means no limit.

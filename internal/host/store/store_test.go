@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 )
@@ -130,14 +131,24 @@ func TestRetentionByAgeOnQuietLog(t *testing.T) {
 		files := newMemoryFileSystem()
 		store := openStore(t, testDirectory, Options{files: files, RetentionAge: time.Hour})
 		log := store.Log()
+		var now clock.Network
+		advanceClocks := func(duration time.Duration) {
+			advanceTime(duration)
+			now = now.Add(duration)
+			log.SetRetentionTime(now)
+			synctest.Wait()
+		}
 		messages := appendMessages(log, 5, 100)
-		advanceTime(30 * time.Minute)
-		messages = append(messages, appendMessages(log, 5, 100)...)
-		advanceTime(29 * time.Minute)
+		advanceClocks(30 * time.Minute)
+		for serial := 5; serial < 10; serial++ {
+			messages = append(messages, newMessage(serial, 1, 100))
+			log.AppendMessage(messages[serial], now)
+		}
+		advanceClocks(29 * time.Minute)
 		requireEqual(t, "Start after 59 minutes", log.Start(), 0)
-		advanceTime(2 * time.Minute)
+		advanceClocks(2 * time.Minute)
 		requireEqual(t, "Start after 61 minutes", log.Start(), 5)
-		advanceTime(30 * time.Minute)
+		advanceClocks(30 * time.Minute)
 		requireEqual(t, "Start after 91 minutes", log.Start(), 10)
 		requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 0)
 		requireKeys(t, log, messages)
@@ -146,6 +157,19 @@ func TestRetentionByAgeOnQuietLog(t *testing.T) {
 		synctest.Wait()
 		requireEqual(t, "key file count", len(files.findPaths(keyFileSuffix)), 0)
 		requireNoError(t, store.Close())
+	})
+}
+
+func TestStepOfTheHostClockRemovesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := Options{files: newMemoryFileSystem(), RetentionAge: time.Hour}
+		for range 2 {
+			store := openStore(t, testDirectory, options)
+			appendMessages(store.Log(), 5, 100)
+			advanceTime(48 * time.Hour)
+			requireEqual(t, "Start", store.Log().Start(), 0)
+			requireNoError(t, store.Close())
+		}
 	})
 }
 

@@ -1,6 +1,8 @@
 package memorylog
 
 import (
+	"time"
+
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -42,7 +44,7 @@ func (log *Log) Crash(keptCount int) {
 // State is an empty log with the same salt; an empty disk is a New log.
 func (log *Log) RollBack(state State) {
 	losesEntries := state.end < log.End()
-	log.current, log.synced = state, state
+	log.current, log.synced, log.retentionTime = state, state, 0
 	if losesEntries {
 		log.gaps = log.gaps[:log.countGapsBefore(state.end)]
 		timeCount := log.countTimesBefore(state.end)
@@ -55,6 +57,13 @@ func (log *Log) RollBack(state State) {
 func (log *Log) RetainLast(entryCount int) {
 	log.removeBefore(log.End() - min(inbox.Position(entryCount), log.End()))
 }
+
+// SetRetentionTime implements inbox.Log.
+func (log *Log) SetRetentionTime(now clock.Network) { log.retentionTime = now }
+
+// RetainAge removes the synced entries that are older than maxAge at the time
+// last passed to SetRetentionTime.
+func (log *Log) RetainAge(maxAge time.Duration) { log.RetainSince(log.retentionTime.Add(-maxAge)) }
 
 // RetainSince removes the synced entries whose append time is before appendTime.
 func (log *Log) RetainSince(appendTime clock.Network) {

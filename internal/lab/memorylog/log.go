@@ -36,6 +36,7 @@ type Log struct {
 	synced  State
 	gaps    []positionedGap // ascending by position
 
+	retentionTime clock.Network
 	// readFault, if not nil, reports whether the next read fails.
 	readFault func() bool
 }

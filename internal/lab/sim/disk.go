@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"treecast/internal/core/outbox"
-	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/memorylog"
@@ -107,7 +106,7 @@ func (peer *peer) finishSync() {
 	disk.log.SyncTo(disk.syncing)
 	peer.readLog()
 	if maxAge := simulation.plan.Retention.MaxAge.Duration(); maxAge > 0 {
-		disk.log.RetainSince(clock.Network(epoch).Add(peer.now - maxAge))
+		disk.log.RetainAge(maxAge)
 	}
 	if simulation.maxEntryCount > 0 {
 		disk.log.RetainLast(simulation.maxEntryCount)
