@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"errors"
+	"net/netip"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
@@ -15,6 +16,13 @@ var (
 	ErrLowOrderKey    = errors.New("member's transport key is a low-order point")
 	ErrAuthentication = errors.New("datagram failed authentication")
 )
+
+// Route holds the two ends of a datagram's path.
+type Route struct {
+	// Local is invalid if it is unknown, or if the kernel is to select it.
+	Local  netip.Addr
+	Remote netip.AddrPort
+}
 
 // NewEndpoint returns the sending and the receiving half for member self, whose
 // transport key is private. The halves share state, and must not run concurrently.

@@ -17,11 +17,12 @@ import (
 	"treecast/internal/testutil/rostertest"
 )
 
-const cellSize = 4800
+// cellSize needs 4 data fragments.
+const cellSize = 4700
 
 var (
-	startTime     = time.Unix(1_700_000_000, 0)
-	sourceAddress = netip.MustParseAddrPort("127.0.0.1:7")
+	startTime   = time.Unix(1_700_000_000, 0)
+	sourceRoute = Route{Remote: netip.MustParseAddrPort("127.0.0.1:7")}
 )
 
 func newNetwork(t testing.TB, memberCount int, parityFragments uint32) rostertest.Network {
@@ -60,7 +61,7 @@ func sealPacket(t testing.TB, sealer *Sealer, packet []byte) [][]byte {
 func openAll(t testing.TB, opener *Opener, now time.Time, datagrams [][]byte) (packets [][]byte) {
 	t.Helper()
 	for _, datagram := range datagrams {
-		_, packet, err := opener.Open(now, sourceAddress, bytes.Clone(datagram))
+		_, packet, err := opener.Open(now, sourceRoute, bytes.Clone(datagram))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -79,8 +80,8 @@ func TestLayoutIsMinimalAndFitsMTU(t *testing.T) {
 			(layout.DataCount-1)*maxFragmentSize >= size || (layout.ParityCount == 0) != (layout.DataCount == 1) {
 			t.Fatalf("size %d has layout %+v", size, layout)
 		}
-		if size >= 4300 && size <= 5200 && layout.DataCount != 4 {
-			t.Fatalf("cell of %d bytes has %d data fragments; expected 4", size, layout.DataCount)
+		if ipv6Size := 40 + 8 + layout.DatagramSize; ipv6Size > 1280 {
+			t.Fatalf("size %d needs IPv6 packets of %d bytes; expected at most 1280", size, ipv6Size)
 		}
 	}
 }
@@ -137,11 +138,11 @@ func TestEveryChangedBitIsRejected(t *testing.T) {
 	for bit := range 8 * len(original) {
 		changed := bytes.Clone(original)
 		changed[bit/8] ^= 1 << (bit % 8)
-		if _, packet, err := opener.Open(startTime, sourceAddress, changed); err == nil || packet != nil {
+		if _, packet, err := opener.Open(startTime, sourceRoute, changed); err == nil || packet != nil {
 			t.Fatalf("datagram with bit %d changed was accepted", bit)
 		}
 	}
-	if from, packet, err := opener.Open(startTime, sourceAddress, original); from != 1 || packet == nil {
+	if from, packet, err := opener.Open(startTime, sourceRoute, original); from != 1 || packet == nil {
 		t.Fatalf("original gave sender %d, error %v; expected a packet from 1", from, err)
 	}
 }
@@ -175,7 +176,7 @@ func TestForeignDatagramsAreRejected(t *testing.T) {
 		"too short":      {0, make([]byte, Overhead), ErrMalformed},
 		"too long":       {0, make([]byte, MaxSize+1), ErrMalformed},
 	} {
-		if _, _, err := newOpener(network, test.receiver).Open(startTime, sourceAddress, test.datagram); !errors.Is(err, test.expected) {
+		if _, _, err := newOpener(network, test.receiver).Open(startTime, sourceRoute, test.datagram); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v; expected %v", name, err, test.expected)
 		}
 	}
@@ -203,7 +204,7 @@ func TestKeyCacheCollisionsKeepKeysApart(t *testing.T) {
 	opener := newOpener(network, 0)
 	opener.keys.entries = opener.keys.entries[:1]
 	for _, sender := range []roster.Index{0, 1, 2, 1} {
-		if from, packet, err := opener.Open(startTime, sourceAddress, sealPacket(t, newSealer(network, sender), newPacket(25))[0]); from != sender || packet == nil {
+		if from, packet, err := opener.Open(startTime, sourceRoute, sealPacket(t, newSealer(network, sender), newPacket(25))[0]); from != sender || packet == nil {
 			t.Errorf("got sender %d, error %v; expected a packet from %d", from, err, sender)
 		}
 	}
@@ -254,7 +255,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(sealPacket(f, newSealer(network, 1), original)[0])
 	opener := newOpener(network, 0)
 	f.Fuzz(func(t *testing.T, datagram []byte) {
-		if from, packet, _ := opener.Open(startTime, sourceAddress, bytes.Clone(datagram)); packet != nil && (from != 1 || !bytes.Equal(packet, original)) {
+		if from, packet, _ := opener.Open(startTime, sourceRoute, bytes.Clone(datagram)); packet != nil && (from != 1 || !bytes.Equal(packet, original)) {
 			t.Fatalf("forged packet %x from %d", packet, from)
 		}
 	})
@@ -278,7 +279,7 @@ func FuzzOpenAuthenticated(f *testing.F) {
 			plaintext := make([]byte, lengthSize+max(0, GetLayout(packetSize, 2).getFragmentSize()+int(int16(binary.BigEndian.Uint16(script[4:])))))
 			copy(plaintext, script[2:4])
 			header := []byte{0: wire.Version, 3: 1, nonceOffset: script[0], indexOffset: script[1]}
-			_, packet, _ := opener.Open(startTime, sourceAddress, sealer.ciphers.aead.Seal(bytes.Clone(header), header[nonceOffset:], plaintext, header[:nonceOffset]))
+			_, packet, _ := opener.Open(startTime, sourceRoute, sealer.ciphers.aead.Seal(bytes.Clone(header), header[nonceOffset:], plaintext, header[:nonceOffset]))
 			if packet == nil {
 				continue
 			}
@@ -309,7 +310,7 @@ func BenchmarkCell(b *testing.B) {
 				clear(opener.reassembler.delivered.current)
 				isIntact := false
 				for _, datagram := range cells[index][lostCount:] {
-					_, opened, _ := opener.Open(startTime, sourceAddress, buffer[:copy(buffer, datagram)])
+					_, opened, _ := opener.Open(startTime, sourceRoute, buffer[:copy(buffer, datagram)])
 					isIntact = isIntact || bytes.Equal(opened, packet)
 				}
 				if !isIntact {

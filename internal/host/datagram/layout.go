@@ -13,8 +13,10 @@ import "treecast/internal/format/wire"
 
 // Sizes in bytes.
 const (
-	// MaxSize is the largest UDP payload that fits a 1,500-byte MTU over IPv6.
-	MaxSize = 1500 - 40 - 8
+	// PathMTU bounds every IP packet. It is the least that IPv6 allows, and fits tunnels.
+	PathMTU = 1280
+	// MaxSize is the largest UDP payload that fits PathMTU over IPv6.
+	MaxSize = PathMTU - 40 - 8
 	// Overhead is the part of each datagram that is not its fragment.
 	Overhead = headerSize + lengthSize + tagSize
 

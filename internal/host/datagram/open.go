@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"time"
 
 	"treecast/internal/format/roster"
@@ -22,8 +21,8 @@ type Opener struct {
 // datagram completes a packet, Open returns the authenticated sender and the
 // packet, which the caller owns. Otherwise packet is nil, and err is nil unless
 // the datagram is invalid. now must not decrease between calls. A repair request
-// for the packet would go to source.
-func (opener *Opener) Open(now time.Time, source netip.AddrPort, datagram []byte) (from roster.Index, packet []byte, err error) {
+// for the packet would take route.
+func (opener *Opener) Open(now time.Time, route Route, datagram []byte) (from roster.Index, packet []byte, err error) {
 	if len(datagram) <= Overhead || len(datagram) > MaxSize {
 		return 0, nil, ErrMalformed
 	}
@@ -44,7 +43,7 @@ func (opener *Opener) Open(now time.Time, source netip.AddrPort, datagram []byte
 	}
 	received := fragment{
 		key:        key,
-		source:     source,
+		route:      route,
 		packetSize: int(binary.BigEndian.Uint16(plaintext)),
 		index:      int(datagram[indexOffset]),
 		data:       plaintext[lengthSize:],

@@ -3,7 +3,6 @@ package datagram
 import (
 	"bytes"
 	"container/list"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -36,7 +35,7 @@ type packetKey struct {
 type fragment struct {
 	key        packetKey
 	packetSize int
-	source     netip.AddrPort
+	route      Route
 	index      int
 	data       []byte
 }
@@ -45,7 +44,7 @@ type fragment struct {
 type partial struct {
 	key        packetKey
 	packetSize int
-	source     netip.AddrPort
+	route      Route
 	deadline   time.Time
 	// heardAt is when the latest fragment arrived.
 	heardAt time.Time
@@ -122,7 +121,7 @@ func (table *reassembler) insertPartial(now time.Time, first fragment, layout La
 	entry := &partial{
 		key:          first.key,
 		packetSize:   first.packetSize,
-		source:       first.source,
+		route:        first.route,
 		missingCount: layout.DataCount,
 		deadline:     now.Add(reassemblyTimeout),
 		buffer:       make([]byte, layout.DatagramCount()*layout.getFragmentSize()),

@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -31,8 +30,8 @@ func (layout Layout) MaxResentCount() int { return layout.DataCount/2 + 1 }
 // Repair is a datagram that is valid during one call.
 type Repair struct {
 	To roster.Index
-	// Source is valid in a request, which goes to where the packet came from.
-	Source   netip.AddrPort
+	// Route is set in a request, which goes to where the packet came from.
+	Route    Route
 	Datagram []byte
 }
 
@@ -127,7 +126,7 @@ func (opener *Opener) SendRepairs(now time.Time, send func(Repair)) (maxWait tim
 		}
 		for range RepairRequestCount {
 			if datagram, _, err := opener.sealer.sealFragments(entry.key.sender, request, repairRequestSize); err == nil {
-				send(Repair{To: entry.key.sender, Source: entry.source, Datagram: datagram})
+				send(Repair{To: entry.key.sender, Route: entry.route, Datagram: datagram})
 			}
 		}
 	}

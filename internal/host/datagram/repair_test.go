@@ -47,7 +47,7 @@ func TestRepairRequestsAreBounded(t *testing.T) {
 	parent := newOpener(network, 1)
 	countResent := func(from roster.Index, sent [][]byte, indexes ...byte) int {
 		request, _, _ := newSealer(network, from).sealFragments(1, append(bytes.Clone(sent[0][nonceOffset:indexOffset]), indexes...), repairRequestSize)
-		_, _, _ = parent.Open(startTime, sourceAddress, request)
+		_, _, _ = parent.Open(startTime, sourceRoute, request)
 		resent, _ := takeRepairs(parent, startTime)
 		return len(resent)
 	}

@@ -18,20 +18,6 @@ const (
 	bindRetryInterval = 50 * time.Millisecond
 )
 
-// ListenTCP listens on address, without keep-alive probes. It retries for a
-// moment if the port is in use, until ctx ends.
-func ListenTCP(ctx context.Context, address netip.AddrPort) (*net.TCPListener, error) {
-	config := net.ListenConfig{KeepAlive: -1}
-	config.SetMultipathTCP(false)
-	return retryBind(ctx, func() (*net.TCPListener, error) {
-		listener, err := config.Listen(ctx, "tcp", net.TCPAddrFromAddrPort(address).String())
-		if err != nil {
-			return nil, err
-		}
-		return listener.(*net.TCPListener), nil
-	})
-}
-
 func retryBind[Socket any](ctx context.Context, bind func() (Socket, error)) (Socket, error) {
 	ctx, cancel := context.WithTimeout(ctx, bindTimeout)
 	defer cancel()
@@ -51,7 +37,8 @@ func retryBind[Socket any](ctx context.Context, bind func() (Socket, error)) (So
 func chooseListenAddress(self roster.Member, address netip.AddrPort) netip.AddrPort {
 	if !address.IsValid() {
 		address = self.Address
-		if !address.Addr().IsLoopback() {
+		// Where the socket cannot select a source for each datagram, only binding does.
+		if ip := address.Addr(); !ip.IsLoopback() && (canSelectSource || !self.IsRelay || !IsLocalIP(ip)) {
 			address = netip.AddrPortFrom(netip.Addr{}, address.Port())
 		}
 	}
@@ -59,4 +46,11 @@ func chooseListenAddress(self roster.Member, address netip.AddrPort) netip.AddrP
 		return netip.AddrPortFrom(address.Addr(), 0)
 	}
 	return address
+}
+
+// IsLocalIP reports whether this host can send from ip. It sends nothing.
+func IsLocalIP(ip netip.Addr) bool {
+	// Binding alone succeeds for any address on a host with net.ipv4.ip_nonlocal_bind.
+	socket, err := net.DialUDP("udp", &net.UDPAddr{IP: ip.AsSlice()}, &net.UDPAddr{IP: ip.AsSlice(), Port: 1})
+	return err == nil && socket.Close() == nil
 }

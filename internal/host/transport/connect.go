@@ -69,8 +69,7 @@ func (transport *Transport) connectToPeer(peer roster.Index) *link {
 	if _, isRelay := members.RelayRank(peer); !isRelay {
 		return nil
 	}
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	connection, err := dialer.DialContext(transport.lifetime, "tcp", members.Member(peer).Address.String())
+	connection, err := NewDialer(dialTimeout).DialContext(transport.lifetime, "tcp", members.Member(peer).Address.String())
 	if err != nil {
 		return nil
 	}

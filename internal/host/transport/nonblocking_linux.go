@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"treecast/internal/host/datagram"
 )
 
 // The system calls in this file never block, so they bypass the Go scheduler. An
@@ -109,8 +111,14 @@ func splitDatagramSocket(connection *net.UDPConn) (datagramReader, *datagramWrit
 	}
 	_ = unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_PRIORITY, interactivePriority) // only an optimization
 	local, _ := unix.Getsockname(int(socket))
-	writer := &datagramWriter{socket: socket, segmentControl: enableSegmentation(socket)}
+	writer := &datagramWriter{socket: socket, canSegment: isSegmentationSupported(socket)}
 	_, writer.isIPv4 = local.(*unix.SockaddrInet4)
+	if isWildcard(connection) {
+		if err := enableLocalIP(socket, writer.isIPv4); err != nil {
+			socket.close()
+			return nil, nil, err
+		}
+	}
 	// A smaller buffer could overflow between two reads. The kernel reports twice the
 	// size that it granted.
 	if size, _ := unix.GetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_RCVBUF); size < packetBufferSize {
@@ -136,7 +144,8 @@ func (reader *directDatagramReader) readDatagrams() (datagramRead, bool) {
 	if errno != 0 {
 		return datagramRead{}, false
 	}
-	return datagramRead{reader.buffer[:size], parseSegmentSize(reader.control[:header.Controllen]), source.decode()}, true
+	datagramSize, local := parseControl(reader.control[:header.Controllen])
+	return datagramRead{reader.buffer[:size], datagramSize, datagram.Route{Local: local, Remote: source.decode()}}, true
 }
 
 func (*directDatagramReader) close() {}
@@ -145,29 +154,38 @@ func (*directDatagramReader) close() {}
 type datagramWriter struct {
 	socket descriptor
 	isIPv4 bool
-	// segmentControl is nil unless the kernel splits one write into datagrams.
-	segmentControl segmentControl
+	// canSegment: the kernel splits one write into datagrams.
+	canSegment bool
+	control    [controlBufferSize]byte
 }
 
 // writeDatagrams sends concatenated datagrams of datagramSize bytes each, and
 // returns how many the kernel took.
-func (writer *datagramWriter) writeDatagrams(datagrams []byte, datagramSize int, to netip.AddrPort) (sentCount int) {
-	ip := netip.AddrFrom16(to.Addr().As16())
-	if writer.isIPv4 {
-		ip = ip.Unmap()
+func (writer *datagramWriter) writeDatagrams(datagrams []byte, datagramSize int, route datagram.Route) (sentCount int) {
+	address := encodeSocketAddress(netip.AddrPortFrom(writer.convertIP(route.Remote.Addr()), route.Remote.Port()))
+	control := writer.control[:0]
+	if route.Local.IsValid() {
+		control = appendSourceControl(control, writer.convertIP(route.Local))
 	}
-	address := encodeSocketAddress(netip.AddrPortFrom(ip, to.Port()))
 	// Segmentation fails on some devices and on a path with a smaller MTU.
-	if writer.segmentControl != nil && len(datagrams) > datagramSize &&
-		writer.sendMessage(datagrams, writer.segmentControl.encodeSize(datagramSize), &address) {
+	if writer.canSegment && len(datagrams) > datagramSize &&
+		writer.sendMessage(datagrams, appendSegmentControl(control, datagramSize), &address) {
 		return len(datagrams) / datagramSize
 	}
 	for single := range slices.Chunk(datagrams, datagramSize) {
-		if writer.sendMessage(single, nil, &address) {
+		if writer.sendMessage(single, control, &address) {
 			sentCount++
 		}
 	}
 	return sentCount
+}
+
+// convertIP returns ip in the socket's address family.
+func (writer *datagramWriter) convertIP(ip netip.Addr) netip.Addr {
+	if writer.isIPv4 {
+		return ip.Unmap()
+	}
+	return netip.AddrFrom16(ip.As16())
 }
 
 // sendMessage reports whether the kernel took data.

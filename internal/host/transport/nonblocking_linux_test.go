@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"treecast/internal/host/datagram"
 )
 
 // A small socket buffer selects the queuedDatagramReader.
@@ -30,14 +32,45 @@ func TestDatagramReadersReportTheSourceInEachAddressFamily(t *testing.T) {
 			if _, isQueued := reader.(*queuedDatagramReader); test.bufferSize == maxReadSize && !isQueued {
 				t.Error("a small buffer is read directly")
 			}
-			writer.writeDatagrams([]byte("cell"), len("cell"), address)
-			var read datagramRead
-			for deadline := time.Now().Add(testTimeout); read.datagrams == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-				read, _ = reader.readDatagrams()
-			}
-			if string(read.datagrams) != "cell" || read.source != address {
-				t.Errorf("read %q from %s; expected \"cell\" from %s", read.datagrams, read.source, address)
+			writer.writeDatagrams([]byte("cell"), len("cell"), datagram.Route{Remote: address})
+			read := waitForDatagram(reader)
+			if string(read.datagrams) != "cell" || read.route.Remote != address {
+				t.Errorf("read %q from %s; expected \"cell\" from %s", read.datagrams, read.route.Remote, address)
 			}
 		})
 	}
+}
+
+// The kernel would answer 127.0.0.1 from 127.0.0.1, which a connected socket drops as a firewall does.
+func TestWildcardSocketAnswersFromTheAddressThatWasCalled(t *testing.T) {
+	for _, network := range []string{"udp", "udp4"} {
+		for _, bufferSize := range []int{packetBufferSize, maxReadSize} {
+			connection, err := net.ListenUDP(network, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			port := connection.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+			_ = connection.SetReadBuffer(bufferSize)
+			reader, writer, err := splitDatagramSocket(connection)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(writer.close)
+			t.Cleanup(reader.close)
+			caller := dialRaw(t, "udp", netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), port))
+			_, _ = caller.Write([]byte("probe"))
+			writer.writeDatagrams([]byte("one two "), len("one "), waitForDatagram(reader).route)
+			_ = caller.SetReadDeadline(time.Now().Add(testTimeout))
+			if size, err := caller.Read(make([]byte, 100)); size != len("one ") {
+				t.Errorf("%s with a buffer of %d bytes: read %d bytes (error: %v); expected 4", network, bufferSize, size, err)
+			}
+		}
+	}
+}
+
+func waitForDatagram(reader datagramReader) (read datagramRead) {
+	for deadline := time.Now().Add(testTimeout); read.datagrams == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		read, _ = reader.readDatagrams()
+	}
+	return read
 }

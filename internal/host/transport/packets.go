@@ -35,12 +35,17 @@ type datagramReader interface {
 type datagramRead struct {
 	datagrams    []byte
 	datagramSize int
-	source       netip.AddrPort
+	route        datagram.Route
 }
 
 // packetSocket sends and receives packets as datagrams.
 type packetSocket struct {
-	members  *roster.Roster
+	members *roster.Roster
+	self    roster.Index
+	// isWildcard: the socket is bound to all interfaces.
+	isWildcard bool
+	// sourceIP is this relay's roster IP if the socket has to select it, and otherwise invalid.
+	sourceIP netip.Addr
 	counters *counters
 	reader   datagramReader
 	opener   *datagram.Opener
@@ -51,10 +56,12 @@ type packetSocket struct {
 	returnAddresses [returnAddressCount]returnAddress
 }
 
-// returnAddress is the source of the last packet of a member that is not a relay.
+// returnAddress is the route of the last packet of a member that is not a relay. Its firewall
+// or NAT passes only replies from the address to which it sent. Each member has its own
+// route, so that none can make this node answer the others from another address.
 type returnAddress struct {
-	member  roster.Index
-	address netip.AddrPort
+	member roster.Index
+	route  datagram.Route
 }
 
 func newPacketSocket(connection *net.UDPConn, config Config, counters *counters) (*packetSocket, error) {
@@ -64,13 +71,27 @@ func newPacketSocket(connection *net.UDPConn, config Config, counters *counters)
 			size /= 2
 		}
 	}
-	socket := &packetSocket{members: config.Roster, counters: counters}
+	socket := &packetSocket{self: config.Self, isWildcard: isWildcard(connection), counters: counters}
 	var err error
 	if socket.reader, socket.writer, err = splitDatagramSocket(connection); err != nil {
 		return nil, err
 	}
 	socket.sealer, socket.opener = datagram.NewEndpoint(config.Roster, config.Self, config.Keys.Transport)
+	socket.setRoster(config.Roster)
 	return socket, nil
+}
+
+func isWildcard(connection *net.UDPConn) bool {
+	return connection.LocalAddr().(*net.UDPAddr).IP.IsUnspecified()
+}
+
+func (socket *packetSocket) setRoster(members *roster.Roster) {
+	socket.members = members
+	socket.sealer.SetRoster(members)
+	socket.sourceIP = netip.Addr{}
+	if self := members.Member(socket.self); self.IsRelay && socket.isWildcard && IsLocalIP(self.Address.Addr()) {
+		socket.sourceIP = self.Address.Addr()
+	}
 }
 
 func (socket *packetSocket) close() {
@@ -80,31 +101,35 @@ func (socket *packetSocket) close() {
 
 func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
 	socket.encoded = wire.AppendPacket(socket.encoded[:0], packet)
-	address := socket.findAddress(to)
+	route := socket.findRoute(to)
 	datagrams, layout, err := socket.sealer.Seal(to, socket.encoded)
-	if err != nil || !address.IsValid() {
+	if err != nil || !route.Remote.IsValid() {
 		socket.counters.add(PacketsDroppedUnroutable, 1)
 		return
 	}
-	socket.writeDatagrams(datagrams, layout.DatagramSize, address)
+	socket.writeDatagrams(datagrams, layout.DatagramSize, route)
 }
 
-func (socket *packetSocket) writeDatagrams(datagrams []byte, datagramSize int, to netip.AddrPort) {
-	sentCount := socket.writer.writeDatagrams(datagrams, datagramSize, to)
+func (socket *packetSocket) writeDatagrams(datagrams []byte, datagramSize int, route datagram.Route) {
+	sentCount := socket.writer.writeDatagrams(datagrams, datagramSize, route)
+	if sentCount == 0 && route.Local.IsValid() {
+		// The host may have lost that address, or the peer may have another IP version.
+		sentCount = socket.writer.writeDatagrams(datagrams, datagramSize, datagram.Route{Remote: route.Remote})
+	}
 	socket.counters.add(DatagramsSent, sentCount)
 	socket.counters.add(DatagramBytesSent, sentCount*datagramSize)
 	socket.counters.add(DatagramsDroppedUnsent, len(datagrams)/datagramSize-sentCount)
 }
 
-// findAddress returns the zero value if member has no known address.
-func (socket *packetSocket) findAddress(member roster.Index) netip.AddrPort {
+// findRoute returns the zero value if member has no known address.
+func (socket *packetSocket) findRoute(member roster.Index) datagram.Route {
 	if _, isRelay := socket.members.RelayRank(member); isRelay {
-		return socket.members.Member(member).Address
+		return datagram.Route{Local: socket.sourceIP, Remote: socket.members.Member(member).Address}
 	}
 	if entry := socket.returnAddresses[member%returnAddressCount]; entry.member == member {
-		return entry.address
+		return entry.route
 	}
-	return netip.AddrPort{}
+	return datagram.Route{}
 }
 
 // receivePackets returns the longest time until its next call.
@@ -117,11 +142,11 @@ func (socket *packetSocket) receivePackets(handler Handler) time.Duration {
 		}
 		socket.counters.add(DatagramBytesReceived, len(read.datagrams))
 		if read.datagramSize <= 0 || len(read.datagrams) == 0 {
-			socket.receiveDatagram(handler, now, read.datagrams, read.source)
+			socket.receiveDatagram(handler, now, read.datagrams, read.route)
 			continue
 		}
 		for received := range slices.Chunk(read.datagrams, read.datagramSize) {
-			socket.receiveDatagram(handler, now, received, read.source)
+			socket.receiveDatagram(handler, now, received, read.route)
 		}
 	}
 	// The rest of an incomplete packet may be unread, but repairs cannot wait for a flood to end.
@@ -130,18 +155,18 @@ func (socket *packetSocket) receivePackets(handler Handler) time.Duration {
 }
 
 func (socket *packetSocket) sendRepair(repair datagram.Repair) {
-	if repair.Source.IsValid() {
+	if repair.Route.Remote.IsValid() {
 		socket.counters.add(RepairRequestsSent, 1)
-		socket.writeDatagrams(repair.Datagram, len(repair.Datagram), repair.Source)
-	} else if address := socket.findAddress(repair.To); address.IsValid() {
+		socket.writeDatagrams(repair.Datagram, len(repair.Datagram), repair.Route)
+	} else if route := socket.findRoute(repair.To); route.Remote.IsValid() {
 		socket.counters.add(DatagramsResent, 1)
-		socket.writeDatagrams(repair.Datagram, len(repair.Datagram), address)
+		socket.writeDatagrams(repair.Datagram, len(repair.Datagram), route)
 	}
 }
 
-func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, received []byte, source netip.AddrPort) {
+func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, received []byte, route datagram.Route) {
 	socket.counters.add(DatagramsReceived, 1)
-	from, encoded, err := socket.opener.Open(now, source, received)
+	from, encoded, err := socket.opener.Open(now, route, received)
 	if losses := socket.opener.TakeLosses(); losses != (datagram.Losses{}) {
 		socket.counters.add(PacketsDroppedIncomplete, int(losses.TimedOutCount))
 		socket.counters.add(PacketsDroppedEvicted, int(losses.EvictedCount))
@@ -158,7 +183,7 @@ func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, rece
 		return
 	}
 	if _, isRelay := socket.members.RelayRank(from); !isRelay {
-		socket.returnAddresses[from%returnAddressCount] = returnAddress{member: from, address: source}
+		socket.returnAddresses[from%returnAddressCount] = returnAddress{member: from, route: route}
 	}
 	handler.HandlePacket(from, packet)
 }

@@ -29,8 +29,8 @@ func TestPacketsRoundTripOnce(t *testing.T) {
 			t.Fatalf("packet of %d bytes arrived as %d bytes from %d", packet.Size(), got.packet.Size(), got.from)
 		}
 	}
-	waitForCount(t, sender, DatagramsSent, 5+36+1)
-	waitForCount(t, receiver, DatagramsReceived, 5+36+1)
+	waitForCount(t, sender, DatagramsSent, 6+43+1)
+	waitForCount(t, receiver, DatagramsReceived, 6+43+1)
 	waitForCount(t, receiver, DatagramBytesReceived, sender.GetCounts()[DatagramBytesSent])
 }
 

@@ -7,7 +7,17 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"treecast/internal/host/datagram"
 )
+
+// The portable socket uses no control messages.
+const (
+	controlBufferSize = 0
+	canSelectSource   = false
+)
+
+func parseControl([]byte) (datagramSize int, local netip.Addr) { return 0, netip.Addr{} }
 
 // datagramWriteTimeout bounds the wait for a full send buffer, because Go's
 // sockets have no non-blocking write.
@@ -42,10 +52,10 @@ type datagramWriter struct{ connection *net.UDPConn }
 
 // writeDatagrams sends concatenated datagrams of datagramSize bytes each, and
 // returns how many the kernel took.
-func (writer *datagramWriter) writeDatagrams(datagrams []byte, datagramSize int, to netip.AddrPort) (sentCount int) {
+func (writer *datagramWriter) writeDatagrams(datagrams []byte, datagramSize int, route datagram.Route) (sentCount int) {
 	_ = writer.connection.SetWriteDeadline(time.Now().Add(datagramWriteTimeout))
 	for single := range slices.Chunk(datagrams, datagramSize) {
-		if _, err := writer.connection.WriteToUDPAddrPort(single, to); err == nil {
+		if _, err := writer.connection.WriteToUDPAddrPort(single, route.Remote); err == nil {
 			sentCount++
 		}
 	}

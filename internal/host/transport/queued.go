@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"treecast/internal/host/datagram"
 )
 
 // The types in this file give Go's blocking sockets a non-blocking interface, with
@@ -36,8 +38,9 @@ func newQueuedDatagramReader(connection *net.UDPConn) *queuedDatagramReader {
 // error that a platform reports on a read is harmless.
 func (reader *queuedDatagramReader) fillQueue() {
 	defer close(reader.reads)
-	for buffer := make([]byte, maxReadSize); ; {
-		size, source, err := reader.connection.ReadFromUDPAddrPort(buffer)
+	buffer, control := make([]byte, maxReadSize), make([]byte, controlBufferSize)
+	for {
+		size, controlSize, _, source, err := reader.connection.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -45,7 +48,10 @@ func (reader *queuedDatagramReader) fillQueue() {
 			time.Sleep(socketErrorDelay)
 			continue
 		}
-		reader.reads <- datagramRead{datagrams: bytes.Clone(buffer[:min(size, maxQueuedDatagramSize)]), source: source}
+		_, local := parseControl(control[:controlSize])
+		reader.reads <- datagramRead{
+			datagrams: bytes.Clone(buffer[:min(size, maxQueuedDatagramSize)]), route: datagram.Route{Local: local, Remote: source},
+		}
 	}
 }
 

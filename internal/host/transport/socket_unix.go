@@ -23,3 +23,8 @@ func setTrafficClass(connection *net.UDPConn) {
 		})
 	}
 }
+
+// limitSegmentSize ignores the error of macOS, which refuses the option before the handshake.
+func limitSegmentSize(socket uintptr, _ string) {
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_MAXSEG, MaxSegmentSize)
+}

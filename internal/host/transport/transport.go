@@ -127,8 +127,7 @@ func (transport *Transport) ReceivePackets(handler Handler) (maxWait time.Durati
 // no longer lists. The local member's keys, port and parity_fragments must stay.
 func (transport *Transport) SetRoster(members *roster.Roster) {
 	transport.identity.members.Store(members)
-	transport.packets.members = members
-	transport.packets.sealer.SetRoster(members)
+	transport.packets.setRoster(members)
 	for _, link := range transport.links {
 		transport.closeIfUnlisted(link)
 	}

@@ -78,7 +78,8 @@ func TestParityAndRepairMakeUpForLostDatagrams(t *testing.T) {
 	times := cores[1].getTimes("packet")
 	// A repair takes a further round trip of 100 ms.
 	promptCount, _ := slices.BinarySearch(times, 150*millisecond)
-	assertCount(t, "cells restored by parity", promptCount, count, math.Pow(1-loss, 5)+5*loss*math.Pow(1-loss, 4))
+	sentCount := float64(datagram.GetLayout(testCell.Size(), 1).DatagramCount())
+	assertCount(t, "cells restored by parity", promptCount, count, math.Pow(1-loss, sentCount)+sentCount*loss*math.Pow(1-loss, sentCount-1))
 	if lostCount := count - len(times); lostCount == 0 || lostCount > count/100 {
 		t.Errorf("%d of %d cells are lost after repair; expected about 0.5%%", lostCount, count)
 	}

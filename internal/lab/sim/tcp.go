@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"treecast/internal/format/wire"
+	"treecast/internal/host/transport"
 )
 
 const (
-	mtu = 1500
+	// mtu is the largest IPv4 packet of a link. TCP options count toward the segment size.
+	mtu = transport.MaxSegmentSize + 20 + 20
 	// tcpOverhead is the IPv4 header and the TCP header with timestamps.
 	tcpOverhead    = 20 + 32
 	maxSegmentSize = mtu - tcpOverhead
