@@ -70,10 +70,16 @@ func (network Network) resolveParameters(memberCount int) (roster.Parameters, er
 	parameters := roster.NewDefaultParameters(memberCount)
 	// A running network cannot change its round, so it starts with that of a large one.
 	parameters.RoundMs = roster.NewDefaultParameters(designMemberCount).RoundMs
-	for _, override := range network.Overrides {
-		if err := override.apply(&parameters); err != nil {
-			return parameters, err
+	err := parameters.Override(func() error {
+		for _, override := range network.Overrides {
+			if err := override.apply(&parameters); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	if err != nil {
+		return parameters, err
 	}
 	// An override stays when revocations shrink the network.
 	parameters.MaxChannelLength = min(parameters.MaxChannelLength, getChannelLengthLimit(memberCount))

@@ -74,6 +74,8 @@ const (
 type Meter struct {
 	capacity       float64
 	treesPerSecond float64
+	// leafCoverShare is the share of cover trees that reach the leaves.
+	leafCoverShare float64
 	// probabilities has one value per update, newest last. The last pathCount have not
 	// arrived yet if nothing queues. The last lagCount are within the feedback lag, and
 	// the oldest observedCount of those can have caused the observed rate. What the
@@ -128,6 +130,7 @@ func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 	retryCount := int((treeDuration + roster.ToDuration(parameters.RetryDelayMs)) / updateInterval)
 	return &Meter{
 		pathCount: int((treeDuration + spreadDuration/2 + updateInterval/2) / updateInterval), lagCount: lagCount, retryCount: retryCount, submissionFactor: 1,
+		leafCoverShare: parameters.GetCoverShare(parameters.Fanout.LayerCount(), members.ActiveCount()),
 		capacity:       float64(parameters.MaxBroadcastRate),
 		treesPerSecond: float64(members.ActiveCount()) * float64(parameters.TreesPerRound) / roster.ToDuration(parameters.RoundMs).Seconds(),
 		probabilities:  slices.Repeat([]float64{1}, max(retryCount, int(math.Ceil(queueDelayPerLag*maxQueueLag.Seconds())))+lagCount),
@@ -138,6 +141,7 @@ func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration) {
 	next := NewMeter(members, treeDuration)
 	meter.capacity, meter.treesPerSecond = next.capacity, next.treesPerSecond
+	meter.leafCoverShare = next.leafCoverShare
 	meter.pathCount, meter.lagCount, meter.retryCount = next.pathCount, next.lagCount, next.retryCount
 	meter.probabilities = slices.Repeat([]float64{meter.GetProbability()}, len(next.probabilities))
 }
@@ -308,7 +312,8 @@ func (meter *Meter) followRate(rate float64) float64 {
 func (meter *Meter) SelectReleases(round uint64, messages []*message.Message, cellCount, burstSize int) []*message.Message {
 	// Two standard deviations below the count, so that chance sheds nothing.
 	count := float64(len(messages))
-	attemptRate := (count - 2*math.Sqrt(count)) / float64(cellCount) * meter.treesPerSecond
+	treeCount := count + (float64(cellCount)-count)/meter.leafCoverShare
+	attemptRate := (count - 2*math.Sqrt(count)) / treeCount * meter.treesPerSecond
 	limit := meter.capacity * float64(burstSize)
 	if len(messages) == 0 || attemptRate <= limit {
 		return messages

@@ -19,12 +19,13 @@ import (
 
 // FormatVersion is the version of the bitmap encoding:
 //
-//	version(1) serial(8) hop success(1) excluded count(4) one bit per member, lowest bit first signature(64)
+//	version(1) serial(8) hop success(1) quiet flag(1) excluded count(4) one bit per member, lowest bit first signature(64)
 const FormatVersion = 1
 
 const (
 	hopSuccessOffset    = 1 + 8
-	excludedCountOffset = hopSuccessOffset + 1
+	quietOffset         = hopSuccessOffset + 1
+	excludedCountOffset = quietOffset + 1
 	prefixSize          = excludedCountOffset + 4
 )
 
@@ -40,11 +41,16 @@ type Findings struct {
 	ExcludedCount int
 	// HopSuccess is that of the path probes, in the scale of wire.Status.
 	HopSuccess uint8
+	// IsQuiet: the network carries so few broadcasts that it skips rounds.
+	IsQuiet bool
 }
 
 // SignBitmap returns the bitmap of findings.
 func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Findings) *Bitmap {
-	encoded := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, getSecond(findings.IssuedAt)), findings.HopSuccess)
+	encoded := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, getSecond(findings.IssuedAt)), findings.HopSuccess, 0)
+	if findings.IsQuiet {
+		encoded[quietOffset] = 1
+	}
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(findings.ExcludedCount))
 	encoded = append(encoded, make([]byte, (members.MemberCount()+7)/8)...)
 	for _, relay := range findings.Absent {
@@ -87,6 +93,12 @@ func (bitmap *Bitmap) Bytes() []byte { return bitmap.encoded }
 
 // HopSuccess returns Findings.HopSuccess.
 func (bitmap *Bitmap) HopSuccess() uint8 { return bitmap.encoded[hopSuccessOffset] }
+
+// IsQuiet reports whether bitmap is current at now and has Findings.IsQuiet. So the network
+// returns to its full pace when the directory is down.
+func (bitmap *Bitmap) IsQuiet(now clock.Network) bool {
+	return bitmap.IsCurrent(now) && bitmap.encoded[quietOffset] != 0
+}
 
 // ExcludedCount returns Findings.ExcludedCount.
 func (bitmap *Bitmap) ExcludedCount() int {

@@ -11,6 +11,7 @@ const (
 	PathProbeEmitted
 	CellAccepted
 	CellForwarded
+	CellMerged
 	CellDroppedLate
 	CellDroppedEarly
 	CellDroppedMisrouted
@@ -55,6 +56,7 @@ var descriptions = [EventCount][2]string{
 	PathProbeEmitted:        {"path_probes_emitted", "Root copies of cover emitted on the order of the directory."},
 	CellAccepted:            {"cells_accepted", "Cells accepted into a batch."},
 	CellForwarded:           {"cells_forwarded", "Cells sent to the next layer as a relay."},
+	CellMerged:              {"cells_merged", "Further root copies of a tree that merges at this relay."},
 	CellDroppedLate:         {"cells_dropped_late", "Cells that arrived after their slot."},
 	CellDroppedEarly:        {"cells_dropped_early", "Cells that arrived long before their slot."},
 	CellDroppedMisrouted:    {"cells_dropped_misrouted", "Cells whose parent, relay or child is not in the scheduled pool."},

@@ -60,11 +60,13 @@ type Monitor struct {
 	pollDueAt clock.Local
 	// polledHops is hops as of the last successful poll.
 	polledHops hopEstimator
+	// busyAt is the last time at which the broadcast rate was high or unknown.
+	busyAt clock.Local
 }
 
 // New returns a Monitor that collects heartbeats before it issues its first bitmap.
 func New(config Config, now clock.Local) *Monitor {
-	monitor := &Monitor{Config: config, random: rand.New(config.Random), tickedAt: now, pollDueAt: now.Add(offlineTimeout)}
+	monitor := &Monitor{Config: config, random: rand.New(config.Random), tickedAt: now, busyAt: now, pollDueAt: now.Add(offlineTimeout)}
 	monitor.SetRoster(config.Roster)
 	return monitor
 }
@@ -180,7 +182,7 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 	excluded = excluded[:min(len(excluded), limit)]
 	monitor.hasIssued = true
 	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
-		IssuedAt: issuedAt, Absent: append(absent, excluded...), ExcludedCount: len(excluded),
+		IssuedAt: issuedAt, Absent: append(absent, excluded...), ExcludedCount: len(excluded), IsQuiet: monitor.isQuiet(now.Local),
 		HopSuccess: uint8(max(math.Round(monitor.hops.getSuccess()*math.MaxUint8), 1)),
 	}))
 }

@@ -68,7 +68,8 @@ func (monitor *Monitor) findRound(number uint64) *probeRound {
 
 func (monitor *Monitor) orderProbe(now clock.Instant, emitter roster.Index) {
 	order := &wire.PathOrder{Round: monitor.schedule.GetRound(now.Network.Add(transitTimeout)) + 1}
-	if !monitor.samplePath(now.Local, order, emitter) {
+	hasTrees := monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(order.Round), order.Round)
+	if !hasTrees || !monitor.samplePath(now.Local, order, emitter) {
 		return
 	}
 	_, _ = monitor.Random.Read(order.Seed[:]) // Source.Read never fails

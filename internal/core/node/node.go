@@ -151,6 +151,7 @@ func (node *Node) Tick(now clock.Local) {
 	node.availability.Tick(now)
 	node.reviewTrees()
 	if node.monitor != nil {
+		node.monitor.RecordRate(now, node.meter.GetRate())
 		node.monitor.Tick(instant, isSynchronized && hasMajority)
 	}
 	if hasMajority {

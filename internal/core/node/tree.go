@@ -20,14 +20,15 @@ type emittedTree struct {
 
 // takeContent fills a tree. A tree over pools that nobody else uses would name its
 // sender, so with a stale roster even a burst that has begun waits.
-func (node *Node) takeContent(tree relay.Tree) (content *message.Message) {
+func (node *Node) takeContent(tree relay.Tree) relay.Content {
+	var content *message.Message
 	if !node.hasStaleRoster() {
 		content = node.outbox.TakeAttempt(tree.ReleaseAt, tree.Exposure)
 	}
 	if node.roster.IsLarge() {
 		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, content, node.now.Local.Add(availability.ReviewDelay)})
 	}
-	return content
+	return relay.Content{Message: content, NeedsMerge: content != nil && node.outbox.IsInAnonymousChannel(content.ID())}
 }
 
 // reviewTrees charges channels for attempts in rounds in which nodes may have sampled from
@@ -57,8 +58,8 @@ func (node *Node) measureSplits(tree relay.Tree) (expectedCount float64) {
 		return outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(node.measureHopSuccess(start, bitmap)))
 	}
 	for _, split := range splits {
-		difference := 1.0 // leaves see the length of a burst
-		if getBurstSize(split.Common) == getBurstSize(split.Bitmap) {
+		difference := 1.0 // leaves see the length of a burst, and the round
+		if getBurstSize(split.Common) == getBurstSize(split.Bitmap) && split.Common.IsQuiet(start) == split.Bitmap.IsQuiet(start) {
 			difference = tree.Schedule.MeasureDifference(tree.Round, node.self, split.Common.Absence(), split.Bitmap.Absence())
 		}
 		expectedCount += split.Probability * difference

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -18,6 +19,13 @@ const (
 	// A hold is uniform below holdRoundCount rounds.
 	holdRoundCount = 8
 )
+
+// IsInAnonymousChannel reports whether the evidence against the sender of the broadcast
+// with id adds up with that of other broadcasts.
+func (outbox *Outbox) IsInAnonymousChannel(id message.ID) bool {
+	receipt, _ := outbox.GetReceipt(id)
+	return receipt.Remaining > 0 || receipt.Remaining == 0 && receipt.Sequence > 1
+}
 
 // needsHold is false in a network that is too small to hide a sender anyway.
 func (outbox *Outbox) needsHold(due *entry) bool {

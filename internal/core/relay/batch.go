@@ -96,7 +96,10 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 	if err != nil {
 		return counter.CellDroppedInvalid
 	}
-	if _, isReplay := target.headerIDs[peeled.HeaderID]; isReplay {
+	if _, isKnown := target.headerIDs[peeled.HeaderID]; isKnown {
+		if layer == int(generation.Parameters.MergeLayer) {
+			return counter.CellMerged
+		}
 		return counter.CellDroppedReplay
 	}
 	for _, child := range peeled.Children {
@@ -138,9 +141,11 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 			relay.Counters.Increment(counter.BatchFlooded)
 			closed.cells = closed.cells[:limit]
 		}
-		relay.reportDuty(closed)
-		if isMeasuring {
-			relay.fill.record(now.Local, closed.layer, len(closed.cells), relay.getExpectedBatchSize(now.Network, closed))
+		if relay.Availability.HasTrees(duties.GetRoundStart(closed.round), closed.round) {
+			relay.reportDuty(closed)
+			if isMeasuring && closed.layer <= closed.generation.Parameters.GetFullLayerCount() {
+				relay.fill.record(now.Local, closed.layer, len(closed.cells), relay.getExpectedBatchSize(now.Network, closed))
+			}
 		}
 		var children []wire.AddressedPacket
 		release := Release{Round: closed.round, CellCount: len(closed.cells)}

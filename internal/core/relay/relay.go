@@ -38,8 +38,16 @@ type Config struct {
 	Uplink       *uplink.Budget
 	Output       *wire.Output
 	Counters     *counter.Set
-	// TakeContent returns the message for the next tree, or nil for cover.
-	TakeContent func(tree Tree) *message.Message
+	// TakeContent returns what the next tree carries.
+	TakeContent func(tree Tree) Content
+}
+
+// Content is what one tree carries.
+type Content struct {
+	// Message is nil for cover.
+	Message *message.Message
+	// NeedsMerge: the leaves must not show how many root copies the first hops dropped.
+	NeedsMerge bool
 }
 
 // Tree describes a tree that this node is about to emit.
@@ -126,12 +134,32 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	if now.Network >= slot.SendEnd {
 		return // the node has just started, or was paused
 	}
+	if !relay.Availability.HasTrees(slot.Start, round) {
+		return
+	}
 	sampler := generation.schedule.NewSampler(relay.random, round, relay.Self, relay.Availability.GetActive(slot.Start).Absence())
 	cells := relay.buildPathProbe(generation, round, sampler)
 	tree := Tree{generation.schedule, round, now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration())), sampler.GetExposure()}
 	for range generation.Parameters.TreesPerRound {
-		cells = append(cells, generation.codec.BuildTree(relay.Random, round, relay.Self, relay.TakeContent(tree), sampler.SampleChildren)...)
+		content := relay.TakeContent(tree)
+		route := relay.sampleRoute(generation.Parameters, sampler, content)
+		cells = append(cells, generation.codec.BuildRoute(relay.Random, round, content.Message, route)...)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
 	relay.scheduleCells(now, slot, cells)
+}
+
+// sampleRoute makes the same draws for a message as for cover.
+func (relay *Relay) sampleRoute(parameters roster.Parameters, sampler *schedule.Sampler, content Content) onion.Route {
+	route := onion.Route{SampleChildren: sampler.SampleChildren, Depth: parameters.Fanout.LayerCount()}
+	if parameters.ThinningLayer != 0 {
+		route.Depth = sampler.SampleCoverDepth()
+	}
+	route.IsMerged = parameters.MergeLayer != 0 && relay.random.Float64() < roster.MergedCoverShare
+	if content.Message != nil {
+		route.Depth = parameters.Fanout.LayerCount()
+		route.IsMerged = parameters.MergeLayer != 0 && content.NeedsMerge
+	}
+	route.Stems = sampler.SampleStems(route.IsMerged)
+	return route
 }

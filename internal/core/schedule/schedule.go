@@ -8,6 +8,7 @@
 package schedule
 
 import (
+	"math"
 	"math/bits"
 
 	"treecast/internal/format/roster"
@@ -40,8 +41,8 @@ func New(members *roster.Roster) *Schedule {
 		pools:     []arc{{}},
 	}
 	for layer := 1; layer <= parameters.Fanout.LayerCount(); layer++ {
-		previous, batchSize := schedule.pools[layer-1], int(parameters.BatchSize)
-		size := max((schedule.countCells(layer)+batchSize-1)/batchSize, int(parameters.MinPoolSize))
+		previous := schedule.pools[layer-1]
+		size := max(int(math.Ceil(schedule.getMeanCellCount(layer)/float64(parameters.BatchSize))), int(parameters.MinPoolSize))
 		schedule.pools = append(schedule.pools, arc{
 			start: (previous.start + previous.size) % members.RelayCount(),
 			size:  min(size, members.RelayCount()),
@@ -60,7 +61,7 @@ func (schedule *Schedule) GetPoolSize(layer int) int { return schedule.pools[lay
 
 // GetMeanBatchSize returns the cells per relay in layer when nothing is lost.
 func (schedule *Schedule) GetMeanBatchSize(layer int) float64 {
-	return float64(schedule.countCells(layer)) / float64(schedule.GetPoolSize(layer))
+	return schedule.getMeanCellCount(layer) / float64(schedule.GetPoolSize(layer))
 }
 
 // IsOnDuty reports whether member is in the pool of layer in round.
@@ -91,8 +92,8 @@ func (schedule *Schedule) getPoolStart(round uint64, layer int) int {
 	return (schedule.pools[layer].start + int(turn)) % schedule.members.RelayCount()
 }
 
-// countCells returns the cells that the whole network sends to layer per round.
-func (schedule *Schedule) countCells(layer int) int {
-	parameters := schedule.members.Parameters
-	return schedule.members.ActiveCount() * int(parameters.TreesPerRound) * parameters.Fanout.Width(layer)
+// getMeanCellCount returns the cells that the whole network sends to layer per round.
+func (schedule *Schedule) getMeanCellCount(layer int) float64 {
+	parameters, memberCount := schedule.members.Parameters, schedule.members.ActiveCount()
+	return float64(memberCount*int(parameters.TreesPerRound)) * parameters.GetMeanWidth(layer, memberCount)
 }

@@ -6,7 +6,8 @@
 //
 // The body has one AES-CTR layer per tree layer. All relays of one layer under
 // one root copy share their body key, because their outputs must stay equal for
-// the leaves to reach the same plaintext. Root copies share nothing.
+// the leaves to reach the same plaintext. Root copies share nothing,
+// unless they merge: those wrap one cell for the merge layer in independent outer layers.
 package onion
 
 import (
@@ -16,7 +17,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"treecast/internal/format/csprng"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -30,13 +30,13 @@ const (
 	lengthSize  = wire.CellBodySize - message.MaxEncodedSize
 )
 
+// noChild replaces the index of each child in the header of a relay at which cover ends.
+const noChild = ^roster.Index(0)
+
 type bodyKey [bodyKeySize]byte
 
 // HeaderID identifies a sealed header, for replay detection.
 type HeaderID [encapsulatedKeySize]byte
-
-// ChildSampler chooses the children of parent, which is in layer - 1.
-type ChildSampler func(layer int, parent roster.Index) []roster.Index
 
 // Codec builds and peels the cells of one network at one node.
 type Codec struct {
@@ -56,69 +56,11 @@ func GetHeaderSize(fanout shape.Fanout, layer int) int {
 	return (1+descendantCount)*(HeaderOverhead+bodyKeySize) + descendantCount*indexSize
 }
 
-// rootCopy is the state shared by the subtree of one first-layer relay. Its
-// arrays are indexed by layer.
-type rootCopy struct {
-	random         csprng.Source
-	sampleChildren ChildSampler
-	keys           [shape.MaxLayerCount + 1]bodyKey
-	associatedData [shape.MaxLayerCount + 1][]byte
-}
-
-// BuildTree returns the first-layer cells of a new tree that sender emits in
-// round. The leaves receive content, or nothing if content is nil. Both cases
-// do the same work.
-func (codec *Codec) BuildTree(random csprng.Source, round uint64, sender roster.Index,
-	content *message.Message, sampleChildren ChildSampler,
-) []wire.AddressedPacket {
-	var packets []wire.AddressedPacket
-	for _, firstHop := range sampleChildren(1, sender) {
-		subtree := rootCopy{random: random, sampleChildren: sampleChildren}
-		for layer := codec.fanout.LayerCount(); layer >= 1; layer-- {
-			_, _ = random.Read(subtree.keys[layer][:]) // Source.Read never fails
-		}
-		packets = append(packets, codec.buildRootCopy(&subtree, round, firstHop, content))
-	}
-	return packets
-}
-
-// buildRootCopy returns the cell for firstHop, under the keys of subtree.
-func (codec *Codec) buildRootCopy(subtree *rootCopy, round uint64, firstHop roster.Index, content *message.Message) wire.AddressedPacket {
-	body := make([]byte, wire.CellBodySize)
-	if content != nil {
-		binary.BigEndian.PutUint16(body, uint16(copy(body[lengthSize:], content.Bytes())))
-	}
-	for layer := codec.fanout.LayerCount(); layer >= 1; layer-- {
-		applyBodyLayer(subtree.keys[layer], body, body)
-		subtree.associatedData[layer] = codec.buildAssociatedData(round, layer, body)
-	}
-	cell := &wire.Cell{Round: round, Layer: 1, Header: codec.buildHeader(subtree, 1, firstHop), Body: body}
-	return wire.AddressedPacket{To: firstHop, Packet: wire.Packet{Cell: cell}}
-}
-
-func (codec *Codec) buildHeader(subtree *rootCopy, layer int, relay roster.Index) []byte {
-	headerSize := GetHeaderSize(codec.fanout, layer)
-	plaintext := append(make([]byte, 0, headerSize-HeaderOverhead), subtree.keys[layer][:]...)
-	if layer < codec.fanout.LayerCount() {
-		for _, child := range subtree.sampleChildren(layer+1, relay) {
-			plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(child))
-			plaintext = append(plaintext, codec.buildHeader(subtree, layer+1, child)...)
-		}
-	}
-	header, err := codec.cipher.Seal(subtree.random, relay, subtree.associatedData[layer], plaintext)
-	if err != nil {
-		// The relay's roster key is unusable. It counts as one more faulty relay,
-		// and the rest of the tree is emitted as usual.
-		header = make([]byte, headerSize)
-		_, _ = subtree.random.Read(header)
-	}
-	return header
-}
-
 // Peeled is a cell with one layer removed.
 type Peeled struct {
 	HeaderID HeaderID
-	// Children are the cells for the next layer. Their addresses are unchecked.
+	// Children are the cells for the next layer. Their addresses are unchecked. Cover
+	// that ends at this relay has none.
 	Children []wire.AddressedPacket
 	// Content is the encoded message at a leaf, unchecked. It is empty for cover.
 	Content []byte
@@ -149,6 +91,9 @@ func (codec *Codec) Peel(cell *wire.Cell) (Peeled, error) {
 	}
 	entrySize := indexSize + GetHeaderSize(codec.fanout, layer+1)
 	for entries := plaintext[bodyKeySize:]; len(entries) > 0; entries = entries[entrySize:] {
+		if roster.Index(binary.BigEndian.Uint32(entries)) == noChild {
+			continue
+		}
 		child := &wire.Cell{Round: cell.Round, Layer: cell.Layer + 1, Header: entries[indexSize:entrySize], Body: body}
 		peeled.Children = append(peeled.Children, wire.AddressedPacket{
 			To: roster.Index(binary.BigEndian.Uint32(entries)), Packet: wire.Packet{Cell: child},

@@ -14,17 +14,18 @@ import (
 // which must have one relay per layer. sampleChildren supplies the other branches.
 // No relay can tell it from any other root copy of cover.
 func (codec *Codec) BuildPathProbe(random csprng.Source, order *wire.PathOrder, sampleChildren ChildSampler) wire.AddressedPacket {
-	subtree := rootCopy{random: random, sampleChildren: func(layer int, parent roster.Index) []roster.Index {
+	subtree := rootCopy{Codec: codec, random: random, round: order.Round, depth: codec.fanout.LayerCount()}
+	subtree.sampleChildren = func(layer int, parent roster.Index) []roster.Index {
 		children, next := sampleChildren(layer, parent), order.Path[layer-1]
 		if parent == order.Path[layer-2] && !slices.Contains(children, next) {
 			children[random.Uint64()%uint64(len(children))] = next
 		}
 		return children
-	}}
+	}
 	for layer := 1; layer <= codec.fanout.LayerCount(); layer++ {
 		subtree.keys[layer] = derivePathKey(order, layer)
 	}
-	return codec.buildRootCopy(&subtree, order.Round, order.Path[0], nil)
+	return subtree.buildCell(1, order.Path[0], nil)
 }
 
 // ComputePathDigest returns what the relay of layer reports if the probe of order reaches it.

@@ -17,7 +17,11 @@ import (
 // where legacyValue applies to a roster without the field. Omit extension.Critical only
 // if a node that ignores the parameter still keeps the promises.
 func (parameters *Parameters) listParameterFields() []parameterField {
-	return []parameterField{}
+	return []parameterField{
+		bindParameter(extension.Critical|1, &parameters.MergeLayer, 0),
+		bindParameter(extension.Critical|2, &parameters.ThinningLayer, 0),
+		bindParameter(extension.Critical|3, &parameters.QuietSkipCount, 0),
+	}
 }
 
 // parameterField reads and writes the variable of one parameter.

@@ -21,6 +21,18 @@ type Parameters struct {
 	// Fanout is the shape of every relay tree. Each added layer cuts exposure
 	// and lowers the share of attempts that succeed.
 	Fanout shape.Fanout `toml:"fanout" json:"fanout"`
+	// MergeLayer is where the root copies of an anonymous channel's tree meet at one relay,
+	// which forwards only one of them, or 0 for no merge. The relays after it hide how many
+	// copies the first hops dropped, and each of them is a single point of failure.
+	MergeLayer uint32 `toml:"merge_layer" json:"merge_layer"`
+	// ThinningLayer is the first layer in which cover may end, or 0 if all cover reaches the
+	// leaves. Each layer less saves one cell per root copy, and multiplies by 4.5 the share of
+	// senders whose cover a chain of colluders can recognize.
+	ThinningLayer uint32 `toml:"thinning_layer" json:"thinning_layer"`
+	// QuietSkipCount is the rounds without trees after each round with trees, while the
+	// directory declares the network quiet. It divides idle traffic by one more than its
+	// value, and multiplies the wait for a tree by as much.
+	QuietSkipCount uint32 `toml:"quiet_skip_count" json:"quiet_skip_count"`
 	Scalars
 }
 
@@ -132,11 +144,15 @@ func (parameters Parameters) Validate() error {
 		return fmt.Errorf("fanout %s has %d relays below each first hop; a cell holds headers for at most %d",
 			parameters.Fanout, count, maxSubtreeRelayCount)
 	}
+	if err := parameters.validateLayers(); err != nil {
+		return err
+	}
 	for _, limit := range []struct {
 		name            string
 		value, min, max uint32
 	}{
 		{"trees_per_round", parameters.TreesPerRound, 1, 256},
+		{"quiet_skip_count", parameters.QuietSkipCount, 0, 15},
 		{"batch_size", parameters.BatchSize, 1, 1024},
 		{"min_pool_size", parameters.MinPoolSize, 2, 1 << 20},
 		{"round_ms", parameters.RoundMs, 50, 60_000},

@@ -48,7 +48,7 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 	}
 	peerCount := *cmp.Or(overrides.PeerCount, &firstPass.PeerCount)
 	scenario := newDefaultScenario(peerCount)
-	if err := tomlfile.Decode(document, scenario); err != nil {
+	if err := scenario.Parameters.Override(func() error { return tomlfile.Decode(document, scenario) }); err != nil {
 		return nil, err
 	}
 	scenario.fillListDefaults()
@@ -63,7 +63,10 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 		scenario.Seed = *overrides.Seed
 	}
 	if overrides.Fanout != nil {
-		scenario.Parameters.Fanout = overrides.Fanout
+		_ = scenario.Parameters.Override(func() error {
+			scenario.Parameters.Fanout = overrides.Fanout
+			return nil
+		})
 	}
 	if scenario.CipherSuite == CipherSuiteAuto {
 		scenario.CipherSuite = CipherSuiteFast
