@@ -19,6 +19,7 @@ const (
 	DatagramsDroppedUnsent
 	DatagramsResent
 	RepairRequestsSent
+	RootCellsSent
 	PacketsDroppedIncomplete
 	PacketsDroppedEvicted
 	PacketsDroppedMalformed
@@ -49,6 +50,7 @@ var descriptions = [CounterCount][2]string{
 	DatagramsDroppedUnsent:          {"datagrams_dropped_unsent", "Datagrams that the kernel refused, such as with a full send buffer."},
 	DatagramsResent:                 {"datagrams_resent", "Datagrams sent again on a repair request."},
 	RepairRequestsSent:              {"repair_requests_sent", "Requests for the missing datagrams of a packet."},
+	RootCellsSent:                   {"root_cells_sent", "Cells sent to the first layer of a tree, cover and path probes included."},
 	PacketsDroppedIncomplete:        {"packets_dropped_incomplete", "Packets that lost more datagrams than parity and repair made up for."},
 	PacketsDroppedEvicted:           {"packets_dropped_evicted", "Incomplete packets discarded at a reassembly limit."},
 	PacketsDroppedMalformed:         {"packets_dropped_malformed", "Authenticated packets that could not be parsed."},

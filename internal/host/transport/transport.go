@@ -135,6 +135,9 @@ func (transport *Transport) SetRoster(members *roster.Roster) {
 
 // SendPacket sends packet to a member, or counts it as dropped.
 func (transport *Transport) SendPacket(to roster.Index, packet wire.Packet) {
+	if packet.Cell != nil && packet.Cell.Layer == 1 {
+		transport.counters.add(RootCellsSent, 1)
+	}
 	transport.packets.sendPacket(to, packet)
 }
 

@@ -17,6 +17,8 @@ type AcceptedBroadcast struct {
 	Tag      message.Tag
 	Sequence uint32
 	Sender   roster.Index
+	// MayBeRetried: no honest peer delivered it before a second burst could have arrived.
+	MayBeRetried bool
 }
 
 // NamedShare is how often one estimator's forced guess was the sender.
@@ -94,13 +96,15 @@ func extractShares[Key comparable](detailed map[Key]NamedShare) map[Key]float64 
 	return shares
 }
 
-func (checker *Checker) collectAcceptedBroadcasts() []AcceptedBroadcast {
+func (checker *Checker) collectAcceptedBroadcasts(reaches []reach) []AcceptedBroadcast {
 	var accepted []AcceptedBroadcast
-	for number, record := range checker.broadcasts {
-		if record.outcome == outcomeAccepted {
-			accepted = append(accepted,
-				AcceptedBroadcast{record.receipt.id, record.receipt.tag, record.receipt.sequence, checker.plan.Submissions[number].Sender})
-		}
+	for _, number := range checker.listAccepted() {
+		record := &checker.broadcasts[number]
+		accepted = append(accepted, AcceptedBroadcast{
+			ID: record.receipt.id, Tag: record.receipt.tag, Sequence: record.receipt.sequence,
+			Sender:       checker.plan.Submissions[number].Sender,
+			MayBeRetried: reaches[number].firstAt >= record.submittedAt+checker.plan.GetLeastRetryLatency(),
+		})
 	}
 	return accepted
 }

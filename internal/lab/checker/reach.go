@@ -17,6 +17,8 @@ type reach struct {
 	// deliveredCount counts first deliveries, and measuredCount those within the
 	// plan's measurement interval.
 	deliveredCount, measuredCount int
+	// firstAt is the time of the first of them, or forever.
+	firstAt time.Duration
 	// The remaining fields are set for a stored broadcast only. countedCount is
 	// the number of peers that count for it, of which missedCount never delivered.
 	countedCount, missedCount int
@@ -60,7 +62,8 @@ func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *
 	plan := checker.plan
 	var spans [blockSize]interval
 	for offset := range reaches {
-		spans[offset] = checker.findCountingSpan(first + offset)
+		reaches[offset].firstAt = checker.findFirstDelivery(first + offset)
+		spans[offset] = checker.findCountingSpan(first+offset, reaches[offset].firstAt)
 	}
 	for index := range checker.recorders {
 		recorder := &checker.recorders[index]
@@ -97,18 +100,27 @@ func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *
 
 // findCountingSpan returns the interval throughout which a peer must be present to count for
 // a stored broadcast. Without an acceptance, the first delivery stands in for it.
-func (checker *Checker) findCountingSpan(number int) interval {
+func (checker *Checker) findCountingSpan(number int, firstAt time.Duration) interval {
 	record := checker.broadcasts[number]
-	if record.outcome == outcomePending || record.outcome == outcomeFailed {
-		leastDelay := uint32(neverDelivered)
-		for index := range checker.recorders {
-			leastDelay = min(leastDelay, checker.recorders[index].getDelay(number))
-		}
-		if record.acceptedAt = record.storedAt; leastDelay != neverDelivered {
-			record.acceptedAt = checker.toTime(number, leastDelay)
-		}
+	switch {
+	case record.outcome == outcomeAccepted:
+	case firstAt == forever:
+		record.acceptedAt = record.storedAt
+	default:
+		record.acceptedAt = firstAt
 	}
 	return record.getDeadlineSpan()
+}
+
+func (checker *Checker) findFirstDelivery(number int) time.Duration {
+	leastDelay := uint32(neverDelivered)
+	for index := range checker.recorders {
+		leastDelay = min(leastDelay, checker.recorders[index].getDelay(number))
+	}
+	if leastDelay == neverDelivered {
+		return forever
+	}
+	return checker.toTime(number, leastDelay)
 }
 
 // listSubstituteDelays returns the delays of the honest peers that were running at the

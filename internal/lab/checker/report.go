@@ -111,7 +111,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	checker.checkMinorityAcceptance(report)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
-	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts()
+	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts(reaches)
 	checker.checkAnswers(report, reaches)
 	checker.checkRecovery(report)
 	checker.checkSenderCopies(report, measurements.MaxSenderCopies)

@@ -151,6 +151,8 @@ type Sample struct {
 	WarningCounts map[string]int `json:"warning_counts"`
 	// Counters has the sums of the nodes' counters.
 	Counters map[string]uint64 `json:"counters"`
+	// MaxSenderCopies is the most root cells per tree that a node has sent since its start.
+	MaxSenderCopies int `json:"max_sender_copies,omitzero"`
 	// Pool counts the colluders too.
 	Pool PoolCounts `json:"pool"`
 }

@@ -110,6 +110,7 @@ func collectMeasurements(replayers []*replayer, faults []OutsideFault) (checker.
 		}
 		for _, row := range replay.timeline {
 			result.MaxPSSBytes = max(result.MaxPSSBytes, row.sample.MaxPSSBytes)
+			result.MaxSenderCopies = max(result.MaxSenderCopies, row.sample.MaxSenderCopies)
 		}
 		if usage := replay.usage; usage != nil {
 			result.End, hasCounters = min(result.End, replay.lastAt), hasCounters && usage.HasCounters

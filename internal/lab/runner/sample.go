@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"sync"
 	"time"
@@ -32,7 +33,7 @@ func (run *runner) sampleHost(ctx context.Context) {
 				statusMutex.Lock()
 				defer statusMutex.Unlock()
 				if err == nil {
-					addStatus(sample, target.Peer, status)
+					run.addStatus(sample, target.Peer, status)
 				} else if !target.IsAdversary {
 					sample.WarningCounts["no_answer"]++
 				}
@@ -51,7 +52,7 @@ func (run *runner) sampleHost(ctx context.Context) {
 	}
 }
 
-func addStatus(sample *record.Sample, planned scenario.Peer, status client.Status) {
+func (run *runner) addStatus(sample *record.Sample, planned scenario.Peer, status client.Status) {
 	if planned.IsRelay() && status.HasBitmap {
 		sample.Pool.AddRelay(planned.IsAdversary, status.IsLeftOut, status.HopSuccess)
 	}
@@ -64,6 +65,10 @@ func addStatus(sample *record.Sample, planned scenario.Peer, status client.Statu
 	for name, count := range status.Counters {
 		sample.Counters[name] += count
 	}
+	// The node may emit one round of trees between its readings of these counters.
+	treeCount := float64(status.Counters["trees_emitted"]) + float64(run.plan.Parameters.TreesPerRound)
+	cellCount := float64(status.Counters["transport_root_cells_sent"]) - float64(status.Counters["path_probes_emitted"])
+	sample.MaxSenderCopies = max(sample.MaxSenderCopies, int(math.Ceil(cellCount/treeCount)))
 }
 
 // sumFileSizes skips the files that the node removes during the walk.

@@ -176,6 +176,12 @@ func (scenario *Scenario) Expand() (*Plan, error) {
 	return plan, nil
 }
 
+// GetLeastRetryLatency returns the least time from a submission to the release of its second burst.
+func (plan *Plan) GetLeastRetryLatency() time.Duration {
+	treeDuration := estimateReleaseDelay(plan.Parameters) - roster.ToDuration(plan.Parameters.RoundMs)
+	return 2*treeDuration + roster.ToDuration(plan.Parameters.RetryDelayMs)
+}
+
 // estimateReleaseDelay returns the wait for the next round plus the slots of one tree.
 func estimateReleaseDelay(parameters roster.Parameters) time.Duration {
 	milliseconds := parameters.RoundMs + parameters.SlotMs

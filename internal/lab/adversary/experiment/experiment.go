@@ -82,7 +82,14 @@ func AnalyzeFiles(plan *scenario.Plan, report *checker.Report, directory fs.FS) 
 	if err := collector.MergeStreams(directory); err != nil {
 		return nil, err
 	}
-	return analyze(plan, report, collector, func(message.ID) int { return 0 }), nil
+	// A real node does not reveal its bursts, so every broadcast that is slow enough counts as retried.
+	burstCounts := map[message.ID]int{}
+	for _, accepted := range report.AcceptedBroadcasts {
+		if accepted.MayBeRetried {
+			burstCounts[accepted.ID] = 2
+		}
+	}
+	return analyze(plan, report, collector, func(id message.ID) int { return burstCounts[id] }), nil
 }
 
 func analyze(plan *scenario.Plan, report *checker.Report, collector *observation.Collector, countBursts func(message.ID) int) *Outcome {
