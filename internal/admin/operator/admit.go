@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -70,11 +71,12 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 // checkJoin returns the desk whose invitation the request may redeem.
 func (registry *registry) checkJoin(request enrollment.JoinRequest) (*Desk, error) {
 	digest := digestSecret(request.Secret)
+	isPresented := func(valid []byte) bool { return bytes.Equal(valid, digest) }
 	desk, err := registry.findClaimant(digest)
 	switch {
 	case err != nil:
 		return nil, err
-	case desk == nil || !bytes.Equal(desk.InvitationDigest, digest):
+	case desk == nil || !slices.ContainsFunc(desk.listInvitationDigests(), isPresented):
 		return nil, enrollment.NewRefusal("the invitation was cancelled or replaced; ask the operator for a new one")
 	case desk.Joined != nil && desk.Joined.Keys == request.Keys:
 		return desk, nil

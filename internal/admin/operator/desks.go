@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -27,7 +28,9 @@ type Desk struct {
 	IsRelayBarred bool   `json:"relay_barred,omitempty"`
 
 	// InvitationDigest is the SHA-256 of the latest invitation's secret, or nil.
+	// EarlierDigests belong to the invitations that it repeats. All admit one key in total.
 	InvitationDigest []byte    `json:"invitation_digest,omitempty"`
+	EarlierDigests   [][]byte  `json:"earlier_digests,omitempty"`
 	InvitationExpiry time.Time `json:"invitation_expiry,omitzero"`
 	IsRedeemed       bool      `json:"redeemed,omitempty"`
 
@@ -38,6 +41,10 @@ type Desk struct {
 	Entry     *Entry       `json:"entry,omitempty"`
 	Index     roster.Index `json:"index,omitempty"`
 	IsRevoked bool         `json:"revoked,omitempty"`
+	// IsNewlyRevoked: the revocation is not from a backup, so it applies to any later key.
+	IsNewlyRevoked bool `json:"newly_revoked,omitempty"`
+	// IsRecovered: the desk got Index from a roster that the registry did not sign.
+	IsRecovered bool `json:"recovered,omitempty"`
 }
 
 // Entry is a desk's public keys and, if it is a relay, its verified address.
@@ -75,6 +82,18 @@ func (desk *Desk) GetState(now time.Time) State {
 		return StateRevoked
 	}
 	return StateExpired
+}
+
+func (desk *Desk) listInvitationDigests() [][]byte {
+	if desk.InvitationDigest == nil {
+		return nil
+	}
+	return append(slices.Clone(desk.EarlierDigests), desk.InvitationDigest)
+}
+
+// cancelInvitations also cancels a join whose node has not run.
+func (desk *Desk) cancelInvitations() {
+	desk.InvitationDigest, desk.EarlierDigests, desk.Joined = nil, nil, nil
 }
 
 func (desk *Desk) isMember() bool { return desk.Entry != nil && !desk.IsRevoked }
@@ -118,7 +137,7 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 		desk.Index = roster.Index(registry.MemberCount)
 		registry.MemberCount++
 	}
-	desk.Entry, desk.Joined, desk.IsRevoked = &entry, nil, false
+	desk.Entry, desk.Joined, desk.IsRevoked, desk.IsNewlyRevoked = &entry, nil, false, false
 	return errors.Join(registry.claimEntry(desk, entry), registry.putDesk(desk))
 }
 
@@ -147,9 +166,14 @@ func (operator *Operator) ListDesks() (desks []*Desk, err error) {
 	return desks, err
 }
 
+// errRevocationIncomplete is wrapped by the one error after which Revoke has stored its change.
+var errRevocationIncomplete = errors.New("the revocation is stored, but may be incomplete")
+
 // Revoke shuts the named desks out and cancels their invitations, all or none.
 func (operator *Operator) Revoke(names []string) error {
-	return operator.update(func(registry *registry) error {
+	var doubt error
+	err := operator.update(func(registry *registry) error {
+		var revoked []*Desk
 		revokesRelay := false
 		for _, name := range names {
 			desk, err := registry.getDesk(name)
@@ -159,36 +183,45 @@ func (operator *Operator) Revoke(names []string) error {
 			if desk.isDirectory() {
 				return errors.New("the directory node cannot be revoked; replace its key with \"treecast operator rotate directory\"")
 			}
-			revokesRelay = revokesRelay || desk.IsRelay()
-			desk.IsRevoked, desk.InvitationDigest, desk.Joined = true, nil, nil
+			revoked, revokesRelay = append(revoked, desk), revokesRelay || desk.IsRelay()
+			desk.IsRevoked, desk.IsNewlyRevoked = true, true
+			desk.cancelInvitations()
 			if err := registry.putDesk(desk); err != nil {
 				return err
 			}
 		}
-		if !revokesRelay || registry.Serial == 0 {
-			return nil
+		desks, err := registry.listDesks()
+		if err != nil {
+			return err
 		}
-		members, err := registry.listMembers()
-		if _, relayCount := countMembers(members); err == nil && relayCount < roster.MinRelayCount {
-			err = fmt.Errorf("that would leave %d relays, and a network needs %d; admit another relay first", relayCount, roster.MinRelayCount)
+		doubt = operator.checkRevocationIsComplete(registry.Network, revoked, desks)
+		_, relayCount := countMembers(registry.convertDesks(desks))
+		if revokesRelay && registry.Serial != 0 && relayCount < roster.MinRelayCount {
+			return fmt.Errorf("that would leave %d relays, and a network needs %d; admit another relay first", relayCount, roster.MinRelayCount)
 		}
-		return err
+		return nil
 	})
+	if err == nil && doubt != nil {
+		return fmt.Errorf("%w: %w", errRevocationIncomplete, doubt)
+	}
+	return err
 }
 
 // RotateDirectoryKey gives the directory node a new key from the next roster on.
 func (operator *Operator) RotateDirectoryKey() error {
-	return operator.update(func(registry *registry) error {
-		directory, err := registry.getDesk(directoryName)
-		if err != nil {
-			return err
-		}
-		member, err := operator.createDirectoryKey()
-		if err != nil {
-			return err
-		}
-		return registry.activateEntry(directory, Entry{Keys: enrollment.MemberKeys(member.Public()), Address: directory.Entry.Address})
-	})
+	return operator.update(operator.replaceDirectoryKey)
+}
+
+func (operator *Operator) replaceDirectoryKey(registry *registry) error {
+	directory, err := registry.getDesk(directoryName)
+	if err != nil {
+		return err
+	}
+	member, err := operator.createDirectoryKey()
+	if err != nil {
+		return err
+	}
+	return registry.activateEntry(directory, Entry{enrollment.MemberKeys(member.Public()), registry.Addresses.Directory})
 }
 
 // IsDirectoryName reports whether name is the directory node's.

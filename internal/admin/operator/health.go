@@ -147,6 +147,10 @@ func (server *server) describeHealth() Health {
 	} else if state.obstacle != nil {
 		warn("publication_blocked", "no roster can be published: "+state.obstacle.Error())
 	}
+	if state.network.IsRestored {
+		warn("registry_restored", "the registry has gone back to an earlier state, so its invitations were cancelled and "+
+			"later changes are missing; run \"treecast operator recover\"")
+	}
 	if health.Canaries.Failure != "" {
 		warn("canary_failed", "the last canary broadcast failed: "+health.Canaries.Failure)
 	}

@@ -32,6 +32,8 @@ func (invitee *Invitee) normalize() error {
 		return errors.New("the name is empty")
 	case IsDirectoryName(invitee.Name):
 		return fmt.Errorf("the name %q is reserved for the operator's own node", invitee.Name)
+	case isPlaceholder(invitee.Name):
+		return fmt.Errorf("the name %q is reserved for members that recover has added", invitee.Name)
 	}
 	return cmp.Or(checkField("name", invitee.Name), checkField("email", invitee.Email), checkField("domain", invitee.Domain))
 }
@@ -41,12 +43,27 @@ type Issued struct {
 	*Desk
 	// Invitation is nil if the desk was skipped.
 	Invitation *enrollment.Invitation
+	// IsRepeat: the desk's earlier invitations stay valid, and so does their expiry.
+	IsRepeat bool
 }
 
 // Invite issues an invitation to each invitee that is new or whose invitation has
 // expired, and with isRenewal also to those that have not become members. It skips the
-// others, so a list can be imported again. The registry keeps no secret.
-func (operator *Operator) Invite(invitees []Invitee, lifetime time.Duration, isRenewal bool) (results []Issued, err error) {
+// others. The registry keeps no secret.
+func (operator *Operator) Invite(invitees []Invitee, lifetime time.Duration, isRenewal bool) ([]Issued, error) {
+	return operator.issueInvitations(invitees, lifetime, isRenewal, false)
+}
+
+// InviteList is Invite for a list that may have been imported before. Its result has an
+// invitation for every desk that has yet to join, because it may replace the only copy
+// of the earlier result.
+func (operator *Operator) InviteList(invitees []Invitee, lifetime time.Duration, isRenewal bool) ([]Issued, error) {
+	return operator.issueInvitations(invitees, lifetime, isRenewal, true)
+}
+
+func (operator *Operator) issueInvitations(
+	invitees []Invitee, lifetime time.Duration, isRenewal, repeatsOpen bool,
+) (results []Issued, err error) {
 	now := time.Now()
 	err = operator.update(func(registry *registry) error {
 		for _, invitee := range invitees {
@@ -58,9 +75,12 @@ func (operator *Operator) Invite(invitees []Invitee, lifetime time.Duration, isR
 				return err
 			}
 			result := Issued{Desk: cmp.Or(desk, &Desk{Name: invitee.Name})}
-			if state := result.GetState(now); state == StateExpired || isRenewal && (state == StateInvited || state == StateJoined) {
+			switch state := result.GetState(now); {
+			case state == StateExpired, isRenewal && (state == StateInvited || state == StateJoined):
 				result.Email, result.Domain, result.IsRelayBarred = invitee.Email, invitee.Domain, invitee.IsRelayBarred
 				result.Invitation = registry.drawInvitation()
+			case state == StateInvited && repeatsOpen:
+				result.Invitation, result.IsRepeat = registry.drawInvitation(), true
 			}
 			results = append(results, result)
 		}
@@ -100,11 +120,17 @@ func (registry *registry) storeInvitations(results []Issued, now time.Time, life
 	}
 	var desks []keyedDesk
 	for _, result := range results {
-		if result.Invitation != nil {
-			result.InvitationDigest, result.InvitationExpiry = digestSecret(result.Invitation.Secret), now.Add(lifetime).UTC()
-			result.IsRedeemed, result.Joined = false, nil
-			desks = append(desks, keyedDesk{normalizeName(result.Name), result.Desk})
+		if result.Invitation == nil {
+			continue
 		}
+		if result.IsRepeat {
+			result.EarlierDigests = result.listInvitationDigests()
+		} else {
+			result.cancelInvitations()
+			result.InvitationExpiry, result.IsRedeemed = now.Add(lifetime).UTC(), false
+		}
+		result.InvitationDigest = digestSecret(result.Invitation.Secret)
+		desks = append(desks, keyedDesk{normalizeName(result.Name), result.Desk})
 	}
 	slices.SortFunc(desks, func(a, b keyedDesk) int { return bytes.Compare(a.key, b.key) })
 	for _, desk := range desks {

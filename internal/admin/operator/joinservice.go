@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,9 +34,10 @@ func (server *server) newJoinHandler() http.Handler {
 		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
 			var body []byte
 			identity, err := enrollment.GetClientIdentity(request.TLS)
-			if serial := server.health.getHealth().SerialInForce; serial > server.state.Load().network.Serial {
-				err = newUnknownRosterError(serial) // An index that is assigned now could be another member's.
-			} else if err == nil {
+			// An index that an outdated registry assigns could be another member's.
+			if state := server.state.Load(); errors.Is(state.obstacle, errUnknownRoster) {
+				err = state.obstacle
+			} else if err = cmp.Or(err, server.checkRegistryIsCurrent(state.network)); err == nil {
 				body, err = serve(request, identity)
 			}
 			if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); isRefusal {

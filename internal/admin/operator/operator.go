@@ -6,6 +6,7 @@
 package operator
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
@@ -38,6 +40,7 @@ const (
 const (
 	operatorKeyFileName = "operator.key"
 	registryFileName    = "registry.db"
+	revisionFileName    = "registry.revision"
 	rosterFileName      = "roster.bin"
 	serveLockFileName   = "serve.lock"
 	nodeConfigFileName  = directoryName + "/node.toml"
@@ -57,6 +60,7 @@ type Operator struct {
 	path string
 	// mutex queues this process's transactions, which the file lock would make poll.
 	mutex sync.Mutex
+	crash crashRecord
 }
 
 // New does no I/O.
@@ -64,6 +68,9 @@ func New(path string) *Operator { return &Operator{path: path} }
 
 // GetOperatorKeyFile returns where Create writes the operator key.
 func (operator *Operator) GetOperatorKeyFile() string { return operator.getPath(operatorKeyFileName) }
+
+// GetRosterFile returns the file of the roster that was published last.
+func (operator *Operator) GetRosterFile() string { return operator.getPath(rosterFileName) }
 
 // GetNodeConfigFile returns the configuration file of the directory node.
 func (operator *Operator) GetNodeConfigFile() string {
@@ -170,7 +177,13 @@ func (operator *Operator) RotateSigningKey(operatorKeyFile string) error {
 		if operatorKey.Public() != network.Operator {
 			return fmt.Errorf("%s holds the operator key of another network", operatorKeyFile)
 		}
-		network.delegate(operatorKey, max(network.Delegation.MaxSerial, network.Serial)/serialsPerSigningKey+1)
+		generation := max(network.Delegation.MaxSerial, network.Serial)/serialsPerSigningKey + 1
+		if network.IsRestored {
+			// The number of keys since the backup is unknown, but less than one per second.
+			network.FirstSkippedSerial = cmp.Or(network.FirstSkippedSerial, generation*serialsPerSigningKey)
+			generation = max(generation, uint64(time.Now().Unix()))
+		}
+		network.delegate(operatorKey, generation)
 		return nil
 	})
 }

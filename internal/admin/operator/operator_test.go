@@ -312,7 +312,7 @@ func TestRestoredRegistryAdoptsTheNetworksRoster(t *testing.T) {
 	_, err := restored.tryPublish()
 	checkError(t, err, "did not sign")
 	checkNoError(t, restored.Revoke([]string{"1"}))
-	_, err = restored.Recover()
+	_, err = restored.Recover(false)
 	checkNoError(t, err)
 	checkError(t, restored.tryJoin(restored.newRequest(issued)), "cancelled or replaced")
 	next := restored.publishRoster()
@@ -336,7 +336,7 @@ func TestStolenSigningKeyIsRetiredAndUndone(t *testing.T) {
 	passRoster(t, thief, f)
 
 	checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
-	_, err = f.Recover()
+	_, err = f.Recover(false)
 	checkNoError(t, err)
 	next := f.publishRoster()
 	checkNoError(t, forged.CheckUpdate(next.Certificate()))

@@ -39,6 +39,10 @@ func (registry *registry) listMembers() ([]roster.Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	return registry.convertDesks(desks), nil
+}
+
+func (registry *registry) convertDesks(desks []*Desk) []roster.Member {
 	members := make([]roster.Member, registry.MemberCount)
 	for _, desk := range desks {
 		if desk.Entry == nil {
@@ -50,7 +54,7 @@ func (registry *registry) listMembers() ([]roster.Member, error) {
 		}
 		members[desk.Index] = member
 	}
-	return members, nil
+	return members
 }
 
 // getDomain hashes the domain's name, so that its number does not depend on other desks.
@@ -81,7 +85,7 @@ func countMembers(members []roster.Member) (activeCount, relayCount int) {
 
 // readRoster returns the roster that was published last, or nil if there is none.
 func (operator *Operator) readRoster(operatorKey keys.OperatorPublic) (*roster.Roster, error) {
-	encoded, err := os.ReadFile(operator.getPath(rosterFileName))
+	encoded, err := os.ReadFile(operator.GetRosterFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -100,7 +104,7 @@ func (operator *Operator) findNewestRoster() (newest *roster.Roster, err error) 
 		return nil, err
 	}
 	for _, stored := range store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll() {
-		if newest == nil || stored.Serial > newest.Serial {
+		if isNewer(stored, newest) {
 			newest = stored
 		}
 	}
@@ -116,8 +120,11 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		return nil, err
 	}
 	err = operator.update(func(registry *registry) error {
-		if newest != nil && (newest.Serial > registry.Serial || newest.MemberCount() > registry.MemberCount) {
+		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
+		}
+		if registry.Serial >= registry.Delegation.MaxSerial {
+			return errors.New("the signing key is retired or used up; run \"treecast operator rotate-signing-key\"")
 		}
 		members, err := registry.listMembers()
 		if err == nil && newest != nil {
@@ -154,11 +161,14 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 	if err != nil {
 		return nil, err
 	}
-	return signed, store.WriteFileAtomically(operator.getPath(rosterFileName), signed.Bytes(), config.SecretFileMode)
+	return signed, store.WriteFileAtomically(operator.GetRosterFile(), signed.Bytes(), config.SecretFileMode)
 }
 
+var errUnknownRoster = errors.New("it was restored from a backup, or its signing key was stolen; " +
+	"see \"treecast operator recover --help\"")
+
 func newUnknownRosterError(serial uint64) error {
-	return fmt.Errorf("the network has roster %d, which this registry did not sign: it was restored from a backup, or its signing key was stolen; see \"treecast operator recover --help\"", serial)
+	return fmt.Errorf("the network has roster %d, which this registry did not sign: %w", serial, errUnknownRoster)
 }
 
 func chooseActivationDelay(configured time.Duration, memberCount int) time.Duration {

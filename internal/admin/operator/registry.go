@@ -1,10 +1,9 @@
 package operator
 
 import (
-	"encoding/json"
+	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"time"
 
@@ -29,6 +28,7 @@ var (
 	// claimBucket maps an invitation's digest, a public key or a relay's address to
 	// the name of the desk that last had it. Nothing is removed, so no key is ever listed twice.
 	claimBucket = []byte("claims")
+	bucketNames = [][]byte{networkBucket, deskBucket, claimBucket}
 )
 
 // Network is the registry's record of the network as a whole.
@@ -46,6 +46,12 @@ type Network struct {
 	// Serial is the highest one used. It is stored before its roster is written, so
 	// that no crash makes two rosters share a serial.
 	Serial uint64 `json:"serial"`
+
+	// IsRestored: the registry may lack later changes, and Recover has not run since.
+	IsRestored bool `json:"restored,omitempty"`
+	// FirstSkippedSerial starts the serials that a rotation has skipped while IsRestored,
+	// or is 0. A key that is newer than the backup may have signed them.
+	FirstSkippedSerial uint64 `json:"first_skipped_serial,omitempty"`
 
 	// MemberCount is the number of roster indexes that are assigned.
 	MemberCount int `json:"member_count"`
@@ -69,7 +75,7 @@ func (operator *Operator) createRegistry(network Network, fill func(*registry) e
 		return err
 	}
 	err = errors.Join(database.Update(func(transaction *bbolt.Tx) error {
-		for _, name := range [][]byte{networkBucket, deskBucket, claimBucket} {
+		for _, name := range bucketNames {
 			if _, err := transaction.CreateBucket(name); err != nil {
 				return err
 			}
@@ -101,7 +107,10 @@ func (registry *registry) applyChange(change func(*registry) error) error {
 		return err
 	}
 	registry.Revision++
-	encoded, _ := json.Marshal(registry.Network) // No field can fail.
+	encoded, err := encodeRecord(&registry.Network)
+	if err != nil {
+		return err
+	}
 	return registry.transaction.Bucket(networkBucket).Put(networkBucket, encoded)
 }
 
@@ -109,35 +118,40 @@ func (registry *registry) applyChange(change func(*registry) error) error {
 func (operator *Operator) transact(isWritable bool, run func(*registry) error) error {
 	operator.mutex.Lock()
 	defer operator.mutex.Unlock()
-	path := operator.getPath(registryFileName)
-	database, err := bbolt.Open(path, config.SecretFileMode, &bbolt.Options{
-		Timeout: lockTimeout, ReadOnly: !isWritable,
-		OpenFile: func(name string, flag int, mode fs.FileMode) (*os.File, error) {
-			return os.OpenFile(name, flag&^os.O_CREATE, mode)
-		},
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s holds no network; create one with \"treecast operator init\", or name its directory with --state-dir", operator.path)
-	} else if err != nil {
-		return fmt.Errorf("open %s: %w", path, err)
-	}
-	defer database.Close()
-	runTransaction := database.View
-	if isWritable {
-		runTransaction = database.Update
-	}
-	return runTransaction(func(transaction *bbolt.Tx) error {
-		opened := &registry{transaction: transaction}
-		if bucket := transaction.Bucket(networkBucket); bucket != nil {
-			err = json.Unmarshal(bucket.Get(networkBucket), &opened.Network)
+	opened := &registry{}
+	return operator.runTransaction(isWritable, func(transaction *bbolt.Tx) error {
+		opened.transaction = transaction
+		if err := opened.readNetwork(); err != nil {
+			return err
 		}
-		if opened.Version != registryVersion {
-			return fmt.Errorf("%s has format version %d; this build reads version %d", path, opened.Version, registryVersion)
-		} else if err != nil {
-			return fmt.Errorf("%s is damaged; restore a backup: %w", path, err)
+		isRolledBack, err := operator.isRolledBack(opened.Revision)
+		if err == nil && isRolledBack && isWritable {
+			err = opened.markRestored()
 		}
+		if err != nil {
+			return err
+		}
+		opened.IsRestored = opened.IsRestored || isRolledBack
 		return run(opened)
-	})
+	}, func() error { return operator.recordRevision(opened.Revision) })
+}
+
+func (registry *registry) readNetwork() error {
+	for _, name := range bucketNames {
+		if registry.transaction.Bucket(name) == nil {
+			return fmt.Errorf("%w: it has no bucket %q", errDamaged, name)
+		}
+	}
+	if err := decodeRecord(registry.transaction.Bucket(networkBucket).Get(networkBucket), &registry.Network); err != nil {
+		return err
+	}
+	if registry.Version != registryVersion {
+		return fmt.Errorf("%s has format version %d; this build reads version %d", registryFileName, registry.Version, registryVersion)
+	}
+	if registry.MemberCount < 0 || registry.MemberCount > roster.MaxMemberCount {
+		return fmt.Errorf("%w: it has %d members", errDamaged, registry.MemberCount)
+	}
+	return nil
 }
 
 // ReadNetwork returns the network's record.
@@ -151,11 +165,12 @@ func (operator *Operator) ReadNetwork() (network Network, err error) {
 
 // findDesk returns nil if no desk has this name.
 func (registry *registry) findDesk(name string) (*Desk, error) {
-	encoded := registry.transaction.Bucket(deskBucket).Get(normalizeName(name))
+	key := normalizeName(name)
+	encoded := registry.transaction.Bucket(deskBucket).Get(key)
 	if encoded == nil {
 		return nil, nil
 	}
-	return decodeDesk(encoded)
+	return decodeDesk(key, encoded)
 }
 
 func (registry *registry) getDesk(name string) (*Desk, error) {
@@ -176,7 +191,7 @@ func (registry *registry) putClaim(value []byte, desk *Desk) error {
 }
 
 func (registry *registry) putDesk(desk *Desk) error {
-	encoded, err := json.Marshal(desk)
+	encoded, err := encodeRecord(desk)
 	if err != nil {
 		return err
 	}
@@ -185,18 +200,24 @@ func (registry *registry) putDesk(desk *Desk) error {
 
 // listDesks returns all desks in the order of their names.
 func (registry *registry) listDesks() (desks []*Desk, err error) {
-	err = registry.transaction.Bucket(deskBucket).ForEach(func(_, encoded []byte) error {
-		desk, err := decodeDesk(encoded)
+	err = registry.transaction.Bucket(deskBucket).ForEach(func(key, encoded []byte) error {
+		desk, err := decodeDesk(key, encoded)
 		desks = append(desks, desk)
 		return err
 	})
-	return desks, err
+	if err != nil {
+		return nil, err
+	}
+	return desks, registry.checkIndexes(desks)
 }
 
-func decodeDesk(encoded []byte) (*Desk, error) {
+func decodeDesk(key, encoded []byte) (*Desk, error) {
 	var desk Desk
-	if err := json.Unmarshal(encoded, &desk); err != nil {
-		return nil, fmt.Errorf("the registry is damaged; restore a backup: %w", err)
+	if err := decodeRecord(encoded, &desk); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(normalizeName(desk.Name), key) {
+		return nil, fmt.Errorf("%w: the desk %.100q is stored under another name", errDamaged, desk.Name)
 	}
 	return &desk, nil
 }

@@ -91,6 +91,12 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	if err := server.readRegistry(state); err != nil {
 		return err
 	}
+	if state.network.IsRestored {
+		// Any change stores that mark, for which the missing lock file may be the only evidence.
+		if err := operator.update(func(*registry) error { return nil }); err != nil {
+			return err
+		}
+	}
 	lock, err := store.LockFile(operator.getPath(serveLockFileName))
 	if err != nil {
 		return fmt.Errorf("\"treecast operator serve\" is already running on %s: %w", operator.path, err)
@@ -170,6 +176,19 @@ func (server *server) readRegistry(state *publication) error {
 	return nil
 }
 
+// checkRegistryIsCurrent returns an error if the network has, or may have, a roster that
+// is newer than the registry.
+func (server *server) checkRegistryIsCurrent(network Network) error {
+	switch health := server.health.getHealth(); {
+	case health.SerialInForce > network.Serial:
+		return newUnknownRosterError(health.SerialInForce)
+	case network.IsRestored && !health.IsReady:
+		return errors.New("the registry is from a backup, and the directory node has not reached the network; " +
+			"if this lasts, see \"treecast operator recover --help\"")
+	}
+	return nil
+}
+
 // runPublisher keeps at most one roster pending. Changes that come meanwhile go into
 // the next one together.
 func (server *server) runPublisher(ctx context.Context) {
@@ -184,6 +203,9 @@ func (server *server) runPublisher(ctx context.Context) {
 		}
 		hasWork := state.revision != state.network.Revision || state.obstacle != nil || server.offers.IsDue(state.newest, time.Now())
 		isCaughtUp := state.newest == nil || server.health.getHealth().IsReady || time.Since(startedAt) > catchUpTimeout
+		if err == nil && state.network.IsRestored {
+			err = server.checkRegistryIsCurrent(state.network)
+		}
 		if err != nil {
 			state.obstacle = err
 		} else if hasWork && isCaughtUp && !state.isPending(now) && time.Since(failedAt) > publishRetryInterval {

@@ -30,7 +30,8 @@ type operatorCommand struct {
 	Set              setCommand              `cmd:"" help:"Change parameters, unless that would break the anonymity promise."`
 	Status           operatorStatusCommand   `cmd:"" help:"Print the network's health."`
 	Backup           backupCommand           `cmd:"" help:"Copy the state, without the operator key, to a new directory."`
-	Recover          recoverCommand          `cmd:"" help:"Continue after the network got a roster that this state did not sign. After restoring a backup, it adopts that roster's members. After a theft, run rotate-signing-key first: it then undoes that roster."`
+	Recover          recoverCommand          `cmd:"" help:"Continue after restoring a backup, or after the network got a roster that this state did not sign. It adopts that roster's members. After a theft, run rotate-signing-key first: it then undoes that roster."`
+	Identify         identifyCommand         `cmd:"" help:"Name a member that recover has added."`
 }
 
 // ProvideOperator gives kong the argument of each subcommand's Run.
@@ -125,29 +126,5 @@ func (command *setCommand) Run(state *operator.Operator) error {
 		return err
 	}
 	fmt.Println("Stored the change.", publicationNote)
-	return nil
-}
-
-type backupCommand struct {
-	Destination string `arg:"" name:"DIR" help:"The directory to create. It holds the signing key, so keep it secret."`
-}
-
-func (command *backupCommand) Run(state *operator.Operator) error {
-	return state.Backup(command.Destination)
-}
-
-type recoverCommand struct{}
-
-func (*recoverCommand) Run(state *operator.Operator) error {
-	recovery, err := state.Recover()
-	switch {
-	case err != nil:
-		return err
-	case recovery.IsAdopted:
-		fmt.Printf("Adopted the members of roster %d, %d of them new and named \"recovered ...\", and cancelled all open invitations.\n"+
-			"The parameters are those of the backup; check them with \"treecast operator parameters\".\n", recovery.Serial, recovery.AddedCount)
-	default:
-		fmt.Printf("Undid roster %d, and revoked the %d members that it added. %s\n", recovery.Serial, recovery.AddedCount, publicationNote)
-	}
 	return nil
 }

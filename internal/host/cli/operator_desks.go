@@ -70,20 +70,32 @@ func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
 	if len(ignoredHeaders) > 0 {
 		fmt.Fprintf(os.Stderr, "Ignored the columns %.100q.\n", ignoredHeaders)
 	}
-	results, err := state.Invite(invitees, command.Expires, command.Renew)
+	results, err := state.InviteList(invitees, command.Expires, command.Renew)
 	if err != nil {
 		return err
 	}
-	rows := [][]string{{"name", "email", "invitation", "expires"}}
+	rows := [][]string{{"name", "email", "invitation", "expires", "new"}}
+	newCount := 0
 	for _, result := range results {
-		if result.Invitation != nil {
-			rows = append(rows, []string{result.Name, result.Email, result.Invitation.String(), result.InvitationExpiry.Format(timeLayout)})
+		if result.Invitation == nil {
+			continue
 		}
+		isNew := "no"
+		if !result.IsRepeat {
+			isNew = "yes"
+			newCount++
+		}
+		expiry := result.InvitationExpiry.Format(timeLayout)
+		rows = append(rows, []string{result.Name, result.Email, result.Invitation.String(), expiry, isNew})
 	}
 	if err := writeCSV(rows); err != nil {
-		return fmt.Errorf("the invitations were not printed; repeat the command with --renew: %w", err)
+		return fmt.Errorf("the invitations were not printed; repeat the command: %w", err)
 	}
-	fmt.Fprintf(os.Stderr, "Invited %d desks, and skipped %d that were invited, admitted or revoked before.\n", len(rows)-1, len(results)-len(rows)+1)
+	fmt.Fprintf(os.Stderr, "Invited %d desks, and skipped %d that have joined or are revoked.\n", newCount, len(results)-len(rows)+1)
+	if repeatCount := len(rows) - 1 - newCount; repeatCount > 0 {
+		fmt.Fprintf(os.Stderr, "%d desks were invited before, and have \"no\" in the column \"new\". "+
+			"The earlier invitation or this one admits each, once.\n", repeatCount)
+	}
 	return nil
 }
 

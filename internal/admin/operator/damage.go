@@ -1,0 +1,145 @@
+package operator
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"runtime/debug"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"treecast/internal/host/config"
+)
+
+// errDamaged is wrapped by every error that the registry's content causes.
+var errDamaged = errors.New(registryFileName + " is damaged; restore a backup")
+
+// checksumField starts the last field of a record. bbolt has no checksums of its own.
+const checksumField = `,"crc32":`
+
+// encodeRecord returns JSON whose last field is the checksum of all that precedes it.
+func encodeRecord[Record Network | Desk](record *Record) ([]byte, error) {
+	encoded, err := json.Marshal(record)
+	return appendChecksum(bytes.TrimSuffix(encoded, []byte("}"))), err
+}
+
+func appendChecksum(fields []byte) []byte {
+	return fmt.Appendf(fields, "%s%d}", checksumField, crc32.ChecksumIEEE(fields))
+}
+
+// decodeRecord also reads the records of the first release, which have no checksum.
+func decodeRecord[Record Network | Desk](encoded []byte, record *Record) error {
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	if end := bytes.LastIndex(encoded, []byte(checksumField)); end < 0 {
+		decoder.DisallowUnknownFields() // The damage may be in the name of the checksum.
+	} else if !bytes.Equal(appendChecksum(encoded[:end:end]), encoded) {
+		return fmt.Errorf("%w: a record has a wrong checksum", errDamaged)
+	}
+	if err := decoder.Decode(record); err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return nil
+}
+
+// crashRecord describes a file on which bbolt has panicked. Each panic leaks a
+// mapping, so the file is not opened again until it changes.
+type crashRecord struct {
+	file fs.FileInfo
+	err  error
+}
+
+func (crash crashRecord) isAbout(file fs.FileInfo) bool {
+	return crash.err != nil && os.SameFile(crash.file, file) && crash.file.ModTime().Equal(file.ModTime())
+}
+
+// runTransaction opens the registry's file for one transaction, and calls afterCommit
+// while it still has the lock. bbolt reacts to a damaged or truncated file with a panic
+// or a memory fault, which this function returns as an error.
+func (operator *Operator) runTransaction(isWritable bool, run func(*bbolt.Tx) error, afterCommit func() error) (err error) {
+	path := operator.getPath(registryFileName)
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s holds no network; create one with \"treecast operator init\", "+
+			"or name its directory with --state-dir", operator.path)
+	case err != nil:
+		return err
+	case info.Size() == 0:
+		return fmt.Errorf("%w: the file is empty", errDamaged)
+	case operator.crash.isAbout(info):
+		return operator.crash.err
+	}
+	var file *os.File
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			unlockAndClose(file) // bbolt's own Close could wait for a mutex that the panic left locked.
+			err = fmt.Errorf("%w: %v", errDamaged, cause)
+			operator.crash = crashRecord{info, err}
+		}
+	}()
+	database, err := bbolt.Open(path, config.SecretFileMode, &bbolt.Options{
+		Timeout: lockTimeout, ReadOnly: !isWritable,
+		OpenFile: func(name string, flag int, mode fs.FileMode) (_ *os.File, err error) {
+			file, err = os.OpenFile(name, flag&^os.O_CREATE, mode)
+			return file, err
+		},
+	})
+	if err != nil && (file == nil || errors.Is(err, bolterrors.ErrTimeout)) {
+		return fmt.Errorf("open %s: %w", path, err)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	if !isWritable {
+		err = database.View(run)
+	} else if err = database.Update(run); err == nil {
+		err = afterCommit()
+	}
+	_ = database.Close() // A commit is synced already.
+	return err
+}
+
+// checkIntegrity reads every desk, and the claims by which the join service finds it.
+func (registry *registry) checkIntegrity() error {
+	desks, err := registry.listDesks()
+	if err != nil {
+		return err
+	}
+	claims := registry.transaction.Bucket(claimBucket)
+	for _, desk := range desks {
+		values := desk.listInvitationDigests()
+		if desk.isMember() {
+			values = append(values, desk.Entry.Keys.Identity[:])
+		}
+		for _, value := range values {
+			if claims.Get(value) == nil {
+				return fmt.Errorf("%w: a key or invitation of the desk %q is missing from the claims", errDamaged, desk.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// checkIndexes returns an error unless each roster index belongs to exactly one desk.
+func (registry *registry) checkIndexes(desks []*Desk) error {
+	isAssigned, assignedCount := make([]bool, registry.MemberCount), 0
+	for _, desk := range desks {
+		if desk.Entry == nil {
+			continue
+		}
+		if int(desk.Index) >= len(isAssigned) || isAssigned[desk.Index] {
+			return fmt.Errorf("%w: the index %d of the desk %q is invalid or repeated", errDamaged, desk.Index, desk.Name)
+		}
+		isAssigned[desk.Index] = true
+		assignedCount++
+	}
+	if assignedCount != registry.MemberCount {
+		return fmt.Errorf("%w: it has %d of %d members", errDamaged, assignedCount, registry.MemberCount)
+	}
+	return nil
+}
