@@ -89,7 +89,7 @@ func findChannelKey(t *testing.T, content []byte, network keys.NetworkID, payloa
 	t.Helper()
 	hour := message.GetHour(clock.Network(time.Now().UnixNano()))
 	for ; len(content) >= ed25519.SeedSize; content = content[1:] {
-		for _, hour := range []message.Hour{hour, hour - 1} {
+		for _, hour := range []message.Hour{hour + 1, hour, hour - 1} {
 			first, err := message.Sign(network, message.ChannelKey(content), message.Reference{}, hour, payload)
 			if checkNoError(t, err); first.Tag().String() == tag {
 				return content[:ed25519.SeedSize]

@@ -3,6 +3,7 @@ package gossip
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
@@ -209,7 +210,8 @@ func (gossip *Gossip) hasMessage(key message.Key) (bool, error) {
 }
 
 // isWithinTimeGap reports whether a message of hour may be among those that this
-// node missed for good.
+// node missed for good. A message can be released an hour before its own begins.
 func (gossip *Gossip) isWithinTimeGap(hour message.Hour) bool {
-	return hour.Start() < gossip.Log.Progress().MissedUntil
+	missedUntil := gossip.Log.Progress().MissedUntil
+	return missedUntil != 0 && hour.Start().Add(-time.Hour) < missedUntil
 }

@@ -38,8 +38,8 @@ func newProbingNode(t *testing.T) *probingNode {
 	}, now)}
 }
 
-// answerProbes runs the node while all replies report a time that is off by offset.
-func (core *probingNode) answerProbes(duration, offset time.Duration) {
+// runProbes runs the node while all replies report a time that is off by offset.
+func (core *probingNode) runProbes(duration, offset time.Duration) {
 	for end := core.now.Add(duration); core.now < end; core.now = core.now.Add(100 * time.Millisecond) {
 		core.Tick(core.now)
 		actions := core.TakeActions()
@@ -51,6 +51,11 @@ func (core *probingNode) answerProbes(duration, offset time.Duration) {
 			}
 		}
 	}
+}
+
+// answerProbes is runProbes until the node has adopted offset.
+func (core *probingNode) answerProbes(duration, offset time.Duration) {
+	core.runProbes(duration, offset)
 	if actual := time.Duration(core.GetStatus(core.now).Time.Network) - time.Duration(core.now); (actual - offset).Abs() > time.Second {
 		core.t.Fatalf("the clock offset is %v; expected %v", actual, offset)
 	}
@@ -88,4 +93,15 @@ func TestOnlyASettledTimeBeforeTheRosterCausesARestart(t *testing.T) {
 	if core.answerProbes(5*time.Minute, -time.Hour); !core.needsRestart {
 		t.Error("NeedsRestart is false after 5 minutes before the roster's activation")
 	}
+}
+
+// In a frozen virtual machine local time stops, so the node sees only replies that are ahead.
+func TestStoppedLocalClockIsNoticedSoon(t *testing.T) {
+	core := newProbingNode(t)
+	core.answerProbes(5*time.Minute, 0)
+	core.runProbes(2500*time.Millisecond, 60*time.Hour)
+	if warning := core.GetStatus(core.now).Warnings[0]; warning.Code != "clock_unsynchronized" {
+		t.Errorf("the node still trusts the time at which it stopped, and warns %q", warning.Code)
+	}
+	core.answerProbes(5*time.Second, 60*time.Hour)
 }

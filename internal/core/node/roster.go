@@ -58,7 +58,8 @@ func (node *Node) activateRoster() {
 	if next == nil {
 		return
 	}
-	node.roster, node.activatedRoster, node.outbox.Roster = next, next, next
+	node.roster, node.activatedRoster = next, next
+	node.outbox.SetRoster(next)
 	node.prober.SetRoster(next)
 	node.availability.SetRoster(next)
 	node.updateMonitor()

@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"time"
 
+	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
 
 // maxQuietClockOffset is the clock error beyond which the user is told.
 const maxQuietClockOffset = time.Minute
+
+// WarningCheckingChannels is the code of the only warning that delays IsReady on account of the outbox.
+const WarningCheckingChannels = "checking_channels"
 
 // The warnings that keep a node from being ready.
 var (
@@ -44,6 +48,11 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	}
 	obstacle, hasObstacle := node.findObstacle()
 	warn(hasObstacle, obstacle.Code, obstacle.Message)
+	// Only the status depends on the outbox here. What neighbors observe follows isReady.
+	isCheckingChannels := status.IsReady && node.outbox.IsCheckingChannels()
+	status.IsReady = status.IsReady && !isCheckingChannels
+	warn(isCheckingChannels, WarningCheckingChannels, outbox.CheckingChannelsReason)
+	warn(node.outbox.HasDeferred(), "broadcast_deferred", outbox.DeferralReason)
 	if refusal := node.rosters.GetRefusal(); refusal != nil {
 		warn(true, "roster_refused", refusal.Error())
 	}

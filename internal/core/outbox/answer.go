@@ -23,9 +23,7 @@ func (outbox *Outbox) updateEvidence(now clock.Local, pending *entry, doubt floo
 	if !outbox.hidesFirstCheck(pending) || doubt.isUnproven && outbox.conditions.AreTokensRequired {
 		return isComplete
 	}
-	if outbox.conditions.IsMajorityUnproven || outbox.conditions.NotReadyReason != "" {
-		pending.evidenceExpiresAt = 0 // the neighbors may lose their disks during an outage
-	} else if isComplete && pending.wasChecked {
+	if isComplete && pending.wasChecked && !outbox.conditions.isCutOff() {
 		pending.evidenceExpiresAt = now.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs))
 	}
 	return pending.wasChecked && now < pending.evidenceExpiresAt

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -76,6 +77,9 @@ const deadlineTolerance = 100 * time.Millisecond
 // Tick makes the decisions whose deadlines have passed. Call it before the trees
 // of a round are built, and several times a second.
 func (outbox *Outbox) Tick(now clock.Instant) {
+	outbox.deferStaleBroadcasts(now)
+	outbox.advanceRestoration(now)
+	outbox.advanceCheckpoint(now)
 	for index, pending := range outbox.entries {
 		if pending.Receipt.State == StatePending && pending.attemptsLeft == 0 {
 			outbox.decide(now, pending, outbox.entries[:index])
@@ -91,52 +95,74 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 	}
 }
 
-func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry) {
-	parameters, isReady := outbox.Roster.Parameters, outbox.conditions.NotReadyReason == ""
-	if now.Network.Sub(pending.submittedAt) > starvationTimeout {
-		pending.minStartProbability = outbox.conditions.FloorProbability
-	}
+// logState is what the log shows of a pending broadcast.
+type logState struct {
+	position inbox.Position
+	isLogged bool
+	// hasReturned includes orphans.
+	hasReturned bool
+	// isPassed: SpreadEnd is past the entry. It also passes entries that were never announced,
+	// because retention had removed them or they were damaged, and isSpread excludes those.
+	isPassed, isSpread bool
+	// hasReturnedAfterGap: a time gap is recorded long after its end, so a message can return
+	// between the two, as in a minority partition.
+	hasReturnedAfterGap bool
+}
+
+// readLogState returns an error if any read has failed. That is no evidence of anything.
+func (outbox *Outbox) readLogState(pending *entry) (logState, error) {
 	key := outbox.Inbox.GetKey(pending.Message.Fingerprint())
 	position, isLogged, err := outbox.Log.Find(key)
+	if err != nil || !isLogged {
+		return logState{hasReturned: outbox.Inbox.HasOrphan(key)}, err
+	}
+	state, progress := logState{position: position, isLogged: true, hasReturned: true}, outbox.Log.Progress()
+	state.isPassed = position < progress.SpreadEnd ||
+		outbox.IsSpreadPastDeclines != nil && outbox.IsSpreadPastDeclines(position, pending.Receipt.Tag)
+	if state.isSpread = state.isPassed; state.isPassed && !pending.isSpread {
+		logged, err := outbox.Log.ReadMessage(position)
+		if err != nil {
+			return logState{}, err
+		}
+		state.isSpread = logged != nil
+	}
+	if progress.MissedUntil > pending.SubmittedAt {
+		firstAfterGap, err := outbox.Log.FindFirstAfter(progress.MissedUntil + 1)
+		if err != nil {
+			return logState{}, err
+		}
+		state.hasReturnedAfterGap = position >= firstAfterGap
+	}
+	return state, nil
+}
+
+func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry) {
+	parameters, isReady := outbox.Roster.Parameters, outbox.conditions.NotReadyReason == ""
+	if now.Network.Sub(pending.SubmittedAt) > starvationTimeout {
+		pending.minStartProbability = outbox.conditions.FloorProbability
+	}
+	if outbox.conditions.isCutOff() {
+		pending.evidenceExpiresAt = 0 // the neighbors may lose their disks during an outage
+	}
+	state, err := outbox.readLogState(pending)
 	if err != nil {
 		return // a later Tick decides
 	}
-	hasReturned := isLogged || outbox.Inbox.HasOrphan(key)
-	// SpreadEnd also passes entries that were never announced, because retention had
-	// removed them or they were unreadable.
-	isPassed := isLogged && (position < outbox.Log.Progress().SpreadEnd ||
-		outbox.IsSpreadPastDeclines != nil && outbox.IsSpreadPastDeclines(position, pending.Receipt.Tag))
-	if isPassed && !pending.isSpread {
-		logged, err := outbox.Log.ReadMessage(position)
-		if err != nil {
-			return
-		}
-		pending.isSpread = logged != nil
-	}
-	pending.isSpread = pending.isSpread && isPassed
-	// A time gap is recorded long after its end, so a message can return between the two,
-	// as in a minority partition.
-	hasReturnedAfterGap := false
-	if missedUntil := outbox.Log.Progress().MissedUntil; isLogged && missedUntil > pending.submittedAt {
-		firstAfterGap, err := outbox.Log.FindFirstAfter(missedUntil + 1)
-		if err != nil {
-			return
-		}
-		hasReturnedAfterGap = position >= firstAfterGap
-	}
-	isRemoved := isLogged && position < outbox.Log.Start()
+	pending.isSpread, pending.hasReturned = state.isSpread, state.hasReturned
+	isRemoved := state.isLogged && state.position < outbox.Log.Start()
 	if !isRemoved {
 		pending.retainedAt = now.Local
 	}
 	// No evidence may ever come for a message that this log cannot serve, or that the
 	// network delivered in a time gap of this log: gossip spreads a message only once.
 	// It gets lastBurstCount more bursts, in case the network lacks it, and then fails.
-	isUnconfirmable := !pending.isSpread && (isPassed || isRemoved || !isLogged && outbox.Log.Progress().MissedUntil > pending.submittedAt)
+	mayBeInGap := !state.isLogged && outbox.Log.Progress().MissedUntil > pending.SubmittedAt
+	isUnconfirmable := !pending.isSpread && (state.isPassed || isRemoved || mayBeInGap)
 	if isUnconfirmable && !pending.wasUnconfirmable {
 		pending.wasUnconfirmable, pending.burstCount = true, 0
 		pending.retryAt = min(pending.retryAt, pending.acceptAt)
 	}
-	doubt := outbox.reviewFlood(now.Local, pending, position, isLogged)
+	doubt := outbox.reviewFlood(now.Local, pending, state.position, state.isLogged)
 	isAbandoned := isUnconfirmable && pending.burstCount >= lastBurstCount || doubt.isTimedOut
 
 	if !outbox.conditions.IsBeyondFaultBound {
@@ -146,18 +172,20 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		pending.retryAt, pending.recoveredRetryAt = now.Local.Add(roster.ToDuration(parameters.RetryDelayMs)), clock.Never
 		// A message that has come back needs no more trees: gossip offers it to every
 		// neighbor until a quorum has it. A node that is behind or not ready cannot tell yet.
-		canTell := isReady && !outbox.conditions.IsBacklogged
-		pending.isBurstDue = (!hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned && (canTell || pending.isBurstDue)
+		canTell := outbox.conditions.isCurrent() && !outbox.awaitsScan(pending)
+		needsBurst := (!state.hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned
+		maySend := now.Local >= pending.deferredUntil && !outbox.isExpiring(now.Network, pending.Message)
+		pending.isBurstDue = needsBurst && maySend && (canTell || pending.isBurstDue)
 	}
 	hasEvidence := outbox.updateEvidence(now.Local, pending, doubt)
 	if now.Local < pending.acceptAt {
 		return
 	}
 	pending.acceptAt, pending.wasChecked = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs)), true
-	pending.precededStrictMode = pending.precededStrictMode || hasReturned && !outbox.conditions.AreTokensEnforced
+	pending.precededStrictMode = pending.precededStrictMode || state.hasReturned && !outbox.conditions.AreTokensEnforced
 	// Neighbors also acknowledge what they have delivered and removed. Nodes that
 	// missed such a message cannot obtain it any more.
-	mayBeUnobtainable := pending.wasUnconfirmable || hasReturnedAfterGap || now.Local.Sub(pending.retainedAt) > removalMargin
+	mayBeUnobtainable := pending.wasUnconfirmable || state.hasReturnedAfterGap || now.Local.Sub(pending.retainedAt) > removalMargin
 	hasEvidence = hasEvidence && !mayBeUnobtainable // it can outlast isSpread
 	switch {
 	case !isReady:
@@ -169,7 +197,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		if pending.Receipt.Remaining != 0 {
 			pending.Message = abandoned // for resendFailedPredecessors
 		}
-	case hasReturned && (!pending.isSpread || doubt.isUnproven) && !hasEvidence:
+	case state.hasReturned && (!pending.isSpread || doubt.isUnproven) && !hasEvidence:
 		outbox.resendFailedPredecessors(now, pending, earlier)
 	case hasEvidence && !outbox.conditions.IsMajorityUnproven &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
@@ -187,7 +215,8 @@ func (outbox *Outbox) isExpiring(now clock.Network, candidate *message.Message) 
 func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry, earlier []*entry) {
 	for _, failed := range earlier {
 		if failed.Receipt.State == StateFailed && failed.Receipt.Tag == blocked.Receipt.Tag && failed.Message != nil &&
-			failed.attemptsLeft == 0 && now.Local >= failed.retryAt && !outbox.isExpiring(now.Network, failed.Message) {
+			failed.attemptsLeft == 0 && now.Local >= max(failed.retryAt, failed.deferredUntil) &&
+			!outbox.isExpiring(now.Network, failed.Message) {
 			failed.isBurstDue = true
 		}
 	}
@@ -196,7 +225,7 @@ func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry
 // finish erases the message and leaves only its receipt.
 func (outbox *Outbox) finish(now clock.Local, finished *entry, state State) {
 	finished.Receipt.State, finished.Message, finished.isBurstDue = state, nil, false
-	finished.withToken, finished.hasTokenBurst = nil, false
+	finished.withToken, finished.hasTokenBurst, finished.SubmittedAt = nil, false, 0
 	finished.forgetAt = now.Add(getReceiptLifetime(state))
 	outbox.writer.finished = append(outbox.writer.finished, finished.Receipt)
 	outbox.writer.isDirty = true

@@ -1,11 +1,32 @@
 package outbox
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"treecast/internal/format/message"
 )
+
+// NameDigest stands for the name of an exhausted channel, so that the name stays refused
+// although no file has it.
+type NameDigest struct {
+	Salt, Hash [16]byte
+}
+
+func computeNameDigest(salt [16]byte, name string) NameDigest {
+	hash := sha256.Sum256(append(salt[:], name...))
+	return NameDigest{salt, [16]byte(hash[:])}
+}
+
+func (channel Channel) hasKey() bool { return channel.Key != message.ChannelKey{} }
+
+func (channel Channel) hasName(name string) bool {
+	if channel.Name != "" {
+		return channel.Name == name
+	}
+	return computeNameDigest(channel.NameDigest.Salt, name) == channel.NameDigest
+}
 
 // openChannel returns the submission's channel, or a new one that is not saved
 // yet. A submission without a channel name always gets a new one.
@@ -16,8 +37,11 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 		}
 		channel := outbox.channels[index]
 		if outbox.countRemaining(channel) == 0 {
-			return Channel{}, fmt.Errorf("%w: it has carried %d broadcasts, and more would endanger its sender; open another channel",
-				ErrChannelExhausted, channel.Last.Sequence)
+			return Channel{}, fmt.Errorf("%w: more broadcasts would endanger its sender, or this node has missed "+
+				"messages that may belong to it; open another channel", ErrChannelExhausted)
+		}
+		if outbox.isUnchecked(channel) {
+			return Channel{}, &BusyError{CheckingChannelsReason, busyRetryDelay}
 		}
 		return channel, nil
 	}
@@ -25,16 +49,12 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 		return Channel{}, fmt.Errorf("%w: this node already has %d open channels", ErrInvalidSubmission, MaxChannelCount)
 	}
 	channel := Channel{Name: submission.Channel, IsUnlimited: submission.IsUnlimited}
-	_, _ = outbox.Random.Read(channel.Key[:]) // ChaCha8.Read never fails
+	_, _ = outbox.Random.Read(channel.Key[:]) // Source.Read never fails
 	return channel, nil
 }
 
-// saveChannel stores a channel's new state. It erases the key of an exhausted
-// channel; eraseExhaustedTags does the rest.
+// saveChannel stages a channel's state after a submission. A failed write undoes that.
 func (outbox *Outbox) saveChannel(channel Channel) {
-	if outbox.countRemaining(channel) == 0 {
-		channel = Channel{Name: channel.Name, Tag: channel.Tag, Exposure: channel.Exposure, Last: message.Reference{Sequence: channel.Last.Sequence}}
-	}
 	if index := outbox.findChannel(channel.Name); index >= 0 {
 		outbox.channels[index] = channel
 		return
@@ -46,9 +66,58 @@ func (outbox *Outbox) saveChannel(channel Channel) {
 	outbox.channels = append(outbox.channels, channel)
 }
 
+// amendChannel records a fact about the channel with tag, if there is one. The next write
+// stores it, and no failed write undoes it.
+func (outbox *Outbox) amendChannel(tag message.Tag, change func(*Channel)) {
+	w := &outbox.writer
+	for _, channels := range [][]Channel{outbox.channels, w.storedChannels, w.outstandingChannels} {
+		if index := findTag(channels, tag); index >= 0 {
+			previous := channels[index]
+			change(&channels[index])
+			w.isDirty = w.isDirty || previous.hasKey() && channels[index] != previous
+		}
+	}
+}
+
+func (outbox *Outbox) endChannel(tag message.Tag) {
+	outbox.amendChannel(tag, func(channel *Channel) { channel.Key = message.ChannelKey{} })
+}
+
+// eraseExhaustedChannels drops the key of each exhausted channel, and its tag once none
+// of its broadcasts has a record.
+func (outbox *Outbox) eraseExhaustedChannels() {
+	for index := range outbox.channels {
+		channel := &outbox.channels[index]
+		if outbox.countRemaining(*channel) != 0 {
+			continue
+		}
+		channel.Key, channel.Last = message.ChannelKey{}, message.Reference{Sequence: channel.Last.Sequence}
+		if channel.NameDigest == (NameDigest{}) {
+			var salt [16]byte
+			_, _ = outbox.Random.Read(salt[:]) // Source.Read never fails
+			channel.NameDigest = computeNameDigest(salt, channel.Name)
+		}
+		if channel.Tag != (message.Tag{}) &&
+			!slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == channel.Tag }) {
+			channel.Tag = message.Tag{}
+		}
+	}
+}
+
+// listDurableChannels returns Snapshot.Channels. It follows eraseExhaustedChannels.
+func (outbox *Outbox) listDurableChannels() []Channel {
+	durable := slices.Clone(outbox.channels)
+	for index, channel := range durable {
+		if !channel.hasKey() {
+			durable[index] = Channel{NameDigest: channel.NameDigest}
+		}
+	}
+	return durable
+}
+
 func (outbox *Outbox) countRemaining(channel Channel) int {
 	switch {
-	case channel.Key == message.ChannelKey{}:
+	case !channel.hasKey():
 		return 0
 	case channel.IsUnlimited:
 		return UnlimitedRemaining
@@ -56,10 +125,21 @@ func (outbox *Outbox) countRemaining(channel Channel) int {
 	return min(max(int(outbox.Roster.Parameters.MaxChannelLength)-int(channel.Last.Sequence), 0), outbox.countAffordable(channel))
 }
 
+func (outbox *Outbox) hasOpenChannel() bool {
+	return slices.ContainsFunc(outbox.channels, Channel.hasKey)
+}
+
 func (outbox *Outbox) findChannel(name string) int {
-	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return channel.Name == name })
+	if name == "" {
+		return -1
+	}
+	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return channel.hasName(name) })
 }
 
 func (outbox *Outbox) findExhaustedChannel() int {
 	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return outbox.countRemaining(channel) == 0 })
+}
+
+func findTag(channels []Channel, tag message.Tag) int {
+	return slices.IndexFunc(channels, func(channel Channel) bool { return channel.Tag == tag })
 }

@@ -35,11 +35,15 @@ type Closure struct {
 	PendingCount int
 }
 
-// ListChannels returns the channels in the order in which they were opened.
+// ListChannels returns the channels in the order in which they were opened. It omits
+// those that were exhausted before this process started, whose names are erased.
 func (outbox *Outbox) ListChannels() []ChannelSummary {
-	summaries := make([]ChannelSummary, len(outbox.channels))
-	for index, channel := range outbox.channels {
-		summaries[index] = ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel)}
+	summaries := make([]ChannelSummary, 0, len(outbox.channels))
+	for _, channel := range outbox.channels {
+		if channel.Name != "" {
+			summary := ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel)}
+			summaries = append(summaries, summary)
+		}
 	}
 	return summaries
 }
@@ -70,15 +74,4 @@ func (outbox *Outbox) TakeClosures() []Closure {
 	closures := outbox.closures
 	outbox.closures = nil
 	return closures
-}
-
-// eraseExhaustedTags removes the last link between the node and an exhausted
-// channel, once none of the channel's broadcasts has a record.
-func (outbox *Outbox) eraseExhaustedTags() {
-	for index := range outbox.channels {
-		if channel := &outbox.channels[index]; channel.Key == (message.ChannelKey{}) && channel.Tag != (message.Tag{}) &&
-			!slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == channel.Tag }) {
-			channel.Tag = message.Tag{}
-		}
-	}
 }

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"treecast/internal/core/outbox"
-	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
 )
 
 func (f *fixture) closeChannel(name string) outbox.ClosureID {
@@ -23,6 +24,13 @@ func (f *fixture) assertClosures(expected ...outbox.Closure) {
 	f.t.Helper()
 	if actual := f.TakeClosures(); !slices.Equal(actual, expected) {
 		f.t.Fatalf("the closures are %+v; expected %+v", actual, expected)
+	}
+}
+
+func (f *fixture) assertOnlyDigest(stored outbox.Channel) {
+	f.t.Helper()
+	if stored != (outbox.Channel{NameDigest: stored.NameDigest}) || stored.NameDigest.Salt == [16]byte{} {
+		f.t.Errorf("the exhausted channel is stored as %+v; expected only a salted digest", stored)
 	}
 }
 
@@ -82,11 +90,25 @@ func TestExhaustedChannelLosesItsTagWithItsLastRecordAndCanBeClosed(t *testing.T
 	}
 	f.confirmSpread()
 	f.runUntil(30 + int(outbox.AcceptedReceiptLifetime/time.Second))
-	if expected := (outbox.Channel{Name: "a", Last: message.Reference{Sequence: channelLength}}); f.stored.Channels[0] != expected {
-		t.Errorf("the exhausted channel is stored as %+v", f.stored.Channels[0])
+	if expected := (outbox.ChannelSummary{Name: "a", Sequence: channelLength}); f.ListChannels()[0] != expected {
+		t.Errorf("the exhausted channel is listed as %+v", f.ListChannels()[0])
 	}
+	f.assertOnlyDigest(f.stored.Channels[0])
+	f.restart()
+	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
+	f.assertRefused(outbox.Submission{Payload: tip, Channel: "a", IsNewChannel: true}, outbox.ErrChannelExists)
 	f.closeChannel("a")
 	if reopened := f.submit("a"); reopened.Sequence() != 1 {
 		t.Errorf("the reused name starts at sequence %d", reopened.Sequence())
 	}
+}
+
+func TestLowerLengthLimitErasesAChannel(t *testing.T) {
+	f := newFixture(t)
+	f.submit("a")
+	f.SetRoster(rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.MaxChannelLength = 1
+	}).Roster)
+	f.store()
+	f.assertOnlyDigest(f.stored.Channels[0])
 }

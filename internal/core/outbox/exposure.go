@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"math"
-	"slices"
 
 	"treecast/internal/format/message"
 )
@@ -21,14 +20,13 @@ const (
 	minSplitShare = 0.25
 )
 
-// addExposure charges an attempt to the open channel with tag, if there is one. The
-// next write stores it.
+// addExposure charges an attempt to the anonymous channel with tag, if there is one.
 func (outbox *Outbox) addExposure(tag message.Tag, exposure float64) {
-	if index := outbox.findTag(tag); index >= 0 && !outbox.channels[index].IsUnlimited {
-		charged := outbox.channels[index]
-		charged.Exposure += float32(exposure)
-		outbox.saveChannel(charged)
-	}
+	outbox.amendChannel(tag, func(charged *Channel) {
+		if !charged.IsUnlimited {
+			charged.Exposure += float32(exposure)
+		}
+	})
 }
 
 // ChargeSplit spends a share of the whole budget of the channel with tag, for an attempt
@@ -69,11 +67,7 @@ func (outbox *Outbox) countAffordable(channel Channel) int {
 
 // updateRemaining lowers a receipt's count by what its channel's attempts have spent since.
 func (outbox *Outbox) updateRemaining(receipt *Receipt) {
-	if index := outbox.findTag(receipt.Tag); index >= 0 && receipt.Remaining > 0 {
+	if index := findTag(outbox.channels, receipt.Tag); index >= 0 && receipt.Remaining > 0 {
 		receipt.Remaining = min(receipt.Remaining, outbox.countAffordable(outbox.channels[index]))
 	}
-}
-
-func (outbox *Outbox) findTag(tag message.Tag) int {
-	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return channel.Tag == tag })
 }

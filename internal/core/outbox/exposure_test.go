@@ -21,9 +21,10 @@ func TestExposedAttemptsShortenAChannel(t *testing.T) {
 		if receipt, _ := f.GetReceipt(sent.ID()); receipt.State != outbox.StateAccepted || receipt.Remaining != expectedRemaining {
 			t.Errorf("exposure %v: the receipt is %+v; expected acceptance with %d remaining", exposure, receipt, expectedRemaining)
 		}
+		f.catchUp()
 		if expectedRemaining > 0 {
 			f.submit("a")
-			f.runUntil(acceptRound + burstSize)
+			f.runUntil(f.round + burstSize)
 		}
 		if expectedRemaining > 1 {
 			f.submit("a")
@@ -68,4 +69,37 @@ func TestQueuedBroadcastOfAChannelHasSingleAttemptsWhileRoundsAreSplit(t *testin
 	f.runUntil(2 * burstSize)
 	f.assertAttempts(first, 1, 2)
 	f.assertAttempts(second, 3)
+}
+
+func TestExhaustedBudgetStaysExhausted(t *testing.T) {
+	failWrite := func(f *fixture) {
+		f.stage(outbox.Submission{Payload: tip})
+		f.TakeWrite(f.getTime().Local)
+		f.HandleWritten(f.getTime().Local, false)
+	}
+	for name, exhaust := range map[string]func(f *fixture, charge func()){
+		"restart":      func(f *fixture, charge func()) { charge(); f.store(); f.restart() },
+		"failed write": func(f *fixture, charge func()) { charge(); failWrite(f) },
+		"failed write and restart": func(f *fixture, charge func()) {
+			charge()
+			failWrite(f)
+			f.runUntil(f.round + 1)
+			f.restart()
+		},
+		"charge during a write, and a failed one": func(f *fixture, charge func()) {
+			f.stage(outbox.Submission{Payload: tip})
+			f.TakeWrite(f.getTime().Local)
+			charge()
+			f.HandleWritten(f.getTime().Local, true)
+			failWrite(f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			sent := f.submit("a")
+			f.runUntil(burstSize)
+			exhaust(f, func() { f.ChargeSplit(sent.Tag(), 1) })
+			f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
+		})
+	}
 }

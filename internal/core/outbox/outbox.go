@@ -54,21 +54,36 @@ type Conditions struct {
 	AreTokensRequired, AreTokensEnforced, AreTokensCommon bool
 }
 
+// isCurrent reports whether the log shows what the network has delivered.
+func (conditions Conditions) isCurrent() bool {
+	return conditions.NotReadyReason == "" && !conditions.IsBacklogged
+}
+
+// isCutOff reports whether the node may be in an outage.
+func (conditions Conditions) isCutOff() bool {
+	return conditions.NotReadyReason != "" || conditions.IsMajorityUnproven
+}
+
 // Outbox is the sending side of a node.
 type Outbox struct {
 	Config
-	random     *rand.Rand
-	conditions Conditions
-	channels   []Channel
-	entries    []*entry // in submission order
-	writer     writer
-	receipts   []Receipt // changes that the driver has not taken yet
-	closures   []Closure // results that the driver has not taken yet
+	random      *rand.Rand
+	conditions  Conditions
+	channels    []Channel
+	entries     []*entry // in submission order
+	writer      writer
+	restoration restoration
+	checkpoint  checkpoint
+	receipts    []Receipt // changes that the driver has not taken yet
+	closures    []Closure // results that the driver has not taken yet
 	// meanSplitShare is the recent share of a budget that split rounds cost an attempt.
 	meanSplitShare float64
 	// restoredSealed are the sealed receipts of earlier processes, until forgetSealedAt.
 	restoredSealed []SealedReceipt
 	forgetSealedAt clock.Local
+	// tickedAt is the time of the last Tick, and wasReady says whether the node was ready then.
+	tickedAt clock.Local
+	wasReady bool
 }
 
 // entry is one broadcast: its durable Record and its place in the retry schedule.
@@ -91,6 +106,10 @@ type entry struct {
 	evidenceExpiresAt clock.Local
 	// heldUntil is the earliest release of the burst that is due, or 0 until that is drawn.
 	heldUntil clock.Local
+	// deferredUntil: no burst starts earlier, because the message's hour has passed.
+	deferredUntil clock.Local
+	// hasReturned: the message was in the log or an orphan at the last decision.
+	hasReturned bool
 	// admissionProbability applied to the submission. It is 0 after a restart.
 	admissionProbability float64
 	// minStartProbability is 0 until starvationTimeout.
@@ -99,8 +118,6 @@ type entry struct {
 	isSpread bool
 	// retainedAt is the last time at which retention had not removed the message.
 	retainedAt clock.Local
-	// submittedAt is the start of the message's hour after a restart.
-	submittedAt clock.Network
 	// wasUnconfirmable: the message was once in a time gap or unservable, and
 	// burstCount has been reset for its last bursts.
 	wasUnconfirmable bool
@@ -126,20 +143,31 @@ func New(config Config, snapshot Snapshot, now, releaseAt clock.Local) *Outbox {
 		Config: config, random: rand.New(config.Random),
 		conditions: Conditions{NotReadyReason: "the node is starting"},
 		channels:   slices.Clone(snapshot.Channels),
-		writer:     writer{storedChannels: snapshot.Channels},
+		writer:     writer{storedChannels: slices.Clone(snapshot.Channels)},
 
 		restoredSealed: snapshot.Sealed[:min(len(snapshot.Sealed), maxRestoredSealedCount)],
 		forgetSealedAt: now.Add(AcceptedReceiptLifetime),
 	}
 	for _, record := range snapshot.Records {
 		resumed := &entry{Record: record, undoubtedAt: now, forgetAt: now.Add(getReceiptLifetime(record.Receipt.State))}
-		if record.Message != nil {
-			resumed.submittedAt = record.Message.Hour().Start()
+		if record.Receipt.State == StatePending && record.SubmittedAt == 0 {
+			resumed.SubmittedAt = record.Message.Hour().Start()
 		}
 		outbox.setDeadlines(resumed, releaseAt)
 		outbox.entries = append(outbox.entries, resumed)
 	}
+	outbox.SetRoster(config.Roster)
+	outbox.beginRestoration(snapshot, now, releaseAt.Add(roster.ToDuration(config.Roster.Parameters.RetryDelayMs)))
 	return outbox
+}
+
+// SetRoster changes the parameters. The next write erases the channels that exceed them.
+func (outbox *Outbox) SetRoster(members *roster.Roster) {
+	outbox.Roster = members
+	for _, channel := range outbox.channels {
+		isErased := !channel.hasKey() && channel.NameDigest != NameDigest{}
+		outbox.writer.isDirty = outbox.writer.isDirty || !isErased && outbox.countRemaining(channel) == 0
+	}
 }
 
 // SetConditions updates what the outbox knows of the network.

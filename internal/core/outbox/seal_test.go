@@ -37,6 +37,7 @@ func TestSealedReceiptAnswersOnlyARepeatOfItsSubmission(t *testing.T) {
 	f.assertState(pending, outbox.StatePending)
 	f.assertRefused(outbox.Submission{Payload: []byte("other"), Channel: "a", IdempotencyKey: "key"}, outbox.ErrInvalidSubmission)
 
+	f.catchUp()
 	f.runUntil(f.round + int(outbox.AcceptedReceiptLifetime/time.Second))
 	if len(f.stored.Sealed) != 0 || f.stage(submission).ID == expected.ID {
 		t.Errorf("%d sealed receipts outlived their lifetime", len(f.stored.Sealed))

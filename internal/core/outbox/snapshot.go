@@ -12,10 +12,12 @@ const writeRetryDelay = time.Second
 
 // writer tracks the one snapshot write that may be outstanding.
 type writer struct {
-	isDirty        bool
-	retryAt        clock.Local
-	storedChannels []Channel
-	outstanding    *Snapshot
+	isDirty     bool
+	retryAt     clock.Local
+	outstanding *Snapshot
+	// A failed write returns the channels to storedChannels. A successful one replaces
+	// those with outstandingChannels.
+	storedChannels, outstandingChannels []Channel
 	// A change is reported when the write that contains it has ended. finished
 	// awaits the next write; the other two are in the outstanding one.
 	finished           []Receipt
@@ -32,9 +34,13 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	if !w.isDirty || w.outstanding != nil || now < w.retryAt && len(w.finished) == 0 && !slices.ContainsFunc(outbox.entries, (*entry).isStoring) {
 		return nil
 	}
-	outbox.eraseExhaustedTags()
+	outbox.eraseExhaustedChannels()
+	w.outstandingChannels = slices.Clone(outbox.channels)
 	w.outstandingClosures, w.closures = w.closures, nil
-	w.outstanding = &Snapshot{Channels: slices.Clone(outbox.channels), Records: make([]Record, len(outbox.entries)), Sealed: outbox.restoredSealed}
+	w.outstanding = &Snapshot{
+		Channels: outbox.listDurableChannels(), CurrentUntil: outbox.takeCheckpoint(now),
+		Records: make([]Record, len(outbox.entries)), Sealed: outbox.restoredSealed,
+	}
 	for index, included := range outbox.entries {
 		if w.outstanding.Records[index] = included.Record; included.isStoring() {
 			w.outstanding.Records[index].Receipt.State = StatePending
@@ -54,7 +60,7 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 		return
 	}
 	if isStored {
-		w.storedChannels = w.outstanding.Channels
+		w.storedChannels = w.outstandingChannels
 		for _, stored := range w.outstandingStoring {
 			stored.Receipt.State = StatePending
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
@@ -79,6 +85,7 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	// A final state is true whether or not it could be stored.
 	outbox.receipts = append(outbox.receipts, w.outstandingFinal...)
 	w.outstanding, w.outstandingStoring, w.outstandingFinal, w.outstandingClosures = nil, nil, nil, nil
+	w.outstandingChannels = nil
 }
 
 func (e *entry) isStoring() bool { return e.Receipt.State == StateStoring }

@@ -39,14 +39,14 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := cmp.Or(outbox.checkSplits(channel), outbox.checkCapacity()); err != nil {
+	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity()); err != nil {
 		return Receipt{}, err
 	}
-	signed, err := message.Sign(outbox.Roster.NetworkID(), channel.Key, channel.Last, message.GetHour(now), submission.Payload)
+	signed, err := message.Sign(outbox.Roster.NetworkID(), channel.Key, channel.Last, outbox.drawHour(now), submission.Payload)
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
-	record := Record{Message: signed}
+	record := Record{Message: signed, SubmittedAt: now}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
@@ -56,7 +56,8 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true, submittedAt: now, admissionProbability: outbox.conditions.AdmissionProbability})
+	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability})
+	outbox.setCurrentUntil(now)
 	outbox.writer.isDirty = true
 	return record.Receipt, nil
 }

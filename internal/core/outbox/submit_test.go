@@ -69,12 +69,11 @@ func TestChannelCountsDownAndThenErasesItsKey(t *testing.T) {
 		}
 		f.store()
 		f.restart()
+		f.catchUp()
 		submission.IsUnlimited = true // it applies only to a new channel
 	}
 	f.assertRefused(submission, outbox.ErrChannelExhausted)
-	if expected := (outbox.Channel{Name: "a", Tag: f.stored.Records[0].Receipt.Tag, Last: message.Reference{Sequence: channelLength}}); f.stored.Channels[0] != expected {
-		t.Errorf("the exhausted channel is stored as %+v", f.stored.Channels[0])
-	}
+	f.assertOnlyDigest(f.stored.Channels[0])
 }
 
 func TestUnlimitedChannelOutlastsTheLimit(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -82,6 +83,10 @@ var (
 	ErrChannelExists     = errors.New("channel exists")
 )
 
+// CheckingChannelsReason is the reason of the BusyError while Outbox.IsCheckingChannels.
+const CheckingChannelsReason = "this node is checking that its stored channels are up to date; " +
+	"other broadcasts can be sent"
+
 // BusyError refuses a Submission that may succeed later.
 type BusyError struct {
 	Reason     string
@@ -94,6 +99,9 @@ func (err *BusyError) Error() string { return fmt.Sprintf("busy: %s", err.Reason
 // stored snapshot atomically, so that no erased record remains in any file.
 type Snapshot struct {
 	Channels []Channel
+	// CurrentUntil: the channels had no other broadcasts until this time. It is 0 if no
+	// channel is open and nothing is pending, and in the first file version.
+	CurrentUntil clock.Network
 	// Records are in submission order.
 	Records []Record
 	// Sealed are the receipts of accepted broadcasts that have no Record, newest
@@ -101,9 +109,11 @@ type Snapshot struct {
 	Sealed []SealedReceipt
 }
 
-// Channel is the signing state of a named channel.
+// Channel is the signing state of a named channel. In a Snapshot, an exhausted channel
+// has only its NameDigest, or its Name in the first file version.
 type Channel struct {
 	Name        string
+	NameDigest  NameDigest
 	Key         message.ChannelKey
 	Tag         message.Tag
 	IsUnlimited bool
@@ -119,6 +129,8 @@ type Record struct {
 	// Message is nil unless the broadcast is pending, or has failed and a successor
 	// in its channel may need it.
 	Message *message.Message
+	// SubmittedAt is 0 unless the broadcast is pending, and in the first file version.
+	SubmittedAt clock.Network
 	// Sealed is zero if the submission had no idempotency key.
 	Sealed SealedReceipt
 }

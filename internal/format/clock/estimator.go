@@ -20,6 +20,9 @@ const (
 	// settleSampleCount is how long an estimate must last before it is settled. The
 	// honest members undo a wrong step within a window or two.
 	settleSampleCount = 16 * windowSize
+	// maxDisagreementRun disagreeing samples in a row show that the local clock has stopped
+	// or jumped, as in a frozen virtual machine. 35% of liars reach it once in 300,000 samples.
+	maxDisagreementRun = 12
 	// maxAnchorPull bounds the pull toward the members' uncorrected clocks. Without
 	// it, nodes that only follow each other would drift together.
 	maxAnchorPull = 10 * time.Millisecond
@@ -35,6 +38,8 @@ type Estimator struct {
 	sampleCount    int
 	// stepSampleIndex is the value of sampleCount at the last step.
 	stepSampleIndex int
+	// disagreementRun counts the latest samples, in a row, that disagreed with offset.
+	disagreementRun int
 	offset          time.Duration
 	// majorityOffset is the value of offset at the last Update with a majority.
 	majorityOffset time.Duration
@@ -58,12 +63,14 @@ func applyOffset(now Local, offset time.Duration) Instant {
 }
 
 // IsSynchronized reports whether enough members agree with the estimate.
-func (estimator *Estimator) IsSynchronized() bool { return estimator.isSynchronized }
+func (estimator *Estimator) IsSynchronized() bool {
+	return estimator.isSynchronized && estimator.disagreementRun < maxDisagreementRun
+}
 
 // IsSettled reports whether the estimate has lasted long enough to justify what
 // cannot be undone. Liars can win one window, but not many in a row.
 func (estimator *Estimator) IsSettled() bool {
-	return estimator.isSynchronized && estimator.sampleCount-estimator.stepSampleIndex >= settleSampleCount
+	return estimator.IsSynchronized() && estimator.sampleCount-estimator.stepSampleIndex >= settleSampleCount
 }
 
 // DiscardSamples keeps the offset, which new samples must confirm or correct.
@@ -78,6 +85,9 @@ func (estimator *Estimator) AddSample(sentAt, receivedAt Local, remote Instant) 
 	estimator.networkOffsets[index] = min(max(Local(remote.Network).Sub(midpoint), -maxOffset), maxOffset)
 	estimator.localOffsets[index] = min(max(remote.Local.Sub(midpoint), -maxOffset), maxOffset)
 	estimator.sampleCount++
+	if estimator.disagreementRun++; estimator.agreesWith(estimator.networkOffsets[index]) {
+		estimator.disagreementRun = 0
+	}
 }
 
 // Update recomputes the estimate from the samples added so far. answeredShare is the share of
@@ -99,7 +109,7 @@ func (estimator *Estimator) Update(hasMajority bool, answeredShare float64) {
 
 func (estimator *Estimator) setOffset(offset time.Duration) {
 	if !estimator.agreesWith(offset) {
-		estimator.stepSampleIndex = estimator.sampleCount
+		estimator.stepSampleIndex, estimator.disagreementRun = estimator.sampleCount, 0
 	}
 	estimator.offset = offset
 }

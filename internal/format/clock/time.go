@@ -8,7 +8,7 @@ import (
 )
 
 // Local is a node's own time in nanoseconds since the Unix epoch: the wall
-// clock at start-up plus the monotonic time since. It never decreases within
+// clock at start-up plus the time since, suspends included. It never decreases within
 // one process, so all timeouts use it.
 type Local int64
 

@@ -217,6 +217,7 @@ func TestMetricsDoNotMarkASender(t *testing.T) {
 	}
 	fixture.sendRequest("POST", "/v1/broadcasts", "tip")
 	backend.status.PendingCount = 1
+	backend.status.IsReady, backend.status.Warnings = false, []node.Warning{{Code: node.WarningCheckingChannels}}
 	if after := readNodeMetrics(); after != before {
 		t.Errorf("metrics changed with a submission:\n%s", after)
 	}

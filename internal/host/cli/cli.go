@@ -125,12 +125,16 @@ func decodeRawString(decodeContext *kong.DecodeContext, target reflect.Value) er
 	return nil
 }
 
-// newSignalContext returns a context that ends on SIGINT or SIGTERM. A second
+// newSignalContext returns a context that ends on SIGINT, SIGTERM or SIGHUP. A second
 // signal terminates the process at once. A closed output pipe does not, because
 // that would skip the command's clean-up.
 func newSignalContext() (context.Context, context.CancelFunc) {
 	signal.Ignore(syscall.SIGPIPE)
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // under nohup, the process is meant to outlive its terminal
+		stopSignals = append(stopSignals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	context.AfterFunc(ctx, stop)
 	return ctx, stop
 }

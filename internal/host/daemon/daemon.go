@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"time"
 
 	"treecast/internal/admin/rotation"
 	"treecast/internal/core/node"
@@ -95,7 +94,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return err
 	}
 	nodeConfig.TokenScheme = &issuingScheme{Scheme: &rsatoken.Scheme{Transport: member.keys.Transport, Logger: daemon.logger}}
-	local := localClock{start: time.Now()}
+	local := newLocalClock(readUptime)
 	var core node.Core = node.New(nodeConfig, local.readTime())
 	if options.WrapCore != nil {
 		core = options.WrapCore(core, nodeConfig)

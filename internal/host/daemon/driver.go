@@ -39,13 +39,6 @@ type network interface {
 	SetRoster(members *roster.Roster)
 }
 
-// localClock reads clock.Local.
-type localClock struct{ start time.Time }
-
-func (local localClock) readTime() clock.Local {
-	return clock.Local(local.start.UnixNano()).Add(time.Since(local.start))
-}
-
 // driver runs the core and the network under one mutex. One goroutine polls the
 // network and calls Tick; the API and the disk run their events on their own.
 type driver struct {

@@ -92,7 +92,7 @@ func (calls *recordingNetwork) Dial(roster.Index)                        { calls
 // when the daemon would fail.
 func startBackend(t *testing.T, writeErr error) (context.Context, *backend, *scriptedCore) {
 	core := &scriptedCore{nextTick: clock.Never}
-	driver := newDriver(core, &recordingNetwork{}, localClock{time.Now()})
+	driver := newDriver(core, &recordingNetwork{}, newFakeClock())
 	ctx, fail := context.WithCancelCause(t.Context())
 	t.Cleanup(startWorker(func(ctx context.Context) { driver.runLoop(ctx, time.Sleep) }))
 	waitForFirstWrite := sync.OnceFunc(func() { time.Sleep(writeDuration) })
@@ -115,7 +115,7 @@ func TestActionsAreAppliedInOrder(t *testing.T) {
 		Dials: make([]roster.Index, 1), Closes: make([]wire.LinkID, 1),
 		Frames: make([]wire.AddressedFrame, 1), Packets: make([]wire.AddressedPacket, 1),
 	}}
-	newDriver(core, &calls, localClock{time.Now()}).runEvent(func(clock.Local) {})
+	newDriver(core, &calls, newFakeClock()).runEvent(func(clock.Local) {})
 	if expected := []string{"packet", "frame", "close", "dial"}; !slices.Equal(calls, expected) {
 		t.Errorf("got %v; expected %v", calls, expected)
 	}
@@ -153,7 +153,7 @@ func (core *scriptedCore) HandlePacket(now clock.Local, _ roster.Index, _ wire.P
 
 func TestInputIsDatedBeforeADueTickUnlessTheNodeStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		core, local := &scriptedCore{}, localClock{time.Now()}
+		core, local := &scriptedCore{}, newFakeClock()
 		driver := newDriver(core, &cellNetwork{}, local)
 		for lateness, expectedAge := range map[time.Duration]time.Duration{-time.Second: 0, 0: 1, time.Millisecond: time.Millisecond + 1, time.Second: maxBackdating} {
 			time.Sleep(time.Minute)
@@ -180,7 +180,7 @@ func (*slowNetwork) ReceivePackets(handler transport.Handler) time.Duration {
 
 func TestCellThatArrivesDuringASlowPollPrecedesTheTick(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		local := localClock{time.Now()}
+		local := newFakeClock()
 		slotEnd := local.readTime().Add(20 * time.Millisecond)
 		core := &scriptedCore{nextTick: slotEnd}
 		newDriver(core, &slowNetwork{}, local).poll()

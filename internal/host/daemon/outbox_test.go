@@ -18,7 +18,7 @@ func TestOutboxIsRewrittenOnAFixedScheduleAndConcealsReportedReceipts(t *testing
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		sleepUntil := func(second time.Duration) { time.Sleep(second*time.Second - time.Since(start)) }
-		driver := newDriver(&scriptedCore{nextTick: clock.Never, receipt: &outbox.Receipt{}}, &recordingNetwork{}, localClock{start})
+		driver := newDriver(&scriptedCore{nextTick: clock.Never, receipt: &outbox.Receipt{}}, &recordingNetwork{}, newFakeClock())
 		var writes []string
 		writer := newOutboxWriter(driver, outbox.Snapshot{}, func(snapshot *outbox.Snapshot) error {
 			writes = append(writes, fmt.Sprintf("%v: %d records, %d sealed", time.Since(start), len(snapshot.Records), len(snapshot.Sealed)))

@@ -12,10 +12,16 @@ import (
 	"treecast/internal/format/keys"
 )
 
-// formatVersion is the version of every file in a data directory.
-const formatVersion = 1
+// getFormatVersion returns the version in which this build writes the files with magic.
+// It reads all earlier versions too.
+func getFormatVersion(magic string) uint32 {
+	if magic == outboxMagic {
+		return 2
+	}
+	return 1
+}
 
-// The first bytes of each kind of file, which formatVersion follows.
+// The first bytes of each kind of file, which its version follows.
 const (
 	manifestMagic = "TCmanif\n"
 	segmentMagic  = "TCsegmt\n"
@@ -36,8 +42,11 @@ var (
 )
 
 func appendFileHeader(output []byte, magic string) []byte {
-	return byteOrder.AppendUint32(append(output, magic...), formatVersion)
+	return byteOrder.AppendUint32(append(output, magic...), getFormatVersion(magic))
 }
+
+// readFileVersion returns the version in the header with which data begins.
+func readFileVersion(data []byte) uint32 { return byteOrder.Uint32(data[len(manifestMagic):]) }
 
 // appendChecksum appends the CRC-32C of output[start:]. The seed binds the bytes
 // to their file and location, so that stale or misplaced data is invalid.
@@ -70,8 +79,8 @@ func decodeDocument(magic string, network keys.NetworkID, data []byte) ([]byte, 
 	if len(data) < fileHeaderSize+len(network)+checksumSize || !bytes.HasPrefix(data, []byte(magic)) {
 		return nil, fmt.Errorf("%w: invalid header", ErrCorrupt)
 	}
-	if version := byteOrder.Uint32(data[len(magic):]); version != formatVersion {
-		return nil, fmt.Errorf("%w %d; this build reads version %d", ErrUnknownVersion, version, formatVersion)
+	if version, newest := readFileVersion(data), getFormatVersion(magic); version == 0 || version > newest {
+		return nil, fmt.Errorf("%w %d; this build reads versions up to %d", ErrUnknownVersion, version, newest)
 	}
 	content, isValid := verifyChecksum(data, 0)
 	if !isValid {

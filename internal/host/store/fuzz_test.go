@@ -18,12 +18,12 @@ func getDocumentBody(f *testing.F, magic string, data []byte) []byte {
 }
 
 func FuzzDecodeDocument(f *testing.F) {
-	document := encodeDocument(outboxMagic, testNetwork, []byte("body"))
+	document := encodeDocument(manifestMagic, testNetwork, []byte("body"))
 	f.Add(document[:len(document)-checksumSize])
 	f.Fuzz(func(t *testing.T, content []byte) {
 		data := appendChecksum(slices.Clone(content), 0, 0)
-		if body, err := decodeDocument(outboxMagic, testNetwork, data); err == nil {
-			requireEqual(t, "the encoding is equal", bytes.Equal(encodeDocument(outboxMagic, testNetwork, body), data), true)
+		if body, err := decodeDocument(manifestMagic, testNetwork, data); err == nil {
+			requireEqual(t, "the encoding is equal", bytes.Equal(encodeDocument(manifestMagic, testNetwork, body), data), true)
 		}
 	})
 }

@@ -9,29 +9,45 @@ import (
 	"slices"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 )
 
 const outboxName = "outbox"
 
-// storedChannel is the fixed-size part of an outbox.Channel. The name follows it.
+// The stored types fix the file's layout, whatever becomes of the types of package outbox.
+
+// storedChannel is the fixed-size part of an outbox.Channel. The name follows it, and from
+// version 2 on a storedNameDigest.
 type storedChannel struct {
-	Key         message.ChannelKey
-	Tag         message.Tag
-	IsUnlimited bool
-	Last        message.Reference
-	Exposure    float32
+	Key, Tag     [32]byte
+	IsUnlimited  bool
+	LastSequence uint32
+	LastHour     uint32
+	LastDigest   [32]byte
+	Origin       [16]byte
+	Exposure     float32
 }
 
-// storedRecord is the fixed-size part of an outbox.Record. The message follows it.
+type storedNameDigest struct {
+	Salt, Hash [16]byte
+}
+
+// storedRecord is the fixed-size part of an outbox.Record. The message follows it, and
+// from version 2 on the time of submission.
 type storedRecord struct {
-	ID        message.ID
-	Tag       message.Tag
+	ID, Tag   [32]byte
 	Sequence  uint32
 	Remaining int64
-	State     outbox.State
-	Sealed    outbox.SealedReceipt
+	State     uint8
+	Sealed    storedSealedReceipt
+}
+
+type storedSealedReceipt struct {
+	Label      [16]byte
+	Nonce      [12]byte
+	Ciphertext [88]byte
 }
 
 // ReadOutbox returns the stored snapshot, which is empty if none was ever
@@ -72,22 +88,31 @@ func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
 func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot) []byte {
 	body := byteOrder.AppendUint32(nil, uint32(len(snapshot.Channels)))
 	for _, channel := range snapshot.Channels {
-		body = appendList(appendValue(body, storedChannel{channel.Key, channel.Tag, channel.IsUnlimited, channel.Last, channel.Exposure}), []byte(channel.Name))
+		body = appendChannel(body, channel)
 	}
 	body = byteOrder.AppendUint32(body, uint32(len(snapshot.Records)))
 	body = slices.Grow(body, getRecordsSize(snapshot.Records))
 	for _, stored := range snapshot.Records {
 		body = appendOutboxRecord(body, stored)
 	}
-	body = slices.Grow(byteOrder.AppendUint32(body, uint32(len(snapshot.Sealed))), len(snapshot.Sealed)*binary.Size(outbox.SealedReceipt{}))
+	body = slices.Grow(byteOrder.AppendUint32(body, uint32(len(snapshot.Sealed))), len(snapshot.Sealed)*binary.Size(storedSealedReceipt{}))
 	for _, sealed := range snapshot.Sealed {
 		body = appendSealedReceipt(body, sealed)
 	}
-	return encodeDocument(outboxMagic, network, body)
+	return encodeDocument(outboxMagic, network, byteOrder.AppendUint64(body, uint64(snapshot.CurrentUntil)))
+}
+
+func appendChannel(output []byte, channel outbox.Channel) []byte {
+	last := channel.Last
+	output = appendValue(output, storedChannel{
+		channel.Key, channel.Tag, channel.IsUnlimited,
+		last.Sequence, uint32(last.Hour), last.Digest, last.Origin, channel.Exposure,
+	})
+	return appendValue(appendList(output, []byte(channel.Name)), storedNameDigest(channel.NameDigest))
 }
 
 func getRecordsSize(records []outbox.Record) int {
-	size := len(records) * (binary.Size(storedRecord{}) + listCountSize)
+	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + binary.Size(clock.Network(0)))
 	for _, stored := range records {
 		size += len(getMessageBytes(stored))
 	}
@@ -100,7 +125,8 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	receipt, encoded := stored.Receipt, getMessageBytes(stored)
 	output = append(append(output, receipt.ID[:]...), receipt.Tag[:]...)
 	output = byteOrder.AppendUint64(byteOrder.AppendUint32(output, receipt.Sequence), uint64(receipt.Remaining))
-	return appendList(appendSealedReceipt(append(output, byte(receipt.State)), stored.Sealed), encoded)
+	output = appendList(appendSealedReceipt(append(output, byte(receipt.State)), stored.Sealed), encoded)
+	return byteOrder.AppendUint64(output, uint64(stored.SubmittedAt))
 }
 
 func appendSealedReceipt(output []byte, sealed outbox.SealedReceipt) []byte {
@@ -114,34 +140,62 @@ func getMessageBytes(stored outbox.Record) []byte {
 	return stored.Message.Bytes()
 }
 
+// decodeOutbox leaves the fields that version 1 lacks at zero, which package outbox expects.
 func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) {
 	body, err := decodeDocument(outboxMagic, network, data)
 	if err != nil {
 		return outbox.Snapshot{}, err
 	}
 	var snapshot outbox.Snapshot
-	input := &decoder{remaining: body}
+	input, version := &decoder{remaining: body}, readFileVersion(data)
 	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
-		stored, name := decodeValue[storedChannel](input), string(decodeList[byte](input))
-		snapshot.Channels = append(snapshot.Channels, outbox.Channel{Name: name, Key: stored.Key, Tag: stored.Tag, IsUnlimited: stored.IsUnlimited, Last: stored.Last, Exposure: stored.Exposure})
+		snapshot.Channels = append(snapshot.Channels, decodeChannel(input, version))
 	}
 	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
-		stored := decodeValue[storedRecord](input)
-		decoded := outbox.Record{
-			Receipt: outbox.Receipt{ID: stored.ID, Tag: stored.Tag, Sequence: stored.Sequence, Remaining: int(stored.Remaining), State: stored.State},
-			Sealed:  stored.Sealed,
-		}
-		if encoded := decodeList[byte](input); encoded != nil {
-			decoded.Message, input.err = message.ParseTrusted(network, encoded)
-		}
-		if stored.State > outbox.StateRefused {
-			input.err = fmt.Errorf("a record has the unknown state %d", uint8(stored.State))
-		}
-		snapshot.Records = append(snapshot.Records, decoded)
+		snapshot.Records = append(snapshot.Records, decodeOutboxRecord(network, input, version))
 	}
-	snapshot.Sealed = decodeList[outbox.SealedReceipt](input)
+	for _, sealed := range decodeList[storedSealedReceipt](input) {
+		snapshot.Sealed = append(snapshot.Sealed, outbox.SealedReceipt(sealed))
+	}
+	if version >= 2 {
+		snapshot.CurrentUntil = decodeValue[clock.Network](input)
+	}
 	if err := input.finish(); err != nil {
 		return outbox.Snapshot{}, err
 	}
 	return snapshot, nil
+}
+
+func decodeChannel(input *decoder, version uint32) outbox.Channel {
+	stored := decodeValue[storedChannel](input)
+	channel := outbox.Channel{
+		Name: string(decodeList[byte](input)), Key: stored.Key, Tag: stored.Tag,
+		IsUnlimited: stored.IsUnlimited, Exposure: stored.Exposure,
+		Last: message.Reference{
+			Sequence: stored.LastSequence, Hour: message.Hour(stored.LastHour),
+			Digest: stored.LastDigest, Origin: stored.Origin,
+		},
+	}
+	if version >= 2 {
+		channel.NameDigest = outbox.NameDigest(decodeValue[storedNameDigest](input))
+	}
+	return channel
+}
+
+func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) outbox.Record {
+	stored := decodeValue[storedRecord](input)
+	decoded := outbox.Record{Sealed: outbox.SealedReceipt(stored.Sealed), Receipt: outbox.Receipt{
+		ID: stored.ID, Tag: stored.Tag, Sequence: stored.Sequence,
+		Remaining: int(stored.Remaining), State: outbox.State(stored.State),
+	}}
+	if encoded := decodeList[byte](input); encoded != nil {
+		decoded.Message, input.err = message.ParseTrusted(network, encoded)
+	}
+	if version >= 2 {
+		decoded.SubmittedAt = decodeValue[clock.Network](input)
+	}
+	if decoded.Receipt.State > outbox.StateRefused {
+		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)
+	}
+	return decoded
 }

@@ -13,7 +13,7 @@ const stalledScore = -7
 // addSignedHour uses the hour in a message. If that hour ended well before the first attempt,
 // the message waited at a sender that could not send: one that was not running in between.
 func (a *analysis) addSignedHour(total scores, sent *broadcast) {
-	signedRound := a.GetRound((sent.Hour + 1).Start())
+	signedRound := a.GetRound((max(sent.Hour, sent.SignedHour) + 1).Start())
 	if len(a.Rounds) == 0 || sent.firstRound == 0 {
 		return
 	}

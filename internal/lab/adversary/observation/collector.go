@@ -74,14 +74,15 @@ func (collector *Collector) addMessage(body *message.Message, memberCount int) *
 	if !collector.IsObserved(body.Tag()) {
 		return seen
 	}
-	seen.ID, seen.Tag, seen.Sequence, seen.Hour = body.ID().String(), body.Tag().String(), body.Sequence(), body.Hour()
+	seen.ID, seen.Tag, seen.Sequence = body.ID().String(), body.Tag().String(), body.Sequence()
+	seen.setSignedHour(body.Hour())
 	return collector.storeMessage(seen, memberCount)
 }
 
 // storeMessage returns the stored message, which differs from seen if another colluder was first.
 func (collector *Collector) storeMessage(seen *Message, memberCount int) *Message {
 	if collector.isStreaming {
-		seen.unwritten = &messageUpdate{Digest: seen.Digest, ID: seen.ID, Tag: seen.Tag, Sequence: seen.Sequence, Hour: seen.Hour}
+		seen.unwritten = &messageUpdate{Digest: seen.Digest, ID: seen.ID, Tag: seen.Tag, Sequence: seen.Sequence, Hour: seen.SignedHour}
 	} else {
 		seen.AnnouncedMs, seen.Requesters = make([]uint32, memberCount), NewPeerSet(memberCount)
 	}
@@ -103,6 +104,7 @@ func (collector *Collector) BuildLog() *Log {
 	}
 	group.Wait()
 	for _, seen := range collector.messages.Range {
+		seen.(*Message).normalize()
 		log.Messages = append(log.Messages, seen.(*Message))
 	}
 	slices.SortFunc(log.Messages, func(a, b *Message) int {

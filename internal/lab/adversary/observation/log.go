@@ -5,6 +5,7 @@ package observation
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -84,11 +85,14 @@ type Hop struct {
 // Message is what colluders saw of one message.
 type Message struct {
 	// ID and Tag are in hexadecimal.
-	ID       string       `json:"id"`
-	Digest   Digest       `json:"digest,string"`
-	Tag      string       `json:"tag"`
-	Sequence uint32       `json:"sequence"`
-	Hour     message.Hour `json:"hour"`
+	ID       string `json:"id"`
+	Digest   Digest `json:"digest,string"`
+	Tag      string `json:"tag"`
+	Sequence uint32 `json:"sequence"`
+	// SignedHour can be an hour ahead of the announcements. Hour is the hour before it in
+	// that case and until the log is built, and otherwise the same.
+	SignedHour message.Hour `json:"signed_hour"`
+	Hour       message.Hour `json:"hour"`
 	// AnnouncedMs holds, by peer, the time of its first announcement to any colluder,
 	// from the start of Hour. It is 0 for none.
 	AnnouncedMs []uint32 `json:"announced_ms"`
@@ -103,6 +107,24 @@ type Message struct {
 // ToMs converts a time to the scale of AnnouncedMs.
 func (seen *Message) ToMs(t clock.Network) int64 {
 	return int64(t.Sub(seen.Hour.Start()) / time.Millisecond)
+}
+
+func (seen *Message) setSignedHour(hour message.Hour) {
+	seen.SignedHour, seen.Hour = hour, max(hour, 1)-1
+}
+
+// normalize moves Hour to SignedHour unless an announcement is earlier.
+func (seen *Message) normalize() {
+	shiftMs := uint32(seen.ToMs(seen.SignedHour.Start()))
+	if slices.ContainsFunc(seen.AnnouncedMs, func(ms uint32) bool { return ms != 0 && ms <= shiftMs }) {
+		return
+	}
+	seen.Hour = seen.SignedHour
+	for peer, announcedMs := range seen.AnnouncedMs {
+		if announcedMs != 0 {
+			seen.AnnouncedMs[peer] -= shiftMs
+		}
+	}
 }
 
 // addAnnouncement keeps the earliest time. It is safe for concurrent use.

@@ -100,7 +100,9 @@ func (collector *Collector) mergeMessage(update messageUpdate) error {
 		return fmt.Errorf("message %d lacks its ID or a time, or has a peer that the roster does not have", update.Digest)
 	}
 	if seen == nil {
-		seen = collector.storeMessage(&Message{ID: update.ID, Digest: update.Digest, Tag: update.Tag, Sequence: update.Sequence, Hour: update.Hour}, collector.memberCount)
+		seen = &Message{ID: update.ID, Digest: update.Digest, Tag: update.Tag, Sequence: update.Sequence}
+		seen.setSignedHour(update.Hour)
+		seen = collector.storeMessage(seen, collector.memberCount)
 	}
 	for index, peer := range update.Announcers {
 		seen.addAnnouncement(roster.Index(peer), int64(update.AnnouncedMs[index]))

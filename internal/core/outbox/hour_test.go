@@ -1,0 +1,137 @@
+package outbox_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/csprng"
+	"treecast/internal/format/message"
+)
+
+const roundsPerHour = int(time.Hour / time.Second)
+
+func TestShortOutageRarelyLeavesAPassedHour(t *testing.T) {
+	const sampleCount, outageRounds = 2000, 60
+	f, passedCount := newFixture(t), 0
+	for sample := range sampleCount {
+		// Every one of these outages crosses the full hour.
+		f.round, f.stored = roundsPerHour-1-sample%outageRounds, outbox.Snapshot{}
+		f.restart()
+		switch hour := f.submit("").Hour(); hour {
+		case startHour:
+			passedCount++
+		case startHour + 1:
+		default:
+			t.Fatalf("the signed hour is %d; an inbox takes %d or %d", hour, startHour, startHour+1)
+		}
+	}
+	if passedCount > sampleCount/50 {
+		t.Errorf("%d of %d messages carry the hour before the outage; expected about 1%%", passedCount, sampleCount)
+	}
+}
+
+// outages leave the outbox, in round 0, without a Tick or a network until resumeRound.
+var outages = map[string]func(f *fixture, resumeRound int){
+	"restart": func(f *fixture, resumeRound int) {
+		f.round = resumeRound
+		f.restart()
+	},
+	"suspend": func(f *fixture, resumeRound int) {
+		f.runUntil(1) // a burst has begun
+		f.round = resumeRound
+	},
+	"partition": func(f *fixture, resumeRound int) {
+		f.SetConditions(outbox.Conditions{NotReadyReason: "cut off"})
+		f.runUntil(resumeRound)
+		f.SetConditions(ready)
+	},
+}
+
+// measureDeferral returns the rounds until the first attempt of each message.
+func (f *fixture) measureDeferral(sent ...*message.Message) []int {
+	start := f.round
+	clear(f.attemptRounds)
+	for len(f.attemptRounds) < len(sent) && f.round < start+2*roundsPerHour {
+		f.runUntil(f.round + 1)
+	}
+	var delays []int
+	for _, waiting := range sent {
+		if len(f.attemptRounds[waiting.ID()]) == 0 {
+			f.t.Fatalf("sequence %d got no attempt", waiting.Sequence())
+		}
+		delays = append(delays, f.attemptRounds[waiting.ID()][0]-start)
+	}
+	return delays
+}
+
+func newLongLivedFixture(t *testing.T) *fixture {
+	f := newAnonymousFixture(t)
+	f.Roster.Parameters.MessageLifetimeHours = 24
+	f.restore(outbox.Snapshot{})
+	return f
+}
+
+func TestReleaseOfAPassedHourDoesNotShowWhenTheNodeReturned(t *testing.T) {
+	const sampleCount, resumeRound = 40, roundsPerHour + 10
+	f := newLongLivedFixture(t)
+	for name, interrupt := range outages {
+		var delays []int
+		for sample := range sampleCount {
+			f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
+			f.restore(outbox.Snapshot{})
+			sent := f.submit("")
+			interrupt(f, resumeRound)
+			delays = append(delays, f.measureDeferral(sent)...)
+		}
+		// The Kolmogorov-Smirnov distance from the uniform distribution, at a level of 1%.
+		slices.Sort(delays)
+		for index, delay := range delays {
+			if math.Abs(float64(delay)/float64(roundsPerHour)-float64(index)/sampleCount) > 1.63/math.Sqrt(sampleCount) {
+				t.Fatalf("%s: the delays are %v s; expected a uniform spread over an hour", name, delays)
+			}
+		}
+	}
+}
+
+func TestDeferralCoversOnlyAnonymousBroadcastsWithAPassedHourAndTheirSuccessors(t *testing.T) {
+	f := newLongLivedFixture(t)
+	passed := f.submit("a")
+	f.stage(outbox.Submission{Payload: tip, Channel: "named", IsUnlimited: true})
+	f.store()
+	named := f.stored.Records[1].Message
+	f.round = roundsPerHour + 10
+	successor, recent := f.submit("a"), f.submit("")
+	f.restart()
+	f.catchUp()
+	f.assertBusy(nextInChannel)
+	if delays := f.measureDeferral(named, recent); !f.HasDeferred() || slices.Max(delays) > 2*burstSize {
+		t.Fatalf("HasDeferred is %t, and the other broadcasts waited for %v rounds", f.HasDeferred(), delays)
+	}
+	f.receive(named)
+	f.receive(recent)
+	f.runUntil(f.round + burstSize)
+	if delays := f.measureDeferral(passed, successor); delays[0] < 60 || delays[1] < delays[0] {
+		t.Errorf("the broadcast waited for %d rounds, and its successor for %d", delays[0], delays[1])
+	}
+}
+
+func TestDeferralLeavesTimeBeforeExpiry(t *testing.T) {
+	f := newLongLivedFixture(t)
+	sent := f.submit("")
+	outages["restart"](f, 25*roundsPerHour-14*60) // it fails 4 minutes later
+	if delay := f.measureDeferral(sent)[0]; delay > 2*60+retryRounds+treeRounds {
+		t.Errorf("the broadcast waited for %d rounds; expected at most half of its remaining 4 minutes", delay)
+	}
+}
+
+func TestExpiredBroadcastGetsNoAttemptAfterARestart(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	outages["restart"](f, 3*roundsPerHour)
+	f.runUntil(f.round + acceptRound)
+	f.assertState(sent, outbox.StateFailed)
+	f.assertAttempts(sent)
+}

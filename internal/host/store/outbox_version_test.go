@@ -1,0 +1,66 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"reflect"
+	"testing"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+)
+
+// newVersion1Snapshot returns the content of testdata/outbox-version-1, which the first release wrote.
+func newVersion1Snapshot(t *testing.T) outbox.Snapshot {
+	sent, err := message.Sign(testNetwork, message.ChannelKey{1}, message.Reference{}, 500_000, []byte("tip"))
+	requireNoError(t, err)
+	receipt := outbox.Receipt{
+		ID: sent.ID(), Tag: sent.Tag(), Sequence: 1, Remaining: outbox.UnlimitedRemaining, State: outbox.StatePending,
+	}
+	return outbox.Snapshot{
+		Channels: []outbox.Channel{
+			{Name: "open", Key: message.ChannelKey{1}, Tag: sent.Tag(), IsUnlimited: true, Last: sent.Reference(), Exposure: 2.5},
+			{Name: "exhausted", Last: message.Reference{Sequence: 32}},
+		},
+		Records: []outbox.Record{
+			{Receipt: receipt, Message: sent, Sealed: outbox.SealedReceipt{Label: [16]byte{2}, Nonce: [12]byte{3}}},
+		},
+		Sealed: []outbox.SealedReceipt{{Label: [16]byte{4}, Ciphertext: [88]byte{5}}},
+	}
+}
+
+func newVersion2Snapshot(t *testing.T) outbox.Snapshot {
+	snapshot := newVersion1Snapshot(t)
+	snapshot.Channels[1] = outbox.Channel{NameDigest: outbox.NameDigest{Salt: [16]byte{6}, Hash: [16]byte{7}}}
+	snapshot.Records[0].SubmittedAt, snapshot.CurrentUntil = 8, 9
+	return snapshot
+}
+
+func requireOutboxFile(t *testing.T, path string, expected outbox.Snapshot) []byte {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	requireNoError(t, err)
+	actual, err := decodeOutbox(testNetwork, data)
+	requireNoError(t, err)
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s holds %+v; expected %+v", path, actual, expected)
+	}
+	return data
+}
+
+func TestOutboxOfVersion1IsReadWhole(t *testing.T) {
+	requireOutboxFile(t, "testdata/outbox-version-1", newVersion1Snapshot(t))
+}
+
+func TestOutboxOfVersion2HasFixedBytes(t *testing.T) {
+	snapshot := newVersion2Snapshot(t)
+	expected := requireOutboxFile(t, "testdata/outbox-version-2", snapshot)
+	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot), expected), true)
+}
+
+func TestOutboxOfALaterVersionIsRefused(t *testing.T) {
+	data := encodeOutbox(testNetwork, &outbox.Snapshot{})
+	data[fileHeaderSize-1]++
+	_, err := decodeOutbox(testNetwork, data)
+	requireError(t, err, ErrUnknownVersion)
+}
