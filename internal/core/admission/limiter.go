@@ -56,6 +56,7 @@ type Limiter struct {
 	wasOverload bool
 	// One bit per probe reply, the newest lowest.
 	strictReports, enforcedReports, issuedReports uint32
+	saturation                                    saturationTest
 }
 
 // NewLimiter returns a Limiter that has seen no flood.
@@ -69,6 +70,7 @@ func NewLimiter(members *roster.Roster) *Limiter {
 func (limiter *Limiter) SetRoster(members *roster.Roster) {
 	limiter.hasTokens, limiter.roundDuration = members.HasTokens(), roster.ToDuration(members.Parameters.RoundMs)
 	limiter.thresholdRate = float64(members.Parameters.MaxBroadcastRate) * float64(members.Parameters.TokenThresholdPercent) / 100
+	limiter.saturation.faultBound = members.Parameters.FaultBound
 }
 
 // RecordMessage counts one new message, with or without a token.
@@ -81,20 +83,30 @@ func (limiter *Limiter) RecordMessage(now clock.Local) {
 		}
 		return
 	}
-	isRepeat, tolerated := limiter.strictDuration > 0 && now.Sub(limiter.strictUntil) <= maxStrictDuration, max(burstDuration, limiter.roundDuration)
-	if limiter.wasOverload && now >= limiter.strictUntil {
-		isRepeat = false // the broadcasts that waited for a token are now sent without one
-	}
-	if isRepeat {
+	tolerated := max(burstDuration, limiter.roundDuration)
+	if limiter.isRepeat(now) {
 		tolerated = limiter.roundDuration
 	}
-	toleratedCount := max(limiter.thresholdRate*tolerated.Seconds(), minBurstCount)
-	if limiter.excessCount <= toleratedCount {
-		return
+	if toleratedCount := max(limiter.thresholdRate*tolerated.Seconds(), minBurstCount); limiter.excessCount > toleratedCount {
+		limiter.excessCount = toleratedCount
+		limiter.triggerStrictMode(now, graceDuration)
 	}
-	switch limiter.excessCount = toleratedCount; {
-	case !isRepeat:
-		limiter.excessCount, limiter.strictDuration, limiter.graceUntil = 0, minStrictDuration, now.Add(graceDuration)
+}
+
+// isRepeat reports whether a flood at now continues an earlier one.
+func (limiter *Limiter) isRepeat(now clock.Local) bool {
+	if limiter.wasOverload && now >= limiter.strictUntil {
+		return false // the broadcasts that waited for a token are now sent without one
+	}
+	return limiter.strictDuration > 0 && now.Sub(limiter.strictUntil) <= maxStrictDuration
+}
+
+// triggerStrictMode starts strict mode, or extends it to holdDuration from now. A first
+// strict mode is enforced after grace.
+func (limiter *Limiter) triggerStrictMode(now clock.Local, grace time.Duration) {
+	switch {
+	case !limiter.isRepeat(now):
+		limiter.excessCount, limiter.strictDuration, limiter.graceUntil = 0, minStrictDuration, now.Add(grace)
 		limiter.strictUntil = limiter.graceUntil.Add(minStrictDuration)
 	case now >= limiter.strictUntil:
 		limiter.strictDuration = min(2*limiter.strictDuration, maxStrictDuration)
@@ -135,6 +147,9 @@ func (limiter *Limiter) GetReport(now clock.Local) (report wire.FloodReport) {
 			report |= wire.ReportEnforced
 		}
 	}
+	if limiter.saturation.isLocallySaturated {
+		report |= wire.ReportSaturated
+	}
 	return report
 }
 
@@ -143,6 +158,7 @@ func (limiter *Limiter) RecordReport(report wire.FloodReport) {
 	limiter.strictReports = limiter.strictReports<<1 | uint32(min(report&wire.ReportStrict, 1))
 	limiter.enforcedReports = limiter.enforcedReports<<1 | uint32(min(report&wire.ReportEnforced, 1))
 	limiter.issuedReports = limiter.issuedReports<<1 | uint32(min(report&wire.ReportIssued, 1))
+	limiter.saturation.recordReport(report&wire.ReportSaturated != 0)
 }
 
 // AreTokensRequired reports whether most relays are in strict mode.

@@ -3,7 +3,7 @@
 // Each side of a link announces its log by salted short IDs (announce.go). The
 // other side queues the ones that it lacks (offer.go), pulls each from one
 // neighbor (pull.go, serve.go), and acknowledges cumulatively. Catch-up is the
-// same exchange from an earlier position, and the acknowledgements are the
+// same exchange from an earlier position, which new messages do not wait for
 // evidence of spread on which acceptance rests (progress.go). During a flood,
 // messages need rate-limit tokens (strict.go), and a later review recovers what was
 // refused although the network holds it (review.go, listing.go).
@@ -81,11 +81,12 @@ type Gossip struct {
 	repairs        []*repair
 	deadlocks      recent.Map[message.Key, deadlock] // by repair.key
 	declineRetry   declineRetry
-	tracedKeys     map[message.Key]bool // by findMissingAncestor, in this sweep
 	replyLatency   time.Duration
 	holders        holderTable
 	isFlooded      bool // as of the last sweep
 	refusedHolders recent.Map[message.Key, holderSet]
+	// saturationExpiresAt is when a catch-up stops counting as the result of saturation.
+	saturationExpiresAt clock.Local
 
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
@@ -134,6 +135,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.renewAllowances(now.Local)
 		gossip.reviewFlood(now.Local)
 		gossip.updateProgress(now)
+		gossip.updateSaturation(now)
 		gossip.resampleIfDenied(now)
 		gossip.pullRoster(now.Local)
 		gossip.dialNeighbors(now.Local)

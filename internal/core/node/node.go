@@ -130,7 +130,8 @@ func New(config Config, now clock.Local) *Node {
 	})
 	node.monitorConfig = monitor.Config{Identity: config.Identity, Random: newGenerator(), Output: &node.output, Availability: node.availability}
 	node.updateMonitor()
-	node.wallet, node.issuer = token.NewWallet(config.TokenScheme, config.Roster, newGenerator(), config.TokenStock), token.NewIssuer(config.TokenScheme, config.Roster)
+	node.wallet = token.NewWallet(config.TokenScheme, config.Roster, newGenerator(), config.TokenStock)
+	node.issuer = token.NewIssuer(config.TokenScheme, config.Roster, config.UploadMbitPerSecond)
 	node.outbox.Wallet, node.gossip.Verifier = node.wallet, token.NewVerifier(config.TokenScheme, config.Roster, message.Salt(newGenerator().Uint64()))
 	return node
 }

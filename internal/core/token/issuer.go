@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/core/recent"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
@@ -16,13 +17,17 @@ const (
 	calmTokenInterval = time.Hour / StockSize
 	// At least minKeptReplyCount replies are kept for members that repeat their request.
 	minKeptReplyCount = 1024
+	// maxUploadShare of the directory's uplink may carry signatures. Replies are datagrams, so
+	// without this limit they would displace its links, probes and bitmaps.
+	maxUploadShare = 0.25
 )
 
 // Issuer signs each member's allowance of tokens. It runs on the directory, and
 // stores nothing: after a restart every member may draw one more stock.
 type Issuer struct {
-	scheme  Scheme
-	members *roster.Roster
+	scheme              Scheme
+	members             *roster.Roster
+	uploadMbitPerSecond float64
 	// accounts is indexed by member, and total limits all of them together.
 	accounts []account
 	total    account
@@ -43,14 +48,14 @@ type pendingReply struct {
 }
 
 // NewIssuer returns an Issuer at which every member may draw a full stock.
-func NewIssuer(scheme Scheme, members *roster.Roster) *Issuer {
-	return &Issuer{scheme: scheme, members: members}
+func NewIssuer(scheme Scheme, members *roster.Roster, uploadMbitPerSecond float64) *Issuer {
+	return &Issuer{scheme: scheme, members: members, uploadMbitPerSecond: uploadMbitPerSecond}
 }
 
 // SetRoster changes the members and their allowance. A new key clears all accounts.
 func (issuer *Issuer) SetRoster(members *roster.Roster) {
 	if members.TokenKey.Modulus != issuer.members.TokenKey.Modulus {
-		*issuer = *NewIssuer(issuer.scheme, members)
+		*issuer = *NewIssuer(issuer.scheme, members, issuer.uploadMbitPerSecond)
 	}
 	issuer.members = members
 }
@@ -86,21 +91,27 @@ func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFirstReq
 		return false
 	}
 	issuer.accounts = append(issuer.accounts, make([]account, issuer.members.MemberCount()-len(issuer.accounts))...)
-	member, interval, issueRate := &issuer.accounts[from], issuer.members.GetTokenInterval(), issuer.members.GetTokenIssueRate()
+	member, interval, issueRate := &issuer.accounts[from], issuer.members.GetTokenInterval(), issuer.getIssueRate()
 	if !isFlooded {
 		interval = max(interval, calmTokenInterval)
 	}
 	member.credit(now, interval)
-	issuer.total.credit(now, time.Second/time.Duration(issueRate))
+	issuer.total.credit(now, time.Duration(float64(time.Second)/issueRate))
 	// When requests exceed token_issue_rate, those who have drawn least come first.
 	priority := 1 - member.debt/StockSize
-	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= priority*float64(issueRate) ||
+	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= priority*issueRate ||
 		!issuer.fairness.admitBatch(issuer.members, from, isFirstRequest, len(issuer.signing)) {
 		return false
 	}
 	member.debt += wire.TokenBatchSize
 	issuer.total.debt += wire.TokenBatchSize
 	return true
+}
+
+// getIssueRate returns the tokens per second that the roster and the uplink allow.
+func (issuer *Issuer) getIssueRate() float64 {
+	uploadRate := maxUploadShare * issuer.uploadMbitPerSecond * 1e6 / 8 / message.IssuerSignatureSize
+	return min(float64(issuer.members.GetTokenIssueRate()), uploadRate)
 }
 
 // credit deducts one token for each interval since the last call.

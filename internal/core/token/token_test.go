@@ -19,6 +19,8 @@ const (
 	memberCount  = 10
 	issueRate    = 20
 	tickInterval = 250 * time.Millisecond
+
+	uploadMbitPerSecond = 20
 )
 
 func newRoster(t *testing.T, keySerial uint8) *roster.Roster {
@@ -34,7 +36,7 @@ func newWallet(members *roster.Roster) *token.Wallet {
 func TestRequestsDoNotDependOnSpending(t *testing.T) {
 	members := newRoster(t, 0)
 	listRequestTimes := func(isSpending bool) (times []clock.Local) {
-		wallet, issuer := newWallet(members), token.NewIssuer(fasttoken.Scheme{}, members)
+		wallet, issuer := newWallet(members), token.NewIssuer(fasttoken.Scheme{}, members, uploadMbitPerSecond)
 		for now := clock.Local(0); now < clock.Local(time.Hour); now = now.Add(tickInterval) {
 			isFlooded := now > clock.Local(20*time.Minute) && now < clock.Local(22*time.Minute)
 			if request := wallet.TakeRequest(now, isFlooded); request != nil {
@@ -102,7 +104,7 @@ func TestRepeatedRequestsDoNotStayInStep(t *testing.T) {
 
 func TestIssuerBoundsAGreedyMember(t *testing.T) {
 	for isFlooded, expected := range map[bool]int{false: 2 * token.StockSize, true: token.StockSize + 3600*issueRate/memberCount} {
-		issuer, issuedCount := token.NewIssuer(fasttoken.Scheme{}, newRoster(t, 0)), 0
+		issuer, issuedCount := token.NewIssuer(fasttoken.Scheme{}, newRoster(t, 0), uploadMbitPerSecond), 0
 		for now := clock.Local(0); now < clock.Local(time.Hour); now = now.Add(tickInterval) {
 			request := &wire.TokenBatch{Nonce: uint64(now)}
 			if reply := issuer.HandleRequest(now, 1, request, isFlooded); reply != nil {

@@ -33,6 +33,8 @@ const (
 	ReportIssued
 	// ReportEnforced: as ReportStrict, but the grace period has ended.
 	ReportEnforced
+	// ReportSaturated: the relay cannot download new messages as fast as its neighbors announce them.
+	ReportSaturated
 	allReports = 1<<iota - 1
 )
 

@@ -42,3 +42,23 @@ func TestTokensBoundOneMembersFlood(t *testing.T) {
 		})
 	}
 }
+
+// The uplinks carry less than the threshold rate, so the count of messages never shows this flood.
+func TestTokensBoundAFloodOnThinUplinks(t *testing.T) {
+	t.Parallel()
+	plan := scenariotest.ParsePlan(t, `
+		peers = 50
+		cipher_suite = "fast"
+		drain_limit_s = 30
+		adversary = {share = 0.1, behavior = "inject", count = 2, probability = 0.04, start_s = 3}
+		network = {round_trip_ms = [30, 160], uplink_mbit = 3}
+		parameters = {fanout = [3]}
+		[[phase]]
+		duration_s = 70
+		rate = 2
+		payload_size = 100`)
+	report := runSimulation(t, plan, 1, newSimulatedAdversary(t, plan).WrapCore).Report
+	if len(report.Violations) > 0 || report.Accepted < report.Submitted*2/3 {
+		t.Errorf("expected no violation and two thirds accepted:\n%s", report.FormatSummary())
+	}
+}

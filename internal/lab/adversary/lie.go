@@ -35,7 +35,7 @@ func (behavior *liar) RewriteActions(_ clock.Local, actions *node.Actions) {
 		if outgoing.Packet.ProbeReply != nil {
 			reply := *outgoing.Packet.ProbeReply
 			reply.Time = clock.Instant{Local: reply.Time.Local.Add(behavior.clockError), Network: reply.Time.Network.Add(behavior.clockError)}
-			reply.MissedUntil, reply.Flood = endOfTime, wire.ReportStrict|wire.ReportEnforced
+			reply.MissedUntil, reply.Flood = endOfTime, wire.ReportStrict|wire.ReportEnforced|wire.ReportSaturated
 			actions.Packets[index].Packet.ProbeReply = &reply
 		}
 	}

@@ -1,0 +1,35 @@
+package gossip
+
+import (
+	"slices"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
+)
+
+// updateSaturation tells the limiter whether this node has fallen behind because messages are
+// announced faster than it can download them. A catch-up that began with a restart or an outage
+// looks the same, so it counts only if the node was saturated less than stallTimeout ago.
+func (gossip *Gossip) updateSaturation(now clock.Instant) {
+	isSaturated := gossip.GetLag() > backlogLag &&
+		(!gossip.progress.isCatchingUp || now.Local < gossip.saturationExpiresAt) &&
+		gossip.countLinks(func(l *link) bool { return l.hasDownloadBacklog(now.Network) }) >= gossip.dialer.getQuorum()
+	if isSaturated {
+		gossip.saturationExpiresAt = now.Local.Add(stallTimeout)
+	}
+	gossip.Limiter.UpdateSaturation(now.Local, isSaturated)
+}
+
+// hasDownloadBacklog reports whether this node is backlogLag behind a uniform neighbor, and has
+// bodies to download from it. A link that is silent or blocked by orphans has none.
+func (neighbor *link) hasDownloadBacklog(now clock.Network) bool {
+	r := &neighbor.receiver
+	return neighbor.isEvidence() && now.Sub(r.completeUntil) > backlogLag &&
+		(r.queues[wire.StreamLive].hasMissingBody() || r.queues[wire.StreamHistory].hasMissingBody())
+}
+
+func (queue *offerQueue) hasMissingBody() bool {
+	return slices.ContainsFunc(queue.getOffers(), func(queued offer) bool {
+		return queued.want != nil && (queued.want.state == wantMissing || queued.want.state == wantRequested)
+	})
+}
