@@ -17,8 +17,10 @@ type announcer struct {
 	salt     message.Salt
 	// next is the first position not yet announced, and settled the first that the
 	// neighbor has not acknowledged.
-	next, settled  [wire.StreamCount]uint64
-	historyEnd     uint64
+	next, settled [wire.StreamCount]uint64
+	historyEnd    uint64
+	// openedEnd is the end of the log when the streams started.
+	openedEnd      uint64
 	held           heldSet
 	settledAt      clock.Local
 	dueAt          clock.Local
@@ -29,6 +31,12 @@ type announcer struct {
 
 func (a *announcer) hasUnsettled() bool { return a.next != a.settled }
 
+// isHistory reports whether a position of stream was logged before the link was opened,
+// or is announced as history. Its body then has no priority over history.
+func (a *announcer) isHistory(stream wire.Stream, position uint64) bool {
+	return stream == wire.StreamHistory || stream == wire.StreamLive && position < a.openedEnd
+}
+
 // getHeldEnd returns the position before which the neighbor holds this node's log.
 func (a *announcer) getHeldEnd() inbox.Position {
 	if a.settled[wire.StreamHistory] < a.historyEnd {
@@ -38,17 +46,25 @@ func (a *announcer) getHeldEnd() inbox.Position {
 }
 
 // handleHello starts the streams. History covers what the neighbor may lack, and
-// also all that this node does not yet know to have spread.
+// also all that this node does not yet know to have spread. If that is long, the live
+// stream takes over its most recent part.
 func (gossip *Gossip) handleHello(now clock.Instant, neighbor *link, hello *wire.Hello) {
 	log, a := gossip.Log, &neighbor.announcer
 	a.hasHello, a.salt, a.historyEnd, a.settledAt = true, hello.Salt, uint64(log.End()), now.Local
-	a.next[wire.StreamLive] = a.historyEnd
+	a.openedEnd = a.historyEnd
 	a.next[wire.StreamHistory] = uint64(min(gossip.findLowerBound(hello.CompleteUntil), max(log.Progress().SpreadEnd, log.Start())))
 	_, a.next[wire.StreamOrphan] = gossip.Inbox.GetOrphanNumbers()
 	if neighbor.isQuiet = neighbor.isQuiet || hello.IsQuiet && !neighbor.isOutbound; neighbor.isQuiet {
 		a.next[wire.StreamHistory] = a.historyEnd
 	}
+	// A message that spread just before the link was opened may be accepted just after it.
+	recentStart := uint64(gossip.findLowerBound(now.Network.Add(-historyMargin)))
+	if recentStart > a.next[wire.StreamHistory]+catchUpWindow {
+		a.historyEnd = recentStart
+	}
+	a.next[wire.StreamLive] = a.historyEnd
 	a.settled = a.next
+	neighbor.server.logStart = log.Start()
 	gossip.sendRange(neighbor)
 	gossip.announce(now, neighbor)
 	phase := time.Duration(gossip.Random.IntN(announcePhaseCount))

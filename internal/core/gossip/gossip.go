@@ -4,6 +4,7 @@
 // other side queues the ones that it lacks (offer.go), pulls each from one
 // neighbor (pull.go, serve.go), and acknowledges cumulatively. Catch-up is the
 // same exchange from an earlier position, which new messages do not wait for
+// (ancestor.go, postpone.go). The acknowledgements are the
 // evidence of spread on which acceptance rests (progress.go). During a flood,
 // messages need rate-limit tokens (strict.go), and a later review recovers what was
 // refused although the network holds it (review.go, listing.go).
@@ -81,6 +82,7 @@ type Gossip struct {
 	repairs        []*repair
 	deadlocks      recent.Map[message.Key, deadlock] // by repair.key
 	declineRetry   declineRetry
+	tracedKeys     map[message.Key]bool // by findMissingAncestor, in this sweep
 	replyLatency   time.Duration
 	holders        holderTable
 	isFlooded      bool // as of the last sweep
@@ -166,6 +168,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	}
 	gossip.serve(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.serveListing(now.Local, neighbor)
+	gossip.serveAncestors(neighbor)
 	gossip.pull(now.Local, neighbor)
 	gossip.exchangeBitmaps(now, neighbor, frame)
 	gossip.piggybackAnnouncement(now, neighbor)
@@ -181,10 +184,13 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 	if frame.Range != nil {
 		neighbor.receiver.handleRange(frame.Range)
 	}
+	neighbor.server.ancestors.addQueries(frame.AncestorQueries)
+	gossip.handleAncestors(now, neighbor, frame.Ancestors)
 	return errors.Join(
 		gossip.handleBodies(now, neighbor, frame.Bodies),
 		gossip.handleRuns(now, neighbor, frame.Runs),
 		neighbor.handleDeclines(frame.Declines),
+		gossip.handleHistoryEnd(now.Local, neighbor, frame.HistoryEnd),
 		gossip.handleStatus(now, neighbor, frame.Status),
 		gossip.handleRequests(neighbor, frame.Requests),
 		gossip.handleQueries(now.Local, neighbor, frame.Queries),

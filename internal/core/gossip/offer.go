@@ -52,7 +52,7 @@ type offer struct {
 	want     *want // nil once the neighbor has said that it is unavailable
 }
 
-// repairQueue holds the offers that came as answers to queries or from a review. The queues before
+// repairQueue holds the offers that came as answers to queries, as ancestors or from a review. The queues before
 // it are indexed by wire.Stream.
 const repairQueue = wire.StreamCount
 
@@ -77,9 +77,10 @@ func (queue *offerQueue) getSettled() uint64 {
 
 // receiver is the receiving side of a link's streams.
 type receiver struct {
-	hasRange   bool
-	historyEnd uint64
-	queues     [wire.StreamCount + 1]offerQueue
+	hasRange bool
+	// historyEnd is liveStart until postponeOrphans extends it.
+	liveStart, historyEnd uint64
+	queues                [wire.StreamCount + 1]offerQueue
 
 	// unsynced becomes durable once the log is synced up to unsyncedEnd.
 	durable, unsynced [wire.StreamCount]uint64
@@ -112,19 +113,23 @@ func (r *receiver) handleRange(streamRange *wire.Range) {
 	if r.hasRange {
 		return
 	}
-	r.hasRange, r.historyEnd = true, streamRange.First[wire.StreamLive]
+	r.hasRange = true
+	r.liveStart = streamRange.First[wire.StreamLive]
+	r.historyEnd = r.liveStart
 	for stream, first := range streamRange.First {
 		r.queues[stream].next = first
 	}
 }
 
 func (r *receiver) addMark(until clock.Network, isPeerCaughtUp bool) {
+	r.isPeerCaughtUp = isPeerCaughtUp
 	added := mark{until: until, history: r.queues[wire.StreamHistory].next}
 	if added.history >= r.historyEnd {
 		added.live = r.queues[wire.StreamLive].next
+	} else if added.history >= r.liveStart {
+		return // until may cover postponed offers
 	}
 	r.marks = append(r.marks[:min(len(r.marks), maxMarkCount-1)], added)
-	r.isPeerCaughtUp = isPeerCaughtUp
 }
 
 // handleRuns queues an offer for each announced message that the log lacks.
@@ -307,6 +312,7 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 		}
 	}
 	for _, neighbor := range gossip.links {
+		gossip.postponeOrphans(now.Local, neighbor)
 		gossip.settleOffers(neighbor)
 	}
 }

@@ -153,6 +153,8 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 			gossip.recordRecovery(now.Local)
 		} else if result == inbox.ResultDelivered && !isLive {
 			neighbor.receiver.historyBodyAt = now.Local
+		} else if result == inbox.ResultOrphaned {
+			gossip.queryAncestors(neighbor, sent.queue, body)
 		}
 		p.hasSupplied = true
 	}

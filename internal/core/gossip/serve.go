@@ -31,18 +31,26 @@ type server struct {
 	// that only downloads costs a bounded number of copies. It is kept per stream,
 	// so that history cannot be requested at the priority of live traffic.
 	credit [wire.StreamCount]int
+	// The neighbor has earned history credit for creditedCount positions, of those from
+	// logStart on. Listings and answers can name one position any number of times.
+	creditedCount int
+	logStart      inbox.Position
 	// liveAllowance is the live bodies that the neighbor may get without waiting.
 	liveAllowance  float64
 	listingRequest *wire.ListingRequest // unanswered
+	ancestors      ancestorSearch
 }
 
 // addCredit accounts for count positions that this node has announced.
 func (gossip *Gossip) addCredit(neighbor *link, stream wire.Stream, count int) {
 	s := &neighbor.server
-	s.credit[stream] += creditPerAnnouncement * count
-	if stream != wire.StreamHistory {
+	if stream == wire.StreamHistory {
+		count = min(count, int(gossip.Log.End()-s.logStart)-s.creditedCount)
+		s.creditedCount += count
+	} else if !neighbor.announcer.isHistory(stream, neighbor.announcer.next[stream]-1) {
 		s.addLiveAllowance(liveShareFactor / float64(gossip.dialer.target) * float64(count))
 	}
+	s.credit[stream] += creditPerAnnouncement * count
 }
 
 func (s *server) addLiveAllowance(count float64) {
@@ -53,6 +61,8 @@ func (s *server) addLiveAllowance(count float64) {
 func (gossip *Gossip) renewAllowances(now clock.Local) {
 	for _, neighbor := range gossip.links {
 		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
+		neighbor.server.ancestors.readCount = 0
+		gossip.serveAncestors(neighbor)
 		gossip.serve(now, neighbor, wire.MaxRequestCount)
 	}
 }
@@ -97,10 +107,11 @@ func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
 	s, count := &neighbor.server, 0
 	for ; count < min(len(s.requests), maxCount); count++ {
 		next := s.requests[count]
-		if next.Stream != wire.StreamHistory && s.liveAllowance < 1 {
+		isHistory := neighbor.announcer.isHistory(next.Stream, next.Position)
+		if !isHistory && s.liveAllowance < 1 {
 			break
 		}
-		if !gossip.Uplink.HasSpare(now) && (next.Stream == wire.StreamHistory || gossip.Uplink.IsReserved(now)) {
+		if !gossip.Uplink.HasSpare(now) && (isHistory || gossip.Uplink.IsReserved(now)) {
 			gossip.scheduleServeRetry(now)
 			break
 		}
@@ -115,7 +126,7 @@ func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
 		}
 		if body != nil {
 			gossip.Uplink.Spend(now, len(body.Bytes()))
-			if next.Stream != wire.StreamHistory {
+			if !isHistory {
 				s.liveAllowance--
 			}
 		}

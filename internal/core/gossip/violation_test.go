@@ -48,6 +48,7 @@ func TestProtocolViolationClosesTheLinkAndLeavesNoState(t *testing.T) {
 		"request without credit":  {greeting, {Requests: []wire.Request{{}}}},
 		"premature settlement":    {greeting, {Status: &wire.Status{Settled: [wire.StreamCount]uint64{1}}}},
 		"answer without a query":  {greeting, {Answers: []wire.Answer{{}}}},
+		"unannounced history end": {greeting, {HistoryEnd: 1}},
 		"unrequested listing":     {greeting, {Listing: &wire.Listing{}}},
 		"second listing request":  {greeting, {ListingRequest: &wire.ListingRequest{}}, {ListingRequest: &wire.ListingRequest{}}},
 		"queries beyond a window": {greeting, queries, queries},
@@ -65,20 +66,28 @@ func TestProtocolViolationClosesTheLinkAndLeavesNoState(t *testing.T) {
 }
 
 func TestNeighborThatOnlyDownloadsGetsABoundedNumberOfCopies(t *testing.T) {
-	n := newNetwork(t)
-	target := n.peers[0]
-	n.release(target, n.signChain(1)...)
-	n.sendScripted(greeting)
-	servedCount := 0
-	for range 100 {
-		target.HandleFrame(n.now, scriptedLink, &wire.Frame{Requests: []wire.Request{{Stream: wire.StreamHistory}}})
-		target.Flush()
-		for _, sent := range target.Output.Take().Frames {
-			servedCount += len(sent.Frame.Bodies)
+	chain := newNetwork(t).signChain(1)
+	for name, repeated := range map[string]wire.Frame{
+		"nothing else":     {},
+		"listing requests": {ListingRequest: &wire.ListingRequest{}},
+		"queries":          {Queries: []message.Fingerprint{chain[0].Fingerprint()}},
+	} {
+		n := newNetwork(t)
+		target := n.peers[0]
+		n.release(target, chain...)
+		n.sendScripted(greeting)
+		repeated.Requests = []wire.Request{{Stream: wire.StreamHistory}}
+		servedCount := 0
+		for range 100 {
+			target.HandleFrame(n.now, scriptedLink, &repeated)
+			target.Flush()
+			for _, sent := range target.Output.Take().Frames {
+				servedCount += len(sent.Frame.Bodies)
+			}
 		}
-	}
-	if servedCount != creditPerAnnouncement {
-		t.Errorf("served %d copies of one message", servedCount)
+		if servedCount != creditPerAnnouncement {
+			t.Errorf("with %s, %d copies of one message were served; expected %d", name, servedCount, creditPerAnnouncement)
+		}
 	}
 }
 

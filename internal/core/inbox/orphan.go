@@ -30,6 +30,8 @@ type Orphan struct {
 	Tag                      message.Tag
 	// WasDeclined is set by gossip when a repair for this orphan ends in a decline.
 	WasDeclined bool
+	// IsPostponed is set by gossip when it leaves this orphan to a history stream.
+	IsPostponed bool
 	sequence    uint32
 	// body is nil once maxOrphanBodySize has forced it out.
 	body                *message.Message

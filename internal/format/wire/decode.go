@@ -96,9 +96,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	frame.Bodies = readList(reader, parts&hasBodies, "body count", MaxRequestCount, func() *message.Message {
 		return reader.readBody(network)
 	})
-	frame.Queries = readList(reader, parts&hasQueries, "query count", MaxQueryCount, func() message.Fingerprint {
-		return message.Fingerprint{Hour: reader.readHour(), High: reader.readFixed(), Low: reader.readFixed()}
-	})
+	frame.Queries = readList(reader, parts&hasQueries, "query count", MaxQueryCount, reader.readFingerprint)
 	frame.Answers = readList(reader, parts&hasAnswers, "answer count", MaxQueryCount, func() Answer {
 		return Answer{Presence: Presence(reader.readByte("presence", byte(PresenceLogged))), Position: reader.readPosition()}
 	})
@@ -126,10 +124,29 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	if parts&hasListing != 0 {
 		frame.Listing = reader.readListing()
 	}
+	reader.readCatchUpParts(frame, parts)
 	if parts&hasFields != 0 {
 		frame.UnknownFields = reader.readFields()
 	}
 	return frame
+}
+
+func (reader *frameReader) readFingerprint() message.Fingerprint {
+	return message.Fingerprint{Hour: reader.readHour(), High: reader.readFixed(), Low: reader.readFixed()}
+}
+
+func (reader *frameReader) readCatchUpParts(frame *Frame, parts uint64) {
+	frame.AncestorQueries = readList(reader, parts&hasAncestorQueries, "ancestor query count", MaxQueryCount,
+		reader.readFingerprint)
+	frame.Ancestors = readList(reader, parts&hasAncestors, "ancestor count", MaxAncestorCount, func() LogEntry {
+		position := reader.readPosition()
+		return LogEntry{position, message.Key{Hour: reader.readHour(), Short: message.ShortID(reader.readFixed())}}
+	})
+	if parts&hasHistoryEnd != 0 {
+		if frame.HistoryEnd = reader.readPosition(); frame.HistoryEnd == 0 {
+			reader.fail(errors.New("history end is 0 in a part that is marked present"))
+		}
+	}
 }
 
 func (reader *frameReader) readFields() []extension.Field {

@@ -25,6 +25,9 @@ const (
 	hasDeclines
 	hasListingRequest
 	hasListing
+	hasAncestorQueries
+	hasAncestors
+	hasHistoryEnd
 	hasFields
 	allParts = 1<<iota - 1
 )
@@ -57,6 +60,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
 		len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
 		len(frame.Declines) > 0, frame.ListingRequest != nil, frame.Listing != nil,
+		len(frame.AncestorQueries) > 0, len(frame.Ancestors) > 0, frame.HistoryEnd != 0,
 		len(frame.UnknownFields) > 0,
 	} {
 		if isPresent {
@@ -111,12 +115,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeVarint(uint64(len(encoded)))
 		writer.writeBytes(encoded)
 	}
-	writer.writeCount(len(frame.Queries))
-	for _, query := range frame.Queries {
-		writer.writeVarint(uint64(query.Hour))
-		writer.writeFixed(query.High)
-		writer.writeFixed(query.Low)
-	}
+	writer.writeFingerprints(frame.Queries)
 	writer.writeCount(len(frame.Answers))
 	for _, answer := range frame.Answers {
 		writer.writeByte(byte(answer.Presence))
@@ -130,9 +129,32 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeBytes(frame.Declines[index][:])
 	}
 	writer.writeListingParts(frame)
+	writer.writeCatchUpParts(frame)
 	fields := extension.Append(nil, frame.UnknownFields)
 	writer.writeCount(len(fields))
 	writer.writeBytes(fields)
+}
+
+func (writer *frameWriter) writeFingerprints(fingerprints []message.Fingerprint) {
+	writer.writeCount(len(fingerprints))
+	for _, fingerprint := range fingerprints {
+		writer.writeVarint(uint64(fingerprint.Hour))
+		writer.writeFixed(fingerprint.High)
+		writer.writeFixed(fingerprint.Low)
+	}
+}
+
+func (writer *frameWriter) writeCatchUpParts(frame *Frame) {
+	writer.writeFingerprints(frame.AncestorQueries)
+	writer.writeCount(len(frame.Ancestors))
+	for _, entry := range frame.Ancestors {
+		writer.writeVarint(entry.Position)
+		writer.writeVarint(uint64(entry.Key.Hour))
+		writer.writeFixed(uint64(entry.Key.Short))
+	}
+	if frame.HistoryEnd != 0 {
+		writer.writeVarint(frame.HistoryEnd)
+	}
 }
 
 func (writer *frameWriter) writeListingParts(frame *Frame) {

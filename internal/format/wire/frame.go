@@ -16,17 +16,19 @@ const Version = 2
 
 // Limits on one Frame. ParseFrame enforces them.
 const (
-	MaxFrameSize = 512 << 10
+	MaxFrameSize = 544 << 10
 	// MaxAnnouncedCount bounds the runs, and the short IDs of all runs together.
 	MaxAnnouncedCount = 4096
 	// MaxRequestCount bounds Requests, and also Bodies.
 	MaxRequestCount = 48
-	// MaxQueryCount bounds Queries, and also Answers.
+	// MaxQueryCount bounds Queries, and also Answers and AncestorQueries.
 	MaxQueryCount = 64
 	// MaxDeclineCount bounds Declines, over all frames of a link.
 	MaxDeclineCount = 64
 	// MaxListingCount bounds Listing.Keys.
 	MaxListingCount = 1024
+	// MaxAncestorCount bounds Ancestors.
+	MaxAncestorCount = 1024
 	// MaxBitmapSize holds one bit for each member of the largest roster.
 	MaxBitmapSize = 129 << 10
 	// MaxCertificateSize bounds RosterOffer.Certificate.
@@ -42,7 +44,8 @@ type Stream uint8
 
 // The streams, in the order in which their bodies are requested.
 const (
-	// StreamLive announces the log from where it ended when the link was set up.
+	// StreamLive announces the log from where it ended when the link was set up, or
+	// from shortly before if the history is long.
 	StreamLive Stream = iota
 	// StreamOrphan announces messages that still await their predecessor. Its
 	// positions number the announcer's orphans, not its log.
@@ -81,8 +84,21 @@ type Frame struct {
 	// Listing answers ListingRequest. One request may be unanswered at a time.
 	ListingRequest *ListingRequest
 	Listing        *Listing
+	// AncestorQueries name missing predecessors of orphans. Ancestors offer each such message
+	// after its own predecessors. They are hints: a query need not be answered.
+	AncestorQueries []message.Fingerprint
+	Ancestors       []LogEntry
+	// HistoryEnd, unless it is 0, extends the receiver's StreamHistory to this position, because
+	// the sender settles positions of StreamLive before it without having delivered them.
+	HistoryEnd uint64
 	// UnknownFields are the optional extension fields of a later release, which this build skips.
 	UnknownFields []extension.Field
+}
+
+// LogEntry is a message in the sender's log, with its key under the receiver's salt.
+type LogEntry struct {
+	Position uint64
+	Key      message.Key
 }
 
 // ListingRequest asks for the keys of the log entries from time From and position First on.
@@ -129,7 +145,7 @@ type Hello struct {
 }
 
 // Range gives the first position of each stream. StreamHistory ends where
-// StreamLive starts.
+// StreamLive starts, until a Frame.HistoryEnd extends it.
 type Range struct {
 	First [StreamCount]uint64
 	// MissedUntil: the announcer lacks messages delivered before this time.

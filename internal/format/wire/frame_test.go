@@ -42,6 +42,10 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		UnknownFields:  []extension.Field{{Tag: 1}, {Tag: extension.Critical - 1, Value: []byte("value")}},
 		ListingRequest: &wire.ListingRequest{From: math.MaxInt64, First: maxPosition},
 		Listing:        &wire.Listing{First: maxPosition - wire.MaxListingCount, Keys: []message.Key{{Hour: math.MaxUint32, Short: 1}, {}}},
+
+		AncestorQueries: []message.Fingerprint{{Hour: math.MaxUint32, High: 3, Low: 4}},
+		Ancestors:       []wire.LogEntry{{Position: maxPosition, Key: message.Key{Hour: math.MaxUint32, Short: 5}}},
+		HistoryEnd:      maxPosition,
 	}
 }
 
@@ -71,6 +75,10 @@ func TestFramesRoundTrip(t *testing.T) {
 			Bitmap:         drawList(t, "bitmap", rapid.Byte()),
 			ListingRequest: rapid.SampledFrom([]*wire.ListingRequest{nil, {}, full.ListingRequest}).Draw(t, "listingRequest"),
 			Listing:        rapid.SampledFrom([]*wire.Listing{nil, full.Listing, {Keys: drawList(t, "keys", rapid.Make[message.Key]())}}).Draw(t, "listing"),
+
+			AncestorQueries: drawList(t, "ancestorQueries", rapid.Make[message.Fingerprint]()),
+			Ancestors:       drawList(t, "ancestors", rapid.SampledFrom([]wire.LogEntry{{}, full.Ancestors[0]})),
+			HistoryEnd:      position.Draw(t, "historyEnd"),
 		}
 		encoded := wire.AppendFrame(nil, frame)
 		parsed, err := wire.ParseFrame(network, encoded)
@@ -93,6 +101,8 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, wire.MaxRequestCount), slices.Repeat(frame.Bodies, wire.MaxRequestCount)
 	frame.Queries, frame.Answers = slices.Repeat(frame.Queries, wire.MaxQueryCount), slices.Repeat(frame.Answers, wire.MaxQueryCount)
 	frame.Declines = slices.Repeat(frame.Declines, wire.MaxDeclineCount)
+	frame.AncestorQueries = slices.Repeat(frame.AncestorQueries, wire.MaxQueryCount)
+	frame.Ancestors = slices.Repeat(frame.Ancestors, wire.MaxAncestorCount)
 	frame.Listing.Keys = slices.Repeat(frame.Listing.Keys, wire.MaxListingCount/2)
 	frame.UnknownFields = []extension.Field{{Value: make([]byte, extension.MaxSize-4)}}
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)
