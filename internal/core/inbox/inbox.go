@@ -11,10 +11,6 @@ import (
 	"treecast/internal/format/roster"
 )
 
-// maxChannelGapCount bounds the unexpired channel gaps. At the limit, orphans
-// wait for their predecessor to expire instead of skipping it.
-const maxChannelGapCount = 1 << 15
-
 // Result is what became of a message that was added.
 type Result uint8
 
@@ -51,16 +47,10 @@ type Inbox struct {
 
 // New returns an Inbox that appends to log.
 func New(log Log, parameters roster.Parameters, counters *counter.Set) *Inbox {
-	inbox := &Inbox{
+	return &Inbox{
 		log: log, salt: log.Salt(), lifetimeHours: message.Hour(parameters.MessageLifetimeHours),
-		counters: counters, orphans: newOrphanSet(), channelGaps: map[message.Tag]Gap{},
+		counters: counters, orphans: newOrphanSet(), channelGaps: indexChannelGaps(log.ReadChannelGaps()),
 	}
-	for _, gap := range log.ReadChannelGaps() {
-		if gap.Sequence > inbox.channelGaps[gap.Tag].Sequence {
-			inbox.channelGaps[gap.Tag] = gap
-		}
-	}
-	return inbox
 }
 
 // GetKey returns this node's key for a fingerprint.
@@ -112,7 +102,10 @@ func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
 // SkipMessage gives up on a message that orphans are waiting for: it records a
 // gap and delivers the orphans.
 func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) {
-	if len(inbox.channelGaps) >= maxChannelGapCount {
+	if len(inbox.channelGaps) >= MaxChannelGapCount && !inbox.isTimeDoubtful {
+		inbox.dropExpiredChannelGaps(now) // any member can fill the table with those before a restart
+	}
+	if len(inbox.channelGaps) >= MaxChannelGapCount {
 		return
 	}
 	for _, held := range inbox.orphans.byPredecessor[key] {
@@ -140,11 +133,7 @@ func (inbox *Inbox) Expire(now clock.Network) {
 	// Keys outlive their messages by another lifetime, so that a successor can tell
 	// an expired predecessor that was delivered from one that was not.
 	inbox.log.ForgetHoursBefore(max(firstLiveHour, inbox.lifetimeHours) - inbox.lifetimeHours)
-	for tag, gap := range inbox.channelGaps {
-		if inbox.IsExpired(now, gap.Hour) {
-			delete(inbox.channelGaps, tag)
-		}
-	}
+	inbox.dropExpiredChannelGaps(now)
 	inbox.releaseOrphans(now)
 }
 

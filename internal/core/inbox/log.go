@@ -108,7 +108,8 @@ type Log interface {
 	// hours. The new FirstIndexedHour is durable before anything is dropped.
 	ForgetHoursBefore(hour message.Hour)
 	// ReadChannelGaps returns the channel gaps with an Hour from FirstIndexedHour
-	// on, even if retention has removed their entries. It is called at start-up.
+	// on, even if retention has removed their entries, as far as LimitChannelGaps keeps
+	// them. It is called at start-up.
 	ReadChannelGaps() []Gap
 
 	// Progress returns the last value passed to SetProgress. After a restart it

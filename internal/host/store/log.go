@@ -290,11 +290,28 @@ func (log *diskLog) ForgetHoursBefore(hour message.Hour) {
 func (log *diskLog) ReadChannelGaps() []inbox.Gap {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	return log.dropForgottenGapsLocked(appendChannelGaps(slices.Clone(log.root.channelGaps), log.getUnsyncedLocked()))
+	gaps := appendChannelGaps(slices.Clone(log.root.channelGaps), log.getUnsyncedLocked())
+	return inbox.LimitChannelGaps(log.dropForgottenGapsLocked(gaps))
 }
 
 func (log *diskLog) dropForgottenGapsLocked(gaps []inbox.Gap) []inbox.Gap {
 	return slices.DeleteFunc(gaps, func(gap inbox.Gap) bool { return gap.Hour < log.root.FirstIndexedHour })
+}
+
+// limitChannelGaps bounds the manifest. Only the maintenance goroutine removes gaps,
+// so it can sort them without the lock. The slack spares most commits that work.
+func (log *diskLog) limitChannelGaps() {
+	const slackCount = inbox.MaxChannelGapCount / 8
+	log.mutex.Lock()
+	gaps := log.root.channelGaps
+	log.mutex.Unlock()
+	if len(gaps) <= inbox.MaxChannelGapCount+slackCount {
+		return
+	}
+	kept := inbox.LimitChannelGaps(gaps)
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.root.channelGaps = append(kept, log.root.channelGaps[len(gaps):]...)
 }
 
 func appendChannelGaps(gaps []inbox.Gap, entries []logEntry) []inbox.Gap {

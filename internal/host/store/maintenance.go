@@ -69,6 +69,7 @@ func (log *diskLog) isExpiredLocked(listed segment) bool {
 // an earlier one lacked.
 func (log *diskLog) maintain() error {
 	log.dropForgottenHours()
+	log.limitChannelGaps()
 	keyErr := log.repairKeyFiles()
 
 	log.mutex.Lock()

@@ -76,7 +76,7 @@ func (log *diskLog) load() error {
 		}
 		log.root.channelGaps = appendChannelGaps(log.root.channelGaps, entries)
 	}
-	log.root.channelGaps = log.dropForgottenGapsLocked(log.root.channelGaps)
+	log.root.channelGaps = inbox.LimitChannelGaps(log.dropForgottenGapsLocked(log.root.channelGaps))
 	return log.deleteGarbage()
 }
 

@@ -175,7 +175,7 @@ func (log *Log) ReadChannelGaps() []inbox.Gap {
 			channelGaps = append(channelGaps, entry.gap)
 		}
 	}
-	return channelGaps
+	return inbox.LimitChannelGaps(channelGaps)
 }
 
 // Progress implements inbox.Log.
