@@ -209,7 +209,7 @@ func (log *diskLog) sealSegment() {
 	log.writer = nil
 }
 
-// setFailure stores err in failure, a field of log, and logs a change of state.
+// setFailure stores err in failure, which mutex guards, and logs a change of state.
 func (log *diskLog) setFailure(failure *error, err error) {
 	log.mutex.Lock()
 	previous := *failure

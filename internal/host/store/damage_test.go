@@ -146,18 +146,17 @@ func TestTransientReadErrorIsNotAGap(t *testing.T) {
 
 func TestBadSectorCostsOnlyItsRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := newMemoryFileSystem()
-		store := openStore(t, testDirectory, Options{files: files, tailSize: 1})
-		messages := appendMessages(store.Log(), 4, 4096)
-		advanceTime(time.Second)
-		hasFailed := false
-		files.setFault(func(called operation, path string) error {
-			if called == operationRead && strings.HasSuffix(path, segmentSuffix) && !hasFailed {
-				hasFailed = true
+		files := &hookedFileSystem{fileSystem: newMemoryFileSystem(), beforeRead: func(path string, offset int64) error {
+			if strings.HasSuffix(path, segmentSuffix) && offset < 4096 {
 				return syscall.EIO
 			}
 			return nil
-		})
+		}}
+		store := openStore(t, testDirectory, Options{files: files, tailSize: 1})
+		messages := appendMessages(store.Log(), 4, 4096)
+		advanceTime(time.Second)
+		requireSameMessage(t, readMessage(t, store.Log(), 0), nil)
+		requireSameMessage(t, readMessage(t, store.Log(), 1), messages[1])
 		if positions := findUnreadable(t, store, messages); !slices.Equal(positions, []int{0}) {
 			t.Errorf("the unreadable positions are %v; expected [0]", positions)
 		}

@@ -121,10 +121,15 @@ func (opened *keyFile) readBlock(blockIndex int, buffer *[keyBlockSize]byte) key
 	return opened.readChecksummed(blockIndex, buffer[:keyCount*keyEntrySize+checksumSize])
 }
 
+func (opened *keyFile) mayContain(short message.ShortID) bool {
+	filter := opened.filter.Load()
+	return filter == nil || filter.mayContain(short)
+}
+
 // find needs no read if the filter excludes short, and otherwise one, or
 // one per block if the fence pointers are damaged.
 func (opened *keyFile) find(short message.ShortID, buffer *[keyBlockSize]byte) (inbox.Position, bool) {
-	if filter := opened.filter.Load(); filter != nil && !filter.mayContain(short) {
+	if !opened.mayContain(short) {
 		return 0, false
 	}
 	first, end := 0, opened.getBlockCount()

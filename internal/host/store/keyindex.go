@@ -13,35 +13,37 @@ import (
 // It keeps a few late keys from causing a rewrite of their whole hour.
 const keyFileRatio = 8
 
-func (log *diskLog) Find(key message.Key) (inbox.Position, bool, error) {
+// findRecentKey returns the key's position if it is in memory, and otherwise the files that may have it.
+func (log *diskLog) findRecentKey(key message.Key) (lookup, []*keyFile) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if position, isFound := log.recentKeys[key]; isFound {
+		return lookup{position, true}, nil
+	}
+	return lookup{}, log.keyFiles[key.Hour]
+}
+
+// searchKeyFiles is Find for a goroutine that may wait for the disk.
+func (log *diskLog) searchKeyFiles(key message.Key) (lookup, error) {
 	log.lookupMutex.Lock()
 	defer log.lookupMutex.Unlock()
-
-	log.mutex.Lock()
-	position, isFound := log.recentKeys[key]
-	if isFound {
-		log.mutex.Unlock()
-		return position, true, nil
-	}
-	candidates := log.keyFiles[key.Hour]
-	log.mutex.Unlock()
-
+	found, candidates := log.findRecentKey(key)
 	for _, candidate := range slices.Backward(candidates) {
 		if position, isFound := candidate.find(key.Short, &log.lookupBuffer); isFound {
-			return position, true, nil
+			return lookup{position, true}, nil
 		}
 		if candidate.isDamaged.Load() {
 			log.maintenanceSignal.send()
 			entries, err := log.rebuildKeys(candidate)
 			if err != nil {
-				return 0, false, err
+				return lookup{}, err
 			}
 			if i, isFound := slices.BinarySearchFunc(entries, keyEntry{short: key.Short}, compareKeyEntries); isFound {
-				return entries[i].position, true, nil
+				return lookup{entries[i].position, true}, nil
 			}
 		}
 	}
-	return 0, false, nil
+	return found, nil
 }
 
 // rebuildKeys returns, in order, those keys of a damaged file that the segments'

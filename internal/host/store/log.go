@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -33,6 +32,13 @@ type diskLog struct {
 	// was logged last.
 	lastReportedSegment atomic.Uint64
 
+	// These belong to the core's goroutine (coreread.go).
+	lookups    readCache[message.Key, lookup]
+	summaries  readCache[block, []indexEntry]
+	records    readCache[block, []logEntry]
+	waitBudget waitBudget
+	timeMarks  []timeMark
+
 	// hasGarbage and retiredKeyFiles belong to the maintenance goroutine.
 	hasGarbage      bool
 	retiredKeyFiles []*keyFile
@@ -44,7 +50,7 @@ type diskLog struct {
 
 	manifestMutex sync.Mutex
 
-	// lookupMutex is held while Find reads key files, so that none is closed.
+	// lookupMutex is held while searchKeyFiles reads key files, so that none is closed.
 	lookupMutex  sync.Mutex
 	lookupBuffer [keyBlockSize]byte
 
@@ -130,8 +136,11 @@ func (log *diskLog) appendEntry(entry logEntry) {
 	entry.appendTime = max(entry.appendTime, log.lastAppendTime)
 	log.lastAppendTime = entry.appendTime
 	if entry.message != nil {
-		log.recentKeys[entry.getFingerprint().Key(log.salt)] = log.getEndLocked()
+		key := entry.getFingerprint().Key(log.salt)
+		log.recentKeys[key] = log.getEndLocked()
+		log.lookups.forget(key)
 	}
+	log.addTimeMark(log.getEndLocked(), entry.appendTime)
 	if log.unsyncedSize == 0 {
 		log.commitSignal.send()
 	}
@@ -216,60 +225,6 @@ func (log *diskLog) visitSummaries(first, end inbox.Position, visit func(inbox.P
 		}
 	}
 	return nil
-}
-
-func (log *diskLog) ReadMessage(position inbox.Position) (*message.Message, error) {
-	entries, err := log.readEntries(position, 1)
-	switch {
-	case errors.Is(err, errRemoved):
-		return nil, nil
-	case len(entries) == 0:
-		return nil, err
-	}
-	return entries[0].message, nil
-}
-
-func (log *diskLog) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) (int, error) {
-	log.mutex.Lock()
-	end := log.getEndLocked()
-	fingerprints = fingerprints[:min(inbox.Position(len(fingerprints)), end-min(first, end))]
-	if first >= log.tailFirst {
-		for i := range fingerprints {
-			fingerprints[i] = log.tail[int(first-log.tailFirst)+i].getFingerprint()
-		}
-		log.mutex.Unlock()
-		return len(fingerprints), nil
-	}
-	log.mutex.Unlock()
-
-	count := 0
-	err := log.visitSummaries(first, first+inbox.Position(len(fingerprints)), func(_ inbox.Position, entry indexEntry) {
-		fingerprints[count] = entry.fingerprint
-		count++
-	})
-	return count, err
-}
-
-func (log *diskLog) FindFirstAfter(appendTime clock.Network) (inbox.Position, error) {
-	log.mutex.Lock()
-	segments := log.root.segments
-	tailIndex := sort.Search(len(log.tail), func(i int) bool { return log.tail[i].appendTime >= appendTime })
-	segmentIndex := sort.Search(len(segments), func(i int) bool { return segments[i].LastAppendTime >= appendTime })
-	if tailIndex > 0 || segmentIndex == len(segments) || segments[segmentIndex].First >= log.tailFirst {
-		defer log.mutex.Unlock()
-		return log.tailFirst + inbox.Position(tailIndex), nil
-	}
-	listed := segments[segmentIndex]
-	log.mutex.Unlock()
-
-	var firstErr error
-	count := sort.Search(int(listed.Count), func(i int) bool {
-		entries, err := log.readSummaries(listed.First+inbox.Position(i), 1)
-		firstErr = cmp.Or(firstErr, err)
-		// A position that is too early only causes more announcements.
-		return err != nil || entries[0].kind == kindLost || entries[0].appendTime >= appendTime
-	})
-	return max(log.Start(), listed.First+inbox.Position(count)), firstErr
 }
 
 func (log *diskLog) FirstIndexedHour() message.Hour {

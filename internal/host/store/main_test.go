@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"flag"
 	"testing"
 	"testing/synctest"
@@ -98,30 +99,48 @@ func killStore(t failer, store *Store, files *memoryFileSystem) {
 	files.setFault(nil)
 }
 
-func findKey(t failer, log inbox.Log, key message.Key) (inbox.Position, bool) {
+// completeRead repeats read while its result is pending.
+func completeRead(t failer, read func() error) {
 	t.Helper()
-	position, isLogged, err := log.Find(key)
+	err := read()
+	for ; errors.Is(err, errReadPending); err = read() {
+		time.Sleep(time.Millisecond)
+	}
 	requireNoError(t, err)
+}
+
+func findKey(t failer, log inbox.Log, key message.Key) (position inbox.Position, isLogged bool) {
+	t.Helper()
+	completeRead(t, func() (err error) {
+		position, isLogged, err = log.Find(key)
+		return err
+	})
 	return position, isLogged
 }
 
-func findFirstAfter(t failer, log inbox.Log, appendTime clock.Network) inbox.Position {
+func findFirstAfter(t failer, log inbox.Log, appendTime clock.Network) (position inbox.Position) {
 	t.Helper()
-	position, err := log.FindFirstAfter(appendTime)
-	requireNoError(t, err)
+	completeRead(t, func() (err error) {
+		position, err = log.FindFirstAfter(appendTime)
+		return err
+	})
 	return position
 }
 
-func readMessage(t failer, log inbox.Log, position inbox.Position) *message.Message {
+func readMessage(t failer, log inbox.Log, position inbox.Position) (stored *message.Message) {
 	t.Helper()
-	stored, err := log.ReadMessage(position)
-	requireNoError(t, err)
+	completeRead(t, func() (err error) {
+		stored, err = log.ReadMessage(position)
+		return err
+	})
 	return stored
 }
 
-func readFingerprints(t failer, log inbox.Log, first inbox.Position, fingerprints []message.Fingerprint) int {
+func readFingerprints(t failer, log inbox.Log, first inbox.Position, fingerprints []message.Fingerprint) (count int) {
 	t.Helper()
-	count, err := log.ReadFingerprints(first, fingerprints)
-	requireNoError(t, err)
+	completeRead(t, func() (err error) {
+		count, err = log.ReadFingerprints(first, fingerprints)
+		return err
+	})
 	return count
 }

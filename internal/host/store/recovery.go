@@ -26,6 +26,7 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		log.closeKeyFiles()
 		return nil, err
 	}
+	log.startReadCaches()
 	log.goroutines.Go(log.runCommits)
 	log.goroutines.Go(log.runMaintenance)
 	return log, nil

@@ -75,7 +75,7 @@ type Options struct {
 func (options *Options) applyDefaults() {
 	options.CommitInterval = cmp.Or(options.CommitInterval, 250*time.Millisecond)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.files = cmp.Or[fileSystem](options.files, osFileSystem{})
+	options.files = &retryingFileSystem{fileSystem: cmp.Or[fileSystem](options.files, osFileSystem{})}
 	options.segmentSize = cmp.Or(options.segmentSize, maxSegmentSize)
 	if options.RetentionSize > 0 {
 		options.segmentSize = min(options.segmentSize, options.RetentionSize/retentionGranularity)

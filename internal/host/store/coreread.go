@@ -1,0 +1,181 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// The core's reads. They run under the driver's mutex, so they do no I/O themselves:
+// what is not in memory comes from a readCache.
+
+// The entries of one read, and the least number of results that each cache holds.
+// Together the caches take at most about 2.5 MiB.
+const (
+	summaryBlockCount    = 256
+	summaryCacheCapacity = 32
+	recordBlockCount     = 16
+	recordCacheCapacity  = 8
+	lookupCacheCapacity  = 1024
+	// maxTimeMarkCount covers 20 minutes at 200 messages a second.
+	maxTimeMarkCount = 1024
+)
+
+// block is consecutive synced positions of one segment.
+type block struct {
+	first inbox.Position
+	count int
+}
+
+// lookup is the result of Find.
+type lookup struct {
+	position inbox.Position
+	isLogged bool
+}
+
+// timeMark is the append time of the first entry of a block of summaries.
+type timeMark struct {
+	position   inbox.Position
+	appendTime clock.Network
+}
+
+func (log *diskLog) startReadCaches() {
+	log.lookups.start(log, lookupCacheCapacity, log.searchKeyFiles)
+	log.summaries.start(log, summaryCacheCapacity, newBlockReader(log, log.readIndex))
+	log.records.start(log, recordCacheCapacity, newBlockReader(log, log.readRecords))
+}
+
+func newBlockReader[Item any](log *diskLog, read func(segment, inbox.Position, int) ([]Item, error)) func(block) ([]Item, error) {
+	return func(requested block) ([]Item, error) {
+		located := log.locateSpan(requested.first, 1)
+		if located.isRemoved {
+			return nil, errRemoved
+		}
+		return read(located.segment, requested.first, requested.count)
+	}
+}
+
+// getFromBlock returns the items from position to the end of its block in listed.
+func getFromBlock[Item any](cache *readCache[block, []Item], listed segment, position, blockCount inbox.Position) ([]Item, error) {
+	aligned := position - position%blockCount
+	first, end := max(aligned, listed.First), min(aligned+blockCount, listed.getEnd())
+	items, err := cache.get(block{first, int(end - first)})
+	switch {
+	case errors.Is(err, errRemoved):
+		return make([]Item, end-position), nil
+	case err != nil:
+		return nil, err
+	}
+	return items[position-first:], nil
+}
+
+func (log *diskLog) Find(key message.Key) (inbox.Position, bool, error) {
+	found, candidates := log.findRecentKey(key)
+	if !slices.ContainsFunc(candidates, func(candidate *keyFile) bool { return candidate.mayContain(key.Short) }) {
+		return found.position, found.isLogged, nil
+	}
+	found, err := log.lookups.get(key)
+	return found.position, found.isLogged, err
+}
+
+func (log *diskLog) ReadMessage(position inbox.Position) (*message.Message, error) {
+	located := log.locateSpan(position, 1)
+	switch {
+	case located.count == 0 || located.isRemoved:
+		return nil, nil
+	case located.tail != nil:
+		return located.tail[0].message, nil
+	}
+	entries, err := getFromBlock(&log.records, located.segment, position, recordBlockCount)
+	if err != nil {
+		return nil, err
+	}
+	return entries[0].message, nil
+}
+
+func (log *diskLog) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) (int, error) {
+	count := 0
+	for count < len(fingerprints) {
+		position, remaining := first+inbox.Position(count), fingerprints[count:]
+		if tailCount, isInTail := log.copyTailFingerprints(position, remaining); isInTail {
+			return count + tailCount, nil
+		}
+		located := log.locateSpan(position, len(remaining))
+		if located.isRemoved {
+			clear(remaining[:located.count])
+			count += located.count
+			continue
+		}
+		summaries, err := getFromBlock(&log.summaries, located.segment, position, summaryBlockCount)
+		if err != nil {
+			return count, err
+		}
+		for i, summary := range summaries[:min(len(summaries), len(remaining))] {
+			remaining[i] = summary.fingerprint
+			count++
+		}
+	}
+	return count, nil
+}
+
+// copyTailFingerprints is ReadFingerprints for a position that is in memory or past the end.
+func (log *diskLog) copyTailFingerprints(first inbox.Position, fingerprints []message.Fingerprint) (count int, isInTail bool) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if first < log.tailFirst {
+		return 0, false
+	}
+	entries := log.tail[min(first, log.getEndLocked())-log.tailFirst:]
+	count = min(len(entries), len(fingerprints))
+	for i, entry := range entries[:count] {
+		fingerprints[i] = entry.getFingerprint()
+	}
+	return count, true
+}
+
+func (log *diskLog) FindFirstAfter(appendTime clock.Network) (inbox.Position, error) {
+	log.mutex.Lock()
+	segments := log.root.segments
+	tailIndex := sort.Search(len(log.tail), func(i int) bool { return log.tail[i].appendTime >= appendTime })
+	segmentIndex := sort.Search(len(segments), func(i int) bool { return segments[i].LastAppendTime >= appendTime })
+	if tailIndex > 0 || segmentIndex == len(segments) || segments[segmentIndex].First >= log.tailFirst {
+		defer log.mutex.Unlock()
+		return log.tailFirst + inbox.Position(tailIndex), nil
+	}
+	listed := segments[segmentIndex]
+	low, high := listed.First, min(listed.getEnd(), log.tailFirst)
+	log.mutex.Unlock()
+
+	markIndex := sort.Search(len(log.timeMarks), func(i int) bool { return log.timeMarks[i].appendTime >= appendTime })
+	if markIndex > 0 {
+		low = max(low, log.timeMarks[markIndex-1].position)
+	}
+	if markIndex < len(log.timeMarks) {
+		high = min(high, log.timeMarks[markIndex].position)
+	}
+	for low < high {
+		middle := low + (high-low)/2
+		summaries, err := getFromBlock(&log.summaries, listed, middle, summaryBlockCount)
+		switch {
+		case err != nil:
+			return max(log.Start(), low), err
+		case summaries[0].kind == kindLost || summaries[0].appendTime >= appendTime:
+			high = middle // for a lost entry, a position that is too early only causes more announcements
+		default:
+			low = middle + 1
+		}
+	}
+	return max(log.Start(), low), nil
+}
+
+// addTimeMark lets FindFirstAfter narrow a recent time down to one block without a read.
+func (log *diskLog) addTimeMark(position inbox.Position, appendTime clock.Network) {
+	if position%summaryBlockCount == 0 {
+		kept := log.timeMarks[max(len(log.timeMarks)+1-maxTimeMarkCount, 0):]
+		log.timeMarks = append(kept, timeMark{position, appendTime})
+	}
+}

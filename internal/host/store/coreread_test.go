@@ -1,0 +1,152 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// hookedFileSystem calls beforeRead, which may sleep or fail the read.
+type hookedFileSystem struct {
+	fileSystem
+	beforeRead func(path string, offset int64) error
+}
+
+type hookedFile struct {
+	file
+	files *hookedFileSystem
+	path  string
+}
+
+func (files *hookedFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
+	opened, err := files.fileSystem.openFile(path, flag, mode)
+	if err != nil {
+		return nil, err
+	}
+	return hookedFile{opened, files, path}, nil
+}
+
+func (opened hookedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := opened.files.beforeRead(opened.path, offset); err != nil {
+		return 0, err
+	}
+	return opened.file.ReadAt(buffer, offset)
+}
+
+const coldEntryCount = 2000
+
+// openColdLog returns a store whose messages are in segments and key files, and not in memory.
+func openColdLog(t *testing.T, files fileSystem) (*Store, []*message.Message) {
+	options := Options{files: files, tailSize: 1, keyFlushCount: 8}
+	store := openStore(t, testDirectory, options)
+	messages := appendMessages(store.Log(), coldEntryCount, 100)
+	advanceTime(time.Second)
+	requireNoError(t, store.Close())
+	store = openStore(t, testDirectory, options)
+	advanceTime(time.Second)
+	return store, messages
+}
+
+// readInEveryWay returns the errors of all four reads, and checks the other results.
+func readInEveryWay(t *testing.T, log inbox.Log, position inbox.Position, expected *message.Message) []error {
+	found, isLogged, findErr := log.Find(getKey(log, expected))
+	if findErr == nil && (!isLogged || found != position) {
+		t.Fatalf("Find returned %d, %t; expected position %d", found, isLogged, position)
+	}
+	first, timeErr := log.FindFirstAfter(clock.Network(position))
+	if first > position || timeErr == nil && first < position {
+		t.Fatalf("FindFirstAfter returned %d with error %v; expected position %d", first, timeErr, position)
+	}
+	stored, messageErr := log.ReadMessage(position)
+	if messageErr == nil {
+		requireSameMessage(t, stored, expected)
+	}
+	var fingerprints [1]message.Fingerprint
+	_, fingerprintErr := log.ReadFingerprints(position, fingerprints[:])
+	if fingerprintErr == nil {
+		requireEqual(t, "fingerprint", fingerprints[0], expected.Fingerprint())
+	}
+	return []error{findErr, timeErr, messageErr, fingerprintErr}
+}
+
+func TestTransientErrorIsNotAnAbsentMessage(t *testing.T) {
+	for failed, errno := range map[operation]error{operationOpen: syscall.EMFILE, operationRead: syscall.EIO} {
+		synctest.Test(t, func(t *testing.T) {
+			files := newMemoryFileSystem()
+			store, messages := openColdLog(t, files)
+			files.failOperation(failed, errno)
+			for range damageTimeout/time.Second - 2 {
+				// Key files stay open, so Find does not notice EMFILE.
+				for _, err := range readInEveryWay(t, store.Log(), 700, messages[700])[1:] {
+					requireEqual(t, "presence of an error", err != nil, true)
+				}
+				advanceTime(time.Second)
+			}
+			files.setFault(nil)
+			advanceTime(2 * time.Second)
+			requireNoError(t, errors.Join(readInEveryWay(t, store.Log(), 700, messages[700])...))
+			requireEqual(t, "unreadable count", len(findUnreadable(t, store, messages)), 0)
+			requireNoError(t, store.Close())
+		})
+	}
+}
+
+func TestSlowDiskDoesNotStallTheCore(t *testing.T) {
+	for _, latency := range []time.Duration{100 * time.Microsecond, 10 * time.Millisecond, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var isSlow atomic.Bool
+			files := newMemoryFileSystem()
+			store, messages := openColdLog(t, &hookedFileSystem{files, func(string, int64) error {
+				if isSlow.Load() {
+					time.Sleep(latency)
+				}
+				return nil
+			}})
+			// The first read of the index also rebuilds and syncs it.
+			files.modifyFile(files.findPaths(indexSuffix)[0], func(data []byte) []byte { return data[:fileHeaderSize] })
+			isSlow.Store(true)
+			const batchCount = 250
+			for next := 0; next < coldEntryCount; time.Sleep(max(latency, 25*time.Millisecond)) {
+				start, isComplete := time.Now(), true
+				for position := next; position < min(next+batchCount, coldEntryCount); position++ {
+					err := errors.Join(readInEveryWay(t, store.Log(), inbox.Position(position), messages[position])...)
+					if isComplete = isComplete && err == nil; !isComplete {
+						break
+					}
+					next++
+				}
+				if elapsed := time.Since(start); elapsed > 25*time.Millisecond {
+					t.Fatalf("with reads of %v, one event took %v; expected at most 25 ms", latency, elapsed)
+				}
+			}
+			requireNoError(t, store.Close())
+		})
+	}
+}
+
+func TestCachedLookupDoesNotHideALaterAppend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := openColdLog(t, newMemoryFileSystem())
+		log := store.Log()
+		// The filter passes about 3% of these keys on to a read.
+		for serial := coldEntryCount; serial < 2*coldEntryCount; serial++ {
+			_, isLogged := findKey(t, log, getKey(log, newMessage(serial, 1, 100)))
+			requireEqual(t, "isLogged before the append", isLogged, false)
+		}
+		appended := appendMessages(log, coldEntryCount, 100)
+		advanceTime(time.Second)
+		for _, stored := range appended {
+			_, isLogged := findKey(t, log, getKey(log, stored))
+			requireEqual(t, "isLogged after the append", isLogged, true)
+		}
+		requireNoError(t, store.Close())
+	})
+}
