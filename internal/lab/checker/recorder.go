@@ -31,6 +31,7 @@ const (
 	// AbsenceCutOff: the peer is on the minority side of a partition.
 	AbsenceCutOff
 	AbsenceDiskFull
+	AbsenceReadErrors
 )
 
 type interval struct{ from, until time.Duration }

@@ -9,7 +9,7 @@ func (g *generator) writeFaults() {
 			scenario.FaultCrash, scenario.FaultCrash, scenario.FaultCrash, scenario.FaultKillSender, scenario.FaultKillSender,
 			scenario.FaultPartition, scenario.FaultPartition, scenario.FaultPartition, scenario.FaultHostLoss,
 			scenario.FaultRestartAll, scenario.FaultDirectoryLoss, scenario.FaultPause, scenario.FaultClockStep, scenario.FaultFullDisk,
-			scenario.FaultStaleRoster, scenario.FaultSuspend)
+			scenario.FaultStaleRoster, scenario.FaultSuspend, scenario.FaultReadError)
 		if kind != scenario.FaultKillSender || !g.hasLongSuspend {
 			g.writeFault(kind)
 		}
@@ -94,7 +94,7 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 		g.writeDisk()
 	case scenario.FaultRestartAll:
 		g.writeDisk()
-	case scenario.FaultPause, scenario.FaultSuspend, scenario.FaultFullDisk, scenario.FaultStaleRoster:
+	case scenario.FaultPause, scenario.FaultSuspend, scenario.FaultFullDisk, scenario.FaultReadError, scenario.FaultStaleRoster:
 		g.writeKey("share", share)
 	case scenario.FaultClockStep:
 		g.writeKey("share", share)

@@ -87,6 +87,7 @@ func ListNotApplied(plan *scenario.Plan, options Options) []string {
 		{"fault clock_step", hasFault(scenario.FaultClockStep)},
 		{"fault suspend", hasFault(scenario.FaultSuspend)},
 		{"fault full_disk", hasFault(scenario.FaultFullDisk)},
+		{"fault read_error", hasFault(scenario.FaultReadError)},
 		{"fault partition", hasFault(scenario.FaultPartition)},
 		{"fault stale_roster", hasFault(scenario.FaultStaleRoster)},
 		{"fault pause", hasFault(scenario.FaultPause) && !canSuspend},

@@ -113,6 +113,8 @@ func (line *timeline) addFault(fault Fault) {
 		undo.Kind, undo.Step = EventStepClock, -begin.Step
 	case FaultFullDisk:
 		begin.Kind, undo.Kind = EventFillDisk, EventFreeDisk
+	case FaultReadError:
+		begin.Kind, undo.Kind = EventFailReads, EventRepairReads
 	case FaultPartition:
 		begin.Kind, begin.Direction, undo.Kind = EventPartition, fault.Direction, EventHeal
 	case FaultStaleRoster:

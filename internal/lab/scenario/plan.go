@@ -139,6 +139,9 @@ const (
 	// EventFillDisk makes every write fail until EventFreeDisk.
 	EventFillDisk EventKind = "fill_disk"
 	EventFreeDisk EventKind = "free_disk"
+	// EventFailReads makes some or all reads of the log fail until EventRepairReads.
+	EventFailReads   EventKind = "fail_reads"
+	EventRepairReads EventKind = "repair_reads"
 	// EventPartition lasts until EventHeal. Partitions never overlap.
 	EventPartition EventKind = "partition"
 	EventHeal      EventKind = "heal"

@@ -199,6 +199,7 @@ const (
 	FaultSuspend       FaultKind = "suspend"
 	FaultClockStep     FaultKind = "clock_step"
 	FaultFullDisk      FaultKind = "full_disk"
+	FaultReadError     FaultKind = "read_error"
 	FaultPartition     FaultKind = "partition"
 	FaultDirectoryLoss FaultKind = "directory_loss"
 	FaultStaleRoster   FaultKind = "stale_roster"

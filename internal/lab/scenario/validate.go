@@ -37,6 +37,7 @@ var faultKeys = map[FaultKind][]string{
 	FaultSuspend:       {"share"},
 	FaultClockStep:     {"share", "step_s"},
 	FaultFullDisk:      {"share"},
+	FaultReadError:     {"share"},
 	FaultPartition:     {"share", "direction"},
 	FaultStaleRoster:   {"share"},
 }

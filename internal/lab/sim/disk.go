@@ -29,6 +29,8 @@ type disk struct {
 	// rosters are the peer's newest, in ascending order of serial.
 	rosters []*roster.Roster
 	isFull  bool
+	// readErrorProbability applies to each read of the log.
+	readErrorProbability float64
 	// isErased: a sender was killed with an empty disk, whichever fault starts it next.
 	isErased bool
 	backup   backup
@@ -70,7 +72,19 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 		}
 	}
 	disk.writing = nil
+	peer.setReadErrorProbability(disk.readErrorProbability)
 	peer.recordDecisions(&disk.outbox)
+}
+
+func (peer *peer) setReadErrorProbability(probability float64) {
+	disk := &peer.disk
+	switch disk.readErrorProbability = probability; {
+	case disk.log == nil:
+	case probability == 0:
+		disk.log.SetReadFault(nil)
+	default:
+		disk.log.SetReadFault(func() bool { return peer.sampleUniform() < probability })
+	}
 }
 
 func (peer *peer) beginOutboxWrite(snapshot *outbox.Snapshot) {

@@ -60,6 +60,13 @@ func (peer *peer) applyPlannedEvent(number int32) {
 	case scenario.EventFreeDisk:
 		peer.disk.isFull = false
 		peer.recorder.EndAbsence(peer.now, checker.AbsenceDiskFull)
+	case scenario.EventFailReads:
+		// Half of the disks fail every read.
+		peer.setReadErrorProbability(min(2*peer.sampleUniform(), 1))
+		peer.recorder.BeginAbsence(peer.now, checker.AbsenceReadErrors)
+	case scenario.EventRepairReads:
+		peer.setReadErrorProbability(0)
+		peer.recorder.EndAbsence(peer.now, checker.AbsenceReadErrors)
 	case scenario.EventIssueRoster:
 		peer.receiveIssuedRoster(number)
 	case scenario.EventStaleRoster:

@@ -97,19 +97,21 @@ func TestRealCipherSuiteKeepsThePromises(t *testing.T) {
 
 func TestPromisesHoldUnderEachFault(t *testing.T) {
 	for name, fault := range map[string]string{
-		"torn disk":          `kind = "crash", share = 0.2, disk = "torn"`,
-		"rolled-back disk":   `kind = "crash", share = 0.2, disk = "rolled_back"`,
-		"empty disk":         `kind = "crash", share = 0.2, disk = "empty"`,
-		"accepted and dead":  `kind = "kill_sender", share = 0.2, when = "accepted"`,
-		"pending and dead":   `kind = "kill_sender", share = 0.2, when = "pending"`,
-		"killed in request":  `kind = "kill_sender", share = 0.2, when = "submitted"`,
-		"host loss":          `kind = "host_loss", hosts = 2`,
-		"restart of all":     `kind = "restart_all"`,
-		"pause":              `kind = "pause", share = 0.2`,
-		"full disk":          `kind = "full_disk", share = 0.2`,
-		"partition":          `kind = "partition", share = 0.2`,
-		"inbound partition":  `kind = "partition", share = 0.2, direction = "inbound"`,
-		"outbound partition": `kind = "partition", share = 0.2, direction = "outbound"`,
+		"torn disk":              `kind = "crash", share = 0.2, disk = "torn"`,
+		"rolled-back disk":       `kind = "crash", share = 0.2, disk = "rolled_back"`,
+		"empty disk":             `kind = "crash", share = 0.2, disk = "empty"`,
+		"accepted and dead":      `kind = "kill_sender", share = 0.2, when = "accepted"`,
+		"pending and dead":       `kind = "kill_sender", share = 0.2, when = "pending"`,
+		"killed in request":      `kind = "kill_sender", share = 0.2, when = "submitted"`,
+		"host loss":              `kind = "host_loss", hosts = 2`,
+		"restart of all":         `kind = "restart_all"`,
+		"pause":                  `kind = "pause", share = 0.2`,
+		"full disk":              `kind = "full_disk", share = 0.2`,
+		"read errors":            `kind = "read_error", share = 0.2`,
+		"read errors everywhere": `kind = "read_error", share = 1`,
+		"partition":              `kind = "partition", share = 0.2`,
+		"inbound partition":      `kind = "partition", share = 0.2, direction = "inbound"`,
+		"outbound partition":     `kind = "partition", share = 0.2, direction = "outbound"`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
