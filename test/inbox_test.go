@@ -95,7 +95,7 @@ func TestInboxSendsAndReceives(t *testing.T) {
 	tab.waitForTexts(".tip-text", fmt.Sprintf("%q", expectedTexts), func(texts []string) bool {
 		return slices.Equal(slices.Sorted(slices.Values(texts)), expectedTexts)
 	})
-	if !evaluateScript[bool](tab, `document.title === 'Treecast' && !document.querySelector('.tip-text *') && document.documentElement.scrollWidth <= innerWidth`) {
+	if !evaluateScript[bool](tab, `document.title === 'Treecast' && !document.querySelector('.tip-text :not(bdi)') && document.documentElement.scrollWidth <= innerWidth`) {
 		t.Error("a tip changed the title, created an element or widened the page")
 	}
 	mutedTag := evaluateScript[string](tab, `document.querySelector('.tip:not([data-tag="' + %s + '"])').dataset.tag`, sent.Tag)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/invisible"
 )
 
 // minStoreTimeout lets the node store a submission even with --timeout 0.
@@ -18,9 +19,11 @@ const minStoreTimeout = 30 * time.Second
 type sendCommand struct {
 	ConfigFlag
 	Channel        *string       `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
+	NewChannel     bool          `help:"Refuse the broadcast if the channel's name is in use, instead of linking it to the earlier ones."`
 	Unlimited      bool          `help:"Open the channel without a length limit, and so without the anonymity promise."`
 	IdempotencyKey string        `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
+	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters or of a small network."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
 }
@@ -50,13 +53,23 @@ func (command *sendCommand) Run() error {
 	waitCtx, cancelWait := context.WithTimeout(ctx, command.Timeout)
 	defer cancelWait()
 
-	submission := client.Submission{Payload: payload, IsUnlimited: command.Unlimited, IdempotencyKey: command.IdempotencyKey}
+	if err := command.reportRisks(storeCtx, nodeClient, payload); err != nil {
+		return err
+	}
+	submission := client.Submission{
+		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
+		IdempotencyKey: command.IdempotencyKey,
+	}
 	if command.Channel != nil {
 		submission.Channel = *command.Channel
 	}
 	receipt, err := nodeClient.StoreSubmission(storeCtx, submission)
 	if err != nil {
 		return err
+	}
+	if receipt.Sequence > 1 {
+		printWarning(fmt.Sprintf("the channel %q is in use, so readers can link this broadcast to its %d earlier ones; "+
+			"--new-channel refuses that", submission.Channel, receipt.Sequence-1))
 	}
 	if receipt, err = nodeClient.WaitUntilFinal(waitCtx, receipt); err != nil {
 		return err
@@ -71,6 +84,31 @@ func (command *sendCommand) Run() error {
 		return errors.New("the broadcast could not be confirmed; some nodes may have delivered it")
 	}
 }
+
+// reportRisks warns of what could reveal the sender or the source. With --strict that is an error.
+func (command *sendCommand) reportRisks(ctx context.Context, nodeClient *client.Client, payload []byte) error {
+	status, err := nodeClient.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var risks []string
+	if warning, exists := status.FindWarning(client.WarningNetworkTooSmall); exists {
+		risks = append(risks, warning.Message)
+	}
+	if characters := invisible.FindCharacters(payload); len(characters) > 0 {
+		risks = append(risks, fmt.Sprintf("the payload has invisible characters, which can identify the copy of a document "+
+			"(%d in all, the first is %U); retype pasted text", len(characters), characters[0]))
+	}
+	for _, risk := range risks {
+		printWarning(risk)
+	}
+	if command.Strict && len(risks) > 0 {
+		return errors.New("nothing was sent, because --strict is set")
+	}
+	return nil
+}
+
+func printWarning(text string) { fmt.Fprintln(os.Stderr, "treecast: warning:", text) }
 
 // readPayload reads one byte past the limit, so that the node refuses an oversize
 // payload and an endless input ends.

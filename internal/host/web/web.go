@@ -4,14 +4,21 @@ package web
 
 import (
 	"embed"
+	"encoding/json"
+	"fmt"
 	"path"
 	"strings"
+
+	"treecast/internal/host/invisible"
 )
 
 // ContentSecurityPolicy lets the page load from and connect to its node alone,
 // forbids every way to turn a string into markup or code, and forbids framing.
 const ContentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+// patternPath is the one module that has no file. It shares a pattern with "treecast send".
+const patternPath = "/assets/invisible.js"
 
 //go:embed assets
 var assets embed.FS
@@ -28,6 +35,10 @@ var contentTypeByExtension = map[string]string{
 func ReadAsset(urlPath string) (content []byte, contentType string, exists bool) {
 	if urlPath == "/" {
 		urlPath = "/assets/index.html"
+	}
+	if urlPath == patternPath {
+		literal, _ := json.Marshal(invisible.Pattern) // A string cannot fail.
+		return fmt.Appendf(nil, "export const INVISIBLE_PATTERN = %s;\n", literal), contentTypeByExtension[".js"], true
 	}
 	content, err := assets.ReadFile(strings.TrimPrefix(urlPath, "/"))
 	return content, contentTypeByExtension[path.Ext(urlPath)], err == nil

@@ -1,7 +1,7 @@
 // The composer's choice of a channel. Names and counts always come from the node.
 
 import { fetchJSON } from './api.js';
-import { formatCount, getElement, showText } from './dom.js';
+import { formatCount, getElement, isolateText, showText } from './dom.js';
 import { revealText } from './text.js';
 
 // The value of an existing channel's option is EXISTING_PREFIX and its name.
@@ -13,14 +13,22 @@ let channels = [];
 let refreshCount = 0;
 let handleChange;
 
-// Returns the name to send with, and the node's state of that channel if it has one.
+const findChannel = (name) => channels.find((channel) => channel.name === name);
+
+// Returns the name to send with, and the node's state of the channel unless it is to be a new one.
 export function getChannelChoice() {
-  const name = picker.value === NO_CHANNEL ? '' : picker.value === NEW_CHANNEL ? nameInput.value.trim() : picker.value.slice(EXISTING_PREFIX.length);
-  return { name, isNameMissing: picker.value === NEW_CHANNEL && !name, channel: channels.find((channel) => channel.name === name) };
+  if (picker.value === NO_CHANNEL) return { name: '' };
+  if (picker.value === NEW_CHANNEL) {
+    const name = nameInput.value.trim();
+    return { name, isNew: true, isNameInUse: Boolean(findChannel(name)) };
+  }
+  const name = picker.value.slice(EXISTING_PREFIX.length);
+  return { name, channel: findChannel(name) };
 }
 
-function describeChoice({ channel }) {
+function describeChoice({ channel, isNameInUse }) {
   if (picker.value === NO_CHANNEL) return 'Readers cannot tell that this tip and any other come from one desk.';
+  if (isNameInUse) return 'This name is in use. Choose another, or select that channel above to link this tip to its earlier ones.';
   if (!channel) return 'Readers see that a channel’s tips come from one desk, and get them in order. Each tip makes that desk easier to find, so a channel has a limit.';
   if (channel.remaining === null) return 'This channel has no limit, so it does not hide your desk.';
   if (channel.remaining === 0) return 'This channel is used up: more tips could reveal your desk. Close it, and do not refer to it in later tips.';
@@ -32,7 +40,7 @@ function renderChoice() {
   nameInput.hidden = picker.value !== NEW_CHANNEL;
   closeButton.hidden = !choice.channel;
   showText(hint, describeChoice(choice));
-  hint.classList.toggle('is-error', choice.channel?.remaining === 0 || choice.channel?.remaining === null);
+  hint.classList.toggle('is-error', choice.isNameInUse || choice.channel?.remaining === 0 || choice.channel?.remaining === null);
   handleChange();
 }
 
@@ -40,7 +48,7 @@ function renderOptions(selectedValue) {
   const describeRemaining = ({ remaining }) => (remaining === null ? 'not anonymous' : `${remaining} left`);
   picker.replaceChildren(
     new Option('No channel (safest)', NO_CHANNEL),
-    ...channels.map((channel) => new Option(`${revealText(channel.name)} (${describeRemaining(channel)})`, EXISTING_PREFIX + channel.name)),
+    ...channels.map((channel) => new Option(`${isolateText(revealText(channel.name))} (${describeRemaining(channel)})`, EXISTING_PREFIX + channel.name)),
     new Option('New channel…', NEW_CHANNEL));
   picker.value = selectedValue;
   if (picker.selectedIndex < 0) picker.value = NO_CHANNEL;
@@ -53,9 +61,15 @@ export async function refreshChannels() {
   const latest = (await fetchJSON('GET', '/v1/channels').catch(() => ({ channels }))).channels;
   if (refreshIndex !== refreshCount || JSON.stringify(latest) === JSON.stringify(channels)) return;
   channels = latest;
-  const { name, channel } = getChannelChoice();
-  if (channel) nameInput.value = '';
-  renderOptions(channel ? EXISTING_PREFIX + name : picker.value);
+  renderOptions(picker.value);
+}
+
+// Continues the channel that this page has just opened, unless the choice has changed meanwhile.
+export function selectOpenedChannel(name, remaining) {
+  if (getChannelChoice().name !== name) return;
+  if (!findChannel(name)) channels.push({ name, remaining });
+  nameInput.value = '';
+  renderOptions(EXISTING_PREFIX + name);
 }
 
 export function startChannels(onChange, reportClosure) {

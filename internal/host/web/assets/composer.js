@@ -2,9 +2,9 @@
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
 import { APIError, fetchJSON, sleep } from './api.js';
-import { getChannelChoice, refreshChannels, startChannels } from './channels.js';
+import { getChannelChoice, refreshChannels, selectOpenedChannel, startChannels } from './channels.js';
 import { createElement, formatCount, getElement, showText } from './dom.js';
-import { countInvisibleCharacters, encodeText, revealText } from './text.js';
+import { countInvisibleCharacters, createTextNodes, encodeText, revealText } from './text.js';
 
 const MAX_PAYLOAD_SIZE = 4096;
 const POLL_INTERVAL_MS = 1000;
@@ -30,7 +30,7 @@ function addOutcome(text = '') {
   return (state, explanation) => {
     element.dataset.state = state;
     element.replaceChildren(createElement('strong', {}, `${labelByState[state]}. `), explanation,
-      createElement('p', { className: 'hint', dir: 'auto' }, revealText(text.slice(0, 80))));
+      createElement('p', { className: 'hint' }, ...createTextNodes(revealText(text.slice(0, 80)))));
     if (state === 'failed' || state === 'unknown') {
       const restoreText = () => {
         if (draft.value !== text) draft.value += (draft.value && '\n\n') + text;
@@ -47,10 +47,11 @@ function addOutcome(text = '') {
 
 // Returns why the draft cannot be sent, or an empty string.
 function findObstacle() {
-  const { isNameMissing, channel } = getChannelChoice();
+  const { name, isNew, isNameInUse, channel } = getChannelChoice();
   if (!draft.value.trim()) return 'The text is empty.';
   if (encodeText(draft.value).length > MAX_PAYLOAD_SIZE) return 'The text is too long.';
-  if (isNameMissing) return 'The new channel needs a name.';
+  if (isNew && !name) return 'The new channel needs a name.';
+  if (isNameInUse) return 'The new channel needs another name.';
   return channel?.remaining === 0 ? 'The channel is used up.' : '';
 }
 
@@ -68,8 +69,9 @@ function renderDraft() {
 
 // Returns the receipt once the tip is stored. An APIError means that it is not
 // stored; a refusal of a repeat does not prove that, and so is another error.
-async function storeTip(text, channel) {
-  const options = { body: encodeText(text), query: { channel, timeout: '0s' }, headers: { 'Idempotency-Key': crypto.randomUUID() } };
+async function storeTip(text, { name, isNew }) {
+  const query = { channel: name, new_channel: isNew, timeout: '0s' };
+  const options = { body: encodeText(text), query, headers: { 'Idempotency-Key': crypto.randomUUID() } };
   const startTime = Date.now();
   for (let isRepeat = false; Date.now() - startTime < MAX_REPEAT_AGE_MS; isRepeat = true) {
     try {
@@ -105,7 +107,9 @@ async function sendDraft() {
   renderDraft();
   let receipt = { state: 'unknown' };
   try {
-    receipt = await storeTip(text, getChannelChoice().name);
+    const choice = getChannelChoice();
+    receipt = await storeTip(text, choice);
+    if (choice.isNew) selectOpenedChannel(choice.name, receipt.remaining);
     draft.value = '';
     setState('pending', 'Treecast keeps sending it, even if you close this page.');
   } catch (error) {

@@ -12,4 +12,7 @@ export function showText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+// Keeps the direction of a user's text apart from that of the sentence around it.
+export const isolateText = (text) => `\u2068${text}\u2069`;
+
 export const formatCount = (count, noun) => `${count.toLocaleString('en')} ${noun}${count === 1 ? '' : 's'}`;

@@ -2,7 +2,7 @@
 // bounded: what leaves the list is fetched again by cursor.
 
 import { APIError, fetchJSON, readStream, sleep } from './api.js';
-import { formatCount, getElement, showText } from './dom.js';
+import { formatCount, getElement, isolateText, showText } from './dom.js';
 import { isMuted, toggleMute } from './mute.js';
 import { createEntryElement, describeGap, formatTag } from './tip.js';
 
@@ -194,7 +194,7 @@ function openView(filter) {
   view?.controller.abort();
   const opened = view = new View(filter);
   list.replaceChildren();
-  title.textContent = opened.isThread ? 'Thread' : opened.text ? `Tips with “${opened.text}”` : 'All tips';
+  title.textContent = opened.isThread ? 'Thread' : opened.text ? `Tips with “${isolateText(opened.text)}”` : 'All tips';
   showText(getElement('feed-note'), opened.isThread ? `Channel ${formatTag(opened.tag)}. All parts come from one sender, and are in the order of sending.` : '');
   showText(progress, 'Loading…');
   getElement('search-text').value = opened.text;

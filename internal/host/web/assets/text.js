@@ -1,8 +1,13 @@
 // Turns untrusted bytes into text that shows what it contains.
 
-// Characters that draw nothing or reorder their neighbors. Line breaks and tabs
-// stay, and so do the joiners and the emoji selectors, which correct text needs.
-const INVISIBLE_CHARACTER = /(?![\n\t\u200c\u200d\ufe0e\ufe0f])[\p{Cc}\p{Bidi_Control}\p{Default_Ignorable_Code_Point}\p{Zl}\p{Zp}\ufff9-\ufffb]/gu;
+import { createElement } from './dom.js';
+import { INVISIBLE_PATTERN } from './invisible.js';
+
+// Group 1 is a character that draws nothing or reorders its neighbors.
+const INVISIBLE_CHARACTER = new RegExp(INVISIBLE_PATTERN, 'gu');
+// These stay in effect after their label. They reorder no more than a letter would.
+const DIRECTION_MARK = /[\u061c\u200e\u200f]/;
+const LABEL = /(\[(?:U\+[0-9A-F]+|\d+ more marks)\])/;
 // Longer runs of combining marks occur in no language, and are slow to lay out.
 const EXCESS_MARKS = /([\p{M}\u200c\u200d]{8})([\p{M}\u200c\u200d]+)/gu;
 
@@ -11,12 +16,22 @@ const encoder = new TextEncoder();
 
 export const encodeText = (text) => encoder.encode(text);
 
-export const countInvisibleCharacters = (text) => text.match(INVISIBLE_CHARACTER)?.length ?? 0;
+export const countInvisibleCharacters = (text) => [...text.matchAll(INVISIBLE_CHARACTER)].filter((match) => match[1]).length;
+
+function labelCharacter(character) {
+  const label = `[U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, '0')}]`;
+  return DIRECTION_MARK.test(character) ? label + character : label;
+}
 
 export const revealText = (text) => text
   .replaceAll('\r\n', '\n')
-  .replace(INVISIBLE_CHARACTER, (character) => `[U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, '0')}]`)
+  .replace(INVISIBLE_CHARACTER, (match, character) => (character ? labelCharacter(character) : match))
   .replace(EXCESS_MARKS, (_, kept, excess) => `${kept}[${[...excess].length} more marks]`);
+
+// Returns the nodes of a revealed text. Labels are isolated, or their Latin letters
+// would set the direction of a line.
+export const createTextNodes = (revealed) => revealed.split(LABEL)
+  .map((part, index) => (index % 2 ? createElement('bdi', {}, part) : part));
 
 // Returns the revealed text of a base64 payload, and a note if it was changed.
 export function decodePayload(payload) {

@@ -1,7 +1,7 @@
 // Builds the list item of one log entry.
 
 import { createElement, formatCount, getElement, showText } from './dom.js';
-import { decodePayload } from './text.js';
+import { createTextNodes, decodePayload } from './text.js';
 
 // A preview has at most 6 lines and 600 characters.
 const PREVIEW = /^(?:[^\n]*\n){0,5}[^\n]*/;
@@ -34,10 +34,10 @@ export function createEntryElement(entry, { isThread }) {
   const preview = text.slice(0, PREVIEW_LENGTH).replace(/[\ud800-\udbff]$/, '').match(PREVIEW)[0];
   const isComplete = preview.length >= text.trimEnd().length;
   const [textElement, expandButton] = [select('.tip-text'), select('[data-action=expand]')];
-  textElement.textContent = isComplete ? preview : `${preview}…`;
+  textElement.append(...createTextNodes(isComplete ? preview : `${preview}…`));
   expandButton.hidden = isComplete;
   expandButton.onclick = () => {
-    textElement.textContent = text;
+    textElement.replaceChildren(...createTextNodes(text));
     element.focus({ preventScroll: true });
     expandButton.hidden = true;
   };
