@@ -23,7 +23,7 @@ type sendCommand struct {
 	Unlimited      bool          `help:"Open the channel without a length limit, and so without the anonymity promise."`
 	IdempotencyKey string        `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
-	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters or of a small network."`
+	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, a file's name or a small network."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
 }
@@ -68,7 +68,7 @@ func (command *sendCommand) Run() error {
 		return err
 	}
 	if receipt.Sequence > 1 {
-		printWarning(fmt.Sprintf("the channel %q is in use, so readers can link this broadcast to its %d earlier ones; "+
+		printRisk(fmt.Sprintf("the channel %q is in use, so readers can link this broadcast to its %d earlier ones; "+
 			"--new-channel refuses that", submission.Channel, receipt.Sequence-1))
 	}
 	if receipt, err = nodeClient.WaitUntilFinal(waitCtx, receipt); err != nil {
@@ -99,8 +99,11 @@ func (command *sendCommand) reportRisks(ctx context.Context, nodeClient *client.
 		risks = append(risks, fmt.Sprintf("the payload has invisible characters, which can identify the copy of a document "+
 			"(%d in all, the first is %U); retype pasted text", len(characters), characters[0]))
 	}
+	if command.Text != nil && isRegularFile(*command.Text) {
+		risks = append(risks, "the payload is the name of a file; to broadcast its content, pass it on standard input")
+	}
 	for _, risk := range risks {
-		printWarning(risk)
+		printRisk(risk)
 	}
 	if command.Strict && len(risks) > 0 {
 		return errors.New("nothing was sent, because --strict is set")
@@ -108,7 +111,12 @@ func (command *sendCommand) reportRisks(ctx context.Context, nodeClient *client.
 	return nil
 }
 
-func printWarning(text string) { fmt.Fprintln(os.Stderr, "treecast: warning:", text) }
+func isRegularFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
+}
+
+func printRisk(text string) { fmt.Fprintln(os.Stderr, "treecast: warning:", text) }
 
 // readPayload reads one byte past the limit, so that the node refuses an oversize
 // payload and an endless input ends.
