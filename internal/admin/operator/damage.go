@@ -53,8 +53,9 @@ type crashRecord struct {
 	err  error
 }
 
-func (crash crashRecord) isAbout(file fs.FileInfo) bool {
-	return crash.err != nil && os.SameFile(crash.file, file) && crash.file.ModTime().Equal(file.ModTime())
+// isUnchanged is false if earlier is nil.
+func isUnchanged(earlier, present fs.FileInfo) bool {
+	return earlier != nil && os.SameFile(earlier, present) && earlier.ModTime().Equal(present.ModTime())
 }
 
 // runTransaction opens the registry's file for one transaction, and calls afterCommit
@@ -71,7 +72,7 @@ func (operator *Operator) runTransaction(isWritable bool, run func(*bbolt.Tx) er
 		return err
 	case info.Size() == 0:
 		return fmt.Errorf("%w: the file is empty", errDamaged)
-	case operator.crash.isAbout(info):
+	case isUnchanged(operator.crash.file, info):
 		return operator.crash.err
 	}
 	var file *os.File
@@ -95,9 +96,19 @@ func (operator *Operator) runTransaction(isWritable bool, run func(*bbolt.Tx) er
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
+	checkAndRun := func(transaction *bbolt.Tx) error {
+		if !isUnchanged(operator.checkedFile, info) {
+			if err := checkPages(transaction, file); err != nil {
+				return fmt.Errorf("%w: %w", errDamaged, err)
+			}
+			operator.checkedFile = info
+		}
+		return run(transaction)
+	}
 	if !isWritable {
-		err = database.View(run)
-	} else if err = database.Update(run); err == nil {
+		err = database.View(checkAndRun)
+	} else if err = database.Update(checkAndRun); err == nil {
+		operator.checkedFile, _ = file.Stat() // After an error, the pages are checked again.
 		err = afterCommit()
 	}
 	_ = database.Close() // A commit is synced already.

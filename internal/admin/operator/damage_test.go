@@ -28,6 +28,15 @@ func listDamagedCopies(content []byte) map[string][]byte {
 			copy(damaged[start:], bytes.Repeat([]byte{filler}, pageSize))
 			copies[fmt.Sprintf("page of %#x at %d", filler, start)] = damaged
 		}
+		// The top bytes of the count of overflow pages and of a size, and the first link of a branch.
+		for _, offset := range []int{start + 15, start + 23, start + 31} {
+			damaged := bytes.Clone(content)
+			damaged[offset] ^= 0x40
+			copies[fmt.Sprint("size at ", offset)] = damaged
+		}
+		cyclic := bytes.Clone(content)
+		copy(cyclic[start+24:], content[start:start+8])
+		copies[fmt.Sprint("cycle at ", start)] = cyclic
 		for range flipCountPerPage {
 			damaged, offset := bytes.Clone(content), start+random.IntN(usedSize)
 			damaged[offset] ^= 1 << random.IntN(8)

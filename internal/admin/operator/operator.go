@@ -60,7 +60,9 @@ type Operator struct {
 	path string
 	// mutex queues this process's transactions, which the file lock would make poll.
 	mutex sync.Mutex
-	crash crashRecord
+	// checkedFile describes the registry when its pages were last known to be valid.
+	checkedFile fs.FileInfo
+	crash       crashRecord
 }
 
 // New does no I/O.

@@ -1,0 +1,133 @@
+package operator
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"go.etcd.io/bbolt"
+)
+
+// bbolt's page format, version 2. A page is a header and an array of elements.
+const (
+	pageHeaderSize   = 16 // ID, flags, element count, count of overflow pages
+	elementSize      = 16
+	bucketHeaderSize = 16 // root page ID, sequence; a root of 0 means that the page follows inline
+
+	// A transaction writes the meta page whose ID is its own modulo metaPageCount.
+	metaPageCount    = 2
+	freelistIDOffset = pageHeaderSize + 32
+
+	branchPageFlag    = 0x01
+	leafPageFlag      = 0x02
+	bucketElementFlag = 0x01
+)
+
+var (
+	pageByteOrder  = binary.NativeEndian
+	errInvalidPage = errors.New("a page has an invalid type or size")
+)
+
+// pageChecker walks the tree of pages. bbolt trusts their links and sizes, so damage can
+// make it loop or allocate without bound, and no recover ends that. Its own Check has
+// the same fault.
+type pageChecker struct {
+	file      io.ReaderAt
+	pageSize  int64
+	isVisited []bool
+}
+
+// checkPages returns an error unless the pages of transaction form a tree within file.
+func checkPages(transaction *bbolt.Tx, file io.ReaderAt) error {
+	pageSize := int64(transaction.DB().Info().PageSize)
+	checker := pageChecker{file, pageSize, make([]bool, transaction.Size()/pageSize)}
+	committedID := int64(transaction.ID())
+	if transaction.Writable() {
+		committedID--
+	}
+	var freelistID [8]byte
+	if _, err := file.ReadAt(freelistID[:], committedID%metaPageCount*pageSize+freelistIDOffset); err != nil {
+		return err
+	}
+	if _, err := checker.readPage(pageByteOrder.Uint64(freelistID[:])); err != nil {
+		return err
+	}
+	return checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage()))
+}
+
+// readPage returns a page with its overflow pages, none of which may have been read before.
+func (checker pageChecker) readPage(id uint64) ([]byte, error) {
+	header := make([]byte, pageHeaderSize)
+	if _, err := checker.file.ReadAt(header, int64(id)*checker.pageSize); err != nil {
+		return nil, fmt.Errorf("page %d: %w", id, err)
+	}
+	pageCount := 1 + uint64(pageByteOrder.Uint32(header[12:]))
+	if pageByteOrder.Uint64(header) != id {
+		return nil, fmt.Errorf("page %d has another ID", id)
+	}
+	for part := id; part < id+pageCount; part++ {
+		if part >= uint64(len(checker.isVisited)) || checker.isVisited[part] {
+			return nil, fmt.Errorf("page %d is out of range or used twice", part)
+		}
+		checker.isVisited[part] = true
+	}
+	page := make([]byte, int64(pageCount)*checker.pageSize)
+	_, err := checker.file.ReadAt(page, int64(id)*checker.pageSize)
+	return page, err
+}
+
+func (checker pageChecker) checkTree(id uint64) error {
+	page, err := checker.readPage(id)
+	if err != nil {
+		return err
+	}
+	return checker.checkElements(page)
+}
+
+func (checker pageChecker) checkElements(page []byte) error {
+	if len(page) < pageHeaderSize {
+		return errInvalidPage
+	}
+	flags, count := pageByteOrder.Uint16(page[8:]), int(pageByteOrder.Uint16(page[10:]))
+	if flags != branchPageFlag && flags != leafPageFlag || pageHeaderSize+count*elementSize > len(page) {
+		return errInvalidPage
+	}
+	checkElement := checker.checkLeafElement
+	if flags == branchPageFlag {
+		checkElement = checker.checkBranchElement
+	}
+	for index := range count {
+		if err := checkElement(page[pageHeaderSize+index*elementSize:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkBranchElement takes the rest of a page, from the key's offset and size and the child's ID on.
+func (checker pageChecker) checkBranchElement(rest []byte) error {
+	if readSize(rest)+readSize(rest[4:]) > uint64(len(rest)) {
+		return errInvalidPage
+	}
+	return checker.checkTree(pageByteOrder.Uint64(rest[8:]))
+}
+
+// checkLeafElement takes the rest of a page, from the flags, the key's offset and size and the value's size on.
+func (checker pageChecker) checkLeafElement(rest []byte) error {
+	start := readSize(rest[4:]) + readSize(rest[8:])
+	end := start + readSize(rest[12:])
+	isBucket := pageByteOrder.Uint32(rest)&bucketElementFlag != 0
+	switch {
+	case start < elementSize, end > uint64(len(rest)), isBucket && end-start < bucketHeaderSize:
+		return errInvalidPage
+	case !isBucket:
+		return nil
+	}
+	if root := pageByteOrder.Uint64(rest[start:]); root != 0 {
+		return checker.checkTree(root)
+	}
+	return checker.checkElements(rest[start+bucketHeaderSize : end])
+}
+
+func readSize(field []byte) uint64 { return uint64(pageByteOrder.Uint32(field)) }
