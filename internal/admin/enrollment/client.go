@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -28,30 +28,32 @@ const (
 
 // Client calls the join service as one member.
 type Client struct {
+	// Source must not change during a call.
+	Source     Source
 	service    Service
+	tlsConfig  *tls.Config
 	httpClient *http.Client
 }
 
 // NewClient returns a Client that accepts only the pinned service. It uses no
 // proxy, because the service tests the address that it sees.
 func NewClient(service Service, member keys.MemberPrivate) (*Client, error) {
-	certificate, err := newCertificate(member.Identity, nil)
+	certificate, err := newCertificate(member.Identity, &x509.Certificate{Subject: ownSubject})
 	if err != nil {
 		return nil, err
 	}
-	return &Client{service, &http.Client{
+	client := &Client{service: service, tlsConfig: &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
+		// VerifyConnection replaces chain verification. TLS still checks that the
+		// server holds the certificate's key.
+		InsecureSkipVerify: true, VerifyConnection: service.verifyServer,
+	}}
+	client.httpClient = &http.Client{
 		Timeout:       RequestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout, DisableKeepAlives: true,
-			TLSClientConfig: &tls.Config{
-				MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
-				// VerifyConnection replaces chain verification. TLS still checks that the
-				// server holds the certificate's key.
-				InsecureSkipVerify: true, VerifyConnection: service.verifyServer,
-			},
-		},
-	}}, nil
+		Transport:     &http.Transport{DialTLSContext: client.dial, DisableKeepAlives: true},
+	}
+	return client, nil
 }
 
 // Join redeems an invitation. After an error that is not a *Refusal the service may
@@ -97,6 +99,9 @@ func (client *Client) post(ctx context.Context, path string, body []byte, maxRes
 		return nil, err
 	}
 	response, err := client.httpClient.Do(request)
+	if hostErr, ok := errors.AsType[hostError](err); ok {
+		return nil, hostErr
+	}
 	if urlErr, ok := errors.AsType[*url.Error](err); ok {
 		return nil, fmt.Errorf("cannot reach the operator's join service at %s: %w", client.service.Address, urlErr.Err)
 	}

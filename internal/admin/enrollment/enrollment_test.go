@@ -2,6 +2,9 @@ package enrollment
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log"
@@ -9,14 +12,18 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"strconv"
 	"strings"
 	"testing"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/transporttest"
 )
 
 var (
+	loopback       = netip.MustParseAddr("127.0.0.1")
 	testOperator   = keys.NewOperatorPrivate([keys.Size]byte{1})
 	testInvitation = Invitation{Service{"join.example.org:7411", testOperator.Public(), 100}, Secret{2}}
 )
@@ -64,7 +71,7 @@ func TestSecretReachesOnlyThePinnedOperator(t *testing.T) {
 		"another operator":    {roster.NewSigner(keys.NewOperatorPrivate([keys.Size]byte{5}), signingKey, 199), errWrongService},
 		"a copied delegation": {roster.Signer{Delegation: current.Delegation, Key: otherKey}, errWrongService},
 	} {
-		certificate, err := NewServiceCertificate(test.signer)
+		certificate, err := NewServiceCertificate(test.signer, loopback)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -94,26 +101,72 @@ func TestSecretReachesOnlyThePinnedOperator(t *testing.T) {
 }
 
 func TestRelayTestNeedsTheTokenAndBothProtocols(t *testing.T) {
-	responder, err := StartResponder(netip.MustParseAddrPort("127.0.0.1:0"))
+	address := transporttest.FindFreeAddresses(t, 1)[0]
+	responder, err := StartResponder(t.Context(), address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer responder.Close()
-	// Port 0 gave the two sockets different ports.
-	tcpAddress, udpAddress := responder.listener.Addr().(*net.TCPAddr).AddrPort(), responder.socket.LocalAddr().(*net.UDPAddr).AddrPort()
-	if _, err := MeasureRelay(t.Context(), tcpAddress, Secret{}); err == nil || !strings.Contains(err.Error(), "did not complete") {
+	if _, err := MeasureRelay(t.Context(), address, Secret{}); err == nil || !strings.Contains(err.Error(), "did not complete") {
 		t.Errorf("with a wrong token the error is %v; expected no upload", err)
 	}
-	if !isEchoing(udpAddress, responder.Token) || isEchoing(udpAddress, Secret{}) {
-		t.Error("expected an echo of the token, and of nothing else")
-	}
-	_ = responder.socket.Close()
-	silent, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(tcpAddress))
+	// This socket keeps the responder from binding the port, and echoes at most 1,000 bytes.
+	limited, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	if err != nil {
-		t.Skipf("the UDP port is taken: %v", err)
+		t.Fatal(err)
 	}
-	defer silent.Close()
-	if _, err := MeasureRelay(t.Context(), tcpAddress, responder.Token); err == nil || !strings.Contains(err.Error(), "UDP") {
+	defer limited.Close()
+	if _, err := MeasureRelay(t.Context(), address, responder.Token); err == nil || !strings.Contains(err.Error(), "does not answer UDP") {
 		t.Errorf("without UDP the error is %v; expected that reason", err)
+	}
+	go func() {
+		for buffer := make([]byte, 1000); ; {
+			size, source, err := limited.ReadFromUDPAddrPort(buffer)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			_, _ = limited.WriteToUDPAddrPort(buffer[:size], source)
+		}
+	}()
+	if _, err := MeasureRelay(t.Context(), address, responder.Token); err == nil || !strings.Contains(err.Error(), "drops UDP datagrams of 1232") {
+		t.Errorf("without large datagrams the error is %v; expected that reason", err)
+	}
+	_ = limited.Close()
+	if _, err := MeasureRelay(t.Context(), address, responder.Token); err != nil || isEchoing(address, Secret{}, len(Secret{})) {
+		t.Errorf("the error is %v; expected an echo of the token, and of nothing else", err)
+	}
+}
+
+func TestJoinSendsNothingToAServiceOfAnotherVersion(t *testing.T) {
+	signer := roster.NewSigner(testOperator, keys.NewSigningPrivate([keys.Size]byte{3}), 199)
+	delegation, _ := binary.Append(nil, binary.BigEndian, signer.Delegation)
+	for expected, subject := range map[string]pkix.Name{
+		"runs version 1; ask the operator to upgrade": {},
+		"upgrade Treecast on the desk":                {SerialNumber: strconv.Itoa(wire.Version + 1)},
+	} {
+		certificate, err := newCertificate(signer.Key.Key, &x509.Certificate{Subject: subject, SubjectKeyId: delegation})
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the service got a request") }))
+		server.Listener = tls.NewListener(server.Listener, NewServerConfig(func() *tls.Certificate { return &certificate }))
+		server.Config.ErrorLog = log.New(io.Discard, "", 0)
+		server.Start()
+		client, err := NewClient(Service{Address: server.Listener.Addr().String(), Operator: signer.Operator}, keys.NewMemberPrivate([keys.Size]byte{6}))
+		if err == nil {
+			_, err = client.Join(t.Context(), JoinRequest{})
+		}
+		server.Close()
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v; expected %q", err, expected)
+		}
+	}
+}
+
+func TestServiceRefusesADeskOfTheFirstRelease(t *testing.T) {
+	identity := keys.NewMemberPrivate([keys.Size]byte{6}).Identity
+	_, err := GetClientIdentity(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{{PublicKey: identity.Public()}}})
+	if refusal, isRefusal := errors.AsType[*Refusal](err); !isRefusal || !strings.Contains(refusal.Reason, "upgrade Treecast on the desk") {
+		t.Errorf("the error is %v; expected a refusal that asks for an upgrade", err)
 	}
 }

@@ -1,6 +1,7 @@
 package enrollment
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,9 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"treecast/internal/host/datagram"
+	"treecast/internal/host/transport"
 )
 
 // MinRelayMbitsPerSecond is the upload for which the default slots are sized.
@@ -29,46 +33,61 @@ const (
 type Responder struct {
 	Token    Secret
 	listener *net.TCPListener
-	socket   *net.UDPConn
-	workers  sync.WaitGroup
+	// stop ends the echo.
+	stop    context.CancelFunc
+	workers sync.WaitGroup
 }
 
-// StartResponder binds address for TCP and UDP until Close.
-func StartResponder(address netip.AddrPort) (responder *Responder, err error) {
-	responder = &Responder{}
-	_, _ = rand.Read(responder.Token[:]) // crypto/rand.Read never fails.
-	if responder.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)); err != nil {
+// StartResponder holds address until Close. It fails if the port is in use for TCP or UDP.
+func StartResponder(ctx context.Context, address netip.AddrPort) (*Responder, error) {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
 		return nil, err
 	}
-	if responder.socket, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)); err != nil {
-		return nil, errors.Join(err, responder.listener.Close())
+	_ = socket.Close()
+	responder := &Responder{}
+	_, _ = rand.Read(responder.Token[:]) // crypto/rand.Read never fails.
+	if responder.listener, err = transport.ListenTCP(ctx, address); err != nil {
+		return nil, err
 	}
-	responder.workers.Go(responder.echoDatagrams)
-	responder.workers.Go(responder.serveUploads)
+	ctx, responder.stop = context.WithCancel(ctx)
+	responder.workers.Go(func() { responder.serveUploads(ctx) })
 	return responder, nil
 }
 
 // Close releases the port.
 func (responder *Responder) Close() {
-	_, _ = responder.listener.Close(), responder.socket.Close()
+	responder.stop()
+	_ = responder.listener.Close()
 	responder.workers.Wait()
 }
 
-func (responder *Responder) echoDatagrams() {
-	for {
-		var received Secret
-		_, source, err := responder.socket.ReadFromUDPAddrPort(received[:])
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if received == responder.Token {
-			_, _ = responder.socket.WriteToUDPAddrPort(received[:], source)
-		}
+// startEcho binds the local address at which the service's TCP connection arrived, so that a
+// host with several addresses answers from that one. It does nothing if that is bound already.
+func (responder *Responder) startEcho(ctx context.Context, local netip.AddrPort) {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(local))
+	if err != nil {
+		return
 	}
+	responder.workers.Go(func() {
+		<-ctx.Done()
+		_ = socket.Close()
+	})
+	responder.workers.Go(func() {
+		for received := make([]byte, datagram.MaxSize); ; {
+			size, source, err := socket.ReadFromUDPAddrPort(received)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if bytes.HasPrefix(received[:size], responder.Token[:]) {
+				_, _ = socket.WriteToUDPAddrPort(received[:size], source)
+			}
+		}
+	})
 }
 
 // serveUploads sends random bytes, which a compressing tunnel cannot speed up.
-func (responder *Responder) serveUploads() {
+func (responder *Responder) serveUploads(ctx context.Context) {
 	for {
 		connection, err := responder.listener.Accept()
 		if err != nil {
@@ -77,6 +96,7 @@ func (responder *Responder) serveUploads() {
 		var received Secret
 		_ = connection.SetReadDeadline(time.Now().Add(dialTimeout))
 		if _, err := io.ReadFull(connection, received[:]); err == nil && received == responder.Token {
+			responder.startEcho(ctx, connection.LocalAddr().(*net.TCPAddr).AddrPort())
 			_ = connection.SetWriteDeadline(time.Now().Add(uploadTimeout))
 			_, _ = io.CopyN(connection, rand.Reader, 2*uploadBlockSize)
 		}
@@ -87,8 +107,7 @@ func (responder *Responder) serveUploads() {
 // MeasureRelay is the service's side of the relay test. It returns the upload of
 // the Responder at address in Mbit/s, or why that cannot be a relay.
 func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (float64, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	connection, err := dialer.DialContext(ctx, "tcp", address.String())
+	connection, err := transport.NewDialer(dialTimeout).DialContext(ctx, "tcp", address.String())
 	if err != nil {
 		return 0, fmt.Errorf("%s does not accept TCP connections from outside", address)
 	}
@@ -99,10 +118,12 @@ func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (fl
 		return 0, fmt.Errorf("%s did not complete the upload test; a relay needs %d Mbit/s", address, MinRelayMbitsPerSecond)
 	case rate < MinRelayMbitsPerSecond:
 		return 0, fmt.Errorf("the upload is %.1f Mbit/s; a relay needs %d", rate, MinRelayMbitsPerSecond)
-	case !isEchoing(address, token):
-		return 0, fmt.Errorf("%s does not answer UDP datagrams from outside", address)
+	case isEchoing(address, token, datagram.MaxSize):
+		return rate, nil
+	case isEchoing(address, token, len(token)):
+		return 0, fmt.Errorf("the path to %s drops UDP datagrams of %d bytes", address, datagram.MaxSize)
 	}
-	return rate, nil
+	return 0, fmt.Errorf("%s does not answer UDP datagrams from outside", address)
 }
 
 func measureUpload(connection net.Conn, token Secret) (mbitsPerSecond float64, err error) {
@@ -117,17 +138,18 @@ func measureUpload(connection net.Conn, token Secret) (mbitsPerSecond float64, e
 }
 
 // isEchoing sends from a new port, for which a NAT has no mapping.
-func isEchoing(address netip.AddrPort, token Secret) bool {
+func isEchoing(address netip.AddrPort, token Secret, size int) bool {
 	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return false
 	}
 	defer socket.Close()
+	sent, received := make([]byte, size), make([]byte, size)
+	copy(sent, token[:])
 	for range echoCount {
-		var received Secret
 		_ = socket.SetDeadline(time.Now().Add(echoTimeout))
-		_, _ = socket.Write(token[:])
-		if _, err := socket.Read(received[:]); err == nil && received == token {
+		_, _ = socket.Write(sent)
+		if receivedSize, _ := socket.Read(received); bytes.Equal(received[:receivedSize], sent) {
 			return true
 		}
 	}

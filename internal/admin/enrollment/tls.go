@@ -5,23 +5,59 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 )
 
-// NewServiceCertificate returns a certificate for the signing key. Its subject key
-// identifier holds the delegation, by which a desk verifies it.
-func NewServiceCertificate(signer roster.Signer) (tls.Certificate, error) {
-	delegation, _ := binary.Append(nil, binary.BigEndian, signer.Delegation)
-	return newCertificate(signer.Key.Key, delegation)
+// ownSubject names the wire version in the certificates of both ends. Those of version 1 have no subject.
+var ownSubject = pkix.Name{SerialNumber: strconv.Itoa(wire.Version)}
+
+func getWireVersion(state tls.ConnectionState) int {
+	version, _ := strconv.Atoi(state.PeerCertificates[0].Subject.SerialNumber)
+	return max(version, 1)
 }
 
-func newCertificate(key ed25519.PrivateKey, subjectKeyID []byte) (tls.Certificate, error) {
-	template := &x509.Certificate{SubjectKeyId: subjectKeyID}
+// checkServiceVersion keeps an invitation from being spent on a desk that could not work.
+func checkServiceVersion(state tls.ConnectionState) error {
+	if version := getWireVersion(state); version != wire.Version {
+		return hostError{errors.New(describeVersions(wire.Version, version))}
+	}
+	return nil
+}
+
+func describeVersions(desk, service int) string {
+	remedy := "upgrade Treecast on the desk"
+	if desk > service {
+		remedy = "ask the operator to upgrade Treecast"
+	}
+	return fmt.Sprintf("this desk runs wire version %d, and the network runs version %d; %s, and try again", desk, service, remedy)
+}
+
+// NewServiceCertificate returns a certificate for the signing key. Its subject key
+// identifier holds the delegation, by which a desk verifies it. Its IP address is the directory's.
+func NewServiceCertificate(signer roster.Signer, directory netip.Addr) (tls.Certificate, error) {
+	delegation, _ := binary.Append(nil, binary.BigEndian, signer.Delegation)
+	template := &x509.Certificate{Subject: ownSubject, SubjectKeyId: delegation, IPAddresses: []net.IP{directory.AsSlice()}}
+	return newCertificate(signer.Key.Key, template)
+}
+
+func getDirectoryIP(state tls.ConnectionState) (directory netip.Addr) {
+	if addresses := state.PeerCertificates[0].IPAddresses; len(addresses) > 0 {
+		directory, _ = netip.AddrFromSlice(addresses[0])
+	}
+	return directory.Unmap()
+}
+
+func newCertificate(key ed25519.PrivateKey, template *x509.Certificate) (tls.Certificate, error) {
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("create a TLS certificate: %w", err)
@@ -38,8 +74,11 @@ func NewServerConfig(getCertificate func() *tls.Certificate) *tls.Config {
 	}
 }
 
-// GetClientIdentity returns the key that the client of a connection holds.
+// GetClientIdentity returns the key that the client of a connection holds, or refuses that client.
 func GetClientIdentity(state *tls.ConnectionState) (keys.IdentityPublic, error) {
+	if version := getWireVersion(*state); version != wire.Version {
+		return keys.IdentityPublic{}, NewRefusal("%s", describeVersions(version, wire.Version))
+	}
 	if key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); isEd25519 {
 		return keys.IdentityPublic(key), nil
 	}

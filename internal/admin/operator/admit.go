@@ -112,8 +112,13 @@ func isReachableLike(ip, directory netip.Addr) bool {
 	case directory.IsLoopback():
 		return ip.IsLoopback()
 	}
-	return ip.IsGlobalUnicast() && (!ip.IsPrivate() || directory.IsPrivate())
+	return ip.IsGlobalUnicast() && (!isPrivate(ip) || isPrivate(directory))
 }
+
+// sharedAddressSpace is that of carrier-grade NAT, RFC 6598.
+var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+func isPrivate(ip netip.Addr) bool { return ip.IsPrivate() || sharedAddressSpace.Contains(ip) }
 
 func (registry *registry) checkAddressIsFree(address netip.AddrPort, desk *Desk) error {
 	owner, err := registry.findClaimant([]byte(address.String()))

@@ -166,7 +166,7 @@ func (server *server) readRegistry(state *publication) error {
 		return err
 	}
 	if network.Delegation != state.network.Delegation {
-		certificate, err := enrollment.NewServiceCertificate(network.getSigner())
+		certificate, err := enrollment.NewServiceCertificate(network.getSigner(), network.Addresses.Directory.Addr())
 		if err != nil {
 			return err
 		}

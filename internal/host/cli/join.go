@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"strings"
 
@@ -13,25 +14,37 @@ import (
 
 type joinCommand struct {
 	ConfigFlag
-	Relay      desk.RelayMode `default:"auto" enum:"auto,yes,no" help:"Whether to relay for others. auto: if the operator can reach this host and its upload suffices; yes: fail otherwise; no: never."`
-	Port       uint16         `placeholder:"P" help:"The TCP and UDP port of a relay. The local API of a new desk takes the next one. Default: 7400."`
-	Invitation string         `arg:"" optional:"" help:"The operator's invitation. Default: standard input."`
+	Relay      *desk.RelayMode `enum:"auto,yes,no" help:"Whether to relay for others, which publishes this host's IP address to all members. auto: if the operator can reach this host and its upload suffices; yes: fail otherwise; no: never. Default: auto, or no for a member that does not relay."`
+	Address    netip.Addr      `placeholder:"IP" help:"The local address at which to relay, if this host has several."`
+	Port       uint16          `placeholder:"P" help:"The TCP and UDP port of a relay. The local API of a new desk takes the next one. Default: 7400."`
+	Invitation string          `arg:"" optional:"" help:"The operator's invitation. Default: standard input."`
 }
 
 func (command *joinCommand) Run() error {
+	options := desk.JoinOptions{ConfigFile: command.Config, Port: command.Port, Address: command.Address.Unmap()}
+	if command.Relay != nil {
+		options.Relay = *command.Relay
+	} else {
+		fmt.Fprintln(os.Stderr, "If this host is reachable, a new desk relays for others, which publishes its IP address to all members.\n"+
+			"To keep the address out of the member list, join with --relay no.")
+	}
 	invitation, err := command.readInvitation()
 	if err != nil {
 		return err
 	}
 	ctx, stop := newSignalContext()
 	defer stop()
-	result, err := desk.Join(ctx, invitation, desk.JoinOptions{ConfigFile: command.Config, Relay: command.Relay, Port: command.Port})
+	result, err := desk.Join(ctx, invitation, options)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Joined as %q. The configuration is %s.\n", result.Name, command.Config)
 	if result.RelayAddress.IsValid() {
 		fmt.Printf("This desk relays for others at %s. Keep its node running, and that port open for TCP and UDP.\n", result.RelayAddress)
+		fmt.Println("Once the node runs, that address is published in the member list, where every member can see it.")
+		if !result.IsRejoin {
+			fmt.Printf("To prevent that, first repeat the join with the same invitation:\n  treecast join --relay no%s\n", command.formatFlag())
+		}
 	} else {
 		fmt.Printf("This desk sends and reads, but does not relay for others: %s.\n", result.NonRelayReason)
 	}

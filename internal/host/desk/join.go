@@ -15,12 +15,15 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
+	"treecast/internal/host/transport"
 )
 
 // DefaultPort is a relay's port for peers. The API has the next one.
@@ -37,8 +40,11 @@ type RelayMode string
 
 // The relay modes.
 const (
-	// RelayAuto relays if the test passes. It is the default, because the fault
-	// bound applies to the relays, and colluders always volunteer.
+	// RelayDefault is RelayNo for a member that does not relay, so that a new key does not
+	// publish its address. Otherwise it is RelayAuto, because the fault bound applies to the
+	// relays, and colluders always volunteer.
+	RelayDefault RelayMode = ""
+	// RelayAuto relays if the test passes.
 	RelayAuto RelayMode = "auto"
 	RelayYes  RelayMode = "yes"
 	RelayNo   RelayMode = "no"
@@ -50,6 +56,9 @@ type JoinOptions struct {
 	Relay      RelayMode
 	// Port is 0 for DefaultPort, or for the port of an earlier join.
 	Port uint16
+	// Address is the local IP to register for a relay. If it is invalid, a relay keeps
+	// its address while the host has it, and otherwise the system selects one.
+	Address netip.Addr
 }
 
 // JoinResult describes a recorded join.
@@ -90,6 +99,9 @@ func CreateKey(keyFile string) (keys.MemberPrivate, error) {
 // Join creates a key, has the operator record its public half, and writes the
 // configuration. It is safe to repeat after any failure.
 func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOptions) (JoinResult, error) {
+	if options.Address.IsValid() && !transport.IsLocalIP(options.Address) {
+		return JoinResult{}, fmt.Errorf("--address is %s; expected an address of this host. Behind a router, pass the host's private address", options.Address)
+	}
 	if err := store.CreateDirectory(filepath.Dir(options.ConfigFile)); err != nil {
 		return JoinResult{}, err
 	}
@@ -115,7 +127,18 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err != nil {
 		return JoinResult{}, err
 	}
-	response, err := requestJoin(ctx, invitation, member, options.Relay, cmp.Or(options.Port, settings.APIAddress.Port()-1))
+	options.Port = cmp.Or(options.Port, settings.APIAddress.Port()-1)
+	isDefault := options.Relay == RelayDefault
+	if listed, isListed := findListedMember(resolved); isListed {
+		options.keepRole(listed)
+	}
+	response, err := requestJoin(ctx, invitation, member, options)
+	if _, isRefused := errors.AsType[*enrollment.Refusal](err); isRefused && options.Relay == RelayNo {
+		// Until its node has run, a desk may repeat its join with the pending key, and so withdraw its offer to relay.
+		if repeated, repeatErr := repeatJoin(ctx, invitation, resolved, options); repeatErr == nil {
+			return JoinResult{repeated, isRejoin}, os.Remove(draftFile)
+		}
+	}
 	if err != nil {
 		return JoinResult{}, err
 	}
@@ -126,7 +149,43 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err := SaveSettings(options.ConfigFile, settings); err != nil {
 		return JoinResult{}, err
 	}
+	if isDefault && options.Relay == RelayNo {
+		response.NonRelayReason = "it did not relay before, and joined without --relay auto"
+	}
 	return JoinResult{response, isRejoin}, store.RenameFile(draftFile, GetPendingKeyFile(resolved))
+}
+
+// keepRole fills the options that the user has not set from the desk's roster entry.
+func (options *JoinOptions) keepRole(listed roster.Member) {
+	if options.Relay == RelayDefault && !listed.IsRelay {
+		options.Relay = RelayNo
+	}
+	if ip := listed.Address.Addr(); listed.IsRelay && !options.Address.IsValid() && transport.IsLocalIP(ip) {
+		options.Address = ip
+	}
+}
+
+// findListedMember returns the entry of the desk's present key in the newest stored roster in which that is active.
+func findListedMember(settings config.Node) (listed roster.Member, exists bool) {
+	member, err := config.ReadMemberKey(settings.KeyFile)
+	if err != nil {
+		return listed, false
+	}
+	var serial uint64
+	for _, candidate := range mapStoredRosters(settings) {
+		if index, isMember := candidate.FindMember(member.Public().Identity); isMember && candidate.IsActive(index) && candidate.Serial >= serial {
+			listed, exists, serial = candidate.Member(index), true, candidate.Serial
+		}
+	}
+	return listed, exists
+}
+
+func repeatJoin(ctx context.Context, invitation enrollment.Invitation, settings config.Node, options JoinOptions) (enrollment.JoinResponse, error) {
+	member, err := config.ReadMemberKey(GetPendingKeyFile(settings))
+	if err != nil {
+		return enrollment.JoinResponse{}, err
+	}
+	return requestJoin(ctx, invitation, member, options)
 }
 
 func loadOrCreateSettings(operator keys.OperatorPublic, options JoinOptions) (settings config.Node, exists bool, err error) {
@@ -147,21 +206,22 @@ func loadOrCreateSettings(operator keys.OperatorPublic, options JoinOptions) (se
 	return settings, false, listener.Close()
 }
 
-func requestJoin(ctx context.Context, invitation enrollment.Invitation, member keys.MemberPrivate, mode RelayMode, port uint16) (enrollment.JoinResponse, error) {
+func requestJoin(ctx context.Context, invitation enrollment.Invitation, member keys.MemberPrivate, options JoinOptions) (enrollment.JoinResponse, error) {
 	service, err := enrollment.NewClient(invitation.Service, member)
 	if err != nil {
 		return enrollment.JoinResponse{}, err
 	}
 	request := enrollment.JoinRequest{Secret: invitation.Secret, Keys: enrollment.MemberKeys(member.Public())}
-	if mode != RelayNo {
-		request.Relay = &enrollment.RelayOffer{IsRequired: mode == RelayYes}
+	service.Source = enrollment.Source{IP: options.Address, IsRelay: options.Relay != RelayNo}
+	if service.Source.IsRelay {
+		request.Relay = &enrollment.RelayOffer{IsRequired: options.Relay == RelayYes}
 		var listenIP netip.Addr // all interfaces, unless the whole network is on loopback
 		if address, _ := netip.ParseAddrPort(invitation.Address); address.Addr().IsLoopback() {
 			listenIP = address.Addr()
 		}
-		if responder, err := enrollment.StartResponder(netip.AddrPortFrom(listenIP, port)); err == nil {
+		if responder, err := enrollment.StartResponder(ctx, netip.AddrPortFrom(listenIP, options.Port)); err == nil {
 			defer responder.Close()
-			request.Relay.Port, request.Relay.Token = port, responder.Token
+			request.Relay.Port, request.Relay.Token = options.Port, responder.Token
 		}
 	}
 	return service.Join(ctx, request)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,7 +28,7 @@ func checkNoError(t *testing.T, err error) {
 
 func TestJoinKeepsItsKeyAcrossALostAnswer(t *testing.T) {
 	operator := keys.NewOperatorPrivate([keys.Size]byte{1})
-	certificate, err := enrollment.NewServiceCertificate(roster.NewSigner(operator, operator.DeriveSigningKey(), 1))
+	certificate, err := enrollment.NewServiceCertificate(roster.NewSigner(operator, operator.DeriveSigningKey(), 1), netip.MustParseAddr("127.0.0.1"))
 	checkNoError(t, err)
 	requests := make(chan enrollment.JoinRequest, 3)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

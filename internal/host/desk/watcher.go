@@ -127,18 +127,22 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 
 // findStoredListing returns the first roster to take effect that lists the key, or nil.
 func (watcher *keyWatcher) findStoredListing() (first *roster.Header) {
-	settings := watcher.settings
-	rosters := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll()
-	if fileRoster, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err == nil {
-		rosters = append(rosters, fileRoster)
-	}
-	for _, candidate := range rosters {
+	for _, candidate := range mapStoredRosters(watcher.settings) {
 		index, isMember := candidate.FindMember(watcher.key.Identity)
 		if isMember && candidate.IsActive(index) && (first == nil || candidate.ActivationRound < first.ActivationRound) {
 			first = new(candidate.Header)
 		}
 	}
 	return first
+}
+
+// mapStoredRosters returns the valid rosters of the data directory and of roster_file.
+func mapStoredRosters(settings config.Node) []*roster.Roster {
+	rosters := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll()
+	if fileRoster, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err == nil {
+		rosters = append(rosters, fileRoster)
+	}
+	return rosters
 }
 
 // readNodeClock takes network time from the node, if that runs with its old key.

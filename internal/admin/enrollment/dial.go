@@ -1,0 +1,89 @@
+package enrollment
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"treecast/internal/host/transport"
+)
+
+// Source selects the address from which a desk calls. The service lists a relay at that address.
+type Source struct {
+	// IP is invalid if the system is to select one.
+	IP netip.Addr
+	// IsRelay asks for an address of the network's IP version that is not temporary.
+	IsRelay bool
+}
+
+// hostError says why this host cannot be a member, although the service may be reachable.
+type hostError struct{ error }
+
+// dialService returns an authenticated connection, on which nothing has been sent.
+func (client *Client) dialService(ctx context.Context, network string) (*tls.Conn, error) {
+	dialer := transport.NewDialer(connectTimeout)
+	if client.Source.IP.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: client.Source.IP.AsSlice()}
+	} else if client.Source.IsRelay {
+		dialer.Control = addStableSource(dialer.Control)
+	}
+	connection, err := (&tls.Dialer{NetDialer: dialer, Config: client.tlsConfig}).DialContext(ctx, network, client.service.Address)
+	if err != nil {
+		return nil, err
+	}
+	return connection.(*tls.Conn), nil
+}
+
+type controlFunc = func(network, address string, raw syscall.RawConn) error
+
+func addStableSource(control controlFunc) controlFunc {
+	return func(network, address string, raw syscall.RawConn) (err error) {
+		if network == "tcp6" {
+			controlErr := raw.Control(func(socket uintptr) { err = preferStableSource(socket) })
+			err = errors.Join(controlErr, err)
+		}
+		return errors.Join(err, control(network, address, raw))
+	}
+}
+
+// dial implements http.Transport.DialTLSContext. A host name may have addresses of both
+// IP versions, while all relays have the directory's.
+func (client *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	connection, err := client.dialService(ctx, "tcp")
+	if err != nil {
+		return nil, err
+	}
+	if err := checkServiceVersion(connection.ConnectionState()); err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	directory := getDirectoryIP(connection.ConnectionState())
+	if !directory.IsValid() || directory.Is4() == connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().Is4() {
+		return connection, nil
+	}
+	network, version := "tcp6", "IPv6"
+	if directory.Is4() {
+		network, version = "tcp4", "IPv4"
+	}
+	if !hasRoute(directory) {
+		_ = connection.Close()
+		return nil, hostError{fmt.Errorf("the network's relays use %s, and this host has no %s connection", version, version)}
+	}
+	if client.Source.IsRelay {
+		if other, err := client.dialService(ctx, network); err == nil {
+			_ = connection.Close()
+			return other, nil
+		}
+	}
+	return connection, nil
+}
+
+// hasRoute sends nothing.
+func hasRoute(ip netip.Addr) bool {
+	socket, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: ip.AsSlice(), Port: 1})
+	return err == nil && socket.Close() == nil
+}
