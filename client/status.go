@@ -61,6 +61,23 @@ const (
 	WarningNetworkTooSmall = "network_too_small"
 )
 
+// Codes of the warnings that name why a node cannot work. They precede the warnings of the symptoms.
+const (
+	WarningTCPBlocked         = "tcp_blocked"
+	WarningUDPBlocked         = "udp_blocked"
+	WarningNetworkUnreachable = "network_unreachable"
+	WarningMTUTooSmall        = "mtu_too_small"
+	// WarningAddressChanged: a relay's host no longer has its roster address.
+	WarningAddressChanged = "address_changed"
+	// WarningNotListed: relays say that their roster lacks the node's key.
+	WarningNotListed = "not_listed"
+	// WarningDuplicateDesk: another process runs with the same key.
+	WarningDuplicateDesk = "duplicate_desk"
+	// WarningUpgradeRequired and WarningPeersOutdated: the network runs a later or an earlier release.
+	WarningUpgradeRequired = "upgrade_required"
+	WarningPeersOutdated   = "peers_outdated"
+)
+
 // Warning is a health problem, with a stable code and an explanation.
 type Warning struct {
 	Code    string `json:"code"`

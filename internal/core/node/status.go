@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"treecast/internal/core/outbox"
@@ -57,7 +58,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		warn(true, "roster_refused", refusal.Error())
 	}
 	if err := node.rosters.GetUpgradeError(); err != nil {
-		warn(true, "upgrade_required", fmt.Sprintf("install the current release of Treecast, because the operator has signed %v", err))
+		warn(true, "upgrade_required", fmt.Sprintf("this node cannot use the operator's newest roster; upgrade Treecast on this host (%v)", err))
 	}
 	warn(status.IsReady && !node.prober.HasRecentProof(now), "majority_unproven",
 		"too few relays answer to rule out a partition; broadcasts stay pending until more do")
@@ -89,6 +90,14 @@ func (status *Status) SetWallTime(wallTime clock.Local) {
 			"clock_offset", fmt.Sprintf("this machine's clock is off by %v; the node uses the network's time instead", offset.Round(time.Second)),
 		})
 	}
+}
+
+// MayBeCutOff reports whether the node shows a symptom that its connection could cause. Unlike
+// IsReady it never depends on the outbox, so other members may observe it.
+func (status *Status) MayBeCutOff() bool {
+	symptoms := []Warning{warningClockUnsynchronized, warningNoMajority, warningCatchingUp}
+	hasSymptom := slices.ContainsFunc(status.Warnings, func(warning Warning) bool { return slices.Contains(symptoms, warning) })
+	return (hasSymptom || status.OutboundLinkCount == 0) && !slices.Contains(status.Warnings, warningRevoked)
 }
 
 // findObstacle returns the first reason why the node is not ready.

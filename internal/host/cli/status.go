@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"treecast/client"
@@ -70,8 +69,8 @@ func printStatus(status client.Status) {
 	health := "not ready, and refuses broadcasts as busy"
 	if status.IsReady {
 		health = "ready"
-	} else if slices.ContainsFunc(status.Warnings, func(warning client.Warning) bool { return warning.Code == "catching_up" }) {
-		// A node without a majority is behind as well, but that is not its obstacle.
+	} else if len(status.Warnings) > 0 && status.Warnings[0].Code == "catching_up" {
+		// A node that is cut off is behind as well, but then the cause comes first.
 		health = "catching up, and refuses broadcasts as busy until it has"
 	}
 	role := "a member that does not relay"
@@ -83,6 +82,9 @@ func printStatus(status client.Status) {
 	fmt.Printf("Peers:    %d outbound and %d inbound links; %.0f%% of probes answered\n",
 		status.OutboundLinkCount, status.InboundLinkCount, 100*status.ReachableShare)
 	fmt.Printf("Relaying: %.0f%% of cells survive a hop; burst size %d\n", 100*status.HopSuccess, status.BurstSize)
+	if status.IsLeftOut {
+		fmt.Println("          Senders avoid this relay, because it was offline or dropped cells. If that lasts, check that its port is open.")
+	}
 	fmt.Printf("Load:     %.1f broadcasts/s in the network; %.0f%% of submissions admitted\n",
 		status.BroadcastRate, 100*status.AdmissionProbability)
 	fmt.Printf("Outbox:   %d pending\n", status.PendingCount)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"treecast/internal/core/counter"
@@ -12,6 +13,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/api"
 	"treecast/internal/host/transport"
 )
@@ -26,6 +28,8 @@ type backend struct {
 	// getInvalidRosterCount counts the refused rosters that never reached the core.
 	getInvalidRosterCount func() uint64
 	getKeyWarnings        func() []node.Warning
+	// listCauses returns why a node with this status cannot work.
+	listCauses func(node.Status) []node.Warning
 	// recordReport gets each receipt that is returned to a client.
 	recordReport func(outbox.Receipt)
 	// editWarnings is Options.EditWarnings.
@@ -97,7 +101,7 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 		status.Status = backend.driver.core.GetStatus(now)
 		status.SetWallTime(clock.Local(time.Now().UnixNano()))
 		status.Counters[counter.RosterRefused] += backend.getInvalidRosterCount()
-		status.Warnings = append(status.Warnings, backend.getKeyWarnings()...)
+		status.Warnings = slices.Concat(backend.listCauses(status.Status), status.Warnings, backend.getKeyWarnings())
 		status.StoreError = backend.getStoreError()
 		return nil
 	})
@@ -109,6 +113,11 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 		status.TransportCounters = append(status.TransportCounters, api.Counter{Name: name, Help: help, Value: value})
 	}
 	return status, err
+}
+
+func (driver *driver) getRosterAndStatus() (members *roster.Roster, status node.Status) {
+	driver.runEvent(func(now clock.Local) { members, status = driver.roster, driver.core.GetStatus(now) })
+	return members, status
 }
 
 // callCore runs call as an event unless the backend is closed.

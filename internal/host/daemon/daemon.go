@@ -14,6 +14,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
+	"treecast/internal/host/diagnosis"
 	"treecast/internal/host/rsatoken"
 	"treecast/internal/host/store"
 	"treecast/internal/host/transport"
@@ -108,6 +109,13 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.store.WriteOutbox)
 	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
 
+	daemon.diagnoser, err = diagnosis.New(diagnosis.Config{
+		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, GetState: daemon.driver.getRosterAndStatus, Logger: daemon.logger,
+	})
+	if err != nil {
+		return err
+	}
+
 	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.ActiveCount(),
 		"is_relay", member.roster.Member(member.self).IsRelay, "api_url", config.APIURL())
 	defer daemon.logger.Info("node stopped")
@@ -123,6 +131,7 @@ type daemon struct {
 	updater      *rosterUpdater
 	outboxWriter *outboxWriter
 	rotator      *keyRotator
+	diagnoser    *diagnosis.Diagnoser
 	apiListener  net.Listener
 	apiToken     string
 	apiLog       api.LogReader
@@ -138,6 +147,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
 		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
 		getKeyWarnings: daemon.rotator.getWarnings,
+		listCauses:     daemon.diagnoser.ListWarnings,
 		editWarnings:   daemon.editWarnings,
 	}
 
@@ -150,6 +160,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopLoop := startWorker(func(ctx context.Context) { daemon.driver.runLoop(ctx, sleeper.sleep) })
 	stopUpdater := startWorker(daemon.updater.run)
 	stopRotator := startWorker(func(ctx context.Context) { daemon.rotator.run(ctx, daemon.driver.getRosterAndTime) })
+	stopDiagnoser := startWorker(daemon.diagnoser.Run)
 	stopOutboxWriter := startWorker(func(ctx context.Context) {
 		if err := daemon.outboxWriter.run(ctx); err != nil {
 			fail(err)
@@ -167,6 +178,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopLoop()
 	stopUpdater()
 	stopRotator()
+	stopDiagnoser()
 	stopOutboxWriter()
 	daemon.transport.Close()
 	stopAPIServer()

@@ -48,6 +48,7 @@ func (transport *Transport) applyOutcome(handler Handler, outcome handshakeOutco
 		return
 	}
 	transport.lastLinkID++
+	link.isOutbound = outcome.isOutbound
 	link.id, transport.links = transport.lastLinkID, append(transport.links, link)
 	if transport.poller.add(link) != nil {
 		link.close()
@@ -73,7 +74,8 @@ func (transport *Transport) connectToPeer(peer roster.Index) *link {
 	if err != nil {
 		return nil
 	}
-	return transport.authenticatePeer(connection.(*net.TCPConn), tls.Client, transport.identity.newClientConfig(peer))
+	config := transport.identity.newClientConfig(peer, transport.identity.protocol)
+	return transport.authenticatePeer(connection.(*net.TCPConn), tls.Client, config)
 }
 
 // acceptLinks runs until the listener is closed.
@@ -105,13 +107,19 @@ func (transport *Transport) acceptLink(connection *net.TCPConn) {
 }
 
 // authenticatePeer runs the handshake in the role tls.Client or tls.Server. On
-// failure it closes connection and returns nil.
+// failure, or after it has answered a check, it closes connection and returns nil.
 func (transport *Transport) authenticatePeer(connection *net.TCPConn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *link {
 	ctx, cancel := context.WithTimeout(transport.lifetime, handshakeTimeout)
 	defer cancel()
 	stream := &stream{Conn: connection, counters: &transport.counters}
 	link := &link{stream: stream, session: role(stream, config), counters: &transport.counters, hasInput: true}
 	err := link.session.HandshakeContext(ctx)
+	if err == nil && link.session.ConnectionState().NegotiatedProtocol == checkProtocol {
+		defer connection.Close()
+		defer context.AfterFunc(transport.lifetime, func() { _ = connection.Close() })()
+		transport.answerCheck(link.session)
+		return nil
+	}
 	if err == nil {
 		link.peer, err = transport.identity.identifyPeer(link.session.ConnectionState())
 	}

@@ -26,7 +26,7 @@ type linkIdentity struct {
 	// networkName is the subject of every certificate in the network.
 	networkName string
 	protocol    string
-	// config accepts any member, in either role.
+	// config accepts a link from any member, and a check from anyone.
 	config *tls.Config
 }
 
@@ -53,7 +53,7 @@ func newLinkIdentity(config Config) (*linkIdentity, error) {
 	identity.config = &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		NextProtos:                  []string{identity.protocol},
+		NextProtos:                  []string{identity.protocol, checkProtocol},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		ClientAuth:                  tls.RequireAnyClientCert,
@@ -61,6 +61,9 @@ func newLinkIdentity(config Config) (*linkIdentity, error) {
 		// peer holds the certificate's key.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol == checkProtocol {
+				return nil
+			}
 			_, err := identity.identifyPeer(state)
 			return err
 		},
@@ -69,10 +72,11 @@ func newLinkIdentity(config Config) (*linkIdentity, error) {
 }
 
 // newClientConfig returns a configuration that accepts only the expected member.
-func (identity *linkIdentity) newClientConfig(expected roster.Index) *tls.Config {
+func (identity *linkIdentity) newClientConfig(expected roster.Index, protocols ...string) *tls.Config {
 	config := identity.config.Clone()
+	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		peer, err := identity.identifyPeer(state)
+		peer, err := identity.identifyMember(state)
 		if err == nil && peer != expected {
 			return fmt.Errorf("%w: member %d answered; expected %d", errNotMember, peer, expected)
 		}
@@ -81,11 +85,24 @@ func (identity *linkIdentity) newClientConfig(expected roster.Index) *tls.Config
 	return config
 }
 
-// identifyPeer returns the member whose certificate the peer presented.
+// newCheckConfig omits the post-quantum key share, so that the handshake fits small packets.
+// A check carries nothing that must stay secret for years.
+func (identity *linkIdentity) newCheckConfig(expected roster.Index) *tls.Config {
+	config := identity.newClientConfig(expected, checkProtocol, firstReleaseProtocol)
+	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	return config
+}
+
+// identifyPeer returns the member at the other end of a link.
 func (identity *linkIdentity) identifyPeer(state tls.ConnectionState) (roster.Index, error) {
 	if state.NegotiatedProtocol != identity.protocol {
 		return 0, fmt.Errorf("peer negotiated protocol %q; expected %q", state.NegotiatedProtocol, identity.protocol)
 	}
+	return identity.identifyMember(state)
+}
+
+// identifyMember returns the member whose certificate the peer presented.
+func (identity *linkIdentity) identifyMember(state tls.ConnectionState) (roster.Index, error) {
 	if len(state.PeerCertificates) != 1 {
 		return 0, errNotMember
 	}

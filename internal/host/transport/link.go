@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"treecast/internal/format/extension"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -31,11 +32,12 @@ var errInvalidFrame = errors.New("invalid frame")
 
 // link is an authenticated connection that carries length-prefixed frames.
 type link struct {
-	id       wire.LinkID
-	peer     roster.Index
-	stream   *stream
-	session  *tls.Conn
-	counters *counters
+	id         wire.LinkID
+	peer       roster.Index
+	isOutbound bool
+	stream     *stream
+	session    *tls.Conn
+	counters   *counters
 	// hasInput: the socket or the session may hold bytes.
 	hasInput bool
 	isClosed bool
@@ -74,6 +76,9 @@ func (transport *Transport) receiveFrames(handler Handler) (hasMore bool) {
 		link.keepPartial(plaintext, remaining)
 		if err != nil {
 			transport.counters.add(LinksClosedInvalidFrame, 1)
+		}
+		if link.isOutbound && errors.Is(err, extension.ErrUpgradeRequired) {
+			transport.newerNeighbors.add(link.peer)
 		}
 		if err != nil || readErr != nil {
 			transport.arrivals = append(transport.arrivals, arrival{link: link})

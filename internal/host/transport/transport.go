@@ -40,8 +40,8 @@ type Config struct {
 	ListenAddress netip.AddrPort
 }
 
-// Transport is a member's sockets. No method but Close waits. Only GetCounts may be
-// called concurrently with another method.
+// Transport is a member's sockets. No method but Close and CheckRelay waits. Only GetCounts and
+// the methods that say so may be called concurrently with another method.
 type Transport struct {
 	counters counters
 	packets  *packetSocket
@@ -53,6 +53,9 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	handshakes handshakeSet
+	notes      noteTable
+	// newerNeighbors were dialed, and sent an unknown critical field.
+	newerNeighbors peerSet
 	// outcomes carries the results of dials and inbound handshakes to Receive.
 	outcomes chan handshakeOutcome
 

@@ -1,0 +1,146 @@
+// Package diagnosis names the cause when a node cannot work: a blocked protocol, another wire
+// version, a changed address, or a second running copy of the desk.
+//
+// It checks a few relays on a timer that depends only on the node's connection, never on its
+// outbox or a status request. It only warns, and nothing in the protocol depends on it.
+package diagnosis
+
+import (
+	"context"
+	"crypto/sha256"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/node"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/transport"
+	"treecast/internal/host/wait"
+)
+
+const (
+	// sampleSize relays are checked at once. At the fault bound, 2 or more are honest
+	// and online 95 times in 100.
+	sampleSize = 5
+	// A working node checks every workingInterval, only to find a second copy of itself. Any other
+	// checks after each pollInterval, and counts its probes for a further probeWindow.
+	workingInterval = 30 * time.Second
+	pollInterval    = 3 * time.Second
+	probeWindow     = 2 * time.Second
+)
+
+// Network is a transport.Transport.
+type Network interface {
+	CheckRelay(ctx context.Context, relay roster.Index, request transport.CheckRequest) transport.CheckResult
+	TakeNewerNeighborCount() int
+}
+
+// Config connects a Diagnoser to its node.
+type Config struct {
+	Self    roster.Index
+	Key     keys.TransportPrivate
+	Network Network
+	// GetState returns the roster in force and the core's status.
+	GetState func() (*roster.Roster, node.Status)
+	Logger   *slog.Logger
+}
+
+// Diagnoser holds the latest diagnosis.
+type Diagnoser struct {
+	Config
+	copies *copyDetector
+	// cause is nil if the latest check found none.
+	cause atomic.Pointer[node.Warning]
+}
+
+// New returns a Diagnoser that has not checked yet.
+func New(config Config) (*Diagnoser, error) {
+	copies, err := newCopyDetector(deriveSecret(config.Key, "treecast check note"))
+	return &Diagnoser{Config: config, copies: copies}, err
+}
+
+func deriveSecret(key keys.TransportPrivate, purpose string) [sha256.Size]byte {
+	return sha256.Sum256(append([]byte(purpose), key[:]...))
+}
+
+// Run checks until ctx ends.
+func (diagnoser *Diagnoser) Run(ctx context.Context) {
+	var checkedAt time.Time
+	var loggedWarnings []node.Warning
+	for wait.Sleep(ctx, pollInterval) == nil {
+		members, status := diagnoser.GetState()
+		if status.MayBeCutOff() || time.Since(checkedAt) >= workingInterval {
+			checkedAt = time.Now()
+			diagnoser.cause.Store(diagnoser.diagnose(ctx, members, status))
+		} else {
+			diagnoser.cause.Store(nil)
+		}
+		warnings := diagnoser.ListWarnings(status)
+		for _, warning := range warnings {
+			if !slices.Contains(loggedWarnings, warning) {
+				diagnoser.Logger.Warn(warning.Message, "code", warning.Code)
+			}
+		}
+		loggedWarnings = warnings
+	}
+}
+
+// ListWarnings returns the causes that apply to a node with this status. It may be called during Run.
+func (diagnoser *Diagnoser) ListWarnings(status node.Status) []node.Warning {
+	// A second copy also explains why datagrams do not arrive.
+	if diagnoser.copies.isOtherRunning() {
+		return []node.Warning{warningDuplicate}
+	}
+	if cause := diagnoser.cause.Load(); cause != nil && status.MayBeCutOff() {
+		return []node.Warning{*cause}
+	}
+	return nil
+}
+
+// diagnose runs one check, and returns the cause or nil.
+func (diagnoser *Diagnoser) diagnose(ctx context.Context, members *roster.Roster, before node.Status) *node.Warning {
+	diagnoser.Network.TakeNewerNeighborCount()
+	request := transport.CheckRequest{ReplaceNote: diagnoser.copies.replaceNote, IsPadded: before.OutboundLinkCount == 0}
+	relays := diagnoser.sampleRelays(members)
+	results := make([]transport.CheckResult, len(relays))
+	var checks sync.WaitGroup
+	for index, relay := range relays {
+		checks.Go(func() { results[index] = diagnoser.Network.CheckRelay(ctx, relay, request) })
+	}
+	checks.Wait()
+	if !before.MayBeCutOff() || wait.Sleep(ctx, probeWindow) != nil {
+		return nil
+	}
+	_, after := diagnoser.GetState()
+	observed := evidence{
+		results:            results,
+		sentProbeCount:     after.Counters[counter.ProbeSent] - before.Counters[counter.ProbeSent],
+		answeredProbeCount: after.Counters[counter.ProbeAnswered] - before.Counters[counter.ProbeAnswered],
+		outboundLinkCount:  after.OutboundLinkCount,
+		newerNeighborCount: diagnoser.Network.TakeNewerNeighborCount(),
+	}
+	if self := members.Member(diagnoser.Self); self.IsRelay {
+		observed.relayAddress, observed.isRelayIPLocal = self.Address, transport.IsLocalIP(self.Address.Addr())
+	}
+	return observed.findCause()
+}
+
+// sampleRelays returns the same relays in every copy of a desk. No other member can predict them.
+func (diagnoser *Diagnoser) sampleRelays(members *roster.Roster) (relays []roster.Index) {
+	random := rand.New(rand.NewChaCha8(deriveSecret(diagnoser.Key, "treecast check sample")))
+	otherCount := members.RelayCount()
+	if _, isRelay := members.RelayRank(diagnoser.Self); isRelay {
+		otherCount--
+	}
+	for len(relays) < min(sampleSize, otherCount) {
+		if relay := members.Relay(random.IntN(members.RelayCount())); relay != diagnoser.Self && !slices.Contains(relays, relay) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}
