@@ -56,7 +56,8 @@ func TestInboxDrawsEachLineInItsOwnDirection(t *testing.T) {
 	tab.openInbox(startWithoutPeers(ctx, t, cluster, 0))
 	tab.waitForTexts(".tip-text", "all tips", func(texts []string) bool { return len(texts) == len(orderByPayload) })
 	checkOrder := func(selector, text string, expected []string) {
-		if order := tab.readVisualOrder(selector, slices.Sorted(slices.Values(expected))...); !slices.Equal(order, expected) {
+		order := tab.readVisualOrder(selector, slices.Sorted(slices.Values(expected))...)
+		if !slices.Equal(order, expected) {
 			t.Errorf("%s draws the words of %+q in the order %+q; expected %+q", selector, text, order, expected)
 		}
 	}

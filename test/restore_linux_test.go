@@ -36,14 +36,17 @@ func TestBackupFromBeforeKeyRotationsRegainsTheNetwork(t *testing.T) {
 	network.waitUntilReady(6, append(desks, late)...)
 
 	admin.stop()
-	checkNoError(t, errors.Join(os.RemoveAll(stateDirectory), os.Rename(filepath.Join(admin.home, "backup"), stateDirectory)))
+	checkNoError(t, os.RemoveAll(stateDirectory))
+	checkNoError(t, os.Rename(filepath.Join(admin.home, "backup"), stateDirectory))
 	admin.start()
 	admin.checkRefusal("its roster may be obsolete", "operator", "recover")
 	admin.run("operator", "recover", "--roster", filepath.Join(desks[0].Config.DataDir, "rosters"))
 	admin.checkRefusal("may still be a member", "operator", "revoke", "Late")
 	admin.run("operator", "identify", "5", "Late")
 	admin.run("operator", "rotate-signing-key", "--operator-key", "offline.key")
-	network.waitForHealth("a roster has the new keys", func(health operator.Health) bool { return health.PublishedSerial >= 2_000_000 })
+	network.waitForHealth("a roster has the new keys", func(health operator.Health) bool {
+		return health.PublishedSerial >= 2_000_000
+	})
 	published, err := os.ReadFile(filepath.Join(stateDirectory, "roster.bin"))
 	checkNoError(t, errors.Join(err, os.WriteFile(desks[0].Config.RosterFile, published, 0o600)))
 

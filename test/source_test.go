@@ -30,7 +30,8 @@ func readSources(t *testing.T, patterns ...string) map[string]string {
 
 func TestKeysAndStateAreWrittenOnlyWithSyncs(t *testing.T) {
 	unsyncedCall := regexp.MustCompile(`\bos\.(Rename|Link|WriteFile|Create|Mkdir|MkdirAll)\(`)
-	for path, text := range readSources(t, "internal/admin/*/*.go", "internal/host/desk/*.go", "internal/host/daemon/*.go") {
+	sources := readSources(t, "internal/admin/*/*.go", "internal/host/desk/*.go", "internal/host/daemon/*.go")
+	for path, text := range sources {
 		for _, call := range unsyncedCall.FindAllString(text, -1) {
 			t.Errorf("%s calls %s), which a power loss can undo; expected the equivalent of package store", path, call)
 		}

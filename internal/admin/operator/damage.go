@@ -61,7 +61,9 @@ func isUnchanged(earlier, present fs.FileInfo) bool {
 // runTransaction opens the registry's file for one transaction, and calls afterCommit
 // while it still has the lock. bbolt reacts to a damaged or truncated file with a panic
 // or a memory fault, which this function returns as an error.
-func (operator *Operator) runTransaction(isWritable bool, run func(*bbolt.Tx) error, afterCommit func() error) (err error) {
+func (operator *Operator) runTransaction(
+	isWritable bool, run func(*bbolt.Tx) error, afterCommit func() error,
+) (err error) {
 	path := operator.getPath(registryFileName)
 	info, err := os.Stat(path)
 	switch {
@@ -129,7 +131,7 @@ func (registry *registry) checkIntegrity() error {
 		}
 		for _, value := range values {
 			if claims.Get(value) == nil {
-				return fmt.Errorf("%w: a key or invitation of the desk %q is missing from the claims", errDamaged, desk.Name)
+				return fmt.Errorf("%w: the claims lack a key or invitation of the desk %q", errDamaged, desk.Name)
 			}
 		}
 	}

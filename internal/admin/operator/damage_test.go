@@ -113,7 +113,8 @@ func FuzzDecodeRecord(f *testing.F) {
 		if decodeRecord(encoded, &first) != nil {
 			return
 		}
-		if again, err := encodeRecord(&first); err == nil && (decodeRecord(again, &second) != nil || first.Name != second.Name) {
+		again, err := encodeRecord(&first)
+		if err == nil && (decodeRecord(again, &second) != nil || first.Name != second.Name) {
 			t.Errorf("%q was decoded, but its encoding %q is refused or differs", encoded, again)
 		}
 	})

@@ -197,7 +197,8 @@ func (operator *Operator) Revoke(names []string) error {
 		doubt = operator.checkRevocationIsComplete(registry.Network, revoked, desks)
 		_, relayCount := countMembers(registry.convertDesks(desks))
 		if revokesRelay && registry.Serial != 0 && relayCount < roster.MinRelayCount {
-			return fmt.Errorf("that would leave %d relays, and a network needs %d; admit another relay first", relayCount, roster.MinRelayCount)
+			return fmt.Errorf("that would leave %d relays, and a network needs %d; admit another relay first",
+				relayCount, roster.MinRelayCount)
 		}
 		return nil
 	})

@@ -78,8 +78,9 @@ func (operator *Operator) checkRevocationIsComplete(network Network, revoked, de
 		// Indexes are assigned in order, and a desk keeps its index.
 		hasKnownIndex := desk.Entry != nil && (desk.IsRecovered || isPlaceholder(desk.Name))
 		if len(unnamed) > 0 && !hasKnownIndex && (desk.Entry == nil || desk.Index > unnamed[0].Index) {
-			return fmt.Errorf("the desk %q may still be a member: %d that joined since the backup have no name, such as %q. "+
-				"Name each with \"treecast operator identify INDEX NAME\", or revoke it", desk.Name, len(unnamed), unnamed[0].Name)
+			return fmt.Errorf("the desk %q may still be a member: %d that joined since the backup have no name, "+
+				"such as %q. Name each with \"treecast operator identify INDEX NAME\", or revoke it",
+				desk.Name, len(unnamed), unnamed[0].Name)
 		}
 	}
 	return nil

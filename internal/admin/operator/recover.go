@@ -88,7 +88,8 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		if registry.lacksRoster(newest) {
 			recovery, err = registry.mergeRoster(newest, isUndo)
 		} else if !registry.IsRestored {
-			err = errors.New("there is nothing to recover: the directory node knows no roster that this registry did not sign")
+			err = errors.New("there is nothing to recover: " +
+				"the directory node knows no roster that this registry did not sign")
 		}
 		if err != nil {
 			return err

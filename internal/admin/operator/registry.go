@@ -146,7 +146,8 @@ func (registry *registry) readNetwork() error {
 		return err
 	}
 	if registry.Version != registryVersion {
-		return fmt.Errorf("%s has format version %d; this build reads version %d", registryFileName, registry.Version, registryVersion)
+		return fmt.Errorf("%s has format version %d; this build reads version %d",
+			registryFileName, registry.Version, registryVersion)
 	}
 	if registry.MemberCount < 0 || registry.MemberCount > roster.MaxMemberCount {
 		return fmt.Errorf("%w: it has %d members", errDamaged, registry.MemberCount)

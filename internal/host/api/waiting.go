@@ -21,7 +21,8 @@ func NewWaitingHandler(token string, getWarnings func() []client.Warning) http.H
 		case request.URL.Path == "/v1/status":
 			writeJSON(writer, http.StatusOK, status)
 		default:
-			busyErr := newError(client.CodeBusy, "this node has not joined its network yet: %s", status.Warnings[0].Message)
+			busyErr := newError(client.CodeBusy, "this node has not joined its network yet: %s",
+				status.Warnings[0].Message)
 			writeError(writer, cmp.Or[error](checkRevocation(status), busyErr))
 		}
 	})

@@ -91,7 +91,8 @@ func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
 	if err := writeCSV(rows); err != nil {
 		return fmt.Errorf("the invitations were not printed; repeat the command: %w", err)
 	}
-	fmt.Fprintf(os.Stderr, "Invited %d desks, and skipped %d that have joined or are revoked.\n", newCount, len(results)-len(rows)+1)
+	fmt.Fprintf(os.Stderr, "Invited %d desks, and skipped %d that have joined or are revoked.\n",
+		newCount, len(results)-len(rows)+1)
 	if repeatCount := len(rows) - 1 - newCount; repeatCount > 0 {
 		fmt.Fprintf(os.Stderr, "%d desks were invited before, and have \"no\" in the column \"new\". "+
 			"The earlier invitation or this one admits each, once.\n", repeatCount)

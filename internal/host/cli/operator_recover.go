@@ -59,8 +59,9 @@ func waitForPresentRoster(state *operator.Operator) error {
 		}
 		if wait.Sleep(ctx, time.Second) != nil {
 			return errors.Join(err, errors.New("the directory node is not ready, so its roster may be obsolete, and "+
-				"nothing was changed. If it is still catching up, repeat the command later. If its key was replaced since "+
-				"the backup, get the directory data/rosters from a connected member, and pass it as --roster"))
+				"nothing was changed. If it is still catching up, repeat the command later. If its key was "+
+				"replaced since the backup, get the directory data/rosters from a connected member, "+
+				"and pass it as --roster"))
 		}
 	}
 }
@@ -80,15 +81,18 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 		fmt.Println(`  - Run "treecast operator rotate-signing-key". The network has retired the backup's signing key.`)
 	}
 	if recovery.IsDirectoryShutOut {
-		fmt.Printf("  - The directory node has a new key, which members do not know. Once \"treecast operator status\" shows\n"+
-			"    a roster after %d, copy %s over the roster_file of one connected member.\n", recovery.Serial, rosterFile)
+		fmt.Printf("  - The directory node has a new key, which members do not know. Once the status shows\n"+
+			"    a roster after %d, copy %s over the roster_file of one connected member.\n",
+			recovery.Serial, rosterFile)
 	}
 	if recovery.UnnamedCount > 0 {
-		fmt.Printf("  - Name the %d members that are listed as \"recovered ...\" with \"treecast operator identify\".\n",
+		fmt.Printf("  - Name each member that is listed as \"recovered ...\" (%d in all) with "+
+			"\"treecast operator identify\".\n",
 			recovery.UnnamedCount)
 	}
-	fmt.Println(`  - Compare "treecast operator list" and "parameters" with your changes since the backup, and repeat any that`)
-	fmt.Println("    is missing. Earlier invitations are cancelled, so invite the desks that have not joined again.")
+	fmt.Println(`  - Compare "treecast operator list" and "parameters" with your changes since the backup,`)
+	fmt.Println("    and repeat any that is missing.")
+	fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
 }
 
 type identifyCommand struct {

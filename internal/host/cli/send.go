@@ -96,8 +96,8 @@ func (command *sendCommand) reportRisks(ctx context.Context, nodeClient *client.
 		risks = append(risks, warning.Message)
 	}
 	if characters := invisible.FindCharacters(payload); len(characters) > 0 {
-		risks = append(risks, fmt.Sprintf("the payload has invisible characters, which can identify the copy of a document "+
-			"(%d in all, the first is %U); retype pasted text", len(characters), characters[0]))
+		risks = append(risks, fmt.Sprintf("the payload has invisible characters, which can identify "+
+			"the copy of a document (%d in all, the first is %U); retype pasted text", len(characters), characters[0]))
 	}
 	if command.Text != nil && isRegularFile(*command.Text) {
 		risks = append(risks, "the payload is the name of a file; to broadcast its content, pass it on standard input")

@@ -17,7 +17,8 @@ const (
 	visibleFormatCharacter = "[\u0600-\u0605\u06dd\u070f\u0890\u0891\u08e2\U000110bd\U000110cd\U00013430-\U0001343f]"
 	// The spelling of these scripts needs the zero-width joiner or non-joiner: Arabic to
 	// Sinhala, Myanmar, Khmer, Mongolian, and the Arabic presentation forms.
-	joinedLetter = "[\u0620-\u0dff\u1000-\u109f\u1780-\u17b3\u17b6-\u17ff\u1820-\u18af\ufb50-\ufdff\ufe70-\ufefc][\u200c\u200d]"
+	joinedLetter = "[\u0620-\u0dff\u1000-\u109f\u1780-\u17b3\u17b6-\u17ff\u1820-\u18af" +
+		"\ufb50-\ufdff\ufe70-\ufefc][\u200c\u200d]"
 	// A pictograph may have a variation selector or a skin tone.
 	pictograph = `[\p{So}` + "\u203c\u2049\u2139\u2194\u25fb-\u25fe\u2934\u2935\u3030\u303d\U0001f000-\U0001faff]" +
 		"[\ufe0e\ufe0f\U0001f3fb-\U0001f3ff]?"
@@ -26,7 +27,8 @@ const (
 
 // Pattern is a regular expression for both package regexp and JavaScript with the flag u.
 // Group 1 is one invisible character. A match without it is a sequence that correct text needs.
-const Pattern = whiteSpace + "|" + joinedLetter + "|" + visibleFormatCharacter + "|" + emoji + "|(" + invisibleCharacter + ")"
+const Pattern = whiteSpace + "|" + joinedLetter + "|" + visibleFormatCharacter + "|" + emoji +
+	"|(" + invisibleCharacter + ")"
 
 var getExpression = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(Pattern) })
 
