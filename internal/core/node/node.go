@@ -93,6 +93,7 @@ type Node struct {
 // New returns a Node that has not yet contacted the network.
 func New(config Config, now clock.Local) *Node {
 	node := &Node{roster: config.Roster, self: config.Self, startedAt: now}
+	node.clock = clock.NewEstimator(now, getEarliestTime(config))
 	node.now = node.clock.GetInstant(now)
 	// Each part has its own generator, so that what one draws tells nothing about
 	// how much another has drawn.
@@ -142,8 +143,8 @@ func (node *Node) Tick(now clock.Local) {
 	instant := node.advanceTime(now)
 	node.activateRoster()
 	isSynchronized, hasMajority := node.clock.IsSynchronized(), node.prober.HasMajority()
-	node.inbox.SetTimeTrusted(instant.Network, isSynchronized && hasMajority)
-	isTimeProven := node.clock.IsSettled() && hasMajority
+	node.inbox.SetTimeTrusted(instant.Network, node.isTimeTrusted() && hasMajority)
+	isTimeProven := node.clock.IsSettled() && node.isTimeTrusted() && hasMajority
 	node.inbox.AdvanceRetention(instant, isTimeProven)
 	if isTimeProven {
 		node.inbox.Expire(instant.Network)
@@ -166,7 +167,8 @@ func (node *Node) Tick(now clock.Local) {
 		}
 	}
 	node.gossip.Tick(instant, gossip.Environment{
-		IsClockSynchronized: isSynchronized,
+		// Only links that were dialed with a majority are evidence, also of what has expired.
+		IsClockSynchronized: node.isTimeTrusted() || isSynchronized && !hasMajority,
 		HasMajority:         hasMajority,
 		MajorityProvenAt:    node.prober.GetProvenAt(),
 		HopSuccess:          node.getOwnHopSuccess(),
@@ -207,6 +209,9 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 		node.monitor.HandleReport(from, packet.DutyReport)
 	}
 }
+
+// HandleWallClockStep implements Core.
+func (node *Node) HandleWallClockStep(now clock.Local) { node.prober.Restart(now) }
 
 // HandleLinkUp implements Core.
 func (node *Node) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
@@ -260,6 +265,12 @@ func (node *Node) TakeActions() Actions {
 		Packets: output.Packets, Frames: output.Frames, Closes: output.Closes, Dials: output.Dials,
 		OutboxWrite: node.outbox.TakeWrite(node.now.Local), Receipts: node.outbox.TakeReceipts(), Closures: node.outbox.TakeClosures(),
 	}
+}
+
+// isTimeTrusted reports whether a message may be signed or given up by network time. A few
+// samples synchronize the clock, which suffices for relaying, but can confirm a wrong time.
+func (node *Node) isTimeTrusted() bool {
+	return node.clock.IsSynchronized() && node.prober.IsTimeProven()
 }
 
 func (node *Node) advanceTime(now clock.Local) clock.Instant {

@@ -21,6 +21,14 @@ const localActivationDelay = 5 * time.Second
 // its roster again, instead of restarting.
 const maxReactivationWait = time.Minute
 
+// getEarliestTime keeps a network whose clocks have all stepped back from restarting at a
+// time for which no node has a roster. The operator's signature bounds it, so a wrong time
+// in the log cannot outlast a restart.
+func getEarliestTime(config Config) clock.Network {
+	activation := schedule.NewTimetable(config.Roster.Parameters).GetRoundStart(config.Roster.ActivationRound)
+	return min(activation, config.Log.Progress().CompleteUntil)
+}
+
 // HandleRoster implements Core.
 func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
 	instant := node.advanceTime(now)

@@ -28,6 +28,9 @@ const (
 	// synchronized and a majority is found.
 	startupSurveySize = 24
 	startupDuration   = 20 * time.Second
+	// maxTimeDifference is how far a reply's time may be from this node's and still count for
+	// the proof. Nodes that differ by more may disagree on which messages have expired.
+	maxTimeDifference = time.Minute
 	// shareSmoothing is the weight of one probe in the reported reachable share.
 	shareSmoothing = 1.0 / 32
 )
@@ -77,8 +80,11 @@ type target struct {
 	isSurveyed bool
 }
 
-func (open *batch) countAnswer(answered target) {
-	if open.answeredCount++; answered.isSurveyed {
+func (open *batch) countAnswer(answered target, hasSameTime bool) {
+	if hasSameTime {
+		open.answeredCount++
+	}
+	if answered.isSurveyed {
 		open.survey.answeredCount++
 	}
 }
@@ -102,6 +108,16 @@ func (prober *Prober) GetProvenAt() clock.Local { return prober.proof.provenAt }
 // HasRecentProof reports whether the probes of the last maxProofAge prove a majority.
 func (prober *Prober) HasRecentProof(now clock.Local) bool {
 	return now.Sub(prober.proof.provenAt) <= maxProofAge
+}
+
+// IsTimeProven reports whether the probes have proven, at some moment, that a majority has
+// this node's network time.
+func (prober *Prober) IsTimeProven() bool { return prober.proof.provenAt != 0 }
+
+// Restart discards all evidence but the majority score, and surveys as fast as at a start.
+func (prober *Prober) Restart(now clock.Local) {
+	prober.Clock.DiscardSamples()
+	prober.startedAt, prober.nextBatchAt, prober.batches, prober.proof = now, now, nil, majorityProof{}
 }
 
 // GetReachableShare returns the smoothed share of probes that were answered.
@@ -142,7 +158,7 @@ func (prober *Prober) sampleBatch(now clock.Local) *batch {
 		peer := prober.Roster.Relay(prober.Random.IntN(prober.Roster.RelayCount()))
 		// The sample includes this node, which is on its own side of any partition.
 		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size}); peer == prober.Self {
-			next.countAnswer(sampled)
+			next.countAnswer(sampled, true)
 		} else {
 			next.unanswered = append(next.unanswered, sampled)
 			prober.Counters.Increment(counter.ProbeSent)
@@ -166,7 +182,7 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		}
 		answered := open.unanswered[index]
 		open.unanswered = slices.Delete(open.unanswered, index, index+1)
-		if open.countAnswer(answered); answered.isSurveyed {
+		if open.countAnswer(answered, isSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network)); answered.isSurveyed {
 			prober.Clock.AddSample(sentAt, now, reply.Time)
 			open.missedUntil = append(open.missedUntil, reply.MissedUntil)
 			prober.RecordFloodReport(reply.Flood)
@@ -203,7 +219,20 @@ func (prober *Prober) closeBatches(now clock.Local) {
 			prober.Clock.DiscardSamples()
 		}
 		prober.reachableShare += shareSmoothing * (float64(survey.answeredCount) - float64(survey.size)*prober.reachableShare)
-		prober.Clock.Update(prober.HasMajority(), prober.reachableShare)
+		prober.updateClock(now)
 		prober.batches = slices.Delete(prober.batches, 0, 1)
 	}
+}
+
+// updateClock discards the proof after a step, because it was for another time.
+func (prober *Prober) updateClock(now clock.Local) {
+	previous := prober.Clock.GetInstant(now).Network
+	prober.Clock.Update(prober.HasMajority(), prober.reachableShare)
+	if !isSameTime(previous, prober.Clock.GetInstant(now).Network) {
+		prober.proof = majorityProof{}
+	}
+}
+
+func isSameTime(a, b clock.Network) bool {
+	return a >= b.Add(-maxTimeDifference) && a <= b.Add(maxTimeDifference)
 }

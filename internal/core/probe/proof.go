@@ -30,7 +30,8 @@ type majorityProof struct {
 	unproven []*tally // sent after provenAt
 }
 
-// tally counts the replies to one batch. A probe that is still open counts as unanswered.
+// tally counts the replies to one batch. A probe that is still open counts as unanswered,
+// and so does a reply with another time.
 type tally struct {
 	sentAt              clock.Local
 	size, answeredCount int

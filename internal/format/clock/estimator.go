@@ -47,6 +47,12 @@ type Estimator struct {
 	isSynchronized bool
 }
 
+// NewEstimator returns an Estimator that trusts the local clock unless that is before earliest.
+func NewEstimator(now Local, earliest Network) Estimator {
+	offset := max(earliest.Sub(Network(now)), 0)
+	return Estimator{offset: offset, majorityOffset: offset}
+}
+
 // GetInstant returns now in both time bases.
 func (estimator *Estimator) GetInstant(now Local) Instant {
 	return applyOffset(now, estimator.offset)

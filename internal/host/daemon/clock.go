@@ -19,3 +19,16 @@ func newLocalClock(readUptime func() time.Duration) localClock {
 }
 
 func (local localClock) readTime() clock.Local { return local.bootTime.Add(local.readUptime()) }
+
+// minWallClockStep is the range within which the core's clock follows the network without a step.
+const minWallClockStep = time.Second
+
+// reportWallClockStep tells the core if the wall clock has moved against local time, as when a
+// virtual machine resumes. now has just been read.
+func (driver *driver) reportWallClockStep(now clock.Local) {
+	previousLead := driver.wallLead
+	driver.wallLead = clock.Local(time.Now().UnixNano()).Sub(now)
+	if (driver.wallLead - previousLead).Abs() > minWallClockStep {
+		driver.core.HandleWallClockStep(driver.now)
+	}
+}

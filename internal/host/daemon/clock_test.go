@@ -24,3 +24,34 @@ func TestLocalTimeStartsAtTheWallTimeAndFollowsTheUptime(t *testing.T) {
 		}
 	})
 }
+
+type stepCounter struct {
+	scriptedCore
+	stepCount int
+}
+
+func (core *stepCounter) HandleWallClockStep(clock.Local) { core.stepCount++ }
+
+func TestCoreLearnsOfAWallClockStepBeforeTheNextEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var uptime time.Duration
+		core := &stepCounter{scriptedCore: scriptedCore{nextTick: clock.Never}}
+		driver := newDriver(core, &recordingNetwork{}, newLocalClock(func() time.Duration { return uptime }))
+		for _, test := range []struct {
+			wallDuration, uptimeDuration time.Duration
+			expectedCount                int
+		}{{time.Hour, time.Hour, 0}, {time.Hour, 0, 1}, {time.Second, time.Second, 1}, {0, time.Hour, 2}} {
+			time.Sleep(test.wallDuration)
+			uptime += test.uptimeDuration
+			driver.runEvent(func(clock.Local) {
+				if core.stepCount != test.expectedCount {
+					t.Errorf("%+v: the core has seen %d steps", test, core.stepCount)
+				}
+			})
+		}
+		time.Sleep(time.Hour)
+		if driver.poll(); core.stepCount != 3 {
+			t.Errorf("the core has seen %d steps after a poll; expected 3", core.stepCount)
+		}
+	})
+}

@@ -55,6 +55,8 @@ type driver struct {
 	// roster is the one in force.
 	roster      *roster.Roster
 	activeUntil clock.Local
+	// wallLead is how far the wall clock was ahead of local time at the last event.
+	wallLead time.Duration
 	// now is the time of the latest event.
 	now      clock.Local
 	watchers receiptWatchers
@@ -85,6 +87,7 @@ func (driver *driver) runEvent(event func(now clock.Local)) {
 
 func (driver *driver) runEventLocked(event func(now clock.Local)) {
 	driver.now = driver.clock.readTime()
+	driver.reportWallClockStep(driver.now)
 	event(driver.now)
 	driver.applyActions()
 	driver.network.Flush()
@@ -140,6 +143,7 @@ func (driver *driver) poll() clock.Local {
 	defer driver.mutex.Unlock()
 	start := driver.clock.readTime()
 	driver.dateInput(start)
+	driver.reportWallClockStep(start)
 	maxWait := driver.network.Receive(driver)
 	if now := driver.clock.readTime(); now >= driver.core.NextTick() {
 		// Tick may close a batch whose last cells arrived while the links were read.

@@ -52,8 +52,10 @@ func (peer *peer) applyPlannedEvent(number int32) {
 		peer.wake()
 		peer.resume()
 	case scenario.EventStepClock:
-		// clock.Local is monotonic, so a process sees the step only at its next start.
+		// clock.Local is monotonic, so it includes the step only from the process's next start.
 		peer.clockOffset += planned.Step
+		peer.hasWallClockStepped = true
+		peer.reportWallClockStep()
 	case scenario.EventFillDisk:
 		peer.disk.isFull = true
 		peer.recorder.BeginAbsence(peer.now, checker.AbsenceDiskFull)
@@ -99,6 +101,7 @@ func (peer *peer) start(state scenario.Disk) {
 	}
 	peer.recoverDisk(state)
 	peer.startCount++
+	peer.hasWallClockStepped = false
 	peer.isHostUp, peer.runningSince, peer.localEpoch = true, peer.now, clock.Local(epoch).Add(peer.clockOffset)
 	initial := roster.SelectInitial(peer.disk.rosters, peer.index)
 	config := node.Config{
@@ -168,6 +171,7 @@ func (peer *peer) resume() {
 	deferred := peer.deferred
 	peer.isPaused, peer.deferred, peer.deferredDatagramSize, peer.runningSince = false, nil, 0, peer.now
 	peer.recorder.EndAbsence(peer.now, checker.AbsencePaused)
+	peer.reportWallClockStep()
 	peer.tick()
 	for index := range deferred {
 		peer.deliverToProcess(&deferred[index])

@@ -63,6 +63,8 @@ type peer struct {
 	application application
 	recorder    *checker.Recorder
 
+	// hasWallClockStepped: the process has not been told of a step yet.
+	hasWallClockStepped bool
 	// clockOffset is the error of the host's wall clock.
 	clockOffset  time.Duration
 	runningSince time.Duration

@@ -14,5 +14,15 @@ func (peer *peer) wake() {
 	if peer.isSuspended {
 		peer.isSuspended = false
 		peer.localEpoch = peer.localEpoch.Add(peer.suspendedAt - peer.now)
+		peer.hasWallClockStepped = true
+	}
+}
+
+// reportWallClockStep tells a running process about a step, as the daemon does before any other event.
+func (peer *peer) reportWallClockStep() {
+	if peer.isRunning() && peer.hasWallClockStepped {
+		peer.hasWallClockStepped = false
+		peer.core.HandleWallClockStep(peer.getLocalTime())
+		peer.applyActions()
 	}
 }
