@@ -1,0 +1,72 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+const moduleRoot = "../.."
+
+func TestEveryMutationAppliesAndCompiles(t *testing.T) {
+	mutations, err := parseMutations()
+	if err != nil || len(mutations) == 0 {
+		t.Fatalf("found %d mutations (error: %v)", len(mutations), err)
+	}
+	for _, change := range mutations {
+		t.Run(change.Name, func(t *testing.T) {
+			t.Parallel()
+			built, err := change.buildMutant(moduleRoot)
+			if err != nil {
+				t.Fatalf("update or remove this entry of mutations.toml: %v", err)
+			}
+			overlayPath, err := built.writeOverlay(t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			command := exec.CommandContext(t.Context(), "go", "build", "-overlay="+overlayPath, "./"+change.Package)
+			command.Dir = moduleRoot
+			if output, err := command.CombinedOutput(); err != nil {
+				t.Errorf("the mutant does not compile: %v\n%s", err, output)
+			}
+		})
+	}
+}
+
+func TestOnlyANewTestFailureKillsAMutant(t *testing.T) {
+	const testSource = `package limit
+		import "testing"
+		func TestLimit(t *testing.T) { if tested != 1 { t.Fail() } }`
+	directory := t.TempDir()
+	if err := os.CopyFS(directory, fstest.MapFS{
+		"go.mod":               {Data: []byte("module example\n")},
+		"limit/limit.go":       {Data: []byte("package limit\nconst tested = 1\nconst ignored = 2\n")},
+		"limit/limit_test.go":  {Data: []byte(testSource)},
+		"broken/limit.go":      {Data: []byte("package limit\nconst tested = 2\n")},
+		"broken/limit_test.go": {Data: []byte(testSource)},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		packagePath, pattern, replacement string
+		expectedTests                     []string
+		expectedError                     string
+	}{
+		{"limit", "= 1", "= 0", []string{"TestLimit"}, ""},
+		{"limit", "= 2", "= 0", nil, ""},
+		{"limit", "= 1", "= undefined", nil, "build failed"},
+		{"limit", "= 3", "= 0", nil, "matches 0 times"},
+		{"limit", "const", "var", nil, "matches 2 times"},
+		{"broken", "= 2", "= 0", nil, "without any mutation"},
+	} {
+		change := mutation{Package: test.packagePath, Pattern: test.pattern, Replacement: test.replacement}
+		actual, err := newTester(directory, nil).findFailingTests(t.Context(), change)
+		if err == nil && (test.expectedError != "" || !slices.Equal(actual, test.expectedTests)) ||
+			err != nil && (test.expectedError == "" || !strings.Contains(err.Error(), test.expectedError)) {
+			t.Errorf("%+v gave %q and the error %v", test, actual, err)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+)
+
+// fallbackPackages are tested in this order if the mutated package's own tests pass.
+var fallbackPackages = []string{"internal/core/node", "internal/lab/fuzz", "internal/lab/adversary", "internal/lab/sim"}
+
+// failurePattern matches a test's failure, or the panic that ends the test binary.
+var failurePattern = regexp.MustCompile(`(?m)^(?:\s*--- FAIL: (\S+)|(panic: .*))`)
+
+// tester runs the tests of one module on its mutants.
+type tester struct {
+	moduleDirectory  string
+	fallbackPackages []string
+	// passingPackages have passed without a mutation.
+	passingPackages map[string]bool
+}
+
+func newTester(moduleDirectory string, fallbackPackages []string) *tester {
+	return &tester{moduleDirectory, fallbackPackages, map[string]bool{}}
+}
+
+// findFailingTests returns the tests that fail in the first package that detects the mutation. It
+// returns an error if the mutant does not compile, or if that package also fails without it.
+func (tester *tester) findFailingTests(ctx context.Context, change mutation) ([]string, error) {
+	built, err := change.buildMutant(tester.moduleDirectory)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp("", "treecast-mutant-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	overlayPath, err := built.writeOverlay(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, packagePath := range append([]string{change.Package}, tester.fallbackPackages...) {
+		failedTests, err := tester.runTests(ctx, packagePath, overlayPath)
+		if err != nil {
+			return nil, err
+		}
+		if len(failedTests) > 0 {
+			return failedTests, tester.checkUnmutated(ctx, packagePath)
+		}
+	}
+	return nil, nil
+}
+
+func (tester *tester) checkUnmutated(ctx context.Context, packagePath string) error {
+	if tester.passingPackages[packagePath] {
+		return nil
+	}
+	failedTests, err := tester.runTests(ctx, packagePath, "")
+	if len(failedTests) > 0 {
+		return fmt.Errorf("%q fail in %s without any mutation", failedTests, packagePath)
+	}
+	tester.passingPackages[packagePath] = err == nil
+	return err
+}
+
+// runTests returns the failed tests of a package. overlayPath is empty for the unchanged source.
+func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath string) ([]string, error) {
+	command := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-overlay="+overlayPath, "./"+packagePath)
+	command.Dir = tester.moduleDirectory
+	output, err := command.CombinedOutput()
+	if err == nil {
+		return nil, nil
+	}
+	var failedTests []string
+	for _, match := range failurePattern.FindAllSubmatch(output, -1) {
+		failedTests = append(failedTests, string(match[1])+string(match[2]))
+	}
+	if len(failedTests) == 0 {
+		return nil, fmt.Errorf("go test ./%s: %w\n%s", packagePath, err, bytes.TrimSpace(output))
+	}
+	return failedTests, nil
+}
+
+// writeOverlay writes the mutant into directory, and returns the file for the go command's -overlay.
+func (built mutant) writeOverlay(directory string) (string, error) {
+	sourcePath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
+	if err := os.WriteFile(sourcePath, built.content, 0o600); err != nil {
+		return "", err
+	}
+	overlay, err := json.Marshal(struct{ Replace map[string]string }{map[string]string{built.path: sourcePath}})
+	if err != nil {
+		return "", err
+	}
+	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
+}
