@@ -20,7 +20,7 @@ func (g *generator) writeFaults() {
 	if !g.hasLongSuspend && g.sampleChance(0.1) {
 		g.writeUnsyncedPowerLoss()
 	}
-	// The simulator's retention runs on true time, which network time must stay near.
+	// The checker compares gaps with true time, which network time must then stay near.
 	if g.wrongClockShare == 0 && !g.hasRetention && g.sampleChance(0.1) {
 		g.writeNetworkTimeStep()
 	}
@@ -98,7 +98,7 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 		g.writeKey("share", share)
 	case scenario.FaultClockStep:
 		g.writeKey("share", share)
-		g.writeKey("step_s", choose(g, -1, 1)*choose(g, 3, 120, 3600, 86_400))
+		g.writeKey("step_s", choose(g, -1, 1)*choose(g, 3, 120, 3600, 86_400, 7*86_400))
 	case scenario.FaultPartition:
 		g.writeKey("share", min(share, 0.5))
 		g.writeKey("direction", string(choose(g,

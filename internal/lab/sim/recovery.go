@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"treecast/internal/core/node"
 )
@@ -31,4 +32,25 @@ func (simulation *simulation) listUnrecovered() []string {
 		}
 	}
 	return descriptions
+}
+
+// maxDeferral is the longest time for which a node may announce that it defers a broadcast.
+const maxDeferral = time.Hour
+
+// findDeferredDeadline gives a scenario with require_recovery its whole drain limit after the
+// end of a deferral, which is deliberate. It returns 0 if no honest node defers a broadcast.
+func (simulation *simulation) findDeferredDeadline(now time.Duration) time.Duration {
+	plan := simulation.plan
+	if !plan.RequiresRecovery {
+		return 0
+	}
+	isDeferral := func(warning node.Warning) bool { return warning.Code == "broadcast_deferred" }
+	for index := range simulation.peers {
+		checked := &simulation.peers[index]
+		if checked.isRunning() && len(checked.application.open) > 0 &&
+			slices.ContainsFunc(checked.core.GetStatus(checked.getLocalTime()).Warnings, isDeferral) {
+			return min(now+plan.DrainLimit.Duration(), plan.Deadline+maxDeferral)
+		}
+	}
+	return 0
 }

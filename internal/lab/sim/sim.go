@@ -77,7 +77,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 	measurements := checker.Measurements{Driver: "sim"}
 	now, nextDrainCheck := simulation.engine.start, plan.DrainStart
 	lastProgress := progress{wallStart, now}
-	for now < plan.Deadline {
+	for deadline := plan.Deadline; now < deadline; {
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("simulation interrupted at %.1f s: %w", now.Seconds(), ctx.Err())
 		}
@@ -94,6 +94,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 			if len(simulation.listUnrecovered()) == 0 && simulation.checker.IsDrained(now) {
 				break
 			}
+			deadline = max(deadline, simulation.findDeferredDeadline(now))
 			nextDrainCheck += drainCheckInterval
 		}
 	}
