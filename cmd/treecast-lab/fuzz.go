@@ -31,16 +31,19 @@ func (command *fuzzCommand) Run(ctx context.Context) error {
 		debug.SetGCPercent(fuzzGCPercent)
 	}
 	start := time.Now()
-	var runCount, failedCount, acceptedCount, beyondBoundCount int
+	var runCount, failedCount, acceptedCount, beyondBoundCount, erasedCount int
 	err := fuzz.CheckSeeds(ctx, command.FirstSeed, command.Count, func(seed uint64, report *checker.Report) {
 		runCount, failedCount = runCount+1, failedCount+min(len(report.Violations), 1)
 		acceptedCount, beyondBoundCount = acceptedCount+report.Accepted, beyondBoundCount+report.BeyondBound
+		erasedCount += report.Erased
 		for _, violation := range report.Violations {
 			fmt.Printf("seed %d: BROKEN %s: %s\n", seed, violation.Promise, violation.Message)
 		}
 	})
-	fmt.Printf("%d of %d schedules passed in %.0f s; %d broadcasts accepted, %d of them beyond the fault bound\n",
-		runCount-failedCount, runCount, time.Since(start).Seconds(), acceptedCount, beyondBoundCount)
+	fmt.Printf("%d of %d schedules passed in %.0f s; %d broadcasts accepted\n",
+		runCount-failedCount, runCount, time.Since(start).Seconds(), acceptedCount)
+	fmt.Printf("NOT SHOWN: P4; beyond the fault bound, %d accepted broadcasts took over 30 s and %d were erased\n",
+		beyondBoundCount, erasedCount)
 	if err == nil && failedCount > 0 {
 		return errBrokenPromise
 	}

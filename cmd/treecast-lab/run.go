@@ -15,7 +15,6 @@ import (
 	"treecast/internal/host/devnet"
 	"treecast/internal/lab/record"
 	"treecast/internal/lab/runner"
-	"treecast/internal/lab/scenario"
 )
 
 // runCommand runs a scenario on node processes.
@@ -72,11 +71,7 @@ func (command *runCommand) Run(ctx context.Context) error {
 	if err := addColluders(plan, &options, command.ObservedShare); err != nil {
 		return err
 	}
-	notApplied := runner.ListNotApplied(plan, options)
-	if plan.Control != (scenario.Control{}) {
-		notApplied = append(notApplied, "control")
-	}
-	if len(notApplied) > 0 {
+	if notApplied := runner.ListNotApplied(plan, options); len(notApplied) > 0 {
 		fmt.Fprintln(os.Stderr, "warning: run cannot apply", strings.Join(notApplied, ", "))
 	}
 	if err := runner.Run(ctx, plan, options); err != nil {
@@ -90,7 +85,6 @@ func (command *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	merged.Report.NotApplied = append([]string{}, notApplied...)
 	return command.publishRecords(plan, merged.Report, options.RecordDirectory)
 }
 

@@ -91,6 +91,7 @@ func (f *fixture) finishHost(writer *Writer) {
 
 func TestMergeFindsViolationsOnAnotherHost(t *testing.T) {
 	const partition, powerLoss = `fault = [{kind = "partition", hosts = [%d], at_s = 2, duration_s = 48}]`, `fault = [{kind = "power_loss", hosts = [%d], at_s = 2}]`
+	const briefPartition = `fault = [{kind = "partition", hosts = [%d], at_s = 20, duration_s = 0.01}]`
 	deliverAt := func(numbers []int, at time.Duration) func(*fixture, *Writer) *Writer {
 		return func(f *fixture, writer *Writer) *Writer {
 			for _, number := range numbers {
@@ -118,6 +119,11 @@ func TestMergeFindsViolationsOnAnotherHost(t *testing.T) {
 		{"behind after a partition", partition, "neither caught up", deliverAt(nil, 0)},
 		{"caught up after a power loss", powerLoss, "", restart([]int{0})},
 		{"behind after a power loss", powerLoss, "neither caught up", restart(nil)},
+		{"too many copies", "", "uploaded 9 copies", func(f *fixture, writer *Writer) *Writer {
+			writer.Append(Event{Kind: KindSample, Sample: &Sample{MaxSenderCopies: 9}})
+			return deliverAt([]int{0}, 4*time.Second)(f, writer)
+		}},
+		{"late despite a brief partition", briefPartition, "after more than 30 s", deliverAt([]int{0}, 36*time.Second)},
 		{"unexplained stop", "", "no power_loss fault explains it", restart([]int{0})},
 	} {
 		t.Run(test.name, func(t *testing.T) {

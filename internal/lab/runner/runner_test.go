@@ -101,7 +101,7 @@ func TestRunKeepsPromisesThroughFaults(t *testing.T) {
 	}) {
 		t.Error("no node found the torn write")
 	}
-	if copies := report.SenderCopiesMax; copies == nil || *copies != int(plan.Parameters.Fanout[0]) {
+	if copies := report.SenderCopiesMax; copies == nil || *copies != plan.Parameters.Fanout[0] {
 		t.Errorf("expected %d copies per attempt:\n%s", plan.Parameters.Fanout[0], report.FormatSummary())
 	}
 	if !slices.Contains(report.NotApplied, "network.loss") {

@@ -91,6 +91,7 @@ func ListNotApplied(plan *scenario.Plan, options Options) []string {
 		{"fault partition", hasFault(scenario.FaultPartition)},
 		{"fault stale_roster", hasFault(scenario.FaultStaleRoster)},
 		{"fault pause", hasFault(scenario.FaultPause) && !canSuspend},
+		{"control", plan.Control != (scenario.Control{})},
 	} {
 		if setting.isIgnored {
 			names = append(names, setting.name)
