@@ -26,6 +26,7 @@ type commands struct {
 	Plan   planCommand   `cmd:"" help:"Search shapes, batch sizes and burst sizes, and recommend one."`
 	Sim    simCommand    `cmd:"" help:"Simulate a scenario."`
 	Matrix matrixCommand `cmd:"" help:"Simulate a scenario under several adversary behaviors, and print the named shares."`
+	Leaks  leaksCommand  `cmd:"" help:"Simulate a scenario with different senders, and report what reveals them to colluders."`
 	Fuzz   fuzzCommand   `cmd:"" help:"Simulate seeded random fault schedules."`
 	Run    runCommand    `cmd:"" help:"Run a scenario on real node processes: on loopback, or one host's share of them."`
 	Check  checkCommand  `cmd:"" help:"Merge and check the records of a run across hosts."`

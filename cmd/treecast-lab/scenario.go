@@ -9,6 +9,7 @@ import (
 
 	"treecast/internal/format/shape"
 	"treecast/internal/lab/adversary/experiment"
+	"treecast/internal/lab/adversary/leak"
 	"treecast/internal/lab/checker"
 	"treecast/internal/lab/scenario"
 )
@@ -73,17 +74,26 @@ func (flags *scenarioFlags) publishOutcome(report *checker.Report, outcome *expe
 // errBrokenPromise if the report has a violation.
 func (flags *scenarioFlags) publishReport(report *checker.Report) error {
 	fmt.Print(report.FormatSummary())
-	if flags.Report != "" {
-		encoded, err := json.MarshalIndent(report, "", "  ")
-		if err != nil {
-			return fmt.Errorf("encode report: %w", err)
-		}
-		if err := os.WriteFile(flags.Report, append(encoded, '\n'), 0o600); err != nil {
-			return fmt.Errorf("write report: %w", err)
-		}
+	if err := writeReport(flags.Report, report); err != nil {
+		return err
 	}
 	if len(report.Violations) > 0 {
 		return errBrokenPromise
+	}
+	return nil
+}
+
+// writeReport writes report as JSON, unless path is empty.
+func writeReport[Report checker.Report | leak.Report](path string, report *Report) error {
+	if path == "" {
+		return nil
+	}
+	encoded, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode report: %w", err)
+	}
+	if err := os.WriteFile(path, append(encoded, '\n'), 0o600); err != nil {
+		return fmt.Errorf("write report: %w", err)
 	}
 	return nil
 }

@@ -56,6 +56,28 @@ func Simulate(ctx context.Context, plan *scenario.Plan, options sim.Options) (*s
 	if err != nil {
 		return nil, nil, err
 	}
+	result, collector, err := record(ctx, plan, options, controller)
+	if err != nil {
+		return nil, nil, err
+	}
+	return result, analyze(plan, result.Report, collector, controller.CountBursts), nil
+}
+
+// Observe is Simulate without the estimators. The Log is nil if the run had no colluder.
+func Observe(ctx context.Context, plan *scenario.Plan, options sim.Options) (*observation.Log, error) {
+	controller, err := control.New(plan)
+	if err != nil {
+		return nil, err
+	}
+	_, collector, err := record(ctx, plan, options, controller)
+	if err != nil {
+		return nil, err
+	}
+	return collector.BuildLog(), nil
+}
+
+func record(ctx context.Context, plan *scenario.Plan, options sim.Options, controller *control.Controller,
+) (*sim.Result, *observation.Collector, error) {
 	collector := observation.NewCollector(adversary.NewConfig(plan).IsColluder)
 	var pools []checker.PoolSample
 	if wrapCore := options.WrapCore; plan.Adversary.Share > 0 || plan.Control != (scenario.Control{}) {
@@ -72,7 +94,7 @@ func Simulate(ctx context.Context, plan *scenario.Plan, options sim.Options) (*s
 		return nil, nil, err
 	}
 	result.Report.Pools = pools
-	return result, analyze(plan, result.Report, collector, controller.CountBursts), nil
+	return result, collector, nil
 }
 
 // AnalyzeFiles merges the observation files of a real run, and adds the named

@@ -49,7 +49,6 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 
 	shares := checker.NamedShares{
 		All: scoreBest(results, promised, 1), Top10: scoreBest(results, promised, estimator.RankedCount),
-		Confidence:  scoreConfidence(results, promised),
 		ByEstimator: map[string]checker.NamedShare{}, ByChannelLength: map[int]checker.NamedShare{},
 	}
 	if len(retried) > 0 {
@@ -57,6 +56,9 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 	}
 	for _, result := range results {
 		shares.ByEstimator[result.Name] = scoreEstimator(result, promised, 1)
+		if result.Name == shares.All.Estimator {
+			shares.Confidence = scoreConfidence(result, promised)
+		}
 	}
 	for length, trials := range byLength {
 		shares.ByChannelLength[length] = scoreBest(results, trials, 1)
@@ -76,28 +78,18 @@ func (next trial) getGuess(result estimator.Result) (estimator.Guess, bool) {
 	return result.Guesses[index], true
 }
 
-// scoreConfidence takes, for each level, the estimator with the most confident guesses that are
-// right, less those that are wrong. It omits a level that no estimator reaches.
-func scoreConfidence(results []estimator.Result, trials []trial) (levels []checker.Confidence) {
-	computeMargin := func(level checker.Confidence) int { return 2*level.Correct.NamedCount - level.Correct.SampleCount }
+// scoreConfidence omits a level that none of the estimator's guesses reaches.
+func scoreConfidence(result estimator.Result, trials []trial) (levels []checker.Confidence) {
 	for _, minProbability := range []float64{0.5, 0.9} {
-		var candidates []checker.Confidence
-		for _, result := range results {
-			confident := slices.DeleteFunc(slices.Clone(trials), func(next trial) bool {
-				guess, _ := next.getGuess(result)
-				return float64(guess.Probability) < minProbability
+		confident := slices.DeleteFunc(slices.Clone(trials), func(next trial) bool {
+			guess, _ := next.getGuess(result)
+			return float64(guess.Probability) < minProbability
+		})
+		if len(confident) > 0 {
+			levels = append(levels, checker.Confidence{
+				MinProbability: minProbability, ConfidentShare: float64(len(confident)) / float64(len(trials)),
+				Correct: scoreEstimator(result, confident, 1),
 			})
-			if len(confident) > 0 {
-				candidates = append(candidates, checker.Confidence{
-					MinProbability: minProbability, ConfidentShare: float64(len(confident)) / float64(len(trials)),
-					Correct: scoreEstimator(result, confident, 1),
-				})
-			}
-		}
-		if len(candidates) > 0 {
-			levels = append(levels, slices.MaxFunc(candidates, func(a, b checker.Confidence) int {
-				return cmp.Compare(computeMargin(a), computeMargin(b))
-			}))
 		}
 	}
 	return levels
