@@ -64,6 +64,7 @@ func TestPositiveControls(t *testing.T) {
 		{"split-views", "split_view", "missed_attempt"},
 		{"late-acceptance", "late_acceptance", "combined"},
 		{"counted-copies", "root_copies", "missed_attempt"},
+		{"signed-hour", "signed_hour", "crash_time"},
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
 	} {

@@ -124,10 +124,10 @@ func (seen *sighting) describeMessage() map[string]float64 {
 	features := map[string]float64{}
 	fields := flattener{now: seen.seenAt, emit: func(path *kind, value float64) { features[path.name] = value }}
 	for method, function := range reflect.ValueOf(seen.body).Methods() {
-		if signature := function.Type(); signature.NumIn() == 0 && signature.NumOut() == 1 {
-			if result := function.Call(nil)[0]; result.Kind() != reflect.Struct && result.Kind() != reflect.Pointer {
-				fields.flatten(&kind{name: "message." + method.Name}, result)
-			}
+		// A getter that returns a struct or a pointer repeats others, or applies only to some messages.
+		if signature := function.Type(); signature.NumIn() == 0 && signature.NumOut() == 1 &&
+			!slices.Contains([]reflect.Kind{reflect.Struct, reflect.Pointer}, signature.Out(0).Kind()) {
+			fields.flatten(&kind{name: "message." + method.Name}, function.Call(nil)[0])
 		}
 	}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[roundCell]()) {
@@ -145,6 +145,9 @@ func (seen *sighting) describeMessage() map[string]float64 {
 			}
 		}
 		features[fmt.Sprintf("announcers within %g s", maxDelay)] = count
+	}
+	if len(seen.cells) > 0 {
+		features["rounds until its last cell"] = float64(int64(seen.cells[len(seen.cells)-1].Round) - seen.round)
 	}
 	if seen.predecessor != nil {
 		features["rounds since its predecessor"] = float64(seen.round - seen.predecessor.round)
