@@ -142,8 +142,8 @@ func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index) {
 	// Extra heartbeats must not give a member a larger part in the measurements.
 	if monitor.hasIssued && monitor.isConnected && !sender.isOutOfPools() && now.Local >= sender.nextOrderAt {
 		sender.nextOrderAt = now.Local.Add(max(availability.HeartbeatInterval*3/4, monitor.schedule.RoundDuration()+transitTimeout))
-		if monitor.random.Float64() < monitor.getOrderProbability() {
-			monitor.orderProbe(now, from)
+		if depth := monitor.sampleProbeDepth(); depth > 0 {
+			monitor.orderProbe(now, from, depth)
 		}
 	}
 }

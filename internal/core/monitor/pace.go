@@ -9,7 +9,7 @@ import (
 // The network is quiet once it has stayed below busyRate broadcasts per second for quietDelay.
 // That rate is more than one desk's trees can carry, so no single sender sets the pace.
 const (
-	busyRate   = 2
+	busyRate   = 4
 	quietDelay = time.Minute
 )
 

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A heartbeat is answered with an order with calmOrderProbability, which adds 3.5%
-	// to the cells with the default parameters. Below alertHopSuccess every one is:
-	// the cells that are being dropped leave the bandwidth free.
+	// A heartbeat is answered with the order for a probe to the leaves with calmOrderProbability.
+	// Below alertHopSuccess every other one gets an order too: the cells that are being dropped
+	// leave the bandwidth free. Those probes end where cover does, because the last pools are small.
 	calmOrderProbability = 0.1
 	alertHopSuccess      = 0.96
 	// transitTimeout covers the way of an order or a report, and the error of network time.
@@ -32,6 +32,8 @@ type hop struct {
 	digest         wire.KeyDigest
 	// isOnProbation: the relay was out of the pools, so it and its neighbors could tell the probe.
 	isOnProbation bool
+	// isPastEnd: the probe ends before this layer.
+	isPastEnd bool
 	// hasReport: the relay reported its duty. isConfirmed: the report has digest.
 	hasReport, isConfirmed bool
 }
@@ -52,11 +54,15 @@ type probeRound struct {
 	judgedLayerCount int
 }
 
-func (monitor *Monitor) getOrderProbability() float64 {
-	if monitor.hops.getSuccess() < alertHopSuccess {
-		return 1
+// sampleProbeDepth returns the layers of the probe that answers a heartbeat, or 0 for none.
+func (monitor *Monitor) sampleProbeDepth() int {
+	switch {
+	case monitor.random.Float64() < calmOrderProbability:
+		return monitor.Roster.Parameters.Fanout.LayerCount()
+	case monitor.hops.getSuccess() < alertHopSuccess:
+		return monitor.schedule.SampleCoverDepth(monitor.random)
 	}
-	return calmOrderProbability
+	return 0
 }
 
 func (monitor *Monitor) findRound(number uint64) *probeRound {
@@ -66,10 +72,10 @@ func (monitor *Monitor) findRound(number uint64) *probeRound {
 	return nil
 }
 
-func (monitor *Monitor) orderProbe(now clock.Instant, emitter roster.Index) {
+func (monitor *Monitor) orderProbe(now clock.Instant, emitter roster.Index, depth int) {
 	order := &wire.PathOrder{Round: monitor.schedule.GetRound(now.Network.Add(transitTimeout)) + 1}
 	hasTrees := monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(order.Round), order.Round)
-	if !hasTrees || !monitor.samplePath(now.Local, order, emitter) {
+	if !hasTrees || !monitor.samplePath(now.Local, order, emitter, depth) {
 		return
 	}
 	_, _ = monitor.Random.Read(order.Seed[:]) // Source.Read never fails
@@ -87,12 +93,15 @@ func (monitor *Monitor) orderProbe(now clock.Instant, emitter roster.Index) {
 		})
 		round.lastHops[key] = int32(len(round.hops))
 	}
+	for range monitor.Roster.Parameters.Fanout.LayerCount() - depth {
+		round.hops = append(round.hops, hop{isPastEnd: true})
+	}
 	monitor.Output.SendPacket(emitter, wire.Packet{PathOrder: order})
 }
 
 // samplePath draws as a sender would, except that one relay may be on probation.
-func (monitor *Monitor) samplePath(now clock.Local, order *wire.PathOrder, emitter roster.Index) bool {
-	layerCount, parent, hasProbation := monitor.Roster.Parameters.Fanout.LayerCount(), emitter, false
+func (monitor *Monitor) samplePath(now clock.Local, order *wire.PathOrder, emitter roster.Index, layerCount int) bool {
+	parent, hasProbation := emitter, false
 	order.Path = make([]roster.Index, 0, layerCount)
 	for sampleCount := 0; len(order.Path) < layerCount; sampleCount++ {
 		if sampleCount == maxSampleCount {
@@ -150,7 +159,7 @@ func (monitor *Monitor) judgeHop(now clock.Local, emitter roster.Index, path []h
 	if index > 0 {
 		parent = path[index-1]
 	}
-	if parent.isOnProbation || child.isOnProbation || !parent.isConfirmed && !judged.isConfirmed {
+	if child.isPastEnd || parent.isOnProbation || child.isOnProbation || !parent.isConfirmed && !judged.isConfirmed {
 		return
 	}
 	if !judged.isOnProbation {

@@ -124,10 +124,11 @@ func New(config Config, now clock.Local) *Node {
 	node.outbox = outbox.New(outbox.Config{
 		Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator(), IsSpreadPastDeclines: node.gossip.IsSpreadPastDeclines,
 		RateSpread: node.gossip.RateSpread,
-	}, config.Outbox, now, now.Add(duties.TreeDuration()))
+	}, config.Outbox, now, now.Add(duties.GetMaxReleaseDelay()))
 	node.relay = relay.New(relay.Config{
 		Roster: config.Roster, Schedule: duties, Self: config.Self, HeaderCipher: config.HeaderCipher, Random: newGenerator(),
-		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters, TakeContent: node.takeContent,
+		Availability: node.availability, Uplink: budget, Output: &node.output, Counters: &node.counters,
+		TakeContent: node.takeContent, RecordTree: node.recordTree,
 	})
 	node.monitorConfig = monitor.Config{Identity: config.Identity, Random: newGenerator(), Output: &node.output, Availability: node.availability}
 	node.updateMonitor()

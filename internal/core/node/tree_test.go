@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"treecast/internal/core/availability"
-	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/onion"
 	"treecast/internal/lab/memorylog"
@@ -19,8 +18,8 @@ func TestLateBitmapThatOnlyRenewsTheHopSuccessIsASplit(t *testing.T) {
 		node := New(Config{
 			Roster: network.Roster, HeaderCipher: onion.NewHPKECipher(network.Roster, network.Keys[0].Onion), Log: memorylog.New(0), UploadMbitPerSecond: 20,
 		}, now)
-		tree := relay.Tree{Schedule: node.relay.Schedule, Round: node.getRound()}
-		start := tree.Schedule.GetRoundStart(tree.Round)
+		tree := emittedTree{schedule: node.relay.Schedule, round: node.getRound()}
+		start := tree.schedule.GetRoundStart(tree.round)
 		for age, arrival := range map[time.Duration]clock.Network{commonAge: start.Add(-2 * time.Second), 5 * time.Second: start} {
 			findings := availability.Findings{IssuedAt: start.Add(-age), HopSuccess: 128}
 			node.availability.Add(arrival, availability.SignBitmap(network.Roster, network.Keys[0].Identity, findings))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -25,33 +26,39 @@ const (
 	removalMargin = 10 * time.Second
 )
 
-// TakeAttempt returns the message for a tree that is released at releaseAt, or
-// nil for cover. A burst that has begun comes first, and is never cancelled.
-func (outbox *Outbox) TakeAttempt(releaseAt clock.Local, exposure float64) *message.Message {
+// TakeAttempt returns what the tree of offer carries. A burst that has begun comes first, and is never cancelled.
+func (outbox *Outbox) TakeAttempt(offer relay.Offer) relay.Content {
 	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
 	if index < 0 {
 		draw := outbox.random.Float64()
 		index = slices.IndexFunc(outbox.entries, func(e *entry) bool {
-			return e.isBurstDue && !e.isStoring() && !outbox.isHeld(e, releaseAt) && outbox.mayStartBurst(e, draw) && outbox.prepareBurst(e)
+			return e.isBurstDue && !e.isStoring() && outbox.mayStartBurst(e, draw) && outbox.prepareBurst(e)
 		})
-		if index < 0 || outbox.conditions.NotReadyReason != "" {
-			return nil
+		if index < 0 || outbox.conditions.NotReadyReason != "" || !outbox.fitsOffer(outbox.entries[index], offer) {
+			return relay.Content{}
 		}
 		started := outbox.entries[index]
-		started.attemptsLeft, started.isBurstDue, started.heldUntil = outbox.getBurstSize(started), false, 0
+		started.attemptsLeft, started.isBurstDue = outbox.getBurstSize(started), false
 		started.burstCount, started.precededStrictMode = started.burstCount+1, false
 		if outbox.conditions.IsBeyondFaultBound {
 			started.outageBurstCount++
 		}
 	}
 	sent := outbox.entries[index]
+	if outbox.needsMerge(sent) && offer.MergedReleaseAt == clock.Never {
+		return relay.Content{} // a roster with a merge has come into force during the burst
+	}
 	sent.attemptsLeft--
-	outbox.addExposure(sent.Receipt.Tag, exposure)
+	outbox.addExposure(sent.Receipt.Tag, offer.Exposure)
+	content, releaseAt := relay.Content{Message: sent.Message, IsMerged: outbox.needsMerge(sent)}, offer.ReleaseAt
+	if content.IsMerged {
+		releaseAt = offer.MergedReleaseAt
+	}
 	outbox.setDeadlines(sent, releaseAt)
 	if sent.hasTokenBurst {
-		return sent.withToken
+		content.Message = sent.withToken
 	}
-	return sent.Message
+	return content
 }
 
 // mayStartBurst applies what the admission probability has lost since due was

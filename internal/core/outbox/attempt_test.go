@@ -293,7 +293,7 @@ func TestSteadyOverloadDoesNotDelayAnAdmittedBroadcast(t *testing.T) {
 		_, _ = f.Submit(f.getTime().Network, outbox.Submission{Payload: []byte("tip")}) // mostly busy
 	}
 	f.TakeWrite(f.getTime().Local)
-	if f.HandleWritten(f.getTime().Local, true); f.TakeAttempt(f.getTime().Local, 0) == nil {
+	if f.HandleWritten(f.getTime().Local, true); f.TakeAttempt(f.buildOffer()).Message == nil {
 		t.Error("the next tree carries cover")
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"treecast/internal/core/relay"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
 
@@ -26,6 +28,36 @@ func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
 		size++
 	}
 	return size
+}
+
+// isInAnonymousChannel reports whether the evidence against the sender of e adds up with
+// that of other broadcasts.
+func (e *entry) isInAnonymousChannel() bool {
+	return e.Receipt.Remaining > 0 || e.Receipt.Remaining == 0 && e.Receipt.Sequence > 1
+}
+
+func (outbox *Outbox) needsMerge(due *entry) bool {
+	return outbox.Roster.Parameters.MergeLayer != 0 && due.isInAnonymousChannel()
+}
+
+// getBurstSize returns the attempts of the burst that is due. A merged attempt has several copies
+// itself, and a second one would show whether the first failed. In split rounds, too, each
+// attempt that arrives shows more of a channel's sender.
+func (outbox *Outbox) getBurstSize(due *entry) int {
+	isSplit := outbox.meanSplitShare >= minSplitShare && due.Receipt.Sequence > 1 && due.isInAnonymousChannel()
+	if isSplit || outbox.needsMerge(due) {
+		return 1
+	}
+	return outbox.conditions.BurstSize
+}
+
+// fitsOffer reports whether the burst that is due can begin with the tree of offer. A burst
+// that a window interrupts would show that its sender also has a channel.
+func (outbox *Outbox) fitsOffer(due *entry, offer relay.Offer) bool {
+	if outbox.needsMerge(due) {
+		return offer.MergedReleaseAt != clock.Never
+	}
+	return offer.FreeRoundCount >= outbox.getBurstSize(due)
 }
 
 // countPromptBursts returns the bursts after which a failure means that the network is

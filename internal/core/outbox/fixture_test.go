@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
+	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -110,12 +112,17 @@ func (f *fixture) store() {
 	}
 }
 
+func (f *fixture) buildOffer() relay.Offer {
+	releaseAt := f.getTime().Local.Add(treeRounds * time.Second)
+	return relay.Offer{ReleaseAt: releaseAt, Exposure: f.exposure, FreeRoundCount: math.MaxInt, MergedReleaseAt: clock.Never}
+}
+
 func (f *fixture) runUntil(round int) {
 	for f.round < round {
 		f.round++
 		f.Inbox.Expire(f.getTime().Network)
 		f.Tick(f.getTime())
-		if sent := f.TakeAttempt(f.getTime().Local.Add(treeRounds*time.Second), f.exposure); sent != nil {
+		if sent := f.TakeAttempt(f.buildOffer()).Message; sent != nil {
 			f.attemptRounds[sent.ID()] = append(f.attemptRounds[sent.ID()], f.round)
 		}
 		f.store()

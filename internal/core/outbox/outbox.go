@@ -104,8 +104,6 @@ type entry struct {
 	wasChecked bool
 	// evidenceExpiresAt is one accept delay after the neighbors' evidence was last complete.
 	evidenceExpiresAt clock.Local
-	// heldUntil is the earliest release of the burst that is due, or 0 until that is drawn.
-	heldUntil clock.Local
 	// deferredUntil: no burst starts earlier, because the message's hour has passed.
 	deferredUntil clock.Local
 	// hasReturned: the message was in the log or an orphan at the last decision.

@@ -23,13 +23,19 @@ const (
 
 // batch collects the cells of one duty: one layer of one round.
 type batch struct {
-	generation    *generation
-	round         uint64
-	layer         int
-	slot          schedule.Slot
-	countByParent map[roster.Index]int
-	headerIDs     map[onion.HeaderID]struct{}
-	cells         []mixedCell
+	generation  *generation
+	round       uint64
+	layer       int
+	slot        schedule.Slot
+	countByEdge map[edge]int
+	headerIDs   map[onion.HeaderID]struct{}
+	cells       []mixedCell
+}
+
+// edge is one duty of a parent.
+type edge struct {
+	parent roster.Index
+	delay  uint8
 }
 
 // mixedCell has children, or at a leaf a message unless it is cover.
@@ -57,7 +63,7 @@ func (relay *Relay) openBatches(now clock.Network, round uint64) {
 		if slot := generation.schedule.GetSlot(round, layer); slot.Start >= now && generation.schedule.IsOnDuty(relay.Self, round, layer) {
 			relay.batches = append(relay.batches, &batch{
 				generation: generation, round: round, layer: layer, slot: slot,
-				countByParent: map[roster.Index]int{}, headerIDs: map[onion.HeaderID]struct{}{},
+				countByEdge: map[edge]int{}, headerIDs: map[onion.HeaderID]struct{}{},
 			})
 		}
 	}
@@ -84,14 +90,14 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		return counter.CellDroppedLate
 	}
 	batchIndex := slices.IndexFunc(relay.batches, func(b *batch) bool { return b.round == cell.Round && b.layer == layer })
-	if batchIndex < 0 || !generation.schedule.HasEdge(cell.Round, layer, parent, relay.Self) {
+	if batchIndex < 0 || !generation.schedule.HasDelayedEdge(cell.Round, layer, int(cell.Delay), parent, relay.Self) {
 		return counter.CellDroppedMisrouted
 	}
-	target := relay.batches[batchIndex]
-	if target.countByParent[parent] >= generation.schedule.GetEdgeLimit(layer) {
+	target, source := relay.batches[batchIndex], edge{parent, cell.Delay}
+	if target.countByEdge[source] >= generation.schedule.GetDelayedEdgeLimit(layer, int(cell.Delay)) {
 		return counter.CellDroppedOverLimit
 	}
-	target.countByParent[parent]++
+	target.countByEdge[source]++
 	peeled, err := generation.codec.Peel(cell)
 	if err != nil {
 		return counter.CellDroppedInvalid
@@ -103,7 +109,8 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		return counter.CellDroppedReplay
 	}
 	for _, child := range peeled.Children {
-		if !generation.schedule.HasEdge(cell.Round, layer+1, relay.Self, child.To) {
+		next := child.Packet.Cell
+		if !generation.schedule.HasDelayedEdge(next.Round, layer+1, int(next.Delay), relay.Self, child.To) {
 			return counter.CellDroppedMisrouted
 		}
 	}
@@ -157,7 +164,7 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 		if closed.layer == closed.generation.Parameters.Fanout.LayerCount() {
 			releases = append(releases, release)
 		} else {
-			relay.scheduleCells(now, duties.GetSlot(closed.round, closed.layer+1), children)
+			relay.scheduleCells(now, duties.GetSlot(closed.round, closed.layer+1), relay.setDelayedAside(duties, children))
 		}
 		return true
 	})

@@ -16,7 +16,8 @@ import (
 func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order *wire.PathOrder) {
 	generation, present := relay.findGeneration(order.Round), relay.Schedule.GetRound(now)
 	if generation == nil || order.Round <= present || order.Round > present+availability.MaxOrderLeadRounds ||
-		len(order.Path) != generation.Parameters.Fanout.LayerCount() || slices.Contains(order.Path, relay.Self) {
+		len(order.Path) < generation.Parameters.GetFullLayerCount() ||
+		len(order.Path) > generation.Parameters.Fanout.LayerCount() || slices.Contains(order.Path, relay.Self) {
 		return
 	}
 	if directory, exists := generation.Directory(); !exists || from != directory {

@@ -1,5 +1,8 @@
 // Package relay emits a node's trees and mixes the cells of others.
 //
+// A node emits its trees at the start of each round (emit.go). The copies of a broadcast
+// that merge are spread over a window of rounds (window.go).
+//
 // A cell passes through these stages: HandleCell checks and peels it into the
 // batch of its slot (batch.go); at the end of the slot the batch is shuffled and
 // paced within the next slot (pacer.go), or released if this node is a leaf.
@@ -38,25 +41,10 @@ type Config struct {
 	Uplink       *uplink.Budget
 	Output       *wire.Output
 	Counters     *counter.Set
-	// TakeContent returns what the next tree carries.
-	TakeContent func(tree Tree) Content
-}
-
-// Content is what one tree carries.
-type Content struct {
-	// Message is nil for cover.
-	Message *message.Message
-	// NeedsMerge: the leaves must not show how many root copies the first hops dropped.
-	NeedsMerge bool
-}
-
-// Tree describes a tree that this node is about to emit.
-type Tree struct {
-	Schedule *schedule.Schedule
-	Round    uint64
-	// ReleaseAt is when its leaves release it, and Exposure is Sampler.GetExposure.
-	ReleaseAt clock.Local
-	Exposure  float64
+	// TakeContent returns what a free tree carries.
+	TakeContent func(offer Offer) Content
+	// RecordTree is called for every tree, with its message or nil.
+	RecordTree func(duties *schedule.Schedule, round uint64, content *message.Message)
 }
 
 // Relay is the relay-tree side of a node.
@@ -69,6 +57,8 @@ type Relay struct {
 	nextOpenRound uint64
 	batches       []*batch
 	groups        []group // ordered by sendAt
+	delayed       []delayedCells
+	lanes         []lane // one for each tree of a round
 	fill          fillEstimator
 	// order was checked against orderGeneration.
 	order           *wire.PathOrder
@@ -88,11 +78,14 @@ func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
 	round := relay.Schedule.GetRound(now.Network)
 	if relay.nextEmitRound > relay.Schedule.GetRound(now.Network.Add(maxClockRetreat))+1 {
 		relay.nextEmitRound, relay.nextOpenRound, relay.batches = 0, 0, nil
+		relay.delayed = nil
+		relay.lanes = nil
 	}
 	if relay.Availability.GetActive(now.Network).Absence().Contains(relay.Self) {
 		isMeasuring = false // senders are avoiding this node
 	}
 	releases := relay.closeBatches(now, isMeasuring)
+	relay.scheduleDelayedCells(now)
 	// Send before building, so that the time to build never delays a batch.
 	relay.sendDueCells(now.Local)
 
@@ -111,6 +104,9 @@ func (relay *Relay) NextTick(now clock.Instant) clock.Local {
 	for _, open := range relay.batches {
 		due = min(due, open.slot.End)
 	}
+	for _, waiting := range relay.delayed {
+		due = min(due, waiting.slot.Start)
+	}
 	if len(relay.groups) > 0 {
 		return min(now.ToLocal(due), relay.groups[0].sendAt)
 	}
@@ -121,45 +117,4 @@ func (relay *Relay) NextTick(now clock.Instant) clock.Local {
 // survive one hop, or false before its first measured duty.
 func (relay *Relay) GetHopSuccess() (float64, bool) {
 	return relay.fill.hopSuccess, relay.fill.hasEstimate
-}
-
-// emitTrees builds the trees of round. Their number, sizes and timing do not
-// depend on whether they carry a message.
-func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
-	generation := relay.findGeneration(round)
-	if generation == nil {
-		return
-	}
-	slot := generation.schedule.GetSlot(round, 1)
-	if now.Network >= slot.SendEnd {
-		return // the node has just started, or was paused
-	}
-	if !relay.Availability.HasTrees(slot.Start, round) {
-		return
-	}
-	sampler := generation.schedule.NewSampler(relay.random, round, relay.Self, relay.Availability.GetActive(slot.Start).Absence())
-	cells := relay.buildPathProbe(generation, round, sampler)
-	tree := Tree{generation.schedule, round, now.ToLocal(slot.Start.Add(generation.schedule.TreeDuration())), sampler.GetExposure()}
-	for range generation.Parameters.TreesPerRound {
-		content := relay.TakeContent(tree)
-		route := relay.sampleRoute(generation.Parameters, sampler, content)
-		cells = append(cells, generation.codec.BuildRoute(relay.Random, round, content.Message, route)...)
-		relay.Counters.Increment(counter.TreeEmitted)
-	}
-	relay.scheduleCells(now, slot, cells)
-}
-
-// sampleRoute makes the same draws for a message as for cover.
-func (relay *Relay) sampleRoute(parameters roster.Parameters, sampler *schedule.Sampler, content Content) onion.Route {
-	route := onion.Route{SampleChildren: sampler.SampleChildren, Depth: parameters.Fanout.LayerCount()}
-	if parameters.ThinningLayer != 0 {
-		route.Depth = sampler.SampleCoverDepth()
-	}
-	route.IsMerged = parameters.MergeLayer != 0 && relay.random.Float64() < roster.MergedCoverShare
-	if content.Message != nil {
-		route.Depth = parameters.Fanout.LayerCount()
-		route.IsMerged = parameters.MergeLayer != 0 && content.NeedsMerge
-	}
-	route.Stems = sampler.SampleStems(route.IsMerged)
-	return route
 }

@@ -70,7 +70,8 @@ func (f *fixture) restart() {
 		Roster: members, Schedule: schedule.New(members), HeaderCipher: onion.NewHPKECipher(members, f.network.Keys[0].Onion),
 		Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(f.random), f.now),
 		Random:       f.random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
-		TakeContent: func(relay.Tree) relay.Content { return relay.Content{} },
+		TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
+		RecordTree:  func(*schedule.Schedule, uint64, *message.Message) {},
 	})
 }
 

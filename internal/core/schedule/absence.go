@@ -42,8 +42,15 @@ func (schedule *Schedule) GetEligibleShare(round uint64, layer int, part Group, 
 	if len(absence) == 0 {
 		return 1
 	}
-	schedule.updateRingAbsence(&schedule.absence, round/epochRoundCount, absence)
-	return 1 - float64(schedule.countSkipped(&schedule.absence, round, layer, part))/float64(part.Size)
+	return 1 - float64(schedule.countSkipped(schedule.prepareRing(round, absence), round, layer, part))/float64(part.Size)
+}
+
+// prepareRing returns absence in the order of the ring of round.
+func (schedule *Schedule) prepareRing(round uint64, absence Absence) *ringAbsence {
+	epoch := round / epochRoundCount
+	ring := &schedule.absences[epoch%2]
+	schedule.updateRingAbsence(ring, epoch, absence)
+	return ring
 }
 
 // countSkipped returns the absent relays of part, or 0 if they are implausibly many.

@@ -12,7 +12,7 @@ import (
 func (schedule *Schedule) MeasureDifference(round uint64, sender roster.Index, first, second Absence) float64 {
 	rings := [2]ringAbsence{}
 	for index, absence := range [...]Absence{first, second} {
-		rings[index] = schedule.absence
+		rings[index] = schedule.absences[round/epochRoundCount%2]
 		rings[index].words = slices.Clone(rings[index].words)
 		schedule.updateRingAbsence(&rings[index], round/epochRoundCount, absence)
 	}

@@ -37,7 +37,10 @@ func (schedule *Schedule) countGroups(layer int) int {
 }
 
 func (schedule *Schedule) getGroup(layer, index int) Group {
-	poolSize, groupCount := schedule.GetPoolSize(layer), schedule.countGroups(layer)
+	return dividePool(schedule.GetPoolSize(layer), schedule.countGroups(layer), index)
+}
+
+func dividePool(poolSize, groupCount, index int) Group {
 	start := index * poolSize / groupCount
 	return Group{start, (index+1)*poolSize/groupCount - start}
 }
@@ -56,8 +59,18 @@ func (schedule *Schedule) GetChildGroup(round uint64, layer int, parent roster.I
 // HasEdge reports whether parent may send a cell for layer to child in round.
 func (schedule *Schedule) HasEdge(round uint64, layer int, parent, child roster.Index) bool {
 	group, isParentOnDuty := schedule.GetChildGroup(round, layer, parent)
-	offset, isChildOnDuty := schedule.getOffset(child, round, layer)
-	return isParentOnDuty && isChildOnDuty && offset >= group.Start && offset < group.Start+group.Size
+	return isParentOnDuty && schedule.isInGroup(child, round, layer, group)
+}
+
+func (schedule *Schedule) isInGroup(member roster.Index, round uint64, layer int, group Group) bool {
+	offset, isOnDuty := schedule.getOffset(member, round, layer)
+	return isOnDuty && offset >= group.Start && offset < group.Start+group.Size
+}
+
+// computeLimit returns the limit of an edge that carries meanCount cells while all relays work.
+func computeLimit(meanCount float64) int {
+	crowdedCount := crowdingFactor * meanCount
+	return int(math.Ceil(crowdedCount + limitDeviations*math.Sqrt(crowdedCount)))
 }
 
 // GetEdgeLimit returns the most cells that a relay of layer takes from one parent in a round.
@@ -66,9 +79,8 @@ func (schedule *Schedule) GetEdgeLimit(layer int) int {
 	switch {
 	case layer > 1:
 		parentCount := float64(schedule.GetPoolSize(layer-1)) / float64(schedule.countGroups(layer))
-		mean := crowdingFactor * schedule.GetMeanBatchSize(layer) / parentCount
 		// Chance matters more in a small pool, where a few absent relays are a large share.
-		return int(math.Ceil(mean+limitDeviations*math.Sqrt(mean))) + groupSize/int(parentCount+1)
+		return computeLimit(schedule.GetMeanBatchSize(layer)/parentCount) + groupSize/int(parentCount+1)
 	case schedule.GetPoolSize(1) >= max(minSpreadPoolSize, spreadFactor*parameters.Fanout[0]):
 		return int(parameters.TreesPerRound)
 	default:

@@ -27,6 +27,19 @@ type Sampler struct {
 
 // NewSampler returns a Sampler that avoids the relays in absence.
 func (schedule *Schedule) NewSampler(random *rand.Rand, round uint64, sender roster.Index, absence Absence) *Sampler {
+	if schedule.members.Parameters.MergeLayer != 0 {
+		// Otherwise the time for this would show when a window first reaches into the next epoch.
+		schedule.prepareRing(round+epochRoundCount, absence)
+	}
+	return schedule.newSampler(random, round, sender, absence)
+}
+
+// NewLaterSampler returns a Sampler like this one for a later round.
+func (sampler *Sampler) NewLaterSampler(round uint64) *Sampler {
+	return sampler.schedule.newSampler(sampler.random, round, sampler.sender, sampler.absence)
+}
+
+func (schedule *Schedule) newSampler(random *rand.Rand, round uint64, sender roster.Index, absence Absence) *Sampler {
 	sampler := &Sampler{schedule: schedule, random: random, round: round, sender: sender, absence: absence}
 	for layer := 1; layer < len(schedule.pools); layer++ {
 		sampler.isPoolPlausible[layer] = schedule.GetEligibleShare(round, layer, Group{0, schedule.GetPoolSize(layer)}, absence) < 1
@@ -68,8 +81,12 @@ func (sampler *Sampler) GetExposure() float64 {
 // layer. It never draws the sender. Where the group allows, it avoids parent and absent
 // relays, and puts siblings in different failure domains.
 func (sampler *Sampler) SampleChildren(layer int, parent roster.Index) []roster.Index {
+	group, _ := sampler.schedule.GetChildGroup(sampler.round, layer, parent)
+	return sampler.sampleGroup(layer, parent, group)
+}
+
+func (sampler *Sampler) sampleGroup(layer int, parent roster.Index, group Group) []roster.Index {
 	schedule := sampler.schedule
-	group, _ := schedule.GetChildGroup(sampler.round, layer, parent)
 	skipsAbsent := sampler.getEligibleShare(layer, group) < 1
 	children := make([]roster.Index, 0, schedule.members.Parameters.Fanout.ChildCount(layer-1))
 	for sampleCount := 1; len(children) < cap(children); sampleCount++ {

@@ -26,7 +26,8 @@ type Schedule struct {
 	members *roster.Roster
 	order   *permutation
 	pools   []arc // by layer; pools[0] is unused
-	absence ringAbsence
+	// absences are indexed by the parity of the epoch, because a window can span two.
+	absences [2]ringAbsence
 }
 
 type arc struct{ start, size int }

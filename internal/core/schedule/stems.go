@@ -1,62 +1,57 @@
 package schedule
 
-import "treecast/internal/format/roster"
+import (
+	"math/rand/v2"
+
+	"treecast/internal/format/roster"
+)
 
 // steeringFactor times the number of groups bounds the search for a path to a given
 // relay. A search that the groups permit fails with probability e^-steeringFactor.
 const steeringFactor = 16
 
-// SampleStems returns the relays of each root copy, from its first hop to the merge layer, or only
-// the first hops in a network without one. If isMerged, all stems end at one relay. Each stem has
-// the same distribution in both cases, and costs the same work.
-func (sampler *Sampler) SampleStems(isMerged bool) [][]roster.Index {
-	mergeLayer := int(sampler.schedule.members.Parameters.MergeLayer)
-	var stems [][]roster.Index
-	for _, firstHop := range sampler.SampleChildren(1, sampler.sender) {
-		stem := []roster.Index{firstHop}
-		if mergeLayer != 0 {
-			target := sampler.sampleAnyRelay(mergeLayer)
-			if isMerged && len(stems) > 0 {
-				target = stems[0][mergeLayer-1]
-			}
-			stem = sampler.steerStem(sampler.extendStem(stem, mergeLayer-3), target)
-		}
-		stems = append(stems, stem)
-	}
-	return stems
-}
-
-// sampleAnyRelay draws a relay of layer whose parent is not known yet.
-func (sampler *Sampler) sampleAnyRelay(layer int) roster.Index {
+// SampleMergeRelay draws a relay of the merge layer, before its parents are known.
+func (sampler *Sampler) SampleMergeRelay() roster.Index {
+	layer := int(sampler.schedule.members.Parameters.MergeLayer)
 	offset := sampler.random.IntN(sampler.schedule.GetPoolSize(layer - 1))
 	return sampler.SampleChildren(layer, sampler.schedule.GetPoolMember(sampler.round, layer-1, offset))[0]
 }
 
-// extendStem appends relays to stem until it has length.
-func (sampler *Sampler) extendStem(stem []roster.Index, length int) []roster.Index {
-	for len(stem) < length {
-		stem = append(stem, sampler.SampleChildren(len(stem)+1, stem[len(stem)-1])[0])
+// SampleStem returns the relays from firstHop to the parent of mergeRelay, by layer. That parent
+// is on duty in the round of later. It draws the last two relays until the last may send to
+// mergeRelay. If the groups permit no such pair, that relay drops the copy.
+func (sampler *Sampler) SampleStem(firstHop roster.Index, later *Sampler, mergeRelay roster.Index) []roster.Index {
+	schedule, stem := sampler.schedule, []roster.Index{firstHop}
+	delayLayer, delay := schedule.members.Parameters.GetDelayLayer(), int(later.round-sampler.round)
+	for layer := 2; layer < delayLayer; layer++ {
+		stem = append(stem, sampler.SampleChildren(layer, stem[layer-2])[0])
 	}
-	return stem
-}
-
-// steerStem appends two relays and target. It draws the two until the second may send to
-// target. If it finds none, the second drops this copy.
-func (sampler *Sampler) steerStem(stem []roster.Index, target roster.Index) []roster.Index {
-	layer := len(stem) + 3
-	for remainingCount := steeringFactor * sampler.schedule.countGroups(layer); ; remainingCount-- {
-		extended := sampler.extendStem(stem, layer-1)
-		parent := extended[layer-2]
-		if remainingCount == 0 || parent != target && sampler.schedule.HasEdge(sampler.round, layer, parent, target) {
-			return append(extended, target)
+	for remainingCount := steeringFactor * schedule.countGroups(delayLayer+2); ; remainingCount-- {
+		delayRelay := sampler.SampleChildren(delayLayer, stem[delayLayer-2])[0]
+		parent := later.sampleDelayedChild(delay, delayRelay)
+		if remainingCount == 0 || parent != mergeRelay && schedule.HasEdge(later.round, delayLayer+2, parent, mergeRelay) {
+			return append(stem, delayRelay, parent)
 		}
 	}
 }
 
+func (sampler *Sampler) sampleDelayedChild(delay int, parent roster.Index) roster.Index {
+	layer := sampler.schedule.members.Parameters.GetDelayLayer() + 1
+	if delay == 0 {
+		return sampler.SampleChildren(layer, parent)[0]
+	}
+	group, _ := sampler.schedule.getDelayedGroup(sampler.round, delay, parent)
+	return sampler.sampleGroup(layer, parent, group)[0]
+}
+
 // SampleCoverDepth returns the layer in which a cover tree ends.
-func (sampler *Sampler) SampleCoverDepth() int {
-	members := sampler.schedule.members
-	draw, depth := sampler.random.Float64(), members.Parameters.Fanout.LayerCount()
+func (schedule *Schedule) SampleCoverDepth(random *rand.Rand) int {
+	members := schedule.members
+	depth := members.Parameters.Fanout.LayerCount()
+	if members.Parameters.ThinningLayer == 0 {
+		return depth
+	}
+	draw := random.Float64()
 	for draw >= members.Parameters.GetCoverShare(depth, members.ActiveCount()) {
 		depth--
 	}

@@ -16,34 +16,48 @@ const mergeLayer = 6
 func newMergingRoster(t *testing.T, memberCount int, thinningLayer uint32) *roster.Roster {
 	return rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, _ []roster.Member) {
 		parameters.Fanout, parameters.MergeLayer = shape.Fanout{3, 1, 1, 1, 1, 1, 1, 2}, mergeLayer
-		parameters.ThinningLayer, parameters.BatchSize, parameters.MaxBroadcastRate = thinningLayer, 4, 50
+		parameters.MergeWindow, parameters.MinCopyCount, parameters.QuietSkipCount = 10, 3, 2
+		parameters.ThinningLayer, parameters.BatchSize, parameters.MaxBroadcastRate = thinningLayer, 4, 25
 	}).Roster
 }
 
-func TestStemsFollowTheGroupsAndMergeOnlyOnRequest(t *testing.T) {
-	const memberCount, treeCount = 3000, 1000
+func TestStemsOfAnyDelayLeadToTheMergeRelay(t *testing.T) {
+	const memberCount = 3000
 	duties := schedule.New(newMergingRoster(t, memberCount, 0))
 	absence := newAbsence(memberCount, func(member roster.Index) bool { return member%10 < 3 })
 	random := rand.New(rand.NewPCG(1, 1))
-	for _, isMerged := range []bool{false, true} {
-		mergedCount := 0
-		for sender := range roster.Index(treeCount) {
-			stems := duties.NewSampler(random, firstRound, sender, absence).SampleStems(isMerged)
-			for _, stem := range stems {
-				parent := sender
-				for index, relay := range stem {
-					if len(stem) != mergeLayer || relay == sender || !duties.HasEdge(firstRound, index+1, parent, relay) {
-						t.Fatalf("stem %v of sender %d has no edge into layer %d", stem, sender, index+1)
-					}
-					parent = relay
-				}
+	for sender := range roster.Index(1000) {
+		round, delay := firstRound+uint64(sender/10), int(sender%10*(1+sender%3/2*2))
+		sampler := duties.NewSampler(random, round, sender, absence)
+		later := sampler.NewLaterSampler(round + uint64(delay))
+		mergeRelay := later.SampleMergeRelay()
+		path := append(sampler.SampleStem(sampler.SampleChildren(1, sender)[0], later, mergeRelay), mergeRelay)
+		parent := sender
+		for index, relay := range path {
+			edgeDelay := 0
+			if index+1 == mergeLayer-1 {
+				edgeDelay = delay
 			}
-			if stems[0][mergeLayer-1] == stems[1][mergeLayer-1] && stems[0][mergeLayer-1] == stems[2][mergeLayer-1] {
-				mergedCount++
+			round += uint64(edgeDelay)
+			if len(path) != mergeLayer || relay == sender || !duties.HasDelayedEdge(round, index+1, edgeDelay, parent, relay) {
+				t.Fatalf("path %v of sender %d with delay %d has no edge into layer %d", path, sender, delay, index+1)
 			}
+			parent = relay
 		}
-		if isMerged && mergedCount != treeCount || !isMerged && mergedCount != 0 {
-			t.Errorf("isMerged %t: %d of %d trees merge", isMerged, mergedCount, treeCount)
+	}
+}
+
+func TestOnlyTheDelayLayerDelaysAndOnlyWithinAWindow(t *testing.T) {
+	duties := schedule.New(newMergingRoster(t, 100, 0))
+	for layer := 2; layer <= mergeLayer; layer++ {
+		for delay := 1; delay <= 30; delay++ {
+			parent, hasChild := duties.GetPoolMember(firstRound, layer-1, 0), false
+			for child := range roster.Index(100) {
+				hasChild = hasChild || duties.HasDelayedEdge(firstRound+uint64(delay), layer, delay, parent, child)
+			}
+			if expected := layer == mergeLayer-1 && (delay <= 9 || delay%3 == 0 && delay <= 27); hasChild != expected {
+				t.Errorf("an edge into layer %d with delay %d exists: %t; expected %t", layer, delay, hasChild, expected)
+			}
 		}
 	}
 }
@@ -52,10 +66,10 @@ func TestCoverFillsTheBatchesOfThinnedLayers(t *testing.T) {
 	const memberCount, treeCount = 3000, 20_000
 	members := newMergingRoster(t, memberCount, 2)
 	duties := schedule.New(members)
-	sampler := duties.NewSampler(rand.New(rand.NewPCG(1, 1)), firstRound, 0, nil)
+	random := rand.New(rand.NewPCG(1, 1))
 	var reachingCounts [shape.MaxLayerCount + 1]float64
 	for range treeCount {
-		for layer := sampler.SampleCoverDepth(); layer >= 1; layer-- {
+		for layer := duties.SampleCoverDepth(random); layer >= 1; layer-- {
 			reachingCounts[layer]++
 		}
 	}

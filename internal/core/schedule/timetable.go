@@ -12,6 +12,7 @@ import (
 type Timetable struct {
 	roundDuration time.Duration
 	guard         time.Duration
+	maxDelay      time.Duration
 	slotEnds      []time.Duration // by layer, from the start of the round; slotEnds[0] is 0
 }
 
@@ -22,7 +23,11 @@ func NewTimetable(parameters roster.Parameters) Timetable {
 		slot := roster.ToDuration(parameters.SlotMs + parameters.BranchSlotMs*uint32(childCount-1))
 		slotEnds = append(slotEnds, slotEnds[len(slotEnds)-1]+slot)
 	}
-	return Timetable{roster.ToDuration(parameters.RoundMs), roster.ToDuration(parameters.GuardMs), slotEnds}
+	timetable := Timetable{roundDuration: roster.ToDuration(parameters.RoundMs), guard: roster.ToDuration(parameters.GuardMs), slotEnds: slotEnds}
+	if parameters.MergeLayer != 0 {
+		timetable.maxDelay = time.Duration((parameters.MergeWindow-1)*(parameters.QuietSkipCount+1)) * timetable.roundDuration
+	}
+	return timetable
 }
 
 // RoundDuration returns the interval between the starts of two rounds.
@@ -31,6 +36,11 @@ func (timetable Timetable) RoundDuration() time.Duration { return timetable.roun
 // TreeDuration returns the time from a tree's emission to its release.
 func (timetable Timetable) TreeDuration() time.Duration {
 	return timetable.slotEnds[len(timetable.slotEnds)-1]
+}
+
+// GetMaxReleaseDelay returns TreeDuration plus the longest delay of a copy that merges.
+func (timetable Timetable) GetMaxReleaseDelay() time.Duration {
+	return timetable.TreeDuration() + timetable.maxDelay
 }
 
 // GetRound returns the round that contains t.

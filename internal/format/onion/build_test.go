@@ -1,9 +1,9 @@
 package onion_test
 
 import (
-	"bytes"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"treecast/internal/format/onion"
@@ -14,14 +14,7 @@ import (
 	"treecast/internal/testutil/rostertest"
 )
 
-const mergeLayer = 3
-
-var mergeFanout = shape.Fanout{3, 1, 1, 1, 2}
-
-func (f fixture) buildRoute(isMerged bool, depth int) onion.Route {
-	stems := [][]roster.Index{{1, 2, 3}, {2, 1, 3}, {3, 2, 3}}
-	return onion.Route{Stems: stems, SampleChildren: f.listChildren, IsMerged: isMerged, Depth: depth}
-}
+var deepFanout = shape.Fanout{1, 1, 1, 2}
 
 // listCellsByLayer forwards every cell, duplicates included.
 func (f fixture) listCellsByLayer(t *testing.T, cells []wire.AddressedPacket) (layers [][]wire.AddressedPacket) {
@@ -39,34 +32,26 @@ func (f fixture) listCellsByLayer(t *testing.T, cells []wire.AddressedPacket) (l
 	return layers
 }
 
-func TestMergedCopiesAreEqualFromTheMergeLayerOn(t *testing.T) {
-	f := newFixture(t, mergeFanout, nil)
+func TestCopiesThatWrapOneCellInDifferentRoundsYieldThatCell(t *testing.T) {
+	f := newFixture(t, deepFanout, nil)
 	content := messagetest.NewChannel(f.network, "a").Sign(1, "tip")
-	for _, isMerged := range []bool{false, true} {
-		cells := f.codecs[0].BuildRoute(rand.NewChaCha8([32]byte{}), round, content, f.buildRoute(isMerged, len(mergeFanout)))
-		layers := f.listCellsByLayer(t, cells)
-		for index, cells := range layers {
-			first, last := cells[0].Packet.Cell, cells[len(cells)*2/3].Packet.Cell
-			expected := isMerged && index+1 >= mergeLayer
-			if bytes.Equal(first.Header, last.Header) != expected || bytes.Equal(first.Body, last.Body) != expected {
-				t.Errorf("isMerged %t: the copies' equality in layer %d is not %t", isMerged, index+1, expected)
-			}
+	builder := onion.Builder{Codec: f.codecs[0], Random: rand.NewChaCha8([32]byte{}), Depth: len(deepFanout)}
+	shared := builder.BuildSubtree(onion.Duty{Relay: 3, Round: round, Layer: 3}, content, f.listChildren)
+	bodies := map[string]bool{}
+	for delay := range uint64(3) {
+		cell := builder.Wrap(onion.Duty{Relay: 2, Round: round, Layer: 2, Delay: uint8(delay)}, shared)
+		cell = builder.Wrap(onion.Duty{Relay: 1, Round: round - delay, Layer: 1}, cell)
+		layers := f.listCellsByLayer(t, []wire.AddressedPacket{cell})
+		if delayed := layers[1][0].Packet.Cell; delayed.Round != round || uint64(delayed.Delay) != delay {
+			t.Errorf("the second layer has round %d and delay %d; expected %d and %d", delayed.Round, delayed.Delay, round, delay)
 		}
-		for _, leaf := range layers[len(mergeFanout)-1] {
-			if peeled, _ := f.codecs[leaf.To].Peel(leaf.Packet.Cell); !bytes.Equal(peeled.Content, content.Bytes()) {
-				t.Errorf("isMerged %t: leaf %d received %q", isMerged, leaf.To, peeled.Content)
-			}
+		if !reflect.DeepEqual(layers[2][0], shared) {
+			t.Errorf("delay %d: the third layer did not receive the shared cell", delay)
 		}
+		bodies[string(layers[1][0].Packet.Cell.Body)] = true
 	}
-}
-
-func TestCoverEndsAtItsDepth(t *testing.T) {
-	f := newFixture(t, mergeFanout, nil)
-	for depth := 1; depth <= len(mergeFanout); depth++ {
-		cells := f.codecs[0].BuildRoute(rand.NewChaCha8([32]byte{}), round, nil, f.buildRoute(true, depth))
-		if layers := f.listCellsByLayer(t, cells); len(layers) != depth {
-			t.Errorf("cover reached layer %d; expected %d", len(layers), depth)
-		}
+	if len(bodies) != 3 {
+		t.Errorf("3 copies have %d distinct bodies before the merge", len(bodies))
 	}
 }
 
@@ -80,16 +65,19 @@ func (cipher *countingCipher) Seal(random io.Reader, recipient roster.Index, ass
 	return cipher.HeaderCipher.Seal(random, recipient, associatedData, plaintext)
 }
 
-func TestEveryTreeCostsTheSameSeals(t *testing.T) {
-	f := newFixture(t, mergeFanout, nil)
+func TestCoverEndsAtItsDepthAndCostsTheSameSeals(t *testing.T) {
+	f := newFixture(t, deepFanout, nil)
 	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.Fanout = mergeFanout
+		parameters.Fanout = deepFanout
 	})
-	for _, route := range []onion.Route{f.buildRoute(false, 5), f.buildRoute(true, 5), f.buildRoute(false, 1), f.buildRoute(true, 4)} {
+	for depth := 1; depth <= len(deepFanout); depth++ {
 		cipher := &countingCipher{HeaderCipher: onion.NewHPKECipher(network.Roster, network.Keys[0].Onion)}
-		onion.NewCodec(network.Roster, cipher).BuildRoute(rand.NewChaCha8([32]byte{}), round, nil, route)
-		if expected := mergeFanout.RelayCount(); cipher.sealCount != expected {
-			t.Errorf("IsMerged %t and Depth %d cost %d seals; expected %d", route.IsMerged, route.Depth, cipher.sealCount, expected)
+		builder := onion.Builder{Codec: onion.NewCodec(network.Roster, cipher), Random: rand.NewChaCha8([32]byte{}), Depth: depth}
+		cell := builder.BuildSubtree(onion.Duty{Relay: 2, Round: round, Layer: 2}, nil, f.listChildren)
+		cell = builder.Wrap(onion.Duty{Relay: 1, Round: round, Layer: 1}, cell)
+		layerCount := len(f.listCellsByLayer(t, []wire.AddressedPacket{cell}))
+		if layerCount != depth || cipher.sealCount != deepFanout.RelayCount() {
+			t.Errorf("cover reached layer %d with %d seals; expected %d and %d", layerCount, cipher.sealCount, depth, deepFanout.RelayCount())
 		}
 	}
 }

@@ -2,7 +2,7 @@
 //
 // The header of a relay's cell is sealed to that relay and holds
 //
-//	body key(16) { child index(4) child header }
+//	body key(16) { delay(1) child index(3) child header }
 //
 // The body has one AES-CTR layer per tree layer. All relays of one layer under
 // one root copy share their body key, because their outputs must stay equal for
@@ -30,8 +30,12 @@ const (
 	lengthSize  = wire.CellBodySize - message.MaxEncodedSize
 )
 
-// noChild replaces the index of each child in the header of a relay at which cover ends.
-const noChild = ^roster.Index(0)
+const (
+	// delayShift is the position of the delay in a child's entry.
+	delayShift = 24
+	// noChild replaces each child's entry in the header of a relay at which cover ends.
+	noChild = ^uint32(0)
+)
 
 type bodyKey [bodyKeySize]byte
 
@@ -74,7 +78,7 @@ func (codec *Codec) Peel(cell *wire.Cell) (Peeled, error) {
 		len(cell.Header) != GetHeaderSize(codec.fanout, layer) || len(cell.Body) != wire.CellBodySize {
 		return Peeled{}, fmt.Errorf("no cell for layer %d has %d header bytes and %d body bytes", layer, len(cell.Header), len(cell.Body))
 	}
-	plaintext, err := codec.cipher.Open(codec.buildAssociatedData(cell.Round, layer, cell.Body), cell.Header)
+	plaintext, err := codec.cipher.Open(codec.buildAssociatedData(cell.Round, layer, cell.Delay, cell.Body), cell.Header)
 	if err != nil {
 		return Peeled{}, fmt.Errorf("open cell header: %w", err)
 	}
@@ -91,23 +95,28 @@ func (codec *Codec) Peel(cell *wire.Cell) (Peeled, error) {
 	}
 	entrySize := indexSize + GetHeaderSize(codec.fanout, layer+1)
 	for entries := plaintext[bodyKeySize:]; len(entries) > 0; entries = entries[entrySize:] {
-		if roster.Index(binary.BigEndian.Uint32(entries)) == noChild {
+		entry := binary.BigEndian.Uint32(entries)
+		if entry == noChild {
 			continue
 		}
-		child := &wire.Cell{Round: cell.Round, Layer: cell.Layer + 1, Header: entries[indexSize:entrySize], Body: body}
+		delay := uint8(entry >> delayShift)
+		child := &wire.Cell{
+			Round: cell.Round + uint64(delay), Layer: cell.Layer + 1, Delay: delay,
+			Header: entries[indexSize:entrySize], Body: body,
+		}
 		peeled.Children = append(peeled.Children, wire.AddressedPacket{
-			To: roster.Index(binary.BigEndian.Uint32(entries)), Packet: wire.Packet{Cell: child},
+			To: roster.Index(entry % (1 << delayShift)), Packet: wire.Packet{Cell: child},
 		})
 	}
 	return peeled, nil
 }
 
-// buildAssociatedData binds a header to its network, round, layer and body, so
+// buildAssociatedData binds a header to its network, round, layer, delay and body, so
 // that the next honest relay drops a changed or moved cell.
-func (codec *Codec) buildAssociatedData(round uint64, layer int, body []byte) []byte {
+func (codec *Codec) buildAssociatedData(round uint64, layer int, delay uint8, body []byte) []byte {
 	bodyHash := sha256.Sum256(body)
-	data := append(make([]byte, 0, len(codec.network)+8+1+len(bodyHash)), codec.network[:]...)
-	data = append(binary.BigEndian.AppendUint64(data, round), byte(layer))
+	data := append(make([]byte, 0, len(codec.network)+8+1+1+len(bodyHash)), codec.network[:]...)
+	data = append(binary.BigEndian.AppendUint64(data, round), byte(layer), delay)
 	return append(data, bodyHash[:]...)
 }
 

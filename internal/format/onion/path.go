@@ -11,21 +11,21 @@ import (
 )
 
 // BuildPathProbe returns a root copy of cover that contains the path of order,
-// which must have one relay per layer. sampleChildren supplies the other branches.
+// and ends with it. sampleChildren supplies the other branches.
 // No relay can tell it from any other root copy of cover.
 func (codec *Codec) BuildPathProbe(random csprng.Source, order *wire.PathOrder, sampleChildren ChildSampler) wire.AddressedPacket {
-	subtree := rootCopy{Codec: codec, random: random, round: order.Round, depth: codec.fanout.LayerCount()}
-	subtree.sampleChildren = func(layer int, parent roster.Index) []roster.Index {
-		children, next := sampleChildren(layer, parent), order.Path[layer-1]
-		if parent == order.Path[layer-2] && !slices.Contains(children, next) {
-			children[random.Uint64()%uint64(len(children))] = next
+	tree := subtree{Builder: Builder{codec, random, len(order.Path)}, root: Duty{Relay: order.Path[0], Round: order.Round, Layer: 1}}
+	tree.sampleChildren = func(layer int, parent roster.Index) []roster.Index {
+		children := sampleChildren(layer, parent)
+		if layer <= len(order.Path) && parent == order.Path[layer-2] && !slices.Contains(children, order.Path[layer-1]) {
+			children[random.Uint64()%uint64(len(children))] = order.Path[layer-1]
 		}
 		return children
 	}
 	for layer := 1; layer <= codec.fanout.LayerCount(); layer++ {
-		subtree.keys[layer] = derivePathKey(order, layer)
+		tree.keys[layer] = derivePathKey(order, layer)
 	}
-	return subtree.buildCell(1, order.Path[0], nil)
+	return tree.buildCell(nil)
 }
 
 // ComputePathDigest returns what the relay of layer reports if the probe of order reaches it.

@@ -21,6 +21,8 @@ func (parameters *Parameters) listParameterFields() []parameterField {
 		bindParameter(extension.Critical|1, &parameters.MergeLayer, 0),
 		bindParameter(extension.Critical|2, &parameters.ThinningLayer, 0),
 		bindParameter(extension.Critical|3, &parameters.QuietSkipCount, 0),
+		bindParameter(extension.Critical|4, &parameters.MergeWindow, 0),
+		bindParameter(extension.Critical|5, &parameters.MinCopyCount, 0),
 	}
 }
 

@@ -21,10 +21,18 @@ type Parameters struct {
 	// Fanout is the shape of every relay tree. Each added layer cuts exposure
 	// and lowers the share of attempts that succeed.
 	Fanout shape.Fanout `toml:"fanout" json:"fanout"`
-	// MergeLayer is where the root copies of an anonymous channel's tree meet at one relay,
-	// which forwards only one of them, or 0 for no merge. The relays after it hide how many
+	// MergeLayer is where the copies of a broadcast of an anonymous channel meet at one relay,
+	// which forwards only one of them, or 0 for no merge. The relays from it on hide how many
 	// copies the first hops dropped, and each of them is a single point of failure.
 	MergeLayer uint32 `toml:"merge_layer" json:"merge_layer"`
+	// MergeWindow is the number of consecutive trees of which a random subset carries those
+	// copies. A relay two layers before the merge delays each copy until the window's last
+	// round. What first-hop drops reveal is inversely proportional to the window.
+	MergeWindow uint32 `toml:"merge_window" json:"merge_window"`
+	// MinCopyCount is the least size of that subset. The size is uniform up to twice as much,
+	// so that the count at the merge says little about drops. More copies fail less often,
+	// and lower the rate at which one node can send.
+	MinCopyCount uint32 `toml:"min_copy_count" json:"min_copy_count"`
 	// ThinningLayer is the first layer in which cover may end, or 0 if all cover reaches the
 	// leaves. Each layer less saves one cell per root copy, and multiplies by 4.5 the share of
 	// senders whose cover a chain of colluders can recognize.
@@ -152,7 +160,7 @@ func (parameters Parameters) Validate() error {
 		value, min, max uint32
 	}{
 		{"trees_per_round", parameters.TreesPerRound, 1, 256},
-		{"quiet_skip_count", parameters.QuietSkipCount, 0, 15},
+		{"quiet_skip_count", parameters.QuietSkipCount, 0, 7},
 		{"batch_size", parameters.BatchSize, 1, 1024},
 		{"min_pool_size", parameters.MinPoolSize, 2, 1 << 20},
 		{"round_ms", parameters.RoundMs, 50, 60_000},

@@ -7,14 +7,15 @@ import (
 )
 
 const (
-	// MergedCoverShare is the share of cover trees that merge. A relay of the merge layer can
-	// recognize a merged tree, so both kinds need cover.
-	MergedCoverShare = 0.5
 	// minCoverShare ends the halving of cover. Colluders can send all of their trees to the
 	// leaves, and below this share a fifth of the members would overflow the last pools.
 	minCoverShare = 1.0 / 8
 	// minMergeLayer leaves a sender two hops after the first to steer each copy to one relay.
 	minMergeLayer = 4
+	// maxMergeWindow keeps the longest delay within the byte that a cell has for it.
+	maxMergeWindow = 32
+	// treesPerBroadcast is the usual burst size.
+	treesPerBroadcast = 2
 )
 
 func (parameters Parameters) validateLayers() error {
@@ -26,6 +27,11 @@ func (parameters Parameters) validateLayers() error {
 	if mergeLayer != 0 && (mergeLayer < minMergeLayer || mergeLayer >= fanout.LayerCount() || slices.Max(fanout[1:mergeLayer]) > 1) {
 		return fmt.Errorf("merge_layer is %d; expected 0, or a layer from %d on that is before the last of fanout %s "+
 			"and that no branching relay precedes", mergeLayer, minMergeLayer, fanout)
+	}
+	window, copyCount := parameters.MergeWindow, parameters.MinCopyCount
+	if mergeLayer != 0 && (copyCount < 1 || copyCount > window/2 || window > maxMergeWindow) {
+		return fmt.Errorf("merge_window is %d and min_copy_count is %d; expected a window of at most %d, "+
+			"and a count from 1 to half of it", window, copyCount, maxMergeWindow)
 	}
 	return nil
 }
@@ -42,11 +48,26 @@ func (parameters *Parameters) Override(setValues func() error) error {
 	return setValues()
 }
 
+// GetDelayLayer returns the layer whose relays delay the copies that are to merge, or 0 if there
+// is none. Its children see the delay too, so a further layer hides that from the merge.
+func (parameters Parameters) GetDelayLayer() int { return max(int(parameters.MergeLayer)-2, 0) }
+
+// GetMaxCopyCount returns the most trees of a window that carry one broadcast.
+func (parameters Parameters) GetMaxCopyCount() int { return 2 * int(parameters.MinCopyCount) }
+
+// GetMergedShare returns the share of a window's trees that merge, which is the same in cover.
+func (parameters Parameters) GetMergedShare() float64 {
+	if parameters.MergeLayer == 0 {
+		return 0
+	}
+	return float64(int(parameters.MinCopyCount)+parameters.GetMaxCopyCount()) / 2 / float64(parameters.MergeWindow)
+}
+
 // GetFullLayerCount returns the number of first layers that mix every root copy of every tree.
 func (parameters Parameters) GetFullLayerCount() int {
 	count := parameters.Fanout.LayerCount()
 	if parameters.MergeLayer != 0 {
-		count = int(parameters.MergeLayer) - 1
+		count = parameters.GetDelayLayer()
 	}
 	if parameters.ThinningLayer != 0 {
 		count = min(count, int(parameters.ThinningLayer))
@@ -56,8 +77,8 @@ func (parameters Parameters) GetFullLayerCount() int {
 
 // getCapacityShare returns the share of all trees that carry a message at max_broadcast_rate.
 func (parameters Parameters) getCapacityShare(memberCount int) float64 {
-	broadcastCount := float64(parameters.MaxBroadcastRate) * ToDuration(parameters.RoundMs).Seconds()
-	return min(broadcastCount/float64(memberCount*int(parameters.TreesPerRound)), 1)
+	treeCount := treesPerBroadcast * float64(parameters.MaxBroadcastRate) * ToDuration(parameters.RoundMs).Seconds()
+	return min(treeCount/float64(memberCount*int(parameters.TreesPerRound)), 1)
 }
 
 // GetCoverShare returns the share of cover trees that reach layer. It halves with each layer
@@ -76,7 +97,7 @@ func (parameters Parameters) GetMeanWidth(layer, memberCount int) float64 {
 	reachingShare := coverShare + (1-coverShare)*parameters.getCapacityShare(memberCount)/2
 	width := reachingShare * float64(parameters.Fanout.Width(layer))
 	if parameters.MergeLayer != 0 && layer > int(parameters.MergeLayer) {
-		width *= 1 - MergedCoverShare + MergedCoverShare/float64(parameters.Fanout[0])
+		width *= 1 - parameters.GetMergedShare() + 1/float64(int(parameters.MergeWindow)*parameters.Fanout[0])
 	}
 	return width
 }

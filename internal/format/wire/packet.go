@@ -32,7 +32,9 @@ type Packet struct {
 type Cell struct {
 	Round uint64
 	// Layer is the layer of the relay that receives the cell.
-	Layer  uint8
+	Layer uint8
+	// Delay is how many rounds before Round the parent was on duty.
+	Delay  uint8
 	Header []byte
 	// Body has CellBodySize bytes. Siblings share it.
 	Body []byte
@@ -61,7 +63,7 @@ const (
 	kindTokenRequest
 	kindTokenReply
 
-	cellPrefixSize = 1 + 8 + 1
+	cellPrefixSize = 1 + 8 + 1 + 1
 	// A probe is padded to the size of its reply, so a replayed one amplifies nothing.
 	probeSize = 1 + 4*8 + 1
 )
@@ -88,7 +90,7 @@ func AppendPacket(encoded []byte, packet Packet) []byte {
 	switch {
 	case packet.Cell != nil:
 		encoded = binary.BigEndian.AppendUint64(append(encoded, kindCell), packet.Cell.Round)
-		return append(append(append(encoded, packet.Cell.Layer), packet.Cell.Header...), packet.Cell.Body...)
+		return append(append(append(encoded, packet.Cell.Layer, packet.Cell.Delay), packet.Cell.Header...), packet.Cell.Body...)
 	case packet.IsHeartbeat:
 		return append(encoded, kindHeartbeat)
 	case packet.DutyReport != nil:
@@ -118,7 +120,8 @@ func ParsePacket(encoded []byte) (Packet, error) {
 	case size > cellPrefixSize+CellBodySize && size <= MaxPacketSize && encoded[0] == kindCell:
 		return Packet{Cell: &Cell{
 			Round:  binary.BigEndian.Uint64(encoded[1:]),
-			Layer:  encoded[cellPrefixSize-1],
+			Layer:  encoded[cellPrefixSize-2],
+			Delay:  encoded[cellPrefixSize-1],
 			Header: encoded[cellPrefixSize : size-CellBodySize],
 			Body:   encoded[size-CellBodySize:],
 		}}, nil

@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"treecast/internal/core/counter"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/wire"
+)
+
+// Offer describes a free tree that this node is about to emit.
+type Offer struct {
+	// ReleaseAt is when its leaves release it, and Exposure is Sampler.GetExposure.
+	ReleaseAt clock.Local
+	Exposure  float64
+	// FreeRoundCount is the rounds from this one to the next that a window has reserved.
+	FreeRoundCount int
+	// MergedReleaseAt is the release of a window that opens now, or clock.Never if none can.
+	MergedReleaseAt clock.Local
+}
+
+// Content is the answer to an Offer.
+type Content struct {
+	// Message is nil for cover.
+	Message *message.Message
+	// IsMerged: the message opens a window, and this tree need not be one of its copies.
+	IsMerged bool
+}
+
+// emission is the state shared by the trees of one round.
+type emission struct {
+	*generation
+	now     clock.Instant
+	round   uint64
+	sampler *schedule.Sampler
+	// stride is the distance between the rounds that have trees.
+	stride int
+}
+
+// emitTrees builds the trees of round. Their number, sizes and timing do not
+// depend on whether they carry a message.
+func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
+	generation := relay.findGeneration(round)
+	if generation == nil {
+		return
+	}
+	slot := generation.schedule.GetSlot(round, 1)
+	if now.Network >= slot.SendEnd {
+		return // the node has just started, or was paused
+	}
+	if !relay.Availability.HasTrees(slot.Start, round) {
+		return
+	}
+	bitmap := relay.Availability.GetActive(slot.Start)
+	present := emission{generation, now, round, generation.schedule.NewSampler(relay.random, round, relay.Self, bitmap.Absence()), 1}
+	if bitmap.IsQuiet(slot.Start) {
+		present.stride += int(generation.Parameters.QuietSkipCount)
+	}
+	if treeCount := int(generation.Parameters.TreesPerRound); len(relay.lanes) != treeCount {
+		relay.lanes = make([]lane, treeCount)
+	}
+	cells, exposure := relay.buildPathProbe(generation, round, present.sampler), present.sampler.GetExposure()
+	for index := range relay.lanes {
+		planned := relay.planTree(present, &relay.lanes[index], exposure)
+		cells = append(cells, relay.buildTree(present, planned)...)
+		relay.RecordTree(generation.schedule, round, planned.content)
+		relay.Counters.Increment(counter.TreeEmitted)
+	}
+	relay.scheduleCells(now, slot, cells)
+}
+
+// planTree returns the route to which the next tree of sequence belongs.
+func (relay *Relay) planTree(present emission, sequence *lane, exposure float64) *route {
+	sequence.discardEnded(present)
+	cover := relay.planCover(present, sequence)
+	if reserved := sequence.findWindow(present.round); reserved != nil {
+		return &reserved.route
+	}
+	offer := Offer{
+		ReleaseAt: present.getReleaseTime(present.round), Exposure: exposure,
+		FreeRoundCount: sequence.countFreeRounds(present), MergedReleaseAt: clock.Never,
+	}
+	// The window is drawn for cover too, so that the work does not show a sender.
+	next := relay.drawWindow(present, sequence.windows)
+	if next != nil {
+		offer.MergedReleaseAt = present.getReleaseTime(next.releaseRound)
+	}
+	content, leafLayer := relay.TakeContent(offer), present.Parameters.Fanout.LayerCount()
+	switch {
+	case content.Message == nil:
+		return cover
+	case !content.IsMerged:
+		return &route{content: content.Message, releaseRound: present.round, depth: leafLayer}
+	}
+	next.content = content.Message
+	next.depth = leafLayer
+	sequence.windows = append(sequence.windows, next)
+	if next.hasRound(present.round) {
+		return &next.route
+	}
+	return cover
+}
+
+func (present emission) getReleaseTime(round uint64) clock.Local {
+	return present.now.ToLocal(present.schedule.GetRoundStart(round).Add(present.schedule.TreeDuration()))
+}
+
+// buildTree returns the first-layer cells of one tree. A copy that merges builds a subtree of its
+// own and discards it, so that it takes as long as any other.
+func (relay *Relay) buildTree(present emission, planned *route) []wire.AddressedPacket {
+	builder := onion.Builder{Codec: present.codec, Random: relay.Random, Depth: planned.depth}
+	later, mergeLayer := present.sampler.NewLaterSampler(planned.releaseRound), int(present.Parameters.MergeLayer)
+	var cells []wire.AddressedPacket
+	for _, firstHop := range present.sampler.SampleChildren(1, relay.Self) {
+		if mergeLayer == 0 {
+			root := onion.Duty{Relay: firstHop, Round: present.round, Layer: 1}
+			cells = append(cells, builder.BuildSubtree(root, planned.content, later.SampleChildren))
+			continue
+		}
+		root := onion.Duty{Relay: later.SampleMergeRelay(), Round: planned.releaseRound, Layer: mergeLayer}
+		cell := planned.shareCell(builder.BuildSubtree(root, planned.content, later.SampleChildren))
+		stem := present.sampler.SampleStem(firstHop, later, cell.To)
+		delay := uint8(planned.releaseRound - present.round)
+		cell = builder.Wrap(onion.Duty{Relay: stem[mergeLayer-2], Round: planned.releaseRound, Layer: mergeLayer - 1, Delay: delay}, cell)
+		for layer := mergeLayer - 2; layer >= 1; layer-- {
+			cell = builder.Wrap(onion.Duty{Relay: stem[layer-1], Round: present.round, Layer: layer}, cell)
+		}
+		cells = append(cells, cell)
+	}
+	return cells
+}

@@ -1,0 +1,113 @@
+package relay
+
+import (
+	"math"
+	"slices"
+
+	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
+)
+
+// A colluding first hop knows whose cell it drops, so whatever a drop changes at the leaves is
+// evidence against the sender. A window therefore sends a random number of copies in a random
+// subset of its rounds. They are delayed to its last round, and merge into one cell. Unless all
+// are lost, the leaves show neither which rounds had a copy nor how many arrived.
+
+// route is what the trees of one attempt have in common.
+type route struct {
+	content      *message.Message // nil for cover
+	releaseRound uint64
+	depth        int
+	isMerged     bool
+	// sharedCell is the cell for the merge relay, once the first copy has been built.
+	sharedCell wire.AddressedPacket
+}
+
+// shareCell returns the cell that a copy carries to the merge layer, given its own.
+func (planned *route) shareCell(own wire.AddressedPacket) wire.AddressedPacket {
+	if !planned.isMerged || planned.sharedCell.Packet.Cell == nil {
+		planned.sharedCell = own
+	}
+	return planned.sharedCell
+}
+
+// window is a route whose copies merge.
+type window struct {
+	route
+	generation *generation
+	copyRounds []uint64
+}
+
+func (open *window) hasRound(round uint64) bool { return slices.Contains(open.copyRounds, round) }
+
+// lane is a sequence of trees, one per round.
+type lane struct {
+	// windows carry messages, and reserve their rounds.
+	windows []*window
+	// cover reserves nothing: a message replaces any of its copies.
+	cover *window
+}
+
+func (sequence *lane) discardEnded(present emission) {
+	hasEnded := func(open *window) bool {
+		return open.releaseRound < present.round || open.generation != present.generation
+	}
+	sequence.windows = slices.DeleteFunc(sequence.windows, hasEnded)
+	if sequence.cover != nil && hasEnded(sequence.cover) {
+		sequence.cover = nil
+	}
+}
+
+func (sequence *lane) findWindow(round uint64) *window {
+	if index := slices.IndexFunc(sequence.windows, func(open *window) bool { return open.hasRound(round) }); index >= 0 {
+		return sequence.windows[index]
+	}
+	return nil
+}
+
+func (sequence *lane) countFreeRounds(present emission) int {
+	count := math.MaxInt
+	for _, open := range sequence.windows {
+		for _, round := range open.copyRounds {
+			if round >= present.round {
+				count = min(count, int(round-present.round)/present.stride)
+			}
+		}
+	}
+	return count
+}
+
+// planCover returns the route that the present tree of sequence has if it carries no message.
+func (relay *Relay) planCover(present emission, sequence *lane) *route {
+	if sequence.cover == nil {
+		if sequence.cover = relay.drawWindow(present, nil); sequence.cover != nil {
+			sequence.cover.depth = present.schedule.SampleCoverDepth(relay.random)
+		}
+	}
+	if sequence.cover != nil && sequence.cover.hasRound(present.round) {
+		return &sequence.cover.route
+	}
+	return &route{releaseRound: present.round, depth: present.schedule.SampleCoverDepth(relay.random)}
+}
+
+// drawWindow returns a window that begins now and avoids the rounds of others. It returns nil if
+// the network has no merge, too few rounds are free, or the roster changes before the release.
+func (relay *Relay) drawWindow(present emission, others []*window) *window {
+	parameters := present.Parameters
+	if parameters.MergeLayer == 0 {
+		return nil
+	}
+	releaseRound := present.round + uint64((int(parameters.MergeWindow)-1)*present.stride)
+	var freeRounds []uint64
+	for round := present.round; round <= releaseRound; round += uint64(present.stride) {
+		if !slices.ContainsFunc(others, func(other *window) bool { return other.hasRound(round) }) {
+			freeRounds = append(freeRounds, round)
+		}
+	}
+	if len(freeRounds) < parameters.GetMaxCopyCount() || relay.findGeneration(releaseRound) != present.generation {
+		return nil
+	}
+	relay.random.Shuffle(len(freeRounds), func(i, j int) { freeRounds[i], freeRounds[j] = freeRounds[j], freeRounds[i] })
+	copyCount := int(parameters.MinCopyCount) + relay.random.IntN(parameters.GetMaxCopyCount()-int(parameters.MinCopyCount)+1)
+	return &window{route{releaseRound: releaseRound, isMerged: true}, present.generation, freeRounds[:copyCount]}
+}

@@ -1,0 +1,173 @@
+package relay_test
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/counter"
+	"treecast/internal/core/relay"
+	"treecast/internal/core/schedule"
+	"treecast/internal/core/uplink"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/messagetest"
+	"treecast/internal/testutil/rostertest"
+)
+
+const (
+	mergeMemberCount = 8
+	mergeWindow      = 6
+	leafCount        = 2
+	quietStride      = 3
+)
+
+// mergeNetwork has relays that are connected without delay. Member 0 sends one message at a time.
+type mergeNetwork struct {
+	rostertest.Network
+	relays []*relay.Relay
+	now    clock.Network
+	// waiting opens the next window, which openedRound and releaseRound then describe.
+	waiting                   *message.Message
+	openedRound, releaseRound uint64
+	copyRounds                []uint64
+	// releaseRounds has one entry per leaf that released the message.
+	releaseRounds []uint64
+	// dropCount of the message's first copies are dropped at the first hop, but never the last.
+	dropCount int
+	// treeRounds are the rounds in which member 0 emitted.
+	treeRounds []uint64
+}
+
+func newMergeNetwork(t *testing.T) *mergeNetwork {
+	network := &mergeNetwork{Network: rostertest.NewNetwork(t, mergeMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
+		parameters.Fanout, parameters.MergeLayer = shape.Fanout{1, 1, 1, 1, leafCount}, 4
+		parameters.MergeWindow, parameters.MinCopyCount, parameters.QuietSkipCount = mergeWindow, 2, quietStride-1
+		parameters.TreesPerRound, parameters.RoundMs, parameters.SlotMs, parameters.BranchSlotMs, parameters.GuardMs = 1, 200, 100, 0, 50
+		members[0].IsDirectory = true
+	})}
+	members := network.Roster
+	for self := range roster.Index(mergeMemberCount) {
+		output, random := &wire.Output{}, rand.NewChaCha8([32]byte{byte(self)})
+		network.relays = append(network.relays, relay.New(relay.Config{
+			Roster: members, Schedule: schedule.New(members), Self: self, HeaderCipher: onion.NewHPKECipher(members, network.Keys[self].Onion),
+			Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(random), 0),
+			Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
+			TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
+			RecordTree:  func(*schedule.Schedule, uint64, *message.Message) {},
+		}))
+	}
+	sender := network.relays[0]
+	sender.TakeContent, sender.RecordTree = network.takeContent, network.recordTree
+	network.now = sender.Schedule.GetRoundStart(9_000_000_000)
+	return network
+}
+
+func (network *mergeNetwork) takeContent(offer relay.Offer) relay.Content {
+	content, duties := relay.Content{Message: network.waiting, IsMerged: true}, network.relays[0].Schedule
+	if network.waiting != nil {
+		network.openedRound = duties.GetRound(network.now)
+		network.releaseRound = duties.GetRound(clock.Network(offer.MergedReleaseAt).Add(-duties.TreeDuration()))
+	}
+	network.waiting = nil
+	return content
+}
+
+func (network *mergeNetwork) recordTree(_ *schedule.Schedule, round uint64, content *message.Message) {
+	network.treeRounds = append(network.treeRounds, round)
+	if content != nil {
+		network.copyRounds = append(network.copyRounds, round)
+	}
+}
+
+func (network *mergeNetwork) run(duration time.Duration) {
+	for end := network.now.Add(duration); network.now < end; network.now = network.now.Add(50 * time.Millisecond) {
+		now := clock.Instant{Local: clock.Local(network.now), Network: network.now}
+		for _, member := range network.relays {
+			for _, release := range member.Tick(now, false) {
+				network.releaseRounds = append(network.releaseRounds, slices.Repeat([]uint64{release.Round}, len(release.Messages))...)
+			}
+		}
+		for from, member := range network.relays {
+			for _, sent := range member.Output.Take().Packets {
+				if cell := sent.Packet.Cell; cell != nil && (from != 0 || !network.isDropped(cell)) {
+					network.relays[sent.To].HandleCell(now, roster.Index(from), cell)
+				}
+			}
+		}
+	}
+}
+
+func (network *mergeNetwork) isDropped(cell *wire.Cell) bool {
+	index := slices.Index(network.copyRounds, cell.Round)
+	return cell.Layer == 1 && index >= 0 && index < network.dropCount
+}
+
+// send checks that each leaf releases a message once, in the last round of its window.
+func (network *mergeNetwork) send(t *testing.T, name string, stride int) {
+	t.Helper()
+	network.waiting = messagetest.NewChannel(network.Roster.NetworkID(), name).Sign(1, "tip")
+	network.copyRounds, network.releaseRounds = nil, nil
+	network.run(time.Duration(stride*(mergeWindow+1)+3) * 200 * time.Millisecond)
+	expected := slices.Repeat([]uint64{network.openedRound + uint64(stride*(mergeWindow-1))}, leafCount)
+	if !slices.Equal(network.releaseRounds, expected) || network.releaseRound != expected[0] {
+		t.Fatalf("copies in rounds %v, of which %d were dropped, were released in %v and offered for %d; expected %v",
+			network.copyRounds, network.dropCount, network.releaseRounds, network.releaseRound, expected)
+	}
+}
+
+func TestLeavesShowNeitherTheRoundsNorTheDropsOfAWindow(t *testing.T) {
+	t.Parallel()
+	network := newMergeNetwork(t)
+	network.run(time.Second)
+	copyCounts, offsets := map[int]bool{}, map[uint64]bool{}
+	for index := range 12 {
+		network.dropCount = index % 2
+		network.send(t, strconv.Itoa(index), 1)
+		copyCounts[len(network.copyRounds)] = true
+		for _, round := range network.copyRounds {
+			offsets[round-network.openedRound] = true
+		}
+	}
+	if counts := slices.Sorted(maps.Keys(copyCounts)); !slices.Equal(counts, []int{2, 3, 4}) || len(offsets) != mergeWindow {
+		t.Errorf("windows had %v copies, in %d of their rounds; expected 2 to 4, in all %d", counts, len(offsets), mergeWindow)
+	}
+}
+
+func TestCoverMergesToo(t *testing.T) {
+	t.Parallel()
+	network := newMergeNetwork(t)
+	network.run(4 * time.Second)
+	var mergedCount uint64
+	for _, member := range network.relays {
+		mergedCount += member.Counters[counter.CellMerged]
+	}
+	// Each member completes two windows, which have at least two copies.
+	if mergedCount < 2*mergeMemberCount {
+		t.Errorf("%d copies of cover merged; expected at least %d", mergedCount, 2*mergeMemberCount)
+	}
+}
+
+func TestQuietNetworkSkipsRoundsUntilItsBitmapIsOld(t *testing.T) {
+	t.Parallel()
+	network := newMergeNetwork(t)
+	findings := availability.Findings{IssuedAt: network.now.Add(-10 * time.Second), IsQuiet: true}
+	for _, member := range network.relays {
+		member.Availability.Add(network.now, availability.SignBitmap(network.Roster, network.Keys[0].Identity, findings))
+	}
+	network.run(time.Second)
+	network.send(t, "quiet", quietStride)
+	if slices.ContainsFunc(network.treeRounds, func(round uint64) bool { return round%quietStride != 0 }) {
+		t.Errorf("a quiet node emitted in rounds %v; expected multiples of %d", network.treeRounds, quietStride)
+	}
+	network.run(5 * time.Second)
+	network.send(t, "busy", 1)
+}
