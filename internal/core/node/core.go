@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"treecast/internal/core/counter"
 	"treecast/internal/core/gossip"
 	"treecast/internal/core/outbox"
@@ -24,9 +26,9 @@ type Core interface {
 	// NextTick returns when Tick is next due. Any event can change it.
 	NextTick() clock.Local
 
-	// HandleWallClockStep reports that the host's wall clock has moved against now. Either
-	// may be wrong, so the node confirms network time again.
-	HandleWallClockStep(now clock.Local)
+	// HandleWallClockStep reports that the host's wall clock has moved by step against now.
+	// Either may be wrong, so the node confirms network time again.
+	HandleWallClockStep(now clock.Local, step time.Duration)
 
 	// HandlePacket processes a packet that the transport authenticated as from's.
 	HandlePacket(now clock.Local, from roster.Index, packet wire.Packet)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"treecast/internal/core/admission"
 	"treecast/internal/core/availability"
@@ -212,7 +213,9 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 }
 
 // HandleWallClockStep implements Core.
-func (node *Node) HandleWallClockStep(now clock.Local) { node.prober.Restart(now) }
+func (node *Node) HandleWallClockStep(now clock.Local, step time.Duration) {
+	node.prober.HandleWallClockStep(now, step)
+}
 
 // HandleLinkUp implements Core.
 func (node *Node) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {

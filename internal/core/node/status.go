@@ -111,6 +111,8 @@ func (node *Node) findObstacle() (Warning, bool) {
 		return warningRosterStale, true
 	case !node.prober.HasMajority():
 		return warningNoMajority, true
+	case !node.isTimeTrusted():
+		return warningClockUnsynchronized, true
 	case node.gossip.IsCatchingUp() && !node.meter.HasBacklog():
 		// A backlog makes all nodes fall behind. If all refused, the uplinks would idle after it.
 		return warningCatchingUp, true

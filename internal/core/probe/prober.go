@@ -114,9 +114,9 @@ func (prober *Prober) HasRecentProof(now clock.Local) bool {
 // this node's network time.
 func (prober *Prober) IsTimeProven() bool { return prober.proof.provenAt != 0 }
 
-// Restart discards all evidence but the majority score, and surveys as fast as at a start.
-func (prober *Prober) Restart(now clock.Local) {
-	prober.Clock.DiscardSamples()
+// HandleWallClockStep discards all evidence but the majority score, and surveys as fast as at a start.
+func (prober *Prober) HandleWallClockStep(now clock.Local, step time.Duration) {
+	prober.Clock.RecordWallClockStep(step)
 	prober.startedAt, prober.nextBatchAt, prober.batches, prober.proof = now, now, nil, majorityProof{}
 }
 

@@ -178,3 +178,22 @@ func TestProofExpiresBeforeThePromisedFiveSeconds(t *testing.T) {
 		t.Errorf("proven at %d; expected a proof at %d that has expired %v later", f.GetProvenAt(), cutAt, maxAge)
 	}
 }
+
+func TestOnlyRepliesWithTheOwnTimeProveAMajority(t *testing.T) {
+	f := newFixture(t)
+	f.run(10*time.Second, f.reply)
+	if !f.IsTimeProven() {
+		t.Fatal("the time is not proven although all replies have it")
+	}
+	// With an even split, the clock does not step and the majority test is unaffected.
+	f.run(maxProofAge+time.Second, func(to roster.Index, nonce uint64) {
+		reported := clock.Instant{Local: f.now, Network: clock.Network(f.now).Add(time.Duration(to%2) * time.Hour)}
+		f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, Time: reported})
+	})
+	if !f.HasMajority() || f.HasRecentProof(f.now) {
+		t.Errorf("HasMajority is %t and HasRecentProof %t; expected true and false", f.HasMajority(), f.HasRecentProof(f.now))
+	}
+	if f.HandleWallClockStep(f.now, time.Hour); f.IsTimeProven() {
+		t.Error("the time is still proven after a step of the wall clock")
+	}
+}

@@ -43,6 +43,9 @@ type Estimator struct {
 	offset          time.Duration
 	// majorityOffset is the value of offset at the last Update with a majority.
 	majorityOffset time.Duration
+	// wallOffset is what offset would be if the wall clock's steps were right, while hasWallOffset.
+	wallOffset     time.Duration
+	hasWallOffset  bool
 	hasMajority    bool
 	isSynchronized bool
 }
@@ -81,7 +84,21 @@ func (estimator *Estimator) IsSettled() bool {
 
 // DiscardSamples keeps the offset, which new samples must confirm or correct.
 func (estimator *Estimator) DiscardSamples() {
-	*estimator = Estimator{offset: estimator.offset, majorityOffset: estimator.majorityOffset}
+	*estimator = Estimator{
+		offset: estimator.offset, majorityOffset: estimator.majorityOffset,
+		wallOffset: estimator.wallOffset, hasWallOffset: estimator.hasWallOffset,
+	}
+}
+
+// RecordWallClockStep discards the samples, because local time may have stopped for step. The
+// estimate follows the wall clock if a quarter of the next samples do, which a wrong step of
+// the wall clock does not cause. So members that were frozen together do not confirm each other.
+func (estimator *Estimator) RecordWallClockStep(step time.Duration) {
+	if !estimator.hasWallOffset {
+		estimator.wallOffset, estimator.hasWallOffset = estimator.majorityOffset, true
+	}
+	estimator.wallOffset = min(max(estimator.wallOffset+step, -maxOffset), maxOffset)
+	estimator.DiscardSamples()
 }
 
 // AddSample records the clocks that a member read between sentAt and receivedAt.
@@ -128,6 +145,14 @@ func (estimator *Estimator) followSamples(sampleWeight float64) {
 	offsets := estimator.networkOffsets
 	sorted := offsets[:count]
 	slices.Sort(sorted)
+	if estimator.hasWallOffset {
+		isConfirmed := 4*countAgreeing(sorted, estimator.wallOffset) >= count
+		if isConfirmed {
+			estimator.setOffset(estimator.wallOffset)
+		}
+		// Only a majority's samples are final.
+		estimator.hasWallOffset = !estimator.hasMajority || !isConfirmed && count < windowSize
+	}
 	// A step goes only as far as requiredCount samples do. The median may be a wrong clock's.
 	if requiredCount := math.Ceil(stepSampleCount / sampleWeight); count == windowSize && requiredCount <= windowSize {
 		target := min(max(estimator.offset, sorted[count-int(requiredCount)]), sorted[int(requiredCount)-1])
@@ -140,12 +165,7 @@ func (estimator *Estimator) followSamples(sampleWeight float64) {
 		slices.Sort(localOffsets[:count])
 		estimator.offset = median + min(max(localOffsets[count/2]-median, -maxAnchorPull), maxAnchorPull)
 	}
-	agreeingCount := 0
-	for _, offset := range sorted {
-		if estimator.agreesWith(offset) {
-			agreeingCount++
-		}
-	}
+	agreeingCount := countAgreeing(sorted, estimator.offset)
 	if 2*sampleWeight*float64(agreeingCount) > float64(count) {
 		estimator.isSynchronized = true
 	} else if 4*agreeingCount < count {
@@ -155,4 +175,13 @@ func (estimator *Estimator) followSamples(sampleWeight float64) {
 
 func (estimator *Estimator) agreesWith(offset time.Duration) bool {
 	return (offset - estimator.offset).Abs() <= agreementRange
+}
+
+func countAgreeing(samples []time.Duration, offset time.Duration) (count int) {
+	for _, sample := range samples {
+		if (sample - offset).Abs() <= agreementRange {
+			count++
+		}
+	}
+	return count
 }

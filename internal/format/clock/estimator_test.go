@@ -144,3 +144,30 @@ func TestToLocalAppliesTheCurrentOffset(t *testing.T) {
 		t.Errorf("ToLocal returned %d; expected 150", actual)
 	}
 }
+
+func TestWallClockStepIsFollowedOnlyIfOtherMembersHaveThatTime(t *testing.T) {
+	const step = 30 * time.Second
+	frozen := newSampler(1, 0)
+	frozen.addBatches(100, 0, 0)
+	frozen.localError = -step
+	frozen.RecordWallClockStep(step)
+	if frozen.IsSynchronized() {
+		t.Error("the clock is still synchronized after a step of the wall clock")
+	}
+	// Half of the members were frozen too, which is too many for an ordinary step.
+	if frozen.addBatches(6, 0.5, -step); frozen.getError() > time.Second {
+		t.Errorf("after a freeze, the error is %v", frozen.getError())
+	}
+
+	stepped := newSampler(1, 0)
+	stepped.addBatches(100, 0, 0)
+	stepped.RecordWallClockStep(step)
+	if stepped.addBatches(20, 0, 0); stepped.getError() > time.Second || !stepped.IsSynchronized() {
+		t.Errorf("after a wrong step, the error is %v and IsSynchronized is %t", stepped.getError(), stepped.IsSynchronized())
+	}
+	for range 100 {
+		if stepped.addBatches(1, 0.3, step); stepped.getError() > time.Second {
+			t.Fatal("liars moved the clock to a step that the majority had refuted")
+		}
+	}
+}

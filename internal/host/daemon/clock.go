@@ -28,7 +28,7 @@ const minWallClockStep = time.Second
 func (driver *driver) reportWallClockStep(now clock.Local) {
 	previousLead := driver.wallLead
 	driver.wallLead = clock.Local(time.Now().UnixNano()).Sub(now)
-	if (driver.wallLead - previousLead).Abs() > minWallClockStep {
-		driver.core.HandleWallClockStep(driver.now)
+	if step := driver.wallLead - previousLead; step.Abs() > minWallClockStep {
+		driver.core.HandleWallClockStep(driver.now, step)
 	}
 }

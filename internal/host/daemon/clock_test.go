@@ -30,7 +30,7 @@ type stepCounter struct {
 	stepCount int
 }
 
-func (core *stepCounter) HandleWallClockStep(clock.Local) { core.stepCount++ }
+func (core *stepCounter) HandleWallClockStep(clock.Local, time.Duration) { core.stepCount++ }
 
 func TestCoreLearnsOfAWallClockStepBeforeTheNextEvent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -54,7 +54,7 @@ func (peer *peer) applyPlannedEvent(number int32) {
 	case scenario.EventStepClock:
 		// clock.Local is monotonic, so it includes the step only from the process's next start.
 		peer.clockOffset += planned.Step
-		peer.hasWallClockStepped = true
+		peer.unreportedStep += planned.Step
 		peer.reportWallClockStep()
 	case scenario.EventFillDisk:
 		peer.disk.isFull = true
@@ -101,7 +101,7 @@ func (peer *peer) start(state scenario.Disk) {
 	}
 	peer.recoverDisk(state)
 	peer.startCount++
-	peer.hasWallClockStepped = false
+	peer.unreportedStep = 0
 	peer.isHostUp, peer.runningSince, peer.localEpoch = true, peer.now, clock.Local(epoch).Add(peer.clockOffset)
 	initial := roster.SelectInitial(peer.disk.rosters, peer.index)
 	config := node.Config{

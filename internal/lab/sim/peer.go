@@ -63,8 +63,8 @@ type peer struct {
 	application application
 	recorder    *checker.Recorder
 
-	// hasWallClockStepped: the process has not been told of a step yet.
-	hasWallClockStepped bool
+	// unreportedStep is how far the wall clock has moved against the process's time without its knowledge.
+	unreportedStep time.Duration
 	// clockOffset is the error of the host's wall clock.
 	clockOffset  time.Duration
 	runningSince time.Duration
