@@ -39,6 +39,12 @@ When the wall clock moves against local time, either a virtual machine has resum
 | Discard the evidence and survey as at a start | Fixes the stale hour. With half of the hosts frozen for 32 s, 2 of 5 runs still missed deadlines |
 | **Also follow the wall clock if a quarter of the replies have its time** | 1 of 20 runs. After a wrong step no honest member has that time, and a node that is misled is no worse off than after a restart |
 
+## Groups that differ by seconds
+
+With a clock spread of 3 s and a fifth absent, a restart could leave two groups 1 to 1.4 s apart for over 200 s, because a step then needs 49 of 64
+replies (`two-groups-of-clocks`). Moving 50 ms per batch toward the median merges them: 4 of 60 runs failed before, and none after. Without a limit of 10 s on
+the distance, wrong clocks among few answers dragged the time by a minute. Liars that hold the median gain nothing, since lies within 1 s already move it faster.
+
 ## Time before both rosters
 
 | Option | Verdict |

@@ -26,6 +26,10 @@ const (
 	// maxAnchorPull bounds the pull toward the members' uncorrected clocks. Without
 	// it, nodes that only follow each other would drift together.
 	maxAnchorPull = 10 * time.Millisecond
+	// maxSlew is how far one Update moves toward a median that has too few samples for a step.
+	// It merges groups whose times differ by up to maxSlewDistance, if none is large enough for that.
+	maxSlew         = 50 * time.Millisecond
+	maxSlewDistance = 10 * time.Second
 	// maxOffset discards absurd samples before they can overflow anything.
 	maxOffset = 100 * 365 * 24 * time.Hour
 )
@@ -164,6 +168,8 @@ func (estimator *Estimator) followSamples(sampleWeight float64) {
 		localOffsets := estimator.localOffsets
 		slices.Sort(localOffsets[:count])
 		estimator.offset = median + min(max(localOffsets[count/2]-median, -maxAnchorPull), maxAnchorPull)
+	} else if count == windowSize && (median-estimator.offset).Abs() <= maxSlewDistance {
+		estimator.offset += min(max(median-estimator.offset, -maxSlew), maxSlew)
 	}
 	agreeingCount := countAgreeing(sorted, estimator.offset)
 	if 2*sampleWeight*float64(agreeingCount) > float64(count) {

@@ -171,3 +171,16 @@ func TestWallClockStepIsFollowedOnlyIfOtherMembersHaveThatTime(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallerGroupJoinsALargerOneThatCannotCauseAStep(t *testing.T) {
+	const difference = 1400 * time.Millisecond
+	for seed := range uint64(20) {
+		s := newSampler(seed, difference)
+		s.absentShare = 0.3
+		for batchCount := 0; s.getError() > time.Second/2; batchCount++ {
+			if s.addBatches(1, 0.4, difference); batchCount == 120 {
+				t.Fatalf("seed %d: the error is %v after a minute", seed, s.getError())
+			}
+		}
+	}
+}
