@@ -192,7 +192,8 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	pending.precededStrictMode = pending.precededStrictMode || state.hasReturned && !outbox.conditions.AreTokensEnforced
 	// Neighbors also acknowledge what they have delivered and removed. Nodes that
 	// missed such a message cannot obtain it any more.
-	mayBeUnobtainable := pending.wasUnconfirmable || state.hasReturnedAfterGap || now.Local.Sub(pending.retainedAt) > removalMargin
+	mayBeUnobtainable := pending.wasUnconfirmable || state.hasReturnedAfterGap ||
+		now.Local.Sub(pending.retainedAt) > removalMargin
 	hasEvidence = hasEvidence && !mayBeUnobtainable // it can outlast isSpread
 	switch {
 	case !isReady:

@@ -54,7 +54,8 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 			waiting.deferredUntil = now.Local.Add(time.Duration(share * float64(min(maxDeferral, lifetime/2))))
 		}
 		// A successor shows its predecessor's hour.
-		if waiting.deferredUntil = max(waiting.deferredUntil, channelDeferrals[waiting.Receipt.Tag]); waiting.deferredUntil > now.Local {
+		waiting.deferredUntil = max(waiting.deferredUntil, channelDeferrals[waiting.Receipt.Tag])
+		if waiting.deferredUntil > now.Local {
 			waiting.attemptsLeft, waiting.isBurstDue = 0, false
 			channelDeferrals[waiting.Receipt.Tag] = waiting.deferredUntil
 		}

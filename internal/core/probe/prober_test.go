@@ -191,7 +191,8 @@ func TestOnlyRepliesWithTheOwnTimeProveAMajority(t *testing.T) {
 		f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, Time: reported})
 	})
 	if !f.HasMajority() || f.HasRecentProof(f.now) {
-		t.Errorf("HasMajority is %t and HasRecentProof %t; expected true and false", f.HasMajority(), f.HasRecentProof(f.now))
+		t.Errorf("HasMajority is %t and HasRecentProof %t; expected true and false",
+			f.HasMajority(), f.HasRecentProof(f.now))
 	}
 	if f.HandleWallClockStep(f.now, time.Hour); f.IsTimeProven() {
 		t.Error("the time is still proven after a step of the wall clock")

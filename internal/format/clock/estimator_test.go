@@ -163,7 +163,8 @@ func TestWallClockStepIsFollowedOnlyIfOtherMembersHaveThatTime(t *testing.T) {
 	stepped.addBatches(100, 0, 0)
 	stepped.RecordWallClockStep(step)
 	if stepped.addBatches(20, 0, 0); stepped.getError() > time.Second || !stepped.IsSynchronized() {
-		t.Errorf("after a wrong step, the error is %v and IsSynchronized is %t", stepped.getError(), stepped.IsSynchronized())
+		t.Errorf("after a wrong step, the error is %v and IsSynchronized is %t",
+			stepped.getError(), stepped.IsSynchronized())
 	}
 	for range 100 {
 		if stepped.addBatches(1, 0.3, step); stepped.getError() > time.Second {
