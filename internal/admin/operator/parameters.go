@@ -87,8 +87,7 @@ func (network Network) resolveParameters(memberCount int) (roster.Parameters, er
 }
 
 // getChannelLengthLimit returns the largest max_channel_length for memberCount. The
-// defaults are set by the members' uptime, which names senders whatever the tree is
-// and which the model omits.
+// defaults are set by first-hop drops and the members' uptime, which the model omits.
 func getChannelLengthLimit(memberCount int) uint32 {
 	return roster.NewDefaultParameters(max(memberCount, roster.MinAnonymousMemberCount)).MaxChannelLength
 }
@@ -142,7 +141,7 @@ func checkChannelLength(changes []Override, resolvedLength uint32) error {
 		_ = change.apply(&requested) // Only defaultValue fails, and it requests no length.
 	}
 	if requested.MaxChannelLength > resolvedLength {
-		return fmt.Errorf("max_channel_length is %d; above %d it would break the anonymity promise at this network's size, because each tip of a channel rules out the members that are offline",
+		return fmt.Errorf("max_channel_length is %d; above %d it would break the anonymity promise at this network's size, because each tip of a channel adds evidence against its sender",
 			requested.MaxChannelLength, resolvedLength)
 	}
 	return nil

@@ -18,6 +18,7 @@ import (
 // if a node that ignores the parameter still keeps the promises.
 func (parameters *Parameters) listParameterFields() []parameterField {
 	return []parameterField{
+		parameters.bindChannelLength(),
 		bindParameter(extension.Critical|1, &parameters.MergeLayer, 0),
 		bindParameter(extension.Critical|2, &parameters.ThinningLayer, 0),
 		bindParameter(extension.Critical|3, &parameters.QuietSkipCount, 0),

@@ -112,7 +112,7 @@ func (signer Signer) Encode(header Header, members []Member) (encoded, certifica
 	start := preamble{
 		Magic: magic, FormatVersion: versionWithoutFields, Operator: signer.Operator, Delegation: signer.Delegation,
 		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, TokenKey: header.TokenKey, Directory: directory,
-		Scalars: header.Parameters.Scalars, MemberCount: uint32(len(members)), RelayCount: uint32(len(relays) / 4),
+		Scalars: header.Parameters.getLegacyScalars(), MemberCount: uint32(len(members)), RelayCount: uint32(len(relays) / 4),
 	}
 	for layer, childCount := range header.Parameters.Fanout {
 		start.Fanout[layer] = uint8(childCount)

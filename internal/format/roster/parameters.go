@@ -123,15 +123,15 @@ func NewDefaultParameters(memberCount int) Parameters {
 			MaxBroadcastRate:      500,
 			TokenThresholdPercent: 90,
 			TokenIssueRate:        1000,
-			MaxChannelLength:      32,
+			MaxChannelLength:      4,
 			MessageLifetimeHours:  24,
 			OnionKeyLifetimeS:     24 * 3600,
 			FaultBound:            0.35,
 		},
 	}
 	if memberCount < 2*MinAnonymousMemberCount {
-		// Each broadcast rules out the members that are offline, and 32 would leave too few.
-		parameters.MaxChannelLength = 16
+		// Among 1,000, counting the root copies that arrive names up to 5% of the channels of 4.
+		parameters.MaxChannelLength = 3
 	}
 	if memberCount < MinAnonymousMemberCount {
 		// No tree hides a sender among so few, so this one favors delivery, with or

@@ -69,7 +69,7 @@ func TestNonMembersAreNotFound(t *testing.T) {
 func TestParseRejectsAnyChangeAndAnotherOperator(t *testing.T) {
 	network := rostertest.NewNetwork(t, 4, nil)
 	checkEveryChangeIsRejected(t, network.Roster.Bytes(), network.Operator.Public())
-	extended := rostertest.SignUpdate(t, network.Operator, network.Roster, addField(1))
+	extended := rostertest.SignUpdate(t, network.Operator, network.Roster, addField(99))
 	checkEveryChangeIsRejected(t, extended.Bytes(), network.Operator.Public())
 }
 

@@ -154,7 +154,7 @@ func TestPreviousRosterIsInForceOnlyInItsRoundsAndWithoutASkippedSerial(t *testi
 
 func FuzzParseCertificate(f *testing.F) {
 	network := rostertest.NewNetwork(f, 4, nil)
-	signed := rostertest.SignUpdate(f, network.Operator, network.Roster, addField(1)).Certificate().Bytes()
+	signed := rostertest.SignUpdate(f, network.Operator, network.Roster, addField(99)).Certificate().Bytes()
 	f.Add(signed)
 	f.Add(signed[:len(signed)-1])
 	f.Add(network.Roster.Bytes())

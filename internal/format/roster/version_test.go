@@ -129,6 +129,12 @@ func FuzzParse(f *testing.F) {
 		}
 		// Only Sign looks for repeated keys, because that needs a table of all members.
 		signed, err := signer.Sign(parsed.Header, listMembers(parsed))
+		// The preamble's max_channel_length is capped, and a field replaces it.
+		if err == nil {
+			unsigned = bytes.Clone(unsigned)
+			copy(unsigned[channelLengthOffset:][:4], signed.Bytes()[channelLengthOffset:])
+			encoded = signer.SignUnsigned(unsigned)
+		}
 		if err != nil && !strings.Contains(err.Error(), "same identity key") || err == nil && !bytes.Equal(signed.Bytes(), encoded) {
 			t.Errorf("an accepted roster does not encode to the same bytes (error: %v)", err)
 		}
