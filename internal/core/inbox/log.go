@@ -78,6 +78,8 @@ type Log interface {
 	// RemovedUntil is the append time of the newest entry that retention has
 	// removed, or 0 if it has removed none.
 	RemovedUntil() clock.Network
+	// LostUntil is that of the node's Watermark when the log was opened.
+	LostUntil() clock.Network
 	// SetRetentionTime sets the only time against which retention measures the age of
 	// append times. Before the first call, it removes nothing for its age.
 	SetRetentionTime(now clock.Network)

@@ -77,6 +77,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
+		WatermarkFile: config.KeyFile + ".watermark",
 	})
 	if err != nil {
 		return err

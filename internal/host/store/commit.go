@@ -123,6 +123,7 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 	updated.LastWriteTime = time.Now().UnixNano()
 	log.writer.segment = updated
 	log.publishBatch(updated, batch[:len(index)])
+	log.advanceWatermark(updated.LastAppendTime)
 	return len(index), nil
 }
 

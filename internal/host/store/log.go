@@ -24,6 +24,7 @@ type diskLog struct {
 	directory string
 	options   Options
 	salt      message.Salt
+	lostUntil clock.Network
 
 	commitSignal, largeBatchSignal, maintenanceSignal signal
 	stopped                                           chan struct{}
@@ -47,6 +48,7 @@ type diskLog struct {
 	// writer appends to the last segment. It is nil if that is sealed.
 	writer      *segmentWriter
 	writeBuffer []byte
+	watermark   watermarkFile
 
 	manifestMutex sync.Mutex
 

@@ -26,6 +26,7 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		log.closeKeyFiles()
 		return nil, err
 	}
+	log.openWatermark()
 	log.startReadCaches()
 	log.goroutines.Go(log.runCommits)
 	log.goroutines.Go(log.runMaintenance)
@@ -224,6 +225,7 @@ func (log *diskLog) close() error {
 	err := log.commit()
 	log.writerMutex.Lock()
 	log.sealSegment()
+	log.closeWatermark()
 	log.writerMutex.Unlock()
 	err = errors.Join(err, log.writeManifest())
 	log.closeKeyFiles()

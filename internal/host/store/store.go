@@ -59,6 +59,9 @@ type Options struct {
 	// CommitInterval is the least time between two syncs of the log at a normal
 	// load. A longer one saves syncs and delays delivery. The default is 250 ms.
 	CommitInterval time.Duration
+	// WatermarkFile, unless it is empty, is a file outside the directory by which the log
+	// notices that it was erased or restored from an older copy.
+	WatermarkFile string
 	// Logger receives failures and repairs. By default they are discarded.
 	Logger *slog.Logger
 

@@ -74,3 +74,17 @@ func (log *Log) removeBefore(position inbox.Position) {
 	start := max(log.Start(), min(position, log.SyncedEnd()))
 	log.current.start, log.synced.start = start, start
 }
+
+// GetLoggedUntil returns the append time of the newest synced entry, or 0 if there is none.
+func (log *Log) GetLoggedUntil() clock.Network {
+	if log.SyncedEnd() == 0 {
+		return 0
+	}
+	return log.appendTimes[log.countTimesBefore(log.SyncedEnd())-1]
+}
+
+// LostUntil implements inbox.Log.
+func (log *Log) LostUntil() clock.Network { return log.lostUntil }
+
+// SetLostUntil sets the result of LostUntil.
+func (log *Log) SetLostUntil(lostUntil clock.Network) { log.lostUntil = lostUntil }

@@ -32,6 +32,8 @@ type Log struct {
 	appendTimes   []clock.Network
 	timePositions []uint32
 
+	lostUntil clock.Network
+
 	current State
 	synced  State
 	gaps    []positionedGap // ascending by position

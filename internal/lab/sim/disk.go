@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -21,6 +22,8 @@ const (
 // disk is the state that outlives a process.
 type disk struct {
 	log *memorylog.Log
+	// watermark is outside the data directory, like the keys, so it survives every fault.
+	watermark inbox.Watermark
 	// syncing is the state of log that the current sync makes durable.
 	syncing memorylog.State
 	outbox  outbox.Snapshot
@@ -73,6 +76,8 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 	}
 	disk.writing = nil
 	peer.setReadErrorProbability(disk.readErrorProbability)
+	disk.watermark.Observe(disk.log.GetLoggedUntil())
+	disk.log.SetLostUntil(disk.watermark.LostUntil)
 	peer.recordDecisions(&disk.outbox)
 }
 
@@ -118,6 +123,7 @@ func (peer *peer) finishSync() {
 		return
 	}
 	disk.log.SyncTo(disk.syncing)
+	disk.watermark.Observe(disk.log.GetLoggedUntil())
 	peer.readLog()
 	if maxAge := simulation.plan.Retention.MaxAge.Duration(); maxAge > 0 {
 		disk.log.RetainAge(maxAge)

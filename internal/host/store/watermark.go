@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+)
+
+const watermarkMagic = "TCwmark\n"
+
+// storedWatermark is the body of Options.WatermarkFile.
+type storedWatermark struct{ LoggedUntil, LostUntil int64 }
+
+// watermarkFile keeps an inbox.Watermark. Updates overwrite it in place without a sync,
+// because a stale or damaged watermark is safe.
+type watermarkFile struct {
+	inbox.Watermark
+	// opened is nil if the file cannot be written.
+	opened file
+}
+
+// LostUntil implements inbox.Log.
+func (log *diskLog) LostUntil() clock.Network { return log.lostUntil }
+
+// openWatermark compares the recovered log with the watermark. A failure does not prevent
+// the start, because the directory may be read-only or full.
+func (log *diskLog) openWatermark() {
+	path := log.options.WatermarkFile
+	if path == "" {
+		return
+	}
+	previous := log.readWatermark()
+	log.watermark.Watermark = previous
+	log.watermark.Observe(log.lastAppendTime)
+	log.lostUntil = log.watermark.LostUntil
+	if log.lastAppendTime < previous.LoggedUntil {
+		log.options.Logger.Warn("the inbox was erased or restored from an older copy; the node fetches what the network still has")
+	}
+	opened, err := log.files.openFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
+	if err == nil {
+		log.watermark.opened = opened
+		err = errors.Join(log.writeWatermark(), opened.syncData(), log.files.syncDirectory(filepath.Dir(path)))
+	}
+	if err != nil {
+		log.options.Logger.Warn("cannot write the watermark, which detects a loss of the inbox", "file", path, "error", err)
+	}
+}
+
+// readWatermark returns the zero value if the file is missing, damaged or of another network.
+func (log *diskLog) readWatermark() inbox.Watermark {
+	data, err := readFile(log.files, log.options.WatermarkFile)
+	if err != nil {
+		return inbox.Watermark{}
+	}
+	input := &decoder{}
+	input.remaining, input.err = decodeDocument(watermarkMagic, log.options.Network, data)
+	stored := decodeValue[storedWatermark](input)
+	return inbox.Watermark{LoggedUntil: clock.Network(stored.LoggedUntil), LostUntil: clock.Network(stored.LostUntil)}
+}
+
+// advanceWatermark takes the append time of the newest synced entry. writerMutex must be held.
+func (log *diskLog) advanceWatermark(loggedUntil clock.Network) {
+	if log.watermark.opened != nil {
+		log.watermark.Observe(loggedUntil)
+		_ = log.writeWatermark() // the next commit writes it again
+	}
+}
+
+func (log *diskLog) writeWatermark() error {
+	stored := storedWatermark{int64(log.watermark.LoggedUntil), int64(log.watermark.LostUntil)}
+	_, err := log.watermark.opened.WriteAt(encodeDocument(watermarkMagic, log.options.Network, appendValue(nil, stored)), 0)
+	return err
+}
+
+func (log *diskLog) closeWatermark() {
+	if log.watermark.opened != nil {
+		closeQuietly(log.watermark.opened)
+	}
+}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"treecast/internal/format/clock"
+)
+
+func TestWatermarkRevealsAnErasedOrRestoredLog(t *testing.T) {
+	root := t.TempDir()
+	directory, backup := filepath.Join(root, "data"), filepath.Join(root, "backup")
+	options := Options{WatermarkFile: filepath.Join(root, "watermark")}
+	// appendEntry runs one process, which must find expectedLostUntil.
+	appendEntry := func(appendTime, expectedLostUntil clock.Network) {
+		t.Helper()
+		store := openStore(t, directory, options)
+		requireEqual(t, "LostUntil", store.Log().LostUntil(), expectedLostUntil)
+		store.Log().AppendMessage(newMessage(int(appendTime), 1, 10), appendTime)
+		requireNoError(t, store.Close())
+	}
+	appendEntry(10, 0)
+	requireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
+	appendEntry(20, 0)
+
+	requireNoError(t, os.RemoveAll(directory))
+	requireNoError(t, os.Rename(backup, directory))
+	appendEntry(30, 20)
+	appendEntry(40, 20) // the node may have stopped before it had caught up
+
+	requireNoError(t, os.RemoveAll(directory))
+	appendEntry(50, 40)
+
+	requireNoError(t, os.WriteFile(options.WatermarkFile, []byte("damaged"), fileMode))
+	appendEntry(60, 0)
+	options.WatermarkFile = filepath.Join(root, "missing", "watermark")
+	appendEntry(70, 0)
+}
