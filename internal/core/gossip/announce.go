@@ -82,7 +82,7 @@ func (gossip *Gossip) sendRange(neighbor *link) {
 
 // GetMissedUntil returns the time before which this node's log lacks messages.
 func (gossip *Gossip) GetMissedUntil() clock.Network {
-	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil)
+	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil, gossip.getLostUntil())
 }
 
 // announceIfDue starts a frame if it is the link's turn, or a keepalive is due.

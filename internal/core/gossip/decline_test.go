@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/wire"
 )
 
@@ -16,18 +17,17 @@ func TestUndeliverableEntryBlocksOnlyItsOwnChannel(t *testing.T) {
 	holder.log.RetainLast(1)
 	n.release(holder, later...)
 	holder.isCutOff = false
-	spreadCount := 0
-	for range 60 {
-		if n.run(time.Second); holder.IsSpreadPastDeclines(2, later[0].Tag()) && !holder.IsStalled() {
-			spreadCount++
+	n.run(15 * time.Second)
+	for range 45 {
+		n.run(time.Second)
+		if !holder.hasSpreadAll() || holder.RateSpread(2) != inbox.SpreadQuorum || holder.IsStalled() {
+			t.Fatalf("the later entry does not count as spread; progress is %+v", holder.log.Progress())
 		}
-		if holder.IsSpreadPastDeclines(1, blocked[1].Tag()) || holder.log.Progress().SpreadEnd > 1 {
+		if holder.log.Progress().FloodEnd <= 1 || holder.RateSpread(1) != inbox.SpreadFew {
 			t.Fatal("the entry that no neighbor can deliver counts as spread")
 		}
 	}
-	if n.assertLogs(n.peers[1:], later...); spreadCount < 50 {
-		t.Errorf("the later entry counted as spread in %d of 60 s", spreadCount)
-	}
+	n.assertLogs(n.peers[1:], later...)
 }
 
 func TestChannelDeclinedOnFalseDenialsIsDeliveredLater(t *testing.T) {
@@ -38,10 +38,10 @@ func TestChannelDeclinedOnFalseDenialsIsDeliveredLater(t *testing.T) {
 	}
 	chain := missRemovedMessages(n, 0)
 	n.run(2 * historyMargin)
-	n.assertLogs(n.peers[:1], nil)
+	n.assertLogs(n.peers[:1], nil, nil) // the time gap, and its extension over the declined orphans
 	for _, liar := range liars {
 		liar.editFrame = nil
 	}
-	n.run(2 * declineRetryInterval)
-	n.assertLogs(n.peers[:1], nil, nil, chain[2], chain[3])
+	n.run(2 * repairRetryInterval)
+	n.assertLogs(n.peers[:1], nil, nil, nil, chain[2], chain[3])
 }

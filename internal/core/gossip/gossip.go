@@ -80,8 +80,7 @@ type Gossip struct {
 	// hasHeldWants spares the sweep a scan of all offers during a backlog.
 	hasHeldWants   bool
 	repairs        []*repair
-	deadlocks      recent.Map[message.Key, deadlock] // by repair.key
-	declineRetry   declineRetry
+	repairRetry    repairRetry
 	tracedKeys     map[message.Key]bool // by findMissingAncestor, in this sweep
 	replyLatency   time.Duration
 	holders        holderTable
@@ -89,6 +88,9 @@ type Gossip struct {
 	refusedHolders recent.Map[message.Key, holderSet]
 	// saturationExpiresAt is when a catch-up stops counting as the result of saturation.
 	saturationExpiresAt clock.Local
+
+	// lostUntil is Log.LostUntil until the first catch-up has ended.
+	lostUntil clock.Network
 
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
@@ -104,9 +106,9 @@ func New(config Config, now clock.Local) *Gossip {
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer:         newDialer(config, now),
 		progress:       progress{isCatchingUp: true},
+		lostUntil:      config.Log.LostUntil(),
 		holders:        holderTable{first: config.Log.End() - min(config.Log.End(), floodHolderCapacity)},
 		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},
-		deadlocks:      recent.Map[message.Key, deadlock]{Capacity: 4 * maxRepairCount},
 		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]bool{},
 	}
 }
@@ -130,7 +132,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.retryReads(now)
 		gossip.reviewOffers(now)
 		gossip.finishRepairs(now)
-		gossip.retryDeclinedRepair(now.Local)
+		gossip.retryRepair(now.Local)
 		gossip.advanceReview(now)
 		gossip.pullFromAll(now.Local)
 		gossip.recheckSpread(now)
@@ -184,12 +186,14 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 	if frame.Range != nil {
 		neighbor.receiver.handleRange(frame.Range)
 	}
+	if frame.DeclinedEnd > 0 {
+		gossip.distrustAcknowledgements(neighbor, inbox.Position(frame.DeclinedEnd))
+	}
 	neighbor.server.ancestors.addQueries(frame.AncestorQueries)
 	gossip.handleAncestors(now, neighbor, frame.Ancestors)
 	return errors.Join(
 		gossip.handleBodies(now, neighbor, frame.Bodies),
 		gossip.handleRuns(now, neighbor, frame.Runs),
-		neighbor.handleDeclines(frame.Declines),
 		gossip.handleHistoryEnd(now.Local, neighbor, frame.HistoryEnd),
 		gossip.handleStatus(now, neighbor, frame.Status),
 		gossip.handleRequests(neighbor, frame.Requests),

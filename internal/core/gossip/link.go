@@ -39,7 +39,6 @@ type link struct {
 	puller    puller
 	server    server
 	audit     audit
-	declines  declines
 	roster    rosterLink
 	queries   []query // unanswered, oldest first
 	bitmaps   availability.Stream

@@ -26,22 +26,22 @@ type progress struct {
 	// hasPromptLinks: minCurrentLinkCount uniform links are within promptLag.
 	hasPromptLinks bool
 	// isStalled: the neighbors have given no recent evidence in one direction.
-	// isBlocked: the same, but declined channels and refuted gap claims count as no evidence.
+	// isBlocked: the same, but refuted gap claims count as no evidence.
 	isStalled, isBlocked bool
-	// acknowledgedEnd is SpreadEnd without regard to declined channels.
-	acknowledgedEnd inbox.Position
-	checkpoints     []checkpoint
+	checkpoints          []checkpoint
 	// hasTimeSteppedBack: the stored CompleteUntil is in the future.
 	hasTimeSteppedBack bool
+	// confirmedUntil is completeUntil of the last confirmed checkpoint that had one.
+	confirmedUntil clock.Network
 }
 
 // checkpoint is what a quorum of neighbors vouched for at one time. It counts once
 // probes sent after that time have proven a majority, which rules out that those
 // neighbors were a minority partition.
 type checkpoint struct {
-	takenAt                    clock.Local
-	completeUntil              clock.Network
-	spreadEnd, acknowledgedEnd inbox.Position
+	takenAt       clock.Local
+	completeUntil clock.Network
+	spreadEnd     inbox.Position
 }
 
 // IsCatchingUp reports whether the log may lack messages that others delivered.
@@ -80,6 +80,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	if p.completeUntil.Sub(now.Network) > catchUpLag {
 		// Network time has stepped back, so the links asked for too little history.
 		p.completeUntil = 0
+		p.confirmedUntil = 0
 		for _, neighbor := range slices.Clone(gossip.links) {
 			gossip.closeLink(neighbor, counter.LinkReplaced)
 		}
@@ -112,23 +113,18 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	if isGapUndecided {
 		taken.completeUntil = 0 // the gap would start at the stored value
 	}
-	selectHeldEnd := func(getEnd func(*link) inbox.Position) inbox.Position {
-		return selectRank(gossip.links, quorum, func(l *link) inbox.Position {
-			if !l.isWitness() {
-				return 0
-			}
-			return getEnd(l)
-		})
-	}
-	exactEnd, acknowledgedEnd := selectHeldEnd((*link).getExactHeldEnd), selectHeldEnd(func(l *link) inbox.Position { return l.announcer.getHeldEnd() })
+	heldEnd := selectRank(gossip.links, quorum, func(l *link) inbox.Position {
+		if !l.isWitness() {
+			return 0
+		}
+		return l.announcer.getHeldEnd()
+	})
 	if gossip.recheck.isDone {
-		taken.spreadEnd, taken.acknowledgedEnd = min(exactEnd, gossip.Log.SyncedEnd()), min(acknowledgedEnd, gossip.Log.SyncedEnd())
+		taken.spreadEnd = min(heldEnd, gossip.Log.SyncedEnd())
 	}
-	isStalledAt := func(heldEnd inbox.Position) bool {
-		return gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
-			heldEnd < gossip.Log.End() && heldEnd < gossip.findLowerBound(now.Network.Add(-catchUpLag)))
-	}
-	p.isStalled, p.isBlocked = isStalledAt(acknowledgedEnd), isStalledAt(exactEnd) || needsOtherNeighbors
+	p.isStalled = gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
+		heldEnd < gossip.Log.End() && heldEnd < gossip.findLowerBound(now.Network.Add(-catchUpLag)))
+	p.isBlocked = p.isStalled || needsOtherNeighbors
 	gossip.confirmCheckpoints(taken)
 }
 
@@ -147,8 +143,8 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 			break
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
+		p.confirmedUntil = cmp.Or(candidate.completeUntil, p.confirmedUntil)
 		confirmed.SpreadEnd = max(confirmed.SpreadEnd, candidate.spreadEnd)
-		p.acknowledgedEnd = candidate.acknowledgedEnd
 		confirmedCount++
 	}
 	if confirmedCount > 0 {

@@ -102,7 +102,8 @@ func (gossip *Gossip) rewindSpread(position inbox.Position) {
 	if position >= stored.SpreadEnd {
 		return
 	}
-	stored.SpreadEnd, gossip.progress.acknowledgedEnd, gossip.progress.checkpoints = position, 0, nil
+	stored.SpreadEnd = position
+	gossip.progress.checkpoints = nil
 	gossip.Log.SetProgress(stored)
 	for _, neighbor := range slices.Clone(gossip.links) {
 		if neighbor.isUniform {

@@ -11,22 +11,34 @@ import (
 	"treecast/internal/format/wire"
 )
 
-// repair is the search for the predecessor of an orphan that a neighbor has
-// already delivered. The predecessor is then older than the link's history.
+const (
+	// declineTimeout is how long an orphan can block the links of a node with a time gap. A
+	// verdict needs ready neighbors, which after a mass return may all await the same verdict.
+	declineTimeout = 30 * time.Second
+	// repairRetryInterval is the least time between two passes of retryRepair.
+	repairRetryInterval = 5 * time.Second
+)
+
+// repair is the search for the missing ancestor of an orphan. If a neighbor has already
+// delivered the orphan, that ancestor is older than the link's history.
 type repair struct {
 	key      message.Key
 	deadline clock.Local
-	// The tally is about the successor. lackingCount outbound neighbors cannot
-	// supply the predecessor.
+	orphan   *inbox.Orphan
+	// The tally is about the orphan.
 	tally
-	lackingCount int
-	// descendant is about the announced orphan, if that is not the successor. Neighbors
-	// whose own channel gap covers the successor have delivered only later messages.
-	descendant tally
-	isOffered  bool
-	announced  *inbox.Orphan
-	// lackingLinks are all links, inbound ones too, that cannot supply the predecessor.
+	// lackingCount outbound neighbors cannot supply the ancestor. deniedCount of them are ready,
+	// and have neither delivered it nor a time gap in which it may lie.
+	lackingCount, deniedCount int
+	// lackingLinks are all links, inbound ones too, that cannot supply the ancestor.
 	lackingLinks []*link
+	isOffered    bool
+}
+
+// repairRetry is a pass over the orphans.
+type repairRetry struct {
+	nextIndex int
+	dueAt     clock.Local
 }
 
 // tally counts the outbound neighbors that have and have not delivered a message.
@@ -41,18 +53,18 @@ type query struct {
 }
 
 // findMissingAncestor follows the predecessors of an orphan to the first one that
-// is not an orphan, and returns it and its successor. It returns false if this
+// is not an orphan, and returns it. It returns false if this
 // sweep has been there before.
-func (gossip *Gossip) findMissingAncestor(key message.Key) (ancestor, successor message.Fingerprint, isFound bool) {
+func (gossip *Gossip) findMissingAncestor(key message.Key) (ancestor message.Fingerprint, isFound bool) {
 	for ; !gossip.tracedKeys[key]; key = gossip.Inbox.GetKey(ancestor) {
 		gossip.tracedKeys[key] = true
 		held := gossip.Inbox.GetOrphan(key)
 		if held == nil {
-			return ancestor, successor, isFound
+			return ancestor, isFound
 		}
-		ancestor, successor, isFound = held.Predecessor, held.Fingerprint, true
+		ancestor, isFound = held.Predecessor, true
 	}
-	return ancestor, successor, false
+	return ancestor, false
 }
 
 // startRepair asks the outbound neighbors for the message that blocks an orphan,
@@ -61,23 +73,40 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 	if len(gossip.repairs) == maxRepairCount {
 		return
 	}
-	predecessor, successor, isMissing := gossip.findMissingAncestor(orphan)
+	predecessor, isMissing := gossip.findMissingAncestor(orphan)
 	key := gossip.Inbox.GetKey(predecessor)
 	if !isMissing || slices.ContainsFunc(gossip.repairs, func(started *repair) bool { return started.key == key }) {
 		return
 	}
-	announced := gossip.Inbox.GetOrphan(orphan)
-	started := &repair{key: key, deadline: now.Add(repairTimeout), announced: announced}
+	started := &repair{key: key, deadline: now.Add(repairTimeout), orphan: gossip.Inbox.GetOrphan(orphan)}
 	gossip.repairs = append(gossip.repairs, started)
 	for _, neighbor := range gossip.links {
 		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
 			gossip.sendQuery(neighbor, predecessor, query{tally: &started.tally, repair: started})
-			gossip.sendQuery(neighbor, successor, query{tally: &started.tally})
-			if announced.Fingerprint != successor && gossip.isWithinTimeGap(key.Hour) && len(neighbor.queries) < wire.MaxQueryCount {
-				gossip.sendQuery(neighbor, announced.Fingerprint, query{tally: &started.descendant})
-			}
+			gossip.sendQuery(neighbor, started.orphan.Fingerprint, query{tally: &started.tally})
 		}
 	}
+}
+
+// retryRepair starts one repair for an orphan whose predecessor may lie in a time gap. No link
+// may announce it from its log, because the neighbors have missed the predecessor too, or
+// because an earlier repair has declined it.
+func (gossip *Gossip) retryRepair(now clock.Local) {
+	retry, orphans := &gossip.repairRetry, gossip.Inbox.ListOrphans()
+	if now < retry.dueAt || 2*len(gossip.repairs) >= maxRepairCount {
+		return
+	}
+	for repairCount := len(gossip.repairs); retry.nextIndex < len(orphans); {
+		held := orphans[retry.nextIndex]
+		retry.nextIndex++
+		if now.Sub(held.AddedAt) > repairDelay && gossip.isWithinTimeGap(held.Predecessor.Hour) {
+			gossip.startRepair(now, gossip.Inbox.GetKey(held.Fingerprint), nil)
+		}
+		if len(gossip.repairs) > repairCount {
+			return
+		}
+	}
+	*retry = repairRetry{dueAt: now.Add(repairRetryInterval)}
 }
 
 func (gossip *Gossip) sendQuery(neighbor *link, fingerprint message.Fingerprint, sent query) {
@@ -114,6 +143,8 @@ func (gossip *Gossip) serveQueries(now clock.Local, neighbor *link) {
 			gossip.addCredit(neighbor, wire.StreamHistory, 1)
 		case isLogged:
 			answer.Presence = wire.PresenceRemoved
+		case gossip.isWithinTimeGap(s.queries[0].Hour):
+			answer.Presence = wire.PresenceMissed
 		}
 		frame := gossip.getFrame(neighbor)
 		frame.Answers = append(frame.Answers, answer)
@@ -128,7 +159,7 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		answered, queue := neighbor.queries[index].repair, &neighbor.receiver.queues[repairQueue]
 		counts := neighbor.queries[index].tally
 		if counts == nil {
-			if answer.Presence != wire.PresenceUnknown {
+			if answer.Presence.IsDelivered() {
 				gossip.holders.add(neighbor.queries[index].position, neighbor.getHolderBit())
 			}
 			continue
@@ -136,7 +167,7 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		counts.unansweredCount--
 		switch {
 		case answered == nil:
-			if neighbor.isRegular() && answer.Presence != wire.PresenceUnknown {
+			if neighbor.isRegular() && answer.Presence.IsDelivered() {
 				counts.deliveredCount++
 			} else if neighbor.isWitness() {
 				counts.undeliveredCount++
@@ -144,6 +175,9 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		case answer.Presence != wire.PresenceLogged:
 			if answered.lackingLinks = append(answered.lackingLinks, neighbor); neighbor.isRegular() {
 				answered.lackingCount++
+			}
+			if neighbor.isWitness() && answer.Presence == wire.PresenceUnknown {
+				answered.deniedCount++
 			}
 		case len(queue.getOffers()) < streamWindow:
 			// An error costs at most the download of a duplicate.
@@ -157,48 +191,68 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 	return nil
 }
 
-// finishRepairs skips a predecessor that a quorum of neighbors cannot supply, if a
-// quorum has delivered a later message. Without that, a node could deliver an orphan
-// whose predecessor never existed, and which its neighbors can never acknowledge.
-// Only a node that was itself away beyond their retention does so; any other
-// node keeps waiting, so lying neighbors cannot make it lose a message.
+// finishRepairs applies the verdicts of the repairs that have all answers or have timed out.
 func (gossip *Gossip) finishRepairs(now clock.Instant) {
 	gossip.repairs = slices.DeleteFunc(gossip.repairs, func(started *repair) bool {
 		if isPresent, err := gossip.hasMessage(started.key); isPresent || err != nil {
-			return isPresent
+			return err == nil
 		}
-		isRemoved := started.lackingCount >= gossip.dialer.getQuorum() && gossip.hasChannelContinued(started) && gossip.isWithinTimeGap(started.key.Hour)
-		isUnspread := gossip.isUnspread(started)
-		isConclusive := (isRemoved || isUnspread) && started.unansweredCount+started.descendant.unansweredCount == 0 && !started.isOffered
-		if now.Local < started.deadline && !isConclusive {
+		isDue := now.Local >= started.deadline
+		if !isDue && (started.unansweredCount > 0 || started.isOffered) {
 			return false
 		}
-		if isRemoved {
+		switch {
+		case gossip.maySkip(started):
 			gossip.Inbox.SkipMessage(now.Network, started.key)
 			gossip.markActive(now.Local)
-		}
-		isDeclined := gossip.updateDeadlock(now, started) || isUnspread
-		started.announced.WasDeclined = started.announced.WasDeclined || isDeclined
-		for _, neighbor := range gossip.links {
-			if isDeclined && slices.Contains(started.lackingLinks, neighbor) {
-				gossip.declineChannel(neighbor, started.announced.Tag)
+		case gossip.mayDecline(now.Local, started):
+			gossip.extendTimeGap(now, started)
+			for _, neighbor := range gossip.links {
+				if slices.Contains(started.lackingLinks, neighbor) {
+					gossip.declineChannel(neighbor, started.orphan.Tag)
+				}
 			}
+		default:
+			return isDue
 		}
 		return true
 	})
 }
 
-// hasChannelContinued reports whether a quorum has delivered the successor or the descendant.
-// Half of the neighbors suffice if none of the others is ready: those may await the same
-// verdict, and where all members are neighbors, no rotation breaks the tie.
-func (gossip *Gossip) hasChannelContinued(started *repair) bool {
-	return max(started.deliveredCount, started.descendant.deliveredCount) >= gossip.dialer.getQuorum() ||
-		2*started.deliveredCount >= gossip.dialer.target && started.undeliveredCount+started.unansweredCount == 0 && gossip.environment.HasMajority
+// maySkip reports whether to give up the ancestor and deliver the orphans. Colluders can release
+// a successor and drop its predecessor, which the sender then retries. So a skip needs evidence
+// that the ancestor is past: the sender's word, or a quorum that has delivered the orphan.
+func (gossip *Gossip) maySkip(finished *repair) bool {
+	quorum := gossip.dialer.getQuorum()
+	if finished.lackingCount < quorum {
+		return false
+	}
+	isInGap, hasContinued := gossip.isWithinTimeGap(finished.key.Hour), finished.deliveredCount >= quorum
+	if isInGap && hasContinued {
+		return true
+	}
+	// Any member can sign a final ancestor that never existed, which the other neighbors deny.
+	isPlausible := hasContinued || isInGap && finished.deniedCount < quorum
+	_, wasRefused := gossip.refusedHolders.Get(finished.key)
+	isAnnounced := finished.isOffered || wasRefused || gossip.wants[finished.key] != nil
+	return isPlausible && !isAnnounced && gossip.environment.HasMajority && gossip.Inbox.IsFinal(finished.key)
 }
 
-// isUnspread reports whether a quorum of ready neighbors lacks the successor, and none offers the predecessor.
-func (gossip *Gossip) isUnspread(started *repair) bool {
-	return started.undeliveredCount >= gossip.dialer.getQuorum() && !started.isOffered
+// mayDecline reports whether to acknowledge the orphans of a repair that ends without a skip.
+func (gossip *Gossip) mayDecline(now clock.Local, finished *repair) bool {
+	quorum := gossip.dialer.getQuorum()
+	switch {
+	case finished.isOffered:
+		return false
+	case finished.undeliveredCount >= quorum:
+		return true
+	case finished.lackingCount < quorum:
+		return false
+	case gossip.isWithinTimeGap(finished.key.Hour):
+		return now.Sub(finished.orphan.AddedAt) > declineTimeout
+	}
+	// Neighbors with a time gap can deliver a forged successor of a final message.
+	return !gossip.gapCheck.isUndecided && gossip.Inbox.IsFinal(finished.key)
 }
 
 func (gossip *Gossip) hasMessage(key message.Key) (bool, error) {

@@ -1,24 +1,156 @@
 package gossip
 
-import "testing"
+import (
+	"math"
+	"testing"
+	"time"
 
-func TestChannelContinuesWithAQuorumOrAnUndisputedHalf(t *testing.T) {
-	for name, test := range map[string]struct {
-		successor, descendant tally
-		isMinority, expected  bool
-	}{
-		"quorum":                      {successor: tally{deliveredCount: 5, undeliveredCount: 3}, expected: true},
-		"half, and no other is ready": {successor: tally{deliveredCount: 4}, expected: true},
-		"half, and a ready one lacks": {successor: tally{deliveredCount: 4, undeliveredCount: 1}},
-		"half, and one is unanswered": {successor: tally{deliveredCount: 4, unansweredCount: 1}},
-		"half, in a minority":         {successor: tally{deliveredCount: 4}, isMinority: true},
-		"less than half":              {successor: tally{deliveredCount: 3}},
-		"quorum for the descendant":   {successor: tally{undeliveredCount: 5}, descendant: tally{deliveredCount: 5}, expected: true},
-		"half for the descendant":     {descendant: tally{deliveredCount: 4}},
-	} {
-		gossip := &Gossip{dialer: dialer{target: outboundLinkTarget}, environment: Environment{HasMajority: !test.isMinority}}
-		if actual := gossip.hasChannelContinued(&repair{tally: test.successor, descendant: test.descendant}); actual != test.expected {
-			t.Errorf("%s: hasChannelContinued is %t; expected %t", name, actual, test.expected)
+	"treecast/internal/core/counter"
+	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
+	"treecast/internal/lab/memorylog"
+	"treecast/internal/testutil/messagetest"
+)
+
+// signPair returns two messages of a channel. The second has finalSequence.
+func (n *network) signPair(finalSequence uint32) (first, second *message.Message) {
+	channel := messagetest.NewChannel(n.members.NetworkID(), "pair")
+	first = channel.Sign(hour, "first")
+	channel.FinalSequence = finalSequence
+	return first, channel.Sign(hour, "second")
+}
+
+// addTimeGap gives the peers a time gap up to the present.
+func (n *network) addTimeGap(peers []*peer) {
+	for _, absent := range peers {
+		progress := absent.log.Progress()
+		progress.MissedUntil = n.now.Network
+		absent.log.SetProgress(progress)
+	}
+}
+
+// newNetworkWithFewHolders returns 9 peers, of which the first 7 have a time gap and lack first.
+// The others have delivered it, and keep it if isRetained.
+func newNetworkWithFewHolders(t *testing.T, finalSequence uint32, isRetained bool) (n *network, first, second *message.Message) {
+	n = newNetworkOfSize(t, 9)
+	first, second = n.signPair(finalSequence)
+	for _, holder := range n.peers[7:] {
+		holder.log.AppendMessage(first, n.now.Network.Add(-time.Hour))
+		holder.log.Sync()
+		progress := holder.log.Progress()
+		progress.SpreadEnd = 1
+		holder.log.SetProgress(progress)
+		if !isRetained {
+			holder.log.RetainLast(0)
 		}
+	}
+	n.addTimeGap(n.peers[:7])
+	return n, first, second
+}
+
+func TestFinalPredecessorInATimeGapIsSkippedWithoutAQuorum(t *testing.T) {
+	n, _, second := newNetworkWithFewHolders(t, 1, false)
+	n.release(n.peers[8], second)
+	n.run(10 * time.Second)
+	n.assertLogs(n.peers[:7], nil, second)
+}
+
+func TestPredecessorThatMayStillBePendingIsNotSkippedWithoutAQuorum(t *testing.T) {
+	n, first, second := newNetworkWithFewHolders(t, 0, false)
+	n.release(n.peers[8], second)
+	n.run(3 * declineTimeout)
+	n.release(n.peers[0], first)
+	n.run(10 * time.Second)
+	n.assertLogs(n.peers[:7], first, second)
+}
+
+func TestFinalPredecessorThatANeighborRetainsIsFetched(t *testing.T) {
+	n, first, second := newNetworkWithFewHolders(t, 1, true)
+	n.release(n.peers[8], second)
+	n.run(10 * time.Second)
+	n.assertLogs(n.peers, first, second)
+}
+
+func TestForgedFinalPredecessorIsNotSkippedAgainstAQuorum(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	_, forged := n.signPair(1)
+	n.addTimeGap(n.peers[:1])
+	for _, forger := range n.peers[6:] {
+		forger.log.AppendMessage(forged, n.now.Network)
+		forger.editFrame = func(frame *wire.Frame) {
+			for index := range frame.Answers {
+				frame.Answers[index] = wire.Answer{Presence: wire.PresenceRemoved}
+			}
+		}
+	}
+	n.run(3 * declineTimeout)
+	n.assertLogs(n.peers[:6])
+}
+
+func TestForgedChannelThatHalfOfThePeersDeliverBlocksNobody(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	_, forged := n.signPair(1)
+	for _, deceived := range n.peers[5:] {
+		deceived.log.AppendMessage(forged, n.now.Network)
+	}
+	n.run(declineTimeout)
+	for _, checked := range n.peers {
+		if checked.IsBacklogged() || !checked.hasSpreadAll() {
+			t.Errorf("peer %d: backlogged is %t with progress %+v", checked.Self, checked.IsBacklogged(), checked.log.Progress())
+		}
+	}
+}
+
+// newDeadlockedNetwork returns 9 peers. The first 5 have just returned with empty disks. The
+// next 3 hold the second message of one channel, and the last that of another.
+func newDeadlockedNetwork(t *testing.T) *network {
+	n := newNetworkOfSize(t, 9)
+	for _, erased := range n.peers[:5] {
+		n.cutOff(erased)
+		erased.log = memorylog.New(erased.log.Salt())
+	}
+	n.cutOff(n.peers[8])
+	n.release(n.peers[5], n.signChain(2)...)
+	n.release(n.peers[8], n.signChain(2)...)
+	n.run(time.Minute)
+	for _, returning := range n.peers {
+		returning.log.RetainLast(1)
+		n.start(returning.Self)
+	}
+	return n
+}
+
+func TestDeadlockedRepairEndsWithATimeGap(t *testing.T) {
+	n := newDeadlockedNetwork(t)
+	returnedAt := n.now.Network
+	if n.run(declineTimeout); !n.peers[0].IsCatchingUp() {
+		t.Fatal("peer 0 caught up before declineTimeout")
+	}
+	n.run(4 * time.Minute) // 4 claims in 9 replies are near the indifference point of the gap's proof
+	for _, erased := range n.peers[:5] {
+		gap, _ := erased.log.ReadGap(erased.log.End() - 1)
+		if erased.IsCatchingUp() || gap.Until <= returnedAt {
+			t.Errorf("peer %d: catching up is %t, and the last gap is %+v; expected one past %d",
+				erased.Self, erased.IsCatchingUp(), gap, returnedAt)
+		}
+	}
+}
+
+func TestForgersCauseNoTimeGapByBlockingHalfOfTheLinks(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	for _, forger := range n.peers[5:] {
+		forger.log.AppendMessage(n.signChain(2)[1], n.now.Network)
+		forger.editFrame = func(frame *wire.Frame) {
+			if frame.Range != nil {
+				frame.Range.MissedUntil = math.MaxInt64
+			}
+		}
+	}
+	for _, restarted := range n.peers {
+		restarted.log.Sync()
+		n.start(restarted.Self)
+	}
+	if n.run(8 * declineTimeout); !n.peers[0].IsCatchingUp() || n.countEvents(counter.GapRecorded) > 0 {
+		t.Errorf("catching up is %t with %d gaps; expected no gap while the probes prove none", n.peers[0].IsCatchingUp(), n.countEvents(counter.GapRecorded))
 	}
 }

@@ -111,6 +111,6 @@ func (gossip *Gossip) findOverdueHolders(now clock.Network) holderSet {
 func (gossip *Gossip) newLagTest(since clock.Network) func(*link) bool {
 	end := gossip.findLowerBound(since)
 	return func(l *link) bool {
-		return l.isWitness() && l.receiver.completeUntil >= since && l.getExactHeldEnd() >= end
+		return l.isWitness() && l.receiver.completeUntil >= since && l.announcer.getHeldEnd() >= end
 	}
 }

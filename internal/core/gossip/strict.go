@@ -147,10 +147,8 @@ func (gossip *Gossip) reviewFlood(now clock.Local) {
 // recordRefusal marks an entry that a strict neighbor will acknowledge without taking
 // it. The probes report a flood only seconds later, and never one at few relays.
 func (gossip *Gossip) recordRefusal(neighbor *link, refused wire.Request) {
-	stored, position := gossip.Log.Progress(), inbox.Position(refused.Position)
-	if neighbor.isUniform && refused.Stream != wire.StreamOrphan && position >= max(stored.FloodEnd, stored.SpreadEnd) {
-		stored.FloodEnd = position + 1
-		gossip.Log.SetProgress(stored)
+	if refused.Stream != wire.StreamOrphan {
+		gossip.distrustAcknowledgements(neighbor, inbox.Position(refused.Position)+1)
 	}
 }
 

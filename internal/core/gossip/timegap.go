@@ -32,12 +32,28 @@ type gapCheck struct {
 	isClaimProven bool
 	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 before the first.
 	witnessesDueAt clock.Local
+	// isUndecided is the last result of checkTimeGap.
+	isUndecided bool
+	// extendedAt is when extendTimeGap last added an entry.
+	extendedAt clock.Local
 }
 
 // getGapStart returns the time up to which the log is complete or has recorded a gap.
 func (gossip *Gossip) getGapStart() clock.Network {
-	stored := gossip.Log.Progress()
+	stored, p := gossip.Log.Progress(), &gossip.progress
+	if p.hasTimeSteppedBack && gossip.environment.IsClockSynchronized && gossip.environment.HasMajority {
+		stored.CompleteUntil = p.confirmedUntil
+	}
 	return max(stored.CompleteUntil, stored.MissedUntil)
+}
+
+// getLostUntil returns lostUntil until the log is complete up to it again, or has a gap for it.
+// Meanwhile the node claims that interval as missing, so it is no evidence that nothing is.
+func (gossip *Gossip) getLostUntil() clock.Network {
+	if gossip.getGapStart() >= gossip.lostUntil {
+		return 0
+	}
+	return gossip.lostUntil
 }
 
 // RecordProbes takes the outcome of sampleCount uniform probes. missedUntil has the
@@ -79,6 +95,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNe
 		check.catchingUpAt = now.Network
 	} else if from >= check.catchingUpAt {
 		*check = gapCheck{}
+		gossip.lostUntil = 0 // it is in the future if network time has stepped back
 		return false, false
 	}
 	getClaim := func(l *link) clock.Network {
@@ -101,7 +118,20 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNe
 	}
 	isDenied := check.denialScore >= denialProofScore
 	isContested := claimCount >= witnessCount && gossip.countLinks((*link).isEvidence)-claimCount < quorum
-	return now.Local < check.witnessesDueAt || isContested || !isDenied && !check.isClaimProven, isContested && isDenied
+	check.isUndecided = now.Local < check.witnessesDueAt || isContested || !isDenied && !check.isClaimProven
+	return check.isUndecided, isContested && isDenied
+}
+
+// extendTimeGap tells readers that a catch-up with a time gap has left out orphans which may be
+// accepted broadcasts. MissedUntil stays, because the neighbors still have everything else.
+func (gossip *Gossip) extendTimeGap(now clock.Instant, declined *repair) {
+	check := &gossip.gapCheck
+	if !check.isClaimProven || declined.deliveredCount == 0 || declined.orphan.AddedAt <= check.extendedAt {
+		return
+	}
+	check.extendedAt = now.Local
+	gossip.Log.AppendGap(inbox.Gap{From: gossip.getGapStart(), Until: now.Network}, now.Network)
+	gossip.Counters.Increment(counter.GapRecorded)
 }
 
 // recordTimeGap tells readers and neighbors about a gap.

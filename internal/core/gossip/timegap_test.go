@@ -9,6 +9,7 @@ import (
 	"treecast/internal/core/counter"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
+	"treecast/internal/lab/memorylog"
 )
 
 // sampleClaims gives a peer that is catching up batchCount batches of 4 probes.
@@ -73,5 +74,26 @@ func TestLiarsAmongFewPeersCauseNoGapAndOnlyDelayProgress(t *testing.T) {
 	n.run(2 * time.Minute) // 2 claims in 5 replies are near the test's indifference point
 	if n.assertLogs(n.peers, chain...); n.countEvents(counter.GapRecorded) > 0 || n.now.Network.Sub(returned.log.Progress().CompleteUntil) > backlogLag {
 		t.Errorf("%d gaps, and progress is %+v; expected no gap and a complete log", n.countEvents(counter.GapRecorded), returned.log.Progress())
+	}
+}
+
+func TestReadersAreToldOfALossOnlyIfMostLogsAreLost(t *testing.T) {
+	for erasedCount, expectedGapCount := range map[int]uint64{1: 0, peerCount: peerCount} {
+		n := newNetwork(t)
+		n.release(n.peers[0], n.signChain(1)...)
+		n.run(time.Minute)
+		for _, erased := range n.peers[:erasedCount] {
+			lostUntil := erased.log.GetLoggedUntil()
+			erased.log = memorylog.New(erased.log.Salt())
+			erased.log.SetLostUntil(lostUntil)
+			n.start(erased.Self)
+		}
+		n.run(time.Minute)
+		if count := n.countEvents(counter.GapRecorded); count < expectedGapCount || expectedGapCount == 0 && count > 0 {
+			t.Errorf("%d erased logs gave %d gaps; expected %d", erasedCount, count, expectedGapCount)
+		}
+		if checked := n.peers[0]; checked.IsCatchingUp() || checked.getLostUntil() != 0 || checked.log.End() == 0 {
+			t.Errorf("with %d erased logs, peer 0 has %d entries and progress %+v", erasedCount, checked.log.End(), checked.log.Progress())
+		}
 	}
 }

@@ -153,7 +153,7 @@ func (inbox *Inbox) releaseOrphans(now clock.Network) {
 			continue
 		}
 		if body := inbox.orphans.takeBody(held); body != nil {
-			inbox.Add(clock.Instant{Local: held.addedAt, Network: now}, body)
+			inbox.Add(clock.Instant{Local: held.AddedAt, Network: now}, body)
 		}
 	}
 }

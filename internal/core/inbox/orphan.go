@@ -28,15 +28,14 @@ const (
 type Orphan struct {
 	Fingerprint, Predecessor message.Fingerprint
 	Tag                      message.Tag
-	// WasDeclined is set by gossip when a repair for this orphan ends in a decline.
-	WasDeclined bool
 	// IsPostponed is set by gossip when it leaves this orphan to a history stream.
 	IsPostponed bool
-	sequence    uint32
+	AddedAt     clock.Local
+	// sequence and finalSequence are those of the message.
+	sequence, finalSequence uint32
 	// body is nil once maxOrphanBodySize has forced it out.
 	body                *message.Message
 	key, predecessorKey message.Key
-	addedAt             clock.Local
 }
 
 type orphanSet struct {
@@ -92,18 +91,37 @@ func (inbox *Inbox) GetOrphan(key message.Key) *Orphan { return inbox.orphans.by
 // ListOrphans returns the orphans, oldest first. The result is valid until the Inbox changes.
 func (inbox *Inbox) ListOrphans() []*Orphan { return inbox.orphans.byAge }
 
+// IsFinal reports whether an orphan that descends from the missing message with key says
+// that this message is final. Its sender then no longer retries it.
+func (inbox *Inbox) IsFinal(key message.Key) bool {
+	byPredecessor := inbox.orphans.byPredecessor
+	queue := slices.Clone(byPredecessor[key])
+	if len(queue) == 0 {
+		return false
+	}
+	missingSequence := queue[0].sequence - 1
+	for ; len(queue) > 0; queue = queue[1:] {
+		if queue[0].finalSequence >= missingSequence {
+			return true
+		}
+		queue = append(queue, byPredecessor[queue[0].key]...)
+	}
+	return false
+}
+
 func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.Message) Result {
 	set := &inbox.orphans
 	if len(set.byAge) == maxOrphanCount {
 		inbox.counters.Increment(counter.OrphanEvicted)
-		if now.Sub(set.byAge[0].addedAt) < minOrphanAge {
+		if now.Sub(set.byAge[0].AddedAt) < minOrphanAge {
 			return ResultDeferred
 		}
 		set.remove(set.byAge[0])
 	}
 	held := &Orphan{
 		Fingerprint: added.Fingerprint(), Predecessor: added.PredecessorFingerprint(), Tag: added.Tag(), sequence: added.Sequence(),
-		body: added, key: key, predecessorKey: inbox.GetKey(added.PredecessorFingerprint()), addedAt: now,
+		body: added, key: key, predecessorKey: inbox.GetKey(added.PredecessorFingerprint()), AddedAt: now,
+		finalSequence: added.FinalSequence(),
 	}
 	set.byKey[key] = held
 	set.byPredecessor[held.predecessorKey] = append(set.byPredecessor[held.predecessorKey], held)

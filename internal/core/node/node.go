@@ -123,7 +123,7 @@ func New(config Config, now clock.Local) *Node {
 	}, now)
 	node.rosters, node.prober.RecordBatch = node.gossip.Rosters, node.gossip.RecordProbes
 	node.outbox = outbox.New(outbox.Config{
-		Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator(), IsSpreadPastDeclines: node.gossip.IsSpreadPastDeclines,
+		Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator(),
 		RateSpread: node.gossip.RateSpread,
 	}, config.Outbox, now, now.Add(duties.GetMaxReleaseDelay()))
 	node.relay = relay.New(relay.Config{

@@ -40,6 +40,7 @@ func (outbox *Outbox) TakeAttempt(offer relay.Offer) relay.Content {
 		started := outbox.entries[index]
 		started.attemptsLeft, started.isBurstDue = outbox.getBurstSize(started), false
 		started.burstCount, started.precededStrictMode = started.burstCount+1, false
+		started.isReadySinceBurst = true
 		if outbox.conditions.IsBeyondFaultBound {
 			started.outageBurstCount++
 		}
@@ -124,8 +125,7 @@ func (outbox *Outbox) readLogState(pending *entry) (logState, error) {
 		return logState{hasReturned: outbox.Inbox.HasOrphan(key)}, err
 	}
 	state, progress := logState{position: position, isLogged: true, hasReturned: true}, outbox.Log.Progress()
-	state.isPassed = position < progress.SpreadEnd ||
-		outbox.IsSpreadPastDeclines != nil && outbox.IsSpreadPastDeclines(position, pending.Receipt.Tag)
+	state.isPassed = position < progress.SpreadEnd
 	if state.isSpread = state.isPassed; state.isPassed && !pending.isSpread {
 		logged, err := outbox.Log.ReadMessage(position)
 		if err != nil {
@@ -150,6 +150,10 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	}
 	if outbox.conditions.isCutOff() {
 		pending.evidenceExpiresAt = 0 // the neighbors may lose their disks during an outage
+	}
+	if !isReady {
+		// The message may have returned in a minority partition, whatever the majority enforces.
+		pending.isReadySinceBurst, pending.precededStrictMode = false, false
 	}
 	state, err := outbox.readLogState(pending)
 	if err != nil {
@@ -189,7 +193,9 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		return
 	}
 	pending.acceptAt, pending.wasChecked = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs)), true
-	pending.precededStrictMode = pending.precededStrictMode || state.hasReturned && !outbox.conditions.AreTokensEnforced
+	if state.hasReturned && pending.isReadySinceBurst && !outbox.conditions.AreTokensEnforced {
+		pending.precededStrictMode = true
+	}
 	// Neighbors also acknowledge what they have delivered and removed. Nodes that
 	// missed such a message cannot obtain it any more.
 	mayBeUnobtainable := pending.wasUnconfirmable || state.hasReturnedAfterGap ||

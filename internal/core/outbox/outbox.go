@@ -23,8 +23,6 @@ type Config struct {
 	Roster *roster.Roster
 	Inbox  *inbox.Inbox
 	Log    inbox.Log
-	// IsSpreadPastDeclines, if not nil, gives evidence for entries from SpreadEnd on.
-	IsSpreadPastDeclines func(inbox.Position, message.Tag) bool
 	// RateSpread says how many neighbors say that they hold a log entry.
 	RateSpread func(inbox.Position) inbox.Spread
 	Random     csprng.Source
@@ -124,8 +122,10 @@ type entry struct {
 	// hasTokenBurst: the latest burst carries withToken.
 	hasTokenBurst bool
 	// precededStrictMode: the message was back at an acceptance check after its latest
-	// burst, while tokens were not enforced.
-	precededStrictMode bool
+	// burst, while tokens were not enforced and isReadySinceBurst held.
+	precededStrictMode, isReadySinceBurst bool
+	// wasLoggedWithoutToken: the message was in the log when strict mode may have refused it elsewhere.
+	wasLoggedWithoutToken bool
 	// spread is the most that the neighbors' announcements have shown, and undoubtedAt
 	// the last time at which the broadcast was not waiting for more.
 	spread      inbox.Spread

@@ -18,6 +18,8 @@ const (
 	// The pending broadcasts are bounded per tree and round, and in total.
 	maxPendingPerTree = 64
 	maxPendingCount   = 2048
+	// A successor always says that a broadcast is final once it has been so for maxFinalAge.
+	maxFinalAge = 30 * time.Second
 	// busyRetryDelay is suggested when the cause of busy has no known end.
 	busyRetryDelay = 2 * time.Second
 )
@@ -42,7 +44,8 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity()); err != nil {
 		return Receipt{}, err
 	}
-	signed, err := message.Sign(outbox.Roster.NetworkID(), channel.Key, channel.Last, outbox.drawHour(now), submission.Payload)
+	signed, err := message.SignWithFinalSequence(outbox.Roster.NetworkID(), channel.Key, channel.Last,
+		outbox.drawFinalSequence(channel), outbox.drawHour(now), submission.Payload)
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
@@ -109,4 +112,17 @@ func (outbox *Outbox) checkCapacity() error {
 		return &BusyError{"the network is at its maximum broadcast rate", busyRetryDelay}
 	}
 	return nil
+}
+
+// drawFinalSequence returns a sequence up to which all broadcasts of channel have been final for
+// a random time. Colluding neighbors can delay an acceptance, which an exact value would show.
+func (outbox *Outbox) drawFinalSequence(channel Channel) uint32 {
+	latest := outbox.tickedAt.Add(-time.Duration(outbox.random.Int64N(int64(maxFinalAge))))
+	for _, earlier := range outbox.entries {
+		finishedAt := earlier.forgetAt.Add(-getReceiptLifetime(earlier.Receipt.State))
+		if earlier.Receipt.Tag == channel.Tag && (!earlier.isFinal() || finishedAt > latest) {
+			return earlier.Receipt.Sequence - 1
+		}
+	}
+	return channel.Last.Sequence
 }

@@ -161,3 +161,17 @@ func TestBusyNamesItsCauseAndUsesNoSequence(t *testing.T) {
 		}
 	}
 }
+
+func TestMessageStatesUpToWhereItsChannelIsFinal(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit("a"), f.submit("a")
+	f.runUntil(burstSize + treeRounds)
+	f.receive(first)
+	f.confirmSpread()
+	f.runUntil(acceptRound + acceptRounds)
+	f.assertState(first, outbox.StateAccepted)
+	f.runUntil(acceptRound + acceptRounds + 30)
+	if third := f.submit("a"); second.FinalSequence() != 0 || third.FinalSequence() != 1 {
+		t.Errorf("the final sequences are %d and %d; expected 0 and 1", second.FinalSequence(), third.FinalSequence())
+	}
+}

@@ -62,13 +62,15 @@ func (outbox *Outbox) reviewFlood(now clock.Local, pending *entry, position inbo
 	lacksToken := outbox.lacksToken(pending)
 	if isLogged {
 		pending.spread = max(pending.spread, outbox.RateSpread(position))
+		pending.wasLoggedWithoutToken = pending.wasLoggedWithoutToken || lacksToken
 	}
 	isDoubted := isLogged && position < outbox.Log.Progress().FloodEnd && pending.spread < inbox.SpreadQuorum
 	if !isDoubted || lacksToken || outbox.conditions.NotReadyReason != "" {
 		pending.undoubtedAt = now
 	}
+	// Only a quorum of holders shows that a burst with a token has arrived after one without.
 	return floodDoubt{
-		needsBurst: lacksToken || isDoubted && pending.spread < inbox.SpreadCorroborated,
+		needsBurst: lacksToken || isDoubted && (pending.spread < inbox.SpreadCorroborated || pending.wasLoggedWithoutToken),
 		isUnproven: lacksToken || isDoubted,
 		isTimedOut: now.Sub(pending.undoubtedAt) > floodEvidenceTimeout,
 	}

@@ -82,3 +82,22 @@ func TestFloodAdmitsOneSubmissionPerToken(t *testing.T) {
 		}
 	}
 }
+
+func TestMessageThatReturnedInAMinorityIsRepeatedWithAToken(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize + treeRounds)
+	f.receive(sent)
+	f.SetConditions(outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1, NotReadyReason: "no majority"})
+	f.runUntil(acceptRound + acceptRounds)
+	f.spread = inbox.SpreadCorroborated
+	f.acknowledgeDuringFlood()
+	f.startFlood(1, true)
+	f.runUntil(60)
+	if count := len(f.attemptRounds[sent.ID()]); count < 3*burstSize || f.Wallet.CountTokens() != 0 {
+		t.Errorf("%d attempts left %d tokens; expected repeated bursts with the token", count, f.Wallet.CountTokens())
+	}
+	f.spread = inbox.SpreadQuorum
+	f.runUntil(80)
+	f.assertState(sent, outbox.StateAccepted)
+}

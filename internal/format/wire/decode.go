@@ -114,10 +114,11 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			First: reader.readMemberIndex(), End: reader.readMemberIndex(), Records: reader.readSizedBytes("chunk size", roster.MaxChunkSize),
 		}}
 	}
-	frame.Declines = readList(reader, parts&hasDeclines, "decline count", MaxDeclineCount, func() (tag message.Tag) {
-		copy(tag[:], reader.readBytes(len(tag)))
-		return tag
-	})
+	if parts&hasDeclinedEnd != 0 {
+		if frame.DeclinedEnd = reader.readPosition(); frame.DeclinedEnd == 0 && reader.err == nil {
+			reader.err = errors.New("declined end is 0; expected the part to be absent")
+		}
+	}
 	if parts&hasListingRequest != 0 {
 		frame.ListingRequest = &ListingRequest{From: reader.readTime(), First: reader.readPosition()}
 	}

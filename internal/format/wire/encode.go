@@ -22,7 +22,7 @@ const (
 	hasRosterOffer
 	hasRosterRequest
 	hasRosterChunk
-	hasDeclines
+	hasDeclinedEnd
 	hasListingRequest
 	hasListing
 	hasAncestorQueries
@@ -59,7 +59,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
 		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
 		len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
-		len(frame.Declines) > 0, frame.ListingRequest != nil, frame.Listing != nil,
+		frame.DeclinedEnd > 0, frame.ListingRequest != nil, frame.Listing != nil,
 		len(frame.AncestorQueries) > 0, len(frame.Ancestors) > 0, frame.HistoryEnd != 0,
 		len(frame.UnknownFields) > 0,
 	} {
@@ -124,9 +124,8 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	writer.writeCount(len(frame.Bitmap))
 	writer.writeBytes(frame.Bitmap)
 	writer.writeRosterParts(frame)
-	writer.writeCount(len(frame.Declines))
-	for index := range frame.Declines {
-		writer.writeBytes(frame.Declines[index][:])
+	if frame.DeclinedEnd > 0 {
+		writer.writeVarint(frame.DeclinedEnd)
 	}
 	writer.writeListingParts(frame)
 	writer.writeCatchUpParts(frame)

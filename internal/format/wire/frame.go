@@ -23,8 +23,6 @@ const (
 	MaxRequestCount = 48
 	// MaxQueryCount bounds Queries, and also Answers and AncestorQueries.
 	MaxQueryCount = 64
-	// MaxDeclineCount bounds Declines, over all frames of a link.
-	MaxDeclineCount = 64
 	// MaxListingCount bounds Listing.Keys.
 	MaxListingCount = 1024
 	// MaxAncestorCount bounds Ancestors.
@@ -79,8 +77,9 @@ type Frame struct {
 	RosterOffer   *RosterOffer
 	RosterRequest *RosterRequest
 	RosterChunk   *RosterChunk
-	// Declines are channels that Status.Settled no longer covers on this link.
-	Declines []message.Tag
+	// DeclinedEnd, unless it is 0, says that Status.Settled passes entries before this
+	// position of the receiver's log that the sender could not deliver.
+	DeclinedEnd uint64
 	// Listing answers ListingRequest. One request may be unanswered at a time.
 	ListingRequest *ListingRequest
 	Listing        *Listing
@@ -201,11 +200,16 @@ type Presence uint8
 const (
 	// PresenceUnknown: the node has not delivered the message.
 	PresenceUnknown Presence = iota
+	// PresenceMissed: the node has not delivered the message, which may lie in a time gap of its log.
+	PresenceMissed
 	// PresenceRemoved: the node has delivered the message, and retention has removed it.
 	PresenceRemoved
 	// PresenceLogged: the body is at Answer.Position of the node's log.
 	PresenceLogged
 )
+
+// IsDelivered reports whether the node has delivered the message.
+func (presence Presence) IsDelivered() bool { return presence >= PresenceRemoved }
 
 // Answer answers one query.
 type Answer struct {

@@ -28,15 +28,15 @@ func newFullFrame(payloadSize int) *wire.Frame {
 	channel, positions := messagetest.NewChannel(network, "a"), [wire.StreamCount]uint64{maxPosition, maxPosition, maxPosition}
 	channel.Sign(1, "first")
 	return &wire.Frame{
-		Hello:    &wire.Hello{Salt: math.MaxUint64, CompleteUntil: math.MaxInt64, IsQuiet: true},
-		Range:    &wire.Range{First: positions, MissedUntil: math.MaxInt64},
-		Status:   &wire.Status{Settled: positions, AnnouncedUntil: math.MaxInt64, HopSuccess: 255, IsCaughtUp: true, RosterSerial: maxPosition},
-		Runs:     []wire.Run{{Stream: wire.StreamHistory, First: maxPosition, Hour: math.MaxUint32, ShortIDs: []message.ShortID{math.MaxUint64}}},
-		Requests: []wire.Request{{Stream: wire.StreamOrphan, IsTokenRequired: true, Position: maxPosition}},
-		Bodies:   []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
-		Queries:  []message.Fingerprint{{Hour: math.MaxUint32, High: 1, Low: 2}},
-		Answers:  []wire.Answer{{Presence: wire.PresenceLogged, Position: maxPosition}},
-		Declines: []message.Tag{{1}},
+		Hello:       &wire.Hello{Salt: math.MaxUint64, CompleteUntil: math.MaxInt64, IsQuiet: true},
+		Range:       &wire.Range{First: positions, MissedUntil: math.MaxInt64},
+		Status:      &wire.Status{Settled: positions, AnnouncedUntil: math.MaxInt64, HopSuccess: 255, IsCaughtUp: true, RosterSerial: maxPosition},
+		Runs:        []wire.Run{{Stream: wire.StreamHistory, First: maxPosition, Hour: math.MaxUint32, ShortIDs: []message.ShortID{math.MaxUint64}}},
+		Requests:    []wire.Request{{Stream: wire.StreamOrphan, IsTokenRequired: true, Position: maxPosition}},
+		Bodies:      []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
+		Queries:     []message.Fingerprint{{Hour: math.MaxUint32, High: 1, Low: 2}},
+		Answers:     []wire.Answer{{Presence: wire.PresenceLogged, Position: maxPosition}},
+		DeclinedEnd: maxPosition,
 
 		Bitmap:         []byte{1},
 		UnknownFields:  []extension.Field{{Tag: 1}, {Tag: extension.Critical - 1, Value: []byte("value")}},
@@ -66,10 +66,10 @@ func TestFramesRoundTrip(t *testing.T) {
 			Requests: drawList(t, "requests", rapid.Custom(func(t *rapid.T) wire.Request {
 				return wire.Request{Stream: stream.Draw(t, "stream"), Position: position.Draw(t, "position")}
 			})),
-			Bodies:   drawList(t, "bodies", rapid.SampledFrom([]*message.Message{nil, full.Bodies[0]})),
-			Queries:  drawList(t, "queries", rapid.Make[message.Fingerprint]()),
-			Answers:  drawList(t, "answers", rapid.SampledFrom([]wire.Answer{{}, {Presence: wire.PresenceRemoved}, full.Answers[0]})),
-			Declines: drawList(t, "declines", rapid.SampledFrom(full.Declines)),
+			Bodies:      drawList(t, "bodies", rapid.SampledFrom([]*message.Message{nil, full.Bodies[0]})),
+			Queries:     drawList(t, "queries", rapid.Make[message.Fingerprint]()),
+			Answers:     drawList(t, "answers", rapid.SampledFrom([]wire.Answer{{}, {Presence: wire.PresenceRemoved}, full.Answers[0]})),
+			DeclinedEnd: rapid.SampledFrom([]uint64{0, full.DeclinedEnd}).Draw(t, "declined end"),
 
 			UnknownFields:  rapid.SampledFrom([][]extension.Field{nil, full.UnknownFields}).Draw(t, "fields"),
 			Bitmap:         drawList(t, "bitmap", rapid.Byte()),
@@ -100,7 +100,6 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.Runs = slices.Repeat(frame.Runs, wire.MaxAnnouncedCount)
 	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, wire.MaxRequestCount), slices.Repeat(frame.Bodies, wire.MaxRequestCount)
 	frame.Queries, frame.Answers = slices.Repeat(frame.Queries, wire.MaxQueryCount), slices.Repeat(frame.Answers, wire.MaxQueryCount)
-	frame.Declines = slices.Repeat(frame.Declines, wire.MaxDeclineCount)
 	frame.AncestorQueries = slices.Repeat(frame.AncestorQueries, wire.MaxQueryCount)
 	frame.Ancestors = slices.Repeat(frame.Ancestors, wire.MaxAncestorCount)
 	frame.Listing.Keys = slices.Repeat(frame.Listing.Keys, wire.MaxListingCount/2)

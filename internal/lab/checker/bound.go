@@ -77,6 +77,20 @@ func (checker *Checker) isErased(number int) bool {
 	return hasMissedRestore && !tally.IsBelowBound()
 }
 
+// hasLostTooManyLogs reports whether the adversarial peers and those that restarted with an
+// empty or old disk reach the fault bound.
+func (checker *Checker) hasLostTooManyLogs() bool {
+	tally, hasAnyReset := checker.plan.NewFaultTally(), false
+	for peer := range roster.Index(len(checker.recorders)) {
+		recorder := &checker.recorders[peer]
+		hasAnyReset = hasAnyReset || len(recorder.logResets) > 0
+		if len(recorder.logResets) > 0 || !recorder.isHonest {
+			tally.Add(peer, 1)
+		}
+	}
+	return hasAnyReset && !tally.IsBelowBound()
+}
+
 // hasHolder reports whether a peer that has a broadcast was present for
 // DeliveryDeadline at some time after lostAt, before retention by age removed it.
 func (checker *Checker) hasHolder(number int, lostAt time.Duration) bool {

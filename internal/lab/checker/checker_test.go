@@ -221,9 +221,27 @@ func TestEachCheck(t *testing.T) {
 			f.setAbsent(350, AbsencePaused, 20*second, 30*second)
 			f.deliver(0, 999, 60*second, 0)
 		}},
-		{"every disk is lost", "", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(1000, 50*second) }},
+		{"every disk is lost without a gap", "P1 peers that returned", func(f *fixture) {
+			f.accept(0)
+			f.deliverToAll(0)
+			f.eraseLogs(1000, 50*second)
+		}},
+		{"every disk is lost, and readers are told", "", func(f *fixture) {
+			f.plan.RequiresRecovery = true
+			f.accept(0)
+			f.deliverToAll(0)
+			f.eraseLogs(1000, 50*second)
+			for peer := range f.recorders {
+				f.recorders[peer].RecordTimeGap(-forever, 50*second)
+			}
+		}},
+		{"gap after few disks are lost", "P1 gaps although", func(f *fixture) {
+			f.plan.RequiresRecovery = true
+			f.eraseLogs(300, 50*second)
+			f.recorders[0].RecordTimeGap(-forever, 50*second)
+		}},
 		{"one disk survives", "P1 peers that returned", func(f *fixture) { f.accept(0); f.deliverToAll(0); f.eraseLogs(999, 50*second) }},
-		{"the only disk that survives stays offline", "", func(f *fixture) {
+		{"the only disk that survives stays offline", "P1 peers that returned", func(f *fixture) {
 			f.accept(0)
 			f.deliverToAll(0)
 			f.eraseLogs(999, 50*second)

@@ -26,7 +26,7 @@ func (checker *Checker) IsDrained(now time.Duration) bool {
 			if recorder.hasLogged(number) || recorder.hasGapFor(record) {
 				continue
 			}
-			if now < record.acceptedAt+DeliveryDeadline || recorder.mustCatchUpOn(record, excesses) && !checker.isErased(number) {
+			if now < record.acceptedAt+DeliveryDeadline || recorder.mustCatchUpOn(record, excesses) {
 				return false
 			}
 		}

@@ -33,9 +33,11 @@ func (report *Report) addViolation(promise, description string, found finding) i
 // checkCatchUp checks the peers that were away and are present at the end.
 func (checker *Checker) checkCatchUp(report *Report, excesses excesses, end time.Duration) {
 	accepted := checker.listAccepted()
-	acceptedCount := len(accepted)
-	accepted = slices.DeleteFunc(accepted, checker.isErased)
-	report.Erased = acceptedCount - len(accepted)
+	for _, number := range accepted {
+		if checker.isErased(number) {
+			report.Erased++ // every peer must show a gap for it
+		}
+	}
 	missing := make([]finding, len(checker.recorders))
 	forEachInParallel(len(missing), func() func(int) {
 		return func(peer int) {
@@ -173,12 +175,12 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach) {
 	report.addViolation("P5", "valid submissions refused with an unexpected error", invalid)
 }
 
-// checkRecovery applies require_recovery: without a retention limit or an expiry, nothing
-// justifies giving up on a broadcast, or a gap.
+// checkRecovery applies require_recovery: without a retention limit, an expiry or a loss of
+// logs beyond the fault bound, nothing justifies giving up on a broadcast, or a gap.
 func (checker *Checker) checkRecovery(report *Report) {
 	plan := checker.plan
 	canExpire := plan.Deadline >= time.Duration(plan.Parameters.MessageLifetimeHours)*time.Hour
-	if !plan.RequiresRecovery || plan.Retention != (scenario.Retention{}) || canExpire {
+	if !plan.RequiresRecovery || plan.Retention != (scenario.Retention{}) || canExpire || checker.hasLostTooManyLogs() {
 		return
 	}
 	var failed, gaps finding

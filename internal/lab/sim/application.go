@@ -192,9 +192,17 @@ func (peer *peer) recordGap(gap inbox.Gap) {
 }
 
 // getLatestTrueTime converts the end of a gap for the checker, which uses true time.
-// Network time is a median of clocks, and so errs by up to their spread.
+// Network time is a median of clocks, and so errs by up to their spread. It also follows
+// a step of all clocks.
 func (peer *peer) getLatestTrueTime(until clock.Network) time.Duration {
-	return until.Sub(clock.Network(epoch)) + peer.simulation.plan.Clock.Spread.Duration()
+	plan := peer.simulation.plan
+	latest := until.Sub(clock.Network(epoch)) + plan.Clock.Spread.Duration()
+	for _, fault := range plan.Faults {
+		if fault.Kind == scenario.FaultClockStep && fault.Share == 1 {
+			latest -= min(fault.Step.Duration(), 0)
+		}
+	}
+	return min(latest, peer.now+plan.Clock.Spread.Duration())
 }
 
 // resolveMessage verifies a payload. With the real cipher suite every peer has
