@@ -238,7 +238,6 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 	checkNoError(t, f.set("max_channel_length=default"))
 	checkParameters := func(signed *roster.Roster, minDelay time.Duration) {
 		expected := roster.NewDefaultParameters(signed.ActiveCount())
-		expected.RoundMs = roster.NewDefaultParameters(designMemberCount).RoundMs
 		if expected.MaxBroadcastRate = 300; !reflect.DeepEqual(signed.Parameters, expected) {
 			t.Errorf("with %d members the parameters are %+v; expected %+v", signed.ActiveCount(), signed.Parameters, expected)
 		}
@@ -271,7 +270,7 @@ func TestRefusedParametersChangeNothing(t *testing.T) {
 		"fanout=3,3,3":            "would name the sender of",
 		"retry_delay_ms=500":      "a retry would reveal",
 		"max_channel_length=4":    "above 3 it would break the anonymity promise",
-		"round_ms=500":            "running nodes cannot apply it",
+		"parity_fragments=2":      "running nodes cannot apply it",
 		"batch_size=0":            "expected 1 to 1024",
 		"batch_size=1,000":        "expected a number",
 		"batch_size=9999999999":   "expected a number",

@@ -68,8 +68,6 @@ func formatParameters(parameters roster.Parameters) (values []Override) {
 // resolveParameters returns the defaults for memberCount with the overrides applied.
 func (network Network) resolveParameters(memberCount int) (roster.Parameters, error) {
 	parameters := roster.NewDefaultParameters(memberCount)
-	// A running network cannot change its round, so it starts with that of a large one.
-	parameters.RoundMs = roster.NewDefaultParameters(designMemberCount).RoundMs
 	err := parameters.Override(func() error {
 		for _, override := range network.Overrides {
 			if err := override.apply(&parameters); err != nil {

@@ -17,7 +17,7 @@ const tokenKeyLifetime = 7 * 24 * time.Hour
 func chooseTokenKey(now time.Time, newest *roster.Roster, members []roster.Member) (roster.TokenKey, error) {
 	if newest != nil && newest.HasTokens() {
 		directory, _ := newest.Directory()
-		activatedAt := time.UnixMilli(int64(newest.ActivationRound) * int64(newest.Parameters.RoundMs))
+		activatedAt := time.Unix(0, int64(newest.GetActivation()))
 		isCurrent := newest.ActivationRound == 0 || !activatedAt.Before(now.Truncate(tokenKeyLifetime))
 		if isCurrent && slices.ContainsFunc(members, func(member roster.Member) bool {
 			return member.IsDirectory && member.Keys.Transport == newest.Member(directory).Keys.Transport

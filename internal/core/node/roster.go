@@ -25,7 +25,7 @@ const maxReactivationWait = time.Minute
 // time for which no node has a roster. The operator's signature bounds it, so a wrong time
 // in the log cannot outlast a restart.
 func getEarliestTime(config Config) clock.Network {
-	activation := schedule.NewTimetable(config.Roster.Parameters).GetRoundStart(config.Roster.ActivationRound)
+	activation := config.Roster.GetActivation()
 	return min(activation, config.Log.Progress().CompleteUntil)
 }
 
@@ -62,7 +62,7 @@ func (node *Node) activateRoster() {
 	if !node.clock.IsSynchronized() && node.now.Local.Sub(node.startedAt) < localActivationDelay {
 		return
 	}
-	next := node.rosters.Activate(node.getRound())
+	next := node.rosters.Activate(node.now.Network)
 	if next == nil {
 		return
 	}
@@ -94,9 +94,7 @@ func (node *Node) updateMonitor() {
 // force. No part of a running node can return to an older roster, whose onion key it has erased.
 func (node *Node) needsRestart() bool {
 	return node.clock.IsSettled() && node.prober.HasMajority() &&
-		node.rosters.IsPreviousInForce(node.relay.Schedule.GetRound(node.now.Network.Add(maxReactivationWait)))
+		node.rosters.IsPreviousInForce(node.now.Network.Add(maxReactivationWait))
 }
 
-func (node *Node) hasStaleRoster() bool { return node.rosters.IsStale(node.getRound()) }
-
-func (node *Node) getRound() uint64 { return node.relay.Schedule.GetRound(node.now.Network) }
+func (node *Node) hasStaleRoster() bool { return node.rosters.IsStale(node.now.Network) }

@@ -103,7 +103,7 @@ func (status *Status) MayBeCutOff() bool {
 // findObstacle returns the first reason why the node is not ready.
 func (node *Node) findObstacle() (Warning, bool) {
 	switch {
-	case node.rosters.IsRevoked(node.getRound()):
+	case node.rosters.IsRevoked(node.now.Network):
 		return warningRevoked, true
 	case !node.clock.IsSynchronized():
 		return warningClockUnsynchronized, true

@@ -18,7 +18,7 @@ func TestLateBitmapThatOnlyRenewsTheHopSuccessIsASplit(t *testing.T) {
 		node := New(Config{
 			Roster: network.Roster, HeaderCipher: onion.NewHPKECipher(network.Roster, network.Keys[0].Onion), Log: memorylog.New(0), UploadMbitPerSecond: 20,
 		}, now)
-		tree := emittedTree{schedule: node.relay.Schedule, round: node.getRound()}
+		tree := emittedTree{schedule: node.relay.Schedule, round: node.relay.Schedule.GetRound(node.now.Network)}
 		start := tree.schedule.GetRoundStart(tree.round)
 		for age, arrival := range map[time.Duration]clock.Network{commonAge: start.Add(-2 * time.Second), 5 * time.Second: start} {
 			findings := availability.Findings{IssuedAt: start.Add(-age), HopSuccess: 128}

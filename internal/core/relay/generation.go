@@ -22,6 +22,14 @@ type generation struct {
 // AddRoster applies members to the rounds from its ActivationRound on. Batches of
 // those rounds that are open already lose their cells.
 func (relay *Relay) AddRoster(now clock.Network, members *roster.Roster, headerCipher onion.HeaderCipher) {
+	relay.startSuccessor(now)
+	if members.Parameters.RoundMs != relay.Roster.Parameters.RoundMs {
+		successor := relay.Config
+		successor.Roster, successor.Schedule, successor.HeaderCipher = members, schedule.New(members), headerCipher
+		relay.successor = &successor
+		return
+	}
+	relay.successor = nil
 	first := members.ActivationRound
 	relay.Roster, relay.Schedule, relay.HeaderCipher = members, schedule.New(members), headerCipher
 	relay.generations = slices.DeleteFunc(relay.generations, func(old *generation) bool { return old.ActivationRound >= first })
@@ -30,6 +38,14 @@ func (relay *Relay) AddRoster(now clock.Network, members *roster.Roster, headerC
 	if relay.nextOpenRound > first {
 		relay.nextOpenRound = first
 		relay.openRounds(now)
+	}
+}
+
+// startSuccessor starts anew once a roster with another round_ms is in force. Its rounds have
+// other numbers, so the trees that are under way are lost, and their senders retry.
+func (relay *Relay) startSuccessor(now clock.Network) {
+	if relay.successor != nil && now >= relay.successor.Roster.GetActivation() {
+		*relay = *New(*relay.successor)
 	}
 }
 

@@ -51,7 +51,9 @@ type Config struct {
 type Relay struct {
 	Config
 	generations []*generation // in ascending order of ActivationRound
-	random      *rand.Rand
+	// successor has a pending roster with another round_ms, or is nil.
+	successor *Config
+	random    *rand.Rand
 
 	nextEmitRound uint64
 	nextOpenRound uint64
@@ -75,6 +77,7 @@ func New(config Config) *Relay {
 // leaf. isMeasuring says that batch sizes reflect the network's state, and not
 // this node's isolation.
 func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
+	relay.startSuccessor(now.Network)
 	round := relay.Schedule.GetRound(now.Network)
 	if relay.nextEmitRound > relay.Schedule.GetRound(now.Network.Add(maxClockRetreat))+1 {
 		relay.nextEmitRound, relay.nextOpenRound, relay.batches = 0, 0, nil

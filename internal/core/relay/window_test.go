@@ -142,6 +142,25 @@ func TestLeavesShowNeitherTheRoundsNorTheDropsOfAWindow(t *testing.T) {
 	}
 }
 
+func TestRelaysFollowARosterWithAnotherRoundDuration(t *testing.T) {
+	t.Parallel()
+	network := newMergeNetwork(t)
+	network.run(time.Second)
+	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.Parameters.RoundMs = 150
+		header.ActivationRound = uint64(network.now.Add(3*time.Second)) / uint64(150*time.Millisecond)
+		return members
+	})
+	for self, member := range network.relays {
+		member.AddRoster(network.now, next, onion.NewHPKECipher(next, network.Keys[self].Onion))
+	}
+	network.send(t, "before", 1)
+	network.run(2 * time.Second)
+	if network.send(t, "after", 1); network.openedRound < next.ActivationRound {
+		t.Errorf("the window opened in round %d; expected %d or later", network.openedRound, next.ActivationRound)
+	}
+}
+
 func TestCoverMergesToo(t *testing.T) {
 	t.Parallel()
 	network := newMergeNetwork(t)

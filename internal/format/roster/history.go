@@ -1,6 +1,10 @@
 package roster
 
-import "fmt"
+import (
+	"fmt"
+
+	"treecast/internal/format/clock"
+)
 
 // History holds the rosters of one running member: the one in force, at most one
 // that is pending, and the previous one, as a base for neighbors that are behind.
@@ -58,7 +62,7 @@ func (history *History) RecordCertificate(next *Certificate) bool {
 	if history.GetNewest().CheckUpdate(next) != nil {
 		return false
 	}
-	if history.missing == nil || next.ActivationRound < history.missing.ActivationRound {
+	if history.missing == nil || next.GetActivation() < history.missing.GetActivation() {
 		history.missing = next
 	}
 	return next.upgradeError == nil && next.Serial > history.refusedSerial && !history.mustWait(next)
@@ -67,7 +71,7 @@ func (history *History) RecordCertificate(next *Certificate) bool {
 // mustWait reports whether the pending roster has rounds of its own before next.
 // Otherwise next replaces it, which lets the operator withdraw an update.
 func (history *History) mustWait(next *Certificate) bool {
-	return history.pending != nil && next.ActivationRound > history.pending.ActivationRound
+	return history.pending != nil && next.GetActivation() > history.pending.GetActivation()
 }
 
 // Add makes next the pending roster, or returns why it cannot.
@@ -95,32 +99,32 @@ func (history *History) Add(next *Roster) error {
 	return nil
 }
 
-// Activate puts the pending roster in force if round has reached its
-// ActivationRound, and returns it. Otherwise it returns nil.
-func (history *History) Activate(round uint64) *Roster {
-	if history.pending == nil || round < history.pending.ActivationRound {
+// Activate puts the pending roster in force if now has reached its
+// activation, and returns it. Otherwise it returns nil.
+func (history *History) Activate(now clock.Network) *Roster {
+	if history.pending == nil || now < history.pending.GetActivation() {
 		return nil
 	}
 	history.previous, history.current, history.pending = history.current, history.pending, nil
 	return history.current
 }
 
-// IsStale reports whether the rest of the network uses another roster in round.
-func (history *History) IsStale(round uint64) bool {
-	return round < history.current.ActivationRound || history.missing != nil && round >= history.missing.ActivationRound
+// IsStale reports whether the rest of the network uses another roster at now.
+func (history *History) IsStale(now clock.Network) bool {
+	return now < history.current.GetActivation() || history.missing != nil && now >= history.missing.GetActivation()
 }
 
-// IsPreviousInForce reports whether the rest of the network uses the previous roster in round,
+// IsPreviousInForce reports whether the rest of the network uses the previous roster at now,
 // and a new process would start from it. With a skipped serial, the network may use that one.
-func (history *History) IsPreviousInForce(round uint64) bool {
+func (history *History) IsPreviousInForce(now clock.Network) bool {
 	previous, current := history.previous, history.current
 	return previous != nil && history.pending == nil && previous.Serial+1 == current.Serial &&
-		previous.ActivationRound <= round && round < current.ActivationRound
+		previous.GetActivation() <= now && now < current.GetActivation()
 }
 
-// IsRevoked reports whether a roster that revokes this member is in force in round.
-func (history *History) IsRevoked(round uint64) bool {
-	return history.refused != nil && !history.refused.IsActive(history.self) && round >= history.refused.ActivationRound
+// IsRevoked reports whether a roster that revokes this member is in force at now.
+func (history *History) IsRevoked(now clock.Network) bool {
+	return history.refused != nil && !history.refused.IsActive(history.self) && now >= history.refused.GetActivation()
 }
 
 // GetUpgradeError returns why this build cannot use a roster that is newer than those held, or nil.

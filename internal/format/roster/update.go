@@ -3,7 +3,10 @@ package roster
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+
+	"treecast/internal/format/clock"
 )
 
 // Errors that a refused update wraps.
@@ -13,6 +16,13 @@ var (
 	// ErrMemberChanged: the update is valid, but this process cannot be its member.
 	ErrMemberChanged = errors.New("this node's entry has changed")
 )
+
+// GetActivation returns the start of ActivationRound. Unlike round numbers, it is
+// comparable between rosters that differ in round_ms.
+func (header Header) GetActivation() clock.Network {
+	roundDuration := uint64(ToDuration(max(header.Parameters.RoundMs, 1)))
+	return clock.Network(min(header.ActivationRound, math.MaxInt64/roundDuration) * roundDuration)
+}
 
 // CheckUpdate returns why running nodes cannot move from roster to next, or nil.
 // The rules are transitive, so a node may skip serials.
@@ -34,7 +44,6 @@ func CheckParameterChange(from, to Parameters) error {
 		from, to uint32
 		reason   string
 	}{
-		{"round_ms", from.RoundMs, to.RoundMs, "that renumbers all rounds"},
 		{"message_lifetime_hours", from.MessageLifetimeHours, to.MessageLifetimeHours, "nodes would disagree on which messages have expired"},
 		{"parity_fragments", from.ParityFragments, to.ParityFragments, "a datagram does not say which value its sender used"},
 	} {

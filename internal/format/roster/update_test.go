@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/rostertest"
@@ -34,6 +35,10 @@ func revokeChangeAndAppend(_ *roster.Header, members []roster.Member) []roster.M
 	return append(members, roster.Member{Keys: keys.NewMemberPrivate([keys.Size]byte{1}).Public()})
 }
 
+func getRoundStart(round uint64) clock.Network {
+	return roster.Header{ActivationRound: round, Parameters: roster.NewDefaultParameters(0)}.GetActivation()
+}
+
 func TestRevokedMemberKeepsItsIndexAndIsNoRelay(t *testing.T) {
 	network := rostertest.NewNetwork(t, 8, nil)
 	next := rostertest.SignUpdate(t, network.Operator, network.Roster, revokeChangeAndAppend)
@@ -49,7 +54,6 @@ func TestHistoryRefusesUnsafeUpdatesWithTheReason(t *testing.T) {
 	network := rostertest.NewNetwork(t, 8, nil)
 	for expected, edit := range map[string]updateEdit{
 		"serial 1":               editHeader(func(header *roster.Header) { header.Serial = 1 }),
-		"round_ms":               editHeader(func(header *roster.Header) { header.Parameters.RoundMs++ }),
 		"message_lifetime_hours": editHeader(func(header *roster.Header) { header.Parameters.MessageLifetimeHours++ }),
 		"parity_fragments":       editHeader(func(header *roster.Header) { header.Parameters.ParityFragments++ }),
 		"never removed":          func(_ *roster.Header, members []roster.Member) []roster.Member { return members[:7] },
@@ -64,8 +68,8 @@ func TestHistoryRefusesUnsafeUpdatesWithTheReason(t *testing.T) {
 			t.Errorf("got %v; expected a refusal that contains %q", err, expected)
 		}
 		// The rest of the network moves on only if the reason is this member's own.
-		if history.IsStale(0) != errors.Is(err, roster.ErrMemberChanged) || history.RecordCertificate(next.Certificate()) {
-			t.Errorf("%s: IsStale is %v, or the roster would be downloaded again", expected, history.IsStale(0))
+		if history.IsStale(getRoundStart(0)) != errors.Is(err, roster.ErrMemberChanged) || history.RecordCertificate(next.Certificate()) {
+			t.Errorf("%s: IsStale is %v, or the roster would be downloaded again", expected, history.IsStale(getRoundStart(0)))
 		}
 	}
 }
@@ -84,10 +88,10 @@ func TestHistoryHoldsOnePendingRoster(t *testing.T) {
 	if err := history.Add(later); !errors.Is(err, roster.ErrUpdatePending) {
 		t.Errorf("got %v; expected ErrUpdatePending", err)
 	}
-	if history.Activate(9) != nil || history.Activate(10) != replacement || history.IsStale(19) || !history.IsStale(20) {
+	if history.Activate(getRoundStart(9)) != nil || history.Activate(getRoundStart(10)) != replacement || history.IsStale(getRoundStart(19)) || !history.IsStale(getRoundStart(20)) {
 		t.Error("expected serial 3 in force from round 10, and stale from round 20")
 	}
-	if err := history.Add(later); err != nil || history.Activate(20) != later || history.IsStale(2000) {
+	if err := history.Add(later); err != nil || history.Activate(getRoundStart(20)) != later || history.IsStale(getRoundStart(2000)) {
 		t.Errorf("got %v; expected serial 4 in force from round 20", err)
 	}
 }
@@ -104,7 +108,7 @@ func TestHistoryReportsRevocationBehindPendingRoster(t *testing.T) {
 	if err := errors.Join(history.Add(pending), history.Add(revocation)); !errors.Is(err, roster.ErrMemberChanged) {
 		t.Errorf("got %v; expected ErrMemberChanged", err)
 	}
-	if history.Activate(10) != pending || history.IsRevoked(19) || !history.IsRevoked(20) {
+	if history.Activate(getRoundStart(10)) != pending || history.IsRevoked(getRoundStart(19)) || !history.IsRevoked(getRoundStart(20)) {
 		t.Error("expected the pending roster in force from round 10, and the revocation from round 20")
 	}
 }
@@ -136,18 +140,18 @@ func TestPreviousRosterIsInForceOnlyInItsRoundsAndWithoutASkippedSerial(t *testi
 			header.Serial, header.ActivationRound = serial, 100*serial
 			return members
 		})
-		if err := history.Add(next); err != nil || history.Activate(next.ActivationRound) != next {
+		if err := history.Add(next); err != nil || history.Activate(next.GetActivation()) != next {
 			t.Fatalf("roster %d is not in force (error: %v)", serial, err)
 		}
 	}
 	activateSerial(2)
 	activateSerial(3)
 	for round, expected := range map[uint64]bool{199: false, 200: true, 299: true, 300: false} {
-		if actual := history.IsPreviousInForce(round); actual != expected {
+		if actual := history.IsPreviousInForce(getRoundStart(round)); actual != expected {
 			t.Errorf("IsPreviousInForce(%d) is %t; expected %t", round, actual, expected)
 		}
 	}
-	if activateSerial(5); history.IsPreviousInForce(499) {
+	if activateSerial(5); history.IsPreviousInForce(getRoundStart(499)) {
 		t.Error("roster 3 counts as in force, although roster 4 may be")
 	}
 }

@@ -91,7 +91,7 @@ func TestRosterOfALaterReleaseRequiresAnUpgradeUntilItIsWithdrawn(t *testing.T) 
 			t.Fatal(err)
 		}
 		history := roster.NewHistory(network.Roster, 0)
-		if history.RecordCertificate(certificate) || history.IsStale(9) || !history.IsStale(10) {
+		if history.RecordCertificate(certificate) || history.IsStale(getRoundStart(9)) || !history.IsStale(getRoundStart(10)) {
 			t.Errorf("%s: expected no download, and a stale roster from round 10", name)
 		}
 		if err := history.GetUpgradeError(); err == nil || !strings.Contains(err.Error(), name) {
@@ -99,7 +99,7 @@ func TestRosterOfALaterReleaseRequiresAnUpgradeUntilItIsWithdrawn(t *testing.T) 
 		}
 		replacement := rostertest.SignUpdate(t, network.Operator, network.Roster,
 			editHeader(func(header *roster.Header) { header.Serial = 3 }))
-		if err := errors.Join(history.Add(replacement), history.GetUpgradeError()); err != nil || history.IsStale(10) {
+		if err := errors.Join(history.Add(replacement), history.GetUpgradeError()); err != nil || history.IsStale(getRoundStart(10)) {
 			t.Errorf("%s: got %v after a supported roster; expected no error", name, err)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"treecast/internal/admin/rotation"
 	"treecast/internal/core/node"
-	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/onion"
@@ -82,7 +81,7 @@ func (rotator *keyRotator) run(ctx context.Context, getState func() (*roster.Ros
 }
 
 func (rotator *keyRotator) advance(ctx context.Context, members *roster.Roster, now clock.Network) {
-	if schedule.NewTimetable(members.Parameters).GetRound(now) < members.ActivationRound {
+	if now < members.GetActivation() {
 		return // the node started from a roster that is not in force yet
 	}
 	entry, lifetime := members.Member(rotator.self), rotation.GetLifetime(members.Parameters)

@@ -69,7 +69,7 @@ func (watcher *keyWatcher) waitUntilInForce(ctx context.Context) bool {
 
 // GetActivationTime returns the network time at which a roster takes effect.
 func GetActivationTime(header roster.Header) time.Time {
-	return time.UnixMilli(int64(header.ActivationRound) * int64(header.Parameters.RoundMs))
+	return time.Unix(0, int64(header.GetActivation()))
 }
 
 // findListing asks the service and then searches the disk, to which gossip brings
@@ -129,7 +129,7 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 func (watcher *keyWatcher) findStoredListing() (first *roster.Header) {
 	for _, candidate := range mapStoredRosters(watcher.settings) {
 		index, isMember := candidate.FindMember(watcher.key.Identity)
-		if isMember && candidate.IsActive(index) && (first == nil || candidate.ActivationRound < first.ActivationRound) {
+		if isMember && candidate.IsActive(index) && (first == nil || candidate.GetActivation() < first.GetActivation()) {
 			first = new(candidate.Header)
 		}
 	}
