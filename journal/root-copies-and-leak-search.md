@@ -1,0 +1,61 @@
+# Counting root copies, and searching for leaks
+
+## The problem
+
+The lab reported that 2% of the channels of 32 are named among 2,000 peers. No estimator used the number of root copies that reach
+the leaves, although colluding first hops know whose copies they drop. Each earlier leak had been found by thinking of it.
+
+## The estimator
+
+All figures are from one log of `counted-copies.toml`, after 32 broadcasts.
+
+| Variant | Named |
+|---|---|
+| The best earlier estimator, `missed_attempt` | 2.3% |
+| Likelihoods from the shape, with three probabilities fitted to the log, but counting "no leaf" as an outcome of a release | 4.6% |
+| The same, given that some leaf was reached | 83% |
+| With the overdue rounds too | 87% |
+| Also fitting the share of a sender's cells that are path probes | 68% |
+
+The first fit went to a hop success of 3%, because the likelihood was divided by the probability of success and still contained failure.
+The last variant is worse, probably because the counts cannot tell that share from the loss of copies. It stays a constant.
+
+The prior on busy senders first used only traces, which ten layers hardly leave. It now weighs, for each peer, hypotheses for its share against
+all evidence of the other channels, in 16 folds. In its control that names 43% instead of 38%.
+
+Confidence was first reported for whichever estimator had the best margin of confident guesses. That picked estimators whose assumptions
+are false, such as one that was "50% confident" of 40% of the tips and right in 0.2%. It is now reported for the best estimator.
+
+## The limit
+
+| Peers | Channel of 3 | Of 4 |
+|---|---|---|
+| 2,000, with a fifth behind NATs and all colluders relaying | 1.6% (at most 2.2) | 3.1% (4.1) |
+| 1,000, the same | 3.3% (4.3) | 5.1% (6.8) |
+
+So the limit is 4, and 3 below 2,000 members. Existing rosters say 16 or 32. The options were:
+
+- Wait for the operator's next roster. An operator that is offline or not upgraded would leave the desks exposed.
+- Cap the limit in the node by the network's size. The lab would need a switch, real runs could not measure long channels, and a
+  later tree that permits 32 would lift the cap for rosters with the old tree too.
+- Cap the old field when a roster is parsed, and put longer limits into an extension field. That was chosen: no reader of the
+  parameter can miss it. Its cost is that such an old roster no longer encodes back to the same bytes.
+
+## The search
+
+Comparing the two logs is not enough. With one channel given to another sender, no cell or probe changes its number or time, but about 60%
+of the observations of frames do, at every peer, because other leaves release the message. The root-copy leak is in no single
+observation at all: the drops are equal in both runs, and only their relation to the message changes.
+
+So every channel changes its sender, and the test is a difference of differences between the two runs and the two candidates. It stays
+valid if the runs diverge, and gains power where they do not. One pair of runs then gives a sample per channel instead of one.
+
+- The first version attributed a plain leak to an irrelevant condition, the first bytes of the key, which helped by chance. Tests without a
+  condition now win near ties.
+- `stop_on_arrival` was missed until the round of a message's last cell was a feature. The features of messages are chosen by hand
+  to that extent, and a leak outside them is missed.
+- The negative control failed, and the finding was real: a sender is never the parent of its own leaf. That is 0.011 bit among 64 peers.
+
+Among 160 peers with the large networks' tree and rules and 1,366 channels, it found nothing under `relay`, under `reveal` or with tokens
+always required. Under `postpone` with first-hop drops it found only the root copies. With restarts it found 0.002 bit in a field of `Status`
+that differs after a start, which was taken for uptime. `leaks.toml` gave four findings in 3,201 channels, which the threat model lists.
