@@ -23,6 +23,9 @@ func fillLog(b *testing.B, store *Store, count, payloadSize int) {
 	}
 }
 
+// getSerial returns the serial that newMessage has put after the version, hour and sequence.
+func getSerial(stored *message.Message) int { return int(byteOrder.Uint64(stored.Bytes()[1+4+4:])) }
+
 func getHeapSize() float64 {
 	var statistics runtime.MemStats
 	runtime.GC()
@@ -47,10 +50,14 @@ func BenchmarkFullLog(b *testing.B) {
 	heapSize := getHeapSize() - emptyHeapSize
 
 	for _, lookup := range []struct {
-		name        string
-		first, step int
-	}{{"FindRecent", count - 1000, 1}, {"FindOld", 0, count / 2000}, {"FindMissing", count, 1}} {
-		keys := make([]message.Key, 1000)
+		name                  string
+		first, step, keyCount int
+	}{
+		// These are more keys than the cache of lookups holds.
+		{"FindOld", 0, count / 20_000, 10_000}, {"FindMissing", count, 1, 100_000},
+		{"FindRecent", count - 1000, 1, 1000},
+	} {
+		keys := make([]message.Key, lookup.keyCount)
 		for i := range keys {
 			keys[i] = getKey(log, newMessage(lookup.first+i*lookup.step, 1, message.MaxPayloadSize))
 		}
@@ -63,13 +70,14 @@ func BenchmarkFullLog(b *testing.B) {
 			}
 		})
 	}
-	b.Run("ReadOldMessage", func(b *testing.B) {
-		for i := 0; b.Loop(); i++ {
-			position := i * 7919 % (count / 2)
-			tag := readMessage(b, log, inbox.Position(position)).Tag()
-			requireEqual(b, "serial", byteOrder.Uint64(tag[:]), uint64(position))
-		}
-	})
+	for name, step := range map[string]int{"ReadOldMessage": 7919, "ReadConsecutiveMessages": 1} {
+		b.Run(name, func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				position := i * step % (count / 2)
+				requireEqual(b, "serial", getSerial(readMessage(b, log, inbox.Position(position))), position)
+			}
+		})
+	}
 	b.Run("PageAll", func(b *testing.B) {
 		requireNoError(b, store.log.commit())
 		b.SetBytes(int64(count) * message.MaxPayloadSize)
@@ -78,8 +86,8 @@ func BenchmarkFullLog(b *testing.B) {
 				entries, nextCursor, err := store.ReadEntries(after, 1000)
 				requireNoError(b, err)
 				for _, entry := range entries {
-					if tag := entry.Message.Tag(); byteOrder.Uint64(tag[:]) != uint64(position) {
-						b.Fatalf("position %d has the tag %v", position, tag)
+					if serial := getSerial(entry.Message); serial != position {
+						b.Fatalf("position %d has the serial %d", position, serial)
 					}
 					position++
 				}

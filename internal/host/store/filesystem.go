@@ -90,7 +90,7 @@ func readRange(files fileSystem, path string, offset int64, buffer []byte) error
 		count, err = opened.ReadAt(buffer, offset)
 	}
 	// A read stops at the first bad sector; the following ones may be intact.
-	for errors.Is(err, syscall.EIO) && opened != nil {
+	for errors.Is(err, syscall.EIO) && opened != nil && count < len(buffer) {
 		const pageSize = 4096
 		next := min(len(buffer), count+pageSize-int((offset+int64(count))%pageSize))
 		clear(buffer[count:next])
