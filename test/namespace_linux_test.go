@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -24,6 +25,8 @@ type namespace struct {
 	t    *testing.T
 	ctx  context.Context
 	home string
+	// executable runs in place of "treecast". A host takes that of its segment.
+	executable string
 	// calls run on the thread that is in the namespace. Its child processes inherit that.
 	calls    chan func()
 	threadID int
@@ -36,7 +39,7 @@ func newNamespace(ctx context.Context, t *testing.T) *namespace {
 			t.Skip(err)
 		}
 	}
-	created, started := &namespace{t: t, ctx: ctx, home: t.TempDir(), calls: make(chan func())}, make(chan error)
+	created, started := &namespace{t: t, ctx: ctx, home: t.TempDir(), executable: "treecast", calls: make(chan func())}, make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread ends with this goroutine.
 		created.threadID = syscall.Gettid()
@@ -54,6 +57,9 @@ func newNamespace(ctx context.Context, t *testing.T) *namespace {
 }
 
 func (space *namespace) startCommand(output *os.File, name string, arguments ...string) *exec.Cmd {
+	if name == "treecast" {
+		name = space.executable
+	}
 	command, started := exec.Command(name, arguments...), make(chan error)
 	command.Dir, command.Env = space.home, []string{"HOME=" + space.home, "PATH=" + os.Getenv("PATH"), "GOMAXPROCS=1"}
 	command.Stdout, command.Stderr, command.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -129,6 +135,7 @@ func (segment *segment) addHost(t *testing.T) *host {
 		namespace: newNamespace(segment.ctx, t), segment: segment, port: fmt.Sprint("port", number),
 		primaryIP: segment.getIP(byte(number)), secondIP: segment.getIP(byte(100 + number)),
 	}
+	added.executable = segment.executable
 	segment.runScript(fmt.Sprintf(`
 		ip link add name %[1]s mtu %[2]d type veth peer name eth0 mtu 1500 netns %[3]d
 		ip link set %[1]s master bridge0 up`, added.port, segment.portMTU, added.threadID))
@@ -182,9 +189,16 @@ func (host *host) stop() {
 	host.service = nil
 }
 
+// terminate ends the service as systemd does, and expects a clean exit.
+func (host *host) terminate() {
+	checkNoError(host.t, errors.Join(host.service.Process.Signal(syscall.SIGTERM), host.service.Wait()))
+}
+
+var operatorArguments = []string{"operator", "serve", "--activation-delay", "3s", "--canary-interval", "0"}
+
 func (host *host) startOperator(ip netip.Addr, flags ...string) {
 	host.run("treecast", append([]string{"operator", "init", "--address", ip.String()}, flags...)...)
-	host.start("operator", "serve", "--activation-delay", "3s", "--canary-interval", "0")
+	host.start(operatorArguments...)
 	host.waitForOutput("{", "operator", "status", "--json")
 }
 

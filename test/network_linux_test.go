@@ -138,7 +138,7 @@ func TestStatusNamesTheCause(t *testing.T) {
 	segment := newSegment(ctx, t, ipv4Prefix, 1500)
 	operator := segment.addHost(t)
 	operator.startOperator(operator.primaryIP)
-	relays, desks := addDesks(t, operator, 6, "yes"), addDesks(t, operator, 6, "no")
+	relays, desks := addDesks(t, operator, 6, "yes"), addDesks(t, operator, 7, "no")
 	memberCount := 1 + len(relays) + len(desks)
 	for _, desk := range slices.Concat(relays, desks) {
 		desk.waitUntilWorking(memberCount)
@@ -149,27 +149,30 @@ func TestStatusNamesTheCause(t *testing.T) {
 		{client.WarningTCPBlocked, "meta l4proto tcp drop;"},
 		{client.WarningUDPBlocked, "meta l4proto udp drop;"},
 		{client.WarningNetworkUnreachable, "drop;"},
+		{client.WarningMTUTooSmall, "udp length > 1000 drop;"},
 	} {
 		desks[index].setFirewall("output", fault.rules)
 		expectedCodes[desks[index]] = fault.code
 	}
-	narrow, revoked, original, moved := desks[3], desks[4], desks[5], relays[0]
+	narrow, revoked, moved := desks[4], desks[5], relays[0]
 	narrow.stop()
 	narrow.setPortMTU(1000)
 	narrow.start("node")
 	revoked.stop()
 	operator.run("treecast", "operator", "revoke", revoked.port)
-	duplicate := segment.addHost(t)
-	original.stop()
-	original.run("cp", "-a", ".treecast", duplicate.home)
-	original.start("node")
-	duplicate.start("node")
+	for _, original := range []*host{desks[6], relays[1]} {
+		duplicate := segment.addHost(t)
+		original.stop()
+		original.run("cp", "-a", ".treecast", duplicate.home)
+		original.start("node")
+		duplicate.start("node")
+		expectedCodes[original], expectedCodes[duplicate] = client.WarningDuplicateDesk, client.WarningDuplicateDesk
+	}
 	moved.changeIP("delete", moved.primaryIP, "")
 	moved.addSecondIP()
-	relays[1].waitUntilWorking(memberCount - 1)
+	relays[2].waitUntilWorking(memberCount - 1)
 	revoked.start("node")
 	expectedCodes[narrow], expectedCodes[revoked] = client.WarningMTUTooSmall, client.WarningNotListed
-	expectedCodes[original], expectedCodes[duplicate] = client.WarningDuplicateDesk, client.WarningDuplicateDesk
 	expectedCodes[moved] = client.WarningAddressChanged
 	for desk, code := range expectedCodes {
 		desk.waitForOutput("("+code+")", "status")
@@ -177,10 +180,10 @@ func TestStatusNamesTheCause(t *testing.T) {
 
 	// The others show no cause, and a cause ends with its fault.
 	narrow.setPortMTU(1500)
-	for _, desk := range desks[:3] {
+	for _, desk := range desks[:4] {
 		desk.setFirewall("output", "")
 	}
-	for _, desk := range slices.Concat(relays[1:], desks[:4]) {
+	for _, desk := range slices.Concat(relays[2:], desks[:5]) {
 		desk.waitUntilWorking(memberCount - 1)
 	}
 }

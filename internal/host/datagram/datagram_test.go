@@ -17,8 +17,8 @@ import (
 	"treecast/internal/testutil/rostertest"
 )
 
-// cellSize needs 4 data fragments.
-const cellSize = 4700
+// cellSize needs 4 data fragments, and typicalCellSize 5.
+const cellSize, typicalCellSize = 4700, 4800
 
 var (
 	startTime   = time.Unix(1_700_000_000, 0)
@@ -144,6 +144,17 @@ func TestEveryChangedBitIsRejected(t *testing.T) {
 	}
 	if from, packet, err := opener.Open(startTime, sourceRoute, original); from != 1 || packet == nil {
 		t.Fatalf("original gave sender %d, error %v; expected a packet from 1", from, err)
+	}
+}
+
+func TestPaddedDatagramHasTheLargestSizeAndOpensToItsPacket(t *testing.T) {
+	network := newNetwork(t, 4, 1)
+	for _, packet := range [][]byte{{0}, newPacket(34), newPacket(maxFragmentSize)} {
+		padded, err := newSealer(network, 1).SealPadded(0, packet)
+		if opened := openAll(t, newOpener(network, 0), startTime, [][]byte{padded}); err != nil || len(padded) != MaxSize ||
+			len(opened) != 1 || !bytes.Equal(opened[0], packet) {
+			t.Errorf("a packet of %d bytes has a datagram of %d, which opens to %x (error: %v)", len(packet), len(padded), opened, err)
+		}
 	}
 }
 
@@ -293,7 +304,7 @@ func FuzzOpenAuthenticated(f *testing.F) {
 
 // BenchmarkCell alternates between two peers, so each cell expands an AES key.
 func BenchmarkCell(b *testing.B) {
-	network, packet := newNetwork(b, 4, 1), newPacket(cellSize)
+	network, packet := newNetwork(b, 4, 1), newPacket(typicalCellSize)
 	b.Run("seal", func(b *testing.B) {
 		sealer := newSealer(network, 1)
 		for to := roster.Index(0); b.Loop(); to ^= 2 {

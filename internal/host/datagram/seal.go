@@ -41,6 +41,16 @@ func (sealer *Sealer) Seal(to roster.Index, packet []byte) (datagrams []byte, la
 	return datagrams, layout, err
 }
 
+// SealPadded returns one datagram of MaxSize for a packet that needs no more. It is valid as Seal's are.
+func (sealer *Sealer) SealPadded(to roster.Index, packet []byte) ([]byte, error) {
+	if len(packet) < 1 || len(packet) > maxFragmentSize {
+		return nil, fmt.Errorf("packet has %d bytes; expected 1 to %d", len(packet), maxFragmentSize)
+	}
+	padded := make([]byte, maxFragmentSize)
+	datagram, _, err := sealer.sealFragments(to, padded, copy(padded, packet))
+	return datagram, err
+}
+
 // sealFragments writes sizeField in place of the packet size.
 func (sealer *Sealer) sealFragments(to roster.Index, packet []byte, sizeField int) (datagrams []byte, layout Layout, err error) {
 	shared, err := sealer.keys.getKeys(to)

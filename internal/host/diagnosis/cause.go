@@ -14,6 +14,12 @@ import (
 // minWitnessCount relays must agree on a claim, so that no single one decides.
 const minWitnessCount = 2
 
+var warningMTU = node.Warning{
+	Code: client.WarningMTUTooSmall,
+	Message: fmt.Sprintf("this host's connection drops large packets, so its tips cannot leave; its tunnel, router and firewall must pass TCP and UDP packets of %d bytes",
+		datagram.PathMTU),
+}
+
 // evidence is what a node that does not work has observed during one check.
 type evidence struct {
 	results                            []transport.CheckResult
@@ -69,8 +75,7 @@ func (observed evidence) findLinkCause() *node.Warning {
 		return newWarning(client.WarningTCPBlocked,
 			"the relays answer by UDP, but TCP connections to them are blocked; allow outbound TCP to any port in the firewall")
 	case observed.isAgreed(observed.countResults(func(result transport.CheckResult) bool { return result.IsPaddingLost })):
-		return newWarning(client.WarningMTUTooSmall,
-			fmt.Sprintf("this host's connection drops large packets; raise the MTU of its tunnel or router to at least %d bytes", datagram.PathMTU))
+		return &warningMTU
 	}
 	return nil
 }
@@ -85,7 +90,8 @@ func (observed evidence) describeMissingDatagrams() *node.Warning {
 	})
 	if observed.isAgreed(count) && observedIP != observed.relayAddress.Addr() && !observed.isRelayIPLocal {
 		return newWarning(client.WarningAddressChanged, fmt.Sprintf(
-			"the roster lists this relay at %s, but other members see this host at %s; restore that address, or ask for a new invitation and join again",
+			"the roster lists this relay at %s, but other members see this host at %s; "+
+				"unless this is a second copy of the desk, restore that address, or ask for a new invitation and join again",
 			observed.relayAddress, observedIP))
 	}
 	return newWarning(client.WarningUDPBlocked, fmt.Sprintf(

@@ -27,16 +27,19 @@ const (
 	// sampleSize relays are checked at once. At the fault bound, 2 or more are honest
 	// and online 95 times in 100.
 	sampleSize = 5
-	// A working node checks every workingInterval, only to find a second copy of itself. Any other
+	// A working node checks every workingInterval, for the causes that show no symptom. Any other
 	// checks after each pollInterval, and counts its probes for a further probeWindow.
 	workingInterval = 30 * time.Second
 	pollInterval    = 3 * time.Second
 	probeWindow     = 2 * time.Second
+	// sizeProbeCount probes in a row must show that large datagrams are lost, so that random loss does not.
+	sizeProbeCount = 3
 )
 
 // Network is a transport.Transport.
 type Network interface {
 	CheckRelay(ctx context.Context, relay roster.Index, request transport.CheckRequest) transport.CheckResult
+	ProbeDatagramSize(ctx context.Context, relays []roster.Index) (smallOnlyCount int)
 	TakeNewerNeighborCount() int
 }
 
@@ -56,6 +59,8 @@ type Diagnoser struct {
 	copies *copyDetector
 	// cause is nil if the latest check found none.
 	cause atomic.Pointer[node.Warning]
+	// areLargeDatagramsLost: cells cannot leave, although the node may be ready.
+	areLargeDatagramsLost atomic.Bool
 }
 
 // New returns a Diagnoser that has not checked yet.
@@ -77,6 +82,7 @@ func (diagnoser *Diagnoser) Run(ctx context.Context) {
 		if status.MayBeCutOff() || time.Since(checkedAt) >= workingInterval {
 			checkedAt = time.Now()
 			diagnoser.cause.Store(diagnoser.diagnose(ctx, members, status))
+			diagnoser.areLargeDatagramsLost.Store(diagnoser.probeDatagramSize(ctx, members))
 		} else {
 			diagnoser.cause.Store(nil)
 		}
@@ -98,6 +104,9 @@ func (diagnoser *Diagnoser) ListWarnings(status node.Status) []node.Warning {
 	}
 	if cause := diagnoser.cause.Load(); cause != nil && status.MayBeCutOff() {
 		return []node.Warning{*cause}
+	}
+	if diagnoser.areLargeDatagramsLost.Load() {
+		return []node.Warning{warningMTU}
 	}
 	return nil
 }
@@ -128,6 +137,16 @@ func (diagnoser *Diagnoser) diagnose(ctx context.Context, members *roster.Roster
 		observed.relayAddress, observed.isRelayIPLocal = self.Address, transport.IsLocalIP(self.Address.Addr())
 	}
 	return observed.findCause()
+}
+
+// probeDatagramSize reports whether large datagrams are lost. One answer to a large one refutes that.
+func (diagnoser *Diagnoser) probeDatagramSize(ctx context.Context, members *roster.Roster) bool {
+	for range sizeProbeCount {
+		if diagnoser.Network.ProbeDatagramSize(ctx, diagnoser.sampleRelays(members)) < minWitnessCount {
+			return false
+		}
+	}
+	return true
 }
 
 // sampleRelays returns the same relays in every copy of a desk. No other member can predict them.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,10 +97,11 @@ func TestNoSampleOfLiarsBlamesTheNetworkOfANodeWithProbesAndLinks(t *testing.T) 
 
 // noteRelays keeps every note. If it lies, it returns each earlier one in turn.
 type noteRelays struct {
-	mutex      sync.Mutex
-	notes      map[roster.Index][]transport.Note
-	isLying    bool
-	checkCount int
+	mutex          sync.Mutex
+	notes          map[roster.Index][]transport.Note
+	isLying        bool
+	checkCount     int
+	smallOnlyCount atomic.Int32
 }
 
 func (relays *noteRelays) CheckRelay(_ context.Context, relay roster.Index, request transport.CheckRequest) transport.CheckResult {
@@ -116,6 +118,10 @@ func (relays *noteRelays) CheckRelay(_ context.Context, relay roster.Index, requ
 	}
 	relays.notes[relay] = append(relays.notes[relay], next)
 	return listed
+}
+
+func (relays *noteRelays) ProbeDatagramSize(context.Context, []roster.Index) int {
+	return int(relays.smallOnlyCount.Load())
 }
 
 func (*noteRelays) TakeNewerNeighborCount() int { return 0 }
@@ -176,6 +182,21 @@ func TestReplayedNotesOfEarlierRunsAndOtherDesksProveNoCopy(t *testing.T) {
 				}
 			}
 			stop()
+		}
+	})
+}
+
+func TestLossOfLargeDatagramsNeedsTwoRelaysAndEndsWithOneAnswer(t *testing.T) {
+	network := rostertest.NewNetwork(t, 10, nil)
+	synctest.Test(t, func(t *testing.T) {
+		relays := &noteRelays{notes: map[roster.Index][]transport.Note{}}
+		diagnoser, _ := startCopy(t, network, 0, relays)
+		for _, step := range []struct{ smallOnlyCount, expectedWarningCount int }{{0, 0}, {1, 0}, {2, 1}, {0, 0}} {
+			relays.smallOnlyCount.Store(int32(step.smallOnlyCount))
+			time.Sleep(workingInterval + pollInterval)
+			if warnings := diagnoser.ListWarnings(workingStatus); len(warnings) != step.expectedWarningCount {
+				t.Errorf("%+v: the warnings are %v", step, warnings)
+			}
 		}
 	})
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"sync"
 	"testing"
 
 	"treecast/internal/format/extension"
@@ -91,6 +92,29 @@ func TestCriticalFieldClosesALinkAndCountsOnlyFromADialedRelay(t *testing.T) {
 		receiveEvent(t, receiver.downs)
 		if count := receiver.TakeNewerNeighborCount(); count != expectedCount || receiver.TakeNewerNeighborCount() != 0 {
 			t.Errorf("the count is %d; expected %d, and then 0", count, expectedCount)
+		}
+	}
+}
+
+func TestSizeProbeCountsEachRelayOnceUnlessALargeProbeIsAnswered(t *testing.T) {
+	for answeredIndex, expectedSmallCount := range []int{0, 2} {
+		network := newNetwork(t)
+		caller := startPeer(t, newConfig(network, nonRelay))
+		var responders sync.WaitGroup
+		for index := range roster.Index(2) {
+			relay := startPeer(t, newConfig(network, index))
+			responders.Go(func() {
+				// The large probe is sent first.
+				probes := [2]receivedPacket{<-relay.received, <-relay.received}
+				for range 2 {
+					relay.SendPacket(nonRelay, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probes[answeredIndex].packet.Probe.Nonce}})
+				}
+			})
+		}
+		smallCount := caller.ProbeDatagramSize(t.Context(), []roster.Index{0, 1, 2})
+		responders.Wait()
+		if smallCount != expectedSmallCount {
+			t.Errorf("answers to probe %d gave %d; expected %d", answeredIndex, smallCount, expectedSmallCount)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/format/roster"
@@ -52,6 +53,8 @@ type packetSocket struct {
 	writer   *datagramWriter
 	sealer   *datagram.Sealer
 	encoded  []byte
+	// sizeProbe is nil except during ProbeDatagramSize.
+	sizeProbe atomic.Pointer[sizeProbe]
 	// returnAddresses is direct-mapped by member index.
 	returnAddresses [returnAddressCount]returnAddress
 }
@@ -134,6 +137,7 @@ func (socket *packetSocket) findRoute(member roster.Index) datagram.Route {
 
 // receivePackets returns the longest time until its next call.
 func (socket *packetSocket) receivePackets(handler Handler) time.Duration {
+	socket.sendSizeProbe()
 	now := time.Now()
 	for range maxReadCount {
 		read, exists := socket.reader.readDatagrams()
@@ -185,6 +189,7 @@ func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, rece
 	if _, isRelay := socket.members.RelayRank(from); !isRelay {
 		socket.returnAddresses[from%returnAddressCount] = returnAddress{member: from, route: route}
 	}
+	socket.recordSizeReply(from, packet.ProbeReply)
 	handler.HandlePacket(from, packet)
 }
 

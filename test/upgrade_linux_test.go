@@ -1,0 +1,125 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"treecast/client"
+)
+
+var previousRelease = flag.String("previous-release", "", "absolute path of the previous release's treecast, for TestUpgrade")
+
+// TestUpgrade follows the upgrade steps of CHANGELOG.md, one host at a time.
+func TestUpgrade(t *testing.T) {
+	if *previousRelease == "" {
+		t.Skip("-previous-release is not set")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	defer cancel()
+	subtests := map[string]func(*testing.T){}
+	for _, operatorOrder := range []string{"First", "Between", "Last"} {
+		subtests["Operator"+operatorOrder] = func(t *testing.T) { checkUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500), operatorOrder) }
+	}
+	runConcurrently(t, subtests)
+}
+
+func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
+	segment.executable = *previousRelease
+	operator := segment.addHost(t)
+	operator.startOperator(operator.primaryIP)
+	relays, sender := addDesks(t, operator, 7, "yes"), addDesks(t, operator, 1, "no")[0]
+	desks := append(slices.Clone(relays), sender)
+	for _, desk := range desks {
+		desk.waitUntilWorking(9)
+	}
+	var tips []string
+	sendTip := func(desk *host, text string, flags ...string) {
+		tips = append(tips, text)
+		desk.waitForOutput("accepted", append([]string{"send", "--idempotency-key", text, text}, flags...)...)
+	}
+	upgrade := func(target *host, arguments ...string) {
+		target.terminate()
+		target.executable = "treecast"
+		target.start(arguments...)
+	}
+	newcomer := segment.addHost(t)
+	invitation := operator.inviteDesk(newcomer)
+	upgradeOperator := func(order string) {
+		if order != operatorOrder {
+			return
+		}
+		newcomer.executable = "treecast"
+		newcomer.waitForOutput("ask the operator to upgrade", "join", invitation)
+		upgrade(operator, operatorArguments...)
+		newcomer.executable = *previousRelease
+		newcomer.waitForOutput("upgrade Treecast on the desk", "join", invitation)
+	}
+
+	// The sender has an open channel, and a tip in it that stays pending because its cells are dropped.
+	sendTip(sender, "channel tip 1", "--channel", "story")
+	sender.setFirewall("output", "udp length > 500 drop;")
+	_, _ = sender.tryRun("treecast", "send", "--timeout", "1s", "--channel", "story", "--idempotency-key", "channel tip 2", "channel tip 2")
+	sender.waitForStatus("has a pending tip", func(status client.Status) bool { return status.PendingCount == 1 })
+
+	// An upgraded minority says what it waits for, and the others go on.
+	upgradeOperator("First")
+	for _, desk := range []*host{sender, relays[0]} {
+		upgrade(desk, "node")
+	}
+	sender.setFirewall("output", "")
+	for _, desk := range []*host{sender, relays[0]} {
+		desk.waitForOutput(client.WarningPeersOutdated, "status")
+	}
+	sendTip(relays[6], "tip of the old majority")
+
+	upgradeOperator("Between")
+	for _, desk := range relays[1:6] {
+		time.Sleep(2 * time.Second)
+		upgrade(desk, "node")
+	}
+	sendTip(sender, "channel tip 2", "--channel", "story")
+	sendTip(relays[0], "tip of the new majority")
+	upgrade(relays[6], "node")
+	upgradeOperator("Last")
+
+	// The old invitation and the channel still work, and the operator publishes a roster.
+	newcomer.executable = "treecast"
+	newcomer.run("treecast", "join", invitation)
+	newcomer.start("node")
+	desks = append(desks, newcomer)
+	for _, desk := range desks {
+		desk.waitUntilWorking(10)
+	}
+	sendTip(sender, "channel tip 3", "--channel", "story")
+	for _, desk := range desks {
+		desk.waitForOutput("channel tip 3", "tail")
+		checkUpgradedLog(t, desk.run("treecast", "tail", "--json"), tips)
+	}
+}
+
+// checkUpgradedLog expects each of tips once and no other entry, and those of the channel in order under one tag.
+func checkUpgradedLog(t *testing.T, log string, tips []string) {
+	var delivered []string
+	var channel []client.Entry
+	for line := range strings.Lines(log) {
+		var entry client.Entry
+		checkNoError(t, json.Unmarshal([]byte(line), &entry))
+		if delivered = append(delivered, string(entry.Payload)); strings.HasPrefix(string(entry.Payload), "channel") {
+			channel = append(channel, entry)
+		}
+	}
+	if slices.Sort(delivered); !slices.Equal(delivered, slices.Sorted(slices.Values(tips))) {
+		t.Errorf("the log has %q; expected %q", delivered, tips)
+	}
+	for index, entry := range channel {
+		if entry.Tag != channel[0].Tag || int(entry.Sequence) != index+1 || string(entry.Payload) != fmt.Sprint("channel tip ", index+1) {
+			t.Errorf("entry %d of the channel is %q, with sequence %d under tag %s", index+1, entry.Payload, entry.Sequence, entry.Tag)
+		}
+	}
+}
