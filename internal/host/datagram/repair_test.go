@@ -97,7 +97,7 @@ func BenchmarkLossRecovery(b *testing.B) {
 	}{{1, false}, {0, true}, {1, true}} {
 		for _, loss := range []float64{0, 0.005, 0.02, 0.05} {
 			b.Run(fmt.Sprintf("parity=%d/repair=%t/loss=%g", design.parityFragments, design.isRepairing, loss), func(b *testing.B) {
-				network, packet, random := newNetwork(b, 4, design.parityFragments), newPacket(cellSize), rand.New(rand.NewPCG(1, 2))
+				network, packet, random := newNetwork(b, 4, design.parityFragments), newPacket(typicalCellSize), rand.New(rand.NewPCG(1, 2))
 				parent, child, now := newOpener(network, 1), newOpener(network, 0), startTime
 				sampleDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 				var byteCount int
@@ -129,7 +129,7 @@ func BenchmarkLossRecovery(b *testing.B) {
 						}
 					}
 				}
-				b.ReportMetric(float64(byteCount)/float64(b.N*cellSize), "bytes/byte")
+				b.ReportMetric(float64(byteCount)/float64(b.N*typicalCellSize), "bytes/byte")
 				for deadline, count := range lateCounts {
 					b.ReportMetric(100*float64(count)/float64(b.N), fmt.Sprintf("lost-%%-at-%v", deadline))
 				}

@@ -31,8 +31,8 @@ type stamp struct {
 // noteContent is the plaintext of a transport.Note.
 type noteContent struct {
 	Writer stamp
-	// Replaced is the Writer of the note that this one replaced.
-	Replaced stamp
+	// Quoted is the Writer of the last note of another process that the writer found at this relay.
+	Quoted stamp
 }
 
 // copyDetector finds another process with the same key, by the notes that both leave at relays.
@@ -63,10 +63,12 @@ func (detector *copyDetector) replaceNote(stored transport.Note) transport.Note 
 	if plaintext, err := detector.aead.Open(nil, nil, stored[:], nil); err == nil {
 		_, _ = binary.Decode(plaintext, binary.BigEndian, &previous) // The size of a Note fixes that of plaintext.
 	}
-	if previous.Writer.Process != detector.process && previous.Replaced.Process == detector.process {
-		detector.extendWarning(previous.Replaced.Uptime + proofLifetime)
+	next := noteContent{Writer: stamp{detector.process, time.Since(detector.startedAt)}, Quoted: previous.Writer}
+	if previous.Writer.Process == detector.process {
+		next.Quoted = previous.Quoted // the other copy has not checked since
+	} else if previous.Quoted.Process == detector.process {
+		detector.extendWarning(previous.Quoted.Uptime + proofLifetime)
 	}
-	next := noteContent{Writer: stamp{detector.process, time.Since(detector.startedAt)}, Replaced: previous.Writer}
 	plaintext, _ := binary.Append(nil, binary.BigEndian, next) // Every field has a fixed size.
 	return transport.Note(detector.aead.Seal(nil, nil, plaintext, nil))
 }

@@ -129,10 +129,10 @@ func (*noteRelays) TakeNewerNeighborCount() int { return 0 }
 // workingStatus is not ready, for a reason that the rate of checks must not reveal.
 var workingStatus = node.Status{OutboundLinkCount: 8, Warnings: []node.Warning{{Code: node.WarningCheckingChannels}}}
 
-func startCopy(t *testing.T, network rostertest.Network, self roster.Index, relays *noteRelays) (diagnoser *Diagnoser, stop func()) {
+func startCopy(t *testing.T, network rostertest.Network, self roster.Index, relays *noteRelays, status node.Status) (diagnoser *Diagnoser, stop func()) {
 	diagnoser, err := New(Config{
 		Self: self, Key: network.Keys[self].Transport, Network: relays, Logger: slog.New(slog.DiscardHandler),
-		GetState: func() (*roster.Roster, node.Status) { return network.Roster, workingStatus },
+		GetState: func() (*roster.Roster, node.Status) { return network.Roster, status },
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -143,15 +143,21 @@ func startCopy(t *testing.T, network rostertest.Network, self roster.Index, rela
 }
 
 func TestBothCopiesWarnUntilOneHasStopped(t *testing.T) {
+	checkBothCopiesWarn(t, workingStatus)
+	// The copy of a relay gets no datagrams, and so checks more often than the original.
+	checkBothCopiesWarn(t, node.Status{})
+}
+
+func checkBothCopiesWarn(t *testing.T, duplicateStatus node.Status) {
 	network := rostertest.NewNetwork(t, 100, nil)
 	synctest.Test(t, func(t *testing.T) {
 		relays := &noteRelays{notes: map[roster.Index][]transport.Note{}}
-		original, _ := startCopy(t, network, 7, relays)
+		original, _ := startCopy(t, network, 7, relays, workingStatus)
 		time.Sleep(time.Hour + time.Second)
 		if synctest.Wait(); relays.checkCount != sampleSize*int(time.Hour/workingInterval) {
 			t.Errorf("a working node ran %d checks in an hour; expected %d per %v", relays.checkCount, sampleSize, workingInterval)
 		}
-		duplicate, stopDuplicate := startCopy(t, network, 7, relays)
+		duplicate, stopDuplicate := startCopy(t, network, 7, relays, duplicateStatus)
 		time.Sleep(workingInterval + pollInterval)
 		for range 100 {
 			time.Sleep(7 * time.Second)
@@ -173,9 +179,9 @@ func TestReplayedNotesOfEarlierRunsAndOtherDesksProveNoCopy(t *testing.T) {
 	network := rostertest.NewNetwork(t, 4, nil)
 	synctest.Test(t, func(t *testing.T) {
 		relays := &noteRelays{notes: map[roster.Index][]transport.Note{}, isLying: true}
-		startCopy(t, network, 1, relays)
+		startCopy(t, network, 1, relays, workingStatus)
 		for range 4 {
-			diagnoser, stop := startCopy(t, network, 0, relays)
+			diagnoser, stop := startCopy(t, network, 0, relays, workingStatus)
 			for range 100 {
 				if time.Sleep(time.Second); diagnoser.ListWarnings(workingStatus) != nil {
 					t.Fatal("a restart counts as a second copy")
@@ -190,7 +196,7 @@ func TestLossOfLargeDatagramsNeedsTwoRelaysAndEndsWithOneAnswer(t *testing.T) {
 	network := rostertest.NewNetwork(t, 10, nil)
 	synctest.Test(t, func(t *testing.T) {
 		relays := &noteRelays{notes: map[roster.Index][]transport.Note{}}
-		diagnoser, _ := startCopy(t, network, 0, relays)
+		diagnoser, _ := startCopy(t, network, 0, relays, workingStatus)
 		for _, step := range []struct{ smallOnlyCount, expectedWarningCount int }{{0, 0}, {1, 0}, {2, 1}, {0, 0}} {
 			relays.smallOnlyCount.Store(int32(step.smallOnlyCount))
 			time.Sleep(workingInterval + pollInterval)
