@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	ipv4Prefix = "10.77.0.0/24"
-	ipv6Prefix = "fd77::/64"
+	ipv4Prefix = "198.51.100.0/24"
+	ipv6Prefix = "2001:db8:1::/64"
 )
 
 // runConcurrently runs subtests that mostly wait within one of the parallel test slots.
