@@ -118,14 +118,16 @@ func (behavior *forger) signOrphan(hour message.Hour) *message.Message {
 	return behavior.signMessage(behavior.generateBytes(), missing, hour)
 }
 
-// signMessage returns a message of the largest size that differs from all others.
+// signMessage returns a message of the largest size that differs from all others. Every
+// second one says that its predecessor is final.
 func (behavior *forger) signMessage(key message.ChannelKey, predecessor message.Reference, hour message.Hour) *message.Message {
 	network, tag := behavior.colluder.Node.Roster.NetworkID(), message.Tag{}
 	if predecessor.Sequence > 0 {
 		tag = mustBeValid(message.Sign(network, key, predecessor, hour, []byte{0})).Tag()
 	}
 	payload := scenario.BuildColluderPayload(tag, behavior.colluder.Random.Uint64())
-	return mustBeValid(message.Sign(network, key, predecessor, hour, payload))
+	finalSequence := predecessor.Sequence * behavior.colluder.Random.Uint32N(2)
+	return mustBeValid(message.SignWithFinalSequence(network, key, predecessor, finalSequence, hour, payload))
 }
 
 func (behavior *forger) generateBytes() (generated [32]byte) {
