@@ -256,8 +256,8 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 }
 
 func TestChannelLengthFallsWhenTheNetworkShrinks(t *testing.T) {
-	network := Network{Overrides: []Override{{"max_channel_length", "4"}}}
-	for memberCount, expected := range map[int]uint32{designMemberCount: 4, roster.MinAnonymousMemberCount: 3} {
+	network := Network{Overrides: []Override{{"max_channel_length", "24"}}}
+	for memberCount, expected := range map[int]uint32{designMemberCount: 24, roster.MinAnonymousMemberCount: 14} {
 		if parameters, err := network.resolveParameters(memberCount); err != nil || parameters.MaxChannelLength != expected {
 			t.Errorf("with %d members max_channel_length is %d, and the error %v; expected %d", memberCount, parameters.MaxChannelLength, err, expected)
 		}
@@ -269,7 +269,7 @@ func TestRefusedParametersChangeNothing(t *testing.T) {
 	for assignment, expected := range map[string]string{
 		"fanout=3,3,3":            "would name the sender of",
 		"retry_delay_ms=500":      "a retry would reveal",
-		"max_channel_length=4":    "above 3 it would break the anonymity promise",
+		"max_channel_length=15":   "above 14 it would break the anonymity promise",
 		"parity_fragments=2":      "running nodes cannot apply it",
 		"batch_size=0":            "expected 1 to 1024",
 		"batch_size=1,000":        "expected a number",

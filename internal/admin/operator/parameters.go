@@ -79,15 +79,21 @@ func (network Network) resolveParameters(memberCount int) (roster.Parameters, er
 	if err != nil {
 		return parameters, err
 	}
+	if err := parameters.Validate(); err != nil {
+		return parameters, err
+	}
 	// An override stays when revocations shrink the network.
-	parameters.MaxChannelLength = min(parameters.MaxChannelLength, getChannelLengthLimit(memberCount))
-	return parameters, parameters.Validate()
+	parameters.MaxChannelLength = min(parameters.MaxChannelLength, getChannelLengthLimit(parameters, memberCount))
+	return parameters, nil
 }
 
-// getChannelLengthLimit returns the largest max_channel_length for memberCount. The
-// defaults are set by first-hop drops and the members' uptime, which the model omits.
-func getChannelLengthLimit(memberCount int) uint32 {
-	return roster.NewDefaultParameters(max(memberCount, roster.MinAnonymousMemberCount)).MaxChannelLength
+// getChannelLengthLimit returns the largest max_channel_length for memberCount. A network
+// that is too small for the promise gets the limit of the smallest one that has it.
+func getChannelLengthLimit(parameters roster.Parameters, memberCount int) uint32 {
+	if memberCount < roster.MinAnonymousMemberCount {
+		return roster.NewDefaultParameters(roster.MinAnonymousMemberCount).MaxChannelLength
+	}
+	return parameters.ComputeChannelLimit(memberCount)
 }
 
 // checkAnonymity judges the overrides for every size that the network may reach,

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
 )
 
 // The directory of 1,000 members judges about 175 hops a second while few fail.
@@ -15,6 +16,7 @@ func TestHopSuccessIgnoresNoiseAndFollowsAFall(t *testing.T) {
 	var estimator hopEstimator
 	var now clock.Local
 	random, parameters := rand.New(rand.NewPCG(1, 1)), roster.NewDefaultParameters(1000)
+	parameters.Fanout, parameters.MaxBurstSize = shape.Fanout{2, 1, 1, 1, 1, 1, 1, 1, 1, 2}, 3
 	runSeconds := func(secondCount int, lossShare float64) (burstSize int) {
 		for range secondCount * 175 {
 			now = now.Add(time.Second / 175)

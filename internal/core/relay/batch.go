@@ -15,7 +15,8 @@ import (
 
 // A relay mixes at most limitFactor times the mean batch plus limitSlack cells, which
 // honest traffic rarely exceeds. The limits per parent keep colluders from adding much
-// more, so a random choice among the cells still has most of the honest ones.
+// more. A full batch keeps the first cell of each edge before any second one, and most
+// honest edges carry at most one.
 const (
 	limitFactor = 2.5
 	limitSlack  = 12
@@ -40,6 +41,8 @@ type edge struct {
 
 // mixedCell has children, or at a leaf a message unless it is cover.
 type mixedCell struct {
+	// rank is the number of earlier cells on its edge.
+	rank     int
 	digest   wire.KeyDigest
 	children []wire.AddressedPacket
 	content  *message.Message
@@ -114,7 +117,7 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 			return counter.CellDroppedMisrouted
 		}
 	}
-	mixed := mixedCell{digest: peeled.ComputeKeyDigest(relay.Self), children: peeled.Children}
+	mixed := mixedCell{rank: target.countByEdge[source] - 1, digest: peeled.ComputeKeyDigest(relay.Self), children: peeled.Children}
 	if len(peeled.Content) > 0 {
 		if mixed.content, err = message.Parse(relay.Roster.NetworkID(), bytes.Clone(peeled.Content)); err != nil {
 			return counter.CellDroppedInvalid
@@ -134,6 +137,10 @@ func (relay *Relay) getExpectedBatchSize(now clock.Network, closed *batch) float
 	return size
 }
 
+func (relay *Relay) shuffleCells(cells []mixedCell) {
+	relay.random.Shuffle(len(cells), func(i, j int) { cells[i], cells[j] = cells[j], cells[i] })
+}
+
 // closeBatches ends the duties whose slot is over: it schedules their cells for
 // the next slot and returns what the leaf duties release.
 func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release {
@@ -143,11 +150,13 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 			return false
 		}
 		duties := closed.generation.schedule
-		relay.random.Shuffle(len(closed.cells), func(i, j int) { closed.cells[i], closed.cells[j] = closed.cells[j], closed.cells[i] })
 		if limit := int(limitFactor*duties.GetMeanBatchSize(closed.layer)) + limitSlack; len(closed.cells) > limit {
 			relay.Counters.Increment(counter.BatchFlooded)
+			relay.shuffleCells(closed.cells)
+			slices.SortStableFunc(closed.cells, func(a, b mixedCell) int { return a.rank - b.rank })
 			closed.cells = closed.cells[:limit]
 		}
+		relay.shuffleCells(closed.cells)
 		if relay.Availability.HasTrees(duties.GetRoundStart(closed.round), closed.round) {
 			relay.reportDuty(closed)
 			if isMeasuring && closed.layer <= closed.generation.Parameters.GetFullLayerCount() {

@@ -287,8 +287,11 @@ func TestBatchThatOverflowsIsCutToItsLimit(t *testing.T) {
 	// Layer 1 expects 4 cells here, so it holds 22.
 	for cellCount, expectedCount := range map[int]int{22: 22, 23: 22, 39: 22} {
 		f := newFixture(t)
-		f.network = rostertest.NewNetwork(t, 40, func(parameters *roster.Parameters, _ []roster.Member) {
-			parameters.Fanout, parameters.TreesPerRound, parameters.MinPoolSize = shape.Fanout{1, 1}, 4, 40
+		f.network = rostertest.NewNetwork(t, 46, func(parameters *roster.Parameters, members []roster.Member) {
+			parameters.Fanout, parameters.TreesPerRound, parameters.MinPoolSize = shape.Fanout{1, 1}, 2, 23
+			for index := range members {
+				members[index].IsRelay = index < 23 // one group of first hops
+			}
 		})
 		f.restart()
 		f.runUntil(f.Schedule.GetRoundStart(round))

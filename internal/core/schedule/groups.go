@@ -11,15 +11,17 @@ import (
 // add to its batch. The groups of consecutive layers cut across each other, so
 // after two hops a cell can be anywhere.
 const (
-	// firstGroupSize is the least number of first hops among which a sender chooses. With
-	// the default batch and tree, 576 members share them.
-	firstGroupSize = 24
+	// firstGroupSize, times the root copies of a tree, is the least number of first hops among which
+	// a sender chooses. A larger group would have enough colluding members to overflow its batches.
+	firstGroupSize = 12
 	groupSize      = 64
 
 	// A parent's limit covers crowdingFactor times its mean, as when a fifth of the
 	// relays are excluded and a tenth offline, plus limitDeviations standard deviations.
 	crowdingFactor  = 1.85
 	limitDeviations = 3.5
+	// skewAllowance covers the longer upper tail of a small count.
+	skewAllowance = 0.5
 	// First hops are nearly always distinct in a group of at least minSpreadPoolSize
 	// relays, and spreadFactor for each root copy.
 	minSpreadPoolSize = 16
@@ -31,7 +33,7 @@ type Group struct{ Start, Size int }
 
 func (schedule *Schedule) countGroups(layer int) int {
 	if layer == 1 {
-		return max(schedule.GetPoolSize(1)/max(firstGroupSize, spreadFactor*schedule.members.Parameters.Fanout[0]), 1)
+		return max(schedule.GetPoolSize(1)/(firstGroupSize*schedule.members.Parameters.Fanout[0]), 1)
 	}
 	return max(min(schedule.GetPoolSize(layer-1), schedule.GetPoolSize(layer))/groupSize, 1)
 }
@@ -70,7 +72,7 @@ func (schedule *Schedule) isInGroup(member roster.Index, round uint64, layer int
 // computeLimit returns the limit of an edge that carries meanCount cells while all relays work.
 func computeLimit(meanCount float64) int {
 	crowdedCount := crowdingFactor * meanCount
-	return int(math.Ceil(crowdedCount + limitDeviations*math.Sqrt(crowdedCount)))
+	return int(math.Ceil(crowdedCount + limitDeviations*math.Sqrt(crowdedCount) + skewAllowance))
 }
 
 // GetEdgeLimit returns the most cells that a relay of layer takes from one parent in a round.

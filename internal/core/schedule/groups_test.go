@@ -28,7 +28,7 @@ func measureEdgeLoss(members *roster.Roster, absence schedule.Absence) float64 {
 					cellCount++
 					if countByEdge[edge{layer, parent, child}]++; countByEdge[edge{layer, parent, child}] > duties.GetEdgeLimit(layer) {
 						lostCount++
-					} else if layer < members.Parameters.Fanout.LayerCount() {
+					} else if layer < members.Parameters.Fanout.LayerCount() && random.Float64() < getForwardedShare(members, layer) {
 						emit(layer+1, child, sampler.SampleChildren(layer+1, child))
 					}
 				}
@@ -44,6 +44,13 @@ func measureEdgeLoss(members *roster.Roster, absence schedule.Absence) float64 {
 		}
 	}
 	return float64(lostCount) / float64(cellCount)
+}
+
+// getForwardedShare returns the share of the cells of layer that neither end nor merge there.
+func getForwardedShare(members *roster.Roster, layer int) float64 {
+	parameters, memberCount := members.Parameters, members.MemberCount()
+	growth := parameters.GetMeanWidth(layer+1, memberCount) / parameters.GetMeanWidth(layer, memberCount)
+	return growth / float64(parameters.Fanout.ChildCount(layer))
 }
 
 func TestHonestCellsRarelyExceedTheLimitOfAnEdge(t *testing.T) {

@@ -106,40 +106,48 @@ type Scalars struct {
 
 // NewDefaultParameters returns the defaults for a network of memberCount members.
 func NewDefaultParameters(memberCount int) Parameters {
+	// No tree hides a sender among few members, so this one favors delivery, with or without a directory.
 	parameters := Parameters{
-		Fanout: shape.Fanout{2, 1, 1, 1, 1, 1, 1, 1, 1, 2},
+		Fanout: shape.Fanout{3, 1, 1, 1, 1, 2},
 		Scalars: Scalars{
 			TreesPerRound:         1,
-			BatchSize:             48,
+			BatchSize:             128,
 			MinPoolSize:           24,
-			RoundMs:               1400,
-			SlotMs:                360,
-			BranchSlotMs:          160,
+			RoundMs:               1000,
+			SlotMs:                550,
+			BranchSlotMs:          350,
 			GuardMs:               150,
 			ParityFragments:       1,
 			MaxBurstSize:          3,
-			RetryDelayMs:          4000,
-			AcceptDelayMs:         7000,
+			RetryDelayMs:          2000,
+			AcceptDelayMs:         3000,
 			MaxBroadcastRate:      500,
 			TokenThresholdPercent: 90,
 			TokenIssueRate:        1000,
-			MaxChannelLength:      4,
+			MaxChannelLength:      3,
 			MessageLifetimeHours:  24,
 			OnionKeyLifetimeS:     24 * 3600,
 			FaultBound:            0.35,
 		},
 	}
-	if memberCount < 2*MinAnonymousMemberCount {
-		// Among 1,000, counting the root copies that arrive names up to 5% of the channels of 4.
-		parameters.MaxChannelLength = 3
-	}
 	if memberCount < MinAnonymousMemberCount {
-		// No tree hides a sender among so few, so this one favors delivery, with or
-		// without a directory. Gossip needs fewer hops too.
-		parameters.Fanout, parameters.MaxChannelLength = shape.Fanout{3, 1, 1, 1, 1, 2}, 3
-		parameters.BatchSize, parameters.RoundMs, parameters.SlotMs, parameters.BranchSlotMs = 128, 1000, 550, 350
-		parameters.RetryDelayMs, parameters.AcceptDelayMs = 2000, 3000
+		return parameters
 	}
+	parameters.Fanout = shape.Fanout{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}
+	parameters.MergeLayer = 8
+	parameters.MergeWindow = 10
+	parameters.MinCopyCount = 3
+	parameters.ThinningLayer = 4
+	parameters.QuietSkipCount = 2
+	parameters.BatchSize = 20
+	parameters.RoundMs = 500
+	parameters.SlotMs = 210
+	parameters.BranchSlotMs = 60
+	parameters.GuardMs = 110
+	parameters.MaxBurstSize = 6
+	parameters.RetryDelayMs = 3000
+	parameters.AcceptDelayMs = 5000
+	parameters.MaxChannelLength = parameters.ComputeChannelLimit(memberCount)
 	return parameters
 }
 

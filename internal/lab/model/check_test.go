@@ -18,7 +18,7 @@ func TestCheckAnonymityAcceptsDefaultsAndNamesEachFlaw(t *testing.T) {
 	for expected, edit := range map[string]func(*roster.Parameters){
 		"of channels of length":     func(p *roster.Parameters) { p.Fanout = shape.Fanout{2, 1, 1, 1, 2} },
 		"of channels of length 250": func(p *roster.Parameters) { p.MaxChannelLength = 250 },
-		"first 3 bursts fail":       func(p *roster.Parameters) { p.Fanout, p.MaxChannelLength = shape.Fanout{2, 1, 1, 1, 2}, 1 },
+		"first 3 bursts fail":       func(p *roster.Parameters) { p.Fanout, p.MaxChannelLength = shape.Fanout{1, 1, 1, 1, 1, 2}, 1 },
 		"vouches for none":          func(p *roster.Parameters) { p.MaxChannelLength = 1 << 20 },
 		"cover traffic":             func(p *roster.Parameters) { p.TreesPerRound = 64 },
 		"slot_ms is":                func(p *roster.Parameters) { p.BatchSize *= 4 },

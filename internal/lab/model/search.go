@@ -55,7 +55,7 @@ func (request Request) validate() error {
 			request.BatchSizes, request.BurstSizes)
 	}
 	for _, fanout := range request.Fanouts {
-		parameters := roster.NewDefaultParameters(request.Network.PeerCount)
+		parameters := newPlainParameters(request.Network.PeerCount)
 		parameters.Fanout = fanout
 		if err := parameters.Validate(); err != nil {
 			return err
@@ -80,7 +80,7 @@ func (request Request) validate() error {
 
 // listFanouts returns the shapes whose cell traffic is within the limit.
 func (request Request) listFanouts() ([]shape.Fanout, error) {
-	parameters := roster.NewDefaultParameters(request.Network.PeerCount)
+	parameters := newPlainParameters(request.Network.PeerCount)
 	var fanouts []shape.Fanout
 	addIfAffordable := func(fanout shape.Fanout) {
 		parameters.Fanout = fanout
@@ -112,7 +112,7 @@ func (request Request) listFanouts() ([]shape.Fanout, error) {
 
 // newDesign returns the design whose bursts have at most burstSize attempts.
 func (request Request) newDesign(fanout shape.Fanout, batchSize, burstSize int) Design {
-	parameters := roster.NewDefaultParameters(request.Network.PeerCount)
+	parameters := newPlainParameters(request.Network.PeerCount)
 	parameters.Fanout, parameters.BatchSize, parameters.MaxBurstSize = fanout, uint32(batchSize), uint32(burstSize)
 	// Excluded droppers still send cells, which the other relays have to carry.
 	network := request.Network
@@ -211,4 +211,14 @@ func mapInParallel[Input, Output any](inputs []Input, convert func(Input) Output
 	}
 	group.Wait()
 	return outputs
+}
+
+// newPlainParameters returns the defaults for a tree without a merge or thinned cover.
+func newPlainParameters(peerCount int) roster.Parameters {
+	parameters := roster.NewDefaultParameters(peerCount)
+	parameters.MergeLayer, parameters.ThinningLayer = 0, 0
+	if peerCount >= roster.MinAnonymousMemberCount {
+		parameters.RoundMs, parameters.GuardMs, parameters.RetryDelayMs = 1400, 150, 4000
+	}
+	return parameters
 }

@@ -37,7 +37,10 @@ func NewNetwork(t testing.TB, memberCount int, edit func(*roster.Parameters, []r
 	}
 	header := roster.Header{Serial: 1, Seed: sha256.Sum256([]byte("seed")), Parameters: roster.NewDefaultParameters(memberCount)}
 	if edit != nil {
-		edit(&header.Parameters, members)
+		_ = header.Parameters.Override(func() error {
+			edit(&header.Parameters, members)
+			return nil
+		})
 	}
 	var err error
 	if network.Roster, err = roster.Sign(network.Operator, header, members); err != nil {
