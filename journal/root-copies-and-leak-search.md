@@ -21,7 +21,8 @@ The first fit went to a hop success of 3%, because the likelihood was divided by
 The last variant is worse, probably because the counts cannot tell that share from the loss of copies. It stays a constant.
 
 The prior on busy senders first used only traces, which ten layers hardly leave. It now weighs, for each peer, hypotheses for its share against
-all evidence of the other channels, in 16 folds. In its control that names 43% instead of 38%.
+all evidence of the other channels, in 16 folds. In its control that names 43% instead of 38%. With Zipf 0.9 and 53 long channels among
+300 peers it names 11% of all first broadcasts. With 23 among 1,000 peers it gained nothing, because the busiest desks had none of them.
 
 Confidence was first reported for whichever estimator had the best margin of confident guesses. That picked estimators whose assumptions
 are false, such as one that was "50% confident" of 40% of the tips and right in 0.2%. It is now reported for the best estimator.

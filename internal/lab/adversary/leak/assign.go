@@ -42,7 +42,7 @@ func assignCandidates(base scenario.Scenario, seed uint64) (assignment, error) {
 		if !isOpen || submission.Channel == scenario.None {
 			running := listRunningPeers(plan, isStopped)
 			if len(running) < 2 {
-				return assignment{}, fmt.Errorf("%d honest peers run at %v; the search needs 2", len(running), submission.At)
+				return assignment{}, fmt.Errorf("fewer than 2 honest peers run at %v", submission.At)
 			}
 			first := random.IntN(len(running))
 			second := (first + 1 + random.IntN(len(running)-1)) % len(running)

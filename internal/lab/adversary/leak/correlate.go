@@ -57,7 +57,8 @@ func (set sampleSet) listConditions() []condition {
 			}
 		}
 		for _, limit := range slices.Compact(limits) {
-			share := float32(slices.IndexFunc(sorted, func(value float64) bool { return value > limit })) / float32(len(sorted))
+			lowerCount := slices.IndexFunc(sorted, func(value float64) bool { return value > limit })
+			share := float32(lowerCount) / float32(len(sorted))
 			weights := make([]float32, len(values))
 			for index, value := range values {
 				if value > limit {
@@ -132,7 +133,8 @@ func (report *Report) testCondition(set sampleSet, featureNames []string, tested
 			sums[set.channels[index]] += float32(sign) * tested.weights[index]
 		}
 		if z := computeZ(sums); math.Abs(z) > report.Threshold {
-			kept = append(kept, test{Finding{PeerFeature: name, Condition: tested.name, Z: z, NewZ: z}, slices.Clone(sums)})
+			finding := Finding{PeerFeature: name, Condition: tested.name, Z: z, NewZ: z}
+			kept = append(kept, test{finding, slices.Clone(sums)})
 		}
 	}
 	slices.SortStableFunc(kept, compareStrengths)
@@ -166,6 +168,6 @@ func (report *Report) addFindings(set sampleSet, workerCount int) {
 			}
 			remaining.NewZ = computeZ(remaining.sums)
 		}
-		tests = slices.DeleteFunc(tests, func(remaining test) bool { return math.Abs(remaining.NewZ) <= report.Threshold })
+		tests = slices.DeleteFunc(tests, func(t test) bool { return math.Abs(t.NewZ) <= report.Threshold })
 	}
 }

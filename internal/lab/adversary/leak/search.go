@@ -53,9 +53,10 @@ func simulate(ctx context.Context, plan *scenario.Plan) (*run, error) {
 		return nil, err
 	}
 	recorded := newTap(plan)
-	log, err := experiment.Observe(ctx, plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
+	wrapCore := func(core node.Core, config node.Config) node.Core {
 		return recorded.wrapCore(coalition.WrapCore(core, config), config)
-	}})
+	}
+	log, err := experiment.Observe(ctx, plan, sim.Options{WorkerCount: 1, WrapCore: wrapCore})
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +103,8 @@ func (s *search) addComparison(ctx context.Context, assigned assignment) {
 // Search simulates 2 * options.PairCount + 1 runs of base. Equal arguments give equal reports.
 func Search(ctx context.Context, base *scenario.Scenario, options Options) (*Report, error) {
 	if options.PairCount < 1 || options.WorkerCount < 1 {
-		return nil, fmt.Errorf("the pair count is %d and the worker count %d; expected at least 1", options.PairCount, options.WorkerCount)
+		return nil, fmt.Errorf("the pair count is %d and the worker count %d; expected at least 1",
+			options.PairCount, options.WorkerCount)
 	}
 	s, report := search{samples: make([]sampleSet, 2*options.PairCount)}, &Report{}
 	var first assignment

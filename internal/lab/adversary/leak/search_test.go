@@ -26,7 +26,13 @@ const (
 	oneShots    = "phase = [{duration_s = 8, rate = 15, payload_size = 8}]\n"
 	// separateCopies is the tree of the first release.
 	separateCopies = `
-		parameters = {fanout = [2, 1, 1, 1, 1, 1, 1, 1, 1, 2], round_ms = 1400, slot_ms = 360, branch_slot_ms = 160}
+		parameters.fanout = [2, 1, 1, 1, 1, 1, 1, 1, 1, 2]
+		parameters.merge_layer = 0
+		parameters.thinning_layer = 0
+		parameters.quiet_skip_count = 0
+		parameters.round_ms = 1400
+		parameters.slot_ms = 360
+		parameters.branch_slot_ms = 160
 		phase = [{duration_s = 40, rate = 18, payload_size = 8}]
 	`
 )
@@ -63,8 +69,14 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 			]`,
 			`\| message\.Hour \(age in s\) > `,
 		},
-		"no_cover":     {shortTree + relaying + oneShots + `control = {weakness = "no_cover"}`, `number of received\.Packet\.Cell`},
-		"self_release": {shortTree + relaying + oneShots + `control = {weakness = "self_release"}`, `announcement of the message \| $`},
+		"no_cover": {
+			shortTree + relaying + oneShots + `control = {weakness = "no_cover"}`,
+			`number of received\.Packet\.Cell`,
+		},
+		"self_release": {
+			shortTree + relaying + oneShots + `control = {weakness = "self_release"}`,
+			`announcement of the message \| $`,
+		},
 		"never_pull": {
 			shortTree + relaying + `control = {weakness = "never_pull"}
 			phase = [{duration_s = 20, rate = 20, payload_size = 8}]`,
@@ -106,12 +118,15 @@ func TestDivergenceIsNoFinding(t *testing.T) {
 	t.Parallel()
 	report := search(t, separateCopies+relaying, leak.Options{PairCount: 2, WorkerCount: 1})
 	// A sender never draws itself as a relay, which does show among so few peers.
-	isOtherFinding := func(finding leak.Finding) bool { return finding.PeerFeature != "number of the message's cells from it" }
+	isOtherFinding := func(finding leak.Finding) bool {
+		return finding.PeerFeature != "number of the message's cells from it"
+	}
 	if slices.ContainsFunc(report.Findings, isOtherFinding) || report.ChannelCount < 1000 {
 		t.Errorf("expected no other finding in at least 1,000 channels:\n%s", report.FormatSummary())
 	}
-	for kind, expectsChange := range map[string]bool{"received.Frame.Runs": true, "received.Packet.Cell.Layer=1": false} {
-		index := slices.IndexFunc(report.Differences, func(difference leak.Difference) bool { return difference.Kind == kind })
+	expectedChanges := map[string]bool{"received.Frame.Runs": true, "received.Packet.Cell.Layer=1": false}
+	for kind, expectsChange := range expectedChanges {
+		index := slices.IndexFunc(report.Differences, func(next leak.Difference) bool { return next.Kind == kind })
 		if index < 0 || (report.Differences[index].Others.NumberChangedCount > 0) != expectsChange {
 			t.Errorf("%s is missing, or whether it changes is not %t:\n%s", kind, expectsChange, report.FormatSummary())
 		}

@@ -18,7 +18,9 @@ func (tallies series) find(round int64) (index int, exists bool) {
 	if last := len(tallies) - 1; last >= 0 && tallies[last].round == round {
 		return last, true
 	}
-	return slices.BinarySearchFunc(tallies, round, func(next tally, round int64) int { return cmp.Compare(next.round, round) })
+	return slices.BinarySearchFunc(tallies, round, func(next tally, round int64) int {
+		return cmp.Compare(next.round, round)
+	})
 }
 
 func (tallies *series) add(round int64, value float64) {

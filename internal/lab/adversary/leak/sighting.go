@@ -48,7 +48,8 @@ func (finished *run) listSightings() (sightings []*sighting) {
 		}
 	}
 	for _, logged := range finished.log.Messages {
-		seen, isPlanned := &sighting{Message: logged, body: finished.tap.bodies[logged.Digest], cells: cellsByDigest[logged.Digest]}, false
+		seen := &sighting{Message: logged, body: finished.tap.bodies[logged.Digest], cells: cellsByDigest[logged.Digest]}
+		isPlanned := false
 		if seen.body != nil {
 			seen.submission, isPlanned = finished.plan.IdentifyPayload(seen.body.Payload())
 		}

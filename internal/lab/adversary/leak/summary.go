@@ -11,11 +11,13 @@ const maxPrintedDepth = 2
 // FormatSummary returns the report as text, with Markdown tables.
 func (report *Report) FormatSummary() string {
 	var text strings.Builder
-	text.WriteString("With one channel given to another sender, these shares of the observations change in number + only in value:\n\n")
+	text.WriteString("With one channel given to another sender, " +
+		"these shares of the observations change in number + only in value:\n\n")
 	text.WriteString("| Kind | Of the two senders | Of the other peers |\n|---|---|---|\n")
 	for _, difference := range report.Differences {
 		if strings.Count(difference.Kind, ".") <= maxPrintedDepth && !strings.Contains(difference.Kind, "[") {
-			fmt.Fprintf(&text, "| %s | %s | %s |\n", difference.Kind, difference.Candidates.formatShares(), difference.Others.formatShares())
+			fmt.Fprintf(&text, "| %s | %s | %s |\n", difference.Kind,
+				difference.Candidates.formatShares(), difference.Others.formatShares())
 		}
 	}
 	fmt.Fprintf(&text, "\n%d tests on %d channels, of which %d independent ones exceed |z| = %.1f.\n",
@@ -23,7 +25,8 @@ func (report *Report) FormatSummary() string {
 	if len(report.Findings) == 0 {
 		return text.String()
 	}
-	text.WriteString("\n| The sender has | For messages with | z | New z | Bits per broadcast, at least |\n|---|---|---|---|---|\n")
+	text.WriteString("\n| The sender has | For messages with | z | New z | Bits per broadcast, at least |\n" +
+		"|---|---|---|---|---|\n")
 	for _, finding := range report.Findings {
 		direction := "higher"
 		if finding.Z < 0 {
@@ -37,5 +40,6 @@ func (report *Report) FormatSummary() string {
 
 func (counts DifferenceCounts) formatShares() string {
 	total := float64(max(counts.ObservedCount, 1)) / 100
-	return fmt.Sprintf("%.1f%% + %.1f%% of %d", float64(counts.NumberChangedCount)/total, float64(counts.ValueChangedCount)/total, counts.ObservedCount)
+	return fmt.Sprintf("%.1f%% + %.1f%% of %d",
+		float64(counts.NumberChangedCount)/total, float64(counts.ValueChangedCount)/total, counts.ObservedCount)
 }
