@@ -39,7 +39,15 @@ func newNamespace(ctx context.Context, t *testing.T) *namespace {
 			t.Skip(err)
 		}
 	}
-	created, started := &namespace{t: t, ctx: ctx, home: t.TempDir(), executable: "treecast", calls: make(chan func())}, make(chan error)
+	created, started := &namespace{
+		t:          t,
+		ctx:        ctx,
+		home:       t.TempDir(),
+		executable: "treecast",
+		calls:      make(chan func()),
+	}, make(
+		chan error,
+	)
 	go func() {
 		runtime.LockOSThread() // The thread ends with this goroutine.
 		created.threadID = syscall.Gettid()
@@ -62,7 +70,9 @@ func (space *namespace) startCommand(output *os.File, name string, arguments ...
 	}
 	command, started := exec.Command(name, arguments...), make(chan error)
 	command.Dir, command.Env = space.home, []string{"HOME=" + space.home, "PATH=" + os.Getenv("PATH"), "GOMAXPROCS=1"}
-	command.Stdout, command.Stderr, command.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Stdout, command.Stderr, command.SysProcAttr = output, output, &syscall.SysProcAttr{
+		Pdeathsig: syscall.SIGKILL,
+	}
 	space.calls <- func() { started <- command.Start() }
 	checkNoError(space.t, <-started)
 	return command
@@ -171,7 +181,8 @@ func (host *host) setPortMTU(mtu int) {
 
 // setFirewall replaces the rules with those of one hook, input or output. Loopback stays open.
 func (host *host) setFirewall(hook, rules string) {
-	host.run("nft", fmt.Sprintf("flush ruleset; table inet test { chain chain0 { type filter hook %s priority 0; oif lo accept; iif lo accept; %s }; }", hook, rules))
+	host.run("nft", fmt.Sprintf("flush ruleset; table inet test { chain chain0 { type filter hook %s priority 0; "+
+		"oif lo accept; iif lo accept; %s }; }", hook, rules))
 }
 
 func (host *host) start(arguments ...string) {
@@ -244,7 +255,12 @@ func (host *host) waitForStatus(description string, condition func(client.Status
 			return status
 		}
 		if time.Sleep(500 * time.Millisecond); host.ctx.Err() != nil {
-			host.t.Fatalf("timed out waiting until %s %s; its warnings are %v", host.primaryIP, description, status.Warnings)
+			host.t.Fatalf(
+				"timed out waiting until %s %s; its warnings are %v",
+				host.primaryIP,
+				description,
+				status.Warnings,
+			)
 		}
 	}
 }
@@ -253,6 +269,7 @@ func (host *host) waitForStatus(description string, condition func(client.Status
 func (host *host) waitUntilWorking(memberCount int) client.Status {
 	host.t.Helper()
 	return host.waitForStatus("works", func(status client.Status) bool {
-		return status.IsReady && status.MemberCount == memberCount && status.Warnings[0].Code == client.WarningNetworkTooSmall
+		return status.IsReady && status.MemberCount == memberCount &&
+			status.Warnings[0].Code == client.WarningNetworkTooSmall
 	})
 }

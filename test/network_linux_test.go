@@ -103,9 +103,19 @@ func checkTemporaryAddress(t *testing.T, segment *segment) {
 	desk.runScript("echo 2 > /proc/sys/net/ipv6/conf/eth0/use_tempaddr")
 	desk.changeIP("change", desk.primaryIP, "mngtmpaddr")
 	waitUntil(segment.ctx, t, "the system selects a temporary address", func() bool {
-		return !strings.Contains(desk.run("ip", "route", "get", operator.primaryIP.String()), "src "+desk.primaryIP.String()+" ")
+		return !strings.Contains(
+			desk.run("ip", "route", "get", operator.primaryIP.String()),
+			"src "+desk.primaryIP.String()+" ",
+		)
 	})
-	if output := desk.joinAndStart(operator, "--relay", "yes"); !strings.Contains(output, fmt.Sprintf("[%s]:7400", desk.primaryIP)) {
+	if output := desk.joinAndStart(
+		operator,
+		"--relay",
+		"yes",
+	); !strings.Contains(
+		output,
+		fmt.Sprintf("[%s]:7400", desk.primaryIP),
+	) {
 		t.Errorf("join printed %q; expected the stable address %s", output, desk.primaryIP)
 	}
 }
@@ -124,7 +134,12 @@ func checkDualStack(t *testing.T, segment *segment) {
 	}
 	script := fmt.Sprintf(mountHosts, "treecast join --relay yes "+operator.inviteDesk(desk))
 	desk.changeIP("delete", desk.primaryIP, "")
-	if output, err := desk.tryRun("sh", "-c", script); err == nil || !strings.Contains(output, "this host has no IPv4") {
+	if output, err := desk.tryRun(
+		"sh",
+		"-c",
+		script,
+	); err == nil ||
+		!strings.Contains(output, "this host has no IPv4") {
 		t.Errorf("without IPv4, join printed %q; expected that reason", output)
 	}
 	desk.changeIP("add", desk.primaryIP, "")

@@ -13,7 +13,11 @@ import (
 	"treecast/client"
 )
 
-var previousRelease = flag.String("previous-release", "", "absolute path of the previous release's treecast, for TestUpgrade")
+var previousRelease = flag.String(
+	"previous-release",
+	"",
+	"absolute path of the previous release's treecast, for TestUpgrade",
+)
 
 // TestUpgrade follows the upgrade steps of CHANGELOG.md, one host at a time.
 func TestUpgrade(t *testing.T) {
@@ -64,8 +68,20 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	// The sender has an open channel, and a tip in it that stays pending because its cells are dropped.
 	sendTip(sender, "channel tip 1", "--channel", "story")
 	sender.setFirewall("output", "udp length > 500 drop;")
-	_, _ = sender.tryRun("treecast", "send", "--timeout", "1s", "--channel", "story", "--idempotency-key", "channel tip 2", "channel tip 2")
+	_, _ = sender.tryRun(
+		"treecast",
+		"send",
+		"--timeout",
+		"1s",
+		"--channel",
+		"story",
+		"--idempotency-key",
+		"channel tip 2",
+		"channel tip 2",
+	)
 	sender.waitForStatus("has a pending tip", func(status client.Status) bool { return status.PendingCount == 1 })
+
+	operator.run("treecast", "operator", "backup", "backup")
 
 	// An upgraded minority says what it waits for, and the others go on.
 	upgradeOperator("First")
@@ -85,8 +101,14 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	}
 	sendTip(sender, "channel tip 2", "--channel", "story")
 	sendTip(relays[0], "tip of the new majority")
+	relays[6].waitForOutput("no_majority", "status")
 	upgrade(relays[6], "node")
 	upgradeOperator("Last")
+
+	operator.run("treecast", "operator", "status", "--wait", "10m")
+	for _, desk := range desks {
+		desk.run("treecast", "status", "--wait", "10m")
+	}
 
 	// The old invitation and the channel still work, and the operator publishes a roster.
 	newcomer.executable = "treecast"
@@ -118,8 +140,15 @@ func checkUpgradedLog(t *testing.T, log string, tips []string) {
 		t.Errorf("the log has %q; expected %q", delivered, tips)
 	}
 	for index, entry := range channel {
-		if entry.Tag != channel[0].Tag || int(entry.Sequence) != index+1 || string(entry.Payload) != fmt.Sprint("channel tip ", index+1) {
-			t.Errorf("entry %d of the channel is %q, with sequence %d under tag %s", index+1, entry.Payload, entry.Sequence, entry.Tag)
+		if entry.Tag != channel[0].Tag || int(entry.Sequence) != index+1 ||
+			string(entry.Payload) != fmt.Sprint("channel tip ", index+1) {
+			t.Errorf(
+				"entry %d of the channel is %q, with sequence %d under tag %s",
+				index+1,
+				entry.Payload,
+				entry.Sequence,
+				entry.Tag,
+			)
 		}
 	}
 }

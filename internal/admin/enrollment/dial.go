@@ -31,7 +31,11 @@ func (client *Client) dialService(ctx context.Context, network string) (*tls.Con
 	} else if client.Source.IsRelay {
 		dialer.Control = addStableSource(dialer.Control)
 	}
-	connection, err := (&tls.Dialer{NetDialer: dialer, Config: client.tlsConfig}).DialContext(ctx, network, client.service.Address)
+	connection, err := (&tls.Dialer{NetDialer: dialer, Config: client.tlsConfig}).DialContext(
+		ctx,
+		network,
+		client.service.Address,
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +66,8 @@ func (client *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 		return nil, err
 	}
 	directory := getDirectoryIP(connection.ConnectionState())
-	if !directory.IsValid() || directory.Is4() == connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().Is4() {
+	if !directory.IsValid() ||
+		directory.Is4() == connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().Is4() {
 		return connection, nil
 	}
 	network, version := "tcp6", "IPv6"
@@ -71,7 +76,9 @@ func (client *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	}
 	if !hasRoute(directory) {
 		_ = connection.Close()
-		return nil, hostError{fmt.Errorf("the network's relays use %s, and this host has no %s connection", version, version)}
+		return nil, hostError{
+			fmt.Errorf("the network's relays use %s, and this host has no %s connection", version, version),
+		}
 	}
 	if client.Source.IsRelay {
 		if other, err := client.dialService(ctx, network); err == nil {

@@ -52,7 +52,10 @@ func TestInvitationSurvivesMailButNotDamage(t *testing.T) {
 func FuzzParseInvitation(f *testing.F) {
 	f.Add(testInvitation.String())
 	f.Fuzz(func(t *testing.T, text string) {
-		if parsed, err := ParseInvitation(text); err == nil && !strings.Contains(strings.Join(strings.Fields(text), ""), parsed.String()) {
+		if parsed, err := ParseInvitation(
+			text,
+		); err == nil &&
+			!strings.Contains(strings.Join(strings.Fields(text), ""), parsed.String()) {
 			t.Errorf("%q encodes back to %q", text, parsed)
 		}
 	})
@@ -81,7 +84,10 @@ func TestSecretReachesOnlyThePinnedOperator(t *testing.T) {
 			callers <- identity
 			_, _ = io.WriteString(writer, `{"name": "North\u001b[2J"}`)
 		}))
-		server.Listener = tls.NewListener(server.Listener, NewServerConfig(func() *tls.Certificate { return &certificate }))
+		server.Listener = tls.NewListener(
+			server.Listener,
+			NewServerConfig(func() *tls.Certificate { return &certificate }),
+		)
 		server.Config.ErrorLog = log.New(io.Discard, "", 0)
 		server.Start()
 		service := testInvitation.Service
@@ -107,7 +113,12 @@ func TestRelayTestNeedsTheTokenAndBothProtocols(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer responder.Close()
-	if _, err := MeasureRelay(t.Context(), address, Secret{}); err == nil || !strings.Contains(err.Error(), "did not complete") {
+	if _, err := MeasureRelay(
+		t.Context(),
+		address,
+		Secret{},
+	); err == nil ||
+		!strings.Contains(err.Error(), "did not complete") {
 		t.Errorf("with a wrong token the error is %v; expected no upload", err)
 	}
 	// This socket keeps the responder from binding the port, and echoes at most 1,000 bytes.
@@ -116,7 +127,12 @@ func TestRelayTestNeedsTheTokenAndBothProtocols(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer limited.Close()
-	if _, err := MeasureRelay(t.Context(), address, responder.Token); err == nil || !strings.Contains(err.Error(), "does not answer UDP") {
+	if _, err := MeasureRelay(
+		t.Context(),
+		address,
+		responder.Token,
+	); err == nil ||
+		!strings.Contains(err.Error(), "does not answer UDP") {
 		t.Errorf("without UDP the error is %v; expected that reason", err)
 	}
 	go func() {
@@ -128,11 +144,21 @@ func TestRelayTestNeedsTheTokenAndBothProtocols(t *testing.T) {
 			_, _ = limited.WriteToUDPAddrPort(buffer[:size], source)
 		}
 	}()
-	if _, err := MeasureRelay(t.Context(), address, responder.Token); err == nil || !strings.Contains(err.Error(), "drops UDP datagrams of 1232") {
+	if _, err := MeasureRelay(
+		t.Context(),
+		address,
+		responder.Token,
+	); err == nil ||
+		!strings.Contains(err.Error(), "drops UDP datagrams of 1232") {
 		t.Errorf("without large datagrams the error is %v; expected that reason", err)
 	}
 	_ = limited.Close()
-	if _, err := MeasureRelay(t.Context(), address, responder.Token); err != nil || isEchoing(address, Secret{}, len(Secret{})) {
+	if _, err := MeasureRelay(
+		t.Context(),
+		address,
+		responder.Token,
+	); err != nil ||
+		isEchoing(address, Secret{}, len(Secret{})) {
 		t.Errorf("the error is %v; expected an echo of the token, and of nothing else", err)
 	}
 }
@@ -144,15 +170,26 @@ func TestJoinSendsNothingToAServiceOfAnotherVersion(t *testing.T) {
 		"runs version 1; ask the operator to upgrade": {},
 		"upgrade Treecast on the desk":                {SerialNumber: strconv.Itoa(wire.Version + 1)},
 	} {
-		certificate, err := newCertificate(signer.Key.Key, &x509.Certificate{Subject: subject, SubjectKeyId: delegation})
+		certificate, err := newCertificate(
+			signer.Key.Key,
+			&x509.Certificate{Subject: subject, SubjectKeyId: delegation},
+		)
 		if err != nil {
 			t.Fatal(err)
 		}
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the service got a request") }))
-		server.Listener = tls.NewListener(server.Listener, NewServerConfig(func() *tls.Certificate { return &certificate }))
+		server := httptest.NewUnstartedServer(
+			http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the service got a request") }),
+		)
+		server.Listener = tls.NewListener(
+			server.Listener,
+			NewServerConfig(func() *tls.Certificate { return &certificate }),
+		)
 		server.Config.ErrorLog = log.New(io.Discard, "", 0)
 		server.Start()
-		client, err := NewClient(Service{Address: server.Listener.Addr().String(), Operator: signer.Operator}, keys.NewMemberPrivate([keys.Size]byte{6}))
+		client, err := NewClient(
+			Service{Address: server.Listener.Addr().String(), Operator: signer.Operator},
+			keys.NewMemberPrivate([keys.Size]byte{6}),
+		)
 		if err == nil {
 			_, err = client.Join(t.Context(), JoinRequest{})
 		}
@@ -165,8 +202,13 @@ func TestJoinSendsNothingToAServiceOfAnotherVersion(t *testing.T) {
 
 func TestServiceRefusesADeskOfTheFirstRelease(t *testing.T) {
 	identity := keys.NewMemberPrivate([keys.Size]byte{6}).Identity
-	_, err := GetClientIdentity(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{{PublicKey: identity.Public()}}})
-	if refusal, isRefusal := errors.AsType[*Refusal](err); !isRefusal || !strings.Contains(refusal.Reason, "upgrade Treecast on the desk") {
+	_, err := GetClientIdentity(
+		&tls.ConnectionState{PeerCertificates: []*x509.Certificate{{PublicKey: identity.Public()}}},
+	)
+	if refusal, isRefusal := errors.AsType[*Refusal](
+		err,
+	); !isRefusal ||
+		!strings.Contains(refusal.Reason, "upgrade Treecast on the desk") {
 		t.Errorf("the error is %v; expected a refusal that asks for an upgrade", err)
 	}
 }

@@ -11,5 +11,8 @@ const preferPublicSource = 2
 
 // preferStableSource keeps an IPv6 socket from selecting a temporary address, which expires within days.
 func preferStableSource(socket uintptr) error {
-	return os.NewSyscallError("setsockopt", unix.SetsockoptInt(int(socket), unix.IPPROTO_IPV6, unix.IPV6_ADDR_PREFERENCES, preferPublicSource))
+	return os.NewSyscallError(
+		"setsockopt",
+		unix.SetsockoptInt(int(socket), unix.IPPROTO_IPV6, unix.IPV6_ADDR_PREFERENCES, preferPublicSource),
+	)
 }

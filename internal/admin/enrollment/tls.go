@@ -39,14 +39,23 @@ func describeVersions(desk, service int) string {
 	if desk > service {
 		remedy = "ask the operator to upgrade Treecast"
 	}
-	return fmt.Sprintf("this desk runs wire version %d, and the network runs version %d; %s, and try again", desk, service, remedy)
+	return fmt.Sprintf(
+		"this desk runs wire version %d, and the network runs version %d; %s, and try again",
+		desk,
+		service,
+		remedy,
+	)
 }
 
 // NewServiceCertificate returns a certificate for the signing key. Its subject key
 // identifier holds the delegation, by which a desk verifies it. Its IP address is the directory's.
 func NewServiceCertificate(signer roster.Signer, directory netip.Addr) (tls.Certificate, error) {
 	delegation, _ := binary.Append(nil, binary.BigEndian, signer.Delegation)
-	template := &x509.Certificate{Subject: ownSubject, SubjectKeyId: delegation, IPAddresses: []net.IP{directory.AsSlice()}}
+	template := &x509.Certificate{
+		Subject:      ownSubject,
+		SubjectKeyId: delegation,
+		IPAddresses:  []net.IP{directory.AsSlice()},
+	}
 	return newCertificate(signer.Key.Key, template)
 }
 
@@ -91,7 +100,9 @@ func (service Service) verifyServer(state tls.ConnectionState) error {
 	certificate := state.PeerCertificates[0]
 	var delegation roster.Delegation
 	if _, err := binary.Decode(certificate.SubjectKeyId, binary.BigEndian, &delegation); err != nil ||
-		delegation.Verify(service.Operator) != nil || !ed25519.PublicKey(delegation.Key[:]).Equal(certificate.PublicKey) {
+		delegation.Verify(
+			service.Operator,
+		) != nil || !ed25519.PublicKey(delegation.Key[:]).Equal(certificate.PublicKey) {
 		return errWrongService
 	}
 	if delegation.MaxSerial < service.MinSerial {

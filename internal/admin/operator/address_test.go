@@ -18,7 +18,10 @@ func TestRelayAddressMustBeAsReachableAsTheDirectory(t *testing.T) {
 		{"fd00::2", "2001:db8::1", false},
 		{"fe80::2", "2001:db8::1", false},
 	} {
-		if actual := isReachableLike(netip.MustParseAddr(test.ip), netip.MustParseAddr(test.directory)); actual != test.expected {
+		if actual := isReachableLike(
+			netip.MustParseAddr(test.ip),
+			netip.MustParseAddr(test.directory),
+		); actual != test.expected {
 			t.Errorf("%+v: got %t", test, actual)
 		}
 	}

@@ -21,14 +21,26 @@ func TestParameterFieldHasOneEncodingAndALegacyValue(t *testing.T) {
 	var count uint32
 	var flag bool
 	known := []parameterField{bindParameter(extension.Critical|1, &count, 7), bindParameter(3, &flag, false)}
-	if unknown, err := decodeFields(known, nil); err != nil || unknown != nil || count != 7 || encodeFields(known, nil) != nil {
-		t.Fatalf("without fields, count is %d (error: %v); expected the legacy value 7 and an empty encoding", count, err)
+	if unknown, err := decodeFields(
+		known,
+		nil,
+	); err != nil || unknown != nil || count != 7 ||
+		encodeFields(known, nil) != nil {
+		t.Fatalf(
+			"without fields, count is %d (error: %v); expected the legacy value 7 and an empty encoding",
+			count,
+			err,
+		)
 	}
 	count, flag = 0, true
 	skipped := []extension.Field{{Tag: 2, Value: []byte{9}}}
 	encoded := encodeFields(known, skipped)
 	count, flag = 1, false
-	if unknown, err := decodeFields(known, encoded); err != nil || !reflect.DeepEqual(unknown, skipped) || count != 0 || !flag {
+	if unknown, err := decodeFields(
+		known,
+		encoded,
+	); err != nil || !reflect.DeepEqual(unknown, skipped) || count != 0 ||
+		!flag {
 		t.Errorf("decoded %d, %t and %v (error: %v); expected 0, true and %v", count, flag, unknown, err, skipped)
 	}
 	for name, field := range map[string]extension.Field{

@@ -45,7 +45,12 @@ func TestRosterOfTheFirstReleaseOpensAndEncodesUnchanged(t *testing.T) {
 		OnionKeyLifetimeS: 86400, FaultBound: 0.35,
 	}
 	if parsed.Parameters.Scalars != expected || parsed.MemberCount() != 4 {
-		t.Errorf("parsed %d members and %+v; expected 4 and %+v", parsed.MemberCount(), parsed.Parameters.Scalars, expected)
+		t.Errorf(
+			"parsed %d members and %+v; expected 4 and %+v",
+			parsed.MemberCount(),
+			parsed.Parameters.Scalars,
+			expected,
+		)
 	}
 	if signed, err := roster.Sign(operator, parsed.Header, listMembers(parsed)); err != nil || !signed.Equal(parsed) {
 		t.Errorf("the roster encodes differently (error: %v)", err)
@@ -63,7 +68,8 @@ func TestOptionalFieldIsSkippedAndSurvivesADownload(t *testing.T) {
 		t.Errorf("the roster is not downloaded (error: %v)", history.GetUpgradeError())
 	}
 	var encoded bytes.Buffer
-	err := roster.NewAssembler(next.Certificate(), network.Roster).WriteChunk(&encoded, next.BuildChunk(network.Roster, 0))
+	err := roster.NewAssembler(next.Certificate(), network.Roster).
+		WriteChunk(&encoded, next.BuildChunk(network.Roster, 0))
 	if err != nil || !bytes.Equal(encoded.Bytes(), next.Bytes()) {
 		t.Errorf("the assembled roster differs (error: %v)", err)
 	}
@@ -91,7 +97,8 @@ func TestRosterOfALaterReleaseRequiresAnUpgradeUntilItIsWithdrawn(t *testing.T) 
 			t.Fatal(err)
 		}
 		history := roster.NewHistory(network.Roster, 0)
-		if history.RecordCertificate(certificate) || history.IsStale(getRoundStart(9)) || !history.IsStale(getRoundStart(10)) {
+		if history.RecordCertificate(certificate) || history.IsStale(getRoundStart(9)) ||
+			!history.IsStale(getRoundStart(10)) {
 			t.Errorf("%s: expected no download, and a stale roster from round 10", name)
 		}
 		if err := history.GetUpgradeError(); err == nil || !strings.Contains(err.Error(), name) {
@@ -99,7 +106,11 @@ func TestRosterOfALaterReleaseRequiresAnUpgradeUntilItIsWithdrawn(t *testing.T) 
 		}
 		replacement := rostertest.SignUpdate(t, network.Operator, network.Roster,
 			editHeader(func(header *roster.Header) { header.Serial = 3 }))
-		if err := errors.Join(history.Add(replacement), history.GetUpgradeError()); err != nil || history.IsStale(getRoundStart(10)) {
+		if err := errors.Join(
+			history.Add(replacement),
+			history.GetUpgradeError(),
+		); err != nil ||
+			history.IsStale(getRoundStart(10)) {
 			t.Errorf("%s: got %v after a supported roster; expected no error", name, err)
 		}
 	}
@@ -135,7 +146,8 @@ func FuzzParse(f *testing.F) {
 			copy(unsigned[channelLengthOffset:][:4], signed.Bytes()[channelLengthOffset:])
 			encoded = signer.SignUnsigned(unsigned)
 		}
-		if err != nil && !strings.Contains(err.Error(), "same identity key") || err == nil && !bytes.Equal(signed.Bytes(), encoded) {
+		if err != nil && !strings.Contains(err.Error(), "same identity key") ||
+			err == nil && !bytes.Equal(signed.Bytes(), encoded) {
 			t.Errorf("an accepted roster does not encode to the same bytes (error: %v)", err)
 		}
 	})

@@ -25,7 +25,8 @@ func (command *joinCommand) Run() error {
 	if command.Relay != nil {
 		options.Relay = *command.Relay
 	} else {
-		fmt.Fprintln(os.Stderr, "If this host is reachable, a new desk relays for others, which publishes its IP address to all members.\n"+
+		fmt.Fprintln(os.Stderr, "If this host is reachable, a new desk relays for others, "+
+			"which publishes its IP address to all members.\n"+
 			"To keep the address out of the member list, join with --relay no.")
 	}
 	invitation, err := command.readInvitation()
@@ -40,10 +41,12 @@ func (command *joinCommand) Run() error {
 	}
 	fmt.Printf("Joined as %q. The configuration is %s.\n", result.Name, command.Config)
 	if result.RelayAddress.IsValid() {
-		fmt.Printf("This desk relays for others at %s. Keep its node running, and that port open for TCP and UDP.\n", result.RelayAddress)
+		fmt.Printf("This desk relays for others at %s. Keep its node running, "+
+			"and that port open for TCP and UDP.\n", result.RelayAddress)
 		fmt.Println("Once the node runs, that address is published in the member list, where every member can see it.")
 		if !result.IsRejoin {
-			fmt.Printf("To prevent that, first repeat the join with the same invitation:\n  treecast join --relay no%s\n", command.formatFlag())
+			fmt.Printf("To prevent that, first repeat the join with the same "+
+				"invitation:\n  treecast join --relay no%s\n", command.formatFlag())
 		}
 	} else {
 		fmt.Printf("This desk sends and reads, but does not relay for others: %s.\n", result.NonRelayReason)
@@ -69,10 +72,13 @@ func (command *joinCommand) readInvitation() (enrollment.Invitation, error) {
 		line, readErr := input.ReadString('\n')
 		text += line
 		invitation, err := enrollment.ParseInvitation(text)
-		if isEnded := strings.TrimSpace(line) == "" && strings.TrimSpace(text) != ""; err == nil || readErr != nil || isEnded {
+		if isEnded := strings.TrimSpace(line) == "" &&
+			strings.TrimSpace(text) != ""; err == nil || readErr != nil ||
+			isEnded {
 			return invitation, err
 		}
-		if isFirstLine := strings.TrimSpace(line) != "" && strings.TrimSpace(text) == strings.TrimSpace(line); isFirstLine {
+		if isFirstLine := strings.TrimSpace(line) != "" &&
+			strings.TrimSpace(text) == strings.TrimSpace(line); isFirstLine {
 			fmt.Fprintln(os.Stderr, "That is not a whole invitation yet. Paste the rest, or press Enter to stop.")
 		}
 	}

@@ -40,7 +40,11 @@ func (command *statusCommand) Run() error {
 }
 
 // reportStatus polls fetchStatus until it is ready or flags.Wait has passed, and prints the last result.
-func reportStatus[Status any](flags StatusFlags, printText func(Status), fetchStatus func() (status Status, isReady bool, err error)) error {
+func reportStatus[Status any](
+	flags StatusFlags,
+	printText func(Status),
+	fetchStatus func() (status Status, isReady bool, err error),
+) error {
 	deadline := time.Now().Add(flags.Wait)
 	status, isReady, err := fetchStatus()
 	for !isReady && time.Now().Before(deadline) {
@@ -63,7 +67,8 @@ func reportStatus[Status any](flags StatusFlags, printText func(Status), fetchSt
 
 func printStatus(status client.Status) {
 	if len(status.Warnings) > 0 && status.Warnings[0].Code == client.WarningJoining {
-		fmt.Printf("This desk is not a member yet, and cannot send or read. Leave its node running.\nWaiting:  %s\n", status.Warnings[0].Message)
+		fmt.Printf("This desk is not a member yet, and cannot send or read. "+
+			"Leave its node running.\nWaiting:  %s\n", status.Warnings[0].Message)
 		return
 	}
 	health := "not ready, and refuses broadcasts as busy"
@@ -83,7 +88,8 @@ func printStatus(status client.Status) {
 		status.OutboundLinkCount, status.InboundLinkCount, 100*status.ReachableShare)
 	fmt.Printf("Relaying: %.0f%% of cells survive a hop; burst size %d\n", 100*status.HopSuccess, status.BurstSize)
 	if status.IsLeftOut {
-		fmt.Println("          Senders avoid this relay, because it was offline or dropped cells. If that lasts, check that its port is open.")
+		fmt.Println("          Senders avoid this relay, because it was offline or dropped cells. " +
+			"If that lasts, check that its port is open.")
 	}
 	fmt.Printf("Load:     %.1f broadcasts/s in the network; %.0f%% of submissions admitted\n",
 		status.BroadcastRate, 100*status.AdmissionProbability)

@@ -54,10 +54,12 @@ func (opener *Opener) Open(now time.Time, route Route, datagram []byte) (from ro
 		return 0, nil, opener.sealer.sent.handleRequest(key.sender, received.data)
 	}
 	layout := GetLayout(received.packetSize, opener.parityFragments)
-	if layout.DataCount == 1 && len(datagram) == MaxSize && len(bytes.TrimRight(received.data, "\x00")) <= received.packetSize {
+	if layout.DataCount == 1 && len(datagram) == MaxSize &&
+		len(bytes.TrimRight(received.data, "\x00")) <= received.packetSize {
 		received.data = received.data[:received.packetSize] // the rest is SealPadded's padding
 	}
-	if !isValidPacketSize(received.packetSize) || len(received.data) != layout.getFragmentSize() || received.index >= layout.DatagramCount() {
+	if !isValidPacketSize(received.packetSize) || len(received.data) != layout.getFragmentSize() ||
+		received.index >= layout.DatagramCount() {
 		return 0, nil, ErrMalformed
 	}
 	if packet, err = opener.reassembler.addFragment(now, received, layout); packet == nil {

@@ -93,14 +93,21 @@ func SaveSettings(configFile string, settings config.Node) error {
 func CreateKey(keyFile string) (keys.MemberPrivate, error) {
 	var seed [keys.Size]byte
 	_, _ = rand.Read(seed[:]) // crypto/rand.Read never fails.
-	return keys.NewMemberPrivate(seed), store.WriteFileAtomically(keyFile, config.FormatMemberKey(seed), config.SecretFileMode)
+	return keys.NewMemberPrivate(
+			seed,
+		), store.WriteFileAtomically(
+			keyFile,
+			config.FormatMemberKey(seed),
+			config.SecretFileMode,
+		)
 }
 
 // Join creates a key, has the operator record its public half, and writes the
 // configuration. It is safe to repeat after any failure.
 func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOptions) (JoinResult, error) {
 	if options.Address.IsValid() && !transport.IsLocalIP(options.Address) {
-		return JoinResult{}, fmt.Errorf("--address is %s; expected an address of this host. Behind a router, pass the host's private address", options.Address)
+		return JoinResult{}, fmt.Errorf("--address is %s; expected an address of this host. "+
+			"Behind a router, pass the host's private address", options.Address)
 	}
 	if err := store.CreateDirectory(filepath.Dir(options.ConfigFile)); err != nil {
 		return JoinResult{}, err
@@ -144,7 +151,10 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	}
 	settings.JoinAddress, settings.JoinMinSerial = invitation.Address, invitation.MinSerial
 	if measured := response.UploadMbitsPerSecond; measured > 0 && !isRejoin {
-		settings.UploadMbitsPerSecond = min(max(math.Floor(usableUploadShare*measured), enrollment.MinRelayMbitsPerSecond), maxUploadMbitsPerSecond)
+		settings.UploadMbitsPerSecond = min(
+			max(math.Floor(usableUploadShare*measured), enrollment.MinRelayMbitsPerSecond),
+			maxUploadMbitsPerSecond,
+		)
 	}
 	if err := SaveSettings(options.ConfigFile, settings); err != nil {
 		return JoinResult{}, err
@@ -173,14 +183,22 @@ func findListedMember(settings config.Node) (listed roster.Member, exists bool) 
 	}
 	var serial uint64
 	for _, candidate := range mapStoredRosters(settings) {
-		if index, isMember := candidate.FindMember(member.Public().Identity); isMember && candidate.IsActive(index) && candidate.Serial >= serial {
+		if index, isMember := candidate.FindMember(
+			member.Public().Identity,
+		); isMember && candidate.IsActive(index) &&
+			candidate.Serial >= serial {
 			listed, exists, serial = candidate.Member(index), true, candidate.Serial
 		}
 	}
 	return listed, exists
 }
 
-func repeatJoin(ctx context.Context, invitation enrollment.Invitation, settings config.Node, options JoinOptions) (enrollment.JoinResponse, error) {
+func repeatJoin(
+	ctx context.Context,
+	invitation enrollment.Invitation,
+	settings config.Node,
+	options JoinOptions,
+) (enrollment.JoinResponse, error) {
 	member, err := config.ReadMemberKey(GetPendingKeyFile(settings))
 	if err != nil {
 		return enrollment.JoinResponse{}, err
@@ -188,25 +206,42 @@ func repeatJoin(ctx context.Context, invitation enrollment.Invitation, settings 
 	return requestJoin(ctx, invitation, member, options)
 }
 
-func loadOrCreateSettings(operator keys.OperatorPublic, options JoinOptions) (settings config.Node, exists bool, err error) {
+func loadOrCreateSettings(
+	operator keys.OperatorPublic,
+	options JoinOptions,
+) (settings config.Node, exists bool, err error) {
 	if options.Port == math.MaxUint16 {
-		return settings, false, fmt.Errorf("port is %d; expected a lower one, because the API takes the next", options.Port)
+		return settings, false, fmt.Errorf(
+			"port is %d; expected a lower one, because the API takes the next",
+			options.Port,
+		)
 	}
 	switch settings, err = config.Read(options.ConfigFile); {
 	case err == nil && settings.OperatorKey != operator:
-		return settings, true, fmt.Errorf("%s belongs to another network; choose a new directory with --config", options.ConfigFile)
+		return settings, true, fmt.Errorf(
+			"%s belongs to another network; choose a new directory with --config",
+			options.ConfigFile,
+		)
 	case !errors.Is(err, fs.ErrNotExist):
 		return settings, true, err
 	}
 	settings = NewSettings(operator, cmp.Or(options.Port, DefaultPort)+1)
 	listener, err := net.Listen("tcp", settings.APIAddress.String())
 	if err != nil {
-		return settings, false, fmt.Errorf("the API cannot use its port; choose another pair of ports with --port: %w", err)
+		return settings, false, fmt.Errorf(
+			"the API cannot use its port; choose another pair of ports with --port: %w",
+			err,
+		)
 	}
 	return settings, false, listener.Close()
 }
 
-func requestJoin(ctx context.Context, invitation enrollment.Invitation, member keys.MemberPrivate, options JoinOptions) (enrollment.JoinResponse, error) {
+func requestJoin(
+	ctx context.Context,
+	invitation enrollment.Invitation,
+	member keys.MemberPrivate,
+	options JoinOptions,
+) (enrollment.JoinResponse, error) {
 	service, err := enrollment.NewClient(invitation.Service, member)
 	if err != nil {
 		return enrollment.JoinResponse{}, err

@@ -16,7 +16,8 @@ const minWitnessCount = 2
 
 var warningMTU = node.Warning{
 	Code: client.WarningMTUTooSmall,
-	Message: fmt.Sprintf("this host's connection drops large packets, so its tips cannot leave; its tunnel, router and firewall must pass TCP and UDP packets of %d bytes",
+	Message: fmt.Sprintf("this host's connection drops large packets, so its tips cannot leave; its tunnel, "+
+		"router and firewall must pass TCP and UDP packets of %d bytes",
 		datagram.PathMTU),
 }
 
@@ -48,12 +49,14 @@ func (observed evidence) findCause() *node.Warning {
 		return describeVersion(version)
 	case observed.isAgreed(observed.countResults(isUnlisted)):
 		return newWarning(client.WarningNotListed,
-			"the relays do not have this desk's key in their roster; the operator has probably revoked or replaced it, so ask the operator")
+			"the relays do not have this desk's key in their roster; "+
+				"the operator has probably revoked or replaced it, so ask the operator")
 	case !isUDPSilent:
 		return nil
 	case observed.countResults(isAnswered) < minWitnessCount:
 		return newWarning(client.WarningNetworkUnreachable,
-			"the relays answer neither by TCP nor by UDP; check this host's connection and firewall, and otherwise ask the operator whether the network is down")
+			"the relays answer neither by TCP nor by UDP; check this host's connection and firewall, "+
+				"and otherwise ask the operator whether the network is down")
 	case observed.isAgreed(observed.countResults(func(result transport.CheckResult) bool { return result.IsListed })):
 		return observed.describeMissingDatagrams()
 	}
@@ -62,18 +65,25 @@ func (observed evidence) findCause() *node.Warning {
 
 // findLinkCause applies to a node whose probes are answered.
 func (observed evidence) findLinkCause() *node.Warning {
-	connectedCount := observed.countResults(func(result transport.CheckResult) bool { return result.Stage == transport.CheckConnected })
+	connectedCount := observed.countResults(
+		func(result transport.CheckResult) bool { return result.Stage == transport.CheckConnected },
+	)
 	switch isTCPSilent := observed.countResults(isAnswered) < minWitnessCount; {
 	case observed.newerNeighborCount >= max(minWitnessCount, observed.outboundLinkCount+1):
-		return newWarning(client.WarningUpgradeRequired, "most neighbors send fields of a later version; upgrade Treecast on this host")
+		return newWarning(
+			client.WarningUpgradeRequired,
+			"most neighbors send fields of a later version; upgrade Treecast on this host",
+		)
 	case observed.outboundLinkCount > 0 || observed.sentProbeCount == 0:
 		return nil
 	case isTCPSilent && connectedCount >= minWitnessCount:
 		return newWarning(client.WarningTCPBlocked,
-			"the relays answer by UDP, but the TLS handshake fails on TCP connections to them; exempt Treecast from any proxy or firewall that inspects TLS")
+			"the relays answer by UDP, but the TLS handshake fails on TCP connections to them; "+
+				"exempt Treecast from any proxy or firewall that inspects TLS")
 	case isTCPSilent:
 		return newWarning(client.WarningTCPBlocked,
-			"the relays answer by UDP, but TCP connections to them are blocked; allow outbound TCP to any port in the firewall")
+			"the relays answer by UDP, but TCP connections to them are blocked; "+
+				"allow outbound TCP to any port in the firewall")
 	case observed.isAgreed(observed.countResults(func(result transport.CheckResult) bool { return result.IsPaddingLost })):
 		return &warningMTU
 	}
@@ -83,7 +93,8 @@ func (observed evidence) findLinkCause() *node.Warning {
 func (observed evidence) describeMissingDatagrams() *node.Warning {
 	if !observed.relayAddress.IsValid() {
 		return newWarning(client.WarningUDPBlocked,
-			"the relays answer by TCP, but UDP is blocked; allow outbound UDP to any port, and its replies, in the firewall")
+			"the relays answer by TCP, but UDP is blocked; allow outbound UDP to any port, "+
+				"and its replies, in the firewall")
 	}
 	observedIP, count := findMostCommon(observed.results, func(result transport.CheckResult) (netip.Addr, bool) {
 		return result.ObservedIP, result.IsListed
@@ -91,20 +102,24 @@ func (observed evidence) describeMissingDatagrams() *node.Warning {
 	if observed.isAgreed(count) && observedIP != observed.relayAddress.Addr() && !observed.isRelayIPLocal {
 		return newWarning(client.WarningAddressChanged, fmt.Sprintf(
 			"the roster lists this relay at %s, but other members see this host at %s; "+
-				"unless this is a second copy of the desk, restore that address, or ask for a new invitation and join again",
+				"unless this is a second copy of the desk, restore that address, "+
+				"or ask for a new invitation and join again",
 			observed.relayAddress, observedIP))
 	}
 	return newWarning(client.WarningUDPBlocked, fmt.Sprintf(
-		"the relays answer by TCP, but UDP is blocked; allow outbound UDP in the firewall, and inbound UDP to this relay at %s", observed.relayAddress))
+		"the relays answer by TCP, but UDP is blocked; allow outbound UDP in the firewall, "+
+			"and inbound UDP to this relay at %s", observed.relayAddress))
 }
 
 func describeVersion(version byte) *node.Warning {
 	if version > wire.Version {
 		return newWarning(client.WarningUpgradeRequired,
-			fmt.Sprintf("other members run wire version %d, and this node runs version %d; upgrade Treecast on this host", version, wire.Version))
+			fmt.Sprintf("other members run wire version %d, and this node runs version %d; "+
+				"upgrade Treecast on this host", version, wire.Version))
 	}
 	return newWarning(client.WarningPeersOutdated,
-		fmt.Sprintf("other members still run wire version %d, and this node runs version %d; it works once most relays have upgraded", version, wire.Version))
+		fmt.Sprintf("other members still run wire version %d, and this node runs version %d; "+
+			"it works once most relays have upgraded", version, wire.Version))
 }
 
 func newWarning(code, message string) *node.Warning {
@@ -132,7 +147,10 @@ func isUnlisted(result transport.CheckResult) bool {
 }
 
 // findMostCommon returns the claim that most results make, and how many do.
-func findMostCommon[Claim comparable](results []transport.CheckResult, getClaim func(transport.CheckResult) (Claim, bool)) (best Claim, bestCount int) {
+func findMostCommon[Claim comparable](
+	results []transport.CheckResult,
+	getClaim func(transport.CheckResult) (Claim, bool),
+) (best Claim, bestCount int) {
 	counts := map[Claim]int{}
 	for _, result := range results {
 		if claim, exists := getClaim(result); exists {

@@ -114,7 +114,10 @@ func (diagnoser *Diagnoser) ListWarnings(status node.Status) []node.Warning {
 // diagnose runs one check, and returns the cause or nil.
 func (diagnoser *Diagnoser) diagnose(ctx context.Context, members *roster.Roster, before node.Status) *node.Warning {
 	diagnoser.Network.TakeNewerNeighborCount()
-	request := transport.CheckRequest{ReplaceNote: diagnoser.copies.replaceNote, IsPadded: before.OutboundLinkCount == 0}
+	request := transport.CheckRequest{
+		ReplaceNote: diagnoser.copies.replaceNote,
+		IsPadded:    before.OutboundLinkCount == 0,
+	}
 	relays := diagnoser.sampleRelays(members)
 	results := make([]transport.CheckResult, len(relays))
 	var checks sync.WaitGroup
@@ -157,7 +160,10 @@ func (diagnoser *Diagnoser) sampleRelays(members *roster.Roster) (relays []roste
 		otherCount--
 	}
 	for len(relays) < min(sampleSize, otherCount) {
-		if relay := members.Relay(random.IntN(members.RelayCount())); relay != diagnoser.Self && !slices.Contains(relays, relay) {
+		if relay := members.Relay(
+			random.IntN(members.RelayCount()),
+		); relay != diagnoser.Self &&
+			!slices.Contains(relays, relay) {
 			relays = append(relays, relay)
 		}
 	}

@@ -34,7 +34,11 @@ var (
 
 func newListedResult(observedIP netip.Addr, isPaddingLost bool) transport.CheckResult {
 	return transport.CheckResult{
-		Stage: transport.CheckAnswered, Version: wire.Version, IsListed: true, ObservedIP: observedIP, IsPaddingLost: isPaddingLost,
+		Stage:         transport.CheckAnswered,
+		Version:       wire.Version,
+		IsListed:      true,
+		ObservedIP:    observedIP,
+		IsPaddingLost: isPaddingLost,
 	}
 }
 
@@ -74,7 +78,9 @@ func TestEachCauseIsNamedWhateverOneRelayClaims(t *testing.T) {
 			for _, lie := range []transport.CheckResult{silent, connected, older, newer, unlisted, listed, moved, truncated} {
 				observed := test.observed
 				observed.sentProbeCount = 100
-				observed.results = append([]transport.CheckResult{lie}, slices.Repeat([]transport.CheckResult{test.result}, size-1)...)
+				observed.results = append(
+					[]transport.CheckResult{lie},
+					slices.Repeat([]transport.CheckResult{test.result}, size-1)...)
 				if code := findCode(observed); code != test.expected {
 					t.Errorf("%+v has the cause %q; expected %q", observed, code, test.expected)
 				}
@@ -104,7 +110,11 @@ type noteRelays struct {
 	smallOnlyCount atomic.Int32
 }
 
-func (relays *noteRelays) CheckRelay(_ context.Context, relay roster.Index, request transport.CheckRequest) transport.CheckResult {
+func (relays *noteRelays) CheckRelay(
+	_ context.Context,
+	relay roster.Index,
+	request transport.CheckRequest,
+) transport.CheckResult {
 	relays.mutex.Lock()
 	defer relays.mutex.Unlock()
 	relays.checkCount++
@@ -129,7 +139,13 @@ func (*noteRelays) TakeNewerNeighborCount() int { return 0 }
 // workingStatus is not ready, for a reason that the rate of checks must not reveal.
 var workingStatus = node.Status{OutboundLinkCount: 8, Warnings: []node.Warning{{Code: node.WarningCheckingChannels}}}
 
-func startCopy(t *testing.T, network rostertest.Network, self roster.Index, relays *noteRelays, status node.Status) (diagnoser *Diagnoser, stop func()) {
+func startCopy(
+	t *testing.T,
+	network rostertest.Network,
+	self roster.Index,
+	relays *noteRelays,
+	status node.Status,
+) (diagnoser *Diagnoser, stop func()) {
 	diagnoser, err := New(Config{
 		Self: self, Key: network.Keys[self].Transport, Network: relays, Logger: slog.New(slog.DiscardHandler),
 		GetState: func() (*roster.Roster, node.Status) { return network.Roster, status },
@@ -155,14 +171,24 @@ func checkBothCopiesWarn(t *testing.T, duplicateStatus node.Status) {
 		original, _ := startCopy(t, network, 7, relays, workingStatus)
 		time.Sleep(time.Hour + time.Second)
 		if synctest.Wait(); relays.checkCount != sampleSize*int(time.Hour/workingInterval) {
-			t.Errorf("a working node ran %d checks in an hour; expected %d per %v", relays.checkCount, sampleSize, workingInterval)
+			t.Errorf(
+				"a working node ran %d checks in an hour; expected %d per %v",
+				relays.checkCount,
+				sampleSize,
+				workingInterval,
+			)
 		}
 		duplicate, stopDuplicate := startCopy(t, network, 7, relays, duplicateStatus)
 		time.Sleep(workingInterval + pollInterval)
 		for range 100 {
 			time.Sleep(7 * time.Second)
 			for _, diagnoser := range []*Diagnoser{original, duplicate} {
-				if warnings := diagnoser.ListWarnings(workingStatus); !slices.Equal(warnings, []node.Warning{warningDuplicate}) {
+				if warnings := diagnoser.ListWarnings(
+					workingStatus,
+				); !slices.Equal(
+					warnings,
+					[]node.Warning{warningDuplicate},
+				) {
 					t.Fatalf("the warnings are %v; expected that of a second copy", warnings)
 				}
 			}

@@ -81,7 +81,10 @@ func (transport *Transport) CheckRelay(ctx context.Context, relay roster.Index, 
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	_ = connection.SetDeadline(time.Now().Add(checkTimeout))
-	session := tls.Client(&stream{Conn: connection, counters: &transport.counters}, transport.identity.newCheckConfig(relay))
+	session := tls.Client(
+		&stream{Conn: connection, counters: &transport.counters},
+		transport.identity.newCheckConfig(relay),
+	)
 	result, err := runCheck(session, request)
 	if err != nil {
 		return CheckResult{Stage: CheckConnected}

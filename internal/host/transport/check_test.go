@@ -26,17 +26,38 @@ func TestCheckReportsTheCallerAndKeepsItsNote(t *testing.T) {
 		t.Errorf("a closed port gave %+v", result)
 	}
 	relay := startPeer(t, newConfig(network, 0))
-	expected := CheckResult{Stage: CheckAnswered, Version: wire.Version, IsListed: true, ObservedIP: network.Roster.Member(0).Address.Addr()}
+	expected := CheckResult{
+		Stage:      CheckAnswered,
+		Version:    wire.Version,
+		IsListed:   true,
+		ObservedIP: network.Roster.Member(0).Address.Addr(),
+	}
 	for index, step := range []struct {
 		caller           *testPeer
 		note, storedNote Note
 	}{{caller, Note{1}, Note{}}, {other, Note{2}, Note{}}, {caller, Note{3}, Note{1}}} {
-		if result, replaced := checkWithNote(t, step.caller, step.note); result != expected || replaced != step.storedNote {
-			t.Errorf("check %d gave %+v and note %d; expected %+v and %d", index, result, replaced[0], expected, step.storedNote[0])
+		if result, replaced := checkWithNote(
+			t,
+			step.caller,
+			step.note,
+		); result != expected ||
+			replaced != step.storedNote {
+			t.Errorf(
+				"check %d gave %+v and note %d; expected %+v and %d",
+				index,
+				result,
+				replaced[0],
+				expected,
+				step.storedNote[0],
+			)
 		}
 	}
 	impostor := startPeer(t, Config{Roster: network.Roster, Self: nonRelay, Keys: network.Keys[3]})
-	if result, _ := checkWithNote(t, impostor, Note{9}); result != (CheckResult{Stage: CheckAnswered, Version: wire.Version}) {
+	if result, _ := checkWithNote(
+		t,
+		impostor,
+		Note{9},
+	); result != (CheckResult{Stage: CheckAnswered, Version: wire.Version}) {
 		t.Errorf("a caller with a wrong key got %+v; expected only the version", result)
 	}
 	if _, replaced := checkWithNote(t, caller, Note{}); replaced != (Note{3}) || len(relay.ups) > 0 {
@@ -90,7 +111,8 @@ func TestCriticalFieldClosesALinkAndCountsOnlyFromADialedRelay(t *testing.T) {
 		receiveEvent(t, receiver.frames)
 		sender.SendFrame(link, &wire.Frame{UnknownFields: []extension.Field{{Tag: extension.Critical}}})
 		receiveEvent(t, receiver.downs)
-		if count := receiver.TakeNewerNeighborCount(); count != expectedCount || receiver.TakeNewerNeighborCount() != 0 {
+		if count := receiver.TakeNewerNeighborCount(); count != expectedCount ||
+			receiver.TakeNewerNeighborCount() != 0 {
 			t.Errorf("the count is %d; expected %d, and then 0", count, expectedCount)
 		}
 	}
@@ -107,7 +129,10 @@ func TestSizeProbeCountsEachRelayOnceUnlessALargeProbeIsAnswered(t *testing.T) {
 				// The large probe is sent first.
 				probes := [2]receivedPacket{<-relay.received, <-relay.received}
 				for range 2 {
-					relay.SendPacket(nonRelay, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probes[answeredIndex].packet.Probe.Nonce}})
+					relay.SendPacket(
+						nonRelay,
+						wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probes[answeredIndex].packet.Probe.Nonce}},
+					)
 				}
 			})
 		}

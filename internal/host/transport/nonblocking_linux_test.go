@@ -62,7 +62,13 @@ func TestWildcardSocketAnswersFromTheAddressThatWasCalled(t *testing.T) {
 			writer.writeDatagrams([]byte("one two "), len("one "), waitForDatagram(reader).route)
 			_ = caller.SetReadDeadline(time.Now().Add(testTimeout))
 			if size, err := caller.Read(make([]byte, 100)); size != len("one ") {
-				t.Errorf("%s with a buffer of %d bytes: read %d bytes (error: %v); expected 4", network, bufferSize, size, err)
+				t.Errorf(
+					"%s with a buffer of %d bytes: read %d bytes (error: %v); expected 4",
+					network,
+					bufferSize,
+					size,
+					err,
+				)
 			}
 		}
 	}

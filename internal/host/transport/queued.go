@@ -83,7 +83,11 @@ type queuedStream struct {
 }
 
 func newQueuedStream(connection net.Conn) *queuedStream {
-	stream := &queuedStream{connection: connection, input: make(chan []byte, queuedChunkCount), output: make(chan []byte, queuedChunkCount)}
+	stream := &queuedStream{
+		connection: connection,
+		input:      make(chan []byte, queuedChunkCount),
+		output:     make(chan []byte, queuedChunkCount),
+	}
 	go stream.fillInput()
 	stream.writer.Go(stream.drainOutput)
 	return stream
