@@ -67,8 +67,6 @@ func (gossip *Gossip) handleHello(now clock.Instant, neighbor *link, hello *wire
 	neighbor.server.logStart = log.Start()
 	gossip.sendRange(neighbor)
 	gossip.announce(now, neighbor)
-	phase := time.Duration(gossip.Random.IntN(announcePhaseCount))
-	a.dueAt = getNextMultiple(now.Local, gossip.startedAt, announceInterval).Add(phase * announcePhaseInterval)
 }
 
 // sendRange tells the neighbor where the streams start and what the log lacks.
@@ -85,21 +83,17 @@ func (gossip *Gossip) GetMissedUntil() clock.Network {
 	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil, gossip.getLostUntil())
 }
 
-// announceIfDue starts a frame if it is the link's turn, or a keepalive is due.
+// announceIfDue starts a frame if the link has announced nothing for announceInterval.
 func (gossip *Gossip) announceIfDue(now clock.Instant, neighbor *link) {
-	if a := &neighbor.announcer; neighbor.canAnnounce() && (now.Local >= a.dueAt || a.isKeepaliveDue(now.Local)) {
-		if now.Local >= a.dueAt {
-			a.dueAt = getNextMultiple(now.Local, a.dueAt, announceInterval)
-		}
+	if neighbor.canAnnounce() && now.Local >= neighbor.announcer.dueAt {
 		gossip.announce(now, neighbor)
 	}
 }
 
-// piggybackAnnouncement adds an announcement to a frame that leaves anyway, in
-// place of the link's next turn.
+// piggybackAnnouncement adds an announcement to a frame that leaves anyway.
 func (gossip *Gossip) piggybackAnnouncement(now clock.Instant, neighbor *link) {
-	if a := &neighbor.announcer; neighbor.pending != nil && neighbor.canAnnounce() && now.Local.Sub(a.lastStatusAt) >= announcePhaseInterval {
-		a.dueAt = now.Local.Add(announceInterval - announcePhaseInterval/2)
+	sinceStatus := now.Local.Sub(neighbor.announcer.lastStatusAt)
+	if neighbor.pending != nil && neighbor.canAnnounce() && sinceStatus >= announceTickInterval {
 		gossip.announce(now, neighbor)
 	}
 }
@@ -113,6 +107,15 @@ func (neighbor *link) canAnnounce() bool {
 // isKeepaliveDue is true half a sweep early, because ticks are a sweep apart on an idle node.
 func (a *announcer) isKeepaliveDue(now clock.Local) bool {
 	return now.Sub(a.lastStatusAt) > keepaliveInterval-sweepInterval/2
+}
+
+// isStatusDue reports whether an acknowledgement or a skip gets a frame of its own. Those of
+// the dialer are no evidence, so they wait for its keepalive.
+func (neighbor *link) isStatusDue(now clock.Local) bool {
+	if neighbor.isOutbound {
+		return neighbor.announcer.isKeepaliveDue(now)
+	}
+	return now.Sub(neighbor.announcer.lastStatusAt) >= acknowledgeDelay
 }
 
 // isUrgent reports whether the neighbor is waiting for something that a frame with
@@ -144,7 +147,7 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 		IsCaughtUp:   gossip.environment.HasMajority && !gossip.progress.isCatchingUp,
 		RosterSerial: gossip.Rosters.GetNewest().Serial,
 	}
-	if neighbor.pending == nil && now.Local.Sub(a.lastStatusAt) < acknowledgeDelay && !a.isUrgent(&status, ends) {
+	if neighbor.pending == nil && !neighbor.isStatusDue(now.Local) && !a.isUrgent(&status, ends) {
 		return
 	}
 	previous, room := a.next, maxFrameAnnouncedCount
@@ -154,6 +157,9 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 	if a.next == previous && status.Settled == a.lastStatus.Settled && status.IsCaughtUp == a.lastStatus.IsCaughtUp &&
 		!a.isKeepaliveDue(now.Local) {
 		return
+	}
+	if a.next != previous {
+		a.dueAt = now.Local.Add(announceInterval)
 	}
 	switch {
 	case a.next[wire.StreamHistory] < a.historyEnd:
@@ -207,7 +213,7 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 			end = position + uint64(len(fingerprints)) // a later announcement continues from there
 		}
 		for _, fingerprint := range fingerprints {
-			isHeld := stream == wire.StreamLive && a.takeHeld(position)
+			isHeld := stream == wire.StreamLive && a.takeHeld(position) && neighbor.isOutbound
 			if !isHeld && fingerprint != (message.Fingerprint{}) {
 				if run == nil || position != runEnd || fingerprint.Hour != run.Hour {
 					runs = append(runs, wire.Run{Stream: stream, First: position, Hour: fingerprint.Hour})

@@ -61,14 +61,12 @@ const (
 
 // Local choices: announcing and pulling.
 const (
-	// A link announces with each request or reply, and otherwise announceInterval
-	// after the last one. That interval trades latency against frames
-	// (journal/gossip-overhead.md). Links take turns in announcePhaseCount phases, so
-	// that some neighbor hears early.
-	announceInterval      = 300 * time.Millisecond
-	announcePhaseCount    = 6
-	announcePhaseInterval = announceInterval / announcePhaseCount
-	// acknowledgeDelay is how long after a Status an acknowledgement or a skip waits
+	// A link announces with each request or reply, and otherwise as soon as announceInterval
+	// has passed since it last did. That interval trades latency at peak against frames
+	// (journal/gossip-latency.md). Links are checked every announceTickInterval.
+	announceInterval     = 400 * time.Millisecond
+	announceTickInterval = 50 * time.Millisecond
+	// acknowledgeDelay is how long after a Status the acceptor's acknowledgement waits
 	// for a frame that it can share.
 	acknowledgeDelay = 500 * time.Millisecond
 	// sweepInterval is the period of timeouts, dialing and progress.
@@ -89,6 +87,9 @@ const (
 	maxPenalty = time.Minute
 	// deferralDelay is the time before a deferred message is requested again.
 	deferralDelay = 5 * time.Second
+	// A history stream requests nothing past maxHistoryOrphanCount orphans. Its window is larger than
+	// the inbox's orphan set, so the end of a long channel would otherwise keep evicting its start.
+	maxHistoryOrphanCount = 256
 	// maxUnsyncedCount stops pulling while the disk is behind, which bounds memory.
 	maxUnsyncedCount = 2048
 )

@@ -146,7 +146,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 	}
 	gossip.forwardBitmaps(now)
 	if now.Local >= gossip.nextAnnounceAt {
-		gossip.nextAnnounceAt = getNextMultiple(now.Local, gossip.startedAt, announcePhaseInterval)
+		gossip.nextAnnounceAt = getNextMultiple(now.Local, gossip.startedAt, announceTickInterval)
 		for _, neighbor := range gossip.links {
 			gossip.announceIfDue(now, neighbor)
 		}

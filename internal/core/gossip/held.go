@@ -8,8 +8,8 @@ import (
 // A neighbor that has announced a message from its log needs no announcement of
 // it, so the dialer of a link skips those positions of its live stream. The
 // neighbor still acknowledges them only after a sync of its whole log, so the
-// evidence of spread is the same. The acceptor skips nothing: a dialer judges its
-// outbound neighbors by what they announce.
+// evidence of spread is the same. The acceptor skips nothing, because a dialer judges
+// its outbound neighbors by what they announce. It only starts no frame for such positions.
 
 // heldSet is a ring of one bit for each of the next streamWindow live positions.
 type heldSet [streamWindow / 64]uint64

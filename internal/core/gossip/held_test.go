@@ -5,20 +5,11 @@ import (
 	"time"
 
 	"treecast/internal/core/counter"
-	"treecast/internal/format/wire"
 )
 
 func TestDialerSkipsWhatItsNeighborHasAnnounced(t *testing.T) {
 	n := newNetwork(t)
 	const messageCount = 3 * streamWindow
-	shortIDCount := 0
-	for _, counted := range n.peers {
-		counted.editFrame = func(frame *wire.Frame) {
-			for _, run := range frame.Runs {
-				shortIDCount += len(run.ShortIDs)
-			}
-		}
-	}
 	chain := n.signChain(messageCount)
 	for index, released := range chain {
 		if n.release(n.peers[0], released); index%20 == 0 {
@@ -27,8 +18,10 @@ func TestDialerSkipsWhatItsNeighborHasAnnounced(t *testing.T) {
 	}
 	n.run(3 * time.Second)
 	n.assertLogs(n.peers, chain...)
-	if share := float64(shortIDCount) / float64(messageCount*len(n.links)); share > 1.75 {
-		t.Errorf("each link carried %.2f short IDs per message; expected about 1.5", share)
+	for _, neighbor := range n.peers[0].links {
+		if count := neighbor.audit.announcedCount; !neighbor.isOutbound && count > messageCount/4 {
+			t.Errorf("peer %d announced %d of %d messages back to their source", neighbor.peer, count, messageCount)
+		}
 	}
 	for _, checked := range n.peers {
 		if !checked.hasSpreadAll() || checked.Counters[counter.LinkClosedUnresponsive] > 0 {

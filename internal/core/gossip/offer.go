@@ -62,7 +62,9 @@ type offerQueue struct {
 	// Offers before head are settled, and those before scanIndex have been
 	// considered for a request since the last sweep.
 	head, scanIndex int
-	next            uint64 // the position after the last announced one
+	// scannedOrphanCount is the held wants that scanIndex has passed since the last sweep.
+	scannedOrphanCount int
+	next               uint64 // the position after the last announced one
 }
 
 func (queue *offerQueue) getOffers() []offer { return queue.offers[queue.head:] }
@@ -157,7 +159,7 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 				continue
 			}
 			if isLogged {
-				if run.Stream != wire.StreamOrphan && neighbor.isOutbound {
+				if run.Stream != wire.StreamOrphan {
 					neighbor.announcer.markHeld(position)
 				}
 				gossip.holders.add(position, holder)
@@ -244,7 +246,7 @@ func (gossip *Gossip) settleOffers(neighbor *link) {
 	r := &neighbor.receiver
 	for index := range r.queues {
 		queue, isLogStream := &r.queues[index], index == int(wire.StreamLive) || index == int(wire.StreamHistory)
-		if isLogStream && neighbor.isOutbound {
+		if isLogStream {
 			neighbor.announcer.markLoggedOffers(queue)
 		}
 		for ; queue.head < len(queue.offers); queue.head++ {
@@ -300,6 +302,7 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 		for _, neighbor := range gossip.links {
 			queue := &neighbor.receiver.queues[index]
 			queue.scanIndex = queue.head
+			queue.scannedOrphanCount = 0
 			if !hasHeldWants {
 				continue
 			}

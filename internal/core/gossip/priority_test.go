@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -116,5 +117,28 @@ func TestLiveAcknowledgementIsNoEvidenceBeforeTheExtendedHistory(t *testing.T) {
 	target.HandleFrame(n.now, scriptedLink, &wire.Frame{HistoryEnd: 2, Status: status})
 	if heldEnd := target.findLink(scriptedLink).announcer.getHeldEnd(); heldEnd != 0 {
 		t.Errorf("the neighbor counts as holding %d entries; expected 0", heldEnd)
+	}
+}
+
+// While one message cannot be read, the rest of its channel become orphans, more than the inbox holds.
+func TestDelayedMessageDoesNotStopTheHistoryOfALongChannel(t *testing.T) {
+	n, history, _ := newLongAbsence(t)
+	n.run(2 * historyMargin)
+	isDelayed := true
+	for _, server := range n.peers[1:] {
+		server.Uplink = uplink.NewBudget(0.3)
+		server.editFrame = func(frame *wire.Frame) {
+			if index := slices.Index(frame.Bodies, history[0]); index >= 0 && isDelayed {
+				frame.Bodies[index] = nil
+			}
+		}
+	}
+	n.start(0)
+	n.run(8 * time.Second)
+	isDelayed = false
+	n.run(40 * time.Second)
+	returned := n.peers[0]
+	if count := returned.countLogged(history); count < len(history) || returned.bodyCount > len(history)*11/10 {
+		t.Errorf("the log has %d of %d messages after %d bodies", count, len(history), returned.bodyCount)
 	}
 }

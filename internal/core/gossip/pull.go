@@ -87,6 +87,12 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 		for queue.scanIndex = max(queue.scanIndex, queue.head); queue.scanIndex < len(queue.offers) && len(p.requests) < window; queue.scanIndex++ {
 			queued := queue.offers[queue.scanIndex]
 			wanted := queued.want
+			if index == wire.StreamHistory && wanted != nil && wanted.state == wantHeld {
+				if queue.scannedOrphanCount >= maxHistoryOrphanCount {
+					break
+				}
+				queue.scannedOrphanCount++
+			}
 			if wanted == nil || wanted.state != wantMissing || now < wanted.changedAt ||
 				(isPenalized || isUntested && wanted.hasTimedOut) && now.Sub(wanted.changedAt) < lastResortAge {
 				continue

@@ -173,3 +173,26 @@ func TestNeighborsWithoutAMajorityAreNoEvidence(t *testing.T) {
 		t.Error("the message counts as spread, although too few neighbors have a majority")
 	}
 }
+
+func TestIdleLinkAnnouncesAtOnceAndThenWaitsForTheInterval(t *testing.T) {
+	n := newNetwork(t)
+	leaf := n.peers[0]
+	for range 6 {
+		n.run(time.Second + announceTickInterval)
+		frameCount := 0
+		leaf.editFrame = func(frame *wire.Frame) {
+			if len(frame.Runs) > 0 && len(frame.Bodies) == 0 {
+				frameCount++
+			}
+		}
+		n.release(leaf, n.signChain(1)...)
+		n.run(announceTickInterval)
+		firstCount := frameCount
+		n.release(leaf, n.signChain(1)...)
+		n.run(announceInterval - 2*announceTickInterval)
+		if firstCount != len(leaf.links) || frameCount != firstCount {
+			t.Fatalf("%d links sent %d announcements in one tick, and %d in the interval",
+				len(leaf.links), firstCount, frameCount)
+		}
+	}
+}
