@@ -87,7 +87,8 @@ func (limiter *Limiter) RecordMessage(now clock.Local) {
 	if limiter.isRepeat(now) {
 		tolerated = limiter.roundDuration
 	}
-	if toleratedCount := max(limiter.thresholdRate*tolerated.Seconds(), minBurstCount); limiter.excessCount > toleratedCount {
+	toleratedCount := max(limiter.thresholdRate*tolerated.Seconds(), minBurstCount)
+	if limiter.excessCount > toleratedCount {
 		limiter.excessCount = toleratedCount
 		limiter.triggerStrictMode(now, graceDuration)
 	}

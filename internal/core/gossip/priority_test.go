@@ -83,8 +83,9 @@ func TestChannelThatNeedsTheWholeHistoryDelaysNoOther(t *testing.T) {
 	returned := n.peers[0]
 	if returned.log.End() != n.peers[1].log.End() || returned.IsCatchingUp() ||
 		n.countEvents(counter.LinkClosedProtocolError) > 0 {
-		t.Errorf("the log has %d of %d entries, catching up is %t, and %d links had a protocol error", returned.log.End(),
-			n.peers[1].log.End(), returned.IsCatchingUp(), n.countEvents(counter.LinkClosedProtocolError))
+		t.Errorf("the log has %d of %d entries, catching up is %t, and %d links had a protocol error",
+			returned.log.End(), n.peers[1].log.End(), returned.IsCatchingUp(),
+			n.countEvents(counter.LinkClosedProtocolError))
 	}
 }
 
@@ -102,7 +103,7 @@ func TestPostponedOrphanIsNoProgress(t *testing.T) {
 	n.run(sweepInterval)
 	r := &target.findLink(scriptedLink).receiver
 	if r.queues[wire.StreamLive].getSettled() != 2 || !r.hasUnsettledHistory() || r.completeUntil != 0 {
-		t.Errorf("the live stream is settled to %d, the history ends at %d, and completeUntil is %d; expected 2, 2 and 0",
+		t.Errorf("live is settled to %d, historyEnd is %d, and completeUntil is %d; expected 2, 2 and 0",
 			r.queues[wire.StreamLive].getSettled(), r.historyEnd, r.completeUntil)
 	}
 }

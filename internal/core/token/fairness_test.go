@@ -38,7 +38,9 @@ func TestSlowIssuerServesMembersWithFewTokensFirst(t *testing.T) {
 		maxRestartWait, maxSecondWait = 30 * time.Second, 90 * time.Second
 	)
 	members, scheme := rostertest.NewRosterWithTokens(t, walletCount, fasttoken.NewKey(0), func(*roster.Parameters) {}), &slowScheme{}
-	random, issuer, wallets := rand.NewChaCha8([32]byte{}), token.NewIssuer(fasttoken.Scheme{}, members, uploadMbitPerSecond), make([]*token.Wallet, walletCount)
+	random := rand.NewChaCha8([32]byte{})
+	issuer := token.NewIssuer(fasttoken.Scheme{}, members, uploadMbitPerSecond)
+	wallets := make([]*token.Wallet, walletCount)
 	var restartWait, secondWait time.Duration
 	for ; scheme.now < endAt; scheme.now = scheme.now.Add(tickInterval) {
 		if scheme.now == floodAt {
