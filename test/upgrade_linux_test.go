@@ -5,12 +5,19 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"treecast/client"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/host/store"
 )
 
 var previousRelease = flag.String(
@@ -118,10 +125,38 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	for _, desk := range desks {
 		desk.waitUntilWorking(10)
 	}
+	waitForParameters(operator, desks, roster.NewDefaultParameters(1+len(desks)))
 	sendTip(sender, "channel tip 3", "--channel", "story")
+
+	// A large network gets this tree by default.
+	large := roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	large.MaxChannelLength = roster.NewDefaultParameters(1 + len(desks)).MaxChannelLength
+	document, err := toml.Marshal(large)
+	checkNoError(t, err)
+	assignments := strings.Fields(strings.ReplaceAll(string(document), " ", ""))
+	operator.run("treecast", append([]string{"operator", "set"}, assignments...)...)
+	waitForParameters(operator, desks, large)
+	sendTip(sender, "tip of the new tree")
 	for _, desk := range desks {
-		desk.waitForOutput("channel tip 3", "tail")
+		desk.waitForOutput("tip of the new tree", "tail")
 		checkUpgradedLog(t, desk.run("treecast", "tail", "--json"), tips)
+	}
+}
+
+// waitForParameters waits until the operator has published expected, and every desk has that roster in force.
+func waitForParameters(operator *host, desks []*host, expected roster.Parameters) {
+	t := operator.t
+	settings, err := config.Load(filepath.Join(operator.home, ".treecast-operator", "directory", "node.toml"))
+	checkNoError(t, err)
+	var published *roster.Roster
+	waitUntil(operator.ctx, t, fmt.Sprintf("the roster has %+v", expected), func() bool {
+		published, err = store.MapRoster(settings.RosterFile, settings.OperatorKey)
+		return err == nil && reflect.DeepEqual(published.Parameters, expected)
+	})
+	for _, desk := range desks {
+		desk.waitForStatus("has the new roster", func(status client.Status) bool {
+			return status.IsReady && status.RosterSerial >= published.Serial
+		})
 	}
 }
 
