@@ -63,6 +63,17 @@ type NamedShares struct {
 	// ByChannelLength covers the channels after their first so many broadcasts. A
 	// one-shot broadcast is a channel of length 1.
 	ByChannelLength map[int]NamedShare `json:"by_channel_length"`
+	// UntimedByChannelLength leaves out the estimators that use a channel's timer. It stands
+	// for channels whose times of submission the colluders cannot predict.
+	UntimedByChannelLength map[int]NamedShare `json:"untimed_by_channel_length"`
+	// EvidenceByEstimator is the mean gain per broadcast in the log probability of the true sender, in nats.
+	EvidenceByEstimator map[string]Evidence `json:"evidence_by_estimator"`
+}
+
+// Evidence is a mean with its standard error. It is negative if an estimator's assumptions do not hold.
+type Evidence struct {
+	Nats          float64 `json:"nats"`
+	StandardError float64 `json:"standard_error"`
 }
 
 // Anonymity is the part of a Report that AddAnonymity fills.
@@ -117,8 +128,11 @@ func (shares *NamedShares) formatLines() []string {
 		lines = append(lines, fmt.Sprintf("    retried: %s by %s", shares.Retried, shares.Retried.Estimator))
 	}
 	for _, length := range slices.Sorted(maps.Keys(shares.ByChannelLength)) {
-		if named := shares.ByChannelLength[length]; len(shares.ByChannelLength) > 1 && (length <= 4 || length&(length-1) == 0) {
+		if named := shares.ByChannelLength[length]; len(shares.ByChannelLength) > 1 && (length <= 4 || length%8 == 0) {
 			lines = append(lines, fmt.Sprintf("    channels of %d: %s by %s", length, named, named.Estimator))
+			if untimed, exists := shares.UntimedByChannelLength[length]; exists && untimed != named {
+				lines = append(lines, fmt.Sprintf("      without a timer: %s by %s", untimed, untimed.Estimator))
+			}
 		}
 	}
 	return lines

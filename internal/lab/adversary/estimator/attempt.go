@@ -33,6 +33,16 @@ type attempt struct {
 	dropScores []float32
 	split      splitEvidence
 	arrival    arrival
+	// merges and copies are what a network with a merge has traced within the round of the release.
+	merges []mergeTrace
+	copies []copyTrace
+}
+
+// roundSummary is what remains of a round's graph.
+type roundSummary struct {
+	drops       dropCounts
+	firstHops   firstHops
+	mergeCounts mergeCounts
 }
 
 // spread is the interval in which a message's announcements can reveal a leaf.
@@ -49,7 +59,7 @@ func measureSpread(seen *observation.Message) spread {
 }
 
 // traceRound returns the attempts of one round, by index into Log.Messages.
-func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attempt, dropCounts) {
+func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attempt, roundSummary) {
 	round := view.Rounds[roundIndex]
 	attempts, duties := map[int]attempt{}, view.listPools(round.Number)
 	g := newGraph(view, round, duties)
@@ -59,7 +69,7 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 		hasBegun := spreads[index].firstMs < releaseMs+min(leafWindowMs, view.RoundDuration().Milliseconds())
 		isFirstRelease := hasBegun && spreads[index].firstMs >= releaseMs
 		isSpreading := isFirstRelease || hasBegun && releaseMs < spreads[index].meanMs
-		if len(leaves) == 0 && !isSpreading {
+		if len(leaves) == 0 && (!isSpreading || view.isMerged[index] && !isFirstRelease) {
 			continue
 		}
 		traced := attempt{round: round.Number, isCertain: len(leaves) > 0, dropScores: dropScores, split: view.newSplitEvidence(roundIndex)}
@@ -68,9 +78,13 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 		for _, leaf := range leaves {
 			seeds.add(leaf, 1)
 			traced.split.addColludingLeaves(leaf)
-			traced.byPath = append(traced.byPath, tracePaths(leaf, leaf.receptions)...)
 		}
-		traced.bySharedLayer = g.traceBack(seeds, false)
+		if view.mergeLayer == 0 {
+			for _, leaf := range leaves {
+				traced.byPath = append(traced.byPath, tracePaths(leaf, leaf.receptions)...)
+			}
+			traced.bySharedLayer = g.traceBack(seeds, view.fanout.LayerCount(), false)
+		}
 		if isSpreading {
 			attemptProbability := unseenAttemptProbability
 			if traced.isCertain || isFirstRelease {
@@ -84,10 +98,14 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 				traced.arrival.honestWeights = evidence.weighHonestCounts(leafCount)
 			}
 		}
-		traced.byCrossing = g.traceBack(seeds, true)
+		if view.mergeLayer == 0 {
+			traced.byCrossing = g.traceBack(seeds, view.fanout.LayerCount(), true)
+		} else {
+			traced.merges, traced.copies = g.traceMerge(seeds, view.isMerged[index])
+		}
 		attempts[index] = traced
 	}
-	return attempts, g.countDrops()
+	return attempts, roundSummary{g.countDrops(), g.summarizeFirstHops(), g.countMerges()}
 }
 
 // scoreDrops returns, by peer, the log probability that a tree of this round came

@@ -118,7 +118,7 @@ func (view *network) measureDropShares(dropsByRound map[uint64]dropCounts) map[u
 func sampleFirstReleases(broadcasts []broadcast) (releases []*attempt) {
 	for _, sent := range broadcasts {
 		for index, traced := range sent.attempts {
-			if traced.isCertain && traced.arrival.honestWeights != nil && len(releases) < maxFittedAttemptCount {
+			if !sent.isMerged && traced.isCertain && traced.arrival.honestWeights != nil && len(releases) < maxFittedAttemptCount {
 				releases = append(releases, &sent.attempts[index])
 			}
 		}
@@ -158,7 +158,7 @@ func (view *network) fitCopyCounter(broadcasts []broadcast, dropsByRound map[uin
 func (a *analysis) addCopyCounts(total scores, sent *broadcast) {
 	for index, traced := range sent.attempts {
 		likelihoods, mean, _ := a.computeLikelihoods(&sent.attempts[index])
-		if mean == 0 || !traced.isCertain {
+		if mean == 0 || !traced.isCertain || sent.isMerged {
 			continue
 		}
 		scoresByCellCount := make([]float32, len(likelihoods))

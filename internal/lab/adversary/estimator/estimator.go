@@ -32,7 +32,12 @@ type definition struct {
 var soundEvidence = []evidenceKind{evidenceAllAttempts, evidenceDrops, evidenceUptime, evidenceRetryDeadline}
 
 // countingEvidence counts the copies that arrive, where soundEvidence asks only whether one did.
-var countingEvidence = []evidenceKind{evidenceAllAttempts, evidenceCopyCounts, evidenceUptime, evidenceRetryDeadline}
+var countingEvidence = []evidenceKind{
+	evidenceAllAttempts, evidenceCopyCounts, evidenceUptime, evidenceRetryDeadline, evidenceWindows, evidenceCoverEnds,
+}
+
+// timerEvidence holds only for channels that send on a timer.
+var timerEvidence = []evidenceKind{evidenceMissedAttempts, evidenceFailedWindows, evidenceMissedTicks}
 
 // definitions is in the order of preference among equally successful estimators.
 var definitions = []definition{
@@ -54,9 +59,14 @@ var definitions = []definition{
 	{name: "missed_attempt", evidence: append([]evidenceKind{evidenceMissedAttempts}, soundEvidence...)},
 	{name: "split_view", evidence: append([]evidenceKind{evidenceSplits, evidenceMissedAttempts}, soundEvidence...)},
 	{name: "late_acceptance", evidence: append([]evidenceKind{evidencePostponements, evidenceMissedAttempts}, soundEvidence...)},
-	{name: "late_copies", evidence: append([]evidenceKind{evidenceMissedAttempts}, countingEvidence...)},
+	{name: "late_copies", evidence: append([]evidenceKind{evidenceMissedAttempts, evidenceFailedWindows}, countingEvidence...)},
 	{name: "signed_hour", evidence: append([]evidenceKind{evidenceSignedHour, evidenceCrash}, countingEvidence...)},
 	{name: "never_pull", evidence: []evidenceKind{evidenceRequests}},
+	{name: "window_drops", evidence: []evidenceKind{evidenceWindows}},
+	{name: "failed_windows", evidence: []evidenceKind{evidenceWindows, evidenceFailedWindows}},
+	{name: "cover_ends", evidence: []evidenceKind{evidenceCoverEnds}},
+	{name: "missed_tick", evidence: slices.Concat(timerEvidence, countingEvidence)},
+	{name: "frequent_timer", evidence: slices.Concat(timerEvidence, countingEvidence), usesFrequency: true},
 }
 
 // Result holds one estimator's guesses.
@@ -64,6 +74,8 @@ type Result struct {
 	Name string
 	// UsesChannel: each guess rests on the message and on its channel's earlier ones.
 	UsesChannel bool
+	// UsesTimer: it assumes that channels send on a timer.
+	UsesTimer bool
 	// Guesses is parallel to Log.Messages.
 	Guesses []Guess
 }
@@ -90,27 +102,44 @@ type analysis struct {
 	burstSpan uint64
 	timer
 	postponement
+	windowModel
+	downtime
 }
 
-// Estimate runs every estimator. Equal logs give equal results.
-func Estimate(log *observation.Log) []Result {
+// Inspector receives an estimator's scores, by peer, after the last message of a channel, and
+// their log mean exponential over the honest peers. It is called concurrently, and must not retain scores.
+type Inspector func(estimator string, messageIndex int, scores []float32, logMean float64)
+
+// Estimate runs every estimator. Equal logs give equal results. inspect may be nil.
+func Estimate(log *observation.Log, inspect Inspector) []Result {
 	view := newNetwork(log)
-	broadcasts, dropsByRound := view.traceBroadcasts()
+	broadcasts, summaries := view.traceBroadcasts()
+	dropsByRound := map[uint64]dropCounts{}
+	for index, round := range view.Rounds {
+		dropsByRound[round.Number] = summaries[index].drops
+	}
 	a := &analysis{
 		network: view, uptime: view.measureUptime(), copyCounter: view.fitCopyCounter(broadcasts, dropsByRound),
 		abstentionScores: view.scoreAbstentions(), burstSpan: view.measureBurstSpan(broadcasts),
-		timer: view.measureTimer(broadcasts, dropsByRound),
+		timer: view.measureTimer(broadcasts, dropsByRound), downtime: view.measureDowntime(),
 	}
+	a.fitWindowModel(summaries)
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {
-		results[index] = Result{defined.name, !defined.isPerBroadcast, make([]Guess, len(broadcasts))}
+		usesTimer := slices.ContainsFunc(defined.evidence, func(kind evidenceKind) bool { return slices.Contains(timerEvidence, kind) })
+		results[index] = Result{defined.name, !defined.isPerBroadcast, usesTimer, make([]Guess, len(broadcasts))}
 	}
 	channels, starts := splitChannels(broadcasts)
+	a.assignTicks(channels)
 	priors := a.learnPriors(channels)
 	runParallel(len(channels), func(index int) {
-		a.guessChannel(channels[index], priors[index%foldCount], func(estimator, offset int, guess Guess) {
+		a.guessChannel(channels[index], priors[index%foldCount], func(estimator, offset int, guess Guess, total scores) {
 			results[estimator].Guesses[starts[index]+offset] = guess
+			if top := guess.Suspects[0]; inspect != nil && offset == len(channels[index])-1 && results[estimator].UsesChannel {
+				logMean := float64(total[top]) - math.Log(float64(a.computePosterior(total, top))*float64(len(a.suspects)))
+				inspect(results[estimator].Name, starts[index]+offset, total, logMean)
+			}
 		})
 	})
 	return results
@@ -128,19 +157,15 @@ func splitChannels(broadcasts []broadcast) (channels [][]broadcast, starts []int
 	return channels, starts
 }
 
-func (view *network) traceBroadcasts() ([]broadcast, map[uint64]dropCounts) {
+func (view *network) traceBroadcasts() ([]broadcast, []roundSummary) {
 	spreads := make([]spread, len(view.Messages))
 	runParallel(len(spreads), func(index int) { spreads[index] = measureSpread(view.Messages[index]) })
-	attemptsByRound, drops := make([]map[int]attempt, len(view.Rounds)), make([]dropCounts, len(view.Rounds))
-	runParallel(len(view.Rounds), func(index int) { attemptsByRound[index], drops[index] = view.traceRound(index, spreads) })
-	dropsByRound := map[uint64]dropCounts{}
-	for index, round := range view.Rounds {
-		dropsByRound[round.Number] = drops[index]
-	}
+	attemptsByRound, summaries := make([]map[int]attempt, len(view.Rounds)), make([]roundSummary, len(view.Rounds))
+	runParallel(len(view.Rounds), func(index int) { attemptsByRound[index], summaries[index] = view.traceRound(index, spreads) })
 
 	broadcasts := make([]broadcast, len(view.Messages))
 	for index, seen := range view.Messages {
-		broadcasts[index].Message = seen
+		broadcasts[index].Message, broadcasts[index].isMerged = seen, view.isMerged[index]
 		if index > 0 && view.Messages[index-1].Tag == seen.Tag {
 			broadcasts[index].predecessor = &broadcasts[index-1]
 		}
@@ -148,6 +173,9 @@ func (view *network) traceBroadcasts() ([]broadcast, map[uint64]dropCounts) {
 	for _, attempts := range attemptsByRound {
 		for index, traced := range attempts {
 			sent := &broadcasts[index]
+			if sent.isMerged && !view.mayBeWindow(sent, traced) {
+				continue
+			}
 			if sent.attempts = append(sent.attempts, traced); traced.isCertain {
 				sent.rounds = append(sent.rounds, traced.round)
 			}
@@ -156,14 +184,15 @@ func (view *network) traceBroadcasts() ([]broadcast, map[uint64]dropCounts) {
 	for index := range broadcasts {
 		broadcasts[index].firstRound = view.findFirstRound(&broadcasts[index], spreads[index])
 	}
-	return broadcasts, dropsByRound
+	view.traceCopies(broadcasts)
+	return broadcasts, summaries
 }
 
 // measureBurstSpan takes a high percentile, because some attempts go unseen.
 func (view *network) measureBurstSpan(broadcasts []broadcast) uint64 {
 	spans := []uint64{0}
 	for _, sent := range broadcasts {
-		if len(sent.rounds) > 0 {
+		if len(sent.rounds) > 0 && !sent.isMerged {
 			spans = append(spans, sent.rounds[len(sent.rounds)-1]-view.findBurstStart(sent.rounds))
 		}
 	}
@@ -172,7 +201,7 @@ func (view *network) measureBurstSpan(broadcasts []broadcast) uint64 {
 }
 
 // guessChannel reports each estimator's guess after each broadcast of a channel.
-func (a *analysis) guessChannel(channel []broadcast, prior scores, report func(estimator, offset int, guess Guess)) {
+func (a *analysis) guessChannel(channel []broadcast, prior scores, report func(estimator, offset int, guess Guess, total scores)) {
 	var latest, accumulated [evidenceKindCount]scores
 	for kind := range evidenceKindCount {
 		latest[kind], accumulated[kind] = make(scores, a.peerCount), make(scores, a.peerCount)
@@ -200,7 +229,7 @@ func (a *analysis) guessChannel(channel []broadcast, prior scores, report func(e
 			if len(defined.evidence) > 1 {
 				guess.Probability = a.computePosterior(total, guess.Suspects[0])
 			}
-			report(index, offset, guess)
+			report(index, offset, guess, total)
 		}
 	}
 }

@@ -16,6 +16,9 @@ type broadcast struct {
 	firstRound uint64
 	// delay is the rounds by which firstRound is behind the timer of its channel.
 	delay int
+	// isMerged: each attempt is a window, which ends with the attempt's round.
+	isMerged bool
+	tick     tick
 	// predecessor is the previous message of the channel, or nil.
 	predecessor *broadcast
 }
@@ -44,6 +47,10 @@ const (
 	evidencePostponements
 	evidenceCopyCounts
 	evidenceSignedHour
+	evidenceWindows
+	evidenceCoverEnds
+	evidenceFailedWindows
+	evidenceMissedTicks
 	evidenceKindCount
 )
 
@@ -66,6 +73,10 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidencePostponements:  (*analysis).addPostponements,
 	evidenceCopyCounts:     (*analysis).addCopyCounts,
 	evidenceSignedHour:     (*analysis).addSignedHour,
+	evidenceWindows:        (*analysis).addWindows,
+	evidenceCoverEnds:      (*analysis).addCoverEnds,
+	evidenceFailedWindows:  (*analysis).addFailedWindows,
+	evidenceMissedTicks:    (*analysis).addMissedTicks,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.
@@ -106,7 +117,7 @@ func (a *analysis) addAllAttempts(total scores, sent *broadcast) {
 
 func (a *analysis) addDrops(total scores, sent *broadcast) {
 	for _, traced := range sent.attempts {
-		if traced.isCertain {
+		if traced.isCertain && !sent.isMerged {
 			total.addAll(traced.dropScores)
 		}
 	}

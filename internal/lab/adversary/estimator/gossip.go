@@ -21,6 +21,8 @@ const (
 	// colluding leaf sees a burst or an attempt.
 	unseenBurstScore   = -1.5
 	unseenAttemptScore = -1.3
+	// unseenWindowScore is the same for the three leaves of a window.
+	unseenWindowScore = -0.5
 )
 
 // addFirstAnnouncer votes for the peer that announced first.
@@ -67,16 +69,20 @@ func (a *analysis) addRetryDeadline(total scores, sent *broadcast) {
 	}
 	// The unseen attempts of the last burst may lie before or after the seen ones.
 	lastRound := sent.rounds[len(sent.rounds)-1]
-	firstRound := a.findBurstStart(sent.rounds)
+	earliestStart, latestEnd := lastRound-a.burstSpan, a.findBurstStart(sent.rounds)+a.burstSpan
+	unseenScore := float32(unseenBurstScore)
+	if sent.isMerged {
+		earliestStart, latestEnd, unseenScore = a.getWindowStart(lastRound), lastRound, unseenWindowScore
+	}
 	waitMs := a.TreeDuration().Milliseconds() + int64(a.Roster.Parameters.RetryDelayMs) - deadlineToleranceMs
 	roundMs := a.RoundDuration().Milliseconds()
-	previousDeadlineMs := sent.ToMs(a.GetRoundStart(lastRound-a.burstSpan)) - (roundMs - waitMs%roundMs)
-	nextDeadlineMs := sent.ToMs(a.GetRoundStart(firstRound+a.burstSpan)) + waitMs
+	previousDeadlineMs := sent.ToMs(a.GetRoundStart(earliestStart)) - (roundMs - waitMs%roundMs)
+	nextDeadlineMs := sent.ToMs(a.GetRoundStart(latestEnd)) + waitMs
 	a.addByAnnouncement(total, sent, func(announcedMs int64) float32 {
 		if announcedMs < previousDeadlineMs {
 			return contradictionScore
 		}
-		return unseenBurstScore * min(max(float32(announcedMs-nextDeadlineMs)/maxAnnounceDelayMs, 0), 1)
+		return unseenScore * min(max(float32(announcedMs-nextDeadlineMs)/maxAnnounceDelayMs, 0), 1)
 	})
 }
 

@@ -10,15 +10,22 @@ import (
 
 // ciphertext is the body that one layer receives under one root copy.
 type ciphertext struct {
-	layer int
+	layer  int
+	digest observation.Digest
+	// delay is the rounds by which its parent's duty is earlier.
+	delay uint8
 	// receptions are the colluders' cells with this input.
 	receptions []observation.Cell
 	// source is the previous layer's ciphertext, if a colluder peeled that into this.
 	source *ciphertext
+	// copies holds every such source in the merge layer.
+	copies []*ciphertext
 	// recipients are the honest relays to which colluders sent it.
 	recipients []roster.Index
 	// isDropped: colluders received it in an unbranched layer, and it went no further.
 	isDropped bool
+	// isCoverEnd: a colluder found that it names no child.
+	isCoverEnd bool
 }
 
 type duty struct {
@@ -31,6 +38,7 @@ type graph struct {
 	*network
 	round        *observation.Round
 	parentGroups parentGroups
+	ciphertexts  map[observation.Digest]*ciphertext
 	// inputs lists what colluders sent to each honest relay.
 	inputs map[duty][]*ciphertext
 	// leaves lists, by message, the ciphertexts in which colluding leaves found it.
@@ -42,17 +50,15 @@ type graph struct {
 }
 
 func newGraph(view *network, round *observation.Round, pools pools) *graph {
-	built := &graph{network: view, round: round, parentGroups: pools.parentGroups, inputs: map[duty][]*ciphertext{}, leaves: map[observation.Digest][]*ciphertext{}}
-	ciphertexts := make(map[observation.Digest]*ciphertext, 2*len(round.Cells))
-	getCiphertext := func(digest observation.Digest, layer int) *ciphertext {
-		if ciphertexts[digest] == nil {
-			ciphertexts[digest] = &ciphertext{layer: layer}
-		}
-		return ciphertexts[digest]
+	built := &graph{
+		network: view, round: round, parentGroups: pools.parentGroups,
+		ciphertexts: make(map[observation.Digest]*ciphertext, 2*len(round.Cells)),
+		inputs:      map[duty][]*ciphertext{}, leaves: map[observation.Digest][]*ciphertext{},
 	}
 	for _, cell := range round.Cells {
 		layer := int(cell.Layer)
-		input := getCiphertext(cell.Input, layer)
+		input := built.getCiphertext(cell.Input, layer)
+		input.delay = cell.Delay
 		input.receptions = append(input.receptions, cell)
 		if !view.Colluders.Contains(cell.Parent) {
 			built.hiddenCounts[layer] += 1 / float64(max(pools.colluderCounts[layer], 1))
@@ -61,29 +67,44 @@ func newGraph(view *network, round *observation.Round, pools pools) *graph {
 			}
 		}
 		switch {
+		case layer < view.fanout.LayerCount() && cell.Output == 0:
+			input.isCoverEnd = true
 		case layer < view.fanout.LayerCount():
-			getCiphertext(cell.Output, layer+1).source = input
-			input.isDropped = view.getCopyWidth(layer) == 1
+			output := built.getCiphertext(cell.Output, layer+1)
+			if output.source = input; layer+1 == view.mergeLayer {
+				output.copies = append(output.copies, input)
+			}
+			input.isDropped = view.getCopyWidth(layer) == 1 && cell.ChildDelay == 0
 		case cell.Output != 0 && !slices.Contains(built.leaves[cell.Output], input):
 			built.leaves[cell.Output] = append(built.leaves[cell.Output], input)
 		}
 	}
 	for _, hop := range round.Hops {
-		if sent := ciphertexts[hop.Body]; hop.IsSent && sent != nil && sent.source != nil {
+		if sent := built.ciphertexts[hop.Body]; hop.IsSent && hop.Delay > 0 {
+			built.addHop(hop, built.getCiphertext(hop.Body, int(hop.Layer)))
+		} else if hop.IsSent && sent != nil && sent.source != nil {
+			sent.source.isDropped = false
 			built.addHop(hop, sent)
 		}
 	}
 	// Cells are sorted by layer, so this passes a drop up a whole chain of colluders.
 	for _, cell := range slices.Backward(round.Cells) {
-		if input := ciphertexts[cell.Input]; input.isDropped && input.source != nil {
+		if input := built.ciphertexts[cell.Input]; input.isDropped && input.source != nil {
 			input.source.isDropped = true
 		}
 	}
 	return built
 }
 
+func (g *graph) getCiphertext(digest observation.Digest, layer int) *ciphertext {
+	if g.ciphertexts[digest] == nil {
+		g.ciphertexts[digest] = &ciphertext{layer: layer, digest: digest}
+	}
+	return g.ciphertexts[digest]
+}
+
 func (g *graph) addHop(hop observation.Hop, sent *ciphertext) {
-	sent.source.isDropped = false
+	sent.delay = hop.Delay
 	if g.Roster.Contains(hop.Child) && !g.Colluders.Contains(hop.Child) && !slices.Contains(sent.recipients, hop.Child) {
 		sent.recipients = append(sent.recipients, hop.Child)
 		target := duty{sent.layer, hop.Child}

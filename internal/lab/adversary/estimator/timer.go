@@ -141,7 +141,7 @@ func (a *analysis) listExplanations(sent *broadcast) (explanations []explanation
 
 // addMissedAttempts favors the peers whose copies were dropped while the message was overdue.
 func (a *analysis) addMissedAttempts(total scores, sent *broadcast) {
-	if sent.delay == 0 || sent.delay >= maxDelayRounds {
+	if sent.delay == 0 || sent.delay >= maxDelayRounds || sent.isMerged {
 		return
 	}
 	failureByDropCount := make([]float64, a.fanout[0]+1)

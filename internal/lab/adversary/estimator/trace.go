@@ -37,11 +37,11 @@ func (f *frontier) add(body *ciphertext, mass float64) {
 	f.masses[body] = min(previous+mass, 1)
 }
 
-// traceBack propagates a frontier of the leaf layer to the senders. It passes
-// every layer that has a colluder, and with isCrossing also the honest ones.
-func (g *graph) traceBack(current frontier, isCrossing bool) []suspect {
+// propagate moves a frontier back by layerCount layers. It passes every layer that has a colluder,
+// and with isCrossing also the honest ones. It also returns what has got one layer further.
+func (g *graph) propagate(current frontier, layerCount int, isCrossing bool) (frontier, frontier) {
 	var next frontier
-	for range g.fanout.LayerCount() - 1 {
+	for range layerCount {
 		// A trace across two honest layers continues in afterNext.
 		var afterNext frontier
 		for _, body := range current.order {
@@ -53,6 +53,12 @@ func (g *graph) traceBack(current frontier, isCrossing bool) []suspect {
 		}
 		current, next = next, afterNext
 	}
+	return current, next
+}
+
+// traceBack propagates a frontier of layer to the senders.
+func (g *graph) traceBack(start frontier, layer int, isCrossing bool) []suspect {
+	current, next := g.propagate(start, layer-1, isCrossing)
 	suspects := g.listGroupSuspects(next.senderGroups)
 	for _, root := range current.order {
 		for _, sender := range root.listParents() {

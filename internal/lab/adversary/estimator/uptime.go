@@ -52,6 +52,10 @@ func (view *network) measureUptime() uptime {
 }
 
 func (a *analysis) addUptime(total scores, sent *broadcast) {
+	if sent.isMerged {
+		a.addDowntime(total, sent)
+		return
+	}
 	for _, round := range sent.rounds {
 		for _, present := range [...]observation.PeerSet{a.present[round-2], a.present[round-1], a.present[round]} {
 			for _, peer := range a.suspects {

@@ -18,7 +18,6 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/adversary"
 	"treecast/internal/lab/adversary/control"
-	"treecast/internal/lab/adversary/estimator"
 	"treecast/internal/lab/adversary/observation"
 	"treecast/internal/lab/checker"
 	"treecast/internal/lab/scenario"
@@ -123,7 +122,7 @@ func analyze(plan *scenario.Plan, report *checker.Report, collector *observation
 		}
 	}
 	if outcome.Log != nil && len(outcome.Truths) > 0 {
-		report.AddAnonymity(plan, outcome.score(estimator.Estimate(outcome.Log)))
+		report.AddAnonymity(plan, outcome.measure())
 	}
 	return outcome
 }

@@ -155,7 +155,7 @@ func TestExportIsDeterministicAndComplete(t *testing.T) {
 				reread.Messages = append(reread.Messages, line.Message)
 			}
 		}
-		if !reflect.DeepEqual(estimator.Estimate(reread), estimator.Estimate(outcome.Log)) {
+		if !reflect.DeepEqual(estimator.Estimate(reread, nil), estimator.Estimate(outcome.Log, nil)) {
 			t.Error("the export gives other guesses than the run")
 		}
 	}

@@ -50,6 +50,7 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 	shares := checker.NamedShares{
 		All: scoreBest(results, promised, 1), Top10: scoreBest(results, promised, estimator.RankedCount),
 		ByEstimator: map[string]checker.NamedShare{}, ByChannelLength: map[int]checker.NamedShare{},
+		UntimedByChannelLength: map[int]checker.NamedShare{},
 	}
 	if len(retried) > 0 {
 		shares.Retried = new(scoreBest(results, retried, 1))
@@ -60,7 +61,9 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 			shares.Confidence = scoreConfidence(result, promised)
 		}
 	}
+	untimed := slices.DeleteFunc(slices.Clone(results), func(result estimator.Result) bool { return result.UsesTimer })
 	for length, trials := range byLength {
+		shares.UntimedByChannelLength[length] = scoreBest(untimed, trials, 1)
 		shares.ByChannelLength[length] = scoreBest(results, trials, 1)
 	}
 	return shares

@@ -117,7 +117,15 @@ func (collector *Collector) BuildLog() *Log {
 // peeled and again when it is sent.
 func (round *Round) normalize() {
 	slices.SortFunc(round.Cells, func(a, b Cell) int { return cmp.Or(compareCells(a, b), cmp.Compare(a.ReceivedMs, b.ReceivedMs)) })
-	round.Cells = slices.CompactFunc(round.Cells, func(a, b Cell) bool { return compareCells(a, b) == 0 })
+	distinct := round.Cells[:0]
+	for _, cell := range round.Cells {
+		if last := len(distinct) - 1; last >= 0 && compareCells(distinct[last], cell) == 0 {
+			distinct[last].RepeatCount++
+		} else {
+			distinct = append(distinct, cell)
+		}
+	}
+	round.Cells = distinct
 
 	slices.SortFunc(round.Hops, compareHops)
 	var merged []Hop

@@ -61,7 +61,7 @@ type Marker interface {
 // Cell is a cell that a colluder received and peeled.
 type Cell struct {
 	// Input is the body as received, and Output the body after peeling. At a leaf,
-	// Output is the message's Digest, or 0 for cover.
+	// Output is the message's Digest. It is 0 for cover that ends here.
 	Input  Digest       `json:"input,string"`
 	Output Digest       `json:"output,string"`
 	Parent roster.Index `json:"parent"`
@@ -69,15 +69,21 @@ type Cell struct {
 	// ReceivedMs counts from the start of the round.
 	ReceivedMs int32 `json:"received_ms"`
 	Layer      uint8 `json:"layer"`
+	// Delay is the rounds by which the parent's duty is earlier, and ChildDelay those by which the child's is later.
+	Delay      uint8 `json:"delay,omitempty"`
+	ChildDelay uint8 `json:"child_delay,omitempty"`
+	// RepeatCount is how often the parent sent it again, as when it carries two copies that merge.
+	RepeatCount uint8 `json:"repeats,omitempty"`
 }
 
-// Hop is a child of a Cell.
+// Hop is a child of a Cell. It belongs to the child's round, which is Delay rounds after the Cell's.
 type Hop struct {
 	Body  Digest       `json:"body,string"`
 	Relay roster.Index `json:"relay"`
 	Child roster.Index `json:"child"`
 	// Layer is the child's.
 	Layer uint8 `json:"layer"`
+	Delay uint8 `json:"delay,omitempty"`
 	// IsSent is false if the colluder dropped the cell.
 	IsSent bool `json:"is_sent"`
 }

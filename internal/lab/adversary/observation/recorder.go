@@ -93,11 +93,12 @@ func (recorder *recorder) recordCell(parent roster.Index, cell *wire.Cell) {
 		return
 	}
 	received := Cell{
-		Input: getDigest(cell.Body), Parent: parent, Relay: recorder.config.Self, Layer: cell.Layer,
+		Input: getDigest(cell.Body), Parent: parent, Relay: recorder.config.Self, Layer: cell.Layer, Delay: cell.Delay,
 		ReceivedMs: int32(recorder.now.Sub(recorder.timetable.GetRoundStart(cell.Round)).Milliseconds()),
 	}
 	if len(peeled.Children) > 0 {
 		received.Output = getDigest(peeled.Children[0].Packet.Cell.Body)
+		received.ChildDelay = peeled.Children[0].Packet.Cell.Delay
 	} else if len(peeled.Content) > 0 {
 		content, err := message.Parse(recorder.config.Roster.NetworkID(), bytes.Clone(peeled.Content))
 		if err != nil {
@@ -105,17 +106,19 @@ func (recorder *recorder) recordCell(parent roster.Index, cell *wire.Cell) {
 		}
 		received.Output = recorder.recordBody(content).Digest
 	}
-	recorder.collector.updateRound(cell.Round, func(round *Round) {
-		round.Cells = append(round.Cells, received)
-		for _, child := range peeled.Children {
-			round.Hops = append(round.Hops, recorder.buildHop(child, false))
-		}
-	})
+	recorder.collector.updateRound(cell.Round, func(round *Round) { round.Cells = append(round.Cells, received) })
+	for _, child := range peeled.Children {
+		recorder.recordHop(child, false)
+	}
 }
 
-func (recorder *recorder) buildHop(child wire.AddressedPacket, isSent bool) Hop {
+func (recorder *recorder) recordHop(child wire.AddressedPacket, isSent bool) {
 	cell := child.Packet.Cell
-	return Hop{Body: getDigest(cell.Body), Relay: recorder.config.Self, Child: child.To, Layer: cell.Layer, IsSent: isSent}
+	hop := Hop{
+		Body: getDigest(cell.Body), Relay: recorder.config.Self, Child: child.To,
+		Layer: cell.Layer, Delay: cell.Delay, IsSent: isSent,
+	}
+	recorder.collector.updateRound(cell.Round, func(round *Round) { round.Hops = append(round.Hops, hop) })
 }
 
 func (recorder *recorder) recordBody(body *message.Message) *Message {
@@ -197,7 +200,7 @@ func (recorder *recorder) TakeActions() node.Actions {
 	actions := recorder.Core.TakeActions()
 	for _, outgoing := range actions.Packets {
 		if cell := outgoing.Packet.Cell; cell != nil && cell.Layer > 1 {
-			recorder.collector.updateRound(cell.Round, func(round *Round) { round.Hops = append(round.Hops, recorder.buildHop(outgoing, true)) })
+			recorder.recordHop(outgoing, true)
 		}
 	}
 	for _, outgoing := range actions.Frames {

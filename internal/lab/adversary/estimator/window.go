@@ -1,0 +1,227 @@
+package estimator
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"treecast/internal/lab/adversary/observation"
+)
+
+// A window sends its copies in a secret subset of its rounds. Colluders know in which of those
+// rounds they dropped each peer's tree, and so how many copies to expect from each peer. The
+// model takes the copies as independent, with the mean pass weight of the peer's window.
+const (
+	// maxCopyCount is the most copies that the parameters permit.
+	maxCopyCount = 32
+	// tailSuccess is about the probability that a cell reaches a leaf once the merge relay has sent it.
+	tailSuccess = 0.93
+	// survivalStepCount is the resolution of the fit of a copy's survival.
+	survivalStepCount = 50
+)
+
+// windowModel is what the evidence from windows needs of the whole log.
+type windowModel struct {
+	treeShare float64
+	// passWeights holds the result of weighPasses by round.
+	passWeights map[uint64][]uint8
+	// thinnedRoots holds, by round, the chains that reach a layer in which cover may end.
+	thinnedRoots map[uint64][]root
+	// windows is indexed by the round of the release.
+	windows map[uint64]windowWeights
+	// The likelihoods are indexed by a window's sum of pass weights. countLikelihoods
+	// holds that of each number of copies at the merge relay.
+	successLikelihoods, failureLikelihoods []float64
+	countLikelihoods                       [maxCopyCount + 1][]float64
+}
+
+// windowWeights holds each peer's sum of pass weights over one window, and the
+// distribution of those sums among the peers that ran at its start.
+type windowWeights struct {
+	sums   []uint16
+	shares []float64
+}
+
+// listTreeRounds ignores the few cells that cross a change of the pace.
+func listTreeRounds(log *observation.Log) (rounds []uint64) {
+	counts := make([]int, len(log.Rounds))
+	for index, round := range log.Rounds {
+		counts[index] = sort.Search(len(round.Cells), func(index int) bool { return round.Cells[index].Layer > 1 })
+	}
+	reach := int(log.Roster.Parameters.QuietSkipCount)
+	for index, round := range log.Rounds {
+		if reach == 0 || 4*counts[index] > slices.Max(counts[max(index-reach, 0):min(index+reach+1, len(counts))]) {
+			rounds = append(rounds, round.Number)
+		}
+	}
+	return rounds
+}
+
+// listWindowRounds returns the rounds that may have a copy of the window that ends with release.
+func (view *network) listWindowRounds(release uint64) []uint64 {
+	end, _ := slices.BinarySearch(view.treeRounds, release+1)
+	return view.treeRounds[max(end-int(view.Roster.Parameters.MergeWindow), 0):end]
+}
+
+func (view *network) getWindowStart(release uint64) uint64 {
+	if rounds := view.listWindowRounds(release); len(rounds) > 0 {
+		return rounds[0]
+	}
+	return release
+}
+
+// mayBeWindow rejects what gossip alone suggests after a first release, which a leaf can stage.
+func (view *network) mayBeWindow(sent *broadcast, traced attempt) bool {
+	return traced.arrival.copyCount > 0 || traced.isCertain && len(sent.rounds) == 0
+}
+
+// computeCountProbability returns the probability that count copies of a window arrive.
+func (view *network) computeCountProbability(count int, survival float64) (probability float64) {
+	parameters := view.Roster.Parameters
+	minCount, maxCount := int(parameters.MinCopyCount), parameters.GetMaxCopyCount()
+	for sentCount := max(minCount, count); sentCount <= maxCount; sentCount++ {
+		probability += computeBinomial(sentCount, count, survival) / float64(maxCount-minCount+1)
+	}
+	return probability
+}
+
+// fitSurvival returns a copy's likeliest probability of reaching the merge relay. It uses the
+// counts above 1, which only windows have. Most of those are cover, whose copies fare the same.
+func (view *network) fitSurvival(counts mergeCounts) float64 {
+	best, bestScore := 0.5, math.Inf(-1)
+	for step := 1; step < survivalStepCount; step++ {
+		survival, score := float64(step)/survivalStepCount, 0.0
+		seenShare := 1 - view.computeCountProbability(0, survival) - view.computeCountProbability(1, survival)
+		for count := 2; count <= view.Roster.Parameters.GetMaxCopyCount(); count++ {
+			score += counts.received[count] * math.Log(view.computeCountProbability(count, survival)/seenShare)
+		}
+		if score > bestScore && score < 0 {
+			best, bestScore = survival, score
+		}
+	}
+	return best
+}
+
+func (a *analysis) fitWindowModel(summaries []roundSummary) {
+	if a.mergeLayer == 0 {
+		return
+	}
+	a.treeShare = a.estimateTreeShare(summaries)
+	a.passWeights, a.thinnedRoots = map[uint64][]uint8{}, map[uint64][]root{}
+	var counts mergeCounts
+	for index, summary := range summaries {
+		number := a.Rounds[index].Number
+		a.passWeights[number] = a.weighPasses(number, summary.firstHops)
+		a.thinnedRoots[number] = slices.DeleteFunc(summary.firstHops.roots, func(cell root) bool {
+			return a.Roster.Parameters.GetCoverShare(int(cell.lastLayer)+1, a.peerCount) == 1
+		})
+		for count := range counts.received {
+			counts.received[count] += summary.mergeCounts.received[count]
+			counts.dropped[count] += summary.mergeCounts.dropped[count]
+		}
+	}
+	windows, meanSum := make([]windowWeights, len(a.treeRounds)), 0.0
+	runParallel(len(windows), func(index int) { windows[index] = a.sumWindow(a.treeRounds[index]) })
+	a.windows = map[uint64]windowWeights{}
+	for index, window := range windows {
+		a.windows[a.treeRounds[index]] = window
+		for sum, share := range window.shares {
+			meanSum += float64(sum) * share / float64(len(windows))
+		}
+	}
+	a.buildLikelihoods(counts, a.fitSurvival(counts)/max(meanSum, 1))
+}
+
+func (a *analysis) getMaxSum() int { return fullWeight * int(a.Roster.Parameters.MergeWindow) }
+
+func (a *analysis) sumWindow(release uint64) windowWeights {
+	window := windowWeights{make([]uint16, a.peerCount), make([]float64, a.getMaxSum()+1)}
+	for _, round := range a.listWindowRounds(release) {
+		for peer, weight := range a.passWeights[round] {
+			window.sums[peer] += uint16(weight)
+		}
+	}
+	start, runningCount := a.getWindowStart(release), 0.0
+	for _, peer := range a.suspects {
+		if !a.isDown(peer, start) {
+			window.shares[window.sums[peer]]++
+			runningCount++
+		}
+	}
+	for sum := range window.shares {
+		window.shares[sum] /= max(runningCount, 1)
+	}
+	return window
+}
+
+// buildLikelihoods takes a copy's survival per unit of a window's sum.
+func (a *analysis) buildLikelihoods(counts mergeCounts, survivalPerUnit float64) {
+	colluderShare := 1 - float64(len(a.suspects))/float64(a.peerCount)
+	for sum := range a.getMaxSum() + 1 {
+		success := 0.0
+		for count := 1; count <= a.Roster.Parameters.GetMaxCopyCount(); count++ {
+			probability := a.computeCountProbability(count, min(float64(sum)*survivalPerUnit, tailSuccess))
+			a.countLikelihoods[count] = append(a.countLikelihoods[count], probability)
+			success += probability * tailSuccess * (1 - colluderShare*counts.dropped[count]/max(counts.received[count], 1))
+		}
+		a.successLikelihoods = append(a.successLikelihoods, success)
+		a.failureLikelihoods = append(a.failureLikelihoods, 1-success)
+	}
+}
+
+// normalize returns likelihoods divided by their mean over the peers, or all 1 if that is 0.
+func (window windowWeights) normalize(likelihoods []float64) []float64 {
+	ratios, mean := slices.Repeat([]float64{1}, len(window.shares)), 0.0
+	for sum, likelihood := range likelihoods {
+		mean += window.shares[sum] * likelihood
+	}
+	for sum := 0; mean > 0 && sum < len(ratios); sum++ {
+		ratios[sum] = likelihoods[sum] / mean
+	}
+	return ratios
+}
+
+// addWindow scores the window that ends with release. One of merges is its cell, or else the
+// colluders know only its outcome. It leaves the peers that were down at its start to addDowntime.
+func (a *analysis) addWindow(total scores, release uint64, merges []mergeTrace, outcomeLikelihoods []float64) {
+	window, exists := a.windows[release]
+	if !exists {
+		return
+	}
+	ratios, massSum := make([]float64, a.peerCount), 0.0
+	for _, merged := range merges {
+		massSum += merged.mass
+	}
+	for _, merged := range merges {
+		countRatios := window.normalize(a.countLikelihoods[merged.copyCount%len(a.countLikelihoods)])
+		var knownRounds [][]uint8
+		for _, delay := range merged.delays {
+			if weights := a.passWeights[release-uint64(delay)]; weights != nil {
+				knownRounds = append(knownRounds, weights)
+			}
+		}
+		for _, peer := range a.suspects {
+			sum := window.sums[peer]
+			ratio := merged.mass / max(massSum, 1) * countRatios[sum]
+			for _, weights := range knownRounds {
+				ratio *= float64(weights[peer]) * float64(a.Roster.Parameters.MergeWindow) / float64(max(sum, 1))
+			}
+			ratios[peer] += ratio
+		}
+	}
+	start, outcomeRatios := a.getWindowStart(release), window.normalize(outcomeLikelihoods)
+	down := a.downSets[start]
+	for _, peer := range a.suspects {
+		if !down.Contains(peer) {
+			ratio := ratios[peer] + max(1-massSum, 0)*outcomeRatios[window.sums[peer]]
+			total[peer] += float32(math.Log((1-outlierShare)*ratio + outlierShare))
+		}
+	}
+}
+
+// addWindows favors the peers whose dropped trees explain the windows that arrived.
+func (a *analysis) addWindows(total scores, sent *broadcast) {
+	for index := 0; sent.isMerged && index < len(sent.attempts); index++ {
+		a.addWindow(total, sent.attempts[index].round, sent.attempts[index].merges, a.successLikelihoods)
+	}
+}
