@@ -28,7 +28,7 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"selective":            func(colluder *Colluder) Behavior { return newSelector(colluder) },
 	"raise":                func(colluder *Colluder) Behavior { return raiser{newSelector(colluder)} },
 	"mark":                 func(*Colluder) Behavior { return marker{} },
-	"reveal":               func(colluder *Colluder) Behavior { return &revealer{selector: newSelector(colluder)} },
+	"reveal":               newRevealer,
 	"evade":                func(colluder *Colluder) Behavior { return newEvader(colluder) },
 	"alternate":            newAlternator,
 	"drop-ends": func(colluder *Colluder) Behavior {
@@ -38,6 +38,8 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	scenario.BehaviorSplit: newSplitter,
 	"frame":                newFramer,
 	"flood":                newFlooder,
+	"flood-deep":           newDeepFlooder,
+	"covert":               newCovertDropper,
 	"postpone":             newPostponer,
 }
 

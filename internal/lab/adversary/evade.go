@@ -64,10 +64,13 @@ func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet w
 	if int(cell.Layer) == colluder.Node.Roster.Parameters.Fanout.LayerCount() {
 		return false // the monitor cannot judge a leaf
 	}
+	peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
+	if hasDelay(cell, peeled) {
+		return false // no probe has a delay
+	}
 	if cell.Layer == 1 || isColluder[from] || cell.Round%cycleRoundCount >= behavior.dropRoundCount || !colluder.isSelected() {
 		return true
 	}
-	peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
 	return cell.Layer > 2 && slices.ContainsFunc(peeled.Children, func(child wire.AddressedPacket) bool { return isColluder[child.To] })
 }
 

@@ -103,15 +103,16 @@ func injectOneShots(behavior *injector) Behavior {
 
 func injectOrphans(behavior *injector) Behavior { return behavior.appendMessages(behavior.signOrphan) }
 
-// injectTrees fills each first-layer relay's limit per parent with cells, each
+// injectTrees fills the limit per parent of each first hop in its group with cells, each
 // with a message of its own.
 func injectTrees(behavior *injector) Behavior {
 	config, duties := behavior.colluder.Node, behavior.schedule
 	cellsPerRelay := int(config.Roster.Parameters.TreesPerRound) * config.Roster.Parameters.Fanout[0]
 	behavior.injectMessages = func(round uint64, count int, actions *node.Actions) {
 		sampler := duties.NewSampler(behavior.colluder.Random, round, config.Self, nil)
-		for index := range min(count, duties.GetPoolSize(1)*cellsPerRelay) {
-			firstHop := duties.GetPoolMember(round, 1, index%duties.GetPoolSize(1))
+		group, _ := duties.GetChildGroup(round, 1, config.Self)
+		for index := range min(count, group.Size*cellsPerRelay) {
+			firstHop := duties.GetPoolMember(round, 1, group.Start+index%group.Size)
 			if firstHop == config.Self {
 				continue
 			}

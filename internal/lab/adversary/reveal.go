@@ -24,7 +24,32 @@ const defaultRevealLead = 700 * time.Millisecond
 // whether the sender is among them.
 type revealer struct {
 	*selector
-	held []heldMessage
+	withheld revealQueue
+}
+
+func newRevealer(colluder *Colluder) Behavior {
+	return &revealer{newSelector(colluder), revealQueue{colluder: colluder}}
+}
+
+func (behavior *revealer) AdmitPacket(now clock.Local, from roster.Index, packet wire.Packet) bool {
+	if cell := packet.Cell; cell != nil && int(cell.Layer) == behavior.leafLayer {
+		peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no content
+		behavior.withheld.holdContent(now, cell.Round, peeled.Content)
+	}
+	return behavior.selector.AdmitPacket(now, from, packet)
+}
+
+func (behavior *revealer) RewriteActions(now clock.Local, actions *node.Actions) {
+	behavior.selector.RewriteActions(now, actions)
+	behavior.withheld.showDue(now)
+}
+
+func (behavior *revealer) NextTick() clock.Local { return behavior.withheld.getNextDue() }
+
+// revealQueue holds the messages that a leaf has withheld.
+type revealQueue struct {
+	colluder *Colluder
+	held     []heldMessage
 }
 
 type heldMessage struct {
@@ -32,43 +57,37 @@ type heldMessage struct {
 	showAt  clock.Local
 }
 
-func (behavior *revealer) AdmitPacket(now clock.Local, from roster.Index, packet wire.Packet) bool {
-	if packet.Cell != nil && int(packet.Cell.Layer) == behavior.leafLayer {
-		behavior.holdContent(now, packet.Cell)
-	}
-	return behavior.selector.AdmitPacket(now, from, packet)
-}
-
-// holdContent assumes that cell is the first attempt of its burst. If it is a later
+// holdContent assumes that round has the first attempt of its burst. If it has a later
 // one, the message is shown too late, which only causes a retry.
-func (behavior *revealer) holdContent(now clock.Local, cell *wire.Cell) {
-	members := behavior.colluder.Node.Roster
-	peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no content
-	content, err := message.Parse(members.NetworkID(), peeled.Content)
+func (queue *revealQueue) holdContent(now clock.Local, round uint64, encoded []byte) {
+	members := queue.colluder.Node.Roster
+	content, err := message.Parse(members.NetworkID(), encoded)
 	if err != nil {
 		return
 	}
-	status, timetable := behavior.colluder.GetStatus(now), schedule.NewTimetable(members.Parameters)
-	lastRelease := timetable.GetSlot(cell.Round+uint64(max(status.BurstSize, 1)-1), behavior.leafLayer).End
-	lead := cmp.Or(behavior.colluder.Adversary.Settings.Delay.Duration(), defaultRevealLead)
+	status, timetable := queue.colluder.GetStatus(now), schedule.NewTimetable(members.Parameters)
+	if members.Parameters.MergeLayer == 0 || content.Sequence() == 1 { // a window is a whole burst
+		round += uint64(max(status.BurstSize, 1) - 1)
+	}
+	lastRelease := timetable.GetSlot(round, members.Parameters.Fanout.LayerCount()).End
+	lead := cmp.Or(queue.colluder.Adversary.Settings.Delay.Duration(), defaultRevealLead)
 	showAt := status.Time.ToLocal(lastRelease.Add(roster.ToDuration(members.Parameters.RetryDelayMs) - lead))
-	behavior.held = append(behavior.held, heldMessage{content, showAt})
+	queue.held = append(queue.held, heldMessage{content, showAt})
 }
 
-func (behavior *revealer) RewriteActions(now clock.Local, actions *node.Actions) {
-	behavior.selector.RewriteActions(now, actions)
-	config := behavior.colluder.Node
-	behavior.held = slices.DeleteFunc(behavior.held, func(held heldMessage) bool {
+func (queue *revealQueue) showDue(now clock.Local) {
+	config := queue.colluder.Node
+	queue.held = slices.DeleteFunc(queue.held, func(held heldMessage) bool {
 		if now >= held.showAt {
-			inbox.New(config.Log, config.Roster.Parameters, &counter.Set{}).Add(behavior.colluder.GetStatus(now).Time, held.content)
+			inbox.New(config.Log, config.Roster.Parameters, &counter.Set{}).Add(queue.colluder.GetStatus(now).Time, held.content)
 		}
 		return now >= held.showAt
 	})
 }
 
-func (behavior *revealer) NextTick() clock.Local {
+func (queue *revealQueue) getNextDue() clock.Local {
 	due := clock.Never
-	for _, held := range behavior.held {
+	for _, held := range queue.held {
 		due = min(due, held.showAt)
 	}
 	return due

@@ -89,8 +89,13 @@ func (a *analysis) addCoverEnds(total scores, sent *broadcast) {
 		if sent.isMerged {
 			rounds, copyShare = a.listWindowRounds(release), a.treeShare*parameters.GetMergedShare()
 		}
+		isScored := map[roster.Index]bool{} // the copies of a cover window share their depth
 		for _, round := range rounds {
 			for _, cell := range a.thinnedRoots[round] {
+				if isScored[cell.sender] {
+					continue
+				}
+				isScored[cell.sender] = true
 				ratio := 1 - copyShare + outlierShare
 				if !cell.isCoverEnd {
 					ratio += copyShare / parameters.GetCoverShare(int(cell.lastLayer)+1, a.peerCount)

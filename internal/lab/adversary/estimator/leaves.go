@@ -21,7 +21,7 @@ const (
 
 // leafDelayShares is the distribution of a leaf's first announcement to any of its
 // about three colluding neighbors, in bins of leafBinMs.
-var leafDelayShares = [...]float64{0.55, 0.25, 0.12, 0.07, 0.01}
+var leafDelayShares = [...]float64{0.75, 0.18, 0.04, 0.02, 0.01}
 
 // leafEvidence says which honest peers released one message in one round. A peer
 // of the leaf pool that announces right after the release is a leaf, unless peers

@@ -1,0 +1,140 @@
+package adversary
+
+import (
+	"cmp"
+	"slices"
+
+	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// covertMethod is one part of the behavior covert. adversary.count is a sum of them.
+type covertMethod int
+
+const (
+	// dropFirst drops adversary.probability of the cells as a first hop.
+	dropFirst covertMethod = 1 << iota
+	// spareChains exempts the cells whose second hop colludes, which may show whether they are cover.
+	spareChains
+	// dropDelayed drops the copies that have a delay, which no probe has.
+	dropDelayed
+	// dropFewCopies drops, as a merge relay, a cell of which fewer than min_copy_count copies
+	// have arrived. Success then shows that few were dropped.
+	dropFewCopies
+	// dropMerged drops, as a merge relay, a cell of which several copies have arrived, which no probe has.
+	dropMerged
+	// withholdAtLeaves drops as a leaf, and as the parent of a colluding leaf sends to that leaf only.
+	withholdAtLeaves
+	// revealAtDeadline shows what a leaf has withheld just before the sender's retry deadline.
+	revealAtDeadline
+	// floodDeepPools adds the behavior flood-deep.
+	floodDeepPools
+
+	// defaultCovertMethods named the most senders (journal/tree-review.md).
+	defaultCovertMethods = dropFirst | dropDelayed | dropFewCopies | withholdAtLeaves
+)
+
+// covertDropper attacks a tree with a merge. It drops in so few layers, or so few probes, that
+// the monitor leaves it in the pools.
+type covertDropper struct {
+	// Behavior is Honest or a deepFlooder.
+	Behavior
+	colluder *Colluder
+	methods  covertMethod
+	codec    *onion.Codec
+	withheld revealQueue
+	// shortcuts are cells for colluding leaves, which need no mixing.
+	shortcuts []wire.AddressedPacket
+	// copyCounts holds, by round, the copies of each cell that this merge relay is to forward.
+	copyCounts map[uint64]map[onion.HeaderID]int
+}
+
+func newCovertDropper(colluder *Colluder) Behavior {
+	behavior := &covertDropper{
+		Behavior: Honest{}, colluder: colluder, withheld: revealQueue{colluder: colluder},
+		methods:    cmp.Or(covertMethod(colluder.Adversary.Settings.Count), defaultCovertMethods),
+		codec:      onion.NewCodec(colluder.Node.Roster, colluder.Node.HeaderCipher),
+		copyCounts: map[uint64]map[onion.HeaderID]int{},
+	}
+	if behavior.hasMethod(floodDeepPools) {
+		behavior.Behavior = newDeepFlooder(colluder)
+	}
+	return behavior
+}
+
+func (behavior *covertDropper) hasMethod(method covertMethod) bool {
+	return behavior.methods&method != 0
+}
+
+func (behavior *covertDropper) isForColluder(child wire.AddressedPacket) bool {
+	return behavior.colluder.Adversary.IsColluder[child.To]
+}
+
+func (behavior *covertDropper) AdmitPacket(now clock.Local, _ roster.Index, packet wire.Packet) bool {
+	cell, parameters := packet.Cell, behavior.colluder.Node.Roster.Parameters
+	if cell == nil {
+		return true
+	}
+	peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children and no content
+	colluderIndex := slices.IndexFunc(peeled.Children, behavior.isForColluder)
+	switch layer := int(cell.Layer); {
+	case layer == 1 && behavior.hasMethod(dropFirst):
+		isSpared := behavior.hasMethod(spareChains) && colluderIndex >= 0
+		return isSpared || !behavior.colluder.isSelected()
+	case layer == parameters.Fanout.LayerCount() && behavior.hasMethod(withholdAtLeaves):
+		if behavior.hasMethod(revealAtDeadline) {
+			behavior.withheld.holdContent(now, cell.Round, peeled.Content)
+		}
+		return false
+	case layer == parameters.Fanout.LayerCount()-1 && behavior.hasMethod(withholdAtLeaves) && colluderIndex >= 0:
+		behavior.shortcuts = append(behavior.shortcuts, peeled.Children[colluderIndex])
+		return false
+	case layer == int(parameters.MergeLayer) && len(peeled.Children) > 0:
+		behavior.countCopy(peeled.Children[0].Packet.Cell)
+	}
+	return !behavior.hasMethod(dropDelayed) || !hasDelay(cell, peeled)
+}
+
+// hasDelay reports whether a relay can tell that cell is a copy of a window.
+func hasDelay(cell *wire.Cell, peeled onion.Peeled) bool {
+	return cell.Delay > 0 || len(peeled.Children) > 0 && peeled.Children[0].Packet.Cell.Delay > 0
+}
+
+func (behavior *covertDropper) countCopy(child *wire.Cell) {
+	if behavior.copyCounts[child.Round] == nil {
+		behavior.copyCounts[child.Round] = map[onion.HeaderID]int{}
+		for round := range behavior.copyCounts {
+			if round+countedRoundCount < child.Round {
+				delete(behavior.copyCounts, round)
+			}
+		}
+	}
+	behavior.copyCounts[child.Round][onion.HeaderID(child.Header)]++
+}
+
+// countedRoundCount is for how many rounds a count is kept.
+const countedRoundCount = 4
+
+// isDroppedByCount takes a cell that leaves this relay.
+func (behavior *covertDropper) isDroppedByCount(cell *wire.Cell) bool {
+	count := behavior.copyCounts[cell.Round][onion.HeaderID(cell.Header)]
+	isFew := count > 0 && count < int(behavior.colluder.Node.Roster.Parameters.MinCopyCount)
+	return isFew && behavior.hasMethod(dropFewCopies) || count > 1 && behavior.hasMethod(dropMerged)
+}
+
+func (behavior *covertDropper) RewriteActions(now clock.Local, actions *node.Actions) {
+	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
+		return IsForwardedCell(outgoing) && behavior.isDroppedByCount(outgoing.Packet.Cell)
+	})
+	actions.Packets = append(actions.Packets, behavior.shortcuts...)
+	behavior.shortcuts = nil
+	behavior.Behavior.RewriteActions(now, actions)
+	behavior.withheld.showDue(now)
+}
+
+func (behavior *covertDropper) NextTick() clock.Local {
+	return min(behavior.Behavior.NextTick(), behavior.withheld.getNextDue())
+}

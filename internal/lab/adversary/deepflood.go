@@ -1,0 +1,89 @@
+package adversary
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/wire"
+)
+
+// deepFlooder overflows the pools that thinning has made small. In place of its cover, it gives
+// every first hop of its group a tree that reaches the leaves, so honest relays carry the flood.
+// As a relay of the delay layer, it also fills every delayed edge. It drops nothing.
+type deepFlooder struct {
+	Honest
+	colluder     *Colluder
+	codec        *onion.Codec
+	duties       *schedule.Schedule
+	source       *rand.ChaCha8
+	floodedRound uint64
+	cells        delayQueue[wire.AddressedPacket]
+}
+
+func newDeepFlooder(colluder *Colluder) Behavior {
+	config := colluder.Node
+	return &deepFlooder{
+		colluder: colluder, codec: onion.NewCodec(config.Roster, config.HeaderCipher), duties: schedule.New(config.Roster),
+		source: rand.NewChaCha8(deriveSeed("deep flooder", config.Seed)),
+	}
+}
+
+// RewriteActions acts when the core emits cover, which gives the network's round.
+func (behavior *deepFlooder) RewriteActions(now clock.Local, actions *node.Actions) {
+	index := slices.IndexFunc(actions.Packets, isOwnCell)
+	if index >= 0 && actions.Packets[index].Packet.Cell.Round >= behavior.floodedRound {
+		behavior.floodedRound = actions.Packets[index].Packet.Cell.Round + 1
+		cells := slices.Concat(behavior.buildTrees(now), behavior.buildDelayedCells())
+		// Every relay has opened its batch by then, and the colluder's uplink has time for all cells.
+		for index, cell := range cells {
+			duration := behavior.duties.RoundDuration()
+			behavior.cells.insert(now.Add(duration/4+duration*time.Duration(index)/time.Duration(len(cells))*3/4), cell)
+		}
+	}
+	actions.Packets = behavior.cells.appendDue(now, slices.DeleteFunc(actions.Packets, isOwnCell))
+}
+
+func (behavior *deepFlooder) NextTick() clock.Local { return behavior.cells.getNextDue() }
+
+func (behavior *deepFlooder) buildTrees(now clock.Local) (cells []wire.AddressedPacket) {
+	colluder, round := behavior.colluder, behavior.floodedRound
+	builder := onion.Builder{Codec: behavior.codec, Random: behavior.source, Depth: colluder.Node.Roster.Parameters.Fanout.LayerCount()}
+	sampler := behavior.duties.NewSampler(colluder.Random, round, colluder.Node.Self, colluder.GetStatus(now).Absence)
+	group, _ := behavior.duties.GetChildGroup(round, 1, colluder.Node.Self)
+	for offset := range group.Size {
+		root := onion.Duty{Relay: behavior.duties.GetPoolMember(round, 1, group.Start+offset), Round: round, Layer: 1}
+		for count := 0; count < behavior.duties.GetEdgeLimit(1) && !colluder.Adversary.IsColluder[root.Relay]; count++ {
+			cells = append(cells, builder.BuildSubtree(root, nil, sampler.SampleChildren))
+		}
+	}
+	return cells
+}
+
+// buildDelayedCells returns cells that end at their recipient, and so give no cover.
+func (behavior *deepFlooder) buildDelayedCells() (cells []wire.AddressedPacket) {
+	colluder, duties, round := behavior.colluder, behavior.duties, behavior.floodedRound
+	parameters := colluder.Node.Roster.Parameters
+	layer := parameters.GetDelayLayer() + 1
+	builder := onion.Builder{Codec: behavior.codec, Random: behavior.source, Depth: layer}
+	for delay := 1; parameters.MergeLayer != 0 && delay < int(parameters.MergeWindow*(parameters.QuietSkipCount+1)); delay++ {
+		if !duties.IsOnDuty(colluder.Node.Self, round-uint64(delay), layer-1) {
+			continue
+		}
+		for offset := range duties.GetPoolSize(layer) {
+			target := onion.Duty{Relay: duties.GetPoolMember(round, layer, offset), Round: round, Layer: layer, Delay: uint8(delay)}
+			if colluder.Adversary.IsColluder[target.Relay] || !duties.HasDelayedEdge(round, layer, delay, colluder.Node.Self, target.Relay) {
+				continue
+			}
+			filler := &wire.Cell{Header: make([]byte, onion.GetHeaderSize(parameters.Fanout, layer+1)), Body: make([]byte, wire.CellBodySize)}
+			for range duties.GetDelayedEdgeLimit(layer, delay) {
+				cells = append(cells, builder.Wrap(target, wire.AddressedPacket{Packet: wire.Packet{Cell: filler}}))
+			}
+		}
+	}
+	return cells
+}
