@@ -140,13 +140,13 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters.ThinningLayer = 4
 	parameters.QuietSkipCount = 2
 	parameters.BatchSize = 20
-	parameters.RoundMs = 500
-	parameters.SlotMs = 210
+	parameters.RoundMs = 550
+	parameters.SlotMs = 200
 	parameters.BranchSlotMs = 60
 	parameters.GuardMs = 110
 	parameters.MaxBurstSize = 6
 	parameters.RetryDelayMs = 3000
-	parameters.AcceptDelayMs = 5000
+	parameters.AcceptDelayMs = 4000
 	parameters.MaxChannelLength = parameters.ComputeChannelLimit(memberCount)
 	return parameters
 }
