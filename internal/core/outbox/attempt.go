@@ -159,7 +159,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	if err != nil {
 		return // a later Tick decides
 	}
-	pending.isSpread, pending.hasReturned = state.isSpread, state.hasReturned
+	pending.isSpread = state.isSpread
 	isRemoved := state.isLogged && state.position < outbox.Log.Start()
 	if !isRemoved {
 		pending.retainedAt = now.Local
@@ -175,6 +175,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	}
 	doubt := outbox.reviewFlood(now.Local, pending, state.position, state.isLogged)
 	isAbandoned := isUnconfirmable && pending.burstCount >= lastBurstCount || doubt.isTimedOut
+	pending.needsNoBurst = state.hasReturned && !isUnconfirmable && !doubt.needsBurst
 
 	if !outbox.conditions.IsBeyondFaultBound {
 		pending.retryAt = min(pending.retryAt, pending.recoveredRetryAt)
@@ -184,9 +185,8 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		// A message that has come back needs no more trees: gossip offers it to every
 		// neighbor until a quorum has it. A node that is behind or not ready cannot tell yet.
 		canTell := outbox.conditions.isCurrent() && !outbox.awaitsScan(pending)
-		needsBurst := (!state.hasReturned || isUnconfirmable || doubt.needsBurst) && !isAbandoned
 		maySend := now.Local >= pending.deferredUntil && !outbox.isExpiring(now.Network, pending.Message)
-		pending.isBurstDue = needsBurst && maySend && (canTell || pending.isBurstDue)
+		pending.isBurstDue = !pending.needsNoBurst && !isAbandoned && maySend && (canTell || pending.isBurstDue)
 	}
 	hasEvidence := outbox.updateEvidence(now.Local, pending, doubt)
 	if now.Local < pending.acceptAt {

@@ -62,9 +62,9 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 	}
 }
 
-// isDeferred is false for a message that has come back, which needs no burst.
+// isDeferred is false for a message that needs no burst.
 func (outbox *Outbox) isDeferred(waiting *entry) bool {
-	return !waiting.isFinal() && outbox.tickedAt < waiting.deferredUntil && !waiting.hasReturned
+	return !waiting.isFinal() && outbox.tickedAt < waiting.deferredUntil && !waiting.needsNoBurst
 }
 
 // HasDeferred reports whether a pending broadcast is deferred.

@@ -104,8 +104,8 @@ type entry struct {
 	evidenceExpiresAt clock.Local
 	// deferredUntil: no burst starts earlier, because the message's hour has passed.
 	deferredUntil clock.Local
-	// hasReturned: the message was in the log or an orphan at the last decision.
-	hasReturned bool
+	// needsNoBurst: at the last decision, the message had come back and nothing called for another burst.
+	needsNoBurst bool
 	// admissionProbability applied to the submission. It is 0 after a restart.
 	admissionProbability float64
 	// minStartProbability is 0 until starvationTimeout.
