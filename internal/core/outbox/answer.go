@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"time"
+
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
@@ -10,6 +12,18 @@ import (
 // can have an anonymous successor is therefore accepted from its second check on, and the
 // neighbors' evidence may date from any moment since the check before. Gossip replaces
 // neighbors that deny it sooner than that (journal/acceptance-timing.md).
+
+// minHiddenDuration is how long gossip may need to replace those neighbors.
+const minHiddenDuration = 7 * time.Second
+
+// getCheckInterval returns the time from one acceptance check of pending to the next.
+func (outbox *Outbox) getCheckInterval(pending *entry) time.Duration {
+	interval := roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs)
+	if outbox.hidesFirstCheck(pending) {
+		return max(interval, minHiddenDuration)
+	}
+	return interval
+}
 
 // hidesFirstCheck is false in a network that is too small to hide a sender anyway.
 func (outbox *Outbox) hidesFirstCheck(pending *entry) bool {
@@ -24,7 +38,7 @@ func (outbox *Outbox) updateEvidence(now clock.Local, pending *entry, doubt floo
 		return isComplete
 	}
 	if isComplete && pending.wasChecked && !outbox.conditions.isCutOff() {
-		pending.evidenceExpiresAt = now.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs))
+		pending.evidenceExpiresAt = now.Add(outbox.getCheckInterval(pending))
 	}
 	return pending.wasChecked && now < pending.evidenceExpiresAt
 }

@@ -192,7 +192,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	if now.Local < pending.acceptAt {
 		return
 	}
-	pending.acceptAt, pending.wasChecked = now.Local.Add(roster.ToDuration(parameters.AcceptDelayMs)), true
+	pending.acceptAt, pending.wasChecked = now.Local.Add(outbox.getCheckInterval(pending)), true
 	if state.hasReturned && pending.isReadySinceBurst && !outbox.conditions.AreTokensEnforced {
 		pending.precededStrictMode = true
 	}
