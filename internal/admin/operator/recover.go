@@ -89,7 +89,9 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 			recovery, err = registry.mergeRoster(newest, isUndo)
 		} else if !registry.IsRestored {
 			err = errors.New("there is nothing to recover: " +
-				"the directory node knows no roster that this registry did not sign")
+				"the directory node knows no roster that this registry did not sign. If this state directory is " +
+				"a snapshot, its cancelled invitations are open again; run \"treecast operator backup\" on it, " +
+				"and restore that copy")
 		}
 		if err != nil {
 			return err

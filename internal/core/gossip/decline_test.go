@@ -17,8 +17,8 @@ func TestUndeliverableEntryBlocksOnlyItsOwnChannel(t *testing.T) {
 	holder.log.RetainLast(1)
 	n.release(holder, later...)
 	holder.isCutOff = false
-	n.run(15 * time.Second)
-	for range 45 {
+	n.run(10 * time.Second)
+	for range 50 {
 		n.run(time.Second)
 		if !holder.hasSpreadAll() || holder.RateSpread(2) != inbox.SpreadQuorum || holder.IsStalled() {
 			t.Fatalf("the later entry does not count as spread; progress is %+v", holder.log.Progress())

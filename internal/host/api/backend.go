@@ -39,6 +39,8 @@ type Status struct {
 	node.Status
 	// StoreError is the error of the latest write if that failed, and otherwise nil.
 	StoreError error
+	// ReadError is a recent failure to read the log, or nil.
+	ReadError error
 	// TransportCounters must not depend on whether the node itself sends.
 	TransportCounters []Counter
 }

@@ -188,6 +188,14 @@ func TestStatusReportsStoreError(t *testing.T) {
 	}
 }
 
+func TestStatusReportsReadError(t *testing.T) {
+	fixture := newFixture(t, &fakeBackend{status: Status{ReadError: errors.New("too many open files")}})
+	status, err := fixture.client.GetStatus(t.Context())
+	if warning, _ := status.FindWarning("log_unreadable"); !strings.Contains(warning.Message, "too many open files") {
+		t.Errorf("the warnings are %v with error %v; expected log_unreadable with its cause", status.Warnings, err)
+	}
+}
+
 func TestMetricsDoNotMarkASender(t *testing.T) {
 	backend := &fakeBackend{
 		receipt: outbox.Receipt{State: outbox.StateAccepted},

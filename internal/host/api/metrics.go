@@ -52,6 +52,7 @@ func appendStatusMetrics(buffer []byte, health Status) []byte {
 		{"ready", "1 if the node takes submissions.", ConvertBool(status.IsReady)},
 		{"catching_up", "1 while the log is behind the network.", ConvertBool(status.IsCatchingUp)},
 		{"storage_failed", "1 if the latest write to the data directory failed.", ConvertBool(health.StoreError != nil)},
+		{"log_unreadable", "1 if a read of the log has failed recently.", ConvertBool(health.ReadError != nil)},
 		{"members", "Members in the roster.", float64(status.MemberCount)},
 		{"roster_serial", "Serial number of the roster.", float64(status.RosterSerial)},
 		{"clock_offset_seconds", "Network time minus local time.", status.ClockOffsetSeconds},

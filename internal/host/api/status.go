@@ -50,6 +50,13 @@ func convertStatus(status Status) client.Status {
 			Code: string(client.CodeStorageFailed), Message: "The node cannot write to its data directory: " + status.StoreError.Error(),
 		})
 	}
+	if status.ReadError != nil {
+		converted.Warnings = append(converted.Warnings, client.Warning{
+			Code: "log_unreadable",
+			Message: "this node cannot read its log, which can delay deliveries and keep broadcasts pending: " +
+				status.ReadError.Error(),
+		})
+	}
 	for _, warning := range status.Warnings {
 		converted.Warnings = append(converted.Warnings, client.Warning(warning))
 	}

@@ -24,6 +24,7 @@ var errStopped = errors.New("the node is shutting down")
 type backend struct {
 	driver        *driver
 	getStoreError func() error
+	getReadError  func() error
 	getCounts     func() transport.Counts
 	// getInvalidRosterCount counts the refused rosters that never reached the core.
 	getInvalidRosterCount func() uint64
@@ -102,7 +103,7 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 		status.SetWallTime(clock.Local(time.Now().UnixNano()))
 		status.Counters[counter.RosterRefused] += backend.getInvalidRosterCount()
 		status.Warnings = slices.Concat(backend.listCauses(status.Status), status.Warnings, backend.getKeyWarnings())
-		status.StoreError = backend.getStoreError()
+		status.StoreError, status.ReadError = backend.getStoreError(), backend.getReadError()
 		return nil
 	})
 	if backend.editWarnings != nil {

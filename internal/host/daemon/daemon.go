@@ -148,6 +148,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
 		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
 		getKeyWarnings: daemon.rotator.getWarnings,
+		getReadError:   daemon.store.ReadErr,
 		listCauses:     daemon.diagnoser.ListWarnings,
 		editWarnings:   daemon.editWarnings,
 	}

@@ -151,7 +151,7 @@ func TestInvalidRostersAreRefusedAndTheNewestSurvivesARestart(t *testing.T) {
 	tampered := bytes.Clone(rostertest.SignUpdate(t, network.operator, second, nil).Bytes())
 	tampered[len(tampered)/2]++
 	unsafe := rostertest.SignUpdate(t, network.operator, second, func(header *roster.Header, members []roster.Member) []roster.Member {
-		header.Parameters.RoundMs *= 2
+		header.Parameters.MessageLifetimeHours++
 		return members
 	})
 	for count, encoded := range [][]byte{tampered, unsafe.Bytes(), network.first.Bytes()} {

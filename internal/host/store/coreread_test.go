@@ -99,6 +99,26 @@ func TestTransientErrorIsNotAnAbsentMessage(t *testing.T) {
 	}
 }
 
+func TestFailedReadIsReportedUntilReadsHaveStoppedFailing(t *testing.T) {
+	for _, errno := range []error{syscall.EMFILE, syscall.EACCES} {
+		synctest.Test(t, func(t *testing.T) {
+			files := newMemoryFileSystem()
+			store, messages := openColdLog(t, files)
+			readMessage(t, store.Log(), 0)
+			requireNoError(t, store.ReadErr())
+			files.failOperation(operationOpen, errno)
+			readInEveryWay(t, store.Log(), 700, messages[700])
+			files.setFault(nil)
+			readMessage(t, store.Log(), 1500)
+			advanceTime(readErrorLifetime - time.Second)
+			requireEqual(t, "presence of the errno", errors.Is(store.ReadErr(), errno), true)
+			advanceTime(2 * time.Second)
+			requireNoError(t, store.ReadErr())
+			requireNoError(t, store.Close())
+		})
+	}
+}
+
 func TestSlowDiskDoesNotStallTheCore(t *testing.T) {
 	for _, latency := range []time.Duration{100 * time.Microsecond, 10 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {

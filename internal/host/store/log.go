@@ -78,6 +78,9 @@ type diskLog struct {
 	// syncNotification, if not nil, is closed when the synced end next advances.
 	syncNotification          chan struct{}
 	commitErr, maintenanceErr error
+	// readErr is the latest failure of one of the core's reads, at readErrTime.
+	readErr     error
+	readErrTime time.Time
 }
 
 // signal wakes a goroutine. Signals that are sent before it wakes merge into one.

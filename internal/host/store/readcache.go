@@ -73,12 +73,36 @@ func (cache *readCache[Key, Value]) start(log *diskLog, capacity int, read func(
 			case next := <-cache.queue:
 				if next.value, next.err = read(next.key); !errors.Is(next.err, errRemoved) {
 					log.setFailure(&failure, next.err)
+					log.recordReadError(next.err)
 				}
 				cache.unfinishedCount.Add(-1)
 				close(next.done)
 			}
 		}
 	})
+}
+
+// readErrorLifetime is how long ReadErr reports a failure. A later success does not end
+// that, because it may be of another file.
+const readErrorLifetime = 30 * time.Second
+
+func (log *diskLog) recordReadError(err error) {
+	if err == nil {
+		return
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.readErr, log.readErrTime = err, time.Now()
+}
+
+// ReadErr returns a recent failure to read the log, such as EMFILE or EACCES, or nil.
+func (store *Store) ReadErr() error {
+	store.log.mutex.Lock()
+	defer store.log.mutex.Unlock()
+	if time.Since(store.log.readErrTime) > readErrorLifetime {
+		return nil
+	}
+	return store.log.readErr
 }
 
 // get returns the result for key, or errReadPending. It returns a failure once, and
