@@ -51,6 +51,11 @@ type Submission struct {
 	// IsUnlimited lifts the length limit, and with it the anonymity promise, if
 	// this submission opens Channel.
 	IsUnlimited bool
+	// IsPublic makes Channel a feed: unlimited, fast, and sent without any anonymity.
+	// Every submission to such a channel must set it, and no other may.
+	IsPublic bool
+	// IsLast ends Channel with this broadcast, and tells its readers.
+	IsLast bool
 	// IsNewChannel refuses the submission with CodeChannelExists if Channel is in
 	// use, instead of linking it to that channel's broadcasts.
 	IsNewChannel bool
@@ -72,6 +77,12 @@ func (client *Client) Submit(ctx context.Context, submission Submission, timeout
 	}
 	if submission.IsUnlimited {
 		query.Set("unlimited", "true")
+	}
+	if submission.IsPublic {
+		query.Set("public", "true")
+	}
+	if submission.IsLast {
+		query.Set("last", "true")
 	}
 	if submission.IsNewChannel {
 		query.Set("new_channel", "true")

@@ -43,6 +43,7 @@ func decodeMessage(data []byte) (entry Entry, isDecoded bool) {
 	entry.Cursor = cutValue(entryPrefix)
 	timeErr := entry.ReceivedAt.UnmarshalText([]byte(cutValue(`,"received_at":"`)))
 	entry.ID, entry.Tag = cutValue(`,"id":"`), cutValue(`,"tag":"`)
+	rest, entry.IsLast = strings.CutSuffix(rest, `,"last":true`)
 	sequenceText, hasSequence := strings.CutPrefix(rest, `,"sequence":`)
 	sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 32)
 	entry.Payload = make([]byte, base64.StdEncoding.DecodedLen(len(encodedPayload)))

@@ -20,7 +20,9 @@ type Entry struct {
 	ID         string    `json:"id,omitempty"`
 	Tag        string    `json:"tag,omitempty"`
 	Sequence   uint32    `json:"sequence,omitempty"`
-	Gap        *Gap      `json:"gap,omitempty"`
+	// IsLast: the sender has ended the channel with this message. A channel can also end without one.
+	IsLast bool `json:"last,omitempty"`
+	Gap    *Gap `json:"gap,omitempty"`
 	// Payload is untrusted: any member can send any bytes.
 	Payload []byte `json:"payload,omitempty"`
 }

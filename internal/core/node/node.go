@@ -168,6 +168,9 @@ func (node *Node) Tick(now clock.Local) {
 			node.release(release)
 		}
 	}
+	for _, released := range node.outbox.TakeReleases(instant) {
+		node.gossip.Release(instant, released)
+	}
 	node.gossip.Tick(instant, gossip.Environment{
 		// Only links that were dialed with a majority are evidence, also of what has expired.
 		IsClockSynchronized: node.isTimeTrusted() || isSynchronized && !hasMajority,

@@ -9,6 +9,7 @@ import (
 	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 )
 
@@ -29,21 +30,14 @@ const (
 // TakeAttempt returns what the tree of offer carries. A burst that has begun comes first, and is never cancelled.
 func (outbox *Outbox) TakeAttempt(offer relay.Offer) relay.Content {
 	index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.attemptsLeft > 0 })
+	draw := 0.0
 	if index < 0 {
-		draw := outbox.random.Float64()
-		index = slices.IndexFunc(outbox.entries, func(e *entry) bool {
-			return e.isBurstDue && !e.isStoring() && outbox.mayStartBurst(e, draw) && outbox.prepareBurst(e)
-		})
+		draw = outbox.random.Float64()
+		index = outbox.findDueBurst(draw)
 		if index < 0 || outbox.conditions.NotReadyReason != "" || !outbox.fitsOffer(outbox.entries[index], offer) {
 			return relay.Content{}
 		}
-		started := outbox.entries[index]
-		started.attemptsLeft, started.isBurstDue = outbox.getBurstSize(started), false
-		started.burstCount, started.precededStrictMode = started.burstCount+1, false
-		started.isReadySinceBurst = true
-		if outbox.conditions.IsBeyondFaultBound {
-			started.outageBurstCount++
-		}
+		outbox.startBurst(outbox.entries[index], outbox.getBurstSize(outbox.entries[index]))
 	}
 	sent := outbox.entries[index]
 	if outbox.needsMerge(sent) && offer.MergedReleaseAt == clock.Never {
@@ -51,15 +45,67 @@ func (outbox *Outbox) TakeAttempt(offer relay.Offer) relay.Content {
 	}
 	sent.attemptsLeft--
 	outbox.addExposure(sent.Receipt.Tag, offer.Exposure)
-	content, releaseAt := relay.Content{Message: sent.Message, IsMerged: outbox.needsMerge(sent)}, offer.ReleaseAt
+	content, releaseAt := relay.Content{Message: sent.getContent(), IsMerged: outbox.needsMerge(sent)}, offer.ReleaseAt
 	if content.IsMerged {
 		releaseAt = offer.MergedReleaseAt
+		content.Successors = outbox.takeSuccessors(index, draw, releaseAt)
 	}
 	outbox.setDeadlines(sent, releaseAt)
-	if sent.hasTokenBurst {
-		content.Message = sent.withToken
-	}
 	return content
+}
+
+// findDueBurst returns the index of the oldest broadcast that can start a burst, or -1.
+// Public ones come last, so that they take no tree from another.
+func (outbox *Outbox) findDueBurst(draw float64) int {
+	for _, isPublic := range [...]bool{false, true} {
+		index := slices.IndexFunc(outbox.entries, func(e *entry) bool {
+			return e.isPublic == isPublic && !outbox.isDirect(e) && outbox.prepareDueBurst(e, draw)
+		})
+		if index >= 0 {
+			return index
+		}
+	}
+	return -1
+}
+
+func (outbox *Outbox) prepareDueBurst(e *entry, draw float64) bool {
+	return e.isBurstDue && !e.isStoring() && outbox.mayStartBurst(e, draw) && outbox.prepareBurst(e)
+}
+
+func (outbox *Outbox) startBurst(started *entry, attemptCount int) {
+	started.attemptsLeft, started.isBurstDue = attemptCount, false
+	started.burstCount, started.precededStrictMode = started.burstCount+1, false
+	started.isReadySinceBurst = true
+	if outbox.conditions.IsBeyondFaultBound {
+		started.outageBurstCount++
+	}
+}
+
+// takeSuccessors returns the due broadcasts that share the window of the entry at index, and
+// starts their bursts. They have its tag, so the cell links nothing that was not linked.
+func (outbox *Outbox) takeSuccessors(index int, draw float64, releaseAt clock.Local) []*message.Message {
+	first := outbox.entries[index]
+	contents := []*message.Message{first.getContent()}
+	for _, later := range outbox.entries[index+1:] {
+		if later.Receipt.Tag != first.Receipt.Tag || !outbox.prepareDueBurst(later, draw) {
+			continue
+		}
+		if !onion.FitsInCell(append(contents, later.getContent())) {
+			break
+		}
+		contents = append(contents, later.getContent())
+		outbox.startBurst(later, 0)
+		outbox.setDeadlines(later, releaseAt)
+	}
+	return contents[1:]
+}
+
+// getContent returns the message as the latest burst carries it.
+func (e *entry) getContent() *message.Message {
+	if e.hasTokenBurst {
+		return e.withToken
+	}
+	return e.Message
 }
 
 // mayStartBurst applies what the admission probability has lost since due was
@@ -159,7 +205,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	if err != nil {
 		return // a later Tick decides
 	}
-	pending.isSpread = state.isSpread
+	pending.isSpread, pending.hasReturned = state.isSpread, state.hasReturned
 	isRemoved := state.isLogged && state.position < outbox.Log.Start()
 	if !isRemoved {
 		pending.retainedAt = now.Local

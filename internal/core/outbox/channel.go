@@ -40,6 +40,10 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 			return Channel{}, fmt.Errorf("%w: more broadcasts would endanger its sender, or this node has missed "+
 				"messages that may belong to it; open another channel", ErrChannelExhausted)
 		}
+		if channel.IsPublic != submission.IsPublic {
+			return Channel{}, fmt.Errorf("%w: public is %t; expected %t, with which the channel %q was opened",
+				ErrInvalidSubmission, submission.IsPublic, channel.IsPublic, submission.Channel)
+		}
 		if outbox.isUnchecked(channel) {
 			return Channel{}, &BusyError{CheckingChannelsReason, busyRetryDelay}
 		}
@@ -48,7 +52,9 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 	if submission.Channel != "" && len(outbox.channels) >= MaxChannelCount && outbox.findExhaustedChannel() < 0 {
 		return Channel{}, fmt.Errorf("%w: this node already has %d open channels", ErrInvalidSubmission, MaxChannelCount)
 	}
-	channel := Channel{Name: submission.Channel, IsUnlimited: submission.IsUnlimited}
+	channel := Channel{
+		Name: submission.Channel, IsUnlimited: submission.IsUnlimited || submission.IsPublic, IsPublic: submission.IsPublic,
+	}
 	_, _ = outbox.Random.Read(channel.Key[:]) // Source.Read never fails
 	return channel, nil
 }
@@ -122,7 +128,7 @@ func (outbox *Outbox) countRemaining(channel Channel) int {
 	case channel.IsUnlimited:
 		return UnlimitedRemaining
 	}
-	return min(max(int(outbox.Roster.Parameters.MaxChannelLength)-int(channel.Last.Sequence), 0), outbox.countAffordable(channel))
+	return outbox.countAffordable(channel, int(channel.Last.Sequence))
 }
 
 func (outbox *Outbox) hasOpenChannel() bool {

@@ -60,14 +60,21 @@ func (outbox *Outbox) checkSplits(channel Channel) error {
 	return nil
 }
 
-// countAffordable returns the broadcasts that remain in an anonymous channel's budget.
-func (outbox *Outbox) countAffordable(channel Channel) int {
-	return int(max(float64(outbox.Roster.Parameters.MaxChannelLength)-math.Ceil(float64(channel.Exposure)/exposurePerBroadcast), 0))
+// countAffordable returns the broadcasts that remain in an anonymous channel's budget after
+// sequence. Outages add to whichever has spent more, the broadcasts or their attempts.
+func (outbox *Outbox) countAffordable(channel Channel, sequence int) int {
+	parameters := outbox.Roster.Parameters
+	spentCount := max(float64(sequence), float64(channel.Exposure)/exposurePerBroadcast)
+	if channel.OutageBits > 0 {
+		leak := parameters.ComputeLeak()
+		spentCount += float64(channel.OutageBits) / (leak.DropBits + leak.ThinningBits + leak.UptimeBits)
+	}
+	return int(max(float64(parameters.MaxChannelLength)-math.Ceil(spentCount), 0))
 }
 
 // updateRemaining lowers a receipt's count by what its channel's attempts have spent since.
 func (outbox *Outbox) updateRemaining(receipt *Receipt) {
 	if index := findTag(outbox.channels, receipt.Tag); index >= 0 && receipt.Remaining > 0 {
-		receipt.Remaining = min(receipt.Remaining, outbox.countAffordable(outbox.channels[index]))
+		receipt.Remaining = min(receipt.Remaining, outbox.countAffordable(outbox.channels[index], int(receipt.Sequence)))
 	}
 }

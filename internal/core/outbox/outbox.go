@@ -82,6 +82,9 @@ type Outbox struct {
 	// tickedAt is the time of the last Tick, and wasReady says whether the node was ready then.
 	tickedAt clock.Local
 	wasReady bool
+	outages  []Outage
+	// releasedRound is the round of the last TakeReleases that could release.
+	releasedRound clock.Network
 }
 
 // entry is one broadcast: its durable Record and its place in the retry schedule.
@@ -91,6 +94,7 @@ type entry struct {
 	// attemptsLeft > 0; due for a burst, while isBurstDue; or awaiting a deadline.
 	attemptsLeft int
 	isBurstDue   bool
+	isPublic     bool
 	burstCount   int
 	retryAt      clock.Local
 	acceptAt     clock.Local
@@ -104,6 +108,8 @@ type entry struct {
 	evidenceExpiresAt clock.Local
 	// deferredUntil: no burst starts earlier, because the message's hour has passed.
 	deferredUntil clock.Local
+	// hasReturned: the message was in the log or an orphan at the last decision.
+	hasReturned bool
 	// needsNoBurst: at the last decision, the message had come back and nothing called for another burst.
 	needsNoBurst bool
 	// admissionProbability applied to the submission. It is 0 after a restart.
@@ -143,6 +149,7 @@ func New(config Config, snapshot Snapshot, now, releaseAt clock.Local) *Outbox {
 		channels:   slices.Clone(snapshot.Channels),
 		writer:     writer{storedChannels: slices.Clone(snapshot.Channels)},
 
+		outages:        slices.Clone(snapshot.Outages),
 		restoredSealed: snapshot.Sealed[:min(len(snapshot.Sealed), maxRestoredSealedCount)],
 		forgetSealedAt: now.Add(AcceptedReceiptLifetime),
 	}
@@ -150,6 +157,9 @@ func New(config Config, snapshot Snapshot, now, releaseAt clock.Local) *Outbox {
 		resumed := &entry{Record: record, undoubtedAt: now, forgetAt: now.Add(getReceiptLifetime(record.Receipt.State))}
 		if record.Receipt.State == StatePending && record.SubmittedAt == 0 {
 			resumed.SubmittedAt = record.Message.Hour().Start()
+		}
+		if index := findTag(snapshot.Channels, record.Receipt.Tag); index >= 0 {
+			resumed.isPublic = snapshot.Channels[index].IsPublic
 		}
 		outbox.setDeadlines(resumed, releaseAt)
 		outbox.entries = append(outbox.entries, resumed)

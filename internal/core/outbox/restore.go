@@ -183,7 +183,9 @@ func (outbox *Outbox) adoptBroadcast(now clock.Local, logged *message.Message) {
 func (outbox *Outbox) advanceCheckpoint(now clock.Instant) {
 	if c := &outbox.checkpoint; outbox.setCurrentUntil(now.Network) && now.Local >= c.dueAt {
 		c.dueAt = now.Local.Add(checkpointInterval)
-		outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel() && outbox.Log.End() != c.logEnd
+		// A large network's channels also need the time as the start of an outage.
+		isBehind := outbox.Log.End() != c.logEnd || outbox.Roster.IsLarge()
+		outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel() && isBehind
 	}
 }
 
@@ -192,6 +194,7 @@ func (outbox *Outbox) setCurrentUntil(now clock.Network) bool {
 	if len(outbox.restoration.tags) > 0 || outbox.conditions.NotReadyReason != "" {
 		return false
 	}
+	outbox.recordOutage(Outage{outbox.checkpoint.currentUntil, now})
 	outbox.checkpoint.currentUntil = now
 	return true
 }

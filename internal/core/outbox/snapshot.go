@@ -40,6 +40,7 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	w.outstanding = &Snapshot{
 		Channels: outbox.listDurableChannels(), CurrentUntil: outbox.takeCheckpoint(now),
 		Records: make([]Record, len(outbox.entries)), Sealed: outbox.restoredSealed,
+		Outages: outbox.listDurableOutages(),
 	}
 	for index, included := range outbox.entries {
 		if w.outstanding.Records[index] = included.Record; included.isStoring() {

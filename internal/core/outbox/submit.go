@@ -8,16 +8,14 @@ import (
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
-	"treecast/internal/format/roster"
 )
 
 const (
-	// maxQueueRoundCount is the rounds of attempts that may wait for a tree. More
-	// would admit more from a busy desk, and make its broadcasts later.
-	maxQueueRoundCount = 9
-	// The pending broadcasts are bounded per tree and round, and in total.
-	maxPendingPerTree = 64
-	maxPendingCount   = 2048
+	// The pending broadcasts are bounded per tree and round, and in total. Each write holds all
+	// of them. Those of public channels have their own bound, which allows 20 a second for 12 s.
+	maxPendingPerTree     = 128
+	maxPendingCount       = 2048
+	maxPublicPendingCount = 256
 	// A successor always says that a broadcast is final once it has been so for maxFinalAge.
 	maxFinalAge = 30 * time.Second
 	// busyRetryDelay is suggested when the cause of busy has no known end.
@@ -41,10 +39,20 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity()); err != nil {
+	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity(channel)); err != nil {
 		return Receipt{}, err
 	}
-	signed, err := message.SignWithFinalSequence(outbox.Roster.NetworkID(), channel.Key, channel.Last,
+	outbox.setCurrentUntil(now)
+	if channel, err = outbox.chargeOutages(now, channel); err != nil {
+		return Receipt{}, err
+	}
+	// An end by the budget is not marked, because its sequence would show the node's outages and retries.
+	isAtLimit := !channel.IsUnlimited && channel.Last.Sequence+1 == outbox.Roster.Parameters.MaxChannelLength
+	sign := message.SignWithFinalSequence
+	if submission.IsLast || channel.Name != "" && isAtLimit {
+		sign = message.SignLast
+	}
+	signed, err := sign(outbox.Roster.NetworkID(), channel.Key, channel.Last,
 		outbox.drawFinalSequence(channel), outbox.drawHour(now), submission.Payload)
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
@@ -53,14 +61,19 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
+		if signed.IsLast() {
+			channel.Key = message.ChannelKey{}
+		}
 		record.Receipt.Remaining = outbox.countRemaining(channel)
 		outbox.saveChannel(channel)
 	}
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability})
-	outbox.setCurrentUntil(now)
+	outbox.entries = append(outbox.entries, &entry{
+		Record: record, isBurstDue: true, isPublic: channel.IsPublic,
+		admissionProbability: outbox.conditions.AdmissionProbability,
+	})
 	outbox.writer.isDirty = true
 	return record.Receipt, nil
 }
@@ -80,6 +93,8 @@ func (submission Submission) validate() error {
 		return fmt.Errorf("%w: the idempotency key has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.IdempotencyKey), MaxIdempotencyKeySize)
 	case submission.IsUnlimited && submission.Channel == "":
 		return fmt.Errorf("%w: unlimited applies only to a named channel", ErrInvalidSubmission)
+	case (submission.IsPublic || submission.IsLast) && submission.Channel == "":
+		return fmt.Errorf("%w: public and last apply only to a named channel", ErrInvalidSubmission)
 	case submission.IsNewChannel && submission.Channel == "":
 		return fmt.Errorf("%w: new_channel applies only to a named channel", ErrInvalidSubmission)
 	}
@@ -87,23 +102,16 @@ func (submission Submission) validate() error {
 }
 
 // checkCapacity returns a *BusyError if a new broadcast could not be sent in time.
-func (outbox *Outbox) checkCapacity() error {
-	conditions, parameters := outbox.conditions, outbox.Roster.Parameters
+func (outbox *Outbox) checkCapacity(channel Channel) error {
+	conditions := outbox.conditions
 	if conditions.NotReadyReason != "" {
 		return &BusyError{conditions.NotReadyReason, busyRetryDelay}
 	}
-	treeCount, queuedCount := int(parameters.TreesPerRound), 0
-	for _, queued := range outbox.entries {
-		if queuedCount += queued.attemptsLeft; queued.isBurstDue {
-			queuedCount += outbox.getBurstSize(queued)
-		}
-	}
-	if excess := queuedCount + conditions.BurstSize - treeCount*maxQueueRoundCount; excess > 0 && queuedCount > 0 {
-		roundCount := (excess + treeCount - 1) / treeCount
-		return &BusyError{"this node's send queue is full", time.Duration(roundCount) * roster.ToDuration(parameters.RoundMs)}
-	}
-	if outbox.CountPending() >= min(treeCount*maxPendingPerTree, maxPendingCount) {
+	if outbox.isQueueFull(channel.IsPublic) {
 		return &BusyError{"too many of this node's broadcasts are pending", busyRetryDelay}
+	}
+	if conditions.AreTokensRequired && channel.IsPublic {
+		return &BusyError{"the network is rationing broadcasts, and public channels pause meanwhile", busyRetryDelay}
 	}
 	if conditions.AreTokensRequired && !outbox.hasSpareToken() {
 		return &BusyError{"the network is rationing broadcasts, and this node has no rate-limit token left", busyRetryDelay}
@@ -112,6 +120,20 @@ func (outbox *Outbox) checkCapacity() error {
 		return &BusyError{"the network is at its maximum broadcast rate", busyRetryDelay}
 	}
 	return nil
+}
+
+// isQueueFull counts public and other broadcasts apart, so that a refusal of one kind shows nothing of the other.
+func (outbox *Outbox) isQueueFull(isPublic bool) bool {
+	pendingCount := 0
+	for _, queued := range outbox.entries {
+		if !queued.isFinal() && queued.isPublic == isPublic {
+			pendingCount++
+		}
+	}
+	if isPublic {
+		return pendingCount >= maxPublicPendingCount
+	}
+	return pendingCount >= min(int(outbox.Roster.Parameters.TreesPerRound)*maxPendingPerTree, maxPendingCount)
 }
 
 // drawFinalSequence returns a sequence up to which all broadcasts of channel have been final for

@@ -140,7 +140,7 @@ func TestBusyNamesItsCauseAndUsesNoSequence(t *testing.T) {
 	}{
 		"cut off":                {outbox.Conditions{NotReadyReason: "cut off"}, 0},
 		"maximum broadcast rate": {outbox.Conditions{BurstSize: 1, AdmissionProbability: 0}, 0},
-		"queue is full":          {ready, 0},
+		"are pending":            {ready, 0},
 		"too many":               {outbox.Conditions{BurstSize: 1, AdmissionProbability: 1}, 20},
 	} {
 		f := newFixture(t)

@@ -31,6 +31,10 @@ type Submission struct {
 	Channel string
 	// IsUnlimited lifts max_channel_length if this submission opens Channel.
 	IsUnlimited bool
+	// IsPublic must equal Channel.IsPublic, unless this submission opens the channel.
+	IsPublic bool
+	// IsLast ends Channel with this broadcast, and marks the message.
+	IsLast bool
 	// IsNewChannel refuses the submission with ErrChannelExists if Channel is in use.
 	IsNewChannel bool
 	// IdempotencyKey, if not empty, makes a repeated submission return the first
@@ -107,6 +111,8 @@ type Snapshot struct {
 	// Sealed are the receipts of accepted broadcasts that have no Record, newest
 	// first and mixed with padding.
 	Sealed []SealedReceipt
+	// Outages are those that an open anonymous channel may yet be charged for, oldest first.
+	Outages []Outage
 }
 
 // Channel is the signing state of a named channel. In a Snapshot, an exhausted channel
@@ -117,9 +123,17 @@ type Channel struct {
 	Key         message.ChannelKey
 	Tag         message.Tag
 	IsUnlimited bool
-	Last        message.Reference
+	// IsPublic: the channel is a feed (feed.go). IsUnlimited holds too.
+	IsPublic bool
+	Last     message.Reference
 	// Exposure sums schedule.Sampler.GetExposure over the attempts of an anonymous channel.
 	Exposure float32
+	// OutageBits is what the node's outages have revealed of an anonymous channel's sender.
+	OutageBits float32
+	// SubmittedAt is the time of Last, and MinInterval the least time between two
+	// submissions. Each is 0 while it is unknown.
+	SubmittedAt clock.Network
+	MinInterval time.Duration
 }
 
 // Record is the durable state of one broadcast.

@@ -39,20 +39,20 @@ type edge struct {
 	delay  uint8
 }
 
-// mixedCell has children, or at a leaf a message unless it is cover.
+// mixedCell has children, or at a leaf messages unless it is cover.
 type mixedCell struct {
 	// rank is the number of earlier cells on its edge.
 	rank     int
 	digest   wire.KeyDigest
 	children []wire.AddressedPacket
-	content  *message.Message
+	contents []*message.Message
 }
 
 // Release is the result of a leaf duty.
 type Release struct {
 	Round uint64
-	// Messages are in random order. The other CellCount - len(Messages) cells
-	// were cover.
+	// Messages are in the random order of their cells. A cell counts once for each of its
+	// messages, and the other CellCount - len(Messages) cells were cover.
 	Messages  []*message.Message
 	CellCount int
 }
@@ -119,8 +119,12 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 	}
 	mixed := mixedCell{rank: target.countByEdge[source] - 1, digest: peeled.ComputeKeyDigest(relay.Self), children: peeled.Children}
 	if len(peeled.Content) > 0 {
-		if mixed.content, err = message.Parse(relay.Roster.NetworkID(), bytes.Clone(peeled.Content)); err != nil {
-			return counter.CellDroppedInvalid
+		for _, encoded := range append([][]byte{peeled.Content}, peeled.Successors...) {
+			content, err := message.Parse(relay.Roster.NetworkID(), bytes.Clone(encoded))
+			if err != nil {
+				return counter.CellDroppedInvalid
+			}
+			mixed.contents = append(mixed.contents, content)
 		}
 	}
 	target.headerIDs[peeled.HeaderID] = struct{}{}
@@ -164,11 +168,11 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 			}
 		}
 		var children []wire.AddressedPacket
-		release := Release{Round: closed.round, CellCount: len(closed.cells)}
+		release := Release{Round: closed.round}
 		for _, mixed := range closed.cells {
-			if children = append(children, mixed.children...); mixed.content != nil {
-				release.Messages = append(release.Messages, mixed.content)
-			}
+			children = append(children, mixed.children...)
+			release.Messages = append(release.Messages, mixed.contents...)
+			release.CellCount += max(len(mixed.contents), 1)
 		}
 		if closed.layer == closed.generation.Parameters.Fanout.LayerCount() {
 			releases = append(releases, release)

@@ -26,6 +26,8 @@ type Content struct {
 	Message *message.Message
 	// IsMerged: the message opens a window, and this tree need not be one of its copies.
 	IsMerged bool
+	// Successors of Message in its channel share its cell. IsMerged must hold.
+	Successors []*message.Message
 }
 
 // emission is the state shared by the trees of one round.
@@ -94,6 +96,7 @@ func (relay *Relay) planTree(present emission, sequence *lane, exposure float64)
 		return &route{content: content.Message, releaseRound: present.round, depth: leafLayer}
 	}
 	next.content = content.Message
+	next.successors = content.Successors
 	next.depth = leafLayer
 	sequence.windows = append(sequence.windows, next)
 	if next.hasRound(present.round) {
@@ -119,7 +122,7 @@ func (relay *Relay) buildTree(present emission, planned *route) []wire.Addressed
 			continue
 		}
 		root := onion.Duty{Relay: later.SampleMergeRelay(), Round: planned.releaseRound, Layer: mergeLayer}
-		cell := planned.shareCell(builder.BuildSubtree(root, planned.content, later.SampleChildren))
+		cell := planned.shareCell(builder.BuildSubtree(root, planned.content, later.SampleChildren, planned.successors...))
 		stem := present.sampler.SampleStem(firstHop, later, cell.To)
 		delay := uint8(planned.releaseRound - present.round)
 		cell = builder.Wrap(onion.Duty{Relay: stem[mergeLayer-2], Round: planned.releaseRound, Layer: mergeLayer - 1, Delay: delay}, cell)

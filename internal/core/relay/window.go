@@ -16,6 +16,7 @@ import (
 // route is what the trees of one attempt have in common.
 type route struct {
 	content      *message.Message // nil for cover
+	successors   []*message.Message
 	releaseRound uint64
 	depth        int
 	isMerged     bool

@@ -37,6 +37,7 @@ type mergeNetwork struct {
 	now    clock.Network
 	// waiting opens the next window, which openedRound and releaseRound then describe.
 	waiting                   *message.Message
+	successors                []*message.Message
 	openedRound, releaseRound uint64
 	copyRounds                []uint64
 	// releaseRounds has one entry per leaf that released the message.
@@ -72,7 +73,7 @@ func newMergeNetwork(t *testing.T) *mergeNetwork {
 }
 
 func (network *mergeNetwork) takeContent(offer relay.Offer) relay.Content {
-	content, duties := relay.Content{Message: network.waiting, IsMerged: true}, network.relays[0].Schedule
+	content, duties := relay.Content{Message: network.waiting, IsMerged: true, Successors: network.successors}, network.relays[0].Schedule
 	if network.waiting != nil {
 		network.openedRound = duties.GetRound(network.now)
 		network.releaseRound = duties.GetRound(clock.Network(offer.MergedReleaseAt).Add(-duties.TreeDuration()))
@@ -117,7 +118,7 @@ func (network *mergeNetwork) send(t *testing.T, name string, stride int) {
 	network.waiting = messagetest.NewChannel(network.Roster.NetworkID(), name).Sign(1, "tip")
 	network.copyRounds, network.releaseRounds = nil, nil
 	network.run(time.Duration(stride*(mergeWindow+1)+3) * 200 * time.Millisecond)
-	expected := slices.Repeat([]uint64{network.openedRound + uint64(stride*(mergeWindow-1))}, leafCount)
+	expected := slices.Repeat([]uint64{network.openedRound + uint64(stride*(mergeWindow-1))}, leafCount*(1+len(network.successors)))
 	if !slices.Equal(network.releaseRounds, expected) || network.releaseRound != expected[0] {
 		t.Fatalf("copies in rounds %v, of which %d were dropped, were released in %v and offered for %d; expected %v",
 			network.copyRounds, network.dropCount, network.releaseRounds, network.releaseRound, expected)
@@ -140,6 +141,16 @@ func TestLeavesShowNeitherTheRoundsNorTheDropsOfAWindow(t *testing.T) {
 	if counts := slices.Sorted(maps.Keys(copyCounts)); !slices.Equal(counts, []int{2, 3, 4}) || len(offsets) != mergeWindow {
 		t.Errorf("windows had %v copies, in %d of their rounds; expected 2 to 4, in all %d", counts, len(offsets), mergeWindow)
 	}
+}
+
+func TestLeavesReleaseEveryMessageOfASharedCell(t *testing.T) {
+	t.Parallel()
+	network := newMergeNetwork(t)
+	network.run(time.Second)
+	channel := messagetest.NewChannel(network.Roster.NetworkID(), "shared")
+	channel.Sign(1, "tip")
+	network.successors = []*message.Message{channel.Sign(1, "second"), channel.Sign(1, "third")}
+	network.send(t, "shared", 1)
 }
 
 func TestRelaysFollowARosterWithAnotherRoundDuration(t *testing.T) {

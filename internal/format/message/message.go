@@ -7,6 +7,7 @@
 //	[marker(1) token(352)] version(1) hour(4) sequence(4) key(32) origin(16) predecessor hour(4) digest(32) payload signature(64)
 //
 // Bits 2 to 6 of a successor's version byte are its final distance: see Message.FinalSequence.
+// Bits 0 and 1 are 3 instead of the version in a message that ends its channel.
 //
 // The digest is the SHA-256 of everything but the token and the signature, and the
 // signature is over the ID. The tag is a hash of the key and the origin, which is
@@ -31,6 +32,9 @@ const FormatVersion = 1
 const (
 	versionBitCount  = 2
 	maxFinalDistance = 31
+	versionMask      = 1<<versionBitCount - 1
+	// lastVersion replaces FormatVersion in the last message of a channel.
+	lastVersion = 3
 )
 
 // Sizes in bytes.
@@ -97,7 +101,20 @@ func Sign(network keys.NetworkID, key ChannelKey, predecessor Reference, hour Ho
 func SignWithFinalSequence(
 	network keys.NetworkID, key ChannelKey, predecessor Reference, finalSequence uint32, hour Hour, payload []byte,
 ) (*Message, error) {
-	versionByte := byte(FormatVersion)
+	return sign(FormatVersion, network, key, predecessor, finalSequence, hour, payload)
+}
+
+// SignLast is SignWithFinalSequence for a message whose IsLast is true.
+func SignLast(
+	network keys.NetworkID, key ChannelKey, predecessor Reference, finalSequence uint32, hour Hour, payload []byte,
+) (*Message, error) {
+	return sign(lastVersion, network, key, predecessor, finalSequence, hour, payload)
+}
+
+func sign(
+	versionByte byte, network keys.NetworkID, key ChannelKey, predecessor Reference,
+	finalSequence uint32, hour Hour, payload []byte,
+) (*Message, error) {
 	if finalSequence > 0 && predecessor.Sequence-finalSequence < maxFinalDistance {
 		versionByte |= byte(predecessor.Sequence+1-finalSequence) << versionBitCount
 	}
@@ -141,7 +158,7 @@ func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
 	if len(encoded) < headerSize {
 		return nil, fmt.Errorf("message is truncated at %d bytes", len(encoded))
 	}
-	if version := encoded[0] &^ (maxFinalDistance << versionBitCount); version != FormatVersion {
+	if version := encoded[0] &^ (maxFinalDistance << versionBitCount); version != FormatVersion && version != lastVersion {
 		return nil, fmt.Errorf("message has format version %d; this build reads version %d", version, FormatVersion)
 	}
 	message := &Message{encoded: whole, reference: Reference{
@@ -218,6 +235,9 @@ func (message *Message) FinalSequence() uint32 {
 	}
 	return 0
 }
+
+// IsLast reports whether the sender has declared that this message ends its channel.
+func (message *Message) IsLast() bool { return message.getSigned()[0]&versionMask == lastVersion }
 
 func (message *Message) getFinalDistance() uint32 {
 	return uint32(message.getSigned()[0] >> versionBitCount)

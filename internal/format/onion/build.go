@@ -35,6 +35,7 @@ type Builder struct {
 type subtree struct {
 	Builder
 	root           Duty
+	successors     []*message.Message
 	sampleChildren ChildSampler
 	keys           [shape.MaxLayerCount + 1]bodyKey
 	associatedData [shape.MaxLayerCount + 1][]byte
@@ -54,8 +55,11 @@ func (codec *Codec) BuildTree(random csprng.Source, round uint64, sender roster.
 }
 
 // BuildSubtree returns the cell for root, which has no delay, with the headers of all relays below it.
-func (builder Builder) BuildSubtree(root Duty, content *message.Message, sampleChildren ChildSampler) wire.AddressedPacket {
-	tree := subtree{Builder: builder, root: root, sampleChildren: sampleChildren}
+// successors follow content in the body, and FitsInCell must hold for all of them.
+func (builder Builder) BuildSubtree(
+	root Duty, content *message.Message, sampleChildren ChildSampler, successors ...*message.Message,
+) wire.AddressedPacket {
+	tree := subtree{Builder: builder, root: root, successors: successors, sampleChildren: sampleChildren}
 	for layer := builder.fanout.LayerCount(); layer >= root.Layer; layer-- {
 		tree.keys[layer] = builder.drawKey()
 	}
@@ -79,10 +83,7 @@ func (duty Duty) addressCell(header, body []byte) wire.AddressedPacket {
 }
 
 func (tree *subtree) buildCell(content *message.Message) wire.AddressedPacket {
-	body := make([]byte, wire.CellBodySize)
-	if content != nil {
-		binary.BigEndian.PutUint16(body, uint16(copy(body[lengthSize:], content.Bytes())))
-	}
+	body := encodeContents(content, tree.successors)
 	for layer := tree.fanout.LayerCount(); layer >= tree.root.Layer; layer-- {
 		applyBodyLayer(tree.keys[layer], body, body)
 		tree.associatedData[layer] = tree.buildAssociatedData(tree.root.Round, layer, 0, body)

@@ -68,7 +68,9 @@ type Peeled struct {
 	Children []wire.AddressedPacket
 	// Content is the encoded message at a leaf, unchecked. It is empty for cover.
 	Content []byte
-	key     bodyKey
+	// Successors are the further encoded messages of the cell.
+	Successors [][]byte
+	key        bodyKey
 }
 
 // Peel authenticates a cell that is addressed to this node and removes one layer.
@@ -86,12 +88,11 @@ func (codec *Codec) Peel(cell *wire.Cell) (Peeled, error) {
 	applyBodyLayer(bodyKey(plaintext), body, cell.Body)
 	peeled := Peeled{HeaderID: HeaderID(cell.Header), key: bodyKey(plaintext)}
 	if layer == codec.fanout.LayerCount() {
-		contentSize := int(binary.BigEndian.Uint16(body))
-		if contentSize > message.MaxEncodedSize {
-			return Peeled{}, fmt.Errorf("cell content has %d bytes; the limit is %d", contentSize, message.MaxEncodedSize)
+		contents, err := decodeContents(body)
+		if len(contents) > 0 {
+			peeled.Content, peeled.Successors = contents[0], contents[1:]
 		}
-		peeled.Content = body[lengthSize:][:contentSize]
-		return peeled, nil
+		return peeled, err
 	}
 	entrySize := indexSize + GetHeaderSize(codec.fanout, layer+1)
 	for entries := plaintext[bodyKeySize:]; len(entries) > 0; entries = entries[entrySize:] {

@@ -96,6 +96,12 @@ func readSubmission(request *http.Request, query url.Values) (submission outbox.
 	if submission.IsUnlimited, err = parseFlag(query, "unlimited"); err != nil {
 		return submission, err
 	}
+	if submission.IsPublic, err = parseFlag(query, "public"); err != nil {
+		return submission, err
+	}
+	if submission.IsLast, err = parseFlag(query, "last"); err != nil {
+		return submission, err
+	}
 	if submission.IsNewChannel, err = parseFlag(query, "new_channel"); err != nil {
 		return submission, err
 	}

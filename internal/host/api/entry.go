@@ -61,6 +61,9 @@ func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byt
 	buffer = appendHex(append(buffer, `","id":"`...), id)
 	buffer = appendHex(append(buffer, `","tag":"`...), tag)
 	buffer = strconv.AppendUint(append(buffer, `","sequence":`...), uint64(entry.Message.Sequence()), 10)
+	if entry.Message.IsLast() {
+		buffer = append(buffer, `,"last":true`...)
+	}
 	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.Message.Payload())
 	return append(buffer, `"}`...)
 }

@@ -21,6 +21,8 @@ type sendCommand struct {
 	Channel        *string       `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
 	NewChannel     bool          `help:"Refuse the broadcast if the channel's name is in use, instead of linking it to the earlier ones."`
 	Unlimited      bool          `help:"Open the channel without a length limit, and so without the anonymity promise."`
+	Public         bool          `help:"Send in a feed: an unlimited, fast channel that shows this node as its sender. Needed on each of its broadcasts."`
+	Last           bool          `help:"End the channel with this broadcast, and tell its readers."`
 	IdempotencyKey string        `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
 	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, a file's name or a small network."`
@@ -58,7 +60,7 @@ func (command *sendCommand) Run() error {
 	}
 	submission := client.Submission{
 		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
-		IdempotencyKey: command.IdempotencyKey,
+		IsPublic: command.Public, IsLast: command.Last, IdempotencyKey: command.IdempotencyKey,
 	}
 	if command.Channel != nil {
 		submission.Channel = *command.Channel

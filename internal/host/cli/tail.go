@@ -58,6 +58,8 @@ func (command *tailCommand) Run() error {
 
 func describeEntry(entry client.Entry) string {
 	switch gap := entry.Gap; {
+	case entry.IsLast:
+		return fmt.Sprintf("%.*s #%d (last)  %s", tagDigitCount, entry.Tag, entry.Sequence, escapePayload(entry.Payload))
 	case gap == nil:
 		return fmt.Sprintf("%.*s #%d  %s", tagDigitCount, entry.Tag, entry.Sequence, escapePayload(entry.Payload))
 	case gap.Kind == client.GapChannel:

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
@@ -19,7 +20,7 @@ const outboxName = "outbox"
 // The stored types fix the file's layout, whatever becomes of the types of package outbox.
 
 // storedChannel is the fixed-size part of an outbox.Channel. The name follows it, and from
-// version 2 on a storedNameDigest.
+// version 2 on a storedNameDigest and a storedChannelUse.
 type storedChannel struct {
 	Key, Tag     [32]byte
 	IsUnlimited  bool
@@ -28,6 +29,16 @@ type storedChannel struct {
 	LastDigest   [32]byte
 	Origin       [16]byte
 	Exposure     float32
+}
+
+type storedChannelUse struct {
+	IsPublic                 bool
+	OutageBits               float32
+	SubmittedAt, MinInterval int64
+}
+
+type storedOutage struct {
+	From, Until clock.Network
 }
 
 type storedNameDigest struct {
@@ -99,7 +110,12 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot) []byte {
 	for _, sealed := range snapshot.Sealed {
 		body = appendSealedReceipt(body, sealed)
 	}
-	return encodeDocument(outboxMagic, network, byteOrder.AppendUint64(body, uint64(snapshot.CurrentUntil)))
+	body = byteOrder.AppendUint64(body, uint64(snapshot.CurrentUntil))
+	body = byteOrder.AppendUint32(body, uint32(len(snapshot.Outages)))
+	for _, outage := range snapshot.Outages {
+		body = appendValue(body, storedOutage(outage))
+	}
+	return encodeDocument(outboxMagic, network, body)
 }
 
 func appendChannel(output []byte, channel outbox.Channel) []byte {
@@ -108,7 +124,10 @@ func appendChannel(output []byte, channel outbox.Channel) []byte {
 		channel.Key, channel.Tag, channel.IsUnlimited,
 		last.Sequence, uint32(last.Hour), last.Digest, last.Origin, channel.Exposure,
 	})
-	return appendValue(appendList(output, []byte(channel.Name)), storedNameDigest(channel.NameDigest))
+	output = appendValue(appendList(output, []byte(channel.Name)), storedNameDigest(channel.NameDigest))
+	return appendValue(output, storedChannelUse{
+		channel.IsPublic, channel.OutageBits, int64(channel.SubmittedAt), int64(channel.MinInterval),
+	})
 }
 
 func getRecordsSize(records []outbox.Record) int {
@@ -159,6 +178,9 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) 
 	}
 	if version >= 2 {
 		snapshot.CurrentUntil = decodeValue[clock.Network](input)
+		for _, outage := range decodeList[storedOutage](input) {
+			snapshot.Outages = append(snapshot.Outages, outbox.Outage(outage))
+		}
 	}
 	if err := input.finish(); err != nil {
 		return outbox.Snapshot{}, err
@@ -178,6 +200,11 @@ func decodeChannel(input *decoder, version uint32) outbox.Channel {
 	}
 	if version >= 2 {
 		channel.NameDigest = outbox.NameDigest(decodeValue[storedNameDigest](input))
+		use := decodeValue[storedChannelUse](input)
+		channel.IsPublic = use.IsPublic
+		channel.OutageBits = use.OutageBits
+		channel.SubmittedAt = clock.Network(use.SubmittedAt)
+		channel.MinInterval = time.Duration(use.MinInterval)
 	}
 	return channel
 }

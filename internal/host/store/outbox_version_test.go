@@ -33,6 +33,9 @@ func newVersion2Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot := newVersion1Snapshot(t)
 	snapshot.Channels[1] = outbox.Channel{NameDigest: outbox.NameDigest{Salt: [16]byte{6}, Hash: [16]byte{7}}}
 	snapshot.Records[0].SubmittedAt, snapshot.CurrentUntil = 8, 9
+	open := &snapshot.Channels[0]
+	open.IsPublic, open.OutageBits, open.SubmittedAt, open.MinInterval = true, 3, 10, 11
+	snapshot.Outages = []outbox.Outage{{From: 12, Until: 13}}
 	return snapshot
 }
 

@@ -45,7 +45,8 @@ export function createEntryElement(entry, { isThread }) {
   Object.assign(select('time'), { dateTime: entry.received_at, textContent: formatTime(entry.received_at), title: 'When this computer received it' });
   Object.assign(select('.tag'), { textContent: formatTag(entry.tag), title: 'Tips with the same code come from one sender' });
   select('.tag').style.setProperty('--hue', parseInt(entry.tag.slice(0, 4), 16) % 360);
-  showText(select('.part'), isThread || entry.sequence > 1 ? `Part ${entry.sequence}` : '');
+  const partLabel = entry.last ? `Part ${entry.sequence}, the last` : `Part ${entry.sequence}`;
+  showText(select('.part'), isThread || entry.sequence > 1 ? partLabel : '');
   select('[data-action=thread]').hidden = isThread;
   element.dataset.tag = entry.tag;
   return element;

@@ -1,0 +1,60 @@
+package outbox_test
+
+import (
+	"math"
+	"testing"
+
+	"treecast/internal/core/outbox"
+)
+
+func TestChannelPaysForOutagesThatATimerWouldShow(t *testing.T) {
+	// The channel has broadcasts in rounds 1 and 21, and the next in submitRound.
+	for name, test := range map[string]struct {
+		downRound, upRound, submitRound int
+		expectedBits                    float64
+	}{
+		"missed tick":           {500, 700, 1221, 3},
+		"delayed tick":          {500, 700, 720, 3},
+		"between two ticks":     {100, 300, 1221, 0},
+		"short pause at a tick": {616, 626, 1221, 0},
+		"fast timer":            {30, 350, 360, 11},
+	} {
+		for _, isRestart := range []bool{false, true} {
+			f := newAnonymousFixture(t)
+			for _, round := range []int{1, 21} {
+				f.runUntil(round)
+				f.receive(f.submit("a"))
+			}
+			f.runUntil(test.downRound)
+			if f.round = test.upRound - 1; isRestart && test.upRound-test.downRound > 60 {
+				f.round -= treeRounds + retryRounds
+				f.restart()
+				f.catchUp()
+			}
+			f.runUntil(test.submitRound)
+			receipt := f.stage(outbox.Submission{Payload: tip, Channel: "a"})
+			f.store()
+			bits, leak := float64(f.stored.Channels[0].OutageBits), f.Roster.Parameters.ComputeLeak()
+			expectedRemaining := 97 - int(math.Ceil(bits/(leak.DropBits+leak.ThinningBits+leak.UptimeBits)))
+			if math.Abs(bits-test.expectedBits) > 0.2 || receipt.Remaining != expectedRemaining {
+				t.Errorf("%s, restart %t: %.1f bits and %d remaining; expected %.1f and %d",
+					name, isRestart, bits, receipt.Remaining, test.expectedBits, expectedRemaining)
+			}
+		}
+	}
+}
+
+func TestOutageBeyondTheBudgetEndsTheChannel(t *testing.T) {
+	f := newAnonymousFixture(t)
+	f.Roster.Parameters.MaxChannelLength = channelLength
+	f.receive(f.submit("a"))
+	f.runUntil(1)
+	f.round = 100
+	f.runUntil(101)
+	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
+	f.runUntil(1000)
+	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
+	if len(f.stored.Outages) != 0 {
+		t.Errorf("the outages %v are stored without an open channel", f.stored.Outages)
+	}
+}

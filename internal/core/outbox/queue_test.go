@@ -1,0 +1,70 @@
+package outbox_test
+
+import (
+	"slices"
+	"testing"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+)
+
+func TestBurstOfFiftySubmissionsIsStoredAndSentInOrder(t *testing.T) {
+	f := newFixture(t)
+	var queued []*message.Message
+	for range 50 {
+		queued = append(queued, f.submit(""))
+	}
+	for index, sent := range queued {
+		f.runUntil(burstSize * (index + 1))
+		f.assertAttempts(sent, f.round-1, f.round)
+		f.receive(sent)
+	}
+}
+
+func TestOnlyBroadcastsOfOneChannelShareAWindow(t *testing.T) {
+	f := newAnonymousFixture(t)
+	f.Roster.Parameters.MergeLayer = 4
+	for _, queued := range []struct {
+		channel string
+		size    int
+	}{{"a", 2000}, {"b", 9}, {"", 9}, {"", 9}, {"a", 2000}, {"b", 9}, {"a", 2000}, {"a", 9}} {
+		f.stage(outbox.Submission{Payload: make([]byte, queued.size), Channel: queued.channel})
+	}
+	f.store()
+	var cells [][]int
+	for range 4 + 2*burstSize {
+		offer := f.buildOffer()
+		offer.MergedReleaseAt = offer.ReleaseAt
+		var indexes []int
+		content := f.TakeAttempt(offer)
+		for index, record := range f.stored.Records {
+			if record.Message == content.Message || slices.Contains(content.Successors, record.Message) {
+				indexes = append(indexes, index)
+			}
+		}
+		cells = append(cells, indexes)
+	}
+	if expected := [][]int{{0, 4}, {1, 5}, {2}, {2}, {3}, {3}, {6, 7}, nil}; !slices.EqualFunc(cells, expected, slices.Equal) {
+		t.Errorf("the cells carried the submissions %v; expected %v", cells, expected)
+	}
+}
+
+func TestOnlyTheLimitAndTheSubmitterMarkTheLastMessage(t *testing.T) {
+	f := newFixture(t)
+	for sequence := 1; sequence <= channelLength; sequence++ {
+		if sent := f.submit("a"); sent.IsLast() != (sequence == channelLength) {
+			t.Errorf("IsLast is %t for sequence %d of %d", sent.IsLast(), sequence, channelLength)
+		}
+	}
+	f.ChargeSplit(f.submit("spent").Tag(), 0.5)
+	if f.submit("spent").IsLast() || f.submit("").IsLast() {
+		t.Error("a message is marked because of its channel's budget, or without a channel")
+	}
+	receipt := f.stage(outbox.Submission{Payload: tip, Channel: "b", IsUnlimited: true, IsLast: true})
+	f.store()
+	parsed, err := message.Parse(f.Roster.NetworkID(), f.stored.Records[len(f.stored.Records)-1].Message.Bytes())
+	if err != nil || !parsed.IsLast() || receipt.Remaining != 0 {
+		t.Errorf("the last submission gave %+v and the error %v", receipt, err)
+	}
+	f.assertRefused(outbox.Submission{Payload: tip, Channel: "b"}, outbox.ErrChannelExhausted)
+}
