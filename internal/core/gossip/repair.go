@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// declineTimeout is how long an orphan can block the links of a node with a time gap. A
-	// verdict needs ready neighbors, which after a mass return may all await the same verdict.
+	// declineTimeout is how long an orphan can block the links of a node with a time gap.
+	// After a mass return, half of the neighbors may have delivered it and half await the same verdict.
 	declineTimeout = 30 * time.Second
 	// repairRetryInterval is the least time between two passes of retryRepair.
 	repairRetryInterval = 5 * time.Second
@@ -169,7 +169,7 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		case answered == nil:
 			if neighbor.isRegular() && answer.Presence.IsDelivered() {
 				counts.deliveredCount++
-			} else if neighbor.isWitness() {
+			} else if neighbor.isEvidence() {
 				counts.undeliveredCount++
 			}
 		case answer.Presence != wire.PresenceLogged:
@@ -206,7 +206,7 @@ func (gossip *Gossip) finishRepairs(now clock.Instant) {
 			gossip.Inbox.SkipMessage(now.Network, started.key)
 			gossip.markActive(now.Local)
 		case gossip.mayDecline(now.Local, started):
-			gossip.extendTimeGap(now, started)
+			gossip.gapCheck.recordDecline(started)
 			for _, neighbor := range gossip.links {
 				if slices.Contains(started.lackingLinks, neighbor) {
 					gossip.declineChannel(neighbor, started.orphan.Tag)

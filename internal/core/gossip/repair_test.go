@@ -123,15 +123,15 @@ func newDeadlockedNetwork(t *testing.T) *network {
 func TestDeadlockedRepairEndsWithATimeGap(t *testing.T) {
 	n := newDeadlockedNetwork(t)
 	returnedAt := n.now.Network
-	if n.run(declineTimeout); !n.peers[0].IsCatchingUp() {
-		t.Fatal("peer 0 caught up before declineTimeout")
-	}
 	n.run(4 * time.Minute) // 4 claims in 9 replies are near the indifference point of the gap's proof
 	for _, erased := range n.peers[:5] {
-		gap, _ := erased.log.ReadGap(erased.log.End() - 1)
-		if erased.IsCatchingUp() || gap.Until <= returnedAt {
-			t.Errorf("peer %d: catching up is %t, and the last gap is %+v; expected one past %d",
-				erased.Self, erased.IsCatchingUp(), gap, returnedAt)
+		isCovered := false
+		for position := range erased.log.End() {
+			gap, _ := erased.log.ReadGap(position)
+			isCovered = isCovered || gap.Until > returnedAt
+		}
+		if erased.IsCatchingUp() || !isCovered {
+			t.Errorf("peer %d: catching up is %t, and a gap covers the orphans: %t", erased.Self, erased.IsCatchingUp(), isCovered)
 		}
 	}
 }
@@ -150,7 +150,22 @@ func TestForgersCauseNoTimeGapByBlockingHalfOfTheLinks(t *testing.T) {
 		restarted.log.Sync()
 		n.start(restarted.Self)
 	}
-	if n.run(8 * declineTimeout); !n.peers[0].IsCatchingUp() || n.countEvents(counter.GapRecorded) > 0 {
-		t.Errorf("catching up is %t with %d gaps; expected no gap while the probes prove none", n.peers[0].IsCatchingUp(), n.countEvents(counter.GapRecorded))
+	if n.run(8 * declineTimeout); n.peers[0].IsCatchingUp() || n.countEvents(counter.GapRecorded) > 0 {
+		t.Errorf("catching up is %t with %d gaps; expected a complete log without a gap", n.peers[0].IsCatchingUp(), n.countEvents(counter.GapRecorded))
+	}
+}
+
+func TestOrphanThatHalfOfTheNeighborsDeliveredIsDeclinedAfterATimeout(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	_, second := n.signPair(0)
+	n.addTimeGap(n.peers[:5])
+	for _, holder := range n.peers[5:] {
+		holder.log.AppendMessage(second, n.now.Network)
+	}
+	if n.run(declineTimeout); !n.peers[0].IsCatchingUp() {
+		t.Fatal("peer 0 gave up the orphan before declineTimeout")
+	}
+	if n.run(declineTimeout); n.peers[0].IsCatchingUp() {
+		t.Error("the orphan still blocks peer 0")
 	}
 }

@@ -34,8 +34,8 @@ type gapCheck struct {
 	witnessesDueAt clock.Local
 	// isUndecided is the last result of checkTimeGap.
 	isUndecided bool
-	// extendedAt is when extendTimeGap last added an entry.
-	extendedAt clock.Local
+	// declinedAt is when the newest declined orphan arrived, and extendedAt when extendTimeGap last added an entry.
+	declinedAt, extendedAt clock.Local
 }
 
 // getGapStart returns the time up to which the log is complete or has recorded a gap.
@@ -91,6 +91,7 @@ func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network,
 // probes deny what so many neighbors claim.
 func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNeighbors bool) {
 	check, from, quorum := &gossip.gapCheck, gossip.getGapStart(), gossip.dialer.getQuorum()
+	gossip.extendTimeGap(now)
 	if gossip.progress.isCatchingUp {
 		check.catchingUpAt = now.Network
 	} else if from >= check.catchingUpAt {
@@ -122,11 +123,18 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNe
 	return check.isUndecided, isContested && isDenied
 }
 
+// recordDecline notes an orphan that is left out although a neighbor has delivered it.
+func (check *gapCheck) recordDecline(declined *repair) {
+	if declined.deliveredCount > 0 {
+		check.declinedAt = max(check.declinedAt, declined.orphan.AddedAt)
+	}
+}
+
 // extendTimeGap tells readers that a catch-up with a time gap has left out orphans which may be
 // accepted broadcasts. MissedUntil stays, because the neighbors still have everything else.
-func (gossip *Gossip) extendTimeGap(now clock.Instant, declined *repair) {
+func (gossip *Gossip) extendTimeGap(now clock.Instant) {
 	check := &gossip.gapCheck
-	if !check.isClaimProven || declined.deliveredCount == 0 || declined.orphan.AddedAt <= check.extendedAt {
+	if !check.isClaimProven || check.declinedAt <= check.extendedAt {
 		return
 	}
 	check.extendedAt = now.Local
