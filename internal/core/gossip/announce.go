@@ -80,7 +80,7 @@ func (gossip *Gossip) sendRange(neighbor *link) {
 
 // GetMissedUntil returns the time before which this node's log lacks messages.
 func (gossip *Gossip) GetMissedUntil() clock.Network {
-	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil, gossip.getLostUntil())
+	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil, gossip.getSuspectedUntil())
 }
 
 // announceIfDue starts a frame if the link has announced nothing for announceInterval.

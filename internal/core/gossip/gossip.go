@@ -65,6 +65,8 @@ type Gossip struct {
 	Rosters     *roster.History
 	environment Environment
 	startedAt   clock.Local
+	// networkStartedAt is startedAt in network time, as of the last sweep.
+	networkStartedAt clock.Network
 
 	links        []*link
 	pendingLinks []*link // the links that have a frame under construction
@@ -89,9 +91,6 @@ type Gossip struct {
 	// saturationExpiresAt is when a catch-up stops counting as the result of saturation.
 	saturationExpiresAt clock.Local
 
-	// lostUntil is Log.LostUntil until the first catch-up has ended.
-	lostUntil clock.Network
-
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
 	nextServeAt    clock.Local
@@ -106,7 +105,6 @@ func New(config Config, now clock.Local) *Gossip {
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer:         newDialer(config, now),
 		progress:       progress{isCatchingUp: true},
-		lostUntil:      config.Log.LostUntil(),
 		holders:        holderTable{first: config.Log.End() - min(config.Log.End(), floodHolderCapacity)},
 		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},
 		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]bool{},

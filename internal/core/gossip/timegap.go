@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"slices"
+
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/probe"
@@ -30,6 +32,8 @@ type gapCheck struct {
 	claimScore, denialScore float64
 	// isClaimProven: claimScore has reached claimProofScore.
 	isClaimProven bool
+	// provenUntil is the median claim of the batch that completed the proof.
+	provenUntil clock.Network
 	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 before the first.
 	witnessesDueAt clock.Local
 	// isUndecided is the last result of checkTimeGap.
@@ -47,13 +51,22 @@ func (gossip *Gossip) getGapStart() clock.Network {
 	return max(stored.CompleteUntil, stored.MissedUntil)
 }
 
-// getLostUntil returns lostUntil until the log is complete up to it again, or has a gap for it.
-// Meanwhile the node claims that interval as missing, so it is no evidence that nothing is.
-func (gossip *Gossip) getLostUntil() clock.Network {
-	if gossip.getGapStart() >= gossip.lostUntil {
-		return 0
+// getSuspectedUntil returns the end of an interval that the log may lack and has no gap for yet,
+// or 0. The node claims it as missing, so that it is no evidence that nothing is.
+func (gossip *Gossip) getSuspectedUntil() clock.Network {
+	if until := max(gossip.gapCheck.provenUntil, gossip.getLostUntil()); until > gossip.getGapStart() {
+		return until
 	}
-	return gossip.lostUntil
+	return 0
+}
+
+// getLostUntil returns the start of this process if the log has lost entries that it has not
+// caught up on, and otherwise 0.
+func (gossip *Gossip) getLostUntil() clock.Network {
+	if gossip.Log.LostUntil() > gossip.getGapStart() {
+		return gossip.networkStartedAt
+	}
+	return 0
 }
 
 // RecordProbes takes the outcome of sampleCount uniform probes. missedUntil has the
@@ -83,6 +96,11 @@ func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network,
 	if check.claimScore >= claimProofScore && !check.isClaimProven {
 		// Neighbors that were absent as well learn of the gap at about this time.
 		check.isClaimProven, check.witnessesDueAt = true, now.Add(witnessTimeout)
+		claims := slices.DeleteFunc(slices.Sorted(slices.Values(missedUntil)), func(until clock.Network) bool {
+			return until <= from
+		})
+		check.provenUntil = min(claims[(len(claims)-1)/2], check.catchingUpAt)
+		gossip.sendRanges()
 	}
 }
 
@@ -91,12 +109,12 @@ func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network,
 // probes deny what so many neighbors claim.
 func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNeighbors bool) {
 	check, from, quorum := &gossip.gapCheck, gossip.getGapStart(), gossip.dialer.getQuorum()
+	gossip.networkStartedAt = now.Network.Add(gossip.startedAt.Sub(now.Local))
 	gossip.extendTimeGap(now)
 	if gossip.progress.isCatchingUp {
 		check.catchingUpAt = now.Network
 	} else if from >= check.catchingUpAt {
 		*check = gapCheck{}
-		gossip.lostUntil = 0 // it is in the future if network time has stepped back
 		return false, false
 	}
 	getClaim := func(l *link) clock.Network {
@@ -113,12 +131,14 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNe
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: until})
 		from = until
 	}
+	evidenceCount := gossip.countLinks((*link).isEvidence)
 	claimCount := gossip.countLinks(func(l *link) bool { return l.isEvidence() && getClaim(l) > from })
-	if check.witnessesDueAt == 0 && claimCount > 0 {
+	// The wait starts again until there are enough neighbors to hear.
+	if check.witnessesDueAt == 0 && claimCount > 0 || check.isClaimProven && evidenceCount < quorum {
 		check.witnessesDueAt = now.Local.Add(witnessTimeout)
 	}
 	isDenied := check.denialScore >= denialProofScore
-	isContested := claimCount >= witnessCount && gossip.countLinks((*link).isEvidence)-claimCount < quorum
+	isContested := claimCount >= witnessCount && evidenceCount-claimCount < quorum
 	check.isUndecided = now.Local < check.witnessesDueAt || isContested || !isDenied && !check.isClaimProven
 	return check.isUndecided, isContested && isDenied
 }
@@ -152,6 +172,10 @@ func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
 	gossip.Counters.Increment(counter.GapRecorded)
 	stored.MissedUntil = gap.Until
 	gossip.Log.SetProgress(stored)
+	gossip.sendRanges()
+}
+
+func (gossip *Gossip) sendRanges() {
 	for _, neighbor := range gossip.links {
 		if neighbor.announcer.hasHello {
 			gossip.sendRange(neighbor)

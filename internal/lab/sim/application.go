@@ -188,21 +188,30 @@ func (peer *peer) recordGap(gap inbox.Gap) {
 		peer.recorder.RecordChannelGap(gap.Tag, gap.Sequence)
 		return
 	}
-	peer.recorder.RecordTimeGap(gap.From.Sub(clock.Network(epoch)), peer.getLatestTrueTime(gap.Until))
+	peer.recorder.RecordTimeGap(peer.getEarliestTrueTime(gap.From), peer.getLatestTrueTime(gap.Until))
 }
 
-// getLatestTrueTime converts the end of a gap for the checker, which uses true time.
-// Network time is a median of clocks, and so errs by up to their spread. It also follows
-// a step of all clocks.
+// getEarliestTrueTime converts the start of a gap for the checker, which uses true time.
+func (peer *peer) getEarliestTrueTime(from clock.Network) time.Duration {
+	return from.Sub(clock.Network(epoch)) - max(sumNetworkTimeSteps(peer.simulation.plan), 0)
+}
+
+// getLatestTrueTime converts the end of a gap. Network time is a median of clocks, and so
+// errs by up to their spread.
 func (peer *peer) getLatestTrueTime(until clock.Network) time.Duration {
 	plan := peer.simulation.plan
-	latest := until.Sub(clock.Network(epoch)) + plan.Clock.Spread.Duration()
+	latest := until.Sub(clock.Network(epoch)) - min(sumNetworkTimeSteps(plan), 0)
+	return min(latest, peer.now) + plan.Clock.Spread.Duration()
+}
+
+// sumNetworkTimeSteps adds up the steps of all clocks together, which network time follows.
+func sumNetworkTimeSteps(plan *scenario.Plan) (sum time.Duration) {
 	for _, fault := range plan.Faults {
 		if fault.Kind == scenario.FaultClockStep && fault.Share == 1 {
-			latest -= min(fault.Step.Duration(), 0)
+			sum += fault.Step.Duration()
 		}
 	}
-	return min(latest, peer.now+plan.Clock.Spread.Duration())
+	return sum
 }
 
 // resolveMessage verifies a payload. With the real cipher suite every peer has
