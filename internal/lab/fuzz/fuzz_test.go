@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,9 +51,15 @@ func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 	}
 }
 
-// Each file in testdata is a schedule that once broke a promise.
+// Each file in and below testdata is a schedule that once broke a promise.
 func TestRegressionsKeepThePromises(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.toml")
+	var paths []string
+	err := filepath.WalkDir("testdata", func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) == ".toml" {
+			paths = append(paths, path)
+		}
+		return err
+	})
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found no scenario in testdata (error: %v)", err)
 	}
