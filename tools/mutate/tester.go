@@ -9,10 +9,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 )
 
 // fallbackPackages are tested in this order if the mutated package's own tests pass.
-var fallbackPackages = []string{"internal/core/node", "internal/lab/fuzz", "internal/lab/adversary", "internal/lab/sim"}
+var fallbackPackages = []string{
+	"internal/core/gossip", "internal/core/outbox", "internal/core/node",
+	"internal/lab/fuzz", "internal/lab/adversary", "internal/lab/sim",
+}
 
 // failurePattern matches a test's failure, or the panic that ends the test binary.
 var failurePattern = regexp.MustCompile(`(?m)^(?:\s*--- FAIL: (\S+)|(panic: .*))`)
@@ -45,7 +49,8 @@ func (tester *tester) findFailingTests(ctx context.Context, change mutation) ([]
 	if err != nil {
 		return nil, err
 	}
-	for _, packagePath := range append([]string{change.Package}, tester.fallbackPackages...) {
+	others := slices.DeleteFunc(slices.Clone(tester.fallbackPackages), func(path string) bool { return path == change.Package })
+	for _, packagePath := range append([]string{change.Package}, others...) {
 		failedTests, err := tester.runTests(ctx, packagePath, overlayPath)
 		if err != nil {
 			return nil, err
@@ -71,7 +76,8 @@ func (tester *tester) checkUnmutated(ctx context.Context, packagePath string) er
 
 // runTests returns the failed tests of a package. overlayPath is empty for the unchanged source.
 func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath string) ([]string, error) {
-	command := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-overlay="+overlayPath, "./"+packagePath)
+	command := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-timeout=5m",
+		"-overlay="+overlayPath, "./"+packagePath)
 	command.Dir = tester.moduleDirectory
 	output, err := command.CombinedOutput()
 	if err == nil {
@@ -81,7 +87,8 @@ func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath str
 	for _, match := range failurePattern.FindAllSubmatch(output, -1) {
 		failedTests = append(failedTests, string(match[1])+string(match[2]))
 	}
-	if len(failedTests) == 0 {
+	// A timeout shows only that some test became slow.
+	if len(failedTests) == 0 || bytes.Contains(output, []byte("panic: test timed out")) {
 		return nil, fmt.Errorf("go test ./%s: %w\n%s", packagePath, err, bytes.TrimSpace(output))
 	}
 	return failedTests, nil

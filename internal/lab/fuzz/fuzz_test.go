@@ -40,7 +40,8 @@ func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 	features := strings.Fields(`"crash" "kill_sender" "host_loss" "restart_all" "directory_loss" "pause" "clock_step"
 		"full_disk" "read_error" "stale_roster" "partition" "kept" "torn" "rolled_back" "empty" "both" "inbound" "outbound" "accepted" "pending"
 		duplication slow_share nat_share far_off_share mean_duration_s max_age_s max_broadcast_rate burst_share
-		unlimited next_after_accept "suspend" large_network_rules burst_window_s`)
+		unlimited next_after_accept "suspend" large_network_rules burst_window_s
+		merge_layer thinning_layer quiet_skip_count`)
 	for _, behavior := range adversary.ListBehaviors() {
 		features = append(features, `behavior = "`+behavior+`"`)
 	}

@@ -119,16 +119,12 @@ func (g *generator) writeScenario(seed uint64) {
 
 func (g *generator) writeParameters() {
 	g.writeHeader("[parameters]")
-	// Cover trees are most of a run's cost, so the default shape is rare.
-	g.writeKeyWithChance(0.97, "fanout", choose(g, shape.Fanout{2}, shape.Fanout{2}, shape.Fanout{1, 1}, shape.Fanout{1, 2},
-		shape.Fanout{2, 1}, shape.Fanout{2, 1}, shape.Fanout{2, 2}))
-	g.writeKeyWithChance(0.15, "trees_per_round", 2)
-	g.writeKeyWithChance(0.15, "max_burst_size", 1)
+	isThinned := g.writeTree()
 	g.writeKeyWithChance(0.2, "max_channel_length", 2+g.random.IntN(15))
 	g.maxRate = 15
 	if g.hasInjector {
 		g.writeKey("max_broadcast_rate", choose(g, 10, 20))
-	} else if g.sampleChance(0.15) {
+	} else if isThinned || g.sampleChance(0.15) { // cover thins only down to the capacity
 		capacity := 1 + g.random.IntN(4)
 		g.writeKey("max_broadcast_rate", capacity)
 		g.maxRate = 5 * float64(capacity)
