@@ -114,7 +114,7 @@ func (checker *Checker) collectAcceptedBroadcasts(reaches []reach) []AcceptedBro
 		accepted = append(accepted, AcceptedBroadcast{
 			ID: record.receipt.id, Tag: record.receipt.tag, Sequence: record.receipt.sequence,
 			Sender:       checker.plan.Submissions[number].Sender,
-			MayBeRetried: reaches[number].firstAt >= record.submittedAt+checker.plan.GetLeastRetryLatency(),
+			MayBeRetried: reaches[number].firstAt >= record.submittedAt+checker.plan.GetLeastRetryLatency(number),
 		})
 	}
 	return accepted

@@ -10,14 +10,22 @@ import (
 
 // A real run has only the time of delivery to tell which broadcasts were retried.
 func TestDeliveryTimeRevealsRetries(t *testing.T) {
-	plan := scenariotest.ParsePlan(t, `
+	checkSlowBroadcasts(t, `
+		parameters = {fanout = [1, 1, 1], max_burst_size = 1}
+		phase = [{duration_s = 30, rate = 3, payload_size = 8}]`)
+	checkSlowBroadcasts(t, `
+		parameters = {fanout = [1, 1, 1, 1, 1], merge_layer = 4, merge_window = 10, min_copy_count = 1}
+		phase = [{duration_s = 90, rate = 1, payload_size = 8, channel_share = 1, channel_length = 1}]`)
+}
+
+func checkSlowBroadcasts(t *testing.T, keys string) {
+	t.Helper()
+	plan := scenariotest.ParsePlan(t, keys+`
 		peers = 30
 		cipher_suite = "fast"
 		no_directory = true
-		parameters = {fanout = [1, 1, 1], max_burst_size = 1}
 		network = {round_trip_ms = 50}
-		adversary = {share = 0.1, behavior = "drop"}
-		phase = [{duration_s = 30, rate = 3, payload_size = 8}]`)
+		adversary = {share = 0.1, behavior = "drop"}`)
 	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
 	if err != nil {
 		t.Fatal(err)
