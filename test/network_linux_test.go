@@ -187,11 +187,15 @@ func TestStatusNamesTheCause(t *testing.T) {
 	moved.addSecondIP()
 	relays[2].waitUntilWorking(memberCount - 1)
 	revoked.start("node")
-	expectedCodes[narrow], expectedCodes[revoked] = client.WarningMTUTooSmall, client.WarningNotListed
+	expectedCodes[narrow], expectedCodes[revoked] = client.WarningMTUTooSmall, client.WarningRevoked
 	expectedCodes[moved] = client.WarningAddressChanged
 	for desk, code := range expectedCodes {
 		desk.waitForOutput("("+code+")", "status")
 	}
+	if output, err := revoked.tryRun("treecast", "send", "tip"); err == nil || err.Error() != "exit status 1" {
+		t.Errorf("send at the revoked desk printed %q with error %v; expected exit status 1", output, err)
+	}
+	desks[1].waitForOutput("UDP is blocked", "send", "tip")
 
 	// The others show no cause, and a cause ends with its fault.
 	narrow.setPortMTU(1500)

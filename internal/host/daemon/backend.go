@@ -50,7 +50,7 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 		if receipt, err = driver.core.Submit(now, submission); err == nil {
 			updates = driver.watchers.add(receipt.ID)
 		}
-		return err
+		return backend.addCause(now, err)
 	})
 	if err != nil {
 		return outbox.Receipt{}, err
@@ -70,6 +70,20 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 	receipt = waitWhileInState(waitCtx, outbox.StatePending, receipt, updates)
 	backend.recordReport(receipt)
 	return receipt, nil
+}
+
+// addCause extends the busy answer of a node that cannot work by its diagnosis.
+func (backend *backend) addCause(now clock.Local, err error) error {
+	busyErr, isBusy := errors.AsType[*outbox.BusyError](err)
+	if !isBusy {
+		return err
+	}
+	status := backend.driver.core.GetStatus(now)
+	causes := backend.listCauses(status)
+	if len(causes) == 0 || !status.MayBeCutOff() {
+		return err
+	}
+	return &outbox.BusyError{Reason: busyErr.Reason + "; " + causes[0].Message, RetryAfter: busyErr.RetryAfter}
 }
 
 // waitWhileInState returns the latest receipt once it has left state or ctx has ended.

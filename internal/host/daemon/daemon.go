@@ -28,6 +28,8 @@ type Options struct {
 	// SendOffer passes a relay's next onion key to the operator. If it is nil, the
 	// key does not rotate.
 	SendOffer func(context.Context, rotation.Offer) error
+	// IsKeyRefused is that of diagnosis.Config.
+	IsKeyRefused func(context.Context) bool
 	// EditWarnings, if not nil, returns the warnings to report in place of the core's.
 	EditWarnings func([]node.Warning) []node.Warning
 	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
@@ -111,7 +113,8 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
 
 	daemon.diagnoser, err = diagnosis.New(diagnosis.Config{
-		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, GetState: daemon.driver.getRosterAndStatus, Logger: daemon.logger,
+		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, Logger: daemon.logger,
+		GetState: daemon.driver.getRosterAndStatus, IsKeyRefused: options.IsKeyRefused,
 	})
 	if err != nil {
 		return err

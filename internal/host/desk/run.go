@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"treecast/internal/admin/enrollment"
@@ -48,6 +49,7 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 			}
 			return service.SendOffer(ctx, offer)
 		}
+		options.IsKeyRefused = func(ctx context.Context) bool { return isKeyRefused(ctx, settings) }
 	}
 	err := daemon.Run(ctx, settings, options)
 	if err == nil || !isPresent(GetPendingKeyFile(settings)) {
@@ -57,6 +59,16 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 		watcher.logger.Warn("cannot run with the old key; waiting for the new one", "error", err)
 	}
 	return serveWaitingAPI(ctx, settings, watcher)
+}
+
+// isKeyRefused is false if the service accepts the current key or cannot be reached.
+func isKeyRefused(ctx context.Context, settings config.Node) bool {
+	service, err := newServiceClient(settings, settings.KeyFile)
+	if err == nil {
+		_, err = service.CheckIn(ctx)
+	}
+	_, isRefused := errors.AsType[*enrollment.Refusal](err)
+	return isRefused
 }
 
 func newServiceClient(settings config.Node, keyFile string) (*enrollment.Client, error) {

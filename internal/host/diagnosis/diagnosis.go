@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"treecast/client"
 	"treecast/internal/core/counter"
 	"treecast/internal/core/node"
 	"treecast/internal/format/keys"
@@ -34,6 +35,8 @@ const (
 	probeWindow     = 2 * time.Second
 	// sizeProbeCount probes in a row must show that large datagrams are lost, so that random loss does not.
 	sizeProbeCount = 3
+	// keyCheckTimeout bounds how long a silent operator's service delays a diagnosis.
+	keyCheckTimeout = 5 * time.Second
 )
 
 // Network is a transport.Transport.
@@ -50,7 +53,9 @@ type Config struct {
 	Network Network
 	// GetState returns the roster in force and the core's status.
 	GetState func() (*roster.Roster, node.Status)
-	Logger   *slog.Logger
+	// IsKeyRefused, if not nil, reports whether the operator's service refuses the node's key.
+	IsKeyRefused func(context.Context) bool
+	Logger       *slog.Logger
 }
 
 // Diagnoser holds the latest diagnosis.
@@ -61,6 +66,9 @@ type Diagnoser struct {
 	cause atomic.Pointer[node.Warning]
 	// areLargeDatagramsLost: cells cannot leave, although the node may be ready.
 	areLargeDatagramsLost atomic.Bool
+	// wasKeyRefused is the result of IsKeyRefused at keyCheckedAt.
+	wasKeyRefused bool
+	keyCheckedAt  time.Time
 }
 
 // New returns a Diagnoser that has not checked yet.
@@ -139,7 +147,25 @@ func (diagnoser *Diagnoser) diagnose(ctx context.Context, members *roster.Roster
 	if self := members.Member(diagnoser.Self); self.IsRelay {
 		observed.relayAddress, observed.isRelayIPLocal = self.Address, transport.IsLocalIP(self.Address.Addr())
 	}
-	return observed.findCause()
+	return diagnoser.confirmRevocation(ctx, observed.findCause())
+}
+
+// confirmRevocation replaces the cause not_listed if the operator refuses the key. Clients do not
+// retry after a revocation, so the word of relays, which may collude, is not enough.
+func (diagnoser *Diagnoser) confirmRevocation(ctx context.Context, cause *node.Warning) *node.Warning {
+	if cause == nil || cause.Code != client.WarningNotListed || diagnoser.IsKeyRefused == nil {
+		return cause
+	}
+	if time.Since(diagnoser.keyCheckedAt) >= workingInterval {
+		ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
+		defer cancel()
+		diagnoser.wasKeyRefused, diagnoser.keyCheckedAt = diagnoser.IsKeyRefused(ctx), time.Now()
+	}
+	if !diagnoser.wasKeyRefused {
+		return cause
+	}
+	return newWarning(client.WarningRevoked,
+		"the operator has revoked or replaced this desk's key; ask for a new invitation")
 }
 
 // probeDatagramSize reports whether large datagrams are lost. One answer to a large one refutes that.

@@ -232,3 +232,27 @@ func TestLossOfLargeDatagramsNeedsTwoRelaysAndEndsWithOneAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheOperatorsRefusalMakesAnUnlistedDeskRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isRefused, requestCount := false, 0
+		diagnoser := &Diagnoser{Config: Config{IsKeyRefused: func(context.Context) bool {
+			requestCount++
+			return isRefused
+		}}}
+		checkCode := func(cause, expected string, expectedRequestCount int) {
+			t.Helper()
+			actual := diagnoser.confirmRevocation(t.Context(), newWarning(cause, "")).Code
+			if actual != expected || requestCount != expectedRequestCount {
+				t.Errorf("%s became %s after %d requests; expected %s after %d",
+					cause, actual, requestCount, expected, expectedRequestCount)
+			}
+		}
+		checkCode(client.WarningUDPBlocked, client.WarningUDPBlocked, 0)
+		checkCode(client.WarningNotListed, client.WarningNotListed, 1)
+		isRefused = true
+		checkCode(client.WarningNotListed, client.WarningNotListed, 1)
+		time.Sleep(workingInterval)
+		checkCode(client.WarningNotListed, client.WarningRevoked, 2)
+	})
+}
