@@ -4,6 +4,8 @@ The shipped scenarios have one or two faults each. `treecast-lab fuzz` combines 
 about 10 schedules a second on 5 cores. Most use trees of 2 to 6 relays, because cover is most of a run's cost. Every bug
 in the core needed an absence together with short retention, lost disks or a wrong time.
 
+The failures that are called open or unsolvable below were taken up again in [lost logs](lost-logs.md).
+
 ## Bugs in the core
 
 Each has a file in `internal/lab/fuzz/testdata/`. Later changes to the core moved four files off their failing path, which
@@ -96,7 +98,7 @@ A real gap that fewer than about 42% of the relays claim is therefore still refu
 
 Seed 6947 moved off its failing path, but its schedule fails with 18 of the 79 simulator seeds up to 100 that end below the fault bound. In all 18 the
 message is the second of its channel, nobody can serve the first, and at most 3 of the 10 peers hold it.
-`internal/lab/fuzz/testdata/unsolvable/` has one. A node with an empty disk gets the same input in two runs:
+`one-holder-of-an-orphan` is one. A node with an empty disk gets the same input in two runs:
 
 | Run | The peers that offer the second message and say that the first is removed | Required |
 |---|---|---|
@@ -125,7 +127,7 @@ In two schedules nearly all disks are erased while a flood goes on. Only peers t
 
 The holders announce everything, and the reviews list it. But a message without a token needs 3 outbound neighbors, or 3 and 5 votes in these networks.
 In 420950, messages of the three flooders got up to 4 votes and were rightly left out. A sender there also stays pending on a successor, which fails as
-unconfirmed after about 20 minutes. `internal/lab/fuzz/testdata/unsolvable/one-holder-in-a-flood.toml` is 411180.
+unconfirmed after about 20 minutes. `internal/lab/fuzz/testdata/one-holder-in-a-flood.toml` is 411180.
 
 A node with an empty disk gets the same input in two runs. In A, the holders are honest and the others lost their disks. In B, the network is new and the
 holders are flooders within the fault bound, who signed those messages under throwaway keys. A demands the messages or a gap. In B, taking them lifts the
@@ -166,7 +168,7 @@ only informs readers, and a checker that allows it after such a loss. It would n
 | 31054 at 0651e79, `forgers-exceed-the-capacity` | Pending after 20 minutes. Forgers exceeded the capacity of a network without tokens, so the admission probability stayed at a sixteenth of the floor | Bursts start at the floor after 2 minutes |
 | 520058 and 522206 at e8c77f7, `fake-history-after-a-restart` | Catching up for ever. One colluding neighbor signed new messages and supplied them as history, which overrode any quorum | That lasts 10 s, and then holds back only the stored progress. With the simulator's seeds 1 to 20, 19 runs failed before and none after. The cost: 5 liars among 8 neighbors can make a node ready early. Against neighbors that are not ready, 26 messages a second still prolong it |
 | 521171 at e8c77f7 | Backlogged after 20 minutes. 4 colluding neighbors lagged by 5 s, too little for a stall | A small network rotates every 5 s while its quorum is denied |
-| 522750 at e8c77f7, `open/minority-returns-into-a-flood` | Accepted, and at only 11 of 30 peers. During a long flood, the holders of successive links added up to a quorum | Only simultaneous holders count. **Open:** with 3 or 4 holders, the broadcast gets no burst with a token and stays pending. Such a burst after 30 s makes the schedule pass, but 4 colluding neighbors could cause it |
+| 522750 at e8c77f7, `minority-returns-into-a-flood` | Accepted, and at only 11 of 30 peers. During a long flood, the holders of successive links added up to a quorum | Only simultaneous holders count. **Open:** with 3 or 4 holders, the broadcast gets no burst with a token and stays pending. Such a burst after 30 s makes the schedule pass, but 4 colluding neighbors could cause it |
 | 540259 at fea7ef6 | Pending after 20 minutes. Time stepped back across two activations, and the oldest roster was deleted | **Open** |
 | 551697 at 8d88d7b | Accepted, and at only 3 of 11 peers. With the simulator's seeds 1 to 60, none fails at 8ccc1b8, 2 at 67808ba and 3 at 8d88d7b | **Open**, see [below](#a-channel-that-only-the-surviving-disks-continue) |
 
@@ -183,7 +185,7 @@ most double the prompt bursts. None of the 300 seeds fails.
 
 In seed 551697, 8 of 15 disks are erased within 12 s, after retention has removed the first two messages of a channel. Only the others can deliver the third.
 Its sender is blocked, rotates a link every 5 s, and after 38 s has 5 of them as neighbors. Since the schedule never failed before the proof of a majority, in 260 seeds, I suspected that
-proof. But the reduced schedule `open/channel-after-most-disks-are-erased` fails as often without it.
+proof. But the reduced schedule `channel-after-most-disks-are-erased` fails as often without it.
 
 | Disks erased | Failures of 24 seeds at 8ccc1b8 | At 8d88d7b |
 |---|---|---|

@@ -91,6 +91,9 @@ type Gossip struct {
 	// saturationExpiresAt is when a catch-up stops counting as the result of saturation.
 	saturationExpiresAt clock.Local
 
+	// hasRewound: a recheck of this process has found entries that most neighbors lack.
+	hasRewound bool
+
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
 	nextServeAt    clock.Local

@@ -66,6 +66,7 @@ func (gossip *Gossip) recheckSpread(now clock.Instant) {
 				position = r.samples[index+2].position
 			}
 			gossip.rewindSpread(position)
+			gossip.hasRewound = true
 			break
 		}
 	}
@@ -77,6 +78,10 @@ func (gossip *Gossip) querySamples(now clock.Instant) error {
 	r, start := &gossip.recheck, gossip.Log.Start()
 	for ; start+r.nextDistance/2 < r.end; r.nextDistance *= 2 {
 		sample := &spreadSample{position: r.end - min(r.nextDistance, r.end-start)}
+		if gossip.hasRewound && sample.position < gossip.Log.Progress().FloodEnd &&
+			gossip.RateSpread(sample.position) < inbox.SpreadQuorum {
+			continue // the neighbors have refused it, and would again after each further rewind
+		}
 		fingerprints, err := gossip.readFingerprints(wire.StreamHistory, uint64(sample.position), uint64(sample.position)+1)
 		if err != nil {
 			return err

@@ -1,0 +1,77 @@
+# Lost logs and missing predecessors
+
+## Problem
+
+Five kinds of random fault schedule failed, and four of them missed accepted tips without a gap.
+[The earlier analysis](random-fault-schedules.md#the-last-holders-of-an-orphan) called two of them unsolvable, because a node
+gets the same input whether a few honest holders or a few colluders speak. That holds only for the input that a node had.
+Two parties knew more and did not say so: a node that had lost its log, and the sender of a channel.
+
+## A node that has lost its log
+
+| Option | Result |
+|---|---|
+| Report a gap after every outage of half of the relays | Judged on paper. It needs no local state and covers snapshots, but gives every reader a false gap at a first start and after each power loss |
+| The same, but only if a neighbor offers something that the node cannot take | Judged on paper. It tells nobody when no holder is left |
+| A watermark outside the data directory | Chosen. The node claims the lost interval, and the existing test on the probes decides |
+
+The watermark holds an append time and not the complete moment, because the store saves that moment lazily: a killed node
+would have looked rolled back. It keeps the lost time too, because a node can stop again before it has caught up.
+
+The checker used to excuse a tip that was erased everywhere. It now demands a gap at every peer, which found these faults:
+
+| Schedule | Cause | Fix |
+|---|---|---|
+| `rollback-before-time-steps-back` | The stored complete moment was in the future, so the gap test never ran | After a step back, the test starts from what this process has confirmed |
+| `returning-peers-deny-a-loss` | The probes had proven the claim, but peers that had been down denied it on the links. The wait for witnesses also ended before the node had any | A node repeats a proven claim until it has decided. The wait starts again until there is a quorum. Simulator seeds 1 to 40 failed 5 times with the first rule alone, and seeds 1 to 24 never with both |
+| One with most hosts suspended | The lost entries were dated by a network time that lagged | The lost interval ends at the node's start |
+
+**Not solved.** A snapshot of a whole machine restores the watermark too. And a loss that under about 42% of the relays know of
+cannot be told from a lie. In one schedule 62% of the disks were full, a sender found 5 neighbors among the others and accepted,
+and then those others were rolled back. A relay with a stalled disk could stop answering probes, which would prevent that acceptance.
+That was not built, because slow syncs on a loaded host would then cost the network its majority.
+
+## A predecessor that nobody can supply
+
+A node may skip a predecessor only if it will not be accepted later. Votes cannot show that when 40% hold a channel, because 35%
+may lie. The sender knows it, so each message states up to which sequence its channel is final, in five spare bits.
+
+| Option | Result |
+|---|---|
+| Neighbors with a time gap abstain, and 2 holders suffice | Judged on paper. In the hour after a mass loss, colluders could make nodes skip a pending predecessor |
+| Skip on the sender's word alone | Judged on paper. Any member could fill every node's table of channel gaps |
+| The sender's word at each attempt instead of at the submission | Judged on paper. It would cover pipelined channels, but marks retries, which expose the sender |
+| The sender's word, unless 5 neighbors without a gap deny the predecessor | Chosen |
+
+The exact value would show when the sender accepted the predecessor, which colluding neighbors can delay. So the sender leaves out
+what became final within a random 0 to 30 s. The remaining leak was not measured.
+
+A node can now deliver a forged channel that its neighbors decline. That used to stop its `SpreadEnd` until retention removed the entry,
+and 64 such channels blocked a link. A decline is now treated like a refusal in strict mode, so neither happens. That removed the
+lists of declined tags, the second acknowledged position, the tally for the descendant, the rule for half of the neighbors and the deadlock table.
+
+My first version declined only on the word of ready neighbors, as before. In `forgers-after-most-disks-are-erased` nobody was ready, and the
+forged orphans took all repair slots. Any outbound neighbor now counts, since one that delivers the orphan later announces it again.
+
+| Schedule, simulator seeds 1 to 60 | Failures before | After |
+|---|---|---|
+| `channel-denied-beyond-the-bound` | 2 | 0 |
+| `channel-after-most-disks-are-erased` | 15 of 24 seeds, in the earlier analysis | 0 |
+
+## A minority returns into a flood
+
+A message without a token counted as having preceded strict mode if it had come back while the sender saw none. A sender in a
+minority sees none. It then stayed pending on 3 or 4 holders, or even accepted on 5 from its own side.
+
+| Rule, cumulative | Failures of `minority-returns-into-a-flood` |
+|---|---|
+| Before | 4 of 16 simulator seeds |
+| The exemption is set only while the node is ready | 1 of 32, and the file's own seed: the single burst with a token failed unnoticed |
+| Such bursts repeat until 5 neighbors hold the message | 2 of 48: the node was ready again before it saw the flood |
+| The exemption needs a node that has been ready since the burst | 0 of 64 |
+
+Four colluding neighbors can prolong those bursts, but only for a message that came back without a token when strict mode began.
+
+In `flood-taken-by-two-nodes`, two nodes held flood messages that all others refused. Each recheck found them missing and announced the log
+again, the delayed acknowledgements caused a new sample of neighbors, and that caused the next recheck. After its first rewind, a process now
+leaves such entries out of the samples.
