@@ -31,7 +31,9 @@ func (n *network) addTimeGap(peers []*peer) {
 
 // newNetworkWithFewHolders returns 9 peers, of which the first 7 have a time gap and lack first.
 // The others have delivered it, and keep it if isRetained.
-func newNetworkWithFewHolders(t *testing.T, finalSequence uint32, isRetained bool) (n *network, first, second *message.Message) {
+func newNetworkWithFewHolders(
+	t *testing.T, finalSequence uint32, isRetained bool,
+) (n *network, first, second *message.Message) {
 	n = newNetworkOfSize(t, 9)
 	first, second = n.signPair(finalSequence)
 	for _, holder := range n.peers[7:] {
@@ -96,7 +98,8 @@ func TestForgedChannelThatHalfOfThePeersDeliverBlocksNobody(t *testing.T) {
 	n.run(declineTimeout)
 	for _, checked := range n.peers {
 		if checked.IsBacklogged() || !checked.hasSpreadAll() {
-			t.Errorf("peer %d: backlogged is %t with progress %+v", checked.Self, checked.IsBacklogged(), checked.log.Progress())
+			t.Errorf("peer %d: backlogged is %t with progress %+v",
+				checked.Self, checked.IsBacklogged(), checked.log.Progress())
 		}
 	}
 }
@@ -131,7 +134,8 @@ func TestDeadlockedRepairEndsWithATimeGap(t *testing.T) {
 			isCovered = isCovered || gap.Until > returnedAt
 		}
 		if erased.IsCatchingUp() || !isCovered {
-			t.Errorf("peer %d: catching up is %t, and a gap covers the orphans: %t", erased.Self, erased.IsCatchingUp(), isCovered)
+			t.Errorf("peer %d: catching up is %t, and a gap covers the orphans: %t",
+				erased.Self, erased.IsCatchingUp(), isCovered)
 		}
 	}
 }
@@ -151,7 +155,8 @@ func TestForgersCauseNoTimeGapByBlockingHalfOfTheLinks(t *testing.T) {
 		n.start(restarted.Self)
 	}
 	if n.run(8 * declineTimeout); n.peers[0].IsCatchingUp() || n.countEvents(counter.GapRecorded) > 0 {
-		t.Errorf("catching up is %t with %d gaps; expected a complete log without a gap", n.peers[0].IsCatchingUp(), n.countEvents(counter.GapRecorded))
+		t.Errorf("catching up is %t with %d gaps; expected a complete log without a gap",
+			n.peers[0].IsCatchingUp(), n.countEvents(counter.GapRecorded))
 	}
 }
 

@@ -93,7 +93,8 @@ func TestReadersAreToldOfALossOnlyIfMostLogsAreLost(t *testing.T) {
 			t.Errorf("%d erased logs gave %d gaps; expected %d", erasedCount, count, expectedGapCount)
 		}
 		if checked := n.peers[0]; checked.IsCatchingUp() || checked.getSuspectedUntil() != 0 || checked.log.End() == 0 {
-			t.Errorf("with %d erased logs, peer 0 has %d entries and progress %+v", erasedCount, checked.log.End(), checked.log.Progress())
+			t.Errorf("with %d erased logs, peer 0 has %d entries and progress %+v",
+				erasedCount, checked.log.End(), checked.log.Progress())
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (log *diskLog) openWatermark() {
 	log.watermark.Observe(log.lastAppendTime)
 	log.lostUntil = log.watermark.LostUntil
 	if log.lastAppendTime < previous.LoggedUntil {
-		log.options.Logger.Warn("the inbox was erased or restored from an older copy; the node fetches what the network still has")
+		log.options.Logger.Warn("the inbox was erased or restored from an older copy")
 	}
 	opened, err := log.files.openFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
 	if err == nil {
@@ -45,7 +45,7 @@ func (log *diskLog) openWatermark() {
 		err = errors.Join(log.writeWatermark(), opened.syncData(), log.files.syncDirectory(filepath.Dir(path)))
 	}
 	if err != nil {
-		log.options.Logger.Warn("cannot write the watermark, which detects a loss of the inbox", "file", path, "error", err)
+		log.options.Logger.Warn("cannot write the inbox watermark", "file", path, "error", err)
 	}
 }
 
@@ -71,7 +71,8 @@ func (log *diskLog) advanceWatermark(loggedUntil clock.Network) {
 
 func (log *diskLog) writeWatermark() error {
 	stored := storedWatermark{int64(log.watermark.LoggedUntil), int64(log.watermark.LostUntil)}
-	_, err := log.watermark.opened.WriteAt(encodeDocument(watermarkMagic, log.options.Network, appendValue(nil, stored)), 0)
+	encoded := encodeDocument(watermarkMagic, log.options.Network, appendValue(nil, stored))
+	_, err := log.watermark.opened.WriteAt(encoded, 0)
 	return err
 }
 
