@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"treecast/client"
 )
 
@@ -39,29 +41,34 @@ func newNamespace(ctx context.Context, t *testing.T) *namespace {
 			t.Skip(err)
 		}
 	}
-	created, started := &namespace{
-		t:          t,
-		ctx:        ctx,
-		home:       t.TempDir(),
-		executable: "treecast",
-		calls:      make(chan func()),
-	}, make(
-		chan error,
-	)
-	go func() {
-		runtime.LockOSThread() // The thread ends with this goroutine.
-		created.threadID = syscall.Gettid()
-		started <- syscall.Unshare(syscall.CLONE_NEWNET)
-		for call := range created.calls {
-			call()
-		}
-	}()
+	created := &namespace{t: t, ctx: ctx, home: t.TempDir(), executable: "treecast", calls: make(chan func())}
+	started := make(chan error)
+	go created.runCalls(started)
 	t.Cleanup(func() { close(created.calls) })
 	if err := <-started; err != nil {
 		t.Skipf("cannot create a network namespace: %v", err)
 	}
 	created.runScript("ip link set lo up")
 	return created
+}
+
+// runCalls borrows a thread and returns it. Other tests may have started processes on that
+// thread, and its exit would kill them through their parent death signal.
+func (space *namespace) runCalls(started chan<- error) {
+	runtime.LockOSThread()
+	space.threadID = syscall.Gettid()
+	original, err := os.Open("/proc/thread-self/ns/net")
+	if err == nil {
+		defer original.Close()
+		err = syscall.Unshare(syscall.CLONE_NEWNET)
+	}
+	started <- err
+	for call := range space.calls {
+		call()
+	}
+	if err != nil || unix.Setns(int(original.Fd()), unix.CLONE_NEWNET) == nil {
+		runtime.UnlockOSThread()
+	}
 }
 
 func (space *namespace) startCommand(output *os.File, name string, arguments ...string) *exec.Cmd {
