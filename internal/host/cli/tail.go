@@ -8,8 +8,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -17,6 +19,7 @@ import (
 	"github.com/segmentio/asm/ascii"
 
 	"treecast/client"
+	"treecast/internal/host/invisible"
 )
 
 // tagDigitCount is the length of a printed tag. At 128 bits nobody can generate a
@@ -75,29 +78,40 @@ func describeEntry(entry client.Entry) string {
 	}
 }
 
-// escapePayload returns one line that cannot control a terminal. Backslashes,
-// invalid UTF-8, and control and format characters become Go escape sequences.
-// The zero-width joiner and non-joiner stay, because some scripts need them.
+// escapePayload returns one line that cannot control a terminal. Backslashes, invalid UTF-8,
+// and control, format and invisible characters become Go escape sequences. The joiners and
+// variation selectors that a script or an emoji needs stay.
 func escapePayload(payload []byte) string {
 	var escaped strings.Builder
 	escaped.Grow(len(payload))
-	for len(payload) > 0 {
-		if plainSize := measurePlainPrefix(payload); plainSize > 0 {
-			escaped.Write(payload[:plainSize])
-			payload = payload[plainSize:]
+	// The search is slow, and few payloads need it.
+	getInvisibleOffsets := sync.OnceValue(func() []int { return invisible.FindOffsets(payload) })
+	for offset := 0; offset < len(payload); {
+		rest := payload[offset:]
+		if plainSize := measurePlainPrefix(rest); plainSize > 0 {
+			escaped.Write(rest[:plainSize])
+			offset += plainSize
 			continue
 		}
-		character, size := utf8.DecodeRune(payload)
-		isInvalid := character == utf8.RuneError && size == 1
-		if isInvalid || character == '\\' || !unicode.IsGraphic(character) && !unicode.Is(unicode.Join_Control, character) {
-			quoted := strconv.Quote(string(payload[:size]))
+		character, size := utf8.DecodeRune(rest)
+		needsEscape := character == utf8.RuneError && size == 1 || character == '\\' || !unicode.IsGraphic(character)
+		if unicode.In(character, contextualCharacters...) {
+			_, needsEscape = slices.BinarySearch(getInvisibleOffsets(), offset)
+		}
+		if needsEscape {
+			quoted := strconv.QuoteToASCII(string(rest[:size]))
 			escaped.WriteString(quoted[1 : len(quoted)-1])
 		} else {
-			escaped.Write(payload[:size])
+			escaped.Write(rest[:size])
 		}
-		payload = payload[size:]
+		offset += size
 	}
 	return escaped.String()
+}
+
+// contextualCharacters are escaped only where package invisible finds them.
+var contextualCharacters = []*unicode.RangeTable{
+	unicode.Join_Control, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point,
 }
 
 // measurePlainPrefix returns the number of leading bytes that are printable ASCII

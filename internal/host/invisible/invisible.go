@@ -5,6 +5,7 @@ package invisible
 import (
 	"regexp"
 	"sync"
+	"unicode/utf8"
 )
 
 // The parts of Pattern.
@@ -32,10 +33,21 @@ const Pattern = whiteSpace + "|" + joinedLetter + "|" + visibleFormatCharacter +
 
 var getExpression = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(Pattern) })
 
+// FindOffsets returns the byte offset of each invisible character of payload, in ascending order.
+func FindOffsets(payload []byte) (offsets []int) {
+	for _, match := range getExpression().FindAllSubmatchIndex(payload, -1) {
+		if start := match[2]; start >= 0 {
+			offsets = append(offsets, start)
+		}
+	}
+	return offsets
+}
+
 // FindCharacters returns the invisible characters of payload, in order. It skips bytes that are not UTF-8.
 func FindCharacters(payload []byte) (characters []rune) {
-	for _, match := range getExpression().FindAllSubmatch(payload, -1) {
-		characters = append(characters, []rune(string(match[1]))...)
+	for _, offset := range FindOffsets(payload) {
+		character, _ := utf8.DecodeRune(payload[offset:])
+		characters = append(characters, character)
 	}
 	return characters
 }
