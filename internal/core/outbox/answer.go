@@ -16,13 +16,16 @@ import (
 // minHiddenDuration is how long gossip may need to replace those neighbors.
 const minHiddenDuration = 7 * time.Second
 
+// checksPerAcceptDelay applies after the first check of any other broadcast.
+const checksPerAcceptDelay = 4
+
 // getCheckInterval returns the time from one acceptance check of pending to the next.
 func (outbox *Outbox) getCheckInterval(pending *entry) time.Duration {
 	interval := roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs)
 	if outbox.hidesFirstCheck(pending) {
 		return max(interval, minHiddenDuration)
 	}
-	return interval
+	return interval / checksPerAcceptDelay
 }
 
 // hidesFirstCheck is false in a network that is too small to hide a sender anyway.

@@ -68,3 +68,16 @@ func TestOnlyTheLimitAndTheSubmitterMarkTheLastMessage(t *testing.T) {
 	}
 	f.assertRefused(outbox.Submission{Payload: tip, Channel: "b"}, outbox.ErrChannelExhausted)
 }
+
+func TestOneShotBroadcastIsCheckedAgainAfterAQuarterOfTheAcceptDelay(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize + treeRounds)
+	f.receive(sent)
+	f.runUntil(acceptRound)
+	f.confirmSpread()
+	f.runUntil(acceptRound + 1)
+	f.assertState(sent, outbox.StatePending)
+	f.runUntil(acceptRound + 2)
+	f.assertState(sent, outbox.StateAccepted)
+}
