@@ -66,7 +66,7 @@ func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
 	}
 	built := run.plan.BuildSubmission(planned.Number)
 	submission := client.Submission{
-		Payload: built.Payload, Channel: built.Channel, IsUnlimited: built.IsUnlimited,
+		Payload: built.Payload, Channel: built.Channel, IsUnlimited: built.IsUnlimited, IsPublic: built.IsPublic,
 		IdempotencyKey: fmt.Sprintf("submission-%d", planned.Number),
 	}
 	run.submittedCount.Add(1)

@@ -69,6 +69,7 @@ type Submission struct {
 	// Channel numbers the channel, or is None for a one-shot broadcast.
 	Channel     int
 	IsUnlimited bool
+	IsPublic    bool
 	// IsChained: the driver submits this at At or when the submission that names it
 	// as Next has been accepted, refused, failed or skipped, whichever is later.
 	IsChained bool
@@ -101,6 +102,7 @@ func (plan *Plan) BuildSubmission(number int) outbox.Submission {
 	submission := outbox.Submission{Payload: plan.BuildPayload(number), IsUnlimited: planned.IsUnlimited}
 	if planned.Channel != None {
 		submission.Channel = fmt.Sprintf("channel-%d", planned.Channel)
+		submission.IsPublic = planned.IsPublic
 	}
 	return submission
 }

@@ -162,6 +162,7 @@ type Phase struct {
 	// ChannelZipf, if not 0, draws each length from 1 to ChannelLength with this exponent.
 	ChannelZipf float64 `toml:"channel_zipf"`
 	IsUnlimited bool    `toml:"unlimited"`
+	IsPublic    bool    `toml:"public"`
 	// ChannelSpacing separates a channel's submissions. With IsNextAfterAccept each
 	// also waits for the outcome of the previous one.
 	ChannelSpacing    Seconds `toml:"channel_spacing_s"`

@@ -102,7 +102,8 @@ func (load *workload) addChannel(phase Phase, sender roster.Index, start time.Du
 	for position := range length {
 		load.addSubmission(phase, Submission{
 			At: start + time.Duration(position)*phase.ChannelSpacing.Duration(), Sender: sender,
-			Channel: load.plan.ChannelCount, IsUnlimited: phase.IsUnlimited, IsChained: phase.IsNextAfterAccept && position > 0,
+			Channel: load.plan.ChannelCount, IsUnlimited: phase.IsUnlimited || phase.IsPublic, IsPublic: phase.IsPublic,
+			IsChained: phase.IsNextAfterAccept && position > 0,
 		})
 	}
 	load.plan.ChannelCount++
