@@ -42,11 +42,13 @@ func (command *tailCommand) Run() error {
 	}
 	output := bufio.NewWriterSize(os.Stdout, outputBufferSize)
 	encoder := json.NewEncoder(output)
+	info, err := os.Stdout.Stat()
+	isTerminal := err == nil && info.Mode()&os.ModeCharDevice != 0
 	printEntry := func(entry client.Entry) error {
 		if command.JSON {
 			return encoder.Encode(entry)
 		}
-		_, err := fmt.Fprintf(output, "%s  %s\n", entry.Cursor, describeEntry(entry))
+		_, err := output.WriteString(formatEntry(entry, isTerminal))
 		return err
 	}
 	// Paging first reports an unreachable node, for which Follow would wait.
@@ -59,10 +61,17 @@ func (command *tailCommand) Run() error {
 	})
 }
 
+// formatEntry reports a channel's end only to a terminal, because scripts expect one line per entry.
+func formatEntry(entry client.Entry, isTerminal bool) string {
+	text := fmt.Sprintf("%s  %s\n", entry.Cursor, describeEntry(entry))
+	if entry.IsLast && isTerminal {
+		text += fmt.Sprintf("%s  end: channel %.*s has ended\n", entry.Cursor, tagDigitCount, entry.Tag)
+	}
+	return text
+}
+
 func describeEntry(entry client.Entry) string {
 	switch gap := entry.Gap; {
-	case entry.IsLast:
-		return fmt.Sprintf("%.*s #%d (last)  %s", tagDigitCount, entry.Tag, entry.Sequence, escapePayload(entry.Payload))
 	case gap == nil:
 		return fmt.Sprintf("%.*s #%d  %s", tagDigitCount, entry.Tag, entry.Sequence, escapePayload(entry.Payload))
 	case gap.Kind == client.GapChannel:
