@@ -52,11 +52,23 @@ lists of declined tags, the second acknowledged position, the tally for the desc
 
 My first version declined only on the word of ready neighbors, as before. In `forgers-after-most-disks-are-erased` nobody was ready, and the
 forged orphans took all repair slots. Any outbound neighbor now counts, since one that delivers the orphan later announces it again.
+That was too eager where several neighbors had delivered it: a decline ends the fast rotation of links, which is what finds a quorum.
 
 | Schedule, simulator seeds 1 to 60 | Failures before | After |
 |---|---|---|
 | `channel-denied-beyond-the-bound` | 2 | 0 |
 | `channel-after-most-disks-are-erased` | 15 of 24 seeds, in the earlier analysis | 0 |
+
+**Still open.** Those figures are from before the outbox had a longer queue. Since then `channel-denied-beyond-the-bound` has more messages that
+were signed before their predecessor was final, and accepted after retention had removed it. Returning nodes can deliver those late.
+
+| Rule, simulator seeds 1 to 24 | Failures |
+|---|---|
+| Decline whenever 5 neighbors have not delivered the orphan | 10 |
+| The same, and wait 80 s instead of 30 s where 4 have | 11 |
+| Only if at most 1 has delivered it, or 5 deny the predecessor. Chosen | 5 |
+| The same, and ask again every second | 5 |
+| The same, and skip on 4 holders against at most 2 denials, which colluders could exploit after a mass loss | 6 |
 
 ## A minority returns into a flood
 

@@ -244,7 +244,8 @@ func (gossip *Gossip) mayDecline(now clock.Local, finished *repair) bool {
 	switch {
 	case finished.isOffered:
 		return false
-	case finished.undeliveredCount >= quorum:
+	case finished.undeliveredCount >= quorum && (finished.deliveredCount <= 1 || finished.deniedCount >= quorum):
+		// Otherwise the links stay blocked, which makes the node rotate them and hear more neighbors.
 		return true
 	case finished.lackingCount < quorum:
 		return false
