@@ -59,6 +59,8 @@ type Adversary struct {
 	splitBitmaps sync.Map
 	// fakeHistory holds the messages of historyFaker by position.
 	fakeHistory sync.Map
+	// sharedKeys holds a *sharedKey by colluder.
+	sharedKeys sync.Map
 }
 
 // New returns the Adversary of config, or an error if its behavior is unknown.
@@ -88,6 +90,7 @@ func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Co
 	case !adversary.IsColluder[config.Self]:
 		return core
 	}
+	adversary.shareKey(config)
 	return &Colluder{
 		Core: core, Adversary: adversary, Node: config,
 		Random:   rand.New(rand.NewChaCha8(deriveSeed("adversary", config.Seed))),

@@ -26,14 +26,15 @@ const (
 	dropFewCopies
 	// dropMerged drops, as a merge relay, a cell of which several copies have arrived, which no probe has.
 	dropMerged
-	// withholdAtLeaves drops as a leaf, and as the parent of a colluding leaf sends to that leaf only.
+	// withholdAtLeaves drops messages as a leaf. As the parent of a colluding leaf, it opens that leaf's
+	// cell, and sends a message to no other leaf. Cover and probes pass.
 	withholdAtLeaves
 	// revealAtDeadline shows what a leaf has withheld just before the sender's retry deadline.
 	revealAtDeadline
 	// floodDeepPools adds the behavior flood-deep.
 	floodDeepPools
 
-	// defaultCovertMethods named the most senders (journal/tree-review.md).
+	// defaultCovertMethods gave the most evidence (journal/tree-review.md).
 	defaultCovertMethods = dropFirst | dropDelayed | dropFewCopies | withholdAtLeaves
 )
 
@@ -84,12 +85,13 @@ func (behavior *covertDropper) AdmitPacket(now clock.Local, _ roster.Index, pack
 	case layer == 1 && behavior.hasMethod(dropFirst):
 		isSpared := behavior.hasMethod(spareChains) && colluderIndex >= 0
 		return isSpared || !behavior.colluder.isSelected()
-	case layer == parameters.Fanout.LayerCount() && behavior.hasMethod(withholdAtLeaves):
+	case layer == parameters.Fanout.LayerCount() && behavior.hasMethod(withholdAtLeaves) && len(peeled.Content) > 0:
 		if behavior.hasMethod(revealAtDeadline) {
 			behavior.withheld.holdContent(now, cell.Round, peeled.Content)
 		}
 		return false
-	case layer == parameters.Fanout.LayerCount()-1 && behavior.hasMethod(withholdAtLeaves) && colluderIndex >= 0:
+	case layer == parameters.Fanout.LayerCount()-1 && behavior.hasMethod(withholdAtLeaves) && colluderIndex >= 0 &&
+		behavior.colluder.Adversary.mayCarryMessage(peeled.Children[colluderIndex]):
 		behavior.shortcuts = append(behavior.shortcuts, peeled.Children[colluderIndex])
 		return false
 	case layer == int(parameters.MergeLayer) && len(peeled.Children) > 0:

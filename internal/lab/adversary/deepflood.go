@@ -28,8 +28,8 @@ type deepFlooder struct {
 func newDeepFlooder(colluder *Colluder) Behavior {
 	config := colluder.Node
 	return &deepFlooder{
-		colluder: colluder, codec: onion.NewCodec(config.Roster, config.HeaderCipher), duties: schedule.New(config.Roster),
-		source: rand.NewChaCha8(deriveSeed("deep flooder", config.Seed)),
+		colluder: colluder, codec: onion.NewCodec(config.Roster, config.HeaderCipher),
+		duties: schedule.New(config.Roster), source: rand.NewChaCha8(deriveSeed("deep flooder", config.Seed)),
 	}
 }
 
@@ -52,7 +52,8 @@ func (behavior *deepFlooder) NextTick() clock.Local { return behavior.cells.getN
 
 func (behavior *deepFlooder) buildTrees(now clock.Local) (cells []wire.AddressedPacket) {
 	colluder, round := behavior.colluder, behavior.floodedRound
-	builder := onion.Builder{Codec: behavior.codec, Random: behavior.source, Depth: colluder.Node.Roster.Parameters.Fanout.LayerCount()}
+	leafLayer := colluder.Node.Roster.Parameters.Fanout.LayerCount()
+	builder := onion.Builder{Codec: behavior.codec, Random: behavior.source, Depth: leafLayer}
 	sampler := behavior.duties.NewSampler(colluder.Random, round, colluder.Node.Self, colluder.GetStatus(now).Absence)
 	group, _ := behavior.duties.GetChildGroup(round, 1, colluder.Node.Self)
 	for offset := range group.Size {
@@ -67,21 +68,27 @@ func (behavior *deepFlooder) buildTrees(now clock.Local) (cells []wire.Addressed
 // buildDelayedCells returns cells that end at their recipient, and so give no cover.
 func (behavior *deepFlooder) buildDelayedCells() (cells []wire.AddressedPacket) {
 	colluder, duties, round := behavior.colluder, behavior.duties, behavior.floodedRound
-	parameters := colluder.Node.Roster.Parameters
+	parameters, self := colluder.Node.Roster.Parameters, colluder.Node.Self
+	if parameters.MergeLayer == 0 {
+		return nil
+	}
 	layer := parameters.GetDelayLayer() + 1
 	builder := onion.Builder{Codec: behavior.codec, Random: behavior.source, Depth: layer}
-	for delay := 1; parameters.MergeLayer != 0 && delay < int(parameters.MergeWindow*(parameters.QuietSkipCount+1)); delay++ {
-		if !duties.IsOnDuty(colluder.Node.Self, round-uint64(delay), layer-1) {
+	filler := wire.Packet{Cell: &wire.Cell{
+		Header: make([]byte, onion.GetHeaderSize(parameters.Fanout, layer+1)), Body: make([]byte, wire.CellBodySize),
+	}}
+	for delay := 1; delay < int(parameters.MergeWindow*(parameters.QuietSkipCount+1)); delay++ {
+		if !duties.IsOnDuty(self, round-uint64(delay), layer-1) {
 			continue
 		}
 		for offset := range duties.GetPoolSize(layer) {
-			target := onion.Duty{Relay: duties.GetPoolMember(round, layer, offset), Round: round, Layer: layer, Delay: uint8(delay)}
-			if colluder.Adversary.IsColluder[target.Relay] || !duties.HasDelayedEdge(round, layer, delay, colluder.Node.Self, target.Relay) {
+			relay := duties.GetPoolMember(round, layer, offset)
+			if colluder.Adversary.IsColluder[relay] || !duties.HasDelayedEdge(round, layer, delay, self, relay) {
 				continue
 			}
-			filler := &wire.Cell{Header: make([]byte, onion.GetHeaderSize(parameters.Fanout, layer+1)), Body: make([]byte, wire.CellBodySize)}
+			target := onion.Duty{Relay: relay, Round: round, Layer: layer, Delay: uint8(delay)}
 			for range duties.GetDelayedEdgeLimit(layer, delay) {
-				cells = append(cells, builder.Wrap(target, wire.AddressedPacket{Packet: wire.Packet{Cell: filler}}))
+				cells = append(cells, builder.Wrap(target, wire.AddressedPacket{Packet: filler}))
 			}
 		}
 	}

@@ -79,7 +79,8 @@ func (queue *revealQueue) showDue(now clock.Local) {
 	config := queue.colluder.Node
 	queue.held = slices.DeleteFunc(queue.held, func(held heldMessage) bool {
 		if now >= held.showAt {
-			inbox.New(config.Log, config.Roster.Parameters, &counter.Set{}).Add(queue.colluder.GetStatus(now).Time, held.content)
+			instant := queue.colluder.GetStatus(now).Time
+			inbox.New(config.Log, config.Roster.Parameters, &counter.Set{}).Add(instant, held.content)
 		}
 		return now >= held.showAt
 	})

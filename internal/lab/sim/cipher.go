@@ -55,3 +55,8 @@ func (fast *fastCipher) Open(associatedData, sealed []byte) ([]byte, error) {
 	prefix := sealed[:fastPrefixSize]
 	return fast.aead.Open(nil, prefix[:fast.aead.NonceSize()], sealed[fastPrefixSize:], fast.bindData(fast.self, prefix, associatedData))
 }
+
+// Clone returns a cipher with the same key and its own state, for colluders that share their keys.
+func (fast *fastCipher) Clone() onion.HeaderCipher {
+	return &fastCipher{aead: fast.aead, self: fast.self}
+}

@@ -51,6 +51,7 @@ const (
 	evidenceCoverEnds
 	evidenceFailedWindows
 	evidenceMissedTicks
+	evidenceStrongTraces
 	evidenceKindCount
 )
 
@@ -77,6 +78,7 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceCoverEnds:      (*analysis).addCoverEnds,
 	evidenceFailedWindows:  (*analysis).addFailedWindows,
 	evidenceMissedTicks:    (*analysis).addMissedTicks,
+	evidenceStrongTraces:   (*analysis).addStrongTraces,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

@@ -37,7 +37,8 @@ func (g *graph) summarizeFirstHops() (summary firstHops) {
 			}
 			last = next
 		}
-		summary.roots = append(summary.roots, root{first.receptions[0].Parent, uint8(last.layer), first.isDropped, last.isCoverEnd})
+		sender := first.receptions[0].Parent
+		summary.roots = append(summary.roots, root{sender, uint8(last.layer), first.isDropped, last.isCoverEnd})
 	}
 	honestShare := float64(len(g.suspects)) / float64(g.peerCount)
 	sentCount := g.hiddenCounts[1] * g.poolSizes[1] * honestShare * g.Roster.Parameters.GetCoverShare(2, g.peerCount)
@@ -56,7 +57,8 @@ func (view *network) estimateTreeShare(summaries []roundSummary) float64 {
 		}
 		cellCount := float64(len(summary.firstHops.roots))
 		pairCount += cellCount - float64(len(senders))
-		squareSum += cellCount * cellCount / float64(max(countMatches(view.suspects, view.Rounds[index].Present.Contains), 1))
+		runningCount := countMatches(view.suspects, view.Rounds[index].Present.Contains)
+		squareSum += cellCount * cellCount / float64(max(runningCount, 1))
 	}
 	return (1 + math.Sqrt(max(1-4*pairCount/max(squareSum, 1), 0))) / 2
 }
@@ -64,7 +66,8 @@ func (view *network) estimateTreeShare(summaries []roundSummary) float64 {
 // weighPasses returns, by peer, the probability that its tree of a round passed the first layer,
 // in units of 1/fullWeight.
 func (a *analysis) weighPasses(round uint64, seen firstHops) []uint8 {
-	weights, cellCounts, passedCounts := make([]uint8, a.peerCount), make([]uint8, a.peerCount), make([]uint8, a.peerCount)
+	weights := make([]uint8, a.peerCount)
+	cellCounts, passedCounts := make([]uint8, a.peerCount), make([]uint8, a.peerCount)
 	for _, cell := range seen.roots {
 		if cellCounts[cell.sender]++; !cell.isDropped {
 			passedCounts[cell.sender]++

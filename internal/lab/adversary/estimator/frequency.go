@@ -17,7 +17,28 @@ const (
 	shareStep      = 2.5
 	// maxProduct keeps a product of likelihood ratios far from overflow and underflow.
 	maxProduct = 1e200
+	// uniformShare of the first estimate of the shares is spread evenly over the peers.
+	uniformShare = 0.1
+	// minLearnedProbability is the weakest trace from which shares are learned.
+	minLearnedProbability = 0.03
+	// minOtherLikelihood bounds the likelihood ratio of one channel.
+	minOtherLikelihood = 1e-9
 )
+
+// learningEvidence leaves out weak traces, windows and cover ends. A tree that colluders follow or
+// do not drop carries at most one of the many broadcasts of its time, but would count for each.
+var learningEvidence = []evidenceKind{evidenceStrongTraces, evidenceCopyCounts, evidenceUptime, evidenceRetryDeadline}
+
+// addStrongTraces is addAllAttempts for the traces of at least minLearnedProbability.
+func (a *analysis) addStrongTraces(total scores, sent *broadcast) {
+	for _, traced := range sent.attempts {
+		for index, found := range traced.byCrossing {
+			if found.probability >= minLearnedProbability {
+				a.addSuspects(total, traced.byCrossing[index:index+1])
+			}
+		}
+	}
+}
 
 // shareEvidence holds a log-likelihood ratio for each peer and each hypothesis for its share.
 type shareEvidence [][]float64
@@ -30,36 +51,74 @@ func (view *network) listShareHypotheses() (shares []float64) {
 	return append(shares, maxSenderShare/math.Pow(shareStep, float64(len(shares))))
 }
 
+// visitLikelihoods calls visit with each peer's likelihood, at most 1, of having sent each channel of one fold.
+func (a *analysis) visitLikelihoods(channels [][]broadcast, fold int, visit func(likelihoods []float64)) {
+	total, likelihoods := make(scores, a.peerCount), make([]float64, a.peerCount)
+	for index := fold; index < len(channels); index += foldCount {
+		clear(total)
+		for offset := range channels[index] {
+			for _, kind := range learningEvidence {
+				evidenceSources[kind](a, total, &channels[index][offset])
+			}
+		}
+		topScore := total[a.rankSuspects(total, 0)[0]]
+		for _, peer := range a.suspects {
+			likelihoods[peer] = math.Exp(float64(total[peer] - topScore))
+		}
+		visit(likelihoods)
+	}
+}
+
+// estimateShares returns each peer's mean posterior under a uniform prior. A hypothesis for one peer is
+// tested against these shares of the others. Against equal ones, every peer that is often online would seem frequent.
+func (a *analysis) estimateShares(channels [][]broadcast) []float64 {
+	var posteriorSums [foldCount][]float64
+	runParallel(foldCount, func(fold int) {
+		posteriorSums[fold] = make([]float64, a.peerCount)
+		a.visitLikelihoods(channels, fold, func(likelihoods []float64) {
+			sum := 0.0
+			for _, likelihood := range likelihoods {
+				sum += likelihood
+			}
+			for peer, likelihood := range likelihoods {
+				posteriorSums[fold][peer] += likelihood / sum
+			}
+		})
+	})
+	shares := make([]float64, a.peerCount)
+	for _, peer := range a.suspects {
+		shares[peer] = uniformShare / float64(len(a.suspects))
+		for _, sums := range posteriorSums {
+			shares[peer] += (1 - uniformShare) * sums[peer] / float64(max(len(channels), 1))
+		}
+	}
+	return shares
+}
+
 // weighShares returns the evidence of the channels of one fold.
-func (a *analysis) weighShares(channels [][]broadcast, fold int, shares []float64) shareEvidence {
+func (a *analysis) weighShares(channels [][]broadcast, fold int, shares, estimates []float64) shareEvidence {
 	evidence, products := make(shareEvidence, a.peerCount), make([][]float64, a.peerCount)
 	for _, peer := range a.suspects {
 		evidence[peer], products[peer] = make([]float64, len(shares)), slices.Repeat([]float64{1}, len(shares))
 	}
-	total, ratios := make(scores, a.peerCount), make([]float64, a.peerCount)
-	for index := fold; index < len(channels); index += foldCount {
-		clear(total)
-		for offset := range channels[index] {
-			for _, kind := range countingEvidence {
-				evidenceSources[kind](a, total, &channels[index][offset])
-			}
-		}
-		topScore, mean := total[a.rankSuspects(total, 0)[0]], 0.0
-		for _, peer := range a.suspects {
-			ratios[peer] = math.Exp(float64(total[peer] - topScore))
-			mean += ratios[peer] / float64(len(a.suspects))
+	a.visitLikelihoods(channels, fold, func(likelihoods []float64) {
+		mean := 0.0
+		for peer, likelihood := range likelihoods {
+			mean += estimates[peer] * likelihood
 		}
 		for _, peer := range a.suspects {
+			otherMean := max(mean-estimates[peer]*likelihoods[peer], minOtherLikelihood) / (1 - estimates[peer])
+			ratio := likelihoods[peer] / otherMean
 			for hypothesis, share := range shares {
 				product := &products[peer][hypothesis]
-				*product *= 1 - share + share*ratios[peer]/mean
+				*product *= 1 - share + share*ratio
 				if *product > maxProduct || *product < 1/maxProduct {
 					evidence[peer][hypothesis] += math.Log(*product)
 					*product = 1
 				}
 			}
 		}
-	}
+	})
 	for _, peer := range a.suspects {
 		for hypothesis, product := range products[peer] {
 			evidence[peer][hypothesis] += math.Log(product)
@@ -72,8 +131,8 @@ func (a *analysis) weighShares(channels [][]broadcast, fold int, shares []float6
 // peers with at least some share is inversely proportional to it, as under Zipf's law.
 func (a *analysis) learnPriors(channels [][]broadcast) (priors [foldCount]scores) {
 	var evidence [foldCount]shareEvidence
-	shares := a.listShareHypotheses()
-	runParallel(foldCount, func(fold int) { evidence[fold] = a.weighShares(channels, fold, shares) })
+	shares, estimates := a.listShareHypotheses(), a.estimateShares(channels)
+	runParallel(foldCount, func(fold int) { evidence[fold] = a.weighShares(channels, fold, shares, estimates) })
 	runParallel(foldCount, func(fold int) {
 		priors[fold] = make(scores, a.peerCount)
 		logWeights := make([]float64, len(shares))

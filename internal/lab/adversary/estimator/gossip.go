@@ -67,22 +67,37 @@ func (a *analysis) addRetryDeadline(total scores, sent *broadcast) {
 	if len(sent.rounds) == 0 {
 		return
 	}
+	if sent.isMerged {
+		a.addWindowDeadlines(total, sent)
+		return
+	}
 	// The unseen attempts of the last burst may lie before or after the seen ones.
 	lastRound := sent.rounds[len(sent.rounds)-1]
-	earliestStart, latestEnd := lastRound-a.burstSpan, a.findBurstStart(sent.rounds)+a.burstSpan
-	unseenScore := float32(unseenBurstScore)
-	if sent.isMerged {
-		earliestStart, latestEnd, unseenScore = a.getWindowStart(lastRound), lastRound, unseenWindowScore
-	}
+	firstRound := a.findBurstStart(sent.rounds)
 	waitMs := a.TreeDuration().Milliseconds() + int64(a.Roster.Parameters.RetryDelayMs) - deadlineToleranceMs
 	roundMs := a.RoundDuration().Milliseconds()
-	previousDeadlineMs := sent.ToMs(a.GetRoundStart(earliestStart)) - (roundMs - waitMs%roundMs)
-	nextDeadlineMs := sent.ToMs(a.GetRoundStart(latestEnd)) + waitMs
+	previousDeadlineMs := sent.ToMs(a.GetRoundStart(lastRound-a.burstSpan)) - (roundMs - waitMs%roundMs)
+	nextDeadlineMs := sent.ToMs(a.GetRoundStart(firstRound+a.burstSpan)) + waitMs
 	a.addByAnnouncement(total, sent, func(announcedMs int64) float32 {
 		if announcedMs < previousDeadlineMs {
 			return contradictionScore
 		}
-		return unseenScore * min(max(float32(announcedMs-nextDeadlineMs)/maxAnnounceDelayMs, 0), 1)
+		return unseenBurstScore * min(max(float32(announcedMs-nextDeadlineMs)/maxAnnounceDelayMs, 0), 1)
+	})
+}
+
+// addWindowDeadlines is addRetryDeadline for windows, each of which is a whole burst. A retry may
+// wait for the sender's other windows, so both deadlines count from a release.
+func (a *analysis) addWindowDeadlines(total scores, sent *broadcast) {
+	getDeadlineMs := func(index int) int64 {
+		return a.getReleaseMs(sent.Message, sent.rounds[index]) + int64(a.Roster.Parameters.RetryDelayMs) - deadlineToleranceMs
+	}
+	last := len(sent.rounds) - 1
+	a.addByAnnouncement(total, sent, func(announcedMs int64) float32 {
+		if last > 0 && announcedMs < getDeadlineMs(last-1) {
+			return contradictionScore
+		}
+		return unseenWindowScore * min(max(float32(announcedMs-getDeadlineMs(last))/maxAnnounceDelayMs, 0), 1)
 	})
 }
 

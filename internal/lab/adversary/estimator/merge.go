@@ -56,7 +56,8 @@ func (body *ciphertext) countCopies() (count int) {
 
 // weighMerge returns how much likelier what colluders saw of a cell is if it carried the message.
 func (g *graph) weighMerge(traced mergeTrace, isMerged bool) float64 {
-	isWindow := traced.copyCount > 1 || len(traced.delays) > 1 || slices.ContainsFunc(traced.delays, func(delay uint8) bool { return delay > 0 })
+	isWindow := traced.copyCount > 1 || len(traced.delays) > 1 ||
+		slices.ContainsFunc(traced.delays, func(delay uint8) bool { return delay > 0 })
 	parameters := g.Roster.Parameters
 	windowShare := 1 / (1 + float64(parameters.MergeWindow)*(1-parameters.GetMergedShare()))
 	switch {

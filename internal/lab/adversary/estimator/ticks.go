@@ -45,9 +45,12 @@ func (view *network) measureTickSpacing(channels [][]broadcast) float64 {
 	}
 	slices.Sort(intervals)
 	median := intervals[len(intervals)/2]
-	intervals = slices.DeleteFunc(intervals, func(interval float64) bool { return math.Abs(interval-median) > maxWaitRoundCount })
+	intervals = slices.DeleteFunc(intervals, func(interval float64) bool {
+		return math.Abs(interval-median) > maxWaitRoundCount
+	})
 	mean := computeWeightedMean(intervals, make([]float64, len(intervals)))
-	return float64(time.Duration(mean*float64(view.RoundDuration())).Round(spacingResolution)) / float64(view.RoundDuration())
+	spacing := time.Duration(mean * float64(view.RoundDuration())).Round(spacingResolution)
+	return float64(spacing) / float64(view.RoundDuration())
 }
 
 // countRetryRounds returns the rounds from the end of a failed window to that of the next one, which ends with release.
@@ -62,7 +65,8 @@ func (view *network) countRetryRounds(release uint64) int {
 // countRetries returns the failed windows that explain a delay, or 0 if none do.
 func (view *network) countRetries(release uint64, lateRoundCount int) int {
 	period := view.countRetryRounds(release)
-	if count := (lateRoundCount + 1) / period; count <= maxRetryCount && lateRoundCount-count*period <= maxWaitRoundCount+count {
+	count := (lateRoundCount + 1) / period
+	if count <= maxRetryCount && lateRoundCount-count*period <= maxWaitRoundCount+count {
 		return count
 	}
 	return 0
@@ -87,8 +91,10 @@ func (view *network) assignTicks(channels [][]broadcast) {
 			if index == 0 {
 				phase = earliest
 			}
-			mayBeRetried := len(timed)-index < minConfirmationCount && view.countRetries(sent.firstRound, int(earliest-phase)) > 0
-			for ; !mayBeRetried && earliest-phase > max(spacing-maxWaitRoundCount/2, maxWaitRoundCount); phase += spacing {
+			mayBeRetried := len(timed)-index < minConfirmationCount &&
+				view.countRetries(sent.firstRound, int(earliest-phase)) > 0
+			minGap := max(spacing-maxWaitRoundCount/2, maxWaitRoundCount)
+			for ; !mayBeRetried && earliest-phase > minGap; phase += spacing {
 				sent.tick.missedRounds = append(sent.tick.missedRounds, uint64(phase+spacing*float64(sent.Sequence)))
 			}
 			sent.tick.lateRoundCount = int(phases[index] - phase)
@@ -102,7 +108,8 @@ func (a *analysis) addFailedWindows(total scores, sent *broadcast) {
 		return
 	}
 	for count := range a.countRetries(sent.firstRound, sent.tick.lateRoundCount) {
-		a.addWindow(total, sent.firstRound-uint64((count+1)*a.countRetryRounds(sent.firstRound)), nil, a.failureLikelihoods)
+		release := sent.firstRound - uint64((count+1)*a.countRetryRounds(sent.firstRound))
+		a.addWindow(total, release, nil, a.failureLikelihoods)
 	}
 }
 

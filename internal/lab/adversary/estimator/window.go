@@ -162,7 +162,8 @@ func (a *analysis) buildLikelihoods(counts mergeCounts, survivalPerUnit float64)
 		for count := 1; count <= a.Roster.Parameters.GetMaxCopyCount(); count++ {
 			probability := a.computeCountProbability(count, min(float64(sum)*survivalPerUnit, tailSuccess))
 			a.countLikelihoods[count] = append(a.countLikelihoods[count], probability)
-			success += probability * tailSuccess * (1 - colluderShare*counts.dropped[count]/max(counts.received[count], 1))
+			dropShare := colluderShare * counts.dropped[count] / max(counts.received[count], 1)
+			success += probability * tailSuccess * (1 - dropShare)
 		}
 		a.successLikelihoods = append(a.successLikelihoods, success)
 		a.failureLikelihoods = append(a.failureLikelihoods, 1-success)

@@ -52,7 +52,8 @@ func averageGains(gains, lengths []float64) checker.Evidence {
 	}
 	mean := gainSum / lengthSum
 	for index, gain := range gains {
-		squareSum += math.Pow(gain-mean*lengths[index], 2)
+		residual := gain - mean*lengths[index]
+		squareSum += residual * residual
 	}
 	round := func(value float64) float64 { return math.Round(value*1e4) / 1e4 }
 	return checker.Evidence{Nats: round(mean), StandardError: round(math.Sqrt(squareSum) / lengthSum)}
