@@ -24,7 +24,7 @@ func (f *fixture) fillQueue(submission outbox.Submission) (count int) {
 }
 
 func TestFeedAndAnonymousBroadcastsShareNoTreeAndNoQueue(t *testing.T) {
-	for _, anonymousCount := range []int{0, 128} {
+	for _, anonymousCount := range []int{0, 64} {
 		f := newFixture(t)
 		for range anonymousCount {
 			f.stage(outbox.Submission{Payload: tip})

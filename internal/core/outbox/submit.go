@@ -13,7 +13,7 @@ import (
 const (
 	// The pending broadcasts are bounded per tree and round, and in total. Each write holds all
 	// of them. Those of public channels have their own bound, which allows 20 a second for 12 s.
-	maxPendingPerTree     = 128
+	maxPendingPerTree     = 64
 	maxPendingCount       = 2048
 	maxPublicPendingCount = 256
 	// A successor always says that a broadcast is final once it has been so for maxFinalAge.
