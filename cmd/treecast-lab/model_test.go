@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"github.com/alecthomas/kong"
+	"github.com/pelletier/go-toml/v2"
 
 	"treecast/internal/lab/model"
+	"treecast/internal/lab/scenario"
 )
 
 // runModelCommand runs a model or plan command line and returns its output.
@@ -47,7 +49,7 @@ func TestModelPrintsJSON(t *testing.T) {
 }
 
 func TestPlanPrintsJSON(t *testing.T) {
-	output, err := runModelCommand(t, "plan --fanout 3,1,1,1,1,2 --fanout 2,2,2 --named 0.03 --linked-named 0.1 --trials 5000 --json")
+	output, err := runModelCommand(t, "plan --fanout 3,1,1,1,1,2 --fanout 2,2,2 --named 0.03 --linked-named 0.1 --p99-s 8 --ingress 2 --batch-sizes 128 --burst-sizes 3 --trials 5000 --json")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,12 +62,34 @@ func TestPlanPrintsJSON(t *testing.T) {
 	}
 }
 
+func TestPlanPrintsParametersThatAScenarioAccepts(t *testing.T) {
+	for fanout, isMerged := range map[string]bool{"1,1,1,1,1,1,1,1,1,3": true, "2,1,1,1,1,1,1,1,1,2": false} {
+		output, err := runModelCommand(t, "plan --trials 1000 --batch-sizes 20 --named 0.02 --p99-s 6 --fanout "+fanout)
+		_, table, hasTable := strings.Cut(output, "[parameters]")
+		if err != nil || !hasTable {
+			t.Fatalf("output is %q and error is %v; expected a table of parameters", output, err)
+		}
+		document := "peers = 2000\nphase = [{duration_s = 1}]\n[parameters]" + table
+		parsed, err := scenario.Parse([]byte(document), scenario.Overrides{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		encoded, err := toml.Marshal(parsed.Parameters)
+		if err != nil || "\n"+string(encoded) != table || (parsed.Parameters.MergeLayer != 0) != isMerged {
+			t.Errorf("the scenario has the parameters %s and the error %v; expected %s", encoded, err, table)
+		}
+		if err := model.CheckAnonymity(parsed.Parameters, 50_000); err != nil {
+			t.Errorf("an operator would refuse the parameters for %s: %v", fanout, err)
+		}
+	}
+}
+
 func TestModelAndPlanPrintText(t *testing.T) {
 	for commandLine, expected := range map[string]string{
-		"model --fanout 4,1 --faulty 0.3":                                         "6.765%",
-		"plan --fanout 3,1,1,1,1,2 --named 0.03 --linked-named 0.1 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
-		"plan --fanout 2,2 --trials 1000":                                         "exceeds an exposure limit",
-		"plan --p99-s 1":                                                          "No shape is within",
+		"model --fanout 4,1 --faulty 0.3": "6.765%",
+		"plan --fanout 3,1,1,1,1,2 --named 0.03 --linked-named 0.1 --p99-s 8 --ingress 2 --batch-sizes 128 --burst-sizes 3 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
+		"plan --fanout 2,2 --trials 1000": "exceeds an exposure limit",
+		"plan --p99-s 1":                  "No shape is within",
 	} {
 		if output, err := runModelCommand(t, commandLine); err != nil || !strings.Contains(output, expected) {
 			t.Errorf("%s: output is %q and error is %v; expected %q", commandLine, output, err, expected)

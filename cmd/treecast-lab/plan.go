@@ -6,31 +6,40 @@ import (
 	"os"
 	"strings"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"treecast/internal/format/shape"
 	"treecast/internal/lab/model"
 )
 
-// planCommand searches shapes, batch sizes and burst sizes.
+// planCommand searches shapes, merges, thinning, batch sizes and burst sizes.
 type planCommand struct {
-	Peers     int     `group:"Conditions" default:"50000" help:"Number of peers."`
-	Adversary float64 `group:"Conditions" default:"0.2" help:"Share of peers that are adversarial."`
-	Offline   float64 `group:"Conditions" default:"0.1" help:"Share of peers that are honest and offline."`
-	Excluded  float64 `group:"Conditions" default:"0.97" help:"Share of offline peers that are left out of relay sampling."`
-	Detected  float64 `group:"Conditions" default:"1" help:"Share of the peers that drop everything that the monitor leaves out. Exposure assumes none."`
-	Revealed  float64 `group:"Conditions" default:"0.5" help:"Share of honest leaves that the adversary locates through gossip."`
-	Rate      float64 `group:"Conditions" default:"200" help:"Broadcasts per second in the network."`
-	Zipf      float64 `group:"Conditions" default:"0.5" help:"Zipf exponent of the senders' rates."`
-	Gossip    float64 `group:"Conditions" default:"1.3" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
-	Uplink    float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
+	Peers       int     `group:"Conditions" default:"50000" help:"Number of peers."`
+	Adversary   float64 `group:"Conditions" default:"0.2" help:"Share of peers that are adversarial."`
+	Offline     float64 `group:"Conditions" default:"0.1" help:"Share of peers that are honest and offline."`
+	Nat         float64 `group:"Conditions" default:"0" help:"Share of honest peers that cannot relay."`
+	HopLoss     float64 `group:"Conditions" default:"0.005" help:"Share of cells that a working relay misses."`
+	PayloadSize int     `group:"Conditions" default:"4096" help:"Mean size of a broadcast, in bytes."`
+	Excluded    float64 `group:"Conditions" default:"0.97" help:"Share of offline peers that are left out of relay sampling."`
+	Detected    float64 `group:"Conditions" default:"1" help:"Share of the peers that drop everything that the monitor leaves out. Exposure assumes none."`
+	Revealed    float64 `group:"Conditions" default:"0.5" help:"Share of honest leaves that the adversary locates through gossip."`
+	Rate        float64 `group:"Conditions" default:"200" help:"Broadcasts per second in the network."`
+	Zipf        float64 `group:"Conditions" default:"0.5" help:"Zipf exponent of the senders' rates."`
+	Gossip      float64 `group:"Conditions" default:"1.3" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
+	Uplink      float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
 
-	CellMbps    float64 `group:"Limits" default:"0.85" help:"Idle cell traffic each way, in Mbit/s."`
-	P99         float64 `group:"Limits" default:"8" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
-	Named       float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
-	LinkedNamed float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`
+	CellMbps      float64 `group:"Limits" default:"0.85" help:"Cell traffic each way at the full pace, in Mbit/s."`
+	QuietMbps     float64 `group:"Limits" default:"0.3" help:"All traffic of a quiet network each way, in Mbit/s."`
+	Ingress       float64 `group:"Limits" default:"1.25" help:"Ingress per payload byte at --rate."`
+	ChannelP90    float64 `group:"Limits" default:"12" name:"channel-p90-s" help:"p90 of seconds from submit to 99% of peers, for a channel's broadcasts."`
+	ChannelLength int     `group:"Limits" default:"32" help:"Length of the channel whose exposure is minimized."`
+	P99           float64 `group:"Limits" default:"5" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
+	Named         float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
+	LinkedNamed   float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`
 
 	Fanout     []string `group:"Search" sep:"none" placeholder:"LIST" help:"Search only this shape, such as 2,1,1,2. Repeatable."`
-	BatchSizes []int    `group:"Search" default:"32,48,64,96,128" help:"Batch sizes to search."`
-	BurstSizes []int    `group:"Search" default:"3" help:"Largest burst sizes to search."`
+	BatchSizes []int    `group:"Search" default:"16,20,24,32,48" help:"Batch sizes to search."`
+	BurstSizes []int    `group:"Search" default:"6" help:"Largest burst sizes to search."`
 	Trials     int      `group:"Search" default:"20000" help:"Monte Carlo trials per estimate."`
 	Seed       uint64   `group:"Search" default:"1" help:"Seed of the Monte Carlo trials."`
 
@@ -46,6 +55,8 @@ func (command *planCommand) writeReport(output io.Writer) error {
 			PeerCount:      command.Peers,
 			AdversaryShare: command.Adversary,
 			OfflineShare:   command.Offline,
+			NatShare:       command.Nat,
+			HopLoss:        command.HopLoss,
 			ExcludedShare:  command.Excluded,
 			DetectedShare:  command.Detected,
 			RevealedShare:  command.Revealed,
@@ -53,15 +64,20 @@ func (command *planCommand) writeReport(output io.Writer) error {
 			ZipfExponent:   command.Zipf,
 			GossipSeconds:  command.Gossip,
 		},
-		MaxCellMbps:         command.CellMbps,
-		UplinkMbps:          command.Uplink,
-		MaxP99Seconds:       command.P99,
-		MaxNamedShare:       command.Named,
-		MaxLinkedNamedShare: command.LinkedNamed,
-		BatchSizes:          command.BatchSizes,
-		BurstSizes:          command.BurstSizes,
-		TrialCount:          command.Trials,
-		Seed:                command.Seed,
+		MaxCellMbps:          command.CellMbps,
+		MaxQuietMbps:         command.QuietMbps,
+		MaxIngressRatio:      command.Ingress,
+		MaxChannelP90Seconds: command.ChannelP90,
+		ChannelLength:        command.ChannelLength,
+		PayloadSize:          command.PayloadSize,
+		UplinkMbps:           command.Uplink,
+		MaxP99Seconds:        command.P99,
+		MaxNamedShare:        command.Named,
+		MaxLinkedNamedShare:  command.LinkedNamed,
+		BatchSizes:           command.BatchSizes,
+		BurstSizes:           command.BurstSizes,
+		TrialCount:           command.Trials,
+		Seed:                 command.Seed,
 	}
 	for _, text := range command.Fanout {
 		fanout, err := shape.ParseFanout(text)
@@ -90,22 +106,31 @@ func (report planReport) String() string {
 		writeRecommendation(&text, report.Recommended)
 	}
 	text.WriteString(strings.Join(report.Reasons, "\n") + "\n")
+	if report.Recommended != nil {
+		table, _ := toml.Marshal(report.Recommended.Parameters) // Numbers always encode.
+		fmt.Fprintf(&text, "\n[parameters]\n%s", table)
+	}
 	return text.String()
 }
 
 func (report planReport) writeRanking(text *strings.Builder) {
-	text.WriteString("Model figures for the best shapes of each family within the latency and bandwidth limits.\n" +
-		"The last four columns are for the selective adversary and no monitor; \"retried\" has three bursts forced to fail.\n\n")
-	fmt.Fprintf(text, "%-21s %-8s %5s %5s %6s %7s %8s %5s %13s %13s %13s %7s\n",
-		"fan-out", "family", "batch", "burst", "Mbit/s", "success", "attempts", "p99 s", "one-shot", "retried", "channel of 32", "longest")
+	text.WriteString("Model figures for the best shapes of each family within the limits on traffic and latency.\n" +
+		"\"merge\" is layer/window/least copies. \"one-shot\" and \"retried\" (three bursts forced to fail) are for the\n" +
+		"selective adversary and no monitor. Channels are slow ones on a timer, under the best dropping policy.\n\n")
+	fmt.Fprintf(text, "%-25s %-8s %7s %8s %5s %5s %6s %5s %13s %13s %13s %7s\n", "fan-out", "family", "merge",
+		"thinning", "batch", "round", "Mbit/s", "p99 s", "one-shot", "retried", "channel of 32", "longest")
 	for _, candidate := range report.Candidates {
 		note := ""
 		if !candidate.MeetsLimits {
 			note = "  exceeds an exposure limit"
 		}
-		fmt.Fprintf(text, "%-21s %-8s %5d %5d %6.2f %6.0f%% %8.1f %5.1f %13s %13s %13s %7d%s\n",
-			candidate.Fanout, candidate.Family, candidate.BatchSize, candidate.MaxBurstSize, candidate.CellMbps,
-			100*candidate.AttemptSuccess, candidate.MeanAttemptCount, candidate.P99Seconds,
+		parameters, merge := candidate.Parameters, "none"
+		if parameters.MergeLayer != 0 {
+			merge = fmt.Sprintf("%d/%d/%d", parameters.MergeLayer, parameters.MergeWindow, parameters.MinCopyCount)
+		}
+		fmt.Fprintf(text, "%-25s %-8s %7s %8d %5d %5d %6.2f %5.1f %13s %13s %13s %7d%s\n",
+			candidate.Fanout, candidate.Family, merge, parameters.ThinningLayer, candidate.BatchSize, parameters.RoundMs,
+			candidate.CellMbps, candidate.P99Seconds,
 			formatEstimate(candidate.NamedByBehavior[model.BehaviorSelective]), formatEstimate(candidate.NamedRetried[2]),
 			formatEstimate(candidate.NamedChannel), candidate.MaxChannelLength, note)
 	}
@@ -120,8 +145,15 @@ func writeRecommendation(text *strings.Builder, candidate *model.Candidate) {
 	if candidate.P99UnfilteredSeconds >= model.MaxLatencySeconds {
 		unfiltered = "above " + unfiltered
 	}
-	fmt.Fprintf(text, "  Latency: p50 %.1f s, p99 %.1f s; p99 %s without a directory\n",
-		candidate.P50Seconds, candidate.P99Seconds, unfiltered)
+	fmt.Fprintf(text, "  Latency: p50 %.1f s, p99 %.1f s; p99 %s without a directory; p90 %.1f s in a channel; "+
+		"p50 %.1f s when quiet\n",
+		candidate.P50Seconds, candidate.P99Seconds, unfiltered, candidate.ChannelP90Seconds, candidate.QuietP50Seconds)
+	fmt.Fprintf(text, "  Traffic: ingress %.3f per payload byte; %.2f Mbit/s when quiet\n",
+		candidate.IngressRatio, candidate.QuietMbps)
+	leak := candidate.Leak
+	fmt.Fprintf(text, "  Bits per broadcast: drops %.3f, chains %.3f, uptime %.3f, a corrupt directory %.3f more; "+
+		"traces name %.3f%%\n",
+		leak.DropBits, leak.ThinningBits, leak.UptimeBits, candidate.DirectoryBits, 100*leak.TraceShare)
 	text.WriteString("  Named, by behavior:")
 	for _, behavior := range model.ListBehaviors() {
 		fmt.Fprintf(text, "  %s %s", behavior, formatEstimate(candidate.NamedByBehavior[behavior]))

@@ -238,6 +238,9 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 	checkNoError(t, f.set("max_channel_length=default"))
 	checkParameters := func(signed *roster.Roster, minDelay time.Duration) {
 		expected := roster.NewDefaultParameters(signed.ActiveCount())
+		if signed.ActiveCount() >= roster.MinAnonymousMemberCount {
+			expected.MaxChannelLength = expected.ComputeChannelLimit(signed.ActiveCount(), signed.RelayCount())
+		}
 		if expected.MaxBroadcastRate = 300; !reflect.DeepEqual(signed.Parameters, expected) {
 			t.Errorf("with %d members the parameters are %+v; expected %+v", signed.ActiveCount(), signed.Parameters, expected)
 		}
@@ -256,12 +259,34 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 }
 
 func TestChannelLengthFallsWhenTheNetworkShrinks(t *testing.T) {
-	network := Network{Overrides: []Override{{"max_channel_length", "24"}}}
-	for memberCount, expected := range map[int]uint32{designMemberCount: 24, roster.MinAnonymousMemberCount: 14} {
-		if parameters, err := network.resolveParameters(memberCount); err != nil || parameters.MaxChannelLength != expected {
+	network := Network{Overrides: []Override{{"max_channel_length", "18"}}}
+	smallLimit := roster.NewDefaultParameters(roster.MinAnonymousMemberCount).MaxChannelLength
+	for memberCount, expected := range map[int]uint32{designMemberCount: 18, roster.MinAnonymousMemberCount: smallLimit} {
+		if parameters, err := network.resolveParameters(memberCount, memberCount); err != nil || parameters.MaxChannelLength != expected {
 			t.Errorf("with %d members max_channel_length is %d, and the error %v; expected %d", memberCount, parameters.MaxChannelLength, err, expected)
 		}
 	}
+}
+
+func TestChannelLengthFallsWithTheShareOfRelays(t *testing.T) {
+	full, err := Network{}.resolveParameters(designMemberCount, designMemberCount)
+	checkNoError(t, err)
+	half, err := Network{}.resolveParameters(designMemberCount, designMemberCount/2)
+	checkNoError(t, err)
+	if half.MaxChannelLength > full.MaxChannelLength/4 {
+		t.Errorf("max_channel_length is %d if half of the members relay, and %d if all do",
+			half.MaxChannelLength, full.MaxChannelLength)
+	}
+}
+
+func TestOverridesOfTheFirstReleaseStayWithinThePromise(t *testing.T) {
+	for _, override := range []Override{{"fanout", "2,1,1,1,1,1,1,1,1,1,1,2"}, {"batch_size", "96"}, {"round_ms", "2800"}} {
+		if err := (Network{Overrides: []Override{override}}).checkAnonymity(); err != nil {
+			t.Errorf("%v: %v", override, err)
+		}
+	}
+	shortSlots := Network{Overrides: []Override{{"batch_size", "96"}, {"slot_ms", "360"}}}
+	checkError(t, shortSlots.checkAnonymity(), "slot_ms is 360")
 }
 
 func TestRefusedParametersChangeNothing(t *testing.T) {
@@ -269,7 +294,7 @@ func TestRefusedParametersChangeNothing(t *testing.T) {
 	for assignment, expected := range map[string]string{
 		"fanout=3,3,3":            "would name the sender of",
 		"retry_delay_ms=500":      "a retry would reveal",
-		"max_channel_length=15":   "above 14 it would break the anonymity promise",
+		"max_channel_length=15":   "it would break the anonymity promise",
 		"parity_fragments=2":      "running nodes cannot apply it",
 		"batch_size=0":            "expected 1 to 1024",
 		"batch_size=1,000":        "expected a number",

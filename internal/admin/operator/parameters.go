@@ -66,7 +66,7 @@ func formatParameters(parameters roster.Parameters) (values []Override) {
 }
 
 // resolveParameters returns the defaults for memberCount with the overrides applied.
-func (network Network) resolveParameters(memberCount int) (roster.Parameters, error) {
+func (network Network) resolveParameters(memberCount, relayCount int) (roster.Parameters, error) {
 	parameters := roster.NewDefaultParameters(memberCount)
 	err := parameters.Override(func() error {
 		for _, override := range network.Overrides {
@@ -82,25 +82,38 @@ func (network Network) resolveParameters(memberCount int) (roster.Parameters, er
 	if err := parameters.Validate(); err != nil {
 		return parameters, err
 	}
+	network.extendSlots(&parameters, memberCount)
 	// An override stays when revocations shrink the network.
-	parameters.MaxChannelLength = min(parameters.MaxChannelLength, getChannelLengthLimit(parameters, memberCount))
+	parameters.MaxChannelLength = min(parameters.MaxChannelLength, getChannelLengthLimit(parameters, memberCount, relayCount))
 	return parameters, nil
+}
+
+// extendSlots makes the slots that are not overridden long enough for an overridden fanout or
+// batch_size, which may date from a release whose default slots were longer.
+func (network Network) extendSlots(parameters *roster.Parameters, memberCount int) {
+	slotMs, branchSlotMs := model.ComputeMinSlots(*parameters, memberCount)
+	if !slices.ContainsFunc(network.Overrides, Override{Name: "slot_ms"}.hasSameName) {
+		parameters.SlotMs = max(parameters.SlotMs, slotMs)
+	}
+	if !slices.ContainsFunc(network.Overrides, Override{Name: "branch_slot_ms"}.hasSameName) {
+		parameters.BranchSlotMs = max(parameters.BranchSlotMs, branchSlotMs)
+	}
 }
 
 // getChannelLengthLimit returns the largest max_channel_length for memberCount. A network
 // that is too small for the promise gets the limit of the smallest one that has it.
-func getChannelLengthLimit(parameters roster.Parameters, memberCount int) uint32 {
+func getChannelLengthLimit(parameters roster.Parameters, memberCount, relayCount int) uint32 {
 	if memberCount < roster.MinAnonymousMemberCount {
 		return roster.NewDefaultParameters(roster.MinAnonymousMemberCount).MaxChannelLength
 	}
-	return parameters.ComputeChannelLimit(memberCount)
+	return parameters.ComputeChannelLimit(memberCount, relayCount)
 }
 
 // checkAnonymity judges the overrides for every size that the network may reach,
 // because they stay while it grows.
 func (network Network) checkAnonymity() error {
 	for _, memberCount := range []int{max(network.MemberCount, designMemberCount), roster.MinAnonymousMemberCount} {
-		parameters, err := network.resolveParameters(memberCount)
+		parameters, err := network.resolveParameters(memberCount, memberCount)
 		if err != nil {
 			return fmt.Errorf("with the defaults for %d members, %w", memberCount, err)
 		}
@@ -156,8 +169,7 @@ func (registry *registry) resolveCurrentParameters() (roster.Parameters, error) 
 	if err != nil {
 		return roster.Parameters{}, err
 	}
-	activeCount, _ := countMembers(members)
-	return registry.resolveParameters(activeCount)
+	return registry.resolveParameters(countMembers(members))
 }
 
 // ListParameters returns the parameters of the next roster, and which are overrides.

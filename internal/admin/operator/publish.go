@@ -139,7 +139,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
 		header := roster.Header{Serial: max(registry.Serial+1, registry.MinSerial), Seed: drawSeed()}
-		if header.Parameters, err = registry.resolveParameters(activeCount); err != nil {
+		if header.Parameters, err = registry.resolveParameters(activeCount, relayCount); err != nil {
 			return err
 		}
 		if newest != nil {

@@ -66,7 +66,7 @@ func (outbox *Outbox) countAffordable(channel Channel, sequence int) int {
 	parameters := outbox.Roster.Parameters
 	spentCount := max(float64(sequence), float64(channel.Exposure)/exposurePerBroadcast)
 	if channel.OutageBits > 0 {
-		leak := parameters.ComputeLeak()
+		leak := parameters.ComputeLeak(1)
 		spentCount += float64(channel.OutageBits) / (leak.DropBits + leak.ThinningBits + leak.UptimeBits)
 	}
 	return int(max(float64(parameters.MaxChannelLength)-math.Ceil(spentCount), 0))

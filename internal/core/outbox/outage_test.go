@@ -34,7 +34,7 @@ func TestChannelPaysForOutagesThatATimerWouldShow(t *testing.T) {
 			f.runUntil(test.submitRound)
 			receipt := f.stage(outbox.Submission{Payload: tip, Channel: "a"})
 			f.store()
-			bits, leak := float64(f.stored.Channels[0].OutageBits), f.Roster.Parameters.ComputeLeak()
+			bits, leak := float64(f.stored.Channels[0].OutageBits), f.Roster.Parameters.ComputeLeak(1)
 			expectedRemaining := 97 - int(math.Ceil(bits/(leak.DropBits+leak.ThinningBits+leak.UptimeBits)))
 			if math.Abs(bits-test.expectedBits) > 0.2 || receipt.Remaining != expectedRemaining {
 				t.Errorf("%s, restart %t: %.1f bits and %d remaining; expected %.1f and %d",

@@ -1,6 +1,9 @@
 package roster
 
-import "math"
+import (
+	"math"
+	"sort"
+)
 
 // Evidence against a sender adds up over a channel. The leak budget sums it in bits per broadcast, for
 // colluders that know every submission time, and gives the longest channel that keeps the promise.
@@ -10,30 +13,51 @@ const (
 	// MaxAnonymousChannelLength is the longest channel for which the promise has been measured.
 	MaxAnonymousChannelLength = 32
 
-	// A fifth of the members collude and a tenth are offline, none of them colluders.
-	honestShare        = 0.8
-	colluderRelayShare = 0.2 / 0.9
-	onlineHonestShare  = 0.7 / honestShare
+	// A fifth of the members collude, and all of those relay. A tenth are offline, none of them colluders.
+	colluderShare     = 0.2
+	honestShare       = 1 - colluderShare
+	onlineHonestShare = 0.7 / honestShare
+	// honestBatchShare of batch_size comes from honest senders, at a low load too.
+	honestBatchShare = 0.6
+)
 
+// These constants are fitted to the exact likelihoods of package model, whose tests compare the
+// two. docs/model.md explains each term.
+const (
+	// fittedShare is the colluders' share of the online relays if every member relays.
+	fittedShare = colluderShare / 0.9
+	// forcedAttemptCount is the windows per broadcast under the best dropping policy.
+	forcedAttemptCount = 1.4
 	// visibleCopyBits is what each root copy reveals if the leaves show whether it was dropped.
+	// A lone copy reveals loneCopyBits, because its loss shows as a failure.
 	visibleCopyBits = 0.3
-	// windowBits, divided by merge_window, is what the failure or success of a window reveals under the
-	// best dropping policy. countBits replaces it if colluders link the count at the merge to the release.
-	windowBits = 0.17
-	countBits  = 1.45
-	// thinningBits is what a chain of colluders to thinning_layer learns from one tree of a broadcast.
-	thinningBits = 0.7
-	// A trace of one root copy names its sender with traceShare, which each layer beyond the
-	// first multiplies by traceDecay.
-	traceShare = 0.06
-	traceDecay = 0.42
+	loneCopyBits    = 1.1
+	// A window's failure or success reveals windowBits, plus fewCopyBits divided by the least number
+	// of copies. The count at a linked merge reveals countBits. All are divided by the window's cells.
+	windowBits  = 0.11
+	fewCopyBits = 0.29
+	countBits   = 1.0
+	// roundBits per copy come from a linked merge whose colluding parents have seen the copies' rounds.
+	roundBits = 0.055
+	// crossingGain weighs a link across one honest relay against a direct one.
+	crossingGain = 1.0
+	// thinningBits is what a chain of colluders to thinning_layer learns from a cell that is a copy,
+	// and delayBits what one to the delay layer learns.
+	thinningBits = 1.1
+	delayBits    = 11
+	// A trace names the sender with traceShare times the probability of a colluder in every layer. Crossing
+	// honest relays raises each layer's by the factor 1 + traceGain / (honest cells per batch)^(1/4).
+	traceShare = 0.45
+	traceGain  = 1.7
 )
 
 // Leak is the evidence against the sender of one broadcast of an anonymous channel.
 type Leak struct {
-	// DropBits comes from first-hop drops and the failures that they make visible.
+	// DropBits comes from first-hop drops, the failures that they make visible, and what colluders
+	// around the merge see of the copies that remain.
 	DropBits float64 `json:"drop_bits"`
-	// ThinningBits comes from colluders that see a tree continue where cover may end.
+	// ThinningBits comes from chains of colluders that see a tree continue where cover may end, or
+	// see the round to which it is delayed.
 	ThinningBits float64 `json:"thinning_bits"`
 	// UptimeBits comes from the members that are offline, if they differ for each broadcast.
 	UptimeBits float64 `json:"uptime_bits"`
@@ -41,21 +65,63 @@ type Leak struct {
 	TraceShare float64 `json:"trace_share"`
 }
 
-// ComputeLeak returns the terms of the leak budget for parameters.
-func (parameters Parameters) ComputeLeak() Leak {
-	layerCount := parameters.Fanout.LayerCount()
-	copyCount := float64(max(parameters.Fanout[0], treesPerBroadcast))
+// budget is a set of parameters among relays of which colluderRelayShare collude.
+type budget struct {
+	Parameters
+	colluderRelayShare float64
+}
+
+// getChainShare returns the probability that each layer from first to last has a colluder under one root copy.
+func (tree budget) getChainShare(first, last int) float64 {
+	share := 1.0
+	for layer := first; layer <= last; layer++ {
+		share *= 1 - math.Pow(1-tree.colluderRelayShare, float64(tree.Fanout.Width(layer)/tree.Fanout[0]))
+	}
+	return share
+}
+
+// getMixSize returns the honest cells of a batch in the smallest network that has the promise.
+func (tree budget) getMixSize() float64 {
+	cellCount := MinAnonymousMemberCount * float64(tree.TreesPerRound) * float64(tree.Fanout[0])
+	return honestBatchShare * min(float64(tree.BatchSize), cellCount/float64(tree.MinPoolSize))
+}
+
+// computeWindowBits returns the DropBits of one window at fittedShare.
+func (tree budget) computeWindowBits() float64 {
+	mergeLayer, leafLayer := int(tree.MergeLayer), tree.Fanout.LayerCount()
+	cellCount := float64(tree.Fanout[0] * int(tree.MergeWindow))
+	outcomeBits := (windowBits + fewCopyBits/float64(tree.Fanout[0]*int(tree.MinCopyCount))) / cellCount
+	// Behind an honest relay, only the other windows of its batch hide this one.
+	crossingFactor := crossingGain * float64(leafLayer-mergeLayer) / (1 + tree.getMixSize()/cellCount)
+	linkedShare := tree.getChainShare(mergeLayer, leafLayer-1) * (1 + crossingFactor)
+	return outcomeBits + linkedShare*(countBits/cellCount+roundBits*tree.GetMergedShare()*cellCount)
+}
+
+// ComputeLeak returns the terms of the leak budget, if relayShare of the members relay. A corrupt
+// directory adds to them, and the outbox charges that to each channel as it happens.
+func (parameters Parameters) ComputeLeak(relayShare float64) Leak {
+	honestRelayShare := max(relayShare-colluderShare, 0) * onlineHonestShare
+	tree := budget{parameters, colluderShare / (colluderShare + honestRelayShare)}
+	copyCount, copyShare := float64(max(tree.Fanout[0], treesPerBroadcast)), 1.0
 	leak := Leak{DropBits: visibleCopyBits * copyCount, UptimeBits: -math.Log2(onlineHonestShare)}
-	if parameters.MergeLayer != 0 {
-		window := float64(parameters.MergeWindow)
-		copyCount = float64(parameters.Fanout[0]) * parameters.GetMergedShare() * window
-		linkedShare := math.Pow(colluderRelayShare, float64(layerCount-int(parameters.MergeLayer)))
-		leak.DropBits = (windowBits + linkedShare*countBits) / window
+	if tree.Fanout[0] == 1 {
+		leak.DropBits = loneCopyBits
 	}
-	if parameters.ThinningLayer != 0 {
-		leak.ThinningBits = thinningBits * copyCount * math.Pow(colluderRelayShare, float64(parameters.ThinningLayer))
+	if tree.MergeLayer != 0 {
+		copyShare = tree.GetMergedShare()
+		copyCount = forcedAttemptCount * copyShare * float64(tree.Fanout[0]*int(tree.MergeWindow))
+		leak.DropBits = forcedAttemptCount * tree.computeWindowBits()
+		leak.ThinningBits = delayBits * copyCount * tree.getChainShare(1, tree.GetDelayLayer())
 	}
-	leak.TraceShare = copyCount * traceShare * math.Pow(traceDecay, float64(layerCount-1))
+	// More colluders drop more copies, and force more attempts.
+	leak.DropBits *= math.Pow(tree.colluderRelayShare/fittedShare, 2)
+	if tree.ThinningLayer != 0 {
+		leak.ThinningBits += thinningBits * copyShare * copyCount * tree.getChainShare(1, int(tree.ThinningLayer))
+	}
+	leak.TraceShare = traceShare * copyCount * tree.colluderRelayShare
+	for layer := 2; layer <= tree.Fanout.LayerCount(); layer++ {
+		leak.TraceShare *= min(tree.getChainShare(layer, layer)*(1+traceGain/math.Pow(tree.getMixSize(), 0.25)), 1)
+	}
 	return leak
 }
 
@@ -66,7 +132,7 @@ func (leak Leak) EstimateNamedShare(length, memberCount int) float64 {
 	count := float64(length)
 	suspectCount := max(honestShare*float64(memberCount)*math.Exp2(-count*leak.UptimeBits), 1)
 	senderScore := math.Sqrt(2 * math.Ln2 * count * (leak.DropBits + leak.ThinningBits))
-	const step = 0.02
+	const step = 0.1
 	share := 0.0
 	for score := -6.0; score < 12; score += step {
 		density := math.Exp(-(score-senderScore)*(score-senderScore)/2) / math.Sqrt(2*math.Pi)
@@ -76,10 +142,9 @@ func (leak Leak) EstimateNamedShare(length, memberCount int) float64 {
 }
 
 // ComputeChannelLimit returns the longest channel within MaxNamedShare, and at least 1.
-func (parameters Parameters) ComputeChannelLimit(memberCount int) uint32 {
-	leak, length := parameters.ComputeLeak(), 1
-	for length < MaxAnonymousChannelLength && leak.EstimateNamedShare(length+1, memberCount) <= MaxNamedShare {
-		length++
-	}
-	return uint32(length)
+func (parameters Parameters) ComputeChannelLimit(memberCount, relayCount int) uint32 {
+	leak := parameters.ComputeLeak(float64(relayCount) / float64(memberCount))
+	return uint32(1 + sort.Search(MaxAnonymousChannelLength-1, func(index int) bool {
+		return leak.EstimateNamedShare(index+2, memberCount) > MaxNamedShare
+	}))
 }

@@ -15,16 +15,16 @@ func TestWithoutEvidenceTheBestGuessIsBlind(t *testing.T) {
 }
 
 func TestChannelLimitFollowsTheSizeAndTheTree(t *testing.T) {
-	for memberCount, minLength := range map[int]uint32{1000: 8, 2000: 8, 10_000: 16, 50_000: 32} {
+	for memberCount, minLength := range map[int]uint32{1000: 8, 2000: 8, 10_000: 16, 50_000: 22} {
 		parameters := roster.NewDefaultParameters(memberCount)
-		leak := parameters.ComputeLeak()
+		leak := parameters.ComputeLeak(1)
 		named := leak.EstimateNamedShare(int(parameters.MaxChannelLength), memberCount)
 		t.Logf("%d members: limit %d, named %.4f, %+v", memberCount, parameters.MaxChannelLength, named, leak)
 		if parameters.MaxChannelLength < minLength || named > roster.MaxNamedShare {
 			t.Errorf("%d members: expected a limit of at least %d within the promise", memberCount, minLength)
 		}
 		parameters.Fanout, parameters.MergeLayer = shape.Fanout{2, 1, 1, 1, 1, 1, 1, 1, 1, 2}, 0
-		if limit := parameters.ComputeChannelLimit(memberCount); limit > 6 {
+		if limit := parameters.ComputeChannelLimit(memberCount, memberCount); limit > 6 {
 			t.Errorf("%d members: the limit without a merge is %d; expected at most 6", memberCount, limit)
 		}
 	}

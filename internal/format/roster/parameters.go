@@ -136,7 +136,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters.Fanout = shape.Fanout{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}
 	parameters.MergeLayer = 8
 	parameters.MergeWindow = 10
-	parameters.MinCopyCount = 3
+	parameters.MinCopyCount = 2
 	parameters.ThinningLayer = 4
 	parameters.QuietSkipCount = 2
 	parameters.BatchSize = 20
@@ -147,7 +147,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters.MaxBurstSize = 6
 	parameters.RetryDelayMs = 3000
 	parameters.AcceptDelayMs = 4000
-	parameters.MaxChannelLength = parameters.ComputeChannelLimit(memberCount)
+	parameters.MaxChannelLength = parameters.ComputeChannelLimit(memberCount, memberCount)
 	return parameters
 }
 

@@ -12,8 +12,24 @@ import (
 // udpOverheadBytes is the size of the IPv4 and UDP headers.
 const udpOverheadBytes = 20 + 8
 
-// slotStepMs is the granularity of the slot lengths that fitSlots chooses.
-const slotStepMs = 50
+const (
+	// stepMs is the granularity of the slots and rounds that the model chooses.
+	stepMs = 10
+	// batchDeviationCount is how far above its mean a batch still leaves within its slot. A larger one
+	// is late only if its path is among the slowest too.
+	batchDeviationCount = 1.5
+
+	// These three are measured in the simulator. pathProbeShare is the monitor's probes per tree,
+	// controlMbps the probes, bitmaps and link upkeep, and gossipOverhead the announcements, headers
+	// and acknowledgments per payload byte.
+	pathProbeShare = 0.06
+	controlMbps    = 0.08
+	gossipOverhead = 0.14
+)
+
+func roundUpToStep(milliseconds float64) uint32 {
+	return stepMs * uint32(math.Ceil(max(0, milliseconds)/stepMs))
+}
 
 // computeCellBits returns the wire size of one cell sent to a relay of layer,
 // including parity datagrams.
@@ -24,36 +40,62 @@ func computeCellBits(parameters roster.Parameters, layer int) float64 {
 	return float64(8 * layout.DatagramCount() * (layout.DatagramSize + udpOverheadBytes))
 }
 
-// ComputeCellMbps returns a peer's mean cell traffic in each direction, in
-// Mbit/s, when every peer is online and relays. Broadcasts replace cover, so it
-// does not depend on the load or on the attempt count.
-func ComputeCellMbps(parameters roster.Parameters) float64 {
-	treeBits := 0.0
+// computeRoundBits returns the cells that one node causes per round, at broadcastRate.
+func (design Design) computeRoundBits(broadcastRate float64) (bits float64) {
+	parameters := design.Parameters
+	treeCount := float64(parameters.TreesPerRound)
+	attemptRate := broadcastRate * design.settle().computeMeanAttemptCount(true) / float64(design.Network.PeerCount)
+	messageShare := min(attemptRate*roster.ToDuration(parameters.RoundMs).Seconds()/treeCount, 1)
 	for layer := 1; layer <= parameters.Fanout.LayerCount(); layer++ {
-		treeBits += float64(parameters.Fanout.Width(layer)) * computeCellBits(parameters, layer)
+		cellCount := treeCount*design.computeWidth(layer, messageShare) + pathProbeShare
+		bits += cellCount * computeCellBits(parameters, layer)
 	}
-	return treeBits / float64(parameters.RoundMs) / 1000
+	return bits
+}
+
+// ComputeCellMbps returns a peer's mean cell traffic in each direction, in Mbit/s, at the
+// network's load and full pace, when every peer is online and relays.
+func (design Design) ComputeCellMbps() float64 {
+	return design.computeRoundBits(design.Network.BroadcastRate) / float64(design.Parameters.RoundMs) / 1000
+}
+
+// ComputeQuietMbps returns all of a peer's traffic in each direction, while the network is quiet.
+func (design Design) ComputeQuietMbps() float64 {
+	intervalMs := design.Parameters.RoundMs * (design.Parameters.QuietSkipCount + 1)
+	return design.computeRoundBits(0)/float64(intervalMs)/1000 + controlMbps
+}
+
+// ComputeIngressRatio returns an honest peer's ingress per payload byte, or 0 without a load.
+// Droppers that the monitor has left out still send their trees, which the others carry.
+func (design Design) ComputeIngressRatio(payloadSize int) float64 {
+	network := design.Network
+	payloadMbps := network.BroadcastRate * float64(8*payloadSize) / 1e6
+	if payloadMbps == 0 {
+		return 0
+	}
+	return 1 + gossipOverhead + (design.ComputeCellMbps()*network.getCrowding()+controlMbps)/payloadMbps
+}
+
+// getCrowding returns the factor by which batches grow once the monitor has left out the droppers.
+func (network Network) getCrowding() float64 {
+	return 1 / (1 - network.AdversaryShare*network.DetectedShare/(1-network.OfflineShare))
 }
 
 // fitSlots returns parameters with the shortest SlotMs and BranchSlotMs in which
-// every relay can forward a batch of batchSize at uplinkMbps before the guard time. Batch
-// sizes are Poisson, so the slots cover the mean plus three standard deviations.
+// a relay can forward a batch of mean batchSize at uplinkMbps before the guard time.
 func fitSlots(parameters roster.Parameters, batchSize, uplinkMbps float64) roster.Parameters {
-	roundUp := func(milliseconds float64) uint32 {
-		return slotStepMs * uint32(math.Ceil(max(0, milliseconds)/slotStepMs))
-	}
 	fanout := parameters.Fanout
-	peakBatchSize := batchSize + 3*math.Sqrt(batchSize)
+	peakBatchSize := batchSize + batchDeviationCount*math.Sqrt(batchSize)
 	computeUploadMs := func(layer int) float64 {
 		return peakBatchSize * computeCellBits(parameters, layer+1) / uplinkMbps / 1000
 	}
 	// Layer 1 forwards the largest cells. The leaves of a one-layer tree forward none.
-	sendMs := roundUp(computeUploadMs(min(1, fanout.LayerCount()-1)))
+	sendMs := roundUpToStep(computeUploadMs(min(1, fanout.LayerCount()-1)))
 	parameters.SlotMs, parameters.BranchSlotMs = parameters.GuardMs+sendMs, 0
 	for layer := 1; layer < fanout.LayerCount(); layer++ {
 		if childCount := float64(fanout.ChildCount(layer)); childCount > 1 {
 			missingMs := childCount*computeUploadMs(layer) - float64(sendMs)
-			parameters.BranchSlotMs = max(parameters.BranchSlotMs, roundUp(missingMs/(childCount-1)))
+			parameters.BranchSlotMs = max(parameters.BranchSlotMs, roundUpToStep(missingMs/(childCount-1)))
 		}
 	}
 	return parameters

@@ -15,19 +15,36 @@ func TestCheckAnonymityAcceptsDefaultsAndNamesEachFlaw(t *testing.T) {
 			t.Errorf("the defaults for %d peers are refused: %v", peerCount, err)
 		}
 	}
-	for expected, edit := range map[string]func(*roster.Parameters){
-		"of channels of length":     func(p *roster.Parameters) { p.Fanout = shape.Fanout{2, 1, 1, 1, 2} },
-		"of channels of length 250": func(p *roster.Parameters) { p.MaxChannelLength = 250 },
-		"first 3 bursts fail":       func(p *roster.Parameters) { p.Fanout, p.MaxChannelLength = shape.Fanout{1, 1, 1, 1, 1, 2}, 1 },
-		"vouches for none":          func(p *roster.Parameters) { p.MaxChannelLength = 1 << 20 },
-		"cover traffic":             func(p *roster.Parameters) { p.TreesPerRound = 64 },
-		"slot_ms is":                func(p *roster.Parameters) { p.BatchSize *= 4 },
-		"min_pool_size is 2":        func(p *roster.Parameters) { p.MinPoolSize = 2 },
+	type parameters = roster.Parameters
+	for _, test := range []struct {
+		expected string
+		edit     func(*parameters)
+	}{
+		{"leak budget permits", func(p *parameters) { p.Fanout = shape.Fanout{2, 1, 1, 1, 2} }},
+		{"leak budget permits", func(p *parameters) { p.MaxChannelLength = 250 }},
+		{"leak budget permits", func(p *parameters) { p.MergeLayer = 0 }},
+		{"leak budget permits", func(p *parameters) { p.MergeLayer = 4 }},
+		{"leak budget permits", func(p *parameters) { p.MergeLayer = 9 }},
+		{"leak budget permits", func(p *parameters) { p.MergeWindow = 4 }},
+		{"leak budget permits", func(p *parameters) { p.MinCopyCount = 5 }},
+		{"leak budget permits", func(p *parameters) { p.ThinningLayer = 2 }},
+		{"leak budget permits", func(p *parameters) { p.BatchSize = 4 }},
+		{"merge_layer is 10", func(p *parameters) { p.MergeLayer = 10 }},
+		{"first 3 bursts fail", func(p *parameters) { p.Fanout, p.MaxChannelLength = shape.Fanout{1, 1, 1, 1, 1, 2}, 1 }},
+		{"cover traffic", func(p *parameters) { p.TreesPerRound = 64 }},
+		{"cover traffic", func(p *parameters) { p.RoundMs, p.ThinningLayer = 50, 0 }},
+		{"slot_ms is", func(p *parameters) { p.BatchSize *= 4 }},
+		{"min_pool_size is 2", func(p *parameters) { p.MinPoolSize = 2 }},
+		{"", func(p *parameters) { p.MergeWindow, p.ThinningLayer, p.QuietSkipCount, p.RoundMs = 16, 0, 7, 1400 }},
 	} {
-		parameters := roster.NewDefaultParameters(50_000)
-		edit(&parameters)
-		if err := CheckAnonymity(parameters, 50_000); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("the error is %v; expected %q", err, expected)
+		edited := roster.NewDefaultParameters(50_000)
+		_ = edited.Override(func() error {
+			test.edit(&edited)
+			return nil
+		})
+		err := CheckAnonymity(edited, 50_000)
+		if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("the error for %+v is %v; expected %q", edited, err, test.expected)
 		}
 	}
 }

@@ -12,6 +12,10 @@ type Network struct {
 	PeerCount      int     `json:"peers"`
 	AdversaryShare float64 `json:"adversary"`
 	OfflineShare   float64 `json:"offline"`
+	// NatShare is the share of honest peers that cannot relay. Adversarial peers all can.
+	NatShare float64 `json:"nat"`
+	// HopLoss is the share of cells that a working relay misses, as late or incomplete.
+	HopLoss float64 `json:"hop_loss"`
 	// ExcludedShare is the share of offline peers that relay pools leave out.
 	ExcludedShare float64 `json:"excluded"`
 	// DetectedShare is the share of adversarial peers that the monitor leaves out once
@@ -35,6 +39,8 @@ func (network Network) Validate() error {
 		limit{"adversary", network.AdversaryShare, 0, 0.9},
 		limit{"offline", network.OfflineShare, 0, 0.9},
 		limit{"adversary plus offline", network.AdversaryShare + network.OfflineShare, 0, 0.9},
+		limit{"nat", network.NatShare, 0, 0.9},
+		limit{"hop-loss", network.HopLoss, 0, 0.5},
 		limit{"excluded", network.ExcludedShare, 0, 1},
 		limit{"detected", network.DetectedShare, 0, 1},
 		limit{"revealed", network.RevealedShare, 0, 1},
@@ -49,20 +55,33 @@ func (network Network) getHonestShare() float64 {
 	return 1 - network.AdversaryShare - network.OfflineShare
 }
 
+// getRelayShare returns the share of all peers that can relay.
+func (network Network) getRelayShare() float64 {
+	return 1 - network.NatShare*(1-network.AdversaryShare)
+}
+
 // relayShares are the probabilities for one sampled relay. They sum to 1.
 type relayShares struct{ honest, adversarial, offline float64 }
 
 func (network Network) getRelayShares() relayShares {
-	sampledShare := 1 - network.OfflineShare*network.ExcludedShare
-	return relayShares{
-		honest:      network.getHonestShare() / sampledShare,
-		adversarial: network.AdversaryShare / sampledShare,
-		offline:     network.OfflineShare * (1 - network.ExcludedShare) / sampledShare,
-	}
+	honestShare := network.getHonestShare() * (1 - network.NatShare)
+	offlineShare := network.OfflineShare * (1 - network.ExcludedShare) * (1 - network.NatShare)
+	sampledShare := honestShare + network.AdversaryShare + offlineShare
+	return relayShares{honestShare / sampledShare, network.AdversaryShare / sampledShare, offlineShare / sampledShare}
 }
 
-// Design is a set of protocol parameters in a network. Every node emits one
-// tree per round. Its methods require a valid Network and valid Parameters.
+// getHopSuccess returns the probability that one relay forwards a cell, when the adversary
+// either drops or relays everything.
+func (network Network) getHopSuccess(adversaryDrops bool) float64 {
+	shares := network.getRelayShares()
+	if adversaryDrops {
+		return shares.honest * (1 - network.HopLoss)
+	}
+	return (1 - shares.offline) * (1 - network.HopLoss)
+}
+
+// Design is a set of protocol parameters in a network.
+// Its methods require a valid Network and valid Parameters.
 type Design struct {
 	Network    Network
 	Parameters roster.Parameters
@@ -84,11 +103,19 @@ func (design Design) settle() Design {
 // ComputeSuccess returns the probability that one attempt is released, when the
 // adversary either drops or relays everything.
 func (design Design) ComputeSuccess(adversaryDrops bool) float64 {
-	shares := design.Network.getRelayShares()
-	if adversaryDrops {
-		return design.Parameters.Fanout.PathProbability(shares.honest)
+	return design.Parameters.Fanout.PathProbability(design.Network.getHopSuccess(adversaryDrops))
+}
+
+// computeWindowSuccess is ComputeSuccess for a window.
+func (design Design) computeWindowSuccess(adversaryDrops bool) (success float64) {
+	parameters, hopSuccess := design.Parameters, design.Network.getHopSuccess(adversaryDrops)
+	stemSuccess := math.Pow(hopSuccess, float64(parameters.MergeLayer-1))
+	tailSuccess := hopSuccess * parameters.Fanout[parameters.MergeLayer:].PathProbability(hopSuccess)
+	minCount, maxCount := int(parameters.MinCopyCount), parameters.GetMaxCopyCount()
+	for count := minCount; count <= maxCount; count++ {
+		success += tailSuccess * computeAtLeastOne(stemSuccess, count*parameters.Fanout[0]) / float64(maxCount-minCount+1)
 	}
-	return design.Parameters.Fanout.PathProbability(1 - shares.offline)
+	return success
 }
 
 // ComputeBurstSize returns the attempts per burst, when the adversary either
@@ -113,7 +140,20 @@ func (design Design) computeMeanAttemptCount(adversaryDrops bool) float64 {
 // addressed to one relay of layer. The adversary subtracts its own cells from a
 // batch, and offline peers send none.
 func (design Design) computeMixSize(layer int) float64 {
-	cellCount := float64(design.Network.PeerCount * design.Parameters.Fanout.Width(layer))
-	batchSize := min(float64(design.Parameters.BatchSize), cellCount/float64(design.Parameters.MinPoolSize))
-	return batchSize * design.Network.getHonestShare()
+	parameters, peerCount := design.Parameters, design.Network.PeerCount
+	treeCount := float64(peerCount * int(parameters.TreesPerRound))
+	plannedCount := treeCount * parameters.GetMeanWidth(layer, peerCount)
+	poolSize := max(plannedCount/float64(parameters.BatchSize), float64(parameters.MinPoolSize))
+	return treeCount * design.computeWidth(layer, 0) / poolSize * design.Network.getHonestShare()
+}
+
+// computeWidth returns the mean cells of one tree in layer, if messageShare of the trees carry a
+// one-shot broadcast. The others are cover, which thins out and whose windows merge.
+func (design Design) computeWidth(layer int, messageShare float64) float64 {
+	parameters := design.Parameters
+	coverShare := parameters.GetCoverShare(layer, design.Network.PeerCount)
+	if parameters.MergeLayer != 0 && layer > int(parameters.MergeLayer) {
+		coverShare *= 1 - parameters.GetMergedShare() + 1/float64(parameters.Fanout[0]*int(parameters.MergeWindow))
+	}
+	return (messageShare + (1-messageShare)*coverShare) * float64(parameters.Fanout.Width(layer))
 }

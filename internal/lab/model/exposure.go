@@ -1,9 +1,6 @@
 package model
 
-import (
-	"math"
-	"math/rand/v2"
-)
+import "math/rand/v2"
 
 // Behavior is the adversary's choice between relaying and dropping.
 type Behavior string
@@ -41,6 +38,8 @@ type Experiment struct {
 	// ForcedBurstCount is the number of initial bursts of every broadcast that are
 	// retried whatever their outcome. They yield evidence like any other.
 	ForcedBurstCount int
+	// IsChannel makes each attempt a window, if the parameters have a merge.
+	IsChannel bool
 	// TrialCount is the number of independent senders.
 	TrialCount int
 	Seed       uint64
@@ -61,13 +60,20 @@ type ChannelSampler struct {
 // NewChannelSampler returns a sampler whose channels are empty. Equal arguments
 // give equal estimates.
 func NewChannelSampler(design Design, experiment Experiment) *ChannelSampler {
-	return &ChannelSampler{
+	sampler := &ChannelSampler{
 		experiment: experiment,
 		burstSize:  design.ComputeBurstSize(experiment.Behavior != BehaviorRelay),
 		tracer:     newTracer(design, rand.New(rand.NewPCG(experiment.Seed, 0))),
 		estimator:  newEstimator(design),
 		channels:   make([]evidence, experiment.TrialCount),
 	}
+	if parameters := design.Parameters; experiment.IsChannel && parameters.MergeLayer != 0 {
+		sampler.burstSize = 1
+		sampler.tracer.mergeLayer = int(parameters.MergeLayer)
+		sampler.tracer.minCopyCount = int(parameters.MinCopyCount)
+		sampler.tracer.maxCopyCount = parameters.GetMaxCopyCount()
+	}
+	return sampler
 }
 
 // AddBroadcasts extends every channel by broadcastCount broadcasts, and returns
@@ -76,18 +82,14 @@ func (sampler *ChannelSampler) AddBroadcasts(broadcastCount int) Estimate {
 	if sampler.experiment.Behavior == BehaviorDrop {
 		return Estimate{Share: sampler.estimator.computeNamedProbability(&evidence{})}
 	}
-	sum, squareSum := 0.0, 0.0
+	var shares mean
 	for index := range sampler.channels {
 		for range broadcastCount {
 			sampler.sampleBroadcast(&sampler.channels[index])
 		}
-		probability := sampler.estimator.computeNamedProbability(&sampler.channels[index])
-		sum += probability
-		squareSum += probability * probability
+		shares.add(sampler.estimator.computeNamedProbability(&sampler.channels[index]))
 	}
-	count := float64(len(sampler.channels))
-	mean := sum / count
-	return Estimate{Share: mean, Margin: 1.96 * math.Sqrt(max(0, squareSum/count-mean*mean)/count)}
+	return shares.getEstimate()
 }
 
 // sampleBroadcast sends whole bursts until one of them is released.

@@ -44,28 +44,49 @@ type latencyModel struct {
 	burstRounds  int // Interval between the starts of two bursts.
 	roundSeconds float64
 	fixedSeconds float64
-	// serviceSeconds is the mean time for which one broadcast occupies its
-	// sender, which emits one tree per round.
+	// serviceSeconds is the mean time for which one broadcast occupies its sender.
 	serviceSeconds float64
 	senders        []senderGroup
 }
 
-func newLatencyModel(design Design, adversaryDrops bool) latencyModel {
+// Traffic is the kind of broadcast whose latency is asked for.
+type Traffic int
+
+// The kinds of traffic. Without a merge, a channel's broadcasts travel like one-shot ones.
+const (
+	TrafficOneShot Traffic = iota
+	TrafficChannel
+	// TrafficQuiet is a one-shot broadcast in a quiet network.
+	TrafficQuiet
+)
+
+func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latencyModel {
 	if adversaryDrops {
 		design = design.settle()
 	}
+	parameters := design.Parameters
 	model := latencyModel{
 		success:      design.ComputeSuccess(adversaryDrops),
 		burstSize:    design.ComputeBurstSize(adversaryDrops),
-		roundSeconds: roster.ToDuration(design.Parameters.RoundMs).Seconds(),
-		senders:      groupSenders(design.Network),
+		roundSeconds: roster.ToDuration(parameters.RoundMs).Seconds(),
 	}
-	treeSeconds := schedule.NewTimetable(design.Parameters).TreeDuration().Seconds()
-	retrySeconds := treeSeconds + roster.ToDuration(design.Parameters.RetryDelayMs).Seconds()
+	if traffic == TrafficQuiet {
+		model.roundSeconds *= float64(parameters.QuietSkipCount + 1)
+		design.Network.BroadcastRate = 0
+	}
+	releaseSeconds := schedule.NewTimetable(parameters).TreeDuration().Seconds()
+	treeCount := design.computeMeanAttemptCount(adversaryDrops)
+	if traffic == TrafficChannel && parameters.MergeLayer != 0 {
+		model.success, model.burstSize = design.computeWindowSuccess(adversaryDrops), 1
+		releaseSeconds += float64(parameters.MergeWindow-1) * model.roundSeconds
+		treeCount = parameters.GetMergedShare() * float64(parameters.MergeWindow) / model.success
+	}
+	retrySeconds := releaseSeconds + roster.ToDuration(parameters.RetryDelayMs).Seconds()
 	// A decision that falls on the start of a round is assumed to miss that round.
 	model.burstRounds = model.burstSize + int(retrySeconds/model.roundSeconds+1e-9)
-	model.fixedSeconds = treeSeconds + design.Network.GossipSeconds
-	model.serviceSeconds = model.roundSeconds * design.computeMeanAttemptCount(adversaryDrops)
+	model.fixedSeconds = releaseSeconds + design.Network.GossipSeconds
+	model.serviceSeconds = model.roundSeconds * treeCount / float64(parameters.TreesPerRound)
+	model.senders = groupSenders(design.Network)
 	return model
 }
 
@@ -102,8 +123,8 @@ func (model latencyModel) computeWaitTail(seconds float64) float64 {
 // ComputeLatencyQuantile returns a quantile, such as 0.99, of the seconds from
 // submit to delivery at 99% of peers, when the adversary either drops or relays
 // everything. It returns MaxLatencySeconds if the quantile is not below that.
-func (design Design) ComputeLatencyQuantile(quantile float64, adversaryDrops bool) float64 {
-	model := newLatencyModel(design, adversaryDrops)
+func (design Design) ComputeLatencyQuantile(quantile float64, traffic Traffic, adversaryDrops bool) float64 {
+	model := newLatencyModel(design, traffic, adversaryDrops)
 	low, high := 0.0, float64(MaxLatencySeconds)
 	for high-low > 0.01 {
 		if middle := (low + high) / 2; model.computeTail(middle) > 1-quantile {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 )
 
@@ -18,31 +19,47 @@ func TestLatencyFollowsBurstSchedule(t *testing.T) {
 	// round is 0.5 s.
 	for attempt, round := range []float64{0, 1, 2, 10, 11, 12, 20} {
 		quantile := 1 - math.Pow(failure, float64(attempt))*(1+failure)/2
-		checkClose(t, "latency", design.ComputeLatencyQuantile(quantile, true), round+6, 0.02)
+		checkClose(t, "latency", design.ComputeLatencyQuantile(quantile, TrafficOneShot, true), round+6, 0.02)
 	}
 }
 
 func TestSaturatedSendersCountAsLate(t *testing.T) {
 	design := newTestDesign(shape.Fanout{3, 1}, 3)
 	design.Network.BroadcastRate, design.Network.ZipfExponent = 200, 1
-	checkClose(t, "p99", design.ComputeLatencyQuantile(0.99, true), MaxLatencySeconds, 0)
+	checkClose(t, "p99", design.ComputeLatencyQuantile(0.99, TrafficOneShot, true), MaxLatencySeconds, 0)
+}
+
+func TestWindowAndQuietPaceAddTheirRounds(t *testing.T) {
+	design := newPromisedDesign(roster.NewDefaultParameters(50_000), 50_000)
+	design.Network.BroadcastRate, design.Network.HopLoss, design.Network.ExcludedShare = 0, 0, 1
+	parameters := design.Parameters
+	roundSeconds := roster.ToDuration(parameters.RoundMs).Seconds()
+	median := design.ComputeLatencyQuantile(0.5, TrafficOneShot, false)
+	checkClose(t, "median in a channel", design.ComputeLatencyQuantile(0.5, TrafficChannel, false),
+		median+float64(parameters.MergeWindow-1)*roundSeconds, 0.02)
+	checkClose(t, "median when quiet", design.ComputeLatencyQuantile(0.5, TrafficQuiet, false),
+		median+float64(parameters.QuietSkipCount)*roundSeconds/2, 0.02)
 }
 
 func TestCellTrafficAndSlots(t *testing.T) {
-	parameters := newTestDesign(shape.Fanout{3, 1, 1, 1, 1, 2}, 1).Parameters
-	// 21 cells of about 4.85 kB, each as 5 datagrams with a quarter of the cell.
-	checkClose(t, "cell Mbit/s", ComputeCellMbps(parameters), 21*5*(4850/4+62)*8/1e6, 0.03)
-	// 128 + 3√128 cells of 53 kbit take 426 ms at 20 Mbit/s; twice as many leaf cells take 790 ms.
-	if fitted := fitSlots(parameters, 128, 20); fitted.SlotMs != 600 || fitted.BranchSlotMs != 350 {
-		t.Errorf("slots are %d and %d ms; expected 600 and 350", fitted.SlotMs, fitted.BranchSlotMs)
+	design := newTestDesign(shape.Fanout{3, 1, 1, 1, 1, 2}, 1)
+	// A cell of about 4.85 kB travels as 5 datagrams with a quarter of it each.
+	const cellMbits = 5 * (4850/4 + 62) * 8 / 1e6
+	checkClose(t, "cell Mbit/s", design.ComputeCellMbps(), (21+6*pathProbeShare)*cellMbits, 0.03)
+	// 128 + 1.5√128 cells of 53 kbit take under 380 ms at 20 Mbit/s; twice as many leaf cells take under 720 ms.
+	if fitted := fitSlots(design.Parameters, 128, 20); fitted.SlotMs != 530 || fitted.BranchSlotMs != 340 {
+		t.Errorf("slots are %d and %d ms; expected 530 and 340", fitted.SlotMs, fitted.BranchSlotMs)
 	}
+	design.Parameters.ThinningLayer = 3
+	checkClose(t, "thinned cell Mbit/s", design.ComputeCellMbps(), (9+1.5+0.75+0.75+6*pathProbeShare)*cellMbits, 0.03)
 }
 
 func newTestRequest() Request {
 	return Request{
-		Network:     newTestDesign(nil, 1).Network,
-		MaxCellMbps: 0.6, UplinkMbps: 20, MaxP99Seconds: 30, MaxNamedShare: 0.1, MaxLinkedNamedShare: 0.3,
-		BatchSizes: []int{128, 32}, BurstSizes: []int{2, 4}, TrialCount: 2000, Seed: 1,
+		Network: newPromisedDesign(roster.Parameters{}, 50_000).Network, PayloadSize: 4096, UplinkMbps: 20,
+		MaxCellMbps: 0.85, MaxQuietMbps: 0.3, MaxIngressRatio: 1.25, MaxP99Seconds: 5, MaxChannelP90Seconds: 12,
+		ChannelLength: 32, MaxNamedShare: 0.1, MaxLinkedNamedShare: 0.3,
+		BatchSizes: []int{20}, BurstSizes: []int{4}, TrialCount: 1000, Seed: 1,
 	}
 }
 
@@ -58,14 +75,16 @@ func mustSearchPlan(t *testing.T, request Request) Plan {
 func TestSearchPlanRanksWithinLimits(t *testing.T) {
 	request := newTestRequest()
 	plan := mustSearchPlan(t, request)
-	if plan.Recommended == nil || plan.Recommended.Family == FamilyLinear || !plan.Recommended.MeetsLimits {
-		t.Fatalf("recommendation is %+v; expected a branching tree within the limits", plan.Recommended)
+	if plan.Recommended == nil || plan.Recommended.Family != FamilyMerged || !plan.Recommended.MeetsLimits {
+		t.Fatalf("recommendation is %+v; expected a merging tree within the limits", plan.Recommended)
 	}
 	for index, candidate := range plan.Candidates {
-		if candidate.CellMbps > request.MaxCellMbps || candidate.P99Seconds > request.MaxP99Seconds+0.01 {
+		if candidate.CellMbps > request.MaxCellMbps || candidate.P99Seconds > request.MaxP99Seconds+0.01 ||
+			candidate.QuietMbps > request.MaxQuietMbps || candidate.IngressRatio > request.MaxIngressRatio ||
+			candidate.ChannelP90Seconds > request.MaxChannelP90Seconds+0.01 {
 			t.Errorf("candidate %+v exceeds the bandwidth or latency limit", candidate)
 		}
-		if index > 0 && candidate.NamedChannel.Share < plan.Candidates[index-1].NamedChannel.Share {
+		if index > 0 && candidate.MaxChannelLength > plan.Candidates[index-1].MaxChannelLength {
 			t.Errorf("candidate %d has less exposure than its predecessor", index)
 		}
 	}
@@ -77,6 +96,7 @@ func TestSearchPlanRanksWithinLimits(t *testing.T) {
 func TestSearchPlanSaysWhenLinearPathsWin(t *testing.T) {
 	request := newTestRequest()
 	request.MaxCellMbps, request.MaxNamedShare, request.MaxLinkedNamedShare = 1, 0.5, 0.9
+	request.ChannelLength, request.MaxP99Seconds = 1, 30
 	request.Fanouts = []shape.Fanout{{2, 2, 2}, {4, 1, 1, 1}}
 	plan := mustSearchPlan(t, request)
 	if plan.Recommended.Fanout.String() != "2,2,2" || !strings.Contains(plan.Reasons[1], "Linear paths do better: with 4,1,1,1") {
@@ -86,9 +106,29 @@ func TestSearchPlanSaysWhenLinearPathsWin(t *testing.T) {
 
 func TestSearchPlanReportsInfeasibleLimits(t *testing.T) {
 	request := newTestRequest()
-	request.MaxP99Seconds = 2
-	if plan := mustSearchPlan(t, request); plan.Recommended != nil || !strings.HasPrefix(plan.Reasons[0], "No shape") {
-		t.Errorf("plan is %+v; expected no shape", plan)
+	request.MaxP99Seconds = 1.5
+	plan := mustSearchPlan(t, request)
+	if plan.Recommended != nil || !strings.HasPrefix(plan.Reasons[0], "No shape") || plan.BindingConstraint != "p99-s" {
+		t.Errorf("plan is %+v; expected no shape because of p99-s", plan)
+	}
+}
+
+func TestSearchPlanNamesTheBindingConstraint(t *testing.T) {
+	request := newTestRequest()
+	request.Fanouts = []shape.Fanout{{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}}
+	request.MaxCellMbps, request.MaxQuietMbps, request.MaxIngressRatio, request.MaxP99Seconds = 100, 100, 100, 100
+	request.MaxChannelP90Seconds = 120
+	if plan := mustSearchPlan(t, request); plan.BindingConstraint != "" {
+		t.Errorf("%s binds; expected no constraint", plan.BindingConstraint)
+	}
+	// The window is as long as the channel's latency permits, in rounds as short as the traffic permits.
+	request.MaxIngressRatio, request.MaxChannelP90Seconds = 1.25, 9
+	if plan := mustSearchPlan(t, request); plan.BindingConstraint != "ingress" {
+		t.Errorf("the binding constraint is %q; expected ingress", plan.BindingConstraint)
+	}
+	request.MaxIngressRatio, request.MaxChannelP90Seconds, request.MaxQuietMbps = 100, 4.5, 0.3
+	if plan := mustSearchPlan(t, request); plan.BindingConstraint != "channel-p90-s" {
+		t.Errorf("the binding constraint is %q; expected channel-p90-s", plan.BindingConstraint)
 	}
 }
 
@@ -98,7 +138,7 @@ func TestSearchPlanRejectsInvalidRequests(t *testing.T) {
 		"adversary plus offline is 1.1": func(request *Request) { request.Network.OfflineShare = 0.9 },
 		"a burst size is 0":             func(request *Request) { request.BurstSizes = []int{0} },
 		"at least one of each":          func(request *Request) { request.BatchSizes = nil },
-		"more than 10000 shapes":        func(request *Request) { request.MaxCellMbps = 100 },
+		"channel-length is 33":          func(request *Request) { request.ChannelLength = 33 },
 		"below each first hop":          func(request *Request) { request.Fanouts = []shape.Fanout{{2, 30, 30}} },
 	} {
 		request := newTestRequest()

@@ -2,10 +2,10 @@ package model
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 
 	"treecast/internal/core/outbox"
@@ -15,186 +15,145 @@ import (
 
 // Bounds of the search space.
 const (
-	maxSearchLayerCount = 12
-	maxSenderChildCount = 8
-	maxRelayChildCount  = 3
-	maxShapeCount       = 10_000
-	// screenedPerFamily is the number of shapes per family whose exposure is sampled.
-	screenedPerFamily = 12
+	maxSearchLayerCount = 13
+	maxSenderChildCount = 6
+	maxLeafCount        = 4
+	maxCompleteWidth    = 256
+	// maxTailLength is the most layers after a merge.
+	maxTailLength     = 4
+	maxQuietSkipCount = 7
+	// maxLeafLoss is the share of attempts whose leaves may all collude.
+	maxLeafLoss = 0.02
+	maxRoundMs  = 60_000
+	minRoundMs  = 50
 )
 
-// RankingChannelLength is the length of the channel whose exposure ranks the
-// candidates. It predicts both one-shot exposure and the longest safe channel.
-const RankingChannelLength = 32
+var (
+	searchedWindows        = []uint32{6, 8, 10, 12, 14, 16, 20}
+	searchedCopyCounts     = []uint32{1, 2, 3}
+	searchedThinningLayers = []uint32{0, 3, 4, 5}
+)
 
-// Request holds the conditions, limits and search space of a plan.
-type Request struct {
-	Network Network `json:"network"`
-	// MaxCellMbps limits the idle cell traffic in each direction.
-	MaxCellMbps float64 `json:"cell_mbps"`
-	// UplinkMbps is the upload rate of the slowest relay.
-	UplinkMbps float64 `json:"uplink_mbps"`
-	// MaxP99Seconds limits the p99 latency when the adversary drops everything.
-	MaxP99Seconds float64 `json:"p99_s"`
-	// MaxNamedShare limits the exposure of one-shot broadcasts.
-	MaxNamedShare float64 `json:"named"`
-	// MaxLinkedNamedShare limits the exposure of retried broadcasts and of channels.
-	MaxLinkedNamedShare float64 `json:"linked_named"`
-	// Fanouts are the shapes to search. If empty, all within MaxCellMbps are.
-	Fanouts    []shape.Fanout `json:"fanouts,omitempty"`
-	BatchSizes []int          `json:"batch_sizes"`
-	BurstSizes []int          `json:"burst_sizes"`
-	// TrialCount is the number of senders behind each reported estimate.
-	TrialCount int    `json:"trials"`
-	Seed       uint64 `json:"seed"`
+// listFanouts returns complete trees, and paths from the sender that may branch at their last relay.
+func listFanouts() (fanouts []shape.Fanout) {
+	for layerCount := 2; layerCount <= maxSearchLayerCount; layerCount++ {
+		for childCount := 2; childCount <= maxSenderChildCount; childCount++ {
+			if math.Pow(float64(childCount), float64(layerCount)) <= maxCompleteWidth {
+				fanouts = append(fanouts, slices.Repeat(shape.Fanout{childCount}, layerCount))
+			}
+		}
+		for pathCount := 1; layerCount > 2 && pathCount <= maxSenderChildCount; pathCount++ {
+			for leafCount := 1; leafCount <= maxLeafCount; leafCount++ {
+				stem := slices.Repeat(shape.Fanout{1}, layerCount-2)
+				fanouts = append(fanouts, slices.Concat(shape.Fanout{pathCount}, stem, shape.Fanout{leafCount}))
+			}
+		}
+	}
+	return fanouts
 }
 
-func (request Request) validate() error {
-	if len(request.BatchSizes) == 0 || len(request.BurstSizes) == 0 {
-		return fmt.Errorf("batch-sizes is %v and burst-sizes is %v; expected at least one of each",
-			request.BatchSizes, request.BurstSizes)
-	}
-	for _, fanout := range request.Fanouts {
-		parameters := newPlainParameters(request.Network.PeerCount)
-		parameters.Fanout = fanout
-		if err := parameters.Validate(); err != nil {
-			return err
+// listMerges returns the valid variants of parameters, with and without a merge.
+func listMerges(parameters roster.Parameters) []roster.Parameters {
+	variants, layerCount := []roster.Parameters{parameters}, uint32(parameters.Fanout.LayerCount())
+	// A window sends several copies by itself, so further root copies would only add traffic.
+	for tailLength := uint32(1); tailLength <= min(maxTailLength, layerCount-1) && parameters.Fanout[0] == 1; tailLength++ {
+		parameters.MergeLayer = layerCount - tailLength
+		for _, parameters.MergeWindow = range searchedWindows {
+			for _, parameters.MinCopyCount = range searchedCopyCounts {
+				variants = append(variants, parameters)
+			}
 		}
 	}
-	limits := []limit{
-		{"cell-mbps", request.MaxCellMbps, 0.01, 1000},
-		{"uplink-mbps", request.UplinkMbps, 1, 100_000},
-		{"p99-s", request.MaxP99Seconds, 1, MaxLatencySeconds},
-		{"named", request.MaxNamedShare, 0, 1},
-		{"linked-named", request.MaxLinkedNamedShare, 0, 1},
-		{"trials", float64(request.TrialCount), 1000, 1_000_000},
-	}
-	for _, size := range request.BatchSizes {
-		limits = append(limits, limit{"a batch size", float64(size), 1, 1024})
-	}
-	for _, size := range request.BurstSizes {
-		limits = append(limits, limit{"a burst size", float64(size), 1, 16})
-	}
-	return cmp.Or(request.Network.Validate(), checkLimits(limits...))
+	return slices.DeleteFunc(variants, func(variant roster.Parameters) bool { return variant.Validate() != nil })
 }
 
-// listFanouts returns the shapes whose cell traffic is within the limit.
-func (request Request) listFanouts() ([]shape.Fanout, error) {
-	parameters := newPlainParameters(request.Network.PeerCount)
-	var fanouts []shape.Fanout
-	addIfAffordable := func(fanout shape.Fanout) {
-		parameters.Fanout = fanout
-		if ComputeCellMbps(parameters) <= request.MaxCellMbps {
-			fanouts = append(fanouts, fanout)
-		}
-	}
-	if len(request.Fanouts) > 0 {
-		for _, fanout := range request.Fanouts {
-			addIfAffordable(fanout)
-		}
-		return fanouts, nil
-	}
-	for childCount := 1; childCount <= maxSenderChildCount; childCount++ {
-		addIfAffordable(shape.Fanout{childCount})
-	}
-	// A further layer only adds traffic, so extending affordable shapes finds all.
-	for index := 0; index < len(fanouts) && len(fanouts[index]) < maxSearchLayerCount; index++ {
-		if len(fanouts) > maxShapeCount {
-			return nil, fmt.Errorf("cell-mbps %v allows more than %d shapes; lower it or list shapes with --fanout",
-				request.MaxCellMbps, maxShapeCount)
-		}
-		for childCount := 1; childCount <= maxRelayChildCount; childCount++ {
-			addIfAffordable(append(slices.Clone(fanouts[index]), childCount))
-		}
-	}
-	return fanouts, nil
-}
-
-// newDesign returns the design whose bursts have at most burstSize attempts.
-func (request Request) newDesign(fanout shape.Fanout, batchSize, burstSize int) Design {
-	parameters := newPlainParameters(request.Network.PeerCount)
-	parameters.Fanout, parameters.BatchSize, parameters.MaxBurstSize = fanout, uint32(batchSize), uint32(burstSize)
-	// Excluded droppers still send cells, which the other relays have to carry.
-	network := request.Network
-	mixedCount := float64(batchSize) / (1 - network.AdversaryShare*network.DetectedShare/(1-network.OfflineShare))
-	return Design{Network: network, Parameters: fitSlots(parameters, mixedCount, request.UplinkMbps), BurstFailureTarget: outbox.TargetBurstFailure}
-}
-
-// findDesigns returns, for each burst size, the design with the largest batch
-// that meets the latency limit. A larger batch always hides more.
-func (request Request) findDesigns(fanout shape.Fanout) []Design {
+// listDesigns returns the variants of fanout whose slots are fitted, but not yet their rounds.
+func (request Request) listDesigns(fanout shape.Fanout) (designs []Design) {
 	// A leaf can tell a broadcast from a probe, so the monitor never detects its drops.
-	leafCount := float64(fanout.Width(fanout.LayerCount()))
-	if request.Network.DetectedShare > 0 && math.Pow(request.Network.getRelayShares().adversarial, leafCount) > outbox.TargetBurstFailure {
+	leafLoss := math.Pow(request.Network.getRelayShares().adversarial, float64(fanout.Width(fanout.LayerCount())))
+	if request.Network.DetectedShare > 0 && leafLoss > maxLeafLoss {
 		return nil
 	}
-	var designs []Design
-	batchSizes := slices.Sorted(slices.Values(request.BatchSizes))
-	for _, burstSize := range request.BurstSizes {
-		for _, batchSize := range slices.Backward(batchSizes) {
-			design := request.newDesign(fanout, batchSize, burstSize)
-			if newLatencyModel(design, true).computeTail(request.MaxP99Seconds) <= 0.01 {
-				designs = append(designs, design)
-				break
+	parameters := roster.NewDefaultParameters(max(request.Network.PeerCount, roster.MinAnonymousMemberCount))
+	parameters.Fanout, parameters.MergeLayer = fanout, 0
+	for _, parameters.ThinningLayer = range searchedThinningLayers {
+		for _, batchSize := range request.BatchSizes {
+			for _, burstSize := range request.BurstSizes {
+				parameters.BatchSize, parameters.MaxBurstSize = uint32(batchSize), uint32(burstSize)
+				fitted := fitSlots(parameters, request.Network.getCrowding()*float64(batchSize), request.UplinkMbps)
+				for _, variant := range listMerges(fitted) {
+					designs = append(designs, Design{request.Network, variant, outbox.TargetBurstFailure})
+				}
 			}
 		}
 	}
 	return designs
 }
 
-// Screening is a design that meets the latency and bandwidth limits, with a
-// coarse estimate of its exposure over RankingChannelLength broadcasts.
-type Screening struct {
-	Design  Design
-	Channel Estimate
+// fitRounds gives design the shortest rounds, and the fewest skipped ones, within the limits on
+// traffic. If none are, the longest remain.
+func (request Request) fitRounds(design Design) Design {
+	stepCount := searchFirst(minRoundMs/stepMs, maxRoundMs/stepMs, func(stepCount int) bool {
+		design.Parameters.RoundMs, design.Parameters.QuietSkipCount = uint32(stepCount*stepMs), maxQuietSkipCount
+		return design.ComputeCellMbps() <= request.MaxCellMbps && design.ComputeQuietMbps() <= request.MaxQuietMbps &&
+			design.ComputeIngressRatio(request.PayloadSize) <= request.MaxIngressRatio
+	})
+	design.Parameters.RoundMs = uint32(stepCount * stepMs)
+	skipCount := searchFirst(0, maxQuietSkipCount, func(skipCount int) bool {
+		design.Parameters.QuietSkipCount = uint32(skipCount)
+		return design.ComputeQuietMbps() <= request.MaxQuietMbps
+	})
+	design.Parameters.QuietSkipCount = uint32(skipCount)
+	return design
 }
 
-// ScreenDesigns returns one design for each of the most promising shapes that can meet
-// the latency and bandwidth limits, in order of increasing exposure.
-func ScreenDesigns(request Request) ([]Screening, error) {
-	if err := request.validate(); err != nil {
-		return nil, err
-	}
-	fanouts, err := request.listFanouts()
-	if err != nil {
-		return nil, err
-	}
-	experiment := Experiment{Behavior: BehaviorSelective, TrialCount: request.TrialCount / 10, Seed: request.Seed}
-	screenings := mapInParallel(request.selectFanouts(fanouts), func(fanout shape.Fanout) Screening {
-		best := Screening{Channel: Estimate{Share: math.Inf(1)}}
-		for _, design := range request.findDesigns(fanout) {
-			estimate := NewChannelSampler(design, experiment).AddBroadcasts(RankingChannelLength)
-			if estimate.Share < best.Channel.Share {
-				best = Screening{design, estimate}
-			}
-		}
-		return best
-	})
-	screenings = slices.DeleteFunc(screenings, func(screening Screening) bool { return math.IsInf(screening.Channel.Share, 1) })
-	slices.SortStableFunc(screenings, func(a, b Screening) int { return cmp.Compare(a.Channel.Share, b.Channel.Share) })
-	return screenings, nil
+// searchFirst returns the least value from low to high that isEnough accepts, or high.
+func searchFirst(low, high int, isEnough func(int) bool) int {
+	return low + sort.Search(high-low, func(offset int) bool { return isEnough(low + offset) })
 }
 
-// selectFanouts keeps the feasible shapes of each family on which colluders are least
-// likely to hold every layer, counting the attempts that dropping forces.
-func (request Request) selectFanouts(fanouts []shape.Fanout) []shape.Fanout {
-	if len(request.Fanouts) > 0 {
-		return fanouts
+// screening is a design with its exposure by the leak budget.
+type screening struct {
+	design Design
+	// namedShare is that of a channel of Request.ChannelLength.
+	namedShare float64
+}
+
+// screenDesigns returns every design, in order of increasing exposure.
+func (request Request) screenDesigns() []screening {
+	fanouts, network := request.Fanouts, request.Network
+	if len(fanouts) == 0 {
+		fanouts = listFanouts()
 	}
-	shares := request.Network.getRelayShares()
-	computeBound := func(fanout shape.Fanout) float64 {
-		return computeSharedCiphertextFailure(fanout, shares.adversarial) / fanout.PathProbability(shares.honest)
-	}
-	slices.SortStableFunc(fanouts, func(a, b shape.Fanout) int { return cmp.Compare(computeBound(a), computeBound(b)) })
-	countByFamily := map[Family]int{}
-	return slices.DeleteFunc(fanouts, func(fanout shape.Fanout) bool {
-		family := GetFamily(fanout)
-		if countByFamily[family] == screenedPerFamily || len(request.findDesigns(fanout)) == 0 {
-			return true
+	screenings := slices.Concat(mapInParallel(fanouts, func(fanout shape.Fanout) (screenings []screening) {
+		for _, design := range request.listDesigns(fanout) {
+			leak := design.Parameters.ComputeLeak(network.getRelayShare())
+			// Unlike their sum, the two terms still rank designs that name nearly every sender.
+			traceShare := leak.TraceShare * float64(request.ChannelLength)
+			leak.TraceShare = 0
+			screenings = append(screenings, screening{design, leak.EstimateNamedShare(request.ChannelLength, network.PeerCount) + traceShare})
 		}
-		countByFamily[family]++
-		return false
-	})
+		return screenings
+	})...)
+	slices.SortStableFunc(screenings, func(a, b screening) int { return cmp.Compare(a.namedShare, b.namedShare) })
+	return screenings
+}
+
+// findBest returns the first count screenings of family that meet the limits on traffic and
+// latency, one for each fanout, with fitted rounds.
+func (request Request) findBest(screenings []screening, family Family, count int) (found []screening) {
+	for _, next := range screenings {
+		hasSameFanout := func(other screening) bool {
+			return slices.Equal(other.design.Parameters.Fanout, next.design.Parameters.Fanout)
+		}
+		if len(found) == count || GetFamily(next.design.Parameters) != family || slices.ContainsFunc(found, hasSameFanout) {
+			continue
+		}
+		if next.design = request.fitRounds(next.design); request.findViolation(next.design) == nil {
+			found = append(found, next)
+		}
+	}
+	return found
 }
 
 // mapInParallel applies convert to every input on GOMAXPROCS goroutines.
@@ -211,14 +170,4 @@ func mapInParallel[Input, Output any](inputs []Input, convert func(Input) Output
 	}
 	group.Wait()
 	return outputs
-}
-
-// newPlainParameters returns the defaults for a tree without a merge or thinned cover.
-func newPlainParameters(peerCount int) roster.Parameters {
-	parameters := roster.NewDefaultParameters(peerCount)
-	parameters.MergeLayer, parameters.ThinningLayer = 0, 0
-	if peerCount >= roster.MinAnonymousMemberCount {
-		parameters.RoundMs, parameters.GuardMs, parameters.RetryDelayMs = 1400, 150, 4000
-	}
-	return parameters
 }

@@ -40,10 +40,15 @@ type outcome struct{ releasedIfRelaying, releasedIfDropping bool }
 // tracer samples relay trees, and follows each one from the released message
 // back to its sender as an adversary that relays everything would.
 type tracer struct {
-	random        *rand.Rand
-	fanout        shape.Fanout
-	shares        relayShares
-	revealedShare float64
+	random *rand.Rand
+	// tailSource is reset for each copy of a window, so that all draw the same relays from the merge on.
+	tailSource *rand.PCG
+	tailRandom *rand.Rand
+	// mergeLayer is 0 unless an attempt is a window of minCopyCount to maxCopyCount trees.
+	mergeLayer, minCopyCount, maxCopyCount int
+	fanout                                 shape.Fanout
+	shares                                 relayShares
+	revealedShare                          float64
 	// decoysByLayer holds the false suspects that crossing one honest relay yields.
 	decoysByLayer []candidateCounts
 
@@ -53,8 +58,11 @@ type tracer struct {
 }
 
 func newTracer(design Design, random *rand.Rand) *tracer {
+	tailSource := rand.NewPCG(0, 0)
 	return &tracer{
 		random:        random,
+		tailSource:    tailSource,
+		tailRandom:    rand.New(tailSource),
 		fanout:        design.Parameters.Fanout,
 		shares:        design.Network.getRelayShares(),
 		revealedShare: design.Network.RevealedShare,
@@ -90,10 +98,16 @@ func computeDecoys(design Design) []candidateCounts {
 	return decoys
 }
 
-// sampleAttempt samples one tree and adds what it reveals to evidence.
+// sampleAttempt samples one tree or window and adds what it reveals to evidence.
 func (tracer *tracer) sampleAttempt(evidence *evidence) outcome {
 	tracer.outcome = outcome{}
-	for range tracer.fanout[0] {
+	treeCount, tailSeed := 1, uint64(0)
+	if tracer.mergeLayer != 0 {
+		treeCount = tracer.minCopyCount + tracer.random.IntN(tracer.maxCopyCount-tracer.minCopyCount+1)
+		tailSeed = tracer.random.Uint64()
+	}
+	for range treeCount * tracer.fanout[0] {
+		tracer.tailSource.Seed(tailSeed, tailSeed)
 		clear(tracer.views)
 		tracer.sampleRelay(1, false, true)
 		tracer.traceCopy(evidence)
@@ -104,7 +118,11 @@ func (tracer *tracer) sampleAttempt(evidence *evidence) outcome {
 // sampleRelay samples one relay and its subtree, and reports whether the relay
 // is adversarial.
 func (tracer *tracer) sampleRelay(layer int, parentIsAdversarial, pathIsHonest bool) bool {
-	draw := tracer.random.Float64()
+	random := tracer.random
+	if tracer.mergeLayer != 0 && layer >= tracer.mergeLayer {
+		random = tracer.tailRandom
+	}
+	draw := random.Float64()
 	if draw < tracer.shares.offline {
 		return false
 	}
@@ -114,7 +132,7 @@ func (tracer *tracer) sampleRelay(layer int, parentIsAdversarial, pathIsHonest b
 	if layer == tracer.fanout.LayerCount() {
 		tracer.outcome.releasedIfRelaying = true
 		tracer.outcome.releasedIfDropping = tracer.outcome.releasedIfDropping || pathIsHonest
-		isKnown = tracer.random.Float64() < tracer.revealedShare
+		isKnown = random.Float64() < tracer.revealedShare
 	}
 	for range tracer.fanout.ChildCount(layer) {
 		isKnown = tracer.sampleRelay(layer+1, isAdversarial, pathIsHonest) || isKnown

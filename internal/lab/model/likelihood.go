@@ -1,0 +1,180 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"treecast/internal/format/shape"
+)
+
+// source is one kind of evidence. Each attempt draws from it drawCount times. The probabilities
+// of its observations may sum to less than 1; the rest says nothing.
+type source struct {
+	observations []observation
+	drawCount    int
+}
+
+// computeBits returns the mean log-likelihood ratio of the sender in one attempt.
+func (kind source) computeBits() (bits float64) {
+	for _, seen := range kind.observations {
+		for _, class := range seen.classes {
+			if class.likelihoodRatio > 0 {
+				bits += seen.probability * class.share * class.likelihoodRatio * math.Log2(class.likelihoodRatio)
+			}
+		}
+	}
+	return bits * float64(kind.drawCount)
+}
+
+func (kind source) draw(random *rand.Rand) observation {
+	remainder := random.Float64()
+	for _, seen := range kind.observations {
+		if remainder -= seen.probability; remainder < 0 {
+			return seen
+		}
+	}
+	return observation{classes: []suspectClass{{1, 1}}}
+}
+
+// DropModel holds the likelihoods of what drops and thinned cover show of a channel's broadcast, to
+// colluders that know when it was submitted. It is independent of the closed form in package roster.
+type DropModel struct {
+	Policy  DropPolicy
+	network Network
+	// outcomes decide whether another attempt follows, and links is what colluders see besides.
+	outcomes, links, chains source
+}
+
+// NewDropModel returns the model for the policy that reveals the most bits.
+func NewDropModel(design Design) DropModel {
+	if design.Parameters.MergeLayer == 0 {
+		return newCountModel(design)
+	}
+	var models []DropModel
+	maxCount, chains := design.Parameters.GetMaxCopyCount()*design.Parameters.Fanout[0], listChains(design)
+	for _, policy := range []DropPolicy{{}, {DropsDelayed: true}, {DropsDelayed: true, DropsAtParents: true}} {
+		links := source{newWindow(design, policy).listLinkedObservations(), 1}
+		for policy.MergeThreshold = -maxCount; policy.MergeThreshold < maxCount; policy.MergeThreshold++ {
+			outcomes := source{newWindow(design, policy).listOutcomes(), 1}
+			models = append(models, DropModel{policy, design.Network, outcomes, links, chains})
+		}
+	}
+	return slices.MaxFunc(models, func(a, b DropModel) int { return cmp.Compare(a.ComputeDropBits(), b.ComputeDropBits()) })
+}
+
+// newCountModel covers trees without a merge. Gossip shows how many root copies the first release
+// had, and colluding leaves show some of those in the rest of its burst.
+func newCountModel(design Design) DropModel {
+	fanout, colluderShare := design.Parameters.Fanout, design.Network.getRelayShares().adversarial
+	listCounts := func(survival float64) (observations []observation) {
+		for count := range fanout[0] + 1 {
+			getLikelihood := func(dropCount int) float64 { return computeBinomial(fanout[0]-dropCount, count, survival) }
+			observations = append(observations, newObservation(fanout[0], colluderShare, 1, getLikelihood))
+		}
+		observations[0].retryShare = 1
+		return observations
+	}
+	survival := slices.Concat(shape.Fanout{1}, fanout[1:]).PathProbability(design.Network.getHopSuccess(false))
+	sightingShare := computeAtLeastOne(colluderShare, getCopyWidth(fanout, fanout.LayerCount()))
+	return DropModel{
+		network:  design.Network,
+		outcomes: source{listCounts(survival), 1},
+		links:    source{listCounts(survival * sightingShare), design.ComputeBurstSize(false) - 1},
+		chains:   listChains(design),
+	}
+}
+
+// listChains covers a chain of colluders from a suspect to a layer in which cover may end, or to the
+// delay layer. A cell that ends, or is delayed to another round, is no copy. Any other is likelier to be one.
+func listChains(design Design) source {
+	parameters, colluderShare := design.Parameters, design.Network.getRelayShares().adversarial
+	firstLayer := parameters.GetFullLayerCount()
+	if firstLayer == parameters.Fanout.LayerCount() {
+		return source{}
+	}
+	copyShare, cellCount := 1.0, float64(parameters.Fanout[0]*design.ComputeBurstSize(false))
+	if parameters.MergeLayer != 0 {
+		copyShare, cellCount = parameters.GetMergedShare(), float64(parameters.Fanout[0]*int(parameters.MergeWindow))
+	}
+	getChainShare := func(layer int) float64 {
+		if layer >= parameters.Fanout.LayerCount() {
+			return 0
+		}
+		return slices.Concat(shape.Fanout{1}, parameters.Fanout[1:layer]).PathProbability(colluderShare)
+	}
+	// Chains are so rare that a few draws stand for all cells.
+	drawCount := math.Ceil(cellCount * getChainShare(firstLayer))
+	classes := []suspectClass{{1 - getChainShare(firstLayer)*cellCount/drawCount, 1}}
+	for layer := firstLayer; layer < parameters.Fanout.LayerCount(); layer++ {
+		share := (getChainShare(layer) - getChainShare(layer+1)) * cellCount / drawCount
+		coverShare := parameters.GetCoverShare(layer+1, design.Network.PeerCount)
+		if parameters.MergeLayer != 0 && layer >= parameters.GetDelayLayer() {
+			coverShare *= copyShare / float64(parameters.MergeWindow)
+		}
+		classes = append(classes, suspectClass{share * (1 - coverShare), 1 - copyShare},
+			suspectClass{share * coverShare, 1 - copyShare + copyShare/coverShare})
+	}
+	return source{[]observation{{probability: 1, classes: classes}}, int(drawCount)}
+}
+
+// computeWithheldShare returns the share of releases that colluders can read and then suppress: all
+// leaves collude, or one of them and their only parent.
+func computeWithheldShare(fanout shape.Fanout, colluderShare float64) float64 {
+	leafCount := getCopyWidth(fanout, fanout.LayerCount())
+	share := math.Pow(colluderShare, float64(leafCount))
+	if getCopyWidth(fanout, fanout.LayerCount()-1) == 1 {
+		share += colluderShare * (computeAtLeastOne(colluderShare, leafCount) - share)
+	}
+	return share
+}
+
+// ComputeMeanAttemptCount returns the attempts that the policy forces for one broadcast.
+func (model DropModel) ComputeMeanAttemptCount() float64 {
+	finalShare := 1.0
+	for _, seen := range model.outcomes.observations {
+		finalShare -= seen.probability * seen.retryShare
+	}
+	return 1 / max(finalShare, 1.0/maxBurstCount)
+}
+
+// ComputeDropBits returns the evidence per broadcast from drops and the failures that they cause.
+func (model DropModel) ComputeDropBits() float64 {
+	return model.ComputeMeanAttemptCount() * (model.outcomes.computeBits() + model.links.computeBits())
+}
+
+// ComputeThinningBits returns the evidence per broadcast from chains of colluders that tell cover from copies.
+func (model DropModel) ComputeThinningBits() float64 {
+	return model.ComputeMeanAttemptCount() * model.chains.computeBits()
+}
+
+// SampleNamedShare returns how often the likeliest suspect is the sender of a channel of length.
+// If isSlow, the offline peers are drawn anew for each broadcast. Only the observations are
+// sampled: given those, the distribution of every suspect's score is computed.
+func (model DropModel) SampleNamedShare(length int, isSlow bool, trialCount int, seed uint64) Estimate {
+	network, random := model.network, rand.New(rand.NewPCG(seed, 0))
+	honestCount := float64(network.PeerCount) * (1 - network.AdversaryShare)
+	onlineShare := network.getHonestShare() / (1 - network.AdversaryShare)
+	if isSlow {
+		onlineShare = math.Pow(onlineShare, float64(length))
+	}
+	var shares mean
+	for range trialCount {
+		scores := newScoreDistribution(onlineShare)
+		for remainingCount, attemptCount := length, 0; remainingCount > 0 && attemptCount < length*maxBurstCount; attemptCount++ {
+			outcome := model.outcomes.draw(random)
+			scores.add(outcome)
+			for _, kind := range []source{model.links, model.chains} {
+				for range kind.drawCount {
+					scores.add(kind.draw(random))
+				}
+			}
+			if random.Float64() >= outcome.retryShare {
+				remainingCount--
+			}
+		}
+		shares.add(scores.computeNamedProbability(honestCount))
+	}
+	return shares.getEstimate()
+}

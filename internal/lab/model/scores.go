@@ -1,0 +1,76 @@
+package model
+
+import "math"
+
+// Log-likelihood ratios are kept on a grid of scoreStep nats, from minScore to maxScore. A suspect
+// below the grid is never named, and a sender above it always is.
+const (
+	scoreStep  = 0.05
+	minScore   = -10
+	maxScore   = 18
+	scoreCount = int((maxScore - minScore) / scoreStep)
+)
+
+// scoreDistribution holds the share of the honest peers with each score. Multiplied by the
+// exponential of the score, it is the distribution of the sender's.
+type scoreDistribution struct {
+	shares [scoreCount]float64
+	// eligibleShare is the share that uptime has not ruled out.
+	eligibleShare float64
+}
+
+func newScoreDistribution(eligibleShare float64) *scoreDistribution {
+	distribution := &scoreDistribution{eligibleShare: eligibleShare}
+	distribution.shares[int(-minScore/scoreStep)] = 1
+	return distribution
+}
+
+// add splits each class between two steps of the grid so that its mean likelihood ratio is kept.
+func (distribution *scoreDistribution) add(seen observation) {
+	var next [scoreCount]float64
+	addShifted := func(stepCount int, factor float64) {
+		for index := max(-stepCount, 0); factor > 0 && index < min(scoreCount, scoreCount-stepCount); index++ {
+			next[index+stepCount] += factor * distribution.shares[index]
+		}
+	}
+	for _, class := range seen.classes {
+		if class.likelihoodRatio > 0 {
+			stepCount := math.Floor(math.Log(class.likelihoodRatio) / scoreStep)
+			upperShare := (class.likelihoodRatio/math.Exp(stepCount*scoreStep) - 1) / math.Expm1(scoreStep)
+			addShifted(int(stepCount), class.share*(1-upperShare))
+			addShifted(int(stepCount)+1, class.share*upperShare)
+		}
+	}
+	distribution.shares = next
+}
+
+// computeNamedProbability returns the probability that the sender has the highest score among
+// honestCount peers. Ties are broken uniformly.
+func (distribution *scoreDistribution) computeNamedProbability(honestCount float64) float64 {
+	// A sender that has left the grid counts as named, which errs by at most e^minScore.
+	missedShare, noneHigher := 0.0, 1.0
+	for index, higherShare := scoreCount-1, 0.0; index >= 0; index-- {
+		share := distribution.shares[index]
+		higherShare += share * distribution.eligibleShare
+		noneAsHigh := math.Exp(honestCount * math.Log1p(-min(higherShare, 1)))
+		if tieCount := honestCount * share * distribution.eligibleShare; tieCount > 1e-9 {
+			missedShare += share * math.Exp(minScore+float64(index)*scoreStep) * (1 - (noneHigher-noneAsHigh)/tieCount)
+		}
+		noneHigher = noneAsHigh
+	}
+	return max(1-missedShare, 0)
+}
+
+// mean accumulates the trials of an Estimate.
+type mean struct{ count, sum, squareSum float64 }
+
+func (trials *mean) add(value float64) {
+	trials.count++
+	trials.sum += value
+	trials.squareSum += value * value
+}
+
+func (trials *mean) getEstimate() Estimate {
+	share := trials.sum / trials.count
+	return Estimate{share, 1.96 * math.Sqrt(max(0, trials.squareSum/trials.count-share*share)/trials.count)}
+}
