@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// HeartbeatInterval gives the directory of 50,000 relays 25,000 heartbeats per second.
-	HeartbeatInterval = 2 * time.Second
+	// HeartbeatInterval is the longest time between a relay's packets to the directory. At the full
+	// pace, its duty reports are nearly always closer together.
+	HeartbeatInterval = 3 * time.Second
 	// MaxOrderLeadRounds is how far ahead the directory may order a path probe.
 	MaxOrderLeadRounds = 8
 
@@ -57,6 +58,7 @@ type Tracker struct {
 	isUnready            bool
 	lastDelta            delta
 	nextHeartbeatAt      clock.Local
+	tickedAt             clock.Local
 }
 
 type heldBitmap struct {
@@ -100,11 +102,17 @@ func (tracker *Tracker) SetReady(now clock.Network, isReady bool) {
 
 // Tick sends a heartbeat if one is due. Call it several times a second.
 func (tracker *Tracker) Tick(now clock.Local) {
+	tracker.tickedAt = now
 	directory, exists := tracker.Roster.Directory()
 	if _, isRelay := tracker.Roster.RelayRank(tracker.Self); exists && isRelay && directory != tracker.Self && now >= tracker.nextHeartbeatAt {
 		tracker.nextHeartbeatAt = max(tracker.nextHeartbeatAt.Add(HeartbeatInterval), now.Add(HeartbeatInterval/2))
 		tracker.Output.SendPacket(directory, wire.Packet{IsHeartbeat: true})
 	}
+}
+
+// PostponeHeartbeat records that a duty report, which replaces a heartbeat, is sent in this tick.
+func (tracker *Tracker) PostponeHeartbeat() {
+	tracker.nextHeartbeatAt = tracker.tickedAt.Add(HeartbeatInterval)
 }
 
 // GetActive returns the bitmap by which senders sample at now, or nil.

@@ -1,8 +1,8 @@
 // Package monitor is the directory's side of the availability bitmap. It leaves out
-// the relays that send no heartbeats, and those that drop its path probes.
+// the relays that are offline (liveness.go), and those that drop its path probes.
 //
 // A path probe is a root copy of cover that a random member emits on the monitor's
-// order. Every relay reports a digest of each cell that it mixes, so the monitor
+// order (orders.go). Every relay reports a digest of each cell that it mixes, so the monitor
 // sees how far the probe came (probes.go) and scores the relays on its path
 // (standing.go). It can match a digest only if it chose the cell's keys, so it
 // learns nothing about any other cell.
@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	// A relay is offline after it has missed two heartbeats.
-	offlineTimeout = 5 * availability.HeartbeatInterval / 2
-	issueInterval  = 2 * time.Second
+	issueInterval = 2 * time.Second
+	// tickInterval spreads the orders over time. A gap above maxTickInterval is an outage.
+	tickInterval    = 50 * time.Millisecond
+	maxTickInterval = 2 * time.Second
 	// A bitmap that is signed over maxIssueDelay into a second gets the serial of the next
 	// one, so a slow poll does not shorten its time to spread.
 	maxIssueDelay = 250 * time.Millisecond
@@ -44,10 +45,16 @@ type Config struct {
 // Monitor measures the relays and issues bitmaps.
 type Monitor struct {
 	Config
-	schedule    *schedule.Schedule
-	random      *rand.Rand
-	standings   []standing // by member
-	rounds      []*probeRound
+	schedule  *schedule.Schedule
+	random    *rand.Rand
+	standings []standing // by member
+	cohorts   []*cohort
+	// awaited holds the last hop of each duty that has a probe and no report yet.
+	awaited map[duty]*hop
+	// classHops is indexed by hop.getClass.
+	classHops   [classCount]hopAverage
+	checkedAt   clock.Local
+	checkNonce  uint64
 	hops        hopEstimator
 	signed      signedSeconds
 	tickedAt    clock.Local
@@ -67,13 +74,15 @@ type Monitor struct {
 // New returns a Monitor that collects heartbeats before it issues its first bitmap.
 func New(config Config, now clock.Local) *Monitor {
 	monitor := &Monitor{Config: config, random: rand.New(config.Random), tickedAt: now, busyAt: now, pollDueAt: now.Add(offlineTimeout)}
+	monitor.checkNonce = monitor.random.Uint64()
 	monitor.SetRoster(config.Roster)
 	return monitor
 }
 
 // SetRoster keeps the standings, and abandons the probes under way.
 func (monitor *Monitor) SetRoster(members *roster.Roster) {
-	monitor.Roster, monitor.schedule, monitor.rounds = members, schedule.New(members), nil
+	monitor.Roster, monitor.schedule = members, schedule.New(members)
+	monitor.discardProbes()
 	monitor.schedule.EnableCache()
 	monitor.standings = append(monitor.standings, make([]standing, members.MemberCount()-len(monitor.standings))...)
 }
@@ -81,14 +90,18 @@ func (monitor *Monitor) SetRoster(members *roster.Roster) {
 // Tick judges the probes, polls and issues a bitmap when those are due. Call it several
 // times a second, and at NextTick. isConnected says that this node has network time and a majority.
 func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
-	if now.Local.Sub(monitor.tickedAt) > availability.HeartbeatInterval {
+	elapsed := now.Local.Sub(monitor.tickedAt)
+	if elapsed > maxTickInterval {
+		elapsed = 0
 		monitor.recordOutage(now.Local) // this node was paused, or its clock has stepped
 	}
 	if monitor.tickedAt, monitor.isConnected = now.Local, isConnected; !isConnected {
 		monitor.discardMeasurements()
 		return
 	}
-	monitor.judgeRounds(now)
+	monitor.checkOverdueRelays(now)
+	monitor.judgeCohorts(now)
+	monitor.orderProbes(now, elapsed)
 	switch {
 	case monitor.poll.hasMajority():
 		// Activation counts from the start of the second, so a poll then leaves the most time to spread.
@@ -108,7 +121,7 @@ func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
 	}
 }
 
-// NextTick returns when the poll next needs a Tick.
+// NextTick returns when Tick is next due.
 func (monitor *Monitor) NextTick() clock.Local {
 	switch {
 	case !monitor.isConnected:
@@ -116,7 +129,7 @@ func (monitor *Monitor) NextTick() clock.Local {
 	case monitor.poll.hasMajority():
 		return monitor.tickedAt
 	}
-	return monitor.pollDueAt
+	return min(monitor.pollDueAt, monitor.tickedAt.Add(tickInterval))
 }
 
 // recordOutage delays the next bitmap, because this node has missed heartbeats and reports.
@@ -128,28 +141,8 @@ func (monitor *Monitor) recordOutage(now clock.Local) {
 // discardMeasurements also discards the hops since the last successful poll, in which a
 // report that this node missed counts as a loss.
 func (monitor *Monitor) discardMeasurements() {
-	monitor.rounds, monitor.poll, monitor.hops = nil, nil, monitor.polledHops
-}
-
-// HandleHeartbeat records that a relay is online, and may answer with an order. Other
-// members get none: only colluders among them would ask, and no probe would judge them.
-func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index) {
-	if _, isRelay := monitor.Roster.RelayRank(from); !isRelay {
-		return
-	}
-	sender := &monitor.standings[from]
-	sender.heardAt = now.Local
-	// Extra heartbeats must not give a member a larger part in the measurements.
-	if monitor.hasIssued && monitor.isConnected && !sender.isOutOfPools() && now.Local >= sender.nextOrderAt {
-		sender.nextOrderAt = now.Local.Add(max(availability.HeartbeatInterval*3/4, monitor.schedule.RoundDuration()+transitTimeout))
-		if depth := monitor.sampleProbeDepth(); depth > 0 {
-			monitor.orderProbe(now, from, depth)
-		}
-	}
-}
-
-func (monitor *Monitor) isOffline(now clock.Local, relay roster.Index) bool {
-	return now.Sub(monitor.standings[relay].heardAt) > offlineTimeout && !monitor.Roster.Member(relay).IsDirectory
+	monitor.discardProbes()
+	monitor.poll, monitor.hops, monitor.classHops = nil, monitor.polledHops, [classCount]hopAverage{}
 }
 
 // issueBitmap leaves out the offline relays, and as many excluded ones as fit
@@ -168,7 +161,7 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 		if !monitor.hasIssued && previous != nil && previous.ExcludedCount() > 0 && previous.Absence().Contains(relay) {
 			record.inheritExclusion(now.Local)
 		}
-		if record.readmitIfDue(now.Local); record.score == exclusionScore {
+		if record.readmitIfDue(now.Local); record.isExcluded && record.isFailing() {
 			failing = append(failing, relay)
 		} else if record.isExcluded {
 			recovering = append(recovering, relay)

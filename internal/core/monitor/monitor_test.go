@@ -35,6 +35,10 @@ type fixture struct {
 	isLost       func(from, to roster.Index) bool
 	isOffline    func(member roster.Index) bool
 	losesReports bool
+	// lossLayer, if not 0, is the only layer whose relays isLost applies to as senders.
+	lossLayer int
+	// losesOnlyDelayed limits isLost to the probes that a relay has delayed.
+	losesOnlyDelayed bool
 	// withholdsProbes says whether a member ignores its orders.
 	withholdsProbes func(member roster.Index) bool
 }
@@ -42,9 +46,12 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture { return newFixtureWithRelays(t, memberCount) }
 
 // newFixtureWithRelays makes the first relayCount members relays. All members send heartbeats.
-func newFixtureWithRelays(t *testing.T, relayCount int) *fixture {
+func newFixtureWithRelays(t *testing.T, relayCount int, edits ...func(*roster.Parameters)) *fixture {
 	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
 		parameters.Fanout, parameters.MinPoolSize, members[0].IsDirectory = fanout, memberCount, true
+		for _, edit := range edits {
+			edit(parameters)
+		}
 		for index := range members {
 			members[index].IsRelay = index < relayCount
 		}
@@ -74,42 +81,50 @@ func (f *fixture) run(secondCount int) {
 				f.monitor.HandleHeartbeat(f.getTime(), member)
 			}
 		}
-		if orders := f.Output.Take().Packets; !f.losesReports {
-			f.reportProbes(orders)
-		}
 		f.monitor.Tick(f.getTime(), true)
-		f.answerPoll()
+		f.answerPackets()
 	}
 }
 
-func (f *fixture) answerPoll() {
+func (f *fixture) answerPackets() {
+	var orders []wire.AddressedPacket
 	for _, sent := range f.Output.Take().Packets {
-		if !f.isOffline(sent.To) {
-			f.monitor.HandleProbeReply(sent.To, &wire.ProbeReply{Nonce: sent.Packet.Probe.Nonce})
+		if sent.Packet.PathOrder != nil {
+			orders = append(orders, sent)
+		} else if !f.isOffline(sent.To) {
+			f.monitor.HandleProbeReply(f.getTime(), sent.To, &wire.ProbeReply{Nonce: sent.Packet.Probe.Nonce})
 		}
+	}
+	if !f.losesReports {
+		f.reportProbes(orders)
 	}
 	f.monitor.Tick(f.getTime(), true)
 	f.Output.Take()
 }
 
 func (f *fixture) reportProbes(orders []wire.AddressedPacket) {
-	var reports [memberCount][shape.MaxLayerCount]wire.DutyReport
+	type duty struct {
+		relay roster.Index
+		round uint64
+		layer uint8
+	}
+	digestsByDuty := map[duty][]wire.KeyDigest{}
 	for _, sent := range orders {
 		order, parent, isAlive := sent.Packet.PathOrder, sent.To, f.withholdsProbes == nil || !f.withholdsProbes(sent.To)
 		for index, relay := range order.Path {
-			report := &reports[relay][index]
-			report.Round, report.Layer = order.Round, uint8(index+1)
-			if isAlive = isAlive && !f.isOffline(relay) && (index == 0 || !f.isLost(parent, relay)); isAlive {
-				report.Digests = append(report.Digests, onion.ComputePathDigest(order, index+1))
+			round, delay := order.GetRound(index+1, f.Roster.Parameters.GetDelayLayer())
+			key := duty{relay, round, uint8(index + 1)}
+			digests := digestsByDuty[key]
+			isAtRisk := index > 0 && (f.lossLayer == 0 || f.lossLayer == index) && (!f.losesOnlyDelayed || delay > 0)
+			if isAlive = isAlive && !f.isOffline(relay) && (!isAtRisk || !f.isLost(parent, relay)); isAlive {
+				digests = append(digests, onion.ComputePathDigest(order, index+1))
 			}
-			parent = relay
+			digestsByDuty[key], parent = digests, relay
 		}
 	}
-	for relay := range roster.Index(memberCount) {
-		for _, report := range reports[relay] {
-			if slices.Sort(report.Digests); report.Layer > 0 && !f.isOffline(relay) {
-				f.monitor.HandleReport(relay, &report)
-			}
+	for key, digests := range digestsByDuty {
+		if slices.Sort(digests); !f.isOffline(key.relay) {
+			f.monitor.HandleReport(f.getTime(), key.relay, &wire.DutyReport{Round: key.round, Layer: key.layer, Digests: digests})
 		}
 	}
 }
@@ -289,5 +304,45 @@ func TestRepeatedOutagesDoNotLengthenTheTerm(t *testing.T) {
 		if f.run(60); f.countLeftOut(50, 50) != 0 {
 			t.Fatalf("the relay is still left out a minute after outage %d", outage+1)
 		}
+	}
+}
+
+func TestDroppersInOneLayerLeaveAndReturnWhenTheyStop(t *testing.T) {
+	for layer := 1; layer < fanout.LayerCount(); layer++ {
+		f := newFixture(t)
+		f.isLost, f.lossLayer = dropAtColluders, layer
+		if f.run(400); f.countLeftOut(80, 99) < 18 || f.countLeftOut(0, 79) > 0 {
+			t.Errorf("layer %d: %d droppers and %d honest relays are left out; expected at least 18, and 0",
+				layer, f.countLeftOut(80, 99), f.countLeftOut(0, 79))
+		}
+		f.isLost = func(_, _ roster.Index) bool { return false }
+		if f.run(900); f.countLeftOut(0, 99) > 0 {
+			t.Errorf("layer %d: %d relays are still left out; expected 0", layer, f.countLeftOut(0, 99))
+		}
+	}
+}
+
+func TestFramingInOneLayerKeepsFewRelaysOut(t *testing.T) {
+	f := newFixture(t)
+	f.lossLayer = 2
+	f.isLost = func(from, to roster.Index) bool { return from < 20 && isColluder(to) }
+	leftOutCount := 0
+	for range 60 {
+		f.run(10)
+		leftOutCount += f.countLeftOut(0, 79)
+	}
+	if mean := float64(leftOutCount) / 60; mean > 0.5 {
+		t.Errorf("%.1f of 20 victims are left out on average; expected at most 0.5", mean)
+	}
+}
+
+func TestDroppersOfDelayedCellsLeave(t *testing.T) {
+	f := newFixtureWithRelays(t, memberCount, func(parameters *roster.Parameters) {
+		parameters.MergeLayer, parameters.MergeWindow, parameters.MinCopyCount = 4, 10, 3
+	})
+	f.isLost, f.losesOnlyDelayed = dropAtColluders, true
+	if f.run(400); f.countLeftOut(80, 99) < 16 || f.countLeftOut(0, 79) > 0 {
+		t.Errorf("%d droppers and %d honest relays are left out; expected at least 16, and 0",
+			f.countLeftOut(80, 99), f.countLeftOut(0, 79))
 	}
 }

@@ -51,8 +51,11 @@ func (monitor *Monitor) sendPoll(now clock.Local) {
 	}
 }
 
-// HandleProbeReply records a reply to the open poll and ignores any other.
-func (monitor *Monitor) HandleProbeReply(from roster.Index, reply *wire.ProbeReply) {
+// HandleProbeReply records a reply to the open poll or to the check of an overdue relay.
+func (monitor *Monitor) HandleProbeReply(now clock.Instant, from roster.Index, reply *wire.ProbeReply) {
+	if reply.Nonce == monitor.checkNonce {
+		monitor.HandleHeartbeat(now, from)
+	}
 	if monitor.poll != nil && reply.Nonce == monitor.poll.nonce {
 		monitor.poll.recordReply(from)
 	}

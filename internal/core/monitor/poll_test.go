@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"slices"
 	"testing"
 
 	"treecast/internal/core/availability"
@@ -37,22 +38,31 @@ func TestPollCountsEachRelayOnceAndSurvivesLoss(t *testing.T) {
 	tickAt := func(due clock.Local) []wire.AddressedPacket {
 		now = clock.Instant{Local: due, Network: clock.Network(due)}
 		f.monitor.Tick(now, true)
-		return f.Output.Take().Packets
+		return slices.DeleteFunc(f.Output.Take().Packets, func(sent wire.AddressedPacket) bool { return sent.Packet.Probe == nil })
 	}
-	tickAt(f.monitor.NextTick()) // these probes are lost
-	repeated := tickAt(f.monitor.NextTick())
+	waitForPoll := func() (sent []wire.AddressedPacket) {
+		for len(sent) == 0 {
+			for member := range roster.Index(memberCount) {
+				f.monitor.HandleHeartbeat(now, member) // so that no relay is overdue
+			}
+			sent = tickAt(f.monitor.NextTick())
+		}
+		return sent
+	}
+	waitForPoll() // these probes are lost
+	repeated := waitForPoll()
 	if len(repeated) != memberCount-1 {
 		t.Fatalf("%d probes were repeated; expected %d", len(repeated), memberCount-1)
 	}
 	nonce := repeated[0].Packet.Probe.Nonce
 	for member := range roster.Index(memberCount) {
-		f.monitor.HandleProbeReply(member/2, &wire.ProbeReply{Nonce: nonce})
-		f.monitor.HandleProbeReply(member, &wire.ProbeReply{Nonce: nonce + 1})
+		f.monitor.HandleProbeReply(now, member/2, &wire.ProbeReply{Nonce: nonce})
+		f.monitor.HandleProbeReply(now, member, &wire.ProbeReply{Nonce: nonce + 1})
 	}
 	if tickAt(now.Local); f.getBitmap() != last {
 		t.Fatal("a bitmap was signed after valid replies from only half of the relays")
 	}
-	f.monitor.HandleProbeReply(memberCount/2, &wire.ProbeReply{Nonce: nonce})
+	f.monitor.HandleProbeReply(now, memberCount/2, &wire.ProbeReply{Nonce: nonce})
 	tickAt(f.monitor.NextTick())
 	if lead := f.getBitmap().GetActivation().Sub(now.Network); f.getBitmap() == last || lead < availability.ActivationDelay {
 		t.Errorf("the newest bitmap has %v to spread; expected a new one with at least %v", lead, availability.ActivationDelay)

@@ -8,162 +8,151 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
 )
 
-const (
-	// A heartbeat is answered with the order for a probe to the leaves with calmOrderProbability.
-	// Below alertHopSuccess every other one gets an order too: the cells that are being dropped
-	// leave the bandwidth free. Those probes end where cover does, because the last pools are small.
-	calmOrderProbability = 0.1
-	alertHopSuccess      = 0.96
-	// transitTimeout covers the way of an order or a report, and the error of network time.
-	transitTimeout = 300 * time.Millisecond
-	// probationProbability is how often a drawn relay that has served its term stays on the path.
-	probationProbability = 0.35
-	maxSampleCount       = 32
-)
+// transitTimeout covers the way of an order or a report, and the error of network time.
+const transitTimeout = 300 * time.Millisecond
 
-// hop is one relay on the path of a probe.
-type hop struct {
-	relay roster.Index
-	// previousInDuty is 1 plus the index of the relay's previous hop in this layer, or 0.
-	previousInDuty int32
-	digest         wire.KeyDigest
-	// isOnProbation: the relay was out of the pools, so it and its neighbors could tell the probe.
-	isOnProbation bool
-	// isPastEnd: the probe ends before this layer.
-	isPastEnd bool
-	// hasReport: the relay reported its duty. isConfirmed: the report has digest.
-	hasReport, isConfirmed bool
-}
+// classCount bounds hop.getClass.
+const classCount = 2 * shape.MaxLayerCount
 
 type duty struct {
+	round uint64
 	relay roster.Index
 	layer uint32
 }
 
-// probeRound holds the probes of one round.
-type probeRound struct {
-	number uint64
-	// hops has the paths one after another.
-	hops     []hop
-	emitters []roster.Index
-	// lastHops holds 1 plus the index of each duty's last hop, until the duty is reported.
-	lastHops         map[duty]int32
+// hop is one relay on the path of a probe.
+type hop struct {
+	duty
+	// previousInDuty is another probe's hop in the same duty, or nil.
+	previousInDuty *hop
+	digest         wire.KeyDigest
+	// isOnProbation: the relay was out of the pools, so it and its neighbors could tell the probe.
+	isOnProbation bool
+	// seesDelay: the relay delays the probe, or gets it with a delay.
+	seesDelay bool
+	// hasReport: the relay reported its duty. isConfirmed: the report has digest.
+	hasReport, isConfirmed bool
+}
+
+// getClass numbers the kinds of cell that a relay can tell apart by their layer and delay.
+func (step hop) getClass() int {
+	if step.seesDelay {
+		return shape.MaxLayerCount + int(step.layer) - 1
+	}
+	return int(step.layer) - 1
+}
+
+type probe struct {
+	emitter roster.Index
+	path    []hop
+}
+
+// cohort holds the probes with one round and one delay, which pass each layer together.
+type cohort struct {
+	// timing has no path.
+	timing           wire.PathOrder
+	probes           []probe
 	judgedLayerCount int
 }
 
-// sampleProbeDepth returns the layers of the probe that answers a heartbeat, or 0 for none.
-func (monitor *Monitor) sampleProbeDepth() int {
-	switch {
-	case monitor.random.Float64() < calmOrderProbability:
-		return monitor.Roster.Parameters.Fanout.LayerCount()
-	case monitor.hops.getSuccess() < alertHopSuccess:
-		return monitor.schedule.SampleCoverDepth(monitor.random)
+func (monitor *Monitor) discardProbes() {
+	if monitor.awaited == nil || len(monitor.cohorts) > 0 {
+		monitor.cohorts, monitor.awaited = nil, map[duty]*hop{}
 	}
-	return 0
 }
 
-func (monitor *Monitor) findRound(number uint64) *probeRound {
-	if index := slices.IndexFunc(monitor.rounds, func(round *probeRound) bool { return round.number == number }); index >= 0 {
-		return monitor.rounds[index]
-	}
-	return nil
-}
-
-func (monitor *Monitor) orderProbe(now clock.Instant, emitter roster.Index, depth int) {
-	order := &wire.PathOrder{Round: monitor.schedule.GetRound(now.Network.Add(transitTimeout)) + 1}
-	hasTrees := monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(order.Round), order.Round)
-	if !hasTrees || !monitor.samplePath(now.Local, order, emitter, depth) {
-		return
-	}
-	_, _ = monitor.Random.Read(order.Seed[:]) // Source.Read never fails
-	round := monitor.findRound(order.Round)
-	if round == nil {
-		round = &probeRound{number: order.Round, lastHops: map[duty]int32{}}
-		monitor.rounds = append(monitor.rounds, round)
-	}
-	round.emitters = append(round.emitters, emitter)
+func (monitor *Monitor) addProbe(emitter roster.Index, order *wire.PathOrder) {
+	path, delayLayer := make([]hop, len(order.Path)), monitor.Roster.Parameters.GetDelayLayer()
 	for index, relay := range order.Path {
-		key := duty{relay, uint32(index + 1)}
-		round.hops = append(round.hops, hop{
-			relay: relay, previousInDuty: round.lastHops[key], digest: onion.ComputePathDigest(order, index+1),
+		layer := index + 1
+		round, delay := order.GetRound(layer, delayLayer)
+		key := duty{round, relay, uint32(layer)}
+		path[index] = hop{
+			duty: key, previousInDuty: monitor.awaited[key], digest: onion.ComputePathDigest(order, layer),
 			isOnProbation: monitor.standings[relay].isOutOfPools(),
-		})
-		round.lastHops[key] = int32(len(round.hops))
+			seesDelay:     delay > 0 || order.Delay > 0 && layer == delayLayer,
+		}
+		monitor.awaited[key] = &path[index]
 	}
-	for range monitor.Roster.Parameters.Fanout.LayerCount() - depth {
-		round.hops = append(round.hops, hop{isPastEnd: true})
-	}
-	monitor.Output.SendPacket(emitter, wire.Packet{PathOrder: order})
+	joined := monitor.getOrAddCohort(order)
+	joined.probes = append(joined.probes, probe{emitter, path})
 }
 
-// samplePath draws as a sender would, except that one relay may be on probation.
-func (monitor *Monitor) samplePath(now clock.Local, order *wire.PathOrder, emitter roster.Index, layerCount int) bool {
-	parent, hasProbation := emitter, false
-	order.Path = make([]roster.Index, 0, layerCount)
-	for sampleCount := 0; len(order.Path) < layerCount; sampleCount++ {
-		if sampleCount == maxSampleCount {
-			return false
+func (monitor *Monitor) getOrAddCohort(order *wire.PathOrder) *cohort {
+	for _, existing := range slices.Backward(monitor.cohorts) {
+		if existing.timing.Round == order.Round && existing.timing.Delay == order.Delay {
+			return existing
 		}
-		layer := len(order.Path) + 1
-		group, _ := monitor.schedule.GetChildGroup(order.Round, layer, parent)
-		relay := monitor.schedule.GetPoolMember(order.Round, layer, group.Start+monitor.random.IntN(group.Size))
-		record := &monitor.standings[relay]
-		if relay == emitter || relay == parent || monitor.isOffline(now, relay) ||
-			record.isOutOfPools() && (hasProbation || !record.hasServedTerm(now) || monitor.random.Float64() >= probationProbability) {
-			continue
-		}
-		order.Path, parent, hasProbation, sampleCount = append(order.Path, relay), relay, hasProbation || record.isOutOfPools(), 0
 	}
-	return true
+	added := &cohort{timing: wire.PathOrder{Round: order.Round, Delay: order.Delay}}
+	monitor.cohorts = append(monitor.cohorts, added)
+	return added
 }
 
 // HandleReport marks the probes that a relay has mixed. Only its first report of a duty counts.
-func (monitor *Monitor) HandleReport(from roster.Index, report *wire.DutyReport) {
-	round, key := monitor.findRound(report.Round), duty{from, uint32(report.Layer)}
-	if round == nil {
-		return
-	}
-	for number := round.lastHops[key]; number != 0; number = round.hops[number-1].previousInDuty {
-		reported := &round.hops[number-1]
+// Every report is also a heartbeat.
+func (monitor *Monitor) HandleReport(now clock.Instant, from roster.Index, report *wire.DutyReport) {
+	monitor.HandleHeartbeat(now, from)
+	key := duty{report.Round, from, uint32(report.Layer)}
+	for reported := monitor.awaited[key]; reported != nil; reported = reported.previousInDuty {
 		reported.hasReport = true
 		_, reported.isConfirmed = slices.BinarySearch(report.Digests, reported.digest)
 	}
-	delete(round.lastHops, key)
+	delete(monitor.awaited, key)
 }
 
-// judgeRounds judges each layer once the next one has had time to report. Leaves are
-// not judged: they can tell a probe from a broadcast, which is why trees end in a branch.
-func (monitor *Monitor) judgeRounds(now clock.Instant) {
-	layerCount, present := monitor.Roster.Parameters.Fanout.LayerCount(), monitor.schedule.GetRound(now.Network)
-	monitor.rounds = slices.DeleteFunc(monitor.rounds, func(round *probeRound) bool {
-		for ; round.judgedLayerCount < layerCount-1; round.judgedLayerCount++ {
-			dueAt := monitor.schedule.GetSlot(round.number, round.judgedLayerCount+2).End.Add(transitTimeout)
-			if now.Network < dueAt {
-				return round.number > present+availability.MaxOrderLeadRounds // the clock has stepped back
-			}
-			for index, emitter := range round.emitters {
-				monitor.judgeHop(now.Local, emitter, round.hops[index*layerCount:][:layerCount], round.judgedLayerCount)
+func (monitor *Monitor) judgeCohorts(now clock.Instant) {
+	lastRound := monitor.schedule.GetRound(now.Network) + availability.MaxOrderLeadRounds
+	monitor.cohorts = slices.DeleteFunc(monitor.cohorts, func(open *cohort) bool {
+		// A cohort is past lastRound after the clock has stepped back.
+		if isComplete := monitor.judgeLayers(now, open); !isComplete && open.timing.Round <= lastRound {
+			return false
+		}
+		for _, ended := range open.probes {
+			for _, step := range ended.path {
+				delete(monitor.awaited, step.duty)
 			}
 		}
 		return true
 	})
 }
 
+// judgeLayers judges each layer once the next one has had time to report. Leaves are
+// not judged: they can tell a probe from a broadcast, which is why trees end in a branch.
+func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete bool) {
+	parameters := monitor.Roster.Parameters
+	for ; open.judgedLayerCount < parameters.Fanout.LayerCount()-1; open.judgedLayerCount++ {
+		childLayer := open.judgedLayerCount + 2
+		round, _ := open.timing.GetRound(childLayer, parameters.GetDelayLayer())
+		if now.Network < monitor.schedule.GetSlot(round, childLayer).End.Add(transitTimeout) {
+			return false
+		}
+		for _, judged := range open.probes {
+			if childLayer <= len(judged.path) {
+				monitor.judgeHop(now.Local, judged.emitter, judged.path, open.judgedLayerCount)
+			}
+		}
+	}
+	return true
+}
+
 // judgeHop scores a relay if the probe reached it. A missing report alone is never a
 // failure, so nothing is concluded from the monitor's own outage.
 func (monitor *Monitor) judgeHop(now clock.Local, emitter roster.Index, path []hop, index int) {
-	parent, judged, child := hop{relay: emitter, isConfirmed: true}, path[index], path[index+1]
+	parent, judged, child := hop{duty: duty{relay: emitter}, isConfirmed: true}, path[index], path[index+1]
 	if index > 0 {
 		parent = path[index-1]
 	}
-	if child.isPastEnd || parent.isOnProbation || child.isOnProbation || !parent.isConfirmed && !judged.isConfirmed {
+	if parent.isOnProbation || child.isOnProbation || !parent.isConfirmed && !judged.isConfirmed {
 		return
 	}
 	if !judged.isOnProbation {
 		monitor.hops.record(now, judged.isConfirmed || child.isConfirmed)
+		monitor.classHops[judged.getClass()].record(now, judged.isConfirmed || child.isConfirmed, minRecentHopCount)
 	}
 	record, other := &monitor.standings[judged.relay], &monitor.standings[parent.relay]
 	if judged.isConfirmed {
@@ -171,8 +160,8 @@ func (monitor *Monitor) judgeHop(now clock.Local, emitter roster.Index, path []h
 	}
 	switch {
 	case child.isConfirmed:
-		record.recordPass()
+		record.recordPass(judged.getClass())
 	case !other.isExcluded && (child.hasReport || judged.hasReport && !judged.isConfirmed):
-		record.recordFailure(now, max(other.failureRate, monitor.standings[emitter].failureRate))
+		record.recordFailure(now, judged.getClass(), max(other.failureRate, monitor.standings[emitter].failureRate))
 	}
 }

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"slices"
 	"time"
 
 	"treecast/internal/format/clock"
@@ -15,6 +16,10 @@ const (
 	passScore      = -5
 	exclusionScore = 5 * failureScore
 )
+
+// A relay that drops only one class of hops passes most probes. So exclusionRunLength failures
+// in a row within one class exclude it too, and it returns only after a pass in that class.
+const exclusionRunLength = 6
 
 // Colluders that frame many relays fail often themselves. So a failure counts in full
 // only if the relay's failure rate is fullBlameRatio times that of each other party.
@@ -35,12 +40,15 @@ const (
 
 // standing is what the monitor knows of one member.
 type standing struct {
-	heardAt, nextOrderAt clock.Local
+	liveness
+	nextOrderAt clock.Local
 	// changedAt is the time of the last exclusion or readmission.
 	changedAt          clock.Local
 	term               time.Duration
 	score, failureRate float32
-	isExcluded         bool
+	// failureRuns holds the blame since the last pass in each class of hops.
+	failureRuns [classCount]float32
+	isExcluded  bool
 	// isListed: the last bitmap had room for this exclusion.
 	isListed bool
 }
@@ -49,19 +57,39 @@ type standing struct {
 // probes even if they are excluded, or no path would remain on which any could return.
 func (record *standing) isOutOfPools() bool { return record.isExcluded && record.isListed }
 
-func (record *standing) recordPass() {
+func (record *standing) recordPass(class int) {
+	record.failureRuns[class] = 0
 	record.failureRate -= failureRateGain * record.failureRate
 	record.score = max(record.score+passScore, 0)
 }
 
 // recordFailure takes the highest failure rate among the others that may have caused it.
-func (record *standing) recordFailure(now clock.Local, otherFailureRate float32) {
+func (record *standing) recordFailure(now clock.Local, class int, otherFailureRate float32) {
 	record.failureRate += failureRateGain * (1 - record.failureRate)
 	blame := min(record.failureRate/(fullBlameRatio*otherFailureRate), 1)
-	if record.score = min(record.score+blame*failureScore, exclusionScore); record.score == exclusionScore && !record.isExcluded {
-		term := min(max(2*record.term>>(now.Sub(record.changedAt)/termHalfLife), firstTerm), maxTerm)
-		record.isExcluded, record.changedAt, record.term = true, now, term
+	if record.score = min(record.score+blame*failureScore, exclusionScore); record.isExcluded {
+		return
 	}
+	record.failureRuns[class] += blame
+	if record.score == exclusionScore || record.failureRuns[class] >= exclusionRunLength {
+		record.exclude(now, class)
+	}
+}
+
+// exclude keeps the failures of class if they were the main cause, and clears the others.
+func (record *standing) exclude(now clock.Local, class int) {
+	isMainCause := record.failureRuns[class] > exclusionRunLength/2
+	record.failureRuns = [classCount]float32{}
+	if isMainCause {
+		record.failureRuns[class] = exclusionRunLength
+	}
+	term := min(max(2*record.term>>(now.Sub(record.changedAt)/termHalfLife), firstTerm), maxTerm)
+	record.isExcluded, record.changedAt, record.term = true, now, term
+}
+
+// isFailing reports whether the relay has passed no probe that would count against its exclusion.
+func (record *standing) isFailing() bool {
+	return record.score == exclusionScore || slices.Max(record.failureRuns[:]) >= exclusionRunLength
 }
 
 // inheritExclusion continues the verdict of an earlier monitor process.
@@ -73,7 +101,7 @@ func (record *standing) inheritExclusion(now clock.Local) {
 // its last heartbeat. It must still pass probes to return.
 func (record *standing) excuseOutage() {
 	if record.isExcluded && record.changedAt > record.heardAt {
-		record.term = 0
+		record.term, record.failureRuns = 0, [classCount]float32{}
 	}
 }
 
@@ -82,7 +110,7 @@ func (record *standing) hasServedTerm(now clock.Local) bool {
 }
 
 func (record *standing) readmitIfDue(now clock.Local) {
-	if record.isExcluded && record.score == 0 && record.hasServedTerm(now) {
+	if record.isExcluded && record.score == 0 && !record.isFailing() && record.hasServedTerm(now) {
 		record.isExcluded, record.isListed, record.changedAt = false, false, now
 	}
 }

@@ -202,7 +202,7 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 	case packet.ProbeReply != nil:
 		node.prober.HandleReply(now, from, packet.ProbeReply)
 		if node.monitor != nil {
-			node.monitor.HandleProbeReply(from, packet.ProbeReply)
+			node.monitor.HandleProbeReply(instant, from, packet.ProbeReply)
 		}
 	case packet.TokenBatch != nil:
 		node.handleTokenBatch(now, from, packet.TokenBatch)
@@ -211,7 +211,7 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 	case packet.IsHeartbeat && node.monitor != nil:
 		node.monitor.HandleHeartbeat(instant, from)
 	case packet.DutyReport != nil && node.monitor != nil:
-		node.monitor.HandleReport(from, packet.DutyReport)
+		node.monitor.HandleReport(instant, from, packet.DutyReport)
 	}
 }
 

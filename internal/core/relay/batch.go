@@ -161,11 +161,12 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 			closed.cells = closed.cells[:limit]
 		}
 		relay.shuffleCells(closed.cells)
-		if relay.Availability.HasTrees(duties.GetRoundStart(closed.round), closed.round) {
+		hasTrees := relay.Availability.HasTrees(duties.GetRoundStart(closed.round), closed.round)
+		if hasTrees || len(closed.cells) > 0 { // cells that were delayed before the pace slowed
 			relay.reportDuty(closed)
-			if isMeasuring && closed.layer <= closed.generation.Parameters.GetFullLayerCount() {
-				relay.fill.record(now.Local, closed.layer, len(closed.cells), relay.getExpectedBatchSize(now.Network, closed))
-			}
+		}
+		if hasTrees && isMeasuring && closed.layer <= closed.generation.Parameters.GetFullLayerCount() {
+			relay.fill.record(now.Local, closed.layer, len(closed.cells), relay.getExpectedBatchSize(now.Network, closed))
 		}
 		var children []wire.AddressedPacket
 		release := Release{Round: closed.round}

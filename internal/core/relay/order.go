@@ -23,9 +23,14 @@ func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order 
 	if directory, exists := generation.Directory(); !exists || from != directory {
 		return
 	}
+	delayLayer := generation.Parameters.GetDelayLayer()
+	if order.Delay > 0 && (delayLayer == 0 || len(order.Path) <= delayLayer) {
+		return
+	}
 	parent := relay.Self
 	for index, member := range order.Path {
-		if !generation.schedule.HasEdge(order.Round, index+1, parent, member) {
+		round, delay := order.GetRound(index+1, delayLayer)
+		if !generation.schedule.HasDelayedEdge(round, index+1, int(delay), parent, member) {
 			return
 		}
 		parent = member
@@ -41,6 +46,11 @@ func (relay *Relay) buildPathProbe(generation *generation, round uint64, sampler
 	}
 	relay.Counters.Increment(counter.PathProbeEmitted)
 	sampler.AvoidFirstHop(relay.order.Path[0])
+	if delay := relay.order.Delay; delay > 0 {
+		later, delayLayer := sampler.NewLaterSampler(round+uint64(delay)), generation.Parameters.GetDelayLayer()
+		cell := generation.codec.BuildDelayedProbe(relay.Random, relay.order, delayLayer, later.SampleChildren)
+		return []wire.AddressedPacket{cell}
+	}
 	return []wire.AddressedPacket{generation.codec.BuildPathProbe(relay.Random, relay.order, sampler.SampleChildren)}
 }
 
@@ -52,6 +62,7 @@ func (relay *Relay) reportDuty(closed *batch) {
 			digests[index] = closed.cells[index].digest
 		}
 		slices.Sort(digests)
+		relay.Availability.PostponeHeartbeat()
 		relay.Output.SendPacket(directory, wire.Packet{DutyReport: &wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests}})
 	}
 }

@@ -6,9 +6,9 @@ import "treecast/internal/format/roster"
 // after the delay layer have parents in every round of a window, so these groups are small.
 const delayedGroupSize = 8
 
-// getDelayedGroup returns the children to which parent, on duty in the delay layer of
+// GetDelayedGroup returns the children to which parent, on duty in the delay layer of
 // round - delay, may send in round.
-func (schedule *Schedule) getDelayedGroup(round uint64, delay int, parent roster.Index) (Group, bool) {
+func (schedule *Schedule) GetDelayedGroup(round uint64, delay int, parent roster.Index) (Group, bool) {
 	layer := schedule.members.Parameters.GetDelayLayer()
 	offset, isOnDuty := schedule.getOffset(parent, round-uint64(delay), layer)
 	poolSize := schedule.GetPoolSize(layer + 1)
@@ -27,7 +27,7 @@ func (schedule *Schedule) HasDelayedEdge(round uint64, layer, delay int, parent,
 	if parameters.MergeLayer == 0 || layer != parameters.GetDelayLayer()+1 || !isInWindow {
 		return false
 	}
-	group, isParentOnDuty := schedule.getDelayedGroup(round, delay, parent)
+	group, isParentOnDuty := schedule.GetDelayedGroup(round, delay, parent)
 	return isParentOnDuty && schedule.isInGroup(child, round, layer, group)
 }
 

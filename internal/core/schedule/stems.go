@@ -28,19 +28,20 @@ func (sampler *Sampler) SampleStem(firstHop roster.Index, later *Sampler, mergeR
 	}
 	for remainingCount := steeringFactor * schedule.countGroups(delayLayer+2); ; remainingCount-- {
 		delayRelay := sampler.SampleChildren(delayLayer, stem[delayLayer-2])[0]
-		parent := later.sampleDelayedChild(delay, delayRelay)
+		parent := later.SampleDelayedChild(delay, delayRelay)
 		if remainingCount == 0 || parent != mergeRelay && schedule.HasEdge(later.round, delayLayer+2, parent, mergeRelay) {
 			return append(stem, delayRelay, parent)
 		}
 	}
 }
 
-func (sampler *Sampler) sampleDelayedChild(delay int, parent roster.Index) roster.Index {
+// SampleDelayedChild draws the child of parent, which was in the delay layer delay rounds earlier.
+func (sampler *Sampler) SampleDelayedChild(delay int, parent roster.Index) roster.Index {
 	layer := sampler.schedule.members.Parameters.GetDelayLayer() + 1
 	if delay == 0 {
 		return sampler.SampleChildren(layer, parent)[0]
 	}
-	group, _ := sampler.schedule.getDelayedGroup(sampler.round, delay, parent)
+	group, _ := sampler.schedule.GetDelayedGroup(sampler.round, delay, parent)
 	return sampler.sampleGroup(layer, parent, group)[0]
 }
 

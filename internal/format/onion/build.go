@@ -69,7 +69,11 @@ func (builder Builder) BuildSubtree(
 // Wrap returns the cell from which parent obtains child. Several parents can wrap one
 // child, and their cells share nothing.
 func (builder Builder) Wrap(parent Duty, child wire.AddressedPacket) wire.AddressedPacket {
-	inner, key, body := child.Packet.Cell, builder.drawKey(), make([]byte, wire.CellBodySize)
+	return builder.wrapWithKey(parent, builder.drawKey(), child)
+}
+
+func (builder Builder) wrapWithKey(parent Duty, key bodyKey, child wire.AddressedPacket) wire.AddressedPacket {
+	inner, body := child.Packet.Cell, make([]byte, wire.CellBodySize)
 	applyBodyLayer(key, body, inner.Body)
 	entry := uint32(inner.Delay)<<delayShift | uint32(child.To)
 	plaintext := builder.appendChild(builder.startPlaintext(parent.Layer, key), parent.Layer, entry, inner.Header)

@@ -14,15 +14,38 @@ import (
 // and ends with it. sampleChildren supplies the other branches.
 // No relay can tell it from any other root copy of cover.
 func (codec *Codec) BuildPathProbe(random csprng.Source, order *wire.PathOrder, sampleChildren ChildSampler) wire.AddressedPacket {
-	tree := subtree{Builder: Builder{codec, random, len(order.Path)}, root: Duty{Relay: order.Path[0], Round: order.Round, Layer: 1}}
+	root := Duty{Relay: order.Path[0], Round: order.Round, Layer: 1}
+	return Builder{codec, random, len(order.Path)}.buildProbeSubtree(root, order, sampleChildren)
+}
+
+// BuildDelayedProbe is BuildPathProbe for an order whose path passes delayLayer, where it is
+// delayed. sampleChildren draws from the pools of the later round.
+func (codec *Codec) BuildDelayedProbe(random csprng.Source, order *wire.PathOrder, delayLayer int,
+	sampleChildren ChildSampler,
+) wire.AddressedPacket {
+	builder := Builder{codec, random, len(order.Path)}
+	getDuty := func(layer int) Duty {
+		round, delay := order.GetRound(layer, delayLayer)
+		// The header of a layer past the end of the path is discarded, so any relay serves.
+		return Duty{Relay: order.Path[min(layer, len(order.Path))-1], Round: round, Layer: layer, Delay: delay}
+	}
+	cell := builder.buildProbeSubtree(getDuty(delayLayer+2), order, sampleChildren)
+	for layer := delayLayer + 1; layer >= 1; layer-- {
+		cell = builder.wrapWithKey(getDuty(layer), derivePathKey(order, layer), cell)
+	}
+	return cell
+}
+
+func (builder Builder) buildProbeSubtree(root Duty, order *wire.PathOrder, sampleChildren ChildSampler) wire.AddressedPacket {
+	tree := subtree{Builder: builder, root: root}
 	tree.sampleChildren = func(layer int, parent roster.Index) []roster.Index {
 		children := sampleChildren(layer, parent)
 		if layer <= len(order.Path) && parent == order.Path[layer-2] && !slices.Contains(children, order.Path[layer-1]) {
-			children[random.Uint64()%uint64(len(children))] = order.Path[layer-1]
+			children[builder.Random.Uint64()%uint64(len(children))] = order.Path[layer-1]
 		}
 		return children
 	}
-	for layer := 1; layer <= codec.fanout.LayerCount(); layer++ {
+	for layer := 1; layer <= builder.fanout.LayerCount(); layer++ {
 		tree.keys[layer] = derivePathKey(order, layer)
 	}
 	return tree.buildCell(nil)

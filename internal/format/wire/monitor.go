@@ -33,15 +33,30 @@ type DutyReport struct {
 // probe of the monitor.
 type PathOrder struct {
 	Round uint64
+	// Delay is the rounds for which the relay of the delay layer holds the probe.
+	Delay uint8
 	// Seed determines the body keys.
 	Seed [pathSeedSize]byte
 	// Path has one relay per layer.
 	Path []roster.Index
 }
 
+// GetRound returns the Round and the Delay of the probe's Cell for layer.
+func (order *PathOrder) GetRound(layer, delayLayer int) (round uint64, delay uint8) {
+	if layer <= delayLayer {
+		return order.Round, 0
+	}
+	if layer == delayLayer+1 {
+		delay = order.Delay
+	}
+	return order.Round + uint64(order.Delay), delay
+}
+
 func (report *DutyReport) getSize() int { return monitorPrefixSize + 2*len(report.Digests) }
 
-func (order *PathOrder) getSize() int { return monitorPrefixSize + pathSeedSize + 4*len(order.Path) }
+func (order *PathOrder) getSize() int {
+	return monitorPrefixSize + pathSeedSize + 1 + 4*len(order.Path)
+}
 
 func appendDutyReport(encoded []byte, report *DutyReport) []byte {
 	encoded = append(binary.BigEndian.AppendUint64(append(encoded, kindDutyReport), report.Round), report.Layer)
@@ -53,7 +68,7 @@ func appendDutyReport(encoded []byte, report *DutyReport) []byte {
 
 func appendPathOrder(encoded []byte, order *PathOrder) []byte {
 	encoded = append(binary.BigEndian.AppendUint64(append(encoded, kindPathOrder), order.Round), byte(len(order.Path)))
-	encoded = append(encoded, order.Seed[:]...)
+	encoded = append(append(encoded, order.Seed[:]...), order.Delay)
 	for _, relay := range order.Path {
 		encoded = binary.BigEndian.AppendUint32(encoded, uint32(relay))
 	}
@@ -74,9 +89,9 @@ func parseMonitorPacket(encoded []byte) (Packet, bool) {
 			report.Digests = append(report.Digests, KeyDigest(binary.BigEndian.Uint16(item)))
 		}
 		return Packet{DutyReport: report}, slices.IsSorted(report.Digests)
-	case encoded[0] == kindPathOrder && len(items) == pathSeedSize+4*int(layer):
-		order := &PathOrder{Round: round, Seed: [pathSeedSize]byte(items)}
-		for item := range slices.Chunk(items[pathSeedSize:], 4) {
+	case encoded[0] == kindPathOrder && len(items) == pathSeedSize+1+4*int(layer):
+		order := &PathOrder{Round: round, Delay: items[pathSeedSize], Seed: [pathSeedSize]byte(items)}
+		for item := range slices.Chunk(items[pathSeedSize+1:], 4) {
 			order.Path = append(order.Path, roster.Index(binary.BigEndian.Uint32(item)))
 		}
 		return Packet{PathOrder: order}, true

@@ -19,7 +19,7 @@ const (
 	dropFirst covertMethod = 1 << iota
 	// spareChains exempts the cells whose second hop colludes, which may show whether they are cover.
 	spareChains
-	// dropDelayed drops the copies that have a delay, which no probe has.
+	// dropDelayed drops the copies that have a delay.
 	dropDelayed
 	// dropFewCopies drops, as a merge relay, a cell of which fewer than min_copy_count copies
 	// have arrived. Success then shows that few were dropped.

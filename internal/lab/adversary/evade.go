@@ -66,7 +66,7 @@ func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet w
 	}
 	peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
 	if hasDelay(cell, peeled) {
-		return false // no probe has a delay
+		return false // few probes have a delay
 	}
 	if cell.Layer == 1 || isColluder[from] || cell.Round%cycleRoundCount >= behavior.dropRoundCount || !colluder.isSelected() {
 		return true
@@ -120,9 +120,8 @@ func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet w
 		broken := *order
 		broken.Path = slices.Clone(order.Path)
 		if layer := slices.IndexFunc(order.Path, behavior.isVictim) + 2; layer > 1 && layer <= len(order.Path) {
-			sampler := behavior.duties.NewSampler(behavior.colluder.Random, order.Round, behavior.colluder.Node.Self, nil)
 			for ; layer <= len(order.Path); layer++ {
-				broken.Path[layer-1] = sampler.SampleChildren(layer, broken.Path[layer-2])[0]
+				broken.Path[layer-1] = behavior.sampleHop(order, layer, broken.Path[layer-2])
 			}
 		}
 		behavior.colluder.Core.HandlePacket(now, from, wire.Packet{PathOrder: &broken})
@@ -130,6 +129,17 @@ func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet w
 	}
 	cell := packet.Cell
 	return cell == nil || cell.Layer == 1 || !behavior.isVictim(from)
+}
+
+// sampleHop returns a relay to which parent may send the probe of order.
+func (behavior *framer) sampleHop(order *wire.PathOrder, layer int, parent roster.Index) roster.Index {
+	colluder := behavior.colluder
+	round, delay := order.GetRound(layer, colluder.Node.Roster.Parameters.GetDelayLayer())
+	sampler := behavior.duties.NewSampler(colluder.Random, round, colluder.Node.Self, nil)
+	if delay > 0 {
+		return sampler.SampleDelayedChild(int(delay), parent)
+	}
+	return sampler.SampleChildren(layer, parent)[0]
 }
 
 func (behavior *framer) RewriteActions(_ clock.Local, actions *node.Actions) {
@@ -147,7 +157,10 @@ type corruptDirectory struct {
 
 func (directory corruptDirectory) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
 	adversary := directory.adversary
-	if packet.DutyReport == nil && (!packet.IsHeartbeat || !adversary.isVictim(from, adversary.Settings.DirectoryVictimShare)) {
+	if packet.DutyReport != nil {
+		packet = wire.Packet{IsHeartbeat: true}
+	}
+	if !packet.IsHeartbeat || !adversary.isVictim(from, adversary.Settings.DirectoryVictimShare) {
 		directory.Core.HandlePacket(now, from, packet)
 	}
 }

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/lab/scenario"
+	"treecast/internal/testutil/scenariotest"
+)
+
+// mergingNetwork has the tree of large networks, with batches so small that a relay is on
+// duty about as often as there. Tests append phases and faults.
+const mergingNetwork = `
+	peers = 150
+	large_network_rules = true
+	cipher_suite = "fast"
+	[parameters]
+	fanout = [1, 1, 1, 1, 1, 1, 1, 1, 1, 3]
+	merge_layer = 8
+	merge_window = 10
+	min_copy_count = 3
+	thinning_layer = 4
+	quiet_skip_count = 2
+	round_ms = 550
+	trees_per_round = 1
+	batch_size = 20
+	min_pool_size = 6
+	slot_ms = 200
+	branch_slot_ms = 60
+	guard_ms = 110
+	max_burst_size = 6
+	max_broadcast_rate = 20
+	[network]
+	round_trip_ms = [30, 160]
+	jitter_ms = 5
+	loss = 0.005
+	`
+
+// statusRecorder keeps one status of its node for each second of the run.
+type statusRecorder struct {
+	node.Core
+	firstTickAt clock.Local
+	statuses    []node.Status
+}
+
+func (recorder *statusRecorder) Tick(now clock.Local) {
+	recorder.Core.Tick(now)
+	if len(recorder.statuses) == 0 {
+		recorder.firstTickAt = now
+	}
+	if now.Sub(recorder.firstTickAt) >= time.Duration(len(recorder.statuses))*time.Second {
+		recorder.statuses = append(recorder.statuses, recorder.GetStatus(now))
+	}
+}
+
+// directoryCounter counts the heartbeats and reports that its node receives.
+type directoryCounter struct {
+	node.Core
+	heartbeatCount, reportCount *atomic.Int64
+}
+
+func (core directoryCounter) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	if packet.IsHeartbeat {
+		core.heartbeatCount.Add(1)
+	} else if packet.DutyReport != nil {
+		core.reportCount.Add(1)
+	}
+	core.Core.HandlePacket(now, from, packet)
+}
+
+// monitoredRun has the statuses of one peer that no fault hits, by second of the workload.
+type monitoredRun struct {
+	*Result
+	statuses                    []node.Status
+	heartbeatCount, reportCount atomic.Int64
+}
+
+func runMonitoredPlan(t *testing.T, plan *scenario.Plan) *monitoredRun {
+	observer := roster.Index(1)
+	for slices.ContainsFunc(plan.Events, func(event scenario.Event) bool { return slices.Contains(event.Peers, observer) }) {
+		observer++
+	}
+	run, recorder := &monitoredRun{}, &statusRecorder{}
+	run.Result = runPlan(t, plan, Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
+		if config.Self == observer {
+			recorder.Core = core
+			return recorder
+		}
+		return directoryCounter{core, &run.heartbeatCount, &run.reportCount}
+	}})
+	run.statuses = recorder.statuses[int(plan.WarmUp):]
+	assertPromisesHold(t, run.Report)
+	return run
+}
+
+func TestCrashedRelaysAreLeftOutSoonAndReportsReplaceHeartbeats(t *testing.T) {
+	t.Parallel()
+	const crashCount, firstCrashSecond = 12, 10
+	text := mergingNetwork + "[[phase]]\nduration_s = 35\nrate = 5\npayload_size = 64\n"
+	for index := range crashCount {
+		text += fmt.Sprintf("[[fault]]\nkind = 'crash'\nshare = 0.005\nat_s = %d\nduration_s = 15\n", firstCrashSecond+index)
+	}
+	plan := scenariotest.ParsePlan(t, text)
+	run := runMonitoredPlan(t, plan)
+	totalSeconds := 0
+	for index, crash := range plan.Events[:crashCount] {
+		isLeftOut := func(status node.Status) bool { return status.Absence.Contains(crash.Peers[0]) }
+		secondCount := slices.IndexFunc(run.statuses[firstCrashSecond+index:], isLeftOut)
+		if secondCount < 0 {
+			t.Fatalf("crashed relay %d was never left out", crash.Peers[0])
+		}
+		totalSeconds += secondCount
+	}
+	if mean := float64(totalSeconds) / crashCount; mean > 7.25 {
+		t.Errorf("senders avoided a crashed relay after %.1f s on average; expected at most 7.25 s", mean)
+	}
+	if heartbeatCount, reportCount := run.heartbeatCount.Load(), run.reportCount.Load(); heartbeatCount > reportCount/4 {
+		t.Errorf("the directory received %d heartbeats; expected at most a quarter of its %d reports", heartbeatCount, reportCount)
+	}
+}
+
+func TestPaceFollowsTheLoadAndTheDirectory(t *testing.T) {
+	t.Parallel()
+	plan := scenariotest.ParsePlan(t, mergingNetwork+`
+		[[phase]]
+		duration_s = 70
+		rate = 0.5
+		payload_size = 64
+		channel_share = 0.5
+		[[phase]]
+		duration_s = 15
+		rate = 10
+		payload_size = 64
+		[[phase]]
+		duration_s = 115
+		rate = 0.5
+		payload_size = 64
+		channel_share = 0.5
+		[[fault]]
+		kind = "directory_loss"
+		at_s = 170`)
+	run := runMonitoredPlan(t, plan)
+	for _, period := range []struct {
+		firstSecond int
+		isQuiet     bool
+	}{{30, false}, {60, true}, {80, false}, {135, false}, {162, true}, {193, false}} {
+		// 5 s have 9 rounds.
+		first, last := run.statuses[period.firstSecond], run.statuses[period.firstSecond+5]
+		treeCount := last.Counters[counter.TreeEmitted] - first.Counters[counter.TreeEmitted]
+		if period.isQuiet && (treeCount < 2 || treeCount > 4) || !period.isQuiet && treeCount < 8 {
+			t.Errorf("%d trees in the 5 s from second %d; expected quiet to be %t", treeCount, period.firstSecond, period.isQuiet)
+		}
+	}
+	if splitCount := run.Counters[counter.TreeSplit]; splitCount > 0 {
+		t.Errorf("%d trees were charged as split; expected 0", splitCount)
+	}
+	for second, status := range run.statuses[:170] {
+		absentCount := len(slices.DeleteFunc(slices.Clone(status.Absence), func(bits byte) bool { return bits == 0 }))
+		if absentCount > 0 || status.HopSuccess < 0.99 {
+			t.Errorf("second %d: the bitmap leaves out %v, and hop success is %.3f; expected nobody and at least 0.99",
+				second, status.Absence, status.HopSuccess)
+		}
+	}
+}
