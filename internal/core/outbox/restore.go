@@ -167,7 +167,7 @@ func (outbox *Outbox) adoptBroadcast(now clock.Local, logged *message.Message) {
 			outbox.finish(now, pending, StateFailed)
 		}
 	}
-	if isForked {
+	if isForked || logged.IsLast() {
 		outbox.endChannel(logged.Tag())
 	}
 	outbox.amendChannel(logged.Tag(), func(channel *Channel) {

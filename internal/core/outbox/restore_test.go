@@ -269,3 +269,19 @@ func TestFailedReadsOnlyDelayAcceptance(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredChannelStaysEndedByItsLastBroadcast(t *testing.T) {
+	for _, isUnlimited := range []bool{false, true} {
+		f := newFixture(t)
+		first := f.deliver(isUnlimited)
+		backup := f.stored
+		f.stage(outbox.Submission{Payload: tip, Channel: "a", IsLast: true})
+		f.store()
+		f.restore(backup, first, f.stored.Records[len(f.stored.Records)-1].Message)
+		f.catchUp()
+		if _, err := f.Submit(f.getTime().Network, nextInChannel); !errors.Is(err, outbox.ErrChannelExhausted) {
+			t.Errorf("isUnlimited %t: a submission after the last broadcast returned %v; expected %v",
+				isUnlimited, err, outbox.ErrChannelExhausted)
+		}
+	}
+}
