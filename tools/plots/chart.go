@@ -8,7 +8,6 @@ import (
 	"gonum.org/v1/plot/font"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/plotutil"
-	"gonum.org/v1/plot/text"
 	"gonum.org/v1/plot/vg"
 )
 
@@ -49,31 +48,6 @@ func (chart *chart) addSeries(name string, points plotter.XYs) {
 	}
 	chart.Add(markers)
 	chart.Legend.Add(name, line, markers)
-}
-
-// labelPlacement positions a label relative to its point.
-type labelPlacement struct {
-	offset    vg.Point
-	alignment text.XAlignment
-}
-
-var (
-	aboveLeft  = labelPlacement{vg.Point{X: -2, Y: 3}, text.XRight}
-	aboveRight = labelPlacement{vg.Point{X: 4, Y: 3}, text.XLeft}
-	belowLeft  = labelPlacement{vg.Point{X: -3, Y: -9}, text.XRight}
-	belowRight = labelPlacement{vg.Point{X: 4, Y: -8}, text.XLeft}
-)
-
-// addLabels writes one text beside each point.
-func (chart *chart) addLabels(points plotter.XYs, texts []string, placement labelPlacement) {
-	labels := must(plotter.NewLabels(plotter.XYLabels{XYs: points, Labels: texts}))
-	labels.Offset = placement.offset
-	for index := range labels.TextStyle {
-		labels.TextStyle[index].Font.Size, labels.TextStyle[index].Color = 8, palette[chart.seriesCount-1]
-		labels.TextStyle[index].XAlign = placement.alignment
-	}
-	// Hiding the glyph boxes keeps the labels from shrinking the data area.
-	chart.Add(struct{ plot.Plotter }{labels})
 }
 
 // addReference draws a dashed line that marks a limit or a threshold.

@@ -16,10 +16,7 @@ func main() {
 	flag.Parse()
 	for name, drawChart := range map[string]func() *chart{
 		"threshold": drawThreshold,
-		"shapes":    drawShapes,
-		"frontier":  drawFrontier,
 		"domains":   drawDomains,
-		"retries":   drawRetries,
 		"channels":  drawChannels,
 	} {
 		path := filepath.Join(*outputDirectory, name+"."+*format)
