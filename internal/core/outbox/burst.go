@@ -45,11 +45,8 @@ func (outbox *Outbox) needsMerge(due *entry) bool {
 // attempt that arrives shows more of a channel's sender.
 func (outbox *Outbox) getBurstSize(due *entry) int {
 	isSplit := outbox.meanSplitShare >= minSplitShare && due.Receipt.Sequence > 1 && due.isInAnonymousChannel()
-	if isSplit {
+	if isSplit || outbox.needsMerge(due) {
 		return 1
-	}
-	if outbox.needsMerge(due) {
-		return int(outbox.Roster.Parameters.MinCopyCount)
 	}
 	return outbox.conditions.BurstSize
 }

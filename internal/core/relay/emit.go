@@ -74,9 +74,6 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 
 // planTree returns the route to which the next tree of sequence belongs.
 func (relay *Relay) planTree(present emission, sequence *lane, exposure float64) *route {
-	if present.Parameters.MergeLayer != 0 {
-		return relay.planDelayedTree(present, exposure)
-	}
 	sequence.discardEnded(present)
 	cover := relay.planCover(present, sequence)
 	if reserved := sequence.findWindow(present.round); reserved != nil {
@@ -106,26 +103,6 @@ func (relay *Relay) planTree(present emission, sequence *lane, exposure float64)
 		return &next.route
 	}
 	return cover
-}
-
-// planDelayedTree delays each copy of a channel, and a share of the cover, independently. Nothing merges.
-func (relay *Relay) planDelayedTree(present emission, exposure float64) *route {
-	parameters := present.Parameters
-	lastRound := present.round + uint64((int(parameters.MergeWindow)-1)*present.stride)
-	offer := Offer{present.getReleaseTime(present.round), exposure, int(parameters.MaxBurstSize), clock.Never}
-	if relay.findGeneration(lastRound) == present.generation {
-		offer.MergedReleaseAt = present.getReleaseTime(lastRound)
-	}
-	content := relay.TakeContent(offer)
-	planned := &route{content: content.Message, releaseRound: present.round, depth: parameters.Fanout.LayerCount()}
-	if content.Message == nil {
-		planned.depth = present.schedule.SampleCoverDepth(relay.random)
-		content.IsMerged = offer.MergedReleaseAt != clock.Never && relay.random.Float64() < parameters.GetMergedShare()
-	}
-	if content.IsMerged {
-		planned.releaseRound += uint64(relay.random.IntN(int(parameters.MergeWindow)) * present.stride)
-	}
-	return planned
 }
 
 func (present emission) getReleaseTime(round uint64) clock.Local {

@@ -95,5 +95,9 @@ func (parameters Parameters) GetCoverShare(layer, memberCount int) float64 {
 func (parameters Parameters) GetMeanWidth(layer, memberCount int) float64 {
 	coverShare := parameters.GetCoverShare(layer, memberCount)
 	reachingShare := coverShare + (1-coverShare)*parameters.getCapacityShare(memberCount)/2
-	return reachingShare * float64(parameters.Fanout.Width(layer))
+	width := reachingShare * float64(parameters.Fanout.Width(layer))
+	if parameters.MergeLayer != 0 && layer > int(parameters.MergeLayer) {
+		width *= 1 - parameters.GetMergedShare() + 1/float64(int(parameters.MergeWindow)*parameters.Fanout[0])
+	}
+	return width
 }

@@ -61,7 +61,6 @@ var definitions = []definition{
 	{name: "late_acceptance", evidence: append([]evidenceKind{evidencePostponements, evidenceMissedAttempts}, soundEvidence...)},
 	{name: "late_copies", evidence: append([]evidenceKind{evidenceMissedAttempts, evidenceFailedWindows}, countingEvidence...)},
 	{name: "signed_hour", evidence: append([]evidenceKind{evidenceSignedHour, evidenceCrash}, countingEvidence...)},
-	{name: "delayed_copies", evidence: []evidenceKind{evidenceDelayedCopies, evidenceAllAttempts, evidenceUptime}},
 	{name: "never_pull", evidence: []evidenceKind{evidenceRequests}},
 	{name: "window_drops", evidence: []evidenceKind{evidenceWindows}},
 	{name: "failed_windows", evidence: []evidenceKind{evidenceWindows, evidenceFailedWindows}},
@@ -105,7 +104,6 @@ type analysis struct {
 	postponement
 	windowModel
 	downtime
-	burstStarts map[*observation.Message]uint64
 }
 
 // Inspector receives an estimator's scores, by peer, after the last message of a channel, and
@@ -134,7 +132,6 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 	}
 	channels, starts := splitChannels(broadcasts)
 	a.assignTicks(channels)
-	a.findBurstStarts(broadcasts, channels)
 	priors := a.learnPriors(channels)
 	runParallel(len(channels), func(index int) {
 		a.guessChannel(channels[index], priors[index%foldCount], func(estimator, offset int, guess Guess, total scores) {

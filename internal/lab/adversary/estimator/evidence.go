@@ -49,7 +49,6 @@ const (
 	evidenceSignedHour
 	evidenceWindows
 	evidenceCoverEnds
-	evidenceDelayedCopies
 	evidenceFailedWindows
 	evidenceMissedTicks
 	evidenceStrongTraces
@@ -77,7 +76,6 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceSignedHour:     (*analysis).addSignedHour,
 	evidenceWindows:        (*analysis).addWindows,
 	evidenceCoverEnds:      (*analysis).addCoverEnds,
-	evidenceDelayedCopies:  (*analysis).addDelayedCopies,
 	evidenceFailedWindows:  (*analysis).addFailedWindows,
 	evidenceMissedTicks:    (*analysis).addMissedTicks,
 	evidenceStrongTraces:   (*analysis).addStrongTraces,

@@ -103,7 +103,7 @@ func (g *graph) crossLayer(next, afterNext *frontier, body *ciphertext, mass flo
 	}
 }
 
-func countMatches[Item comparable](relays []Item, isMatch func(Item) bool) (count int) {
+func countMatches(relays []roster.Index, isMatch func(roster.Index) bool) (count int) {
 	for _, relay := range relays {
 		if isMatch(relay) {
 			count++
