@@ -29,7 +29,7 @@ func (parameters Parameters) validateLayers() error {
 			"and that no branching relay precedes", mergeLayer, minMergeLayer, fanout)
 	}
 	window, copyCount := parameters.MergeWindow, parameters.MinCopyCount
-	if mergeLayer != 0 && (copyCount < 1 || copyCount > (window+1)/2 || window > maxMergeWindow) {
+	if mergeLayer != 0 && (copyCount < 1 || copyCount > window/2 || window > maxMergeWindow) {
 		return fmt.Errorf("merge_window is %d and min_copy_count is %d; expected a window of at most %d, "+
 			"and a count from 1 to half of it", window, copyCount, maxMergeWindow)
 	}
@@ -53,9 +53,7 @@ func (parameters *Parameters) Override(setValues func() error) error {
 func (parameters Parameters) GetDelayLayer() int { return max(int(parameters.MergeLayer)-2, 0) }
 
 // GetMaxCopyCount returns the most trees of a window that carry one broadcast.
-func (parameters Parameters) GetMaxCopyCount() int {
-	return int(min(2*parameters.MinCopyCount, parameters.MergeWindow))
-}
+func (parameters Parameters) GetMaxCopyCount() int { return 2 * int(parameters.MinCopyCount) }
 
 // GetMergedShare returns the share of a window's trees that merge, which is the same in cover.
 func (parameters Parameters) GetMergedShare() float64 {

@@ -49,9 +49,6 @@ func (g *graph) summarizeFirstHops() (summary firstHops) {
 // estimateTreeShare returns the probability that a sender's only seen cell is its tree, and not
 // a path probe. With q probes per tree, two cells are q/(1+q)^2 as frequent as the square of the mean.
 func (view *network) estimateTreeShare(summaries []roundSummary) float64 {
-	if view.fanout[0] > 1 {
-		return 1 / (1 + probeProbability/float64(view.fanout[0]))
-	}
 	var pairCount, squareSum float64
 	for index, summary := range summaries {
 		senders := map[roster.Index]bool{}
@@ -78,7 +75,7 @@ func (a *analysis) weighPasses(round uint64, seen firstHops) []uint8 {
 	}
 	for _, peer := range a.suspects {
 		if cellCount := float64(cellCounts[peer]); !a.isDown(peer, round) {
-			seenShare := min(cellCount*a.treeShare/float64(a.fanout[0]), 1)
+			seenShare := min(cellCount*a.treeShare, 1)
 			share := seenShare*float64(passedCounts[peer])/max(cellCount, 1) + (1-seenShare)*seen.honestPassShare
 			weights[peer] = uint8(math.Round(share * fullWeight))
 		}

@@ -78,7 +78,7 @@ func (view *network) mayBeWindow(sent *broadcast, traced attempt) bool {
 // computeCountProbability returns the probability that count copies of a window arrive.
 func (view *network) computeCountProbability(count int, survival float64) (probability float64) {
 	parameters := view.Roster.Parameters
-	minCount, maxCount := view.fanout[0]*int(parameters.MinCopyCount), view.fanout[0]*parameters.GetMaxCopyCount()
+	minCount, maxCount := int(parameters.MinCopyCount), parameters.GetMaxCopyCount()
 	for sentCount := max(minCount, count); sentCount <= maxCount; sentCount++ {
 		probability += computeBinomial(sentCount, count, survival) / float64(maxCount-minCount+1)
 	}
@@ -92,7 +92,7 @@ func (view *network) fitSurvival(counts mergeCounts) float64 {
 	for step := 1; step < survivalStepCount; step++ {
 		survival, score := float64(step)/survivalStepCount, 0.0
 		seenShare := 1 - view.computeCountProbability(0, survival) - view.computeCountProbability(1, survival)
-		for count := 2; count <= view.fanout[0]*view.Roster.Parameters.GetMaxCopyCount(); count++ {
+		for count := 2; count <= view.Roster.Parameters.GetMaxCopyCount(); count++ {
 			score += counts.received[count] * math.Log(view.computeCountProbability(count, survival)/seenShare)
 		}
 		if score > bestScore && score < 0 {
@@ -159,7 +159,7 @@ func (a *analysis) buildLikelihoods(counts mergeCounts, survivalPerUnit float64)
 	colluderShare := 1 - float64(len(a.suspects))/float64(a.peerCount)
 	for sum := range a.getMaxSum() + 1 {
 		success := 0.0
-		for count := 1; count <= a.fanout[0]*a.Roster.Parameters.GetMaxCopyCount(); count++ {
+		for count := 1; count <= a.Roster.Parameters.GetMaxCopyCount(); count++ {
 			probability := a.computeCountProbability(count, min(float64(sum)*survivalPerUnit, tailSuccess))
 			a.countLikelihoods[count] = append(a.countLikelihoods[count], probability)
 			dropShare := colluderShare * counts.dropped[count] / max(counts.received[count], 1)
