@@ -23,6 +23,9 @@ The bound in rounds is deleted. What remains is the bound of 64 pending broadcas
 The busiest desks are offered more one-shot tips than their trees carry, and the queue only chooses between refusing and delaying the
 excess. More needs more trees per round for everybody, or tips in channels, which share cells.
 
+A random schedule with bursts of 6 in a quiet network did not drain 64 tips in 20 minutes. So the pending bursts may also fill at most
+150 rounds, which still allows 50 bursts of 3. The table was measured without that bound.
+
 ## Shared cells
 
 Up to 8 waiting tips of one channel share a window. With `channels.toml --peers 1000`, refusals fell from 2,171 to 8 of 12,491, which is

@@ -81,3 +81,13 @@ func TestOneShotBroadcastIsCheckedAgainAfterAQuarterOfTheAcceptDelay(t *testing.
 	f.runUntil(acceptRound + 2)
 	f.assertState(sent, outbox.StateAccepted)
 }
+
+func TestLongBurstsShortenTheQueue(t *testing.T) {
+	for size, expectedCount := range map[int]int{2: 64, 3: 50, 6: 25} {
+		f := newFixture(t)
+		f.SetConditions(outbox.Conditions{BurstSize: size, AdmissionProbability: 1})
+		if count := f.fillQueue(outbox.Submission{Payload: tip}); count != expectedCount {
+			t.Errorf("burst size %d: %d submissions were admitted; expected %d", size, count, expectedCount)
+		}
+	}
+}

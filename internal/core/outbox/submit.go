@@ -16,6 +16,8 @@ const (
 	maxPendingPerTree     = 64
 	maxPendingCount       = 2048
 	maxPublicPendingCount = 256
+	// maxQueuedRoundCount bounds the time to send them. It allows 50 bursts of 3 attempts.
+	maxQueuedRoundCount = 150
 	// A successor always says that a broadcast is final once it has been so for maxFinalAge.
 	maxFinalAge = 30 * time.Second
 	// busyRetryDelay is suggested when the cause of busy has no known end.
@@ -124,16 +126,19 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 
 // isQueueFull counts public and other broadcasts apart, so that a refusal of one kind shows nothing of the other.
 func (outbox *Outbox) isQueueFull(isPublic bool) bool {
-	pendingCount := 0
+	pendingCount, attemptCount := 0, 0
 	for _, queued := range outbox.entries {
 		if !queued.isFinal() && queued.isPublic == isPublic {
 			pendingCount++
+			attemptCount += outbox.getBurstSize(queued)
 		}
 	}
 	if isPublic {
 		return pendingCount >= maxPublicPendingCount
 	}
-	return pendingCount >= min(int(outbox.Roster.Parameters.TreesPerRound)*maxPendingPerTree, maxPendingCount)
+	treeCount := int(outbox.Roster.Parameters.TreesPerRound)
+	return pendingCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||
+		attemptCount >= treeCount*maxQueuedRoundCount
 }
 
 // drawFinalSequence returns a sequence up to which all broadcasts of channel have been final for
