@@ -84,7 +84,8 @@ func (network Network) resolveParameters(memberCount, relayCount int) (roster.Pa
 	}
 	network.extendSlots(&parameters, memberCount)
 	// An override stays when revocations shrink the network.
-	parameters.MaxChannelLength = min(parameters.MaxChannelLength, getChannelLengthLimit(parameters, memberCount, relayCount))
+	limit := getChannelLengthLimit(parameters, memberCount, relayCount)
+	parameters.MaxChannelLength = min(parameters.MaxChannelLength, limit)
 	return parameters, nil
 }
 

@@ -114,7 +114,8 @@ func (parameters Parameters) ComputeLeak(relayShare float64) Leak {
 		leak.ThinningBits = delayBits * copyCount * tree.getChainShare(1, tree.GetDelayLayer())
 	}
 	// More colluders drop more copies, and force more attempts.
-	leak.DropBits *= math.Pow(tree.colluderRelayShare/fittedShare, 2)
+	shareRatio := tree.colluderRelayShare / fittedShare
+	leak.DropBits *= shareRatio * shareRatio
 	if tree.ThinningLayer != 0 {
 		leak.ThinningBits += thinningBits * copyShare * copyCount * tree.getChainShare(1, int(tree.ThinningLayer))
 	}

@@ -49,7 +49,8 @@ func CheckAnonymity(parameters roster.Parameters, peerCount int) error {
 	}
 	for _, isChannel := range []bool{true, false} {
 		share := estimateExposure(newPromisedDesign(parameters, peerCount), isChannel).Share
-		if share <= roster.MaxNamedShare || share <= estimateExposure(newPromisedDesign(defaults, peerCount), isChannel).Share {
+		if share <= roster.MaxNamedShare ||
+			share <= estimateExposure(newPromisedDesign(defaults, peerCount), isChannel).Share {
 			continue
 		}
 		subject, remedy := fmt.Sprintf("broadcasts whose first %d bursts fail", checkedBurstCount), "lower max_burst_size"
@@ -106,14 +107,17 @@ func checkTiming(parameters roster.Parameters, peerCount int) error {
 // estimateExposure samples full channels, or else retried broadcasts.
 func estimateExposure(design Design, isChannel bool) (estimate Estimate) {
 	parameters, broadcastCount := design.Parameters, 1
-	experiment := Experiment{Behavior: BehaviorSelective, ForcedBurstCount: checkedBurstCount, IsChannel: isChannel, Seed: 1}
+	experiment := Experiment{
+		Behavior: BehaviorSelective, ForcedBurstCount: checkedBurstCount, IsChannel: isChannel, Seed: 1,
+	}
 	if isChannel {
 		experiment.ForcedBurstCount, broadcastCount = 0, int(parameters.MaxChannelLength)
 	}
 	attemptCount := design.computeMeanAttemptCount(true) + float64(experiment.ForcedBurstCount*design.ComputeBurstSize(true))
 	for _, budget := range []float64{coarseRelayBudget, fineRelayBudget} {
 		experiment.TrialCount = int(max(200, budget/(attemptCount*float64(broadcastCount*parameters.Fanout.RelayCount()))))
-		if estimate = NewChannelSampler(design, experiment).AddBroadcasts(broadcastCount); math.Abs(estimate.Share-roster.MaxNamedShare) > estimate.Margin {
+		estimate = NewChannelSampler(design, experiment).AddBroadcasts(broadcastCount)
+		if math.Abs(estimate.Share-roster.MaxNamedShare) > estimate.Margin {
 			break
 		}
 	}

@@ -16,7 +16,8 @@ func newTestDesign(fanout shape.Fanout, maxBurstSize uint32) Design {
 	return Design{
 		Network: Network{PeerCount: 50_000, AdversaryShare: 0.2, OfflineShare: 0.1, RevealedShare: 0.5, GossipSeconds: 2.5},
 		Parameters: roster.Parameters{Fanout: fanout, Scalars: roster.Scalars{
-			TreesPerRound: 1, MaxBroadcastRate: 500, BatchSize: 64, MinPoolSize: 24, RoundMs: 1000, SlotMs: 400, BranchSlotMs: 300, GuardMs: 150,
+			TreesPerRound: 1, MaxBroadcastRate: 500,
+			BatchSize: 64, MinPoolSize: 24, RoundMs: 1000, SlotMs: 400, BranchSlotMs: 300, GuardMs: 150,
 			ParityFragments: 1, MaxBurstSize: maxBurstSize, RetryDelayMs: 4000,
 		}},
 		BurstFailureTarget: 0.001,

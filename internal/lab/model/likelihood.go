@@ -61,7 +61,9 @@ func NewDropModel(design Design) DropModel {
 			models = append(models, DropModel{policy, design.Network, outcomes, links, chains})
 		}
 	}
-	return slices.MaxFunc(models, func(a, b DropModel) int { return cmp.Compare(a.ComputeDropBits(), b.ComputeDropBits()) })
+	return slices.MaxFunc(models, func(a, b DropModel) int {
+		return cmp.Compare(a.ComputeDropBits(), b.ComputeDropBits())
+	})
 }
 
 // newCountModel covers trees without a merge. Gossip shows how many root copies the first release
@@ -162,7 +164,8 @@ func (model DropModel) SampleNamedShare(length int, isSlow bool, trialCount int,
 	var shares mean
 	for range trialCount {
 		scores := newScoreDistribution(onlineShare)
-		for remainingCount, attemptCount := length, 0; remainingCount > 0 && attemptCount < length*maxBurstCount; attemptCount++ {
+		remainingCount := length
+		for attemptCount := 0; remainingCount > 0 && attemptCount < length*maxBurstCount; attemptCount++ {
 			outcome := model.outcomes.draw(random)
 			scores.add(outcome)
 			for _, kind := range []source{model.links, model.chains} {

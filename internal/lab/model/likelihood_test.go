@@ -81,7 +81,8 @@ func TestWindowLikelihoodsMatchSampledWindows(t *testing.T) {
 		shares[[2]int{knownCount, hiddenCount}] += 1.0 / trialCount
 	}
 	for counts, share := range shares {
-		expected := countSubsets(attempt.cellCount-dropCount, counts[0]) * attempt.computeLikelihood(counts[0], counts[1], dropCount)
+		expected := countSubsets(attempt.cellCount-dropCount, counts[0]) *
+			attempt.computeLikelihood(counts[0], counts[1], dropCount)
 		checkClose(t, fmt.Sprint("share of ", counts), share, expected, 0.004)
 	}
 }

@@ -214,7 +214,8 @@ func (request Request) evaluateDesign(finalist screening) Candidate {
 func (request Request) evaluateChannels(design Design, candidate *Candidate) {
 	network, channels := design.Network, NewChannelModel(design, request.TrialCount, request.Seed)
 	candidate.NamedChannel, candidate.Leak = channels.EstimateNamedShare(RankingChannelLength), channels.ComputeLeak()
-	limit := design.Parameters.ComputeChannelLimit(network.PeerCount, int(network.getRelayShare()*float64(network.PeerCount)))
+	relayCount := int(network.getRelayShare() * float64(network.PeerCount))
+	limit := design.Parameters.ComputeChannelLimit(network.PeerCount, relayCount)
 	candidate.MaxChannelLength = searchFirst(0, int(limit), func(length int) bool {
 		return channels.EstimateNamedShare(length+1).Share > request.MaxLinkedNamedShare
 	})

@@ -56,7 +56,8 @@ func listFanouts() (fanouts []shape.Fanout) {
 func listMerges(parameters roster.Parameters) []roster.Parameters {
 	variants, layerCount := []roster.Parameters{parameters}, uint32(parameters.Fanout.LayerCount())
 	// A window sends several copies by itself, so further root copies would only add traffic.
-	for tailLength := uint32(1); tailLength <= min(maxTailLength, layerCount-1) && parameters.Fanout[0] == 1; tailLength++ {
+	isSinglePath := parameters.Fanout[0] == 1
+	for tailLength := uint32(1); isSinglePath && tailLength <= min(maxTailLength, layerCount-1); tailLength++ {
 		parameters.MergeLayer = layerCount - tailLength
 		for _, parameters.MergeWindow = range searchedWindows {
 			for _, parameters.MinCopyCount = range searchedCopyCounts {
@@ -131,7 +132,8 @@ func (request Request) screenDesigns() []screening {
 			// Unlike their sum, the two terms still rank designs that name nearly every sender.
 			traceShare := leak.TraceShare * float64(request.ChannelLength)
 			leak.TraceShare = 0
-			screenings = append(screenings, screening{design, leak.EstimateNamedShare(request.ChannelLength, network.PeerCount) + traceShare})
+			namedShare := leak.EstimateNamedShare(request.ChannelLength, network.PeerCount) + traceShare
+			screenings = append(screenings, screening{design, namedShare})
 		}
 		return screenings
 	})...)
