@@ -39,7 +39,7 @@ const (
 )
 
 // covertDropper attacks a tree with a merge. It drops in so few layers, or so few probes, that
-// the monitor leaves it in the pools.
+// the monitor excludes it late or never.
 type covertDropper struct {
 	// Behavior is Honest or a deepFlooder.
 	Behavior
