@@ -12,7 +12,7 @@ Merging adds no time, and delaying does. We built all three combinations in the 
 | Delaying alone | d3c44ba | None. A channel's broadcast is 3 copies in consecutive rounds. Each, and 45% of the cover, is delayed by 0 to 9 rounds in layer 6 |
 | Windows: both | 11e8ae4 | None: 3 to 6 copies in 10 rounds. The default later fell to 2 to 4 ([leak budget](leak-budget.md)) |
 
-Each loser is reverted by the next commit. All runs below are of 11e8ae4 with that commit's change applied, seed 1, one run each.
+Each loser is reverted by the next commit. Unless a row names another commit, all runs below are of 11e8ae4 with that commit's change applied, seed 1, one run each.
 
 ## The attack
 
@@ -25,6 +25,7 @@ delay, which gives the three rounds of emission, and weighs the rounds of the re
 | Same-round merging | 1.0% | 2.2% | 2.7% | 2.3% (1.2 to 4.3) | 4.4 s, 15.1 s | 0.1% |
 | Delaying alone | 2.4% | 8.1% | 14.4% | 23.3% (19.4 to 27.7) | 5.3 s, 13.5 s | 0.4% |
 | Windows | 0.5% | 0.5% | 0.0% | 0.3% (0.1 to 1.9) | 9.2 s, 34.1 s | 4.6% |
+| Windows of 2 to 4 copies, at 49b40e4, which has the queue for busy desks | 0.2% | 0.5% | 0.5% | 0.5% (0.1 to 1.8) | 9.0 s, 29.7 s | 0.5% |
 
 Same-round merging peaked at 3.2% (1.9 to 5.4) after 18, so it does not show P4. Without a timer, it had 0.3% after 32.
 
