@@ -76,8 +76,10 @@ func (outbox *Outbox) startBurst(started *entry, attemptCount int) {
 	started.attemptsLeft, started.isBurstDue = attemptCount, false
 	started.burstCount, started.precededStrictMode = started.burstCount+1, false
 	started.isReadySinceBurst = true
-	if outbox.conditions.IsBeyondFaultBound {
-		started.outageBurstCount++
+	share := computeSeriesShare(outbox.Roster.Parameters, max(attemptCount, 1), outbox.needsMerge(started))
+	started.seriesCount += share
+	if !outbox.conditions.IsBeyondFaultBound {
+		started.recoveredSeriesCount += share
 	}
 }
 
@@ -119,8 +121,8 @@ func (outbox *Outbox) mayStartBurst(due *entry, draw float64) bool {
 // time at which the message comes back must not show in when the node retries or
 // answers, because neighbors know that time.
 func (outbox *Outbox) setDeadlines(sent *entry, releaseAt clock.Local) {
-	sent.retryAt = releaseAt.Add(computeRetryDelay(outbox.Roster.Parameters, sent.burstCount))
-	sent.recoveredRetryAt = releaseAt.Add(computeRetryDelay(outbox.Roster.Parameters, sent.burstCount-sent.outageBurstCount))
+	sent.retryAt = releaseAt.Add(computeRetryDelay(outbox.Roster.Parameters, sent.seriesCount))
+	sent.recoveredRetryAt = releaseAt.Add(computeRetryDelay(outbox.Roster.Parameters, sent.recoveredSeriesCount))
 	sent.acceptAt, sent.wasChecked = releaseAt.Add(roster.ToDuration(outbox.Roster.Parameters.AcceptDelayMs)), false
 }
 
@@ -217,6 +219,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 	isUnconfirmable := !pending.isSpread && (state.isPassed || isRemoved || mayBeInGap)
 	if isUnconfirmable && !pending.wasUnconfirmable {
 		pending.wasUnconfirmable, pending.burstCount = true, 0
+		pending.seriesCount, pending.recoveredSeriesCount = 0, 0
 		pending.retryAt = min(pending.retryAt, pending.acceptAt)
 	}
 	doubt := outbox.reviewFlood(now.Local, pending, state.position, state.isLogged)

@@ -17,8 +17,16 @@ func TestBurstsRepeatAtFixedDeadlinesAndThenBackOff(t *testing.T) {
 	f.runUntil(20)
 	f.assertAttempts(sent, 1, 2, 9, 10, 17, 18)
 	f.runUntil(3000)
-	if rounds := f.attemptRounds[sent.ID()]; len(rounds) > 40 || rounds[len(rounds)-1] < 2600 {
-		t.Errorf("attempts in 50 minutes: %v; expected few, and no end", rounds)
+	// A series has 7 bursts of 2, and the delay doubles from 4 s after each.
+	rounds := f.attemptRounds[sent.ID()]
+	if len(rounds) != 94 {
+		t.Fatalf("attempts in 50 minutes: %v; expected 94", rounds)
+	}
+	for burst := 1; burst < len(rounds)/burstSize; burst++ {
+		delay := rounds[burst*burstSize] - rounds[burst*burstSize-1] - treeRounds
+		if expected := retryRounds << ((burst - 1) / 7); delay != expected {
+			t.Errorf("the delay after burst %d is %d s; expected %d s", burst, delay, expected)
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"math"
-	"time"
 
 	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
@@ -13,11 +12,6 @@ import (
 // more attempts that turn out unneeded, and each adds exposure; a higher one makes
 // more broadcasts wait for a second burst.
 const TargetBurstFailure = 0.01
-
-const (
-	maxPromptBurstCount = 64
-	maxRetryDelay       = 5 * time.Minute
-)
 
 // ComputeBurstSize returns the least number of attempts that meets the target when
 // each hop succeeds with probability hopSuccess, up to max_burst_size.
@@ -58,18 +52,4 @@ func (outbox *Outbox) fitsOffer(due *entry, offer relay.Offer) bool {
 		return offer.MergedReleaseAt != clock.Never
 	}
 	return offer.FreeRoundCount >= outbox.getBurstSize(due)
-}
-
-// countPromptBursts returns the bursts after which a failure means that the network is
-// beyond its fault bound. Retries then slow down, because every attempt adds exposure.
-func countPromptBursts(parameters roster.Parameters) int {
-	attemptFailure := 1 - parameters.Fanout.PathProbability(1-parameters.FaultBound)
-	attemptCount := math.Log(TargetBurstFailure) / math.Log(attemptFailure)
-	return int(min(max(math.Ceil(attemptCount/float64(parameters.MaxBurstSize)), lastBurstCount), maxPromptBurstCount))
-}
-
-// computeRetryDelay doubles the delay with each burst after countPromptBursts, up to maxRetryDelay.
-func computeRetryDelay(parameters roster.Parameters, burstCount int) time.Duration {
-	delay, doublingCount := roster.ToDuration(parameters.RetryDelayMs), min(max(burstCount-countPromptBursts(parameters), 0), 16)
-	return max(delay, min(delay<<doublingCount, maxRetryDelay))
 }

@@ -98,10 +98,10 @@ type entry struct {
 	burstCount   int
 	retryAt      clock.Local
 	acceptAt     clock.Local
-	// outageBurstCount of the bursts began beyond the fault bound. recoveredRetryAt is
-	// retryAt without those, and applies once the network is within the bound.
-	outageBurstCount int
-	recoveredRetryAt clock.Local
+	// The bursts amount to seriesCount series (backoff.go). recoveredSeriesCount and recoveredRetryAt
+	// omit those that began beyond the fault bound, and apply once the network is within the bound.
+	seriesCount, recoveredSeriesCount float64
+	recoveredRetryAt                  clock.Local
 	// wasChecked: there has been an acceptance check since the latest attempt.
 	wasChecked bool
 	// evidenceExpiresAt is one accept delay after the neighbors' evidence was last complete.

@@ -1,0 +1,40 @@
+package outbox
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+)
+
+func TestRetryDelayDoublesOnlyOnceChanceNoLongerExplainsTheFailures(t *testing.T) {
+	parameters := roster.Parameters{Fanout: shape.Fanout{1, 1, 1, 1, 1}, MergeLayer: 4, MinCopyCount: 2}
+	parameters.FaultBound, parameters.RetryDelayMs = 0.25, 3000
+	pathFailure := 1 - math.Pow(0.75, 5)
+	for _, test := range []struct {
+		name         string
+		attemptCount int
+		isMerged     bool
+		burstFailure float64
+	}{
+		{"one tree", 1, false, pathFailure},
+		{"three trees", 3, false, math.Pow(pathFailure, 3)},
+		{"one window", 1, true, 1 - (1-math.Pow(1-math.Pow(0.75, 3), 2))*0.75*0.75},
+	} {
+		share := computeSeriesShare(parameters, test.attemptCount, test.isMerged)
+		for burstCount := 1.0; burstCount < 30; burstCount++ {
+			expected := 3 * time.Second
+			for failure := math.Pow(test.burstFailure, burstCount); failure < TargetBurstFailure; failure /= TargetBurstFailure {
+				expected *= 2
+			}
+			if actual := computeRetryDelay(parameters, burstCount*share); actual != expected {
+				t.Errorf("%s: the delay after %v bursts is %v; expected %v", test.name, burstCount, actual, expected)
+			}
+		}
+	}
+	if actual := computeRetryDelay(parameters, 1000); actual != 5*time.Minute {
+		t.Errorf("the delay after 1000 series is %v; expected 5m0s", actual)
+	}
+}

@@ -1,0 +1,28 @@
+# How fast retries slow down
+
+Seven random fault schedules ended with broadcasts pending 20 minutes after the last fault. In six, a trace of the sender showed a broadcast
+that had never come back, after 13 to 17 bursts, at the longest retry delay of 5 minutes. The queue, the deferral and the search after a
+restart, which were the suspects, had no part in those. The seventh was a full queue (busy-desks.md).
+
+The delay doubled with each burst after the first 4 to 64. That had two faults.
+
+- The count assumed bursts of `max_burst_size`. A window is one attempt, and a node without an estimate of the hop success sends bursts of 2.
+  Such senders slowed down after 5 to 7 windows or 10 to 14 trees, where 30 to 42 trees were intended.
+- Near the fault bound, most bursts fail. The delay then grows faster than the share of broadcasts that still wait falls. With the default tree
+  at the bound, a burst of 6 succeeds with probability 0.11, so 43% of the broadcasts that begin to slow down reach the longest delay.
+
+Now the delay doubles after each series of bursts that would fail with probability 0.01 at the bound, counted by what was sent.
+
+| Schedule | Before: end of the run, still pending | After: end of the run, none pending |
+|---|---|---|
+| `bursts-lost-in-a-long-suspend` | 1,407 s, 4 | 398 s |
+| `windows-among-droppers` | 1,313 s, 24 | 548 s |
+| `short-bursts-without-an-estimate` | 1,326 s, 6 | 556 s |
+| `windows-of-one-copy` | 1,340 s, 4 | 427 s |
+
+The cost is more attempts by a broadcast that can never succeed: 94 instead of at most 40 in the 50 minutes of the unit test. The rate at the longest
+delay is unchanged. While the network stays as it is, the number of attempts until one succeeds does not depend on the delay, and a channel is
+charged for each. The effect on the estimators was not measured.
+
+Two options were not built. Counting attempts but still doubling per full burst leaves the first schedule as it was, because its bursts were full.
+A shorter maximum delay adds exposure for ever.
