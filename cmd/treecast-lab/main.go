@@ -23,7 +23,7 @@ const (
 // context.Context that SIGINT and SIGTERM cancel.
 type commands struct {
 	Model  modelCommand  `cmd:"" help:"Print the published model's probabilities for one tree shape."`
-	Plan   planCommand   `cmd:"" help:"Search shapes, batch sizes and burst sizes, and recommend one."`
+	Plan   planCommand   `cmd:"" help:"Search shapes, merges, thinning and batch sizes, and recommend parameters."`
 	Sim    simCommand    `cmd:"" help:"Simulate a scenario."`
 	Matrix matrixCommand `cmd:"" help:"Simulate a scenario under several adversary behaviors, and print the named shares."`
 	Leaks  leaksCommand  `cmd:"" help:"Simulate a scenario with different senders, and report what reveals them to colluders."`

@@ -13,7 +13,7 @@ import (
 // ChildSampler chooses the children of parent, which is in layer - 1.
 type ChildSampler func(layer int, parent roster.Index) []roster.Index
 
-// Duty is one relay's place in a tree.
+// Duty is one relay's position in a tree.
 type Duty struct {
 	Relay roster.Index
 	Round uint64

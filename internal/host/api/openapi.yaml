@@ -18,7 +18,7 @@ paths:
         - {name: channel, in: query, schema: {type: string, minLength: 1}, description: A local name of at most 128 bytes. Its broadcasts share a tag and are delivered in order.}
         - {name: new_channel, in: query, schema: {type: boolean}, description: Refuse the request with channel_exists if the channel's name is in use.}
         - {name: unlimited, in: query, schema: {type: boolean}, description: "If this request opens the channel, it has no length limit and no anonymity promise."}
-        - {name: public, in: query, schema: {type: boolean}, description: "The channel is a feed without any anonymity. Every request to such a channel must set it, and no other may."}
+        - {name: public, in: query, schema: {type: boolean}, description: "The channel is an unlimited feed, and other members see that this node sends it. Every request to such a channel must set it, and no other may."}
         - {name: last, in: query, schema: {type: boolean}, description: "This broadcast ends the channel, and tells its readers."}
         - {name: timeout, in: query, schema: {type: string}, description: "How long to wait for acceptance, from 0s to 1h. By default until the outcome is final."}
         - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}, description: "Makes a repeat the same broadcast, until 2 minutes after acceptance."}
@@ -53,7 +53,7 @@ paths:
       summary: List this node's channels, in the order in which they were opened
       responses:
         "200":
-          description: The channels that are not closed.
+          description: The channels that are not closed, except those that were exhausted before the node started.
           content:
             application/json:
               schema:
@@ -257,7 +257,7 @@ components:
         id: {$ref: "#/components/schemas/Digest"}
         tag: {$ref: "#/components/schemas/Digest"}
         sequence: {type: integer, minimum: 1}
-        last: {type: boolean, description: Present if the sender has ended the channel with this message.}
+        last: {type: boolean, description: "Present if this message ends its channel, at the length limit or by the sender's choice."}
         received_at: {type: string, format: date-time, description: When this node delivered the message.}
         payload: {type: string, format: byte, description: Untrusted. Any member can send any bytes.}
         gap:

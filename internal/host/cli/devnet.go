@@ -23,7 +23,7 @@ type devnetCommand struct {
 	DataDir           string  `required:"" placeholder:"DIR" help:"Directory of the network. An existing network resumes."`
 	Nodes             *int    `placeholder:"N" help:"Number of nodes. Default: 16."`
 	BasePort          *uint16 `placeholder:"P" help:"First of 2N loopback ports. Default: a free range."`
-	TreesPerRound     *uint32 `placeholder:"T" help:"Relay trees that each node emits per second, which limits its send rate. Default: 1."`
+	TreesPerRound     *uint32 `placeholder:"T" help:"Relay trees that each node emits per round, which limits its send rate. Default: 1."`
 	OnionKeyLifetimeS *uint32 `name:"onion-key-lifetime-s" placeholder:"S" help:"Seconds within which each relay replaces its onion key. Default: 3600."`
 }
 
