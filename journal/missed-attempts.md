@@ -1,5 +1,7 @@
 # A failed attempt points at its sender
 
+[Windows](channel-windows.md) have replaced the holds of this entry.
+
 ## Problem
 
 Both first hops of an attempt collude 4% of the time. They can then drop it, and they know the sender of every copy that they

@@ -1,5 +1,7 @@
 # Deep trees, and a monitor that removes droppers
 
+The monitor remains. [Windows](channel-windows.md) have replaced the tree of this entry.
+
 ## Problem
 
 With six layers the strongest adversary named 3.6% of channels of 3, and the p99 was 17.7 s. Each further layer cuts the

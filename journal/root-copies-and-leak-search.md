@@ -34,7 +34,8 @@ are false, such as one that was "50% confident" of 40% of the tips and right in 
 | 2,000, with a fifth behind NATs and all colluders relaying | 1.6% (at most 2.2) | 3.1% (4.1) |
 | 1,000, the same | 3.3% (4.3) | 5.1% (6.8) |
 
-So the limit is 4, and 3 below 2,000 members. Existing rosters say 16 or 32. The options were:
+So the limit became 4, and 3 below 2,000 members, until [windows](channel-windows.md) and the [leak budget](leak-budget.md) raised it.
+Existing rosters say 16 or 32. The options were:
 
 - Wait for the operator's next roster. An operator that is offline or not upgraded would leave the desks exposed.
 - Cap the limit in the node by the network's size. The lab would need a switch, real runs could not measure long channels, and a
@@ -53,10 +54,10 @@ valid if the runs diverge, and gains power where they do not. One pair of runs t
 
 - The first version attributed a plain leak to an irrelevant condition, the first bytes of the key, which helped by chance. Tests without a
   condition now win near ties.
-- `stop_on_arrival` was missed until the round of a message's last cell was a feature. The features of messages are chosen by hand
+- `stop_on_arrival` was missed until the round of a message's last cell was a feature. The features of messages are chosen in advance
   to that extent, and a leak outside them is missed.
 - The negative control failed, and the finding was real: a sender is never the parent of its own leaf. That is 0.011 bit among 64 peers.
 
 Among 160 peers with the large networks' tree and rules and 1,366 channels, it found nothing under `relay`, under `reveal` or with tokens
 always required. Under `postpone` with first-hop drops it found only the root copies. With restarts it found 0.002 bit in a field of `Status`
-that differs after a start, which was taken for uptime. `leaks.toml` gave four findings in 3,201 channels, which the threat model lists.
+that differs after a start, which was taken for uptime. `leaks.toml` gave four findings in 3,201 channels.

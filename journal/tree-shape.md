@@ -1,7 +1,7 @@
 # Tree shape, batch size and burst policy
 
 This is the choice without a relay monitor. It remains the default below 1,000 members;
-[relay-monitor.md](relay-monitor.md) has the one for larger networks.
+[channel-windows.md](channel-windows.md) has the one for larger networks.
 
 ## Choice
 

@@ -52,7 +52,7 @@ func newNamespace(ctx context.Context, t *testing.T) *namespace {
 	return created
 }
 
-// runCalls borrows a thread and returns it. Other tests may have started processes on that
+// runCalls locks a thread and later unlocks it. Other tests may have started processes on that
 // thread, and its exit would kill them through their parent death signal.
 func (space *namespace) runCalls(started chan<- error) {
 	runtime.LockOSThread()

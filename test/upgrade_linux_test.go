@@ -59,17 +59,17 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 		target.executable = "treecast"
 		target.start(arguments...)
 	}
-	newcomer := segment.addHost(t)
-	invitation := operator.inviteDesk(newcomer)
+	joiningHost := segment.addHost(t)
+	invitation := operator.inviteDesk(joiningHost)
 	upgradeOperator := func(order string) {
 		if order != operatorOrder {
 			return
 		}
-		newcomer.executable = "treecast"
-		newcomer.waitForOutput("ask the operator to upgrade", "join", invitation)
+		joiningHost.executable = "treecast"
+		joiningHost.waitForOutput("ask the operator to upgrade", "join", invitation)
 		upgrade(operator, operatorArguments...)
-		newcomer.executable = *previousRelease
-		newcomer.waitForOutput("upgrade Treecast on the desk", "join", invitation)
+		joiningHost.executable = *previousRelease
+		joiningHost.waitForOutput("upgrade Treecast on the desk", "join", invitation)
 	}
 
 	// The sender has an open channel, and a tip in it that stays pending because its cells are dropped.
@@ -118,10 +118,10 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	}
 
 	// The old invitation and the channel still work, and the operator publishes a roster.
-	newcomer.executable = "treecast"
-	newcomer.run("treecast", "join", invitation)
-	newcomer.start("node")
-	desks = append(desks, newcomer)
+	joiningHost.executable = "treecast"
+	joiningHost.run("treecast", "join", invitation)
+	joiningHost.start("node")
+	desks = append(desks, joiningHost)
 	for _, desk := range desks {
 		desk.waitUntilWorking(10)
 	}

@@ -32,7 +32,7 @@ const (
 	growthPerUpdate = 2
 	growthPerLag    = 5
 	// The probability rises to targetLoad times the capacity, and falls to toleratedLoad
-	// times. At 1, an interval of 5 s with only three releases would often be under 0.8.
+	// times. Releases come once per round, so at 1 a short interval would often be well under it.
 	targetLoad    = 1.1
 	toleratedLoad = 1.2
 	// A node that is congestionLag behind its neighbors sees saturated uplinks. The

@@ -178,7 +178,8 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 		if closed.layer == closed.generation.Parameters.Fanout.LayerCount() {
 			releases = append(releases, release)
 		} else {
-			relay.scheduleCells(now, duties.GetSlot(closed.round, closed.layer+1), relay.setDelayedAside(duties, children))
+			nextSlot := duties.GetSlot(closed.round, closed.layer+1)
+			relay.scheduleCells(now, nextSlot, relay.storeDelayedCells(duties, children))
 		}
 		return true
 	})

@@ -14,8 +14,8 @@ type delayedCells struct {
 	cells []wire.AddressedPacket
 }
 
-// setDelayedAside stores the cells that belong to a later round, and returns the others.
-func (relay *Relay) setDelayedAside(duties *schedule.Schedule, cells []wire.AddressedPacket) []wire.AddressedPacket {
+// storeDelayedCells stores the cells that belong to a later round, and returns the others.
+func (relay *Relay) storeDelayedCells(duties *schedule.Schedule, cells []wire.AddressedPacket) []wire.AddressedPacket {
 	return slices.DeleteFunc(cells, func(child wire.AddressedPacket) bool {
 		cell := child.Packet.Cell
 		if cell.Delay == 0 {

@@ -101,17 +101,17 @@ func Sign(network keys.NetworkID, key ChannelKey, predecessor Reference, hour Ho
 func SignWithFinalSequence(
 	network keys.NetworkID, key ChannelKey, predecessor Reference, finalSequence uint32, hour Hour, payload []byte,
 ) (*Message, error) {
-	return sign(FormatVersion, network, key, predecessor, finalSequence, hour, payload)
+	return signWithVersion(FormatVersion, network, key, predecessor, finalSequence, hour, payload)
 }
 
 // SignLast is SignWithFinalSequence for a message whose IsLast is true.
 func SignLast(
 	network keys.NetworkID, key ChannelKey, predecessor Reference, finalSequence uint32, hour Hour, payload []byte,
 ) (*Message, error) {
-	return sign(lastVersion, network, key, predecessor, finalSequence, hour, payload)
+	return signWithVersion(lastVersion, network, key, predecessor, finalSequence, hour, payload)
 }
 
-func sign(
+func signWithVersion(
 	versionByte byte, network keys.NetworkID, key ChannelKey, predecessor Reference,
 	finalSequence uint32, hour Hour, payload []byte,
 ) (*Message, error) {

@@ -20,7 +20,7 @@ const (
 	batchDeviationCount = 1.5
 
 	// These three are measured in the simulator. pathProbeShare is the monitor's probes per tree,
-	// controlMbps the probes, bitmaps and link upkeep, and gossipOverhead the announcements, headers
+	// controlMbps the probes, bitmaps and keepalives, and gossipOverhead the announcements, headers
 	// and acknowledgments per payload byte.
 	pathProbeShare = 0.06
 	controlMbps    = 0.08

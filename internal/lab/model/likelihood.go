@@ -28,7 +28,7 @@ func (kind source) computeBits() (bits float64) {
 	return bits * float64(kind.drawCount)
 }
 
-func (kind source) draw(random *rand.Rand) observation {
+func (kind source) drawObservation(random *rand.Rand) observation {
 	remainder := random.Float64()
 	for _, seen := range kind.observations {
 		if remainder -= seen.probability; remainder < 0 {
@@ -166,11 +166,11 @@ func (model DropModel) SampleNamedShare(length int, isSlow bool, trialCount int,
 		scores := newScoreDistribution(onlineShare)
 		remainingCount := length
 		for attemptCount := 0; remainingCount > 0 && attemptCount < length*maxBurstCount; attemptCount++ {
-			outcome := model.outcomes.draw(random)
+			outcome := model.outcomes.drawObservation(random)
 			scores.add(outcome)
 			for _, kind := range []source{model.links, model.chains} {
 				for range kind.drawCount {
-					scores.add(kind.draw(random))
+					scores.add(kind.drawObservation(random))
 				}
 			}
 			if random.Float64() >= outcome.retryShare {

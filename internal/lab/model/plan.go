@@ -44,8 +44,8 @@ func GetFamily(parameters roster.Parameters) Family {
 const (
 	// RankingChannelLength is the length of the channel whose exposure every candidate reports.
 	RankingChannelLength = 32
-	// finalistsPerFamily is the number of shapes per family that get a full evaluation.
-	finalistsPerFamily = 2
+	// evaluationsPerFamily is the number of shapes per family that get a full evaluation.
+	evaluationsPerFamily = 2
 	// saturatedShare is the exposure from which differences are noise.
 	saturatedShare = 0.95
 	// corruptExcludedShare is the share of the peers, all honest, that a corrupt directory leaves out.
@@ -115,14 +115,14 @@ func SearchPlan(request Request) (Plan, error) {
 		return Plan{}, err
 	}
 	screenings := request.screenDesigns()
-	finalists := slices.Concat(mapInParallel(families, func(family Family) []screening {
-		return request.findBest(screenings, family, max(finalistsPerFamily, len(request.Fanouts)))
+	selections := slices.Concat(mapInParallel(families, func(family Family) []screening {
+		return request.findBest(screenings, family, max(evaluationsPerFamily, len(request.Fanouts)))
 	})...)
-	plan := Plan{Request: request, Candidates: mapInParallel(finalists, request.evaluateDesign)}
+	plan := Plan{Request: request, Candidates: mapInParallel(selections, request.evaluateDesign)}
 	slices.SortStableFunc(plan.Candidates, compareExposure)
 	plan.Recommended = plan.findBestCandidate(FamilyMerged, FamilyComplete, FamilyMixed)
 	plan.Reasons = plan.explainChoice()
-	if len(finalists) > 0 {
+	if len(selections) > 0 {
 		plan.findBindingConstraint(screenings)
 	} else if len(screenings) > 0 {
 		plan.findFailedConstraint(screenings)
@@ -150,7 +150,7 @@ func (request Request) findLeastExposure(screenings []screening) float64 {
 
 func (plan *Plan) findBindingConstraint(screenings []screening) {
 	shares := mapInParallel(constraints, func(relaxed constraint) float64 {
-		return plan.Request.relax(relaxed).findLeastExposure(screenings)
+		return plan.Request.relaxConstraint(relaxed).findLeastExposure(screenings)
 	})
 	share, relaxedShare := plan.Request.findLeastExposure(screenings), slices.Min(shares)
 	if relaxedShare >= share {
@@ -172,8 +172,8 @@ func (plan *Plan) findFailedConstraint(screenings []screening) {
 		plan.BindingConstraint, shallowest.design.Parameters.Fanout))
 }
 
-func (request Request) evaluateDesign(finalist screening) Candidate {
-	design, parameters := finalist.design, finalist.design.Parameters
+func (request Request) evaluateDesign(selected screening) Candidate {
+	design, parameters := selected.design, selected.design.Parameters
 	unfiltered := design
 	unfiltered.Network.ExcludedShare, unfiltered.Network.DetectedShare = 0, 0
 	candidate := Candidate{

@@ -114,8 +114,8 @@ func (request Request) findViolation(design Design) *constraint {
 // relaxationShare is how much a constraint is relaxed to see whether it binds.
 const relaxationShare = 0.1
 
-// relax returns the request with a higher limit. Of the ingress, only the overhead grows.
-func (request Request) relax(relaxed constraint) Request {
+// relaxConstraint returns the request with a higher limit. Of the ingress, only the overhead grows.
+func (request Request) relaxConstraint(relaxed constraint) Request {
 	value := relaxed.getLimit(&request)
 	if value == &request.MaxIngressRatio {
 		*value -= relaxationShare / (1 + relaxationShare)

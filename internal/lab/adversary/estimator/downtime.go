@@ -9,7 +9,7 @@ import (
 
 const (
 	// minOutage is the shortest silence that counts as an outage. With short rounds, a
-	// running peer without a colluding neighbor goes unheard in many of them.
+	// running peer without a colluding neighbor is not observed in many of them.
 	minOutage = 5 * time.Second
 	// downScore is the score of a peer that was down when a window opened.
 	downScore = -5

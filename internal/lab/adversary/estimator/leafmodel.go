@@ -49,8 +49,8 @@ func (table outcomeTable) getLikelihood(seen arrival) (likelihood float64) {
 	return likelihood
 }
 
-// convolve returns the distribution of the sum of two independent counts, cut off at length.
-func convolve(first, second []float64, length int) []float64 {
+// convolveDistributions returns the distribution of the sum of two independent counts, cut off at length.
+func convolveDistributions(first, second []float64, length int) []float64 {
 	sum := make([]float64, length)
 	for firstCount, probability := range first {
 		for secondCount := 0; probability > 0 && secondCount < min(len(second), length-firstCount); secondCount++ {
@@ -66,7 +66,7 @@ func distributeLeaves(fanout shape.Fanout, hopSuccess float64) []float64 {
 	for _, childCount := range slices.Backward(fanout[1:]) {
 		sum := []float64{hopSuccess}
 		for range childCount {
-			sum = convolve(sum, reached, len(sum)+len(reached)-1)
+			sum = convolveDistributions(sum, reached, len(sum)+len(reached)-1)
 		}
 		sum[0] += 1 - hopSuccess
 		reached = sum
@@ -99,7 +99,8 @@ func (model leafModel) buildTables(fanout shape.Fanout) []outcomeTable {
 	tables[fanout[0]] = newOutcomeTable(fanout)
 	tables[fanout[0]].probabilities[0] = 1
 	for dropCount := fanout[0] - 1; dropCount >= 0; dropCount-- {
-		sum := convolve(oneCopy.probabilities, tables[dropCount+1].probabilities, len(oneCopy.probabilities))
+		sum := convolveDistributions(oneCopy.probabilities, tables[dropCount+1].probabilities,
+			len(oneCopy.probabilities))
 		tables[dropCount] = outcomeTable{sideLength: oneCopy.sideLength, probabilities: sum}
 	}
 	for dropCount := range tables {

@@ -73,7 +73,7 @@ func (g *graph) weighMerge(traced mergeTrace, isMerged bool) float64 {
 
 // traceMerge takes a frontier of the leaf layer.
 func (g *graph) traceMerge(seeds frontier, isMerged bool) (merges []mergeTrace, copies []copyTrace) {
-	cells, _ := g.propagate(seeds, g.fanout.LayerCount()-g.mergeLayer, true)
+	cells, _ := g.propagateFrontier(seeds, g.fanout.LayerCount()-g.mergeLayer, true)
 	for _, body := range cells.order {
 		traced := mergeTrace{mass: cells.masses[body], copyCount: body.countCopies()}
 		for _, parentCell := range body.copies {

@@ -22,7 +22,7 @@ const (
 	minGapScore  = -6
 )
 
-// tick places a broadcast on its channel's timer. Its rounds are those in which windows end.
+// tick is a broadcast's position on its channel's timer. Its rounds are those in which windows end.
 type tick struct {
 	// missedRounds are the ticks without a broadcast since the predecessor's.
 	missedRounds []uint64

@@ -37,9 +37,9 @@ func (f *frontier) add(body *ciphertext, mass float64) {
 	f.masses[body] = min(previous+mass, 1)
 }
 
-// propagate moves a frontier back by layerCount layers. It passes every layer that has a colluder,
+// propagateFrontier moves a frontier back by layerCount layers. It passes every layer that has a colluder,
 // and with isCrossing also the honest ones. It also returns what has got one layer further.
-func (g *graph) propagate(current frontier, layerCount int, isCrossing bool) (frontier, frontier) {
+func (g *graph) propagateFrontier(current frontier, layerCount int, isCrossing bool) (frontier, frontier) {
 	var next frontier
 	for range layerCount {
 		// A trace across two honest layers continues in afterNext.
@@ -58,7 +58,7 @@ func (g *graph) propagate(current frontier, layerCount int, isCrossing bool) (fr
 
 // traceBack propagates a frontier of layer to the senders.
 func (g *graph) traceBack(start frontier, layer int, isCrossing bool) []suspect {
-	current, next := g.propagate(start, layer-1, isCrossing)
+	current, next := g.propagateFrontier(start, layer-1, isCrossing)
 	suspects := g.listGroupSuspects(next.senderGroups)
 	for _, root := range current.order {
 		for _, sender := range root.listParents() {

@@ -86,7 +86,7 @@ func (view *network) computeCountProbability(count int, survival float64) (proba
 }
 
 // fitSurvival returns a copy's likeliest probability of reaching the merge relay. It uses the
-// counts above 1, which only windows have. Most of those are cover, whose copies fare the same.
+// counts above 1, which only windows have. Most of those are cover, whose copies survive equally often.
 func (view *network) fitSurvival(counts mergeCounts) float64 {
 	best, bestScore := 0.5, math.Inf(-1)
 	for step := 1; step < survivalStepCount; step++ {

@@ -12,8 +12,8 @@ import (
 // maxChannelLoss bounds, in nats, what one channel can take from an estimator that rules out its sender.
 const maxChannelLoss = 30
 
-// measure runs the estimators, and compares their guesses and scores with the truth.
-func (outcome *Outcome) measure() checker.NamedShares {
+// measureNamedShares runs the estimators, and compares their guesses and scores with the truth.
+func (outcome *Outcome) measureNamedShares() checker.NamedShares {
 	senders := map[string]roster.Index{}
 	for _, truth := range outcome.Truths {
 		senders[truth.Tag] = truth.Sender

@@ -55,7 +55,7 @@ func Simulate(ctx context.Context, plan *scenario.Plan, options sim.Options) (*s
 	if err != nil {
 		return nil, nil, err
 	}
-	result, collector, err := record(ctx, plan, options, controller)
+	result, collector, err := recordObservations(ctx, plan, options, controller)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,14 +68,14 @@ func Observe(ctx context.Context, plan *scenario.Plan, options sim.Options) (*ob
 	if err != nil {
 		return nil, err
 	}
-	_, collector, err := record(ctx, plan, options, controller)
+	_, collector, err := recordObservations(ctx, plan, options, controller)
 	if err != nil {
 		return nil, err
 	}
 	return collector.BuildLog(), nil
 }
 
-func record(ctx context.Context, plan *scenario.Plan, options sim.Options, controller *control.Controller,
+func recordObservations(ctx context.Context, plan *scenario.Plan, options sim.Options, controller *control.Controller,
 ) (*sim.Result, *observation.Collector, error) {
 	collector := observation.NewCollector(adversary.NewConfig(plan).IsColluder)
 	var pools []checker.PoolSample
@@ -122,7 +122,7 @@ func analyze(plan *scenario.Plan, report *checker.Report, collector *observation
 		}
 	}
 	if outcome.Log != nil && len(outcome.Truths) > 0 {
-		report.AddAnonymity(plan, outcome.measure())
+		report.AddAnonymity(plan, outcome.measureNamedShares())
 	}
 	return outcome
 }

@@ -46,8 +46,8 @@ type run struct {
 	tap  *tap
 }
 
-// simulate uses one worker, because a tap is not safe for concurrent use.
-func simulate(ctx context.Context, plan *scenario.Plan) (*run, error) {
+// simulatePlan uses one worker, because a tap is not safe for concurrent use.
+func simulatePlan(ctx context.Context, plan *scenario.Plan) (*run, error) {
 	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ type search struct {
 func (s *search) addPair(ctx context.Context, pairIndex int, assigned assignment, firstChannel int) {
 	for side := range 2 {
 		s.tasks = append(s.tasks, func() error {
-			finished, err := simulate(ctx, assigned.buildPlan(func(int) int { return side }))
+			finished, err := simulatePlan(ctx, assigned.buildPlan(func(int) int { return side }))
 			if err != nil {
 				return err
 			}
@@ -95,7 +95,7 @@ func (s *search) addPair(ctx context.Context, pairIndex int, assigned assignment
 // addComparison adds the run in which only channel 0 has its second candidate.
 func (s *search) addComparison(ctx context.Context, assigned assignment) {
 	s.tasks = append(s.tasks, func() (err error) {
-		s.compared[1], err = simulate(ctx, assigned.buildPlan(func(channel int) int { return 1 - min(channel, 1) }))
+		s.compared[1], err = simulatePlan(ctx, assigned.buildPlan(func(channel int) int { return 1 - min(channel, 1) }))
 		return err
 	})
 }

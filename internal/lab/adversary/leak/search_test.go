@@ -37,7 +37,7 @@ const (
 	`
 )
 
-func search(t *testing.T, settings string, options leak.Options) *leak.Report {
+func runSearch(t *testing.T, settings string, options leak.Options) *leak.Report {
 	t.Helper()
 	parsed, err := scenario.Parse([]byte(smallNetwork+settings), scenario.Overrides{})
 	if err != nil {
@@ -102,7 +102,7 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := search(t, test.settings, leak.Options{PairCount: 2, WorkerCount: 1})
+			report := runSearch(t, test.settings, leak.Options{PairCount: 2, WorkerCount: 1})
 			t.Logf("%d channels: %+v", report.ChannelCount, report.Findings)
 			if !slices.ContainsFunc(report.Findings, func(finding leak.Finding) bool {
 				return regexp.MustCompile(test.expected).MatchString(finding.PeerFeature + " | " + finding.Condition)
@@ -116,7 +116,7 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 // Gossip diverges between the runs, because the leaves differ. That is no leak.
 func TestDivergenceIsNoFinding(t *testing.T) {
 	t.Parallel()
-	report := search(t, separateCopies+relaying, leak.Options{PairCount: 2, WorkerCount: 1})
+	report := runSearch(t, separateCopies+relaying, leak.Options{PairCount: 2, WorkerCount: 1})
 	// A sender never draws itself as a relay, which does show among so few peers.
 	isOtherFinding := func(finding leak.Finding) bool {
 		return finding.PeerFeature != "number of the message's cells from it"
@@ -136,8 +136,8 @@ func TestDivergenceIsNoFinding(t *testing.T) {
 func TestReportDoesNotDependOnTheWorkerCount(t *testing.T) {
 	t.Parallel()
 	settings := shortTree + relaying + oneShots + `control = {weakness = "self_release"}`
-	serial := search(t, settings, leak.Options{PairCount: 1, WorkerCount: 1})
-	parallel := search(t, settings, leak.Options{PairCount: 1, WorkerCount: 3})
+	serial := runSearch(t, settings, leak.Options{PairCount: 1, WorkerCount: 1})
+	parallel := runSearch(t, settings, leak.Options{PairCount: 1, WorkerCount: 3})
 	if !reflect.DeepEqual(serial, parallel) || len(serial.Findings) == 0 {
 		t.Errorf("the reports differ or lack a finding:\n%s\n%s", serial.FormatSummary(), parallel.FormatSummary())
 	}

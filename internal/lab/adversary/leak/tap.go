@@ -53,7 +53,7 @@ func (t *tap) listKinds() map[string]*kind {
 	return kinds
 }
 
-func (t *tap) record(root *kind, now clock.Network, peer roster.Index, event traffic) {
+func (t *tap) recordTraffic(root *kind, now clock.Network, peer roster.Index, event traffic) {
 	if int(peer) >= len(t.plan.Peers) || t.plan.Peers[peer].IsAdversary {
 		return
 	}
@@ -92,9 +92,9 @@ func (core *tappedCore) advanceTime(now clock.Local) {
 	core.now = clock.Network(now).Add(core.clockOffset)
 }
 
-func (core *tappedCore) receive(now clock.Local, peer roster.Index, event traffic) {
+func (core *tappedCore) recordReceived(now clock.Local, peer roster.Index, event traffic) {
 	core.advanceTime(now)
-	core.tap.record(&core.tap.received, core.now, peer, event)
+	core.tap.recordTraffic(&core.tap.received, core.now, peer, event)
 }
 
 func (core *tappedCore) Tick(now clock.Local) {
@@ -103,24 +103,24 @@ func (core *tappedCore) Tick(now clock.Local) {
 }
 
 func (core *tappedCore) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
-	core.receive(now, from, traffic{Packet: &packet})
+	core.recordReceived(now, from, traffic{Packet: &packet})
 	core.Core.HandlePacket(now, from, packet)
 }
 
 func (core *tappedCore) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
 	core.peers[link] = peer
-	core.receive(now, peer, traffic{IsLinkUp: true})
+	core.recordReceived(now, peer, traffic{IsLinkUp: true})
 	core.Core.HandleLinkUp(now, link, peer, isOutbound)
 }
 
 func (core *tappedCore) HandleDialFailure(now clock.Local, peer roster.Index) {
-	core.receive(now, peer, traffic{HasDialFailed: true})
+	core.recordReceived(now, peer, traffic{HasDialFailed: true})
 	core.Core.HandleDialFailure(now, peer)
 }
 
 func (core *tappedCore) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	if peer, isOpen := core.peers[link]; isOpen {
-		core.receive(now, peer, traffic{Frame: frame})
+		core.recordReceived(now, peer, traffic{Frame: frame})
 	}
 	for _, body := range frame.Bodies {
 		if body != nil {
@@ -132,7 +132,7 @@ func (core *tappedCore) HandleFrame(now clock.Local, link wire.LinkID, frame *wi
 
 func (core *tappedCore) HandleLinkDown(now clock.Local, link wire.LinkID) {
 	if peer, isOpen := core.peers[link]; isOpen {
-		core.receive(now, peer, traffic{IsLinkDown: true})
+		core.recordReceived(now, peer, traffic{IsLinkDown: true})
 	}
 	delete(core.peers, link)
 	core.Core.HandleLinkDown(now, link)
@@ -141,16 +141,16 @@ func (core *tappedCore) HandleLinkDown(now clock.Local, link wire.LinkID) {
 func (core *tappedCore) TakeActions() node.Actions {
 	actions := core.Core.TakeActions()
 	for _, outgoing := range actions.Packets {
-		core.tap.record(&core.tap.sent, core.now, outgoing.To, traffic{Packet: &outgoing.Packet})
+		core.tap.recordTraffic(&core.tap.sent, core.now, outgoing.To, traffic{Packet: &outgoing.Packet})
 	}
 	for _, outgoing := range actions.Frames {
 		if peer, isOpen := core.peers[outgoing.Link]; isOpen {
-			core.tap.record(&core.tap.sent, core.now, peer, traffic{Frame: outgoing.Frame})
+			core.tap.recordTraffic(&core.tap.sent, core.now, peer, traffic{Frame: outgoing.Frame})
 		}
 	}
 	for _, link := range actions.Closes {
 		if peer, isOpen := core.peers[link]; isOpen {
-			core.tap.record(&core.tap.sent, core.now, peer, traffic{IsLinkDown: true})
+			core.tap.recordTraffic(&core.tap.sent, core.now, peer, traffic{IsLinkDown: true})
 		}
 		delete(core.peers, link)
 	}
