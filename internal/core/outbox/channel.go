@@ -36,7 +36,7 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 			return Channel{}, fmt.Errorf("%w: the name %q is in use; choose another", ErrChannelExists, submission.Channel)
 		}
 		channel := outbox.channels[index]
-		if outbox.countRemaining(channel) == 0 {
+		if outbox.isExhausted(channel) {
 			return Channel{}, fmt.Errorf("%w: more broadcasts would endanger its sender, or this node has missed "+
 				"messages that may belong to it; open another channel", ErrChannelExhausted)
 		}
@@ -94,7 +94,7 @@ func (outbox *Outbox) endChannel(tag message.Tag) {
 func (outbox *Outbox) eraseExhaustedChannels() {
 	for index := range outbox.channels {
 		channel := &outbox.channels[index]
-		if outbox.countRemaining(*channel) != 0 {
+		if !outbox.isExhausted(*channel) {
 			continue
 		}
 		channel.Key, channel.Last = message.ChannelKey{}, message.Reference{Sequence: channel.Last.Sequence}
@@ -121,6 +121,12 @@ func (outbox *Outbox) listDurableChannels() []Channel {
 	return durable
 }
 
+// isExhausted is false for an unchecked channel. Until a starting node has caught up, its
+// roster may be an earlier one, with a lower max_channel_length than the one in force.
+func (outbox *Outbox) isExhausted(channel Channel) bool {
+	return outbox.countRemaining(channel) == 0 && !outbox.isUnchecked(channel)
+}
+
 func (outbox *Outbox) countRemaining(channel Channel) int {
 	switch {
 	case !channel.hasKey():
@@ -143,7 +149,7 @@ func (outbox *Outbox) findChannel(name string) int {
 }
 
 func (outbox *Outbox) findExhaustedChannel() int {
-	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return outbox.countRemaining(channel) == 0 })
+	return slices.IndexFunc(outbox.channels, outbox.isExhausted)
 }
 
 func findTag(channels []Channel, tag message.Tag) int {

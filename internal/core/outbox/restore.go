@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"time"
 
 	"treecast/internal/core/inbox"
@@ -64,6 +65,12 @@ func (outbox *Outbox) beginRestoration(snapshot Snapshot, now, settledAt clock.L
 		progress := outbox.Log.Progress()
 		outbox.checkpoint.currentUntil = max(progress.CompleteUntil, progress.MissedUntil, 1)
 		outbox.writer.isDirty = true
+		// Its broadcasts used the first release's tree, so a later roster's limit does not cover them.
+		for _, channel := range snapshot.Channels {
+			if outbox.countRemaining(channel) == 0 {
+				outbox.endChannel(channel.Tag)
+			}
+		}
 	}
 }
 
@@ -78,7 +85,7 @@ func (outbox *Outbox) IsCheckingChannels() bool {
 }
 
 func (outbox *Outbox) isUnchecked(channel Channel) bool {
-	return outbox.restoration.tags[channel.Tag] && outbox.countRemaining(channel) != 0
+	return outbox.restoration.tags[channel.Tag] && channel.hasKey()
 }
 
 // awaitsScan reports whether the log may yet show that another broadcast has pending's sequence.
@@ -111,6 +118,9 @@ func (outbox *Outbox) advanceRestoration(now clock.Instant) {
 		}
 	}
 	r.tags = nil
+	outbox.writer.isDirty = outbox.writer.isDirty || slices.ContainsFunc(outbox.channels, func(channel Channel) bool {
+		return channel.hasKey() && outbox.isExhausted(channel)
+	})
 }
 
 func (outbox *Outbox) hasFingerprint(fingerprint message.Fingerprint) bool {

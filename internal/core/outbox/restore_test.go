@@ -10,7 +10,9 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 	"treecast/internal/lab/memorylog"
+	"treecast/internal/testutil/rostertest"
 )
 
 var nextInChannel = outbox.Submission{Payload: tip, Channel: "a"}
@@ -284,4 +286,45 @@ func TestRestoredChannelStaysEndedByItsLastBroadcast(t *testing.T) {
 				isUnlimited, err, outbox.ErrChannelExhausted)
 		}
 	}
+}
+
+// restartWithLengthLimit starts from a roster whose max_channel_length is limit.
+func (f *fixture) restartWithLengthLimit(limit uint32) {
+	config := f.Config
+	config.Roster = rostertest.NewNetwork(f.t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.MaxChannelLength = limit
+	}).Roster
+	f.start(config)
+	f.runUntil(f.round + 1)
+}
+
+// A process starts from the previous roster, and a restored disk may lack the present one.
+func TestOutdatedLengthLimitAtStartEndsNoChannel(t *testing.T) {
+	f := newFixture(t)
+	first, present := f.deliver(false), f.Roster
+	f.restartWithLengthLimit(1)
+	f.assertBusy(nextInChannel)
+	f.SetRoster(present)
+	f.catchUp()
+	f.assertContinuesAfter(first)
+}
+
+func TestLowerLengthLimitAtStartErasesAChannelAfterTheSearch(t *testing.T) {
+	f := newFixture(t)
+	f.deliver(false)
+	f.restartWithLengthLimit(1)
+	f.catchUp()
+	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
+	f.assertOnlyDigest(f.stored.Channels[0])
+}
+
+func TestLaterRosterExtendsNoExhaustedChannelOfTheFirstFileVersion(t *testing.T) {
+	f := newFixture(t)
+	f.deliver(false)
+	present := f.Roster
+	f.stored.CurrentUntil = 0
+	f.restartWithLengthLimit(1)
+	f.SetRoster(present)
+	f.catchUp()
+	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
 }
