@@ -67,7 +67,7 @@ func (outbox *Outbox) beginRestoration(snapshot Snapshot, now, settledAt clock.L
 		outbox.writer.isDirty = true
 		// Its broadcasts used the first release's tree, so a later roster's limit does not cover them.
 		for _, channel := range snapshot.Channels {
-			if outbox.countRemaining(channel) == 0 {
+			if channel.hasKey() && outbox.countRemaining(channel) == 0 {
 				outbox.endChannel(channel.Tag)
 			}
 		}
