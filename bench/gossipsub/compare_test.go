@@ -29,9 +29,9 @@ func TestCompareCostsPairsRunsOfOneRound(t *testing.T) {
 
 func TestExtractCostRefusesInvalidRuns(t *testing.T) {
 	for expectedError, report := range map[string]checker.Report{
-		"799 deliveries":        {Peers: 8, Submitted: 100, Accepted: 100, Deliveries: 799},
-		"90 of 100 submissions": {Peers: 8, Submitted: 100, Accepted: 90, Deliveries: 720},
-		"lacks":                 {Peers: 8, Submitted: 100, Accepted: 100, Deliveries: 800},
+		"799 deliveries":        {Peers: 8, Outcomes: checker.Outcomes{Submitted: 100, Accepted: 100}, Deliveries: 799},
+		"90 of 100 submissions": {Peers: 8, Outcomes: checker.Outcomes{Submitted: 100, Accepted: 90}, Deliveries: 720},
+		"lacks":                 {Peers: 8, Outcomes: checker.Outcomes{Submitted: 100, Accepted: 100}, Deliveries: 800},
 	} {
 		_, err := extractCost(report)
 		requireError(t, err, expectedError)

@@ -1,22 +1,19 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/counter"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
-	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/message"
 )
 
 // emittedTree is a tree of whose round this node may yet learn that it was split.
 type emittedTree struct {
-	schedule *schedule.Schedule
-	round    uint64
-	content  *message.Message // nil for cover
+	relay.Tree
 	reviewAt clock.Local
 }
 
@@ -32,9 +29,9 @@ func (node *Node) takeContent(offer relay.Offer) relay.Content {
 	return node.outbox.TakeAttempt(offer)
 }
 
-func (node *Node) recordTree(duties *schedule.Schedule, round uint64, content *message.Message) {
+func (node *Node) recordTree(tree relay.Tree) {
 	if node.roster.IsLarge() {
-		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{duties, round, content, node.now.Local.Add(availability.ReviewDelay)})
+		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, node.now.Local.Add(availability.ReviewDelay)})
 	}
 }
 
@@ -44,19 +41,19 @@ func (node *Node) reviewTrees() {
 	for len(node.unreviewedTrees) > 0 && node.now.Local >= node.unreviewedTrees[0].reviewAt {
 		tree := node.unreviewedTrees[0]
 		node.unreviewedTrees = slices.Delete(node.unreviewedTrees, 0, 1)
-		share := node.measureSplits(tree)
+		share := node.measureSplits(tree.Tree)
 		if node.outbox.RecordSplit(share); share > 0 {
 			node.counters.Increment(counter.TreeSplit)
-			if tree.content != nil {
-				node.outbox.ChargeSplit(tree.content.Tag(), share)
+			if charged := cmp.Or(tree.Content, tree.Opened); charged != nil {
+				node.outbox.ChargeSplit(charged.Tag(), share)
 			}
 		}
 	}
 }
 
 // measureSplits returns the expected number of splits of which tree shows the side.
-func (node *Node) measureSplits(tree emittedTree) (expectedCount float64) {
-	start := tree.schedule.GetRoundStart(tree.round)
+func (node *Node) measureSplits(tree relay.Tree) (expectedCount float64) {
+	start := tree.Schedule.GetRoundStart(tree.Round)
 	splits, isComplete := node.availability.ListSplits(start)
 	if !isComplete {
 		return 1
@@ -67,7 +64,12 @@ func (node *Node) measureSplits(tree emittedTree) (expectedCount float64) {
 	for _, split := range splits {
 		difference := 1.0 // leaves see the length of a burst, and the round
 		if getBurstSize(split.Common) == getBurstSize(split.Bitmap) && split.Common.IsQuiet(start) == split.Bitmap.IsQuiet(start) {
-			difference = tree.schedule.MeasureDifference(tree.round, node.self, split.Common.Absence(), split.Bitmap.Absence())
+			// A directory could let the bitmaps differ only in the pools of a window's last round.
+			overlap := 1.0
+			for _, round := range slices.Compact([]uint64{tree.Round, tree.ReleaseRound}) {
+				overlap *= 1 - tree.Schedule.MeasureDifference(round, node.self, split.Common.Absence(), split.Bitmap.Absence())
+			}
+			difference = 1 - overlap
 		}
 		expectedCount += split.Probability * difference
 	}

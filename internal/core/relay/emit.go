@@ -30,6 +30,16 @@ type Content struct {
 	Successors []*message.Message
 }
 
+// Tree describes a tree that this node has emitted.
+type Tree struct {
+	Schedule *schedule.Schedule
+	// The relays after the delay layer are on duty in ReleaseRound, and the others in Round.
+	Round, ReleaseRound uint64
+	// Content is the message that the tree carries, or nil. Opened is the message whose
+	// window it opened without being one of its copies, or nil.
+	Content, Opened *message.Message
+}
+
 // emission is the state shared by the trees of one round.
 type emission struct {
 	*generation
@@ -64,20 +74,20 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	}
 	cells, exposure := relay.buildPathProbe(generation, round, present.sampler), present.sampler.GetExposure()
 	for index := range relay.lanes {
-		planned := relay.planTree(present, &relay.lanes[index], exposure)
+		planned, opened := relay.planTree(present, &relay.lanes[index], exposure)
 		cells = append(cells, relay.buildTree(present, planned)...)
-		relay.RecordTree(generation.schedule, round, planned.content)
+		relay.RecordTree(Tree{generation.schedule, round, planned.releaseRound, planned.content, opened})
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
 	relay.scheduleCells(now, slot, cells)
 }
 
-// planTree returns the route to which the next tree of sequence belongs.
-func (relay *Relay) planTree(present emission, sequence *lane, exposure float64) *route {
+// planTree returns the route to which the next tree of sequence belongs, and Tree.Opened.
+func (relay *Relay) planTree(present emission, sequence *lane, exposure float64) (*route, *message.Message) {
 	sequence.discardEnded(present)
 	cover := relay.planCover(present, sequence)
 	if reserved := sequence.findWindow(present.round); reserved != nil {
-		return &reserved.route
+		return &reserved.route, nil
 	}
 	offer := Offer{
 		ReleaseAt: present.getReleaseTime(present.round), Exposure: exposure,
@@ -91,18 +101,18 @@ func (relay *Relay) planTree(present emission, sequence *lane, exposure float64)
 	content, leafLayer := relay.TakeContent(offer), present.Parameters.Fanout.LayerCount()
 	switch {
 	case content.Message == nil:
-		return cover
+		return cover, nil
 	case !content.IsMerged:
-		return &route{content: content.Message, releaseRound: present.round, depth: leafLayer}
+		return &route{content: content.Message, releaseRound: present.round, depth: leafLayer}, nil
 	}
 	next.content = content.Message
 	next.successors = content.Successors
 	next.depth = leafLayer
 	sequence.windows = append(sequence.windows, next)
 	if next.hasRound(present.round) {
-		return &next.route
+		return &next.route, nil
 	}
-	return cover
+	return cover, content.Message
 }
 
 func (present emission) getReleaseTime(round uint64) clock.Local {

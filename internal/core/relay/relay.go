@@ -18,7 +18,6 @@ import (
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/csprng"
-	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -43,8 +42,8 @@ type Config struct {
 	Counters     *counter.Set
 	// TakeContent returns what a free tree carries.
 	TakeContent func(offer Offer) Content
-	// RecordTree is called for every tree, with its message or nil.
-	RecordTree func(duties *schedule.Schedule, round uint64, content *message.Message)
+	// RecordTree is called for every tree, cover included.
+	RecordTree func(tree Tree)
 }
 
 // Relay is the relay-tree side of a node.

@@ -71,7 +71,7 @@ func (f *fixture) restart() {
 		Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(f.random), f.now),
 		Random:       f.random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
 		TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
-		RecordTree:  func(*schedule.Schedule, uint64, *message.Message) {},
+		RecordTree:  func(relay.Tree) {},
 	})
 }
 

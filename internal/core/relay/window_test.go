@@ -63,7 +63,7 @@ func newMergeNetwork(t *testing.T) *mergeNetwork {
 			Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(random), 0),
 			Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
 			TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
-			RecordTree:  func(*schedule.Schedule, uint64, *message.Message) {},
+			RecordTree:  func(relay.Tree) {},
 		}))
 	}
 	sender := network.relays[0]
@@ -82,10 +82,10 @@ func (network *mergeNetwork) takeContent(offer relay.Offer) relay.Content {
 	return content
 }
 
-func (network *mergeNetwork) recordTree(_ *schedule.Schedule, round uint64, content *message.Message) {
-	network.treeRounds = append(network.treeRounds, round)
-	if content != nil {
-		network.copyRounds = append(network.copyRounds, round)
+func (network *mergeNetwork) recordTree(tree relay.Tree) {
+	network.treeRounds = append(network.treeRounds, tree.Round)
+	if tree.Content != nil {
+		network.copyRounds = append(network.copyRounds, tree.Round)
 	}
 }
 

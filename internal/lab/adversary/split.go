@@ -23,8 +23,8 @@ const (
 	markedShare = 0.25
 	// splitLead covers a link's delay.
 	splitLead = 400 * time.Millisecond
-	// signingLeadRounds skips the seconds for which the directory has published bitmaps.
-	signingLeadRounds = 4
+	// signingLead skips the seconds for which the directory has published bitmaps.
+	signingLead = 5600 * time.Millisecond
 	// splitHopSuccess asks for the largest bursts.
 	splitHopSuccess = 200
 )
@@ -49,7 +49,12 @@ func (directory *splitDirectory) Tick(now clock.Local) {
 	if directory.isSilent = directory.isSilent || status.HasBitmap && directory.adversary.hasStarted(directory.config.Self, now); !directory.isSilent {
 		return
 	}
-	if round := directory.duties.GetRound(status.Time.Network) + signingLeadRounds; directory.adversary.getSplitBitmap(round) == nil {
+	round := directory.duties.GetRound(status.Time.Network.Add(signingLead))
+	// Two bitmaps of one second would prove the directory corrupt.
+	getSecond := func(round uint64) clock.Network {
+		return directory.duties.GetRoundStart(round) / clock.Network(time.Second)
+	}
+	if getSecond(round) != getSecond(round-1) && directory.adversary.getSplitBitmap(round) == nil {
 		directory.adversary.splitBitmaps.Store(round, directory.signBitmap(round, status.Absence))
 	}
 }
