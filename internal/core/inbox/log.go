@@ -75,6 +75,8 @@ type Log interface {
 	// SyncedEnd is the first position that is not yet durable. Readers of the
 	// node's API see only entries before it.
 	SyncedEnd() Position
+	// IsSyncFailing reports whether the latest sync has failed, as on a full disk. A slow one has not.
+	IsSyncFailing() bool
 	// RemovedUntil is the append time of the newest entry that retention has
 	// removed, or 0 if it has removed none.
 	RemovedUntil() clock.Network

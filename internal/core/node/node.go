@@ -197,6 +197,9 @@ func (node *Node) HandlePacket(now clock.Local, from roster.Index, packet wire.P
 	switch instant := node.advanceTime(now); {
 	case packet.Cell != nil:
 		node.relay.HandleCell(instant, from, packet.Cell)
+	case packet.Probe != nil && node.gossip.Log.IsSyncFailing():
+		// A relay that cannot store counts as down. Otherwise a minority with working disks
+		// could prove a majority, and accept what only that minority holds.
 	case packet.Probe != nil:
 		node.prober.HandleProbe(node.clock.GetReportedInstant(now), from, packet.Probe, node.gossip.GetMissedUntil())
 	case packet.ProbeReply != nil:

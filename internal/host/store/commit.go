@@ -79,6 +79,12 @@ func (log *diskLog) commit() error {
 	return err
 }
 
+func (log *diskLog) IsSyncFailing() bool {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.commitErr != nil
+}
+
 // writeBatch syncs as many entries as fit into the last segment and returns their
 // count. After a failure, the next call writes the same bytes to the same offsets
 // again: a failed sync may leave pages that look clean but are not on the disk.

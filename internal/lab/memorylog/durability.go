@@ -30,7 +30,14 @@ func (log *Log) Sync() { log.SyncTo(log.current) }
 func (log *Log) SyncTo(state State) {
 	state.start = log.Start()
 	log.synced = state
+	log.isSyncFailing = false
 }
+
+// FailSync ends a sync without making anything durable.
+func (log *Log) FailSync() { log.isSyncFailing = true }
+
+// IsSyncFailing implements inbox.Log.
+func (log *Log) IsSyncFailing() bool { return log.isSyncFailing }
 
 // Crash loses all unsynced changes, except for the first keptCount unsynced
 // entries, which become durable.
@@ -45,6 +52,7 @@ func (log *Log) Crash(keptCount int) {
 func (log *Log) RollBack(state State) {
 	losesEntries := state.end < log.End()
 	log.current, log.synced, log.retentionTime = state, state, 0
+	log.isSyncFailing = false
 	if losesEntries {
 		log.gaps = log.gaps[:log.countGapsBefore(state.end)]
 		timeCount := log.countTimesBefore(state.end)

@@ -32,7 +32,8 @@ type Log struct {
 	appendTimes   []clock.Network
 	timePositions []uint32
 
-	lostUntil clock.Network
+	lostUntil     clock.Network
+	isSyncFailing bool
 
 	current State
 	synced  State

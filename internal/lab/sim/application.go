@@ -23,6 +23,8 @@ type application struct {
 	// open holds the submissions without a final state, in the order of submission.
 	open     []openSubmission
 	failures []string
+	// networkTimeLag is the most that the node's network time was behind true time at a gap.
+	networkTimeLag time.Duration
 }
 
 type openSubmission struct {
@@ -200,8 +202,26 @@ func (peer *peer) getEarliestTrueTime(from clock.Network) time.Duration {
 // errs by up to their spread.
 func (peer *peer) getLatestTrueTime(until clock.Network) time.Duration {
 	plan := peer.simulation.plan
-	latest := until.Sub(clock.Network(epoch)) - min(sumNetworkTimeSteps(plan), 0)
+	latest := until.Sub(clock.Network(epoch)) - min(sumNetworkTimeSteps(plan), 0) + peer.measureNetworkTimeLag()
 	return min(latest, peer.now) + plan.Clock.Spread.Duration()
+}
+
+// measureNetworkTimeLag returns how far network time has fallen behind because it stopped with
+// nearly all hosts. It is the node's observed lag, and at most the duration of those suspensions.
+func (peer *peer) measureNetworkTimeLag() time.Duration {
+	plan, client := peer.simulation.plan, &peer.application
+	var maxLag time.Duration
+	for _, fault := range plan.Faults {
+		if fault.Kind == scenario.FaultSuspend && fault.Share > 0.5 {
+			maxLag += fault.Duration.Duration()
+		}
+	}
+	if maxLag > 0 {
+		networkTime := peer.core.GetStatus(peer.getLocalTime()).Time.Network.Sub(clock.Network(epoch))
+		lag := peer.now + min(sumNetworkTimeSteps(plan), 0) - networkTime
+		client.networkTimeLag = max(client.networkTimeLag, min(lag, maxLag))
+	}
+	return client.networkTimeLag
 }
 
 // sumNetworkTimeSteps adds up the steps of all clocks together, which network time follows.

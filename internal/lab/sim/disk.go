@@ -120,6 +120,7 @@ func (peer *peer) beginSync() {
 func (peer *peer) finishSync() {
 	disk, simulation := &peer.disk, peer.simulation
 	if disk.isFull {
+		disk.log.FailSync()
 		return
 	}
 	disk.log.SyncTo(disk.syncing)
