@@ -73,6 +73,7 @@ type Gossip struct {
 	dialer       dialer
 	progress     progress
 	gapCheck     gapCheck
+	removalCheck removalCheck
 	recheck      recheck
 	reviewer     reviewer
 	download     rosterDownload
@@ -140,6 +141,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.renewAllowances(now.Local)
 		gossip.reviewFlood(now.Local)
 		gossip.updateProgress(now)
+		gossip.recordCatchUp()
 		gossip.updateSaturation(now)
 		gossip.resampleIfDenied(now)
 		gossip.pullRoster(now.Local)

@@ -72,6 +72,7 @@ func (gossip *Gossip) getLostUntil() clock.Network {
 // RecordProbes takes the outcome of sampleCount uniform probes. missedUntil has the
 // result of GetMissedUntil at each relay that answered.
 func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network, sampleCount int) {
+	gossip.recordRemovalClaims(now, missedUntil, sampleCount)
 	computeScore := func(from clock.Network, sampleCount int) float64 {
 		claimCount := 0
 		for _, until := range missedUntil {

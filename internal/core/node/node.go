@@ -305,6 +305,7 @@ func (node *Node) updateConditions(now clock.Local) {
 		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensEnforced: node.limiter.AreTokensEnforced(), AreTokensCommon: node.limiter.AreTokensCommon(),
 	}
 	conditions.FloorProbability, conditions.IsBeyondFaultBound = node.meter.GetFloor(), node.isBeyondFaultBound()
+	conditions.RemovedEnd = node.gossip.GetRemovedEnd()
 	if obstacle, exists := node.findObstacle(); exists {
 		conditions.NotReadyReason = obstacle.Message
 	}

@@ -50,6 +50,8 @@ type Conditions struct {
 	// AreTokensRequired: a burst needs a rate-limit token. Spending one is safe only
 	// if AreTokensCommon. Bursts without one are refused only if AreTokensEnforced.
 	AreTokensRequired, AreTokensEnforced, AreTokensCommon bool
+	// RemovedEnd: most relays may have removed the log entries before this position.
+	RemovedEnd inbox.Position
 }
 
 // isCurrent reports whether the log shows what the network has delivered.

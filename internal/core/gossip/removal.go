@@ -1,0 +1,91 @@
+package gossip
+
+import (
+	"slices"
+	"sort"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/probe"
+	"treecast/internal/format/clock"
+)
+
+// This node's retention can lag behind that of the others: it may be longer, it runs late
+// after a restart, and a catch-up logs messages later than the others did. A sender would then
+// accept a broadcast that a returning node can no longer obtain. So the node follows the
+// claims in the replies to its probes, with the test that proves a time gap.
+
+// removalSampleCount probes prove a claim in most cases even if 35% are unanswered.
+const removalSampleCount = 128
+
+// removalCheck is the evidence about what most relays have removed.
+type removalCheck struct {
+	// claims has the MissedUntil of the latest probes, oldest first, and 0 for an unanswered one.
+	claims []clock.Network
+	// The latest catch-up began with a log that was complete until catchUpFrom, and
+	// added the entries before catchUpEnd.
+	catchUpFrom  clock.Network
+	catchUpEnd   inbox.Position
+	isCatchingUp bool
+	removedEnd   inbox.Position
+}
+
+// GetRemovedEnd returns the position before which most relays may have removed the
+// entries of this log. It can be 0 if this node's own retention is not behind theirs.
+func (gossip *Gossip) GetRemovedEnd() inbox.Position { return gossip.removalCheck.removedEnd }
+
+// recordCatchUp runs once per sweep.
+func (gossip *Gossip) recordCatchUp() {
+	check := &gossip.removalCheck
+	if gossip.progress.isCatchingUp && !check.isCatchingUp {
+		check.catchUpFrom = gossip.getGapStart()
+	}
+	if gossip.progress.isCatchingUp || check.isCatchingUp {
+		check.catchUpEnd = gossip.Log.End()
+	}
+	check.isCatchingUp = gossip.progress.isCatchingUp
+}
+
+// recordRemovalClaims takes the arguments of RecordProbes.
+func (gossip *Gossip) recordRemovalClaims(now clock.Local, missedUntil []clock.Network, sampleCount int) {
+	check, networkNow := &gossip.removalCheck, gossip.networkStartedAt.Add(now.Sub(gossip.startedAt))
+	for index := range sampleCount {
+		var claim clock.Network
+		// A claim in the future is a lie, or is from before network time stepped back.
+		if index < len(missedUntil) && missedUntil[index] <= networkNow {
+			claim = missedUntil[index]
+		}
+		check.claims = append(check.claims, claim)
+	}
+	check.claims = slices.Delete(check.claims, 0, max(len(check.claims)-removalSampleCount, 0))
+	provenUntil := check.findProvenClaim(gossip.Roster.Parameters.FaultBound)
+	if provenUntil > check.catchUpFrom {
+		check.removedEnd = max(check.removedEnd, check.catchUpEnd)
+	}
+	if provenUntil > gossip.Log.RemovedUntil() {
+		check.removedEnd = max(check.removedEnd, gossip.findLowerBound(provenUntil+1))
+	}
+}
+
+// findProvenClaim returns the latest time up to which some run of the latest probes proves the removal, or 0.
+func (check *removalCheck) findProvenClaim(faultBound float64) clock.Network {
+	if slices.Max(check.claims) == 0 {
+		return 0
+	}
+	claimStep, denialStep := -probe.ComputeScore(faultBound, 0, 1), -probe.ComputeScore(faultBound, 1, 0)
+	sorted := slices.Sorted(slices.Values(check.claims))
+	provenCount := sort.Search(len(sorted), func(index int) bool {
+		score := 0.0
+		for _, claim := range check.claims {
+			if claim >= sorted[index] {
+				score += claimStep
+			} else {
+				score = max(score+denialStep, 0)
+			}
+		}
+		return score < claimProofScore
+	})
+	if provenCount == 0 {
+		return 0
+	}
+	return sorted[provenCount-1]
+}
