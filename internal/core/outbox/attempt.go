@@ -262,7 +262,7 @@ func (outbox *Outbox) decide(now clock.Instant, pending *entry, earlier []*entry
 		}
 	case state.hasReturned && (!pending.isSpread || doubt.isUnproven) && !hasEvidence:
 		outbox.resendFailedPredecessors(now, pending, earlier)
-	case hasEvidence && !outbox.conditions.IsMajorityUnproven &&
+	case hasEvidence && !outbox.conditions.IsMajorityUnproven && !outbox.awaitsSkips(now.Local, pending) &&
 		!slices.ContainsFunc(earlier, func(e *entry) bool { return e.Receipt.Tag == pending.Receipt.Tag && !e.isFinal() }):
 		outbox.updateRemaining(&pending.Receipt)
 		outbox.finish(now.Local, pending, StateAccepted)

@@ -122,6 +122,8 @@ type entry struct {
 	isSpread bool
 	// retainedAt is the last time at which retention had not removed the message.
 	retainedAt clock.Local
+	// skipsDoneAt is the end of skipDelay, or 0 if none has begun.
+	skipsDoneAt clock.Local
 	// wasUnconfirmable: the message was once in a time gap or unservable, and
 	// burstCount has been reset for its last bursts.
 	wasUnconfirmable bool
