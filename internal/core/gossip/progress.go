@@ -29,8 +29,11 @@ type progress struct {
 	// isBlocked: the same, but refuted gap claims count as no evidence.
 	isStalled, isBlocked bool
 	checkpoints          []checkpoint
-	// hasTimeSteppedBack: the stored CompleteUntil is in the future.
+	// hasTimeSteppedBack: the stored CompleteUntil is in the future, or isStepUnresolved.
 	hasTimeSteppedBack bool
+	// isStepUnresolved: it was in the future of a proven time, and confirmedUntil is still 0. Network
+	// time can pass the stored value before the test for a gap has concluded.
+	isStepUnresolved bool
 	// confirmedUntil is completeUntil of the last confirmed checkpoint that had one.
 	confirmedUntil clock.Network
 }
@@ -76,7 +79,10 @@ func (gossip *Gossip) getCompleteUntil() clock.Network {
 
 func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p, quorum := &gossip.progress, gossip.dialer.getQuorum()
-	p.hasTimeSteppedBack = gossip.Log.Progress().CompleteUntil > now.Network
+	isInFuture := gossip.Log.Progress().CompleteUntil > now.Network
+	isTimeProven := gossip.environment.IsClockSynchronized && gossip.environment.HasMajority
+	p.isStepUnresolved = (p.isStepUnresolved || isInFuture && isTimeProven) && p.confirmedUntil == 0
+	p.hasTimeSteppedBack = isInFuture || p.isStepUnresolved
 	if p.completeUntil.Sub(now.Network) > catchUpLag {
 		// Network time has stepped back, so the links asked for too little history.
 		p.completeUntil = 0
