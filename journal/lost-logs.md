@@ -27,9 +27,22 @@ The checker used to excuse a tip that was erased everywhere. It now demands a ga
 | One with most hosts suspended | The lost entries were dated by a network time that lagged | The lost interval ends at the node's start |
 
 **Not solved.** A snapshot of a whole machine restores the watermark too. And a loss that under about 42% of the relays know of
-cannot be told from a lie. In one schedule 62% of the disks were full, a sender found 5 neighbors among the others and accepted,
-and then those others were rolled back. A relay with a stalled disk could stop answering probes, which would prevent that acceptance.
-That was not built, because slow syncs on a loaded host would then cost the network its majority.
+cannot be told from a lie.
+
+In `most-disks-full-before-a-rollback`, 62% of the disks were full. A sender found 5 neighbors among the others and accepted, and then those others
+were rolled back. A relay whose sync has failed now answers no probes, which prevents that acceptance. A timeout on syncs was rejected, because slow
+syncs on a loaded host would cost the network its majority. So disks that hang without an error are not covered.
+
+In `time-passes-a-stored-moment`, network time stepped back to 5 s before a node's stored complete moment, and passed it during the gap test. The node now
+distrusts that moment until it has confirmed a new one. In `gap-after-network-time-stopped` the nodes were right: 92% of the hosts were suspended for 4 s, network time
+lagged by as much from then on, and the simulator converted the end of a gap to true time without that lag.
+
+## A sender that retains longer than the network
+
+A sender accepted a broadcast 30 s after the others had removed it, so a peer that had just returned got only a gap. The sender had logged it 54 s late, in a catch-up.
+My first fix tested only whether the relays had removed the start of the latest catch-up. Another simulator seed, `sender-retains-longer-than-the-network`, still
+failed, because retention also runs late after a restart. The node now derives the removed interval from its last 128 probes. Asking the neighbors about the message would
+expose the sender, and their ranges are as old as their links. After a loss of most logs, the same claims can fail a pending broadcast that its sender has restored.
 
 ## A predecessor that nobody can supply
 
@@ -69,6 +82,15 @@ were signed before their predecessor was final, and accepted after retention had
 | Only if at most 1 has delivered it, or 5 deny the predecessor. Chosen | 5 |
 | The same, and ask again every second | 5 |
 | The same, and skip on 4 holders against at most 2 denials, which colluders could exploit after a mass loss | 6 |
+
+No count of votes separates 39% of honest holders from 35% of liars, so whatever speeds up this skip also helps colluders. The sender instead accepts such a message later.
+That makes the acceptance truer and the delivery no faster: with the file's own seed, the median time to acceptance rose from 80 s to 111 s.
+
+| Acceptance is delayed by 45 s | Failures |
+|---|---|
+| Never, after later changes of the outbox | 9 of 24 |
+| If the direct predecessor is removed and not stated as final | 7 of 40: the removed one was often an earlier ancestor |
+| If the predecessor is not stated as final, and the message is older than the removed entries. Chosen | 3 of 40 |
 
 ## A minority returns into a flood
 

@@ -209,6 +209,9 @@ func (machine *logMachine) failWrites(t *rapid.T) {
 	if machine.log.SyncedEnd() < machine.log.End() && !errors.Is(machine.store.Err(), syscall.ENOSPC) {
 		t.Fatalf("Err is %v while entries stay unsynced", machine.store.Err())
 	}
+	if isUnsynced := machine.log.SyncedEnd() < machine.log.End(); isUnsynced && !machine.log.IsSyncFailing() {
+		t.Fatal("IsSyncFailing is false while entries stay unsynced")
+	}
 	if rapid.Bool().Draw(t, "restarts") {
 		machine.restart(t)
 	} else {

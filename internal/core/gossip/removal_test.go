@@ -1,0 +1,63 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"treecast/internal/format/clock"
+)
+
+// sampleRemovalClaims gives prober batchCount batches of 4 probes, of which claimingShare claim until.
+// The others are unanswered.
+func (n *network) sampleRemovalClaims(prober *peer, until clock.Network, claimingShare float64, batchCount int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range batchCount {
+		var missedUntil []clock.Network
+		for range 4 {
+			if random.Float64() < claimingShare {
+				missedUntil = append(missedUntil, until)
+			}
+		}
+		prober.RecordProbes(n.now.Local, missedUntil, 4)
+	}
+}
+
+func TestRemovalIsProvenOnlyBeyondTheFaultBound(t *testing.T) {
+	n := newNetwork(t)
+	prober, chain := n.peers[0], n.signChain(2)
+	n.run(10 * time.Second)
+	n.release(prober, chain[0])
+	n.run(10 * time.Second)
+	removedUntil := n.now.Network
+	n.run(10 * time.Second)
+	n.release(prober, chain[1])
+	n.run(10 * time.Second)
+
+	n.sampleRemovalClaims(prober, removedUntil, 0.34, 7200) // one hour
+	n.sampleRemovalClaims(prober, n.now.Network.Add(time.Minute), 1, 60)
+	if end := prober.GetRemovedEnd(); end != 0 {
+		t.Errorf("GetRemovedEnd is %d after claims of 34%% and claims in the future; expected 0", end)
+	}
+	n.sampleRemovalClaims(prober, removedUntil, 0.65, 60)
+	if end := prober.GetRemovedEnd(); end != 1 {
+		t.Errorf("GetRemovedEnd is %d after claims of 65%%; expected 1", end)
+	}
+}
+
+func TestRemovalCoversWhatACatchUpLoggedLater(t *testing.T) {
+	n := newNetwork(t)
+	returned := n.peers[0]
+	n.run(10 * time.Second)
+	n.cutOff(returned)
+	n.release(n.peers[1], n.signChain(1)...)
+	n.run(10 * time.Second)
+	removedUntil := n.now.Network
+	n.run(time.Minute)
+	n.start(0)
+	n.run(20 * time.Second)
+	n.sampleRemovalClaims(n.peers[0], removedUntil, 1, 20)
+	if end := n.peers[0].GetRemovedEnd(); end != 1 {
+		t.Errorf("GetRemovedEnd is %d; expected 1", end)
+	}
+}

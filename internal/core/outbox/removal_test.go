@@ -1,0 +1,41 @@
+package outbox_test
+
+import (
+	"testing"
+
+	"treecast/internal/core/outbox"
+)
+
+func TestMessageThatMostRelaysHaveRemovedFails(t *testing.T) {
+	f := newFixture(t)
+	removed, retained := f.submit(""), f.submit("")
+	f.runUntil(2 * burstSize)
+	f.receive(removed)
+	f.receive(retained)
+	f.confirmSpread()
+	conditions := ready
+	conditions.RemovedEnd = 1
+	f.SetConditions(conditions)
+	f.runUntil(40)
+	f.assertState(removed, outbox.StateFailed)
+	f.assertState(retained, outbox.StateAccepted)
+}
+
+func TestAcceptanceIsDelayedIfAnUnfinishedPredecessorWasRemoved(t *testing.T) {
+	f := newFixture(t)
+	predecessor, successor, unrelated := f.submit("story"), f.submit("story"), f.submit("")
+	f.runUntil(3 * burstSize)
+	f.receive(predecessor)
+	f.confirmSpread()
+	f.runUntil(30)
+	f.assertState(predecessor, outbox.StateAccepted)
+	f.log.RetainLast(0)
+	f.receive(successor)
+	f.receive(unrelated)
+	f.confirmSpread()
+	f.runUntil(70)
+	f.assertState(unrelated, outbox.StateAccepted)
+	f.assertState(successor, outbox.StatePending)
+	f.runUntil(110)
+	f.assertState(successor, outbox.StateAccepted)
+}
