@@ -20,9 +20,22 @@ Now the delay doubles after each series of bursts that would fail with probabili
 | `short-bursts-without-an-estimate` | 1,326 s, 6 | 556 s |
 | `windows-of-one-copy` | 1,340 s, 4 | 427 s |
 
+With seeds 1 to 20 of each of these four, 37 of 80 runs failed before, and none fails now.
+
 The cost is more attempts by a broadcast that can never succeed: 94 instead of at most 40 in the 50 minutes of the unit test. The rate at the longest
 delay is unchanged. While the network stays as it is, the number of attempts until one succeeds does not depend on the delay, and a channel is
 charged for each. The effect on the estimators was not measured.
 
 Two options were not built. Counting attempts but still doubling per full burst leaves the first schedule as it was, because its bursts were full.
 A shorter maximum delay adds exposure for ever.
+
+## What else the schedules showed
+
+In two of the six, the directory made the failures likely. With 5 and 7 relays it excluded honest ones that a colluder had framed, kept the
+colluders, and measured a hop success of 0.45 and 0.15. At 30 and 100 peers, the framer's schedule had 1.00, and the flooder's 0.5 to 0.7 with a p99 of
+at most 11 s. The monitor is unchanged; `honest-relay-framed-among-five` and `honest-relays-excluded-among-seven` keep the cases.
+
+With another seed, the schedule of the full queue failed through the simulator. `kill_sender` kills when a broadcast is accepted, so a queue of them killed one
+sender six times, until 821 s, while the drain limit ran from the last planned event. It now runs from the last restart (`kills-during-the-drain`).
+
+A schedule that ran for over four minutes was no livelock. It simulated a deferral of almost an hour among flooders, and passed.

@@ -12,7 +12,7 @@ import (
 func TestRetryDelayDoublesOnlyOnceChanceNoLongerExplainsTheFailures(t *testing.T) {
 	parameters := roster.Parameters{Fanout: shape.Fanout{1, 1, 1, 1, 1}, MergeLayer: 4, MinCopyCount: 2}
 	parameters.FaultBound, parameters.RetryDelayMs = 0.25, 3000
-	pathFailure := 1 - math.Pow(0.75, 5)
+	pathFailure, stemFailure := 1-math.Pow(0.75, 5), 1-0.75*0.75*0.75
 	for _, test := range []struct {
 		name         string
 		attemptCount int
@@ -20,8 +20,8 @@ func TestRetryDelayDoublesOnlyOnceChanceNoLongerExplainsTheFailures(t *testing.T
 		burstFailure float64
 	}{
 		{"one tree", 1, false, pathFailure},
-		{"three trees", 3, false, math.Pow(pathFailure, 3)},
-		{"one window", 1, true, 1 - (1-math.Pow(1-math.Pow(0.75, 3), 2))*0.75*0.75},
+		{"three trees", 3, false, pathFailure * pathFailure * pathFailure},
+		{"one window", 1, true, 1 - (1-stemFailure*stemFailure)*0.75*0.75},
 	} {
 		share := computeSeriesShare(parameters, test.attemptCount, test.isMerged)
 		for burstCount := 1.0; burstCount < 30; burstCount++ {

@@ -28,7 +28,9 @@ func (peer *peer) handleHostTimer(timer *event) {
 	case eventKill:
 		peer.disk.isErased = peer.disk.isErased || plan.Submissions[timer.number].Kill.Disk == scenario.DiskEmpty
 		peer.crash(true)
-		if delay := plan.Submissions[timer.number].Kill.RestartAfter; delay > 0 {
+		delay := plan.Submissions[timer.number].Kill.RestartAfter
+		peer.killEndsAt = max(peer.killEndsAt, peer.now+delay)
+		if delay > 0 {
 			peer.setTimer(peer.now+delay, event{kind: eventRestart, number: timer.number})
 		}
 	case eventRestart:

@@ -46,6 +46,8 @@ type peer struct {
 	// isSuspended implies isPaused.
 	isSuspended bool
 	suspendedAt time.Duration
+	// killEndsAt is the restart after the latest scenario.SenderKill.
+	killEndsAt time.Duration
 
 	uplink uplink
 	nat    *nat // nil without a NAT

@@ -37,20 +37,24 @@ func (simulation *simulation) listUnrecovered() []string {
 // maxDeferral is the longest time for which a node may announce that it defers a broadcast.
 const maxDeferral = time.Hour
 
-// findDeferredDeadline gives a scenario with require_recovery its whole drain limit after the
-// end of a deferral, which is deliberate. It returns 0 if no honest node defers a broadcast.
-func (simulation *simulation) findDeferredDeadline(now time.Duration) time.Duration {
+// findRecoveryDeadline gives a scenario with require_recovery its whole drain limit after what
+// the plan cannot time: a kill that an answer triggers, and a deferral, which is deliberate.
+func (simulation *simulation) findRecoveryDeadline(now time.Duration) time.Duration {
 	plan := simulation.plan
+	deadline, drainLimit := plan.Deadline, plan.DrainLimit.Duration()
 	if !plan.RequiresRecovery {
-		return 0
+		return deadline
+	}
+	for index := range simulation.peers {
+		deadline = max(deadline, simulation.peers[index].killEndsAt+drainLimit)
 	}
 	isDeferral := func(warning node.Warning) bool { return warning.Code == "broadcast_deferred" }
 	for index := range simulation.peers {
 		checked := &simulation.peers[index]
 		if checked.isRunning() && len(checked.application.open) > 0 &&
 			slices.ContainsFunc(checked.core.GetStatus(checked.getLocalTime()).Warnings, isDeferral) {
-			return min(now+plan.DrainLimit.Duration(), plan.Deadline+maxDeferral)
+			return min(max(deadline, now+drainLimit), deadline+maxDeferral)
 		}
 	}
-	return 0
+	return deadline
 }

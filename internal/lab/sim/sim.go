@@ -94,7 +94,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 			if len(simulation.listUnrecovered()) == 0 && simulation.checker.IsDrained(now) {
 				break
 			}
-			deadline = max(deadline, simulation.findDeferredDeadline(now))
+			deadline = max(deadline, simulation.findRecoveryDeadline(now))
 			nextDrainCheck += drainCheckInterval
 		}
 	}
