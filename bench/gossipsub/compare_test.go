@@ -43,7 +43,7 @@ func TestDefaultsFollowCoreCount(t *testing.T) {
 		nodeCount, treesPerRound, directNodeCount int
 		rate                                      float64
 	}
-	for coreCount, expected := range map[int]choice{2: {16, 9, 0, 62}, 8: {20, 23, 0, 200}, 32: {80, 6, 448, 200}, 200: {500, 1, 0, 200}} {
+	for coreCount, expected := range map[int]choice{2: {16, 9, 0, 62}, 8: {20, 22, 0, 200}, 32: {80, 6, 440, 200}, 200: {500, 1, 0, 200}} {
 		var resolved options
 		requireError(t, resolved.resolve(coreCount), "")
 		if actual := (choice{resolved.Nodes, resolved.buildWorkload(1).treesPerRound, *resolved.DirectNodes, resolved.Rate}); actual != expected {

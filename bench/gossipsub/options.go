@@ -18,8 +18,8 @@ const (
 	deliveriesPerCore = 500
 	// minDefaultNodeCount gives a node more peers than its mesh holds.
 	minDefaultNodeCount = 16
-	// treesPerSubmission is the headroom with which a sender's queue rarely fills.
-	treesPerSubmission = 1.6
+	// treesPerSubmission covers the 3 trees of a channel's broadcast, with headroom for the sender's queue.
+	treesPerSubmission = 4
 	// maxDirectNodeFactor bounds the direct run by default, as a multiple of --nodes.
 	maxDirectNodeFactor = 6
 )
@@ -33,7 +33,7 @@ type options struct {
 	Rate           float64       `placeholder:"R" help:"Broadcasts per second (default: 200, or what the cores can carry)."`
 	Sizes          []int         `name:"size" placeholder:"BYTES" help:"Payload sizes. The first gives cpu_ratio and ingress_ratio (default: 4096,200)."`
 	Duration       time.Duration `placeholder:"21s" help:"Measurement interval of each run (default: 21s)."`
-	DirectNodes    *int          `placeholder:"N" help:"Nodes of the Treecast run with one tree per round; 0 skips it (default: 1.6 times the broadcasts per round, if at most 6 times --nodes)."`
+	DirectNodes    *int          `placeholder:"N" help:"Nodes of the Treecast run with one tree per round; 0 skips it (default: 4 times the broadcasts per round, if at most 6 times --nodes)."`
 	MaxBusyPercent float64       `default:"85" placeholder:"P" help:"Fail if the cores are busier than this during a run (default: ${default})."`
 	GossipSubEnv   []string      `name:"gossipsub-env" default:"GOMAXPROCS=1,GOGC=400" placeholder:"NAME=VALUE" help:"Environment of the GossipSub nodes (default: ${default})."`
 	DataDir        string        `default:"/var/tmp" placeholder:"DIR" help:"Parent of Treecast's temporary data directories, on a disk (default: ${default})."`
