@@ -245,7 +245,7 @@ func (gossip *Gossip) mayDecline(now clock.Local, finished *repair) bool {
 	case finished.isOffered:
 		return false
 	case finished.undeliveredCount >= quorum && (finished.deliveredCount <= 1 || finished.deniedCount >= quorum):
-		// Otherwise the links stay blocked, which makes the node rotate them and hear more neighbors.
+		// Otherwise the links stay blocked, which makes the node rotate them and query more neighbors.
 		return true
 	case finished.lackingCount < quorum:
 		return false
@@ -265,7 +265,7 @@ func (gossip *Gossip) hasMessage(key message.Key) (bool, error) {
 }
 
 // isWithinTimeGap reports whether a message of hour may be among those that this
-// node missed for good. A message can be released an hour before its own begins.
+// node missed permanently. A message can be released an hour before its own begins.
 func (gossip *Gossip) isWithinTimeGap(hour message.Hour) bool {
 	missedUntil := gossip.Log.Progress().MissedUntil
 	return missedUntil != 0 && hour.Start().Add(-time.Hour) < missedUntil

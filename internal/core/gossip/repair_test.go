@@ -92,8 +92,8 @@ func TestForgedFinalPredecessorIsNotSkippedAgainstAQuorum(t *testing.T) {
 func TestForgedChannelThatHalfOfThePeersDeliverBlocksNobody(t *testing.T) {
 	n := newNetworkOfSize(t, 9)
 	_, forged := n.signPair(1)
-	for _, deceived := range n.peers[5:] {
-		deceived.log.AppendMessage(forged, n.now.Network)
+	for _, holder := range n.peers[5:] {
+		holder.log.AppendMessage(forged, n.now.Network)
 	}
 	n.run(declineTimeout)
 	for _, checked := range n.peers {

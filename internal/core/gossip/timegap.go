@@ -134,7 +134,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNe
 	}
 	evidenceCount := gossip.countLinks((*link).isEvidence)
 	claimCount := gossip.countLinks(func(l *link) bool { return l.isEvidence() && getClaim(l) > from })
-	// The wait starts again until there are enough neighbors to hear.
+	// The wait starts again until there are enough neighbors for a quorum.
 	if check.witnessesDueAt == 0 && claimCount > 0 || check.isClaimProven && evidenceCount < quorum {
 		check.witnessesDueAt = now.Local.Add(witnessTimeout)
 	}
