@@ -90,7 +90,7 @@ That makes the acceptance truer and the delivery no faster: with the file's own 
 |---|---|
 | Never, after later changes of the outbox | 9 of 24 |
 | If the direct predecessor is removed and not stated as final | 7 of 40: the removed one was often an earlier ancestor |
-| If the predecessor is not stated as final, and the message is older than the removed entries. Chosen | 3 of 40 |
+| If the predecessor is not stated as final, and the message is older than the removed entries. Chosen | 3 of 40, and 6 of the 40 seeds after those. In 8 of the 9, some peers still lacked the message when the run ended |
 
 ## A minority returns into a flood
 
