@@ -39,3 +39,7 @@ With another seed, the schedule of the full queue failed through the simulator. 
 sender six times, until 821 s, while the drain limit ran from the last planned event. It now runs from the last restart (`kills-during-the-drain`).
 
 A schedule that ran for over four minutes was no livelock. It simulated a deferral of almost an hour among flooders, and passed.
+
+One of about 4,200 further schedules (seed 3004185) still ends with broadcasts pending, for another reason. All clocks step back by an hour at a restart
+of the network, amid three roster updates. Four nodes then hold one roster in force and one pending, both an hour ahead, so they cannot return to the one
+that the others use. They warn `roster_stale`, and their broadcasts are accepted once the hour has passed. This is not fixed.
