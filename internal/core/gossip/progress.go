@@ -82,6 +82,11 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	isInFuture := gossip.Log.Progress().CompleteUntil > now.Network
 	isTimeProven := gossip.environment.IsClockSynchronized && gossip.environment.HasMajority
 	p.isStepUnresolved = (p.isStepUnresolved || isInFuture && isTimeProven) && p.confirmedUntil == 0
+	if stored := gossip.Log.Progress(); p.isStepUnresolved && stored.CompleteUntil < gossip.Log.LostUntil() {
+		// The log is an old copy. It counts as an erased one, also after another restart.
+		stored.CompleteUntil = 0
+		gossip.Log.SetProgress(stored)
+	}
 	p.hasTimeSteppedBack = isInFuture || p.isStepUnresolved
 	if p.completeUntil.Sub(now.Network) > catchUpLag {
 		// Network time has stepped back, so the links asked for too little history.

@@ -121,14 +121,20 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNe
 	getClaim := func(l *link) clock.Network {
 		return min(max(l.receiver.missedUntil, l.receiver.expiredUntil), check.catchingUpAt)
 	}
+	getExpiredUntil := func(l *link) clock.Network { return min(l.receiver.expiredUntil, check.catchingUpAt) }
 	getProvenClaim := func(l *link) clock.Network {
 		if check.isClaimProven {
 			return getClaim(l)
 		}
-		return min(l.receiver.expiredUntil, check.catchingUpAt)
+		return getExpiredUntil(l)
 	}
 	witnessCount := max(quorum-1, 1)
-	if until := selectRank(gossip.links, witnessCount, getProvenClaim); until > from {
+	until := selectRank(gossip.links, witnessCount, getProvenClaim)
+	if from > 0 {
+		// This exceeds from only after an absence of a message lifetime, so one witness suffices.
+		until = max(until, selectRank(gossip.links, 1, getExpiredUntil))
+	}
+	if until > from {
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: until})
 		from = until
 	}

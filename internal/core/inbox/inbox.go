@@ -4,6 +4,7 @@ package inbox
 
 import (
 	"slices"
+	"time"
 
 	"treecast/internal/core/counter"
 	"treecast/internal/format/clock"
@@ -176,7 +177,10 @@ func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Mes
 	if inbox.isTimeDoubtful || !inbox.IsExpired(now, predecessor.Hour) {
 		return false, nil
 	}
-	if predecessor.Hour >= inbox.log.FirstIndexedHour() {
+	// The index no longer shows whether an older predecessor was delivered. It is taken to be,
+	// unless it may lie in a time gap or its sender does not state that it is final.
+	if predecessor.Hour >= inbox.log.FirstIndexedHour() || successor.FinalSequence()+1 < successor.Sequence() ||
+		predecessor.Hour.Start().Add(-time.Hour) < inbox.log.Progress().MissedUntil {
 		inbox.recordChannelGap(now, Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: predecessor.Hour})
 	}
 	return true, nil
