@@ -37,6 +37,12 @@ In `time-passes-a-stored-moment`, network time stepped back to 5 s before a node
 distrusts that moment until it has confirmed a new one. In `gap-after-network-time-stopped` the nodes were right: 92% of the hosts were suspended for 4 s, network time
 lagged by as much from then on, and the simulator converted the end of a gap to true time without that lag.
 
+| Schedule | Cause | Fix |
+|---|---|---|
+| `restart-during-the-test-for-a-gap` | That distrust ended with the process | An old log whose complete moment is in the future stores 0 instead |
+| `few-neighbors-hold-expired-messages` | Expired messages needed 4 witnesses at once, and at most 3 announced them | One suffices. A liar can thus cause a gap only at a node that was away for a message lifetime |
+| `predecessor-fails-in-a-long-outage` | A predecessor whose hour had left the index was taken as delivered | A gap, unless it is stated as final and lies in no time gap. A gap in every case would be false for each channel that pauses for two days |
+
 ## A sender that retains longer than the network
 
 A sender accepted a broadcast 30 s after the others had removed it, so a peer that had just returned got only a gap. The sender had logged it 54 s late, in a catch-up.

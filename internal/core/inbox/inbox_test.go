@@ -233,3 +233,25 @@ func (f *fixture) readOrphan(number uint64) *message.Message {
 	}
 	return body
 }
+
+func TestUnindexedPredecessorGivesAGapUnlessItIsFinalAndInNoTimeGap(t *testing.T) {
+	for _, test := range []struct {
+		finalSequence uint32
+		missedUntil   clock.Network
+		hasGap        bool
+	}{
+		{finalSequence: 1},
+		{finalSequence: 0, hasGap: true},
+		{finalSequence: 1, missedUntil: (hour + 1).Start(), hasGap: true},
+	} {
+		f, channel := newFixture(), newChannel("a")
+		channel.Sign(hour, "unindexed")
+		channel.FinalSequence = test.finalSequence
+		f.log.SetProgress(inbox.Progress{MissedUntil: test.missedUntil})
+		f.setTime((hour + 10).Start())
+		f.assertAdd(t, inbox.ResultDelivered, channel.Sign(hour+10, "follows"))
+		if _, hasGap := f.log.ReadGap(0); hasGap != test.hasGap {
+			t.Errorf("hasGap is %t; expected %+v", hasGap, test)
+		}
+	}
+}

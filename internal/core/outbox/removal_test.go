@@ -39,3 +39,13 @@ func TestAcceptanceIsDelayedIfAnUnfinishedPredecessorWasRemoved(t *testing.T) {
 	f.runUntil(110)
 	f.assertState(successor, outbox.StateAccepted)
 }
+
+func TestPredecessorThatFailedAndExpiredIsNotStatedAsFinal(t *testing.T) {
+	f := newFixture(t)
+	failed := f.submit("story")
+	f.runUntil(4 * 3600)
+	f.assertState(failed, outbox.StateFailed)
+	if finalSequence := f.submit("story").FinalSequence(); finalSequence != 0 {
+		t.Errorf("FinalSequence is %d; expected 0", finalSequence)
+	}
+}

@@ -55,7 +55,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 		sign = message.SignLast
 	}
 	signed, err := sign(outbox.Roster.NetworkID(), channel.Key, channel.Last,
-		outbox.drawFinalSequence(channel), outbox.drawHour(now), submission.Payload)
+		outbox.drawFinalSequence(now, channel), outbox.drawHour(now), submission.Payload)
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
@@ -143,11 +143,14 @@ func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 
 // drawFinalSequence returns a sequence up to which all broadcasts of channel have been final for
 // a random time. Colluding neighbors can delay an acceptance, which an exact value would show.
-func (outbox *Outbox) drawFinalSequence(channel Channel) uint32 {
+// It omits a last broadcast that has failed and expired, so that nodes record a gap for it.
+func (outbox *Outbox) drawFinalSequence(now clock.Network, channel Channel) uint32 {
 	latest := outbox.tickedAt.Add(-time.Duration(outbox.random.Int64N(int64(maxFinalAge))))
 	for _, earlier := range outbox.entries {
 		finishedAt := earlier.forgetAt.Add(-getReceiptLifetime(earlier.Receipt.State))
-		if earlier.Receipt.Tag == channel.Tag && (!earlier.isFinal() || finishedAt > latest) {
+		isLost := earlier.Receipt.State == StateFailed && earlier.Receipt.Sequence == channel.Last.Sequence &&
+			outbox.Inbox.IsExpired(now, channel.Last.Hour)
+		if earlier.Receipt.Tag == channel.Tag && (!earlier.isFinal() || finishedAt > latest || isLost) {
 			return earlier.Receipt.Sequence - 1
 		}
 	}
