@@ -97,7 +97,7 @@ type receiver struct {
 	// which it announced a message that this node lacks and that has expired.
 	missedUntil, expiredUntil clock.Network
 	isPeerCaughtUp            bool
-	// historyBodyAt is when the neighbor last supplied a new message of history.
+	// historyBodyAt is when the neighbor last supplied a new message while it had history left.
 	historyBodyAt clock.Local
 }
 

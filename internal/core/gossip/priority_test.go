@@ -56,6 +56,33 @@ func TestRecentMessagesDoNotWaitForTheHistory(t *testing.T) {
 	n.assertLoggedBeforeHistory(recent, history)
 }
 
+// Otherwise a quorum of neighbors that claim to have nothing would end the catch-up, and
+// later links would skip the history.
+func TestHistoryThatWaitsForRecentMessagesHoldsBackTheStoredProgress(t *testing.T) {
+	n, history, _ := newLongAbsence(t)
+	n.run(2 * historyMargin)
+	for _, server := range n.peers[1:] {
+		server.Uplink = uplink.NewBudget(100)
+	}
+	for range catchUpWindow {
+		n.release(n.peers[1], n.signChain(1)...)
+	}
+	n.run(5 * time.Second)
+	for _, server := range n.peers[1:] {
+		server.Uplink = uplink.NewBudget(0.2)
+	}
+	n.start(0)
+	returned := n.peers[0]
+	for stepCount := 0; returned.log.End() == 0 && stepCount < 100; stepCount++ {
+		n.run(50 * time.Millisecond)
+	}
+	lag := n.now.Network.Sub(returned.findHistoryLimit(n.now))
+	if count := returned.countLogged(history); count > 0 || lag < 2*historyMargin {
+		t.Errorf("after the first bodies, %d are of the history and the limit is %v ago; expected 0, and a limit before the history",
+			count, lag)
+	}
+}
+
 func TestNewMessageOfAChannelDoesNotWaitForTheHistory(t *testing.T) {
 	n, history, _ := newLongAbsence(t)
 	channel := n.signChain(32)

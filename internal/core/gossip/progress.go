@@ -115,7 +115,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
 
 	taken := checkpoint{takenAt: now.Local}
-	taken.completeUntil = min(limit, selectRank(gossip.links, quorum, func(l *link) clock.Network {
+	taken.completeUntil = min(limit, gossip.findHistoryLimit(now), selectRank(gossip.links, quorum, func(l *link) clock.Network {
 		if !l.receiver.isPeerCaughtUp {
 			return 0 // it will log older messages later, and a future link would skip them
 		}
@@ -137,6 +137,22 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 		heldEnd < gossip.Log.End() && heldEnd < gossip.findLowerBound(now.Network.Add(-catchUpLag)))
 	p.isBlocked = p.isStalled || needsOtherNeighbors
 	gossip.confirmCheckpoints(taken)
+}
+
+// findHistoryLimit returns the latest CompleteUntil that may be stored while any link supplies
+// history. The links share that work, so one that has history left may supply none for a while.
+func (gossip *Gossip) findHistoryLimit(now clock.Instant) clock.Network {
+	limit := now.Network
+	isSupplying := func(l *link) bool { return now.Local.Sub(l.receiver.historyBodyAt) < historyActiveDuration }
+	if !slices.ContainsFunc(gossip.links, isSupplying) {
+		return limit
+	}
+	for _, neighbor := range gossip.links {
+		if neighbor.isOutbound && neighbor.receiver.hasUnsettledHistory() {
+			limit = min(limit, neighbor.receiver.completeUntil)
+		}
+	}
+	return limit
 }
 
 func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {

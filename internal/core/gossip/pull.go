@@ -157,7 +157,8 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 			gossip.Counters.Increment(counter.MessageDuplicate)
 		} else if result == inbox.ResultDelivered && sent.want.isVouched {
 			gossip.recordRecovery(now.Local)
-		} else if result == inbox.ResultDelivered && !isLive {
+		} else if result == inbox.ResultDelivered && (!isLive || neighbor.receiver.hasUnsettledHistory()) {
+			// A long history waits behind the live stream, which then starts with its recent part.
 			neighbor.receiver.historyBodyAt = now.Local
 		} else if result == inbox.ResultOrphaned {
 			gossip.queryAncestors(neighbor, sent.queue, body)
