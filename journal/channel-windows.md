@@ -72,10 +72,18 @@ The second acceptance check stays: it answers another attack, on channels that c
 - **The table above looked like the whole budget,** and gave limits of 14, 17, 25 and 32. An independent model found that the relay after the delay knows a
   copy's round, and that colluders link it to the release far more often than assumed, because a deep batch holds only one or two other windows.
 - **A missed tick was not counted as uptime.** A timer that skips a broadcast shows that its desk was down, which is 3 bits. No tree helps, so the outbox charges it.
+- **Splits were measured only in the round of emission.** A corrupt directory could have marked just the pools of a window's last round. Both rounds are now charged.
 - **Batches of 20 kept first groups of 24.** Their colluding members could then displace 45% of the honest cells. The groups now have 12 relays.
 - **Full-depth probes during an alert** would have been up to three times the cover of the deep layers. They now end where cover does.
 - **Batch size was expected to matter for traces.** In the thinning model with three copies of ten layers at 20,000 peers, channels of 32 are named 0.38%, 0.56% and 0.25%
   of the time with batches of 16, 24 and 48 (1,600 channels each), against 0.12% without thinning and 0.9% with nine layers.
+
+## The final shape
+
+Single tips pay for every layer. At 12,000 peers, `peak.toml` had a p99 of 4.92 s with 10 layers, 5.16 s with 11 and 5.49 s with 13. Batches of 12 in slots of 150 ms
+brought 13 layers to 4.96 s, but with three times the late cells. The exact model reaches slow channels of 32 among 50,000 only with 13 layers, or with 11 and a window of 20,
+which makes every tip of a channel about 5 s later. The limit follows the budget, so the promise holds either way. We kept 10 layers and a limit of 22, and lowered the
+copies to 2 to 4, which the model prefers and which lets a desk send more.
 
 ## The pace
 
