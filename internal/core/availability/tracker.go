@@ -128,7 +128,7 @@ func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
 // HasTrees reports whether the members emit trees in round, which begins at start. All take
 // that from one bitmap, because a member with a pace of its own would stand out.
 func (tracker *Tracker) HasTrees(start clock.Network, round uint64) bool {
-	return round%uint64(tracker.Roster.Parameters.QuietSkipCount+1) == 0 || !tracker.GetActive(start).IsQuiet(start)
+	return round%uint64(tracker.Roster.Parameters.GetQuietStride()) == 0 || !tracker.GetActive(start).IsQuiet(start)
 }
 
 // GetNewest returns the bitmap with the highest serial, or nil.

@@ -86,7 +86,7 @@ func (monitor *Monitor) sampleDelay(round uint64, depth int) uint8 {
 	}
 	delay := monitor.random.IntN(int(parameters.MergeWindow))
 	if start := monitor.schedule.GetRoundStart(round); monitor.Availability.GetActive(start).IsQuiet(start) {
-		delay *= int(parameters.QuietSkipCount) + 1
+		delay *= parameters.GetQuietStride()
 	}
 	return uint8(delay)
 }

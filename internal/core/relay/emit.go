@@ -67,7 +67,7 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	bitmap := relay.Availability.GetActive(slot.Start)
 	present := emission{generation, now, round, generation.schedule.NewSampler(relay.random, round, relay.Self, bitmap.Absence()), 1}
 	if bitmap.IsQuiet(slot.Start) {
-		present.stride += int(generation.Parameters.QuietSkipCount)
+		present.stride = generation.Parameters.GetQuietStride()
 	}
 	if treeCount := int(generation.Parameters.TreesPerRound); len(relay.lanes) != treeCount {
 		relay.lanes = make([]lane, treeCount)

@@ -22,7 +22,7 @@ func (schedule *Schedule) HasDelayedEdge(round uint64, layer, delay int, parent,
 		return schedule.HasEdge(round, layer, parent, child)
 	}
 	parameters := schedule.members.Parameters
-	window, quietStride := int(parameters.MergeWindow), int(parameters.QuietSkipCount)+1
+	window, quietStride := int(parameters.MergeWindow), parameters.GetQuietStride()
 	isInWindow := delay < window || delay%quietStride == 0 && delay/quietStride < window
 	if parameters.MergeLayer == 0 || layer != parameters.GetDelayLayer()+1 || !isInWindow {
 		return false

@@ -25,7 +25,7 @@ func NewTimetable(parameters roster.Parameters) Timetable {
 	}
 	timetable := Timetable{roundDuration: roster.ToDuration(parameters.RoundMs), guard: roster.ToDuration(parameters.GuardMs), slotEnds: slotEnds}
 	if parameters.MergeLayer != 0 {
-		timetable.maxDelay = time.Duration((parameters.MergeWindow-1)*(parameters.QuietSkipCount+1)) * timetable.roundDuration
+		timetable.maxDelay = time.Duration(int(parameters.MergeWindow-1)*parameters.GetQuietStride()) * timetable.roundDuration
 	}
 	return timetable
 }

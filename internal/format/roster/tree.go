@@ -52,6 +52,9 @@ func (parameters *Parameters) Override(setValues func() error) error {
 // is none. Its children see the delay too, so a further layer hides that from the merge.
 func (parameters Parameters) GetDelayLayer() int { return max(int(parameters.MergeLayer)-2, 0) }
 
+// GetQuietStride returns the distance between the rounds that have trees while the network is quiet.
+func (parameters Parameters) GetQuietStride() int { return int(parameters.QuietSkipCount) + 1 }
+
 // GetMaxCopyCount returns the most trees of a window that carry one broadcast.
 func (parameters Parameters) GetMaxCopyCount() int { return 2 * int(parameters.MinCopyCount) }
 

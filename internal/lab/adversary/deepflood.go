@@ -77,7 +77,7 @@ func (behavior *deepFlooder) buildDelayedCells() (cells []wire.AddressedPacket) 
 	filler := wire.Packet{Cell: &wire.Cell{
 		Header: make([]byte, onion.GetHeaderSize(parameters.Fanout, layer+1)), Body: make([]byte, wire.CellBodySize),
 	}}
-	for delay := 1; delay < int(parameters.MergeWindow*(parameters.QuietSkipCount+1)); delay++ {
+	for delay := 1; delay < int(parameters.MergeWindow)*parameters.GetQuietStride(); delay++ {
 		if !duties.IsOnDuty(self, round-uint64(delay), layer-1) {
 			continue
 		}

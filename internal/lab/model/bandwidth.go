@@ -61,7 +61,7 @@ func (design Design) ComputeCellMbps() float64 {
 
 // ComputeQuietMbps returns all of a peer's traffic in each direction, while the network is quiet.
 func (design Design) ComputeQuietMbps() float64 {
-	intervalMs := design.Parameters.RoundMs * (design.Parameters.QuietSkipCount + 1)
+	intervalMs := design.Parameters.RoundMs * uint32(design.Parameters.GetQuietStride())
 	return design.computeRoundBits(0)/float64(intervalMs)/1000 + controlMbps
 }
 

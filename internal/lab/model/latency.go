@@ -71,7 +71,7 @@ func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latenc
 		roundSeconds: roster.ToDuration(parameters.RoundMs).Seconds(),
 	}
 	if traffic == TrafficQuiet {
-		model.roundSeconds *= float64(parameters.QuietSkipCount + 1)
+		model.roundSeconds *= float64(parameters.GetQuietStride())
 		design.Network.BroadcastRate = 0
 	}
 	releaseSeconds := schedule.NewTimetable(parameters).TreeDuration().Seconds()
