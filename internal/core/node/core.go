@@ -113,6 +113,8 @@ type Status struct {
 	// MemberCount excludes revoked members. It and RosterSerial describe the roster in force.
 	MemberCount  int
 	RosterSerial uint64
+	// KnownRosterSerial also counts a roster that is pending, or of which the node has only the certificate.
+	KnownRosterSerial uint64
 
 	Time              clock.Instant
 	OutboundLinkCount int

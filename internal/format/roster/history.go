@@ -34,6 +34,15 @@ func (history *History) GetNewest() *Roster {
 	return history.current
 }
 
+// GetKnownSerial returns the highest serial of a roster that is held, or that is missing and takes effect next.
+func (history *History) GetKnownSerial() uint64 {
+	serial := max(history.GetNewest().Serial, history.refusedSerial)
+	if history.missing != nil {
+		serial = max(serial, history.missing.Serial)
+	}
+	return serial
+}
+
 // Find returns the held roster with this serial, or nil.
 func (history *History) Find(serial uint64) *Roster {
 	for _, held := range [...]*Roster{history.previous, history.current, history.pending, history.refused} {

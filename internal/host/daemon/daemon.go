@@ -32,6 +32,8 @@ type Options struct {
 	IsKeyRefused func(context.Context) bool
 	// EditWarnings, if not nil, returns the warnings to report in place of the core's.
 	EditWarnings func([]node.Warning) []node.Warning
+	// ObserveStatus, if not nil, runs on a goroutine at each start of the core. It must return when ctx ends.
+	ObserveStatus func(ctx context.Context, getStatus func() node.Status)
 	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
 	// in the product; the lab uses it to observe or change a node from outside.
 	WrapCore func(core node.Core, nodeConfig node.Config) node.Core
@@ -123,6 +125,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.ActiveCount(),
 		"is_relay", member.roster.Member(member.self).IsRelay, "api_url", config.APIURL())
 	defer daemon.logger.Info("node stopped")
+	daemon.observeStatus = options.ObserveStatus
 	return daemon.serve(ctx)
 }
 
@@ -140,6 +143,8 @@ type daemon struct {
 	apiToken     string
 	apiLog       api.LogReader
 	editWarnings func([]node.Warning) []node.Warning
+
+	observeStatus func(ctx context.Context, getStatus func() node.Status)
 }
 
 // serve runs all goroutines until ctx ends or one fails, and returns that failure.
@@ -166,6 +171,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopUpdater := startWorker(daemon.updater.run)
 	stopRotator := startWorker(func(ctx context.Context) { daemon.rotator.run(ctx, daemon.driver.getRosterAndTime) })
 	stopDiagnoser := startWorker(daemon.diagnoser.Run)
+	stopObserver := startWorker(daemon.runObserver)
 	stopOutboxWriter := startWorker(func(ctx context.Context) {
 		if err := daemon.outboxWriter.run(ctx); err != nil {
 			fail(err)
@@ -184,10 +190,21 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopUpdater()
 	stopRotator()
 	stopDiagnoser()
+	stopObserver()
 	stopOutboxWriter()
 	daemon.transport.Close()
 	stopAPIServer()
 	return context.Cause(failure)
+}
+
+func (daemon *daemon) runObserver(ctx context.Context) {
+	if daemon.observeStatus == nil {
+		return
+	}
+	daemon.observeStatus(ctx, func() node.Status {
+		_, status := daemon.driver.getRosterAndStatus()
+		return status
+	})
 }
 
 // startWorker runs work on a goroutine. stop ends its context and waits for it.
