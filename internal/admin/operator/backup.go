@@ -25,9 +25,6 @@ func (operator *Operator) Backup(path string) error {
 		return err
 	}
 	return operator.view(func(registry *registry) error {
-		if err := registry.checkIntegrity(); err != nil {
-			return err
-		}
 		settings := desk.NewSettings(registry.Operator, 0)
 		for _, file := range []struct {
 			name string
@@ -77,10 +74,16 @@ func (operator *Operator) isRolledBack(revision uint64) (bool, error) {
 	return parseErr != nil || latest > revision, err
 }
 
-// recordRevision follows a commit, so a crash leaves the file behind and never ahead.
-func (operator *Operator) recordRevision(revision uint64) error {
+// prepareRevision precedes a commit, so that a full disk fails the transaction as a whole.
+func (operator *Operator) prepareRevision(revision uint64) error {
 	text := fmt.Appendln(nil, revision)
-	return store.WriteFileAtomically(operator.getPath(revisionFileName), text, config.SecretFileMode)
+	return store.WriteFileAtomically(operator.getPath(revisionDraftFileName), text, config.SecretFileMode)
+}
+
+// recordRevision follows a commit, so a crash leaves the file behind and never ahead.
+// An error has the same effect, and the next commit repairs it.
+func (operator *Operator) recordRevision() {
+	_ = store.RenameFile(operator.getPath(revisionDraftFileName), operator.getPath(revisionFileName))
 }
 
 // markRestored cancels every invitation, and every join whose node has not run. Any of

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
@@ -18,6 +19,10 @@ import (
 
 // errDamaged is wrapped by every error that the registry's content causes.
 var errDamaged = errors.New(registryFileName + " is damaged; restore a backup")
+
+// integrityCheckInterval is the time between two checks of all records of a file that no other
+// process has written. A failing disk changes bytes without changing the modification time.
+const integrityCheckInterval = time.Minute
 
 // checksumField starts the last field of a record. bbolt has no checksums of its own.
 const checksumField = `,"crc32":`
@@ -59,11 +64,9 @@ func isUnchanged(earlier, present fs.FileInfo) bool {
 }
 
 // runTransaction opens the registry's file for one transaction, and calls afterCommit
-// while it still has the lock. bbolt reacts to a damaged or truncated file with a panic
-// or a memory fault, which this function returns as an error.
-func (operator *Operator) runTransaction(
-	isWritable bool, run func(*bbolt.Tx) error, afterCommit func() error,
-) (err error) {
+// while it still has the lock. It reports damage before it calls run. bbolt reacts to a
+// damaged or truncated file with a panic or a memory fault, which this function returns as an error.
+func (operator *Operator) runTransaction(isWritable bool, run func(*registry) error, afterCommit func()) (err error) {
 	path := operator.getPath(registryFileName)
 	info, err := os.Stat(path)
 	switch {
@@ -98,39 +101,72 @@ func (operator *Operator) runTransaction(
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
+	isCommitAttempted := false
 	checkAndRun := func(transaction *bbolt.Tx) error {
-		if !isUnchanged(operator.checkedFile, info) {
-			if err := checkPages(transaction, file); err != nil {
-				return fmt.Errorf("%w: %w", errDamaged, err)
-			}
-			operator.checkedFile = info
+		opened := &registry{transaction: transaction}
+		err := operator.loadRegistry(opened, file)
+		if err == nil {
+			err = run(opened)
 		}
-		return run(transaction)
+		isCommitAttempted = err == nil
+		return err
 	}
 	if !isWritable {
 		err = database.View(checkAndRun)
 	} else if err = database.Update(checkAndRun); err == nil {
-		operator.checkedFile, _ = file.Stat() // After an error, the pages are checked again.
-		err = afterCommit()
+		operator.checkedFile, _ = file.Stat() // After an error, the file is checked again.
+		afterCommit()
+	} else if isCommitAttempted {
+		err = fmt.Errorf("the write of %s failed, so it is unknown whether the change is stored; "+
+			"repair the disk and repeat the command, with --renew for invitations: %w", path, err)
 	}
 	_ = database.Close() // A commit is synced already.
 	return err
 }
 
-// checkIntegrity reads every desk, and the claims by which the join service finds it.
+// loadRegistry reads the network's record, and checks as much of file as is due.
+func (operator *Operator) loadRegistry(opened *registry, file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	isChecked := isUnchanged(operator.checkedFile, info) && time.Since(operator.checkedAt) < integrityCheckInterval
+	if !isChecked || opened.transaction.Writable() {
+		if err := checkPages(opened.transaction, file); err != nil {
+			operator.checkedFile = nil
+			return fmt.Errorf("%w: %w", errDamaged, err)
+		}
+	}
+	if err := opened.readNetwork(); err != nil || isChecked {
+		return err
+	}
+	if err := opened.checkIntegrity(); err != nil {
+		return err
+	}
+	operator.checkedFile, operator.checkedAt = info, time.Now()
+	return nil
+}
+
+// checkIntegrity reads every desk, and looks it up by its name and by each claim that the join service uses.
 func (registry *registry) checkIntegrity() error {
 	desks, err := registry.listDesks()
 	if err != nil {
 		return err
 	}
-	claims := registry.transaction.Bucket(claimBucket)
+	records, claims := registry.transaction.Bucket(deskBucket), registry.transaction.Bucket(claimBucket)
 	for _, desk := range desks {
+		if records.Get(normalizeName(desk.Name)) == nil {
+			return fmt.Errorf("%w: the desk %q cannot be found by its name", errDamaged, desk.Name)
+		}
 		values := desk.listInvitationDigests()
 		if desk.isMember() {
 			values = append(values, desk.Entry.Keys.Identity[:])
 		}
+		if desk.Joined != nil {
+			values = append(values, desk.Joined.Keys.Identity[:])
+		}
 		for _, value := range values {
-			if claims.Get(value) == nil {
+			if string(claims.Get(value)) != desk.Name {
 				return fmt.Errorf("%w: the claims lack a key or invitation of the desk %q", errDamaged, desk.Name)
 			}
 		}

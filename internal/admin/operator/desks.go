@@ -150,9 +150,14 @@ func (entry Entry) listClaims() [][]byte {
 	return claims
 }
 
-func (registry *registry) claimEntry(desk *Desk, entry Entry) (err error) {
+// claimEntry takes no other desk's claim for a transport or onion key. A relay can offer any
+// bytes as its onion key, such as another member's identity key.
+func (registry *registry) claimEntry(desk *Desk, entry Entry) error {
+	err := registry.putClaim(entry.Keys.Identity[:], desk)
 	for _, claim := range entry.listClaims() {
-		err = errors.Join(err, registry.putClaim(claim, desk))
+		if string(claim) == entry.Address.String() || registry.transaction.Bucket(claimBucket).Get(claim) == nil {
+			err = errors.Join(err, registry.putClaim(claim, desk))
+		}
 	}
 	return err
 }

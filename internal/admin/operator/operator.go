@@ -38,12 +38,13 @@ const (
 
 // Names within the operator's directory.
 const (
-	operatorKeyFileName = "operator.key"
-	registryFileName    = "registry.db"
-	revisionFileName    = "registry.revision"
-	rosterFileName      = "roster.bin"
-	serveLockFileName   = "serve.lock"
-	nodeConfigFileName  = directoryName + "/node.toml"
+	operatorKeyFileName   = "operator.key"
+	registryFileName      = "registry.db"
+	revisionFileName      = "registry.revision"
+	revisionDraftFileName = revisionFileName + ".draft"
+	rosterFileName        = "roster.bin"
+	serveLockFileName     = "serve.lock"
+	nodeConfigFileName    = directoryName + "/node.toml"
 	// directoryName is also the directory node's name among the desks.
 	directoryName = "directory"
 )
@@ -60,8 +61,9 @@ type Operator struct {
 	path string
 	// mutex queues this process's transactions, which the file lock would make poll.
 	mutex sync.Mutex
-	// checkedFile describes the registry when its pages were last known to be valid.
+	// checkedFile describes the registry when it was last known to be valid. Its records were read at checkedAt.
 	checkedFile fs.FileInfo
+	checkedAt   time.Time
 	crash       crashRecord
 }
 

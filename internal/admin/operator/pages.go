@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"go.etcd.io/bbolt"
 )
@@ -18,9 +19,11 @@ const (
 	// A transaction writes the meta page whose ID is its own modulo metaPageCount.
 	metaPageCount    = 2
 	freelistIDOffset = pageHeaderSize + 32
+	pageIDSize       = 8
 
 	branchPageFlag    = 0x01
 	leafPageFlag      = 0x02
+	freelistPageFlag  = 0x10
 	bucketElementFlag = 0x01
 )
 
@@ -38,7 +41,8 @@ type pageChecker struct {
 	isVisited []bool
 }
 
-// checkPages returns an error unless the pages of transaction form a tree within file.
+// checkPages returns an error unless the pages of transaction form a tree within file,
+// and the free list names none of them.
 func checkPages(transaction *bbolt.Tx, file io.ReaderAt) error {
 	pageSize := int64(transaction.DB().Info().PageSize)
 	checker := pageChecker{file, pageSize, make([]bool, transaction.Size()/pageSize)}
@@ -50,10 +54,40 @@ func checkPages(transaction *bbolt.Tx, file io.ReaderAt) error {
 	if _, err := file.ReadAt(freelistID[:], committedID%metaPageCount*pageSize+freelistIDOffset); err != nil {
 		return err
 	}
-	if _, err := checker.readPage(pageByteOrder.Uint64(freelistID[:])); err != nil {
+	freelist, err := checker.readPage(pageByteOrder.Uint64(freelistID[:]))
+	if err != nil {
 		return err
 	}
-	return checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage()))
+	if err := checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage())); err != nil {
+		return err
+	}
+	return checker.checkFreelist(freelist)
+}
+
+// checkFreelist must follow checkTree. A commit overwrites the pages that the list names.
+func (checker pageChecker) checkFreelist(page []byte) error {
+	count, ids := uint64(pageByteOrder.Uint16(page[10:])), page[pageHeaderSize:]
+	if count == math.MaxUint16 { // The real count precedes the IDs.
+		count, ids = pageByteOrder.Uint64(ids), ids[pageIDSize:]
+	}
+	if pageByteOrder.Uint16(page[8:]) != freelistPageFlag || count > uint64(len(ids)/pageIDSize) {
+		return errInvalidPage
+	}
+	for index := range count {
+		id := pageByteOrder.Uint64(ids[index*pageIDSize:])
+		if err := checker.markVisited(id); err != nil {
+			return fmt.Errorf("free list: %w", err)
+		}
+	}
+	return nil
+}
+
+func (checker pageChecker) markVisited(id uint64) error {
+	if id < metaPageCount || id >= uint64(len(checker.isVisited)) || checker.isVisited[id] {
+		return fmt.Errorf("page %d is out of range or used twice", id)
+	}
+	checker.isVisited[id] = true
+	return nil
 }
 
 // readPage returns a page with its overflow pages, none of which may have been read before.
@@ -67,10 +101,9 @@ func (checker pageChecker) readPage(id uint64) ([]byte, error) {
 		return nil, fmt.Errorf("page %d has another ID", id)
 	}
 	for part := id; part < id+pageCount; part++ {
-		if part >= uint64(len(checker.isVisited)) || checker.isVisited[part] {
-			return nil, fmt.Errorf("page %d is out of range or used twice", part)
+		if err := checker.markVisited(part); err != nil {
+			return nil, err
 		}
-		checker.isVisited[part] = true
 	}
 	page := make([]byte, int64(pageCount)*checker.pageSize)
 	_, err := checker.file.ReadAt(page, int64(id)*checker.pageSize)
@@ -93,9 +126,13 @@ func (checker pageChecker) checkElements(page []byte) error {
 	if flags != branchPageFlag && flags != leafPageFlag || pageHeaderSize+count*elementSize > len(page) {
 		return errInvalidPage
 	}
-	checkElement := checker.checkLeafElement
+	checkElement, keyOffsetStart := checker.checkLeafElement, pageHeaderSize+4
 	if flags == branchPageFlag {
-		checkElement = checker.checkBranchElement
+		checkElement, keyOffsetStart = checker.checkBranchElement, pageHeaderSize
+	}
+	// The first key follows the last element, so its offset confirms count. No bucket of a registry is empty.
+	if count == 0 || readSize(page[keyOffsetStart:]) != uint64(count*elementSize) {
+		return errInvalidPage
 	}
 	for index := range count {
 		if err := checkElement(page[pageHeaderSize+index*elementSize:]); err != nil {

@@ -118,12 +118,7 @@ func (registry *registry) applyChange(change func(*registry) error) error {
 func (operator *Operator) transact(isWritable bool, run func(*registry) error) error {
 	operator.mutex.Lock()
 	defer operator.mutex.Unlock()
-	opened := &registry{}
-	return operator.runTransaction(isWritable, func(transaction *bbolt.Tx) error {
-		opened.transaction = transaction
-		if err := opened.readNetwork(); err != nil {
-			return err
-		}
+	return operator.runTransaction(isWritable, func(opened *registry) error {
 		isRolledBack, err := operator.isRolledBack(opened.Revision)
 		if err == nil && isRolledBack && isWritable {
 			err = opened.markRestored()
@@ -132,8 +127,11 @@ func (operator *Operator) transact(isWritable bool, run func(*registry) error) e
 			return err
 		}
 		opened.IsRestored = opened.IsRestored || isRolledBack
-		return run(opened)
-	}, func() error { return operator.recordRevision(opened.Revision) })
+		if err := run(opened); err != nil || !isWritable {
+			return err
+		}
+		return operator.prepareRevision(opened.Revision)
+	}, operator.recordRevision)
 }
 
 func (registry *registry) readNetwork() error {
