@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -125,16 +126,20 @@ func decodeRawString(decodeContext *kong.DecodeContext, target reflect.Value) er
 	return nil
 }
 
-// newSignalContext returns a context that ends on SIGINT, SIGTERM or SIGHUP. A second
-// signal terminates the process at once. A closed output pipe does not, because
-// that would skip the command's clean-up.
+// forcedExitDelay keeps a doubled Ctrl-C from skipping a command's clean-up.
+const forcedExitDelay = 5 * time.Second
+
+// newSignalContext returns a context that ends on SIGINT, SIGTERM or SIGHUP. From forcedExitDelay
+// after that, SIGINT terminates the process. Nothing else may skip the command's clean-up: neither
+// a closed output pipe nor a repeated signal, such as the second SIGHUP of a closing terminal.
 func newSignalContext() (context.Context, context.CancelFunc) {
 	signal.Ignore(syscall.SIGPIPE)
-	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	stopSignals := []os.Signal{syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // under nohup, the process is meant to outlive its terminal
 		stopSignals = append(stopSignals, syscall.SIGHUP)
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
-	context.AfterFunc(ctx, stop)
+	parent, stop := signal.NotifyContext(context.Background(), stopSignals...)
+	ctx, restoreInterrupt := signal.NotifyContext(parent, os.Interrupt)
+	context.AfterFunc(ctx, func() { time.AfterFunc(forcedExitDelay, restoreInterrupt) })
 	return ctx, stop
 }
