@@ -3,7 +3,7 @@ package roster
 // IsLarge reports whether the rules apply that only protect senders. Networks under
 // MinAnonymousMemberCount skip them, because they cannot hide a sender anyway.
 func (roster *Roster) IsLarge() bool {
-	return roster.isSimulatedAsLarge || roster.MemberCount() >= MinAnonymousMemberCount
+	return roster.isSimulatedAsLarge || roster.ActiveCount() >= MinAnonymousMemberCount
 }
 
 // SimulateAsLarge returns a copy for which IsLarge is true, so that the simulator can test those
