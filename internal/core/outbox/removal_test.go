@@ -14,7 +14,7 @@ func TestMessageThatMostRelaysHaveRemovedFails(t *testing.T) {
 	f.receive(retained)
 	f.confirmSpread()
 	conditions := ready
-	conditions.RemovedEnd = 1
+	conditions.RemovedEnd, conditions.RemovedUntil = 1, f.getTime().Network
 	f.SetConditions(conditions)
 	f.runUntil(40)
 	f.assertState(removed, outbox.StateFailed)
@@ -48,4 +48,19 @@ func TestPredecessorThatFailedAndExpiredIsNotStatedAsFinal(t *testing.T) {
 	if finalSequence := f.submit("story").FinalSequence(); finalSequence != 0 {
 		t.Errorf("FinalSequence is %d; expected 0", finalSequence)
 	}
+}
+
+// RemovedEnd covers a whole catch-up as soon as the relays have removed its start.
+func TestRemovalBeforeTheSubmissionDoesNotFailABroadcast(t *testing.T) {
+	f := newFixture(t)
+	conditions := ready
+	conditions.RemovedEnd, conditions.RemovedUntil = 1, f.getTime().Network
+	f.runUntil(1)
+	sent := f.submit("")
+	f.restart()
+	f.receive(sent)
+	f.confirmSpread()
+	f.SetConditions(conditions)
+	f.runUntil(40)
+	f.assertState(sent, outbox.StateAccepted)
 }

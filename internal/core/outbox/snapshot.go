@@ -28,6 +28,9 @@ type writer struct {
 	lastClosureID                 ClosureID
 }
 
+// RequestWrite makes a write due, even during writeRetryDelay.
+func (outbox *Outbox) RequestWrite() { outbox.writer.isDirty, outbox.writer.retryAt = true, 0 }
+
 // TakeWrite returns the snapshot to store, or nil if none is due.
 func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	w := &outbox.writer
