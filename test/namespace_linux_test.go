@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -234,9 +235,27 @@ func findInvitation(t *testing.T, output string) string {
 	return ""
 }
 
+var slowUploadPattern = regexp.MustCompile(`the upload is [0-9.]+ Mbit/s|did not complete the upload test`)
+
+// runJoin is run for a join that must succeed. It repeats one that is refused for its upload,
+// because the rate of a veth pair depends on the free CPU time.
+func (space *namespace) runJoin(name string, arguments ...string) string {
+	space.t.Helper()
+	for {
+		output, err := space.tryRun(name, arguments...)
+		if err == nil {
+			return output
+		}
+		if !slowUploadPattern.MatchString(output) || space.ctx.Err() != nil {
+			space.t.Fatalf("%s %.200q: %v: %s", name, arguments, err, output)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
 // joinAndStart returns the output of the join.
 func (host *host) joinAndStart(operator *host, flags ...string) string {
-	output := host.run("treecast", append([]string{"join", operator.inviteDesk(host)}, flags...)...)
+	output := host.runJoin("treecast", append([]string{"join", operator.inviteDesk(host)}, flags...)...)
 	host.start("node")
 	return output
 }

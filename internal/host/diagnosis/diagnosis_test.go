@@ -106,7 +106,7 @@ type noteRelays struct {
 	mutex          sync.Mutex
 	notes          map[roster.Index][]transport.Note
 	isLying        bool
-	checkCount     int
+	checkCount     atomic.Int64
 	smallOnlyCount atomic.Int32
 }
 
@@ -117,7 +117,7 @@ func (relays *noteRelays) CheckRelay(
 ) transport.CheckResult {
 	relays.mutex.Lock()
 	defer relays.mutex.Unlock()
-	relays.checkCount++
+	relays.checkCount.Add(1)
 	stored := append([]transport.Note{{}}, relays.notes[relay]...)
 	if !relays.isLying {
 		stored = stored[len(stored)-1:]
@@ -170,10 +170,10 @@ func checkBothCopiesWarn(t *testing.T, duplicateStatus node.Status) {
 		relays := &noteRelays{notes: map[roster.Index][]transport.Note{}}
 		original, _ := startCopy(t, network, 7, relays, workingStatus)
 		time.Sleep(time.Hour + time.Second)
-		if synctest.Wait(); relays.checkCount != sampleSize*int(time.Hour/workingInterval) {
+		if synctest.Wait(); relays.checkCount.Load() != sampleSize*int64(time.Hour/workingInterval) {
 			t.Errorf(
 				"a working node ran %d checks in an hour; expected %d per %v",
-				relays.checkCount,
+				relays.checkCount.Load(),
 				sampleSize,
 				workingInterval,
 			)
