@@ -21,7 +21,9 @@ func (command *nodeCommand) Run() error {
 	tuneRuntime()
 	ctx, stop := newSignalContext()
 	defer stop()
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
+	output := newLogQueue(os.Stderr)
+	defer output.flushLines()
+	logger := slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: settings.LogLevel}))
 	return desk.Run(ctx, command.Config, daemon.Options{Logger: logger})
 }
 

@@ -73,8 +73,10 @@ type serveCommand struct {
 func (command *serveCommand) Run(state *operator.Operator) error {
 	ctx, stop := newSignalContext()
 	defer stop()
+	output := newLogQueue(os.Stderr)
+	defer output.flushLines()
 	return state.Serve(ctx, operator.ServeOptions{
-		Logger:          slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Logger:          slog.New(slog.NewTextHandler(output, nil)),
 		ActivationDelay: command.ActivationDelay, CanaryInterval: command.CanaryInterval, MetricsAddress: command.MetricsAddress,
 	})
 }
