@@ -25,16 +25,19 @@ type membership struct {
 	secrets config.MemberSecrets
 	keys    keys.MemberPrivate
 
+	operator  keys.OperatorPublic
 	directory store.RosterDirectory
 	file      string
 	fileInfo  fs.FileInfo
-	// fileRoster maps file. It is nil if the file is invalid.
+	// fileRoster is the content of file. It is nil if the file is invalid.
 	fileRoster *roster.Roster
 }
 
 // loadMembership selects among the roster file and the rosters in the data directory.
 func loadMembership(settings config.Node, logger *slog.Logger) (*membership, error) {
-	member := &membership{directory: store.NewRosterDirectory(settings.DataDir, settings.OperatorKey), file: settings.RosterFile}
+	member := &membership{
+		operator: settings.OperatorKey, directory: store.NewRosterDirectory(settings.DataDir, settings.OperatorKey), file: settings.RosterFile,
+	}
 	var err error
 	if member.secrets, err = config.ReadMemberSecrets(settings.KeyFile); err != nil {
 		return nil, err
@@ -68,32 +71,22 @@ func loadMembership(settings config.Node, logger *slog.Logger) (*membership, err
 	return member, nil
 }
 
-// copyRosterFile replaces the mapping of the roster file, which a user may overwrite
-// in place, with that of a copy in the data directory. The store must be open.
+// copyRosterFile stores the roster file, which a user may overwrite, in the data
+// directory if the node uses it. The store must be open.
 func (member *membership) copyRosterFile(logger *slog.Logger) {
-	target := &member.roster
-	if index := slices.Index(member.updates, member.fileRoster); index >= 0 {
-		target = &member.updates[index]
-	}
-	if *target != member.fileRoster {
+	if member.roster != member.fileRoster && !slices.Contains(member.updates, member.fileRoster) {
 		return
 	}
-	copied, draft, err := copyRoster(member.file, member.directory)
-	if err == nil {
-		defer draft.Discard()
-		if copied.Equal(member.fileRoster) {
-			*target, err = copied, draft.Commit(copied.Serial)
-		}
-	}
-	if err != nil {
-		logger.Warn("cannot copy roster_file to the data directory; replace it only by renaming", "error", err)
+	if err := member.directory.WriteRoster(member.fileRoster); err != nil {
+		logger.Warn("cannot copy roster_file to the data directory", "error", err)
 	}
 }
 
 // newRosterUpdater passes the newer rosters to the driver's core.
 func (member *membership) newRosterUpdater(driver *driver, rotator *keyRotator, logger *slog.Logger) *rosterUpdater {
 	updater := &rosterUpdater{
-		driver: driver, logger: logger, rotator: rotator, directory: member.directory, file: member.file, examined: member.fileInfo,
+		driver: driver, logger: logger, rotator: rotator,
+		operator: member.operator, directory: member.directory, file: member.file, examined: member.fileInfo,
 	}
 	for _, next := range member.updates {
 		if _, err := updater.passToCore(next); err != nil {

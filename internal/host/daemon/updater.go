@@ -1,31 +1,37 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"treecast/internal/core/gossip"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/store"
 )
 
-const rosterPollInterval = time.Second
+const (
+	rosterPollInterval = time.Second
+	// maxUnwrittenRosterCount covers the newest roster and the one in force.
+	maxUnwrittenRosterCount = 2
+)
 
-// rosterUpdater stores and verifies new rosters and passes them to the core. They
-// come from neighbors in chunks, or from a replaced roster_file. The core only
-// ever gets a copy in the data directory, which nobody overwrites in place.
+// rosterUpdater verifies new rosters, passes them to the core and then stores them. They
+// come from neighbors in chunks, or from a replaced roster_file. Another goroutine writes
+// them, so that a revocation takes effect on a full or blocked disk too.
 type rosterUpdater struct {
 	driver    *driver
 	logger    *slog.Logger
 	rotator   *keyRotator
+	operator  keys.OperatorPublic
 	directory store.RosterDirectory
 	file      string
 	// examined describes file as it was last read, or is nil.
@@ -34,15 +40,27 @@ type rosterUpdater struct {
 	invalidCount atomic.Uint64
 
 	// draft is nil unless a download is in progress.
-	draft     *store.RosterDraft
+	draft     *bytes.Buffer
 	assembler *roster.Assembler
+	// writes holds the latest requests that runWrites has not taken.
+	writes chan rosterWrite
+}
+
+// rosterWrite asks to store next, and then to remove the rosters that keptSerials does not list, unless that is empty.
+type rosterWrite struct {
+	next        *roster.Roster
+	keptSerials []uint64
 }
 
 // run works until ctx ends.
 func (updater *rosterUpdater) run(ctx context.Context) {
 	ticker := time.NewTicker(rosterPollInterval)
 	defer ticker.Stop()
-	defer updater.discardDownload()
+	updater.writes = make(chan rosterWrite, maxUnwrittenRosterCount)
+	var writer sync.WaitGroup
+	writer.Go(updater.runWrites)
+	defer writer.Wait()
+	defer close(updater.writes)
 	for {
 		select {
 		case <-ctx.Done():
@@ -62,30 +80,21 @@ func (updater *rosterUpdater) run(ctx context.Context) {
 	}
 }
 
-func (updater *rosterUpdater) storeChunk(chunk *gossip.RosterChunk) (err error) {
+func (updater *rosterUpdater) storeChunk(chunk *gossip.RosterChunk) error {
 	if chunk.First == 0 {
-		updater.discardDownload()
-		if updater.draft, err = updater.directory.CreateDraft("download"); err != nil {
-			return err
-		}
-		updater.assembler = roster.NewAssembler(chunk.Certificate, chunk.Base)
+		updater.draft, updater.assembler = new(bytes.Buffer), roster.NewAssembler(chunk.Certificate, chunk.Base)
 	}
 	if err := updater.assembler.WriteChunk(updater.draft, chunk.Chunk); err != nil || !updater.assembler.IsComplete() {
 		return err
 	}
-	next, err := updater.draft.Finish()
+	next, err := roster.Parse(bytes.Clone(updater.draft.Bytes()), updater.operator)
 	if err != nil {
 		return err
 	}
-	return updater.install(next, updater.draft)
+	return updater.install(next)
 }
 
-func (updater *rosterUpdater) discardDownload() {
-	if updater.draft != nil {
-		updater.draft.Discard()
-	}
-	updater.draft, updater.assembler = nil, nil
-}
+func (updater *rosterUpdater) discardDownload() { updater.draft, updater.assembler = nil, nil }
 
 // pollFile installs the roster file if it has changed. After an I/O error, or while
 // another update is pending, it tries again at the next poll.
@@ -94,12 +103,11 @@ func (updater *rosterUpdater) pollFile() {
 	if last := updater.examined; err != nil || last != nil && os.SameFile(last, info) && last.Size() == info.Size() && last.ModTime().Equal(info.ModTime()) {
 		return
 	}
-	next, draft, err := copyRoster(updater.file, updater.directory)
+	next, err := store.MapRoster(updater.file, updater.operator)
 	var pathError *fs.PathError
 	switch {
 	case err == nil:
-		defer draft.Discard()
-		err = updater.install(next, draft)
+		err = updater.install(next)
 	case !errors.As(err, &pathError):
 		updater.invalidCount.Add(1)
 	}
@@ -111,22 +119,59 @@ func (updater *rosterUpdater) pollFile() {
 	}
 }
 
-// install passes next to the core. It keeps the draft of next if the core accepts
-// it, or if a restart is all that it takes.
-func (updater *rosterUpdater) install(next *roster.Roster, draft *store.RosterDraft) error {
+// install passes next to the core. It stores next if the core accepts it, or if a
+// restart is all that it takes.
+func (updater *rosterUpdater) install(next *roster.Roster) error {
 	serialInForce, refusal := updater.passToCore(next)
 	if refusal != nil && !errors.Is(refusal, roster.ErrMemberChanged) {
 		return refusal
 	}
-	err := draft.Commit(next.Serial)
-	if err == nil && refusal == nil {
+	write := rosterWrite{next: next}
+	if refusal == nil {
 		updater.logger.Info("roster installed", "serial", next.Serial, "activation_round", next.ActivationRound, "member_count", next.ActiveCount())
-		err = updater.directory.RemoveOthers(serialInForce, next.Serial)
+		write.keptSerials = []uint64{serialInForce, next.Serial}
 	}
-	if err != nil {
-		updater.logger.Warn("cannot update the rosters in the data directory", "serial", next.Serial, "error", err)
+	if len(updater.writes) == cap(updater.writes) {
+		select {
+		case <-updater.writes:
+		default:
+		}
 	}
+	updater.writes <- write
 	return refusal
+}
+
+// runWrites repeats the latest requests until they succeed or writes is closed.
+func (updater *rosterUpdater) runWrites() {
+	var pending []rosterWrite
+	var retry <-chan time.Time
+	for {
+		isRetry := false
+		select {
+		case <-retry:
+			isRetry = true
+		case write, isOpen := <-updater.writes:
+			if !isOpen {
+				return
+			}
+			pending = append(pending[max(len(pending)+1-maxUnwrittenRosterCount, 0):], write)
+		}
+		for retry = nil; len(pending) > 0; pending = pending[1:] {
+			if err := updater.applyWrite(pending[0]); err != nil {
+				if retry = time.After(rosterPollInterval); !isRetry {
+					updater.logger.Warn("cannot update the rosters in the data directory", "serial", pending[0].next.Serial, "error", err)
+				}
+				break
+			}
+		}
+	}
+}
+
+func (updater *rosterUpdater) applyWrite(write rosterWrite) error {
+	if err := updater.directory.WriteRoster(write.next); err != nil || len(write.keptSerials) == 0 {
+		return err
+	}
+	return updater.directory.RemoveOthers(write.keptSerials...)
 }
 
 // passToCore also returns the serial that was in force before.
@@ -137,26 +182,4 @@ func (updater *rosterUpdater) passToCore(next *roster.Roster) (serialInForce uin
 		err = core.HandleRoster(now, next, headerCipher)
 	})
 	return serialInForce, err
-}
-
-// copyRoster copies the file at path to a finished draft.
-func copyRoster(path string, directory store.RosterDirectory) (*roster.Roster, *store.RosterDraft, error) {
-	source, err := os.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer source.Close()
-	draft, err := directory.CreateDraft("copy")
-	if err != nil {
-		return nil, nil, err
-	}
-	var copied *roster.Roster
-	if _, err = io.Copy(draft, io.LimitReader(source, roster.MaxEncodedSize+1)); err == nil {
-		copied, err = draft.Finish()
-	}
-	if err != nil {
-		draft.Discard()
-		return nil, nil, fmt.Errorf("copy of %s: %w", path, err)
-	}
-	return copied, draft, nil
 }

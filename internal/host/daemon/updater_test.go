@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -107,7 +106,6 @@ func TestUpdateAdmitsMovesAndRevokesMembers(t *testing.T) {
 	for _, running := range network.nodes[moved:] {
 		running.waitForStatus(ctx, t, "serial 2", func(status client.Status) bool { return status.RosterSerial == 2 && status.MemberCount == 8 })
 	}
-	runtime.GC() // unmaps what is no longer referred to
 	network.nodes[revoked].waitForStatus(ctx, t, "the revocation", func(status client.Status) bool {
 		return hasWarning(status, "roster_refused", "revokes") && !status.IsReady && status.InboundLinkCount+status.OutboundLinkCount == 0
 	})
@@ -195,6 +193,24 @@ func TestDaemonStartsANewCoreWhenTheCoreNeedsARestart(t *testing.T) {
 			return fmt.Errorf("startCount is %d", count)
 		}
 		_, err := running.GetStatus(ctx)
+		return err
+	})
+}
+
+func TestRosterIsAppliedWhileItCannotBeStored(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	network := startUpdatedNetwork(ctx, t, 5)
+	rosterDirectory := filepath.Join(network.configs[0].DataDir, "rosters")
+	requireNoError(t, os.RemoveAll(rosterDirectory))
+	requireNoError(t, os.WriteFile(rosterDirectory, nil, 0o600)) // fails every write in the directory
+	network.overwriteRoster(t, 1, rostertest.SignUpdate(t, network.operator, network.first, nil).Bytes())
+	network.nodes[0].waitForStatus(ctx, t, "serial 2", func(status client.Status) bool { return status.RosterSerial == 2 })
+
+	requireNoError(t, os.Remove(rosterDirectory))
+	waitUntil(ctx, t, "the stored roster", func() error {
+		_, err := os.Stat(filepath.Join(rosterDirectory, "0000000000000002.roster"))
 		return err
 	})
 }

@@ -13,7 +13,11 @@ const (
 	largeBatchSize = 3 * ioBufferSize / 4
 	// retryInterval is the pause after a failed write.
 	retryInterval = time.Second
+	// commitTimeout is the time after which a commit that has synced nothing counts as failing.
+	commitTimeout = 5 * time.Second
 )
+
+var errCommitTimeout = fmt.Errorf("write the inbox: the disk has not completed a write for %v", commitTimeout)
 
 // segmentWriter holds the open files of the last segment.
 type segmentWriter struct {
@@ -46,6 +50,11 @@ func (log *diskLog) runCommits() {
 
 // commit makes every entry durable that was appended before the call.
 func (log *diskLog) commit() error {
+	log.mutex.Lock()
+	log.commitStartTime = time.Now()
+	log.mutex.Unlock()
+	log.reserveMutex.Lock()
+	defer log.reserveMutex.Unlock()
 	log.writerMutex.Lock()
 	defer log.writerMutex.Unlock()
 
@@ -70,6 +79,7 @@ func (log *diskLog) commit() error {
 
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
+	log.commitStartTime = time.Time{}
 	if progressEnd <= log.root.getSyncedEnd() && log.progressEnd > log.root.getSyncedEnd() {
 		log.root.Progress = progress
 	}
@@ -82,7 +92,14 @@ func (log *diskLog) commit() error {
 func (log *diskLog) IsSyncFailing() bool {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	return log.commitErr != nil
+	return log.getCommitErrorLocked() != nil
+}
+
+func (log *diskLog) getCommitErrorLocked() error {
+	if log.commitErr == nil && !log.commitStartTime.IsZero() && time.Since(log.commitStartTime) > commitTimeout {
+		return errCommitTimeout
+	}
+	return log.commitErr
 }
 
 // writeBatch syncs as many entries as fit into the last segment and returns their
@@ -126,6 +143,10 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 	if err := updated.writeIndex(log.writer.index, first, index); err != nil {
 		return 0, err
 	}
+	// Only a synced index entry proves to recovery that a damaged last record is not a torn one.
+	if err := log.writer.index.syncData(); err != nil {
+		return 0, err
+	}
 	updated.LastWriteTime = time.Now().UnixNano()
 	log.writer.segment = updated
 	log.publishBatch(updated, batch[:len(index)])
@@ -147,7 +168,7 @@ func (log *diskLog) isWriterOld() bool {
 func (log *diskLog) publishBatch(updated segment, batch []logEntry) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	log.root.segments[len(log.root.segments)-1] = updated
+	log.root.segments[len(log.root.segments)-1], log.commitStartTime = updated, time.Now()
 	log.root.channelGaps = appendChannelGaps(log.root.channelGaps, batch)
 	for _, entry := range batch {
 		log.unsyncedSize -= entry.getMemorySize()
@@ -207,9 +228,6 @@ func (log *diskLog) startSegment() error {
 func (log *diskLog) sealSegment() {
 	if log.writer == nil {
 		return
-	}
-	if err := log.writer.index.syncData(); err != nil {
-		log.options.Logger.Warn("cannot sync an inbox index; it will be rebuilt if it is damaged", "error", err)
 	}
 	closeQuietly(log.writer.index)
 	closeQuietly(log.writer.records)

@@ -45,7 +45,7 @@ type timeMark struct {
 
 func (log *diskLog) startReadCaches() {
 	log.lookups.start(log, lookupCacheCapacity, log.searchKeyFiles)
-	log.summaries.start(log, summaryCacheCapacity, newBlockReader(log, log.readIndex))
+	log.summaries.start(log, summaryCacheCapacity, newBlockReader(log, log.readAvailableIndex))
 	log.records.start(log, recordCacheCapacity, newBlockReader(log, log.readRecords))
 }
 

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 )
 
 const (
@@ -74,14 +73,14 @@ func (opened osFile) getSize() (int64, error) {
 // so that an error cannot mean a loss.
 func closeQuietly(closer io.Closer) { _ = closer.Close() }
 
-// isDamage distinguishes missing or destroyed data from a transient error, such
-// as too many open files, which must not be reported to readers as a gap.
-func isDamage(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
-}
+// isDamage reports whether err proves that data is missing. Any other error leaves the data unknown.
+func isDamage(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) }
 
-// readRange fills buffer from offset on. It zeroes the bytes that are missing or
-// destroyed, which then fail their checksum, and returns only transient errors.
+// isBadPage reports whether the result that came with err is usable apart from the bad pages.
+func isBadPage(err error) bool { return errors.Is(err, errBadPage) }
+
+// readRange fills buffer from offset on. It zeroes the bytes that are missing, which then
+// fail their checksum. It zeroes bad pages too, and then returns an errBadPage.
 func readRange(files fileSystem, path string, offset int64, buffer []byte) error {
 	count := 0
 	opened, err := files.openFile(path, os.O_RDONLY, 0)
@@ -90,16 +89,18 @@ func readRange(files fileSystem, path string, offset int64, buffer []byte) error
 		count, err = opened.ReadAt(buffer, offset)
 	}
 	// A read stops at the first bad sector; the following ones may be intact.
-	for errors.Is(err, syscall.EIO) && opened != nil && count < len(buffer) {
+	var pageErr error
+	for isBadPage(err) && opened != nil && count < len(buffer) {
 		const pageSize = 4096
 		next := min(len(buffer), count+pageSize-int((offset+int64(count))%pageSize))
 		clear(buffer[count:next])
+		pageErr = err
 		count, err = opened.ReadAt(buffer[next:], offset+int64(next))
 		count += next
 	}
 	clear(buffer[count:])
-	if isDamage(err) {
-		return nil
+	if err == nil || isDamage(err) {
+		return pageErr
 	}
 	return err
 }
@@ -162,7 +163,7 @@ func replaceFile(files fileSystem, path string, data []byte, mode fs.FileMode) e
 	}
 	if err := files.rename(temporaryPath, path); err != nil {
 		// POSIX leaves the target unchanged after every error except EIO.
-		if errors.Is(err, syscall.EIO) {
+		if isEIO(err) {
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 		return errors.Join(err, removeIfExists(files, temporaryPath))
@@ -171,26 +172,4 @@ func replaceFile(files fileSystem, path string, data []byte, mode fs.FileMode) e
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	return nil
-}
-
-// MapFile maps the file at path into memory, read-only. data is invalid after
-// unmap. The file may be replaced by a rename, but not modified in place.
-func MapFile(path string) (data []byte, unmap func() error, err error) {
-	opened, err := os.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer closeQuietly(opened)
-	size, err := osFile{opened}.getSize()
-	if err != nil {
-		return nil, nil, err
-	}
-	if size == 0 {
-		return nil, func() error { return nil }, nil
-	}
-	data, unmap, err = mapOpenFile(opened, int(size))
-	if err != nil {
-		return nil, nil, &fs.PathError{Op: "map", Path: path, Err: err}
-	}
-	return data, unmap, nil
 }

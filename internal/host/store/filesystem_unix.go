@@ -36,7 +36,8 @@ func (osFileSystem) lockFile(path string) (io.Closer, error) {
 	return opened, nil
 }
 
-func mapOpenFile(opened *os.File, size int) ([]byte, func() error, error) {
-	data, err := syscall.Mmap(int(opened.Fd()), 0, size, syscall.PROT_READ, syscall.MAP_SHARED)
-	return data, func() error { return syscall.Munmap(data) }, err
+func isEIO(err error) bool { return errors.Is(err, syscall.EIO) }
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

@@ -5,6 +5,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/windows"
 )
@@ -14,12 +17,22 @@ func (osFileSystem) rename(oldPath, newPath string) error {
 	to, toErr := windows.UTF16PtrFromString(newPath)
 	err := errors.Join(fromErr, toErr)
 	if err == nil {
-		err = windows.MoveFileEx(from, to, windows.MOVEFILE_REPLACE_EXISTING|windows.MOVEFILE_WRITE_THROUGH)
+		err = moveFile(from, to)
 	}
 	if err != nil {
 		return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err}
 	}
 	return nil
+}
+
+// moveFile retries for 2 s while another program, such as a virus scanner, has either file open.
+func moveFile(from, to *uint16) error {
+	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		err := windows.MoveFileEx(from, to, windows.MOVEFILE_REPLACE_EXISTING|windows.MOVEFILE_WRITE_THROUGH)
+		if !isAnyError(err, windows.ERROR_ACCESS_DENIED, windows.ERROR_SHARING_VIOLATION) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // syncDirectory has nothing to do: Windows has no such call, and rename writes through.
@@ -41,9 +54,16 @@ func (osFileSystem) lockFile(path string) (io.Closer, error) {
 	return opened, nil
 }
 
-// mapOpenFile copies the file, because Windows refuses to replace a mapped one.
-func mapOpenFile(opened *os.File, size int) ([]byte, func() error, error) {
-	data := make([]byte, size)
-	_, err := io.ReadFull(opened, data)
-	return data, func() error { return nil }, err
+func isAnyError(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+}
+
+// isEIO includes the errors by which Windows reports what is EIO elsewhere.
+func isEIO(err error) bool {
+	return isAnyError(err, syscall.EIO, windows.ERROR_CRC, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_READ_FAULT,
+		windows.ERROR_IO_DEVICE, windows.ERROR_FILE_CORRUPT, windows.ERROR_DEVICE_HARDWARE_ERROR)
+}
+
+func isDiskFull(err error) bool {
+	return isAnyError(err, syscall.ENOSPC, windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL)
 }

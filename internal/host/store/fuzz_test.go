@@ -96,7 +96,7 @@ func FuzzReadKeyFile(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, offset uint16, damage []byte) {
 		files := newMemoryFileSystem()
-		log := &diskLog{files: files}
+		log := &diskLog{files: &retryingFileSystem{fileSystem: files}}
 		written, err := log.writeKeyFile(keyFileInfo{}, []keySource{newSliceSource(entries)})
 		requireNoError(t, err)
 		files.modifyFile(written.getName(), func(data []byte) []byte {
@@ -106,8 +106,8 @@ func FuzzReadKeyFile(f *testing.F) {
 		opened, err := log.openKeyFile(written.keyFileInfo)
 		requireNoError(t, err)
 		for _, entry := range entries {
-			if position, isFound := opened.find(entry.short, &log.lookupBuffer); isFound {
-				requireEqual(t, "position", position, entry.position)
+			if found, _ := opened.find(entry.short, &log.lookupBuffer); found.isLogged {
+				requireEqual(t, "position", found.position, entry.position)
 			} else {
 				requireEqual(t, "isDamaged", opened.isDamaged.Load(), true)
 			}

@@ -78,6 +78,8 @@ type keyFile struct {
 	filter atomic.Pointer[keyFilter]
 	// isDamaged asks maintenance to rewrite the file.
 	isDamaged atomic.Bool
+	// hasBadPage: a read has returned an errBadPage.
+	hasBadPage atomic.Bool
 	// rebuilt caches the result of rebuildKeys.
 	rebuilt atomic.Pointer[[]keyEntry]
 }
@@ -88,37 +90,55 @@ func (log *diskLog) openKeyFile(info keyFileInfo) (*keyFile, error) {
 	if opened.file, err = log.files.openFile(log.getPath(info.getName()), os.O_RDONLY, 0); err != nil && !isDamage(err) {
 		return nil, err
 	}
-	opened.loadFences()
+	if err := opened.loadFences(); err != nil && !isBadPage(err) {
+		opened.close()
+		return nil, err
+	}
 	return opened, nil
 }
 
-func (opened *keyFile) loadFences() {
+func (opened *keyFile) loadFences() error {
 	blockCount := opened.getBlockCount()
-	content := opened.readChecksummed(blockCount, make([]byte, 8*blockCount+checksumSize))
+	content, err := opened.readChecksummed(blockCount, make([]byte, 8*blockCount+checksumSize))
 	opened.fences = slices.Grow(opened.fences, len(content)/8)
 	for fence := range slices.Chunk(content, 8) {
 		opened.fences = append(opened.fences, message.ShortID(byteOrder.Uint64(fence)))
 	}
+	return err
 }
 
-// readChecksummed fills buffer from a block's offset and returns the content, or
-// nil after marking the file as damaged.
-func (opened *keyFile) readChecksummed(blockIndex int, buffer []byte) []byte {
+// readChecksummed fills buffer from a block's offset and returns the content. If that is
+// missing or invalid, it marks the file as damaged and returns nil without an error.
+func (opened *keyFile) readChecksummed(blockIndex int, buffer []byte) ([]byte, error) {
 	if opened.file != nil {
-		if count, _ := opened.file.ReadAt(buffer, getBlockOffset(blockIndex)); count == len(buffer) {
-			if content, isValid := verifyChecksum(buffer, opened.getSeed(blockIndex)); isValid {
-				return content
-			}
+		count, err := opened.file.ReadAt(buffer, getBlockOffset(blockIndex))
+		if isBadPage(err) {
+			opened.hasBadPage.Store(true)
+		}
+		if err != nil && !isDamage(err) {
+			return nil, err
+		}
+		if content, isValid := verifyChecksum(buffer, opened.getSeed(blockIndex)); isValid && count == len(buffer) {
+			return content, nil
 		}
 	}
 	opened.isDamaged.Store(true)
-	return nil
+	return nil, nil
 }
 
 // readBlock returns nil if the block is damaged.
-func (opened *keyFile) readBlock(blockIndex int, buffer *[keyBlockSize]byte) keyBlock {
+func (opened *keyFile) readBlock(blockIndex int, buffer *[keyBlockSize]byte) (keyBlock, error) {
 	keyCount := min(keysPerBlock, int(opened.KeyCount)-blockIndex*keysPerBlock)
 	return opened.readChecksummed(blockIndex, buffer[:keyCount*keyEntrySize+checksumSize])
+}
+
+// needsRebuild reports whether the file is to be replaced with the help of the indexes, which
+// begin at start. A bad page may hold the only copy of a removed entry's key, so its file is kept.
+func (opened *keyFile) needsRebuild(start inbox.Position) bool {
+	if opened.hasBadPage.Load() {
+		return opened.First >= start
+	}
+	return opened.isDamaged.Load()
 }
 
 func (opened *keyFile) mayContain(short message.ShortID) bool {
@@ -128,9 +148,9 @@ func (opened *keyFile) mayContain(short message.ShortID) bool {
 
 // find needs no read if the filter excludes short, and otherwise one, or
 // one per block if the fence pointers are damaged.
-func (opened *keyFile) find(short message.ShortID, buffer *[keyBlockSize]byte) (inbox.Position, bool) {
+func (opened *keyFile) find(short message.ShortID, buffer *[keyBlockSize]byte) (lookup, error) {
 	if !opened.mayContain(short) {
-		return 0, false
+		return lookup{}, nil
 	}
 	first, end := 0, opened.getBlockCount()
 	if opened.fences != nil {
@@ -138,13 +158,21 @@ func (opened *keyFile) find(short message.ShortID, buffer *[keyBlockSize]byte) (
 		first = max(end-1, 0)
 	}
 	for blockIndex := first; blockIndex < end; blockIndex++ {
-		block := opened.readBlock(blockIndex, buffer)
+		block, err := opened.readBlock(blockIndex, buffer)
+		if err != nil {
+			return lookup{}, err
+		}
 		index, isFound := sort.Find(block.getCount(), func(i int) int { return cmp.Compare(short, block.getEntry(i).short) })
 		if isFound {
-			return block.getEntry(index).position, true
+			return lookup{block.getEntry(index).position, true}, nil
 		}
 	}
-	return 0, false
+	return lookup{}, nil
+}
+
+// visitKeys calls visit for each key of the intact blocks.
+func (opened *keyFile) visitKeys(visit func(keyEntry)) error {
+	return mergeKeySources([]keySource{opened.newSource()}, visit)
 }
 
 func (opened *keyFile) close() {
@@ -155,34 +183,42 @@ func (opened *keyFile) close() {
 
 // keySource yields batches of keys in ascending order, and then an empty one. A
 // batch is valid until the next call.
-type keySource func() []keyEntry
+type keySource func() ([]keyEntry, error)
 
 func newSliceSource(entries []keyEntry) keySource {
-	return func() (batch []keyEntry) {
+	return func() (batch []keyEntry, _ error) {
 		batch, entries = entries, nil
-		return batch
+		return batch, nil
 	}
 }
 
-// newSource skips damaged blocks.
+// newSource skips damaged blocks and bad pages, which set isDamaged and hasBadPage.
 func (opened *keyFile) newSource() keySource {
 	buffer, batch, blockIndex := new([keyBlockSize]byte), make([]keyEntry, 0, keysPerBlock), 0
-	return func() []keyEntry {
+	return func() ([]keyEntry, error) {
 		for batch = batch[:0]; len(batch) == 0 && blockIndex < opened.getBlockCount(); blockIndex++ {
-			block := opened.readBlock(blockIndex, buffer)
+			block, err := opened.readBlock(blockIndex, buffer)
+			if err != nil && !isBadPage(err) {
+				return nil, err
+			}
 			for i := range block.getCount() {
 				batch = append(batch, block.getEntry(i))
 			}
 		}
-		return batch
+		return batch, nil
 	}
 }
 
+// isIntact reports whether no read of the file has had to skip a block.
+func (opened *keyFile) isIntact() bool { return !opened.isDamaged.Load() && !opened.hasBadPage.Load() }
+
 // mergeKeySources calls emit for each distinct key in ascending order.
-func mergeKeySources(sources []keySource, emit func(keyEntry)) {
+func mergeKeySources(sources []keySource, emit func(keyEntry)) (err error) {
 	batches := make([][]keyEntry, len(sources))
 	for i, source := range sources {
-		batches[i] = source()
+		if batches[i], err = source(); err != nil {
+			return err
+		}
 	}
 	var previous message.ShortID
 	for isFirst := true; ; isFirst = false {
@@ -193,14 +229,16 @@ func mergeKeySources(sources []keySource, emit func(keyEntry)) {
 			}
 		}
 		if least < 0 {
-			return
+			return nil
 		}
 		if entry := batches[least][0]; isFirst || entry.short != previous {
 			emit(entry)
 			previous = entry.short
 		}
 		if batches[least] = batches[least][1:]; len(batches[least]) == 0 {
-			batches[least] = sources[least]()
+			if batches[least], err = sources[least](); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -226,7 +264,7 @@ func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFil
 		block = appendChecksum(block, 0, info.getSeed(len(created.fences)-1))
 		writeBlock()
 	}
-	mergeKeySources(sources, func(entry keyEntry) {
+	readErr := mergeKeySources(sources, func(entry keyEntry) {
 		if len(block) == 0 {
 			created.fences = append(created.fences, entry.short)
 		}
@@ -240,7 +278,7 @@ func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFil
 	}
 	created.fences = slices.Clone(created.fences)
 	_, _ = output.Write(appendChecksum(appendValue(nil, created.fences), 0, info.getSeed(len(created.fences))))
-	if err := errors.Join(output.Flush(), created.file.syncData(), log.files.syncDirectory(log.directory)); err != nil {
+	if err := errors.Join(readErr, output.Flush(), created.file.syncData(), log.files.syncDirectory(log.directory)); err != nil {
 		created.close()
 		return nil, errors.Join(err, log.files.remove(path))
 	}

@@ -32,15 +32,10 @@ func (filter keyFilter) mayContain(short message.ShortID) bool {
 	return *word&mask == mask
 }
 
-// buildFilter sets no filter if the file is damaged, because it would lack keys.
+// buildFilter sets no filter unless it has read every key.
 func (opened *keyFile) buildFilter() {
-	filter, source := newKeyFilter(opened.KeyCount), opened.newSource()
-	for batch := source(); len(batch) > 0; batch = source() {
-		for _, entry := range batch {
-			filter.add(entry.short)
-		}
-	}
-	if !opened.isDamaged.Load() {
+	filter := newKeyFilter(opened.KeyCount)
+	if err := opened.visitKeys(func(entry keyEntry) { filter.add(entry.short) }); err == nil && opened.isIntact() {
 		opened.filter.Store(&filter)
 	}
 }
@@ -59,7 +54,7 @@ func (log *diskLog) updateKeyFilters() {
 	for _, opened := range files {
 		if latestHour-opened.Hour >= filteredHourCount {
 			opened.filter.Store(nil)
-		} else if opened.filter.Load() == nil && !opened.isDamaged.Load() {
+		} else if opened.filter.Load() == nil && opened.isIntact() {
 			opened.buildFilter()
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,22 +29,32 @@ func (log *diskLog) searchKeyFiles(key message.Key) (lookup, error) {
 	log.lookupMutex.Lock()
 	defer log.lookupMutex.Unlock()
 	found, candidates := log.findRecentKey(key)
+	var firstErr error
 	for _, candidate := range slices.Backward(candidates) {
-		if position, isFound := candidate.find(key.Short, &log.lookupBuffer); isFound {
-			return lookup{position, true}, nil
+		result, err := log.searchKeyFile(candidate, key.Short)
+		if result.isLogged {
+			return result, nil
 		}
-		if candidate.isDamaged.Load() {
-			log.maintenanceSignal.send()
-			entries, err := log.rebuildKeys(candidate)
-			if err != nil {
-				return lookup{}, err
-			}
-			if i, isFound := slices.BinarySearchFunc(entries, keyEntry{short: key.Short}, compareKeyEntries); isFound {
-				return lookup{entries[i].position, true}, nil
-			}
-		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return found, nil
+	return found, firstErr
+}
+
+// searchKeyFile falls back on the indexes if the file is not intact. lookupMutex must be held.
+func (log *diskLog) searchKeyFile(opened *keyFile, short message.ShortID) (lookup, error) {
+	found, readErr := opened.find(short, &log.lookupBuffer)
+	if found.isLogged || opened.isIntact() {
+		return found, readErr
+	}
+	log.maintenanceSignal.send()
+	entries, err := log.rebuildKeys(opened)
+	if i, isFound := slices.BinarySearchFunc(entries, keyEntry{short: short}, compareKeyEntries); isFound {
+		return lookup{entries[i].position, true}, nil
+	}
+	if err != nil || opened.First >= log.Start() {
+		return lookup{}, err
+	}
+	return lookup{}, readErr
 }
 
 // rebuildKeys returns, in order, those keys of a damaged file that the segments'
@@ -64,7 +75,9 @@ func (log *diskLog) rebuildKeys(damaged *keyFile) ([]keyEntry, error) {
 	}
 	slices.SortFunc(entries, compareKeyEntries)
 	damaged.rebuilt.Store(&entries)
-	if damaged.First < start {
+	if !damaged.needsRebuild(start) {
+		log.options.Logger.Error("a key file is unreadable; messages that it may list are not delivered until it is readable or deleted", "file", damaged.getName())
+	} else if damaged.First < start {
 		log.options.Logger.Error("a key file is damaged; messages that retention has removed may be delivered again", "file", damaged.getName())
 	} else {
 		log.options.Logger.Warn("a key file is damaged; rebuilding it", "file", damaged.getName())
@@ -110,19 +123,19 @@ func (log *diskLog) flushKeys() error {
 // file that also has entries, whose positions info delimits.
 func (log *diskLog) mergeKeys(info keyFileInfo, entries []keyEntry) error {
 	log.mutex.Lock()
-	existing := log.keyFiles[info.Hour]
+	existing, start := log.keyFiles[info.Hour], log.root.Start
 	log.mutex.Unlock()
 
 	sources, keyCount := []keySource{newSliceSource(entries)}, len(entries)
 	var replaced, intact []*keyFile
 	for _, candidate := range slices.Backward(existing) {
-		if candidate.isDamaged.Load() {
+		if candidate.needsRebuild(start) {
 			rebuilt, err := log.rebuildKeys(candidate)
 			if err != nil {
 				return err
 			}
 			sources = append(sources, newSliceSource(rebuilt))
-		} else if int(candidate.KeyCount) <= max(keyFileRatio*keyCount, log.options.keyFlushCount) {
+		} else if candidate.isIntact() && !log.isUsingReserve && int(candidate.KeyCount) <= max(keyFileRatio*keyCount, log.options.keyFlushCount) {
 			intact = append(intact, candidate)
 		} else {
 			continue
@@ -136,8 +149,11 @@ func (log *diskLog) mergeKeys(info keyFileInfo, entries []keyEntry) error {
 		return fmt.Errorf("write a key file: %w", err)
 	}
 	log.hasGarbage = true
-	if slices.ContainsFunc(intact, func(merged *keyFile) bool { return merged.isDamaged.Load() }) {
-		// The merge skipped a block, so it has to be repeated with the rebuilt keys.
+	hasUnexpectedSkip := func(merged *keyFile) bool {
+		return !merged.isIntact() && (slices.Contains(intact, merged) || !merged.needsRebuild(start))
+	}
+	if slices.ContainsFunc(replaced, hasUnexpectedSkip) {
+		// The merge skipped a block, so it has to be repeated with the rebuilt keys or without that file.
 		created.close()
 		return log.mergeKeys(info, entries)
 	}
@@ -150,12 +166,28 @@ func (log *diskLog) mergeKeys(info keyFileInfo, entries []keyEntry) error {
 	return nil
 }
 
+// verifyKeyFiles reads the key files that have keys of the positions from Start to end, so
+// that their damage is found while the indexes can still repair it.
+func (log *diskLog) verifyKeyFiles(end inbox.Position) error {
+	log.mutex.Lock()
+	start, files := log.root.Start, slices.Concat(slices.Collect(maps.Values(log.keyFiles))...)
+	log.mutex.Unlock()
+	for _, opened := range files {
+		if max(start, opened.First) < min(end, opened.End) {
+			if err := opened.visitKeys(func(keyEntry) {}); err != nil {
+				return fmt.Errorf("verify a key file: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
 // repairKeyFiles rewrites the files in which a read has found damage.
 func (log *diskLog) repairKeyFiles() error {
 	var damaged []keyFileInfo
 	log.mutex.Lock()
 	for _, files := range log.keyFiles {
-		if i := slices.IndexFunc(files, func(opened *keyFile) bool { return opened.isDamaged.Load() }); i >= 0 {
+		if i := slices.IndexFunc(files, func(opened *keyFile) bool { return opened.needsRebuild(log.root.Start) }); i >= 0 {
 			damaged = append(damaged, files[i].keyFileInfo)
 		}
 	}

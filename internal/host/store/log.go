@@ -20,7 +20,7 @@ import (
 // Locks are taken in the order of their declaration. Only mutex is needed to
 // append or to read the tail, and it is never held across I/O.
 type diskLog struct {
-	files     fileSystem
+	files     *retryingFileSystem
 	directory string
 	options   Options
 	salt      message.Salt
@@ -32,6 +32,8 @@ type diskLog struct {
 	// lastReportedSegment is 1 + the first position of the segment whose damage
 	// was logged last.
 	lastReportedSegment atomic.Uint64
+	// scannedSegments has the first positions of the segments whose kindLost entries this process has confirmed.
+	scannedSegments sync.Map
 
 	// These belong to the core's goroutine (coreread.go).
 	lookups    readCache[message.Key, lookup]
@@ -40,9 +42,14 @@ type diskLog struct {
 	waitBudget waitBudget
 	timeMarks  []timeMark
 
-	// hasGarbage and retiredKeyFiles belong to the maintenance goroutine.
+	// These belong to the maintenance goroutine.
+	reserveSize     int64
+	isUsingReserve  bool
 	hasGarbage      bool
 	retiredKeyFiles []*keyFile
+
+	// reserveMutex keeps commits from taking the space that the reserve has released.
+	reserveMutex sync.Mutex
 
 	writerMutex sync.Mutex
 	// writer appends to the last segment. It is nil if that is sealed.
@@ -78,9 +85,8 @@ type diskLog struct {
 	// syncNotification, if not nil, is closed when the synced end next advances.
 	syncNotification          chan struct{}
 	commitErr, maintenanceErr error
-	// readErr is the latest failure of one of the core's reads, at readErrTime.
-	readErr     error
-	readErrTime time.Time
+	// commitStartTime is zero unless a commit is in progress.
+	commitStartTime time.Time
 }
 
 // signal wakes a goroutine. Signals that are sent before it wakes merge into one.
@@ -221,7 +227,7 @@ func (log *diskLog) readSummaries(first inbox.Position, limit int) ([]indexEntry
 func (log *diskLog) visitSummaries(first, end inbox.Position, visit func(inbox.Position, indexEntry)) error {
 	for first < end {
 		entries, err := log.readSummaries(first, int(min(end-first, maxSegmentEntryCount)))
-		if len(entries) == 0 {
+		if err != nil || len(entries) == 0 {
 			return err
 		}
 		for _, entry := range entries {

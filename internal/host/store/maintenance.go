@@ -23,7 +23,7 @@ const (
 // runMaintenance does all the writing that commits must not wait for.
 func (log *diskLog) runMaintenance() {
 	for {
-		err := log.maintain()
+		err := log.maintainWithReserve()
 		log.setFailure(&log.maintenanceErr, err)
 		delay, interruption := retryInterval, signal(nil)
 		if err == nil {
@@ -70,14 +70,19 @@ func (log *diskLog) isExpiredLocked(listed segment) bool {
 func (log *diskLog) maintain() error {
 	log.dropForgottenHours()
 	log.limitChannelGaps()
-	keyErr := log.repairKeyFiles()
 
 	log.mutex.Lock()
 	retainedStart := log.getRetainedStartLocked()
 	unindexedCount := log.root.getSyncedEnd() - log.root.IndexedEnd
 	isFlushDue := retainedStart > log.root.IndexedEnd || unindexedCount >= inbox.Position(log.options.keyFlushCount)
 	log.mutex.Unlock()
-	if isFlushDue && keyErr == nil {
+	keyErr := log.verifyKeyFiles(retainedStart)
+	if keyErr == nil {
+		keyErr = log.repairKeyFiles()
+	}
+	if keyErr != nil {
+		retainedStart = log.Start()
+	} else if isFlushDue {
 		keyErr = log.flushKeys()
 	}
 	log.closeRetiredKeyFiles()

@@ -20,6 +20,9 @@ const (
 	waitShareDivisor = 3
 )
 
+// badPageCacheLifetime is the time after which a bad page is read again.
+const badPageCacheLifetime = 5 * time.Second
+
 // waitBudget is a token bucket of the time for which the core may wait.
 type waitBudget struct {
 	remaining time.Duration
@@ -56,7 +59,9 @@ type cachedRead[Key comparable, Value any] struct {
 	key   Key
 	value Value
 	err   error
-	done  chan struct{}
+	// expiryTime is zero unless value may lack the entries of a bad page.
+	expiryTime time.Time
+	done       chan struct{}
 }
 
 // start runs read on a goroutine of log. The cache holds between capacity and twice
@@ -71,38 +76,18 @@ func (cache *readCache[Key, Value]) start(log *diskLog, capacity int, read func(
 			case <-log.stopped:
 				return
 			case next := <-cache.queue:
+				previousFailure := log.files.lastFailure.Load()
 				if next.value, next.err = read(next.key); !errors.Is(next.err, errRemoved) {
 					log.setFailure(&failure, next.err)
-					log.recordReadError(next.err)
+				}
+				if log.files.lastFailure.Load() != previousFailure {
+					next.expiryTime = time.Now().Add(badPageCacheLifetime)
 				}
 				cache.unfinishedCount.Add(-1)
 				close(next.done)
 			}
 		}
 	})
-}
-
-// readErrorLifetime is how long ReadErr reports a failure. A later success does not end
-// that, because it may be of another file.
-const readErrorLifetime = 30 * time.Second
-
-func (log *diskLog) recordReadError(err error) {
-	if err == nil {
-		return
-	}
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	log.readErr, log.readErrTime = err, time.Now()
-}
-
-// ReadErr returns a recent failure to read the log, such as EMFILE or EACCES, or nil.
-func (store *Store) ReadErr() error {
-	store.log.mutex.Lock()
-	defer store.log.mutex.Unlock()
-	if time.Since(store.log.readErrTime) > readErrorLifetime {
-		return nil
-	}
-	return store.log.readErr
 }
 
 // get returns the result for key, or errReadPending. It returns a failure once, and
@@ -127,6 +112,9 @@ func (cache *readCache[Key, Value]) get(key Key) (value Value, err error) {
 	}
 	if cached.err != nil {
 		cache.forget(key)
+	} else if !cached.expiryTime.IsZero() && time.Now().After(cached.expiryTime) {
+		cache.forget(key)
+		return cache.get(key)
 	}
 	return cached.value, cached.err
 }

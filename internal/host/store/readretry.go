@@ -6,40 +6,89 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// A device reports a bad sector and a brief outage with the same error. A read counts
-// as damage only once it has failed every retryInterval for damageTimeout.
+// damageTimeout is how long a read is repeated, once per retryInterval.
 const damageTimeout = 15 * time.Second
 
-// retryingFileSystem repeats the reads that the device fails. The core never waits for them.
+// readErrorLifetime is how long ReadErr reports a failure. A later success does not end
+// that, because it may be of another file.
+const readErrorLifetime = 30 * time.Second
+
+// errBadPage: a read has failed for damageTimeout while the device served other reads.
+// Readers may skip the bytes, but the bytes may become readable again, so nothing that
+// is stored may depend on their absence.
+var errBadPage = errors.New("the disk cannot read a part of the file")
+
+// retryingFileSystem repeats the reads that the device fails, and records every failed
+// read. The core never waits for them.
 type retryingFileSystem struct {
 	fileSystem
-	// damagedPaths has the files for which damageTimeout has passed once. Their reads
-	// are not repeated, or each bad sector would take that long every time.
+	// probePath is a file that is read to distinguish a bad sector from an outage of the
+	// device, which give the same error.
+	probePath string
+	// damagedPaths has the files that have caused an errBadPage. Their reads are repeated
+	// only once, or each bad sector would take damageTimeout every time.
 	damagedPaths sync.Map
+	lastFailure  atomic.Pointer[readFailure]
 }
 
-// repeatRead calls read until it succeeds or the timeout passes, and then returns EIO.
-func (files *retryingFileSystem) repeatRead(path string, read func() error, isDeviceError func(error) bool) error {
-	err := read()
-	if !isDeviceError(err) {
-		return err
+type readFailure struct {
+	err  error
+	time time.Time
+}
+
+// ReadErr returns a recent failure to read the log, such as EIO, EMFILE or EACCES, or nil.
+func (store *Store) ReadErr() error {
+	if failure := store.log.files.lastFailure.Load(); failure != nil && time.Since(failure.time) <= readErrorLifetime {
+		return failure.err
 	}
-	_, isDamaged := files.damagedPaths.Load(path)
-	for deadline := time.Now().Add(damageTimeout); !isDamaged && time.Now().Before(deadline); {
-		time.Sleep(retryInterval)
-		if err = read(); !isDeviceError(err) {
+	return nil
+}
+
+// repeatRead calls read until the device serves it or the timeout passes.
+func (files *retryingFileSystem) repeatRead(path string, read func() error, isDeviceError func(error) bool) error {
+	retryCount, delay := int(damageTimeout/retryInterval), retryInterval
+	if _, isDamaged := files.damagedPaths.Load(path); isDamaged {
+		retryCount, delay = 1, 0
+	}
+	for isDeviceWorking := true; ; retryCount-- {
+		err := read()
+		if err != nil && !isDamage(err) {
+			files.lastFailure.Store(&readFailure{err, time.Now()})
+		}
+		if !isDeviceError(err) {
+			return err
+		}
+		isDeviceWorking = isDeviceWorking && files.probeDevice() == nil
+		switch {
+		case retryCount > 0:
+			time.Sleep(delay)
+		case isDeviceWorking:
+			files.damagedPaths.Store(path, struct{}{})
+			return fmt.Errorf("%w: %w", errBadPage, err)
+		default:
 			return err
 		}
 	}
-	files.damagedPaths.Store(path, struct{}{})
-	return fmt.Errorf("%w: %w", syscall.EIO, err)
 }
 
-func isEIO(err error) bool { return errors.Is(err, syscall.EIO) }
+// probeDevice reads a byte of probePath, past the page cache where the system allows that.
+func (files *retryingFileSystem) probeDevice() error {
+	opened, err := files.fileSystem.openFile(files.probePath, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(opened)
+	if cached, isCached := opened.(interface{ evictCache() }); isCached {
+		cached.evictCache()
+	}
+	_, err = opened.ReadAt(make([]byte, 1), 0)
+	return err
+}
 
 // isReadDeviceError includes what file systems report for a checksum mismatch.
 func isReadDeviceError(err error) bool {
@@ -48,11 +97,19 @@ func isReadDeviceError(err error) bool {
 }
 
 func (files *retryingFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
+	if flag != os.O_RDONLY {
+		opened, err := files.fileSystem.openFile(path, flag, mode)
+		return files.wrapFile(opened, path, err)
+	}
 	var opened file
 	err := files.repeatRead(path, func() (err error) {
 		opened, err = files.fileSystem.openFile(path, flag, mode)
 		return err
-	}, func(err error) bool { return flag == os.O_RDONLY && isEIO(err) })
+	}, isEIO)
+	return files.wrapFile(opened, path, err)
+}
+
+func (files *retryingFileSystem) wrapFile(opened file, path string, err error) (file, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,8 @@ import (
 // openLog recovers or creates the log in directory and starts its goroutines.
 func openLog(files fileSystem, directory string, options Options) (*diskLog, error) {
 	log := &diskLog{
-		files: files, directory: directory, options: options,
+		files:     &retryingFileSystem{fileSystem: files, probePath: filepath.Join(directory, manifestName)},
+		directory: directory, options: options,
 		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
 		stopped:    make(chan struct{}),
 		recentKeys: map[message.Key]inbox.Position{},
@@ -129,19 +130,20 @@ func (log *diskLog) createManifest() error {
 //
 // The manifest, an index entry or a later batch each prove that an entry was
 // synced; such an entry keeps its position even if it is unreadable. Of the other
-// entries, those before the first invalid record are kept.
+// entries, those before the first invalid record are kept. It fails, and changes nothing,
+// if the result depends on bytes that cannot be read.
 func (log *diskLog) recoverSegment(last *segment) error {
-	maxCount := int64(last.Count)
+	maxCount, fileSizes := int64(last.Count), map[string]int64{}
 	for suffix, minEntrySize := range map[string]int64{segmentSuffix: recordHeaderSize, indexSuffix: indexEntrySize} {
 		size, err := getFileSize(log.files, log.getPath(last.getName(suffix)))
 		if err != nil && !isDamage(err) {
 			return err
 		}
-		maxCount = max(maxCount, size/minEntrySize)
+		maxCount, fileSizes[suffix] = max(maxCount, size/minEntrySize), size
 	}
-	entries, err := log.readRawIndex(*last, last.First, int(min(maxCount, maxSegmentEntryCount)))
-	if err != nil {
-		return err
+	entries, indexErr := log.readRawIndex(*last, last.First, int(min(maxCount, maxSegmentEntryCount)))
+	if indexErr != nil && !isBadPage(indexErr) {
+		return indexErr
 	}
 	indexedPrefixCount, provenCount := 0, int(last.Count)
 	for i, entry := range entries {
@@ -162,6 +164,9 @@ func (log *diskLog) recoverSegment(last *segment) error {
 		count++
 	}
 	entries = entries[:count]
+	if indexErr != nil && (count == 0 || slices.ContainsFunc(entries, isUnknown) || entries[count-1].getEndOffset() < fileSizes[segmentSuffix]) {
+		return indexErr
+	}
 	log.markLostEntries(*last, entries)
 	if count > int(last.Count) {
 		last.Count, last.LastWriteTime = uint32(count), time.Now().UnixNano()

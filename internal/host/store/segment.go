@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -67,16 +68,18 @@ func (listed segment) writeIndex(index file, first inbox.Position, entries []ind
 func (log *diskLog) getPath(name string) string { return filepath.Join(log.directory, name) }
 
 // readRawIndex returns count entries from first on, invalid ones as kindUnknown.
+// It also returns them with an errBadPage.
 func (log *diskLog) readRawIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
 	data := make([]byte, count*indexEntrySize)
-	if err := readRange(log.files, log.getPath(listed.getName(indexSuffix)), listed.getIndexOffset(first), data); err != nil {
+	err := readRange(log.files, log.getPath(listed.getName(indexSuffix)), listed.getIndexOffset(first), data)
+	if err != nil && !isBadPage(err) {
 		return nil, err
 	}
 	entries := make([]indexEntry, count)
 	for i := range entries {
 		entries[i] = decodeIndexEntry((*[indexEntrySize]byte)(data[i*indexEntrySize:]), listed.Seed+uint32(first)+uint32(i))
 	}
-	return entries, nil
+	return entries, err
 }
 
 func isUnknown(entry indexEntry) bool { return entry.kind == kindUnknown }
@@ -84,26 +87,62 @@ func isUnknown(entry indexEntry) bool { return entry.kind == kindUnknown }
 // errRemoved: retention removed a segment while it was being read.
 var errRemoved = errors.New("the segment was removed")
 
-// readIndex is readRawIndex, but rebuilds a damaged index from the records.
+func isLost(entry indexEntry) bool { return entry.kind == kindLost }
+
+// readIndex is readRawIndex, but rebuilds a damaged index from the records. With an
+// errBadPage, it returns as kindLost the entries that may only be unreadable for now.
 func (log *diskLog) readIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
 	entries, err := log.readRawIndex(listed, first, count)
-	if err != nil || !slices.ContainsFunc(entries, isUnknown) {
-		return entries, err
-	}
-	if entries, err = log.readRawIndex(listed, listed.First, int(listed.Count)); err != nil {
+	if err != nil && !isBadPage(err) {
 		return nil, err
 	}
-	if _, err := log.scanRecords(listed, entries); err != nil {
+	// Earlier releases stored kindLost for intact records too, so it is checked once per start.
+	_, isScanned := log.scannedSegments.Load(listed.First)
+	if !slices.ContainsFunc(entries, isUnknown) && (isScanned || !slices.ContainsFunc(entries, isLost)) {
+		return entries, nil
+	}
+	if entries, err = log.rebuildIndex(listed); entries == nil {
 		return nil, err
+	}
+	if entries = entries[first-listed.First:][:count]; !slices.ContainsFunc(entries, isLost) {
+		return entries, nil
+	}
+	return entries, err
+}
+
+// readAvailableIndex is readIndex for readers, which skip the entries of bad pages.
+func (log *diskLog) readAvailableIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
+	entries, err := log.readIndex(listed, first, count)
+	if isBadPage(err) {
+		return entries, nil
+	}
+	return entries, err
+}
+
+// rebuildIndex returns all entries of a segment, and stores them unless it returns an errBadPage too.
+func (log *diskLog) rebuildIndex(listed segment) ([]indexEntry, error) {
+	entries, indexErr := log.readRawIndex(listed, listed.First, int(listed.Count))
+	if indexErr != nil && !isBadPage(indexErr) {
+		return nil, indexErr
+	}
+	_, scanErr := log.scanRecords(listed, entries)
+	if scanErr != nil && !isBadPage(scanErr) {
+		return nil, scanErr
 	}
 	if listed.First < log.Start() {
 		return nil, errRemoved
 	}
 	log.markLostEntries(listed, entries)
+	if pageErr := cmp.Or(scanErr, indexErr); pageErr != nil && slices.ContainsFunc(entries, isLost) {
+		return entries, pageErr
+	}
 	// The result is right even if it cannot be stored; the next read repeats the scan.
-	err = log.rewriteIndex(listed, entries)
+	err := log.rewriteIndex(listed, entries)
+	if err == nil {
+		log.scannedSegments.Store(listed.First, struct{}{})
+	}
 	log.options.Logger.Warn("rebuilt a damaged inbox index", "file", listed.getName(indexSuffix), "write_error", err)
-	return entries[first-listed.First:][:count], nil
+	return entries, nil
 }
 
 func (log *diskLog) rewriteIndex(listed segment, entries []indexEntry) error {
@@ -114,17 +153,21 @@ func (log *diskLog) rewriteIndex(listed segment, entries []indexEntry) error {
 	return errors.Join(listed.writeIndex(index, listed.First, entries), index.syncData(), index.Close())
 }
 
-// scanRecords fills the unknown ones of a segment's entries from its records,
-// searching past invalid bytes. It returns the highest syncedEnd of any record.
+// scanRecords fills the unknown and the lost ones of a segment's entries from its records,
+// searching past invalid bytes. It returns the highest syncedEnd of any record, and an
+// errBadPage if it has searched past one.
 func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Position, error) {
 	path := log.getPath(listed.getName(segmentSuffix))
 	fileSize, err := getFileSize(log.files, path)
-	if err != nil && !isDamage(err) {
+	var pageErr error
+	if isBadPage(err) {
+		pageErr = err
+	} else if err != nil && !isDamage(err) {
 		return 0, err
 	}
 	offset := segmentHeaderSize
 	for _, entry := range entries {
-		if isUnknown(entry) {
+		if isUnknown(entry) || isLost(entry) {
 			break
 		}
 		offset = entry.getEndOffset()
@@ -135,7 +178,9 @@ func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Pos
 	for offset < fileSize {
 		if len(window) < int(min(int64(maxRecordSize), fileSize-offset)) {
 			window = buffer[:min(int64(len(buffer)), fileSize-offset)]
-			if err := readRange(log.files, path, offset, window); err != nil {
+			if err := readRange(log.files, path, offset, window); isBadPage(err) {
+				pageErr = err
+			} else if err != nil {
 				return 0, err
 			}
 		}
@@ -147,7 +192,7 @@ func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Pos
 		size = max(size, 1)
 		window, offset = window[size:], offset+int64(size)
 	}
-	return syncedEnd, nil
+	return syncedEnd, pageErr
 }
 
 // markLostEntries turns a segment's unknown entries into kindLost, keeping
@@ -162,7 +207,7 @@ func (log *diskLog) markLostEntries(listed segment, entries []indexEntry) {
 		previous = entries[i]
 	}
 	if lostCount > 0 {
-		log.options.Logger.Error("inbox entries are damaged in both the segment and its index; their messages may be delivered again",
+		log.options.Logger.Error("inbox entries are damaged or unreadable in both the segment and its index; their messages may be delivered again",
 			"file", listed.getName(segmentSuffix), "entry_count", lostCount)
 	}
 }
@@ -170,7 +215,7 @@ func (log *diskLog) markLostEntries(listed segment, entries []indexEntry) {
 // readRecords returns count entries from first on, with one read of the index
 // and one of the segment. An unreadable entry is the zero logEntry.
 func (log *diskLog) readRecords(listed segment, first inbox.Position, count int) ([]logEntry, error) {
-	index, err := log.readIndex(listed, first, count)
+	index, err := log.readAvailableIndex(listed, first, count)
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +224,7 @@ func (log *diskLog) readRecords(listed segment, first inbox.Position, count int)
 		start, end = min(start, int64(entry.offset)), max(end, entry.getEndOffset())
 	}
 	data := make([]byte, end-start)
-	if err := readRange(log.files, log.getPath(listed.getName(segmentSuffix)), start, data); err != nil {
+	if err := readRange(log.files, log.getPath(listed.getName(segmentSuffix)), start, data); err != nil && !isBadPage(err) {
 		return nil, err
 	}
 	entries, unreadableCount := make([]logEntry, count), 0

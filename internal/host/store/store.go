@@ -78,7 +78,7 @@ type Options struct {
 func (options *Options) applyDefaults() {
 	options.CommitInterval = cmp.Or(options.CommitInterval, 250*time.Millisecond)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.files = &retryingFileSystem{fileSystem: cmp.Or[fileSystem](options.files, osFileSystem{})}
+	options.files = cmp.Or[fileSystem](options.files, osFileSystem{})
 	options.segmentSize = cmp.Or(options.segmentSize, maxSegmentSize)
 	if options.RetentionSize > 0 {
 		options.segmentSize = min(options.segmentSize, options.RetentionSize/retentionGranularity)
@@ -166,7 +166,7 @@ func (store *Store) Log() inbox.Log { return store.log }
 func (store *Store) Err() error {
 	store.log.mutex.Lock()
 	defer store.log.mutex.Unlock()
-	return cmp.Or(store.log.commitErr, store.log.maintenanceErr)
+	return cmp.Or(store.log.getCommitErrorLocked(), store.log.maintenanceErr)
 }
 
 // Close syncs everything and releases the directory. After an error, entries from

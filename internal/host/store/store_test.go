@@ -94,7 +94,7 @@ func TestWaitForEntries(t *testing.T) {
 	})
 }
 
-func TestSteadyLoadCostsOneSyncPerIntervalAndNoRead(t *testing.T) {
+func TestSteadyLoadCostsOneCommitPerIntervalAndNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := newMemoryFileSystem()
 		store := openStore(t, testDirectory, Options{files: files})
@@ -111,7 +111,7 @@ func TestSteadyLoadCostsOneSyncPerIntervalAndNoRead(t *testing.T) {
 			advanceTime(5 * time.Millisecond)
 		}
 		after := files.getCounts()
-		requireEqual(t, "sync count in 5 s", after[operationSync]-before[operationSync], 21)
+		requireEqual(t, "count of segment and index syncs in 5 s", after[operationSync]-before[operationSync], 2*21)
 		requireEqual(t, "read count", after[operationRead], before[operationRead])
 
 		advanceTime(progressInterval)
@@ -249,18 +249,4 @@ func TestBatchesLargerThanBufferAndSegment(t *testing.T) {
 	requireEqual(t, "unreadable count", len(findUnreadable(t, store, messages)), 0)
 	requireKeys(t, store.Log(), messages)
 	requireNoError(t, store.Close())
-}
-
-func TestMappedFileSurvivesReplacement(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "roster")
-	_, _, err := MapFile(path)
-	requireError(t, err, os.ErrNotExist)
-	for _, content := range []string{"", "first"} {
-		requireNoError(t, WriteFileAtomically(path, []byte(content), 0o644))
-		data, unmap, err := MapFile(path)
-		requireNoError(t, err)
-		requireNoError(t, WriteFileAtomically(path, []byte("other"), 0o644))
-		requireEqual(t, "mapped content", string(data), content)
-		requireNoError(t, unmap())
-	}
 }

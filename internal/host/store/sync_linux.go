@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 func (opened osFile) syncData() error {
@@ -17,3 +19,6 @@ func (opened osFile) syncData() error {
 		}
 	}
 }
+
+// evictCache makes the next read of a synced file go to the device.
+func (opened osFile) evictCache() { _ = unix.Fadvise(int(opened.Fd()), 0, 0, unix.FADV_DONTNEED) }

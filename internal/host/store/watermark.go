@@ -32,7 +32,11 @@ func (log *diskLog) openWatermark() {
 	if path == "" {
 		return
 	}
-	previous := log.readWatermark()
+	previous, err := log.readWatermark()
+	if err != nil {
+		log.options.Logger.Warn("cannot read the inbox watermark; it is left unchanged", "file", path, "error", err)
+		return
+	}
 	log.watermark.Watermark = previous
 	log.watermark.Observe(log.lastAppendTime)
 	log.lostUntil = log.watermark.LostUntil
@@ -50,15 +54,15 @@ func (log *diskLog) openWatermark() {
 }
 
 // readWatermark returns the zero value if the file is missing, damaged or of another network.
-func (log *diskLog) readWatermark() inbox.Watermark {
+func (log *diskLog) readWatermark() (inbox.Watermark, error) {
 	data, err := readFile(log.files, log.options.WatermarkFile)
-	if err != nil {
-		return inbox.Watermark{}
+	if err != nil && !isDamage(err) {
+		return inbox.Watermark{}, err
 	}
 	input := &decoder{}
 	input.remaining, input.err = decodeDocument(watermarkMagic, log.options.Network, data)
 	stored := decodeValue[storedWatermark](input)
-	return inbox.Watermark{LoggedUntil: clock.Network(stored.LoggedUntil), LostUntil: clock.Network(stored.LostUntil)}
+	return inbox.Watermark{LoggedUntil: clock.Network(stored.LoggedUntil), LostUntil: clock.Network(stored.LostUntil)}, nil
 }
 
 // advanceWatermark takes the append time of the newest synced entry. writerMutex must be held.

@@ -1,0 +1,255 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"treecast/internal/format/clock"
+)
+
+// readFault fails the reads of the files with one of suffixes, or of all files if there is none.
+type readFault struct {
+	errno    syscall.Errno
+	suffixes []string
+}
+
+var readFaults = map[string]readFault{
+	"device":    {errno: syscall.EIO},
+	"bad pages": {syscall.EIO, []string{segmentSuffix, indexSuffix, keyFileSuffix}},
+	"memory":    {errno: syscall.ENOMEM},
+}
+
+// faultyDisk is a store on a file system whose reads fail on demand.
+type faultyDisk struct {
+	*Store
+	t       *testing.T
+	files   *memoryFileSystem
+	options Options
+}
+
+const operationReadAt operation = "read at"
+
+func runOnFaultyDisk(t *testing.T, options Options, run func(*testing.T, *faultyDisk)) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &faultyDisk{t: t, files: newMemoryFileSystem(), options: options}
+		disk.options.Network, disk.options.tailSize = testNetwork, 1
+		disk.options.files = &hookedFileSystem{disk.files, func(path string, _ int64) error {
+			return disk.files.run(operationReadAt, path, func() error { return nil })
+		}}
+		disk.Store = openStore(t, testDirectory, disk.options)
+		defer func() { _ = disk.Close() }()
+		run(t, disk)
+	})
+}
+
+func runWithEachReadFault(t *testing.T, options Options, run func(*testing.T, *faultyDisk, readFault)) {
+	for name, fault := range readFaults {
+		t.Run(name, func(t *testing.T) {
+			runOnFaultyDisk(t, options, func(t *testing.T, disk *faultyDisk) { run(t, disk, fault) })
+		})
+	}
+}
+
+func (disk *faultyDisk) startFault(fault readFault) {
+	disk.files.setFault(func(called operation, path string) error {
+		if called == operationReadAt && (fault.suffixes == nil || slices.Contains(fault.suffixes, filepath.Ext(path))) {
+			return fault.errno
+		}
+		return nil
+	})
+}
+
+func (disk *faultyDisk) reopenStore() {
+	disk.files.setFault(nil)
+	advanceTime(time.Minute)
+	requireNoError(disk.t, disk.Close())
+	disk.Store = openStore(disk.t, testDirectory, disk.options)
+	advanceTime(time.Second)
+}
+
+func TestReadOutageHidesNoEntryAfterwards(t *testing.T) {
+	runWithEachReadFault(t, Options{}, func(t *testing.T, disk *faultyDisk, fault readFault) {
+		messages := appendMessages(disk.Log(), 200, 10)
+		disk.reopenStore()
+		disk.startFault(fault)
+		if entries, _, err := disk.ReadEntries("", 1); fault.suffixes == nil && !errors.Is(err, fault.errno) {
+			t.Errorf("ReadEntries returned %+v, %v; expected %v", entries, err, fault.errno)
+		}
+		_, _ = disk.Log().ReadMessage(0)
+		advanceTime(time.Minute)
+		disk.files.setFault(nil)
+		_, _ = disk.Log().ReadMessage(0) // may return the failure
+		requireSameMessage(t, readMessage(t, disk.Log(), 0), messages[0])
+		requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
+	})
+}
+
+func TestIntactRecordsThatTheIndexListsAsLostAreRecovered(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		messages := appendMessages(disk.Log(), 20, 10)
+		disk.reopenStore()
+		listed, entries := disk.log.locateSpan(0, 1).segment, make([]indexEntry, len(messages))
+		disk.log.markLostEntries(listed, entries)
+		requireNoError(t, disk.log.rewriteIndex(listed, entries))
+		disk.reopenStore()
+		requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
+		requireKeys(t, disk.Log(), messages)
+	})
+}
+
+func TestRecoveryTruncatesNothingThatItCannotRead(t *testing.T) {
+	runWithEachReadFault(t, Options{}, func(t *testing.T, disk *faultyDisk, fault readFault) {
+		messages := appendMessages(disk.Log(), 4, 10)
+		advanceTime(time.Second)
+		killStore(t, disk.Store, disk.files)
+		disk.startFault(fault)
+		opened, err := Open(testDirectory, disk.options)
+		if err == nil {
+			requireNoError(t, opened.Close())
+		}
+		requireError(t, err, fault.errno)
+		disk.reopenStore()
+		requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
+	})
+}
+
+func TestUnreadableKeyFileLosesNoKey(t *testing.T) {
+	runWithEachReadFault(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk, fault readFault) {
+		messages := appendMessages(disk.Log(), 20, 10)
+		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		disk.reopenStore()
+		requireEqual(t, "start", disk.Log().Start(), 20)
+
+		disk.startFault(fault)
+		for range 60 {
+			if _, isLogged, err := disk.Log().Find(getKey(disk.Log(), messages[0])); err == nil && !isLogged {
+				t.Errorf("Find reports a delivered message as absent")
+				break
+			}
+			advanceTime(time.Second)
+		}
+		disk.reopenStore()
+
+		disk.startFault(fault)
+		messages = append(messages, appendMessages(disk.Log(), 20, 10)...)
+		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		advanceTime(time.Minute)
+		disk.reopenStore()
+		requireEqual(t, "start", disk.Log().Start(), 40)
+		requireKeys(t, disk.Log(), messages)
+	})
+}
+
+func TestKeyFileWithBadPageIsRebuiltFromTheIndexes(t *testing.T) {
+	runOnFaultyDisk(t, Options{keyFlushCount: 8}, func(t *testing.T, disk *faultyDisk) {
+		messages := appendMessages(disk.Log(), 20, 10)
+		disk.reopenStore()
+		badPath := disk.files.findPaths(keyFileSuffix)[0]
+		disk.files.setFault(func(called operation, path string) error {
+			if called == operationReadAt && path == badPath {
+				return syscall.EIO
+			}
+			return nil
+		})
+		requireKeys(t, disk.Log(), messages)
+		advanceTime(time.Minute)
+		requireEqual(t, "presence of the unreadable file", slices.Contains(disk.files.findPaths(keyFileSuffix), badPath), false)
+		disk.reopenStore()
+		requireKeys(t, disk.Log(), messages)
+	})
+}
+
+func TestKeyFileIsRepairedBeforeItsIndexesAreRemoved(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour, keyFlushCount: 8}, func(t *testing.T, disk *faultyDisk) {
+		messages := appendMessages(disk.Log(), 20, 10)
+		disk.reopenStore()
+		disk.files.modifyFile(disk.files.findPaths(keyFileSuffix)[0], func(data []byte) []byte {
+			data[keyBlockSize] ^= 1
+			return data
+		})
+		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		disk.reopenStore()
+		requireEqual(t, "start", disk.Log().Start(), 20)
+		requireKeys(t, disk.Log(), messages)
+	})
+}
+
+func TestFailedReadOfAReaderIsReported(t *testing.T) {
+	for failed, errno := range map[operation]error{operationOpen: syscall.EMFILE, operationReadAt: syscall.EIO} {
+		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+			appendMessages(disk.Log(), 3, 10)
+			advanceTime(time.Second)
+			disk.files.failOperation(failed, errno)
+			time.AfterFunc(5*time.Second, func() { disk.files.setFault(nil) })
+			_, _, _ = disk.ReadEntries("", 1)
+			requireError(t, disk.ReadErr(), errno)
+		})
+	}
+}
+
+func TestBlockedCommitCountsAsFailing(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		appendMessages(disk.Log(), 1, 10)
+		advanceTime(time.Second)
+		resumed := make(chan struct{})
+		disk.files.setFault(func(operation, string) error { <-resumed; return nil })
+		appendMessages(disk.Log(), 1, 10)
+		advanceTime(10 * time.Second)
+		isFailing, err := disk.Log().IsSyncFailing(), disk.Err()
+		close(resumed)
+		if !isFailing || err == nil {
+			t.Errorf("IsSyncFailing is %t and Err is %v; expected true and an error", isFailing, err)
+		}
+		advanceTime(10 * time.Second)
+		requireNoError(t, disk.Err())
+	})
+}
+
+func TestDamagedLastCommitIsNoTornTail(t *testing.T) {
+	for seed := range uint64(20) {
+		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+			messages := appendMessages(disk.Log(), 3, 100)
+			advanceTime(time.Second)
+			killStore(t, disk.Store, disk.files)
+			disk.files.losePower(seed)
+			disk.files.modifyFile(disk.files.findPaths(segmentSuffix)[0], func(data []byte) []byte {
+				data[len(data)-1] ^= 1
+				return data
+			})
+			disk.reopenStore()
+			requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 1)
+			requireKeys(t, disk.Log(), messages)
+		})
+	}
+}
+
+func TestRetentionFreesAFullDisk(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		messages := appendMessages(disk.Log(), 500, 4096)
+		advanceTime(time.Second)
+		getUsedSize := func() (size int) {
+			for _, node := range disk.files.cached {
+				size += len(node.cached)
+			}
+			return size
+		}
+		capacity := getUsedSize()
+		disk.files.setFault(func(called operation, _ string) error {
+			if called == operationWrite && getUsedSize() >= capacity {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		advanceTime(time.Minute)
+		requireNoError(t, disk.Err())
+		requireEqual(t, "segment count", len(disk.files.findPaths(segmentSuffix)), 0)
+		disk.reopenStore()
+		requireKeys(t, disk.Log(), messages)
+	})
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"os"
+)
+
+// Retention writes a key file and the manifest before it deletes anything. The reserve
+// is a file that holds the disk space for those writes.
+const (
+	reserveName = "reserve"
+	// reserveStepSize is the least surplus of the reserve, and the unit in which it grows.
+	reserveStepSize = 64 << 10
+)
+
+// maintainWithReserve is maintain, repeated with the reserve's space if a full disk blocks retention.
+func (log *diskLog) maintainWithReserve() error {
+	err := log.maintain()
+	if isDiskFull(err) && log.isRemovalDue() {
+		log.reserveMutex.Lock()
+		defer log.reserveMutex.Unlock()
+		log.reserveSize, log.isUsingReserve = 0, true
+		err = errors.Join(removeIfExists(log.files, log.getPath(reserveName)), log.maintain())
+		log.isUsingReserve = false
+	}
+	if err == nil {
+		log.growReserve()
+	}
+	return err
+}
+
+func (log *diskLog) isRemovalDue() bool {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.getRetainedStartLocked() > log.saved.Start
+}
+
+// getRequiredReserveSize returns 0 if retention has nothing that it could remove.
+func (log *diskLog) getRequiredReserveSize() int64 {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if len(log.root.segments) == 0 || log.options.RetentionAge == 0 && log.options.RetentionSize == 0 {
+		return 0
+	}
+	size := int(log.root.getSyncedEnd()-log.root.IndexedEnd)*keyEntrySize +
+		len(log.root.channelGaps)*binary.Size(storedGap{}) + len(log.root.segments)*binary.Size(segment{})
+	return int64(size/reserveStepSize+2) * reserveStepSize
+}
+
+// growReserve ignores a failure, since commits report a full disk and the next call tries again.
+func (log *diskLog) growReserve() {
+	size := log.getRequiredReserveSize()
+	if size <= log.reserveSize {
+		return
+	}
+	opened, err := log.files.openFile(log.getPath(reserveName), os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil {
+		return
+	}
+	defer closeQuietly(opened)
+	// Random bytes take space on a file system that compresses, too.
+	filler := make([]byte, size-log.reserveSize)
+	_, _ = rand.Read(filler) // It never returns an error.
+	if _, err := opened.WriteAt(filler, log.reserveSize); err == nil {
+		log.reserveSize = size
+	}
+}

@@ -1,0 +1,23 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"treecast/internal/testutil/rostertest"
+)
+
+func TestRosterDoesNotDependOnItsFileAfterTheRead(t *testing.T) {
+	network, path := rostertest.NewNetwork(t, 10, nil), filepath.Join(t.TempDir(), "roster")
+	encoded := network.Roster.Bytes()
+	requireNoError(t, os.WriteFile(path, encoded, fileMode))
+	read, err := MapRoster(path, network.Operator.Public())
+	requireNoError(t, err)
+	// A mapping shows the zeros, and raises SIGBUS after the truncation as for a bad sector.
+	for _, damaged := range [][]byte{make([]byte, len(encoded)), nil} {
+		requireNoError(t, os.WriteFile(path, damaged, fileMode))
+		requireEqual(t, "equality with the signed bytes", bytes.Equal(read.Bytes(), encoded), true)
+	}
+}
