@@ -2,10 +2,12 @@ package availability
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -123,6 +125,29 @@ func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
 		}
 	}
 	return nil
+}
+
+// DrawAbsence returns the relays that the trees of the round at start leave out.
+//
+// In a small network, a bitmap can leave so few relays that every path has a faulty one. So half of
+// the rounds there ignore exclusions under which hops fail beyond the fault bound. They also ignore an
+// outdated bitmap, which does not say who is online now, and leave out the directory instead.
+func (tracker *Tracker) DrawAbsence(start clock.Network, random *rand.Rand) schedule.Absence {
+	bitmap := tracker.GetActive(start)
+	if bitmap == nil || tracker.Roster.IsLarge() {
+		return bitmap.Absence()
+	}
+	isWithinBound := float64(bitmap.HopSuccess())/math.MaxUint8 >= 1-tracker.Roster.Parameters.FaultBound
+	switch {
+	case bitmap.IsCurrent(start) && (isWithinBound || bitmap.ExcludedCount() == 0), random.IntN(2) == 0:
+		return bitmap.Absence()
+	case bitmap.IsCurrent(start):
+		return nil
+	}
+	directory, _ := tracker.Roster.Directory() // it has signed the bitmap
+	absence := make(schedule.Absence, directory/8+1)
+	absence[directory/8] = 1 << (directory % 8)
+	return absence
 }
 
 // HasTrees reports whether the members emit trees in round, which begins at start. All take

@@ -64,9 +64,9 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	if !relay.Availability.HasTrees(slot.Start, round) {
 		return
 	}
-	bitmap := relay.Availability.GetActive(slot.Start)
-	present := emission{generation, now, round, generation.schedule.NewSampler(relay.random, round, relay.Self, bitmap.Absence()), 1}
-	if bitmap.IsQuiet(slot.Start) {
+	absence := relay.Availability.DrawAbsence(slot.Start, relay.random)
+	present := emission{generation, now, round, generation.schedule.NewSampler(relay.random, round, relay.Self, absence), 1}
+	if relay.Availability.GetActive(slot.Start).IsQuiet(slot.Start) {
 		present.stride = generation.Parameters.GetQuietStride()
 	}
 	if treeCount := int(generation.Parameters.TreesPerRound); len(relay.lanes) != treeCount {
@@ -86,7 +86,7 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 func (relay *Relay) planTree(present emission, sequence *lane, exposure float64) (*route, *message.Message) {
 	sequence.discardEnded(present)
 	cover := relay.planCover(present, sequence)
-	if reserved := sequence.findWindow(present.round); reserved != nil {
+	if reserved := findWindow(sequence.windows, present.round); reserved != nil {
 		return &reserved.route, nil
 	}
 	offer := Offer{

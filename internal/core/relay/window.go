@@ -45,8 +45,8 @@ func (open *window) hasRound(round uint64) bool { return slices.Contains(open.co
 type lane struct {
 	// windows carry messages, and reserve their rounds.
 	windows []*window
-	// cover reserves nothing: a message replaces any of its copies.
-	cover *window
+	// coverWindows reserve their rounds only against each other: a message replaces any of their copies.
+	coverWindows []*window
 }
 
 func (sequence *lane) discardEnded(present emission) {
@@ -54,14 +54,13 @@ func (sequence *lane) discardEnded(present emission) {
 		return open.releaseRound < present.round || open.generation != present.generation
 	}
 	sequence.windows = slices.DeleteFunc(sequence.windows, hasEnded)
-	if sequence.cover != nil && hasEnded(sequence.cover) {
-		sequence.cover = nil
-	}
+	sequence.coverWindows = slices.DeleteFunc(sequence.coverWindows, hasEnded)
 }
 
-func (sequence *lane) findWindow(round uint64) *window {
-	if index := slices.IndexFunc(sequence.windows, func(open *window) bool { return open.hasRound(round) }); index >= 0 {
-		return sequence.windows[index]
+// findWindow returns the one of windows that has a copy in round, or nil.
+func findWindow(windows []*window, round uint64) *window {
+	if index := slices.IndexFunc(windows, func(open *window) bool { return open.hasRound(round) }); index >= 0 {
+		return windows[index]
 	}
 	return nil
 }
@@ -79,14 +78,17 @@ func (sequence *lane) countFreeRounds(present emission) int {
 }
 
 // planCover returns the route that the present tree of sequence has if it carries no message.
+//
+// A message can open a window in any round, so every round needs cover windows that end with it.
+// One opens with probability 1 / merge_window, independently of earlier rounds. If it followed the end of
+// the last one, an event that all nodes share, such as a roster's activation, would align them for good.
 func (relay *Relay) planCover(present emission, sequence *lane) *route {
-	if sequence.cover == nil {
-		if sequence.cover = relay.drawWindow(present, nil); sequence.cover != nil {
-			sequence.cover.depth = present.schedule.SampleCoverDepth(relay.random)
-		}
+	if next := relay.drawWindow(present, sequence.coverWindows); next != nil && relay.random.Uint32N(present.Parameters.MergeWindow) == 0 {
+		next.depth = present.schedule.SampleCoverDepth(relay.random)
+		sequence.coverWindows = append(sequence.coverWindows, next)
 	}
-	if sequence.cover != nil && sequence.cover.hasRound(present.round) {
-		return &sequence.cover.route
+	if cover := findWindow(sequence.coverWindows, present.round); cover != nil {
+		return &cover.route
 	}
 	return &route{releaseRound: present.round, depth: present.schedule.SampleCoverDepth(relay.random)}
 }
@@ -109,6 +111,6 @@ func (relay *Relay) drawWindow(present emission, others []*window) *window {
 		return nil
 	}
 	relay.random.Shuffle(len(freeRounds), func(i, j int) { freeRounds[i], freeRounds[j] = freeRounds[j], freeRounds[i] })
-	copyCount := int(parameters.MinCopyCount) + relay.random.IntN(parameters.GetMaxCopyCount()-int(parameters.MinCopyCount)+1)
+	copyCount := parameters.GetMinCopyCount() + relay.random.IntN(parameters.GetMaxCopyCount()-parameters.GetMinCopyCount()+1)
 	return &window{route{releaseRound: releaseRound, isMerged: true}, present.generation, freeRounds[:copyCount]}
 }

@@ -26,7 +26,7 @@ import (
 const (
 	mergeMemberCount = 8
 	mergeWindow      = 6
-	leafCount        = 2
+	leafCount        = 3
 	quietStride      = 3
 )
 
@@ -138,8 +138,8 @@ func TestLeavesShowNeitherTheRoundsNorTheDropsOfAWindow(t *testing.T) {
 			offsets[round-network.openedRound] = true
 		}
 	}
-	if counts := slices.Sorted(maps.Keys(copyCounts)); !slices.Equal(counts, []int{2, 3, 4}) || len(offsets) != mergeWindow {
-		t.Errorf("windows had %v copies, in %d of their rounds; expected 2 to 4, in all %d", counts, len(offsets), mergeWindow)
+	if counts := slices.Sorted(maps.Keys(copyCounts)); !slices.Equal(counts, []int{2, leafCount}) || len(offsets) != mergeWindow {
+		t.Errorf("windows had %v copies, in %d of their rounds; expected 2 to b = 3, in all %d", counts, len(offsets), mergeWindow)
 	}
 }
 
@@ -172,16 +172,42 @@ func TestRelaysFollowARosterWithAnotherRoundDuration(t *testing.T) {
 	}
 }
 
+func (network *mergeNetwork) countMergedCells() (count uint64) {
+	for _, member := range network.relays {
+		count += member.Counters[counter.CellMerged]
+	}
+	return count
+}
+
+// All members start together, and no window can span the roster's activation.
+func TestCoverWindowsEndInEveryRoundAfterARosterUpdate(t *testing.T) {
+	t.Parallel()
+	network := newMergeNetwork(t)
+	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.ActivationRound = network.relays[0].Schedule.GetRound(network.now) + 2*mergeWindow
+		return members
+	})
+	for self, member := range network.relays {
+		member.AddRoster(network.now, next, onion.NewHPKECipher(next, network.Keys[self].Onion))
+	}
+	network.run(4 * time.Second)
+	var countsByPhase [mergeWindow]uint64
+	for round := range 12 * mergeWindow {
+		previousCount := network.countMergedCells()
+		network.run(200 * time.Millisecond)
+		countsByPhase[round%mergeWindow] += network.countMergedCells() - previousCount
+	}
+	if 4*slices.Min(countsByPhase[:]) <= slices.Max(countsByPhase[:]) {
+		t.Errorf("the merged cells by round modulo merge_window are %v; expected about equal counts", countsByPhase)
+	}
+}
+
 func TestCoverMergesToo(t *testing.T) {
 	t.Parallel()
 	network := newMergeNetwork(t)
 	network.run(4 * time.Second)
-	var mergedCount uint64
-	for _, member := range network.relays {
-		mergedCount += member.Counters[counter.CellMerged]
-	}
-	// Each member completes two windows, which have at least two copies.
-	if mergedCount < 2*mergeMemberCount {
+	// A member completes two windows on average, which have at least two copies.
+	if mergedCount := network.countMergedCells(); mergedCount < 2*mergeMemberCount {
 		t.Errorf("%d copies of cover merged; expected at least %d", mergedCount, 2*mergeMemberCount)
 	}
 }

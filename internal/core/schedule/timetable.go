@@ -18,7 +18,7 @@ type Timetable struct {
 
 // NewTimetable returns the timetable that parameters define.
 func NewTimetable(parameters roster.Parameters) Timetable {
-	slotEnds := []time.Duration{0, roster.ToDuration(parameters.SlotMs)}
+	slotEnds := []time.Duration{0, parameters.GetFirstSlot()}
 	for _, childCount := range parameters.Fanout[1:] {
 		slot := roster.ToDuration(parameters.SlotMs + parameters.BranchSlotMs*uint32(childCount-1))
 		slotEnds = append(slotEnds, slotEnds[len(slotEnds)-1]+slot)

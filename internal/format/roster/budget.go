@@ -32,10 +32,10 @@ const (
 	// A lone copy reveals loneCopyBits, because its loss shows as a failure.
 	visibleCopyBits = 0.3
 	loneCopyBits    = 1.1
-	// A window's failure or success reveals windowBits, plus fewCopyBits divided by the least number
+	// A window's failure or success reveals windowBits, plus fewCopyBits divided by the largest number
 	// of copies. The count at a linked merge reveals countBits. All are divided by the window's cells.
-	windowBits  = 0.11
-	fewCopyBits = 0.29
+	windowBits  = 0.08
+	fewCopyBits = 0.68
 	countBits   = 1.0
 	// roundBits per copy come from a linked merge whose colluding parents have seen the copies' rounds.
 	roundBits = 0.055
@@ -90,7 +90,7 @@ func (tree budget) getMixSize() float64 {
 func (tree budget) computeWindowBits() float64 {
 	mergeLayer, leafLayer := int(tree.MergeLayer), tree.Fanout.LayerCount()
 	cellCount := float64(tree.Fanout[0] * int(tree.MergeWindow))
-	outcomeBits := (windowBits + fewCopyBits/float64(tree.Fanout[0]*int(tree.MinCopyCount))) / cellCount
+	outcomeBits := (windowBits + fewCopyBits/float64(tree.Fanout[0]*tree.GetMaxCopyCount())) / cellCount
 	// Behind an honest relay, only the other windows of its batch hide this one.
 	crossingFactor := crossingGain * float64(leafLayer-mergeLayer) / (1 + tree.getMixSize()/cellCount)
 	linkedShare := tree.getChainShare(mergeLayer, leafLayer-1) * (1 + crossingFactor)

@@ -24,6 +24,7 @@ func (parameters *Parameters) listParameterFields() []parameterField {
 		bindParameter(extension.Critical|3, &parameters.QuietSkipCount, 0),
 		bindParameter(extension.Critical|4, &parameters.MergeWindow, 0),
 		bindParameter(extension.Critical|5, &parameters.MinCopyCount, 0),
+		bindParameter(extension.Critical|6, &parameters.FirstSlotMs, 0),
 	}
 }
 

@@ -31,7 +31,7 @@ type Parameters struct {
 	MergeWindow uint32 `toml:"merge_window" json:"merge_window"`
 	// MinCopyCount is the least size of that subset. The size is uniform up to twice as much,
 	// so that the count at the merge says little about drops. More copies fail less often,
-	// and lower the rate at which one node can send.
+	// and lower the rate at which one node can send. Both sizes are capped at b root cells.
 	MinCopyCount uint32 `toml:"min_copy_count" json:"min_copy_count"`
 	// ThinningLayer is the first layer in which cover may end, or 0 if all cover reaches the
 	// leaves. Each layer less saves one cell per root copy, and multiplies by 4.5 the share of
@@ -41,6 +41,10 @@ type Parameters struct {
 	// directory declares the network quiet. It divides idle traffic by one more than its
 	// value, and multiplies the wait for a tree by as much.
 	QuietSkipCount uint32 `toml:"quiet_skip_count" json:"quiet_skip_count"`
+	// FirstSlotMs, if above SlotMs, is the slot in which senders reach their first hops. It bounds a
+	// sender's one-way delay, and adds to the latency of every broadcast. It is the same for all
+	// members, because the rounds of a desk that emitted earlier would show that it is distant.
+	FirstSlotMs uint32 `toml:"first_slot_ms" json:"first_slot_ms"`
 	Scalars
 }
 
@@ -141,6 +145,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters.QuietSkipCount = 2
 	parameters.BatchSize = 20
 	parameters.RoundMs = 550
+	parameters.FirstSlotMs = 500
 	parameters.SlotMs = 200
 	parameters.BranchSlotMs = 60
 	parameters.GuardMs = 110
@@ -173,6 +178,7 @@ func (parameters Parameters) Validate() error {
 		{"min_pool_size", parameters.MinPoolSize, 2, 1 << 20},
 		{"round_ms", parameters.RoundMs, 50, 60_000},
 		{"slot_ms", parameters.SlotMs, 20, 60_000},
+		{"first_slot_ms", parameters.FirstSlotMs, 0, 60_000},
 		{"branch_slot_ms", parameters.BranchSlotMs, 0, 60_000},
 		{"guard_ms", parameters.GuardMs, 1, parameters.SlotMs - 1},
 		{"parity_fragments", parameters.ParityFragments, 0, 8},
@@ -194,6 +200,11 @@ func (parameters Parameters) Validate() error {
 		return fmt.Errorf("fault_bound is %v; expected 0.05 to 0.45", parameters.FaultBound)
 	}
 	return nil
+}
+
+// GetFirstSlot returns the time from the start of a round until which first hops take its cells.
+func (parameters Parameters) GetFirstSlot() time.Duration {
+	return ToDuration(max(parameters.FirstSlotMs, parameters.SlotMs))
 }
 
 // ToDuration converts one of the millisecond parameters.

@@ -55,15 +55,23 @@ func (parameters Parameters) GetDelayLayer() int { return max(int(parameters.Mer
 // GetQuietStride returns the distance between the rounds that have trees while the network is quiet.
 func (parameters Parameters) GetQuietStride() int { return int(parameters.QuietSkipCount) + 1 }
 
-// GetMaxCopyCount returns the most trees of a window that carry one broadcast.
-func (parameters Parameters) GetMaxCopyCount() int { return 2 * int(parameters.MinCopyCount) }
+// GetMaxCopyCount returns the most trees of a window that carry one broadcast. A window is one
+// attempt, so its trees have at most b root cells together (P5).
+func (parameters Parameters) GetMaxCopyCount() int {
+	return min(2*int(parameters.MinCopyCount), parameters.Fanout.BranchingFactor()/parameters.Fanout[0])
+}
+
+// GetMinCopyCount returns the fewest such trees.
+func (parameters Parameters) GetMinCopyCount() int {
+	return min(int(parameters.MinCopyCount), parameters.GetMaxCopyCount())
+}
 
 // GetMergedShare returns the share of a window's trees that merge, which is the same in cover.
 func (parameters Parameters) GetMergedShare() float64 {
 	if parameters.MergeLayer == 0 {
 		return 0
 	}
-	return float64(int(parameters.MinCopyCount)+parameters.GetMaxCopyCount()) / 2 / float64(parameters.MergeWindow)
+	return float64(parameters.GetMinCopyCount()+parameters.GetMaxCopyCount()) / 2 / float64(parameters.MergeWindow)
 }
 
 // GetFullLayerCount returns the number of first layers that mix every root copy of every tree.
@@ -100,7 +108,10 @@ func (parameters Parameters) GetMeanWidth(layer, memberCount int) float64 {
 	reachingShare := coverShare + (1-coverShare)*parameters.getCapacityShare(memberCount)/2
 	width := reachingShare * float64(parameters.Fanout.Width(layer))
 	if parameters.MergeLayer != 0 && layer > int(parameters.MergeLayer) {
-		width *= 1 - parameters.GetMergedShare() + 1/float64(int(parameters.MergeWindow)*parameters.Fanout[0])
+		// The pools follow from the width, and all releases must derive the same pools from a roster.
+		// So this is GetMergedShare without the limit of b.
+		mergedShare := float64(3*parameters.MinCopyCount) / 2 / float64(parameters.MergeWindow)
+		width *= 1 - mergedShare + 1/float64(int(parameters.MergeWindow)*parameters.Fanout[0])
 	}
 	return width
 }

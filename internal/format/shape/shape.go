@@ -60,6 +60,9 @@ func (fanout Fanout) String() string {
 // LayerCount returns L, the number of relay layers including the leaves.
 func (fanout Fanout) LayerCount() int { return len(fanout) }
 
+// BranchingFactor returns b, the largest child count.
+func (fanout Fanout) BranchingFactor() int { return slices.Max(fanout) }
+
 // ChildCount returns the number of children of a node in layer. Layer 0 is the
 // sender, and leaves have no children.
 func (fanout Fanout) ChildCount(layer int) int {

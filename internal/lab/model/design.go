@@ -111,7 +111,7 @@ func (design Design) computeWindowSuccess(adversaryDrops bool) (success float64)
 	parameters, hopSuccess := design.Parameters, design.Network.getHopSuccess(adversaryDrops)
 	stemSuccess := math.Pow(hopSuccess, float64(parameters.MergeLayer-1))
 	tailSuccess := hopSuccess * parameters.Fanout[parameters.MergeLayer:].PathProbability(hopSuccess)
-	minCount, maxCount := int(parameters.MinCopyCount), parameters.GetMaxCopyCount()
+	minCount, maxCount := parameters.GetMinCopyCount(), parameters.GetMaxCopyCount()
 	for count := minCount; count <= maxCount; count++ {
 		success += tailSuccess * computeAtLeastOne(stemSuccess, count*parameters.Fanout[0]) / float64(maxCount-minCount+1)
 	}

@@ -70,7 +70,7 @@ func NewChannelSampler(design Design, experiment Experiment) *ChannelSampler {
 	if parameters := design.Parameters; experiment.IsChannel && parameters.MergeLayer != 0 {
 		sampler.burstSize = 1
 		sampler.tracer.mergeLayer = int(parameters.MergeLayer)
-		sampler.tracer.minCopyCount = int(parameters.MinCopyCount)
+		sampler.tracer.minCopyCount = parameters.GetMinCopyCount()
 		sampler.tracer.maxCopyCount = parameters.GetMaxCopyCount()
 	}
 	return sampler

@@ -93,7 +93,7 @@ func newCountModel(design Design) DropModel {
 func listChains(design Design) source {
 	parameters, colluderShare := design.Parameters, design.Network.getRelayShares().adversarial
 	firstLayer := parameters.GetFullLayerCount()
-	if firstLayer == parameters.Fanout.LayerCount() {
+	if firstLayer == parameters.Fanout.LayerCount() || colluderShare == 0 {
 		return source{}
 	}
 	copyShare, cellCount := 1.0, float64(parameters.Fanout[0]*design.ComputeBurstSize(false))

@@ -27,7 +27,7 @@ func TestLeakBudgetIsNotBelowTheExactModel(t *testing.T) {
 		"one leaf":       func(p *parameters) { p.Fanout = newStemFanout(1, 10, 1) },
 		"long window":    func(p *parameters) { p.MergeWindow = 20 },
 		"few copies":     func(p *parameters) { p.MinCopyCount = 1 },
-		"many copies":    func(p *parameters) { p.MinCopyCount = 5 },
+		"many copies":    func(p *parameters) { p.Fanout, p.MinCopyCount = newStemFanout(1, 10, 10), 5 },
 		"early thinning": func(p *parameters) { p.ThinningLayer = 2 },
 		"small batch":    func(p *parameters) { p.BatchSize = 5 },
 		"large batch":    func(p *parameters) { p.BatchSize = 64 },
@@ -67,7 +67,7 @@ func TestWindowLikelihoodsMatchSampledWindows(t *testing.T) {
 	attempt := newWindow(newPromisedDesign(parameters, 50_000), DropPolicy{DropsDelayed: true})
 	random, shares := rand.New(rand.NewPCG(1, 2)), map[[2]int]float64{}
 	for range trialCount {
-		copyCount := int(parameters.MinCopyCount) + random.IntN(int(parameters.MinCopyCount)+1)
+		copyCount := 2 + random.IntN(2)
 		knownCount, hiddenCount := 0, 0
 		for _, round := range random.Perm(attempt.cellCount)[:copyCount] {
 			switch draw := random.Float64(); {

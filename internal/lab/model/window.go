@@ -62,7 +62,7 @@ func newWindow(design Design, policy DropPolicy) window {
 func (attempt window) computeLikelihood(knownCount, hiddenCount, dropCount int) (likelihood float64) {
 	parameters, otherCount := attempt.parameters, attempt.cellCount-knownCount
 	lostShare := 1 - attempt.knownShare - attempt.hiddenShare
-	for roundCount := int(parameters.MinCopyCount); roundCount <= parameters.GetMaxCopyCount(); roundCount++ {
+	for roundCount := parameters.GetMinCopyCount(); roundCount <= parameters.GetMaxCopyCount(); roundCount++ {
 		copyCount := roundCount * parameters.Fanout[0]
 		for passedCount := hiddenCount; passedCount <= copyCount-knownCount; passedCount++ {
 			likelihood += countSubsets(otherCount-dropCount, passedCount) *
@@ -72,7 +72,7 @@ func (attempt window) computeLikelihood(knownCount, hiddenCount, dropCount int) 
 	}
 	return likelihood * math.Pow(attempt.knownShare, float64(knownCount)) *
 		math.Pow(attempt.hiddenShare, float64(hiddenCount)) /
-		float64(parameters.GetMaxCopyCount()-int(parameters.MinCopyCount)+1)
+		float64(parameters.GetMaxCopyCount()-parameters.GetMinCopyCount()+1)
 }
 
 // countArrivals returns the copies that reach the merge relay.
@@ -129,11 +129,14 @@ func (attempt window) computeLinkShare(layer int) float64 {
 func (attempt window) computeCrossingShare(layer int) (share float64) {
 	leafLayer := attempt.parameters.Fanout.LayerCount()
 	for honestLayer := layer; honestLayer < leafLayer; honestLayer++ {
-		odds := (1 - attempt.getLayerShare(honestLayer)) / attempt.getLayerShare(honestLayer)
-		if honestLayer == leafLayer-1 {
-			odds *= attempt.getLayerShare(leafLayer)
+		traceShare := (1 - attempt.getLayerShare(honestLayer)) * attempt.computeLinkShare(honestLayer+1)
+		for earlierLayer := layer; earlierLayer < honestLayer; earlierLayer++ {
+			traceShare *= attempt.getLayerShare(earlierLayer)
 		}
-		share += odds * attempt.computeLinkShare(layer)
+		if honestLayer == leafLayer-1 {
+			traceShare *= attempt.getLayerShare(leafLayer)
+		}
+		share += traceShare
 	}
 	return share
 }

@@ -13,7 +13,8 @@ import (
 //
 // A driver starts the peers that are not IsInitiallyOffline at -WarmUp, carries
 // out Events and Submissions, and from DrainStart on runs until the checker
-// reports that the network has drained, at the latest until Deadline.
+// reports that the network has drained, at the latest until Deadline
+// or the later one that the checker finds.
 type Plan struct {
 	*Scenario
 	// Peers is indexed by roster.Index.
@@ -24,6 +25,8 @@ type Plan struct {
 	ChannelCount int
 	// Events is sorted by At. Events of equal time apply in order.
 	Events []Event
+	// NotApplied names the faults that Events lack, in whole or in part.
+	NotApplied []string
 	// MeasureFrom and MeasureUntil delimit the interval over which drivers measure
 	// bytes, relay load and CPU: the workload phases, delayed by the time that a
 	// broadcast needs to reach gossip.
@@ -193,9 +196,9 @@ func (plan *Plan) GetLeastRetryLatency(number int) time.Duration {
 
 // estimateReleaseDelay returns the wait for the next round plus the slots of one tree.
 func estimateReleaseDelay(parameters roster.Parameters) time.Duration {
-	milliseconds := parameters.RoundMs + parameters.SlotMs
+	milliseconds := parameters.RoundMs
 	for _, childCount := range parameters.Fanout[1:] {
 		milliseconds += parameters.SlotMs + uint32(childCount-1)*parameters.BranchSlotMs
 	}
-	return roster.ToDuration(milliseconds)
+	return parameters.GetFirstSlot() + roster.ToDuration(milliseconds)
 }
