@@ -1,12 +1,13 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 
+	"treecast/internal/format/clock"
 	"treecast/internal/lab/adversary/experiment"
-	"treecast/internal/lab/checker"
 	"treecast/internal/lab/record"
 	"treecast/internal/lab/scenario"
 )
@@ -20,7 +21,11 @@ type checkCommand struct {
 }
 
 // Run implements the command.
-func (command *checkCommand) Run() error {
+func (command *checkCommand) Run(ctx context.Context) error {
+	return runUntilInterrupted(ctx, command.checkRecords)
+}
+
+func (command *checkCommand) checkRecords() error {
 	plan, err := command.loadPlan()
 	if err != nil {
 		return err
@@ -38,12 +43,13 @@ func (command *checkCommand) Run() error {
 			return fmt.Errorf("write the timeline: %w", err)
 		}
 	}
-	return command.publishRecords(plan, merged.Report, command.Records)
+	return command.publishRecords(plan, merged, command.Records)
 }
 
 // publishRecords is publishOutcome for the colluders' logs in and below directory.
-func (flags *scenarioFlags) publishRecords(plan *scenario.Plan, report *checker.Report, directory string) error {
-	outcome, err := experiment.AnalyzeFiles(plan, report, os.DirFS(directory))
+func (flags *scenarioFlags) publishRecords(plan *scenario.Plan, merged *record.Merged, directory string) error {
+	report := merged.Report
+	outcome, err := experiment.AnalyzeFiles(plan, report, os.DirFS(directory), clock.Local(merged.Origin.UnixNano()))
 	if err != nil {
 		return errors.Join(err, flags.publishReport(report))
 	}

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func runCommandLine(arguments []string) int {
 	}
 	command, err := parser.Parse(arguments)
 	if err == nil {
-		err = command.Run()
+		err = cmp.Or(command.Run(), context.Cause(ctx))
 	}
 	if err == nil {
 		return 0
@@ -62,4 +63,16 @@ func runCommandLine(arguments []string) int {
 		return exitInterrupted
 	}
 	return exitBadInput
+}
+
+// runUntilInterrupted abandons run when ctx ends. It is for commands that have nothing to clean up.
+func runUntilInterrupted(ctx context.Context, run func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- run() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -22,7 +23,8 @@ func TestBadInputExitsWith2(t *testing.T) {
 		{"run", smoke, "--fanout", "2,x"},
 		{"run", smoke, "--treecast", missing},
 		{"run", "../../scenarios/peak.toml"},
-		{"sim", smoke, "--behavior", "unknown"},
+		{"sim", "../../scenarios/controls/short-tree.toml", "--behavior", "unknown"},
+		{"sim", smoke, "--behavior", "drop"},
 		{"sim", smoke, "--defect", "unknown"},
 	} {
 		if code := runCommandLine(arguments); code != exitBadInput {
@@ -41,5 +43,22 @@ func TestBrokenPromiseStillWritesTheReport(t *testing.T) {
 	encoded, err := os.ReadFile(flags.Report)
 	if err := errors.Join(err, json.Unmarshal(encoded, &written)); err != nil || written.Lost != 1 {
 		t.Errorf("the report file has %s (%v); expected lost = 1", encoded, err)
+	}
+}
+
+func TestCheckAndPlanEndWhenInterrupted(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	waitForTestEnd := func() error {
+		<-t.Context().Done()
+		return nil
+	}
+	if err := runUntilInterrupted(ctx, waitForTestEnd); !errors.Is(err, context.Canceled) {
+		t.Errorf("runUntilInterrupted returned %v; expected context.Canceled", err)
+	}
+	for _, command := range []any{&checkCommand{}, &planCommand{}} {
+		if _, takesContext := command.(interface{ Run(context.Context) error }); !takesContext {
+			t.Errorf("the Run method of %T takes no context", command)
+		}
 	}
 }

@@ -88,8 +88,9 @@ func TestModelAndPlanPrintText(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"model --fanout 4,1 --faulty 0.3": "6.765%",
 		"plan --fanout 3,1,1,1,1,2 --named 0.03 --linked-named 0.1 --p99-s 8 --ingress 2 --batch-sizes 128 --burst-sizes 3 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
-		"plan --fanout 2,2 --trials 1000": "exceeds an exposure limit",
-		"plan --p99-s 1":                  "No shape is within",
+		"plan --fanout 2,2 --trials 1000":                                      "exceeds an exposure limit",
+		"plan --adversary 0 --fanout 1,1,1,1,1,1,1,1,1,3 --trials 1000 --json": `"drop_bits": 0`,
+		"plan --p99-s 1": "No shape is within",
 	} {
 		if output, err := runModelCommand(t, commandLine); err != nil || !strings.Contains(output, expected) {
 			t.Errorf("%s: output is %q and error is %v; expected %q", commandLine, output, err, expected)

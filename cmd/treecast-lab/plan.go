@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -47,7 +48,9 @@ type planCommand struct {
 }
 
 // Run prints the plan to standard output.
-func (command *planCommand) Run() error { return command.writeReport(os.Stdout) }
+func (command *planCommand) Run(ctx context.Context) error {
+	return runUntilInterrupted(ctx, func() error { return command.writeReport(os.Stdout) })
+}
 
 func (command *planCommand) writeReport(output io.Writer) error {
 	request := model.Request{
@@ -126,7 +129,7 @@ func (report planReport) writeRanking(text *strings.Builder) {
 		}
 		parameters, merge := candidate.Parameters, "none"
 		if parameters.MergeLayer != 0 {
-			merge = fmt.Sprintf("%d/%d/%d", parameters.MergeLayer, parameters.MergeWindow, parameters.MinCopyCount)
+			merge = fmt.Sprintf("%d/%d/%d", parameters.MergeLayer, parameters.MergeWindow, parameters.GetMinCopyCount())
 		}
 		fmt.Fprintf(text, "%-25s %-8s %7s %8d %5d %5d %6.2f %5.1f %13s %13s %13s %7d%s\n",
 			candidate.Fanout, candidate.Family, merge, parameters.ThinningLayer, candidate.BatchSize, parameters.RoundMs,

@@ -85,7 +85,7 @@ func (command *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return command.publishRecords(plan, merged.Report, options.RecordDirectory)
+	return command.publishRecords(plan, merged, options.RecordDirectory)
 }
 
 func (command *runCommand) findExecutable() (string, error) {

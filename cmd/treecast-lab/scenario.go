@@ -40,6 +40,9 @@ func (flags *scenarioFlags) loadPlan() (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if flags.behaviorFlags != (behaviorFlags{}) && loaded.Adversary.Share == 0 {
+		return nil, errors.New("--behavior and its options need colluders, and adversary.share is 0")
+	}
 	flags.overrideAdversary(&loaded.Adversary)
 	if probability := loaded.Adversary.Probability; !(probability >= 0 && probability <= 1) {
 		return nil, fmt.Errorf("--behavior-probability is %v; expected 0 to 1", probability)

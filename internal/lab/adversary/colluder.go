@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"treecast/internal/core/node"
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -16,11 +17,13 @@ import (
 type Colluder struct {
 	node.Core
 	Adversary *Adversary
-	// Node is the configuration of the wrapped core.
+	// Node is the configuration of the wrapped core, with the roster in force.
 	Node node.Config
 	// Random derives from Node.Seed, and is independent of the core's generators.
 	Random *rand.Rand
 
+	// duties is nil until getSchedule is called.
+	duties     *schedule.Schedule
 	behavior   Behavior
 	hasStarted bool
 	now        clock.Local // of the latest event
@@ -34,6 +37,14 @@ type Colluder struct {
 // SetMarkRecorder implements observation.Marker.
 func (colluder *Colluder) SetMarkRecorder(record func(round uint64, mark observation.Mark)) {
 	colluder.recordMark = record
+}
+
+// getSchedule returns a schedule that follows the roster in force.
+func (colluder *Colluder) getSchedule() *schedule.Schedule {
+	if colluder.duties == nil {
+		colluder.duties = schedule.New(colluder.Node.Roster)
+	}
+	return colluder.duties
 }
 
 // GetLink returns an open link, or nil.
@@ -113,6 +124,10 @@ func (colluder *Colluder) HandleLinkDown(now clock.Local, id wire.LinkID) {
 func (colluder *Colluder) TakeActions() node.Actions {
 	actions := &colluder.actions
 	*actions = colluder.Core.TakeActions()
+	if actions.Roster != nil {
+		colluder.Node.Roster = actions.Roster
+		*colluder.getSchedule() = *schedule.New(actions.Roster)
+	}
 	for _, outgoing := range actions.Frames {
 		if link := colluder.GetLink(outgoing.Link); link != nil {
 			link.CoreAnnounced.advance(outgoing.Frame)

@@ -123,7 +123,7 @@ const countedRoundCount = 4
 // isDroppedByCount takes a cell that leaves this relay.
 func (behavior *covertDropper) isDroppedByCount(cell *wire.Cell) bool {
 	count := behavior.copyCounts[cell.Round][onion.HeaderID(cell.Header)]
-	isFew := count > 0 && count < int(behavior.colluder.Node.Roster.Parameters.MinCopyCount)
+	isFew := count > 0 && count < behavior.colluder.Node.Roster.Parameters.GetMinCopyCount()
 	return isFew && behavior.hasMethod(dropFewCopies) || count > 1 && behavior.hasMethod(dropMerged)
 }
 

@@ -29,7 +29,7 @@ func newDeepFlooder(colluder *Colluder) Behavior {
 	config := colluder.Node
 	return &deepFlooder{
 		colluder: colluder, codec: onion.NewCodec(config.Roster, config.HeaderCipher),
-		duties: schedule.New(config.Roster), source: rand.NewChaCha8(deriveSeed("deep flooder", config.Seed)),
+		duties: colluder.getSchedule(), source: rand.NewChaCha8(deriveSeed("deep flooder", config.Seed)),
 	}
 }
 

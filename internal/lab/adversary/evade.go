@@ -102,7 +102,7 @@ type framer struct {
 }
 
 func newFramer(colluder *Colluder) Behavior {
-	return &framer{colluder: colluder, duties: schedule.New(colluder.Node.Roster)}
+	return &framer{colluder: colluder, duties: colluder.getSchedule()}
 }
 
 // isVictim selects the same share of the honest members at every colluder.

@@ -33,7 +33,7 @@ type flooder struct {
 
 func newFlooder(colluder *Colluder) Behavior {
 	return &flooder{
-		selector: newSelector(colluder), duties: schedule.New(colluder.Node.Roster),
+		selector: newSelector(colluder), duties: colluder.getSchedule(),
 		source: rand.NewChaCha8(deriveSeed("flooder", colluder.Node.Seed)),
 	}
 }

@@ -47,7 +47,7 @@ func newForger(colluder *Colluder) Behavior {
 		linkKeeper: linkKeeper{colluder: colluder, passedStreams: []wire.Stream{wire.StreamOrphan}},
 		interval:   cmp.Or(colluder.Adversary.Settings.Delay.Duration(), defaultForgeInterval),
 		source:     rand.NewChaCha8(deriveSeed("forger", colluder.Node.Seed)),
-		schedule:   schedule.New(colluder.Node.Roster),
+		schedule:   colluder.getSchedule(),
 		codec:      onion.NewCodec(colluder.Node.Roster, colluder.Node.HeaderCipher),
 	}
 	behavior.dueAt = colluder.now.Add(time.Duration(colluder.Random.Float64() * float64(behavior.interval)))

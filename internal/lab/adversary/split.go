@@ -9,6 +9,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
@@ -41,6 +42,14 @@ type splitDirectory struct {
 	config   node.Config
 	duties   *schedule.Schedule
 	isSilent bool
+}
+
+func (directory *splitDirectory) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
+	err := directory.Core.HandleRoster(now, next, headerCipher)
+	if err == nil {
+		directory.duties = schedule.New(next) // it signs about as far ahead as the roster's activation
+	}
+	return err
 }
 
 func (directory *splitDirectory) Tick(now clock.Local) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -19,6 +20,26 @@ type AcceptedBroadcast struct {
 	Sender   roster.Index
 	// MayBeRetried: no honest peer delivered it before a second burst could have arrived.
 	MayBeRetried bool
+}
+
+// Uptime is an interval in which a peer's process ran.
+type Uptime struct {
+	Peer        roster.Index
+	From, Until time.Duration
+}
+
+func (checker *Checker) listColluderUptimes(end time.Duration) (uptimes []Uptime) {
+	for peer := range roster.Index(len(checker.recorders)) {
+		if recorder := &checker.recorders[peer]; !recorder.isHonest {
+			stops := slices.Concat(recorder.stops, []interval{{end, forever}})
+			for index, next := range stops[1:] {
+				if from, until := stops[index].until, min(next.from, end); from < until {
+					uptimes = append(uptimes, Uptime{peer, from, until})
+				}
+			}
+		}
+	}
+	return uptimes
 }
 
 // NamedShare is how often one estimator's forced guess was the sender.

@@ -34,6 +34,41 @@ func (checker *Checker) IsDrained(now time.Duration) bool {
 	return true
 }
 
+// FindDeadline returns when the drain ends at the latest. The drain limit starts again with what the
+// plan cannot time: a chained submission, and the restart of a sender that an answer has killed.
+func (checker *Checker) FindDeadline() time.Duration {
+	deadline := checker.plan.Deadline
+	for number, planned := range checker.plan.Submissions {
+		if planned.IsChained {
+			deadline = max(deadline, checker.findChainDeadline(number))
+		}
+		if stops := checker.getSender(number).stops; planned.Kill != nil && stops[len(stops)-1].until != forever {
+			deadline = max(deadline, stops[len(stops)-1].until+checker.plan.DrainLimit.Duration())
+		}
+	}
+	return deadline
+}
+
+func (checker *Checker) findChainDeadline(number int) time.Duration {
+	return checker.broadcasts[number].submittedAt + checker.plan.DrainLimit.Duration()
+}
+
+// findAnswerDeadline returns by when a broadcast with a final answer had to have it. A drain that
+// is extended for one broadcast gives no other more time: its limit starts again only with its
+// own submission, its sender's return or deferral, and the network's return below the fault bound.
+func (checker *Checker) findAnswerDeadline(number int, excesses excesses) time.Duration {
+	record, sender := &checker.broadcasts[number], checker.getSender(number)
+	start := max(checker.plan.DrainStart, record.submittedAt, sender.deferredUntil)
+	for _, obstacles := range [...][]interval{sender.absences, excesses} {
+		for _, obstacle := range obstacles {
+			if obstacle.from < record.getAnswerTime() {
+				start = max(start, min(obstacle.until, record.getAnswerTime()))
+			}
+		}
+	}
+	return start + checker.plan.DrainLimit.Duration()
+}
+
 // mustCatchUpOn reports whether the peer was away around the acceptance of a
 // broadcast or has lost its log since, or the network was beyond the fault bound.
 func (recorder *Recorder) mustCatchUpOn(record *broadcast, excesses excesses) bool {

@@ -150,16 +150,24 @@ func (checker *Checker) canBeForked(a, b int, excesses excesses) bool {
 }
 
 // checkAnswers checks that P5's answers are explicit and true.
-func (checker *Checker) checkAnswers(report *Report, reaches []reach) {
-	var unanswered, stalled, invalid, refusedButDelivered finding
+func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses excesses, end time.Duration) {
+	var unanswered, stalled, overdue, unfinished, interrupted, invalid, refusedButDelivered finding
 	for number := range checker.broadcasts {
 		record, sender := &checker.broadcasts[number], checker.plan.Submissions[number].Sender
 		var found *finding
 		switch {
+		case checker.isInProgress(number) && checker.plan.Submissions[number].IsChained && end < checker.findChainDeadline(number):
+			found = &unfinished // hosts that run apart cannot extend the drain
 		case record.outcome == outcomeUnanswered && checker.isInProgress(number):
 			found = &unanswered
 		case checker.isInProgress(number) && !checker.plan.AllowsPending:
 			found = &stalled
+		case checker.isInProgress(number):
+			found = &unfinished
+		case record.outcome == outcomeUnanswered || record.outcome == outcomePending:
+			found = &interrupted
+		case record.isStored() && !checker.plan.AllowsPending && record.getAnswerTime() > checker.findAnswerDeadline(number, excesses):
+			found = &overdue
 		case record.outcome == outcomeRefused && reaches[number].deliveredCount > 0:
 			found = &refusedButDelivered
 		case record.outcome == outcomeRefused && record.refusal == RefusalInvalid:
@@ -172,7 +180,11 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach) {
 	report.RefusedButDelivered = report.addViolation("P5", "refused submissions that were delivered", refusedButDelivered)
 	report.addViolation("P5", "submissions that a running sender never answered", unanswered)
 	report.addViolation("P5", "broadcasts still pending at a running sender when the run ended", stalled)
+	report.addViolation("P5", "broadcasts that were pending at a running sender for longer than the drain limit", overdue)
 	report.addViolation("P5", "valid submissions refused with an unexpected error", invalid)
+	report.addOmission(unfinished.count > 0, "P5", "%d broadcasts were still pending at a running sender", unfinished.count)
+	report.addOmission(interrupted.count > 0, "P5", "%d submissions have no final answer, because their sender stopped or lost its disk",
+		interrupted.count)
 }
 
 // checkRecovery applies require_recovery: without a retention limit, an expiry or a loss of
@@ -196,16 +208,4 @@ func (checker *Checker) checkRecovery(report *Report) {
 	}
 	report.addViolation("P5", "broadcasts that failed although retention removed nothing", failed)
 	report.addViolation("P1", "gaps although retention removed nothing", gaps)
-}
-
-// checkSenderCopies checks P5's bound on a sender's upload.
-func (checker *Checker) checkSenderCopies(report *Report, copyCount int) {
-	if copyCount == 0 {
-		return
-	}
-	report.SenderCopiesMax = &copyCount
-	if limit := slices.Max(checker.plan.Parameters.Fanout); copyCount > limit {
-		message := fmt.Sprintf("a sender uploaded %d copies for one attempt; b is %d", copyCount, limit)
-		report.Violations = append(report.Violations, Violation{"P5", message})
-	}
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"treecast/internal/format/shape"
@@ -24,6 +25,8 @@ type Measurements struct {
 	RelayLoads []uint64
 	// MaxSenderCopies is the most cells that an honest sender uploaded for one tree.
 	MaxSenderCopies int
+	// MaxMergedCopies is the most copies of one window that reached its merge relay.
+	MaxMergedCopies int
 	// MaxPSSBytes is the largest proportional set size of an honest node.
 	MaxPSSBytes uint64
 	// NotApplied names the scenario's settings that the driver ignored.
@@ -85,12 +88,17 @@ type Report struct {
 
 	// AcceptedBroadcasts names the senders, so it is not part of the report file.
 	AcceptedBroadcasts []AcceptedBroadcast `json:"-"`
+	// ColluderUptimes lists the processes whose observations a complete log has.
+	ColluderUptimes []Uptime `json:"-"`
 	Anonymity
 	MaxChannelLength uint32 `json:"max_channel_length"`
 
 	WallS float64 `json:"wall_s"`
 	// SimulatedS includes the warm-up and the drain.
 	SimulatedS float64 `json:"simulated_s"`
+
+	// rootCellCount is Measurements.MaxSenderCopies.
+	rootCellCount int
 }
 
 // BuildReport checks the record against every promise but P4, which
@@ -100,7 +108,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	report := &Report{
 		Scenario: plan.Name, Driver: measurements.Driver, Seed: plan.Seed, Peers: plan.PeerCount,
 		Fanout: plan.Parameters.Fanout, TreesPerRound: plan.Parameters.TreesPerRound,
-		Violations: []Violation{}, NotChecked: []Omission{}, NotApplied: append([]string{}, measurements.NotApplied...),
+		Violations: []Violation{}, NotChecked: []Omission{}, NotApplied: append([]string{}, slices.Concat(plan.NotApplied, measurements.NotApplied)...),
 		MaxChannelLength: plan.Parameters.MaxChannelLength,
 		WallS:            measurements.Wall.Seconds(), SimulatedS: (measurements.End + plan.WarmUp.Duration()).Seconds(),
 	}
@@ -112,9 +120,10 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
 	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts(reaches)
-	checker.checkAnswers(report, reaches)
+	checker.checkAnswers(report, reaches, excesses, measurements.End)
 	checker.checkRecovery(report)
-	checker.checkSenderCopies(report, measurements.MaxSenderCopies)
+	report.ColluderUptimes, report.rootCellCount = checker.listColluderUptimes(measurements.End), measurements.MaxSenderCopies
+	report.CheckSenderCopies(plan.Parameters, measurements.MaxMergedCopies)
 	for _, failure := range measurements.Failures {
 		report.Violations = append(report.Violations, Violation{"health", failure})
 	}

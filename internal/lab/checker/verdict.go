@@ -50,14 +50,6 @@ func (checker *Checker) addOmissions(report *Report) {
 	report.addOmission(!checker.hasDeliveredSuccessor(), "P3", "no channel delivered a second broadcast")
 	report.addOmission(true, "P4", "anonymity was not measured")
 	report.addOmission(report.Failed > 0, "P5", "%d broadcasts failed", report.Failed)
-	unfinishedCount := 0
-	for number := range checker.broadcasts {
-		if checker.isInProgress(number) {
-			unfinishedCount++
-		}
-	}
-	report.addOmission(unfinishedCount > 0 && checker.plan.AllowsPending, "P5",
-		"%d broadcasts were still pending at a running sender", unfinishedCount)
 	report.addOmission(report.SenderCopiesMax == nil, "P5", "the copies that a sender uploads were not counted")
 }
 

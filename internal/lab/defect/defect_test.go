@@ -123,3 +123,21 @@ func TestUnknownDefectListsTheNames(t *testing.T) {
 		t.Errorf("New returned %v; expected an error that lists the defects", err)
 	}
 }
+
+func TestRunWaitsForTheRestartOfKilledSenders(t *testing.T) {
+	wrap, err := New("forget-pending")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The second restart is beyond the drain limit.
+	for _, duration := range []string{"40", "200"} {
+		report := simulate(t, strings.Replace(killPending, "share = 0.3, duration_s = 1", "share = 0.05, duration_s = "+duration, 1), wrap)
+		if !strings.Contains(report.FormatSummary(), "no longer knows its pending broadcast") {
+			t.Errorf("with a restart after %s s, expected a forgotten broadcast:\n%s", duration, report.FormatSummary())
+		}
+	}
+	report := simulate(t, `fault = [{kind = "kill_sender", when = "pending", share = 0.02}]`, wrap)
+	if !strings.Contains(report.FormatSummary(), "have no final answer") {
+		t.Errorf("without a restart, expected the pending broadcasts in not_checked:\n%s", report.FormatSummary())
+	}
+}

@@ -28,7 +28,7 @@ const (
 	KindHeader Kind = "header"
 	// KindHeartbeat shows that the host still ran at At.
 	KindHeartbeat Kind = "heartbeat"
-	// KindEnd is the last event of a host that ran to the end: Usage.
+	// KindEnd is the last event of a host that ran to the end: Usage, OriginUnixMs.
 	KindEnd Kind = "end"
 	// KindFailure is a problem that invalidates the run: Peer, Text.
 	KindFailure Kind = "failure"
@@ -84,6 +84,8 @@ type Event struct {
 	Header       *Header       `json:"header,omitzero"`
 	Sample       *Sample       `json:"sample,omitzero"`
 	Usage        *Usage        `json:"usage,omitzero"`
+	// OriginUnixMs is as in Header, which a single host writes before it knows that time.
+	OriginUnixMs int64 `json:"origin_unix_ms,omitzero"`
 }
 
 // Identity names a broadcast as the API does.

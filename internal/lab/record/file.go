@@ -37,8 +37,12 @@ func listFiles(directory string, hostIndex int) ([]string, error) {
 }
 
 func findFiles(directory string) (map[string]string, error) {
+	root, err := filepath.EvalSymlinks(directory) // WalkDir does not follow a link, even as its root
+	if err != nil {
+		return nil, err
+	}
 	pathsByName := map[string]string{}
-	return pathsByName, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	return pathsByName, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"treecast/internal/lab/checker"
 	"treecast/internal/lab/scenario"
@@ -16,7 +17,9 @@ const maxFailureCount = 20
 
 // Merged is the checked record of a whole run.
 type Merged struct {
-	Report    *checker.Report
+	Report *checker.Report
+	// Origin is the end of the warm-up.
+	Origin    time.Time
 	timelines []timeline
 }
 
@@ -55,6 +58,9 @@ func Merge(plan *scenario.Plan, directory string, faults []OutsideFault) (*Merge
 	merged := &Merged{Report: target.BuildReport(measurements)}
 	for _, replay := range replayers {
 		merged.timelines = append(merged.timelines, replay.timeline)
+		if replay.usage != nil {
+			merged.Origin = time.UnixMilli(replay.originUnixMs)
+		}
 	}
 	merged.Report.Pools = merged.listPoolSamples()
 	return merged, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -65,21 +66,30 @@ func ParseOutsideFaults(document []byte) ([]OutsideFault, error) {
 	return decoded.Faults, nil
 }
 
-// listOutsideChanges returns the absences of one host's peers in time order.
+// listOutsideChanges returns the absences of one host's peers in time order. Faults of one kind
+// that overlap are one absence.
 func listOutsideChanges(faults []OutsideFault, hostIndex int) []Event {
+	faults = slices.DeleteFunc(slices.Clone(faults), func(fault OutsideFault) bool { return !slices.Contains(fault.Hosts, hostIndex) })
 	var changes []Event
 	for _, fault := range faults {
-		if !slices.Contains(fault.Hosts, hostIndex) {
-			continue
-		}
-		absence := absenceByOutsideKind[fault.Kind]
+		absence, end := absenceByOutsideKind[fault.Kind], fault.getEnd()
 		changes = append(changes, Event{Kind: KindBeginAbsence, At: fault.At.Duration(), Absence: absence})
-		if fault.Duration > 0 {
-			changes = append(changes, Event{Kind: KindEndAbsence, At: (fault.At + fault.Duration).Duration(), Absence: absence})
+		isContinued := slices.ContainsFunc(faults, func(other OutsideFault) bool {
+			return other.Kind == fault.Kind && other.At.Duration() <= end && end < other.getEnd()
+		})
+		if fault.Duration > 0 && !isContinued {
+			changes = append(changes, Event{Kind: KindEndAbsence, At: end, Absence: absence})
 		}
 	}
 	slices.SortStableFunc(changes, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return changes
+}
+
+func (fault OutsideFault) getEnd() time.Duration {
+	if fault.Duration == 0 {
+		return math.MaxInt64
+	}
+	return (fault.At + fault.Duration).Duration()
 }
 
 func hasPowerLoss(faults []OutsideFault, hostIndex int, at time.Duration) bool {

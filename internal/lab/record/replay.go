@@ -37,8 +37,9 @@ type replayer struct {
 	pendingReceipts map[int]Event
 	failures        []string
 	timeline        timeline
-	// usage is nil until the KindEnd event.
-	usage *Usage
+	// usage and originUnixMs are zero until the KindEnd event.
+	usage        *Usage
+	originUnixMs int64
 }
 
 func newReplayer(plan *scenario.Plan, target *checker.Checker, header Header, outsideChanges []Event) *replayer {
@@ -89,7 +90,7 @@ func (replay *replayer) applyEvent(event Event) error {
 		replay.timeline.getRow(event.At).sample = *event.Sample
 	case event.Kind == KindEnd && event.Usage != nil:
 		replay.applyOutsideChanges(event.At)
-		replay.usage = event.Usage
+		replay.usage, replay.originUnixMs = event.Usage, event.OriginUnixMs
 	default:
 		return replay.applyPeerEvent(event)
 	}

@@ -185,6 +185,13 @@ func (writer *Writer) IsDrained(now time.Duration) bool {
 	return writer.replayer.checker.IsDrained(now)
 }
 
+// FindDeadline is checker.Checker.FindDeadline for a record that holds all peers.
+func (writer *Writer) FindDeadline() time.Duration {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.replayer.checker.FindDeadline()
+}
+
 // Close syncs and closes the file. Later events are discarded.
 func (writer *Writer) Close() error {
 	writer.mutex.Lock()

@@ -34,7 +34,7 @@ const (
 type Options struct {
 	// Executable is the path of the treecast binary.
 	Executable string
-	// NewAdversaryCommand runs an adversarial peer. If it is nil, such peers run
+	// NewAdversaryCommand runs an adversarial peer or a corrupt directory. If it is nil, such peers run
 	// Executable, and the report lists adversary.behavior as not applied.
 	NewAdversaryCommand devnet.CommandFunc
 	// BeforeStart, if not nil, is called once Directory exists, before any node starts.
@@ -135,7 +135,8 @@ func (run *runner) addPeers(network *devnet.Network, host record.Host) {
 	}
 	newHonestCommand := devnet.NewNodeCommandFunc(run.options.Executable)
 	run.cluster = devnet.NewCluster(network, func(node devnet.Node) *exec.Cmd {
-		if plan.Peers[node.Index].IsAdversary && run.options.NewAdversaryCommand != nil {
+		planned := plan.Peers[node.Index]
+		if (planned.IsAdversary || planned.IsDirectory && plan.Adversary.HasCorruptDirectory) && run.options.NewAdversaryCommand != nil {
 			return run.options.NewAdversaryCommand(node)
 		}
 		return newHonestCommand(node)
@@ -196,7 +197,7 @@ func (run *runner) runLoad(parent context.Context) error {
 	run.tasks.Go(func() { run.sampleHost(ctx) })
 	run.tasks.Go(func() { run.reportProgress(ctx) })
 	// Two polls in a row rule out the instant between an answer and a chained submission.
-	for drainedPollCount := 0; drainedPollCount < 2 && run.now() <= run.plan.Deadline; {
+	for drainedPollCount := 0; drainedPollCount < 2 && !run.isPastDeadline(); {
 		if !run.sleepUntil(ctx, run.now()+heartbeatInterval) {
 			return fmt.Errorf("the run was interrupted: %w", context.Cause(parent))
 		}
@@ -208,8 +209,14 @@ func (run *runner) runLoad(parent context.Context) error {
 			drainedPollCount = 0
 		}
 	}
-	run.writer.Append(record.Event{Kind: record.KindEnd, At: run.now(), Usage: run.collectUsage()})
+	run.writer.Append(record.Event{Kind: record.KindEnd, At: run.now(), Usage: run.collectUsage(), OriginUnixMs: run.origin.Load().UnixMilli()})
 	return nil
+}
+
+// isPastDeadline extends the drain only on a single host, because several cannot agree on that.
+func (run *runner) isPastDeadline() bool {
+	return run.now() > run.plan.Deadline &&
+		(len(run.peers) < run.plan.PeerCount || run.unfinishedCount.Load() == 0 && run.now() > run.writer.FindDeadline())
 }
 
 // startRequiredTask runs task in a goroutine, and the drain waits for it.

@@ -84,6 +84,7 @@ func ListNotApplied(plan *scenario.Plan, options Options) []string {
 		{"clock.spread_ms", plan.Clock.Spread > 0},
 		{"clock.far_off_share", plan.Clock.FarOffShare > 0},
 		{"adversary.behavior", plan.Adversary.Share > 0 && options.NewAdversaryCommand == nil},
+		{"adversary.corrupt_directory", plan.Adversary.HasCorruptDirectory && options.NewAdversaryCommand == nil},
 		{"fault clock_step", hasFault(scenario.FaultClockStep)},
 		{"fault suspend", hasFault(scenario.FaultSuspend)},
 		{"fault full_disk", hasFault(scenario.FaultFullDisk)},

@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"net/netip"
+	"os/exec"
+	"path/filepath"
 	"runtime"
 	"testing"
 
+	"treecast/internal/host/devnet"
+	"treecast/internal/lab/record"
 	"treecast/internal/lab/scenario"
+	"treecast/internal/testutil/scenariotest"
 )
 
 func TestHostsGenerateOneRosterAndOnlyTheirOwnNodes(t *testing.T) {
@@ -50,6 +55,28 @@ func TestHostsGenerateOneRosterAndOnlyTheirOwnNodes(t *testing.T) {
 		}
 		if localCount != expectedCount || !bytes.Equal(network.Roster.Bytes(), firstRoster) {
 			t.Errorf("host %d has %d nodes; expected %d, and the roster of host 0", hostIndex, localCount, expectedCount)
+		}
+	}
+}
+
+func TestCorruptDirectoryRunsTheAdversaryCommand(t *testing.T) {
+	plan := scenariotest.ParsePlan(t, "peers = 8\nadversary = {corrupt_directory = true}\nphase = [{duration_s = 1}]")
+	missingProgram, isWrapped := filepath.Join(t.TempDir(), "missing"), map[int]bool{}
+	options := Options{Executable: missingProgram, Directory: t.TempDir(), RecordDirectory: t.TempDir()}
+	options.NewAdversaryCommand = func(node devnet.Node) *exec.Cmd {
+		isWrapped[node.Index] = true
+		return devnet.NewNodeCommandFunc(missingProgram)(node)
+	}
+	network, err := generateNetwork(plan, options, record.Host{Count: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(network.Close)
+	run := &runner{plan: plan, options: options, writer: &record.Writer{}}
+	run.addPeers(network, record.Host{Count: 1})
+	for index, planned := range plan.Peers {
+		if err := run.cluster.StartNode(index); err == nil || isWrapped[index] != planned.IsDirectory {
+			t.Errorf("node %d used the adversary's command: %t (error: %v); expected %t", index, isWrapped[index], err, planned.IsDirectory)
 		}
 	}
 }

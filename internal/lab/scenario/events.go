@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -39,6 +40,8 @@ type timeline struct {
 	offline []roster.Index
 	// hostLostUntil keeps churn from starting a peer on a lost host.
 	hostLostUntil map[roster.Domain]time.Duration
+	// stoppedUntil holds, by peer, the end of the latest fault that has stopped it.
+	stoppedUntil []time.Duration
 }
 
 // expandEvents fills plan.Events. Churn ends with the workload at loadDuration.
@@ -46,7 +49,7 @@ func (plan *Plan) expandEvents(loadDuration time.Duration) availability {
 	line := timeline{
 		plan: plan, random: rand.New(plan.newSource("events", 0)), outages: make(availability, plan.PeerCount),
 		offline:       plan.selectPeers(func(peer roster.Index) bool { return plan.Peers[peer].IsInitiallyOffline }),
-		hostLostUntil: map[roster.Domain]time.Duration{},
+		hostLostUntil: map[roster.Domain]time.Duration{}, stoppedUntil: make([]time.Duration, plan.PeerCount),
 	}
 	for _, peer := range line.offline {
 		line.outages[peer] = []outage{{-forever, forever}}
@@ -122,9 +125,11 @@ func (line *timeline) addFault(fault Fault) {
 	}
 	peers := line.selectAffectedPeers(fault, undo.At)
 	begin.Peers, undo.Peers = peers, peers
+	line.recordShortfall(fault, len(peers))
 	if begin.Kind == EventCrash || begin.Kind == EventPause || begin.Kind == EventSuspend {
 		for _, peer := range peers {
 			line.outages[peer] = append(line.outages[peer], outage{begin.At, undo.At})
+			line.stoppedUntil[peer] = undo.At
 		}
 	}
 	if fault.Kind == FaultStaleRoster {
@@ -137,6 +142,26 @@ func (line *timeline) addFault(fault Fault) {
 	line.plan.Events = append(line.plan.Events, begin)
 	if undo.At != forever {
 		line.plan.Events = append(line.plan.Events, undo)
+	}
+}
+
+// recordShortfall adds fault to Plan.NotApplied if it has selected nobody, or has left out peers
+// that another fault has stopped for a while.
+func (line *timeline) recordShortfall(fault Fault, selectedCount int) {
+	plan, at := line.plan, fault.At.Duration()
+	missedCount := len(plan.selectPeers(func(peer roster.Index) bool {
+		isTarget := (fault.Kind != FaultDirectoryLoss || plan.Peers[peer].IsDirectory) &&
+			(fault.Kind != FaultHostLoss || at < line.hostLostUntil[plan.Peers[peer].Host])
+		return isTarget && at < line.stoppedUntil[peer] && line.stoppedUntil[peer] != forever
+	}))
+	if fault.Share > 0 {
+		missedCount = min(missedCount, plan.countShare(fault.Share)-selectedCount)
+	}
+	switch name := fmt.Sprintf("fault %s at %v s", fault.Kind, fault.At); {
+	case selectedCount == 0:
+		plan.NotApplied = append(plan.NotApplied, name)
+	case missedCount > 0:
+		plan.NotApplied = append(plan.NotApplied, fmt.Sprintf("%s for %d stopped peers", name, missedCount))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -51,7 +52,9 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 	if err := scenario.Parameters.Override(func() error { return tomlfile.Decode(document, scenario) }); err != nil {
 		return nil, err
 	}
-	scenario.fillListDefaults()
+	if err := scenario.fillListDefaults(document); err != nil {
+		return nil, err
+	}
 	if err := scenario.validate(findKeyLines(document)); err != nil {
 		return nil, err
 	}
@@ -63,10 +66,7 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 		scenario.Seed = *overrides.Seed
 	}
 	if overrides.Fanout != nil {
-		_ = scenario.Parameters.Override(func() error {
-			scenario.Parameters.Fanout = overrides.Fanout
-			return nil
-		})
+		scenario.overrideFanout(overrides.Fanout, firstPass.Parameters)
 	}
 	if scenario.CipherSuite == CipherSuiteAuto {
 		scenario.CipherSuite = CipherSuiteFast
@@ -75,6 +75,13 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 		}
 	}
 	return scenario, scenario.Parameters.Validate()
+}
+
+// overrideFanout keeps the merge_layer and thinning_layer of explicit, which has only the file's keys.
+func (scenario *Scenario) overrideFanout(fanout shape.Fanout, explicit roster.Parameters) {
+	if parameters := &scenario.Parameters; !slices.Equal(parameters.Fanout, fanout) {
+		parameters.Fanout, parameters.MergeLayer, parameters.ThinningLayer = fanout, explicit.MergeLayer, explicit.ThinningLayer
+	}
 }
 
 func newDefaultScenario(peerCount int) *Scenario {
@@ -87,23 +94,39 @@ func newDefaultScenario(peerCount int) *Scenario {
 	}
 }
 
-// fillListDefaults sets the defaults of list entries, which do not exist before decoding.
-func (scenario *Scenario) fillListDefaults() {
-	for index := range scenario.Phases {
+// fillListDefaults sets the defaults of list entries, which do not exist before decoding. Zero is
+// a value like any other, so it looks for the keys in document, which has been decoded before.
+func (scenario *Scenario) fillListDefaults(document []byte) error {
+	var entries struct{ Phase, Fault []map[string]any }
+	if err := toml.Unmarshal(document, &entries); err != nil {
+		return err
+	}
+	for index, entry := range entries.Phase {
 		phase := &scenario.Phases[index]
-		phase.PayloadSize = cmp.Or(phase.PayloadSize, Range{message.MaxPayloadSize, message.MaxPayloadSize})
-		phase.BurstWindow = cmp.Or(phase.BurstWindow, min(1, phase.Duration))
-		phase.ChannelLength = cmp.Or(phase.ChannelLength, int(scenario.Parameters.MaxChannelLength))
+		setDefault(entry, "payload_size", &phase.PayloadSize, Range{message.MaxPayloadSize, message.MaxPayloadSize})
+		setDefault(entry, "burst_window_s", &phase.BurstWindow, min(1, phase.Duration))
+		setDefault(entry, "channel_length", &phase.ChannelLength, int(scenario.Parameters.MaxChannelLength))
 	}
-	for index := range scenario.Faults {
+	for index, entry := range entries.Fault {
 		fault := &scenario.Faults[index]
-		fault.Until = cmp.Or(fault.Until, maxSeconds)
-		fault.When = cmp.Or(fault.When, KillWhenAccepted)
-		fault.HostCount = cmp.Or(fault.HostCount, 1)
-		fault.Disk = cmp.Or(fault.Disk, DiskKept)
-		fault.Rollback = cmp.Or(fault.Rollback, 5)
-		fault.Direction = cmp.Or(fault.Direction, DirectionBoth)
+		setDefault(entry, "until_s", &fault.Until, maxSeconds)
+		setDefault(entry, "when", &fault.When, KillWhenAccepted)
+		setDefault(entry, "hosts", &fault.HostCount, 1)
+		setDefault(entry, "disk", &fault.Disk, DiskKept)
+		setDefault(entry, "rollback_s", &fault.Rollback, 5)
+		setDefault(entry, "direction", &fault.Direction, DirectionBoth)
 	}
+	return nil
+}
+
+// setDefault sets variable unless entry has key, in any letter case.
+func setDefault[Value any](entry map[string]any, key string, variable *Value, value Value) {
+	for written := range entry {
+		if strings.EqualFold(written, key) {
+			return
+		}
+	}
+	*variable = value
 }
 
 // scaleTo changes the peer count. A host keeps its share of the network.

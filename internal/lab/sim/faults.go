@@ -60,17 +60,23 @@ func (peer *peer) applyPlannedEvent(number int32) {
 		peer.reportWallClockStep()
 	case scenario.EventFillDisk:
 		peer.disk.isFull = true
+		peer.fullDiskCount++
 		peer.recorder.BeginAbsence(peer.now, checker.AbsenceDiskFull)
 	case scenario.EventFreeDisk:
-		peer.disk.isFull = false
-		peer.recorder.EndAbsence(peer.now, checker.AbsenceDiskFull)
+		if peer.fullDiskCount--; peer.fullDiskCount == 0 {
+			peer.disk.isFull = false
+			peer.recorder.EndAbsence(peer.now, checker.AbsenceDiskFull)
+		}
 	case scenario.EventFailReads:
+		peer.readErrorCount++
 		// Half of the disks fail every read.
 		peer.setReadErrorProbability(min(2*peer.sampleUniform(), 1))
 		peer.recorder.BeginAbsence(peer.now, checker.AbsenceReadErrors)
 	case scenario.EventRepairReads:
-		peer.setReadErrorProbability(0)
-		peer.recorder.EndAbsence(peer.now, checker.AbsenceReadErrors)
+		if peer.readErrorCount--; peer.readErrorCount == 0 {
+			peer.setReadErrorProbability(0)
+			peer.recorder.EndAbsence(peer.now, checker.AbsenceReadErrors)
+		}
 	case scenario.EventIssueRoster:
 		peer.receiveIssuedRoster(number)
 	case scenario.EventStaleRoster:

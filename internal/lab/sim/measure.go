@@ -25,15 +25,6 @@ func (traffic *Traffic) add(other Traffic) {
 	traffic.FrameCount += other.FrameCount
 }
 
-// emission counts the first-layer cells that one process sends per round, less one
-// if the directory has ordered a path probe for that round.
-type emission struct {
-	orderedRound            uint64
-	round                   uint64
-	startCount              int32
-	cellCount, maxCellCount int
-}
-
 func (peer *peer) isMeasuring() bool {
 	return peer.now >= peer.simulation.plan.MeasureFrom && peer.now < peer.simulation.plan.MeasureUntil
 }
@@ -48,18 +39,9 @@ func (peer *peer) countPacket(packet wire.Packet) {
 	if peer.isMeasuring() {
 		peer.traffic.PacketCount++
 	}
-	if packet.Cell == nil || packet.Cell.Layer != 1 {
-		return
+	if packet.Cell != nil && packet.Cell.Layer == 1 {
+		peer.countRootCell(packet.Cell)
 	}
-	emitted := &peer.emission
-	if emitted.round != packet.Cell.Round || emitted.startCount != peer.startCount {
-		emitted.round, emitted.startCount, emitted.cellCount = packet.Cell.Round, peer.startCount, 0
-		if emitted.orderedRound == emitted.round {
-			emitted.cellCount--
-		}
-	}
-	emitted.cellCount++
-	emitted.maxCellCount = max(emitted.maxCellCount, emitted.cellCount)
 }
 
 // addCounters adds the counters of the peer's process, if it has one, to total.
@@ -99,10 +81,9 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 		result.Traffic.add(honest.traffic)
 		addCounterSet(&result.Counters, honest.pastCounters)
 		honest.addCounters(&result.Counters)
-		copyCount := divideUp(honest.emission.maxCellCount, int(plan.Parameters.TreesPerRound))
-		measurements.MaxSenderCopies = max(measurements.MaxSenderCopies, copyCount)
 		measurements.Failures = append(measurements.Failures, honest.application.failures...)
 	}
+	measurements.MaxSenderCopies, measurements.MaxMergedCopies = simulation.countCopies()
 	for _, size := range result.Traffic.IngressBytes {
 		measurements.IngressBytes += size
 	}

@@ -104,6 +104,9 @@ func (peer *peer) receivePacket(arrival *event) {
 	if arrival.packet.Cell != nil && arrival.kind == eventDatagrams && peer.isMeasuring() {
 		peer.receivedCellCount++
 	}
+	if arrival.packet.Cell != nil && arrival.kind == eventDatagrams {
+		peer.countMergedCopy(arrival.from, arrival.packet.Cell)
+	}
 	if order := arrival.packet.PathOrder; order != nil {
 		peer.emission.orderedRound = order.Round
 	}

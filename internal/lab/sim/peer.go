@@ -60,6 +60,7 @@ type peer struct {
 	traffic           Traffic
 	receivedCellCount uint64
 	emission          emission
+	merges            mergeCounter
 
 	disk        disk
 	application application
@@ -80,8 +81,8 @@ type peer struct {
 	// pastCounters sums the counters of the processes that have ended.
 	pastCounters counter.Set
 	download     download
-	// staleRosterCount is the number of stale_roster faults that apply to the peer.
-	staleRosterCount int
+	// These count the stale_roster, full_disk and read_error faults that apply to the peer.
+	staleRosterCount, fullDiskCount, readErrorCount int
 }
 
 func (peer *peer) getLocalTime() clock.Local { return peer.localEpoch.Add(peer.now) }

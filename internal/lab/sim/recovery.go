@@ -37,24 +37,35 @@ func (simulation *simulation) listUnrecovered() []string {
 // maxDeferral is the longest time for which a node may announce that it defers a broadcast.
 const maxDeferral = time.Hour
 
-// findRecoveryDeadline gives a scenario with require_recovery its whole drain limit after what
-// the plan cannot time: a kill that an answer triggers, and a deferral, which is deliberate.
-func (simulation *simulation) findRecoveryDeadline(now time.Duration) time.Duration {
-	plan := simulation.plan
-	deadline, drainLimit := plan.Deadline, plan.DrainLimit.Duration()
-	if !plan.RequiresRecovery {
-		return deadline
-	}
+// findLastRestart returns the end of the latest kill of a sender, which the plan cannot time.
+func (simulation *simulation) findLastRestart() (at time.Duration) {
 	for index := range simulation.peers {
-		deadline = max(deadline, simulation.peers[index].killEndsAt+drainLimit)
+		at = max(at, simulation.peers[index].killEndsAt)
 	}
+	return at
+}
+
+// findDeadline starts the drain limit again after a chained submission and a sender's restart, and
+// with require_recovery after a deferral, which is deliberate.
+func (simulation *simulation) findDeadline(now time.Duration) time.Duration {
+	drainLimit := simulation.plan.DrainLimit.Duration()
+	deadline := max(simulation.checker.FindDeadline(), simulation.findLastRestart()+drainLimit)
+	if simulation.plan.RequiresRecovery && simulation.recordDeferrals(now) {
+		return min(max(deadline, now+drainLimit), deadline+maxDeferral)
+	}
+	return deadline
+}
+
+// recordDeferrals reports whether any node defers a broadcast.
+func (simulation *simulation) recordDeferrals(now time.Duration) (hasDeferral bool) {
 	isDeferral := func(warning node.Warning) bool { return warning.Code == "broadcast_deferred" }
 	for index := range simulation.peers {
 		checked := &simulation.peers[index]
 		if checked.isRunning() && len(checked.application.open) > 0 &&
 			slices.ContainsFunc(checked.core.GetStatus(checked.getLocalTime()).Warnings, isDeferral) {
-			return min(max(deadline, now+drainLimit), deadline+maxDeferral)
+			checked.recorder.RecordDeferral(now)
+			hasDeferral = true
 		}
 	}
-	return deadline
+	return hasDeferral
 }

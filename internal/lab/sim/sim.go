@@ -66,7 +66,7 @@ type simulation struct {
 	engine *engine
 }
 
-// Run simulates plan until the network has drained or plan.Deadline has passed.
+// Run simulates plan until the network has drained or the drain limit has passed.
 // A broken promise is a violation in the report, not an error.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, error) {
 	wallStart := time.Now()
@@ -90,11 +90,11 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 			measurements.RelayLoads = simulation.collectRelayLoads()
 		}
 		simulation.printProgress(&lastProgress, now)
-		if now > nextDrainCheck {
-			if len(simulation.listUnrecovered()) == 0 && simulation.checker.IsDrained(now) {
+		if now > nextDrainCheck || now >= deadline {
+			if len(simulation.listUnrecovered()) == 0 && now > simulation.findLastRestart() && simulation.checker.IsDrained(now) {
 				break
 			}
-			deadline = max(deadline, simulation.findRecoveryDeadline(now))
+			deadline = max(deadline, simulation.findDeadline(now))
 			nextDrainCheck += drainCheckInterval
 		}
 	}

@@ -27,7 +27,7 @@ type Controller struct {
 	// A sender writes a burst a whole tree before any leaf reads it, so the result
 	// does not depend on the order in which peers run.
 	mutex sync.Mutex
-	// bursts holds each burst's latest round.
+	// bursts holds the round of each burst's latest leaf cells.
 	bursts map[message.ID][]uint64
 }
 
@@ -45,7 +45,8 @@ func New(plan *scenario.Plan) (*Controller, error) {
 
 // WrapCore takes a node.Node that has had no event, and returns the core to run.
 func (controller *Controller) WrapCore(core node.Core, config node.Config) node.Core {
-	if !controller.plan.Peers[config.Self].IsAdversary {
+	// No estimator subtracts the colluders' own cover windows.
+	if !controller.plan.Peers[config.Self].IsAdversary || controller.plan.Control.Weakness == noCoverWindowsName {
 		// A new node is due at once, so its next tick is the present.
 		base := newSender(controller, config, core.NextTick())
 		if core = base; controller.newWeakness != nil {
@@ -65,14 +66,15 @@ func (controller *Controller) CountBursts(id message.ID) int {
 	return len(controller.bursts[id])
 }
 
-// recordAttempt relies on the attempts of one burst being in consecutive rounds.
-func (controller *Controller) recordAttempt(id message.ID, round uint64) {
+// recordTree takes a tree that carries a message. The copies of a window share leafRound, and the
+// other trees of a burst follow each other without a tree of their sender between them.
+func (controller *Controller) recordTree(id message.ID, leafRound uint64, wasInPreviousTree bool) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	if bursts := controller.bursts[id]; len(bursts) > 0 && round <= bursts[len(bursts)-1]+1 {
-		bursts[len(bursts)-1] = round
+	if bursts := controller.bursts[id]; len(bursts) > 0 && (wasInPreviousTree || leafRound == bursts[len(bursts)-1]) {
+		bursts[len(bursts)-1] = leafRound
 	} else {
-		controller.bursts[id] = append(bursts, round)
+		controller.bursts[id] = append(bursts, leafRound)
 	}
 }
 
@@ -94,23 +96,21 @@ type failingLeaf struct {
 
 func (leaf *failingLeaf) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
 	if cell := packet.Cell; cell != nil && int(cell.Layer) == leaf.roster.Parameters.Fanout.LayerCount() {
-		if content := readContent(leaf.codec, leaf.roster, cell); content != nil && leaf.controller.isForcedToFail(content.ID(), cell.Round) {
+		peeled, _ := leaf.codec.Peel(cell) // an invalid cell has no content
+		isForcedToFail := func(id message.ID) bool { return leaf.controller.isForcedToFail(id, cell.Round) }
+		if slices.ContainsFunc(listContentIDs(leaf.roster, peeled), isForcedToFail) {
 			return
 		}
 	}
 	leaf.Core.HandlePacket(now, from, packet)
 }
 
-// readContent peels cell down to a leaf. It returns nil for cover, and if codec
-// cannot open some header.
-func readContent(codec *onion.Codec, members *roster.Roster, cell *wire.Cell) *message.Message {
-	peeled, err := codec.Peel(cell)
-	if err != nil {
-		return nil
+// listContentIDs returns the messages of a leaf's cell.
+func listContentIDs(members *roster.Roster, peeled onion.Peeled) (ids []message.ID) {
+	for _, encoded := range append([][]byte{peeled.Content}, peeled.Successors...) {
+		if content, err := message.ParseTrusted(members.NetworkID(), encoded); err == nil { // cover does not parse
+			ids = append(ids, content.ID())
+		}
 	}
-	if len(peeled.Children) > 0 {
-		return readContent(codec, members, peeled.Children[0].Packet.Cell)
-	}
-	content, _ := message.ParseTrusted(members.NetworkID(), peeled.Content) // cover does not parse
-	return content
+	return ids
 }

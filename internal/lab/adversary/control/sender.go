@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -27,20 +29,35 @@ type sender struct {
 	pending []outbox.Record
 	// attemptCells lists the cells of the latest actions that carry a message.
 	attemptCells []*wire.Cell
+	// round is the latest one with trees. roundIDs are their messages, and previousIDs those of the trees before them.
+	round                 uint64
+	roundIDs, previousIDs []message.ID
+	// sharedCells holds the cells for the merge layer that later copies may still wrap.
+	sharedCells map[onion.HeaderID]release
+}
+
+// release is what the leaves of a tree receive.
+type release struct {
+	round uint64
+	ids   []message.ID
 }
 
 func newSender(controller *Controller, config node.Config, now clock.Local) *sender {
-	created := &sender{controller: controller, config: config, tap: &tap{HeaderCipher: config.HeaderCipher}}
-	created.codec = onion.NewCodec(config.Roster, tapReader{created.tap})
-	config.HeaderCipher = created.tap
+	created := &sender{controller: controller, config: config, tap: &tap{}, sharedCells: map[onion.HeaderID]release{}}
+	created.codec = onion.NewCodec(config.Roster, tapReader{config.HeaderCipher, created.tap})
+	config.HeaderCipher = tapWriter{config.HeaderCipher, created.tap}
 	created.Core = node.New(config, now)
 	created.readOutbox(config.Outbox)
 	return created
 }
 
+func (s *sender) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
+	return s.Core.HandleRoster(now, next, tapWriter{headerCipher, s.tap})
+}
+
 func (s *sender) readOutbox(snapshot outbox.Snapshot) {
 	s.pending = slices.DeleteFunc(slices.Clone(snapshot.Records), func(record outbox.Record) bool { return record.Message == nil })
-	if len(s.pending) == 0 {
+	if len(s.pending) == 0 && !s.tap.isPermanent {
 		s.tap.plaintexts, s.tap.olderPlaintexts = nil, nil
 	} else if s.tap.plaintexts == nil {
 		s.tap.plaintexts = map[onion.HeaderID][]byte{}
@@ -56,12 +73,8 @@ func (s *sender) TakeActions() node.Actions {
 	s.attemptCells = s.attemptCells[:0]
 	s.tap.isRoundSealed = len(s.tap.plaintexts) > 0
 	for _, outgoing := range actions.Packets {
-		if len(s.pending) == 0 || !isFirstHop(outgoing) {
-			continue
-		}
-		if content := readContent(s.codec, s.config.Roster, outgoing.Packet.Cell); content != nil {
-			s.controller.recordAttempt(content.ID(), outgoing.Packet.Cell.Round)
-			s.attemptCells = append(s.attemptCells, outgoing.Packet.Cell)
+		if isFirstHop(outgoing) {
+			s.recordRoot(outgoing.Packet.Cell)
 		}
 	}
 	if actions.OutboxWrite != nil {
@@ -70,16 +83,56 @@ func (s *sender) TakeActions() node.Actions {
 	return actions
 }
 
+func (s *sender) recordRoot(cell *wire.Cell) {
+	if cell.Round != s.round {
+		s.round, s.roundIDs, s.previousIDs = cell.Round, nil, s.roundIDs
+		maps.DeleteFunc(s.sharedCells, func(_ onion.HeaderID, shared release) bool { return shared.round < cell.Round })
+	}
+	if len(s.pending) == 0 {
+		return
+	}
+	found := s.readRelease(cell)
+	for _, id := range found.ids {
+		s.controller.recordTree(id, found.round, slices.Contains(s.previousIDs, id))
+	}
+	if s.roundIDs = append(s.roundIDs, found.ids...); len(found.ids) > 0 {
+		s.attemptCells = append(s.attemptCells, cell)
+	}
+}
+
+// readRelease peels one of the node's own cells down to a leaf, or to where its cover ends.
+func (s *sender) readRelease(cell *wire.Cell) release {
+	if shared, isShared := s.sharedCells[onion.HeaderID(cell.Header)]; isShared {
+		return shared
+	}
+	peeled, _ := s.codec.Peel(cell) // a header that tap lacks belongs to cover
+	if len(peeled.Children) == 0 {
+		return release{cell.Round, listContentIDs(s.config.Roster, peeled)}
+	}
+	found := s.readRelease(peeled.Children[0].Packet.Cell)
+	if uint32(cell.Layer) == s.config.Roster.Parameters.MergeLayer {
+		s.sharedCells[onion.HeaderID(cell.Header)] = found
+	}
+	return found
+}
+
 // tap remembers the plaintexts of the headers that a node seals while it has
 // pending broadcasts, for the latest two rounds.
 type tap struct {
-	onion.HeaderCipher
+	// isPermanent: it does so without pending broadcasts too.
+	isPermanent                 bool
 	plaintexts, olderPlaintexts map[onion.HeaderID][]byte // nil while nothing is pending
 	// isRoundSealed: the next header belongs to a later round than plaintexts.
 	isRoundSealed bool
 }
 
-func (t *tap) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+// tapWriter passes the headers that it seals to its tap.
+type tapWriter struct {
+	onion.HeaderCipher
+	*tap
+}
+
+func (t tapWriter) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	sealed, err := t.HeaderCipher.Seal(random, recipient, associatedData, plaintext)
 	if err == nil && t.plaintexts != nil {
 		if t.isRoundSealed {
@@ -90,8 +143,8 @@ func (t *tap) Seal(random io.Reader, recipient roster.Index, associatedData, pla
 	return sealed, err
 }
 
-// tapReader opens the headers that its tap has sealed.
-type tapReader struct{ *tap }
+// tapReader opens the headers that its tap has seen.
+type tapReader tapWriter
 
 func (reader tapReader) Open(_, sealed []byte) ([]byte, error) {
 	plaintext, exists := reader.plaintexts[onion.HeaderID(sealed)]

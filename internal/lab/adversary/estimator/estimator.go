@@ -67,6 +67,8 @@ var definitions = []definition{
 	{name: "cover_ends", evidence: []evidenceKind{evidenceCoverEnds}},
 	{name: "missed_tick", evidence: slices.Concat(timerEvidence, countingEvidence)},
 	{name: "frequent_timer", evidence: slices.Concat(timerEvidence, countingEvidence), usesFrequency: true},
+	{name: "delayed_copies", evidence: []evidenceKind{evidenceDelayedCopies}},
+	{name: "chained_windows", evidence: append([]evidenceKind{evidenceDelayedCopies, evidenceChainedFailures}, countingEvidence...)},
 }
 
 // Result holds one estimator's guesses.
@@ -104,6 +106,8 @@ type analysis struct {
 	postponement
 	windowModel
 	downtime
+	// delayedRounds is indexed by the round of the release.
+	delayedRounds map[uint64]*delayedRound
 }
 
 // Inspector receives an estimator's scores, by peer, after the last message of a channel, and
@@ -124,6 +128,7 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 		timer: view.measureTimer(broadcasts, dropsByRound), downtime: view.measureDowntime(),
 	}
 	a.fitWindowModel(summaries)
+	a.traceDelayedCopies(broadcasts)
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {

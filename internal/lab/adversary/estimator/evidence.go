@@ -52,33 +52,37 @@ const (
 	evidenceFailedWindows
 	evidenceMissedTicks
 	evidenceStrongTraces
+	evidenceDelayedCopies
+	evidenceChainedFailures
 	evidenceKindCount
 )
 
 // evidenceSources holds the function that adds each kind's scores for one broadcast.
 var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
-	evidenceFirstAnnouncer: (*analysis).addFirstAnnouncer,
-	evidencePath:           (*analysis).addPaths,
-	evidenceSharedLayer:    (*analysis).addSharedLayers,
-	evidenceFirstAttempt:   (*analysis).addFirstAttempt,
-	evidenceAllAttempts:    (*analysis).addAllAttempts,
-	evidenceDrops:          (*analysis).addDrops,
-	evidenceUptime:         (*analysis).addUptime,
-	evidenceRetryDeadline:  (*analysis).addRetryDeadline,
-	evidenceLastAttempt:    (*analysis).addLastAttempt,
-	evidenceContinuation:   (*analysis).addContinuation,
-	evidenceCrash:          (*analysis).addCrashes,
-	evidenceRequests:       (*analysis).addRequests,
-	evidenceSplits:         (*analysis).addSplits,
-	evidenceMissedAttempts: (*analysis).addMissedAttempts,
-	evidencePostponements:  (*analysis).addPostponements,
-	evidenceCopyCounts:     (*analysis).addCopyCounts,
-	evidenceSignedHour:     (*analysis).addSignedHour,
-	evidenceWindows:        (*analysis).addWindows,
-	evidenceCoverEnds:      (*analysis).addCoverEnds,
-	evidenceFailedWindows:  (*analysis).addFailedWindows,
-	evidenceMissedTicks:    (*analysis).addMissedTicks,
-	evidenceStrongTraces:   (*analysis).addStrongTraces,
+	evidenceFirstAnnouncer:  (*analysis).addFirstAnnouncer,
+	evidencePath:            (*analysis).addPaths,
+	evidenceSharedLayer:     (*analysis).addSharedLayers,
+	evidenceFirstAttempt:    (*analysis).addFirstAttempt,
+	evidenceAllAttempts:     (*analysis).addAllAttempts,
+	evidenceDrops:           (*analysis).addDrops,
+	evidenceUptime:          (*analysis).addUptime,
+	evidenceRetryDeadline:   (*analysis).addRetryDeadline,
+	evidenceLastAttempt:     (*analysis).addLastAttempt,
+	evidenceContinuation:    (*analysis).addContinuation,
+	evidenceCrash:           (*analysis).addCrashes,
+	evidenceRequests:        (*analysis).addRequests,
+	evidenceSplits:          (*analysis).addSplits,
+	evidenceMissedAttempts:  (*analysis).addMissedAttempts,
+	evidencePostponements:   (*analysis).addPostponements,
+	evidenceCopyCounts:      (*analysis).addCopyCounts,
+	evidenceSignedHour:      (*analysis).addSignedHour,
+	evidenceWindows:         (*analysis).addWindows,
+	evidenceCoverEnds:       (*analysis).addCoverEnds,
+	evidenceFailedWindows:   (*analysis).addFailedWindows,
+	evidenceMissedTicks:     (*analysis).addMissedTicks,
+	evidenceStrongTraces:    (*analysis).addStrongTraces,
+	evidenceDelayedCopies:   (*analysis).addDelayedCopies,
+	evidenceChainedFailures: (*analysis).addChainedFailures,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

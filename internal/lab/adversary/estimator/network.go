@@ -60,7 +60,7 @@ type pools struct {
 
 func (view *network) listPools(round uint64) pools {
 	listed := pools{leaves: observation.NewPeerSet(view.peerCount)}
-	layers := observation.ListPools(schedule.New(view.Roster), view.Roster, round)
+	layers := view.ListPools(round)
 	listed.parentGroups = view.listParentGroups(round, layers)
 	for index, members := range layers {
 		listed.colluderCounts[index+1] = countMatches(members, view.Colluders.Contains)

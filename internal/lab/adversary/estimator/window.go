@@ -78,7 +78,7 @@ func (view *network) mayBeWindow(sent *broadcast, traced attempt) bool {
 // computeCountProbability returns the probability that count copies of a window arrive.
 func (view *network) computeCountProbability(count int, survival float64) (probability float64) {
 	parameters := view.Roster.Parameters
-	minCount, maxCount := int(parameters.MinCopyCount), parameters.GetMaxCopyCount()
+	minCount, maxCount := parameters.GetMinCopyCount(), parameters.GetMaxCopyCount()
 	for sentCount := max(minCount, count); sentCount <= maxCount; sentCount++ {
 		probability += computeBinomial(sentCount, count, survival) / float64(maxCount-minCount+1)
 	}

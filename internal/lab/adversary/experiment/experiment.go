@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -94,23 +93,6 @@ func recordObservations(ctx context.Context, plan *scenario.Plan, options sim.Op
 	}
 	result.Report.Pools = pools
 	return result, collector, nil
-}
-
-// AnalyzeFiles merges the observation files of a real run, and adds the named
-// shares to its report.
-func AnalyzeFiles(plan *scenario.Plan, report *checker.Report, directory fs.FS) (*Outcome, error) {
-	collector := observation.NewCollector(adversary.NewConfig(plan).IsColluder)
-	if err := collector.MergeStreams(directory); err != nil {
-		return nil, err
-	}
-	// A real node does not reveal its bursts, so every broadcast that is slow enough counts as retried.
-	burstCounts := map[message.ID]int{}
-	for _, accepted := range report.AcceptedBroadcasts {
-		if accepted.MayBeRetried {
-			burstCounts[accepted.ID] = 2
-		}
-	}
-	return analyze(plan, report, collector, func(id message.ID) int { return burstCounts[id] }), nil
 }
 
 func analyze(plan *scenario.Plan, report *checker.Report, collector *observation.Collector, countBursts func(message.ID) int) *Outcome {

@@ -3,13 +3,18 @@ package experiment
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"testing/fstest"
 
 	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
 	"treecast/internal/lab/adversary"
 	"treecast/internal/lab/adversary/observation"
+	"treecast/internal/lab/checker"
 	"treecast/internal/lab/scenario"
 	"treecast/internal/lab/sim"
 )
@@ -39,7 +44,9 @@ func TestSampledStreamsCatchWeakNetwork(t *testing.T) {
 	for index := range streams {
 		files[fmt.Sprintf("colluder-%d.gob", index)] = &fstest.MapFile{Data: streams[index].Bytes()}
 	}
-	sampled, err := AnalyzeFiles(plan, result.Report, files)
+	origin := clock.Local(-sim.GetScenarioTime(plan.Peers[0], 0))
+	checkIncompleteStreams(t, plan, *result.Report, files, origin)
+	sampled, err := AnalyzeFiles(plan, result.Report, files, origin)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,6 +67,26 @@ func TestSampledStreamsCatchWeakNetwork(t *testing.T) {
 	for _, seen := range sampled.Log.Messages {
 		if !reflect.DeepEqual(seen, messagesByID[seen.ID]) {
 			t.Fatalf("the streams hold %+v; expected %+v", seen, messagesByID[seen.ID])
+		}
+	}
+}
+
+// checkIncompleteStreams keeps all, half or none of the last colluder's stream.
+func checkIncompleteStreams(t *testing.T, plan *scenario.Plan, report checker.Report, files fstest.MapFS, origin clock.Local) {
+	t.Helper()
+	name := fmt.Sprintf("colluder-%d.gob", report.ColluderUptimes[len(report.ColluderUptimes)-1].Peer)
+	stream := files[name].Data
+	for _, size := range []int{len(stream), len(stream) / 2, 0} {
+		shortened := maps.Clone(files)
+		shortened[name], report.NotChecked = &fstest.MapFile{Data: stream[:size]}, nil
+		if _, err := AnalyzeFiles(plan, &report, shortened, origin); err != nil {
+			t.Fatal(err)
+		}
+		isListed := slices.ContainsFunc(report.NotChecked, func(omitted checker.Omission) bool {
+			return strings.Contains(omitted.Message, "missing or ends early")
+		})
+		if isListed != (size < len(stream)) {
+			t.Errorf("with %d of %d bytes of %s, not_checked is %v", size, len(stream), name, report.NotChecked)
 		}
 	}
 }

@@ -15,6 +15,7 @@ func TestWindowControls(t *testing.T) {
 		{"short-stem", "channel_intersection", "window_drops"},
 		{"early-thinning", "cover_ends", "combined"},
 		{"missed-ticks", "missed_tick", "late_copies"},
+		{"no-cover-windows", "delayed_copies", "combined"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -37,6 +38,7 @@ func TestCovertMethodsCauseRetries(t *testing.T) {
 			edited.Adversary.Behavior, edited.Adversary.Count = "covert", methods
 			edited.Phases[0].ChannelLength, edited.Phases[0].Rate = 4, 130
 			edited.Parameters.MergeWindow, edited.Parameters.MinCopyCount = 4, 2
+			edited.Parameters.Fanout[edited.Parameters.Fanout.LayerCount()-1] = 4 // b permits 2 to 4 copies
 			edited.Parameters.ThinningLayer, edited.Parameters.MaxBroadcastRate = 2, 40
 			edited.Parameters.BatchSize, edited.DrainLimit, edited.AllowsPending = 8, 30, true
 		})

@@ -25,20 +25,32 @@ type Collector struct {
 	isStreaming bool
 
 	// mutex guards the fields below, and the Cells and Hops of each round.
-	mutex  sync.Mutex
-	roster *roster.Roster
-	rounds map[uint64]*Round
+	mutex sync.Mutex
+	// rosters are in ascending order of serial.
+	rosters []*roster.Roster
+	rounds  map[uint64]*Round
+	spans   map[roster.Index][]streamSpan
 }
 
 // NewCollector returns an empty Collector. isColluder has one entry per member.
 func NewCollector(isColluder []bool) *Collector {
 	collector := &Collector{colluders: NewPeerSet(len(isColluder)), rounds: map[uint64]*Round{}, memberCount: len(isColluder), observedShare: 1}
+	collector.spans = map[roster.Index][]streamSpan{}
 	for index := range roster.Index(len(isColluder)) {
 		if isColluder[index] {
 			collector.colluders.Add(index)
 		}
 	}
 	return collector
+}
+
+func (collector *Collector) addRoster(members *roster.Roster) {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	compareSerial := func(known *roster.Roster, serial uint64) int { return cmp.Compare(known.Serial, serial) }
+	if index, isKnown := slices.BinarySearchFunc(collector.rosters, members.Serial, compareSerial); !isKnown {
+		collector.rosters = slices.Insert(collector.rosters, index, members)
+	}
 }
 
 // updateRound runs update on a round, which it creates if necessary.
@@ -93,10 +105,10 @@ func (collector *Collector) storeMessage(seen *Message, memberCount int) *Messag
 // BuildLog returns what has been recorded, or nil if no colluder has started. No
 // colluder may run during or after the call.
 func (collector *Collector) BuildLog() *Log {
-	if collector.roster == nil {
+	if len(collector.rosters) == 0 {
 		return nil
 	}
-	log := &Log{Roster: collector.roster, Colluders: collector.colluders}
+	log := &Log{Roster: collector.rosters[0], Updates: collector.rosters[1:], Colluders: collector.colluders}
 	var group sync.WaitGroup
 	for _, number := range slices.Sorted(maps.Keys(collector.rounds)) {
 		log.Rounds = append(log.Rounds, collector.rounds[number])

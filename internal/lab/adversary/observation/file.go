@@ -43,9 +43,9 @@ func newHeader(members *roster.Roster, colluders PeerSet) *header {
 
 // Write writes the log as JSON Lines.
 func (log *Log) Write(output io.Writer) error {
-	lines, duties := []line{{Header: newHeader(log.Roster, log.Colluders)}}, schedule.New(log.Roster)
+	lines := []line{{Header: newHeader(log.Roster, log.Colluders)}}
 	for _, round := range log.Rounds {
-		lines = append(lines, line{Round: round}, line{Pools: &pools{round.Number, ListPools(duties, log.Roster, round.Number)}})
+		lines = append(lines, line{Round: round}, line{Pools: &pools{round.Number, log.ListPools(round.Number)}})
 	}
 	for _, seen := range log.Messages {
 		lines = append(lines, line{Message: seen})
@@ -54,8 +54,9 @@ func (log *Log) Write(output io.Writer) error {
 }
 
 // ListPools returns the relays on duty in round, from layer 1 on.
-func ListPools(duties *schedule.Schedule, members *roster.Roster, round uint64) [][]roster.Index {
-	layers := make([][]roster.Index, members.Parameters.Fanout.LayerCount())
+func (log *Log) ListPools(round uint64) [][]roster.Index {
+	duties := schedule.New(log.GetRoster(round))
+	layers := make([][]roster.Index, log.Roster.Parameters.Fanout.LayerCount())
 	for index := range layers {
 		for offset := range duties.GetPoolSize(index + 1) {
 			layers[index] = append(layers[index], duties.GetPoolMember(round, index+1, offset))

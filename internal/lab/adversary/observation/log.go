@@ -18,11 +18,24 @@ import (
 // Log is the pooled knowledge of all colluders. Its order is canonical, so equal
 // runs give equal logs.
 type Log struct {
+	// Roster is the first roster, and Updates are the later ones in ascending order of serial.
+	// They have the same members and parameters.
 	Roster    *roster.Roster
+	Updates   []*roster.Roster
 	Colluders PeerSet
 	// Rounds are in ascending order, and Messages in the order of tag and sequence.
 	Rounds   []*Round
 	Messages []*Message
+}
+
+// GetRoster returns the roster from which the pools of round follow.
+func (log *Log) GetRoster(round uint64) *roster.Roster {
+	for _, update := range slices.Backward(log.Updates) {
+		if update.ActivationRound <= round {
+			return update
+		}
+	}
+	return log.Roster
 }
 
 // Digest is the first 64 bits of a ciphertext or of a message ID.

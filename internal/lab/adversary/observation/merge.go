@@ -12,8 +12,26 @@ import (
 	"slices"
 	"sync"
 
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
+
+// streamSpan is the interval that one stream covers, by its colluder's clock.
+type streamSpan struct {
+	colluder    roster.Index
+	from, until clock.Local
+}
+
+func (collector *Collector) addSpan(span streamSpan) {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	collector.spans[span.colluder] = append(collector.spans[span.colluder], span)
+}
+
+// HasStream reports whether a merged stream of colluder was written at some time from from to until.
+func (collector *Collector) HasStream(colluder roster.Index, from, until clock.Local) bool {
+	return slices.ContainsFunc(collector.spans[colluder], func(span streamSpan) bool { return span.from <= until && from <= span.until })
+}
 
 // MergeStreams adds the streams of one run, in and below directory, to an empty collector.
 func (collector *Collector) MergeStreams(directory fs.FS) error {
@@ -51,18 +69,21 @@ func (collector *Collector) mergeStream(directory fs.FS, name string) (header *s
 	if err != nil {
 		return nil, err
 	}
+	var span streamSpan
 	for decoder := gob.NewDecoder(bytes.NewReader(content)); ; {
 		var batch streamBatch
 		switch err := decoder.Decode(&batch); {
 		case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+			collector.addSpan(span)
 			return header, nil
 		case err != nil:
 			return nil, err
 		case (batch.Header == nil) == (header == nil):
 			return nil, errors.New("the first batch, and no other, must have a header")
 		case header == nil:
-			header = batch.Header
+			header, span = batch.Header, streamSpan{colluder: batch.Header.Colluder, from: batch.WrittenAt}
 		}
+		span.until = batch.WrittenAt
 		for _, update := range batch.Rounds {
 			if err := collector.mergeRound(update); err != nil {
 				return nil, err
@@ -138,6 +159,7 @@ func (collector *Collector) applyHeaders(headers []*streamHeader) error {
 			return fmt.Errorf("round %d has a layer or a peer that the roster does not have", round.Number)
 		}
 	}
-	collector.roster, collector.observedShare = members, first.ObservedShare
+	collector.addRoster(members)
+	collector.observedShare = first.ObservedShare
 	return nil
 }

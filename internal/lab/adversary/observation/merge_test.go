@@ -16,7 +16,7 @@ const memberCount = 8
 
 func newHeaderBatch(t testing.TB) streamBatch {
 	members := rostertest.NewNetwork(t, memberCount, nil).Roster
-	return streamBatch{Header: &streamHeader{1, members.Operator(), members.Bytes()}}
+	return streamBatch{Header: &streamHeader{ObservedShare: 1, Operator: members.Operator(), Roster: members.Bytes()}}
 }
 
 func encodeStream(t testing.TB, batches ...streamBatch) []byte {

@@ -48,11 +48,7 @@ func (collector *Collector) WrapCore(core node.Core, config node.Config) node.Co
 	if !collector.colluders.Contains(config.Self) {
 		return core
 	}
-	collector.mutex.Lock()
-	defer collector.mutex.Unlock()
-	if collector.roster == nil || config.Roster.Serial < collector.roster.Serial {
-		collector.roster = config.Roster
-	}
+	collector.addRoster(config.Roster)
 	if marker, isMarker := core.(Marker); isMarker && !collector.isStreaming {
 		marker.SetMarkRecorder(func(number uint64, mark Mark) {
 			collector.updateRound(number, func(round *Round) { round.Marks = append(round.Marks, mark) })
@@ -198,6 +194,9 @@ func (recorder *recorder) recordBitmap(peer roster.Index, encoded []byte) {
 
 func (recorder *recorder) TakeActions() node.Actions {
 	actions := recorder.Core.TakeActions()
+	if actions.Roster != nil {
+		recorder.collector.addRoster(actions.Roster)
+	}
 	for _, outgoing := range actions.Packets {
 		if cell := outgoing.Packet.Cell; cell != nil && cell.Layer > 1 {
 			recorder.recordHop(outgoing, true)

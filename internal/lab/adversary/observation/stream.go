@@ -11,6 +11,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 )
 
 // StreamPattern matches the name of a file that holds one colluder's stream.
@@ -23,16 +24,18 @@ const flushInterval = 500 * time.Millisecond
 // holding a value for each member, because one colluder sees few of them.
 type streamBatch struct {
 	// Header is in the first batch only.
-	Header   *streamHeader
-	Rounds   []roundUpdate
-	Messages []messageUpdate
+	Header    *streamHeader
+	WrittenAt clock.Local
+	Rounds    []roundUpdate
+	Messages  []messageUpdate
 }
 
 type streamHeader struct {
 	ObservedShare float64
 	Operator      keys.OperatorPublic
 	// Roster is in the stream of the colluder with the lowest index only.
-	Roster []byte
+	Roster   []byte
+	Colluder roster.Index
 }
 
 type roundUpdate struct {
@@ -69,7 +72,7 @@ type streamer struct {
 func NewStreamingCore(core node.Core, config node.Config, isColluder []bool, observedShare float64, output io.Writer, fail func(error)) node.Core {
 	collector := NewCollector(isColluder)
 	collector.observedShare, collector.isStreaming = observedShare, true
-	header := &streamHeader{ObservedShare: observedShare, Operator: config.Roster.Operator()}
+	header := &streamHeader{ObservedShare: observedShare, Operator: config.Roster.Operator(), Colluder: config.Self}
 	if slices.Index(isColluder, true) == int(config.Self) {
 		header.Roster = config.Roster.Bytes()
 	}
@@ -80,13 +83,13 @@ func (stream *streamer) Tick(now clock.Local) {
 	stream.Core.Tick(now)
 	if now >= stream.flushAt {
 		stream.flushAt = now.Add(flushInterval)
-		stream.flush()
+		stream.flush(now)
 	}
 }
 
 // flush empties each record in place, because the recorder keeps pointers to them.
-func (stream *streamer) flush() {
-	batch := streamBatch{Header: stream.header}
+func (stream *streamer) flush(now clock.Local) {
+	batch := streamBatch{Header: stream.header, WrittenAt: now}
 	for number, round := range stream.collector.rounds {
 		update := roundUpdate{Number: number, Cells: round.Cells, Hops: round.Hops}
 		for index, word := range round.Present {

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// emission counts the first-layer cells that one process sends per round, less one
+// if the directory has ordered a path probe for that round.
+type emission struct {
+	orderedRound            uint64
+	round                   uint64
+	startCount              int32
+	cellCount, maxCellCount int
+}
+
+func (peer *peer) countRootCell(cell *wire.Cell) {
+	emitted := &peer.emission
+	if emitted.round != cell.Round || emitted.startCount != peer.startCount {
+		emitted.round, emitted.startCount, emitted.cellCount = cell.Round, peer.startCount, 0
+		if emitted.orderedRound == emitted.round {
+			emitted.cellCount--
+		}
+	}
+	emitted.cellCount++
+	emitted.maxCellCount = max(emitted.maxCellCount, emitted.cellCount)
+}
+
+// mergeCounter counts the copies of each window at its merge relay, which is the only point where
+// the wire shows that they belong together.
+type mergeCounter struct {
+	round        uint64
+	copyCounts   map[onion.HeaderID]int
+	maxCopyCount int
+}
+
+// countMergedCopy ignores colluding parents, which can repeat a cell.
+func (peer *peer) countMergedCopy(parent roster.Index, cell *wire.Cell) {
+	plan, merges := peer.simulation.plan, &peer.merges
+	if uint32(cell.Layer) != plan.Parameters.MergeLayer || plan.Peers[parent].IsAdversary || cell.Round < merges.round {
+		return
+	}
+	if cell.Round > merges.round {
+		merges.round, merges.copyCounts = cell.Round, map[onion.HeaderID]int{}
+	}
+	id := onion.HeaderID(cell.Header)
+	merges.copyCounts[id]++
+	merges.maxCopyCount = max(merges.maxCopyCount, merges.copyCounts[id])
+}
+
+// countCopies returns the most root cells of an honest peer's tree, and the most copies that merged.
+func (simulation *simulation) countCopies() (rootCellCount, mergedCount int) {
+	plan := simulation.plan
+	for index := range simulation.peers {
+		counted := &simulation.peers[index]
+		mergedCount = max(mergedCount, counted.merges.maxCopyCount)
+		if !plan.Peers[index].IsAdversary {
+			rootCellCount = max(rootCellCount, divideUp(counted.emission.maxCellCount, int(plan.Parameters.TreesPerRound)))
+		}
+	}
+	return rootCellCount, mergedCount
+}
