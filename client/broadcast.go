@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,14 +15,19 @@ import (
 // MaxPayloadSize is the size in bytes of the largest payload.
 const MaxPayloadSize = 4096
 
-// maxRepeatInterval bounds the time between two requests with one idempotency
-// key. It is half the time for which a running node keeps an accepted key.
-const maxRepeatInterval = time.Minute
+const (
+	// maxRepeatAge is the time for which a node certainly keeps an idempotency key. Later
+	// repeats are lookups, so that they are safe even if the node's clock was set back.
+	maxRepeatAge = 110 * time.Second
+	// attemptTimeout ends a stalled request that can be repeated.
+	attemptTimeout = 20 * time.Second
+)
 
 // State is the stage of a stored broadcast.
 type State string
 
-// The states of a broadcast. Accepted and failed are final.
+// The states of a broadcast. Accepted and failed end a wait. Failed means that the node cannot
+// confirm the broadcast, which may have been delivered or may be later.
 const (
 	StatePending  State = "pending"
 	StateAccepted State = "accepted"
@@ -39,6 +43,9 @@ type Receipt struct {
 	// Remaining is the number of broadcasts that the channel allows after this
 	// one, or nil for an unlimited channel.
 	Remaining *int `json:"remaining"`
+
+	// submission is set in a pending receipt from StoreSubmission.
+	submission *Submission
 }
 
 // Submission is a request to broadcast.
@@ -59,21 +66,36 @@ type Submission struct {
 	// IsNewChannel refuses the submission with CodeChannelExists if Channel is in
 	// use, instead of linking it to that channel's broadcasts.
 	IsNewChannel bool
-	// IdempotencyKey makes a repeated submission the same broadcast.
+	// ExpectedTag, if not empty, refuses the submission with CodeChannelChanged unless
+	// Channel exists and has this tag.
+	ExpectedTag string
+	// IdempotencyKey makes a repeated submission the same broadcast, until two minutes after acceptance.
 	IdempotencyKey string
+	// IdempotencyStamp is that of a Status from before the first request. With it, a later
+	// repeat is refused instead of becoming a second broadcast.
+	IdempotencyStamp string
+	// IsLookup stores nothing: the result is the broadcast of IdempotencyKey, or CodeOutcomeUnknown.
+	IsLookup bool
 }
 
 // ErrOutcomeUnknown is wrapped by an error after which the broadcast may still
 // be delivered. After any other error, the node does not send the submission.
 var ErrOutcomeUnknown = errors.New("the broadcast may or may not be delivered")
 
+func wrapOutcomeUnknown(err error) error {
+	if errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+}
+
 // Submit sends one request, which the node answers when the broadcast is accepted,
 // or with a pending receipt after timeout. With timeout 0 it answers once the
 // broadcast is stored.
 func (client *Client) Submit(ctx context.Context, submission Submission, timeout time.Duration) (Receipt, error) {
-	query := url.Values{"timeout": {timeout.String()}}
-	if submission.Channel != "" {
-		query.Set("channel", submission.Channel)
+	query := newQuery("timeout", timeout.String(), "channel", submission.Channel, "expected_tag", submission.ExpectedTag)
+	if submission.IsLookup {
+		query.Set("lookup", "true")
 	}
 	if submission.IsUnlimited {
 		query.Set("unlimited", "true")
@@ -93,13 +115,18 @@ func (client *Client) Submit(ctx context.Context, submission Submission, timeout
 	if err != nil {
 		return Receipt{}, err
 	}
+	// With GetBody, net/http repeats a request that has an Idempotency-Key, and hides the first outcome.
+	request.GetBody = nil
 	request.Header.Set("Content-Type", "application/octet-stream")
 	if submission.IdempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", submission.IdempotencyKey)
 	}
+	if submission.IdempotencyStamp != "" {
+		request.Header.Set("Idempotency-Stamp", submission.IdempotencyStamp)
+	}
 	receipt, err := fetchJSON[Receipt](client, request)
-	if err != nil && hasConnected.Load() && !isDefinitive(err) {
-		return Receipt{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	if err != nil && hasConnected.Load() && !isRefusal(err) {
+		return Receipt{}, wrapOutcomeUnknown(err)
 	}
 	return receipt, err
 }
@@ -125,9 +152,9 @@ func (client *Client) Broadcast(ctx context.Context, submission Submission) (Rec
 // restarts of the node. If ctx ends first, it returns receipt and no error.
 func (client *Client) WaitUntilFinal(ctx context.Context, receipt Receipt) (Receipt, error) {
 	for receipt.State == StatePending && waitForRetry(ctx) == nil {
-		latest, err := client.GetReceipt(ctx, receipt.ID)
+		latest, err := client.refreshReceipt(ctx, receipt)
 		if isDefinitive(err) {
-			return receipt, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+			return receipt, wrapOutcomeUnknown(err)
 		}
 		if err == nil {
 			receipt = latest
@@ -136,27 +163,18 @@ func (client *Client) WaitUntilFinal(ctx context.Context, receipt Receipt) (Rece
 	return receipt, nil
 }
 
-// StoreSubmission returns once the node has stored submission. If an answer is
-// lost, it repeats the request under one idempotency key until ctx ends. A refusal
-// of a repeat does not prove that nothing was stored, so it is ErrOutcomeUnknown.
-func (client *Client) StoreSubmission(ctx context.Context, submission Submission) (Receipt, error) {
-	if submission.IdempotencyKey == "" {
-		submission.IdempotencyKey = rand.Text()
+// refreshReceipt falls back on the idempotency key, because only that finds a reported acceptance after a restart.
+func (client *Client) refreshReceipt(ctx context.Context, receipt Receipt) (Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	latest, err := client.GetReceipt(ctx, receipt.ID)
+	if GetErrorCode(err) == CodeNotFound && receipt.submission != nil {
+		lookup := *receipt.submission
+		lookup.IsLookup = true
+		latest, err = client.Submit(ctx, lookup, 0)
 	}
-	requestTime := time.Now()
-	receipt, firstErr := client.Submit(ctx, submission, 0)
-	if !errors.Is(firstErr, ErrOutcomeUnknown) {
-		return receipt, firstErr
+	if latest.State == StatePending {
+		latest.submission = receipt.submission
 	}
-	for waitForRetry(ctx) == nil && time.Since(requestTime) < maxRepeatInterval {
-		requestTime = time.Now()
-		receipt, err := client.Submit(ctx, submission, 0)
-		if err == nil {
-			return receipt, nil
-		}
-		if isDefinitive(err) && GetErrorCode(err) != CodeBusy {
-			return Receipt{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-		}
-	}
-	return Receipt{}, firstErr
+	return latest, err
 }

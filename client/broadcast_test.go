@@ -25,6 +25,8 @@ var (
 	pendingResponse  = scriptedResponse{200, `{"id":"01","state":"pending"}`}
 	acceptedResponse = scriptedResponse{200, `{"id":"01","state":"accepted"}`}
 	busyResponse     = scriptedResponse{429, `{"error":"busy"}`}
+	notFoundResponse = scriptedResponse{404, `{"error":"not_found"}`}
+	unknownResponse  = scriptedResponse{410, `{"error":"outcome_unknown"}`}
 	stoppingResponse = scriptedResponse{503, `{"error":"unavailable"}`}
 )
 
@@ -34,6 +36,10 @@ func newScriptedClient(t *testing.T, responses []scriptedResponse) *Client {
 	var mutex sync.Mutex
 	var firstKey string
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/status" {
+			fmt.Fprint(writer, "{}")
+			return
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if key := request.Header.Get("Idempotency-Key"); request.Method == http.MethodPost {
@@ -68,7 +74,11 @@ func TestBroadcastOutcomes(t *testing.T) {
 		{name: "timeout while pending", responses: []scriptedResponse{storedResponse, pendingResponse}, timeout: 2 * time.Second, expectedState: StatePending},
 		{name: "busy", responses: []scriptedResponse{busyResponse, storedResponse}, expectedCode: CodeBusy},
 		{name: "busy after a lost answer", responses: []scriptedResponse{disconnection, busyResponse}, timeout: 2 * time.Second, expectedUnknown: true},
-		{name: "record lost", responses: []scriptedResponse{storedResponse, {404, `{"error":"not_found"}`}}, expectedState: StatePending, expectedCode: CodeNotFound, expectedUnknown: true},
+		{name: "record lost", responses: []scriptedResponse{storedResponse, notFoundResponse, unknownResponse}, expectedState: StatePending, expectedCode: CodeOutcomeUnknown, expectedUnknown: true},
+		{name: "acceptance known only by key", responses: []scriptedResponse{storedResponse, pendingResponse, notFoundResponse, acceptedResponse}, expectedState: StateAccepted},
+		{name: "key of a failed broadcast", responses: []scriptedResponse{{500, `{"error":"broadcast_failed"}`}, acceptedResponse}, expectedCode: CodeBroadcastFailed, expectedUnknown: true},
+		{name: "refusal after a lost answer", responses: []scriptedResponse{disconnection, {409, `{"error":"channel_exists"}`}}, expectedCode: CodeChannelExists, expectedUnknown: true},
+		{name: "expiry after a lost answer", responses: []scriptedResponse{disconnection, {409, `{"error":"submission_expired"}`}}, expectedCode: CodeSubmissionExpired},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -83,7 +93,7 @@ func TestBroadcastOutcomes(t *testing.T) {
 }
 
 func TestFailedConnectionMeansNotStored(t *testing.T) {
-	client, errRefused := newScriptedClient(t, []scriptedResponse{storedResponse}), errors.New("connection refused")
+	client, errRefused := newScriptedClient(t, []scriptedResponse{storedResponse}), &net.OpError{Op: "dial", Err: errors.New("connection refused")}
 	client.httpClient.Transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, errRefused }}
 	if _, err := client.Broadcast(t.Context(), Submission{Payload: []byte("tip")}); !errors.Is(err, errRefused) || errors.Is(err, ErrOutcomeUnknown) {
 		t.Errorf("Broadcast returned %v; expected only the connection error", err)

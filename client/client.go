@@ -4,12 +4,16 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -43,7 +47,7 @@ func (client *Client) CloseIdleConnections() { client.httpClient.CloseIdleConnec
 func (client *Client) newRequest(ctx context.Context, method, path string, query url.Values, body io.Reader) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, client.baseURL+path, body)
 	if err != nil {
-		return nil, err
+		return nil, permanentError{err}
 	}
 	request.URL.RawQuery = query.Encode()
 	request.Header.Set("Authorization", "Bearer "+client.token)
@@ -64,7 +68,13 @@ func newQuery(pairs ...string) url.Values {
 // sendRequest returns the body of a response that carries a result, and an
 // *Error for any other response.
 func (client *Client) sendRequest(request *http.Request) (io.ReadCloser, error) {
-	response, err := client.httpClient.Do(request)
+	// net/http asks for a connection only once it has validated the URL and the headers.
+	var isValid atomic.Bool
+	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GetConn: func(string) { isValid.Store(true) }})
+	response, err := client.httpClient.Do(request.WithContext(ctx))
+	if _, isBadAddress := errors.AsType[*net.AddrError](err); isBadAddress || err != nil && !isValid.Load() && ctx.Err() == nil {
+		return nil, permanentError{err}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -75,12 +85,21 @@ func (client *Client) sendRequest(request *http.Request) (io.ReadCloser, error) 
 	defer response.Body.Close()
 	apiErr := &Error{StatusCode: response.StatusCode}
 	if err := json.NewDecoder(response.Body).Decode(apiErr); err != nil || apiErr.Code == "" {
-		return nil, fmt.Errorf("%s answered %s without a Treecast error body", client.baseURL, response.Status)
+		return nil, classifyForeignResponse(response, fmt.Errorf("%s answered %s without a Treecast error body", client.baseURL, response.Status))
 	}
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		apiErr.RetryAfter = time.Duration(seconds) * time.Second
 	}
 	return nil, apiErr
+}
+
+// classifyForeignResponse makes err, which describes a response that is not the node's, permanent
+// unless the response can be that of a proxy whose node is down.
+func classifyForeignResponse(response *http.Response, err error) error {
+	if response.StatusCode >= http.StatusInternalServerError {
+		return err
+	}
+	return permanentError{err}
 }
 
 func fetchJSON[Result any](client *Client, request *http.Request) (result Result, err error) {

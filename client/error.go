@@ -20,14 +20,20 @@ const (
 	CodeUnknownCursor    ErrorCode = "unknown_cursor"
 	CodePayloadTooLarge  ErrorCode = "payload_too_large"
 	CodeBusy             ErrorCode = "busy"
+	// CodeChannelChanged: the channel that had Submission.ExpectedTag is closed.
+	CodeChannelChanged ErrorCode = "channel_changed"
+	// CodeSubmissionExpired: no request with this Submission.IdempotencyStamp was stored, and none will be.
+	CodeSubmissionExpired ErrorCode = "submission_expired"
+	// CodeOutcomeUnknown: this request stored nothing, but the node may have sent and erased an earlier one.
+	CodeOutcomeUnknown ErrorCode = "outcome_unknown"
 	// CodeRevoked: the operator has shut this node out, so a repeat cannot succeed.
 	CodeRevoked ErrorCode = "revoked"
 	// CodeBroadcastFailed: the node gave up on the broadcast. Some nodes may have delivered it.
 	CodeBroadcastFailed ErrorCode = "broadcast_failed"
-	// CodeStorageFailed: the node could not write its outbox or read its log.
+	// CodeStorageFailed: the node could not write its outbox.
 	CodeStorageFailed ErrorCode = "storage_failed"
-	// CodeUnavailable: the node is stopping. It is the only code after which a
-	// submission may or may not have been stored.
+	// CodeUnavailable: the node is stopping, waits for its new key or cannot read its log.
+	// A submission may or may not have been stored.
 	CodeUnavailable ErrorCode = "unavailable"
 )
 
@@ -55,4 +61,21 @@ func GetErrorCode(err error) ErrorCode {
 func isDefinitive(err error) bool {
 	code := GetErrorCode(err)
 	return code != "" && code != CodeUnavailable
+}
+
+// isRefusal reports whether err proves that the node does not send the request's submission.
+func isRefusal(err error) bool {
+	code := GetErrorCode(err)
+	return isDefinitive(err) && code != CodeBroadcastFailed && code != CodeOutcomeUnknown
+}
+
+// permanentError is a failure outside the node that a repeat of the request does not cure.
+type permanentError struct{ error }
+
+func (err permanentError) Unwrap() error { return err.error }
+
+// isTransient reports whether err means that the node cannot be reached, or cannot answer, for now.
+func isTransient(err error) bool {
+	_, isPermanent := errors.AsType[permanentError](err)
+	return err != nil && !isPermanent && !isDefinitive(err)
 }

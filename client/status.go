@@ -46,6 +46,8 @@ type Status struct {
 
 	// EndCursor is the cursor after which only future deliveries follow.
 	EndCursor string `json:"end_cursor"`
+	// IdempotencyStamp is the Submission.IdempotencyStamp for a submission that starts now.
+	IdempotencyStamp string `json:"idempotency_stamp"`
 	// Counters holds the event counts since the process started, by metric name
 	// without the "treecast_" prefix and the "_total" suffix.
 	Counters map[string]uint64 `json:"counters"`

@@ -34,7 +34,7 @@ func (client *Client) FollowEncoded(ctx context.Context, after string, handle fu
 			request.Header.Set("Last-Event-ID", after)
 		}
 		body, err := client.sendRequest(request)
-		if isDefinitive(err) {
+		if err != nil && !isTransient(err) && GetErrorCode(err) != CodeBusy {
 			return err
 		}
 		if err == nil {

@@ -31,7 +31,7 @@ func TestReadEventsRefusesMalformedLines(t *testing.T) {
 }
 
 func TestFollowReturnsRefusal(t *testing.T) {
-	client := newScriptedClient(t, []scriptedResponse{disconnection, stoppingResponse, {410, `{"error":"unknown_cursor"}`}})
+	client := newScriptedClient(t, []scriptedResponse{disconnection, stoppingResponse, busyResponse, {502, "Bad Gateway"}, {410, `{"error":"unknown_cursor"}`}})
 	if err := client.Follow(t.Context(), "c", nil); GetErrorCode(err) != CodeUnknownCursor {
 		t.Errorf("Follow returned %v; expected %s", err, CodeUnknownCursor)
 	}

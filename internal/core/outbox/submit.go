@@ -37,9 +37,15 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 			return sealer.openReceipt(sealed, state)
 		}
 	}
+	if submission.IsLookup {
+		return Receipt{}, ErrUnknownKey
+	}
 	channel, err := outbox.openChannel(submission)
 	if err != nil {
 		return Receipt{}, err
+	}
+	if submission.ExpectedTag != (message.Tag{}) && submission.ExpectedTag != channel.Tag {
+		return Receipt{}, fmt.Errorf("%w: the channel %q that had the expected tag is closed", ErrChannelChanged, submission.Channel)
 	}
 	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity(channel)); err != nil {
 		return Receipt{}, err
@@ -97,6 +103,8 @@ func (submission Submission) validate() error {
 		return fmt.Errorf("%w: unlimited applies only to a named channel", ErrInvalidSubmission)
 	case (submission.IsPublic || submission.IsLast) && submission.Channel == "":
 		return fmt.Errorf("%w: public and last apply only to a named channel", ErrInvalidSubmission)
+	case submission.ExpectedTag != (message.Tag{}) && (submission.Channel == "" || submission.IsNewChannel):
+		return fmt.Errorf("%w: expected_tag applies only to an existing channel", ErrInvalidSubmission)
 	case submission.IsNewChannel && submission.Channel == "":
 		return fmt.Errorf("%w: new_channel applies only to a named channel", ErrInvalidSubmission)
 	}

@@ -40,6 +40,10 @@ type Submission struct {
 	// IdempotencyKey, if not empty, makes a repeated submission return the first
 	// one's Receipt.
 	IdempotencyKey string
+	// IsLookup refuses the submission with ErrUnknownKey unless it repeats a stored one.
+	IsLookup bool
+	// ExpectedTag, if not zero, refuses the submission with ErrChannelChanged unless Channel has this tag.
+	ExpectedTag message.Tag
 }
 
 // State is the stage of a stored broadcast.
@@ -85,6 +89,8 @@ var (
 	ErrPayloadTooLarge   = errors.New("payload too large")
 	ErrChannelExhausted  = errors.New("channel exhausted")
 	ErrChannelExists     = errors.New("channel exists")
+	ErrChannelChanged    = errors.New("channel changed")
+	ErrUnknownKey        = errors.New("unknown idempotency key")
 )
 
 // CheckingChannelsReason is the reason of the BusyError while Outbox.IsCheckingChannels.

@@ -23,7 +23,8 @@ type Backend interface {
 	// it returns as soon as the broadcast is pending; it never returns a receipt in
 	// outbox.StateStoring. A refusal by the core is returned as the core's error.
 	// Any other error means that the broadcast may or may not have been stored.
-	Submit(ctx context.Context, submission outbox.Submission, timeout time.Duration) (outbox.Receipt, error)
+	// After storeDeadline, unless that is zero, it treats submission as a lookup.
+	Submit(ctx context.Context, submission outbox.Submission, storeDeadline time.Time, timeout time.Duration) (outbox.Receipt, error)
 	// GetReceipt looks up one of this node's recent broadcasts.
 	GetReceipt(ctx context.Context, id message.ID) (receipt outbox.Receipt, exists bool, err error)
 	// ListChannels describes this node's channels.

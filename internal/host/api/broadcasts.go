@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"io"
 	"math"
@@ -31,7 +32,11 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	if err != nil {
 		return err
 	}
-	receipt, err := handler.backend.Submit(request.Context(), submission, timeout)
+	stamp, err := parseStamp(request.Header)
+	if err != nil {
+		return err
+	}
+	receipt, err := handler.submitOnce(request.Context(), submission, stamp, timeout)
 	if _, isBusy := errors.AsType[*outbox.BusyError](err); isBusy {
 		if status, statusErr := handler.backend.GetStatus(request.Context()); statusErr == nil {
 			return cmp.Or(checkRevocation(convertStatus(status)), err)
@@ -105,6 +110,17 @@ func readSubmission(request *http.Request, query url.Values) (submission outbox.
 	if submission.IsNewChannel, err = parseFlag(query, "new_channel"); err != nil {
 		return submission, err
 	}
+	if submission.IsLookup, err = parseFlag(query, "lookup"); err != nil {
+		return submission, err
+	}
+	if query.Has("expected_tag") {
+		tag, err := hex.DecodeString(query.Get("expected_tag"))
+		if err != nil || len(tag) != len(message.Tag{}) || message.Tag(tag) == (message.Tag{}) {
+			return submission, newError(client.CodeInvalidRequest, "expected_tag is %.100q; expected a channel's tag of %d hexadecimal digits",
+				query.Get("expected_tag"), 2*len(message.Tag{}))
+		}
+		submission.ExpectedTag = message.Tag(tag)
+	}
 	if strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "multipart/") {
 		return submission, newError(client.CodeInvalidRequest, "the body is a multipart form, whose field and file names "+
 			"would be broadcast; expected the payload alone, as with curl --data-binary @FILE")
@@ -114,6 +130,8 @@ func readSubmission(request *http.Request, query url.Values) (submission outbox.
 			return submission, newError(client.CodeInvalidRequest, "the Idempotency-Key header is empty or repeated")
 		}
 		submission.IdempotencyKey = keys[0]
+	} else if submission.IsLookup {
+		return submission, newError(client.CodeInvalidRequest, "lookup needs the Idempotency-Key header")
 	}
 	submission.Payload, err = io.ReadAll(io.LimitReader(request.Body, message.MaxPayloadSize+1))
 	switch {

@@ -13,20 +13,23 @@ import (
 )
 
 var statusCodeByErrorCode = map[client.ErrorCode]int{
-	client.CodeInvalidRequest:   http.StatusBadRequest,
-	client.CodeUnauthorized:     http.StatusUnauthorized,
-	client.CodeForbidden:        http.StatusForbidden,
-	client.CodeRevoked:          http.StatusForbidden,
-	client.CodeNotFound:         http.StatusNotFound,
-	client.CodeMethodNotAllowed: http.StatusMethodNotAllowed,
-	client.CodeChannelExhausted: http.StatusConflict,
-	client.CodeChannelExists:    http.StatusConflict,
-	client.CodeUnknownCursor:    http.StatusGone,
-	client.CodePayloadTooLarge:  http.StatusRequestEntityTooLarge,
-	client.CodeBusy:             http.StatusTooManyRequests,
-	client.CodeBroadcastFailed:  http.StatusInternalServerError,
-	client.CodeStorageFailed:    http.StatusInternalServerError,
-	client.CodeUnavailable:      http.StatusServiceUnavailable,
+	client.CodeInvalidRequest:    http.StatusBadRequest,
+	client.CodeUnauthorized:      http.StatusUnauthorized,
+	client.CodeForbidden:         http.StatusForbidden,
+	client.CodeRevoked:           http.StatusForbidden,
+	client.CodeNotFound:          http.StatusNotFound,
+	client.CodeMethodNotAllowed:  http.StatusMethodNotAllowed,
+	client.CodeChannelExhausted:  http.StatusConflict,
+	client.CodeChannelExists:     http.StatusConflict,
+	client.CodeChannelChanged:    http.StatusConflict,
+	client.CodeSubmissionExpired: http.StatusConflict,
+	client.CodeOutcomeUnknown:    http.StatusGone,
+	client.CodeUnknownCursor:     http.StatusGone,
+	client.CodePayloadTooLarge:   http.StatusRequestEntityTooLarge,
+	client.CodeBusy:              http.StatusTooManyRequests,
+	client.CodeBroadcastFailed:   http.StatusInternalServerError,
+	client.CodeStorageFailed:     http.StatusInternalServerError,
+	client.CodeUnavailable:       http.StatusServiceUnavailable,
 }
 
 var errorCodeByCause = []struct {
@@ -37,6 +40,7 @@ var errorCodeByCause = []struct {
 	{outbox.ErrInvalidSubmission, client.CodeInvalidRequest},
 	{outbox.ErrChannelExhausted, client.CodeChannelExhausted},
 	{outbox.ErrChannelExists, client.CodeChannelExists},
+	{outbox.ErrChannelChanged, client.CodeChannelChanged},
 	{outbox.ErrUnknownChannel, client.CodeNotFound},
 	{outbox.ErrClosureNotStored, client.CodeStorageFailed},
 	{store.ErrMalformedCursor, client.CodeInvalidRequest},
@@ -47,8 +51,8 @@ func newError(code client.ErrorCode, format string, arguments ...any) *client.Er
 	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// classifyError maps an error of unknown cause to CodeUnavailable, the one code
-// that promises nothing about a submission.
+// classifyError maps an error of unknown cause to CodeUnavailable, which
+// promises nothing about a submission.
 func classifyError(err error) *client.Error {
 	if apiErr, ok := errors.AsType[*client.Error](err); ok {
 		return apiErr

@@ -34,7 +34,7 @@ type fakeBackend struct {
 	lastTimeout time.Duration
 }
 
-func (backend *fakeBackend) Submit(_ context.Context, submission outbox.Submission, timeout time.Duration) (outbox.Receipt, error) {
+func (backend *fakeBackend) Submit(_ context.Context, submission outbox.Submission, _ time.Time, timeout time.Duration) (outbox.Receipt, error) {
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	backend.submissions, backend.lastTimeout = append(backend.submissions, submission), timeout
@@ -57,7 +57,7 @@ type fixture struct {
 	client  *client.Client
 }
 
-func newFixture(t *testing.T, backend *fakeBackend) *fixture {
+func newFixture(t *testing.T, backend Backend) *fixture {
 	t.Helper()
 	opened, err := store.Open(t.TempDir(), store.Options{CommitInterval: time.Millisecond})
 	if err != nil {

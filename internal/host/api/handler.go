@@ -21,7 +21,7 @@ const transferTimeout = 30 * time.Second
 
 const receiptPathPrefix = "/v1/broadcasts/"
 
-var submissionParameterNames = []string{"channel", "new_channel", "unlimited", "public", "last", "timeout"}
+var submissionParameterNames = []string{"channel", "new_channel", "expected_tag", "unlimited", "public", "last", "lookup", "timeout"}
 
 // securityHeaders keep every response out of caches, frames and other origins.
 var securityHeaders = http.Header{

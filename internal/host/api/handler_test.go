@@ -104,7 +104,8 @@ func TestSubmissionReachesBackendUnchanged(t *testing.T) {
 	if _, err := newFixture(t, backend).client.Submit(t.Context(), submission, 5*time.Second); err != nil {
 		t.Fatal(err)
 	}
-	if expected := []outbox.Submission{outbox.Submission(submission)}; !reflect.DeepEqual(backend.submissions, expected) || backend.lastTimeout != 5*time.Second {
+	expected := []outbox.Submission{{Payload: payload, Channel: "a&b ö", IsUnlimited: true, IsNewChannel: true, IdempotencyKey: "key"}}
+	if !reflect.DeepEqual(backend.submissions, expected) || backend.lastTimeout != 5*time.Second {
 		t.Errorf("backend got %v with timeout %s", backend.submissions, backend.lastTimeout)
 	}
 }

@@ -142,7 +142,7 @@ func (log repeatingLog) WaitForEntries(ctx context.Context, _ string) error {
 // slowBackend accepts a broadcast at its timeout, unless the request ends first.
 type slowBackend struct{ fakeBackend }
 
-func (*slowBackend) Submit(ctx context.Context, _ outbox.Submission, timeout time.Duration) (outbox.Receipt, error) {
+func (*slowBackend) Submit(ctx context.Context, _ outbox.Submission, _ time.Time, timeout time.Duration) (outbox.Receipt, error) {
 	select {
 	case <-time.After(timeout):
 		return outbox.Receipt{State: outbox.StateAccepted}, nil

@@ -17,11 +17,14 @@ paths:
       parameters:
         - {name: channel, in: query, schema: {type: string, minLength: 1}, description: A local name of at most 128 bytes. Its broadcasts share a tag and are delivered in order.}
         - {name: new_channel, in: query, schema: {type: boolean}, description: Refuse the request with channel_exists if the channel's name is in use.}
+        - {name: expected_tag, in: query, schema: {$ref: "#/components/schemas/Digest"}, description: Refuse the request with channel_changed unless the channel exists and has this tag.}
         - {name: unlimited, in: query, schema: {type: boolean}, description: "If this request opens the channel, it has no length limit and no anonymity promise."}
         - {name: public, in: query, schema: {type: boolean}, description: "The channel is an unlimited feed, and other members see that this node sends it. Every request to such a channel must set it, and no other may."}
         - {name: last, in: query, schema: {type: boolean}, description: "This broadcast ends the channel, and tells its readers."}
+        - {name: lookup, in: query, schema: {type: boolean}, description: "Store nothing. Answer as for a repeat, or with outcome_unknown if the node lacks the Idempotency-Key."}
         - {name: timeout, in: query, schema: {type: string}, description: "How long to wait for acceptance, from 0s to 1h. By default until the outcome is final."}
         - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}, description: "Makes a repeat the same broadcast, until 2 minutes after acceptance."}
+        - {name: Idempotency-Stamp, in: header, schema: {type: string}, description: "The idempotency_stamp of a status from before the first request. With it, no repeat is a second broadcast, however late."}
       requestBody:
         description: The payload alone. A multipart form is refused.
         required: true
@@ -190,7 +193,7 @@ components:
     After: {name: after, in: query, schema: {type: string}, description: The cursor to start after. By default the start of the log.}
   responses:
     Error:
-      description: A refusal or failure. After the code unavailable, a submission may or may not be stored.
+      description: A refusal or failure. After unavailable, outcome_unknown or broadcast_failed, a submission may or may not be delivered.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Busy:
       description: Nothing is stored. The request may succeed later.
@@ -218,7 +221,8 @@ components:
         error:
           type: string
           enum: [invalid_request, unauthorized, forbidden, revoked, not_found, method_not_allowed, channel_exhausted,
-                 channel_exists, unknown_cursor, payload_too_large, busy, broadcast_failed, storage_failed, unavailable]
+                 channel_exists, channel_changed, submission_expired, outcome_unknown, unknown_cursor, payload_too_large,
+                 busy, broadcast_failed, storage_failed, unavailable]
         message: {type: string}
     Receipt:
       type: object
@@ -301,4 +305,5 @@ components:
         admission_probability: {type: number}
         pending_count: {type: integer}
         end_cursor: {type: string, description: The cursor after which only future deliveries follow.}
+        idempotency_stamp: {type: string, description: The opaque value of the Idempotency-Stamp header for a submission that starts now.}
         counters: {type: object, additionalProperties: {type: integer}}

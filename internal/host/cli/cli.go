@@ -39,7 +39,7 @@ type commandLine struct {
 	Join    joinCommand    `cmd:"" help:"Join a network with an invitation from its operator."`
 	Node    nodeCommand    `cmd:"" help:"Run one node."`
 	Inbox   inboxCommand   `cmd:"" help:"Open the node's web inbox in a browser."`
-	Send    sendCommand    `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: still pending; other: refused."`
+	Send    sendCommand    `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: pending or unknown; other: refused."`
 	Channel channelCommand `cmd:"" help:"List or close this node's channels."`
 	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
 	Status  statusCommand  `cmd:"" help:"Print a node's health."`
@@ -106,9 +106,11 @@ func getExitCode(err error) int {
 	switch {
 	case err == nil:
 		return exitSuccess
+	case client.GetErrorCode(err) == client.CodeRevoked:
+		return exitFailure
 	case errors.Is(err, errStillPending), errors.Is(err, client.ErrOutcomeUnknown):
 		return exitPending
-	case client.GetErrorCode(err) == client.CodeBusy:
+	case client.GetErrorCode(err) == client.CodeBusy, client.GetErrorCode(err) == client.CodeSubmissionExpired:
 		return exitBusy
 	default:
 		return exitFailure

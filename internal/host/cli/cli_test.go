@@ -79,3 +79,11 @@ func FuzzEscapePayload(f *testing.F) {
 		}
 	})
 }
+
+func TestEmptyIdempotencyKeyIsAUsageError(t *testing.T) {
+	for _, key := range []string{"", " "} {
+		if code := Run([]string{"send", "--config", t.TempDir(), "--idempotency-key", key, "tip"}); code != exitUsage {
+			t.Errorf("exit code for the key %q is %d; expected %d", key, code, exitUsage)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"treecast/client"
@@ -23,18 +24,22 @@ type sendCommand struct {
 	Unlimited      bool          `help:"Open the channel without a length limit, and so without the anonymity promise."`
 	Public         bool          `help:"Send in a feed: an unlimited, fast channel that shows this node as its sender. Needed on each of its broadcasts."`
 	Last           bool          `help:"End the channel with this broadcast, and tell its readers."`
-	IdempotencyKey string        `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
+	IdempotencyKey *string       `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
 	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, a file's name or a small network."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
 }
 
-// Validate refuses an empty --channel, such as an unset shell variable. Sending without
-// the channel would lose the order.
+// Validate refuses an empty --channel or --idempotency-key, such as an unset shell variable.
+// Sending without them would lose the order, or make a repeat a second broadcast.
 func (command *sendCommand) Validate() error {
 	if command.Channel != nil && *command.Channel == "" {
 		return errors.New("--channel is empty; omit the flag to broadcast without a channel")
+	}
+	// HTTP strips the white space around a header's value.
+	if command.IdempotencyKey != nil && strings.TrimSpace(*command.IdempotencyKey) == "" {
+		return errors.New("--idempotency-key is empty; omit the flag to use a random key")
 	}
 	return nil
 }
@@ -60,7 +65,10 @@ func (command *sendCommand) Run() error {
 	}
 	submission := client.Submission{
 		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
-		IsPublic: command.Public, IsLast: command.Last, IdempotencyKey: command.IdempotencyKey,
+		IsPublic: command.Public, IsLast: command.Last,
+	}
+	if command.IdempotencyKey != nil {
+		submission.IdempotencyKey = *command.IdempotencyKey
 	}
 	if command.Channel != nil {
 		submission.Channel = *command.Channel
@@ -83,8 +91,19 @@ func (command *sendCommand) Run() error {
 	case client.StatePending:
 		return errStillPending
 	default:
-		return errors.New("the broadcast could not be confirmed; some nodes may have delivered it")
+		return describeFailure(ctx, nodeClient)
 	}
+}
+
+// describeFailure returns the error for a broadcast in client.StateFailed.
+func describeFailure(ctx context.Context, nodeClient *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, _ := nodeClient.GetStatus(ctx) // Without a status, the error names no cause.
+	if warning, isRevoked := status.FindWarning(client.WarningRevoked); isRevoked {
+		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, &client.Error{Code: client.CodeRevoked, Message: warning.Message})
+	}
+	return fmt.Errorf("%w: the node could not confirm it; some nodes may have delivered it", client.ErrOutcomeUnknown)
 }
 
 // reportRisks warns of what could reveal the sender or the source. With --strict that is an error.

@@ -42,11 +42,13 @@ type backend struct {
 }
 
 // Submit implements api.Backend. At shutdown, ctx ends after the last outbox write.
-func (backend *backend) Submit(ctx context.Context, submission outbox.Submission, timeout time.Duration) (outbox.Receipt, error) {
+func (backend *backend) Submit(ctx context.Context, submission outbox.Submission, storeDeadline time.Time, timeout time.Duration) (outbox.Receipt, error) {
 	driver := backend.driver
 	var receipt outbox.Receipt
 	var updates chan outbox.Receipt
 	err := backend.callCore(func(now clock.Local) (err error) {
+		// The check is under the driver's mutex, so that no key is erased between it and the lookup.
+		submission.IsLookup = submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
 		if receipt, err = driver.core.Submit(now, submission); err == nil {
 			updates = driver.watchers.add(receipt.ID)
 		}

@@ -226,7 +226,7 @@ func TestSubmitReportsOnlyStoredOutcomes(t *testing.T) {
 				// The second submitter repeats the first one's broadcast.
 				for range 2 {
 					go func() {
-						receipt, err := backend.Submit(ctx, submission, test.timeout)
+						receipt, err := backend.Submit(ctx, submission, time.Time{}, test.timeout)
 						if err != nil || receipt.State != test.expectedState || time.Since(start) != test.expectedDuration {
 							t.Errorf("got %v, %v after %v; expected %v after %v",
 								receipt.State, err, time.Since(start), test.expectedState, test.expectedDuration)
@@ -246,7 +246,7 @@ func TestSubmitReportsOnlyStoredOutcomes(t *testing.T) {
 func TestUnknownWriteOutcomeIsFatal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, backend, core := startBackend(t, fmt.Errorf("sync: %w", store.ErrOutcomeUnknown))
-		if _, err := backend.Submit(ctx, submission, 0); !errors.Is(err, store.ErrOutcomeUnknown) {
+		if _, err := backend.Submit(ctx, submission, time.Time{}, 0); !errors.Is(err, store.ErrOutcomeUnknown) {
 			t.Errorf("got %v; expected ErrOutcomeUnknown", err)
 		}
 		if core.receipt.State != outbox.StateStoring {
@@ -258,7 +258,7 @@ func TestUnknownWriteOutcomeIsFatal(t *testing.T) {
 func TestRefusalsAndCorePanic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, backend, core := startBackend(t, nil)
-		if _, err := backend.Submit(ctx, outbox.Submission{}, 0); !errors.Is(err, outbox.ErrInvalidSubmission) {
+		if _, err := backend.Submit(ctx, outbox.Submission{}, time.Time{}, 0); !errors.Is(err, outbox.ErrInvalidSubmission) {
 			t.Errorf("got %v; expected the core's refusal", err)
 		}
 		// scriptedCore has no GetReceipt, so the call panics.
@@ -266,7 +266,7 @@ func TestRefusalsAndCorePanic(t *testing.T) {
 			t.Errorf("after a panic: error %v, daemon error %v", err, ctx.Err())
 		}
 		backend.close()
-		if _, err := backend.Submit(t.Context(), submission, 0); !errors.Is(err, errStopped) || core.receipt != nil {
+		if _, err := backend.Submit(t.Context(), submission, time.Time{}, 0); !errors.Is(err, errStopped) || core.receipt != nil {
 			t.Errorf("after close: error %v, receipt %v", err, core.receipt)
 		}
 	})

@@ -18,7 +18,7 @@ func serveWaitingAPI(ctx context.Context, settings config.Node, watcher *keyWatc
 	if err != nil {
 		return fmt.Errorf("bind the API address: %w", err)
 	}
-	handler := api.NewWaitingHandler(settings.APIToken, watcher.listJoiningWarnings)
+	handler := api.NewWaitingHandler(settings.APIToken, isPresent(settings.KeyFile) || isPresent(settings.DataDir), watcher.listJoiningWarnings)
 	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: handler}
 	// Every response is immediate, and none may outlive this server on an open connection.
 	server.SetKeepAlivesEnabled(false)

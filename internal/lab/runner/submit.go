@@ -117,7 +117,7 @@ func (run *runner) recordError(sender *peer, number int, err error) {
 	refusal, isExpected := refusalByCode[code]
 	event := record.Event{Kind: record.KindRefusal, Number: number, Refusal: refusal}
 	switch {
-	case code == "": // no connection: the process has just been killed or does not listen yet
+	case code == "" || code == client.CodeSubmissionExpired: // the process was down or paused, and got no request in time
 		event.Kind = record.KindSkip
 	case !isExpected:
 		event.Refusal = checker.RefusalInvalid

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/core/outbox"
+	"treecast/internal/host/store"
+)
+
+const (
+	// maxStoreAge is the age of a stamp up to which its requests may store a broadcast.
+	maxStoreAge = outbox.AcceptedReceiptLifetime / 2
+	// clockTolerance allows for corrections of the host's clock.
+	clockTolerance = 10 * time.Second
+)
+
+// idempotencyStamp names a moment of this node before the first request of a submission.
+// The node erases accepted keys, so only the stamp tells a new submission from a late repeat.
+type idempotencyStamp struct {
+	// issuedAt is by the host's wall clock, which continues across restarts.
+	issuedAt time.Time
+	// endCursor becomes unknown if the data directory is lost or rolled back.
+	endCursor string
+}
+
+func (stamp idempotencyStamp) String() string {
+	return fmt.Sprintf("%d.%s", stamp.issuedAt.UnixMilli(), stamp.endCursor)
+}
+
+// parseStamp returns nil for a request without a stamp.
+func parseStamp(header http.Header) (*idempotencyStamp, error) {
+	values := header.Values("Idempotency-Stamp")
+	if len(values) == 0 {
+		return nil, nil
+	}
+	timeText, endCursor, _ := strings.Cut(values[0], ".")
+	milliseconds, _ := strconv.ParseUint(timeText, 10, 48) // A malformed value fails the comparison.
+	stamp := &idempotencyStamp{time.UnixMilli(int64(milliseconds)), endCursor}
+	if len(values) > 1 || stamp.String() != values[0] || header.Get("Idempotency-Key") == "" {
+		return nil, newError(client.CodeInvalidRequest,
+			"the Idempotency-Stamp header is %.100q; expected one idempotency_stamp of the status, and an Idempotency-Key", values[0])
+	}
+	return stamp, nil
+}
+
+// hasKeysSince reports whether the node still has every idempotency key that it has stored since stamp.
+func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel() // WaitForEntries then only checks the cursor, without reading the disk.
+	err := handler.log.WaitForEntries(ctx, stamp.endCursor)
+	age := time.Since(stamp.issuedAt)
+	return !errors.Is(err, store.ErrUnknownCursor) && -clockTolerance < age && age < outbox.AcceptedReceiptLifetime-clockTolerance
+}
+
+// submitOnce is Backend.Submit, except that it stores nothing if an earlier request with stamp may have done so.
+func (handler *handler) submitOnce(
+	ctx context.Context, submission outbox.Submission, stamp *idempotencyStamp, timeout time.Duration,
+) (outbox.Receipt, error) {
+	var storeDeadline time.Time
+	if stamp != nil {
+		storeDeadline = stamp.issuedAt.Add(maxStoreAge)
+		submission.IsLookup = submission.IsLookup || !handler.hasKeysSince(ctx, stamp)
+	}
+	receipt, err := handler.backend.Submit(ctx, submission, storeDeadline, timeout)
+	switch {
+	case !errors.Is(err, outbox.ErrUnknownKey):
+		return receipt, err
+	case stamp != nil && !submission.IsLookup && handler.hasKeysSince(ctx, stamp):
+		return receipt, newError(client.CodeSubmissionExpired, "the node did not store the submission within %s, and never will", maxStoreAge)
+	}
+	return receipt, newError(client.CodeOutcomeUnknown,
+		"this node has no record of the idempotency key; it erases a record %s after acceptance", outbox.AcceptedReceiptLifetime)
+}
