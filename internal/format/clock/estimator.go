@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+// MaxTimeDifference is how far two nodes' times may differ while they count toward each other's proof
+// of a majority. Nodes that differ by more may disagree on which messages have expired.
+const MaxTimeDifference = time.Minute
+
 const (
 	// windowSize is the number of recent samples that the estimate uses.
 	windowSize = 64
@@ -17,6 +21,9 @@ const (
 	// side, scaled by the answered share of the probes. 35% of lying members reach it
 	// with probability 2e-5 per window.
 	stepSampleCount = 39
+	// maxStepSampleCount ends that scaling, so that a narrow majority can correct a clock with a window of
+	// its own samples. The same liars reach it with probability 4e-6 if only half of the probes are answered.
+	maxStepSampleCount = 60
 	// settleSampleCount is how long an estimate must last before it is settled. The
 	// honest members undo a wrong step within a window or two.
 	settleSampleCount = 16 * windowSize
@@ -26,8 +33,8 @@ const (
 	// maxAnchorPull bounds the pull toward the members' uncorrected clocks. Without
 	// it, nodes that only follow each other would drift together.
 	maxAnchorPull = 10 * time.Millisecond
-	// maxSlew is how far one Update moves toward a median that has too few samples for a step.
-	// It merges groups whose times differ by up to maxSlewDistance, if none is large enough for that.
+	// maxSlew is how far one Update moves a confirmed estimate without a step, so that liars gain little
+	// by winning one window. It also merges groups whose times differ by up to maxSlewDistance.
 	maxSlew         = 50 * time.Millisecond
 	maxSlewDistance = 10 * time.Second
 	// maxOffset discards absurd samples before they can overflow anything.
@@ -42,11 +49,15 @@ type Estimator struct {
 	sampleCount    int
 	// stepSampleIndex is the value of sampleCount at the last step.
 	stepSampleIndex int
+	// majoritySampleIndex is the value of sampleCount when the present majority began.
+	majoritySampleIndex int
 	// disagreementRun counts the latest samples, in a row, that disagreed with offset.
 	disagreementRun int
 	offset          time.Duration
 	// majorityOffset is the value of offset at the last Update with a majority.
 	majorityOffset time.Duration
+	// wallStep is the sum of the wall clock's steps, and so its distance from local time.
+	wallStep time.Duration
 	// wallOffset is what offset would be if the wall clock's steps were right, while hasWallOffset.
 	wallOffset     time.Duration
 	hasWallOffset  bool
@@ -55,9 +66,17 @@ type Estimator struct {
 }
 
 // NewEstimator returns an Estimator that trusts the local clock unless that is before earliest.
-func NewEstimator(now Local, earliest Network) Estimator {
-	offset := max(earliest.Sub(Network(now)), 0)
-	return Estimator{offset: offset, majorityOffset: offset}
+func NewEstimator(now Local, earliest Network) (estimator Estimator) {
+	estimator.RaiseInitialTime(now, earliest)
+	return estimator
+}
+
+// RaiseInitialTime moves the estimate forward to earliest, unless a sample has arrived.
+func (estimator *Estimator) RaiseInitialTime(now Local, earliest Network) {
+	if estimator.sampleCount == 0 && !estimator.hasMajority {
+		estimator.offset = max(estimator.offset, earliest.Sub(Network(now)))
+		estimator.majorityOffset = estimator.offset
+	}
 }
 
 // GetInstant returns now in both time bases.
@@ -66,9 +85,10 @@ func (estimator *Estimator) GetInstant(now Local) Instant {
 }
 
 // GetReportedInstant is GetInstant for replies to probes. It omits the corrections made without
-// a majority. Otherwise a minority's wrong time would spread to each member that returns.
+// a majority. Otherwise a minority's wrong time would spread to each member that returns. Its Local is
+// the wall clock.
 func (estimator *Estimator) GetReportedInstant(now Local) Instant {
-	return applyOffset(now, estimator.majorityOffset)
+	return Instant{now.Add(estimator.wallStep), applyOffset(now, estimator.majorityOffset).Network}
 }
 
 func applyOffset(now Local, offset time.Duration) Instant {
@@ -90,19 +110,27 @@ func (estimator *Estimator) IsSettled() bool {
 func (estimator *Estimator) DiscardSamples() {
 	*estimator = Estimator{
 		offset: estimator.offset, majorityOffset: estimator.majorityOffset,
-		wallOffset: estimator.wallOffset, hasWallOffset: estimator.hasWallOffset,
+		wallStep: estimator.wallStep, wallOffset: estimator.wallOffset, hasWallOffset: estimator.hasWallOffset,
 	}
 }
 
 // RecordWallClockStep discards the samples, because local time may have stopped for step. The
-// estimate follows the wall clock if a quarter of the next samples do, which a wrong step of
-// the wall clock does not cause. So members that were frozen together do not confirm each other.
+// estimate follows a forward step of up to MaxTimeDifference at once, since a wrong one is harmless.
+// It follows any other if a quarter of the next samples do, which a wrong step does not cause.
+// So members that were frozen together do not confirm each other.
 func (estimator *Estimator) RecordWallClockStep(step time.Duration) {
+	estimator.DiscardSamples()
+	estimator.wallStep = min(max(estimator.wallStep+step, -maxOffset), maxOffset)
+	if !estimator.hasWallOffset && step > 0 && step <= MaxTimeDifference {
+		estimator.offset += step
+		estimator.majorityOffset += step
+		return
+	}
 	if !estimator.hasWallOffset {
-		estimator.wallOffset, estimator.hasWallOffset = estimator.majorityOffset, true
+		estimator.wallOffset = estimator.majorityOffset
+		estimator.hasWallOffset = true
 	}
 	estimator.wallOffset = min(max(estimator.wallOffset+step, -maxOffset), maxOffset)
-	estimator.DiscardSamples()
 }
 
 // AddSample records the clocks that a member read between sentAt and receivedAt.
@@ -112,7 +140,8 @@ func (estimator *Estimator) AddSample(sentAt, receivedAt Local, remote Instant) 
 	estimator.networkOffsets[index] = min(max(Local(remote.Network).Sub(midpoint), -maxOffset), maxOffset)
 	estimator.localOffsets[index] = min(max(remote.Local.Sub(midpoint), -maxOffset), maxOffset)
 	estimator.sampleCount++
-	if estimator.disagreementRun++; estimator.agreesWith(estimator.networkOffsets[index]) {
+	estimator.disagreementRun++
+	if estimator.agreesWith(estimator.networkOffsets[index]) {
 		estimator.disagreementRun = 0
 	}
 }
@@ -124,9 +153,11 @@ func (estimator *Estimator) AddSample(sentAt, receivedAt Local, remote Instant) 
 func (estimator *Estimator) Update(hasMajority bool, answeredShare float64) {
 	if hasMajority && !estimator.hasMajority {
 		estimator.setOffset(estimator.majorityOffset)
+		estimator.majoritySampleIndex = estimator.sampleCount
 		estimator.isSynchronized = false
 	}
-	if estimator.hasMajority = hasMajority; !hasMajority {
+	estimator.hasMajority = hasMajority
+	if !hasMajority {
 		estimator.followSamples(1)
 		return
 	}
@@ -136,7 +167,8 @@ func (estimator *Estimator) Update(hasMajority bool, answeredShare float64) {
 
 func (estimator *Estimator) setOffset(offset time.Duration) {
 	if !estimator.agreesWith(offset) {
-		estimator.stepSampleIndex, estimator.disagreementRun = estimator.sampleCount, 0
+		estimator.stepSampleIndex = estimator.sampleCount
+		estimator.disagreementRun = 0
 	}
 	estimator.offset = offset
 }
@@ -150,33 +182,77 @@ func (estimator *Estimator) followSamples(sampleWeight float64) {
 	sorted := offsets[:count]
 	slices.Sort(sorted)
 	if estimator.hasWallOffset {
-		isConfirmed := 4*countAgreeing(sorted, estimator.wallOffset) >= count
-		if isConfirmed {
-			estimator.setOffset(estimator.wallOffset)
-		}
-		// Only a majority's samples are final.
-		estimator.hasWallOffset = !estimator.hasMajority || !isConfirmed && count < windowSize
+		estimator.followWallClock(sorted)
 	}
 	// A step goes only as far as requiredCount samples do. The median may be a wrong clock's.
-	if requiredCount := math.Ceil(stepSampleCount / sampleWeight); count == windowSize && requiredCount <= windowSize {
+	requiredCount := math.Ceil(stepSampleCount / sampleWeight)
+	if estimator.sampleCount-estimator.majoritySampleIndex >= windowSize {
+		requiredCount = min(requiredCount, maxStepSampleCount)
+	}
+	if count == windowSize && requiredCount <= windowSize {
 		target := min(max(estimator.offset, sorted[count-int(requiredCount)]), sorted[int(requiredCount)-1])
 		if !estimator.agreesWith(target) {
 			estimator.setOffset(target)
 		}
 	}
-	if median := sorted[count/2]; estimator.agreesWith(median) {
-		localOffsets := estimator.localOffsets
-		slices.Sort(localOffsets[:count])
-		estimator.offset = median + min(max(localOffsets[count/2]-median, -maxAnchorPull), maxAnchorPull)
-	} else if count == windowSize && (median-estimator.offset).Abs() <= maxSlewDistance {
-		estimator.offset += min(max(median-estimator.offset, -maxSlew), maxSlew)
-	}
+	estimator.followCenter(findCenter(sorted), count)
 	agreeingCount := countAgreeing(sorted, estimator.offset)
 	if 2*sampleWeight*float64(agreeingCount) > float64(count) {
 		estimator.isSynchronized = true
 	} else if 4*agreeingCount < count {
 		estimator.isSynchronized = false
 	}
+}
+
+// followCenter corrects the estimate by less than a step.
+func (estimator *Estimator) followCenter(center time.Duration, sampleCount int) {
+	localOffsets := estimator.localOffsets
+	slices.Sort(localOffsets[:sampleCount])
+	target := center + min(max(localOffsets[sampleCount/2]-center, -maxAnchorPull), maxAnchorPull)
+	isSlewed := estimator.isSynchronized && sampleCount == windowSize
+	if estimator.agreesWith(center) && !isSlewed {
+		estimator.offset = target
+	} else if sampleCount == windowSize && (center-estimator.offset).Abs() <= maxSlewDistance {
+		estimator.offset += min(max(target-estimator.offset, -maxSlew), maxSlew)
+	}
+}
+
+// findCenter returns the median of the narrowest majority of sorted. Liars on one side would move
+// the plain median into the tail of the honest clocks, which would then follow it without end.
+func findCenter(sorted []time.Duration) time.Duration {
+	span := len(sorted) / 2
+	first := 0
+	for index := range len(sorted) - span {
+		if sorted[index+span]-sorted[index] < sorted[first+span]-sorted[first] {
+			first = index
+		}
+	}
+	return sorted[first+span/2]
+}
+
+// followWallClock adopts wallOffset if a quarter of the samples agree with it. It discards wallOffset
+// after the first window, unless most members' wall clocks have stepped too. Members that were frozen
+// together thus still follow those that start later with the true time.
+func (estimator *Estimator) followWallClock(samples []time.Duration) {
+	isConfirmed := 4*countAgreeing(samples, estimator.wallOffset) >= len(samples) &&
+		countAgreeing(samples, estimator.offset) < stepSampleCount // they would cause a step back
+	if isConfirmed {
+		estimator.setOffset(estimator.wallOffset)
+	}
+	// Only a majority's samples are final.
+	estimator.hasWallOffset = !estimator.hasMajority ||
+		!isConfirmed && (len(samples) < windowSize || estimator.isWallStepShared())
+}
+
+// isWallStepShared reports whether most wall clocks of a full window are nearer to wallOffset than to offset.
+func (estimator *Estimator) isWallStepShared() bool {
+	nearerCount := 0
+	for _, sample := range estimator.localOffsets {
+		if (sample - estimator.wallOffset).Abs() < (sample - estimator.offset).Abs() {
+			nearerCount++
+		}
+	}
+	return 2*nearerCount > windowSize
 }
 
 func (estimator *Estimator) agreesWith(offset time.Duration) bool {

@@ -40,7 +40,8 @@ func (s *sampler) addBatches(batchCount int, liarShare float64, lie time.Duratio
 				remote = s.trueNow.Add(lie)
 			}
 			local := s.trueNow.Add(s.localError)
-			s.AddSample(local.Add(-40*time.Millisecond), local.Add(40*time.Millisecond), clock.Instant{Local: remote, Network: clock.Network(remote)})
+			reported := clock.Instant{Local: remote, Network: clock.Network(remote)}
+			s.AddSample(local.Add(-40*time.Millisecond), local.Add(40*time.Millisecond), reported)
 		}
 		s.Update(!s.isMinority, 1-s.absentShare)
 	}
@@ -53,7 +54,8 @@ func (s *sampler) getError() time.Duration {
 func TestEstimatorTrustsTheLocalClockUntilEnoughMembersAnswer(t *testing.T) {
 	s := newSampler(1, 300*time.Millisecond)
 	if s.addBatches(2, 0, 0); s.IsSynchronized() || s.getError() != 300*time.Millisecond {
-		t.Errorf("after 8 samples: synchronized %t with error %v; expected the unconfirmed local clock", s.IsSynchronized(), s.getError())
+		t.Errorf("after 8 samples: synchronized %t with error %v; expected the unconfirmed local clock",
+			s.IsSynchronized(), s.getError())
 	}
 	if s.addBatches(1, 0, 0); !s.IsSynchronized() || s.getError() > 30*time.Millisecond {
 		t.Errorf("after 12 samples: synchronized %t with error %v", s.IsSynchronized(), s.getError())
@@ -63,7 +65,8 @@ func TestEstimatorTrustsTheLocalClockUntilEnoughMembersAnswer(t *testing.T) {
 func TestEstimatorCorrectsAnHourDespiteLiarsAtTheFaultBound(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		localError := rapid.SampledFrom([]time.Duration{-time.Hour, 0, time.Hour}).Draw(t, "localError")
-		lie := rapid.SampledFrom([]time.Duration{localError, -localError, 900 * time.Millisecond, -24 * time.Hour}).Draw(t, "lie")
+		lies := []time.Duration{localError, -localError, 900 * time.Millisecond, -24 * time.Hour}
+		lie := rapid.SampledFrom(lies).Draw(t, "lie")
 		s := newSampler(rapid.Uint64().Draw(t, "seed"), localError)
 		s.addBatches(120, 0.35, lie)
 		// Liars are the majority of about one window in a hundred, and may then move
@@ -83,6 +86,23 @@ func TestEstimatorCorrectsAnHourDespiteLiarsAtTheFaultBound(t *testing.T) {
 	})
 }
 
+// A node whose time is off by a round loses all its cells.
+func TestLiarsWithinTheAgreementRangeBarelyMoveTheEstimate(t *testing.T) {
+	const batchCount = 20_000
+	s := newSampler(1, 0)
+	s.addBatches(16, 0, 0)
+	inaccurateCount := 0
+	for range batchCount {
+		s.addBatches(1, 0.35, 900*time.Millisecond)
+		if s.getError() > 580*time.Millisecond {
+			inaccurateCount++
+		}
+	}
+	if inaccurateCount > batchCount/500 {
+		t.Errorf("%d of %d estimates were off by over a round; expected at most 0.2%%", inaccurateCount, batchCount)
+	}
+}
+
 func TestEstimatorIsNotSynchronizedWhileItsClockIsContradicted(t *testing.T) {
 	s := newSampler(1, time.Hour)
 	if s.addBatches(15, 0, 0); s.IsSynchronized() {
@@ -96,15 +116,18 @@ func TestEstimatorIsNotSynchronizedWhileItsClockIsContradicted(t *testing.T) {
 func TestTimeOfAMinorityIsNeitherReportedNorKept(t *testing.T) {
 	s := newSampler(1, time.Hour)
 	s.addBatches(20, 0, 0)
-	s.isMinority, s.absentShare = true, 0.7
+	s.isMinority = true
+	s.absentShare = 0.7
 	if s.addBatches(20, 1, 24*time.Hour); !s.IsSynchronized() || s.getError() < 23*time.Hour {
 		t.Fatalf("synchronized %t with error %v; expected the minority's time", s.IsSynchronized(), s.getError())
 	}
-	if reportedError := s.GetReportedInstant(s.trueNow.Add(s.localError)).Network.Sub(clock.Network(s.trueNow)); reportedError.Abs() > time.Second {
+	reportedError := s.GetReportedInstant(s.trueNow.Add(s.localError)).Network.Sub(clock.Network(s.trueNow))
+	if reportedError.Abs() > time.Second {
 		t.Errorf("the reported time is off by %v", reportedError)
 	}
 	if s.Update(true, 0.5); s.IsSynchronized() || s.getError() > time.Second {
-		t.Errorf("with a majority: synchronized %t with error %v; expected the earlier time, unconfirmed", s.IsSynchronized(), s.getError())
+		t.Errorf("with a majority: synchronized %t with error %v; expected the earlier time, unconfirmed",
+			s.IsSynchronized(), s.getError())
 	}
 }
 
@@ -125,7 +148,10 @@ func TestEstimatorSurvivesExtremeSamples(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		s := newSampler(1, 0)
 		extreme := rapid.OneOf(rapid.Int64(), rapid.SampledFrom([]int64{math.MinInt64, -1, 0, math.MaxInt64}))
-		remote := clock.Instant{Local: clock.Local(extreme.Draw(t, "local")), Network: clock.Network(extreme.Draw(t, "network"))}
+		remote := clock.Instant{
+			Local:   clock.Local(extreme.Draw(t, "local")),
+			Network: clock.Network(extreme.Draw(t, "network")),
+		}
 		for range 64 {
 			s.AddSample(trueStart, trueStart, remote)
 			s.Update(true, 1)
@@ -146,7 +172,7 @@ func TestToLocalAppliesTheCurrentOffset(t *testing.T) {
 }
 
 func TestWallClockStepIsFollowedOnlyIfOtherMembersHaveThatTime(t *testing.T) {
-	const step = 30 * time.Second
+	const step = 2 * clock.MaxTimeDifference
 	frozen := newSampler(1, 0)
 	frozen.addBatches(100, 0, 0)
 	frozen.localError = -step
@@ -183,5 +209,58 @@ func TestSmallerGroupJoinsALargerOneThatCannotCauseAStep(t *testing.T) {
 				t.Fatalf("seed %d: the error is %v after a minute", seed, s.getError())
 			}
 		}
+	}
+}
+
+func TestShortForwardStepIsFollowedUntilTheMajorityRefutesIt(t *testing.T) {
+	const step = 20 * time.Second
+	frozen := newSampler(1, 0)
+	frozen.addBatches(100, 0, 0)
+	frozen.localError = -step
+	frozen.RecordWallClockStep(step)
+	if frozen.getError() > time.Second || frozen.IsSynchronized() {
+		t.Errorf("after a freeze, the error is %v and IsSynchronized is %t", frozen.getError(), frozen.IsSynchronized())
+	}
+
+	stepped := newSampler(1, 0)
+	stepped.addBatches(100, 0, 0)
+	stepped.RecordWallClockStep(step)
+	stepped.addBatches(20, 0, 0)
+	if stepped.getError() > time.Second || !stepped.IsSynchronized() {
+		t.Errorf("after a wrong step, the error is %v and IsSynchronized is %t",
+			stepped.getError(), stepped.IsSynchronized())
+	}
+}
+
+func TestNarrowMajorityCorrectsAWrongClock(t *testing.T) {
+	s := newSampler(1, 2*time.Minute)
+	s.absentShare = 0.45
+	if s.addBatches(20, 0, 0); !s.IsSynchronized() || s.getError() > time.Second {
+		t.Errorf("synchronized %t with error %v; expected the members' time", s.IsSynchronized(), s.getError())
+	}
+}
+
+func TestMembersFrozenTogetherFollowThoseThatStartLater(t *testing.T) {
+	const step = 2 * clock.MaxTimeDifference
+	s := newSampler(1, 0)
+	s.addBatches(100, 0, 0)
+	s.localError = -step
+	s.RecordWallClockStep(step)
+	local := s.trueNow.Add(s.localError)
+	frozen := s.GetReportedInstant(local)
+	for range 200 {
+		s.AddSample(local, local, frozen)
+		s.Update(true, 1)
+	}
+	if !s.IsSynchronized() || s.getError() < step/2 {
+		t.Fatalf("synchronized %t with error %v; expected the frozen time", s.IsSynchronized(), s.getError())
+	}
+	frozen = s.GetReportedInstant(local)
+	started := clock.Instant{Local: s.trueNow, Network: clock.Network(s.trueNow)}
+	for index := range 64 {
+		s.AddSample(local, local, [...]clock.Instant{frozen, started}[index%2])
+	}
+	if s.Update(true, 1); s.getError() > time.Second {
+		t.Errorf("the error is %v after half of the members have started with the true time", s.getError())
 	}
 }
