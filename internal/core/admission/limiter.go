@@ -12,8 +12,8 @@ import (
 const (
 	// A node enters strict mode once it has learned of burstDuration's worth of messages,
 	// and at least minBurstCount, beyond the threshold rate. That tolerates a stall of
-	// several seconds. Within maxStrictDuration of a flood, it tolerates only one round,
-	// whose releases all arrive at once.
+	// several seconds. Until reportMargin after a flood's strict mode, it tolerates only
+	// one round, whose releases all arrive at once. The variance of an honest load exceeds that.
 	burstDuration = 3 * time.Second
 	minBurstCount = 64
 	// The first strict mode is reported at once, but enforced only after graceDuration
@@ -75,6 +75,9 @@ func (limiter *Limiter) SetRoster(members *roster.Roster) {
 
 // RecordMessage counts one new message, with or without a token.
 func (limiter *Limiter) RecordMessage(now clock.Local) {
+	if limiter.thresholdRate == 0 {
+		return // Tokens are required by the roster, and no message is evidence of a flood.
+	}
 	limiter.excessCount = max(limiter.excessCount-limiter.thresholdRate*now.Sub(limiter.drainedAt).Seconds(), 0) + 1
 	limiter.drainedAt = now
 	if now < limiter.graceUntil {
@@ -84,7 +87,7 @@ func (limiter *Limiter) RecordMessage(now clock.Local) {
 		return
 	}
 	tolerated := max(burstDuration, limiter.roundDuration)
-	if limiter.isRepeat(now) {
+	if limiter.isRepeat(now) && limiter.WasStrict(now) {
 		tolerated = limiter.roundDuration
 	}
 	toleratedCount := max(limiter.thresholdRate*tolerated.Seconds(), minBurstCount)

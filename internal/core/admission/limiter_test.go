@@ -134,3 +134,33 @@ func TestFirstFloodIsReportedBeforeItIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadBelowTheThresholdIsNoFloodAfterABurst(t *testing.T) {
+	limiter, now := newLimiter(t, fasttoken.NewKey(0), 90), clock.Local(time.Hour)
+	for range 6 * capacity {
+		limiter.RecordMessage(now)
+	}
+	now = now.Add(time.Minute)
+	for second := range 300 {
+		for range [2]int{130, 74}[min(second%10, 1)] {
+			limiter.RecordMessage(now)
+		}
+		if limiter.WasStrict(now) {
+			t.Fatalf("80%% of the capacity caused strict mode after %d s", second)
+		}
+		now = now.Add(time.Second)
+	}
+}
+
+func TestThresholdOfZeroLeavesNoStrictMode(t *testing.T) {
+	key := fasttoken.NewKey(0)
+	limiter, now := newLimiter(t, key, 0), clock.Local(time.Hour)
+	for range 200 {
+		now = now.Add(time.Second)
+		limiter.RecordMessage(now)
+	}
+	limiter.SetRoster(rostertest.NewRosterWithTokens(t, 4, key, func(*roster.Parameters) {}))
+	if limiter.WasStrict(now) {
+		t.Error("strict mode outlasts token_threshold_percent=0")
+	}
+}

@@ -91,16 +91,19 @@ type Meter struct {
 	rate             float64
 	// frozenCount is the updates for which the probability does not rise, because the
 	// rate does not show its effect yet.
-	frozenCount int
-	backlog     backlog
-	signature   signature
+	frozenCount   int
+	backlog       backlog
+	signature     signature
+	sheddingCheck sheddingCheck
 }
 
 // signature counts recent broadcasts, and how many were in the best half, quarter
 // and so on of each priority.
 type signature struct {
 	count, updateCount int
-	favoredCounts      [maxSheddingLevel][priorityCount]int
+	// previousCount is count at the last update, and peakCount its largest increase between two.
+	previousCount, peakCount int
+	favoredCounts            [maxSheddingLevel][priorityCount]int
 }
 
 // backlog measures demand while the uplinks are saturated. The rate then shows only
@@ -191,6 +194,9 @@ func (meter *Meter) Update(now clock.Local, lag time.Duration) {
 	}
 	// Shedding keeps the rate moderate, so only its selection shows it to every node.
 	sheddingLevel := meter.signature.takeLevel(int(meter.capacity))
+	if !meter.sheddingCheck.verifyLevel(now, sheddingLevel, meter.rate/meter.capacity) && !meter.HasBacklog() {
+		sheddingLevel = 0
+	}
 	broadcastCount := meter.broadcastCount
 	meter.samples = append(meter.samples, sample{now, broadcastCount, lag})
 	if len(meter.samples) <= rateSampleCount {
@@ -283,11 +289,13 @@ func (meter *Meter) handleFlashCrowd(floor float64) {
 // takeLevel returns how often the leaves have at least halved the load. It carries too
 // small a count over to the next updates.
 func (s *signature) takeLevel(capacity int) (level int) {
+	s.previousCount, s.peakCount = s.count, max(s.peakCount, s.count-s.previousCount)
 	if s.updateCount++; s.count < signatureCount && s.updateCount < rateSampleCount {
 		return 0
 	}
+	isNearCapacity := 2*s.peakCount >= capacity
 	for index := range s.favoredCounts {
-		if s.count >= max(signatureCount>>index, min(capacity, signatureCount)) && 100*slices.Max(s.favoredCounts[index][:]) >= signaturePercent*s.count {
+		if isNearCapacity && s.count >= max(signatureCount>>index, min(capacity, signatureCount)) && 100*slices.Max(s.favoredCounts[index][:]) >= signaturePercent*s.count {
 			level = index + 1
 		}
 	}

@@ -246,3 +246,23 @@ func TestDiscardedBacklogIsNoOverload(t *testing.T) {
 		t.Errorf("the probability is %v after catching up; expected 1", n.GetProbability())
 	}
 }
+
+func TestChosenIDsDoNotFakeALastingOverload(t *testing.T) {
+	for _, test := range []struct{ count, intervalSeconds, maxLimitedSeconds int }{
+		{capacity / 3, 1, 0}, {capacity, 7, 30}, {capacity * 7 / 10, 1, 60},
+	} {
+		n, limitedSeconds := newNetwork(t), 0
+		n.offer(1, 10)
+		for second := range 500 {
+			for index := 0; second%test.intervalSeconds == 0 && index < test.count; index++ {
+				n.RecordBroadcast(message.ID{})
+			}
+			if n.offer(1, 1); n.GetSubmissionProbability() < 1 {
+				limitedSeconds++
+			}
+		}
+		if limitedSeconds > test.maxLimitedSeconds {
+			t.Errorf("%+v: submissions were limited for %d s", test, limitedSeconds)
+		}
+	}
+}

@@ -23,23 +23,29 @@ type fairness struct {
 // latest batch with the priority of a first request. 0 means never.
 type service struct{ latest, latestFirst uint64 }
 
-// admitBatch reports whether a request may join signingCount others, and if so records it.
-// The last position in the queue is for first requests, once per member and cycle.
-func (f *fairness) admitBatch(members *roster.Roster, from roster.Index, isFirstRequest bool, signingCount int) bool {
-	f.services = append(f.services, make([]service, members.MemberCount()-len(f.services))...)
-	getAge := func(servedAt uint64) float64 {
-		if servedAt == 0 {
-			return maxAge
-		}
-		return min(float64(f.batchCount-servedAt+1)/float64(members.MemberCount()), maxAge)
+func (f *fairness) getAge(members *roster.Roster, servedAt uint64) float64 {
+	if servedAt == 0 {
+		return maxAge
 	}
+	return min(float64(f.batchCount-servedAt+1)/float64(members.MemberCount()), maxAge)
+}
+
+// hasFirstPriority reports whether a first request of the member has priority, as it does once per cycle.
+func (f *fairness) hasFirstPriority(members *roster.Roster, from roster.Index) bool {
+	return int(from) >= len(f.services) || f.getAge(members, f.services[from].latestFirst) >= 1
+}
+
+// admitBatch reports whether a request may join signingCount others, and if so records it.
+// The last position in the queue is for first requests that have priority.
+func (f *fairness) admitBatch(members *roster.Roster, from roster.Index, hasPriority bool, signingCount int) bool {
+	f.services = append(f.services, make([]service, members.MemberCount()-len(f.services))...)
 	member := &f.services[from]
 	switch {
-	case isFirstRequest && getAge(member.latestFirst) >= 1 && signingCount < maxSigningCount:
+	case hasPriority && signingCount < maxSigningCount:
 		if member.latest != 0 { // a member's very first batch leaves that priority for a restart
 			member.latestFirst = f.batchCount + 1
 		}
-	case float64(signingCount) >= getAge(member.latest)/maxAge*(maxSigningCount-1):
+	case float64(signingCount) >= f.getAge(members, member.latest)/maxAge*(maxSigningCount-1):
 		return false
 	}
 	f.batchCount++

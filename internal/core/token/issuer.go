@@ -98,9 +98,14 @@ func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFirstReq
 	member.credit(now, interval)
 	issuer.total.credit(now, time.Duration(float64(time.Second)/issueRate))
 	// When requests exceed token_issue_rate, those who have drawn least come first.
-	priority := 1 - member.debt/StockSize
-	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= priority*issueRate ||
-		!issuer.fairness.admitBatch(issuer.members, from, isFirstRequest, len(issuer.signing)) {
+	// The limit spans at least a stock, or one batch would exclude all priorities alike.
+	totalLimit := (1 - member.debt/StockSize) * max(issueRate, StockSize)
+	hasPriority := isFirstRequest && issuer.fairness.hasFirstPriority(issuer.members, from)
+	if hasPriority {
+		totalLimit += StockSize // A member without any token cannot send at all.
+	}
+	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= totalLimit ||
+		!issuer.fairness.admitBatch(issuer.members, from, hasPriority, len(issuer.signing)) {
 		return false
 	}
 	member.debt += wire.TokenBatchSize

@@ -148,3 +148,16 @@ func TestTokenIsValidForOneMessageUnderOneKey(t *testing.T) {
 		t.Error("a token outlived its key")
 	}
 }
+
+func TestLowIssueRateServesAMemberWithoutTokens(t *testing.T) {
+	members := rostertest.NewRosterWithTokens(t, memberCount, fasttoken.NewKey(0), func(parameters *roster.Parameters) {
+		parameters.TokenIssueRate = 2
+	})
+	issuer := token.NewIssuer(fasttoken.Scheme{}, members, uploadMbitPerSecond)
+	for index := range uint64(20) {
+		issuer.HandleRequest(0, roster.Index(1+index%2), &wire.TokenBatch{Nonce: 2 * index}, true)
+	}
+	if issuer.HandleRequest(0, 3, newWallet(members).TakeRequest(0, true), true) == nil {
+		t.Error("the first request of a member got no reply while two others filled their stocks")
+	}
+}
