@@ -87,6 +87,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return err
 	}
 	defer func() { err = errors.Join(err, daemon.store.Close()) }()
+	daemon.transport.SetStorageCheck(daemon.store.Log().IsSyncFailing)
 
 	if daemon.apiLog = daemon.store; !config.ShowsCanaries {
 		daemon.apiLog = canaryFilter{daemon.store, config.OperatorKey}

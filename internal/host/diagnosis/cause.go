@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"fmt"
 	"net/netip"
+	"time"
 
 	"treecast/client"
 	"treecast/internal/core/node"
@@ -13,6 +14,9 @@ import (
 
 // minWitnessCount relays must agree on a claim, so that no single one decides.
 const minWitnessCount = 2
+
+// maxRoundTrip is the timeout of the core's probes.
+const maxRoundTrip = time.Second
 
 var warningMTU = node.Warning{
 	Code: client.WarningMTUTooSmall,
@@ -26,6 +30,8 @@ type evidence struct {
 	results                            []transport.CheckResult
 	sentProbeCount, answeredProbeCount uint64
 	outboundLinkCount                  int
+	// roundTrips are those of the checked relays that answered a datagram, in ascending order.
+	roundTrips []time.Duration
 	// newerNeighborCount relays have sent a critical field that this build does not know.
 	newerNeighborCount int
 	// relayAddress is the node's address in the roster, and invalid unless it relays.
@@ -40,6 +46,7 @@ func (observed evidence) findCause() *node.Warning {
 		return observed.findLinkCause()
 	}
 	isUDPSilent := 10*observed.answeredProbeCount < observed.sentProbeCount
+	storageFailureCount := observed.countResults(func(result transport.CheckResult) bool { return result.IsStorageFailing })
 	version, versionCount := findMostCommon(observed.results, func(result transport.CheckResult) (byte, bool) {
 		return result.Version, isAnswered(result) && result.Version != wire.Version
 	})
@@ -51,13 +58,18 @@ func (observed evidence) findCause() *node.Warning {
 		return newWarning(client.WarningNotListed,
 			"the relays do not have this desk's key in their roster; "+
 				"the operator has probably revoked or replaced it, so ask the operator")
+	case observed.isAgreed(storageFailureCount):
+		return newWarning(client.WarningRelayStorageFailed,
+			"most relays cannot write to their disks, so the network accepts no tips; tell the operator")
 	case !isUDPSilent:
 		return nil
+	case len(observed.roundTrips) >= minWitnessCount:
+		return describeRoundTrip(observed.roundTrips[len(observed.roundTrips)/2])
 	case observed.countResults(isAnswered) < minWitnessCount:
 		return newWarning(client.WarningNetworkUnreachable,
 			"the relays answer neither by TCP nor by UDP; check this host's connection and firewall, "+
 				"and otherwise ask the operator whether the network is down")
-	case observed.isAgreed(observed.countResults(func(result transport.CheckResult) bool { return result.IsListed })):
+	case observed.isAgreed(observed.countResults(func(result transport.CheckResult) bool { return result.IsListed && !result.IsStorageFailing })):
 		return observed.describeMissingDatagrams()
 	}
 	return nil
@@ -109,6 +121,15 @@ func (observed evidence) describeMissingDatagrams() *node.Warning {
 	return newWarning(client.WarningUDPBlocked, fmt.Sprintf(
 		"the relays answer by TCP, but UDP is blocked; allow outbound UDP in the firewall, "+
 			"and inbound UDP to this relay at %s", observed.relayAddress))
+}
+
+// describeRoundTrip returns nil if roundTrip does not explain why probes time out.
+func describeRoundTrip(roundTrip time.Duration) *node.Warning {
+	if roundTrip < maxRoundTrip {
+		return nil
+	}
+	return newWarning(client.WarningRoundTripTooLong, fmt.Sprintf(
+		"the relays' replies take over %v; use a connection with less delay, or reduce its other traffic", maxRoundTrip))
 }
 
 func describeVersion(version byte) *node.Warning {

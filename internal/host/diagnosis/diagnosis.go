@@ -32,7 +32,7 @@ const (
 	// checks after each pollInterval, and counts its probes for a further probeWindow.
 	workingInterval = 30 * time.Second
 	pollInterval    = 3 * time.Second
-	probeWindow     = 2 * time.Second
+	probeWindow     = 3 * time.Second
 	// sizeProbeCount probes in a row must show that large datagrams are lost, so that random loss does not.
 	sizeProbeCount = 3
 	// keyCheckTimeout bounds how long a silent operator's service delays a diagnosis.
@@ -43,6 +43,7 @@ const (
 type Network interface {
 	CheckRelay(ctx context.Context, relay roster.Index, request transport.CheckRequest) transport.CheckResult
 	ProbeDatagramSize(ctx context.Context, relays []roster.Index) (smallOnlyCount int)
+	MeasureRoundTrips(ctx context.Context, relays []roster.Index, timeout time.Duration) []time.Duration
 	TakeNewerNeighborCount() int
 }
 
@@ -133,12 +134,17 @@ func (diagnoser *Diagnoser) diagnose(ctx context.Context, members *roster.Roster
 		checks.Go(func() { results[index] = diagnoser.Network.CheckRelay(ctx, relay, request) })
 	}
 	checks.Wait()
-	if !before.MayBeCutOff() || wait.Sleep(ctx, probeWindow) != nil {
+	if !before.MayBeCutOff() {
+		return nil
+	}
+	roundTrips := diagnoser.Network.MeasureRoundTrips(ctx, relays, probeWindow)
+	if ctx.Err() != nil {
 		return nil
 	}
 	_, after := diagnoser.GetState()
 	observed := evidence{
 		results:            results,
+		roundTrips:         roundTrips,
 		sentProbeCount:     after.Counters[counter.ProbeSent] - before.Counters[counter.ProbeSent],
 		answeredProbeCount: after.Counters[counter.ProbeAnswered] - before.Counters[counter.ProbeAnswered],
 		outboundLinkCount:  after.OutboundLinkCount,

@@ -16,20 +16,22 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/host/transport"
+	"treecast/internal/host/wait"
 	"treecast/internal/testutil/rostertest"
 )
 
 var (
 	relayAddress = netip.MustParseAddrPort("192.0.2.1:7400")
 
-	silent    = transport.CheckResult{}
-	connected = transport.CheckResult{Stage: transport.CheckConnected}
-	older     = transport.CheckResult{Stage: transport.CheckAnswered, Version: wire.Version - 1}
-	newer     = transport.CheckResult{Stage: transport.CheckAnswered, Version: wire.Version + 1}
-	unlisted  = transport.CheckResult{Stage: transport.CheckAnswered, Version: wire.Version}
-	listed    = newListedResult(relayAddress.Addr(), false)
-	moved     = newListedResult(relayAddress.Addr().Next(), false)
-	truncated = newListedResult(relayAddress.Addr(), true)
+	silent         = transport.CheckResult{}
+	connected      = transport.CheckResult{Stage: transport.CheckConnected}
+	older          = transport.CheckResult{Stage: transport.CheckAnswered, Version: wire.Version - 1}
+	newer          = transport.CheckResult{Stage: transport.CheckAnswered, Version: wire.Version + 1}
+	unlisted       = transport.CheckResult{Stage: transport.CheckAnswered, Version: wire.Version}
+	listed         = newListedResult(relayAddress.Addr(), false)
+	moved          = newListedResult(relayAddress.Addr().Next(), false)
+	storageFailing = transport.CheckResult{Stage: transport.CheckAnswered, Version: wire.Version, IsListed: true, IsStorageFailing: true}
+	truncated      = newListedResult(relayAddress.Addr(), true)
 )
 
 func newListedResult(observedIP netip.Addr, isPaddingLost bool) transport.CheckResult {
@@ -65,6 +67,9 @@ func TestEachCauseIsNamedWhateverOneRelayClaims(t *testing.T) {
 		{moved, evidence{relayAddress: relayAddress, isRelayIPLocal: true}, client.WarningUDPBlocked},
 		{moved, evidence{relayAddress: relayAddress}, client.WarningAddressChanged},
 		{unlisted, evidence{}, client.WarningNotListed},
+		{storageFailing, evidence{}, client.WarningRelayStorageFailed},
+		{listed, evidence{roundTrips: []time.Duration{1100 * time.Millisecond, 2 * time.Second}}, client.WarningRoundTripTooLong},
+		{listed, evidence{roundTrips: []time.Duration{2 * time.Second}}, client.WarningUDPBlocked},
 		{older, evidence{}, client.WarningPeersOutdated},
 		{older, evidence{answeredProbeCount: 30}, client.WarningPeersOutdated},
 		{newer, evidence{}, client.WarningUpgradeRequired},
@@ -132,6 +137,11 @@ func (relays *noteRelays) CheckRelay(
 
 func (relays *noteRelays) ProbeDatagramSize(context.Context, []roster.Index) int {
 	return int(relays.smallOnlyCount.Load())
+}
+
+func (*noteRelays) MeasureRoundTrips(ctx context.Context, _ []roster.Index, timeout time.Duration) []time.Duration {
+	_ = wait.Sleep(ctx, timeout)
+	return nil
 }
 
 func (*noteRelays) TakeNewerNeighborCount() int { return 0 }

@@ -32,9 +32,24 @@ type Note [60]byte
 
 // checkReport is what the relay sends, after its wire version.
 type checkReport struct {
-	IsListed   bool
+	Listing    listing
 	ObservedIP [16]byte
 	Note       Note
+}
+
+// listing says whether the relay's roster has the caller, and if so whether the relay answers its probes.
+type listing uint8
+
+const (
+	listingAbsent listing = iota
+	listingPresent
+	listingPresentWithoutProbes
+)
+
+// SetStorageCheck takes the function that reports whether this relay ignores probes because it
+// cannot store messages. Both may be called concurrently with any method.
+func (transport *Transport) SetStorageCheck(isFailing func() bool) {
+	transport.isStorageFailing.Store(&isFailing)
 }
 
 // CheckStage says how far a check got.
@@ -63,6 +78,8 @@ type CheckResult struct {
 	Version byte
 	// IsListed: the relay's roster has this member's key.
 	IsListed bool
+	// IsStorageFailing: the relay answers no probes at present.
+	IsStorageFailing bool
 	// ObservedIP is the source of the connection as the relay saw it.
 	ObservedIP    netip.Addr
 	IsPaddingLost bool
@@ -101,10 +118,11 @@ func runCheck(session *tls.Conn, request CheckRequest) (CheckResult, error) {
 		return result, err
 	}
 	var report checkReport
-	if err := binary.Read(session, binary.BigEndian, &report); err != nil || !report.IsListed {
+	if err := binary.Read(session, binary.BigEndian, &report); err != nil || report.Listing == listingAbsent {
 		return result, err
 	}
 	result.IsListed, result.ObservedIP = true, netip.AddrFrom16(report.ObservedIP).Unmap()
+	result.IsStorageFailing = report.Listing == listingPresentWithoutProbes
 	note := request.ReplaceNote(report.Note)
 	if _, err := session.Write(note[:]); err != nil || !request.IsPadded {
 		return result, err
@@ -125,10 +143,13 @@ func (transport *Transport) answerCheck(session *tls.Conn) {
 	caller, err := transport.identity.identifyMember(session.ConnectionState())
 	if err == nil {
 		observedIP := session.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-		report = checkReport{IsListed: true, ObservedIP: observedIP.As16(), Note: transport.notes.load(caller)}
+		report = checkReport{Listing: listingPresent, ObservedIP: observedIP.As16(), Note: transport.notes.load(caller)}
+		if isFailing := transport.isStorageFailing.Load(); isFailing != nil && (*isFailing)() {
+			report.Listing = listingPresentWithoutProbes
+		}
 	}
 	encoded, _ := binary.Append([]byte{wire.Version}, binary.BigEndian, report) // Every field has a fixed size.
-	if _, err := session.Write(encoded); err != nil || !report.IsListed {
+	if _, err := session.Write(encoded); err != nil || report.Listing == listingAbsent {
 		return
 	}
 	var note Note

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -26,23 +27,47 @@ type sizeProbe struct {
 // ProbeDatagramSize returns how many of relays answer a small datagram, or 0 if any answers
 // one of the largest size. One call may run concurrently with the other methods.
 func (transport *Transport) ProbeDatagramSize(ctx context.Context, relays []roster.Index) (smallOnlyCount int) {
-	probe := &sizeProbe{
-		relays: relays, unanswered: slices.Clone(relays), smallNonce: rand.Uint64(), largeNonce: rand.Uint64(),
-		answers: make(chan bool, len(relays)+1),
+	for isLarge := range transport.runSizeProbe(ctx, relays, sizeProbeTimeout) {
+		if isLarge {
+			return 0
+		}
+		smallOnlyCount++
 	}
-	transport.packets.sizeProbe.Store(probe)
-	defer transport.packets.sizeProbe.Store(nil)
-	ctx, cancel := context.WithTimeout(ctx, sizeProbeTimeout)
-	defer cancel()
-	for {
-		select {
-		case isLarge := <-probe.answers:
-			if isLarge {
-				return 0
+	return smallOnlyCount
+}
+
+// MeasureRoundTrips returns, after timeout and in ascending order, the round-trip time of each
+// of relays that has answered a datagram. It must not run concurrently with ProbeDatagramSize.
+func (transport *Transport) MeasureRoundTrips(ctx context.Context, relays []roster.Index, timeout time.Duration) (roundTrips []time.Duration) {
+	start := time.Now()
+	for isLarge := range transport.runSizeProbe(ctx, relays, timeout) {
+		if !isLarge {
+			roundTrips = append(roundTrips, time.Since(start))
+		}
+	}
+	return roundTrips
+}
+
+// runSizeProbe yields for each answer whether it is to the large datagram.
+func (transport *Transport) runSizeProbe(ctx context.Context, relays []roster.Index, timeout time.Duration) iter.Seq[bool] {
+	return func(yield func(bool) bool) {
+		probe := &sizeProbe{
+			relays: relays, unanswered: slices.Clone(relays), smallNonce: rand.Uint64(), largeNonce: rand.Uint64(),
+			answers: make(chan bool, 2*len(relays)),
+		}
+		transport.packets.sizeProbe.Store(probe)
+		defer transport.packets.sizeProbe.Store(nil)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		for {
+			select {
+			case isLarge := <-probe.answers:
+				if !yield(isLarge) {
+					return
+				}
+			case <-ctx.Done():
+				return
 			}
-			smallOnlyCount++
-		case <-ctx.Done():
-			return smallOnlyCount
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/format/keys"
@@ -47,6 +48,8 @@ type Transport struct {
 	packets  *packetSocket
 	listener *net.TCPListener // nil unless the member is a relay
 	identity *linkIdentity
+	// isStorageFailing is nil before SetStorageCheck.
+	isStorageFailing atomic.Pointer[func() bool]
 
 	// lifetime ends at Close.
 	lifetime   context.Context
