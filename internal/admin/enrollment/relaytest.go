@@ -129,9 +129,11 @@ func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (fl
 func measureUpload(connection net.Conn, token Secret) (mbitsPerSecond float64, err error) {
 	_ = connection.SetDeadline(time.Now().Add(uploadTimeout))
 	_, err = connection.Write(token[:])
+	// Each read empties the socket. After smaller reads on a busy host, the receive window stays small.
+	block := make([]byte, uploadBlockSize)
 	for blockIndex := 0; blockIndex < 2 && err == nil; blockIndex++ {
 		start := time.Now()
-		_, err = io.CopyN(io.Discard, connection, uploadBlockSize)
+		_, err = io.ReadFull(connection, block)
 		mbitsPerSecond = 8 * uploadBlockSize / 1e6 / max(time.Since(start), time.Millisecond).Seconds()
 	}
 	return mbitsPerSecond, err
