@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -157,6 +158,9 @@ func (network *Network) Close() {
 func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed func() [keys.Size]byte) error {
 	operatorSeed := drawSeed()
 	operator := keys.NewOperatorPrivate(operatorSeed)
+	if err := checkOperatorKeyIsReplaceable(directory, endpoints, operator.Public()); err != nil {
+		return err
+	}
 	memberSeeds := make([][keys.Size]byte, spec.NodeCount)
 	members := make([]roster.Member, spec.NodeCount)
 	for index := range members {
@@ -198,6 +202,22 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 		return err
 	}
 	return replaceFile(filepath.Join(directory, rosterFileName), signed.Bytes())
+}
+
+// checkOperatorKeyIsReplaceable returns an error if directory holds an operator key that no earlier
+// generation has written. That writes its nodes first, and a power loss may have emptied any file.
+func checkOperatorKeyIsReplaceable(directory string, endpoints []endpoint, next keys.OperatorPublic) error {
+	path := filepath.Join(directory, operatorKeyFileName)
+	if info, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil
+	}
+	if stored, err := config.ReadOperatorKey(path); err == nil {
+		first, _ := loadNode(directory, slices.IndexFunc(endpoints, func(endpoint endpoint) bool { return endpoint.api.IsValid() }))
+		if stored.Public() == next || stored.Public() == first.Config.OperatorKey {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s exists and may be another network's key; a new network needs another directory", path)
 }
 
 // derivePublicKeys uses all cores, because 50,000 members take one core 4 s.
