@@ -69,14 +69,19 @@ type JoinResponse struct {
 	UploadMbitsPerSecond float64 `json:"upload_mbit_s,omitempty"`
 }
 
-// CheckInResponse answers a running node whose key is not in force yet.
+// CheckInResponse answers a running node whose key is not in force yet, or that may lack a roster.
 type CheckInResponse struct {
 	// IsListed: the newest roster lists the key. Otherwise Reason says why not.
 	IsListed     bool      `json:"listed"`
 	Reason       string    `json:"reason,omitempty"`
 	NetworkTime  time.Time `json:"network_time"`
 	RetryAfterMs int64     `json:"retry_after_ms"`
+	// Serial is that of the newest roster, if IsListed.
+	Serial uint64 `json:"serial,omitempty"`
 }
+
+// RelayRefusalPrefix starts the reason of a Refusal that RelayOffer.IsRequired has caused.
+const RelayRefusalPrefix = "this desk cannot relay: "
 
 // Refusal is the service's final answer to a request, sent with status 403.
 type Refusal struct {

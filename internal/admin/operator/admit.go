@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
 )
 
 // relayTester is enrollment.MeasureRelay, or a function that queues for it.
@@ -41,7 +43,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 	case offer.Port == 0 && desk.Entry != nil && desk.Entry.Address.Addr() == source:
 		response.RelayAddress = desk.Entry.Address
 	case offer.Port == 0:
-		reason = errors.New("its port is in use; stop the program that has it, or choose another with --port")
+		reason = errors.New("its port is in use; stop the program that has it, which may be this desk's node, or choose another with --port")
 	default:
 		response.RelayAddress = netip.AddrPortFrom(source, offer.Port)
 		response.UploadMbitsPerSecond, reason = testRelay(ctx, response.RelayAddress, offer.Token)
@@ -58,7 +60,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 		}
 		if response.Name = desk.Name; reason != nil {
 			if request.Relay != nil && request.Relay.IsRequired {
-				return enrollment.NewRefusal("this desk cannot relay: %v. The invitation is still valid", reason)
+				return enrollment.NewRefusal(enrollment.RelayRefusalPrefix+"%v. The invitation is still valid", reason)
 			}
 			response.RelayAddress, response.NonRelayReason = netip.AddrPort{}, reason.Error()
 		}
@@ -150,7 +152,17 @@ func (operator *Operator) checkIn(identity keys.IdentityPublic) (desk *Desk, err
 		if err := findDesk(registry); err != nil || !hasJoined {
 			return err
 		}
+		if desk.IsRelay() && !desk.Joined.Address.IsValid() && registry.Serial != 0 {
+			// No roster could be signed with fewer relays, so the desk keeps its entry for now.
+			members, err := registry.listMembers()
+			if _, relayCount := countMembers(members); err != nil || relayCount <= roster.MinRelayCount {
+				return cmp.Or(err, errUnchanged)
+			}
+		}
 		return registry.activateEntry(desk, *desk.Joined)
 	})
+	if errors.Is(err, errUnchanged) {
+		return desk, nil
+	}
 	return desk, err
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,47 +10,89 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
 	"treecast/internal/host/store"
 )
 
+// backupRevision is the content of a backup's revision file. It also replaces the file of a
+// directory into which the backup is copied.
+const backupRevision = "backup\n"
+
+// ErrDirectoryKeyUnpublished refuses a backup whose directory node could not reach the network later.
+var ErrDirectoryKeyUnpublished = errors.New("no roster lists the directory node's new key yet, " +
+	"so the backup could not reach the network; repeat the command once the service has published one")
+
 // Backup copies the state, without the operator key and the directory node's log, to
 // a new directory that can replace the operator's.
 func (operator *Operator) Backup(path string) error {
-	backup := New(path)
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists; a backup needs a new directory", path)
 	}
-	if err := store.CreateDirectory(filepath.Dir(backup.GetNodeConfigFile())); err != nil {
-		return err
-	}
 	return operator.view(func(registry *registry) error {
+		newest, err := operator.findRosterToBackUp(registry)
+		if err != nil {
+			return err
+		}
 		settings := desk.NewSettings(registry.Operator, 0)
+		previous := desk.GetPreviousSettings(settings)
 		for _, file := range []struct {
 			name string
 			read func(path string) ([]byte, error)
 		}{
-			{rosterFileName, os.ReadFile},
+			{revisionFileName, func(string) ([]byte, error) { return []byte(backupRevision), nil }},
+			{rosterFileName, func(string) ([]byte, error) {
+				if newest == nil {
+					return nil, fs.ErrNotExist
+				}
+				return newest.Bytes(), nil
+			}},
 			{nodeConfigFileName, os.ReadFile},
 			// In this order, a key that stops being pending meanwhile is copied.
 			{filepath.Join(directoryName, desk.GetPendingKeyFile(settings)), readWithoutOnionKeys},
 			{filepath.Join(directoryName, settings.KeyFile), readWithoutOnionKeys},
+			{filepath.Join(directoryName, previous.RosterFile), os.ReadFile},
+			{filepath.Join(directoryName, previous.KeyFile), readWithoutOnionKeys},
+			{registryFileName, func(string) ([]byte, error) {
+				var content bytes.Buffer
+				_, err := registry.transaction.WriteTo(&content)
+				return content.Bytes(), err
+			}},
 		} {
 			content, err := file.read(operator.getPath(file.name))
-			if err == nil {
-				err = store.WriteFileAtomically(backup.getPath(file.name), content, config.SecretFileMode)
+			if errors.Is(err, fs.ErrNotExist) && file.name != registryFileName {
+				continue
 			}
-			if err != nil && !errors.Is(err, os.ErrNotExist) {
+			destination := filepath.Join(path, file.name)
+			if err = cmp.Or(err, store.CreateDirectory(filepath.Dir(destination))); err != nil {
+				return err
+			}
+			if err := store.WriteFileAtomically(destination, content, config.SecretFileMode); err != nil {
 				return err
 			}
 		}
-		var content bytes.Buffer
-		if _, err := registry.transaction.WriteTo(&content); err != nil {
-			return err
-		}
-		return store.WriteFileAtomically(backup.getPath(registryFileName), content.Bytes(), config.SecretFileMode)
+		return nil
 	})
+}
+
+// findRosterToBackUp returns a valid roster that lists the directory node's newest key, or nil before the first roster.
+func (operator *Operator) findRosterToBackUp(registry *registry) (*roster.Roster, error) {
+	directory, err := registry.getDesk(directoryName)
+	if err != nil || registry.Serial == 0 {
+		return nil, err
+	}
+	switch newest, err := operator.findOwnRoster(registry.Network); {
+	case err != nil:
+		return nil, err
+	case newest == nil:
+		return nil, fmt.Errorf("%s is missing or damaged, and the directory node has no copy; "+
+			"see --roster in \"treecast operator recover --help\"", operator.GetRosterFile())
+	case newest.Member(directoryIndex).Keys.Identity != directory.Entry.Keys.Identity:
+		return nil, ErrDirectoryKeyUnpublished
+	default:
+		return newest, nil
+	}
 }
 
 // readWithoutOnionKeys returns a key file that opens no recorded cell. A node that
@@ -60,8 +103,8 @@ func readWithoutOnionKeys(keyFile string) ([]byte, error) {
 }
 
 // isRolledBack reports whether a registry with this revision is older than one that has
-// been in use. A backup has neither the revision file nor the lock file, and a
-// directory of the first release has only the latter.
+// been in use. A backup has backupRevision. One of an earlier release has neither the revision
+// file nor the lock file, and a directory of the first release has only the latter.
 func (operator *Operator) isRolledBack(revision uint64) (bool, error) {
 	text, err := os.ReadFile(operator.getPath(revisionFileName))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -44,7 +45,10 @@ var headerNormalizer = strings.NewReplacer(" ", "", "-", "", "_", "")
 // table reads the rows that follow a header.
 type table struct {
 	*csv.Reader
-	header []string
+	header     []string
+	headerLine int
+	// fieldCountByLine covers the first rows of the file that are valid with this separator.
+	fieldCountByLine map[int]int
 	// fieldIndexes is -1 for an absent column.
 	fieldIndexes [columnCount]int
 }
@@ -75,26 +79,53 @@ func ParseInvitees(input io.Reader) (invitees []Invitee, ignoredHeaders []string
 	return invitees, ignoredHeaders, err
 }
 
-// findTable returns the header that has a name column and the most fields. A title
-// such as "Desk" is so not taken for the header of a wider table.
-func findTable(text []byte) (best *table, err error) {
+// listCandidates returns a table for each of the first rows that has a name column with
+// some separator, in the order of their lines.
+func listCandidates(text []byte) (candidates []*table) {
 	for _, separator := range ",;\t|" {
-		candidate := newTable(text, separator)
+		rows, fieldCountByLine := newTable(text, separator), map[int]int{}
 		for rowIndex := range maxTitleRowCount {
-			header, err := candidate.Read()
-			if errors.Is(err, io.EOF) {
-				break
-			}
-			if hasName := slices.ContainsFunc(header, isNameHeader); err != nil || !hasName || best != nil && countFilled(header) <= countFilled(best.header) {
+			fields, err := rows.Read()
+			if err != nil {
 				continue
 			}
-			if best != nil && countFilled(best.header) > 1 && best.Comma == separator {
-				break // a desk that is named like the header
+			line, _ := rows.FieldPos(0)
+			if fieldCountByLine[line] = len(fields); !slices.ContainsFunc(fields, isNameHeader) {
+				continue
 			}
-			best = newTable(text, separator)
+			candidate := newTable(text, separator)
 			for range rowIndex + 1 {
-				best.header, _ = best.Read()
+				candidate.header, _ = candidate.Read()
 			}
+			candidate.headerLine, candidate.fieldCountByLine = line, fieldCountByLine
+			candidates = append(candidates, candidate)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *table) int {
+		return cmp.Or(a.headerLine-b.headerLine, countKnown(b.header)-countKnown(a.header))
+	})
+	return candidates
+}
+
+// isTitleOf reports whether the header of rows, such as "Desk", can only be a title above later.
+func (rows *table) isTitleOf(later *table) bool {
+	return countFilled(later.header) > 1 && (countFilled(rows.header) == 1 || rows.fieldCountByLine[later.headerLine] <= 1)
+}
+
+// findTable returns the first row with a name column that is no title. It refuses a file in
+// which a later row could be either data or the real header.
+func findTable(text []byte) (best *table, err error) {
+	for _, candidate := range listCandidates(text) {
+		switch {
+		case best == nil:
+			best = candidate
+		case countKnown(candidate.header) < countKnown(best.header), slices.Equal(candidate.header, best.header):
+		case best.isTitleOf(candidate):
+			best = candidate
+		default:
+			return nil, fmt.Errorf("the header could be %.100q on line %d or %.100q on line %d; "+
+				`remove the title, or change the cell that has the word "name" or "desk"`,
+				best.header, best.headerLine, candidate.header, candidate.headerLine)
 		}
 	}
 	if best == nil {
@@ -126,6 +157,15 @@ func findColumn(header string) (column, bool) {
 func isNameHeader(header string) bool {
 	known, isKnown := findColumn(header)
 	return isKnown && known == columnName
+}
+
+func countKnown(headers []string) (count int) {
+	for _, header := range headers {
+		if _, isKnown := findColumn(header); isKnown {
+			count++
+		}
+	}
+	return count
 }
 
 func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
@@ -184,7 +224,9 @@ func (rows *table) parseRow(fields []string) (Invitee, error) {
 	}
 	invitee := Invitee{Name: getField(columnName), Email: getField(columnEmail), Domain: getField(columnDomain)}
 	switch relay := string(normalizeName(getField(columnRelay))); relay {
-	case "", "yes", "y", "true", "1", "auto":
+	case "":
+	case "yes", "y", "true", "1", "auto":
+		invitee.IsRelayAllowed = true
 	case "no", "n", "false", "0":
 		invitee.IsRelayBarred = true
 	default:

@@ -9,10 +9,10 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-const cleanSheet = "name,email,domain,relay\n\"Radio Åbo, Öst\",abo@example.org,,no\nNorth,,Host 1,\n"
+const cleanSheet = "name,email,domain,relay\n\"Radio Åbo, Öst\",abo@example.org,,no\nNorth,,Host 1,yes\n"
 
 func TestSheetsGiveTheSameDesksHoweverTheyAreSaved(t *testing.T) {
-	expected := []Invitee{{"Radio Åbo, Öst", "abo@example.org", "", true}, {"North", "", "Host 1", false}}
+	expected := []Invitee{{"Radio Åbo, Öst", "abo@example.org", "", true, false}, {"North", "", "Host 1", false, true}}
 	utf16Sheet, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(cleanSheet)
 	for name, sheet := range map[string]string{
 		"clean":             cleanSheet,
@@ -22,7 +22,7 @@ func TestSheetsGiveTheSameDesksHoweverTheyAreSaved(t *testing.T) {
 		"title":             "Desks, 2027\nName\n\n" + cleanSheet,
 		"empty rows":        ",,,\n" + strings.ReplaceAll(cleanSheet, "\n", "\n, ,,\n\n"),
 		"semicolons":        "sep=;\nDesk;;;\nDESK NAME;E-mail;Failure_Domain;Relay\nRadio Åbo, Öst;abo@example.org;;FALSE\nNorth;;Host 1;TRUE\n",
-		"tabs, other order": "\tRelay\tPhone\tDomain\tName\tEmail\n\tNo \t1\t\t Radio  Åbo,\u00a0Öst\tabo@example.org\n\t\t2\tHost 1\tNorth\n",
+		"tabs, other order": "\tRelay\tPhone\tDomain\tName\tEmail\n\tNo \t1\t\t Radio  Åbo,\u00a0Öst\tabo@example.org\n\tY\t2\tHost 1\tNorth\n",
 	} {
 		if invitees, _, err := ParseInvitees(strings.NewReader(sheet)); err != nil || !slices.Equal(invitees, expected) {
 			t.Errorf("%s: got %+v and error %v", name, invitees, err)

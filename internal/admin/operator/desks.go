@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +17,8 @@ import (
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+	"treecast/internal/host/desk"
 )
 
 const maxFieldLength = 100
@@ -26,6 +30,8 @@ type Desk struct {
 	// Domain names a failure domain. If it is empty, the relay's subnet is one.
 	Domain        string `json:"domain,omitempty"`
 	IsRelayBarred bool   `json:"relay_barred,omitempty"`
+	// AdoptedDomain, if not nil, applies in place of Domain. It is from a roster, which has no names.
+	AdoptedDomain *roster.Domain `json:"adopted_domain,omitempty"`
 
 	// InvitationDigest is the SHA-256 of the latest invitation's secret, or nil.
 	// EarlierDigests belong to the invitations that it repeats. All admit one key in total.
@@ -45,6 +51,9 @@ type Desk struct {
 	IsNewlyRevoked bool `json:"newly_revoked,omitempty"`
 	// IsRecovered: the desk got Index from a roster that the registry did not sign.
 	IsRecovered bool `json:"recovered,omitempty"`
+	// IsUnconfirmed: Recover has left the desk revoked, and the operator has yet to decide on it. A
+	// placeholder lacks its name, and any other desk differs from its entry in a roster that was undone.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Entry is a desk's public keys and, if it is a relay, its verified address.
@@ -64,11 +73,13 @@ const (
 	StateMember   State = "member"
 	StateRotating State = "rotating" // a member with an open invitation or a joined key
 	StateRevoked  State = "revoked"
+	// StateUnconfirmed is StateRevoked with Desk.IsUnconfirmed.
+	StateUnconfirmed State = "unconfirmed"
 )
 
 // GetState returns the desk's stage at now.
 func (desk *Desk) GetState(now time.Time) State {
-	isMember, isInvited := desk.isMember(), desk.InvitationDigest != nil && !desk.IsRedeemed && now.Before(desk.InvitationExpiry)
+	isMember, isInvited := desk.isMember(), desk.hasOpenInvitation(now)
 	switch {
 	case isMember && (isInvited || desk.Joined != nil):
 		return StateRotating
@@ -78,10 +89,21 @@ func (desk *Desk) GetState(now time.Time) State {
 		return StateJoined
 	case isInvited:
 		return StateInvited
+	case desk.IsUnconfirmed:
+		return StateUnconfirmed
 	case desk.IsRevoked:
 		return StateRevoked
 	}
 	return StateExpired
+}
+
+func (desk *Desk) hasOpenInvitation(now time.Time) bool {
+	return desk.InvitationDigest != nil && !desk.IsRedeemed && now.Before(desk.InvitationExpiry)
+}
+
+// canBeAdmitted reports whether cancelInvitations would keep a key out.
+func (desk *Desk) canBeAdmitted(now time.Time) bool {
+	return desk.hasOpenInvitation(now) || desk.Joined != nil
 }
 
 func (desk *Desk) listInvitationDigests() [][]byte {
@@ -137,7 +159,8 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 		desk.Index = roster.Index(registry.MemberCount)
 		registry.MemberCount++
 	}
-	desk.Entry, desk.Joined, desk.IsRevoked, desk.IsNewlyRevoked = &entry, nil, false, false
+	desk.Entry, desk.Joined = &entry, nil
+	desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = false, false, false
 	return errors.Join(registry.claimEntry(desk, entry), registry.putDesk(desk))
 }
 
@@ -189,7 +212,8 @@ func (operator *Operator) Revoke(names []string) error {
 				return errors.New("the directory node cannot be revoked; replace its key with \"treecast operator rotate directory\"")
 			}
 			revoked, revokesRelay = append(revoked, desk), revokesRelay || desk.IsRelay()
-			desk.IsRevoked, desk.IsNewlyRevoked = true, true
+			registry.NeedsRoster = registry.NeedsRoster || !desk.IsRevoked || desk.canBeAdmitted(time.Now())
+			desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = true, true, false
 			desk.cancelInvitations()
 			if err := registry.putDesk(desk); err != nil {
 				return err
@@ -213,9 +237,30 @@ func (operator *Operator) Revoke(names []string) error {
 	return err
 }
 
-// RotateDirectoryKey gives the directory node a new key from the next roster on.
+// RotateDirectoryKey gives the directory node a new key from the next roster on. It refuses
+// until the network has the previous rotation, because only a key that members accept can spread a roster.
 func (operator *Operator) RotateDirectoryKey() error {
-	return operator.update(operator.replaceDirectoryKey)
+	settings, err := config.Load(operator.GetNodeConfigFile())
+	if err != nil {
+		return err
+	}
+	return operator.update(func(registry *registry) error {
+		directory, err := registry.getDesk(directoryName)
+		if err != nil {
+			return err
+		}
+		// The node saves the previous key before it renames the pending one.
+		pending, err := config.ReadMemberKey(desk.GetPendingKeyFile(settings))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		_, previousErr := os.Stat(desk.GetPreviousSettings(settings).KeyFile)
+		if err == nil && pending.Public().Identity == directory.Entry.Keys.Identity || !errors.Is(previousErr, fs.ErrNotExist) {
+			return errors.New("the directory node's last new key is not in force in the network yet, and nothing was changed; " +
+				"repeat the command once \"treecast operator status\" shows its roster in force")
+		}
+		return operator.replaceDirectoryKey(registry)
+	})
 }
 
 func (operator *Operator) replaceDirectoryKey(registry *registry) error {

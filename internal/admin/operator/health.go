@@ -37,6 +37,10 @@ type Health struct {
 	HasStarted bool             `json:"started"`
 	IsReady    bool             `json:"ready"`
 	Warnings   []client.Warning `json:"warnings"`
+	// IsConnected: the directory node has reached the network, and has a link that can carry a roster.
+	IsConnected bool `json:"connected"`
+	// Revision counts the changes of the registry that the service has examined.
+	Revision uint64 `json:"registry_revision"`
 
 	// These describe the roster that was published last, which may be pending.
 	PublishedSerial       uint64    `json:"published_serial"`
@@ -47,6 +51,8 @@ type Health struct {
 	HasUnpublishedChanges bool      `json:"unpublished_changes"`
 	// SerialInForce is the roster that the directory node uses.
 	SerialInForce uint64 `json:"serial_in_force"`
+	// KnownSerial is the newest roster of which the directory node has heard.
+	KnownSerial uint64 `json:"known_serial"`
 
 	// FaultShare estimates the share of relays that are offline or drop cells.
 	FaultShare           float64      `json:"fault_share"`
@@ -62,7 +68,6 @@ type Health struct {
 type healthMonitor struct {
 	mutex       sync.Mutex
 	health      Health
-	clockOffset time.Duration
 	sampleCount int
 }
 
@@ -77,21 +82,11 @@ func (monitor *healthMonitor) getHealth() (health Health) {
 	return health
 }
 
-// getNetworkTime is the local time until the directory node has been ready.
-func (monitor *healthMonitor) getNetworkTime() time.Time {
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	return time.Now().Add(monitor.clockOffset)
-}
-
 func (monitor *healthMonitor) recordStatus(status client.Status) {
 	monitor.editHealth(func(health *Health) {
 		health.IsReady, health.Warnings = status.IsReady, status.Warnings
 		if status.MemberCount == 0 {
 			return // The node has no roster, or is not running.
-		}
-		if status.IsReady {
-			monitor.clockOffset = time.Duration(status.ClockOffsetSeconds * float64(time.Second))
 		}
 		health.HasStarted, health.SerialInForce = true, status.RosterSerial
 		health.ReachableShare, health.ExcludedShare, health.HopSuccess = status.ReachableShare, status.ExcludedShare, status.HopSuccess
@@ -126,6 +121,9 @@ func (server *server) sampleHealth(ctx context.Context) {
 // describeHealth adds the publisher's state to the directory node's.
 func (server *server) describeHealth() Health {
 	health, state := server.health.getHealth(), server.state.Load()
+	contact := server.monitor.getContact()
+	health.IsConnected, health.Revision = state.hasReachedNetwork && !contact.linkedSince.IsZero(), state.network.Revision
+	health.KnownSerial = contact.knownSerial
 	health.HasUnpublishedChanges = state.revision != state.network.Revision
 	if newest := state.newest; newest != nil {
 		health.PublishedSerial, health.ActivationTime = newest.Serial, desk.GetActivationTime(newest.Header)
@@ -142,10 +140,13 @@ func (server *server) describeHealth() Health {
 		warn("too_few_relays", fmt.Sprintf("only %d of %d members relay, so each relay carries over %d members' cover traffic, and a few colluders are a large share of them",
 			health.RelayCount, health.MemberCount, maxMembersPerRelay))
 	}
-	if health.SerialInForce > state.network.Serial {
-		warn("roster_unknown", newUnknownRosterError(health.SerialInForce).Error())
+	if contact.knownSerial > state.network.Serial && contact.knownSerial > server.operator.signedSerial.Load() {
+		warn("roster_unknown", newUnknownRosterError(contact.knownSerial).Error())
 	} else if state.obstacle != nil {
 		warn("publication_blocked", "no roster can be published: "+state.obstacle.Error())
+	}
+	if state.overrideErr != nil {
+		warn("parameters_ignored", state.overrideErr.Error())
 	}
 	if state.network.IsRestored {
 		warn("registry_restored", "the registry has gone back to an earlier state, so its invitations were cancelled and "+

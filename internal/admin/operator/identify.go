@@ -26,6 +26,37 @@ func listUnnamedMembers(desks []*Desk) []*Desk {
 	return unnamed
 }
 
+// CountUnnamedMembers returns the number of members that Identify has to name.
+func CountUnnamedMembers(desks []*Desk) int { return len(listUnnamedMembers(desks)) }
+
+// listUnnamedRevocations returns the placeholders of the members that joined and were revoked since a backup.
+func listUnnamedRevocations(desks []*Desk) (names []string) {
+	for _, desk := range desks {
+		if desk.IsUnconfirmed && isPlaceholder(desk.Name) {
+			names = append(names, desk.Name)
+		}
+	}
+	return names
+}
+
+// checkRevocationsAreNamed returns an error if any desk of a list may have been revoked since a backup.
+func (operator *Operator) checkRevocationsAreNamed(registry *registry) error {
+	newest, err := operator.findNewestRoster()
+	if err != nil {
+		return err
+	}
+	if registry.IsRestored || registry.lacksRoster(newest) {
+		return errors.New("the registry may lack revocations, so the list could invite a revoked desk; " +
+			"run \"treecast operator recover\" first")
+	}
+	desks, err := registry.listDesks()
+	if names := listUnnamedRevocations(desks); len(names) > 0 {
+		return fmt.Errorf("the list could invite a revoked desk: %d that joined and were revoked since the backup have no name, "+
+			"such as %q. Name each with \"treecast operator identify INDEX NAME\", or revoke it if it is in no list", len(names), names[0])
+	}
+	return err
+}
+
 // Identify gives a name to the recovered member at index. If a desk has that name and
 // has never been a member, it becomes that member, and a revocation of it applies.
 func (operator *Operator) Identify(index roster.Index, name string) (named *Desk, err error) {
@@ -55,6 +86,7 @@ func (operator *Operator) Identify(index roster.Index, name string) (named *Desk
 		}
 		named.cancelInvitations()
 		named.Entry, named.Index, named.IsRecovered = recovered.Entry, index, true
+		named.AdoptedDomain = recovered.AdoptedDomain
 		named.IsRevoked = named.IsRevoked || recovered.IsRevoked
 		return errors.Join(registry.transaction.Bucket(deskBucket).Delete(normalizeName(recovered.Name)),
 			registry.claimEntry(named, *named.Entry), registry.putDesk(named))
@@ -84,4 +116,35 @@ func (operator *Operator) checkRevocationIsComplete(network Network, revoked, de
 		}
 	}
 	return nil
+}
+
+// Readmit lists unconfirmed desks again, with the keys that the registry has: those with
+// names, or all if names is empty. It returns their number.
+func (operator *Operator) Readmit(names []string) (count int, err error) {
+	isReadmissible := func(desk *Desk) bool { return desk.IsUnconfirmed && !isPlaceholder(desk.Name) }
+	err = operator.update(func(registry *registry) (err error) {
+		var desks []*Desk
+		if len(names) == 0 {
+			desks, err = registry.listDesks()
+		}
+		for _, name := range names {
+			desk, err := registry.getDesk(name)
+			if err != nil {
+				return err
+			}
+			if !isReadmissible(desk) {
+				return fmt.Errorf("%q is not an unconfirmed desk with a name; for a new invitation run: treecast operator rotate %[1]q", desk.Name)
+			}
+			desks = append(desks, desk)
+		}
+		for _, desk := range desks {
+			if err == nil && isReadmissible(desk) {
+				desk.IsRevoked, desk.IsUnconfirmed = false, false
+				count++
+				err = errors.Join(registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
+			}
+		}
+		return err
+	})
+	return count, err
 }

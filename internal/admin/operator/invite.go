@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -19,10 +20,24 @@ const (
 	maxInvitationLifetime = 90 * 24 * time.Hour
 )
 
-// Invitee is a desk to invite.
+// Invitee is a desk to invite. A zero field keeps the value that the desk has.
 type Invitee struct {
-	Name, Email, Domain string
-	IsRelayBarred       bool
+	Name, Email, Domain           string
+	IsRelayBarred, IsRelayAllowed bool
+}
+
+// applyTo reports whether it has changed desk.
+func (invitee Invitee) applyTo(desk *Desk) bool {
+	before := *desk
+	desk.Email, desk.Domain = cmp.Or(invitee.Email, desk.Email), cmp.Or(invitee.Domain, desk.Domain)
+	if desk.Domain != before.Domain {
+		desk.AdoptedDomain = nil
+	}
+	desk.IsRelayBarred = invitee.IsRelayBarred || desk.IsRelayBarred && !invitee.IsRelayAllowed
+	if desk.IsRelayBarred && desk.Joined != nil {
+		desk.Joined.Address = netip.AddrPort{}
+	}
+	return desk.Email != before.Email || desk.Domain != before.Domain || desk.IsRelayBarred != before.IsRelayBarred
 }
 
 func (invitee *Invitee) normalize() error {
@@ -45,10 +60,12 @@ type Issued struct {
 	Invitation *enrollment.Invitation
 	// IsRepeat: the desk's earlier invitations stay valid, and so does their expiry.
 	IsRepeat bool
+	// IsCorrected: the desk existed, and its Invitee has changed it.
+	IsCorrected bool
 }
 
 // Invite issues an invitation to each invitee that is new or whose invitation has
-// expired, and with isRenewal also to those that have not become members. It skips the
+// expired, and with isRenewal also to those whose invitation is open. It skips the
 // others. The registry keeps no secret.
 func (operator *Operator) Invite(invitees []Invitee, lifetime time.Duration, isRenewal bool) ([]Issued, error) {
 	return operator.issueInvitations(invitees, lifetime, isRenewal, false)
@@ -56,7 +73,7 @@ func (operator *Operator) Invite(invitees []Invitee, lifetime time.Duration, isR
 
 // InviteList is Invite for a list that may have been imported before. Its result has an
 // invitation for every desk that has yet to join, because it may replace the only copy
-// of the earlier result.
+// of the earlier result. It applies each invitee's fields even if it skips that desk.
 func (operator *Operator) InviteList(invitees []Invitee, lifetime time.Duration, isRenewal bool) ([]Issued, error) {
 	return operator.issueInvitations(invitees, lifetime, isRenewal, true)
 }
@@ -66,6 +83,11 @@ func (operator *Operator) issueInvitations(
 ) (results []Issued, err error) {
 	now := time.Now()
 	err = operator.update(func(registry *registry) error {
+		if repeatsOpen {
+			if err := operator.checkRevocationsAreNamed(registry); err != nil {
+				return err
+			}
+		}
 		for _, invitee := range invitees {
 			if err := invitee.normalize(); err != nil {
 				return err
@@ -76,11 +98,18 @@ func (operator *Operator) issueInvitations(
 			}
 			result := Issued{Desk: cmp.Or(desk, &Desk{Name: invitee.Name})}
 			switch state := result.GetState(now); {
-			case state == StateExpired, isRenewal && (state == StateInvited || state == StateJoined):
-				result.Email, result.Domain, result.IsRelayBarred = invitee.Email, invitee.Domain, invitee.IsRelayBarred
+			case state == StateExpired, isRenewal && state == StateInvited:
 				result.Invitation = registry.drawInvitation()
 			case state == StateInvited && repeatsOpen:
 				result.Invitation, result.IsRepeat = registry.drawInvitation(), true
+			}
+			if result.Invitation != nil || repeatsOpen {
+				result.IsCorrected = invitee.applyTo(result.Desk) && desk != nil
+			}
+			if result.IsCorrected && result.Invitation == nil {
+				if err := registry.putDesk(desk); err != nil {
+					return err
+				}
 			}
 			results = append(results, result)
 		}
@@ -96,7 +125,7 @@ func (operator *Operator) Rotate(name string, lifetime time.Duration) (result Is
 		if result.Desk, err = registry.getDesk(name); err != nil {
 			return err
 		}
-		result.Invitation = registry.drawInvitation()
+		result.Invitation, result.IsUnconfirmed = registry.drawInvitation(), false
 		return registry.storeInvitations([]Issued{result}, time.Now(), lifetime)
 	})
 	return result, err
@@ -126,6 +155,7 @@ func (registry *registry) storeInvitations(results []Issued, now time.Time, life
 		if result.IsRepeat {
 			result.EarlierDigests = result.listInvitationDigests()
 		} else {
+			registry.NeedsRoster = registry.NeedsRoster || result.canBeAdmitted(now)
 			result.cancelInvitations()
 			result.InvitationExpiry, result.IsRedeemed = now.Add(lifetime).UTC(), false
 		}

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,10 +33,10 @@ func (server *server) newJoinHandler() http.Handler {
 		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
 			var body []byte
 			identity, err := enrollment.GetClientIdentity(request.TLS)
-			// An index that an outdated registry assigns could be another member's.
-			if state := server.state.Load(); errors.Is(state.obstacle, errUnknownRoster) {
-				err = state.obstacle
-			} else if err = cmp.Or(err, server.checkRegistryIsCurrent(state.network)); err == nil {
+			if err == nil {
+				err = server.checkMayAnswer(request.Context(), path, identity)
+			}
+			if err == nil {
 				body, err = serve(request, identity)
 			}
 			if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); isRefusal {
@@ -51,6 +50,23 @@ func (server *server) newJoinHandler() http.Handler {
 		})
 	}
 	return http.MaxBytesHandler(mux, enrollment.MaxMessageSize)
+}
+
+// checkMayAnswer keeps an outdated registry from admitting a desk, assigning another member's index
+// or refusing a valid key. Listed members need not wait, because they may be the relays that the
+// directory node has to reach, and lack the roster.
+func (server *server) checkMayAnswer(ctx context.Context, path string, identity keys.IdentityPublic) error {
+	state := server.state.Load()
+	if path != enrollment.PathJoin && errors.Is(state.checkRegistryIsCurrent(server.monitor.getContact()), errNoContact) {
+		var caller *Desk
+		if err := server.operator.view(func(registry *registry) (err error) {
+			caller, err = registry.findClaimant(identity[:])
+			return err
+		}); err != nil || caller != nil && isListed(state.newest, caller, identity) {
+			return err
+		}
+	}
+	return server.waitUntilRegistryIsCurrent(ctx)
 }
 
 func (server *server) serveJoin(request *http.Request, identity keys.IdentityPublic) ([]byte, error) {
@@ -90,16 +106,19 @@ func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic
 	}
 	state := server.state.Load()
 	response := enrollment.CheckInResponse{
-		IsListed: isListed(state.newest, caller), NetworkTime: server.health.getNetworkTime(),
+		IsListed: isListed(state.newest, caller, identity), NetworkTime: server.monitor.getContact().getNetworkTime(),
 		RetryAfterMs: max(chooseActivationDelay(server.ActivationDelay, state.network.MemberCount)/checkInsPerDelay, minCheckInDelay).Milliseconds(),
 	}
 	switch {
 	case response.IsListed:
+		response.Serial = state.newest.Serial
+	case caller.Joined != nil && caller.Joined.Keys.Identity == identity:
+		response.Reason = fmt.Sprintf("the network needs %d relays, so this desk stays one with its old key until another has joined", roster.MinRelayCount)
 	case state.newest == nil && state.obstacle != nil:
 		response.Reason = fmt.Sprintf("the network starts once %d desks that can relay have joined and run their nodes", roster.MinRelayCount-1)
 	case state.obstacle != nil:
 		response.Reason = "the operator's roster updates are held up; the operator's status says why"
-	case state.isPending(response.NetworkTime):
+	case state.isPending(response.NetworkTime, server.ActivationDelay):
 		response.Reason = "the operator lists this desk in its next roster, which it publishes after " + desk.GetActivationTime(state.newest.Header).UTC().Format(time.DateTime+" MST")
 	default:
 		response.Reason = "the operator is about to publish a roster that lists this desk"
@@ -113,7 +132,7 @@ func (server *server) serveRoster(_ *http.Request, identity keys.IdentityPublic)
 		return nil, err
 	}
 	newest := server.state.Load().newest
-	if !isListed(newest, caller) {
+	if !isListed(newest, caller, identity) {
 		return nil, enrollment.NewRefusal("no roster lists this desk yet")
 	}
 	return newest.Bytes(), nil
@@ -133,6 +152,7 @@ func (server *server) serveOffer(request *http.Request, identity keys.IdentityPu
 	return nil, enrollment.NewRefusal("%v", rotation.ErrOutdatedOffer)
 }
 
-func isListed(newest *roster.Roster, caller *Desk) bool {
-	return newest != nil && newest.IsActive(caller.Index) && newest.Member(caller.Index).Keys.Identity == caller.Entry.Keys.Identity
+func isListed(newest *roster.Roster, caller *Desk, identity keys.IdentityPublic) bool {
+	return caller.isMember() && caller.Entry.Keys.Identity == identity &&
+		newest != nil && newest.IsActive(caller.Index) && newest.Member(caller.Index).Keys.Identity == identity
 }

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/admin/enrollment"
@@ -65,6 +66,9 @@ type Operator struct {
 	checkedFile fs.FileInfo
 	checkedAt   time.Time
 	crash       crashRecord
+	// signedSerial is the latest serial that this process has used.
+	signedSerial atomic.Uint64
+	verdicts     verdictCache
 }
 
 // New does no I/O.
@@ -123,6 +127,10 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 	if err := addresses.validate(); err != nil {
 		return Network{}, err
 	}
+	// A backup of an earlier release is recognized only by its missing lock file.
+	if err := operator.checkHoldsNoNetwork(); err != nil {
+		return Network{}, err
+	}
 	if err := store.CreateDirectory(filepath.Dir(operator.GetNodeConfigFile())); err != nil {
 		return Network{}, err
 	}
@@ -131,10 +139,8 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 		return Network{}, fmt.Errorf("%s is in use: %w", operator.path, err)
 	}
 	defer lock.Close()
-	for _, name := range []string{registryFileName, rosterFileName} {
-		if _, err := os.Stat(operator.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
-			return Network{}, fmt.Errorf("%s already holds a network; a new one needs another directory", operator.path)
-		}
+	if err := operator.checkHoldsNoNetwork(); err != nil {
+		return Network{}, err
 	}
 	operatorSeed := drawSeed()
 	network := Network{Version: registryVersion, Addresses: addresses}
@@ -149,6 +155,20 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 	return network, operator.createRegistry(network, func(registry *registry) error {
 		return registry.activateEntry(&Desk{Name: directoryName}, Entry{Keys: enrollment.MemberKeys(member.Public()), Address: addresses.Directory})
 	})
+}
+
+func (operator *Operator) checkHoldsNoNetwork() error {
+	for _, name := range []string{registryFileName, rosterFileName} {
+		if _, err := os.Stat(operator.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s already holds a network; a new one needs another directory", operator.path)
+		}
+	}
+	return nil
+}
+
+// checkOwner must precede each write to the directory.
+func (operator *Operator) checkOwner() error {
+	return config.CheckOwner(operator.getPath(registryFileName))
 }
 
 // createDirectoryNode writes the directory node's configuration and a pending key.

@@ -362,6 +362,8 @@ func TestStolenSigningKeyIsRetiredAndUndone(t *testing.T) {
 	checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
 	_, err = f.Recover(false)
 	checkNoError(t, err)
+	_, err = f.Readmit([]string{"0"})
+	checkNoError(t, err)
 	next := f.publishRoster()
 	checkNoError(t, forged.CheckUpdate(next.Certificate()))
 	if !next.IsActive(1) || next.IsActive(5) {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,10 @@ import (
 
 // designMemberCount is the largest network for which the promises are measured.
 const designMemberCount = 50_000
+
+// maxFaultBound is the largest fault_bound that holds: acceptance is rare below 60% of reachable relays.
+// Rosters of earlier releases may have more.
+const maxFaultBound = 0.4
 
 // defaultValue makes a parameter follow the defaults again.
 const defaultValue = "default"
@@ -68,6 +73,7 @@ func formatParameters(parameters roster.Parameters) (values []Override) {
 // resolveParameters returns the defaults for memberCount with the overrides applied.
 func (network Network) resolveParameters(memberCount, relayCount int) (roster.Parameters, error) {
 	parameters := roster.NewDefaultParameters(memberCount)
+	evidenceMs := parameters.AcceptDelayMs - parameters.RetryDelayMs
 	err := parameters.Override(func() error {
 		for _, override := range network.Overrides {
 			if err := override.apply(&parameters); err != nil {
@@ -79,9 +85,17 @@ func (network Network) resolveParameters(memberCount, relayCount int) (roster.Pa
 	if err != nil {
 		return parameters, err
 	}
+	// The defaults differ between sizes and releases, so those that depend on an override follow it.
+	if !network.hasOverride("accept_delay_ms") && parameters.AcceptDelayMs < parameters.RetryDelayMs {
+		parameters.AcceptDelayMs = parameters.RetryDelayMs + evidenceMs
+	}
+	if !network.hasOverride("slot_ms") {
+		parameters.SlotMs = max(parameters.SlotMs, parameters.GuardMs+1)
+	}
 	if err := parameters.Validate(); err != nil {
 		return parameters, err
 	}
+	parameters.FaultBound = min(parameters.FaultBound, maxFaultBound)
 	network.extendSlots(&parameters, memberCount)
 	// An override stays when revocations shrink the network.
 	limit := getChannelLengthLimit(parameters, memberCount, relayCount)
@@ -89,14 +103,18 @@ func (network Network) resolveParameters(memberCount, relayCount int) (roster.Pa
 	return parameters, nil
 }
 
+func (network Network) hasOverride(name string) bool {
+	return slices.ContainsFunc(network.Overrides, Override{Name: name}.hasSameName)
+}
+
 // extendSlots makes the slots that are not overridden long enough for an overridden fanout or
 // batch_size, which may date from a release whose default slots were longer.
 func (network Network) extendSlots(parameters *roster.Parameters, memberCount int) {
 	slotMs, branchSlotMs := model.ComputeMinSlots(*parameters, memberCount)
-	if !slices.ContainsFunc(network.Overrides, Override{Name: "slot_ms"}.hasSameName) {
+	if !network.hasOverride("slot_ms") {
 		parameters.SlotMs = max(parameters.SlotMs, slotMs)
 	}
-	if !slices.ContainsFunc(network.Overrides, Override{Name: "branch_slot_ms"}.hasSameName) {
+	if !network.hasOverride("branch_slot_ms") {
 		parameters.BranchSlotMs = max(parameters.BranchSlotMs, branchSlotMs)
 	}
 }
@@ -125,60 +143,85 @@ func (network Network) checkAnonymity() error {
 	return nil
 }
 
+// checkPresentSize judges the overrides with the defaults for memberCount. Those of a small network
+// have wider trees and larger batches than the ones that checkAnonymity uses.
+func (network Network) checkPresentSize(memberCount int) error {
+	parameters, err := network.resolveParameters(memberCount, memberCount)
+	if err != nil || memberCount >= roster.MinAnonymousMemberCount {
+		return err
+	}
+	if err := model.CheckLoad(parameters, roster.MinAnonymousMemberCount-1); err != nil {
+		return fmt.Errorf("with the defaults below %d members, %w", roster.MinAnonymousMemberCount, err)
+	}
+	return nil
+}
+
 // SetParameters applies all changes, or none if the result is invalid, cannot be
 // applied by running nodes, or would break the anonymity promise.
 func (operator *Operator) SetParameters(changes []Override) error {
 	return operator.update(func(registry *registry) error {
+		members, err := registry.listMembers()
+		if err != nil {
+			return err
+		}
 		for _, change := range changes {
 			if registry.Overrides = slices.DeleteFunc(registry.Overrides, change.hasSameName); change.Value != defaultValue {
 				registry.Overrides = append(registry.Overrides, change)
 			}
 		}
-		parameters, err := registry.resolveCurrentParameters()
+		activeCount, relayCount := countMembers(members)
+		parameters, err := registry.resolveParameters(activeCount, relayCount)
 		if err != nil {
 			return err
 		}
-		if err := checkChannelLength(changes, parameters.MaxChannelLength); err != nil {
+		if err := checkNotLowered(changes, parameters); err != nil {
 			return err
 		}
-		published, err := operator.readRoster(registry.Operator)
+		published, err := operator.findNewestRoster()
 		if err == nil && published != nil {
 			err = roster.CheckParameterChange(published.Parameters, parameters)
 		}
 		if err != nil {
 			return err
 		}
-		return registry.checkAnonymity()
+		return cmp.Or(registry.checkAnonymity(), registry.checkPresentSize(activeCount))
 	})
 }
 
-// checkChannelLength refuses a change that resolveParameters has lowered to resolvedLength.
-func checkChannelLength(changes []Override, resolvedLength uint32) error {
+// checkNotLowered refuses a change that resolveParameters has lowered.
+func checkNotLowered(changes []Override, resolved roster.Parameters) error {
 	var requested roster.Parameters
 	for _, change := range changes {
-		_ = change.apply(&requested) // Only defaultValue fails, and it requests no length.
+		_ = change.apply(&requested) // Only defaultValue fails, and it requests no value.
 	}
-	if requested.MaxChannelLength > resolvedLength {
+	if requested.MaxChannelLength > resolved.MaxChannelLength {
 		return fmt.Errorf("max_channel_length is %d; above %d it would break the anonymity promise at this network's size, because each tip of a channel adds evidence against its sender",
-			requested.MaxChannelLength, resolvedLength)
+			requested.MaxChannelLength, resolved.MaxChannelLength)
+	}
+	if requested.FaultBound > maxFaultBound {
+		return fmt.Errorf("fault_bound is %v; expected at most %v, because tips are rarely accepted while more relays are unreachable",
+			requested.FaultBound, maxFaultBound)
 	}
 	return nil
 }
 
-func (registry *registry) resolveCurrentParameters() (roster.Parameters, error) {
-	members, err := registry.listMembers()
-	if err != nil {
-		return roster.Parameters{}, err
-	}
-	return registry.resolveParameters(countMembers(members))
-}
-
 // ListParameters returns the parameters of the next roster, and which are overrides.
 func (operator *Operator) ListParameters() (all, overrides []Override, err error) {
-	err = operator.view(func(registry *registry) error {
-		parameters, err := registry.resolveCurrentParameters()
-		all, overrides = formatParameters(parameters), registry.Overrides
+	newest, err := operator.findNewestRoster()
+	if err != nil {
+		return nil, nil, err
+	}
+	var network Network
+	var members []roster.Member
+	if err := operator.view(func(registry *registry) (err error) {
+		network = registry.Network
+		members, err = registry.listMembers()
 		return err
-	})
-	return all, overrides, err
+	}); err != nil {
+		return nil, nil, err
+	}
+	activeCount, relayCount := countMembers(members)
+	overrides, _ = operator.verdicts.selectOverrides(network, activeCount)
+	parameters, err := operator.chooseParameters(network, activeCount, relayCount, newest)
+	return formatParameters(parameters), overrides, err
 }

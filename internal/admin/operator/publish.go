@@ -4,16 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
-	"os"
 	"reflect"
 	"time"
 
 	"treecast/internal/admin/rotation"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/desk"
 )
 
 // The default times from a roster's publication to its activation. A colluding
@@ -23,6 +20,8 @@ const (
 	largeNetworkActivationDelay = 15 * time.Minute
 	// MinActivationDelay lets an update spread and a joining desk fetch it.
 	MinActivationDelay = 3 * time.Second
+	// maxTimeError is how far network time may move back before a pending roster is replaced.
+	maxTimeError = 2 * time.Second
 )
 
 // The prefix lengths of the subnet that is a relay's default failure domain.
@@ -59,6 +58,9 @@ func (registry *registry) convertDesks(desks []*Desk) []roster.Member {
 
 // getDomain hashes the domain's name, so that its number does not depend on other desks.
 func (desk *Desk) getDomain() roster.Domain {
+	if desk.AdoptedDomain != nil {
+		return *desk.AdoptedDomain
+	}
 	name := normalizeName(desk.Domain)
 	if ip := desk.Entry.Address.Addr(); len(name) == 0 {
 		bitCount := ipv6DomainBits
@@ -83,34 +85,6 @@ func countMembers(members []roster.Member) (activeCount, relayCount int) {
 	return activeCount, relayCount
 }
 
-// readRoster returns the roster that was published last, or nil if there is none.
-func (operator *Operator) readRoster(operatorKey keys.OperatorPublic) (*roster.Roster, error) {
-	encoded, err := os.ReadFile(operator.GetRosterFile())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return roster.Parse(encoded, operatorKey)
-}
-
-// findNewestRoster returns the newest roster that the directory node has, or nil.
-func (operator *Operator) findNewestRoster() (newest *roster.Roster, err error) {
-	settings, err := config.Load(operator.GetNodeConfigFile())
-	if err != nil {
-		return nil, err
-	}
-	if newest, err = operator.readRoster(settings.OperatorKey); err != nil {
-		return nil, err
-	}
-	for _, stored := range store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll() {
-		if isNewer(stored, newest) {
-			newest = stored
-		}
-	}
-	return newest, nil
-}
-
 // publish signs a roster if the registry differs from the network's newest, and
 // writes it to the directory node's roster_file. Otherwise it returns errUnchanged.
 // An activationDelay of 0 selects the default for the network's size.
@@ -123,45 +97,70 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
 		}
-		if registry.Serial >= registry.Delegation.MaxSerial {
-			return errors.New("the signing key is retired or used up; run \"treecast operator rotate-signing-key\"")
-		}
 		members, err := registry.listMembers()
-		if err == nil && newest != nil {
-			err = registry.applyOffers(offers.TakeBatch(newest, time.Now()), members)
-		}
 		if err != nil {
 			return err
 		}
 		activeCount, relayCount := countMembers(members)
-		if relayCount < roster.MinRelayCount {
-			return fmt.Errorf("the network needs %d relays and has %d; more desks must join as relays and start their nodes", roster.MinRelayCount, relayCount)
-		}
-		// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
-		header := roster.Header{Serial: max(registry.Serial+1, registry.MinSerial), Seed: drawSeed()}
-		if header.Parameters, err = registry.resolveParameters(activeCount, relayCount); err != nil {
+		if err := registry.checkCanSign(relayCount); err != nil {
 			return err
 		}
 		if newest != nil {
-			if newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && hasContent(newest, header.Parameters, members) {
+			if err := registry.applyOffers(offers.TakeBatch(newest, time.Now()), members); err != nil {
+				return err
+			}
+		}
+		// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
+		header := roster.Header{Serial: max(registry.Serial+1, registry.MinSerial), Seed: drawSeed()}
+		if header.Parameters, err = operator.chooseParameters(registry.Network, activeCount, relayCount, newest); err != nil {
+			return err
+		}
+		if newest != nil {
+			isCurrent := newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster
+			if isCurrent && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
 				return errUnchanged
 			}
 			activation := now.Add(chooseActivationDelay(activationDelay, activeCount))
 			header.ActivationRound = uint64(activation.UnixMilli())/uint64(header.Parameters.RoundMs) + 1
 		}
-		if header.TokenKey, err = chooseTokenKey(now, newest, members); err != nil {
+		if header.TokenKey, err = chooseTokenKey(desk.GetActivationTime(header), newest, members); err != nil {
 			return err
 		}
 		if signed, err = registry.getSigner().Sign(header, members); err == nil && newest != nil {
 			err = newest.CheckUpdate(signed.Certificate())
 		}
-		registry.Serial = header.Serial
-		return err
+		if err != nil {
+			return err
+		}
+		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
+		if !registry.IsRestored {
+			registry.FirstSkippedSerial = 0
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return signed, store.WriteFileAtomically(operator.GetRosterFile(), signed.Bytes(), config.SecretFileMode)
+	operator.signedSerial.Store(signed.Serial)
+	return signed, operator.writeRoster(signed)
+}
+
+// checkCanSign returns why no roster with relayCount relays can be signed, or nil.
+func (network Network) checkCanSign(relayCount int) error {
+	switch {
+	case network.Serial >= network.Delegation.MaxSerial:
+		return errors.New("the signing key is retired or used up; run \"treecast operator rotate-signing-key\"")
+	case relayCount < roster.MinRelayCount:
+		return fmt.Errorf("the network needs %d relays and has %d; more desks must join as relays and start their nodes", roster.MinRelayCount, relayCount)
+	}
+	return nil
+}
+
+// isPostdated reports whether newest, which may be nil, takes effect later than a roster that is
+// published at now would. A wrong clock or a longer delay has then set its time.
+func isPostdated(newest *roster.Roster, now time.Time, activationDelay time.Duration) bool {
+	return newest != nil && desk.GetActivationTime(newest.Header).Sub(now) >
+		chooseActivationDelay(activationDelay, newest.ActiveCount())+roster.ToDuration(newest.Parameters.RoundMs)+maxTimeError
 }
 
 var errUnknownRoster = errors.New("it was restored from a backup, or its signing key was stolen; " +

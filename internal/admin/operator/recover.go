@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -23,6 +24,13 @@ type Recovery struct {
 	AddedCount int
 	// UnnamedCount is the number of members that Identify has to name.
 	UnnamedCount int
+	// UnnamedRevocations are the placeholders of the added members that the roster revokes.
+	UnnamedRevocations []string
+	// UnconfirmedNames are the desks that an undone roster revokes, or lists with another key. The
+	// operator may have made that change, so they are shut out until Readmit or Rotate.
+	UnconfirmedNames []string
+	// LacksRelays: no roster can be signed until more desks relay.
+	LacksRelays bool
 	// NeedsSigningKey: the network has retired the registry's signing key.
 	NeedsSigningKey bool
 	// IsDirectoryShutOut: members refuse the directory node until they have the next
@@ -34,7 +42,7 @@ type Recovery struct {
 // or a directory of them, of which the newest counts.
 func (operator *Operator) ImportRoster(path string) error {
 	network, err := operator.ReadNetwork()
-	if err != nil {
+	if err = cmp.Or(err, operator.checkOwner()); err != nil {
 		return err
 	}
 	paths := []string{path}
@@ -62,7 +70,7 @@ func (operator *Operator) ImportRoster(path string) error {
 		return fmt.Errorf("%s has roster %d, but the directory node already has roster %d; "+
 			"expected the directory data/rosters of a member that is connected", path, imported.Serial, newest.Serial)
 	}
-	return store.WriteFileAtomically(operator.GetRosterFile(), imported.Bytes(), config.SecretFileMode)
+	return operator.writeRoster(imported)
 }
 
 // isNewer takes nil for other as no roster.
@@ -72,7 +80,8 @@ func isNewer(candidate, other *roster.Roster) bool {
 
 // lacksRoster reports whether newest, which may be nil, was signed by another registry.
 func (network Network) lacksRoster(newest *roster.Roster) bool {
-	return newest != nil && (newest.Serial > network.Serial || newest.MemberCount() > network.MemberCount)
+	return newest != nil && (newest.Serial > network.Serial || newest.MemberCount() > network.MemberCount ||
+		newest.Serial == network.Serial && network.RosterDigest != "" && network.RosterDigest != digestRoster(newest))
 }
 
 // Recover lets a registry continue after it was restored, or after the network got a
@@ -89,15 +98,16 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 			recovery, err = registry.mergeRoster(newest, isUndo)
 		} else if !registry.IsRestored {
 			err = errors.New("there is nothing to recover: " +
-				"the directory node knows no roster that this registry did not sign. If this state directory is " +
-				"a snapshot, its cancelled invitations are open again; run \"treecast operator backup\" on it, " +
-				"and restore that copy")
+				"the directory node knows no roster that this registry did not sign")
+		} else if newest == nil {
+			err = errors.New("the backup has no roster, so the network may have started since, and nothing was changed. " +
+				"Get the directory data/rosters from a connected member, and pass it as --roster. " +
+				"If the network has never started, pass --no-network")
 		}
 		if err != nil {
 			return err
 		}
-		registry.IsRestored, registry.FirstSkippedSerial = false, 0
-		if recovery.Serial == 0 {
+		if registry.IsRestored = false; recovery.Serial == 0 {
 			return nil
 		}
 		recovery.NeedsSigningKey = registry.Serial >= registry.Delegation.MaxSerial
@@ -107,7 +117,23 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 	return recovery, err
 }
 
-// mergeRoster gives each index of newest a desk, and moves the registry past its serial.
+// ConfirmNoNetwork records that no other relay runs, so that none has a newer roster than the
+// directory node. The service then publishes and admits without having reached the network.
+func (operator *Operator) ConfirmNoNetwork() error {
+	newest, err := operator.findNewestRoster()
+	if err != nil {
+		return err
+	}
+	return operator.update(func(registry *registry) error {
+		if registry.lacksRoster(newest) {
+			return newUnknownRosterError(newest.Serial)
+		}
+		registry.IsRestored, registry.IsAlone = false, newest != nil
+		return nil
+	})
+}
+
+// mergeRoster gives each index of newest a desk, and moves the registry to its serial.
 func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recovery, error) {
 	isRetired := newest.Serial < registry.MinSerial
 	if isUndo && !isRetired {
@@ -122,26 +148,33 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 		}
 		recovery.AddedCount++
 	}
-	// Skipping a serial makes the service publish, even if the members are unchanged.
-	registry.Serial = max(registry.Serial, newest.Serial) + 1
+	if registry.NeedsRoster = true; newest.Serial >= registry.Serial {
+		registry.Serial, registry.RosterDigest = newest.Serial, digestRoster(newest)
+	}
 	desks, err := registry.listDesks()
 	if err != nil {
 		return recovery, err
 	}
 	for _, desk := range desks {
-		if recovery.IsAdopted {
-			err = registry.adoptEntry(desk, newest)
-		} else if desk.Entry != nil && newest.Contains(desk.Index) {
-			// Relays have erased their earlier onion keys, and replace one that is not theirs.
-			if listed := newest.Member(desk.Index).Keys; listed.Identity == desk.Entry.Keys.Identity {
-				desk.Entry.Keys.Onion = listed.Onion
-			}
+		// Invitations may have been used or cancelled since. Those of a registry that is marked
+		// as restored are newer than the roster.
+		if !registry.IsRestored {
+			desk.cancelInvitations()
+		}
+		switch {
+		case desk.Entry == nil || !newest.Contains(desk.Index):
+		case recovery.IsAdopted:
+			err = registry.adoptEntry(desk, newest.Member(desk.Index))
+		case desk.undoEntry(newest.Member(desk.Index)):
+			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
 		}
 		if err = errors.Join(err, registry.putDesk(desk)); err != nil {
 			return recovery, err
 		}
 	}
-	recovery.UnnamedCount = len(listUnnamedMembers(desks))
+	recovery.UnnamedCount, recovery.UnnamedRevocations = CountUnnamedMembers(desks), listUnnamedRevocations(desks)
+	_, relayCount := countMembers(registry.convertDesks(desks))
+	recovery.LacksRelays = relayCount < roster.MinRelayCount
 	return recovery, nil
 }
 
@@ -155,6 +188,7 @@ func (registry *registry) addRecoveredDesk(newest *roster.Roster, index roster.I
 	}
 	if !isAdopted || added == nil || added.Entry != nil {
 		added = &Desk{Name: fmt.Sprintf(placeholderFormat, index, newest.Serial), IsRevoked: !isAdopted}
+		added.IsUnconfirmed = !newest.IsActive(index)
 	}
 	if !isAdopted {
 		identity = drawSeed() // A revoked entry keeps no key of the roster, which could be a real desk's.
@@ -163,36 +197,62 @@ func (registry *registry) addRecoveredDesk(newest *roster.Roster, index roster.I
 	return registry.putDesk(added)
 }
 
-// adoptEntry also cancels the desk's invitations, which may have been used since. If
-// the registry is marked as restored, all are newer than the roster, and stay.
-func (registry *registry) adoptEntry(desk *Desk, newest *roster.Roster) error {
-	if !registry.IsRestored {
-		desk.cancelInvitations()
-	}
-	if desk.Entry == nil || !newest.Contains(desk.Index) {
-		return nil
-	}
-	member := newest.Member(desk.Index)
+// adoptEntry gives desk the entry that the network has at its index.
+func (registry *registry) adoptEntry(desk *Desk, member roster.Member) error {
 	// A revocation that was not published yet stays.
 	hasSameKey := desk.Entry.Keys.Identity == member.Keys.Identity
 	desk.IsRevoked = member.IsRevoked || desk.IsNewlyRevoked || desk.IsRevoked && hasSameKey
+	desk.IsUnconfirmed = desk.IsUnconfirmed && desk.IsRevoked && hasSameKey
 	desk.Entry = &Entry{enrollment.MemberKeys(member.Keys), member.Address}
+	if member.IsRelay && member.Domain != desk.getDomain() {
+		desk.AdoptedDomain = &member.Domain
+	}
 	return registry.claimEntry(desk, *desk.Entry)
+}
+
+// undoEntry keeps the desk's own keys. If the network has revoked or replaced them, it shuts the
+// desk out and returns true, because a roster does not show whether the operator or a thief did that.
+func (desk *Desk) undoEntry(member roster.Member) (isShutOut bool) {
+	hasSameKey := member.Keys.Identity == desk.Entry.Keys.Identity
+	if hasSameKey {
+		// Relays have erased their earlier onion keys, and replace one that is not theirs.
+		desk.Entry.Keys.Onion = member.Keys.Onion
+	}
+	if desk.IsRevoked || desk.isDirectory() || hasSameKey && !member.IsRevoked {
+		return false
+	}
+	desk.IsRevoked, desk.IsUnconfirmed = true, true
+	return true
 }
 
 // readmitDirectory makes the next roster list the directory node as a relay with a key
 // that this host has. isShutOut: newest does not.
 func (operator *Operator) readmitDirectory(registry *registry, newest *roster.Roster) (isShutOut bool, err error) {
 	settings, err := config.Load(operator.GetNodeConfigFile())
-	if err != nil {
+	if err != nil || hasListedKey(settings, newest) {
 		return false, err
 	}
+	return true, operator.replaceDirectoryKey(registry)
+}
+
+// isAwaitingReadmission reports whether readmitDirectory has created a key that newest lacks.
+func (operator *Operator) isAwaitingReadmission(newest *roster.Roster) bool {
+	settings, err := config.Load(operator.GetNodeConfigFile())
+	if err == nil {
+		_, err = config.ReadMemberKey(desk.GetPendingKeyFile(settings))
+	}
+	return err == nil && !hasListedKey(settings, newest)
+}
+
+// hasListedKey reports whether newest lists the directory node as a relay with a key that this host has.
+func hasListedKey(settings config.Node, newest *roster.Roster) bool {
 	listed := newest.Member(directoryIndex)
-	for _, keyFile := range []string{settings.KeyFile, desk.GetPendingKeyFile(settings)} {
+	// In this order, a key that stops being pending meanwhile is found.
+	for _, keyFile := range []string{desk.GetPendingKeyFile(settings), settings.KeyFile} {
 		member, err := config.ReadMemberKey(keyFile)
 		if err == nil && listed.IsRelay && member.Public().IsSameMember(listed.Keys) {
-			return false, nil
+			return true
 		}
 	}
-	return true, operator.replaceDirectoryKey(registry)
+	return false
 }

@@ -114,6 +114,7 @@ func TestBackupFromBeforeKeyRotationsRegainsTheNetwork(t *testing.T) {
 	}{{"recover first", false, false}, {"rotate first", true, false}, {"undo", true, true}} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
+			f.promoteDirectoryKey()
 			restored, keyFile := f.restoreBackup(), f.GetOperatorKeyFile()
 			checkNoError(t, errors.Join(f.RotateSigningKey(keyFile), f.RotateSigningKey(keyFile), f.RotateDirectoryKey()))
 			f.admit("North")
@@ -133,6 +134,8 @@ func TestBackupFromBeforeKeyRotationsRegainsTheNetwork(t *testing.T) {
 				checkError(t, err, "rotate-signing-key")
 				checkNoError(t, restored.RotateSigningKey(keyFile))
 			}
+			_, err = restored.Readmit(nil)
+			checkNoError(t, err)
 			next := restored.publishRoster()
 			checkNoError(t, present.CheckUpdate(next.Certificate()))
 			if next.IsActive(1) != test.isUndo || next.IsActive(5) == test.isUndo {

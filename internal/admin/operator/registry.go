@@ -46,6 +46,13 @@ type Network struct {
 	// Serial is the highest one used. It is stored before its roster is written, so
 	// that no crash makes two rosters share a serial.
 	Serial uint64 `json:"serial"`
+	// RosterDigest identifies the roster with Serial. It is empty if that is unknown.
+	RosterDigest string `json:"roster_digest,omitempty"`
+	// NeedsRoster: a roster is due even if its content is unchanged. Its serial shows an
+	// earlier copy of the registry that it lacks a change, such as a cancelled invitation.
+	NeedsRoster bool `json:"needs_roster,omitempty"`
+	// IsAlone: the operator has confirmed that no other relay runs, and none has been reached since.
+	IsAlone bool `json:"alone,omitempty"`
 
 	// IsRestored: the registry may lack later changes, and Recover has not run since.
 	IsRestored bool `json:"restored,omitempty"`
@@ -99,6 +106,9 @@ func (operator *Operator) view(read func(*registry) error) error {
 
 // update stores all that change does durably, or nothing if it returns an error.
 func (operator *Operator) update(change func(*registry) error) error {
+	if err := operator.checkOwner(); err != nil {
+		return err
+	}
 	return operator.transact(true, func(registry *registry) error { return registry.applyChange(change) })
 }
 

@@ -13,12 +13,12 @@ import (
 const tokenKeyLifetime = 7 * 24 * time.Hour
 
 // chooseTokenKey returns the token key of the roster after newest, which may be nil.
-// The first roster of each tokenKeyLifetime gets a new key, as does a new directory.
-func chooseTokenKey(now time.Time, newest *roster.Roster, members []roster.Member) (roster.TokenKey, error) {
+// The first roster to take effect in each tokenKeyLifetime gets a new key, as does a new directory.
+func chooseTokenKey(activation time.Time, newest *roster.Roster, members []roster.Member) (roster.TokenKey, error) {
 	if newest != nil && newest.HasTokens() {
 		directory, _ := newest.Directory()
 		activatedAt := time.Unix(0, int64(newest.GetActivation()))
-		isCurrent := newest.ActivationRound == 0 || !activatedAt.Before(now.Truncate(tokenKeyLifetime))
+		isCurrent := activatedAt.Truncate(tokenKeyLifetime).Equal(activation.Truncate(tokenKeyLifetime))
 		if isCurrent && slices.ContainsFunc(members, func(member roster.Member) bool {
 			return member.IsDirectory && member.Keys.Transport == newest.Member(directory).Keys.Transport
 		}) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -74,6 +75,7 @@ func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
 	if err != nil {
 		return err
 	}
+	reportCorrections(results)
 	rows := [][]string{{"name", "email", "invitation", "expires", "new"}}
 	newCount := 0
 	for _, result := range results {
@@ -97,7 +99,23 @@ func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
 		fmt.Fprintf(os.Stderr, "%d desks were invited before, and have \"no\" in the column \"new\". "+
 			"The earlier invitation or this one admits each, once.\n", repeatCount)
 	}
+	if desks, err := state.ListDesks(); err == nil && operator.CountUnnamedMembers(desks) > 0 {
+		fmt.Fprintln(os.Stderr, `Some of these desks may be members already, which "treecast operator list" shows as `+
+			`"recovered ...". "treecast operator identify" names each, and cancels its invitation.`)
+	}
 	return nil
+}
+
+// reportCorrections names the desks whose row differs from what the registry had.
+func reportCorrections(results []operator.Issued) {
+	for _, result := range results {
+		if result.IsCorrected {
+			fmt.Fprintf(os.Stderr, "Changed the email, domain or relay of %q, as in the file.\n", result.Name)
+		}
+		if result.IsRelayBarred && result.IsRelay() {
+			fmt.Fprintf(os.Stderr, "%q stays a relay until it joins with a new invitation: treecast operator rotate %[1]q\n", result.Name)
+		}
+	}
 }
 
 // writeCSV starts with a byte order mark, by which spreadsheets recognize UTF-8.
@@ -148,6 +166,9 @@ type revokeCommand struct {
 func (command *revokeCommand) Run(state *operator.Operator) error {
 	if err := state.Revoke(command.Names); err != nil {
 		return err
+	}
+	if err := state.CheckRevocation(context.Background(), command.Names); err != nil {
+		return fmt.Errorf("the revocation is stored, but has no effect until a roster reaches the network: %w", err)
 	}
 	fmt.Println("Stored the revocation.", publicationNote)
 	return nil

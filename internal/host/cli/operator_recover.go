@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"treecast/internal/admin/operator"
@@ -18,16 +19,36 @@ type backupCommand struct {
 	Destination string `arg:"" name:"DIR" help:"The directory to create. It holds the signing key, so keep it secret."`
 }
 
+// Run waits for the roster of the directory node's new key, for as long as the service is about to publish it.
 func (command *backupCommand) Run(state *operator.Operator) error {
-	return state.Backup(command.Destination)
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		err := state.Backup(command.Destination)
+		if !errors.Is(err, operator.ErrDirectoryKeyUnpublished) {
+			return err
+		}
+		if isFirstAttempt {
+			fmt.Fprintln(os.Stderr, "Waiting for the roster that lists the directory node's new key.")
+		}
+		if obstacle := state.CheckPublisher(context.Background()); obstacle != nil {
+			return errors.Join(err, obstacle)
+		}
+		time.Sleep(time.Second)
+	}
 }
 
 type recoverCommand struct {
-	Roster string `placeholder:"PATH" help:"A copy of the directory data/rosters of a connected member that you trust, or of its newest file. Needed if members refuse the directory node, as they do if its key is older than theirs."`
-	Undo   bool   `help:"Undo the roster even if its signing key is newer than the backup. Use it if that key was stolen."`
+	Roster    string `placeholder:"PATH" xor:"roster" help:"A copy of the directory data/rosters of a connected member that you trust, or of its newest file. Needed if members refuse the directory node, as they do if its key is older than theirs."`
+	Undo      bool   `xor:"undo" help:"Undo the roster even if its signing key is newer than the backup. Use it if that key was stolen."`
+	NoNetwork bool   `xor:"roster,undo" help:"Confirm that no other relay runs, because the network has never started or all relays are gone for good. The service then publishes and admits desks without having reached one. If one does run, this can split the network and undo revocations."`
 }
 
 func (command *recoverCommand) Run(state *operator.Operator) (err error) {
+	if command.NoNetwork {
+		if err = state.ConfirmNoNetwork(); err == nil {
+			fmt.Println("The service now publishes and admits desks without having reached another relay.")
+		}
+		return err
+	}
 	if command.Roster != "" {
 		err = state.ImportRoster(command.Roster)
 	} else {
@@ -41,11 +62,15 @@ func (command *recoverCommand) Run(state *operator.Operator) (err error) {
 		return err
 	}
 	printRecovery(recovery, state.GetRosterFile())
+	if recovery.LacksRelays {
+		return fmt.Errorf("the recovery is stored, but no roster can be published until %d members relay; "+
+			"readmit or invite more", roster.MinRelayCount)
+	}
 	return nil
 }
 
-// waitForPresentRoster returns once the directory node is ready. Any other node may have
-// a roster that the network has replaced.
+// waitForPresentRoster returns once the directory node is ready, and downloads no roster. Any other
+// node may have a roster that the network has replaced.
 func waitForPresentRoster(state *operator.Operator) error {
 	if network, err := state.ReadNetwork(); err != nil || network.Serial == 0 {
 		return err
@@ -54,7 +79,7 @@ func waitForPresentRoster(state *operator.Operator) error {
 	defer cancel()
 	for {
 		health, err := state.FetchHealth()
-		if err == nil && health.IsReady {
+		if err == nil && health.IsReady && health.IsConnected && state.HasRoster(health.KnownSerial) {
 			return nil
 		}
 		if wait.Sleep(ctx, time.Second) != nil {
@@ -82,9 +107,16 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	}
 	if recovery.IsDirectoryShutOut {
 		fmt.Printf("  - The directory node has a new key, which members do not know. Once the status shows\n"+
-			"    a roster after %d, copy %s over the roster_file of one connected member.\n",
+			"    a roster after %d, copy %s over the roster_file of one connected member.\n"+
+			"    First check that the roster_serial in its \"treecast status --json\" is not above %[1]d.\n"+
+			"    Otherwise the copy can undo later revocations, so recover again with that member's rosters.\n",
 			recovery.Serial, rosterFile)
 	}
+	printNames("These desks are shut out as unconfirmed, because the roster revokes them or lists another key.\n"+
+		"    If you did that, run \"treecast operator revoke\" or \"rotate\" again. If the thief did,\n"+
+		"    \"treecast operator readmit\" restores their earlier keys:", recovery.UnconfirmedNames)
+	printNames("These members joined and were revoked since the backup. Before you import a list, name each with\n"+
+		"    \"treecast operator identify\", or revoke it if it is in no list:", recovery.UnnamedRevocations)
 	if recovery.UnnamedCount > 0 {
 		fmt.Printf("  - Name each member that is listed as \"recovered ...\" (%d in all) with "+
 			"\"treecast operator identify\".\n",
@@ -93,6 +125,37 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	fmt.Println(`  - Compare "treecast operator list" and "parameters" with your changes since the backup,`)
 	fmt.Println("    and repeat any that is missing.")
 	fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
+}
+
+func printNames(step string, names []string) {
+	if len(names) > 0 {
+		fmt.Println("  -", step)
+	}
+	for _, name := range names {
+		fmt.Printf("      %q\n", name)
+	}
+}
+
+type readmitCommand struct {
+	All   bool     `help:"Readmit every unconfirmed desk. First revoke those that you had revoked or given a new key."`
+	Names []string `arg:"" optional:"" name:"NAME" sep:"none" help:"The desks' names."`
+}
+
+// Validate implements kong's check of a command's arguments.
+func (command *readmitCommand) Validate() error {
+	if command.All == (len(command.Names) > 0) {
+		return errors.New("expected either the names of desks or --all")
+	}
+	return nil
+}
+
+func (command *readmitCommand) Run(state *operator.Operator) error {
+	count, err := state.Readmit(command.Names)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Readmitted %d desks. %s\n", count, publicationNote)
+	return nil
 }
 
 type identifyCommand struct {

@@ -25,6 +25,8 @@ type document struct {
 	OperatorKey          string  `toml:"operator_key"`
 	JoinAddress          string  `toml:"join_address,omitempty"`
 	JoinMinSerial        uint64  `toml:"join_min_serial,omitempty"`
+	JoinRelay            string  `toml:"join_relay,omitempty"`
+	JoinPort             uint16  `toml:"join_port,omitempty"`
 	ListenAddress        string  `toml:"listen_address,omitempty"`
 	APIAddress           string  `toml:"api_address"`
 	APIToken             string  `toml:"api_token"`
@@ -106,6 +108,7 @@ func newDocument(node Node) document {
 	encoded := document{
 		DataDir: node.DataDir, KeyFile: node.KeyFile, RosterFile: node.RosterFile,
 		JoinAddress: node.JoinAddress, JoinMinSerial: node.JoinMinSerial, ShowsCanaries: node.ShowsCanaries,
+		JoinRelay: node.JoinRelay, JoinPort: node.JoinPort,
 		OperatorKey:          hex.EncodeToString(node.OperatorKey[:]),
 		APIToken:             node.APIToken,
 		RetentionAge:         node.RetentionAge.String(),
@@ -126,6 +129,7 @@ func (decoded document) toNode() (Node, error) {
 	node := Node{
 		DataDir: decoded.DataDir, KeyFile: decoded.KeyFile, RosterFile: decoded.RosterFile,
 		JoinAddress: decoded.JoinAddress, JoinMinSerial: decoded.JoinMinSerial, ShowsCanaries: decoded.ShowsCanaries,
+		JoinRelay: decoded.JoinRelay, JoinPort: decoded.JoinPort,
 		APIToken: decoded.APIToken, UploadMbitsPerSecond: decoded.UploadMbitsPerSecond,
 	}
 	const addressExample = `an IP address and port such as "127.0.0.1:7400"`

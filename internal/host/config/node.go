@@ -43,9 +43,13 @@ type Node struct {
 	// whoever supplies the roster file cannot substitute another network.
 	OperatorKey keys.OperatorPublic
 	// JoinAddress is the operator's join service, which a node contacts only to get a
-	// key listed. It refuses a signing key that ends below JoinMinSerial.
+	// key listed, or a roster that gossip cannot bring. It refuses a signing key that ends below JoinMinSerial.
 	JoinAddress   string
 	JoinMinSerial uint64
+	// JoinRelay, "yes" or "no", and JoinPort record the last join as the defaults of the next.
+	// The node does not use them, and their zero values mean unknown.
+	JoinRelay string
+	JoinPort  uint16
 	// ListenAddress is the TCP and UDP address for peers. The zero value selects
 	// the member's roster port, on its roster IP if that is loopback and otherwise
 	// on all interfaces. Set it when a NAT maps the roster address to another port.
@@ -111,6 +115,8 @@ func (node Node) Validate() error {
 		return errors.New("api_address has port 0; clients need a fixed port")
 	case len(node.APIToken) < MinAPITokenSize || strings.ContainsFunc(node.APIToken, isOutsideVisibleASCII):
 		return fmt.Errorf("api_token must be at least %d visible ASCII characters, without spaces", MinAPITokenSize)
+	case node.JoinRelay != "" && node.JoinRelay != "yes" && node.JoinRelay != "no":
+		return fmt.Errorf(`join_relay is %q; expected "yes" or "no"`, node.JoinRelay)
 	case node.RetentionAge < MinRetentionAge:
 		return fmt.Errorf("retention_age is %s; expected at least %s", node.RetentionAge, MinRetentionAge)
 	case node.RetentionBytes < MinRetentionBytes:

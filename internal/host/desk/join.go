@@ -17,6 +17,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
@@ -40,9 +41,9 @@ type RelayMode string
 
 // The relay modes.
 const (
-	// RelayDefault is RelayNo for a member that does not relay, so that a new key does not
-	// publish its address. Otherwise it is RelayAuto, because the fault bound applies to the
-	// relays, and colluders always volunteer.
+	// RelayDefault is RelayAuto for a new desk, because the fault bound applies to the relays,
+	// and colluders always volunteer. Any other desk keeps its role: it is RelayYes for
+	// a relay, and otherwise RelayNo, so that a new key does not publish an address.
 	RelayDefault RelayMode = ""
 	// RelayAuto relays if the test passes.
 	RelayAuto RelayMode = "auto"
@@ -109,6 +110,9 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 		return JoinResult{}, fmt.Errorf("--address is %s; expected an address of this host. "+
 			"Behind a router, pass the host's private address", options.Address)
 	}
+	if err := config.CheckOwner(options.ConfigFile); err != nil {
+		return JoinResult{}, err
+	}
 	if err := store.CreateDirectory(filepath.Dir(options.ConfigFile)); err != nil {
 		return JoinResult{}, err
 	}
@@ -134,22 +138,30 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err != nil {
 		return JoinResult{}, err
 	}
-	options.Port = cmp.Or(options.Port, settings.APIAddress.Port()-1)
 	isDefault := options.Relay == RelayDefault
-	if listed, isListed := findListedMember(resolved); isListed {
-		options.keepRole(listed)
+	if isRejoin {
+		options.keepRole(resolved)
 	}
+	options.Port = cmp.Or(options.Port, settings.APIAddress.Port()-1)
 	response, err := requestJoin(ctx, invitation, member, options)
-	if _, isRefused := errors.AsType[*enrollment.Refusal](err); isRefused && options.Relay == RelayNo {
+	refusal, isRefused := errors.AsType[*enrollment.Refusal](err)
+	if isRefused && options.Relay == RelayNo {
 		// Until its node has run, a desk may repeat its join with the pending key, and so withdraw its offer to relay.
 		if repeated, repeatErr := repeatJoin(ctx, invitation, resolved, options); repeatErr == nil {
-			return JoinResult{repeated, isRejoin}, os.Remove(draftFile)
+			settings.JoinRelay = string(RelayNo)
+			return JoinResult{repeated, isRejoin}, errors.Join(SaveSettings(options.ConfigFile, settings), os.Remove(draftFile))
 		}
+	}
+	if isRefused && isDefault && strings.HasPrefix(refusal.Reason, enrollment.RelayRefusalPrefix) {
+		return JoinResult{}, fmt.Errorf("%w. This desk has been a relay; to stop relaying, join with --relay no", err)
 	}
 	if err != nil {
 		return JoinResult{}, err
 	}
 	settings.JoinAddress, settings.JoinMinSerial = invitation.Address, invitation.MinSerial
+	if settings.JoinRelay = string(RelayNo); response.RelayAddress.IsValid() {
+		settings.JoinRelay, settings.JoinPort = string(RelayYes), response.RelayAddress.Port()
+	}
 	if measured := response.UploadMbitsPerSecond; measured > 0 && !isRejoin {
 		settings.UploadMbitsPerSecond = min(
 			max(math.Floor(usableUploadShare*measured), enrollment.MinRelayMbitsPerSecond),
@@ -162,35 +174,37 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if isDefault && options.Relay == RelayNo {
 		response.NonRelayReason = "it did not relay before, and joined without --relay auto"
 	}
-	return JoinResult{response, isRejoin}, store.RenameFile(draftFile, GetPendingKeyFile(resolved))
+	return JoinResult{response, isRejoin}, replacePendingKey(resolved, draftFile)
 }
 
-// keepRole fills the options that the user has not set from the desk's roster entry.
-func (options *JoinOptions) keepRole(listed roster.Member) {
-	if options.Relay == RelayDefault && !listed.IsRelay {
-		options.Relay = RelayNo
+// keepRole fills the options that the user has not set from the desk's last join, or else from its roster entry.
+func (options *JoinOptions) keepRole(settings config.Node) {
+	listed, _ := findListedMember(settings, mapStoredRosters(settings))
+	listedMode := RelayNo
+	if listed.IsRelay {
+		listedMode = RelayYes
 	}
+	options.Relay = cmp.Or(options.Relay, RelayMode(settings.JoinRelay), listedMode)
+	options.Port = cmp.Or(options.Port, settings.JoinPort, listed.Address.Port())
 	if ip := listed.Address.Addr(); listed.IsRelay && !options.Address.IsValid() && transport.IsLocalIP(ip) {
 		options.Address = ip
 	}
 }
 
-// findListedMember returns the entry of the desk's present key in the newest stored roster in which that is active.
-func findListedMember(settings config.Node) (listed roster.Member, exists bool) {
+// findListedMember returns the entry of the desk's present key in the newest of rosters in which
+// that is active, and that roster's serial. It returns zero values if there is none.
+func findListedMember(settings config.Node, rosters []*roster.Roster) (listed roster.Member, serial uint64) {
 	member, err := config.ReadMemberKey(settings.KeyFile)
 	if err != nil {
-		return listed, false
+		return listed, 0
 	}
-	var serial uint64
-	for _, candidate := range mapStoredRosters(settings) {
-		if index, isMember := candidate.FindMember(
-			member.Public().Identity,
-		); isMember && candidate.IsActive(index) &&
-			candidate.Serial >= serial {
-			listed, exists, serial = candidate.Member(index), true, candidate.Serial
+	for _, candidate := range rosters {
+		index, isMember := candidate.FindMember(member.Public().Identity)
+		if isMember && candidate.IsActive(index) && candidate.Serial >= serial {
+			listed, serial = candidate.Member(index), candidate.Serial
 		}
 	}
-	return listed, exists
+	return listed, serial
 }
 
 func repeatJoin(

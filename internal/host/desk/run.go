@@ -4,40 +4,75 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/admin/rotation"
+	"treecast/internal/core/node"
 	"treecast/internal/host/config"
 	"treecast/internal/host/daemon"
-	"treecast/internal/host/store"
 )
 
 // Run runs the node of a configuration file until ctx ends or the node fails. When a
 // pending key comes into force, it reopens the node with that key in this process.
 // A node without a key in force only serves its status. options.Logger must be set.
 func Run(ctx context.Context, configFile string, options daemon.Options) error {
+	confirmationTimeout := minConfirmationTimeout
 	for {
 		settings, err := config.Load(configFile)
 		if err != nil {
 			return err
 		}
+		if err := config.CheckOwner(settings.KeyFile, GetPendingKeyFile(settings)); err != nil {
+			return err
+		}
 		watcher := &keyWatcher{configFile: configFile, settings: settings, logger: options.Logger}
-		runCtx, cancel := context.WithCancel(ctx)
+		runCtx, cancel := context.WithCancelCause(ctx)
 		isInForce := make(chan bool, 1)
 		go func() {
 			isInForce <- watcher.waitUntilInForce(runCtx)
-			cancel()
+			cancel(nil)
 		}()
-		err = runWithCurrentKey(runCtx, settings, options, watcher)
-		cancel()
-		if !<-isInForce || err != nil || ctx.Err() != nil {
+		err = runWithCurrentKey(runCtx, settings, addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
+			if settings.JoinAddress != "" {
+				fetchMissingRosters(ctx, settings, getStatus, options.Logger)
+			} else if err := confirmKey(ctx, settings, getStatus, confirmationTimeout); err != nil {
+				cancel(err)
+			}
+		}), watcher)
+		cancel(nil)
+		switch isListed := <-isInForce; {
+		case err != nil || ctx.Err() != nil:
 			return err
+		case isListed:
+			if err := promoteKey(settings, watcher.listing.identity); err != nil {
+				return err
+			}
+			confirmationTimeout = minConfirmationTimeout
+			options.Logger.Info("the new key is in force")
+		case errors.Is(context.Cause(runCtx), errKeyUnconfirmed):
+			runWithPreviousKey(ctx, settings, options, confirmationTimeout)
+			if confirmationTimeout = min(2*confirmationTimeout, maxConfirmationTimeout); ctx.Err() != nil {
+				return nil
+			}
+		default:
+			return nil
 		}
-		if err := store.RenameFile(GetPendingKeyFile(settings), settings.KeyFile); err != nil {
-			return err
-		}
-		options.Logger.Info("the new key is in force")
 	}
+}
+
+// addObserver returns options that run observe beside options.ObserveStatus.
+func addObserver(options daemon.Options, observe func(context.Context, func() node.Status)) daemon.Options {
+	other := options.ObserveStatus
+	options.ObserveStatus = func(ctx context.Context, getStatus func() node.Status) {
+		var observers sync.WaitGroup
+		if other != nil {
+			observers.Go(func() { other(ctx, getStatus) })
+		}
+		observe(ctx, getStatus)
+		observers.Wait()
+	}
+	return options
 }
 
 func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon.Options, watcher *keyWatcher) error {
@@ -51,14 +86,27 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 		}
 		options.IsKeyRefused = func(ctx context.Context) bool { return isKeyRefused(ctx, settings) }
 	}
-	err := daemon.Run(ctx, settings, options)
-	if err == nil || !isPresent(GetPendingKeyFile(settings)) {
-		return err
+	// The pending key may end the error, as when it moves the relay to a free port. So may time.
+	for loggedError := ""; ctx.Err() == nil; {
+		err := daemon.Run(ctx, settings, options)
+		switch {
+		case err == nil || !isPresent(GetPendingKeyFile(settings)):
+			return err
+		case !isPresent(settings.KeyFile):
+			return serveWaitingAPI(ctx, settings, watcher)
+		case watcher.isRefused.Load():
+			return err
+		case err.Error() != loggedError:
+			loggedError = err.Error()
+			watcher.logger.Warn("cannot run with the old key; retrying until the new one is in force", "error", err)
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, retryInterval)
+		err = serveWaitingAPI(waitCtx, settings, watcher)
+		if cancel(); err != nil && ctx.Err() == nil {
+			return err
+		}
 	}
-	if isPresent(settings.KeyFile) {
-		watcher.logger.Warn("cannot run with the old key; waiting for the new one", "error", err)
-	}
-	return serveWaitingAPI(ctx, settings, watcher)
+	return nil
 }
 
 // isKeyRefused is false if the service accepts the current key or cannot be reached.

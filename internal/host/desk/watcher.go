@@ -36,12 +36,18 @@ type keyWatcher struct {
 	// isRefused: the operator refused the pending key at the latest check-in.
 	isRefused atomic.Bool
 
-	// key is the pending key. listing is nil until a roster lists it.
+	// key is the pending key. listing is nil until a roster lists it, or a key that it has superseded.
 	key         keys.MemberPublic
-	listing     *roster.Header
+	listing     *keyListing
 	nextCheckIn time.Time
 	// clockOffset is network time minus local time, as last learned.
 	clockOffset time.Duration
+}
+
+// keyListing is a new key, and the first roster to take effect that lists it.
+type keyListing struct {
+	roster.Header
+	identity keys.IdentityPublic
 }
 
 // waitUntilInForce returns false if ctx ends first.
@@ -54,7 +60,7 @@ func (watcher *keyWatcher) waitUntilInForce(ctx context.Context) bool {
 			watcher.setProgress(err.Error())
 		} else if listing := watcher.listing; listing != nil {
 			watcher.readNodeClock(ctx)
-			activation := GetActivationTime(*listing)
+			activation := GetActivationTime(listing.Header)
 			if delay = min(delay, time.Until(activation)-watcher.clockOffset); delay <= 0 {
 				return true
 			}
@@ -82,8 +88,14 @@ func (watcher *keyWatcher) findListing(ctx context.Context) error {
 	if public := member.Public(); public != watcher.key {
 		watcher.key, watcher.listing, watcher.nextCheckIn = public, nil, time.Time{}
 	}
-	if watcher.listing != nil || time.Now().Before(watcher.nextCheckIn) {
+	if time.Now().Before(watcher.nextCheckIn) {
 		return nil
+	}
+	// The operator can replace a pending roster, so the search goes on. No request may delay the activation.
+	isImminent := false
+	if listing := watcher.listing; listing != nil {
+		watcher.nextCheckIn = time.Now().Add(retryInterval)
+		isImminent = time.Until(GetActivationTime(listing.Header))-watcher.clockOffset < 2*enrollment.RequestTimeout
 	}
 	// A join may have changed the service's address since the node started.
 	settings, err := config.Load(watcher.configFile)
@@ -91,7 +103,7 @@ func (watcher *keyWatcher) findListing(ctx context.Context) error {
 		return err
 	}
 	err = errors.New("no roster lists this node's new key yet")
-	if settings.JoinAddress != "" {
+	if settings.JoinAddress != "" && !isImminent {
 		err = watcher.checkIn(ctx, settings)
 	}
 	if watcher.listing = watcher.findStoredListing(); watcher.listing != nil {
@@ -114,23 +126,24 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 		return err
 	}
 	watcher.clockOffset = time.Until(response.NetworkTime)
+	watcher.nextCheckIn = time.Now().Add(min(time.Duration(response.RetryAfterMs)*time.Millisecond, maxPollInterval))
 	if !response.IsListed {
-		watcher.nextCheckIn = time.Now().Add(min(time.Duration(response.RetryAfterMs)*time.Millisecond, maxPollInterval))
 		return errors.New(response.Reason)
 	}
-	newest, err := service.FetchRoster(ctx)
-	if err != nil {
-		return err
-	}
-	return store.WriteFileAtomically(settings.RosterFile, newest.Bytes(), config.SecretFileMode)
+	return fetchNewerRoster(ctx, settings, service, response.Serial)
 }
 
-// findStoredListing returns the first roster to take effect that lists the key, or nil.
-func (watcher *keyWatcher) findStoredListing() (first *roster.Header) {
-	for _, candidate := range mapStoredRosters(watcher.settings) {
-		index, isMember := candidate.FindMember(watcher.key.Identity)
-		if isMember && candidate.IsActive(index) && (first == nil || candidate.GetActivation() < first.GetActivation()) {
-			first = new(candidate.Header)
+// findStoredListing returns the new key that takes effect first, or nil. It ignores a
+// roster if a later one lists the key in force.
+func (watcher *keyWatcher) findStoredListing() (first *keyListing) {
+	rosters := mapStoredRosters(watcher.settings)
+	_, currentSerial := findListedMember(watcher.settings, rosters)
+	for identity := range listNewKeyFiles(watcher.settings) {
+		for _, candidate := range rosters {
+			if candidate.Serial > currentSerial && listsKey(candidate, identity) &&
+				(first == nil || candidate.GetActivation() < first.GetActivation()) {
+				first = &keyListing{candidate.Header, identity}
+			}
 		}
 	}
 	return first
@@ -170,7 +183,7 @@ func (watcher *keyWatcher) getProgress() string {
 // listJoiningWarnings returns the warnings of a node that has no key in force.
 func (watcher *keyWatcher) listJoiningWarnings() []client.Warning {
 	warnings := []client.Warning{{Code: client.WarningJoining, Message: watcher.getProgress()}}
-	if watcher.isRefused.Load() {
+	if watcher.isRefused.Load() && !isPresent(watcher.settings.KeyFile) {
 		warnings = append(warnings, client.Warning{Code: client.WarningRevoked, Message: "the operator refuses this desk's key"})
 	}
 	return warnings
@@ -184,7 +197,7 @@ func (watcher *keyWatcher) editWarnings(warnings []node.Warning) []node.Warning 
 		return warnings
 	}
 	warnings = slices.DeleteFunc(warnings, func(warning node.Warning) bool {
-		return warning.Code == "roster_refused" || warning.Code == client.WarningRevoked && !watcher.isRefused.Load()
+		return (warning.Code == "roster_refused" || warning.Code == client.WarningRevoked) && !watcher.isRefused.Load()
 	})
 	return append(warnings, node.Warning{Code: "key_pending", Message: *message})
 }

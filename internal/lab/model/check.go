@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -39,9 +40,8 @@ func CheckAnonymity(parameters roster.Parameters, peerCount int) error {
 		return err
 	}
 	defaults := roster.NewDefaultParameters(peerCount)
-	if mbps := newPromisedDesign(parameters, peerCount).ComputeCellMbps(); mbps > relayUplinkMbps/2 {
-		return fmt.Errorf("cover traffic would take %.1f Mbit/s of a relay's %d, so cells would be late and their "+
-			"retries would expose senders; lower trees_per_round, raise round_ms or narrow fanout", mbps, relayUplinkMbps)
+	if err := checkCover(parameters, peerCount); err != nil {
+		return err
 	}
 	if limit := parameters.ComputeChannelLimit(peerCount, peerCount); parameters.MaxChannelLength > limit {
 		return fmt.Errorf("max_channel_length is %d; among %d members, the leak budget permits %d with these parameters",
@@ -64,6 +64,20 @@ func CheckAnonymity(parameters roster.Parameters, peerCount int) error {
 	return checkTiming(parameters, peerCount)
 }
 
+// CheckLoad returns why the slowest relay could not carry the cover and the batches of valid
+// parameters in a network of peerCount, or nil.
+func CheckLoad(parameters roster.Parameters, peerCount int) error {
+	return cmp.Or(checkCover(parameters, peerCount), checkSlots(parameters, peerCount))
+}
+
+func checkCover(parameters roster.Parameters, peerCount int) error {
+	if mbps := newPromisedDesign(parameters, peerCount).ComputeCellMbps(); mbps > relayUplinkMbps/2 {
+		return fmt.Errorf("cover traffic would take %.1f Mbit/s of a relay's %d, so cells would be late and their "+
+			"retries would expose senders; lower trees_per_round, raise round_ms or narrow fanout", mbps, relayUplinkMbps)
+	}
+	return nil
+}
+
 // ComputeMinSlots returns the least slot_ms and branch_slot_ms in which the slowest relay forwards
 // a batch of parameters. If a default is below its fitted value, others get the same allowance.
 func ComputeMinSlots(parameters roster.Parameters, peerCount int) (slotMs, branchSlotMs uint32) {
@@ -83,20 +97,32 @@ func ComputeMinSlots(parameters roster.Parameters, peerCount int) (slotMs, branc
 // that a retry does not depend on when a broadcast returns.
 func checkTiming(parameters roster.Parameters, peerCount int) error {
 	defaults := roster.NewDefaultParameters(peerCount)
-	minSlotMs, minBranchSlotMs := ComputeMinSlots(parameters, peerCount)
-	const lateCells = "cells would be late, and every retry adds exposure"
-	for _, floor := range []struct {
-		name       string
-		value, min uint32
-		reason     string
-	}{
-		{"guard_ms", parameters.GuardMs, defaults.GuardMs, lateCells},
-		{"slot_ms", parameters.SlotMs, minSlotMs, lateCells},
-		{"branch_slot_ms", parameters.BranchSlotMs, minBranchSlotMs, lateCells},
+	return cmp.Or(checkFloors([]floor{{"guard_ms", parameters.GuardMs, defaults.GuardMs, lateCells}}), checkSlots(parameters, peerCount), checkFloors([]floor{
 		{"min_pool_size", parameters.MinPoolSize, defaults.MinPoolSize, "a few colluders could dominate a pool"},
 		{"retry_delay_ms", parameters.RetryDelayMs, defaults.RetryDelayMs, "a retry would reveal when a broadcast returned to its sender"},
 		{"accept_delay_ms", parameters.AcceptDelayMs, defaults.AcceptDelayMs, "the time of acceptance would reveal when a broadcast returned to its sender"},
-	} {
+	}))
+}
+
+func checkSlots(parameters roster.Parameters, peerCount int) error {
+	minSlotMs, minBranchSlotMs := ComputeMinSlots(parameters, peerCount)
+	return checkFloors([]floor{
+		{"slot_ms", parameters.SlotMs, minSlotMs, lateCells},
+		{"branch_slot_ms", parameters.BranchSlotMs, minBranchSlotMs, lateCells},
+	})
+}
+
+const lateCells = "cells would be late, and every retry adds exposure"
+
+// floor is a parameter with its least permitted value.
+type floor struct {
+	name       string
+	value, min uint32
+	reason     string
+}
+
+func checkFloors(floors []floor) error {
+	for _, floor := range floors {
 		if floor.value < floor.min {
 			return fmt.Errorf("%s is %d; below %d, %s", floor.name, floor.value, floor.min, floor.reason)
 		}

@@ -1,0 +1,142 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/host/wait"
+)
+
+// Nothing on its disk shows that a snapshot of the state directory was restored. The network shows it,
+// by a roster that the registry did not sign. So after each start, the service neither publishes nor admits
+// until its directory node has heard of the network's rosters.
+
+const (
+	contactSampleInterval = 100 * time.Millisecond
+	// catchUpTimeout is how long links must last to count as contact if the directory node is not
+	// ready. A network without a majority needs the revocations and joins that restore it.
+	catchUpTimeout = 30 * time.Second
+)
+
+var errNoContact = errors.New("the directory node has not reached the network, which may have a newer roster than " +
+	"this registry; if this lasts, check this host's connection, and see \"treecast operator recover --help\"")
+
+// contact is what the directory node has learned since the service started.
+type contact struct {
+	// hasReachedNetwork: neighbors have had the time to name their rosters.
+	hasReachedNetwork bool
+	// knownSerial is the highest serial of which the node has seen a certificate.
+	knownSerial uint64
+	// linkedSince is the zero value while the node has no outbound link.
+	linkedSince time.Time
+	// networkTime applied at sampledAt. isTimeProven: the node was ready then.
+	networkTime, sampledAt time.Time
+	isTimeProven           bool
+}
+
+func (contact contact) hasLastingLink() bool {
+	return !contact.linkedSince.IsZero() && time.Since(contact.linkedSince) >= catchUpTimeout
+}
+
+// getNetworkTime does not follow steps of the host's clock once the node has run.
+func (contact contact) getNetworkTime() time.Time {
+	if contact.sampledAt.IsZero() {
+		return time.Now()
+	}
+	return contact.networkTime.Add(time.Since(contact.sampledAt))
+}
+
+// contactMonitor is safe for concurrent use.
+type contactMonitor struct {
+	mutex   sync.Mutex
+	contact contact
+}
+
+func (monitor *contactMonitor) getContact() contact {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return monitor.contact
+}
+
+// observeStatus implements daemon.Options.ObserveStatus.
+func (monitor *contactMonitor) observeStatus(ctx context.Context, getStatus func() node.Status) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, contactSampleInterval) {
+		monitor.recordStatus(getStatus())
+	}
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.contact.linkedSince = time.Time{}
+}
+
+func (monitor *contactMonitor) recordStatus(status node.Status) {
+	now := time.Now()
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	contact := &monitor.contact
+	contact.knownSerial = max(contact.knownSerial, status.KnownRosterSerial)
+	if status.OutboundLinkCount == 0 {
+		contact.linkedSince = time.Time{}
+	} else if contact.linkedSince.IsZero() {
+		contact.linkedSince = now
+	}
+	if status.IsReady && status.OutboundLinkCount > 0 || contact.hasLastingLink() {
+		contact.hasReachedNetwork = true
+	}
+	if status.IsReady || !contact.isTimeProven {
+		contact.networkTime, contact.sampledAt, contact.isTimeProven = time.Unix(0, int64(status.Time.Network)), now, status.IsReady
+	}
+}
+
+// checkRegistryIsCurrent returns an error if the network has, or may have, a roster that
+// is newer than the registry.
+func (state *publication) checkRegistryIsCurrent(contact contact) error {
+	switch network := state.network; {
+	case contact.knownSerial > network.Serial:
+		return newUnknownRosterError(contact.knownSerial)
+	case contact.hasReachedNetwork, network.IsAlone, !network.IsRestored && (state.isFirstRun || state.newest == nil):
+		return nil
+	}
+	return errNoContact
+}
+
+// checkMayPublish is checkRegistryIsCurrent, with the exceptions that a recovery needs.
+func (server *server) checkMayPublish(state *publication, contact contact) error {
+	err := state.checkRegistryIsCurrent(contact)
+	switch {
+	case err == nil || state.network.IsRestored:
+	case errors.Is(err, errNoContact):
+		// Members refuse the node until they have the next roster.
+		if server.operator.isAwaitingReadmission(state.newest) {
+			return nil
+		}
+	case contact.knownSerial < state.network.MinSerial && contact.hasLastingLink():
+		// A thief of the retired key may withhold the entries. publish refuses if the node has them.
+		return nil
+	}
+	return err
+}
+
+// waitUntilRegistryIsCurrent delays a request after a start, so that a restart fails no join.
+func (server *server) waitUntilRegistryIsCurrent(ctx context.Context) error {
+	for {
+		state := server.state.Load()
+		if errors.Is(state.failure, errUnknownRoster) {
+			return state.failure
+		}
+		err := server.refreshSerial(state).checkRegistryIsCurrent(server.monitor.getContact())
+		if !errors.Is(err, errNoContact) || time.Since(server.startedAt) > catchUpTimeout ||
+			wait.Sleep(ctx, contactSampleInterval) != nil {
+			return err
+		}
+	}
+}
+
+// refreshSerial covers the time in which the node has read a roster whose publication has not returned yet.
+func (server *server) refreshSerial(state *publication) *publication {
+	refreshed := *state
+	refreshed.network.Serial = max(state.network.Serial, server.operator.signedSerial.Load())
+	return &refreshed
+}

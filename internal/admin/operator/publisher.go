@@ -1,0 +1,157 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/desk"
+	"treecast/internal/host/wait"
+)
+
+const (
+	registryPollInterval = 250 * time.Millisecond
+	publishRetryInterval = 5 * time.Second
+	// activationMargin lets every node activate a roster before the next one arrives.
+	activationMargin = time.Second
+)
+
+// publication is the publisher's latest view. It is immutable.
+type publication struct {
+	network     Network
+	certificate *tls.Certificate
+	// newest is the roster that was published or adopted last, or nil.
+	newest *roster.Roster
+	// isFirstRun: this process has seen the registry before its first roster.
+	isFirstRun bool
+	// hasReachedNetwork is that of the contact on which obstacle rests.
+	hasReachedNetwork bool
+	// revision is the latest of the registry that newest is known to match. No change
+	// that newest lacks is older than matchedAt.
+	revision  uint64
+	matchedAt time.Time
+	// failure is why the last attempt to publish failed, at failedAt, or nil.
+	failure  error
+	failedAt time.Time
+	// obstacle is failure, or why no attempt is made, or nil.
+	obstacle error
+	// overrideErr names the overrides that rosters leave out, or is nil.
+	overrideErr error
+}
+
+// isPending is false for a roster that the next one has to replace.
+func (state *publication) isPending(now time.Time, activationDelay time.Duration) bool {
+	return state.newest != nil && now.Before(desk.GetActivationTime(state.newest.Header).Add(activationMargin)) &&
+		!isPostdated(state.newest, now, activationDelay)
+}
+
+// readRegistry updates the network, the certificate and the roster of state.
+func (server *server) readRegistry(state *publication) error {
+	network, err := server.operator.ReadNetwork()
+	if err != nil {
+		return err
+	}
+	if network.Delegation != state.network.Delegation {
+		certificate, err := enrollment.NewServiceCertificate(network.getSigner(), network.Addresses.Directory.Addr())
+		if err != nil {
+			return err
+		}
+		state.certificate = &certificate
+	}
+	if state.newest == nil || network.RosterDigest != state.network.RosterDigest {
+		newest, err := server.operator.findOwnRoster(network)
+		if err != nil {
+			return err
+		}
+		state.newest = cmp.Or(newest, state.newest)
+	}
+	state.network = network
+	state.isFirstRun = !network.IsRestored && (state.isFirstRun || network.Serial == 0)
+	return nil
+}
+
+// runPublisher keeps at most one roster pending. Changes that come meanwhile go into
+// the next one together.
+func (server *server) runPublisher(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, registryPollInterval) {
+		server.pollRegistry()
+	}
+}
+
+func (server *server) pollRegistry() {
+	previous, polledAt := server.state.Load(), time.Now()
+	state := *previous
+	err := server.readRegistry(&state)
+	if state.network.Revision != previous.network.Revision {
+		state.failure, state.failedAt = nil, time.Time{}
+	}
+	// This can take seconds after a change, so it precedes the choice of the activation time.
+	_, state.overrideErr = server.operator.verdicts.selectOverrides(state.network, state.countActiveMembers())
+	contact := server.monitor.getContact()
+	state.hasReachedNetwork = contact.hasReachedNetwork
+	if err == nil && state.network.IsAlone && !contact.linkedSince.IsZero() {
+		err = server.operator.update(func(registry *registry) error {
+			registry.IsAlone = false
+			return nil
+		})
+	}
+	if err == nil {
+		err = server.checkMayPublish(&state, contact)
+	}
+	now := contact.getNetworkTime()
+	hasWork := state.revision != state.network.Revision || state.failure != nil ||
+		server.offers.IsDue(state.newest, time.Now()) || isPostdated(state.newest, now, server.ActivationDelay)
+	if err == nil && hasWork && !state.isPending(now, server.ActivationDelay) && time.Since(state.failedAt) > publishRetryInterval {
+		if state.failure = server.publishChanges(&state, now); state.failure != nil {
+			state.failedAt = time.Now()
+			_ = server.readRegistry(&state) // The attempt's own revision must not end the pause.
+		}
+	}
+	if state.revision == state.network.Revision {
+		state.matchedAt = polledAt
+	}
+	if errors.Is(err, errNoContact) && !state.network.IsRestored && time.Since(server.startedAt) < catchUpTimeout {
+		err = nil // Every start takes a moment.
+	}
+	if state.obstacle = cmp.Or(err, state.failure); state.obstacle != nil && fmt.Sprint(state.obstacle) != fmt.Sprint(previous.obstacle) {
+		server.Logger.Warn("cannot publish a roster", "reason", state.obstacle)
+	}
+	server.state.Store(&state)
+}
+
+func (state *publication) countActiveMembers() int {
+	if state.newest == nil {
+		return state.network.MemberCount
+	}
+	return state.newest.ActiveCount()
+}
+
+// computeDelayReduction returns by how much the next roster's delay must shrink, so that its oldest
+// change takes effect within two delays. At least half of the delay remains for the roster to spread.
+func (server *server) computeDelayReduction(state *publication) time.Duration {
+	if state.newest == nil {
+		return 0
+	}
+	delay, shortestDelay := chooseActivationDelay(server.ActivationDelay, state.newest.ActiveCount()), chooseActivationDelay(server.ActivationDelay, 0)
+	excess := time.Since(state.matchedAt) + roster.ToDuration(state.newest.Parameters.RoundMs) - delay
+	return max(0, min(excess, shortestDelay/2, shortestDelay-MinActivationDelay))
+}
+
+func (server *server) publishChanges(state *publication, now time.Time) error {
+	signed, err := server.operator.publish(now.Add(-server.computeDelayReduction(state)), server.ActivationDelay, &server.offers)
+	if err != nil && !errors.Is(err, errUnchanged) {
+		return err
+	}
+	// Publishing is itself one revision. A concurrent change makes the count differ.
+	if state.revision = state.network.Revision; err == nil {
+		state.newest, state.revision, state.network.Serial = signed, state.revision+1, signed.Serial
+		state.network.Revision, state.network.RosterDigest = state.revision, digestRoster(signed)
+		server.Logger.Info("roster published", "serial", signed.Serial, "member_count", signed.ActiveCount(), "activation_round", signed.ActivationRound)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/admin/rotation"
+	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/host/desk"
+)
+
+// runWithFakeTime passes test a network with four relays and a first roster.
+func runWithFakeTime(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newUnstartedFixture(t)
+		for index := range 4 {
+			f.admit(fmt.Sprint(index))
+		}
+		f.publishRoster()
+		test(t, f)
+	})
+}
+
+// startPublisher runs a service without its directory node and its sockets.
+func (f *fixture) startPublisher() *server {
+	started, err := New(f.path).newServer(ServeOptions{Logger: slog.New(slog.DiscardHandler)})
+	checkNoError(f.t, err)
+	go started.runPublisher(f.t.Context())
+	f.t.Cleanup(synctest.Wait)
+	return started
+}
+
+func newLinkedStatus(isReady bool, serial uint64) node.Status {
+	status := node.Status{IsReady: isReady, OutboundLinkCount: 1, KnownRosterSerial: serial}
+	status.Time.Network = clock.Network(time.Now().UnixNano())
+	return status
+}
+
+func advanceTime(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+func TestSnapshotNeitherPublishesNorAdmitsWithoutTheNetwork(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		member := f.admit("member")
+		f.publishRoster()
+		f.admit("change")
+		service := f.startPublisher()
+		advanceTime(2 * catchUpTimeout)
+		checkError(t, service.checkMayAnswer(t.Context(), enrollment.PathJoin, drawSeed()), "has not reached the network")
+		checkError(t, service.checkMayAnswer(t.Context(), enrollment.PathCheckIn, drawSeed()), "has not reached the network")
+		checkNoError(t, service.checkMayAnswer(t.Context(), enrollment.PathRoster, member.Keys.Identity))
+		// The node has only the certificate of a pending roster.
+		service.monitor.recordStatus(newLinkedStatus(true, 3))
+		advanceTime(2 * catchUpTimeout)
+		checkError(t, service.checkMayAnswer(t.Context(), enrollment.PathJoin, drawSeed()), "did not sign")
+		if health := service.describeHealth(); health.PublishedSerial != 2 || health.Warnings[0].Code != "roster_unknown" {
+			t.Errorf("the health is %+v; expected serial 2 and roster_unknown", health)
+		}
+	})
+}
+
+func TestNetworkWithoutAMajorityGetsItsRevocations(t *testing.T) {
+	for name, confirm := range map[string]func(*fixture, *server){
+		"a lasting link": func(_ *fixture, service *server) {
+			service.monitor.recordStatus(newLinkedStatus(false, 1))
+			advanceTime(catchUpTimeout)
+			service.monitor.recordStatus(newLinkedStatus(false, 1))
+		},
+		"no other relay": func(f *fixture, _ *server) { checkNoError(f.t, f.ConfirmNoNetwork()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeTime(t, func(t *testing.T, f *fixture) {
+				checkNoError(t, f.Revoke([]string{"0"}))
+				service := f.startPublisher()
+				synctest.Wait()
+				confirm(f, service)
+				if advanceTime(time.Second); service.state.Load().newest.IsActive(1) {
+					t.Error("the revocation is not published")
+				}
+				checkNoError(t, service.checkMayAnswer(t.Context(), enrollment.PathJoin, drawSeed()))
+			})
+		})
+	}
+}
+
+func TestRevocationTakesEffectWithinTwoDelays(t *testing.T) {
+	for name, clockError := range map[string]time.Duration{"pending roster": 0, "postdated roster": 8 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeTime(t, func(t *testing.T, f *fixture) {
+				f.admit("change")
+				_, err := f.publish(time.Now().Add(clockError), 0, &rotation.Queue{})
+				checkNoError(t, errors.Join(err, f.Revoke([]string{"0"})))
+				revokedAt, service := time.Now(), f.startPublisher()
+				service.monitor.recordStatus(newLinkedStatus(true, 2))
+				advanceTime(smallNetworkActivationDelay * 3 / 2)
+				newest := service.state.Load().newest
+				delay := desk.GetActivationTime(newest.Header).Sub(revokedAt)
+				if newest.IsActive(1) || delay < smallNetworkActivationDelay || delay > 2*smallNetworkActivationDelay {
+					t.Errorf("roster %d takes effect after %v; the revoked member is active: %t", newest.Serial, delay, newest.IsActive(1))
+				}
+			})
+		})
+	}
+}
+
+func TestServiceWithoutARosterTakesTheOneThatRecoverImports(t *testing.T) {
+	t.Parallel()
+	f := newUnstartedFixture(t)
+	restored := f.restoreBackup()
+	service, err := restored.newServer(ServeOptions{Logger: slog.New(slog.DiscardHandler)})
+	checkNoError(t, errors.Join(err, f.RotateSigningKey(f.GetOperatorKeyFile())))
+	for index := range 3 {
+		f.admit(fmt.Sprint(index))
+	}
+	offer := rotation.Offer{Listed: f.publishRoster().Member(directoryIndex).Keys.Onion, Next: keys.OnionPublic{9}}
+	checkError(t, service.addDirectoryOffer(t.Context(), offer), rotation.ErrOutdatedOffer.Error())
+	restored.recoverFrom(f)
+	service.pollRegistry()
+	checkNoError(t, service.addDirectoryOffer(t.Context(), offer))
+}
+
+func TestRevocationThatNoRosterCanCarryIsReported(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+	f.publishRoster()
+	restored.recoverFrom(f)
+	restored.invite("invited", time.Hour)
+	checkNoError(t, restored.Revoke([]string{"0", "invited"}))
+	checkNoError(t, restored.CheckRevocation(t.Context(), []string{"invited"}))
+	checkError(t, restored.CheckRevocation(t.Context(), []string{"0"}), "rotate-signing-key")
+}

@@ -1,0 +1,178 @@
+package operator
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"treecast/internal/host/config"
+)
+
+// takeSnapshot copies the whole state directory.
+func (f *fixture) takeSnapshot() *fixture {
+	path := f.t.TempDir()
+	checkNoError(f.t, os.CopyFS(path, os.DirFS(f.path)))
+	keyFiles, _ := filepath.Glob(filepath.Join(path, "directory", "node.key*"))
+	for _, keyFile := range keyFiles {
+		checkNoError(f.t, os.Chmod(keyFile, config.SecretFileMode))
+	}
+	return &fixture{Operator: New(path), t: f.t, nextPort: 2000}
+}
+
+func TestEachCancellationCausesARosterThatASnapshotLacks(t *testing.T) {
+	for name, cancel := range map[string]func(*fixture){
+		"revoke": func(f *fixture) { checkNoError(f.t, f.Revoke([]string{"invited"})) },
+		"rotate": func(f *fixture) { f.rotate("invited") },
+		"renew": func(f *fixture) {
+			_, err := f.Invite([]Invitee{{Name: "invited"}}, time.Hour, true)
+			checkNoError(f.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			issued, snapshot := f.invite("invited", time.Hour), f.takeSnapshot()
+			cancel(f)
+			f.publishRoster()
+			_, err := f.tryPublish()
+			checkError(t, err, errUnchanged.Error())
+			snapshot.recoverFrom(f)
+			checkError(t, snapshot.tryJoin(snapshot.newRequest(issued)), "cancelled or replaced")
+		})
+	}
+}
+
+func TestRecoveryFromAnOutdatedRosterNoticesTheNextOne(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	f.publishChange()
+	restored.recoverFrom(f)
+	checkNoError(t, f.Revoke([]string{"0"}))
+	f.publishRoster()
+	passRoster(t, f, restored)
+	_, err := restored.tryPublish()
+	checkError(t, err, "did not sign")
+	if restored.recoverFrom(f); restored.publishRoster().IsActive(1) {
+		t.Error("the revoked member is active")
+	}
+}
+
+func TestRecoveryTellsRostersOfOneSerialApart(t *testing.T) {
+	f := newFixture(t)
+	snapshot := f.takeSnapshot()
+	checkNoError(t, f.Revoke([]string{"0"}))
+	f.publishRoster()
+	snapshot.joinAndCheckIn(snapshot.rotate("1"))
+	snapshot.publishRoster()
+	if snapshot.recoverFrom(f); snapshot.publishRoster().IsActive(1) {
+		t.Error("the revoked member is active")
+	}
+}
+
+func TestInitHidesNoRestoration(t *testing.T) {
+	f := newFixture(t)
+	// An earlier release wrote no revision file into a backup.
+	earlier := f.restoreBackup()
+	checkNoError(t, os.RemoveAll(earlier.getPath(revisionFileName)))
+	_, err := earlier.Create(Addresses{Directory: testDirectoryAddress})
+	checkError(t, err, "already holds a network")
+	// A backup that is copied over a new directory finds a lock file there.
+	merged := f.restoreBackup()
+	checkNoError(t, os.WriteFile(merged.getPath(serveLockFileName), nil, 0o600))
+	for name, restored := range map[string]*fixture{"refused init": earlier, "earlier init": merged} {
+		if network, err := restored.ReadNetwork(); err != nil || !network.IsRestored {
+			t.Errorf("%s: the restoration is not noticed; the error is %v", name, err)
+		}
+	}
+}
+
+func newUnstartedFixture(t *testing.T) *fixture {
+	f := &fixture{Operator: New(t.TempDir()), t: t}
+	_, err := f.Create(Addresses{Directory: testDirectoryAddress})
+	checkNoError(t, err)
+	return f
+}
+
+func TestBackupWithoutARosterIsNotRecoveredAlone(t *testing.T) {
+	_, err := newUnstartedFixture(t).restoreBackup().Recover(false)
+	checkError(t, err, "--roster")
+}
+
+func TestBackupHasAValidRoster(t *testing.T) {
+	f := newFixture(t)
+	expected := f.readFile(rosterFileName)
+	passRoster(t, f, f)
+	f.flipBit(rosterFileName, len(expected)-100, 0)
+	if !bytes.Equal(f.restoreBackup().readFile(rosterFileName), expected) {
+		t.Error("the backup has the damaged roster")
+	}
+	checkNoError(t, os.RemoveAll(f.getPath("directory/data")))
+	checkError(t, f.Backup(t.TempDir()+"/backup"), "roster.bin is missing or damaged")
+	valid := filepath.Join(t.TempDir(), "roster")
+	checkNoError(t, errors.Join(os.WriteFile(valid, expected, 0o600), f.ImportRoster(valid)))
+}
+
+func TestBackupHasARosterWithTheDirectorysKey(t *testing.T) {
+	f := newFixture(t)
+	f.promoteDirectoryKey()
+	checkNoError(t, f.RotateDirectoryKey())
+	path := t.TempDir() + "/backup"
+	checkError(t, f.Backup(path), "no roster lists")
+	f.publishRoster()
+	checkNoError(t, f.Backup(path))
+}
+
+func TestImportAfterARestorationInvitesNoRevokedDesk(t *testing.T) {
+	f := newFixture(t)
+	issued, restored := f.invite("spy", time.Hour), f.restoreBackup()
+	f.joinAndCheckIn(f.newRequest(issued))
+	f.admit("in no list")
+	checkNoError(t, f.Revoke([]string{"spy", "in no list"}))
+	f.publishRoster()
+	list := []Invitee{{Name: "spy"}, {Name: "late"}}
+	_, err := restored.InviteList(list, time.Hour, false)
+	checkError(t, err, "could invite a revoked desk")
+	restored.recoverFrom(f)
+	checkNoError(t, restored.Revoke([]string{"recovered 6 of roster 2"}))
+	_, err = restored.InviteList(list, time.Hour, false)
+	checkError(t, err, "recovered 5 of roster 2")
+	_, err = restored.Identify(5, "spy")
+	checkNoError(t, err)
+	if results, err := restored.InviteList(list, time.Hour, false); err != nil || results[0].Invitation != nil || results[1].Invitation == nil {
+		t.Errorf("the results are %+v, and the error %v; expected an invitation for the second desk only", results, err)
+	}
+}
+
+func TestUndoRevivesNoReplacedOrRevokedKey(t *testing.T) {
+	f := newFixture(t)
+	f.admit("moved")
+	f.admit("revoked")
+	restored := f.restoreBackup()
+	f.joinAndCheckIn(f.rotate("moved"))
+	checkNoError(t, f.Revoke([]string{"revoked"}))
+	f.publishRoster()
+	checkNoError(t, restored.RotateSigningKey(f.GetOperatorKeyFile()))
+	restored.recoverFrom(f)
+	if next := restored.publishRoster(); next.IsActive(5) || next.IsActive(6) || next.ActiveCount() != 5 {
+		t.Errorf("%d members are active; expected the first 5", next.ActiveCount())
+	}
+	if restored.joinAndCheckIn(restored.rotate("moved")); !restored.publishRoster().IsActive(5) {
+		t.Error("the desk has not returned with a new key")
+	}
+}
+
+func TestRecoveryKeepsTheFailureDomain(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	results, err := f.Invite([]Invitee{{Name: "North", Domain: "provider"}}, time.Hour, false)
+	checkNoError(t, err)
+	f.joinAndCheckIn(f.newRequest(results[0]))
+	expected := f.publishRoster().Member(5)
+	restored.recoverFrom(f)
+	_, err = restored.Identify(5, "North")
+	if actual := restored.publishRoster().Member(5); err != nil || actual != expected {
+		t.Errorf("the domain is %d, and the error %v; expected %d", actual.Domain, err, expected.Domain)
+	}
+}

@@ -1,0 +1,61 @@
+package desk_test
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"path/filepath"
+	"testing"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/desk"
+	"treecast/internal/host/devnet"
+)
+
+// startMockService admits every desk, as a relay if it offers to.
+func startMockService(t *testing.T, requests chan<- enrollment.JoinRequest) enrollment.Invitation {
+	root, loopback := keys.NewOperatorPrivate([keys.Size]byte{1}), netip.MustParseAddr("127.0.0.1")
+	certificate, err := enrollment.NewServiceCertificate(roster.NewSigner(root, root.DeriveSigningKey(), 1), loopback)
+	checkNoError(t, err)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var join enrollment.JoinRequest
+		var response enrollment.JoinResponse
+		_ = json.NewDecoder(request.Body).Decode(&join)
+		if requests <- join; join.Relay != nil {
+			response.RelayAddress = netip.AddrPortFrom(loopback, join.Relay.Port)
+		}
+		_ = json.NewEncoder(writer).Encode(response)
+	}))
+	server.Listener = tls.NewListener(server.Listener, enrollment.NewServerConfig(func() *tls.Certificate { return &certificate }))
+	server.Start()
+	t.Cleanup(server.Close)
+	return enrollment.Invitation{Service: enrollment.Service{Address: server.Listener.Addr().String(), Operator: root.Public()}}
+}
+
+func TestPlainJoinKeepsTheRoleAndPortOfTheLastJoin(t *testing.T) {
+	requests := make(chan enrollment.JoinRequest, 1)
+	invitation, configFile := startMockService(t, requests), filepath.Join(t.TempDir(), "node.toml")
+	port, release, err := devnet.ReservePorts(2)
+	checkNoError(t, err)
+	defer release()
+	joinWith := func(mode desk.RelayMode, port int) *enrollment.RelayOffer {
+		_, err := desk.Join(t.Context(), invitation, desk.JoinOptions{ConfigFile: configFile, Relay: mode, Port: uint16(port)})
+		checkNoError(t, err)
+		return (<-requests).Relay
+	}
+	if joinWith(desk.RelayNo, port); joinWith(desk.RelayDefault, 0) != nil {
+		t.Error("a desk that had declined to relay offers its address")
+	}
+	joinWith(desk.RelayAuto, port+2)
+	offer := joinWith(desk.RelayDefault, 0)
+	if offer == nil || int(offer.Port) != port+2 {
+		t.Errorf("the offer is %+v; expected port %d", offer, port+2)
+	}
+	if offer == nil || !offer.IsRequired {
+		t.Error("a failed test would spend a relay's invitation and end its role")
+	}
+}

@@ -1,0 +1,93 @@
+package desk
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/core/node"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
+)
+
+// newMemberSettings returns the files of a member with the first roster, and the roster after it.
+func newMemberSettings(t *testing.T) (config.Node, roster.Signer, *roster.Roster) {
+	root := keys.NewOperatorPrivate([keys.Size]byte{1})
+	signer := roster.NewSigner(root, root.DeriveSigningKey(), 9)
+	settings, err := NewSettings(root.Public(), 1).ResolvePaths(filepath.Join(t.TempDir(), "node.toml"))
+	members := make([]roster.Member, roster.MinRelayCount)
+	for index := range members {
+		members[index] = roster.Member{
+			Keys: keys.NewMemberPrivate([keys.Size]byte{byte(index)}).Public(), IsRelay: true,
+			Address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(1+index)),
+		}
+	}
+	first, firstErr := signer.Sign(roster.Header{Serial: 1, Parameters: roster.NewDefaultParameters(0)}, members)
+	next, nextErr := signer.Sign(roster.Header{Serial: 2, Parameters: roster.NewDefaultParameters(0)}, members)
+	if err = errors.Join(err, firstErr, nextErr); err == nil {
+		err = errors.Join(config.WriteMemberKey(settings.KeyFile, [keys.Size]byte{}), os.WriteFile(settings.RosterFile, first.Bytes(), 0o600))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return settings, signer, next
+}
+
+// checkRosterFileIsReplaced runs work until roster_file holds expected.
+func checkRosterFileIsReplaced(t *testing.T, settings config.Node, expected *roster.Roster, work func(context.Context)) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	hasRoster := func() bool {
+		content, _ := os.ReadFile(settings.RosterFile)
+		return bytes.Equal(content, expected.Bytes())
+	}
+	go func() {
+		for ctx.Err() == nil && !hasRoster() {
+			time.Sleep(50 * time.Millisecond)
+		}
+		cancel()
+	}()
+	if work(ctx); !hasRoster() {
+		t.Errorf("roster_file lacks roster %d", expected.Serial)
+	}
+}
+
+func TestStaleNodeFetchesTheRosterFromTheService(t *testing.T) {
+	t.Parallel()
+	settings, signer, next := newMemberSettings(t)
+	certificate, err := enrollment.NewServiceCertificate(signer, netip.MustParseAddr("127.0.0.1"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The roster is published after the first check-in.
+	serials := make(chan uint64, 1)
+	serials <- 1
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == enrollment.PathRoster {
+			_, _ = writer.Write(next.Bytes())
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(enrollment.CheckInResponse{IsListed: true, Serial: <-serials})
+		serials <- next.Serial
+	}))
+	server.Listener = tls.NewListener(server.Listener, enrollment.NewServerConfig(func() *tls.Certificate { return &certificate }))
+	server.Start()
+	defer server.Close()
+	settings.JoinAddress = server.Listener.Addr().String()
+	status := node.Status{OutboundLinkCount: 3, Warnings: []node.Warning{{Code: "roster_stale"}}}
+	checkRosterFileIsReplaced(t, settings, next, func(ctx context.Context) {
+		fetchMissingRosters(ctx, settings, func() node.Status { return status }, slog.New(slog.DiscardHandler))
+	})
+}
