@@ -69,6 +69,8 @@ var definitions = []definition{
 	{name: "frequent_timer", evidence: slices.Concat(timerEvidence, countingEvidence), usesFrequency: true},
 	{name: "delayed_copies", evidence: []evidenceKind{evidenceDelayedCopies}},
 	{name: "chained_windows", evidence: append([]evidenceKind{evidenceDelayedCopies, evidenceChainedFailures}, countingEvidence...)},
+	{name: "long_silence", evidence: append([]evidenceKind{evidenceSilence}, countingEvidence...)},
+	{name: "silent_end", evidence: append([]evidenceKind{evidenceSilence, evidenceSilentEnd}, countingEvidence...)},
 }
 
 // Result holds one estimator's guesses.
@@ -106,6 +108,7 @@ type analysis struct {
 	postponement
 	windowModel
 	downtime
+	silenceModel
 	// delayedRounds is indexed by the round of the release.
 	delayedRounds map[uint64]*delayedRound
 }
@@ -129,6 +132,7 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 	}
 	a.fitWindowModel(summaries)
 	a.traceDelayedCopies(broadcasts)
+	a.fitSilenceModel(broadcasts)
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {
@@ -173,6 +177,7 @@ func (view *network) traceBroadcasts() ([]broadcast, []roundSummary) {
 		broadcasts[index].Message, broadcasts[index].isMerged = seen, view.isMerged[index]
 		if index > 0 && view.Messages[index-1].Tag == seen.Tag {
 			broadcasts[index].predecessor = &broadcasts[index-1]
+			broadcasts[index-1].hasSuccessor = true
 		}
 	}
 	for _, attempts := range attemptsByRound {

@@ -20,7 +20,8 @@ type broadcast struct {
 	isMerged bool
 	tick     tick
 	// predecessor is the previous message of the channel, or nil.
-	predecessor *broadcast
+	predecessor  *broadcast
+	hasSuccessor bool
 }
 
 // scores holds a log-likelihood ratio for each peer being the sender.
@@ -54,6 +55,8 @@ const (
 	evidenceStrongTraces
 	evidenceDelayedCopies
 	evidenceChainedFailures
+	evidenceSilence
+	evidenceSilentEnd
 	evidenceKindCount
 )
 
@@ -83,6 +86,8 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceStrongTraces:    (*analysis).addStrongTraces,
 	evidenceDelayedCopies:   (*analysis).addDelayedCopies,
 	evidenceChainedFailures: (*analysis).addChainedFailures,
+	evidenceSilence:         (*analysis).addSilence,
+	evidenceSilentEnd:       (*analysis).addSilentEnd,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.
