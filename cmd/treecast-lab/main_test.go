@@ -62,3 +62,26 @@ func TestCheckAndPlanEndWhenInterrupted(t *testing.T) {
 		}
 	}
 }
+
+func TestViolationDecidesTheExitCode(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "undrained.toml")
+	if err := os.WriteFile(path, []byte(`
+		peers = 10
+		cipher_suite = "fast"
+		drain_limit_s = 0
+		network = {round_trip_ms = 50}
+		adversary = {share = 0.2}
+		phase = [{duration_s = 2, rate = 5, payload_size = 8}]`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, arguments := range [][]string{
+		{"matrix", path, "--behaviors", "relay"},
+		{"sim", path, "--heap-profile", directory},
+		{"sim", path, "--report", directory},
+	} {
+		if code := runCommandLine(arguments); code != exitBrokenPromise {
+			t.Errorf("%q exited with %d; expected %d", arguments, code, exitBrokenPromise)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -35,14 +36,16 @@ func (command *matrixCommand) Run(ctx context.Context) error {
 	if len(failedBursts) == 0 {
 		failedBursts = append(failedBursts, nil)
 	}
+	var errs []error
 	for _, behavior := range command.Behaviors {
 		for _, count := range failedBursts {
-			if err := command.printRow(ctx, behavior, count); err != nil {
-				return err
+			err := command.printRow(ctx, behavior, count)
+			if errs = append(errs, err); err != nil && !errors.Is(err, errBrokenPromise) {
+				return errors.Join(errs...)
 			}
 		}
 	}
-	return nil
+	return errors.Join(errs...)
 }
 
 func (command *matrixCommand) printRow(ctx context.Context, behavior string, failedBursts *uint8) error {
@@ -67,7 +70,11 @@ func (command *matrixCommand) printRow(ctx context.Context, behavior string, fai
 		row = append(row, formatShare(shares.ByChannelLength[length]))
 	}
 	fmt.Printf("| %s |\n", strings.Join(row, " | "))
-	return nil
+	for _, violation := range report.Violations {
+		err = errors.Join(err, fmt.Errorf("%w under %s with %d failed bursts: %s: %s",
+			errBrokenPromise, behavior, plan.Control.FailedBurstCount, violation.Promise, violation.Message))
+	}
+	return err
 }
 
 func formatShare(named checker.NamedShare) string {

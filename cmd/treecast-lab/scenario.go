@@ -77,13 +77,11 @@ func (flags *scenarioFlags) publishOutcome(report *checker.Report, outcome *expe
 // errBrokenPromise if the report has a violation.
 func (flags *scenarioFlags) publishReport(report *checker.Report) error {
 	fmt.Print(report.FormatSummary())
-	if err := writeReport(flags.Report, report); err != nil {
-		return err
-	}
+	err := writeReport(flags.Report, report)
 	if len(report.Violations) > 0 {
-		return errBrokenPromise
+		return errors.Join(err, errBrokenPromise)
 	}
-	return nil
+	return err
 }
 
 // writeReport writes report as JSON, unless path is empty.

@@ -57,13 +57,13 @@ func (command *simCommand) Run(ctx context.Context) error {
 		defer pprof.StopCPUProfile()
 	}
 	result, outcome, err := command.simulate(ctx, plan)
-	if err != nil {
+	if result == nil {
 		return err
 	}
 	if command.Counters {
 		printCounters(result)
 	}
-	return command.publishOutcome(result.Report, outcome)
+	return errors.Join(err, command.publishOutcome(result.Report, outcome))
 }
 
 func (command *simCommand) loadControlledPlan() (*scenario.Plan, error) {
@@ -78,6 +78,7 @@ func (command *simCommand) loadControlledPlan() (*scenario.Plan, error) {
 	return plan, nil
 }
 
+// simulate returns the result together with the error if only the heap profile has failed.
 func (command *simCommand) simulate(ctx context.Context, plan *scenario.Plan) (*sim.Result, *experiment.Outcome, error) {
 	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
 	if err != nil {

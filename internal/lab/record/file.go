@@ -9,8 +9,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
 const (
@@ -21,19 +24,28 @@ const (
 
 // getFileName returns a name that sorts by host, then by process start.
 func getFileName(hostIndex, startIndex int) string {
-	return fmt.Sprintf("host-%04d-start-%04d%s", hostIndex, startIndex, fileSuffix)
+	return fmt.Sprintf("%s%04d%s", getFilePrefix(hostIndex), startIndex, fileSuffix)
 }
+
+func getFilePrefix(hostIndex int) string { return fmt.Sprintf("host-%04d-start-", hostIndex) }
 
 // listFiles returns the files of one host in and below directory, oldest first.
 func listFiles(directory string, hostIndex int) ([]string, error) {
 	pathsByName, err := findFiles(directory)
-	var paths []string
-	for path := ""; err == nil; paths = append(paths, path) {
-		if path = pathsByName[getFileName(hostIndex, len(paths))]; path == "" {
-			break
-		}
+	if err != nil {
+		return nil, err
 	}
-	return paths, err
+	var paths []string
+	for _, name := range slices.Sorted(maps.Keys(pathsByName)) {
+		if !strings.HasPrefix(name, getFilePrefix(hostIndex)) {
+			continue
+		}
+		if expected := getFileName(hostIndex, len(paths)); name != expected {
+			return nil, fmt.Errorf("%s holds %s, but not %s", directory, name, expected)
+		}
+		paths = append(paths, pathsByName[name])
+	}
+	return paths, nil
 }
 
 func findFiles(directory string) (map[string]string, error) {

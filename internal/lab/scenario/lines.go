@@ -20,17 +20,11 @@ func findKeyLines(document []byte) keyLines {
 	prefix := ""
 	for parser.NextExpression() {
 		expression := parser.Expression()
-		var parts []string
-		line := 0
-		for key := expression.Key(); key.Next(); {
-			parts = append(parts, strings.ToLower(string(key.Node().Data)))
-			line = parser.Shape(key.Node().Raw).Start.Line
-		}
-		path := strings.Join(parts, ".")
 		if expression.Kind == unstable.KeyValue {
-			lines[prefix+path] = line
+			lines.addNode(&parser, prefix, expression)
 			continue
 		}
+		path, line := readKey(&parser, expression)
 		if expression.Kind == unstable.ArrayTable {
 			entryCounts[path]++
 			path = fmt.Sprintf("%s[%d]", path, entryCounts[path])
@@ -38,6 +32,34 @@ func findKeyLines(document []byte) keyLines {
 		lines[path], prefix = line, path+"."
 	}
 	return lines
+}
+
+func readKey(parser *unstable.Parser, expression *unstable.Node) (path string, line int) {
+	var parts []string
+	for key := expression.Key(); key.Next(); {
+		parts = append(parts, strings.ToLower(string(key.Node().Data)))
+		line = parser.Shape(key.Node().Raw).Start.Line
+	}
+	return strings.Join(parts, "."), line
+}
+
+// addNode indexes the keys in and below node, whose paths begin with prefix.
+func (lines keyLines) addNode(parser *unstable.Parser, prefix string, node *unstable.Node) {
+	switch node.Kind {
+	case unstable.KeyValue:
+		path, line := readKey(parser, node)
+		lines[prefix+path] = line
+		lines.addNode(parser, prefix+path, node.Value())
+	case unstable.InlineTable:
+		for children := node.Children(); children.Next(); {
+			lines.addNode(parser, prefix+".", children.Node())
+		}
+	case unstable.Array:
+		for children, number := node.Children(), 1; children.Next(); number++ {
+			lines.addNode(parser, fmt.Sprintf("%s[%d]", prefix, number), children.Node())
+		}
+	default:
+	}
 }
 
 // formatError prefixes problem with the line of key or, if the document does not

@@ -47,3 +47,11 @@ func TestFaultThatMissesStoppedPeersIsListed(t *testing.T) {
 		}
 	}
 }
+
+func TestInlineFaultRefusesAKeyOfAnotherKind(t *testing.T) {
+	const expected = `line 2: fault[1].disk does not apply to kind "pause"`
+	document := "peers = 100\n" + `fault = [{kind = "pause", share = 0.1, duration_s = 2, disk = "empty"}]` + "\n" + onePhase
+	if _, err := Parse([]byte(document), Overrides{}); err == nil || err.Error() != expected {
+		t.Errorf("Parse returned %v; expected %q", err, expected)
+	}
+}
