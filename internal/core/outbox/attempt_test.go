@@ -195,7 +195,7 @@ func TestFailedMessageIsResentOnlyForABlockedSuccessor(t *testing.T) {
 	f.assertState(successor, outbox.StateAccepted)
 }
 
-func TestMessageThatRetentionRemovedAfterItSpreadIsAccepted(t *testing.T) {
+func TestMessageThatRetentionRemovedJustBeforeItsAcceptanceFails(t *testing.T) {
 	f := newFixture(t)
 	sent := f.submit("")
 	f.runUntil(burstSize)
@@ -204,7 +204,7 @@ func TestMessageThatRetentionRemovedAfterItSpreadIsAccepted(t *testing.T) {
 	f.runUntil(f.round + 1)
 	f.log.RetainLast(0)
 	f.runUntil(acceptRound)
-	f.assertState(sent, outbox.StateAccepted)
+	f.assertState(sent, outbox.StateFailed)
 }
 
 func TestMessageThatRetentionRemovedLongBeforeItsAcceptanceFails(t *testing.T) {

@@ -27,7 +27,7 @@ func computeSeriesShare(parameters roster.Parameters, attemptCount int, isMerged
 	if isMerged {
 		stemLength := parameters.MergeLayer - 1
 		stemFailure := 1 - parameters.Fanout[:stemLength].PathProbability(hopSuccess)
-		mergeProbability := 1 - math.Pow(stemFailure, float64(parameters.MinCopyCount))
+		mergeProbability := 1 - math.Pow(stemFailure, float64(parameters.GetMinCopyCount()))
 		failure = 1 - mergeProbability*parameters.Fanout[stemLength:].PathProbability(hopSuccess)
 	}
 	return min(max(math.Log(failure)/math.Log(TargetBurstFailure), 1.0/maxSeriesBurstCount), 1.0/lastBurstCount)

@@ -10,9 +10,10 @@ import (
 )
 
 func TestRetryDelayDoublesOnlyOnceChanceNoLongerExplainsTheFailures(t *testing.T) {
-	parameters := roster.Parameters{Fanout: shape.Fanout{1, 1, 1, 1, 1}, MergeLayer: 4, MinCopyCount: 2}
+	parameters := roster.Parameters{Fanout: shape.Fanout{1, 1, 1, 1, 2}, MergeLayer: 4, MinCopyCount: 2}
 	parameters.FaultBound, parameters.RetryDelayMs = 0.25, 3000
-	pathFailure, stemFailure := 1-math.Pow(0.75, 5), 1-0.75*0.75*0.75
+	const leafSuccess = 1 - 0.25*0.25
+	pathFailure, stemFailure := 1-math.Pow(0.75, 4)*leafSuccess, 1-0.75*0.75*0.75
 	for _, test := range []struct {
 		name         string
 		attemptCount int
@@ -21,7 +22,7 @@ func TestRetryDelayDoublesOnlyOnceChanceNoLongerExplainsTheFailures(t *testing.T
 	}{
 		{"one tree", 1, false, pathFailure},
 		{"three trees", 3, false, pathFailure * pathFailure * pathFailure},
-		{"one window", 1, true, 1 - (1-stemFailure*stemFailure)*0.75*0.75},
+		{"one window", 1, true, 1 - (1-stemFailure*stemFailure)*0.75*leafSuccess},
 	} {
 		share := computeSeriesShare(parameters, test.attemptCount, test.isMerged)
 		for burstCount := 1.0; burstCount < 30; burstCount++ {

@@ -1,23 +1,11 @@
 package outbox
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"treecast/internal/format/message"
 )
-
-// NameDigest stands for the name of an exhausted channel, so that the name stays refused
-// although no file has it.
-type NameDigest struct {
-	Salt, Hash [16]byte
-}
-
-func computeNameDigest(salt [16]byte, name string) NameDigest {
-	hash := sha256.Sum256(append(salt[:], name...))
-	return NameDigest{salt, [16]byte(hash[:])}
-}
 
 func (channel Channel) hasKey() bool { return channel.Key != message.ChannelKey{} }
 
@@ -31,32 +19,60 @@ func (channel Channel) hasName(name string) bool {
 // openChannel returns the submission's channel, or a new one that is not saved
 // yet. A submission without a channel name always gets a new one.
 func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
-	if index := outbox.findChannel(submission.Channel); index >= 0 {
-		if submission.IsNewChannel {
-			return Channel{}, fmt.Errorf("%w: the name %q is in use; choose another", ErrChannelExists, submission.Channel)
-		}
-		channel := outbox.channels[index]
-		if outbox.isExhausted(channel) {
-			return Channel{}, fmt.Errorf("%w: more broadcasts would endanger its sender, or this node has missed "+
-				"messages that may belong to it; open another channel", ErrChannelExhausted)
-		}
-		if channel.IsPublic != submission.IsPublic {
-			return Channel{}, fmt.Errorf("%w: public is %t; expected %t, with which the channel %q was opened",
-				ErrInvalidSubmission, submission.IsPublic, channel.IsPublic, submission.Channel)
+	if submission.Channel != "" {
+		channel, exists := findNamedChannel(outbox.channels, outbox.exhaustedNames, submission.Channel)
+		if err := outbox.checkChannel(submission, channel, exists); err != nil {
+			return Channel{}, outbox.confirmRefusal(submission, err)
 		}
 		if outbox.isUnchecked(channel) {
 			return Channel{}, &BusyError{CheckingChannelsReason, busyRetryDelay}
 		}
-		return channel, nil
-	}
-	if submission.Channel != "" && len(outbox.channels) >= MaxChannelCount && outbox.findExhaustedChannel() < 0 {
-		return Channel{}, fmt.Errorf("%w: this node already has %d open channels", ErrInvalidSubmission, MaxChannelCount)
+		if exists {
+			return channel, nil
+		}
+		if err := outbox.checkChannelCount(); err != nil {
+			return Channel{}, err
+		}
 	}
 	channel := Channel{
 		Name: submission.Channel, IsUnlimited: submission.IsUnlimited || submission.IsPublic, IsPublic: submission.IsPublic,
 	}
 	_, _ = outbox.Random.Read(channel.Key[:]) // Source.Read never fails
 	return channel, nil
+}
+
+// findNamedChannel returns the zero Channel, which is exhausted, for a name in exhaustedNames.
+func findNamedChannel(channels []Channel, exhaustedNames []NameDigest, name string) (found Channel, exists bool) {
+	if index := slices.IndexFunc(channels, func(channel Channel) bool { return channel.hasName(name) }); index >= 0 {
+		return channels[index], true
+	}
+	return Channel{}, findName(exhaustedNames, name) >= 0
+}
+
+// checkChannel returns why submission does not fit a result of findNamedChannel, or nil.
+func (outbox *Outbox) checkChannel(submission Submission, channel Channel, exists bool) error {
+	switch {
+	case exists && submission.IsNewChannel:
+		return fmt.Errorf("%w: the name %q is in use; choose another", ErrChannelExists, submission.Channel)
+	case exists && outbox.isExhausted(channel):
+		return fmt.Errorf("%w: more broadcasts would endanger its sender, or this node was restored from a backup or has "+
+			"missed messages that may belong to it; open another channel", ErrChannelExhausted)
+	case exists && channel.IsPublic != submission.IsPublic:
+		return fmt.Errorf("%w: public is %t; expected %t, with which the channel %q was opened",
+			ErrInvalidSubmission, submission.IsPublic, channel.IsPublic, submission.Channel)
+	case submission.ExpectedTag != message.Tag{} && submission.ExpectedTag != channel.Tag:
+		return fmt.Errorf("%w: the channel %q that had the expected tag is closed", ErrChannelChanged, submission.Channel)
+	}
+	return nil
+}
+
+// confirmRefusal returns a *BusyError in place of a refusal that a failed write would make false.
+func (outbox *Outbox) confirmRefusal(submission Submission, refusal error) error {
+	stored, exists := findNamedChannel(outbox.writer.storedChannels, outbox.writer.storedNames, submission.Channel)
+	if outbox.checkChannel(submission, stored, exists) == nil {
+		return &BusyError{"an earlier request for this channel is still being stored", writeRetryDelay}
+	}
+	return refusal
 }
 
 // saveChannel stages a channel's state after a submission. A failed write undoes that.
@@ -66,8 +82,7 @@ func (outbox *Outbox) saveChannel(channel Channel) {
 		return
 	}
 	if len(outbox.channels) >= MaxChannelCount {
-		oldest := outbox.findExhaustedChannel()
-		outbox.channels = slices.Delete(outbox.channels, oldest, oldest+1)
+		outbox.evictChannel()
 	}
 	outbox.channels = append(outbox.channels, channel)
 }
@@ -98,11 +113,7 @@ func (outbox *Outbox) eraseExhaustedChannels() {
 			continue
 		}
 		channel.Key, channel.Last = message.ChannelKey{}, message.Reference{Sequence: channel.Last.Sequence}
-		if channel.NameDigest == (NameDigest{}) {
-			var salt [16]byte
-			_, _ = outbox.Random.Read(salt[:]) // Source.Read never fails
-			channel.NameDigest = computeNameDigest(salt, channel.Name)
-		}
+		channel.NameDigest = outbox.getNameDigest(*channel)
 		if channel.Tag != (message.Tag{}) &&
 			!slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == channel.Tag }) {
 			channel.Tag = message.Tag{}
@@ -112,9 +123,14 @@ func (outbox *Outbox) eraseExhaustedChannels() {
 
 // listDurableChannels returns Snapshot.Channels. It follows eraseExhaustedChannels.
 func (outbox *Outbox) listDurableChannels() []Channel {
-	durable := slices.Clone(outbox.channels)
+	durable, pendingTags := slices.Clone(outbox.channels), outbox.listPendingTags()
 	for index, channel := range durable {
-		if !channel.hasKey() {
+		switch {
+		case channel.hasKey():
+			durable[index].CurrentUntil = outbox.getCurrentUntil(channel)
+		case pendingTags[channel.Tag]:
+			durable[index] = Channel{NameDigest: channel.NameDigest, Tag: channel.Tag}
+		default:
 			durable[index] = Channel{NameDigest: channel.NameDigest}
 		}
 	}
@@ -146,10 +162,6 @@ func (outbox *Outbox) findChannel(name string) int {
 		return -1
 	}
 	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return channel.hasName(name) })
-}
-
-func (outbox *Outbox) findExhaustedChannel() int {
-	return slices.IndexFunc(outbox.channels, outbox.isExhausted)
 }
 
 func findTag(channels []Channel, tag message.Tag) int {

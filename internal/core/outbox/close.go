@@ -35,6 +35,12 @@ type Closure struct {
 	PendingCount int
 }
 
+// stagedClosure is a Closure whose write has not ended.
+type stagedClosure struct {
+	Closure
+	name string
+}
+
 // ListChannels returns the channels in the order in which they were opened. It omits
 // those that were exhausted before this process started, whose names are erased.
 func (outbox *Outbox) ListChannels() []ChannelSummary {
@@ -52,21 +58,58 @@ func (outbox *Outbox) ListChannels() []ChannelSummary {
 // TakeClosures. The name is free at once, and a reuse draws a new key. Pending
 // broadcasts are already signed and may have been released, so they continue.
 func (outbox *Outbox) CloseChannel(name string) (ClosureID, error) {
-	index := outbox.findChannel(name)
-	if index < 0 {
-		return 0, fmt.Errorf("%w: this node has no channel named %.200q", ErrUnknownChannel, name)
-	}
 	w := &outbox.writer
 	w.lastClosureID++
-	closure := Closure{ID: w.lastClosureID}
-	for _, candidate := range outbox.entries {
-		if !candidate.isFinal() && candidate.Receipt.Tag == outbox.channels[index].Tag {
-			closure.PendingCount++
-		}
+	closure, index := stagedClosure{Closure{ID: w.lastClosureID}, name}, outbox.findChannel(name)
+	if index >= 0 {
+		closure.PendingCount = outbox.closeRecords(outbox.channels[index].Tag, closure.ID)
+		outbox.channels = slices.Delete(outbox.channels, index, index+1)
+	} else if index = findName(outbox.exhaustedNames, name); index >= 0 {
+		outbox.exhaustedNames = slices.Concat(outbox.exhaustedNames[:index], outbox.exhaustedNames[index+1:])
+	} else {
+		return closure.ID, w.repeatClosure(closure)
 	}
-	outbox.channels = slices.Delete(outbox.channels, index, index+1)
 	w.closures, w.isDirty = append(w.closures, closure), true
 	return closure.ID, nil
+}
+
+// closeRecords marks the final broadcasts with tag for erasure, and returns the number of the others.
+func (outbox *Outbox) closeRecords(tag message.Tag, id ClosureID) (pendingCount int) {
+	for _, candidate := range outbox.entries {
+		switch {
+		case candidate.Receipt.Tag != tag:
+		case candidate.isFinal():
+			candidate.closureID = id
+		default:
+			pendingCount++
+		}
+	}
+	return pendingCount
+}
+
+// repeatClosure gives repeated the result of the latest closure of its name that is not stored yet.
+// Without one, it returns ErrUnknownChannel.
+func (w *writer) repeatClosure(repeated stagedClosure) error {
+	for _, closures := range []*[]stagedClosure{&w.closures, &w.outstandingClosures} {
+		for _, earlier := range slices.Backward(*closures) {
+			if earlier.name == repeated.name {
+				repeated.PendingCount = earlier.PendingCount
+				*closures = append(*closures, repeated)
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%w: this node has no channel named %.200q", ErrUnknownChannel, repeated.name)
+}
+
+func (outbox *Outbox) endClosure(closure stagedClosure, isStored bool) {
+	for _, candidate := range outbox.entries {
+		if candidate.closureID == closure.ID && !isStored {
+			candidate.closureID = 0
+		}
+	}
+	closure.IsStored = isStored
+	outbox.closures = append(outbox.closures, closure.Closure)
 }
 
 // TakeClosures returns the closures whose write has ended since the last call.

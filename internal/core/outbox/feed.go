@@ -13,7 +13,7 @@ import (
 // isDirect reports whether the burst that is due needs no tree. Gossip spreads a message
 // only once, so one that this node has already taken is repeated through trees.
 func (outbox *Outbox) isDirect(due *entry) bool {
-	return due.isPublic && !due.hasReturned && !due.wasUnconfirmable && !outbox.conditions.AreTokensRequired
+	return due.IsPublic && !due.isFinal() && !due.hasReturned && !due.wasUnconfirmable && !outbox.conditions.AreTokensRequired
 }
 
 // TakeReleases returns the public messages to hand to gossip. It does so once per round,

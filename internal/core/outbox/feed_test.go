@@ -69,6 +69,7 @@ func TestPublicFlagMustMatchTheChannel(t *testing.T) {
 	f := newFixture(t)
 	f.stage(inFeed)
 	f.stage(outbox.Submission{Payload: tip, Channel: "long", IsUnlimited: true})
+	f.store()
 	f.assertRefused(outbox.Submission{Payload: tip, Channel: inFeed.Channel}, outbox.ErrInvalidSubmission)
 	f.assertRefused(outbox.Submission{Payload: tip, Channel: "long", IsPublic: true}, outbox.ErrInvalidSubmission)
 	f.assertRefused(outbox.Submission{Payload: tip, IsPublic: true}, outbox.ErrInvalidSubmission)

@@ -45,7 +45,7 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 	share := outbox.random.Float64()
 	channelDeferrals := map[message.Tag]clock.Local{}
 	for _, waiting := range outbox.entries {
-		if waiting.Message == nil || waiting.Receipt.Remaining == UnlimitedRemaining {
+		if waiting.Message == nil || waiting.IsUnlimited {
 			continue
 		}
 		if now.Local >= waiting.deferredUntil && waiting.Message.Hour() < message.GetHour(now.Network) {

@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ import (
 const (
 	// missedTickBits: an eighth of the honest members are down at any time.
 	missedTickBits = 3
-	// minOutageDuration exceeds checkpointInterval, by which a restart can overstate an outage.
+	// minOutageDuration exceeds checkpointInterval, by which a crash can overstate an outage.
 	minOutageDuration = 15 * time.Second
 	// A submission within retryWindow after an outage of minRetriedOutage has probably waited for its end.
 	retryWindow      = 30 * time.Second
@@ -47,11 +48,29 @@ func (outbox *Outbox) recordOutage(outage Outage) {
 	}
 }
 
+// recordRestartOutages records the time for which the stored channels have been unavailable, at the end
+// of the search. The wait for restoration.settledAt does not count toward minOutageDuration.
+func (outbox *Outbox) recordRestartOutages(now clock.Network) {
+	r := &outbox.restoration
+	waitDuration := max(r.settledAt.Sub(r.firstReadyAt), 0)
+	for _, from := range slices.Compact(slices.Sorted(maps.Values(r.currentUntil))) {
+		if outage := (Outage{from, now}); outage.getDuration()-waitDuration >= minOutageDuration {
+			outbox.recordOutage(outage)
+		}
+	}
+}
+
+// appliesTo is false for a channel whose last submission is not before the outage. A channel that
+// was opened during the search can have one within the outage of the stored channels.
+func (outage Outage) appliesTo(channel Channel) bool {
+	return channel.SubmittedAt != 0 && channel.SubmittedAt <= outage.From.Add(deadlineTolerance)
+}
+
 // listDurableOutages omits those that precede the latest submission of every open anonymous channel.
 func (outbox *Outbox) listDurableOutages() []Outage {
 	return slices.DeleteFunc(slices.Clone(outbox.outages), func(outage Outage) bool {
 		return !slices.ContainsFunc(outbox.channels, func(channel Channel) bool {
-			return channel.hasKey() && channel.SubmittedAt != 0 && channel.SubmittedAt < outage.Until
+			return channel.hasKey() && outage.appliesTo(channel)
 		})
 	})
 }
@@ -80,10 +99,10 @@ func (outbox *Outbox) chargeOutages(now clock.Network, channel Channel) (Channel
 // computeOutageBits returns what the most revealing timer would show of the interval that ends at now.
 func (outbox *Outbox) computeOutageBits(now clock.Network, channel Channel) (bits float64) {
 	for tickCount := 1; tickCount <= maxMissedTickCount; tickCount++ {
-		bits = max(bits, missedTickBits*float64(outbox.countCoveringOutages(channel.SubmittedAt, now, tickCount)))
+		bits = max(bits, missedTickBits*float64(outbox.countCoveringOutages(channel, now, tickCount)))
 	}
 	for _, outage := range outbox.outages {
-		if outage.Until <= channel.SubmittedAt {
+		if !outage.appliesTo(channel) {
 			continue
 		}
 		sinceReturn := now.Sub(outage.Until)
@@ -101,12 +120,15 @@ func (outbox *Outbox) computeOutageBits(now clock.Network, channel Channel) (bit
 }
 
 // countCoveringOutages returns the outages that cover tickCount evenly spaced ticks between
-// from and until, or 0 if the node was up at any of them.
-func (outbox *Outbox) countCoveringOutages(from, until clock.Network, tickCount int) (count int) {
+// the channel's last submission and until, or 0 if the node was up at any of them.
+func (outbox *Outbox) countCoveringOutages(channel Channel, until clock.Network, tickCount int) (count int) {
+	from := channel.SubmittedAt
 	period, previousIndex := until.Sub(from)/time.Duration(tickCount+1), -1
 	for tick := 1; tick <= tickCount; tick++ {
 		at := from.Add(time.Duration(tick) * period)
-		index := slices.IndexFunc(outbox.outages, func(outage Outage) bool { return outage.From <= at && at <= outage.Until })
+		index := slices.IndexFunc(outbox.outages, func(outage Outage) bool {
+			return outage.appliesTo(channel) && outage.From <= at && at <= outage.Until
+		})
 		if index < 0 {
 			return 0
 		}

@@ -21,7 +21,7 @@ func TestMessageThatMostRelaysHaveRemovedFails(t *testing.T) {
 	f.assertState(retained, outbox.StateAccepted)
 }
 
-func TestAcceptanceIsDelayedIfAnUnfinishedPredecessorWasRemoved(t *testing.T) {
+func TestBroadcastFailsIfAnUnfinishedPredecessorWasRemoved(t *testing.T) {
 	f := newFixture(t)
 	predecessor, successor, unrelated := f.submit("story"), f.submit("story"), f.submit("")
 	f.runUntil(3 * burstSize)
@@ -35,9 +35,7 @@ func TestAcceptanceIsDelayedIfAnUnfinishedPredecessorWasRemoved(t *testing.T) {
 	f.confirmSpread()
 	f.runUntil(70)
 	f.assertState(unrelated, outbox.StateAccepted)
-	f.assertState(successor, outbox.StatePending)
-	f.runUntil(110)
-	f.assertState(successor, outbox.StateAccepted)
+	f.assertState(successor, outbox.StateFailed)
 }
 
 func TestPredecessorThatFailedAndExpiredIsNotStatedAsFinal(t *testing.T) {

@@ -1,75 +1,91 @@
 package outbox
 
 import (
+	"maps"
 	"slices"
-	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 )
 
-// No process can tell whether its disk was restored from an older copy. So at every start,
-// the stored channels stay busy until the node has caught up and has searched its log for
-// broadcasts that the snapshot lacks. A channel continues after the last one found. It ends
-// if the log may lack one, because a reused sequence number cannot be taken back
-// (journal/restored-outbox.md).
+// A reused sequence number cannot be taken back, and no search proves one unused, because a colluder
+// can withhold a message. So the channels of a snapshot that the driver knows to be restored end.
+//
+// The driver cannot notice the restoration of a whole machine. So at every other start, the stored
+// channels stay busy until the node has caught up and has searched its log for broadcasts that the
+// snapshot lacks. A channel continues after the last one found, and ends if the log may lack one
+// (journal/restored-outbox.md, journal/bug-restored-outbox-reuses-sequence.md).
 
-const (
-	// checkpointInterval bounds how often Snapshot.CurrentUntil alone causes a write, and so
-	// the part of the log that a start has to search again.
-	checkpointInterval = 10 * time.Second
-	// maxScanCount is the number of log entries that one Tick searches.
-	maxScanCount = 256
-)
+// maxScanCount is the number of log entries that one call of scanRange searches.
+const maxScanCount = 256
 
 // restoration is the search for broadcasts that are newer than the stored snapshot.
 type restoration struct {
-	// tags are those of the snapshot's channels and of their pending broadcasts. It is
-	// empty once the search has ended.
-	tags      map[message.Tag]bool
-	startedAt clock.Local
+	// currentUntil has the Channel.CurrentUntil for the tags of the snapshot's channels and
+	// of their pending broadcasts. It is empty once the search has ended.
+	currentUntil map[message.Tag]clock.Network
+	startedAt    clock.Local
 	// settledAt is when the last attempt of an earlier process has come back.
 	settledAt clock.Local
-	// position is the next entry to search. Until isPositioned, it is the log's end at the start.
-	position     inbox.Position
-	isPositioned bool
-	// hasMissedEntries: retention removed entries before they were searched.
-	hasMissedEntries bool
+	// firstReadyAt is 0 until the node has been ready.
+	firstReadyAt clock.Local
+	// The entries before storedEnd were in the log at the start. storedPosition is the next of them
+	// to search, once isPositioned. newPosition is the next of the others.
+	storedPosition, storedEnd, newPosition inbox.Position
+	isPositioned                           bool
+	// unsearchedUntil bounds the append times of the entries that were removed or unreadable.
+	unsearchedUntil clock.Network
 }
 
-// checkpoint keeps Snapshot.CurrentUntil recent.
-type checkpoint struct {
-	currentUntil clock.Network
-	// logEnd is the log's end at the last write, and dueAt the earliest time of the next.
-	logEnd inbox.Position
-	dueAt  clock.Local
+func (r *restoration) isActive() bool { return len(r.currentUntil) > 0 }
+
+func (r *restoration) hasTag(tag message.Tag) bool { return r.currentUntil[tag] != 0 }
+
+// getSearchStart returns Snapshot.CurrentUntil while r.isActive.
+func (r *restoration) getSearchStart() clock.Network {
+	return slices.Min(slices.Collect(maps.Values(r.currentUntil)))
 }
 
 func (outbox *Outbox) beginRestoration(snapshot Snapshot, now, settledAt clock.Local) {
-	tags := map[message.Tag]bool{}
-	for _, channel := range snapshot.Channels {
-		if channel.hasKey() {
-			tags[channel.Tag] = true
-		}
-	}
-	for _, record := range snapshot.Records {
-		if record.Receipt.State == StatePending && record.Receipt.Sequence > 1 {
-			tags[record.Receipt.Tag] = true
-		}
-	}
-	outbox.restoration = restoration{tags: tags, startedAt: now, settledAt: settledAt, position: outbox.Log.End()}
-	outbox.checkpoint.currentUntil = snapshot.CurrentUntil
-	if snapshot.CurrentUntil == 0 && len(tags) > 0 {
+	isFirstVersion := snapshot.CurrentUntil == 0
+	if isFirstVersion {
 		// A snapshot of the first file version is taken to be as recent as the log.
 		progress := outbox.Log.Progress()
-		outbox.checkpoint.currentUntil = max(progress.CompleteUntil, progress.MissedUntil, 1)
-		outbox.writer.isDirty = true
-		// Its broadcasts used the first release's tree, so a later roster's limit does not cover them.
-		for _, channel := range snapshot.Channels {
-			if channel.hasKey() && outbox.countRemaining(channel) == 0 {
-				outbox.endChannel(channel.Tag)
-			}
+		snapshot.CurrentUntil = max(progress.CompleteUntil, progress.MissedUntil, 1)
+	}
+	currentUntil := map[message.Tag]clock.Network{}
+	for _, record := range snapshot.Records {
+		if record.Receipt.State == StatePending && record.Receipt.Sequence > 1 {
+			currentUntil[record.Receipt.Tag] = snapshot.CurrentUntil
+		}
+	}
+	for _, channel := range snapshot.Channels {
+		switch {
+		case !channel.hasKey():
+		// The first version's broadcasts used the first release's tree, so a later roster's limit does not cover them.
+		case snapshot.IsRestored, isFirstVersion && outbox.countRemaining(channel) == 0:
+			outbox.endChannel(channel.Tag)
+		default:
+			currentUntil[channel.Tag] = max(snapshot.CurrentUntil, channel.CurrentUntil)
+		}
+	}
+	end := outbox.Log.End()
+	outbox.restoration = restoration{currentUntil: currentUntil, startedAt: now, settledAt: settledAt, storedEnd: end, newPosition: end}
+	outbox.writer.isDirty = outbox.writer.isDirty || isFirstVersion && outbox.restoration.isActive()
+}
+
+// extendSettlement covers the attempts that an earlier process has sent under members. A process
+// starts from an older roster, which may have shorter trees and no windows.
+func (outbox *Outbox) extendSettlement(members *roster.Roster) {
+	r := &outbox.restoration
+	releaseAt := r.startedAt.Add(schedule.NewTimetable(members.Parameters).GetMaxReleaseDelay())
+	r.settledAt = max(r.settledAt, releaseAt.Add(roster.ToDuration(members.Parameters.RetryDelayMs)))
+	for _, resumed := range outbox.entries {
+		if resumed.burstCount == 0 && !resumed.isBurstDue {
+			resumed.retryAt, resumed.recoveredRetryAt = max(resumed.retryAt, r.settledAt), max(resumed.recoveredRetryAt, r.settledAt)
 		}
 	}
 }
@@ -85,19 +101,22 @@ func (outbox *Outbox) IsCheckingChannels() bool {
 }
 
 func (outbox *Outbox) isUnchecked(channel Channel) bool {
-	return outbox.restoration.tags[channel.Tag] && channel.hasKey()
+	return outbox.restoration.hasTag(channel.Tag) && channel.hasKey()
 }
 
 // awaitsScan reports whether the log may yet show that another broadcast has pending's sequence.
 func (outbox *Outbox) awaitsScan(pending *entry) bool {
 	r := &outbox.restoration
-	return r.tags[pending.Receipt.Tag] && (!r.isPositioned || r.position < outbox.Log.End())
+	return r.hasTag(pending.Receipt.Tag) && (!r.isPositioned || r.storedPosition < r.storedEnd || r.newPosition < outbox.Log.End())
 }
 
 // advanceRestoration searches new log entries, and concludes once the log is complete.
 func (outbox *Outbox) advanceRestoration(now clock.Instant) {
 	r := &outbox.restoration
-	if len(r.tags) == 0 || !outbox.scanLog(now.Local) {
+	if r.firstReadyAt == 0 {
+		r.firstReadyAt = outbox.readyAt.Local
+	}
+	if !r.isActive() || !outbox.scanLog(now.Local) {
 		return
 	}
 	// Gossip records a time gap before it moves CompleteUntil past it.
@@ -108,19 +127,20 @@ func (outbox *Outbox) advanceRestoration(now clock.Instant) {
 	}
 	// An orphan that the outbox does not know follows a broadcast that it does not know either.
 	for _, orphan := range outbox.Inbox.ListOrphans() {
-		if r.tags[orphan.Tag] && !outbox.hasFingerprint(orphan.Fingerprint) {
+		if r.hasTag(orphan.Tag) && !outbox.hasFingerprint(orphan.Fingerprint) {
 			outbox.endChannel(orphan.Tag)
 		}
 	}
-	if r.hasMissedEntries || progress.MissedUntil > outbox.checkpoint.currentUntil {
-		for tag := range r.tags {
+	// After network time has stepped back, a stored time can be later than the start of this process.
+	missedUntil, startedAt := max(r.unsearchedUntil, progress.MissedUntil-1), now.Network.Add(r.startedAt.Sub(now.Local))
+	for tag, currentUntil := range r.currentUntil {
+		if missedUntil >= min(currentUntil, startedAt) {
 			outbox.endChannel(tag)
 		}
 	}
-	r.tags = nil
-	outbox.writer.isDirty = outbox.writer.isDirty || slices.ContainsFunc(outbox.channels, func(channel Channel) bool {
-		return channel.hasKey() && outbox.isExhausted(channel)
-	})
+	outbox.recordRestartOutages(now.Network)
+	r.currentUntil = nil
+	outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel()
 }
 
 func (outbox *Outbox) hasFingerprint(fingerprint message.Fingerprint) bool {
@@ -137,31 +157,46 @@ func (outbox *Outbox) hasFingerprint(fingerprint message.Fingerprint) bool {
 func (outbox *Outbox) scanLog(now clock.Local) bool {
 	r, log := &outbox.restoration, outbox.Log
 	if !r.isPositioned {
-		first, err := log.FindFirstAfter(outbox.checkpoint.currentUntil)
+		first, err := log.FindFirstAfter(r.getSearchStart())
 		if err != nil {
 			return false
 		}
-		r.position, r.isPositioned = min(r.position, first), true
-		r.hasMissedEntries = log.RemovedUntil() >= outbox.checkpoint.currentUntil
+		r.storedPosition, r.isPositioned = first, true
+		r.unsearchedUntil = max(r.unsearchedUntil, log.RemovedUntil())
 	}
-	for range maxScanCount {
-		if r.position >= log.End() {
-			return true
+	hasNewEntries := !outbox.scanNewEntries(now)
+	return outbox.scanRange(now, &r.storedPosition, r.storedEnd) && !hasNewEntries
+}
+
+// scanNewEntries also runs after every event, so that it finds the entries of a catch-up in memory.
+func (outbox *Outbox) scanNewEntries(now clock.Local) bool {
+	r := &outbox.restoration
+	return !r.isActive() || outbox.scanRange(now, &r.newPosition, outbox.Log.End())
+}
+
+// scanRange advances *position, and reports whether it has reached end.
+func (outbox *Outbox) scanRange(now clock.Local, position *inbox.Position, end inbox.Position) bool {
+	r, log := &outbox.restoration, outbox.Log
+	for count := 0; count < maxScanCount && *position < end; count++ {
+		logged, err := log.ReadMessage(*position)
+		var fingerprints [1]message.Fingerprint
+		if err == nil && logged == nil {
+			_, err = log.ReadFingerprints(*position, fingerprints[:])
 		}
-		logged, err := log.ReadMessage(r.position)
-		if err != nil {
+		switch start := log.Start(); {
+		case err != nil:
 			return false
-		}
-		if start := log.Start(); logged == nil && r.position < start {
-			r.position, r.hasMissedEntries = start, true
+		case logged == nil && *position < start:
+			*position, r.unsearchedUntil = start, max(r.unsearchedUntil, log.RemovedUntil())
 			continue
-		}
-		if logged != nil && r.tags[logged.Tag()] {
+		case fingerprints[0] != message.Fingerprint{}: // a damaged message, not a gap
+			r.unsearchedUntil = clock.Network(clock.Never)
+		case logged != nil && r.hasTag(logged.Tag()):
 			outbox.adoptBroadcast(now, logged)
 		}
-		r.position++
+		*position++
 	}
-	return false
+	return *position >= end
 }
 
 // adoptBroadcast moves a channel past one of its logged broadcasts. The attempts of one
@@ -186,37 +221,4 @@ func (outbox *Outbox) adoptBroadcast(now clock.Local, logged *message.Message) {
 			channel.Last = logged.Reference()
 		}
 	})
-}
-
-// advanceCheckpoint notes that the outbox knows all broadcasts of its channels until now,
-// and asks for a write if the stored CurrentUntil has fallen behind the log.
-func (outbox *Outbox) advanceCheckpoint(now clock.Instant) {
-	if c := &outbox.checkpoint; outbox.setCurrentUntil(now.Network) && now.Local >= c.dueAt {
-		c.dueAt = now.Local.Add(checkpointInterval)
-		// A large network's channels also need the time as the start of an outage.
-		isBehind := outbox.Log.End() != c.logEnd || outbox.Roster.IsLarge()
-		outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel() && isBehind
-	}
-}
-
-// setCurrentUntil does nothing and returns false during the search, or while now may be wrong.
-func (outbox *Outbox) setCurrentUntil(now clock.Network) bool {
-	if len(outbox.restoration.tags) > 0 || outbox.conditions.NotReadyReason != "" {
-		return false
-	}
-	outbox.recordOutage(Outage{outbox.checkpoint.currentUntil, now})
-	outbox.checkpoint.currentUntil = now
-	return true
-}
-
-// takeCheckpoint returns Snapshot.CurrentUntil for a write at now.
-func (outbox *Outbox) takeCheckpoint(now clock.Local) clock.Network {
-	c := &outbox.checkpoint
-	if len(outbox.restoration.tags) == 0 && outbox.conditions.NotReadyReason == "" {
-		c.logEnd, c.dueAt = outbox.Log.End(), now.Add(checkpointInterval)
-	}
-	if !outbox.hasOpenChannel() && outbox.CountPending() == 0 {
-		return 0 // the time would show when the last broadcast was accepted
-	}
-	return c.currentUntil
 }

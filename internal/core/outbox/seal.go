@@ -73,7 +73,7 @@ func (c receiptCipher) openReceipt(sealed SealedReceipt, state State) (Receipt, 
 // findSealedReceipt returns the receipt with this label and its broadcast's state.
 func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, state State, exists bool) {
 	if index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.Sealed.Label == label }); index >= 0 {
-		return outbox.entries[index].Sealed, outbox.entries[index].Receipt.State, true
+		return outbox.entries[index].Sealed, outbox.entries[index].getReportedState(), true
 	}
 	if index := slices.IndexFunc(outbox.restoredSealed, func(s SealedReceipt) bool { return s.Label == label }); index >= 0 {
 		return outbox.restoredSealed[index], StateAccepted, true
@@ -82,12 +82,12 @@ func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, s
 }
 
 // Conceal returns the snapshot to store in place of this one. Of each accepted
-// broadcast for which isReported holds, it keeps only the SealedReceipt. It pads those
+// broadcast for which isReported or IsChannelClosed holds, it keeps only the SealedReceipt. It pads those
 // from random, so that the result does not show whether there are any.
 func (snapshot Snapshot) Conceal(isReported func(message.ID) bool, random io.Reader) *Snapshot {
 	var sealed []SealedReceipt
 	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(record Record) bool {
-		isConcealed := record.Receipt.State == StateAccepted && isReported(record.Receipt.ID)
+		isConcealed := record.Receipt.State == StateAccepted && (record.IsChannelClosed || isReported(record.Receipt.ID))
 		if isConcealed && record.Sealed != (SealedReceipt{}) {
 			sealed = append(sealed, record.Sealed)
 		}

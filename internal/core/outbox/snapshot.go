@@ -18,41 +18,66 @@ type writer struct {
 	// A failed write returns the channels to storedChannels. A successful one replaces
 	// those with outstandingChannels.
 	storedChannels, outstandingChannels []Channel
-	// A change is reported when the write that contains it has ended. finished
-	// awaits the next write; the other two are in the outstanding one.
-	finished           []Receipt
-	outstandingFinal   []Receipt
+	// storedNames and outstandingNames do the same for Outbox.exhaustedNames.
+	storedNames, outstandingNames []NameDigest
+	// The changes in the outstanding write are reported once they are stored.
+	outstandingFinal   []*entry
 	outstandingStoring []*entry
 	// closures await the next write, and outstandingClosures are in the outstanding one.
-	closures, outstandingClosures []Closure
+	closures, outstandingClosures []stagedClosure
 	lastClosureID                 ClosureID
 }
 
 // RequestWrite makes a write due, even during writeRetryDelay.
 func (outbox *Outbox) RequestWrite() { outbox.writer.isDirty, outbox.writer.retryAt = true, 0 }
 
-// TakeWrite returns the snapshot to store, or nil if none is due.
+// TakeWrite returns the snapshot to store, or nil if none is due. Call it after every event.
 func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
+	outbox.scanNewEntries(now)
 	w := &outbox.writer
-	if !w.isDirty || w.outstanding != nil || now < w.retryAt && len(w.finished) == 0 && !slices.ContainsFunc(outbox.entries, (*entry).isStoring) {
+	if !w.isDirty || w.outstanding != nil || now < w.retryAt && !slices.ContainsFunc(outbox.entries, (*entry).isStoring) {
 		return nil
 	}
 	outbox.eraseExhaustedChannels()
-	w.outstandingChannels = slices.Clone(outbox.channels)
+	w.outstandingChannels, w.outstandingNames = slices.Clone(outbox.channels), outbox.exhaustedNames
 	w.outstandingClosures, w.closures = w.closures, nil
 	w.outstanding = &Snapshot{
 		Channels: outbox.listDurableChannels(), CurrentUntil: outbox.takeCheckpoint(now),
-		Records: make([]Record, len(outbox.entries)), Sealed: outbox.restoredSealed,
-		Outages: outbox.listDurableOutages(),
+		Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed,
+		Outages: outbox.listDurableOutages(), ExhaustedNames: outbox.exhaustedNames,
 	}
-	for index, included := range outbox.entries {
-		if w.outstanding.Records[index] = included.Record; included.isStoring() {
-			w.outstanding.Records[index].Receipt.State = StatePending
+	for _, included := range outbox.entries {
+		if included.isStoring() {
 			w.outstandingStoring = append(w.outstandingStoring, included)
+		} else if included.isOutcomeUnstored {
+			w.outstandingFinal = append(w.outstandingFinal, included)
 		}
 	}
-	w.isDirty, w.outstandingFinal, w.finished = false, w.finished, nil
+	w.isDirty = false
 	return w.outstanding
+}
+
+// listDurableRecords returns Snapshot.Records.
+func (outbox *Outbox) listDurableRecords() []Record {
+	records, pendingTags := make([]Record, 0, len(outbox.entries)), outbox.listPendingTags()
+	for _, included := range outbox.entries {
+		record := included.Record
+		record.IsChannelClosed = included.closureID != 0
+		switch {
+		case included.isStoring():
+			record.Receipt.State = StatePending
+		case record.Receipt.State != StateFailed || !record.IsChannelClosed || pendingTags[record.Receipt.Tag]:
+		case record.Sealed == SealedReceipt{}:
+			continue
+		default:
+			// A sealed receipt without a record would mean accepted, so a record with a random ID and tag remains.
+			record = Record{Receipt: Receipt{State: StateFailed}, Sealed: record.Sealed}
+			_, _ = outbox.Random.Read(record.Receipt.ID[:]) // Source.Read never fails
+			_, _ = outbox.Random.Read(record.Receipt.Tag[:])
+		}
+		records = append(records, record)
+	}
+	return records
 }
 
 // HandleWritten ends the outstanding write. If it failed, every broadcast that is
@@ -64,13 +89,17 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 		return
 	}
 	if isStored {
-		w.storedChannels = w.outstandingChannels
+		w.storedChannels, w.storedNames = w.outstandingChannels, w.outstandingNames
 		for _, stored := range w.outstandingStoring {
 			stored.Receipt.State = StatePending
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
+		for _, stored := range w.outstandingFinal {
+			stored.isOutcomeUnstored, stored.forgetAt = false, now.Add(getReceiptLifetime(stored.Receipt.State))
+			outbox.receipts = append(outbox.receipts, stored.Receipt)
+		}
 	} else {
-		outbox.channels = slices.Clone(w.storedChannels)
+		outbox.channels, outbox.exhaustedNames = slices.Clone(w.storedChannels), w.storedNames
 		outbox.entries = slices.DeleteFunc(outbox.entries, func(candidate *entry) bool {
 			if !candidate.isStoring() {
 				return false
@@ -83,11 +112,8 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 		w.outstandingClosures, w.closures = append(w.outstandingClosures, w.closures...), nil
 	}
 	for _, closure := range w.outstandingClosures {
-		closure.IsStored = isStored
-		outbox.closures = append(outbox.closures, closure)
+		outbox.endClosure(closure, isStored)
 	}
-	// A final state is true whether or not it could be stored.
-	outbox.receipts = append(outbox.receipts, w.outstandingFinal...)
 	w.outstanding, w.outstandingStoring, w.outstandingFinal, w.outstandingClosures = nil, nil, nil, nil
 	w.outstandingChannels = nil
 }

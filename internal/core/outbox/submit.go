@@ -44,9 +44,6 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if submission.ExpectedTag != (message.Tag{}) && submission.ExpectedTag != channel.Tag {
-		return Receipt{}, fmt.Errorf("%w: the channel %q that had the expected tag is closed", ErrChannelChanged, submission.Channel)
-	}
 	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity(channel)); err != nil {
 		return Receipt{}, err
 	}
@@ -65,7 +62,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
-	record := Record{Message: signed, SubmittedAt: now}
+	record := Record{Message: signed, SubmittedAt: now, IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
@@ -78,10 +75,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.entries = append(outbox.entries, &entry{
-		Record: record, isBurstDue: true, isPublic: channel.IsPublic,
-		admissionProbability: outbox.conditions.AdmissionProbability,
-	})
+	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability})
 	outbox.writer.isDirty = true
 	return record.Receipt, nil
 }
@@ -117,6 +111,9 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 	if conditions.NotReadyReason != "" {
 		return &BusyError{conditions.NotReadyReason, busyRetryDelay}
 	}
+	if conditions.NoTreeReason != "" && !channel.IsPublic {
+		return &BusyError{conditions.NoTreeReason, busyRetryDelay}
+	}
 	if outbox.isQueueFull(channel.IsPublic) {
 		return &BusyError{"too many of this node's broadcasts are pending", busyRetryDelay}
 	}
@@ -136,7 +133,7 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 	pendingCount, attemptCount := 0, 0
 	for _, queued := range outbox.entries {
-		if !queued.isFinal() && queued.isPublic == isPublic {
+		if !queued.isFinal() && queued.IsPublic == isPublic {
 			pendingCount++
 			attemptCount += outbox.getBurstSize(queued)
 		}
@@ -156,11 +153,12 @@ func (outbox *Outbox) drawFinalSequence(now clock.Network, channel Channel) uint
 	latest := outbox.tickedAt.Add(-time.Duration(outbox.random.Int64N(int64(maxFinalAge))))
 	for _, earlier := range outbox.entries {
 		finishedAt := earlier.forgetAt.Add(-getReceiptLifetime(earlier.Receipt.State))
-		isLost := earlier.Receipt.State == StateFailed && earlier.Receipt.Sequence == channel.Last.Sequence &&
-			outbox.Inbox.IsExpired(now, channel.Last.Hour)
-		if earlier.Receipt.Tag == channel.Tag && (!earlier.isFinal() || finishedAt > latest || isLost) {
+		if earlier.Receipt.Tag == channel.Tag && (!earlier.isFinal() || finishedAt > latest) {
 			return earlier.Receipt.Sequence - 1
 		}
+	}
+	if channel.FailedSequence != 0 && channel.FailedSequence == channel.Last.Sequence && outbox.Inbox.IsExpired(now, channel.Last.Hour) {
+		return channel.Last.Sequence - 1
 	}
 	return channel.Last.Sequence
 }

@@ -13,13 +13,14 @@ import (
 const floodEvidenceTimeout = 20 * time.Minute
 
 // prepareBurst chooses the content of a burst. It returns false if the burst must
-// wait for a token. All bursts of a broadcast share one token.
+// wait for a token. All bursts of a broadcast share one token. A public one waits until
+// none is required, because it would take that of an anonymous broadcast.
 func (outbox *Outbox) prepareBurst(started *entry) bool {
 	if !outbox.conditions.AreTokensRequired {
 		started.hasTokenBurst = false
 		return true
 	}
-	if !outbox.conditions.AreTokensCommon {
+	if !outbox.conditions.AreTokensCommon || started.IsPublic {
 		return false
 	}
 	if started.withToken == nil {
@@ -34,7 +35,7 @@ func (outbox *Outbox) prepareBurst(started *entry) bool {
 func (outbox *Outbox) hasSpareToken() bool {
 	spareCount := outbox.Wallet.CountTokens()
 	for _, candidate := range outbox.entries {
-		if !candidate.isFinal() && candidate.withToken == nil && (candidate.isBurstDue || outbox.lacksToken(candidate)) {
+		if !candidate.isFinal() && !candidate.IsPublic && candidate.withToken == nil && (candidate.isBurstDue || outbox.lacksToken(candidate)) {
 			spareCount--
 		}
 	}
@@ -64,8 +65,8 @@ func (outbox *Outbox) reviewFlood(now clock.Local, pending *entry, position inbo
 		pending.spread = max(pending.spread, outbox.RateSpread(position))
 		pending.wasLoggedWithoutToken = pending.wasLoggedWithoutToken || lacksToken
 	}
-	isDoubted := isLogged && position < outbox.Log.Progress().FloodEnd && pending.spread < inbox.SpreadQuorum
-	if !isDoubted || lacksToken || outbox.conditions.NotReadyReason != "" {
+	isDoubted := isLogged && (position < outbox.Log.Progress().FloodEnd || pending.wasUnreadable) && pending.spread < inbox.SpreadQuorum
+	if !isDoubted || lacksToken || pending.undoubtedAt == 0 || outbox.conditions.NotReadyReason != "" {
 		pending.undoubtedAt = now
 	}
 	// Only a quorum of holders shows that a burst with a token has arrived after one without.

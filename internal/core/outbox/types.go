@@ -119,10 +119,16 @@ type Snapshot struct {
 	Sealed []SealedReceipt
 	// Outages are those that an open anonymous channel may yet be charged for, oldest first.
 	Outages []Outage
+	// ExhaustedNames are those of exhausted channels for which Channels has no room.
+	ExhaustedNames []NameDigest
+	// IsRestored is set by the driver if a later snapshot may have been stored.
+	IsRestored bool
+	// IsFromCleanStop is set by the driver if no client has seen the accepted Records.
+	IsFromCleanStop bool
 }
 
 // Channel is the signing state of a named channel. In a Snapshot, an exhausted channel
-// has only its NameDigest, or its Name in the first file version.
+// has only its NameDigest, or its Name in the first file version, and its Tag while a broadcast is pending.
 type Channel struct {
 	Name        string
 	NameDigest  NameDigest
@@ -140,6 +146,10 @@ type Channel struct {
 	// submissions. Each is 0 while it is unknown.
 	SubmittedAt clock.Network
 	MinInterval time.Duration
+	// CurrentUntil replaces Snapshot.CurrentUntil for this channel if it is later.
+	CurrentUntil clock.Network
+	// FailedSequence is that of the latest failed broadcast, or 0.
+	FailedSequence uint32
 }
 
 // Record is the durable state of one broadcast.
@@ -153,4 +163,8 @@ type Record struct {
 	SubmittedAt clock.Network
 	// Sealed is zero if the submission had no idempotency key.
 	Sealed SealedReceipt
+	// IsPublic and IsUnlimited are those of the channel, which the broadcast can outlast.
+	IsPublic, IsUnlimited bool
+	// IsChannelClosed: the channel was closed after the broadcast became final. It is not stored.
+	IsChannelClosed bool
 }

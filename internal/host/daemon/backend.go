@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/client"
 	"treecast/internal/core/counter"
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
@@ -18,14 +19,18 @@ import (
 	"treecast/internal/host/transport"
 )
 
+// revocationCheckInterval bounds how long a submitter keeps waiting at a revoked desk.
+const revocationCheckInterval = 2 * time.Second
+
 var errStopped = errors.New("the node is shutting down")
 
 // backend implements api.Backend on a driver.
 type backend struct {
-	driver        *driver
-	getStoreError func() error
-	getReadError  func() error
-	getCounts     func() transport.Counts
+	driver         *driver
+	getStoreError  func() error
+	getOutboxError func() error
+	getReadError   func() error
+	getCounts      func() transport.Counts
 	// getInvalidRosterCount counts the refused rosters that never reached the core.
 	getInvalidRosterCount func() uint64
 	getKeyWarnings        func() []node.Warning
@@ -69,9 +74,32 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 	if receipt = waitWhileInState(ctx, outbox.StateStoring, receipt, updates); receipt.State == outbox.StateStoring {
 		return outbox.Receipt{}, fmt.Errorf("stopped waiting for the outbox write: %w", context.Cause(ctx))
 	}
-	receipt = waitWhileInState(waitCtx, outbox.StatePending, receipt, updates)
+	for receipt.State == outbox.StatePending {
+		intervalCtx, cancelInterval := context.WithTimeout(waitCtx, revocationCheckInterval)
+		receipt = waitWhileInState(intervalCtx, outbox.StatePending, receipt, updates)
+		if cancelInterval(); waitCtx.Err() != nil {
+			break
+		}
+		if receipt.State == outbox.StatePending && backend.isRevoked() {
+			return outbox.Receipt{}, fmt.Errorf("the operator has revoked this desk; broadcast %s stays stored, "+
+				"and is sent again only if the desk rejoins before it expires", receipt.ID)
+		}
+	}
 	backend.recordReport(receipt)
 	return receipt, nil
+}
+
+// isRevoked is false for a revocation that a pending key will end.
+func (backend *backend) isRevoked() bool {
+	var warnings []node.Warning
+	_ = backend.callCore(func(now clock.Local) error { // a stopping node has no warnings
+		warnings = backend.driver.core.GetStatus(now).Warnings
+		return nil
+	})
+	if backend.editWarnings != nil {
+		warnings = backend.editWarnings(warnings)
+	}
+	return slices.ContainsFunc(warnings, func(warning node.Warning) bool { return warning.Code == client.WarningRevoked })
 }
 
 // addCause extends the busy answer of a node that cannot work by its diagnosis.
@@ -122,6 +150,12 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 		status.StoreError, status.ReadError = backend.getStoreError(), backend.getReadError()
 		return nil
 	})
+	// StoreError is in the metrics, where the time of a failed write would mark a sender.
+	if outboxErr := backend.getOutboxError(); outboxErr != nil && status.StoreError == nil {
+		status.Warnings = append(status.Warnings, node.Warning{
+			Code: string(client.CodeStorageFailed), Message: "this node can neither store nor erase broadcasts: " + outboxErr.Error(),
+		})
+	}
 	if backend.editWarnings != nil {
 		status.Warnings = backend.editWarnings(status.Warnings)
 	}

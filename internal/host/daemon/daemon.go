@@ -12,6 +12,7 @@ import (
 
 	"treecast/internal/admin/rotation"
 	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
 	"treecast/internal/host/diagnosis"
@@ -81,7 +82,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
-		WatermarkFile: config.KeyFile + ".watermark",
+		WatermarkFile: config.KeyFile + ".watermark", OutboxNonceFile: config.KeyFile + ".nonce",
 	})
 	if err != nil {
 		return err
@@ -157,6 +158,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
 		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
 		getKeyWarnings: daemon.rotator.getWarnings,
+		getOutboxError: daemon.outboxWriter.getError,
 		getReadError:   daemon.store.ReadErr,
 		listCauses:     daemon.diagnoser.ListWarnings,
 		editWarnings:   daemon.editWarnings,
@@ -173,11 +175,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopRotator := startWorker(func(ctx context.Context) { daemon.rotator.run(ctx, daemon.driver.getRosterAndTime) })
 	stopDiagnoser := startWorker(daemon.diagnoser.Run)
 	stopObserver := startWorker(daemon.runObserver)
-	stopOutboxWriter := startWorker(func(ctx context.Context) {
-		if err := daemon.outboxWriter.run(ctx); err != nil {
-			fail(err)
-		}
-	})
+	stopOutboxWriter := startWorker(daemon.outboxWriter.run)
 	stopAPIServer := startAPIServer(daemon.apiListener, api.NewHandler(daemon.apiToken, backend, daemon.apiLog), daemon.logger, fail)
 
 	select {
@@ -185,7 +183,11 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	case <-failure.Done():
 	}
 	// Event sources stop first, then the outbox writer, and the API last, so that
-	// every waiting submitter learns whether its broadcast was stored.
+	// every waiting submitter learns whether its broadcast was stored. The erasure follows
+	// the last response.
+	if failure.Err() == nil { // a core that has panicked is in an unknown state
+		daemon.driver.runEvent(func(clock.Local) { daemon.driver.core.RequestOutboxWrite() })
+	}
 	backend.close()
 	stopLoop()
 	stopUpdater()
@@ -195,7 +197,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopOutboxWriter()
 	daemon.transport.Close()
 	stopAPIServer()
-	return context.Cause(failure)
+	return errors.Join(context.Cause(failure), daemon.outboxWriter.finish())
 }
 
 func (daemon *daemon) runObserver(ctx context.Context) {

@@ -28,6 +28,11 @@ type scriptedCore struct {
 	ticks    []clock.Local
 	packetAt clock.Local
 	receipt  *outbox.Receipt
+	warnings []node.Warning
+}
+
+func (core *scriptedCore) GetStatus(clock.Local) node.Status {
+	return node.Status{Warnings: core.warnings}
 }
 
 func (core *scriptedCore) NextTick() clock.Local { return core.nextTick }
@@ -57,6 +62,7 @@ func (core *scriptedCore) Submit(_ clock.Local, submission outbox.Submission) (o
 
 const (
 	writeDuration = 2 * time.Second
+	faultDuration = 10 * time.Second
 	acceptDelay   = 5 * time.Second
 )
 
@@ -88,21 +94,25 @@ func (calls *recordingNetwork) CloseLink(wire.LinkID)                    { calls
 func (calls *recordingNetwork) SetRoster(*roster.Roster)                 { calls.record("roster") }
 func (calls *recordingNetwork) Dial(roster.Index)                        { calls.record("dial") }
 
-// startBackend runs a scriptedCore whose outbox writes return writeErr. ctx ends
-// when the daemon would fail.
+// startBackend runs a scriptedCore whose outbox writes return writeErr for faultDuration.
+// ctx ends when the daemon would fail.
 func startBackend(t *testing.T, writeErr error) (context.Context, *backend, *scriptedCore) {
 	core := &scriptedCore{nextTick: clock.Never}
 	driver := newDriver(core, &recordingNetwork{}, newFakeClock())
 	ctx, fail := context.WithCancelCause(t.Context())
 	t.Cleanup(startWorker(func(ctx context.Context) { driver.runLoop(ctx, time.Sleep) }))
+	faultEnd := time.Now().Add(faultDuration)
 	waitForFirstWrite := sync.OnceFunc(func() { time.Sleep(writeDuration) })
 	writer := newOutboxWriter(driver, outbox.Snapshot{}, func(snapshot *outbox.Snapshot) error {
 		if len(snapshot.Records) > 0 {
 			waitForFirstWrite()
 		}
+		if time.Now().After(faultEnd) {
+			return nil
+		}
 		return writeErr
 	})
-	go func() { fail(writer.run(ctx)) }()
+	go writer.run(ctx)
 	synctest.Wait()
 	return ctx, &backend{driver: driver, recordReport: writer.recordReport, fail: fail}, core
 }
@@ -243,16 +253,30 @@ func TestSubmitReportsOnlyStoredOutcomes(t *testing.T) {
 	}
 }
 
-func TestUnknownWriteOutcomeIsFatal(t *testing.T) {
+func TestWriteWithAnUnknownOutcomeIsRepeatedUntilItSucceeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, backend, core := startBackend(t, fmt.Errorf("sync: %w", store.ErrOutcomeUnknown))
-		if _, err := backend.Submit(ctx, submission, time.Time{}, 0); !errors.Is(err, store.ErrOutcomeUnknown) {
-			t.Errorf("got %v; expected ErrOutcomeUnknown", err)
-		}
-		if core.receipt.State != outbox.StateStoring {
-			t.Errorf("core was told an outcome, and is in state %v", core.receipt.State)
+		ctx, backend, _ := startBackend(t, fmt.Errorf("sync: %w", store.ErrOutcomeUnknown))
+		start := time.Now()
+		receipt, err := backend.Submit(ctx, submission, time.Time{}, 0)
+		if err != nil || receipt.State != outbox.StatePending || time.Since(start) != faultDuration+outboxRetryDelay {
+			t.Errorf("got %v, %v after %v; expected pending just after the fault", receipt.State, err, time.Since(start))
 		}
 	})
+}
+
+func TestRevocationEndsTheWaitUnlessAKeyIsPending(t *testing.T) {
+	for _, isKeyPending := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, backend, core := startBackend(t, nil)
+			core.warnings = []node.Warning{{Code: "revoked"}}
+			if isKeyPending {
+				backend.editWarnings = func([]node.Warning) []node.Warning { return nil }
+			}
+			if receipt, err := backend.Submit(ctx, submission, time.Time{}, time.Hour); (err == nil) != isKeyPending {
+				t.Errorf("key pending %t: got %v, %v", isKeyPending, receipt.State, err)
+			}
+		})
+	}
 }
 
 func TestRefusalsAndCorePanic(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	// concealDelay is how long a reported receipt stays readable on disk, for a client
 	// that lost the response in a crash of the node and asks again by ID.
 	concealDelay = 5 * time.Second
+	// outboxRetryDelay is the pause after a failed write.
+	outboxRetryDelay = time.Second
 )
 
 // outboxWriter stores the core's snapshots so that the file tells little about
@@ -31,20 +33,35 @@ const (
 type outboxWriter struct {
 	driver      *driver
 	writeOutbox func(*outbox.Snapshot) error
-	// stored is the core's last durable snapshot, before concealment.
-	stored       *outbox.Snapshot
-	concealTimer *time.Timer
+	// stored is the core's last durable snapshot, before concealment. While isOutcomeUnknown,
+	// it is the one that the core is waiting for.
+	stored           *outbox.Snapshot
+	isOutcomeUnknown bool
+	// retryAt is zero unless a write has failed that the core does not repeat.
+	retryAt time.Time
+	// reported wakes run after a change of reportedAt.
+	reported chan struct{}
 
 	mutex sync.Mutex
 	// reportedAt is when a client first saw the acceptance of a broadcast.
 	reportedAt map[message.ID]time.Time
+	// writtenAt is when the latest write chose the receipts to conceal, and err is its result.
+	writtenAt time.Time
+	err       error
 }
 
 func newOutboxWriter(driver *driver, stored outbox.Snapshot, writeOutbox func(*outbox.Snapshot) error) *outboxWriter {
-	return &outboxWriter{
+	writer := &outboxWriter{
 		driver: driver, writeOutbox: writeOutbox, stored: &stored,
-		concealTimer: time.NewTimer(0), reportedAt: map[message.ID]time.Time{},
+		reported: make(chan struct{}, 1), reportedAt: map[message.ID]time.Time{},
 	}
+	if !stored.IsFromCleanStop {
+		// A client that has seen an acceptance before a crash does not ask again.
+		for _, record := range stored.Records {
+			writer.recordReport(record.Receipt)
+		}
+	}
+	return writer
 }
 
 // recordReport notes that receipt is about to be returned to a client.
@@ -53,54 +70,117 @@ func (writer *outboxWriter) recordReport(receipt outbox.Receipt) {
 	defer writer.mutex.Unlock()
 	if _, exists := writer.reportedAt[receipt.ID]; !exists && receipt.State == outbox.StateAccepted {
 		writer.reportedAt[receipt.ID] = time.Now()
-		// If this postpones the timer, any other write conceals the earlier receipts.
-		writer.concealTimer.Reset(concealDelay)
+		select {
+		case writer.reported <- struct{}{}:
+		default:
+		}
 	}
 }
 
-// run works until ctx has ended and no snapshot is waiting. It fails if the outcome
-// of a snapshot's write is unknown: either answer to the core could be false, and
-// only a restart finds out which snapshot is stored. Rewrites change nothing that
-// the core relies on, so their errors are ignored until the next one.
-func (writer *outboxWriter) run(ctx context.Context) error {
+// getError returns the error of the latest write, or nil.
+func (writer *outboxWriter) getError() error {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.err
+}
+
+// run works until ctx has ended and no snapshot is waiting.
+func (writer *outboxWriter) run(ctx context.Context) {
 	driver, ticker := writer.driver, time.NewTicker(outboxRewriteInterval)
 	defer ticker.Stop()
+	writer.rewrite()
 	for ctx.Err() == nil || len(driver.outboxWrites) > 0 {
 		select {
 		case snapshot := <-driver.outboxWrites:
-			err := writer.writeSnapshot(snapshot, concealDelay)
-			if errors.Is(err, store.ErrOutcomeUnknown) {
-				return fmt.Errorf("data directory failed: %w", err)
-			}
-			driver.runEvent(func(now clock.Local) { driver.core.HandleOutboxWritten(now, err == nil) })
+			writer.storeSnapshot(snapshot)
 		case <-ticker.C:
-			_ = writer.writeSnapshot(writer.stored, concealDelay)
-		case <-writer.concealTimer.C:
-			_ = writer.writeSnapshot(writer.stored, concealDelay)
+			writer.rewrite()
+		case <-writer.startRewriteTimer():
+			writer.rewrite()
+		case <-writer.reported:
 		case <-ctx.Done():
 		}
 	}
-	_ = writer.writeSnapshot(writer.stored, 0)
+}
+
+// startRewriteTimer returns a channel for the next retry or concealment, or nil if none is due.
+func (writer *outboxWriter) startRewriteTimer() <-chan time.Time {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	dueAt := writer.retryAt
+	for _, reportedAt := range writer.reportedAt {
+		if concealAt := reportedAt.Add(concealDelay); concealAt.After(writer.writtenAt) && (dueAt.IsZero() || concealAt.Before(dueAt)) {
+			dueAt = concealAt
+		}
+	}
+	if dueAt.IsZero() {
+		return nil
+	}
+	return time.After(time.Until(dueAt))
+}
+
+// storeSnapshot writes a snapshot of the core. If the outcome is unknown, either answer to the core
+// could be false, so the core waits until a rewrite of that snapshot succeeds.
+func (writer *outboxWriter) storeSnapshot(snapshot *outbox.Snapshot) {
+	err := writer.writeSnapshot(snapshot, false)
+	if writer.isOutcomeUnknown = errors.Is(err, store.ErrOutcomeUnknown); err == nil || writer.isOutcomeUnknown {
+		writer.stored = snapshot
+	}
+	if !writer.isOutcomeUnknown {
+		writer.retryAt = time.Time{}
+		writer.reportWrite(err == nil)
+	}
+}
+
+func (writer *outboxWriter) rewrite() {
+	if err := writer.writeSnapshot(writer.stored, false); err == nil && writer.isOutcomeUnknown {
+		writer.isOutcomeUnknown = false
+		writer.reportWrite(true)
+	}
+}
+
+func (writer *outboxWriter) reportWrite(isStored bool) {
+	writer.driver.runEvent(func(now clock.Local) { writer.driver.core.HandleOutboxWritten(now, isStored) })
+}
+
+// finish conceals every reported receipt. It follows the end of run and of all responses.
+func (writer *outboxWriter) finish() error {
+	if err := writer.writeSnapshot(writer.stored, true); err != nil {
+		return fmt.Errorf("the erasure at the stop failed: %w", err)
+	}
 	return nil
 }
 
-// writeSnapshot conceals the receipts that were reported at least minAge ago.
-func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, minAge time.Duration) error {
+// writeSnapshot conceals the receipts that were reported concealDelay ago, or at all if isLast.
+func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, isLast bool) error {
 	writer.mutex.Lock()
+	writer.writtenAt = time.Now()
 	concealed := snapshot.Conceal(func(id message.ID) bool {
 		reportedAt, exists := writer.reportedAt[id]
-		return exists && time.Since(reportedAt) >= minAge
+		return exists && (isLast || writer.writtenAt.Sub(reportedAt) >= concealDelay)
 	}, rand.Reader)
-	for id, reportedAt := range writer.reportedAt {
-		// The core has erased the record long before.
-		if time.Since(reportedAt) > 2*outbox.AcceptedReceiptLifetime {
-			delete(writer.reportedAt, id)
-		}
-	}
 	writer.mutex.Unlock()
+	concealed.IsFromCleanStop = isLast
 	err := writer.writeOutbox(concealed)
-	if err == nil {
-		writer.stored = snapshot
+
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.err = err; err == nil {
+		writer.retryAt = time.Time{}
+		writer.forgetReports(snapshot)
+	} else {
+		writer.retryAt = time.Now().Add(outboxRetryDelay)
 	}
 	return err
+}
+
+// forgetReports drops the reports of broadcasts that the stored snapshot lacks.
+func (writer *outboxWriter) forgetReports(stored *outbox.Snapshot) {
+	kept := make(map[message.ID]time.Time, len(writer.reportedAt))
+	for _, record := range stored.Records {
+		if reportedAt, exists := writer.reportedAt[record.Receipt.ID]; exists {
+			kept[record.Receipt.ID] = reportedAt
+		}
+	}
+	writer.reportedAt = kept
 }

@@ -16,7 +16,7 @@ import (
 // It reads all earlier versions too.
 func getFormatVersion(magic string) uint32 {
 	if magic == outboxMagic {
-		return 2
+		return 3
 	}
 	return 1
 }

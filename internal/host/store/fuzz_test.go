@@ -41,10 +41,10 @@ func FuzzDecodeManifest(f *testing.F) {
 
 func FuzzDecodeOutbox(f *testing.F) {
 	snapshot := newSnapshot(1)
-	f.Add(getDocumentBody(f, outboxMagic, encodeOutbox(testNetwork, &snapshot)))
+	f.Add(getDocumentBody(f, outboxMagic, encodeOutbox(testNetwork, &snapshot, outboxNonces{})))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if decoded, err := decodeOutbox(testNetwork, encodeDocument(outboxMagic, testNetwork, body)); err == nil {
-			again, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &decoded))
+		if decoded, nonces, err := decodeOutbox(testNetwork, encodeDocument(outboxMagic, testNetwork, body)); err == nil {
+			again, _, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &decoded, nonces))
 			requireNoError(t, err)
 			requireEqual(t, "the snapshots are equal", reflect.DeepEqual(again, decoded), true)
 		}

@@ -2,10 +2,7 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,12 +12,10 @@ import (
 	"treecast/internal/format/message"
 )
 
-const outboxName = "outbox"
-
 // The stored types fix the file's layout, whatever becomes of the types of package outbox.
 
 // storedChannel is the fixed-size part of an outbox.Channel. The name follows it, and from
-// version 2 on a storedNameDigest and a storedChannelUse.
+// version 2 on a storedNameDigest and a storedChannelUse, and from version 3 on a storedChannelProgress.
 type storedChannel struct {
 	Key, Tag     [32]byte
 	IsUnlimited  bool
@@ -37,6 +32,19 @@ type storedChannelUse struct {
 	SubmittedAt, MinInterval int64
 }
 
+type storedChannelProgress struct {
+	CurrentUntil   clock.Network
+	FailedSequence uint32
+}
+
+type storedRecordFlags struct{ IsPublic, IsUnlimited bool }
+
+// storedOutboxTrailer ends the file from version 3 on.
+type storedOutboxTrailer struct {
+	IsRestored, IsFromCleanStop bool
+	Nonces                      outboxNonces
+}
+
 type storedOutage struct {
 	From, Until clock.Network
 }
@@ -46,7 +54,7 @@ type storedNameDigest struct {
 }
 
 // storedRecord is the fixed-size part of an outbox.Record. The message follows it, and
-// from version 2 on the time of submission.
+// from version 2 on the time of submission, and from version 3 on a storedRecordFlags.
 type storedRecord struct {
 	ID, Tag   [32]byte
 	Sequence  uint32
@@ -61,42 +69,7 @@ type storedSealedReceipt struct {
 	Ciphertext [88]byte
 }
 
-// ReadOutbox returns the stored snapshot, which is empty if none was ever
-// written. A damaged file is an error that wraps ErrCorrupt.
-func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	path := filepath.Join(store.directory, outboxName)
-	data, err := readFile(store.log.files, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return outbox.Snapshot{}, nil
-	}
-	if err != nil {
-		return outbox.Snapshot{}, err
-	}
-	snapshot, err := decodeOutbox(store.log.options.Network, data)
-	if err != nil {
-		return outbox.Snapshot{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return snapshot, nil
-}
-
-// WriteOutbox durably replaces the stored snapshot. After an error the previous
-// snapshot is still the stored one, unless the error wraps ErrOutcomeUnknown.
-func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	if store.isClosed {
-		return ErrClosed
-	}
-	data := encodeOutbox(store.log.options.Network, snapshot)
-	if err := replaceFile(store.log.files, filepath.Join(store.directory, outboxName), data, fileMode); err != nil {
-		return fmt.Errorf("write the outbox: %w", err)
-	}
-	return nil
-}
-
-func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot) []byte {
+func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot, nonces outboxNonces) []byte {
 	body := byteOrder.AppendUint32(nil, uint32(len(snapshot.Channels)))
 	for _, channel := range snapshot.Channels {
 		body = appendChannel(body, channel)
@@ -115,6 +88,11 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot) []byte {
 	for _, outage := range snapshot.Outages {
 		body = appendValue(body, storedOutage(outage))
 	}
+	body = byteOrder.AppendUint32(body, uint32(len(snapshot.ExhaustedNames)))
+	for _, digest := range snapshot.ExhaustedNames {
+		body = append(append(body, digest.Salt[:]...), digest.Hash[:]...)
+	}
+	body = appendValue(body, storedOutboxTrailer{snapshot.IsRestored, snapshot.IsFromCleanStop, nonces})
 	return encodeDocument(outboxMagic, network, body)
 }
 
@@ -125,13 +103,14 @@ func appendChannel(output []byte, channel outbox.Channel) []byte {
 		last.Sequence, uint32(last.Hour), last.Digest, last.Origin, channel.Exposure,
 	})
 	output = appendValue(appendList(output, []byte(channel.Name)), storedNameDigest(channel.NameDigest))
-	return appendValue(output, storedChannelUse{
+	output = appendValue(output, storedChannelUse{
 		channel.IsPublic, channel.OutageBits, int64(channel.SubmittedAt), int64(channel.MinInterval),
 	})
+	return appendValue(output, storedChannelProgress{channel.CurrentUntil, channel.FailedSequence})
 }
 
 func getRecordsSize(records []outbox.Record) int {
-	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + binary.Size(clock.Network(0)))
+	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + binary.Size(clock.Network(0)) + binary.Size(storedRecordFlags{}))
 	for _, stored := range records {
 		size += len(getMessageBytes(stored))
 	}
@@ -145,7 +124,8 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	output = append(append(output, receipt.ID[:]...), receipt.Tag[:]...)
 	output = byteOrder.AppendUint64(byteOrder.AppendUint32(output, receipt.Sequence), uint64(receipt.Remaining))
 	output = appendList(appendSealedReceipt(append(output, byte(receipt.State)), stored.Sealed), encoded)
-	return byteOrder.AppendUint64(output, uint64(stored.SubmittedAt))
+	output = byteOrder.AppendUint64(output, uint64(stored.SubmittedAt))
+	return appendValue(appendValue(output, stored.IsPublic), stored.IsUnlimited)
 }
 
 func appendSealedReceipt(output []byte, sealed outbox.SealedReceipt) []byte {
@@ -159,11 +139,11 @@ func getMessageBytes(stored outbox.Record) []byte {
 	return stored.Message.Bytes()
 }
 
-// decodeOutbox leaves the fields that version 1 lacks at zero, which package outbox expects.
-func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) {
+// decodeOutbox leaves the fields that earlier versions lack at zero, which package outbox expects.
+func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxNonces, error) {
 	body, err := decodeDocument(outboxMagic, network, data)
 	if err != nil {
-		return outbox.Snapshot{}, err
+		return outbox.Snapshot{}, outboxNonces{}, err
 	}
 	var snapshot outbox.Snapshot
 	input, version := &decoder{remaining: body}, readFileVersion(data)
@@ -182,10 +162,18 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) 
 			snapshot.Outages = append(snapshot.Outages, outbox.Outage(outage))
 		}
 	}
-	if err := input.finish(); err != nil {
-		return outbox.Snapshot{}, err
+	var trailer storedOutboxTrailer
+	if version >= 3 {
+		for _, digest := range decodeList[storedNameDigest](input) {
+			snapshot.ExhaustedNames = append(snapshot.ExhaustedNames, outbox.NameDigest(digest))
+		}
+		trailer = decodeValue[storedOutboxTrailer](input)
+		snapshot.IsRestored, snapshot.IsFromCleanStop = trailer.IsRestored, trailer.IsFromCleanStop
 	}
-	return snapshot, nil
+	if err := input.finish(); err != nil {
+		return outbox.Snapshot{}, outboxNonces{}, err
+	}
+	return snapshot, trailer.Nonces, nil
 }
 
 func decodeChannel(input *decoder, version uint32) outbox.Channel {
@@ -206,6 +194,10 @@ func decodeChannel(input *decoder, version uint32) outbox.Channel {
 		channel.SubmittedAt = clock.Network(use.SubmittedAt)
 		channel.MinInterval = time.Duration(use.MinInterval)
 	}
+	if version >= 3 {
+		progress := decodeValue[storedChannelProgress](input)
+		channel.CurrentUntil, channel.FailedSequence = progress.CurrentUntil, progress.FailedSequence
+	}
 	return channel
 }
 
@@ -220,6 +212,10 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 	}
 	if version >= 2 {
 		decoded.SubmittedAt = decodeValue[clock.Network](input)
+	}
+	if version >= 3 {
+		flags := decodeValue[storedRecordFlags](input)
+		decoded.IsPublic, decoded.IsUnlimited = flags.IsPublic, flags.IsUnlimited
 	}
 	if decoded.Receipt.State > outbox.StateRefused {
 		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)

@@ -43,7 +43,7 @@ func requireOutboxFile(t *testing.T, path string, expected outbox.Snapshot) []by
 	t.Helper()
 	data, err := os.ReadFile(path)
 	requireNoError(t, err)
-	actual, err := decodeOutbox(testNetwork, data)
+	actual, _, err := decodeOutbox(testNetwork, data)
 	requireNoError(t, err)
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("%s holds %+v; expected %+v", path, actual, expected)
@@ -55,15 +55,22 @@ func TestOutboxOfVersion1IsReadWhole(t *testing.T) {
 	requireOutboxFile(t, "testdata/outbox-version-1", newVersion1Snapshot(t))
 }
 
-func TestOutboxOfVersion2HasFixedBytes(t *testing.T) {
+func TestOutboxOfVersion2IsReadWhole(t *testing.T) {
+	requireOutboxFile(t, "testdata/outbox-version-2", newVersion2Snapshot(t))
+}
+
+func TestOutboxOfVersion3HasFixedBytes(t *testing.T) {
 	snapshot := newVersion2Snapshot(t)
-	expected := requireOutboxFile(t, "testdata/outbox-version-2", snapshot)
-	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot), expected), true)
+	snapshot.Channels[0].CurrentUntil, snapshot.Channels[0].FailedSequence = 14, 15
+	snapshot.Records[0].IsUnlimited, snapshot.IsFromCleanStop = true, true
+	snapshot.ExhaustedNames = []outbox.NameDigest{{Salt: [16]byte{16}, Hash: [16]byte{17}}}
+	expected := requireOutboxFile(t, "testdata/outbox-version-3", snapshot)
+	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
 }
 
 func TestOutboxOfALaterVersionIsRefused(t *testing.T) {
-	data := encodeOutbox(testNetwork, &outbox.Snapshot{})
+	data := encodeOutbox(testNetwork, &outbox.Snapshot{}, outboxNonces{})
 	data[fileHeaderSize-1]++
-	_, err := decodeOutbox(testNetwork, data)
+	_, _, err := decodeOutbox(testNetwork, data)
 	requireError(t, err, ErrUnknownVersion)
 }

@@ -62,6 +62,8 @@ type Options struct {
 	// WatermarkFile, unless it is empty, is a file outside the directory by which the log
 	// notices that it was erased or restored from an older copy.
 	WatermarkFile string
+	// OutboxNonceFile does the same for the outbox; see outbox.Snapshot.IsRestored.
+	OutboxNonceFile string
 	// Logger receives failures and repairs. By default they are discarded.
 	Logger *slog.Logger
 
@@ -97,6 +99,7 @@ type Store struct {
 	// mutex serializes Close and the outbox's I/O.
 	mutex    sync.Mutex
 	isClosed bool
+	outbox   outboxState
 }
 
 // Open creates or recovers the state in directory and locks it until Close.

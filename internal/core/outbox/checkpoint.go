@@ -1,0 +1,63 @@
+package outbox
+
+import (
+	"cmp"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+)
+
+// checkpointInterval bounds how often Snapshot.CurrentUntil alone causes a write, and so
+// the part of the log that a start has to search again.
+const checkpointInterval = 10 * time.Second
+
+// checkpoint keeps Snapshot.CurrentUntil recent.
+type checkpoint struct {
+	// currentUntil applies to the channels that are not being searched for. It is 0 until the node is ready.
+	currentUntil clock.Network
+	// logEnd is the log's end at the last write, and dueAt the earliest time of the next.
+	logEnd inbox.Position
+	dueAt  clock.Local
+}
+
+// advanceCheckpoint notes that the outbox knows all broadcasts of its checked channels until now,
+// and asks for a write if the stored CurrentUntil has fallen behind the log.
+func (outbox *Outbox) advanceCheckpoint(now clock.Instant) {
+	if c := &outbox.checkpoint; outbox.setCurrentUntil(now.Network) && now.Local >= c.dueAt {
+		c.dueAt = now.Local.Add(checkpointInterval)
+		// A large network's channels also need the time as the start of an outage.
+		isBehind := outbox.Log.End() != c.logEnd || outbox.Roster.IsLarge()
+		outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel() && isBehind
+	}
+}
+
+// setCurrentUntil does nothing and returns false while now may be wrong.
+func (outbox *Outbox) setCurrentUntil(now clock.Network) bool {
+	if outbox.conditions.NotReadyReason != "" {
+		return false
+	}
+	outbox.recordOutage(Outage{outbox.checkpoint.currentUntil, now})
+	outbox.checkpoint.currentUntil = now
+	return true
+}
+
+// getCurrentUntil returns Channel.CurrentUntil for a write.
+func (outbox *Outbox) getCurrentUntil(channel Channel) clock.Network {
+	return cmp.Or(outbox.restoration.currentUntil[channel.Tag], outbox.checkpoint.currentUntil)
+}
+
+// takeCheckpoint returns Snapshot.CurrentUntil for a write at now.
+func (outbox *Outbox) takeCheckpoint(now clock.Local) clock.Network {
+	c := &outbox.checkpoint
+	if !outbox.restoration.isActive() && outbox.conditions.NotReadyReason == "" {
+		c.logEnd, c.dueAt = outbox.Log.End(), now.Add(checkpointInterval)
+	}
+	switch {
+	case !outbox.hasOpenChannel() && len(outbox.listPendingTags()) == 0:
+		return 0 // the time would show when the last broadcast was accepted
+	case outbox.restoration.isActive():
+		return outbox.restoration.getSearchStart()
+	}
+	return c.currentUntil
+}

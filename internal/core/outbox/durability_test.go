@@ -1,0 +1,157 @@
+package outbox_test
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+)
+
+func (f *fixture) failWrite() {
+	f.TakeWrite(f.getTime().Local)
+	f.HandleWritten(f.getTime().Local, false)
+}
+
+// conceal replaces the stored snapshot with what a driver writes if no client has seen an acceptance.
+func (f *fixture) conceal() {
+	f.stored = *f.stored.Conceal(func(message.ID) bool { return false }, f.Random)
+}
+
+func TestAcceptanceIsReportedOnlyOnceItIsStored(t *testing.T) {
+	f, submission := newFixture(t), outbox.Submission{Payload: tip, IdempotencyKey: "key"}
+	sent := f.submitMany(submission, 1)[0]
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	for ; f.round < 300; f.round++ {
+		f.Tick(f.getTime())
+		f.failWrite()
+	}
+	f.assertState(sent, outbox.StatePending)
+	if receipts, repeated := f.TakeReceipts(), f.stage(submission); len(receipts) != 0 || repeated.State != outbox.StatePending || f.CountPending() != 1 {
+		t.Fatalf("the failed writes reported %+v, and a repeat gave %+v", receipts, repeated)
+	}
+	f.runUntil(302)
+	if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] != 301 {
+		t.Errorf("the acceptance was reported in round %d; expected 301", f.finalRounds[sent.ID()])
+	}
+}
+
+func TestClosureErasesTheTagOfFinalBroadcastsAndKeepsTheirKeys(t *testing.T) {
+	f := newFixture(t)
+	submissions := map[outbox.State]outbox.Submission{
+		outbox.StateAccepted: {Payload: tip, Channel: "a", IdempotencyKey: "accepted"},
+		outbox.StateFailed:   {Payload: tip, Channel: "a", IdempotencyKey: "failed"},
+	}
+	accepted := f.submitMany(submissions[outbox.StateAccepted], 1)[0]
+	f.receive(accepted)
+	f.confirmSpread()
+	f.runUntil(acceptRound)
+	f.submitMany(submissions[outbox.StateFailed], 1)
+	f.runUntil(f.round + 1)
+	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
+	f.runUntil(100)
+	f.closeChannel("a")
+	f.store()
+	f.conceal()
+	for _, record := range f.stored.Records {
+		if record.Receipt.Tag == accepted.Tag() || record.Message != nil {
+			t.Errorf("a record in the state %s still has the tag or the message", record.Receipt.State)
+		}
+	}
+	f.restart()
+	for expected, submission := range submissions {
+		if receipt := f.stage(submission); receipt.State != expected || receipt.Tag != accepted.Tag() {
+			t.Errorf("a repeat gave %+v; expected the %s broadcast", receipt, expected)
+		}
+	}
+}
+
+func TestFailedClosureErasesNoRecord(t *testing.T) {
+	f := newFixture(t)
+	failed := f.failInTimeGap("a")
+	f.closeChannel("a")
+	f.Tick(f.getTime())
+	f.failWrite()
+	f.runUntil(f.round + 2)
+	if len(f.stored.Records) != 1 || f.stored.Records[0].Message != failed {
+		t.Errorf("the stored records are %+v; expected the failed broadcast", f.stored.Records)
+	}
+}
+
+func TestRepeatedClosureSharesTheResultOfTheUnstoredOne(t *testing.T) {
+	for _, isStored := range []bool{false, true} {
+		f := newFixture(t)
+		f.submit("a")
+		first := f.closeChannel("a")
+		f.TakeWrite(f.getTime().Local)
+		repeated := f.closeChannel("a")
+		f.HandleWritten(f.getTime().Local, isStored)
+		f.assertClosures(outbox.Closure{ID: first, IsStored: isStored, PendingCount: 1}, outbox.Closure{ID: repeated, IsStored: isStored, PendingCount: 1})
+	}
+}
+
+func TestUnstoredChangeOfAChannelCausesNoDefiniteRefusal(t *testing.T) {
+	f := newFixture(t)
+	closed := f.submit("closed")
+	f.submit("a")
+	opening := outbox.Submission{Payload: tip, Channel: "new", IsNewChannel: true}
+	f.stage(opening)
+	f.stage(outbox.Submission{Payload: tip, Channel: "a", IsLast: true})
+	f.closeChannel("closed")
+	refusals := map[error]outbox.Submission{
+		outbox.ErrChannelExists:    opening,
+		outbox.ErrChannelExhausted: nextInChannel,
+		outbox.ErrChannelChanged:   {Payload: tip, Channel: "closed", ExpectedTag: closed.Tag()},
+	}
+	for _, submission := range refusals {
+		f.assertBusy(submission)
+	}
+	f.store()
+	for expected, submission := range refusals {
+		f.assertRefused(submission, expected)
+	}
+}
+
+func TestClosureCountsThePendingBroadcastsOfAnExhaustedChannelAfterARestart(t *testing.T) {
+	f := newFixture(t)
+	f.submitMany(nextInChannel, channelLength)
+	f.restart()
+	id := f.closeChannel("a")
+	f.store()
+	f.assertClosures(outbox.Closure{ID: id, IsStored: true, PendingCount: channelLength})
+}
+
+func TestExhaustedNameOutlastsAFullChannelTableUntilItIsClosed(t *testing.T) {
+	f := newFixture(t)
+	f.stored.Channels = []outbox.Channel{{Name: "a"}}
+	for index := range outbox.MaxChannelCount - 1 {
+		f.stored.Channels = append(f.stored.Channels, outbox.Channel{Name: strconv.Itoa(index)})
+	}
+	f.restart()
+	f.submit("new")
+	f.submit("newer")
+	f.restart()
+	f.closeChannel("a")
+	f.failWrite()
+	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
+	f.assertRefused(outbox.Submission{Payload: tip, Channel: "0", IsNewChannel: true}, outbox.ErrChannelExists)
+	f.closeChannel("a")
+	f.runUntil(f.round + 2)
+	if _, err := f.CloseChannel("a"); !errors.Is(err, outbox.ErrUnknownChannel) {
+		t.Errorf("the second closure returned %v", err)
+	}
+	f.submit("a")
+}
+
+func TestNewNameIsRefusedAtTheLimitOfExhaustedNames(t *testing.T) {
+	f := newFixture(t)
+	f.stored.Channels = make([]outbox.Channel, outbox.MaxChannelCount)
+	f.stored.ExhaustedNames = make([]outbox.NameDigest, 1<<18)
+	f.restart()
+	f.assertRefused(nextInChannel, outbox.ErrInvalidSubmission)
+	f.submit("")
+}

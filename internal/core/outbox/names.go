@@ -1,0 +1,84 @@
+package outbox
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+)
+
+// maxExhaustedNameCount bounds Snapshot.ExhaustedNames, which each write holds, to 8 MiB.
+const maxExhaustedNameCount = 1 << 18
+
+// NameDigest stands for the name of an exhausted channel, so that the name stays refused
+// although no file has it.
+type NameDigest struct {
+	Salt, Hash [16]byte
+}
+
+func computeNameDigest(salt [16]byte, name string) NameDigest {
+	hash := sha256.Sum256(append(salt[:], name...))
+	return NameDigest{salt, [16]byte(hash[:])}
+}
+
+// findName returns the index of the digest of name, or -1. It hashes once for each run of one salt.
+func findName(digests []NameDigest, name string) int {
+	var expected NameDigest
+	for index, digest := range digests {
+		if index == 0 || digest.Salt != expected.Salt {
+			expected = computeNameDigest(digest.Salt, name)
+		}
+		if digest == expected {
+			return index
+		}
+	}
+	return -1
+}
+
+// getNameSalt returns the salt of a recent digest, so that findName stays cheap, or a new one.
+func (outbox *Outbox) getNameSalt() (salt [16]byte) {
+	for _, channel := range slices.Backward(outbox.channels) {
+		if channel.NameDigest != (NameDigest{}) {
+			return channel.NameDigest.Salt
+		}
+	}
+	if count := len(outbox.exhaustedNames); count > 0 {
+		return outbox.exhaustedNames[count-1].Salt
+	}
+	_, _ = outbox.Random.Read(salt[:]) // Source.Read never fails
+	return salt
+}
+
+// getNameDigest returns the digest that channel has or will get.
+func (outbox *Outbox) getNameDigest(channel Channel) NameDigest {
+	if channel.NameDigest != (NameDigest{}) {
+		return channel.NameDigest
+	}
+	return computeNameDigest(outbox.getNameSalt(), channel.Name)
+}
+
+// findEvictableChannel returns the index of the oldest exhausted channel without a pending broadcast, or -1.
+func (outbox *Outbox) findEvictableChannel() int {
+	pendingTags := outbox.listPendingTags()
+	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return outbox.isExhausted(channel) && !pendingTags[channel.Tag] })
+}
+
+// checkChannelCount returns an error unless saveChannel has room for another channel.
+func (outbox *Outbox) checkChannelCount() error {
+	switch {
+	case len(outbox.channels) < MaxChannelCount:
+		return nil
+	case len(outbox.exhaustedNames) >= maxExhaustedNameCount:
+		return fmt.Errorf("%w: this node already has %d channel names; close exhausted channels",
+			ErrInvalidSubmission, MaxChannelCount+maxExhaustedNameCount)
+	case outbox.findEvictableChannel() < 0:
+		return fmt.Errorf("%w: this node already has %d channels that are open or still sending; close some", ErrInvalidSubmission, MaxChannelCount)
+	}
+	return nil
+}
+
+// evictChannel reduces a channel to an entry of exhaustedNames. It follows checkChannelCount.
+func (outbox *Outbox) evictChannel() {
+	index := outbox.findEvictableChannel()
+	outbox.exhaustedNames = append(slices.Clip(outbox.exhaustedNames), outbox.getNameDigest(outbox.channels[index]))
+	outbox.channels = slices.Delete(outbox.channels, index, index+1)
+}

@@ -1,0 +1,55 @@
+package outbox
+
+import (
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// resendFailedPredecessors unblocks a channel. Nodes hold blocked back until they
+// have its predecessors, so if it does not spread, a failed one may never have arrived.
+func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry, earlier []*entry) {
+	for _, failed := range earlier {
+		if failed.Receipt.State == StateFailed && failed.Receipt.Tag == blocked.Receipt.Tag && failed.Message != nil &&
+			failed.attemptsLeft == 0 && now.Local >= max(failed.retryAt, failed.deferredUntil) &&
+			!outbox.isExpiring(now.Network, failed.Message) {
+			failed.isBurstDue = true
+		}
+	}
+}
+
+// reviewFailedMessages cancels the resends of channels without a pending broadcast, and erases
+// the failed messages that expire or can have no further successor.
+func (outbox *Outbox) reviewFailedMessages(now clock.Network) {
+	var pendingTags map[message.Tag]bool
+	for _, failed := range outbox.entries {
+		if failed.Receipt.State != StateFailed || failed.Message == nil || failed.attemptsLeft > 0 {
+			continue
+		}
+		if pendingTags == nil {
+			pendingTags = outbox.listPendingTags()
+		}
+		hasSuccessor := pendingTags[failed.Receipt.Tag]
+		failed.isBurstDue = failed.isBurstDue && hasSuccessor
+		if outbox.isExpiring(now, failed.Message) || !hasSuccessor && !outbox.mayContinue(failed.Receipt.Tag) {
+			failed.eraseMessage()
+			outbox.writer.isDirty = true
+		}
+	}
+}
+
+// listPendingTags returns the tags of the broadcasts that are not final.
+func (outbox *Outbox) listPendingTags() map[message.Tag]bool {
+	tags := map[message.Tag]bool{}
+	for _, candidate := range outbox.entries {
+		if !candidate.isFinal() {
+			tags[candidate.Receipt.Tag] = true
+		}
+	}
+	return tags
+}
+
+// mayContinue reports whether the stored channel with tag has its key.
+func (outbox *Outbox) mayContinue(tag message.Tag) bool {
+	index := findTag(outbox.writer.storedChannels, tag)
+	return index >= 0 && outbox.writer.storedChannels[index].hasKey()
+}

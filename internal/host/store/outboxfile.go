@@ -1,0 +1,66 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"treecast/internal/core/outbox"
+)
+
+const outboxName = "outbox"
+
+// outboxState is what a write needs to know of the stored outbox. Store.mutex guards it.
+type outboxState struct {
+	nonces outboxNonces
+	// recordsSize is getRecordsSize of the stored snapshot.
+	recordsSize int
+}
+
+// ReadOutbox returns the stored snapshot, which is empty if none was ever
+// written. A damaged file is an error that wraps ErrCorrupt. Call it before WriteOutbox.
+func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	nonce, err := store.readOutboxNonce()
+	if err != nil {
+		return outbox.Snapshot{}, err
+	}
+	store.outbox.nonces = outboxNonces{Current: nonce, Previous: nonce}
+	path := filepath.Join(store.directory, outboxName)
+	data, err := readFile(store.log.files, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return outbox.Snapshot{}, nil
+	}
+	if err != nil {
+		return outbox.Snapshot{}, err
+	}
+	snapshot, nonces, err := decodeOutbox(store.log.options.Network, data)
+	if err != nil {
+		return outbox.Snapshot{}, fmt.Errorf("%s: %w", path, err)
+	}
+	snapshot.IsRestored = snapshot.IsRestored || nonce != nonces.Current && nonce != nonces.Previous
+	store.outbox.recordsSize = getRecordsSize(snapshot.Records)
+	return snapshot, nil
+}
+
+// WriteOutbox durably replaces the stored snapshot. After an error the previous
+// snapshot is still the stored one, unless the error wraps ErrOutcomeUnknown.
+func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if store.isClosed {
+		return ErrClosed
+	}
+	recordsSize := getRecordsSize(snapshot.Records)
+	err := store.renewOutboxNonce(func(nonces outboxNonces) error {
+		data := encodeOutbox(store.log.options.Network, snapshot, nonces)
+		return replaceWithReserve(store.log.files, filepath.Join(store.directory, outboxName), data, recordsSize > store.outbox.recordsSize)
+	})
+	if err != nil {
+		return fmt.Errorf("write the outbox: %w", err)
+	}
+	store.outbox.recordsSize = recordsSize
+	return nil
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"bytes"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"treecast/internal/core/outbox"
+)
+
+const testNonceFile = "/keys/node.key.nonce"
+
+var testOutboxFile = filepath.Join(testDirectory, outboxName)
+
+func openOutbox(t *testing.T, files *memoryFileSystem) (*Store, outbox.Snapshot) {
+	t.Helper()
+	store := openStore(t, testDirectory, Options{files: files, OutboxNonceFile: testNonceFile})
+	snapshot, err := store.ReadOutbox()
+	requireNoError(t, err)
+	return store, snapshot
+}
+
+func TestOlderOutboxIsReadAsRestoredUntilTheCoreReplacesIt(t *testing.T) {
+	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+	store, _ := openOutbox(t, files)
+	requireNoError(t, store.WriteOutbox(&snapshot))
+	backup := slices.Clone(files.cached[testOutboxFile].cached)
+	requireNoError(t, store.WriteOutbox(&snapshot))
+	requireNoError(t, store.Close())
+	files.modifyFile(testOutboxFile, func([]byte) []byte { return backup })
+	for index, expected := range []bool{true, true, false} {
+		store, stored := openOutbox(t, files)
+		requireEqual(t, "IsRestored", stored.IsRestored, expected)
+		stored.IsRestored = index == 0 // a scheduled rewrite keeps the flag
+		requireNoError(t, store.WriteOutbox(&stored))
+		requireNoError(t, store.Close())
+	}
+}
+
+// An operation fails, the machine halts some operations later, and then the power fails.
+func TestFaultsDoNotMakeAnOutboxLookRestored(t *testing.T) {
+	snapshot := newSnapshot(1)
+	for seed := range 40 * 20 {
+		files := newMemoryFileSystem()
+		store, _ := openOutbox(t, files)
+		successCount := seed % 40
+		files.setFault(func(operation, string) error {
+			if successCount--; successCount == -1 || successCount < -1-seed/40 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		for range 4 {
+			_ = store.WriteOutbox(&snapshot)
+		}
+		killStore(t, store, files)
+		files.losePower(uint64(seed))
+		store, stored := openOutbox(t, files)
+		if stored.IsRestored {
+			t.Fatalf("seed %d: the outbox is read as restored", seed)
+		}
+		requireNoError(t, store.Close())
+	}
+}
+
+func TestOutboxWorksIfNoNonceFileCanBeCreated(t *testing.T) {
+	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+	for range 2 {
+		store, stored := openOutbox(t, files)
+		requireEqual(t, "IsRestored", stored.IsRestored, false)
+		files.failPath(testNonceFile, operationOpen, syscall.EROFS)
+		requireNoError(t, store.WriteOutbox(&snapshot))
+		requireNoError(t, store.Close())
+		files.setFault(nil)
+	}
+}
+
+func (files *memoryFileSystem) failPath(failedPath string, failed operation, err error) {
+	files.setFault(func(called operation, path string) error {
+		if called == failed && path == failedPath {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestNonceThatCannotBeReadOrSyncedIsAnError(t *testing.T) {
+	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+	store, _ := openOutbox(t, files)
+	requireNoError(t, store.WriteOutbox(&snapshot))
+	files.failPath(testNonceFile, operationSync, syscall.EIO)
+	requireError(t, store.WriteOutbox(&snapshot), ErrOutcomeUnknown)
+	files.failPath(testNonceFile, operationOpen, syscall.EACCES)
+	_, err := store.ReadOutbox()
+	requireError(t, err, syscall.EACCES)
+	requireNoError(t, store.Close())
+}
+
+func TestFullDiskAllowsAnErasureButNoNewRecord(t *testing.T) {
+	files, pending := newMemoryFileSystem(), newSnapshot(1)
+	store, _ := openOutbox(t, files)
+	requireNoError(t, store.WriteOutbox(&pending))
+	files.setFault(func(called operation, path string) error {
+		if called == operationWrite && len(files.cached[path].cached) == 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	requireError(t, store.WriteOutbox(&outbox.Snapshot{Records: slices.Repeat(pending.Records, 2)}), syscall.ENOSPC)
+	requireNoError(t, store.WriteOutbox(&outbox.Snapshot{}))
+	files.setFault(nil)
+	requireNoError(t, store.Close())
+	for path, node := range files.durable {
+		if bytes.Contains(node.durable, pending.Records[0].Receipt.ID[:]) {
+			t.Errorf("%s still has the erased record", path)
+		}
+	}
+	store, stored := openOutbox(t, files)
+	requireEqual(t, "the number of records", len(stored.Records), 0)
+	requireNoError(t, store.Close())
+}

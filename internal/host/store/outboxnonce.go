@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Each write of the outbox puts a new random nonce into it, and then into Options.OutboxNonceFile.
+// An outbox without that file's nonce is not the one that was written last.
+
+const outboxNonceMagic = "TCnonce\n"
+
+// outboxNonces are the values that the nonce file can have while an outbox is the latest one:
+// Previous until its write has ended, and Current afterwards. 0 stands for no valid file.
+type outboxNonces struct{ Current, Previous uint64 }
+
+// readOutboxNonce returns 0 if the file is missing, damaged or of another network.
+func (store *Store) readOutboxNonce() (uint64, error) {
+	options := &store.log.options
+	if options.OutboxNonceFile == "" {
+		return 0, nil
+	}
+	data, err := readFile(options.files, options.OutboxNonceFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("read %s; deleting it ends this desk's open channels, if it has any: %w", options.OutboxNonceFile, err)
+	}
+	input := &decoder{}
+	input.remaining, input.err = decodeDocument(outboxNonceMagic, options.Network, data)
+	return decodeValue[uint64](input), nil
+}
+
+// renewOutboxNonce calls writeOutbox, and then stores its nonce. If no nonce file exists and none
+// can be written, as in a read-only directory, Previous stays 0 and no restoration is noticed.
+func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error {
+	options, nonces := &store.log.options, &store.outbox.nonces
+	if options.OutboxNonceFile == "" {
+		return writeOutbox(*nonces)
+	}
+	opened, err := options.files.openFile(options.OutboxNonceFile, os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil && nonces.Previous == 0 {
+		return writeOutbox(*nonces)
+	}
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(opened)
+	if nonces.Current == nonces.Previous {
+		nonces.Current = generateRandomID() // otherwise a failed write may have left either in the file
+	}
+	if err := writeOutbox(*nonces); err != nil {
+		return err
+	}
+	switch err := writeOutboxNonce(options, opened, *nonces); {
+	case err == nil:
+		nonces.Previous = nonces.Current
+	case nonces.Previous != 0:
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return nil
+}
+
+// writeOutboxNonce overwrites the file in place, which needs no free space. It fits in one sector.
+func writeOutboxNonce(options *Options, opened file, nonces outboxNonces) error {
+	encoded := encodeDocument(outboxNonceMagic, options.Network, appendValue(nil, nonces.Current))
+	if nonces.Previous != 0 {
+		return writeAndSync(opened, encoded, 0)
+	}
+	return errors.Join(opened.Truncate(int64(len(encoded))), writeAndSync(opened, encoded, 0),
+		options.files.syncDirectory(filepath.Dir(options.OutboxNonceFile)))
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+)
+
+// An erasure replaces the outbox, and so needs free space. A file of zeros beside it reserves that.
+
+const (
+	outboxReserveSuffix = ".reserve"
+	// outboxReserveMargin covers the padding that a restart adds to the outbox.
+	outboxReserveMargin = 16 << 10
+)
+
+// replaceWithReserve is replaceFile. If addsRecords, it fails unless their erasure has its
+// reserve. Otherwise it falls back on the reserve.
+func replaceWithReserve(files fileSystem, path string, data []byte, addsRecords bool) error {
+	reservePath, reserveSize := path+outboxReserveSuffix, int64(len(data)+outboxReserveMargin)
+	if addsRecords {
+		if err := resizeReserve(files, reservePath, reserveSize); err != nil {
+			return err
+		}
+	}
+	err := replaceFile(files, path, data, fileMode)
+	if err != nil && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) {
+		if size, _ := getFileSize(files, reservePath); size >= int64(len(data)) {
+			err = replaceFile(reserveFileSystem{files, reservePath, int64(len(data))}, path, data, fileMode)
+		}
+	}
+	if !addsRecords {
+		_ = resizeReserve(files, reservePath, reserveSize) // the next write repeats it
+	}
+	return err
+}
+
+// resizeReserve always writes a byte, so that the file's times are those of the outbox.
+func resizeReserve(files fileSystem, path string, size int64) error {
+	opened, err := files.openFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(opened)
+	previousSize, err := opened.getSize()
+	if err != nil {
+		return err
+	}
+	offset := min(previousSize, size-1)
+	if _, err := opened.WriteAt(make([]byte, size-offset), offset); err != nil {
+		return err
+	}
+	return opened.Truncate(size)
+}
+
+// reserveFileSystem creates one file of size bytes from the blocks of the file at reservePath.
+type reserveFileSystem struct {
+	fileSystem
+	reservePath string
+	size        int64
+}
+
+func (files reserveFileSystem) openFile(path string, _ int, _ fs.FileMode) (file, error) {
+	if err := files.rename(files.reservePath, path); err != nil {
+		return nil, err
+	}
+	opened, err := files.fileSystem.openFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := opened.Truncate(files.size); err != nil {
+		closeQuietly(opened)
+		return nil, err
+	}
+	return opened, nil
+}

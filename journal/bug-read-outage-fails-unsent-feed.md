@@ -1,0 +1,11 @@
+# After a read outage, a desk failed feed tips that it had never sent
+
+An independent test of the core made a desk's reads fail for 40 s with 250 public tips pending. Nearly all then failed, and 244 had reached no other node.
+
+**Cause.** The neighbors' cumulative acknowledgements passed the unreadable entries. The outbox marked those as unconfirmable for good, and took them
+for spread once they were readable again. That combination means "delivered and removed", which fails at once.
+
+**Fix.** Being unreadable is no lasting verdict. Such a message is in doubt, as after a flood: it is repeated, and accepted when a quorum says that it holds it.
+With that change alone nothing failed, but 133 tips were still pending after 130 s, because trees carry one per second.
+
+**Test.** `TestAcknowledgementOfAnUnreadableEntryNeitherFailsNorAcceptsIt`. The fix costs nothing.
