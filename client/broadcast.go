@@ -20,7 +20,8 @@ const (
 	// repeats are lookups, so that they are safe even if the node's clock was set back.
 	maxRepeatAge = 110 * time.Second
 	// attemptTimeout ends a stalled request that can be repeated.
-	attemptTimeout = 20 * time.Second
+	attemptTimeout          = 20 * time.Second
+	revocationCheckInterval = 3 * time.Second
 )
 
 // State is the stage of a stored broadcast.
@@ -149,8 +150,10 @@ func (client *Client) Broadcast(ctx context.Context, submission Submission) (Rec
 }
 
 // WaitUntilFinal polls a pending broadcast until it is accepted or failed, across
-// restarts of the node. If ctx ends first, it returns receipt and no error.
+// restarts of the node. If ctx ends first, it returns receipt and no error. At a
+// revoked desk it returns CodeRevoked with ErrOutcomeUnknown.
 func (client *Client) WaitUntilFinal(ctx context.Context, receipt Receipt) (Receipt, error) {
+	checkTime := time.Now()
 	for receipt.State == StatePending && waitForRetry(ctx) == nil {
 		latest, err := client.refreshReceipt(ctx, receipt)
 		if isDefinitive(err) {
@@ -159,8 +162,26 @@ func (client *Client) WaitUntilFinal(ctx context.Context, receipt Receipt) (Rece
 		if err == nil {
 			receipt = latest
 		}
+		if receipt.State == StatePending && time.Since(checkTime) >= revocationCheckInterval {
+			if err := client.checkRevocation(ctx); err != nil {
+				return receipt, wrapOutcomeUnknown(err)
+			}
+			checkTime = time.Now()
+		}
 	}
 	return receipt, nil
+}
+
+// checkRevocation returns an error if the status shows that a pending broadcast cannot be sent.
+func (client *Client) checkRevocation(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	status, _ := client.GetStatus(ctx) // A later call checks again.
+	if _, isRevoked := status.FindWarning(WarningRevoked); isRevoked {
+		return &Error{Code: CodeRevoked, StatusCode: http.StatusForbidden, Message: "the operator has revoked this desk; " +
+			"some nodes may have the broadcast, which stays stored and is sent if the desk joins again before it expires"}
+	}
+	return nil
 }
 
 // refreshReceipt falls back on the idempotency key, because only that finds a reported acceptance after a restart.

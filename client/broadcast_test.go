@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"treecast/internal/host/nodeproof"
 )
 
 // scriptedResponse with status code 0 closes the connection without an answer.
@@ -37,6 +39,7 @@ func newScriptedClient(t *testing.T, responses []scriptedResponse) *Client {
 	var firstKey string
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/status" {
+			writer.Header().Set(nodeproof.ProofHeader, nodeproof.Sign("token", request.Header.Get(nodeproof.ChallengeHeader), time.Hour))
 			fmt.Fprint(writer, "{}")
 			return
 		}

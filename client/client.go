@@ -28,24 +28,30 @@ type Client struct {
 }
 
 // New returns a client for the API at baseURL, such as "http://127.0.0.1:7401".
-// It ignores proxy settings and redirects: a third party that saw a submission
-// would know its sender.
+// A third party that saw a submission would know its sender. So the client ignores proxy
+// settings and redirects, and uses a connection only once its other end has proved that
+// it knows token, which must be the node's api_token, or has a valid certificate for an https URL.
 func New(baseURL, token string) *Client {
-	return &Client{
+	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true}
+	client := &Client{
 		baseURL: strings.TrimSuffix(baseURL, "/"),
 		token:   token,
 		httpClient: &http.Client{
-			Transport:     &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true},
+			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 	}
+	if !strings.HasPrefix(strings.ToLower(baseURL), "https:") {
+		transport.DialContext = client.dialNode
+	}
+	return client
 }
 
 // CloseIdleConnections releases the connections that no request is using.
 func (client *Client) CloseIdleConnections() { client.httpClient.CloseIdleConnections() }
 
 func (client *Client) newRequest(ctx context.Context, method, path string, query url.Values, body io.Reader) (*http.Request, error) {
-	request, err := http.NewRequestWithContext(ctx, method, client.baseURL+path, body)
+	request, err := http.NewRequestWithContext(context.WithValue(ctx, requestContextKey{}, ctx), method, client.baseURL+path, body)
 	if err != nil {
 		return nil, permanentError{err}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -68,15 +69,15 @@ func (client *Client) ReadPage(ctx context.Context, after string, limit int) (Pa
 	if limit != 0 {
 		query.Set("limit", strconv.Itoa(limit))
 	}
-	return client.fetchPage(ctx, "/v1/messages", query)
+	return client.fetchPage(ctx, "/v1/messages", query, client.sendWithStallTimeout)
 }
 
-func (client *Client) fetchPage(ctx context.Context, path string, query url.Values) (Page, error) {
+func (client *Client) fetchPage(ctx context.Context, path string, query url.Values, send func(*http.Request) (io.ReadCloser, error)) (Page, error) {
 	request, err := client.newRequest(ctx, http.MethodGet, path, query, nil)
 	if err != nil {
 		return Page{}, err
 	}
-	body, err := client.sendRequest(request)
+	body, err := send(request)
 	if err != nil {
 		return Page{}, err
 	}
@@ -88,26 +89,39 @@ func (client *Client) fetchPage(ctx context.Context, path string, query url.Valu
 	return page, nil
 }
 
-// ReadToEnd calls handle for each entry from the cursor after to the current end
-// of the log, and returns the cursor of that end. It stops at handle's first error.
-// It fetches the next page while handle processes the current one.
+// ReadToEnd calls handle for each entry from the cursor after to the end that the log has at the
+// call. It stops at the first error. With or without one, it returns the cursor after the
+// entries that it has handled. It fetches the next page while handle processes the current one.
 func (client *Client) ReadToEnd(ctx context.Context, after string, handle func(Entry) error) (endCursor string, err error) {
 	var fetch sync.WaitGroup
 	defer fetch.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	page, err := client.ReadPage(ctx, after, 0)
+	statusCtx, cancelStatus := context.WithTimeout(ctx, stallTimeout)
+	defer cancelStatus()
+	status, err := client.GetStatus(statusCtx)
+	if err != nil {
+		return after, err
+	}
+	readPage := func(cursor string) (Page, error) {
+		return client.fetchPage(ctx, "/v1/messages", newQuery("after", cursor, "until", status.EndCursor), client.sendWithStallTimeout)
+	}
+	page, err := readPage(after)
 	for err == nil && len(page.Entries) > 0 {
 		current := page
 		var fetchErr error
-		fetch.Go(func() { page, fetchErr = client.ReadPage(ctx, current.NextCursor, 0) })
+		fetch.Go(func() { page, fetchErr = readPage(current.NextCursor) })
 		for _, entry := range current.Entries {
 			if err := handle(entry); err != nil {
-				return "", err
+				return after, err
 			}
+			after = entry.Cursor
 		}
 		fetch.Wait()
 		err = fetchErr
 	}
-	return page.NextCursor, err
+	if err != nil {
+		return after, err
+	}
+	return page.NextCursor, nil
 }

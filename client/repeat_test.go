@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -70,4 +71,20 @@ func TestSubmitSendsOneRequestOnAReusedConnection(t *testing.T) {
 	if !errors.Is(err, ErrOutcomeUnknown) {
 		t.Errorf("Submit = %+v, %v; expected ErrOutcomeUnknown", receipt, err)
 	}
+}
+
+func TestWaitEndsAtARevokedDesk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newFakeClient(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Path == "/v1/status" {
+				return scriptedResponse{200, `{"warnings":[{"code":"revoked"}]}`}.buildResponse()
+			}
+			return pendingResponse.buildResponse()
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := client.WaitUntilFinal(ctx, Receipt{State: StatePending}); GetErrorCode(err) != CodeRevoked || !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("WaitUntilFinal returned %v; expected %s with ErrOutcomeUnknown", err, CodeRevoked)
+		}
+	})
 }

@@ -18,7 +18,7 @@ type Filter struct {
 func (client *Client) Search(ctx context.Context, filter Filter) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for until := ""; ; {
-			page, err := client.fetchPage(ctx, "/v1/messages/search", newQuery("text", filter.Text, "tag", filter.Tag, "until", until))
+			page, err := client.fetchPage(ctx, "/v1/messages/search", newQuery("text", filter.Text, "tag", filter.Tag, "until", until), client.sendRequest)
 			if err != nil {
 				yield(Entry{}, err)
 				return

@@ -15,9 +15,9 @@ const streamBufferSize = 64 << 10
 
 // Follow calls handle for each entry that follows the cursor after, once and in
 // order, as the node delivers it. An empty after is the start of the log. Follow
-// reconnects for as long as the node is unreachable. It returns the error of ctx
-// or of handle, or the node's refusal, such as CodeUnknownCursor after the node
-// has lost its disk.
+// reconnects for as long as the node is unreachable, busy or silent. It returns the error
+// of ctx or of handle, that of a request that cannot succeed, or the node's refusal, such as
+// CodeUnknownCursor after the node has lost its disk.
 func (client *Client) Follow(ctx context.Context, after string, handle func(Entry) error) error {
 	return client.FollowEncoded(ctx, after, newDecodingHandler(handle))
 }
@@ -26,28 +26,30 @@ func (client *Client) Follow(ctx context.Context, after string, handle func(Entr
 // an entry's JSON, which is valid until it returns, and returns that entry's cursor.
 func (client *Client) FollowEncoded(ctx context.Context, after string, handle func(encoded []byte) (cursor string, err error)) error {
 	for {
-		request, err := client.newRequest(ctx, http.MethodGet, "/v1/messages/stream", nil, nil)
-		if err != nil {
+		var err error
+		if after, err = client.followConnection(ctx, after, handle); err != nil {
 			return err
-		}
-		if after != "" {
-			request.Header.Set("Last-Event-ID", after)
-		}
-		body, err := client.sendRequest(request)
-		if err != nil && !isTransient(err) && GetErrorCode(err) != CodeBusy {
-			return err
-		}
-		if err == nil {
-			after, err = readEvents(body, after, handle)
-			_ = body.Close()
-			if err != nil {
-				return err
-			}
 		}
 		if err := waitForRetry(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// followConnection reads one stream, and returns its last cursor and nil if a reconnection can continue it.
+func (client *Client) followConnection(ctx context.Context, after string, handle func([]byte) (string, error)) (string, error) {
+	request, err := client.newRequest(ctx, http.MethodGet, "/v1/messages/stream", newQuery("after", after), nil)
+	if err != nil {
+		return after, err
+	}
+	body, err := client.sendWithStallTimeout(request)
+	if isTransient(err) || GetErrorCode(err) == CodeBusy {
+		return after, nil
+	} else if err != nil {
+		return after, err
+	}
+	defer body.Close()
+	return readEvents(body, after, handle)
 }
 
 // readEvents returns the last cursor and nil when the stream ends or breaks, and then

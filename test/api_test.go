@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -27,6 +28,7 @@ func TestAPIDocumentation(t *testing.T) {
 	ctx := startParallelTest(t)
 	cluster := startCluster(ctx, t, 6)
 	t.Run("curl", func(t *testing.T) { runCurlExamples(ctx, t, cluster.Nodes[0]) })
+	t.Run("Go", func(t *testing.T) { runGoExample(ctx, t, cluster.Nodes[2]) })
 	t.Run("OpenAPI", func(t *testing.T) { checkOpenAPIDescription(ctx, t, cluster.Nodes[1]) })
 }
 
@@ -64,6 +66,28 @@ func runCurlExamples(ctx context.Context, t *testing.T, node devnet.Node) {
 	checkOutput(`echo text | call -F 'tip=@-;filename=from-alice.txt' "$URL/v1/broadcasts"`, "multipart form")
 	checkOutput(`call --retry 2 --data-binary once "$URL/v1/broadcasts?channel=retry&timeout=0s"`, `"state":"pending"`)
 	checkOutput(`call --data-binary next "$URL/v1/broadcasts?channel=retry&timeout=0s"`, `"sequence":2,`)
+}
+
+// runGoExample builds the program in docs/api.md as another module, with the commands that follow it.
+func runGoExample(ctx context.Context, t *testing.T, node devnet.Node) {
+	if _, err := exec.LookPath("bash"); err != nil {
+		t.Skip("the example needs bash on the PATH")
+	}
+	page, err := os.ReadFile("../docs/api.md")
+	checkNoError(t, err)
+	blocks := regexp.MustCompile("(?s)```go\n(.*?)```.*?```sh\n(.*?)```").FindSubmatch(page)
+	if blocks == nil {
+		t.Fatal("docs/api.md has no Go program with commands after it")
+	}
+	sourceDirectory, err := filepath.Abs("..")
+	checkNoError(t, err)
+	command := exec.CommandContext(ctx, "bash", "-ec", string(blocks[2]))
+	command.Dir = t.TempDir()
+	command.Env = append(os.Environ(), "GOPROXY=off", "GOFLAGS=", "SOURCE="+sourceDirectory, "URL="+node.Config.APIURL(), "TOKEN="+node.Config.APIToken)
+	checkNoError(t, os.WriteFile(filepath.Join(command.Dir, "main.go"), blocks[1], 0o600))
+	if output, err := command.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("The tip is accepted")) {
+		t.Errorf("the example printed %q with error %v; expected an accepted tip", output, err)
+	}
 }
 
 // describedAPI checks a node's responses against the description that it serves.

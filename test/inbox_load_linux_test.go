@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"flag"
 	"net/http/httptest"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"treecast/client"
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/host/api"
@@ -29,13 +27,6 @@ var (
 	loadDuration = flag.Duration("load-duration", 2*time.Second, "how long TestInboxUnderLoad appends tips")
 )
 
-// idleBackend is a node that is only read from.
-type idleBackend struct{ api.Backend }
-
-func (idleBackend) GetStatus(context.Context) (api.Status, error) { return api.Status{}, nil }
-
-func (idleBackend) ListChannels(context.Context) ([]outbox.ChannelSummary, error) { return nil, nil }
-
 // TestInboxUnderLoad appends full-size tips to a real log behind the real handler,
 // while a user types. With -v it prints the page's cost for each quarter of the run.
 func TestInboxUnderLoad(t *testing.T) {
@@ -44,7 +35,7 @@ func TestInboxUnderLoad(t *testing.T) {
 	opened, err := store.Open(t.TempDir(), store.Options{RetentionSize: 256 << 20})
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, opened.Close()) })
-	server := httptest.NewServer(api.NewHandler(token, idleBackend{}, opened))
+	server := httptest.NewServer(api.NewHandler(token, t.TempDir(), idleBackend{}, opened))
 	t.Cleanup(server.Close)
 	link, err := client.New(server.URL, token).CreateInboxURL(ctx)
 	checkNoError(t, err)

@@ -200,7 +200,7 @@ func TestInboxReadsTheLog(t *testing.T) {
 	evaluateScript[chromedp.Void](tab, `const realFetch = fetch, released = new Promise((resolve) => { window.releaseAnswers = resolve; }); window.fetch = (url, options) =>
 		url.startsWith('/v1/broadcasts') ? released.then(() => Response.json({state: options.method === 'POST' ? 'pending' : 'failed'})) : realFetch(url, options)`)
 	tab.activateControl("#send")
-	tab.waitForText("#outcomes", "Saving. The tip is not stored yet")
+	tab.waitForText("#outcomes", "Saving. Treecast has not confirmed the tip yet")
 	evaluateScript[chromedp.Void](tab, `releaseAnswers()`)
 	tab.waitForText("#outcomes", "Failed.")
 	tab.activateControl("#outcomes button")

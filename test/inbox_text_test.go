@@ -81,11 +81,12 @@ func TestInboxLinksNoTipByAccident(t *testing.T) {
 	tab.openInbox(desk)
 	tab.pressKeys("n")
 	tab.pasteDraft("per\u200dmit con\u200ctract می\u200cخواهم 👩\u200d⚖\ufe0f")
-	tab.waitForText("#invisible-notice", "2 invisible characters")
+	tab.waitForText("#invisible-notice", "3 invisible characters")
 
 	// The page does not learn that another client opens the channel, so only the node can refuse it.
-	evaluateScript[chromedp.Void](tab, `window.realFetch = fetch; window.fetch = (url, options) =>
-		(url.startsWith('/v1/channels') ? Promise.reject(new Error()) : realFetch(url, options))`)
+	// The script returns at the first blocked request, when no earlier one is under way.
+	evaluateScript[chromedp.Void](tab, `window.realFetch = fetch; new Promise((resolve) => { window.fetch = (url, options) =>
+		(url.startsWith('/v1/channels') ? Promise.reject(new Error(resolve())) : realFetch(url, options)); })`)
 	payloadSet{}.storeTips(ctx, t, desk, newTip("harbor", "from another source"))
 	tab.pressKeys(kb.Tab + kb.End + kb.Tab + "harbor")
 	tab.activateControl("#send")

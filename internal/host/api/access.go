@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -11,18 +13,18 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/nodeproof"
 )
 
 const (
 	loginCodeLifetime = 2 * time.Minute
 	sessionLifetime   = 7 * 24 * time.Hour
-	// maxLoginCount bounds the unexpired login codes and revoked sessions.
+	// maxLoginCount bounds the login codes that are neither used nor expired.
 	maxLoginCount = 256
 )
 
@@ -58,65 +60,93 @@ func getBearerToken(request *http.Request) string {
 
 // authenticator lets a browser in without the API token. The holder of that token
 // creates a single-use login code, which the page exchanges for a session token.
-// A session token is "EXPIRY.NONCE.MAC", so it outlives a restart of the node but
-// not a change of the API token.
+// A session token is "EXPIRY.ID.MAC". It is valid while sessions has its ID, and
+// until the API token changes.
 type authenticator struct {
+	apiToken    string
 	tokenDigest [sha256.Size]byte
+	// startTime follows the binding of the API's address.
+	startTime time.Time
+	sessions  *sessionTable
 
-	mutex  sync.Mutex
-	logins map[[sha256.Size]byte]*login // by the digest of the code
+	mutex sync.Mutex
+	// expiryByCodeID holds the unused login codes.
+	expiryByCodeID map[string]time.Time
 }
 
-// login is the state of one code.
-type login struct {
-	expiry time.Time
-	// sessionToken is empty until the code is redeemed.
-	sessionToken string
-	isRevoked    bool
+func newAuthenticator(apiToken, sessionDirectory string) *authenticator {
+	return &authenticator{
+		apiToken: apiToken, tokenDigest: sha256.Sum256([]byte(apiToken)), startTime: time.Now(),
+		sessions: &sessionTable{directory: sessionDirectory}, expiryByCodeID: map[string]time.Time{},
+	}
 }
 
-func newAuthenticator(apiToken string) *authenticator {
-	return &authenticator{tokenDigest: sha256.Sum256([]byte(apiToken)), logins: map[[sha256.Size]byte]*login{}}
+// computeCodeID returns the ID of a login code, which is also that of its session.
+func computeCodeID(code string) string {
+	digest := sha256.Sum256([]byte(code))
+	return hex.EncodeToString(digest[:16])
 }
 
 // getAccessLevel compares digests, so that timing reveals not even the token's length.
-func (auth *authenticator) getAccessLevel(token string) accessLevel {
+func (auth *authenticator) getAccessLevel(token string) (accessLevel, error) {
 	if digest := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(digest[:], auth.tokenDigest[:]) == 1 {
-		return accessAPIToken
+		return accessAPIToken, nil
 	}
-	expiryText, rest, _ := strings.Cut(token, ".")
-	nonce, _, _ := strings.Cut(rest, ".")
-	expiry, _ := strconv.ParseInt(expiryText, 10, 64) // A malformed value fails the comparison.
-	if !hmac.Equal([]byte(token), []byte(auth.signSession(expiry, nonce))) || time.Now().Unix() >= expiry {
-		return accessPublic
+	claimed := parseSession(token)
+	if !hmac.Equal([]byte(token), []byte(auth.signSession(claimed))) {
+		return accessPublic, nil
 	}
-	auth.mutex.Lock()
-	defer auth.mutex.Unlock()
-	for _, recorded := range auth.logins {
-		if recorded.isRevoked && recorded.sessionToken == token {
-			return accessPublic
-		}
+	if isValid, err := auth.sessions.isValid(claimed); !isValid {
+		return accessPublic, err
 	}
-	return accessSession
+	return accessSession, nil
 }
 
-func (auth *authenticator) signSession(expiry int64, nonce string) string {
-	claims := fmt.Sprintf("%d.%s.", expiry, nonce)
+// checkAccess returns an error unless the request's token has at least the level required.
+func (auth *authenticator) checkAccess(request *http.Request, required accessLevel) error {
+	level, err := auth.getAccessLevel(getBearerToken(request))
+	if level >= required {
+		return nil
+	}
+	return cmp.Or[error](err, newError(client.CodeUnauthorized, "expected the header \"Authorization: Bearer TOKEN\" with this node's api_token"))
+}
+
+func (auth *authenticator) signSession(signed session) string {
+	claims := signed.String() + "."
 	mac := hmac.New(sha256.New, auth.tokenDigest[:])
 	mac.Write([]byte("treecast session " + claims))
 	return claims + hex.EncodeToString(mac.Sum(nil))
 }
 
+// addProof answers the request's challenge, if it has one, with the API token or the named session's token as the key.
+func (auth *authenticator) addProof(header http.Header, request *http.Request) error {
+	nonce, claims, hasSession := strings.Cut(request.Header.Get(nodeproof.ChallengeHeader), " ")
+	if nonce == "" {
+		return nil
+	}
+	// A node that is stopping may no longer have its address.
+	if err := context.Cause(request.Context()); err != nil {
+		return err
+	}
+	key := auth.apiToken
+	if hasSession {
+		key = auth.signSession(parseSession(claims))
+	}
+	header.Set(nodeproof.ProofHeader, nodeproof.Sign(key, nonce, time.Since(auth.startTime)))
+	return nil
+}
+
 func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {
 	auth.mutex.Lock()
 	defer auth.mutex.Unlock()
-	maps.DeleteFunc(auth.logins, func(_ [sha256.Size]byte, recorded *login) bool { return time.Now().After(recorded.expiry) })
-	if len(auth.logins) >= maxLoginCount {
-		return &client.Error{Code: client.CodeBusy, Message: fmt.Sprintf("%d login codes are in use", maxLoginCount), RetryAfter: loginCodeLifetime}
+	maps.DeleteFunc(auth.expiryByCodeID, func(_ string, expiry time.Time) bool { return time.Now().After(expiry) })
+	if len(auth.expiryByCodeID) >= maxLoginCount {
+		return &client.Error{Code: client.CodeBusy, Message: fmt.Sprintf("%d login codes are unused", maxLoginCount), RetryAfter: loginCodeLifetime}
 	}
-	code, expiry := rand.Text(), time.Now().Add(loginCodeLifetime)
-	auth.logins[sha256.Sum256([]byte(code))] = &login{expiry: expiry}
-	writeJSON(writer, http.StatusCreated, client.Credential{Token: code, ExpiresAt: expiry.UTC()})
+	// The conversion to UTC drops the monotonic reading, which stands still while the host is suspended.
+	code, expiry := rand.Text(), time.Now().Add(loginCodeLifetime).UTC()
+	auth.expiryByCodeID[computeCodeID(code)] = expiry
+	writeJSON(writer, http.StatusCreated, client.Credential{Token: code, ExpiresAt: expiry})
 	return nil
 }
 
@@ -125,15 +155,22 @@ func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, _ *http.Re
 func (auth *authenticator) serveSession(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 	auth.mutex.Lock()
 	defer auth.mutex.Unlock()
-	recorded, expiry := auth.logins[sha256.Sum256([]byte(getBearerToken(request)))], time.Now().Add(sessionLifetime)
-	switch {
-	case recorded == nil || time.Now().After(recorded.expiry):
-		return newError(client.CodeUnauthorized, "the link has expired")
-	case recorded.sessionToken != "":
-		recorded.isRevoked, recorded.expiry = true, expiry
-		return newError(client.CodeUnauthorized, "the link was already used; if not by you, change api_token in the node's configuration")
+	id := computeCodeID(getBearerToken(request))
+	if time.Now().Before(auth.expiryByCodeID[id]) {
+		delete(auth.expiryByCodeID, id)
+		created := session{time.Now().Add(sessionLifetime).Unix(), id}
+		auth.sessions.addSession(created)
+		writeJSON(writer, http.StatusCreated, client.Credential{Token: auth.signSession(created), ExpiresAt: time.Unix(created.expiry, 0).UTC()})
+		return nil
 	}
-	recorded.sessionToken = auth.signSession(expiry.Unix(), rand.Text())
-	writeJSON(writer, http.StatusCreated, client.Credential{Token: recorded.sessionToken, ExpiresAt: expiry.UTC()})
-	return nil
+	const reuseMessage = "the link was already used; if not by you, change api_token in the node's configuration"
+	switch exists, err := auth.sessions.revokeSession(id); {
+	case exists && err != nil:
+		return newError(client.CodeUnauthorized, "%s, because the revocation of its session is not stored: %v", reuseMessage, err)
+	case exists:
+		return newError(client.CodeUnauthorized, reuseMessage)
+	case err != nil:
+		return err
+	}
+	return newError(client.CodeUnauthorized, "the link has expired")
 }

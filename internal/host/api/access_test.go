@@ -35,8 +35,8 @@ func TestOtherOriginsAreRefusedEvenWithTheToken(t *testing.T) {
 }
 
 // newHandlerFixture has no server and no store, so that it can run under synctest.
-func newHandlerFixture(apiToken string) *fixture {
-	return &fixture{handler: NewHandler(apiToken, &fakeBackend{}, repeatingLog{})}
+func newHandlerFixture(apiToken, sessionDirectory string) *fixture {
+	return &fixture{handler: NewHandler(apiToken, sessionDirectory, &fakeBackend{}, repeatingLog{})}
 }
 
 // createCredential posts to target with token, and returns the new token.
@@ -60,7 +60,8 @@ func (fixture *fixture) checkAccess(t *testing.T, description, request, token st
 
 func TestLoginCodesAndSessions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := newHandlerFixture(testToken)
+		directory := t.TempDir()
+		node := newHandlerFixture(testToken, directory)
 		code := node.createCredential(t, "/v1/login-codes", testToken)
 		node.checkAccess(t, "login code", "GET /v1/status", code, 401)
 		session := node.createCredential(t, "/v1/sessions", code)
@@ -68,15 +69,15 @@ func TestLoginCodesAndSessions(t *testing.T) {
 		node.checkAccess(t, "session", "POST /v1/login-codes", session, 401)
 		node.checkAccess(t, "session", "POST /v1/sessions", session, 401)
 		node.checkAccess(t, "extended expiry", "GET /v1/status", "9"+session, 401)
-		newHandlerFixture(testToken).checkAccess(t, "restarted node", "GET /v1/status", session, 200)
-		newHandlerFixture(testToken+"0").checkAccess(t, "changed API token", "GET /v1/status", session, 401)
+		newHandlerFixture(testToken, directory).checkAccess(t, "restarted node", "GET /v1/status", session, 200)
+		newHandlerFixture(testToken+"0", directory).checkAccess(t, "changed API token", "GET /v1/status", session, 401)
 
 		stolenCode, unusedCode := node.createCredential(t, "/v1/login-codes", testToken), node.createCredential(t, "/v1/login-codes", testToken)
 		stolenSession := node.createCredential(t, "/v1/sessions", stolenCode)
 		node.checkAccess(t, "second use", "POST /v1/sessions", stolenCode, 401)
 		time.Sleep(loginCodeLifetime + time.Second)
 		node.checkAccess(t, "expired code", "POST /v1/sessions", unusedCode, 401)
-		for range maxLoginCount - 1 {
+		for range maxLoginCount {
 			node.createCredential(t, "/v1/login-codes", testToken)
 		}
 		node.checkAccess(t, "full table", "POST /v1/login-codes", testToken, 429)
@@ -88,10 +89,12 @@ func TestLoginCodesAndSessions(t *testing.T) {
 }
 
 func FuzzGetAccessLevel(f *testing.F) {
-	auth := newAuthenticator(testToken)
-	f.Add(newAuthenticator("another token").signSession(1<<40, "nonce"))
+	auth := newAuthenticator(testToken, f.TempDir())
+	existing := session{1 << 40, "id"}
+	auth.sessions.addSession(existing)
+	f.Add(newAuthenticator("another token", f.TempDir()).signSession(existing))
 	f.Fuzz(func(t *testing.T, token string) {
-		if token != testToken && auth.getAccessLevel(token) != accessPublic {
+		if level, _ := auth.getAccessLevel(token); token != testToken && level != accessPublic {
 			t.Errorf("the token %q is accepted", token)
 		}
 	})

@@ -63,7 +63,7 @@ func newFixture(t *testing.T, backend Backend) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	handler := NewHandler(testToken, backend, opened)
+	handler := NewHandler(testToken, t.TempDir(), backend, opened)
 	server := httptest.NewServer(handler)
 	t.Cleanup(func() {
 		server.CloseClientConnections()

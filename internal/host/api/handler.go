@@ -54,15 +54,19 @@ type route struct {
 }
 
 // NewHandler returns the API and the web inbox of one node. Every API request must
-// present token, or a session token that derives from it.
-func NewHandler(token string, backend Backend, log LogReader) http.Handler {
-	handler := &handler{auth: newAuthenticator(token), backend: backend, log: log}
+// present token, or a session token that derives from it and is recorded in sessionDirectory.
+func NewHandler(token, sessionDirectory string, backend Backend, log LogReader) http.Handler {
+	return newHandler(token, sessionDirectory, backend, log)
+}
+
+func newHandler(token, sessionDirectory string, backend Backend, log LogReader) *handler {
+	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: backend, log: log}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSession, submissionParameterNames, handler.serveSubmission},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSession, nil, handler.serveReceipt},
 		{http.MethodGet, "/v1/channels", accessSession, nil, handler.serveChannelList},
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSession, nil, handler.serveChannelClosure},
-		{http.MethodGet, "/v1/messages", accessSession, []string{"after", "limit"}, handler.servePage},
+		{http.MethodGet, "/v1/messages", accessSession, []string{"after", "limit", "until", "gaps_only"}, handler.servePage},
 		{http.MethodGet, "/v1/messages/stream", accessSession, []string{"after"}, handler.serveStream},
 		{http.MethodGet, "/v1/messages/search", accessSession, []string{"text", "tag", "until", "limit"}, handler.serveSearch},
 		{http.MethodGet, "/v1/status", accessSession, nil, handler.serveStatus},
@@ -101,9 +105,12 @@ func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *htt
 	if err := checkRequestSource(request); err != nil {
 		return err
 	}
+	if err := handler.auth.addProof(writer.Header(), request); err != nil {
+		return err
+	}
 	endpoint, exists := handler.findRoute(request.URL.Path)
-	if handler.auth.getAccessLevel(getBearerToken(request)) < endpoint.access {
-		return newError(client.CodeUnauthorized, "expected the header \"Authorization: Bearer TOKEN\" with this node's api_token")
+	if err := handler.auth.checkAccess(request, endpoint.access); err != nil {
+		return err
 	}
 	if !exists {
 		return newError(client.CodeNotFound, "no endpoint has the path %.100q", request.URL.Path)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	maxPageLimit     = 10_000
 	// batchEntryCount bounds a response's memory, at about 10 KiB per entry.
 	batchEntryCount = 64
+	// writeChunkSize is the most bytes that are written within one transferTimeout.
+	writeChunkSize = 32 << 10
 	// keepAliveInterval is the longest silence on a stream.
 	keepAliveInterval = 15 * time.Second
 )
@@ -32,29 +35,40 @@ type LogReader interface {
 
 var _ LogReader = (*store.Store)(nil)
 
-func (handler *handler) servePage(writer http.ResponseWriter, _ *http.Request, query url.Values) error {
+func (handler *handler) servePage(writer http.ResponseWriter, request *http.Request, query url.Values) error {
 	limit, err := parseLimit(query, defaultPageLimit, maxPageLimit)
 	if err != nil {
 		return err
 	}
-	entries, cursor, err := handler.log.ReadEntries(query.Get("after"), min(limit, batchEntryCount))
+	isGapsOnly, err := parseFlag(query, "gaps_only")
+	if err != nil {
+		return err
+	}
+	until := query.Get("until")
+	if err := handler.checkCursor(request.Context(), until); err != nil {
+		return err
+	}
+	entries, cursor, err := handler.readEntries(query.Get("after"), until, min(limit, batchEntryCount))
 	if err != nil {
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	var encoder entryEncoder
 	buffer := []byte(`{"messages":[`)
-	for entryCount := 0; len(entries) > 0; {
+	for entryCount, listedCount := 0, 0; len(entries) > 0; {
 		for _, entry := range entries {
-			buffer = encoder.appendListItem(buffer, entry, entryCount)
+			if entry.Gap != nil || !isGapsOnly {
+				buffer = encoder.appendListItem(buffer, entry, listedCount)
+				listedCount++
+			}
 			entryCount++
 		}
 		if entryCount >= limit {
 			break
 		}
 		// An error only shortens this page; the request for the next one reports it.
-		nextEntries, nextCursor, err := handler.log.ReadEntries(cursor, min(limit-entryCount, batchEntryCount))
-		if err != nil || len(nextEntries) == 0 {
+		nextEntries, nextCursor, err := handler.readEntries(cursor, until, min(limit-entryCount, batchEntryCount))
+		if err != nil || len(nextEntries) == 0 || handler.auth.checkAccess(request, accessSession) != nil {
 			break
 		}
 		if !writeBatch(writer, buffer) {
@@ -65,6 +79,34 @@ func (handler *handler) servePage(writer http.ResponseWriter, _ *http.Request, q
 	buffer = append(append(buffer, "\n],\"next_cursor\":\""...), cursor...)
 	writeBatch(writer, append(buffer, "\"}\n"...))
 	return nil
+}
+
+// checkCursor returns the error with which the log rejects cursor, without reading the disk.
+func (handler *handler) checkCursor(ctx context.Context, cursor string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	if err := handler.log.WaitForEntries(ctx, cursor); errors.Is(err, store.ErrUnknownCursor) || errors.Is(err, store.ErrMalformedCursor) {
+		return err
+	}
+	return nil
+}
+
+// readEntries is LogReader.ReadEntries for a log that ends at the cursor until, unless that is empty.
+func (handler *handler) readEntries(after, until string, limit int) ([]store.Entry, string, error) {
+	entries, nextCursor, err := handler.log.ReadEntries(after, limit)
+	if err != nil || until == "" || store.CompareCursors(nextCursor, until) <= 0 {
+		return entries, nextCursor, err
+	}
+	keptCount := 0
+	for _, entry := range entries {
+		// A retention gap can start before until and end after it.
+		isRetention := entry.Gap != nil && entry.Gap.Reason == store.GapRetention
+		if store.CompareCursors(after, until) >= 0 || store.CompareCursors(entry.Cursor, until) > 0 && !isRetention {
+			break
+		}
+		after, keptCount = entry.Cursor, keptCount+1
+	}
+	return entries[:keptCount], slices.MaxFunc([]string{after, until}, store.CompareCursors), nil
 }
 
 func parseLimit(query url.Values, defaultLimit, maxLimit int) (int, error) {
@@ -78,8 +120,8 @@ func parseLimit(query url.Values, defaultLimit, maxLimit int) (int, error) {
 	return min(limit, maxLimit), nil
 }
 
-// serveStream ends the stream on any later error. The client's reconnection then
-// gets that error as a response.
+// serveStream ends the stream on any later error, and when its session ends. The client's
+// reconnection then gets that error as a response.
 func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Request, query url.Values) error {
 	// A reconnecting client repeats its first URL, so the header has priority.
 	after := cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("after"))
@@ -88,11 +130,13 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	writer.Header().Set("Content-Type", "text/event-stream")
+	// nginx would otherwise hold the events back until its buffer is full.
+	writer.Header().Set("X-Accel-Buffering", "no")
 	// Chunked encoding would split each batch into three system calls.
 	writer.Header().Set("Transfer-Encoding", "identity")
 	var buffer []byte
 	var encoder entryEncoder
-	for err == nil {
+	for err == nil && handler.auth.checkAccess(request, accessSession) == nil {
 		buffer = encoder.appendEvents(buffer[:0], entries)
 		if !writeBatch(writer, buffer) || http.NewResponseController(writer).Flush() != nil {
 			break
@@ -117,7 +161,11 @@ func (handler *handler) waitForBatch(ctx context.Context, after string) ([]store
 
 // writeBatch reports whether the client is still reading.
 func writeBatch(writer http.ResponseWriter, batch []byte) bool {
-	extendWriteDeadline(writer)
-	_, err := writer.Write(batch)
-	return err == nil
+	for chunk := range slices.Chunk(batch, writeChunkSize) {
+		extendWriteDeadline(writer)
+		if _, err := writer.Write(chunk); err != nil {
+			return false
+		}
+	}
+	return true
 }

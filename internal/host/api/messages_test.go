@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -171,7 +172,7 @@ func startPipeRequest(t *testing.T, log LogReader, requestLine, rest string) (ne
 	listener, closed := make(pipeListener, 1), make(chan struct{})
 	listener <- serverEnd
 	close(listener)
-	server := &http.Server{Handler: NewHandler(testToken, &slowBackend{}, log), ConnState: func(_ net.Conn, state http.ConnState) {
+	server := &http.Server{Handler: NewHandler(testToken, t.TempDir(), &slowBackend{}, log), ConnState: func(_ net.Conn, state http.ConnState) {
 		if state == http.StateClosed {
 			close(closed)
 		}
@@ -195,6 +196,46 @@ func TestStalledReaderIsDisconnected(t *testing.T) {
 			t.Errorf("disconnected after %s; expected %s", elapsed, transferTimeout)
 		}
 	})
+}
+
+func TestSlowReaderStaysConnected(t *testing.T) {
+	log := slices.Repeat(repeatingLog{{Cursor: "c", Message: signChannel(t, 1, message.MaxPayloadSize)[0]}}, batchEntryCount)
+	for _, target := range []string{"/v1/messages", "/v1/messages/stream"} {
+		synctest.Test(t, func(t *testing.T) {
+			connection, _ := startPipeRequest(t, log, "GET "+target, "\r\n")
+			for second := range 100 {
+				if _, err := connection.Read(make([]byte, 4096)); err != nil {
+					t.Fatalf("%s ended after %d s: %v", target, second, err)
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestStreamForbidsBufferingByAProxy(t *testing.T) {
+	connection, _ := startPipeRequest(t, repeatingLog{}, "GET /v1/messages/stream", "\r\n")
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	if err != nil || response.Header.Get("X-Accel-Buffering") != "no" {
+		t.Errorf("the response is %+v with error %v; expected X-Accel-Buffering: no", response, err)
+	}
+}
+
+func TestReadToEndStopsAtTheEndOfItsStart(t *testing.T) {
+	const initialCount = defaultPageLimit + 10
+	fixture, messages := newFixture(t, &fakeBackend{}), signChannel(t, initialCount+10, 1)
+	fixture.appendMessages(messages[:initialCount])
+	var entries []client.Entry
+	cursor, err := fixture.client.ReadToEnd(t.Context(), "", func(entry client.Entry) error {
+		if entries = append(entries, entry); len(entries) == 1 {
+			fixture.appendMessages(messages[initialCount:])
+		}
+		return nil
+	})
+	checkEntries(t, entries, messages[:initialCount])
+	if err != nil || cursor != entries[initialCount-1].Cursor {
+		t.Errorf("ReadToEnd = %s, %v; expected the cursor of its last entry", cursor, err)
+	}
 }
 
 func TestTransferTimeoutCoversUploadButNotWaiting(t *testing.T) {

@@ -91,6 +91,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/After"
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}, description: "A page has at most 10,000 entries."}
+        - {name: until, in: query, schema: {type: string}, description: "A cursor to treat as the end of the log, such as end_cursor of an earlier status."}
+        - {name: gaps_only, in: query, schema: {type: boolean}, description: Omit the page's messages. The end of the log is then a next_cursor that equals after.}
       responses:
         "200":
           description: A page, which is empty at the end of the log.
@@ -121,8 +123,8 @@ paths:
       operationId: searchLog
       summary: Search the retained log, newest first
       parameters:
-        - {name: text, in: query, schema: {type: string}, description: "Up to 16 words and 256 bytes. Each word must occur in the payload, in any letter case."}
-        - {name: tag, in: query, schema: {$ref: "#/components/schemas/Digest"}, description: The only channel to search.}
+        - {name: text, in: query, schema: {type: string}, description: "Up to 16 words and 256 bytes. Each word must occur in the payload, in any letter case and normal form."}
+        - {name: tag, in: query, schema: {type: string, pattern: "^([0-9a-f]{32}){1,2}$"}, description: "The only channel to search: its tag, or the first half of it."}
         - {name: until, in: query, schema: {type: string}, description: The cursor of the newest entry to consider. By default the end of the log.}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "A response has at most 1,000 entries."}
       responses:

@@ -24,7 +24,7 @@ func TestDescriptionCoversRoutesFieldsAndCodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, endpoint := range NewHandler(testToken, nil, nil).(*handler).routes {
+	for _, endpoint := range newHandler(testToken, t.TempDir(), nil, nil).routes {
 		if endpoint.method == "GET" && endpoint.access == accessPublic {
 			continue // a file of the page
 		}

@@ -20,10 +20,10 @@ const (
 	maxScannedCount = 1 << 16
 )
 
-// searchFilter selects messages. Its zero value selects all.
+// searchFilter selects messages.
 type searchFilter struct {
-	terms []searchTerm
-	// tag is empty or a whole message.Tag.
+	terms *termMatcher
+	// tag is empty, a message.Tag, or the half of one that "treecast tail" prints.
 	tag []byte
 }
 
@@ -31,28 +31,22 @@ func parseSearchFilter(query url.Values) (filter searchFilter, err error) {
 	if filter.terms, err = parseSearchTerms(query.Get("text")); err != nil {
 		return filter, err
 	}
-	if filter.tag, err = hex.DecodeString(query.Get("tag")); query.Has("tag") && (err != nil || len(filter.tag) != len(message.Tag{})) {
-		return filter, newError(client.CodeInvalidRequest, "tag is %.100q; expected %d hexadecimal digits", query.Get("tag"), 2*len(message.Tag{}))
+	const tagSize = len(message.Tag{})
+	filter.tag, err = hex.DecodeString(query.Get("tag"))
+	if query.Has("tag") && (err != nil || len(filter.tag) != tagSize && len(filter.tag) != tagSize/2) {
+		return filter, newError(client.CodeInvalidRequest, "tag is %.100q; expected %d hexadecimal digits, or the first %d",
+			query.Get("tag"), 2*tagSize, tagSize)
 	}
 	return filter, nil
-}
-
-func (filter searchFilter) matchesBytes(tag, payload []byte) bool {
-	for _, term := range filter.terms {
-		if !term.occursIn(payload) {
-			return false
-		}
-	}
-	return bytes.Contains(tag, filter.tag)
 }
 
 // matchesEntry is true for a gap that may stand for a matching message.
 func (filter searchFilter) matchesEntry(entry store.Entry) bool {
 	if entry.Gap != nil {
-		return !entry.Gap.Missed.IsChannelGap() || bytes.Contains(entry.Gap.Missed.Tag[:], filter.tag)
+		return !entry.Gap.Missed.IsChannelGap() || bytes.HasPrefix(entry.Gap.Missed.Tag[:], filter.tag)
 	}
 	tag := entry.Message.Tag()
-	return filter.matchesBytes(tag[:], entry.Message.Payload())
+	return bytes.HasPrefix(tag[:], filter.tag) && filter.terms.matchesText(entry.Message.Payload())
 }
 
 func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Request, query url.Values) error {
@@ -69,7 +63,7 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), store.Search{
 		Until:         query.Get("until"),
 		MaxEntryCount: maxScannedCount,
-		MayMatch:      func(record []byte) bool { return filter.matchesBytes(record, record) },
+		MayMatch:      func(record []byte) bool { return bytes.Contains(record, filter.tag) && filter.terms.mayMatch(record) },
 		Visit: func(entry store.Entry) bool {
 			if filter.matchesEntry(entry) {
 				buffer = encoder.appendListItem(buffer, entry, matchCount)

@@ -1,10 +1,11 @@
 package api
 
 import (
-	"bytes"
+	"net/url"
 	"slices"
+	"strings"
 	"testing"
-	"unicode/utf8"
+	"unicode"
 
 	"treecast/client"
 	"treecast/internal/core/inbox"
@@ -35,6 +36,7 @@ func TestSearchFiltersNewestFirst(t *testing.T) {
 		{Text: "über"}:                                {tips[3]},
 		{Text: "harbors"}:                             nil,
 		{Text: "harbor", Tag: tips[0].Tag().String()}: {tips[0]},
+		{Tag: tips[0].Tag().String()[:32]}:            {tips[0]},
 		{Tag: channel[0].Tag().String()}:              channel,
 	} {
 		var entries []client.Entry
@@ -54,25 +56,48 @@ func TestSearchFiltersNewestFirst(t *testing.T) {
 	}
 }
 
+func TestSearchIgnoresLetterCaseAndNormalForm(t *testing.T) {
+	fixture := newFixture(t, &fakeBackend{})
+	payload := "İstanbul KIZILAY Diyarbakır GROẞMARKT Hauptstraße café de\u0301ja\u0300 \xff한국 ᏣᎳᎩ мой"
+	signed, err := message.Sign(keys.NetworkID{}, message.ChannelKey{1}, message.Reference{}, 0, []byte(payload))
+	if err != nil {
+		t.Fatal(err)
+	}
+	fixture.appendMessages([]*message.Message{signed})
+	for expectedCount, words := range []string{
+		"déjá мои istanbull", "istanbul kızılay DİYARBAKIR großmarkt HAUPTSTRAẞE HAUPTSTRASSE CAFE\u0301 déjà \u1112\u1161\u11ab ꮳꮃꭹ",
+	} {
+		for word := range strings.FieldsSeq(words) {
+			body := fixture.sendRequest("GET", "/v1/messages/search?text="+url.QueryEscape(word), "").Body.String()
+			if count := strings.Count(body, signed.ID().String()); count != expectedCount {
+				t.Errorf("%+q has %d matches; expected %d", word, count, expectedCount)
+			}
+		}
+	}
+}
+
+func TestAllCasesOfALetterFoldAlike(t *testing.T) {
+	for letter := range unicode.MaxRune {
+		if other := unicode.SimpleFold(letter); other != letter && foldText(string(letter)) != foldText(string(other)) {
+			t.Errorf("%U and %U fold differently", letter, other)
+		}
+	}
+}
+
 func FuzzSearchTerm(f *testing.F) {
 	f.Add("HaRbor z", []byte("the harbOR"))
 	f.Add("ποΣ ПОРТ", []byte("\xffπος порт"))
 	f.Add("a aa", []byte("A"))
+	f.Add("ᾳ İß", []byte("ΑΙ iss"))
 	f.Fuzz(func(t *testing.T, text string, payload []byte) {
-		terms, _ := parseSearchTerms(text)
-		for _, term := range terms {
-			// isRequired excludes the matches in which a letter's cases differ in size.
-			isRequired, isAllowed := false, false
-			for offset := 0; offset+len(term.text) <= len(payload); offset++ {
-				if candidate := payload[offset:][:len(term.text)]; bytes.EqualFold(candidate, term.text) {
-					hasEqualSize := func(a, b rune) bool { return utf8.RuneLen(a) == utf8.RuneLen(b) }
-					isAllowed = true
-					isRequired = isRequired || utf8.Valid(candidate) && slices.EqualFunc(bytes.Runes(candidate), bytes.Runes(term.text), hasEqualSize)
-				}
-			}
-			if occurs := term.occursIn(payload); occurs && !isAllowed || !occurs && isRequired {
-				t.Errorf("occursIn(%q) is %t for the term %q", payload, occurs, term.text)
-			}
+		matcher, err := parseSearchTerms(text)
+		// Normalization inserts U+034F into a run of over 30 marks.
+		if err != nil || strings.Contains(foldText(text), "\u034f") {
+			return
+		}
+		isMissing := func(word string) bool { return !strings.Contains(foldText(string(payload)), foldText(word)) }
+		if expected := !slices.ContainsFunc(strings.Fields(text), isMissing); matcher.matchesText(payload) != expected {
+			t.Errorf("matchesText(%q) for %q is not %t", payload, text, expected)
 		}
 	})
 }

@@ -11,7 +11,6 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/outbox"
-	"treecast/internal/host/store"
 )
 
 const (
@@ -52,11 +51,8 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 
 // hasKeysSince reports whether the node still has every idempotency key that it has stored since stamp.
 func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	cancel() // WaitForEntries then only checks the cursor, without reading the disk.
-	err := handler.log.WaitForEntries(ctx, stamp.endCursor)
 	age := time.Since(stamp.issuedAt)
-	return !errors.Is(err, store.ErrUnknownCursor) && -clockTolerance < age && age < outbox.AcceptedReceiptLifetime-clockTolerance
+	return handler.checkCursor(ctx, stamp.endCursor) == nil && -clockTolerance < age && age < outbox.AcceptedReceiptLifetime-clockTolerance
 }
 
 // submitOnce is Backend.Submit, except that it stores nothing if an earlier request with stamp may have done so.
@@ -68,13 +64,18 @@ func (handler *handler) submitOnce(
 		storeDeadline = stamp.issuedAt.Add(maxStoreAge)
 		submission.IsLookup = submission.IsLookup || !handler.hasKeysSince(ctx, stamp)
 	}
+	status, _ := handler.backend.GetStatus(ctx) // Submit has the same error.
+	isLookup := submission.IsLookup
+	submission.IsLookup = isLookup || status.StoreError != nil
 	receipt, err := handler.backend.Submit(ctx, submission, storeDeadline, timeout)
 	switch {
 	case !errors.Is(err, outbox.ErrUnknownKey):
 		return receipt, err
-	case stamp != nil && !submission.IsLookup && handler.hasKeysSince(ctx, stamp):
-		return receipt, newError(client.CodeSubmissionExpired, "the node did not store the submission within %s, and never will", maxStoreAge)
+	case isLookup || stamp != nil && !handler.hasKeysSince(ctx, stamp):
+		return receipt, newError(client.CodeOutcomeUnknown,
+			"this node has no record of the idempotency key; it erases a record %s after acceptance", outbox.AcceptedReceiptLifetime)
+	case status.StoreError != nil && (stamp == nil || time.Now().Before(storeDeadline)):
+		return receipt, &outbox.BusyError{Reason: "this node cannot write its log: " + status.StoreError.Error()}
 	}
-	return receipt, newError(client.CodeOutcomeUnknown,
-		"this node has no record of the idempotency key; it erases a record %s after acceptance", outbox.AcceptedReceiptLifetime)
+	return receipt, newError(client.CodeSubmissionExpired, "the node did not store the submission within %s, and never will", maxStoreAge)
 }

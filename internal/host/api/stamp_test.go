@@ -49,9 +49,9 @@ func TestOnlyARecentStampOfThisLogStores(t *testing.T) {
 
 func TestWaitingNodeDeniesNoStoredBroadcast(t *testing.T) {
 	getWarnings := func() []client.Warning { return []client.Warning{{Code: client.WarningJoining, Message: "waiting"}} }
-	newDesk := &fixture{handler: NewWaitingHandler(testToken, false, getWarnings)}
+	newDesk := &fixture{handler: NewWaitingHandler(testToken, t.TempDir(), false, getWarnings)}
 	checkError(t, newDesk.sendRequest("POST", "/v1/broadcasts", "tip", "Idempotency-Key", "key"), 429, client.CodeBusy)
-	oldDesk := &fixture{handler: NewWaitingHandler(testToken, true, getWarnings)}
+	oldDesk := &fixture{handler: NewWaitingHandler(testToken, t.TempDir(), true, getWarnings)}
 	checkError(t, oldDesk.sendRequest("POST", "/v1/broadcasts", "tip", "Idempotency-Key", "key"), 503, client.CodeUnavailable)
 	checkError(t, oldDesk.sendRequest("GET", "/v1/broadcasts/01", ""), 503, client.CodeUnavailable)
 	checkError(t, oldDesk.sendRequest("POST", "/v1/broadcasts", "tip"), 429, client.CodeBusy)
@@ -62,6 +62,11 @@ func TestWaitingNodeDeniesNoStoredBroadcast(t *testing.T) {
 	if client.GetErrorCode(err) != client.CodeBusy || errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("Broadcast with a new key returned %v; expected only %s", err, client.CodeBusy)
 	}
+}
+
+func TestNodeThatCannotWriteItsLogIsBusy(t *testing.T) {
+	backend := &keylessBackend{fakeBackend{status: Status{StoreError: errors.New("disk full")}}}
+	checkError(t, newFixture(t, backend).sendRequest("POST", "/v1/broadcasts", "tip"), 429, client.CodeBusy)
 }
 
 func FuzzParseStamp(f *testing.F) {

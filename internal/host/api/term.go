@@ -2,10 +2,13 @@ package api
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"treecast/client"
 )
@@ -16,63 +19,95 @@ const (
 	maxSearchTermCount = 16
 )
 
-// frequentLetters lists Latin and Cyrillic letters, each from frequent to rare. It
-// only affects speed.
-const frequentLetters = "eоtеaаoиiнnтsсrрhвlлdкcмuдmпfуpgwybvk"
+// dotRemover makes one letter of i, ı and the folded İ, because the case pairs of I depend on the language.
+var dotRemover = strings.NewReplacer("ı\u0307", "i", "i\u0307", "i", "ı", "i")
 
-// searchTerm is a word that is matched regardless of letter case. A vectorized
-// search for one rare byte finds the few offsets that need a comparison.
-type searchTerm struct {
-	text []byte
-	// anchors holds the last byte of each case of one letter, which ends at anchorEnd.
-	anchors   []byte
-	anchorEnd int
+// foldText returns the same string for texts that differ only in letter case and Unicode normal form.
+func foldText(text string) string {
+	// ToLower merges the Cherokee cases, which Fold exchanges.
+	return norm.NFC.String(dotRemover.Replace(strings.ToLower(cases.Fold().String(norm.NFD.String(strings.ToValidUTF8(text, "\ufffd"))))))
 }
 
-func parseSearchTerms(text string) ([]searchTerm, error) {
+// searchTerm is a word that is matched regardless of letter case and normal form.
+type searchTerm struct {
+	folded   string
+	skeleton []byte
+}
+
+// termMatcher finds all of its terms in a text. foldText is slow, so it first compares
+// skeletons: the folded characters without combining marks, which need no context.
+type termMatcher struct {
+	terms  []searchTerm
+	buffer []byte
+	// cache is indexed by a character's low bits.
+	cache [1 << 13]struct {
+		character rune
+		skeleton  string
+	}
+}
+
+func parseSearchTerms(text string) (*termMatcher, error) {
 	words := strings.Fields(text)
 	if len(text) > maxSearchTextSize || len(words) > maxSearchTermCount || !utf8.ValidString(text) {
 		return nil, newError(client.CodeInvalidRequest, "text has %d bytes and %d words; expected UTF-8 of at most %d bytes and %d words",
 			len(text), len(words), maxSearchTextSize, maxSearchTermCount)
 	}
-	var terms []searchTerm
+	matcher := &termMatcher{}
 	for _, word := range words {
-		terms = append(terms, newSearchTerm(word))
+		matcher.terms = append(matcher.terms, searchTerm{foldText(word), bytes.Clone(matcher.computeSkeleton([]byte(word)))})
 	}
-	return terms, nil
+	return matcher, nil
 }
 
-func newSearchTerm(word string) searchTerm {
-	term, anchorLetter, highestRank := searchTerm{text: []byte(word)}, rune(0), uint(0)
-	for offset, letter := range word {
-		// The conversion ranks an unlisted character, with index -1, highest.
-		if rank := uint(strings.IndexRune(frequentLetters, unicode.ToLower(letter))); rank >= highestRank {
-			anchorLetter, highestRank, term.anchorEnd = letter, rank, offset+utf8.RuneLen(letter)
+// computeSkeleton returns a slice that is valid until the next call. It omits invalid bytes and U+FFFD.
+func (matcher *termMatcher) computeSkeleton(text []byte) []byte {
+	skeleton := matcher.buffer[:0]
+	for len(text) > 0 {
+		if first := text[0]; first < utf8.RuneSelf {
+			if 'A' <= first && first <= 'Z' {
+				first += 'a' - 'A'
+			}
+			skeleton, text = append(skeleton, first), text[1:]
+			continue
 		}
+		character, size := utf8.DecodeRune(text)
+		if text = text[size:]; character == utf8.RuneError {
+			continue
+		}
+		cached := &matcher.cache[int(character)%len(matcher.cache)]
+		if cached.character != character {
+			cached.character, cached.skeleton = character, strings.Map(dropCombiningMark, norm.NFD.String(foldText(string(character))))
+		}
+		skeleton = append(skeleton, cached.skeleton...)
 	}
-	for variant := anchorLetter; ; {
-		if encoded := string(variant); len(encoded) == utf8.RuneLen(anchorLetter) {
-			term.anchors = append(term.anchors, encoded[len(encoded)-1])
-		}
-		if variant = unicode.SimpleFold(variant); variant == anchorLetter {
-			term.anchors = slices.Compact(term.anchors)
-			return term
-		}
-	}
+	matcher.buffer = skeleton
+	return skeleton
 }
 
-// occursIn does not fold the few letters whose cases differ in size, such as ß and ẞ.
-func (term searchTerm) occursIn(text []byte) bool {
-	for _, anchor := range term.anchors {
-		for rest := text; len(rest) >= len(term.text); rest = rest[1:] {
-			offset := bytes.IndexByte(rest[term.anchorEnd-1:], anchor)
-			if offset < 0 || offset+len(term.text) > len(rest) {
-				break
-			}
-			if rest = rest[offset:]; bytes.EqualFold(rest[:len(term.text)], term.text) {
-				return true
-			}
-		}
+func dropCombiningMark(character rune) rune {
+	if norm.NFD.PropertiesString(string(character)).CCC() != 0 {
+		return -1
 	}
-	return false
+	return character
+}
+
+// mayMatch is false only if matchesText is false for every part of text.
+func (matcher *termMatcher) mayMatch(text []byte) bool {
+	if len(matcher.terms) == 0 {
+		return true
+	}
+	skeleton := matcher.computeSkeleton(text)
+	return !slices.ContainsFunc(matcher.terms, func(term searchTerm) bool { return !bytes.Contains(skeleton, term.skeleton) })
+}
+
+func (matcher *termMatcher) matchesText(text []byte) bool {
+	if len(matcher.terms) == 0 {
+		return true
+	}
+	if !matcher.mayMatch(text) {
+		return false
+	}
+	runtime.Gosched() // A node has one processor, and its relay must not wait for a search.
+	folded := foldText(string(text))
+	return !slices.ContainsFunc(matcher.terms, func(term searchTerm) bool { return !strings.Contains(folded, term.folded) })
 }

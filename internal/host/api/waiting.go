@@ -2,8 +2,8 @@ package api
 
 import (
 	"cmp"
-	"maps"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -11,26 +11,27 @@ import (
 )
 
 // NewWaitingHandler returns the API of a node that is not a member yet. Its status
-// has only the warnings, and it refuses every other request with the first of them.
+// has only the warnings, and it refuses every other request for the node with the first of them.
 // hasOutbox: the desk has run with an earlier key, so it may have stored broadcasts.
-func NewWaitingHandler(token string, hasOutbox bool, getWarnings func() []client.Warning) http.Handler {
-	auth := newAuthenticator(token)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		maps.Copy(writer.Header(), securityHeaders)
+func NewWaitingHandler(token, sessionDirectory string, hasOutbox bool, getWarnings func() []client.Warning) http.Handler {
+	serveWaiting := func(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 		status := client.Status{Warnings: getWarnings(), Counters: map[string]uint64{}}
 		switch {
-		case checkRequestSource(request) != nil || auth.getAccessLevel(getBearerToken(request)) < accessSession:
-			writeError(writer, newError(client.CodeUnauthorized, "this node has not joined its network yet; \"treecast status\" says why"))
 		case request.URL.Path == "/v1/status":
 			status.IdempotencyStamp = idempotencyStamp{issuedAt: time.Now()}.String()
 			writeJSON(writer, http.StatusOK, status)
+			return nil
 		case hasOutbox && (request.Header.Get("Idempotency-Key") != "" || strings.HasPrefix(request.URL.Path, receiptPathPrefix)):
-			writeError(writer, newError(client.CodeUnavailable, "this node cannot open its outbox until its new key is in force: %s",
-				status.Warnings[0].Message))
-		default:
-			busyErr := newError(client.CodeBusy, "this node has not joined its network yet: %s",
-				status.Warnings[0].Message)
-			writeError(writer, cmp.Or[error](checkRevocation(status), busyErr))
+			return newError(client.CodeUnavailable, "this node cannot open its outbox until its new key is in force: %s", status.Warnings[0].Message)
 		}
-	})
+		busyErr := newError(client.CodeBusy, "this node has not joined its network yet: %s", status.Warnings[0].Message)
+		return cmp.Or[error](checkRevocation(status), busyErr)
+	}
+	waiting := newHandler(token, sessionDirectory, nil, nil)
+	for index, endpoint := range waiting.routes {
+		if endpoint.access != accessPublic {
+			waiting.routes[index].serve = serveWaiting
+		}
+	}
+	return waiting
 }

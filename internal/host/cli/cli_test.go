@@ -31,14 +31,14 @@ func TestExitCodes(t *testing.T) {
 
 func TestEscapePayload(t *testing.T) {
 	for payload, expected := range map[string]string{
-		`"Grüße" 日本語`:                  `"Grüße" 日本語`,
-		"می\u200cخواهم":                "می\u200cخواهم",
-		"\x1b[2J\r\n\t\x00\x7f":        `\x1b[2J\r\n\t\x00\x7f`,
-		"\u009b\u202e\u2066\u2028":     `\u009b\u202e\u2066\u2028`,
-		"\xff\xc3(\ufffd":              `\xff\xc3(` + "\ufffd",
-		"per\u200dmit\ufe01\u3164":     `per\u200dmit\ufe01\u3164`,
-		"\u2764\ufe0f\u200d\U0001f525": "\u2764\ufe0f\u200d\U0001f525",
-		`\n`:                           `\\n`,
+		`"Grüße" 日本語`:                    `"Grüße" 日本語`,
+		"می\u200cخواهم":                  "می\u200cخواهم",
+		"\x1b[2J\r\n\t\x00\x7f":          `\x1b[2J\r\n\t\x00\x7f`,
+		"\u009b\u202e\u2066\u2028":       `\u009b\u202e\u2066\u2028`,
+		"\xff\xc3(\ufffd":                `\xff\xc3(` + "\ufffd",
+		"per\u200dmit\ufe01\u3164\ufffc": `per\u200dmit\ufe01\u3164\ufffc`,
+		"\u2764\ufe0f\u200d\U0001f525":   "\u2764\ufe0f\u200d\U0001f525",
+		`\n`:                             `\\n`,
 	} {
 		if escaped := escapePayload([]byte(payload)); escaped != expected {
 			t.Errorf("escapePayload(%q) = %s; expected %s", payload, escaped, expected)

@@ -91,19 +91,8 @@ func (command *sendCommand) Run() error {
 	case client.StatePending:
 		return errStillPending
 	default:
-		return describeFailure(ctx, nodeClient)
+		return fmt.Errorf("%w: the node could not confirm it; some nodes may have delivered it", client.ErrOutcomeUnknown)
 	}
-}
-
-// describeFailure returns the error for a broadcast in client.StateFailed.
-func describeFailure(ctx context.Context, nodeClient *client.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	status, _ := nodeClient.GetStatus(ctx) // Without a status, the error names no cause.
-	if warning, isRevoked := status.FindWarning(client.WarningRevoked); isRevoked {
-		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, &client.Error{Code: client.CodeRevoked, Message: warning.Message})
-	}
-	return fmt.Errorf("%w: the node could not confirm it; some nodes may have delivered it", client.ErrOutcomeUnknown)
 }
 
 // reportRisks warns of what could reveal the sender or the source. With --strict that is an error.

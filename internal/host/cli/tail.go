@@ -51,12 +51,23 @@ func (command *tailCommand) Run() error {
 		_, err := output.WriteString(formatEntry(entry, isTerminal))
 		return err
 	}
-	// Paging first reports an unreachable node, for which Follow would wait.
-	endCursor, err := nodeClient.ReadToEnd(context.Background(), command.After, printEntry)
-	if err = cmp.Or(err, output.Flush()); err != nil || !command.Follow {
+	ctx := context.Background()
+	if !command.Follow {
+		_, err := nodeClient.ReadToEnd(ctx, command.After, printEntry)
+		return cmp.Or(err, output.Flush())
+	}
+	// Follow would wait for a node that is not running at the start.
+	statusCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if _, err := nodeClient.GetStatus(statusCtx); isNodeDown(err) {
 		return err
 	}
-	return nodeClient.Follow(context.Background(), endCursor, func(entry client.Entry) error {
+	// Paging needs no flush per entry. Follow continues after its error, or meets and reports it again.
+	cursor, _ := nodeClient.ReadToEnd(ctx, command.After, printEntry)
+	if err := output.Flush(); err != nil {
+		return err
+	}
+	return nodeClient.Follow(ctx, cursor, func(entry client.Entry) error {
 		return cmp.Or(printEntry(entry), output.Flush())
 	})
 }
@@ -121,6 +132,7 @@ func escapePayload(payload []byte) string {
 // contextualCharacters are escaped only where package invisible finds them.
 var contextualCharacters = []*unicode.RangeTable{
 	unicode.Join_Control, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point,
+	{R16: []unicode.Range16{{Lo: 0xfffc, Hi: 0xfffc, Stride: 1}}, R32: []unicode.Range32{{Lo: 0x1d159, Hi: 0x1d159, Stride: 1}}},
 }
 
 // measurePlainPrefix returns the number of leading bytes that are printable ASCII

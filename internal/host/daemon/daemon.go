@@ -58,6 +58,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return err
 	}
 	daemon := &daemon{logger: options.Logger, apiToken: config.APIToken, editWarnings: options.EditWarnings}
+	daemon.sessionDirectory = config.KeyFile + api.SessionDirectorySuffix
 	if daemon.logger == nil {
 		daemon.logger = slog.New(slog.DiscardHandler)
 	}
@@ -133,18 +134,19 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 
 // daemon holds the open parts of a node.
 type daemon struct {
-	logger       *slog.Logger
-	transport    *transport.Transport
-	store        *store.Store
-	driver       *driver
-	updater      *rosterUpdater
-	outboxWriter *outboxWriter
-	rotator      *keyRotator
-	diagnoser    *diagnosis.Diagnoser
-	apiListener  net.Listener
-	apiToken     string
-	apiLog       api.LogReader
-	editWarnings func([]node.Warning) []node.Warning
+	logger           *slog.Logger
+	transport        *transport.Transport
+	store            *store.Store
+	driver           *driver
+	updater          *rosterUpdater
+	outboxWriter     *outboxWriter
+	rotator          *keyRotator
+	diagnoser        *diagnosis.Diagnoser
+	apiListener      net.Listener
+	apiToken         string
+	sessionDirectory string
+	apiLog           api.LogReader
+	editWarnings     func([]node.Warning) []node.Warning
 
 	observeStatus func(ctx context.Context, getStatus func() node.Status)
 }
@@ -176,7 +178,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopDiagnoser := startWorker(daemon.diagnoser.Run)
 	stopObserver := startWorker(daemon.runObserver)
 	stopOutboxWriter := startWorker(daemon.outboxWriter.run)
-	stopAPIServer := startAPIServer(daemon.apiListener, api.NewHandler(daemon.apiToken, backend, daemon.apiLog), daemon.logger, fail)
+	stopAPIServer := startAPIServer(daemon.apiListener, api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog), daemon.logger, fail)
 
 	select {
 	case <-ctx.Done():

@@ -15,7 +15,16 @@ const (
 	idleTimeout       = 2 * time.Minute
 	// shutdownTimeout is how long responses in progress get to finish.
 	shutdownTimeout = 2 * time.Second
+	// sendBufferSize replaces the kernel's several megabytes. A blocked write continues only once a third
+	// of the buffer is free, so with those a slow reader would look like one that has stopped.
+	sendBufferSize = 128 << 10
 )
+
+func limitSendBuffer(connection net.Conn, state http.ConnState) {
+	if socket, isTCP := connection.(*net.TCPConn); isTCP && state == http.StateNew {
+		_ = socket.SetWriteBuffer(sendBufferSize) // It fails only for a closed connection.
+	}
+}
 
 // startAPIServer serves handler on listener, and calls fail if that ends by
 // itself. stop ends every request's context and waits for the responses.
@@ -26,6 +35,7 @@ func startAPIServer(listener net.Listener, handler http.Handler, logger *slog.Lo
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return requestCtx },
+		ConnState:         limitSendBuffer,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	done := make(chan struct{})

@@ -3,6 +3,7 @@ package desk
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -18,10 +19,21 @@ func serveWaitingAPI(ctx context.Context, settings config.Node, watcher *keyWatc
 	if err != nil {
 		return fmt.Errorf("bind the API address: %w", err)
 	}
-	handler := api.NewWaitingHandler(settings.APIToken, isPresent(settings.KeyFile) || isPresent(settings.DataDir), watcher.listJoiningWarnings)
-	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: handler}
+	hasOutbox := isPresent(settings.KeyFile) || isPresent(settings.DataDir)
+	server := &http.Server{
+		Handler:           api.NewWaitingHandler(settings.APIToken, settings.KeyFile+api.SessionDirectorySuffix, hasOutbox, watcher.listJoiningWarnings),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       time.Minute,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+	}
 	// Every response is immediate, and none may outlive this server on an open connection.
-	server.SetKeepAlivesEnabled(false)
+	defer func() {
+		shutdownCtx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		if server.Shutdown(shutdownCtx) != nil {
+			_ = server.Close()
+		}
+	}()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)

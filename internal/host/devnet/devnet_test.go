@@ -16,6 +16,7 @@ import (
 	"treecast/client"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/nodeproof"
 )
 
 // fakeNodeVariable makes the test binary act as a node. Its value is the API address.
@@ -23,7 +24,9 @@ const fakeNodeVariable = "DEVNET_TEST_API_ADDRESS"
 
 func TestMain(m *testing.M) {
 	if address, isNode := os.LookupEnv(fakeNodeVariable); isNode {
-		fmt.Println("fake node failed:", http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Println("fake node failed:", http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			proof := nodeproof.Sign(os.Args[1], request.Header.Get(nodeproof.ChallengeHeader), time.Hour)
+			writer.Header().Set(nodeproof.ProofHeader, proof)
 			fmt.Fprint(writer, `{"ready":true}`)
 		})))
 		os.Exit(1)
@@ -31,8 +34,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func newFakeCommand(apiAddress string) *exec.Cmd {
-	command := exec.Command(os.Args[0])
+func newFakeCommand(apiAddress, apiToken string) *exec.Cmd {
+	command := exec.Command(os.Args[0], apiToken)
 	command.Env = append(os.Environ(), fakeNodeVariable+"="+apiAddress)
 	return command
 }
@@ -133,7 +136,9 @@ func TestClusterStartsKillsAndRestartsNodes(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	cluster := NewCluster(generateNetwork(t, Spec{NodeCount: 4}), func(node Node) *exec.Cmd { return newFakeCommand(node.Config.APIAddress.String()) })
+	cluster := NewCluster(generateNetwork(t, Spec{NodeCount: 4}), func(node Node) *exec.Cmd {
+		return newFakeCommand(node.Config.APIAddress.String(), node.Config.APIToken)
+	})
 	defer cluster.StopAll()
 	if err := errors.Join(cluster.StartAll(ctx), cluster.WriteManifest()); err != nil {
 		t.Fatal(err)
@@ -164,9 +169,9 @@ func TestStartFailureQuotesTheLog(t *testing.T) {
 	defer cancel()
 	cluster := NewCluster(generateNetwork(t, Spec{NodeCount: 4}), func(node Node) *exec.Cmd {
 		if node.Index == 3 {
-			return newFakeCommand("no port")
+			return newFakeCommand("no port", "")
 		}
-		return newFakeCommand(node.Config.APIAddress.String())
+		return newFakeCommand(node.Config.APIAddress.String(), node.Config.APIToken)
 	})
 	defer cluster.StopAll()
 	err := cluster.StartAll(ctx)

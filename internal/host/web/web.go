@@ -37,8 +37,9 @@ func ReadAsset(urlPath string) (content []byte, contentType string, exists bool)
 		urlPath = "/assets/index.html"
 	}
 	if urlPath == patternPath {
-		literal, _ := json.Marshal(invisible.Pattern) // A string cannot fail.
-		return fmt.Appendf(nil, "export const INVISIBLE_PATTERN = %s;\n", literal), contentTypeByExtension[".js"], true
+		literal, _ := json.Marshal([]string{invisible.Pattern, invisible.EmojiPartPattern, invisible.EmojiList}) // Strings cannot fail.
+		module := fmt.Appendf(nil, "export const [INVISIBLE_PATTERN, EMOJI_PART_PATTERN, EMOJI_LIST] = %s;\n", literal)
+		return module, contentTypeByExtension[".js"], true
 	}
 	content, err := assets.ReadFile(strings.TrimPrefix(urlPath, "/"))
 	return content, contentTypeByExtension[path.Ext(urlPath)], err == nil

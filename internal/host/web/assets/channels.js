@@ -1,13 +1,15 @@
 // The composer's choice of a channel. Names and counts always come from the node.
 
-import { fetchJSON } from './api.js';
-import { formatCount, getElement, isolateText, showText } from './dom.js';
+import { APIError, fetchJSON, sleep } from './api.js';
+import { formatCount, getElement, isolateText, resetField, showText } from './dom.js';
 import { revealText } from './text.js';
 
 // The value of an existing channel's option is EXISTING_PREFIX and its name.
-const [NO_CHANNEL, NEW_CHANNEL, EXISTING_PREFIX] = ['none', 'new', ':'];
+const [NO_CHANNEL, NEW_CHANNEL, CLOSED_CHANNEL, EXISTING_PREFIX] = ['none', 'new', 'closed', ':'];
+const RETRY_INTERVAL_MS = 1000;
 
-const [picker, nameInput, hint, closeButton, dialog] = ['channel', 'channel-name', 'channel-hint', 'close-channel', 'close-dialog'].map(getElement);
+const [picker, hint, closeButton, dialog] = ['channel', 'channel-hint', 'close-channel', 'close-dialog'].map(getElement);
+const getNameInput = () => getElement('channel-name');
 
 let channels = [];
 let refreshCount = 0;
@@ -15,11 +17,15 @@ let handleChange;
 
 const findChannel = (name) => channels.find((channel) => channel.name === name);
 
+// A name can be reused for another channel. An exhausted channel loses its tag.
+const isSameChannel = (earlier, latest) => latest.name === earlier.name && (!latest.tag || latest.tag === earlier.tag);
+
 // Returns the name to send with, and the node's state of the channel unless it is to be a new one.
 export function getChannelChoice() {
   if (picker.value === NO_CHANNEL) return { name: '' };
+  if (picker.value === CLOSED_CHANNEL) return { isClosed: true };
   if (picker.value === NEW_CHANNEL) {
-    const name = nameInput.value.trim();
+    const name = getNameInput().value.trim();
     return { name, isNew: true, isNameInUse: Boolean(findChannel(name)) };
   }
   const name = picker.value.slice(EXISTING_PREFIX.length);
@@ -28,6 +34,7 @@ export function getChannelChoice() {
 
 function describeChoice({ channel, isNameInUse }) {
   if (picker.value === NO_CHANNEL) return 'Readers cannot tell that this tip and any other come from one desk.';
+  if (picker.value === CLOSED_CHANNEL) return 'The selected channel is closed or used up. Choose another, or no channel.';
   if (isNameInUse) return 'This name is in use. Choose another, or select that channel above to link this tip to its earlier ones.';
   if (!channel) return 'Readers see that a channel’s tips come from one desk, and get them in order. Each tip makes that desk easier to find, so a channel has a limit.';
   if (channel.remaining === null) return 'This channel has no limit, so it does not hide your desk.';
@@ -37,10 +44,10 @@ function describeChoice({ channel, isNameInUse }) {
 
 function renderChoice() {
   const choice = getChannelChoice();
-  nameInput.hidden = picker.value !== NEW_CHANNEL;
+  getNameInput().hidden = picker.value !== NEW_CHANNEL;
   closeButton.hidden = !choice.channel;
   showText(hint, describeChoice(choice));
-  hint.classList.toggle('is-error', choice.isNameInUse || choice.channel?.remaining === 0 || choice.channel?.remaining === null);
+  hint.classList.toggle('is-error', choice.isClosed || choice.isNameInUse || choice.channel?.remaining === 0 || choice.channel?.remaining === null);
   handleChange();
 }
 
@@ -50,8 +57,8 @@ function renderOptions(selectedValue) {
     new Option('No channel (safest)', NO_CHANNEL),
     ...channels.map((channel) => new Option(`${isolateText(revealText(channel.name))} (${describeRemaining(channel)})`, EXISTING_PREFIX + channel.name)),
     new Option('New channel…', NEW_CHANNEL));
+  if (selectedValue === CLOSED_CHANNEL) picker.add(Object.assign(new Option('Closed channel', CLOSED_CHANNEL), { disabled: true }), 0);
   picker.value = selectedValue;
-  if (picker.selectedIndex < 0) picker.value = NO_CHANNEL;
   renderChoice();
 }
 
@@ -60,28 +67,48 @@ export async function refreshChannels() {
   const refreshIndex = ++refreshCount;
   const latest = (await fetchJSON('GET', '/v1/channels').catch(() => ({ channels }))).channels;
   if (refreshIndex !== refreshCount || JSON.stringify(latest) === JSON.stringify(channels)) return;
+  const selected = getChannelChoice().channel;
   channels = latest;
-  renderOptions(picker.value);
+  renderOptions(selected && !channels.some((channel) => isSameChannel(selected, channel)) ? CLOSED_CHANNEL : picker.value);
 }
 
 // Continues the channel that this page has just opened, unless the choice has changed meanwhile.
-export function selectOpenedChannel(name, remaining) {
-  if (getChannelChoice().name !== name) return;
-  if (!findChannel(name)) channels.push({ name, remaining });
-  nameInput.value = '';
+export function selectOpenedChannel(name, { tag, remaining }) {
+  const choice = getChannelChoice();
+  if (!choice.isNew || choice.name !== name) return;
+  refreshCount++; // A list that was requested earlier lacks the channel.
+  channels = [...channels.filter((channel) => channel.name !== name), { name, tag, remaining }];
+  resetField('channel-name');
   renderOptions(EXISTING_PREFIX + name);
 }
 
+// Repeats the request until the node has closed the channel or refuses to.
+async function closeChannel(closing) {
+  for (let isRepeat = false; ; isRepeat = true) {
+    try {
+      const namesake = (await fetchJSON('GET', '/v1/channels')).channels.find((channel) => channel.name === closing.name);
+      if (!namesake || isSameChannel(closing, namesake)) await fetchJSON('DELETE', `/v1/channels/${encodeURIComponent(closing.name)}`);
+      return;
+    } catch (error) {
+      if (error.code === 'not_found') return;
+      if (error instanceof APIError) throw Object.assign(error, { state: isRepeat && error.code !== 'storage_failed' ? 'unknown' : 'open' });
+    }
+    await sleep(RETRY_INTERVAL_MS);
+  }
+}
+
+// reportClosure gets a promise, whose error has the state open or unknown.
 export function startChannels(onChange, reportClosure) {
   handleChange = onChange;
-  picker.onchange = nameInput.oninput = renderChoice;
+  picker.onchange = renderChoice;
+  picker.form.addEventListener('input', (event) => event.target === getNameInput() && renderChoice());
   closeButton.onclick = () => {
-    const { name } = getChannelChoice();
-    getElement('confirm-close').onclick = async () => {
+    const { channel } = getChannelChoice();
+    getElement('confirm-close').onclick = (event) => {
+      event.currentTarget.onclick = null; // The handler holds the channel's name and tag.
       dialog.close();
       picker.focus();
-      await fetchJSON('DELETE', `/v1/channels/${encodeURIComponent(name)}`).then(() => reportClosure(), reportClosure);
-      await refreshChannels();
+      reportClosure(closeChannel(channel).finally(refreshChannels));
     };
     dialog.showModal();
   };

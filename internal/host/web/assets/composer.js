@@ -1,45 +1,50 @@
 // Sends tips and reports their outcome. Drafts and outcomes exist only in this
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
-import { APIError, fetchJSON, sleep } from './api.js';
+import { APIError } from './api.js';
 import { getChannelChoice, refreshChannels, selectOpenedChannel, startChannels } from './channels.js';
-import { createElement, formatCount, getElement, showText } from './dom.js';
+import { createElement, formatCount, getElement, resetField, showText } from './dom.js';
+import { CONNECT_TIMEOUT_MS, Submission } from './submission.js';
 import { countInvisibleCharacters, createTextNodes, encodeText, revealText } from './text.js';
 
 const MAX_PAYLOAD_SIZE = 4096;
-const POLL_INTERVAL_MS = 1000;
-// A repeat is safe while the node still has the idempotency key: for 2 minutes after acceptance.
-const MAX_REPEAT_AGE_MS = 60_000;
 // The node erases its own record of an accepted tip after the same time.
 const OUTCOME_LIFETIME_MS = 120_000;
 
-const [draft, byteCount, sendButton, outcomes] = ['draft', 'byte-count', 'send', 'outcomes'].map(getElement);
+const [byteCount, sendButton, outcomes] = ['byte-count', 'send', 'outcomes'].map(getElement);
+const getDraft = () => getElement('draft');
 
 const labelByState = {
   saving: 'Saving', pending: 'Pending', accepted: 'Accepted', busy: 'Busy', refused: 'Not sent', failed: 'Failed', unknown: 'Outcome unknown',
-  closed: 'Channel closed', open: 'Channel not closed',
+  closing: 'Closing the channel', closed: 'Channel closed', open: 'Channel not closed',
 };
 
-let isSubmitting = false;
+// The submission for which the form is locked.
+let lockingSubmission;
+// The texts of the submissions of which the node has not yet said whether it has stored them.
+const unconfirmedTexts = new Set();
 
 // Returns a function that sets the state of a new item in the list of outcomes.
 function addOutcome(text = '') {
-  outcomes.querySelectorAll('[data-state=busy], [data-state=refused]').forEach((element) => element.remove());
+  outcomes.querySelectorAll(':is([data-state=busy], [data-state=refused]):not(:has(button))').forEach((element) => element.remove());
   const element = createElement('li');
-  outcomes.prepend(element);
+  const restoreText = (event) => {
+    const draft = getDraft();
+    if (event.detail > 1) return; // The next item has moved under the pointer.
+    if (draft.value !== text) draft.value += (draft.value && '\n\n') + text;
+    if (!unconfirmedTexts.has(text)) element.remove();
+    draft.focus();
+    renderDraft();
+  };
   return (state, explanation) => {
+    if (!element.isConnected) outcomes.prepend(element);
     element.dataset.state = state;
     element.replaceChildren(createElement('strong', {}, `${labelByState[state]}. `), explanation,
       createElement('p', { className: 'hint' }, ...createTextNodes(revealText(text.slice(0, 80)))));
-    if (state === 'failed' || state === 'unknown') {
-      const restoreText = () => {
-        if (draft.value !== text) draft.value += (draft.value && '\n\n') + text;
-        element.remove();
-        draft.focus();
-        renderDraft();
-      };
+    const isOnlyCopy = (state === 'busy' || state === 'refused') && !getDraft().value.includes(text);
+    if (text && (state === 'failed' || state === 'unknown' || isOnlyCopy)) {
       element.append(createElement('button', { type: 'button', onclick: restoreText }, 'Edit again'));
-    } else if (state !== 'saving' && state !== 'pending') {
+    } else if (!['saving', 'pending', 'closing'].includes(state)) {
       setTimeout(() => element.remove(), OUTCOME_LIFETIME_MS);
     }
   };
@@ -47,15 +52,18 @@ function addOutcome(text = '') {
 
 // Returns why the draft cannot be sent, or an empty string.
 function findObstacle() {
-  const { name, isNew, isNameInUse, channel } = getChannelChoice();
+  const { name, isNew, isNameInUse, isClosed, channel } = getChannelChoice();
+  const draft = getDraft();
   if (!draft.value.trim()) return 'The text is empty.';
   if (encodeText(draft.value).length > MAX_PAYLOAD_SIZE) return 'The text is too long.';
   if (isNew && !name) return 'The new channel needs a name.';
   if (isNameInUse) return 'The new channel needs another name.';
+  if (isClosed) return 'The channel is closed. Choose another, or no channel.';
   return channel?.remaining === 0 ? 'The channel is used up.' : '';
 }
 
 function renderDraft() {
+  const draft = getDraft();
   const size = encodeText(draft.value).length;
   const excess = size > MAX_PAYLOAD_SIZE ? `: ${formatCount(size - MAX_PAYLOAD_SIZE, 'byte')} too long` : '';
   showText(byteCount, `${size.toLocaleString('en')} of ${formatCount(MAX_PAYLOAD_SIZE, 'byte')}${excess}`);
@@ -63,33 +71,8 @@ function renderDraft() {
   const invisibleCount = countInvisibleCharacters(draft.value);
   showText(getElement('invisible-notice'), invisibleCount
     ? `The text has ${formatCount(invisibleCount, 'invisible character')}, which can identify the copy of a document. Retype pasted text.` : '');
-  draft.readOnly = isSubmitting;
-  sendButton.ariaDisabled = String(isSubmitting || Boolean(findObstacle()));
-}
-
-// Returns the receipt once the tip is stored. An APIError means that it is not
-// stored; a refusal of a repeat does not prove that, and so is another error.
-async function storeTip(text, { name, isNew }) {
-  const query = { channel: name, new_channel: isNew, timeout: '0s' };
-  const options = { body: encodeText(text), query, headers: { 'Idempotency-Key': crypto.randomUUID() } };
-  const startTime = Date.now();
-  for (let isRepeat = false; Date.now() - startTime < MAX_REPEAT_AGE_MS; isRepeat = true) {
-    try {
-      return await fetchJSON('POST', '/v1/broadcasts', options);
-    } catch (error) {
-      if (error instanceof APIError && !isRepeat) throw error;
-    }
-    await sleep(POLL_INTERVAL_MS);
-  }
-  throw new Error('the node did not confirm the submission');
-}
-
-async function waitUntilFinal(receipt) {
-  while (receipt.state === 'pending') {
-    await sleep(POLL_INTERVAL_MS);
-    receipt = await fetchJSON('GET', `/v1/broadcasts/${receipt.id}`).catch((error) => (error instanceof APIError ? { state: 'unknown' } : receipt));
-  }
-  return receipt.state;
+  draft.readOnly = Boolean(lockingSubmission);
+  sendButton.ariaDisabled = String(draft.readOnly || unconfirmedTexts.has(draft.value) || Boolean(findObstacle()));
 }
 
 const explanationByFinalState = {
@@ -98,40 +81,74 @@ const explanationByFinalState = {
   unknown: 'The tip may have been sent. Look for it under “All tips” before you send it again.',
 };
 
+function describeRefusal(error) {
+  if (error.code === 'busy') return ['busy', `Nothing was sent. Try again in ${formatCount(error.retryAfterSeconds, 'second')}.`];
+  const isRefused = error instanceof APIError && error.code !== 'submission_expired';
+  return ['refused', isRefused ? `Treecast refused it: ${error.message}.` : 'Treecast did not answer in time.'];
+}
+
+// Keeps whatever was added to the draft since it was sent.
+function removeFromDraft(text) {
+  const { value } = getDraft();
+  if (value === text || value.startsWith(`${text}\n\n`)) resetField('draft', value.slice(text.length + 2));
+}
+
 async function sendDraft() {
-  const [text, obstacle] = [draft.value, findObstacle()];
+  const [text, choice, obstacle] = [getDraft().value, getChannelChoice(), findObstacle()];
   const setState = addOutcome(text);
   if (obstacle) return setState('refused', obstacle);
-  setState('saving', 'The tip is not stored yet. Keep this page open.');
-  isSubmitting = true;
+  setState('saving', 'Waiting for Treecast. Keep this page open.');
+  const submission = lockingSubmission = new Submission(text, choice);
+  unconfirmedTexts.add(text);
   renderDraft();
-  let receipt = { state: 'unknown' };
-  try {
-    const choice = getChannelChoice();
-    receipt = await storeTip(text, choice);
-    if (choice.isNew) selectOpenedChannel(choice.name, receipt.remaining);
-    draft.value = '';
-    setState('pending', 'Treecast keeps sending it, even if you close this page.');
-  } catch (error) {
-    if (error.code === 'busy') return setState('busy', `Nothing was sent. Try again in ${formatCount(error.retryAfterSeconds, 'second')}.`);
-    if (error instanceof APIError) return setState('refused', `Treecast refused it: ${error.message}.`);
-  } finally {
-    isSubmitting = false;
+  const unlockForm = () => {
+    if (lockingSubmission === submission) lockingSubmission = undefined;
     renderDraft();
+  };
+  let receipt, unlockTimer;
+  try {
+    receipt = await submission.storeTip(() => {
+      setState('saving', 'Treecast has not confirmed the tip yet. If you close this page, it may or may not be sent.');
+      unlockTimer = setTimeout(() => {
+        setState('unknown', 'The tip may have been sent. This page asks Treecast until it answers, and does not send the tip again meanwhile.');
+        unlockForm();
+      }, CONNECT_TIMEOUT_MS);
+    });
+    if (receipt.state !== 'unknown' && receipt.state !== 'failed') {
+      if (choice.isNew) selectOpenedChannel(choice.name, receipt);
+      removeFromDraft(text);
+      setState('pending', 'Treecast keeps sending it, even if you close this page.');
+    }
+  } catch (error) {
+    return setState(...describeRefusal(error));
+  } finally {
+    clearTimeout(unlockTimer);
+    unconfirmedTexts.delete(text);
+    unlockForm();
     refreshChannels();
   }
-  const state = await waitUntilFinal(receipt);
+  const state = await submission.waitUntilFinal(receipt);
   setState(state, explanationByFinalState[state]);
 }
 
+async function reportClosure(closure) {
+  const setState = addOutcome();
+  setState('closing', 'Treecast has not confirmed it yet. Keep this page open.');
+  await closure.then(() => setState('closed', 'Its key is erased.'), (error) => setState(error.state, `${error.message}.`));
+}
+
 export function startComposer() {
-  draft.oninput = renderDraft;
-  // Enter in the name field would otherwise send the draft, which cannot be undone.
-  getElement('channel-name').onkeydown = (event) => event.key !== 'Enter';
-  getElement('composer').onsubmit = (event) => {
+  const form = getElement('composer');
+  form.addEventListener('input', (event) => event.target === getDraft() && renderDraft());
+  // Enter in the name field or the picker would otherwise send the draft, which cannot be undone.
+  form.onkeydown = (event) => event.key !== 'Enter' || !event.target.matches('input, select');
+  form.onsubmit = (event) => {
     event.preventDefault();
-    if (!isSubmitting) sendDraft();
+    // A second click finds the form locked, or already empty.
+    if (!lockingSubmission && getDraft().value && !unconfirmedTexts.has(getDraft().value)) sendDraft();
   };
-  addEventListener('beforeunload', (event) => draft.value && event.preventDefault());
-  startChannels(renderDraft, (error) => (error ? addOutcome()('open', `${error.message}.`) : addOutcome()('closed', 'Its key is erased.')));
+  addEventListener('beforeunload', (event) => {
+    if (getDraft().value || outcomes.querySelector('button, [data-state=closing]')) event.preventDefault();
+  });
+  startChannels(renderDraft, reportClosure);
 }

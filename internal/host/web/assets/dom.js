@@ -12,6 +12,16 @@ export function showText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+// Replaces a text field by one that holds value. Assigning the value would leave the old text in the undo history.
+export function resetField(id, value = '') {
+  const previous = getElement(id);
+  const [field, hadFocus] = [createElement(previous.localName), previous === document.activeElement];
+  for (const attribute of previous.attributes) field.setAttribute(attribute.name, attribute.value);
+  [field.value, previous.value] = [value, ''];
+  previous.replaceWith(field);
+  if (hadFocus) field.focus();
+}
+
 // Keeps the direction of a user's text apart from that of the sentence around it.
 export const isolateText = (text) => `\u2068${text}\u2069`;
 

@@ -1,26 +1,26 @@
 // The list of tips. It is always one unbroken run of the log's matching entries, and
 // bounded: what leaves the list is fetched again by cursor.
 
-import { APIError, fetchJSON, readStream, sleep } from './api.js';
-import { formatCount, getElement, isolateText, showText } from './dom.js';
-import { isMuted, toggleMute } from './mute.js';
-import { createEntryElement, describeGap, formatTag } from './tip.js';
+import { fetchUntilAnswered, pollEntries, sleep } from './api.js';
+import { createElement, formatCount, getElement, isolateText, showText } from './dom.js';
+import { isMuted, setMuted } from './mute.js';
+import { isAimedClick } from './pointer.js';
+import { createEntryElement, formatTag } from './tip.js';
 
 const PAGE_SIZE = 50;
 const MAX_ROW_COUNT = 200;
 const RENDER_INTERVAL_MS = 500;
-const RETRY_INTERVAL_MS = 1000;
-// The list does not move for this long after the pointer has moved over it.
-const POINTER_HOLD_MS = 3000;
+// The list does not move for this long after a finger has touched it.
+const TOUCH_HOLD_MS = 3000;
 // After the page was hidden for longer, loading the newest page is cheaper than catching up.
 const MAX_RESUME_AGE_MS = 60_000;
 
 const [feed, list] = ['feed', 'tips'].map(getElement);
-const [title, pauseButton, newestButton, olderButton, progress, gapNotice] =
-  ['feed-title', 'pause', 'show-newest', 'show-older', 'feed-progress', 'gap-notice'].map(getElement);
+const [title, pauseButton, newestButton, olderButton, progress] = ['feed-title', 'pause', 'show-newest', 'show-older', 'feed-progress'].map(getElement);
 
 let view;
-let pointerTime = -Infinity;
+let touchTime = -Infinity;
+let isPointedAt = false;
 
 // View is all tips, the results for a text, or the thread of a tag.
 class View {
@@ -34,7 +34,7 @@ class View {
   // olderCursor continues the list, and is empty at the start of the log.
   olderCursor = '';
   isLoading = false;
-  // isStale: entries between the list and the stream are missing.
+  // isStale: entries between the list and the arrivals are missing.
   isStale = false;
 
   constructor({ text = '', tag = '' }) {
@@ -42,22 +42,13 @@ class View {
   }
 
   // Repeats the request until the node answers or the view is closed.
-  async fetchUntilAnswered(path, query) {
-    for (const { signal } = this.controller; ; await sleep(RETRY_INTERVAL_MS)) {
-      try {
-        const result = await fetchJSON('GET', path, { query, signal });
-        signal.throwIfAborted();
-        return result;
-      } catch (error) {
-        if (error instanceof APIError || signal.aborted) throw error;
-      }
-    }
+  fetchUntilAnswered(path, query) {
+    return fetchUntilAnswered(path, query, this.controller.signal);
   }
 
   reportError(error) {
     if (this !== view) return;
     if (error.code !== 'unknown_cursor') return showText(progress, `Treecast refused the request: ${error.message}.`);
-    showGapNotice('This computer’s stored tips were lost or restored from a backup, so the list was loaded again.');
     openView(this);
   }
 
@@ -68,8 +59,8 @@ class View {
   async start() {
     const endCursor = (await this.fetchUntilAnswered('/v1/status')).end_cursor;
     this.olderCursor = endCursor;
-    await this.loadOlder();
-    if (!this.text) await this.follow(endCursor);
+    // Loading can take long if most tips are muted, so new ones do not wait for it.
+    await Promise.all([this.loadOlder(), this.text || this.follow(endCursor)]);
   }
 
   // Returns the first element that it added.
@@ -78,7 +69,9 @@ class View {
     this.isLoading = true;
     olderButton.hidden = true;
     for (let count = 0; this.olderCursor && count < PAGE_SIZE;) {
-      const page = await this.fetchUntilAnswered('/v1/messages/search', { text: this.text, tag: this.tag, until: this.olderCursor, limit: PAGE_SIZE });
+      const until = this.olderCursor;
+      const page = await this.fetchUntilAnswered('/v1/messages/search', { text: this.text, tag: this.tag, until, limit: PAGE_SIZE });
+      if (until !== this.olderCursor) break; // Arrivals have filled the list meanwhile.
       this.olderCursor = page.next_cursor;
       for (const entry of page.messages.filter((candidate) => this.isShown(candidate))) {
         const row = this.createRow(entry);
@@ -102,30 +95,19 @@ class View {
     return firstElement;
   }
 
-  // A hidden page closes its stream, because a browser allows six connections per
-  // host across all tabs.
+  // A hidden page fetches no tips.
   async follow(cursor) {
-    for (let visibleTime = Date.now(); this === view && !this.isStale; await sleep(RETRY_INTERVAL_MS)) {
-      this.isStale = Date.now() - visibleTime > MAX_RESUME_AGE_MS;
-      if (document.hidden || this.isStale) continue;
-      const connection = new AbortController();
-      document.addEventListener('visibilitychange', () => connection.abort(), { signal: connection.signal });
-      try {
-        await readStream(cursor, AbortSignal.any([this.controller.signal, connection.signal]), (entry) => {
-          cursor = entry.cursor;
-          if (this.isShown(entry)) this.addArrival(entry);
-        });
-      } catch (error) {
-        if (error instanceof APIError) throw error;
-      } finally {
-        connection.abort();
-      }
-      visibleTime = Date.now();
-    }
+    const { signal } = this.controller;
+    const shouldContinue = async () => {
+      const hiddenTime = Date.now();
+      while (document.hidden && !signal.aborted) await sleep(RENDER_INTERVAL_MS);
+      this.isStale ||= Date.now() - hiddenTime > MAX_RESUME_AGE_MS;
+      return !this.isStale;
+    };
+    await pollEntries(cursor, { signal, shouldContinue }, (entry) => this.isShown(entry) && this.addArrival(entry));
   }
 
   addArrival(entry) {
-    if (entry.gap) showGapNotice(describeGap(entry)); // Its row may leave the list unseen.
     this.arrivalCount++;
     if (this.arrivals.unshift(entry) > PAGE_SIZE) this.overflowCursor = this.arrivals.pop().cursor;
   }
@@ -154,6 +136,7 @@ class View {
   }
 
   renderEnd() {
+    if (this.isLoading) return;
     olderButton.hidden = !this.olderCursor;
     const tipCount = list.querySelectorAll('.tip').length;
     if (this.olderCursor || this.isThread) showText(progress, '');
@@ -162,7 +145,7 @@ class View {
   }
 
   render() {
-    if (this.isLoading || document.hidden) return;
+    if (document.hidden) return;
     if (!isHeld()) {
       if (this.isStale && this.isInbox) return openView(this);
       if (!this.isStale && this.arrivalCount) this.showArrivals();
@@ -176,13 +159,8 @@ const isScrolled = () => list.getBoundingClientRect().top < Math.max(0, feed.get
 // Reports whether the user is reading, so that new tips must not move the list.
 function isHeld() {
   const selection = getSelection();
-  return pauseButton.ariaPressed === 'true' || isScrolled() || performance.now() - pointerTime < POINTER_HOLD_MS ||
+  return pauseButton.ariaPressed === 'true' || isScrolled() || isPointedAt || performance.now() - touchTime < TOUCH_HOLD_MS ||
     Boolean(list.querySelector(':focus-visible')) || (!selection.isCollapsed && list.contains(selection.anchorNode));
-}
-
-function showGapNotice(text) {
-  gapNotice.hidden = false;
-  showText(gapNotice.firstElementChild, text);
 }
 
 function labelMuteButton(element) {
@@ -226,33 +204,42 @@ export function applyMuteChange(tag) {
   if (!view.isInbox) return view.rows.forEach((row) => labelMuteButton(row.element));
   if (!isMuted(tag)) return openView(view);
   const isKept = (row) => row.element.dataset.tag !== tag;
-  const focusIndex = view.rows.findIndex((row) => row.element.contains(document.activeElement));
-  (view.rows.slice(focusIndex + 1).find(isKept)?.element ?? title).focus({ preventScroll: true });
+  const focusedRow = view.rows.find((row) => !isKept(row) && row.element.contains(document.activeElement));
+  if (focusedRow) {
+    // With the focus on the next tip, a repeated key would mute that one too.
+    const placeholder = createElement('li', { className: 'hint', tabIndex: -1 }, `Channel ${formatTag(tag)} is muted.`);
+    focusedRow.element.replaceWith(placeholder);
+    focusedRow.element = placeholder;
+    placeholder.focus({ preventScroll: true });
+  }
   view.rows.filter((row) => !isKept(row)).forEach((row) => row.element.remove());
   view.rows = view.rows.filter(isKept);
 }
 
 export function startFeed() {
-  list.onpointermove = list.onpointerdown = () => { pointerTime = performance.now(); };
-  list.onclick = ({ target }) => {
+  list.onpointermove = () => { isPointedAt = true; };
+  list.onpointerleave = (event) => {
+    isPointedAt = false;
+    if (event.pointerType !== 'mouse') touchTime = performance.now();
+  };
+  list.onclick = (event) => {
+    const { target } = event;
     const tag = target.closest('li')?.dataset.tag;
+    if (!isAimedClick(event)) return;
     if (target.dataset.action === 'thread') showView({ tag });
-    if (target.dataset.action === 'mute') toggleMute(tag);
+    // The label is the user's intent, whatever another tab has changed.
+    if (target.dataset.action === 'mute') setMuted(tag, target.textContent === 'Mute');
   };
   pauseButton.onclick = () => { pauseButton.ariaPressed = String(pauseButton.ariaPressed !== 'true'); };
   newestButton.onclick = () => {
     focusTitle();
     newestButton.hidden = true;
     if (view.isStale) openView(view);
-    else if (!view.isLoading) view.showArrivals();
+    else view.showArrivals();
   };
   olderButton.onclick = () => {
     const loading = view;
     loading.loadOlder().then((element) => element?.focus(), (error) => loading.reportError(error));
-  };
-  gapNotice.lastElementChild.onclick = () => {
-    gapNotice.hidden = true;
-    title.focus();
   };
   getElement('back').onclick = () => showView();
   getElement('search-form').onsubmit = (event) => {

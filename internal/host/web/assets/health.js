@@ -5,8 +5,8 @@ import { createElement, formatCount, getElement, showText } from './dom.js';
 // An empty text hides a warning that only the operator can act on. A code that is
 // not listed shows the node's own message.
 const textByWarningCode = {
-  stopped: 'Treecast is not running on this computer. This page reconnects when it starts.',
-  revoked: 'The operator has removed this desk from the network. You cannot send, and no new tips arrive. Ask for a new invitation.',
+  stopped: 'Treecast is not running on this computer, or does not answer. This page reconnects by itself.',
+  revoked: 'The operator has removed this desk from the network. You cannot send, and no new tips arrive. Pending tips are sent only if this desk joins again before they expire. Ask for a new invitation.',
   clock_unsynchronized: 'Treecast is looking for the other members. You cannot send yet.',
   no_majority: 'This computer cannot reach most of the network, so you cannot send. Check its internet connection.',
   roster_stale: 'Treecast is fetching the new list of members. You cannot send until it has.',

@@ -3,6 +3,7 @@ import { refreshChannels } from './channels.js';
 import { startComposer } from './composer.js';
 import { getElement, showText } from './dom.js';
 import { applyMuteChange, moveFocus, showView, startFeed } from './feed.js';
+import { watchGaps } from './gaps.js';
 import { renderHealth } from './health.js';
 import { startMutes } from './mute.js';
 
@@ -43,6 +44,7 @@ function startInbox() {
   document.querySelector('main').hidden = getElement('search-form').hidden = false;
   startMutes(applyMuteChange);
   startFeed();
+  watchGaps();
   startComposer();
   document.onkeydown = handleKey;
 }

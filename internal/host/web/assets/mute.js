@@ -1,6 +1,7 @@
 // The muted channel tags. They are all that the page writes to localStorage.
 
 import { createElement, getElement } from './dom.js';
+import { isAimedClick } from './pointer.js';
 import { formatTag } from './tip.js';
 
 const STORAGE_KEY = 'muted-tags';
@@ -13,9 +14,10 @@ let handleChange;
 
 export const isMuted = (tag) => mutedTags.has(tag);
 
-export function toggleMute(tag) {
+export function setMuted(tag, shouldMute) {
   mutedTags = loadTags(); // Another tab may have changed them.
-  if (!mutedTags.delete(tag)) mutedTags = new Set([...mutedTags, tag].slice(-MAX_MUTE_COUNT));
+  mutedTags.delete(tag);
+  if (shouldMute) mutedTags = new Set([...mutedTags, tag].slice(-MAX_MUTE_COUNT));
   localStorage.setItem(STORAGE_KEY, [...mutedTags].join(' '));
   renderMutes();
   handleChange(tag);
@@ -24,9 +26,10 @@ export function toggleMute(tag) {
 function renderMutes() {
   getElement('mute-count').textContent = mutedTags.size;
   getElement('mutes').replaceChildren(...[...mutedTags].reverse().map((tag) => {
-    const onclick = () => {
+    const onclick = (event) => {
+      if (!isAimedClick(event)) return;
       getElement('mute-count').closest('summary').focus();
-      toggleMute(tag);
+      setMuted(tag, false);
     };
     return createElement('li', {}, createElement('span', { className: 'tag' }, formatTag(tag)),
       createElement('button', { onclick, ariaLabel: `Unmute ${formatTag(tag)}` }, 'Unmute'));

@@ -1,10 +1,12 @@
 // Turns untrusted bytes into text that shows what it contains.
 
 import { createElement } from './dom.js';
-import { INVISIBLE_PATTERN } from './invisible.js';
+import { EMOJI_LIST, EMOJI_PART_PATTERN, INVISIBLE_PATTERN } from './invisible.js';
 
-// Group 1 is a character that draws nothing or reorders its neighbors.
+// Package invisible describes these patterns and their groups.
 const INVISIBLE_CHARACTER = new RegExp(INVISIBLE_PATTERN, 'gu');
+const EMOJI_PART = new RegExp(EMOJI_PART_PATTERN, 'gu');
+const STANDARD_EMOJI = new Set(EMOJI_LIST.split(/\r?\n/));
 // These stay in effect after their label. They reorder no more than a letter would.
 const DIRECTION_MARK = /[\u061c\u200e\u200f]/;
 const LABEL = /(\[(?:U\+[0-9A-F]+|\d+ more marks)\])/;
@@ -16,16 +18,33 @@ const encoder = new TextEncoder();
 
 export const encodeText = (text) => encoder.encode(text);
 
-export const countInvisibleCharacters = (text) => [...text.matchAll(INVISIBLE_CHARACTER)].filter((match) => match[1]).length;
+const formatCodePoint = (character) => character.codePointAt(0).toString(16).toUpperCase().padStart(4, '0');
+
+const isStandardEmoji = (emoji) => STANDARD_EMOJI.has([...emoji].map(formatCodePoint).join(' ').replace(/1F3F[B-F]/g, 'tone'));
+
+// Counts the joiners that a script's spelling may need too, because they can also be marks.
+export function countInvisibleCharacters(text) {
+  let count = 0;
+  for (const [, joiner, emoji, other] of text.matchAll(INVISIBLE_CHARACTER)) {
+    if (joiner || other) count++;
+    else if (emoji && !isStandardEmoji(emoji)) count += emoji.match(EMOJI_PART)?.length ?? 0;
+  }
+  return count;
+}
 
 function labelCharacter(character) {
-  const label = `[U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, '0')}]`;
+  const label = `[U+${formatCodePoint(character)}]`;
   return DIRECTION_MARK.test(character) ? label + character : label;
+}
+
+function labelMatch(match, _joiner, emoji, other) {
+  if (emoji && !isStandardEmoji(emoji)) return emoji.replace(EMOJI_PART, labelCharacter);
+  return other ? labelCharacter(other) : match;
 }
 
 export const revealText = (text) => text
   .replaceAll('\r\n', '\n')
-  .replace(INVISIBLE_CHARACTER, (match, character) => (character ? labelCharacter(character) : match))
+  .replace(INVISIBLE_CHARACTER, labelMatch)
   .replace(EXCESS_MARKS, (_, kept, excess) => `${kept}[${[...excess].length} more marks]`);
 
 // Returns the nodes of a revealed text. Labels are isolated, or their Latin letters

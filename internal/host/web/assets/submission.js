@@ -1,0 +1,76 @@
+// Stores one tip at most once, and finds out what became of it.
+
+import { APIError, fetchJSON, sleep } from './api.js';
+import { encodeText } from './text.js';
+
+const POLL_INTERVAL_MS = 1000;
+// Later repeats are lookups, so that they are safe even if the node's clock was set back.
+const MAX_REPEAT_AGE_MS = 110_000;
+// How long a submission waits for a node that does not answer at all.
+export const CONNECT_TIMEOUT_MS = 60_000;
+
+// The refusals that say nothing about an earlier request with the same idempotency key.
+const CODES_WITHOUT_LOOKUP = ['unauthorized', 'forbidden'];
+
+// Returns undefined if the node does not answer within CONNECT_TIMEOUT_MS.
+async function fetchStamp() {
+  for (const startTime = Date.now(); Date.now() - startTime < CONNECT_TIMEOUT_MS; await sleep(POLL_INTERVAL_MS)) {
+    try {
+      return (await fetchJSON('GET', '/v1/status')).idempotency_stamp;
+    } catch (error) {
+      if (error instanceof APIError) throw error;
+    }
+  }
+}
+
+export class Submission {
+  constructor(text, { name, isNew, channel }) {
+    this.body = encodeText(text);
+    this.query = { channel: name, new_channel: isNew, expected_tag: channel?.tag, timeout: '0s' };
+    this.headers = { 'Idempotency-Key': crypto.randomUUID() };
+  }
+
+  // Returns a receipt, or only the state failed or unknown.
+  async sendRequest(isLookup) {
+    try {
+      return await fetchJSON('POST', '/v1/broadcasts', { body: this.body, headers: this.headers, query: { ...this.query, lookup: isLookup } });
+    } catch (error) {
+      if (error.code === 'broadcast_failed') return { state: 'failed' };
+      if (error.code === 'outcome_unknown') return { state: 'unknown' };
+      throw error;
+    }
+  }
+
+  // Returns as sendRequest does, however long the node takes to say. It throws only if nothing is or
+  // will be stored. The stamp keeps every repeat, the browser's own too, from being a second broadcast.
+  async storeTip(onFirstRequest) {
+    const stamp = await fetchStamp();
+    if (!stamp) throw new Error('the node did not answer');
+    this.headers['Idempotency-Stamp'] = stamp;
+    onFirstRequest();
+    const startTime = performance.now();
+    for (let isRepeat = false, refusal; ; isRepeat = true) {
+      try {
+        return await this.sendRequest(performance.now() - startTime > MAX_REPEAT_AGE_MS);
+      } catch (error) {
+        if (error.code === 'submission_expired') throw refusal ?? error;
+        if (error instanceof APIError && !isRepeat) throw error;
+        if (CODES_WITHOUT_LOOKUP.includes(error.code)) return { state: 'unknown' };
+        // Until the stamp has expired, an unanswered request can still arrive and be stored.
+        if (error instanceof APIError) refusal = error;
+      }
+      await sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  // Returns the state accepted, failed or unknown. After a restart, only the key finds a reported acceptance.
+  async waitUntilFinal(receipt) {
+    while (receipt.state === 'pending') {
+      await sleep(POLL_INTERVAL_MS);
+      receipt = await fetchJSON('GET', `/v1/broadcasts/${receipt.id}`)
+        .catch((error) => (error.code === 'not_found' ? this.sendRequest(true) : Promise.reject(error)))
+        .catch((error) => (error instanceof APIError ? { state: 'unknown' } : receipt));
+    }
+    return receipt.state;
+  }
+}
