@@ -11,6 +11,8 @@ import (
 // A new message of a channel is an orphan at a node that has not yet fetched its predecessors from
 // the history. The neighbor that supplied it follows the channel back through its own log and offers
 // those ancestors, oldest first, so that they are fetched ahead of the history and delivered at once.
+// A repair does the same when the predecessor turns out to be an orphan too, as after strict mode has
+// refused a part of a channel. The neighbor then cannot tell where that part begins, and offers the most.
 
 const (
 	// A channel with more than maxAncestorDepth messages in the unsettled history waits for the history.
@@ -31,15 +33,18 @@ type ancestorSearch struct {
 
 // queryAncestors asks for the ancestors of an orphan that neighbor has supplied for an offer in queue.
 func (gossip *Gossip) queryAncestors(neighbor *link, queue wire.Stream, orphan *message.Message) {
-	// A repair goes back one message at a time, and would repeat a search that is too deep at each step.
-	isUseful := queue == wire.StreamLive || queue == wire.StreamOrphan ||
-		queue == repairQueue && orphan.Sequence() <= maxAncestorDepth
+	isUseful := queue == repairQueue
+	if neighbor.receiver.hasUnsettledHistory() {
+		// A repair goes back one message at a time, and would repeat a search that is too deep at each step.
+		isUseful = queue == wire.StreamLive || queue == wire.StreamOrphan || isUseful && orphan.Sequence() <= maxAncestorDepth
+	}
 	key := gossip.Inbox.GetKey(orphan.PredecessorFingerprint())
-	if !isUseful || !neighbor.receiver.hasUnsettledHistory() || gossip.Inbox.HasOrphan(key) || gossip.wants[key] != nil {
+	if !isUseful || gossip.Inbox.HasOrphan(key) || gossip.wants[key] != nil {
 		return
 	}
 	if frame := gossip.getFrame(neighbor); len(frame.AncestorQueries) < wire.MaxQueryCount {
 		frame.AncestorQueries = append(frame.AncestorQueries, orphan.PredecessorFingerprint())
+		neighbor.receiver.hasQueriedAncestors = true
 	}
 }
 
@@ -56,7 +61,7 @@ func (gossip *Gossip) serveAncestors(neighbor *link) {
 			return
 		}
 		search.readCount++
-		ancestor, position, err := gossip.readUnsettledHistory(neighbor, search.queries[0])
+		ancestor, position, err := gossip.readAncestor(neighbor, search.queries[0])
 		if err != nil {
 			return
 		}
@@ -67,6 +72,9 @@ func (gossip *Gossip) serveAncestors(neighbor *link) {
 		if ancestor != nil && ancestor.HasPredecessor() && len(search.found) <= maxAncestorDepth {
 			search.queries[0] = ancestor.PredecessorFingerprint()
 			continue
+		}
+		if !neighbor.announcer.hasUnsettledHistory() {
+			search.found = search.found[:min(len(search.found), maxAncestorDepth)]
 		}
 		if count := len(search.found); count > 0 && count <= maxAncestorDepth {
 			slices.Reverse(search.found)
@@ -79,14 +87,12 @@ func (gossip *Gossip) serveAncestors(neighbor *link) {
 	}
 }
 
-// readUnsettledHistory returns a logged message and its position, or nil if the neighbor
-// has settled the history up to there or to its end.
-func (gossip *Gossip) readUnsettledHistory(
-	neighbor *link, fingerprint message.Fingerprint,
-) (*message.Message, uint64, error) {
-	settled := neighbor.announcer.settled[wire.StreamHistory]
-	if settled >= neighbor.announcer.historyEnd {
-		return nil, 0, nil
+// readAncestor returns a logged message and its position, or nil if the neighbor still fetches the
+// history and has settled it up to there.
+func (gossip *Gossip) readAncestor(neighbor *link, fingerprint message.Fingerprint) (*message.Message, uint64, error) {
+	var settled uint64
+	if neighbor.announcer.hasUnsettledHistory() {
+		settled = neighbor.announcer.settled[wire.StreamHistory]
 	}
 	position, isLogged, err := gossip.Log.Find(gossip.Inbox.GetKey(fingerprint))
 	if !isLogged || uint64(position) < settled {
@@ -101,7 +107,7 @@ func (gossip *Gossip) readUnsettledHistory(
 func (gossip *Gossip) handleAncestors(now clock.Instant, neighbor *link, ancestors []wire.LogEntry) {
 	queue := &neighbor.receiver.queues[repairQueue]
 	for _, entry := range ancestors {
-		if !neighbor.receiver.hasUnsettledHistory() || len(queue.getOffers()) >= catchUpWindow {
+		if !neighbor.receiver.hasQueriedAncestors || len(queue.getOffers()) >= catchUpWindow {
 			return
 		}
 		_, isLogged, err := gossip.Log.Find(entry.Key)

@@ -27,9 +27,13 @@ type announcer struct {
 	announcedUntil clock.Network
 	lastStatus     wire.Status
 	lastStatusAt   clock.Local
+	// postponedTags name the channels that the neighbor takes from the history stream alone.
+	postponedTags map[wire.TagPrefix]bool
 }
 
 func (a *announcer) hasUnsettled() bool { return a.next != a.settled }
+
+func (a *announcer) hasUnsettledHistory() bool { return a.settled[wire.StreamHistory] < a.historyEnd }
 
 // isHistory reports whether a position of stream was logged before the link was opened,
 // or is announced as history. Its body then has no priority over history.
@@ -39,7 +43,7 @@ func (a *announcer) isHistory(stream wire.Stream, position uint64) bool {
 
 // getHeldEnd returns the position before which the neighbor holds this node's log.
 func (a *announcer) getHeldEnd() inbox.Position {
-	if a.settled[wire.StreamHistory] < a.historyEnd {
+	if a.hasUnsettledHistory() {
 		return inbox.Position(a.settled[wire.StreamHistory])
 	}
 	return inbox.Position(a.settled[wire.StreamLive])
@@ -78,9 +82,22 @@ func (gossip *Gossip) sendRange(neighbor *link) {
 	frame.Range.MissedUntil = gossip.GetMissedUntil()
 }
 
+// GetProbeClaim returns wire.ProbeReply.MissedUntil. A node with a new log
+// cannot deny a gap before it has decided on its own.
+func (gossip *Gossip) GetProbeClaim() clock.Network {
+	claim := gossip.GetMissedUntil()
+	if claim == 0 && !gossip.hasCheckedLog && gossip.Log.Progress().CompleteUntil == 0 {
+		return wire.UnknownMissedUntil
+	}
+	if gossip.getLostUntil() != 0 && !gossip.gapCheck.isClaimProven {
+		return claim | wire.LostLogBit
+	}
+	return claim &^ wire.LostLogBit
+}
+
 // GetMissedUntil returns the time before which this node's log lacks messages.
 func (gossip *Gossip) GetMissedUntil() clock.Network {
-	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil, gossip.getSuspectedUntil())
+	return max(gossip.Log.RemovedUntil(), gossip.Log.Progress().MissedUntil, gossip.provenLostUntil, gossip.getSuspectedUntil())
 }
 
 // announceIfDue starts a frame if the link has announced nothing for announceInterval.
@@ -214,7 +231,9 @@ func (gossip *Gossip) announceStream(neighbor *link, stream wire.Stream, end uin
 		}
 		for _, fingerprint := range fingerprints {
 			isHeld := stream == wire.StreamLive && a.takeHeld(position) && neighbor.isOutbound
-			if !isHeld && fingerprint != (message.Fingerprint{}) {
+			if fingerprint == (message.Fingerprint{}) {
+				gossip.recordRefusal(neighbor, wire.Request{Stream: stream, Position: position}) // it may become readable again
+			} else if !isHeld && !gossip.skipIfPostponed(neighbor, stream, position) {
 				if run == nil || position != runEnd || fingerprint.Hour != run.Hour {
 					runs = append(runs, wire.Run{Stream: stream, First: position, Hour: fingerprint.Hour})
 					run, shortIDs = &runs[len(runs)-1], shortIDs[len(shortIDs):]

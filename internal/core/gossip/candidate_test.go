@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -55,5 +56,23 @@ func TestColludersCannotFillTheInboundLinks(t *testing.T) {
 	}
 	if count := n.dialFrom(target, entitled...); len(entitled) == 0 || count != colluderLinkCount+len(entitled) {
 		t.Errorf("%d of %d honest members got a link", count-colluderLinkCount, len(entitled))
+	}
+}
+
+func TestFewRelaysAcceptALinkFromEveryMember(t *testing.T) {
+	n := newNetwork(t)
+	target := n.peers[0]
+	n.closeLinks(target)
+	target.SetRoster(rostertest.NewNetwork(t, 80, func(_ *roster.Parameters, members []roster.Member) {
+		for index := 4; index < len(members); index++ {
+			members[index].IsRelay, members[index].Address = false, netip.AddrPort{}
+		}
+	}).Roster)
+	var others []roster.Index
+	for index := range roster.Index(79) {
+		others = append(others, index+1)
+	}
+	if count := n.dialFrom(target, others...); count != len(others) || target.Roster.RelayCount() != 4 {
+		t.Errorf("one of %d relays has %d inbound links; expected %d", target.Roster.RelayCount(), count, len(others))
 	}
 }

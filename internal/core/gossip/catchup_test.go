@@ -110,6 +110,7 @@ func losePredecessors(n *network) []*message.Message {
 	progress.CompleteUntil = n.now.Network
 	n.peers[0].log.SetProgress(progress)
 	n.start(0)
+	n.markCompared(n.peers[0])
 	n.run(5 * time.Second)
 	n.assertLogs(n.peers[:1])
 	return chain

@@ -26,7 +26,8 @@ const (
 const (
 	// outboundLinkTarget uniformly chosen neighbors are all faulty with probability
 	// 0.35^8 = 2e-4 at the fault bound. Inbound links double the mean degree.
-	outboundLinkTarget  = 8
+	outboundLinkTarget = 8
+	// maxInboundLinkCount applies unless under a quarter of the members relay.
 	maxInboundLinkCount = 64
 	// maxGuestLinkCount of those may come from members that do not have this node as
 	// a candidate. An honest member with an outdated roster needs one to update it.
@@ -82,6 +83,10 @@ const (
 	// on a slow reply. Anyone can open an inbound link, so it starts small.
 	initialOutboundWindow = 16
 	initialInboundWindow  = 2
+	// All links together have at most minRequestBudget requests open, plus the bodies of the last
+	// requestHorizon. More would only queue up in a slow downlink, until the links time out.
+	minRequestBudget = 32
+	requestHorizon   = 2 * time.Second
 	// A link that misses a request is a last resort for a penalty that doubles.
 	minPenalty = 2 * time.Second
 	maxPenalty = time.Minute
@@ -104,12 +109,15 @@ const (
 	// historyMargin is how long before CompleteUntil a new link starts announcing.
 	// It covers messages that were still spreading at that time.
 	historyMargin = 30 * time.Second
-	// witnessTimeout is how long the first claim of a time gap, and its proof, await further claims.
+	// witnessTimeout is how long the proof of a time gap awaits the claims of the neighbors.
 	witnessTimeout = 10 * time.Second
 	// historyActiveDuration is how long a link counts as supplying history.
 	historyActiveDuration = time.Second
 	// An orphan that a neighbor has delivered starts a repair after repairDelay.
-	repairDelay    = 2 * time.Second
-	repairTimeout  = 4 * time.Second
-	maxRepairCount = wire.MaxQueryCount / 2
+	repairDelay   = 2 * time.Second
+	repairTimeout = 4 * time.Second
+	// The offers of one link can have maxRepairCount repairs at a time, or maxCorroboratedRepairCount
+	// for orphans that several uniform neighbors have delivered.
+	maxRepairCount             = 8
+	maxCorroboratedRepairCount = 128
 )

@@ -19,6 +19,9 @@ type dialer struct {
 	// resampleAt is the earliest time for resampleIfDenied. resampledAt is when it last closed the links.
 	resampleAt, resampledAt clock.Local
 	outage                  outage
+	// Until sampleUntil, a repair needs spare links as a larger sample.
+	sampleUntil clock.Local
+	spareStep   spareStep
 }
 
 type dial struct {
@@ -28,6 +31,9 @@ type dial struct {
 	hadMajority  bool
 	isSpare      bool
 	isQuiet      bool
+	// isSample: only the outcome matters, for a dialTest.
+	isSample  bool
+	hasFailed bool
 }
 
 func newDialer(config Config, now clock.Local) dialer {
@@ -44,23 +50,32 @@ func getOutboundTarget(members *roster.Roster, self roster.Index) int {
 // half of the target.
 func (d *dialer) getQuorum() int { return d.target/2 + 1 }
 
-// finishDial ends a dial and returns it, or the zero value if there is none.
-func (d *dialer) finishDial(peer roster.Index) dial {
-	index := slices.IndexFunc(d.dials, func(started dial) bool { return started.peer == peer })
-	if index < 0 {
-		return dial{}
+// finishDial ends a dial and returns it. An unknown one has no flags of its start.
+func (gossip *Gossip) finishDial(peer roster.Index, hasFailed bool) dial {
+	finished, d := dial{peer: peer, hasFailed: hasFailed}, &gossip.dialer
+	if started := d.findDial(peer); started != nil {
+		started.isInProgress, started.hasFailed = false, hasFailed
+		finished = *started
 	}
-	d.dials[index].isInProgress = false
-	return d.dials[index]
+	if finished.isSample { // it must not delay a regular dial
+		d.dials = slices.DeleteFunc(d.dials, func(started dial) bool { return started.peer == peer })
+	}
+	gossip.recordDialOutcome(finished)
+	return finished
 }
 
-func (d *dialer) hasDialed(peer roster.Index) bool {
-	return slices.ContainsFunc(d.dials, func(started dial) bool { return started.peer == peer })
+func (d *dialer) findDial(peer roster.Index) *dial {
+	if index := slices.IndexFunc(d.dials, func(started dial) bool { return started.peer == peer }); index >= 0 {
+		return &d.dials[index]
+	}
+	return nil
 }
+
+func (d *dialer) hasDialed(peer roster.Index) bool { return d.findDial(peer) != nil }
 
 func (d *dialer) countDialsInProgress(isSpare bool) (count int) {
 	for _, started := range d.dials {
-		if started.isInProgress && started.isSpare == isSpare {
+		if started.isInProgress && !started.isSample && started.isSpare == isSpare {
 			count++
 		}
 	}
@@ -74,7 +89,7 @@ func (gossip *Gossip) startDial(started dial) {
 }
 
 // HandleDialFailure ends a dial that gave no link.
-func (gossip *Gossip) HandleDialFailure(peer roster.Index) { gossip.dialer.finishDial(peer) }
+func (gossip *Gossip) HandleDialFailure(peer roster.Index) { gossip.finishDial(peer, true) }
 
 // dialNeighbors rotates one link if that is due, and dials random candidates
 // for the missing ones.

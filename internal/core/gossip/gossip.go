@@ -7,7 +7,8 @@
 // (ancestor.go, postpone.go). The acknowledgements are the
 // evidence of spread on which acceptance rests (progress.go). During a flood,
 // messages need rate-limit tokens (strict.go), and a later review recovers what was
-// refused although the network holds it (review.go, listing.go).
+// refused although the network holds it (review.go, listing.go). Whatever the streams
+// have missed is recovered by a comparison with each neighbor's log (compare.go).
 //
 // Nothing here can tell which messages are the node's own.
 package gossip
@@ -78,13 +79,30 @@ type Gossip struct {
 	reviewer     reviewer
 	download     rosterDownload
 	readRetries  readRetries
+	dialTest     dialTest
+	declines     declineReport
+
+	comparisonCursors map[roster.Index]*comparisonCursor
+	comparisonTurn    int
+	// floodCooldownAt is floodCooldown after the last sweep with isFlooded or an unreviewed refusal.
+	floodCooldownAt clock.Local
+	// postponedAt is when each postponed channel last had an orphan or history. postponedTags are its keys, in ascending order.
+	postponedAt   map[wire.TagPrefix]clock.Local
+	postponedTags []wire.TagPrefix
+	// hasLostPostponedBody: since postponedAt was last empty, the inbox has dropped the body of a postponed orphan.
+	hasLostPostponedBody bool
+	// prolongedAt is when the history last supplied a message of a postponed channel.
+	prolongedAt clock.Local
+	// recentBodyCount is about the number of bodies received in the last requestHorizon.
+	recentBodyCount float64
 
 	wants map[message.Key]*want
 	// hasHeldWants spares the sweep a scan of all offers during a backlog.
 	hasHeldWants   bool
 	repairs        []*repair
 	repairRetry    repairRetry
-	tracedKeys     map[message.Key]bool // by findMissingAncestor, in this sweep
+	repairsByKey   map[message.Key]*repair
+	tracedKeys     map[message.Key]message.Fingerprint // the results of findMissingAncestor in this sweep
 	replyLatency   time.Duration
 	holders        holderTable
 	isFlooded      bool // as of the last sweep
@@ -94,6 +112,11 @@ type Gossip struct {
 
 	// hasRewound: a recheck of this process has found entries that most neighbors lack.
 	hasRewound bool
+	// hasCheckedLog: this process has caught up once, and has decided whether that left a time gap.
+	hasCheckedLog bool
+	// provenLostUntil is Log.LostUntil once this process has recorded a gap for that loss. After a step
+	// back it exceeds the gap's end, and nodes that were down during the step need that claim.
+	provenLostUntil clock.Network
 
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
@@ -111,7 +134,9 @@ func New(config Config, now clock.Local) *Gossip {
 		progress:       progress{isCatchingUp: true},
 		holders:        holderTable{first: config.Log.End() - min(config.Log.End(), floodHolderCapacity)},
 		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},
-		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]bool{},
+		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]message.Fingerprint{},
+		repairsByKey: map[message.Key]*repair{}, comparisonCursors: map[roster.Index]*comparisonCursor{},
+		postponedAt: map[wire.TagPrefix]clock.Local{},
 	}
 }
 
@@ -127,15 +152,17 @@ func (gossip *Gossip) NextTick() clock.Local {
 // Tick runs the periodic work that is due.
 func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 	gossip.environment = environment
+	gossip.environment.HasMajority = environment.HasMajority && !gossip.dialTest.isPartitioned
 	if now.Local >= gossip.nextSweepAt {
 		gossip.nextSweepAt = getNextMultiple(now.Local, gossip.startedAt, sweepInterval)
 		gossip.auditLinks(now)
 		gossip.expireRequests(now.Local)
 		gossip.retryReads(now)
-		gossip.reviewOffers(now)
 		gossip.finishRepairs(now)
+		gossip.reviewOffers(now)
 		gossip.retryRepair(now.Local)
 		gossip.advanceReview(now)
+		gossip.advanceComparisons(now)
 		gossip.pullFromAll(now.Local)
 		gossip.recheckSpread(now)
 		gossip.renewAllowances(now.Local)
@@ -146,6 +173,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.resampleIfDenied(now)
 		gossip.pullRoster(now.Local)
 		gossip.dialNeighbors(now.Local)
+		gossip.advanceDialTest(now.Local, environment.HasMajority)
 	}
 	gossip.forwardBitmaps(now)
 	if now.Local >= gossip.nextAnnounceAt {
@@ -183,11 +211,16 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 	if (frame.Hello != nil) == neighbor.announcer.hasHello {
 		return errors.New("the first frame, and no other, must have a Hello")
 	}
+	neighbor.announcer.updatePostponedTags(frame.Postponement)
 	if frame.Hello != nil {
 		gossip.handleHello(now, neighbor, frame.Hello)
 	}
 	if frame.Range != nil {
+		gossip.recordNeighborClaim(neighbor, frame.Range.MissedUntil)
 		neighbor.receiver.handleRange(frame.Range)
+	}
+	if frame.Postponement != nil && frame.Postponement.SkippedEnd > 0 {
+		neighbor.receiver.extendHistory(frame.Postponement.SkippedEnd)
 	}
 	if frame.DeclinedEnd > 0 {
 		gossip.distrustAcknowledgements(neighbor, inbox.Position(frame.DeclinedEnd))

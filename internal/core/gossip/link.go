@@ -34,14 +34,18 @@ type link struct {
 	hopSuccess uint8
 	pending    *wire.Frame
 
-	announcer announcer
-	receiver  receiver
-	puller    puller
-	server    server
-	audit     audit
-	roster    rosterLink
-	queries   []query // unanswered, oldest first
-	bitmaps   availability.Stream
+	announcer  announcer
+	receiver   receiver
+	puller     puller
+	server     server
+	audit      audit
+	roster     rosterLink
+	bitmaps    availability.Stream
+	comparison comparison
+	// queries are unanswered, and unsentQueries await room in that window. Both are oldest first.
+	queries, unsentQueries []query
+	// repairCount unfinished repairs were started for this link's offers.
+	repairCount int
 }
 
 // audit compares what an outbound neighbor announces with what this node logs.
@@ -58,7 +62,11 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	added := &link{id: id, peer: peer, isOutbound: isOutbound, openedAt: now, heardAt: now}
 	added.puller.window, added.server.liveAllowance = initialInboundWindow, wire.MaxRequestCount
 	if isOutbound {
-		finished := gossip.dialer.finishDial(peer)
+		finished := gossip.finishDial(peer, false)
+		if finished.isSample {
+			gossip.Output.Closes = append(gossip.Output.Closes, id)
+			return
+		}
 		if !finished.isSpare && gossip.dialer.resampledAt != 0 && gossip.countLinks((*link).isRegular) >= gossip.dialer.target {
 			finished = dial{isSpare: true} // its substitute was faster
 		}
@@ -68,7 +76,7 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 		added.isGuest = !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)
 		gossip.closeDisplacedLinks(added)
 	}
-	if _, inboundCount := gossip.CountLinks(); !gossip.environment.IsClockSynchronized || !isOutbound && inboundCount >= maxInboundLinkCount {
+	if _, inboundCount := gossip.CountLinks(); !gossip.environment.IsClockSynchronized || !isOutbound && inboundCount >= gossip.getInboundLinkLimit() {
 		gossip.Counters.Increment(counter.LinkRefused)
 		gossip.Output.Closes = append(gossip.Output.Closes, id)
 		return
@@ -81,6 +89,13 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 		CompleteUntil: max(added.receiver.historyFrom.Add(-historyMargin), 0),
 		IsQuiet:       added.isQuiet,
 	}
+	gossip.sendPostponedTags(added)
+}
+
+// getInboundLinkLimit returns at least twice a relay's share of all members' outbound links, so
+// that every member gets its links while half of the relays run.
+func (gossip *Gossip) getInboundLinkLimit() int {
+	return max(maxInboundLinkCount, 2*outboundLinkTarget*gossip.Roster.ActiveCount()/gossip.Roster.RelayCount())
 }
 
 // closeDisplacedLinks makes room for an inbound link: a peer has one, and a guest
@@ -179,7 +194,8 @@ func (neighbor *link) isUnresponsive(now clock.Local) bool {
 	requests := neighbor.puller.requests
 	return !neighbor.receiver.hasRange && now.Sub(neighbor.openedAt) > helloTimeout ||
 		now.Sub(neighbor.heardAt) > silenceTimeout ||
-		len(requests) > 0 && now.Sub(requests[0].sentAt) > stallTimeout
+		len(requests) > 0 && now.Sub(requests[0].sentAt) > stallTimeout ||
+		len(neighbor.queries) > 0 && now.Sub(neighbor.queries[0].sentAt) > stallTimeout
 }
 
 // isWithholding reports whether a neighbor has stopped acknowledging, or announces

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -32,6 +33,8 @@ const (
 	stepDuration = 25 * time.Millisecond
 	// probeInterval gives the rate of a real node, 8 probes per second.
 	probeInterval = 750 * time.Millisecond
+	// claimProbeInterval gives its rate during a vote on a time gap, 64 probes per second.
+	claimProbeInterval = 100 * time.Millisecond
 )
 
 // network connects a few peers. They share one clock.
@@ -60,6 +63,8 @@ type peer struct {
 	isUnproven    bool
 	provenAt      clock.Local
 	isDiskStalled bool
+	// tcpSide separates peers that answer each other's probes, but accept no connection.
+	tcpSide int
 	// editFrame, if set, changes the frames that the peer sends.
 	editFrame func(frame *wire.Frame)
 	// falseMissedUntil, if set, is what the peer claims in its replies to probes.
@@ -82,7 +87,13 @@ func newNetworkOfSize(t *testing.T, size int) *network {
 		n.peers = append(n.peers, &peer{log: memorylog.New(message.Salt(2 * index))})
 		n.start(index)
 	}
-	n.run(2 * time.Second)
+	n.run(time.Second)
+	for _, prober := range n.peers { // new logs abstain, so the first vote on a gap is a long one
+		for !prober.gapCheck.isDenied && !prober.hasCheckedLog {
+			n.probeAll(prober)
+		}
+	}
+	n.run(time.Second)
 	return n
 }
 
@@ -137,15 +148,16 @@ func (n *network) run(duration time.Duration) {
 	}
 }
 
-// probeAll gives prober the claims of all other peers that it can reach.
+// probeAll gives prober the claims of all peers that it can reach.
 func (n *network) probeAll(prober *peer) {
 	var missedUntil []clock.Network
 	for _, probed := range n.peers {
-		if probed != prober && !probed.isCutOff {
-			missedUntil = append(missedUntil, max(probed.GetMissedUntil(), probed.falseMissedUntil))
+		if !probed.isCutOff {
+			missedUntil = append(missedUntil, cmp.Or(probed.falseMissedUntil, probed.GetProbeClaim()))
 		}
 	}
 	prober.RecordProbes(n.now.Local, missedUntil, len(n.peers))
+	prober.RecordGapClaims(n.now.Local, missedUntil, len(n.peers))
 }
 
 func (n *network) step(running *peer) {
@@ -155,7 +167,11 @@ func (n *network) step(running *peer) {
 	if !running.isCutOff && !running.isUnproven {
 		running.provenAt = n.now.Local.Add(-500 * time.Millisecond)
 	}
-	if n.now.Local.Sub(0)%probeInterval == 0 && !running.isCutOff {
+	interval := probeInterval
+	if running.NeedsGapClaims(n.now.Local) {
+		interval = claimProbeInterval
+	}
+	if n.now.Local.Sub(0)%interval == 0 && !running.isCutOff {
 		n.probeAll(running)
 	}
 	if n.now.Local >= running.NextTick() {
@@ -175,7 +191,7 @@ func (n *network) step(running *peer) {
 		n.closeLink(id)
 	}
 	for _, index := range output.Dials {
-		if running.isCutOff || n.peers[index].isCutOff {
+		if running.isCutOff || n.peers[index].isCutOff || running.tcpSide != n.peers[index].tcpSide {
 			running.HandleDialFailure(index)
 			continue
 		}
@@ -225,3 +241,10 @@ func (n *network) countEvents(event counter.Event) uint64 {
 }
 
 func (p *peer) hasSpreadAll() bool { return p.log.Progress().SpreadEnd == p.log.End() }
+
+// markCompared makes a new process skip what its peers logged over historyMargin ago.
+func (n *network) markCompared(comparing *peer) {
+	for _, compared := range n.peers {
+		comparing.comparisonCursors[compared.Self] = &comparisonCursor{comparedUntil: n.now.Network}
+	}
+}

@@ -44,6 +44,10 @@ type want struct {
 	isVouched bool
 	// isExpired: a repeated lookup has found that the log lacks the message, and it has expired.
 	isExpired bool
+	// isCounted: recordLoad has been called for the message.
+	isCounted bool
+	// failures has one element for each peer that was asked for the message and withdrew its offer.
+	failures []supplyFailure
 }
 
 // offer is one neighbor's announcement of a want.
@@ -56,6 +60,9 @@ type offer struct {
 // it are indexed by wire.Stream.
 const repairQueue = wire.StreamCount
 
+// comparisonQueue holds the offers that a comparison has found.
+const comparisonQueue = repairQueue + 1
+
 // offerQueue holds the unsettled offers of one stream.
 type offerQueue struct {
 	offers []offer
@@ -65,6 +72,9 @@ type offerQueue struct {
 	// scannedOrphanCount is the held wants that scanIndex has passed since the last sweep.
 	scannedOrphanCount int
 	next               uint64 // the position after the last announced one
+	// headWant has been that of the first unsettled offer since headSince.
+	headWant  *want
+	headSince clock.Local
 }
 
 func (queue *offerQueue) getOffers() []offer { return queue.offers[queue.head:] }
@@ -79,10 +89,12 @@ func (queue *offerQueue) getSettled() uint64 {
 
 // receiver is the receiving side of a link's streams.
 type receiver struct {
-	hasRange bool
+	hasRange, hasQueriedAncestors bool
 	// historyEnd is liveStart until postponeOrphans extends it.
 	liveStart, historyEnd uint64
-	queues                [wire.StreamCount + 1]offerQueue
+	queues                [comparisonQueue + 1]offerQueue
+	// postponedTags are those that the neighbor has been told, in ascending order.
+	postponedTags []wire.TagPrefix
 
 	// unsynced becomes durable once the log is synced up to unsyncedEnd.
 	durable, unsynced [wire.StreamCount]uint64
@@ -93,6 +105,8 @@ type receiver struct {
 	historyFrom clock.Network
 	// completeUntil: this node has all that the neighbor logged before this time.
 	completeUntil clock.Network
+	// vouchedUntil is the latest such time at which the neighbor had caught up itself.
+	vouchedUntil clock.Network
 	// missedUntil is the neighbor's claim, and expiredUntil ends the last hour of
 	// which it announced a message that this node lacks and that has expired.
 	missedUntil, expiredUntil clock.Network
@@ -104,8 +118,9 @@ type receiver struct {
 // mark says that the receiver is complete until a time once it has settled the
 // history and live streams up to two positions.
 type mark struct {
-	until         clock.Network
-	history, live uint64
+	until          clock.Network
+	history, live  uint64
+	isPeerCaughtUp bool
 }
 
 const maxMarkCount = 16
@@ -125,7 +140,7 @@ func (r *receiver) handleRange(streamRange *wire.Range) {
 
 func (r *receiver) addMark(until clock.Network, isPeerCaughtUp bool) {
 	r.isPeerCaughtUp = isPeerCaughtUp
-	added := mark{until: until, history: r.queues[wire.StreamHistory].next}
+	added := mark{until: until, history: r.queues[wire.StreamHistory].next, isPeerCaughtUp: isPeerCaughtUp}
 	if added.history >= r.historyEnd {
 		added.live = r.queues[wire.StreamLive].next
 	} else if added.history >= r.liveStart {
@@ -180,11 +195,9 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 }
 
 func (gossip *Gossip) addOffer(now clock.Local, queue *offerQueue, position uint64, key message.Key, holder holderSet) {
-	wanted, isAdded := gossip.findOrAddWant(now, key)
-	if isAdded && !wanted.wasRefused {
-		gossip.recordLoad(now)
-	}
+	wanted, _ := gossip.findOrAddWant(now, key)
 	wanted.holders |= holder
+	gossip.recordAnnouncedLoad(now, wanted)
 	queue.addOffer(position, wanted)
 }
 
@@ -197,6 +210,7 @@ func (gossip *Gossip) findOrAddWant(now clock.Local, key message.Key) (wanted *w
 	if gossip.Inbox.HasOrphan(key) {
 		wanted.state, gossip.hasHeldWants = wantHeld, true
 	}
+	wanted.isCounted = wanted.wasRefused || wanted.state == wantHeld
 	gossip.wants[key] = wanted
 	return wanted, true
 }
@@ -221,6 +235,7 @@ func (gossip *Gossip) removeOffer(neighbor *link, queue wire.Stream, wanted *wan
 	offers := neighbor.receiver.queues[queue].getOffers()
 	if index := slices.IndexFunc(offers, func(queued offer) bool { return queued.want == wanted }); index >= 0 {
 		offers[index].want = nil
+		neighbor.recordDroppedOffer(queue)
 		gossip.dropOffer(wanted)
 	}
 }
@@ -241,7 +256,7 @@ func (gossip *Gossip) finishWantAt(wanted *want, position inbox.Position, isLogg
 // settleOffers removes the leading offers that need nothing more, and applies the
 // marks that this reaches. An orphan settles an offer of the orphan stream only:
 // acknowledging a log entry promises that it has been delivered here too, and
-// so does a review.
+// so do a review and a comparison.
 func (gossip *Gossip) settleOffers(neighbor *link) {
 	r := &neighbor.receiver
 	for index := range r.queues {
@@ -251,7 +266,8 @@ func (gossip *Gossip) settleOffers(neighbor *link) {
 		}
 		for ; queue.head < len(queue.offers); queue.head++ {
 			wanted := queue.offers[queue.head].want
-			if wanted != nil && wanted.state != wantDone && (isLogStream || wanted.isVouched && index == int(repairQueue) || wanted.state != wantHeld) {
+			if wanted != nil && wanted.state != wantDone &&
+				(isLogStream || index == int(comparisonQueue) || wanted.isVouched && index == int(repairQueue) || wanted.state != wantHeld) {
 				break
 			}
 			if wanted != nil && wanted.isExpired {
@@ -269,7 +285,9 @@ func (gossip *Gossip) settleOffers(neighbor *link) {
 	}
 	history, live, reachedCount := r.queues[wire.StreamHistory].getSettled(), r.queues[wire.StreamLive].getSettled(), 0
 	for ; reachedCount < len(r.marks) && r.marks[reachedCount].history <= history && r.marks[reachedCount].live <= live; reachedCount++ {
-		r.completeUntil = r.marks[reachedCount].until
+		if r.completeUntil = r.marks[reachedCount].until; r.marks[reachedCount].isPeerCaughtUp {
+			r.vouchedUntil = r.completeUntil
+		}
 	}
 	r.marks = slices.Delete(r.marks, 0, reachedCount)
 }
@@ -298,7 +316,7 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 	hasHeldWants := gossip.hasHeldWants
 	gossip.hasHeldWants = false
 	// History comes first, because its repairs unblock the live stream too.
-	for _, index := range [...]wire.Stream{wire.StreamHistory, wire.StreamLive, wire.StreamOrphan, repairQueue} {
+	for _, index := range [...]wire.Stream{wire.StreamHistory, wire.StreamLive, wire.StreamOrphan, repairQueue, comparisonQueue} {
 		for _, neighbor := range gossip.links {
 			queue := &neighbor.receiver.queues[index]
 			queue.scanIndex = queue.head
@@ -316,7 +334,12 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 	}
 	for _, neighbor := range gossip.links {
 		gossip.postponeOrphans(now.Local, neighbor)
+		gossip.declineBlockedQueues(now.Local, neighbor)
 		gossip.settleOffers(neighbor)
+	}
+	gossip.updatePostponedTags(now.Local)
+	for _, neighbor := range gossip.links {
+		gossip.sendPostponedTags(neighbor)
 	}
 }
 
@@ -328,7 +351,7 @@ func (gossip *Gossip) reviewHeld(now clock.Instant, neighbor *link, wanted *want
 			// Its predecessor may be one that this node refuses, which must not stall the link.
 			gossip.refuseOffer(now.Local, neighbor, queue, wanted)
 		default:
-			gossip.startRepair(now.Local, wanted.key, neighbor)
+			gossip.startRepair(now.Local, wanted.key, neighbor, wanted.holders)
 		}
 	} else if position, isLogged, err := gossip.Log.Find(wanted.key); isLogged {
 		gossip.finishWantAt(wanted, position, true)

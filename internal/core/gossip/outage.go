@@ -40,6 +40,7 @@ func (gossip *Gossip) recordLinkLoss(now clock.Local, lost *link) {
 	if !lost.isEvidence() {
 		return
 	}
+	gossip.dialTest.failureScore++
 	o, peer := &gossip.dialer.outage, lost.peer
 	if o.lostCount < minOutageLinkCount && now.Sub(o.lostAt) > silenceTimeout {
 		*o = outage{endedAt: o.endedAt}

@@ -26,16 +26,13 @@ type progress struct {
 	// hasPromptLinks: minCurrentLinkCount uniform links are within promptLag.
 	hasPromptLinks bool
 	// isStalled: the neighbors have given no recent evidence in one direction.
-	// isBlocked: the same, but refuted gap claims count as no evidence.
+	// isBlocked: the same, or resampleIfDenied has found the quorum denied.
 	isStalled, isBlocked bool
 	checkpoints          []checkpoint
-	// hasTimeSteppedBack: the stored CompleteUntil is in the future, or isStepUnresolved.
+	// hasTimeSteppedBack: the stored CompleteUntil is in the future.
 	hasTimeSteppedBack bool
-	// isStepUnresolved: it was in the future of a proven time, and confirmedUntil is still 0. Network
-	// time can pass the stored value before the test for a gap has concluded.
-	isStepUnresolved bool
-	// confirmedUntil is completeUntil of the last confirmed checkpoint that had one.
-	confirmedUntil clock.Network
+	// hasConfirmed: this process has stored a CompleteUntil since network time last stepped back.
+	hasConfirmed bool
 }
 
 // checkpoint is what a quorum of neighbors vouched for at one time. It counts once
@@ -77,26 +74,27 @@ func (gossip *Gossip) getCompleteUntil() clock.Network {
 	return gossip.Log.Progress().CompleteUntil
 }
 
+// detectTimeStep discards what was complete before network time stepped back. It would otherwise
+// count again once network time has passed it, also after a restart.
+func (gossip *Gossip) detectTimeStep(now clock.Network) {
+	p := &gossip.progress
+	if p.completeUntil.Sub(now) > catchUpLag { // historyMargin covers a smaller step
+		p.completeUntil, p.hasConfirmed, p.checkpoints = 0, false, nil
+		for _, neighbor := range slices.Clone(gossip.links) {
+			gossip.closeLink(neighbor, counter.LinkReplaced) // it has asked for too little history
+		}
+		clear(gossip.comparisonCursors)
+	}
+	if !p.hasConfirmed && gossip.environment.IsClockSynchronized && gossip.environment.HasMajority && gossip.Log.Progress().CompleteUntil > now {
+		gossip.Inbox.DiscardCompleteUntil()
+	}
+	p.hasTimeSteppedBack = gossip.Log.Progress().CompleteUntil > now
+}
+
 func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p, quorum := &gossip.progress, gossip.dialer.getQuorum()
-	isInFuture := gossip.Log.Progress().CompleteUntil > now.Network
-	isTimeProven := gossip.environment.IsClockSynchronized && gossip.environment.HasMajority
-	p.isStepUnresolved = (p.isStepUnresolved || isInFuture && isTimeProven) && p.confirmedUntil == 0
-	if stored := gossip.Log.Progress(); p.isStepUnresolved && stored.CompleteUntil < gossip.Log.LostUntil() {
-		// The log is an old copy. It counts as an erased one, also after another restart.
-		stored.CompleteUntil = 0
-		gossip.Log.SetProgress(stored)
-	}
-	p.hasTimeSteppedBack = isInFuture || p.isStepUnresolved
-	if p.completeUntil.Sub(now.Network) > catchUpLag {
-		// Network time has stepped back, so the links asked for too little history.
-		p.completeUntil = 0
-		p.confirmedUntil = 0
-		for _, neighbor := range slices.Clone(gossip.links) {
-			gossip.closeLink(neighbor, counter.LinkReplaced)
-		}
-	}
-	isGapUndecided, needsOtherNeighbors := gossip.checkTimeGap(now)
+	gossip.detectTimeStep(now.Network)
+	isGapUndecided := gossip.checkTimeGap(now)
 	// A link that still supplies history proves that the log is incomplete,
 	// whatever a quorum claims.
 	limit := now.Network
@@ -115,11 +113,11 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
 
 	taken := checkpoint{takenAt: now.Local}
-	taken.completeUntil = min(limit, gossip.findHistoryLimit(now), selectRank(gossip.links, quorum, func(l *link) clock.Network {
+	taken.completeUntil = min(limit, gossip.findHistoryLimit(now), gossip.findReadLimit(now.Network), selectRank(gossip.links, quorum, func(l *link) clock.Network {
 		if !l.receiver.isPeerCaughtUp {
 			return 0 // it will log older messages later, and a future link would skip them
 		}
-		return l.receiver.completeUntil
+		return l.receiver.vouchedUntil
 	}))
 	if isGapUndecided {
 		taken.completeUntil = 0 // the gap would start at the stored value
@@ -135,7 +133,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	}
 	p.isStalled = gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
 		heldEnd < gossip.Log.End() && heldEnd < gossip.findLowerBound(now.Network.Add(-catchUpLag)))
-	p.isBlocked = p.isStalled || needsOtherNeighbors
+	p.isBlocked = p.isStalled
 	gossip.confirmCheckpoints(taken)
 }
 
@@ -170,7 +168,7 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 			break
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
-		p.confirmedUntil = cmp.Or(candidate.completeUntil, p.confirmedUntil)
+		p.hasConfirmed = p.hasConfirmed || candidate.completeUntil != 0
 		confirmed.SpreadEnd = max(confirmed.SpreadEnd, candidate.spreadEnd)
 		confirmedCount++
 	}

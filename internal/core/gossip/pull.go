@@ -9,6 +9,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
@@ -28,6 +29,25 @@ type request struct {
 	queue           wire.Stream
 	isTimedOut      bool
 	isTokenRequired bool
+}
+
+// supplyFailure is the last time at which a peer withdrew its offer of a want.
+type supplyFailure struct {
+	peer     roster.Index
+	failedAt clock.Local
+}
+
+func (wanted *want) recordFailure(now clock.Local, peer roster.Index) {
+	wanted.failures = slices.DeleteFunc(wanted.failures, func(failure supplyFailure) bool { return failure.peer == peer })
+	wanted.failures = append(wanted.failures, supplyFailure{peer, now})
+}
+
+// isBarred reports whether peer has failed, and it or another one has done so after since. Peers
+// that have not failed then have the first choice, however many others take turns in failing.
+func (wanted *want) isBarred(peer roster.Index, since clock.Local) bool {
+	index := slices.IndexFunc(wanted.failures, func(failure supplyFailure) bool { return failure.peer == peer })
+	// Among those that have failed, the one that did so longest ago is first.
+	return index >= 0 && wanted.failures[len(wanted.failures)-1].failedAt.Add(time.Duration(index)*sweepInterval) > since
 }
 
 // abandonRequest lets another link request a want that neighbor has not supplied.
@@ -56,8 +76,13 @@ func (gossip *Gossip) isDiskBehind() bool {
 	return gossip.Log.End()-gossip.Log.SyncedEnd() >= maxUnsyncedCount
 }
 
+func (gossip *Gossip) isDownloading() bool {
+	return gossip.countLinks(func(l *link) bool { return len(l.puller.requests) > 0 }) >= minCurrentLinkCount
+}
+
 // pullFromAll gives the links without a penalty the first choice.
 func (gossip *Gossip) pullFromAll(now clock.Local) {
+	gossip.recentBodyCount *= 1 - sweepInterval.Seconds()/requestHorizon.Seconds()
 	for _, isPenalized := range [...]bool{false, true} {
 		for _, neighbor := range gossip.links {
 			if now < neighbor.puller.penaltyUntil == isPenalized {
@@ -65,6 +90,18 @@ func (gossip *Gossip) pullFromAll(now clock.Local) {
 			}
 		}
 	}
+}
+
+// getRequestWindow limits a link's window so that all links together have no more requests open
+// than the downlink has recently carried in requestHorizon.
+func (gossip *Gossip) getRequestWindow(neighbor *link) int {
+	freeCount := minRequestBudget + int(gossip.recentBodyCount)
+	for _, other := range gossip.links {
+		if requests := other.puller.requests; other != neighbor && len(requests) > 0 && !requests[0].isTimedOut {
+			freeCount -= len(requests)
+		}
+	}
+	return min(neighbor.puller.window, max(freeCount, initialInboundWindow))
 }
 
 // pull requests missing messages that neighbor has offered, up to its window.
@@ -76,29 +113,37 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 	// A doubtful link gets a message only after the others have had their turn.
 	isPenalized, isUntested := now < p.penaltyUntil, !neighbor.isOutbound && !p.hasSupplied
 	lastResortAge, isStrict := 2*gossip.getRequestTimeout(), gossip.Limiter.IsStrict(now)
-	for _, index := range [...]wire.Stream{repairQueue, wire.StreamLive, wire.StreamOrphan, wire.StreamHistory} {
-		queue, window, stream := &neighbor.receiver.queues[index], p.window, index
-		switch index {
-		case repairQueue:
-			stream = wire.StreamHistory
-		case wire.StreamHistory:
+	fullWindow, isHistoryFirst := 0, gossip.isHistoryEnding(now, neighbor)
+	for _, index := range [...]wire.Stream{repairQueue, wire.StreamLive, wire.StreamOrphan, wire.StreamHistory, comparisonQueue} {
+		queue := &neighbor.receiver.queues[index]
+		if max(queue.scanIndex, queue.head) == len(queue.offers) || isHistoryFirst && index < wire.StreamHistory {
+			continue
+		}
+		if fullWindow == 0 {
+			fullWindow = gossip.getRequestWindow(neighbor)
+		}
+		window, stream, isBulk := fullWindow, min(index, wire.StreamHistory), index == wire.StreamHistory || index == comparisonQueue
+		if isBulk {
 			window -= window / 4 // room for live traffic
 		}
+		isInLogOrder := isBulk || index == wire.StreamLive && gossip.hasLostPostponedBody && !neighbor.receiver.hasUnsettledHistory()
+		needsToken := isStrict || index == comparisonQueue && now < gossip.floodCooldownAt
 		for queue.scanIndex = max(queue.scanIndex, queue.head); queue.scanIndex < len(queue.offers) && len(p.requests) < window; queue.scanIndex++ {
 			queued := queue.offers[queue.scanIndex]
 			wanted := queued.want
-			if index == wire.StreamHistory && wanted != nil && wanted.state == wantHeld {
+			// The requested ones may all become orphans, and displace the bodies of those before them.
+			if isInLogOrder && wanted != nil && (wanted.state == wantHeld || wanted.state == wantRequested && gossip.hasLostPostponedBody) {
 				if queue.scannedOrphanCount >= maxHistoryOrphanCount {
 					break
 				}
 				queue.scannedOrphanCount++
 			}
-			if wanted == nil || wanted.state != wantMissing || now < wanted.changedAt ||
+			if wanted == nil || wanted.state != wantMissing || now < wanted.changedAt || wanted.isBarred(neighbor.peer, now.Add(-lastResortAge)) ||
 				(isPenalized || isUntested && wanted.hasTimedOut) && now.Sub(wanted.changedAt) < lastResortAge {
 				continue
 			}
 			wanted.state, wanted.requestedFrom = wantRequested, neighbor
-			isTokenRequired := isStrict && !gossip.isExemptFromToken(wanted)
+			isTokenRequired := needsToken && !gossip.isExemptFromToken(wanted)
 			p.requests = append(p.requests, request{want: wanted, sentAt: now, queue: index, isTokenRequired: isTokenRequired})
 			frame := gossip.getFrame(neighbor)
 			frame.Requests = append(frame.Requests, wire.Request{Stream: stream, Position: queued.position, IsTokenRequired: isTokenRequired})
@@ -152,11 +197,16 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 			gossip.refuseOffer(now.Local, neighbor, sent.queue, sent.want)
 			continue
 		}
+		if sent.queue == wire.StreamHistory {
+			gossip.prolongPostponement(now.Local, body)
+		}
 		isLive := sent.queue == wire.StreamLive || sent.queue == wire.StreamOrphan
 		if result := gossip.receive(now, body, isLive); result == inbox.ResultDuplicate {
 			gossip.Counters.Increment(counter.MessageDuplicate)
 		} else if result == inbox.ResultDelivered && sent.want.isVouched {
 			gossip.recordRecovery(now.Local)
+		} else if result == inbox.ResultDelivered && sent.queue == comparisonQueue {
+			gossip.Counters.Increment(counter.MessageRecovered)
 		} else if result == inbox.ResultDelivered && (!isLive || neighbor.receiver.hasUnsettledHistory()) {
 			// A long history waits behind the live stream, which then starts with its recent part.
 			neighbor.receiver.historyBodyAt = now.Local
@@ -164,6 +214,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 			gossip.queryAncestors(neighbor, sent.queue, body)
 		}
 		p.hasSupplied = true
+		gossip.recentBodyCount++
 	}
 	timeout, latency := gossip.getRequestTimeout(), now.Local.Sub(p.requests[0].sentAt)
 	if latency > timeout/2 {
@@ -179,6 +230,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 
 // withdrawOffer cancels the offer of a message that neighbor no longer has.
 func (gossip *Gossip) withdrawOffer(now clock.Local, neighbor *link, sent request) {
+	sent.want.recordFailure(now, neighbor.peer)
 	sent.want.abandonRequest(neighbor)
 	neighbor.puller.penalize(now)
 	gossip.removeOffer(neighbor, sent.queue, sent.want)
@@ -197,11 +249,14 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 		gossip.readRetries.addUndecided(received, isLive)
 	}
 	key := gossip.Inbox.GetKey(received.Fingerprint())
-	switch wanted := gossip.wants[key]; {
-	case wanted == nil:
-		if result != inbox.ResultDuplicate && result != inbox.ResultUndecided {
-			gossip.recordLoad(now.Local) // no announcement has counted it
+	wanted := gossip.wants[key]
+	if result != inbox.ResultDuplicate && result != inbox.ResultUndecided && (wanted == nil || !wanted.isCounted && !wanted.isVouched) {
+		if gossip.recordLoad(now.Local); wanted != nil {
+			wanted.isCounted = true
 		}
+	}
+	switch {
+	case wanted == nil:
 	case result == inbox.ResultDeferred || result == inbox.ResultUndecided:
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantMissing, nil, now.Local.Add(deferralDelay)
 	case result != inbox.ResultDelivered && gossip.Inbox.HasOrphan(key):

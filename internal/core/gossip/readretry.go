@@ -16,6 +16,9 @@ type readRetries struct {
 	// uncheckedWants have the state wantUnchecked, or had it at the last sweep.
 	uncheckedWants []*want
 	undecided      []undecidedMessage
+	// Since failingSince, unless it is 0, uncheckedWants has not been empty and the log has ended at logEnd.
+	failingSince clock.Local
+	logEnd       inbox.Position
 }
 
 // undecidedMessage is one for which the inbox has returned inbox.ResultUndecided.
@@ -47,6 +50,11 @@ func (gossip *Gossip) retryReads(now clock.Instant) {
 	retries.uncheckedWants = slices.DeleteFunc(retries.uncheckedWants, func(unchecked *want) bool {
 		return unchecked.state != wantUnchecked || gossip.checkWant(now, unchecked) == nil
 	})
+	if len(retries.uncheckedWants) == 0 {
+		retries.failingSince = 0
+	} else if retries.failingSince == 0 || retries.logEnd != gossip.Log.End() {
+		retries.failingSince, retries.logEnd = now.Local, gossip.Log.End()
+	}
 	undecided := retries.undecided
 	retries.undecided = nil
 	for _, received := range undecided {
@@ -65,12 +73,24 @@ func (gossip *Gossip) checkWant(now clock.Instant, unchecked *want) error {
 		gossip.finishWantAt(unchecked, position, isLogged)
 	default:
 		unchecked.state = wantMissing
-		if !unchecked.wasRefused {
-			gossip.recordLoad(now.Local)
-		}
+		gossip.recordAnnouncedLoad(now.Local, unchecked)
 	}
 	gossip.markActive(now.Local)
 	return nil
+}
+
+// AreLookupsFailing reports whether failed reads have kept this node from storing any message for backlogLag.
+func (gossip *Gossip) AreLookupsFailing(now clock.Local) bool {
+	return gossip.readRetries.failingSince != 0 && now.Sub(gossip.readRetries.failingSince) > backlogLag
+}
+
+// findReadLimit returns the latest CompleteUntil that may be stored. While lookups fail, only the
+// neighbors that offer nothing appear to be complete.
+func (gossip *Gossip) findReadLimit(now clock.Network) clock.Network {
+	if len(gossip.readRetries.uncheckedWants)+len(gossip.readRetries.undecided) > 0 {
+		return 0
+	}
+	return now
 }
 
 // findLowerBound is Log.FindFirstAfter for callers to which an earlier position is safe.

@@ -92,8 +92,8 @@ func (gossip *Gossip) querySamples(now clock.Instant) error {
 		}
 		r.samples, r.deadline = append(r.samples, sample), now.Local.Add(repairTimeout)
 		for _, neighbor := range gossip.links {
-			if neighbor.isWitness() && len(neighbor.queries) < wire.MaxQueryCount {
-				gossip.sendQuery(neighbor, fingerprint, query{tally: &sample.tally})
+			if neighbor.isWitness() {
+				gossip.sendQuery(now.Local, neighbor, query{fingerprint: fingerprint, tally: &sample.tally})
 			}
 		}
 	}

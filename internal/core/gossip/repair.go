@@ -12,79 +12,119 @@ import (
 )
 
 const (
-	// declineTimeout is how long an orphan can block the links of a node with a time gap.
+	// declineTimeout is how long an orphan can block the links that cannot supply its ancestor.
 	// After a mass return, half of the neighbors may have delivered it and half await the same verdict.
 	declineTimeout = 30 * time.Second
 	// repairRetryInterval is the least time between two passes of retryRepair.
 	repairRetryInterval = 5 * time.Second
+	// slowAnswerTimeout is how long a skip that a quorum supports awaits the other answers.
+	slowAnswerTimeout = time.Second
+	// maxUnsentQueryCount is above what the repairs of the uniform links can add to one link.
+	maxUnsentQueryCount = 4 * outboundLinkTarget * maxCorroboratedRepairCount
 )
 
 // repair is the search for the missing ancestor of an orphan. If a neighbor has already
 // delivered the orphan, that ancestor is older than the link's history.
 type repair struct {
-	key      message.Key
-	deadline clock.Local
-	orphan   *inbox.Orphan
+	key       message.Key
+	ancestor  message.Fingerprint
+	startedAt clock.Local
+	orphan    *inbox.Orphan
+	// announcer is the link whose offer started the repair, or nil for retryRepair.
+	announcer    *link
+	queriedLinks []*link
 	// The tally is about the orphan.
 	tally
+	// spareTally is about the orphan too, for spareCount spare links.
+	spareTally tally
+	spareCount int
 	// lackingCount outbound neighbors cannot supply the ancestor. deniedCount of them are ready,
 	// and have neither delivered it nor a time gap in which it may lie.
 	lackingCount, deniedCount int
-	// lackingLinks are all links, inbound ones too, that cannot supply the ancestor.
-	lackingLinks []*link
-	isOffered    bool
+	// lackingLinks are all links, inbound ones too, that cannot supply the ancestor. Their answers
+	// say nothing about the offers that they made later.
+	lackingLinks          map[*link]queueEnds
+	isOffered, isFinished bool
 }
 
 // repairRetry is a pass over the orphans.
 type repairRetry struct {
-	nextIndex int
-	dueAt     clock.Local
+	nextIndex   int
+	dueAt       clock.Local
+	repairCount int
 }
 
 // tally counts the outbound neighbors that have and have not delivered a message.
 type tally struct{ unansweredCount, deliveredCount, undeliveredCount int }
 
-// query asks one neighbor about one message. If repair is not nil, that is the
-// predecessor which it needs. Without a tally, it is the log entry at position.
+// query asks one neighbor about one message. If repair is not nil, that is its
+// orphan or its ancestor. Without a tally, it is the log entry at position.
 type query struct {
-	tally    *tally
-	repair   *repair
-	position inbox.Position
+	fingerprint message.Fingerprint
+	sentAt      clock.Local
+	tally       *tally
+	repair      *repair
+	position    inbox.Position
+	// isVote: the link was regular when the repair started. A replacement must not vote as well.
+	isAboutAncestor, isVote bool
 }
 
-// findMissingAncestor follows the predecessors of an orphan to the first one that
-// is not an orphan, and returns it. It returns false if this
-// sweep has been there before.
-func (gossip *Gossip) findMissingAncestor(key message.Key) (ancestor message.Fingerprint, isFound bool) {
-	for ; !gossip.tracedKeys[key]; key = gossip.Inbox.GetKey(ancestor) {
-		gossip.tracedKeys[key] = true
-		held := gossip.Inbox.GetOrphan(key)
-		if held == nil {
-			return ancestor, isFound
-		}
-		ancestor, isFound = held.Predecessor, true
+// findMissingAncestor follows the predecessors of an orphan to the first one that is not an orphan.
+func (gossip *Gossip) findMissingAncestor(held *inbox.Orphan) message.Fingerprint {
+	key := gossip.Inbox.GetKey(held.Predecessor)
+	predecessor := gossip.Inbox.GetOrphan(key)
+	if predecessor == nil {
+		return held.Predecessor
 	}
-	return ancestor, false
+	ancestor, isTraced := gossip.tracedKeys[key]
+	if !isTraced {
+		gossip.tracedKeys[key] = held.Predecessor // ends a cycle of colliding keys
+		ancestor = gossip.findMissingAncestor(predecessor)
+		gossip.tracedKeys[key] = ancestor
+	}
+	return ancestor
 }
 
-// startRepair asks the outbound neighbors for the message that blocks an orphan,
-// and also the neighbor that has delivered the orphan, which may be its only holder.
-func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer *link) {
-	if len(gossip.repairs) == maxRepairCount {
-		return
+// getRepairCount returns the number of unfinished repairs of announcer, which may be nil.
+func (gossip *Gossip) getRepairCount(announcer *link) *int {
+	if announcer == nil {
+		return &gossip.repairRetry.repairCount
 	}
-	predecessor, isMissing := gossip.findMissingAncestor(orphan)
-	key := gossip.Inbox.GetKey(predecessor)
-	if !isMissing || slices.ContainsFunc(gossip.repairs, func(started *repair) bool { return started.key == key }) {
-		return
-	}
-	started := &repair{key: key, deadline: now.Add(repairTimeout), orphan: gossip.Inbox.GetOrphan(orphan)}
-	gossip.repairs = append(gossip.repairs, started)
-	for _, neighbor := range gossip.links {
-		if (neighbor.isRegular() || neighbor == announcer) && neighbor.receiver.hasRange && len(neighbor.queries)+2 <= wire.MaxQueryCount {
-			gossip.sendQuery(neighbor, predecessor, query{tally: &started.tally, repair: started})
-			gossip.sendQuery(neighbor, started.orphan.Fingerprint, query{tally: &started.tally})
+	return &announcer.repairCount
+}
+
+// startRepair asks the outbound neighbors for the message that blocks an orphan, and
+// also each neighbor that has delivered the orphan, which may be its only holder.
+func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer *link, holders holderSet) {
+	held := gossip.Inbox.GetOrphan(orphan)
+	ancestor := gossip.findMissingAncestor(held)
+	key := gossip.Inbox.GetKey(ancestor)
+	started := gossip.repairsByKey[key]
+	if started == nil {
+		count, maxCount := gossip.getRepairCount(announcer), maxRepairCount
+		if holders.count() >= gossip.getCorroborationCount() && announcer.isUniform {
+			maxCount = maxCorroboratedRepairCount
 		}
+		if *count >= maxCount {
+			return
+		}
+		*count++
+		started = &repair{key: key, ancestor: ancestor, startedAt: now, orphan: held, announcer: announcer, lackingLinks: map[*link]queueEnds{}}
+		gossip.repairs, gossip.repairsByKey[key] = append(gossip.repairs, started), started
+		for _, neighbor := range gossip.links {
+			if neighbor.isRegular() && neighbor.receiver.hasRange {
+				started.queriedLinks = append(started.queriedLinks, neighbor)
+				gossip.sendQuery(now, neighbor, query{fingerprint: ancestor, tally: &started.tally, repair: started, isAboutAncestor: true, isVote: true})
+				gossip.sendQuery(now, neighbor, query{fingerprint: held.Fingerprint, tally: &started.tally, repair: started})
+			} else if neighbor.isSpare && neighbor.receiver.hasRange {
+				started.spareCount++
+				gossip.sendQuery(now, neighbor, query{fingerprint: held.Fingerprint, tally: &started.spareTally, repair: started})
+			}
+		}
+	}
+	if announcer != nil && !slices.Contains(started.queriedLinks, announcer) {
+		started.queriedLinks = append(started.queriedLinks, announcer)
+		gossip.sendQuery(now, announcer, query{fingerprint: ancestor, tally: &started.tally, repair: started, isAboutAncestor: true})
 	}
 }
 
@@ -93,14 +133,14 @@ func (gossip *Gossip) startRepair(now clock.Local, orphan message.Key, announcer
 // because an earlier repair has declined it.
 func (gossip *Gossip) retryRepair(now clock.Local) {
 	retry, orphans := &gossip.repairRetry, gossip.Inbox.ListOrphans()
-	if now < retry.dueAt || 2*len(gossip.repairs) >= maxRepairCount {
+	if now < retry.dueAt || retry.repairCount >= maxRepairCount {
 		return
 	}
 	for repairCount := len(gossip.repairs); retry.nextIndex < len(orphans); {
 		held := orphans[retry.nextIndex]
 		retry.nextIndex++
 		if now.Sub(held.AddedAt) > repairDelay && gossip.isWithinTimeGap(held.Predecessor.Hour) {
-			gossip.startRepair(now, gossip.Inbox.GetKey(held.Fingerprint), nil)
+			gossip.startRepair(now, gossip.Inbox.GetKey(held.Fingerprint), nil, 0)
 		}
 		if len(gossip.repairs) > repairCount {
 			return
@@ -109,11 +149,25 @@ func (gossip *Gossip) retryRepair(now clock.Local) {
 	*retry = repairRetry{dueAt: now.Add(repairRetryInterval)}
 }
 
-func (gossip *Gossip) sendQuery(neighbor *link, fingerprint message.Fingerprint, sent query) {
-	frame := gossip.getFrame(neighbor)
-	frame.Queries, neighbor.queries = append(frame.Queries, fingerprint), append(neighbor.queries, sent)
-	if sent.tally != nil {
-		sent.tally.unansweredCount++
+// sendQuery sends a query as soon as the link's window has room. One that a slow link has no
+// room to queue stays unanswered.
+func (gossip *Gossip) sendQuery(now clock.Local, neighbor *link, added query) {
+	if added.tally != nil {
+		added.tally.unansweredCount++
+	}
+	if len(neighbor.unsentQueries) < maxUnsentQueryCount {
+		neighbor.unsentQueries = append(neighbor.unsentQueries, added)
+	}
+	gossip.flushQueries(now, neighbor)
+}
+
+func (gossip *Gossip) flushQueries(now clock.Local, neighbor *link) {
+	for ; len(neighbor.unsentQueries) > 0 && len(neighbor.queries) < wire.MaxQueryCount; neighbor.unsentQueries = neighbor.unsentQueries[1:] {
+		if next := neighbor.unsentQueries[0]; next.repair == nil || !next.repair.isFinished {
+			next.sentAt = now
+			frame := gossip.getFrame(neighbor)
+			frame.Queries, neighbor.queries = append(frame.Queries, next.fingerprint), append(neighbor.queries, next)
+		}
 	}
 }
 
@@ -166,17 +220,17 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		}
 		counts.unansweredCount--
 		switch {
-		case answered == nil:
-			if neighbor.isRegular() && answer.Presence.IsDelivered() {
+		case !neighbor.queries[index].isAboutAncestor:
+			if neighbor.isOutbound && answer.Presence.IsDelivered() {
 				counts.deliveredCount++
 			} else if neighbor.isEvidence() {
 				counts.undeliveredCount++
 			}
 		case answer.Presence != wire.PresenceLogged:
-			if answered.lackingLinks = append(answered.lackingLinks, neighbor); neighbor.isRegular() {
+			if answered.lackingLinks[neighbor] = neighbor.getQueueEnds(); neighbor.queries[index].isVote {
 				answered.lackingCount++
 			}
-			if neighbor.isWitness() && answer.Presence == wire.PresenceUnknown {
+			if neighbor.queries[index].isVote && neighbor.isWitness() && answer.Presence == wire.PresenceUnknown {
 				answered.deniedCount++
 			}
 		case len(queue.getOffers()) < streamWindow:
@@ -188,35 +242,47 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		}
 	}
 	neighbor.queries = slices.Delete(neighbor.queries, 0, len(answers))
+	gossip.flushQueries(now.Local, neighbor)
 	return nil
 }
 
 // finishRepairs applies the verdicts of the repairs that have all answers or have timed out.
 func (gossip *Gossip) finishRepairs(now clock.Instant) {
 	gossip.repairs = slices.DeleteFunc(gossip.repairs, func(started *repair) bool {
-		if isPresent, err := gossip.hasMessage(started.key); isPresent || err != nil {
-			return err == nil
+		if started.isFinished = gossip.decideRepair(now, started); started.isFinished {
+			*gossip.getRepairCount(started.announcer)--
+			delete(gossip.repairsByKey, started.key)
 		}
-		isDue := now.Local >= started.deadline
-		if !isDue && (started.unansweredCount > 0 || started.isOffered) {
-			return false
-		}
-		switch {
-		case gossip.maySkip(started):
-			gossip.Inbox.SkipMessage(now.Network, started.key)
-			gossip.markActive(now.Local)
-		case gossip.mayDecline(now.Local, started):
-			gossip.gapCheck.recordDecline(started)
-			for _, neighbor := range gossip.links {
-				if slices.Contains(started.lackingLinks, neighbor) {
-					gossip.declineChannel(neighbor, started.orphan.Tag)
-				}
-			}
-		default:
-			return isDue
-		}
-		return true
+		return started.isFinished
 	})
+}
+
+// decideRepair reports whether the repair has ended.
+func (gossip *Gossip) decideRepair(now clock.Instant, started *repair) bool {
+	if isPresent, err := gossip.hasMessage(started.key); isPresent || err != nil {
+		return err == nil
+	}
+	started.isOffered = started.isOffered && gossip.wants[started.key] != nil // the offers may have been withdrawn
+	age := now.Local.Sub(started.startedAt)
+	isComplete := age >= repairTimeout || started.unansweredCount == 0 && !started.isOffered
+	if isComplete && started.deliveredCount > 1 && !started.isOffered && gossip.isWithinTimeGap(started.key.Hour) && !gossip.maySkip(started) {
+		gossip.dialer.sampleUntil = now.Local.Add(2 * repairRetryInterval) // colluders may be half of the regular links
+	}
+	switch {
+	case (isComplete || age >= slowAnswerTimeout && !started.isOffered && started.deliveredCount >= gossip.dialer.getQuorum()) &&
+		gossip.maySkip(started) && gossip.Inbox.SkipMessage(now.Network, started.key):
+		gossip.markActive(now.Local)
+	case isComplete && gossip.mayDecline(now.Local, started):
+		gossip.recordDecline(started)
+		for _, neighbor := range gossip.links {
+			if ends, isLacking := started.lackingLinks[neighbor]; isLacking {
+				gossip.declineChannel(neighbor, started.orphan.Tag, ends)
+			}
+		}
+	default:
+		return age >= repairTimeout
+	}
+	return true
 }
 
 // maySkip reports whether to give up the ancestor and deliver the orphans. Colluders can release
@@ -228,14 +294,21 @@ func (gossip *Gossip) maySkip(finished *repair) bool {
 		return false
 	}
 	isInGap, hasContinued := gossip.isWithinTimeGap(finished.key.Hour), finished.deliveredCount >= quorum
-	if isInGap && hasContinued {
+	isWidelyDelivered := finished.spareCount >= outboundLinkTarget &&
+		2*(finished.deliveredCount+finished.spareTally.deliveredCount) > gossip.dialer.target+finished.spareCount
+	if isInGap && (hasContinued || isWidelyDelivered) {
 		return true
 	}
 	// Any member can sign a final ancestor that never existed, which the other neighbors deny.
-	isPlausible := hasContinued || isInGap && finished.deniedCount < quorum
+	isPlausible := hasContinued || isInGap && !gossip.mayBeDenied(finished)
 	_, wasRefused := gossip.refusedHolders.Get(finished.key)
 	isAnnounced := finished.isOffered || wasRefused || gossip.wants[finished.key] != nil
 	return isPlausible && !isAnnounced && gossip.environment.HasMajority && gossip.Inbox.IsFinal(finished.key)
+}
+
+// mayBeDenied reports whether a quorum denies the ancestor, or might with the missing answers.
+func (gossip *Gossip) mayBeDenied(finished *repair) bool {
+	return finished.deniedCount+max(gossip.dialer.target-finished.lackingCount, 0) >= gossip.dialer.getQuorum()
 }
 
 // mayDecline reports whether to acknowledge the orphans of a repair that ends without a skip.
@@ -247,10 +320,10 @@ func (gossip *Gossip) mayDecline(now clock.Local, finished *repair) bool {
 	case finished.undeliveredCount >= quorum && (finished.deliveredCount <= 1 || finished.deniedCount >= quorum):
 		// Otherwise the links stay blocked, which makes the node rotate them and query more neighbors.
 		return true
-	case finished.lackingCount < quorum:
+	case now.Sub(finished.orphan.AddedAt) > declineTimeout:
+		return true
+	case finished.lackingCount < quorum, gossip.isWithinTimeGap(finished.key.Hour):
 		return false
-	case gossip.isWithinTimeGap(finished.key.Hour):
-		return now.Sub(finished.orphan.AddedAt) > declineTimeout
 	}
 	// Neighbors with a time gap can deliver a forged successor of a final message.
 	return !gossip.gapCheck.isUndecided && gossip.Inbox.IsFinal(finished.key)

@@ -63,7 +63,7 @@ func (gossip *Gossip) resampleIfDenied(now clock.Instant) {
 
 func (d *dialer) countOverdueDials(now clock.Local) (count int) {
 	for _, started := range d.dials {
-		if started.isInProgress && !started.isSpare && now.Sub(started.startedAt) >= hedgeDelay && now.Sub(d.resampledAt) < hedgeDuration {
+		if started.isInProgress && !started.isSpare && !started.isSample && now.Sub(started.startedAt) >= hedgeDelay && now.Sub(d.resampledAt) < hedgeDuration {
 			count++
 		}
 	}

@@ -95,6 +95,7 @@ func TestReviewOutlastsARestart(t *testing.T) {
 	n, plain := newRefusalNetwork(t, 1)
 	n.run(historyMargin + 10*time.Second)
 	n.start(0)
+	n.markCompared(n.peers[0])
 	n.run(5 * time.Second)
 	n.assertLogs(n.peers[:1])
 	n.run(reviewDeadline - historyMargin)

@@ -61,6 +61,7 @@ type rosterDownload struct {
 // SetRoster changes the roster from which neighbors are sampled.
 func (gossip *Gossip) SetRoster(members *roster.Roster) {
 	gossip.Roster, gossip.dialer.target = members, getOutboundTarget(members, gossip.Self)
+	gossip.dropObsoleteCursors()
 }
 
 // HandleRosterAdded offers a new roster of the History to the neighbors.

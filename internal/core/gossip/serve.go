@@ -122,9 +122,11 @@ func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
 		}
 		if body != nil && next.IsTokenRequired && !body.HasToken() {
 			body = nil
-			gossip.recordRefusal(neighbor, next)
 		}
-		if body != nil {
+		if body == nil {
+			gossip.recordRefusal(neighbor, next)
+			s.credit[next.Stream]++ // repairs and comparisons can lead a strict neighbor to it again
+		} else {
 			gossip.Uplink.Spend(now, len(body.Bytes()))
 			if !isHistory {
 				s.liveAllowance--

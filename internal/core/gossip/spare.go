@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"slices"
+	"time"
 
 	"treecast/internal/core/counter"
 	"treecast/internal/format/clock"
@@ -13,20 +14,71 @@ import (
 // proportional to its number of links. Without spare links, a member that accepts
 // no inbound link falls minutes behind while the relays, with twice as many, keep
 // up and accept. They supply messages, and are never evidence.
+//
+// If the downlink is the limit, further connections only add loss until they all time out. So a node
+// that is downloading adds them in steps, and undoes a step that does not raise its rate.
+
+const (
+	// A step adds half as many links as there are, and must raise the rate by minSpareGain within spareStepDuration.
+	spareStepDuration = 3 * time.Second
+	minSpareGain      = 1.2
+	// spareRetryDelay follows a step that was undone.
+	spareRetryDelay = 20 * time.Second
+)
+
+// spareStep is the latest increase of the number of links.
+type spareStep struct {
+	// The step began with linkCount links, and with that Gossip.recentBodyCount. linkCount is 0 once it is undone.
+	linkCount, maxLinkCount int
+	bodyCount               float64
+	endsAt                  clock.Local
+}
+
+// updateLinkLimit returns the number of links up to which a backlogged node has spare ones.
+func (gossip *Gossip) updateLinkLimit(now clock.Local) int {
+	step := &gossip.dialer.spareStep
+	switch {
+	case now < step.endsAt:
+	case !gossip.isDownloading():
+		*step = spareStep{maxLinkCount: backloggedLinkTarget} // the neighbors offer too little
+	case step.linkCount > 0 && gossip.recentBodyCount <= minSpareGain*step.bodyCount:
+		*step = spareStep{maxLinkCount: min(step.linkCount, backloggedLinkTarget) - 1, endsAt: now.Add(spareRetryDelay)} // one less corrects for chance gains
+	default:
+		count := len(gossip.links)
+		*step = spareStep{count, min(count+count/2, backloggedLinkTarget), gossip.recentBodyCount, now.Add(spareStepDuration)}
+	}
+	return step.maxLinkCount
+}
+
+func (gossip *Gossip) closeSpareLink() {
+	if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && !l.isQuiet }); index >= 0 {
+		gossip.closeLink(gossip.links[index], counter.LinkReplaced)
+	}
+}
 
 // adjustSpareLinks dials or closes at most one spare link.
 func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	d := &gossip.dialer
-	if !gossip.IsBacklogged() || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
+	if !gossip.IsBacklogged() && now >= d.sampleUntil || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
 		d.spareDialAt = now.Add(spareDialDelay)
-		if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && !l.isQuiet }); index >= 0 && now >= d.spareCloseAt {
+		if now >= d.spareCloseAt {
 			d.spareCloseAt = now.Add(spareCloseInterval)
-			gossip.closeLink(gossip.links[index], counter.LinkReplaced)
+			gossip.closeSpareLink()
+		}
+		if now >= d.spareStep.endsAt {
+			d.spareStep = spareStep{}
 		}
 		return
 	}
 	d.spareCloseAt = now.Add(spareCloseDelay)
-	if now < d.spareDialAt || len(gossip.links)+d.countDialsInProgress(true) >= backloggedLinkTarget {
+	if now < d.spareDialAt {
+		return
+	}
+	maxLinkCount := gossip.updateLinkLimit(now)
+	if len(gossip.links) > maxLinkCount && maxLinkCount < backloggedLinkTarget-1 {
+		gossip.closeSpareLink()
+	}
+	if len(gossip.links)+d.countDialsInProgress(true) >= maxLinkCount {
 		return
 	}
 	candidates := slices.DeleteFunc(listCandidates(gossip.Roster, gossip.Self), func(peer roster.Index) bool {

@@ -129,6 +129,9 @@ func (gossip *Gossip) reviewFlood(now clock.Local) {
 		stored.FloodEnd = end
 		gossip.Log.SetProgress(stored)
 	}
+	if gossip.isFlooded || stored.RefusedFrom != 0 {
+		gossip.floodCooldownAt = now.Add(floodCooldown)
+	}
 	if stored.FloodEnd > 0 && end < stored.FloodEnd+floodHolderCapacity {
 		gossip.holders.trim(end, floodHolderCapacity)
 	} else {
@@ -139,13 +142,13 @@ func (gossip *Gossip) reviewFlood(now clock.Local) {
 			neighbor.unqueriedEnd = end
 		}
 		if neighbor.isUniform && neighbor.receiver.hasRange {
-			gossip.queryHolders(neighbor, stored.FloodEnd)
+			gossip.queryHolders(now, neighbor, stored.FloodEnd)
 		}
 	}
 }
 
-// recordRefusal marks an entry that a strict neighbor will acknowledge without taking
-// it. The probes report a flood only seconds later, and never one at few relays.
+// recordRefusal marks an entry that the neighbor will acknowledge without taking it, because
+// it is strict or the body is unreadable. The probes report a flood only seconds later, and never one at few relays.
 func (gossip *Gossip) recordRefusal(neighbor *link, refused wire.Request) {
 	if refused.Stream != wire.StreamOrphan {
 		gossip.distrustAcknowledgements(neighbor, inbox.Position(refused.Position)+1)
@@ -155,7 +158,7 @@ func (gossip *Gossip) recordRefusal(neighbor *link, refused wire.Request) {
 // queryHolders asks a neighbor once, newest first, about the entries before floodEnd
 // that lack a quorum. A link announces only recent history, so a restart or a replaced
 // link would otherwise leave them in doubt for ever.
-func (gossip *Gossip) queryHolders(neighbor *link, floodEnd inbox.Position) {
+func (gossip *Gossip) queryHolders(now clock.Local, neighbor *link, floodEnd inbox.Position) {
 	neighbor.unqueriedEnd = min(neighbor.unqueriedEnd, floodEnd)
 	for neighbor.unqueriedEnd > gossip.holders.first && len(neighbor.queries) < wire.MaxQueryCount/2 {
 		neighbor.unqueriedEnd--
@@ -169,14 +172,23 @@ func (gossip *Gossip) queryHolders(neighbor *link, floodEnd inbox.Position) {
 			return
 		}
 		if fingerprints[0] != (message.Fingerprint{}) {
-			gossip.sendQuery(neighbor, fingerprints[0], query{position: position})
+			gossip.sendQuery(now, neighbor, query{fingerprint: fingerprints[0], position: position})
 		}
 	}
 }
 
-// recordLoad counts a message toward the flood threshold when it is first announced,
-// because saturated links would hide a flood from a count of bodies. A node that is
-// catching up expects many, so it counts them only during a flood that others report.
+// recordAnnouncedLoad counts a message before its body has arrived, because saturated links and
+// refusals would hide a flood from a count of bodies. One neighbor can announce messages that do not
+// exist, so outside strict mode that takes corroboration.
+func (gossip *Gossip) recordAnnouncedLoad(now clock.Local, announced *want) {
+	if !announced.isCounted && (gossip.Limiter.IsStrict(now) || announced.holders.count() >= gossip.getCorroborationCount()) {
+		announced.isCounted = true
+		gossip.recordLoad(now)
+	}
+}
+
+// recordLoad counts a message toward the flood threshold. A node that is catching up expects
+// many, so it counts them only during a flood that others report.
 func (gossip *Gossip) recordLoad(now clock.Local) {
 	if !gossip.progress.isCatchingUp || gossip.Limiter.AreTokensRequired() {
 		gossip.Limiter.RecordMessage(now)
@@ -190,11 +202,14 @@ func (gossip *Gossip) refuseOffer(now clock.Local, neighbor *link, queue wire.St
 		wanted.state, wanted.requestedFrom = wantMissing, nil
 	}
 	wanted.wasRefused = true
-	if !gossip.isExemptFromToken(wanted) {
+	if gossip.isExemptFromToken(wanted) {
+		return
+	}
+	if queue != comparisonQueue { // the next comparison offers it again
 		gossip.requireReview(now, neighbor)
 		gossip.recordNearMiss(now, wanted)
-		gossip.removeOffer(neighbor, queue, wanted)
 	}
+	gossip.removeOffer(neighbor, queue, wanted)
 }
 
 // ScreenReleases returns the messages of a leaf's batch that may enter gossip.

@@ -1,7 +1,7 @@
 package gossip
 
 import (
-	"slices"
+	"time"
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
@@ -9,164 +9,158 @@ import (
 	"treecast/internal/format/clock"
 )
 
-// A node that catches up cannot verify a neighbor's claim that retention has removed
-// what it missed. Two sequential probability ratio tests on the probed relays decide
-// between "at most fault_bound of them make that claim" and "at least half do". Until
-// one of them concludes, the stored CompleteUntil stays where the gap would start.
+// A node that catches up cannot verify a neighbor's claim that retention has removed what it
+// missed. The probed relays decide (gapvote.go). Until they have, the stored CompleteUntil stays
+// where the gap would start (journal/bug-returning-relays-deny-gap.md).
 
-// Thresholds on the log-likelihood ratios, in nats.
-const (
-	// claimProofScore is ln(10^6). By Wald's bound, liars within the fault bound reach it
-	// with probability at most 10^-6 per excursion, however many others are absent.
-	claimProofScore = 13.8
-	// denialProofScore is ln(1000). The neighbors' own claims are a second safeguard.
-	denialProofScore = 6.9
-	maxDenialScore   = 11.5
-)
+// confirmTimeout bounds the time for which readiness waits for the stored CompleteUntil, because one
+// neighbor can hold that back.
+const confirmTimeout = 5 * time.Second
 
 // gapCheck is the evidence about one absence of this node.
 type gapCheck struct {
-	// catchingUpAt is the last time at which the node was catching up. No gap ends later.
+	// catchingUpAt is the last time at which the node was catching up, or got a new claim. No gap ends later.
 	catchingUpAt clock.Network
-	// An unanswered probe lowers claimScore, and leaves denialScore as it is.
-	claimScore, denialScore float64
-	// isClaimProven: claimScore has reached claimProofScore.
-	isClaimProven bool
-	// provenUntil is the median claim of the batch that completed the proof.
+	gapVote
+	// provenUntil is claimedUntil at the time of the proof.
 	provenUntil clock.Network
-	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 before the first.
+	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 outside that wait.
 	witnessesDueAt clock.Local
 	// isUndecided is the last result of checkTimeGap.
 	isUndecided bool
-	// declinedAt is when the newest declined orphan arrived, and extendedAt when extendTimeGap last added an entry.
-	declinedAt, extendedAt clock.Local
+	// hasNewClaim: a neighbor has made a claim that the vote may be too old to judge. isForNewClaim: such a claim started it.
+	hasNewClaim, isForNewClaim bool
+	// confirmDueAt is confirmTimeout after the catch-up.
+	confirmDueAt clock.Local
+}
+
+// IsConfirmingCatchUp reports whether a catch-up has ended, but a restart would repeat it or the
+// node still claims the loss of its log. The node is not ready meanwhile.
+func (gossip *Gossip) IsConfirmingCatchUp(now clock.Local) bool {
+	return now < gossip.gapCheck.confirmDueAt || gossip.getLostUntil() != 0
+}
+
+// NeedsGapClaims reports whether the node waits for replies to its probes, for a vote or for readiness.
+func (gossip *Gossip) NeedsGapClaims(now clock.Local) bool {
+	check := &gossip.gapCheck
+	return check.catchingUpAt != 0 && !check.isClaimProven && (!check.isDenied || !gossip.progress.isCatchingUp && now < check.confirmDueAt)
 }
 
 // getGapStart returns the time up to which the log is complete or has recorded a gap.
 func (gossip *Gossip) getGapStart() clock.Network {
-	stored, p := gossip.Log.Progress(), &gossip.progress
-	if p.hasTimeSteppedBack && gossip.environment.IsClockSynchronized && gossip.environment.HasMajority {
-		stored.CompleteUntil = p.confirmedUntil
-	}
+	stored := gossip.Log.Progress()
 	return max(stored.CompleteUntil, stored.MissedUntil)
 }
 
 // getSuspectedUntil returns the end of an interval that the log may lack and has no gap for yet,
 // or 0. The node claims it as missing, so that it is no evidence that nothing is.
 func (gossip *Gossip) getSuspectedUntil() clock.Network {
-	if until := max(gossip.gapCheck.provenUntil, gossip.getLostUntil()); until > gossip.getGapStart() {
-		return until
+	if gossip.gapCheck.provenUntil > gossip.getGapStart() {
+		return max(gossip.gapCheck.provenUntil, gossip.getLostUntil())
 	}
-	return 0
+	return gossip.getLostUntil()
 }
 
-// getLostUntil returns the start of this process if the log has lost entries that it has not
-// caught up on, and otherwise 0.
+// getLostUntil returns the end of the interval in which the log has lost entries that it has not
+// caught up on, or 0. Their append times may be from a network time that lagged or has stepped back.
 func (gossip *Gossip) getLostUntil() clock.Network {
-	if gossip.Log.LostUntil() > gossip.getGapStart() {
-		return gossip.networkStartedAt
+	from := gossip.getGapStart()
+	if gossip.progress.hasTimeSteppedBack {
+		from = gossip.Log.Progress().MissedUntil
+	}
+	if !gossip.hasCheckedLog && gossip.Log.LostUntil() > from {
+		return max(gossip.networkStartedAt, gossip.Log.LostUntil())
 	}
 	return 0
 }
 
-// RecordProbes takes the outcome of sampleCount uniform probes. missedUntil has the
-// result of GetMissedUntil at each relay that answered.
+// RecordProbes takes the outcome of a survey of sampleCount uniform probes. missedUntil has the
+// result of GetProbeClaim at each relay that answered.
 func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network, sampleCount int) {
 	gossip.recordRemovalClaims(now, missedUntil, sampleCount)
-	computeScore := func(from clock.Network, sampleCount int) float64 {
-		claimCount := 0
-		for _, until := range missedUntil {
-			if until > from {
-				claimCount++
-			}
-		}
-		return -probe.ComputeScore(gossip.Roster.Parameters.FaultBound, sampleCount-claimCount, claimCount)
-	}
 	if state := &gossip.reviewer; gossip.Log.Progress().RefusedFrom != 0 {
-		state.claimScore = max(state.claimScore+computeScore(gossip.getReviewGapStart(), sampleCount), 0)
+		claimCount := len(listClaims(missedUntil, gossip.getReviewGapStart()))
+		state.claimScore = max(state.claimScore-probe.ComputeScore(gossip.Roster.Parameters.FaultBound, sampleCount-claimCount, claimCount), 0)
 	}
-	check, from := &gossip.gapCheck, gossip.getGapStart()
+}
+
+// RecordGapClaims is like RecordProbes, for all probes of a batch.
+func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Network, sampleCount int) {
+	check := &gossip.gapCheck
 	if check.catchingUpAt == 0 && !gossip.progress.isCatchingUp {
 		return
 	}
-	check.claimScore = max(check.claimScore+computeScore(from, sampleCount), 0)
-	check.denialScore = min(max(check.denialScore-computeScore(from, len(missedUntil)), 0), maxDenialScore)
-	if !gossip.environment.HasMajority {
-		check.denialScore = 0 // the relays of a minority have missed the same messages
-	}
-	if check.claimScore >= claimProofScore && !check.isClaimProven {
+	wasProven := check.isClaimProven
+	check.recordBatch(gossip.Roster.Parameters.FaultBound, claimBatch{
+		missedUntil: missedUntil, sampleCount: sampleCount, from: gossip.getGapStart(),
+		now: gossip.networkStartedAt.Add(now.Sub(gossip.startedAt)), hasMajority: gossip.environment.HasMajority,
+	})
+	if check.isClaimProven && !wasProven {
 		// Neighbors that were absent as well learn of the gap at about this time.
-		check.isClaimProven, check.witnessesDueAt = true, now.Add(witnessTimeout)
-		claims := slices.DeleteFunc(slices.Sorted(slices.Values(missedUntil)), func(until clock.Network) bool {
-			return until <= from
-		})
-		check.provenUntil = min(claims[(len(claims)-1)/2], check.catchingUpAt)
+		check.provenUntil, check.witnessesDueAt = min(check.claimedUntil, check.catchingUpAt), now.Add(witnessTimeout)
 		gossip.sendRanges()
 	}
 }
 
+// recordNeighborClaim must run before the receiver takes missedUntil. Retention can overtake a
+// node that is too little behind to be catching up, or whose vote has ended.
+func (gossip *Gossip) recordNeighborClaim(neighbor *link, missedUntil clock.Network) {
+	r, completeUntil := &neighbor.receiver, gossip.progress.completeUntil
+	if r.hasRange {
+		completeUntil = r.completeUntil
+	}
+	if neighbor.isUniform && missedUntil > max(r.missedUntil, completeUntil, gossip.getGapStart()) && !gossip.gapCheck.isUndecided {
+		gossip.gapCheck.hasNewClaim = true
+	}
+}
+
 // checkTimeGap records a gap for an interval that this node missed, if the probes have
-// proven the claim and half of the neighbors make it. needsOtherNeighbors is true if the
-// probes deny what so many neighbors claim.
-func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided, needsOtherNeighbors bool) {
-	check, from, quorum := &gossip.gapCheck, gossip.getGapStart(), gossip.dialer.getQuorum()
+// proven the claim and neighbors make it. It returns true until that is decided.
+func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
+	check, from := &gossip.gapCheck, gossip.getGapStart()
 	gossip.networkStartedAt = now.Network.Add(gossip.startedAt.Sub(now.Local))
-	gossip.extendTimeGap(now)
+	gossip.reportDeclines(now)
+	if check.hasNewClaim {
+		*check = gapCheck{catchingUpAt: now.Network, confirmDueAt: check.confirmDueAt, isForNewClaim: true}
+	}
 	if gossip.progress.isCatchingUp {
-		check.catchingUpAt = now.Network
+		if check.catchingUpAt = now.Network; from != 0 && now.Local >= gossip.saturationExpiresAt {
+			check.confirmDueAt = now.Local.Add(confirmTimeout)
+		}
 	} else if from >= check.catchingUpAt {
-		*check = gapCheck{}
-		return false, false
+		*check, gossip.hasCheckedLog = gapCheck{}, true
+		return false
 	}
 	getClaim := func(l *link) clock.Network {
 		return min(max(l.receiver.missedUntil, l.receiver.expiredUntil), check.catchingUpAt)
 	}
 	getExpiredUntil := func(l *link) clock.Network { return min(l.receiver.expiredUntil, check.catchingUpAt) }
-	getProvenClaim := func(l *link) clock.Network {
-		if check.isClaimProven {
-			return getClaim(l)
-		}
-		return getExpiredUntil(l)
-	}
+	quorum := gossip.dialer.getQuorum()
 	witnessCount := max(quorum-1, 1)
-	until := selectRank(gossip.links, witnessCount, getProvenClaim)
+	witnessedUntil, until := selectRank(gossip.links, witnessCount, getClaim), selectRank(gossip.links, witnessCount, getExpiredUntil)
 	if from > 0 {
 		// This exceeds from only after an absence of a message lifetime, so one witness suffices.
-		until = max(until, selectRank(gossip.links, 1, getExpiredUntil))
+		until = selectRank(gossip.links, 1, getExpiredUntil)
+	}
+	if check.isClaimProven {
+		until = max(until, witnessedUntil)
+		if gossip.countLinks((*link).isEvidence) < quorum {
+			check.witnessesDueAt = now.Local.Add(witnessTimeout)
+		} else if check.witnessesDueAt != 0 && now.Local >= check.witnessesDueAt {
+			// One neighbor could claim too much, and the probes follow retention past what the links have supplied.
+			until, check.witnessesDueAt = max(until, min(selectRank(gossip.links, 1, getClaim), check.provenUntil)), 0
+		}
 	}
 	if until > from {
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: until})
-		from = until
 	}
-	evidenceCount := gossip.countLinks((*link).isEvidence)
-	claimCount := gossip.countLinks(func(l *link) bool { return l.isEvidence() && getClaim(l) > from })
-	// The wait starts again until there are enough neighbors for a quorum.
-	if check.witnessesDueAt == 0 && claimCount > 0 || check.isClaimProven && evidenceCount < quorum {
-		check.witnessesDueAt = now.Local.Add(witnessTimeout)
+	if check.isUndecided && check.isDenied && !check.isClaimProven && !check.isForNewClaim && witnessedUntil > from {
+		// These neighbors may lack what other relays retain, which the comparisons of new links find.
+		gossip.dialer.outage.endedAt = now.Local
 	}
-	isDenied := check.denialScore >= denialProofScore
-	isContested := claimCount >= witnessCount && evidenceCount-claimCount < quorum
-	check.isUndecided = now.Local < check.witnessesDueAt || isContested || !isDenied && !check.isClaimProven
-	return check.isUndecided, isContested && isDenied
-}
-
-// recordDecline notes an orphan that is left out although a neighbor has delivered it.
-func (check *gapCheck) recordDecline(declined *repair) {
-	if declined.deliveredCount > 0 {
-		check.declinedAt = max(check.declinedAt, declined.orphan.AddedAt)
-	}
-}
-
-// extendTimeGap tells readers that a catch-up with a time gap has left out orphans which may be
-// accepted broadcasts. MissedUntil stays, because the neighbors still have everything else.
-func (gossip *Gossip) extendTimeGap(now clock.Instant) {
-	check := &gossip.gapCheck
-	if !check.isClaimProven || check.declinedAt <= check.extendedAt {
-		return
-	}
-	check.extendedAt = now.Local
-	gossip.Log.AppendGap(inbox.Gap{From: gossip.getGapStart(), Until: now.Network}, now.Network)
-	gossip.Counters.Increment(counter.GapRecorded)
+	check.isUndecided = check.witnessesDueAt != 0 || !check.isDenied && !check.isClaimProven
+	gossip.hasCheckedLog = gossip.hasCheckedLog || !check.isUndecided && !gossip.progress.isCatchingUp
+	return check.isUndecided
 }
 
 // recordTimeGap tells readers and neighbors about a gap.
@@ -174,6 +168,9 @@ func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
 	stored := gossip.Log.Progress()
 	if stored.RefusedFrom != 0 { // no review can recover that interval any more
 		gap.From, gossip.reviewer.claimScore = min(gap.From, gossip.getReviewGapStart()), 0
+	}
+	if gossip.getLostUntil() != 0 {
+		gossip.provenLostUntil = gossip.Log.LostUntil()
 	}
 	gossip.Log.AppendGap(gap, now)
 	gossip.Counters.Increment(counter.GapRecorded)

@@ -44,6 +44,8 @@ type Inbox struct {
 	isTimeDoubtful bool
 	// retentionClock pairs the last value passed to Log.SetRetentionTime with its local time.
 	retentionClock clock.Instant
+	// discardedUntil is the latest value that DiscardCompleteUntil has discarded.
+	discardedUntil clock.Network
 }
 
 // New returns an Inbox that appends to log.
@@ -101,13 +103,13 @@ func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
 }
 
 // SkipMessage gives up on a message that orphans are waiting for: it records a
-// gap and delivers the orphans.
-func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) {
+// gap and delivers the orphans. It returns false if there is no room for the gap.
+func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) bool {
 	if len(inbox.channelGaps) >= MaxChannelGapCount && !inbox.isTimeDoubtful {
 		inbox.dropExpiredChannelGaps(now) // any member can fill the table with those before a restart
 	}
 	if len(inbox.channelGaps) >= MaxChannelGapCount {
-		return
+		return false
 	}
 	for _, held := range inbox.orphans.byPredecessor[key] {
 		if gap := (Gap{Tag: held.Tag, Sequence: held.sequence - 1, Hour: key.Hour}); gap.Sequence > inbox.channelGaps[gap.Tag].Sequence {
@@ -122,6 +124,7 @@ func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) {
 			inbox.orphans.remove(held)
 		}
 	}
+	return true
 }
 
 // Expire applies a change of the hour. Call it only while network time is trusted.
@@ -145,6 +148,13 @@ func (inbox *Inbox) SetTimeTrusted(now clock.Network, isTrusted bool) {
 	if inbox.isTimeDoubtful = !isTrusted; isTrusted && wasDoubtful {
 		inbox.releaseOrphans(now)
 	}
+}
+
+// DiscardCompleteUntil stores 0 for Progress.CompleteUntil, after network time has stepped back.
+func (inbox *Inbox) DiscardCompleteUntil() {
+	progress := inbox.log.Progress()
+	inbox.discardedUntil, progress.CompleteUntil = max(inbox.discardedUntil, progress.CompleteUntil), 0
+	inbox.log.SetProgress(progress)
 }
 
 // releaseOrphans adds again the orphans whose predecessors have expired.
@@ -200,7 +210,7 @@ func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
 		}
 		// After network time has stepped back, an entry dated before CompleteUntil would be
 		// left out of the history of a node that was complete until then as well.
-		inbox.log.AppendMessage(queue[0], max(now, inbox.log.Progress().CompleteUntil))
+		inbox.log.AppendMessage(queue[0], max(now, inbox.log.Progress().CompleteUntil, inbox.discardedUntil))
 		inbox.counters.Increment(counter.MessageDelivered)
 		queue = append(queue, inbox.orphans.takeSuccessors(inbox.GetKey(queue[0].Fingerprint()))...)
 	}

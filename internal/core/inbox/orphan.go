@@ -38,6 +38,9 @@ type Orphan struct {
 	key, predecessorKey message.Key
 }
 
+// HasBody reports whether the orphan can be delivered without another download.
+func (orphan *Orphan) HasBody() bool { return orphan.body != nil }
+
 type orphanSet struct {
 	byKey         map[message.Key]*Orphan
 	byPredecessor map[message.Key][]*Orphan

@@ -29,7 +29,7 @@ var (
 func (node *Node) GetStatus(now clock.Local) Status {
 	_, isRelay := node.roster.RelayRank(node.self)
 	status := Status{
-		IsReady: node.isReady(), IsCatchingUp: node.gossip.IsCatchingUp(),
+		IsReady: node.isReady(), IsCatchingUp: node.isCatchingUp(),
 		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
@@ -110,15 +110,19 @@ func (node *Node) findObstacle() (Warning, bool) {
 		return warningClockUnsynchronized, true
 	case node.hasStaleRoster():
 		return warningRosterStale, true
-	case !node.prober.HasMajority():
+	case !node.prober.HasMajority() || node.gossip.AreMostDialsFailing():
 		return warningNoMajority, true
 	case !node.isTimeTrusted():
 		return warningClockUnsynchronized, true
-	case node.gossip.IsCatchingUp() && !node.meter.HasBacklog():
+	case node.isCatchingUp() && !node.meter.HasBacklog():
 		// A backlog makes all nodes fall behind. If all refused, the uplinks would idle after it.
 		return warningCatchingUp, true
 	}
 	return Warning{}, false
+}
+
+func (node *Node) isCatchingUp() bool {
+	return node.gossip.IsCatchingUp() || node.gossip.IsConfirmingCatchUp(node.now.Local)
 }
 
 func (node *Node) isBeyondFaultBound() bool {

@@ -28,6 +28,8 @@ const (
 	// synchronized and a majority is found.
 	startupSurveySize = 24
 	startupDuration   = 20 * time.Second
+	// claimBatchSize decides on a time gap in about a second if the relays agree.
+	claimBatchSize = 32
 	// maxTimeDifference is how far a reply's time may be from this node's and still count for
 	// the proof. Nodes that differ by more may disagree on which messages have expired.
 	maxTimeDifference = time.Minute
@@ -48,6 +50,11 @@ type Config struct {
 	RecordFloodReport func(wire.FloodReport)
 	// RecordBatch takes the MissedUntil of each reply to a survey of sampleCount probes.
 	RecordBatch func(now clock.Local, missedUntil []clock.Network, sampleCount int)
+	// RecordClaims is like RecordBatch, for a whole batch. While NeedsClaims, that has at least claimBatchSize probes.
+	RecordClaims func(now clock.Local, missedUntil []clock.Network, sampleCount int)
+	NeedsClaims  func(now clock.Local) bool
+	// GetOwnClaim returns the MissedUntil for a probe of this node itself.
+	GetOwnClaim func() clock.Network
 }
 
 // Prober sends and answers probes.
@@ -70,8 +77,8 @@ type batch struct {
 	repeatedAt clock.Local
 	unanswered []target
 	survey     tally
-	// missedUntil has the value of each reply to the survey.
-	missedUntil []clock.Network
+	// missedUntil has the value of each reply to the survey, and claims that of every reply.
+	missedUntil, claims []clock.Network
 }
 
 type target struct {
@@ -80,12 +87,14 @@ type target struct {
 	isSurveyed bool
 }
 
-func (open *batch) countAnswer(answered target, hasSameTime bool) {
+func (open *batch) countAnswer(answered target, hasSameTime bool, missedUntil clock.Network) {
+	open.claims = append(open.claims, missedUntil)
 	if hasSameTime {
 		open.answeredCount++
 	}
 	if answered.isSurveyed {
 		open.survey.answeredCount++
+		open.missedUntil = append(open.missedUntil, missedUntil)
 	}
 }
 
@@ -152,13 +161,16 @@ func (prober *Prober) sampleBatch(now clock.Local) *batch {
 	}
 	if next.size = next.survey.size; prober.HasMajority() {
 		next.size = max(next.size, prober.proof.getNextBatchSize())
+		if prober.NeedsClaims(now) {
+			next.size = max(next.size, claimBatchSize)
+		}
 	}
-	next.unanswered = make([]target, 0, next.size)
+	next.unanswered, next.claims = make([]target, 0, next.size), make([]clock.Network, 0, next.size)
 	for index := range next.size {
 		peer := prober.Roster.Relay(prober.Random.IntN(prober.Roster.RelayCount()))
 		// The sample includes this node, which is on its own side of any partition.
 		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size}); peer == prober.Self {
-			next.countAnswer(sampled, true)
+			next.countAnswer(sampled, true, prober.GetOwnClaim())
 		} else {
 			next.unanswered = append(next.unanswered, sampled)
 			prober.Counters.Increment(counter.ProbeSent)
@@ -182,9 +194,8 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		}
 		answered := open.unanswered[index]
 		open.unanswered = slices.Delete(open.unanswered, index, index+1)
-		if open.countAnswer(answered, isSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network)); answered.isSurveyed {
+		if open.countAnswer(answered, isSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network), reply.MissedUntil); answered.isSurveyed {
 			prober.Clock.AddSample(sentAt, now, reply.Time)
-			open.missedUntil = append(open.missedUntil, reply.MissedUntil)
 			prober.RecordFloodReport(reply.Flood)
 		}
 		if prober.Counters.Increment(counter.ProbeAnswered); len(open.unanswered) == 0 {
@@ -212,6 +223,7 @@ func (prober *Prober) closeBatches(now clock.Local) {
 		survey := oldest.survey
 		prober.majority.record(ComputeScore(prober.Roster.Parameters.FaultBound, survey.answeredCount, survey.size-survey.answeredCount))
 		prober.RecordBatch(now, oldest.missedUntil, survey.size)
+		prober.RecordClaims(now, oldest.claims, oldest.size)
 		if prober.majority.score == 0 {
 			prober.hasMinoritySamples = true
 		} else if prober.hasMinoritySamples && prober.HasMajority() {

@@ -24,8 +24,9 @@ func newFixture(t *testing.T) *fixture {
 	now := clock.Local(1000 * time.Hour)
 	return &fixture{New(Config{
 		GetFloodReport: func() wire.FloodReport { return 0 }, RecordFloodReport: func(wire.FloodReport) {},
-		RecordBatch: func(clock.Local, []clock.Network, int) {},
-		Roster:      members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
+		RecordBatch: func(clock.Local, []clock.Network, int) {}, RecordClaims: func(clock.Local, []clock.Network, int) {},
+		NeedsClaims: func(clock.Local) bool { return false }, GetOwnClaim: func() clock.Network { return 0 },
+		Roster: members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
 	}, now), now}
 }
 
@@ -157,6 +158,10 @@ func TestBatchReportsItsRepliesTogetherWithItsUnansweredProbes(t *testing.T) {
 		if slices.ContainsFunc(missedUntil, func(until clock.Network) bool { return until != 2 }) {
 			t.Errorf("missedUntil is %v; expected only the value 2", missedUntil)
 		}
+	}
+	f.GetOwnClaim = func() clock.Network {
+		sentCount++
+		return 2
 	}
 	f.run(time.Minute, func(to roster.Index, nonce uint64) {
 		if to < 25 {

@@ -127,7 +127,9 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	}
 	reader.readCatchUpParts(frame, parts)
 	if parts&hasFields != 0 {
-		frame.UnknownFields = reader.readFields()
+		if err := frame.setFields(reader.readFields()); err != nil {
+			reader.fail(err)
+		}
 	}
 	return frame
 }

@@ -61,7 +61,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
 		frame.DeclinedEnd > 0, frame.ListingRequest != nil, frame.Listing != nil,
 		len(frame.AncestorQueries) > 0, len(frame.Ancestors) > 0, frame.HistoryEnd != 0,
-		len(frame.UnknownFields) > 0,
+		len(frame.UnknownFields) > 0 || frame.Postponement != nil,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -129,7 +129,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	}
 	writer.writeListingParts(frame)
 	writer.writeCatchUpParts(frame)
-	fields := extension.Append(nil, frame.UnknownFields)
+	fields := extension.Append(nil, frame.listFields())
 	writer.writeCount(len(fields))
 	writer.writeBytes(fields)
 }

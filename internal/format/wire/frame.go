@@ -89,7 +89,8 @@ type Frame struct {
 	Ancestors       []LogEntry
 	// HistoryEnd, unless it is 0, extends the receiver's StreamHistory to this position, because
 	// the sender settles positions of StreamLive before it without having delivered them.
-	HistoryEnd uint64
+	HistoryEnd   uint64
+	Postponement *Postponement
 	// UnknownFields are the optional extension fields of a later release, which this build skips.
 	UnknownFields []extension.Field
 }

@@ -79,6 +79,9 @@ func TestFramesRoundTrip(t *testing.T) {
 			AncestorQueries: drawList(t, "ancestorQueries", rapid.Make[message.Fingerprint]()),
 			Ancestors:       drawList(t, "ancestors", rapid.SampledFrom([]wire.LogEntry{{}, full.Ancestors[0]})),
 			HistoryEnd:      position.Draw(t, "historyEnd"),
+			Postponement: rapid.SampledFrom([]*wire.Postponement{
+				nil, {}, {SkippedEnd: maxPosition, ToggledTags: slices.Repeat([]wire.TagPrefix{math.MaxUint64}, wire.MaxToggledTagCount)},
+			}).Draw(t, "postponement"),
 		}
 		encoded := wire.AppendFrame(nil, frame)
 		parsed, err := wire.ParseFrame(network, encoded)
@@ -123,6 +126,7 @@ func TestParseFrameNamesWhatIsMalformed(t *testing.T) {
 		"parts is":            {0x80, 0x80, 0x80, 0x40},
 		"upgrade required":    encode(wire.Frame{UnknownFields: []extension.Field{{Tag: extension.Critical}}}),
 		"out of order":        encode(wire.Frame{UnknownFields: []extension.Field{{Tag: 2}, {Tag: 1}}}),
+		"postponement has":    encode(wire.Frame{Postponement: &wire.Postponement{ToggledTags: make([]wire.TagPrefix, wire.MaxToggledTagCount+1)}}),
 		"trailing":            append(encode(wire.Frame{}), 0),
 		"the limit":           make([]byte, wire.MaxFrameSize+1),
 		"minimal varint":      append(bytes.Clone(request[:len(request)-1]), 0x80, 0),

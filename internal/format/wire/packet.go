@@ -48,10 +48,16 @@ type Probe struct{ Nonce uint64 }
 type ProbeReply struct {
 	Nonce uint64
 	Time  clock.Instant
-	// MissedUntil is as in Range.
+	// MissedUntil is as in Range, or UnknownMissedUntil.
 	MissedUntil clock.Network
 	Flood       FloodReport
 }
+
+// UnknownMissedUntil says that the relay does not know yet what its log lacks.
+const UnknownMissedUntil clock.Network = -1
+
+// LostLogBit is set in ProbeReply.MissedUntil while the relay refills a log that it has lost.
+const LostLogBit clock.Network = 1
 
 const (
 	kindCell byte = iota + 1

@@ -54,6 +54,7 @@ func (behavior *greedyDownloader) RewriteReceivedFrame(now clock.Local, link *Li
 	behavior.offered[link] = append(behavior.offered[link], frame.Runs...)
 	frame = behavior.downloader.RewriteReceivedFrame(now, link, frame)
 	frame.Runs, frame.Bodies = nil, nil
+	withholdListing(frame)
 	return frame
 }
 

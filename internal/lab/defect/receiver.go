@@ -82,11 +82,14 @@ func (core *lateReceiver) HandleFrame(now clock.Local, link wire.LinkID, frame *
 	}
 }
 
-// historySkipper ignores the announcements of what it missed while it was away.
+// historySkipper ignores the announcements and listings of what it missed while it was away.
 type historySkipper struct{ node.Core }
 
 func (core historySkipper) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	copied := *frame
 	copied.Runs = slices.DeleteFunc(slices.Clone(frame.Runs), func(run wire.Run) bool { return run.Stream == wire.StreamHistory })
+	if copied.Listing != nil {
+		copied.Listing = &wire.Listing{}
+	}
 	core.Core.HandleFrame(now, link, &copied)
 }

@@ -1,0 +1,140 @@
+package gossip
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// Progress.CompleteUntil rests on the claims of a quorum, and can be wrong. So each uniform link
+// also lists its peer's log once, from a cursor that only listings of that same peer advance. One
+// honest candidate that retains a message therefore suffices (journal/bug-tcp-partition-loses-tips.md).
+
+const (
+	// maxComparedCount keys are looked up per sweep, for all links together. That exceeds what
+	// candidateCount peers log at 200 broadcasts/s.
+	maxComparedCount = 2 * wire.MaxListingCount
+	// The last page waits for lastPageDelay, because the live stream is delivering its newest entries.
+	lastPageDelay = 2 * time.Second
+	// Until floodCooldown after a flood, a comparison pulls by the rules of strict mode. The messages
+	// that died out would otherwise restart that mode, with a doubled duration.
+	floodCooldown = 16 * time.Minute
+)
+
+// comparisonCursor is the progress of the comparison with one peer's log. It outlasts links. After
+// a restart, the whole log is listed again.
+type comparisonCursor struct {
+	// comparedUntil: this node has all that the peer logged earlier and still retained.
+	comparedUntil clock.Network
+	// startedAt is the start of the unfinished pass, or 0. That pass continues at position next.
+	startedAt clock.Network
+	next      uint64
+	// isIncomplete: the pass has dropped an offer, so it does not advance comparedUntil.
+	isIncomplete bool
+}
+
+// comparison is the state of the pass on one link. It is never evidence of progress.
+type comparison struct {
+	cursor *comparisonCursor // nil before the first request
+	// keys are those of the last page that await a lookup, from position next on and after dueAt.
+	keys  []message.Key
+	next  uint64
+	dueAt clock.Local
+	// isRequested: the link's unanswered listing request is not that of a review.
+	isRequested, isListed, isDone bool
+}
+
+// advanceComparisons runs once per sweep. The links take turns in being first.
+func (gossip *Gossip) advanceComparisons(now clock.Instant) {
+	if gossip.progress.isCatchingUp || gossip.GetLag() > currentLag || gossip.gapCheck.isUndecided {
+		return
+	}
+	gossip.comparisonTurn++
+	remainingCount := maxComparedCount
+	for offset := range gossip.links {
+		neighbor := gossip.links[(gossip.comparisonTurn+offset)%len(gossip.links)]
+		if c := &neighbor.comparison; c.isDone || c.isRequested || now.Local < c.dueAt || !neighbor.isWitness() {
+			continue
+		}
+		remainingCount -= gossip.offerListedKeys(now, neighbor, remainingCount)
+		if len(neighbor.comparison.keys) == 0 && len(neighbor.receiver.queues[comparisonQueue].getOffers()) == 0 {
+			gossip.continueComparison(now.Network, neighbor)
+		}
+	}
+}
+
+// continueComparison requests the next page, or ends the pass after the last one.
+func (gossip *Gossip) continueComparison(now clock.Network, neighbor *link) {
+	c := &neighbor.comparison
+	if c.cursor == nil {
+		if c.cursor = gossip.comparisonCursors[neighbor.peer]; c.cursor == nil {
+			c.cursor = &comparisonCursor{}
+			gossip.comparisonCursors[neighbor.peer] = c.cursor
+		}
+		if max(c.cursor.comparedUntil, c.cursor.startedAt) > now {
+			*c.cursor = comparisonCursor{} // network time has stepped back
+		}
+		if c.next = c.cursor.next; c.cursor.startedAt == 0 {
+			c.cursor.startedAt = now
+		}
+	}
+	c.cursor.next, c.keys = c.next, nil
+	switch {
+	case c.isListed && c.cursor.isIncomplete:
+		c.isDone, *c.cursor = true, comparisonCursor{comparedUntil: c.cursor.comparedUntil}
+	case c.isListed:
+		c.isDone, *c.cursor = true, comparisonCursor{comparedUntil: c.cursor.startedAt}
+	case !neighbor.isListingRequested:
+		c.isRequested, neighbor.isListingRequested = true, true
+		gossip.getFrame(neighbor).ListingRequest = &wire.ListingRequest{From: max(c.cursor.comparedUntil.Add(-historyMargin), 0), First: c.next}
+	}
+}
+
+func (c *comparison) handlePage(now clock.Local, page *wire.Listing) {
+	c.isRequested, c.keys, c.next = false, page.Keys, page.First
+	if c.isListed = len(page.Keys) < wire.MaxListingCount; c.isListed {
+		c.dueAt = now.Add(lastPageDelay)
+	}
+}
+
+// offerListedKeys looks up at most maxCount keys, queues an offer for each that the log lacks, and
+// returns the number of lookups. After a failed one, the next sweep continues.
+func (gossip *Gossip) offerListedKeys(now clock.Instant, neighbor *link, maxCount int) (count int) {
+	for c := &neighbor.comparison; len(c.keys) > 0 && count < maxCount; c.keys, c.next = c.keys[1:], c.next+1 {
+		count++
+		if gossip.Inbox.IsExpired(now.Network, c.keys[0].Hour) {
+			continue
+		}
+		_, isLogged, err := gossip.Log.Find(c.keys[0])
+		if err != nil {
+			break
+		}
+		if !isLogged {
+			wanted, _ := gossip.findOrAddWant(now.Local, c.keys[0])
+			wanted.holders |= neighbor.getHolderBit()
+			neighbor.receiver.queues[comparisonQueue].addOffer(c.next, wanted)
+		}
+	}
+	return count
+}
+
+// recordDroppedOffer notes that an offer in queue is settled without its message. The next pass
+// lists what the streams have offered in any case, because it begins where this one did.
+func (neighbor *link) recordDroppedOffer(queue wire.Stream) {
+	if queue == comparisonQueue {
+		neighbor.comparison.cursor.isIncomplete = true
+	}
+}
+
+// dropObsoleteCursors bounds the cursors by the candidates of the roster in force.
+func (gossip *Gossip) dropObsoleteCursors() {
+	candidates := listCandidates(gossip.Roster, gossip.Self)
+	maps.DeleteFunc(gossip.comparisonCursors, func(peer roster.Index, _ *comparisonCursor) bool {
+		return !slices.Contains(candidates, peer)
+	})
+}

@@ -1,0 +1,86 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/format/wire"
+)
+
+// partitionTCP separates the first count peers from the others, and leaves the probes intact.
+func (n *network) partitionTCP(count int) {
+	for _, separated := range n.peers[:count] {
+		separated.tcpSide = 1
+		n.closeLinks(separated)
+	}
+}
+
+func TestMinorityOfATCPPartitionHasNoEvidenceAndLosesNothing(t *testing.T) {
+	n := newNetworkOfSize(t, 20)
+	n.partitionTCP(6)
+	n.run(10 * time.Second)
+	minor, major := n.signChain(1), n.signChain(1)
+	n.release(n.peers[0], minor...)
+	n.release(n.peers[19], major...)
+	if n.run(75 * time.Second); n.peers[0].hasSpreadAll() || !n.peers[19].hasSpreadAll() {
+		t.Errorf("evidence of spread is %t in the minority and %t in the majority; expected false and true",
+			n.peers[0].hasSpreadAll(), n.peers[19].hasSpreadAll())
+	}
+	for _, healed := range n.peers {
+		healed.tcpSide = 0
+	}
+	n.run(20 * time.Second)
+	n.assertLogs(n.peers[:6], minor[0], major[0])
+	n.assertLogs(n.peers[6:], major[0], minor[0])
+}
+
+func TestOneHolderRestoresWhatAQuorumMadeANodeSkip(t *testing.T) {
+	n := newNetwork(t)
+	returned, holder, chain := n.peers[0], n.peers[1], n.signChain(2*wire.MaxListingCount+10)
+	n.cutOff(returned)
+	n.release(holder, chain...)
+	n.run(3 * historyMargin)
+	n.cutOff(holder)
+	for _, liar := range n.peers[2:] {
+		liar.editFrame = withholdLog
+	}
+	n.start(0)
+	if n.run(2 * historyMargin); returned.log.End() > 0 || returned.IsCatchingUp() {
+		t.Fatalf("the log has %d entries; expected the liars to have ended the catch-up without any", returned.log.End())
+	}
+	n.start(1)
+	n.run(30 * time.Second)
+	n.assertLogs(n.peers, chain...)
+}
+
+func TestComparisonListsOnlyWhatItsPeerHasLoggedSinceTheLastOne(t *testing.T) {
+	n := newNetwork(t)
+	n.release(n.peers[1], n.signChain(100)...)
+	n.run(2 * historyMargin)
+	n.closeLinks(n.peers[1])
+	n.run(10 * time.Second)
+	pageCount, keyCount := 0, 0
+	n.peers[1].editFrame = func(frame *wire.Frame) {
+		if frame.Listing != nil {
+			pageCount, keyCount = pageCount+1, keyCount+len(frame.Listing.Keys)
+		}
+	}
+	n.closeLinks(n.peers[1])
+	if n.run(10 * time.Second); pageCount < peerCount-1 || keyCount > 0 {
+		t.Errorf("%d pages had %d keys; expected an empty page for each neighbor", pageCount, keyCount)
+	}
+}
+
+func TestMessageThatOneRelayHoldsSpreadsAfterAFlood(t *testing.T) {
+	n, _ := newStrictNetwork(t)
+	plain := n.signChain(1)
+	n.release(n.peers[0], plain...)
+	n.run(reviewDeadline)
+	n.assertLogs(n.peers[1:])
+	for _, calm := range n.peers {
+		calm.Limiter.SetRoster(n.members)
+	}
+	n.peers[0].editFrame = skipRuns
+	n.run(35 * time.Minute)
+	n.assertLogs(n.peers, plain...)
+}

@@ -1,0 +1,102 @@
+package gossip
+
+import (
+	"slices"
+
+	"treecast/internal/core/probe"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
+)
+
+// Each probed relay claims that it lacks a part of the interval that this node missed, denies that,
+// abstains or is silent. Two sequential probability ratio tests decide between "at most fault_bound of
+// them" and "at least half": one for the relays that claim, and one for those that do not deny. If
+// neither concludes, the counts decide.
+
+const (
+	// claimProofScore is ln(10^6), in nats. By Wald's bound, liars within the fault bound reach it
+	// with probability at most 10^-6 per excursion, however many others are absent.
+	claimProofScore = 13.8
+	// A denial holds from denialProofScore until the score has fallen to half of that.
+	denialProofScore = 13.8
+	// After maxVoteSampleCount probes, a share is known to within 1.6% (one standard deviation).
+	maxVoteSampleCount = 1024
+	// unclaimedReplyCount replies without any claim are a denial, even if all are abstentions.
+	unclaimedReplyCount = 256
+)
+
+// gapVote is the verdict of the probed relays on one interval.
+type gapVote struct {
+	// An unanswered probe lowers both scores, and an abstention lowers claimScore.
+	claimScore, denialScore float64
+	isClaimProven, isDenied bool
+	// claimedUntil is the median claim of the latest batch that had one.
+	claimedUntil clock.Network
+	counts       voteCounts
+}
+
+// voteCounts covers the probes since the vote was last decided, or without a majority.
+type voteCounts struct {
+	sampleCount, claimCount, denialCount, abstentionCount int
+	// pastClaimCount leaves out the claims that end in the future, and removalClaimCount also those of lost logs.
+	pastClaimCount, removalClaimCount int
+}
+
+// claimBatch is the outcome of sampleCount probes, for an interval that starts at from.
+type claimBatch struct {
+	missedUntil []clock.Network
+	sampleCount int
+	from, now   clock.Network
+	hasMajority bool
+}
+
+// listClaims returns the values of missedUntil that exceed from, in ascending order.
+func listClaims(missedUntil []clock.Network, from clock.Network) []clock.Network {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(missedUntil)), func(until clock.Network) bool { return until <= from })
+}
+
+func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
+	claims := listClaims(batch.missedUntil, batch.from)
+	abstentionCount := len(batch.missedUntil) - len(listClaims(batch.missedUntil, wire.UnknownMissedUntil))
+	denialCount := len(batch.missedUntil) - abstentionCount - len(claims)
+	if len(claims) > 0 {
+		vote.claimedUntil = claims[(len(claims)-1)/2]
+	}
+	vote.claimScore = max(vote.claimScore-probe.ComputeScore(faultBound, batch.sampleCount-len(claims), len(claims)), 0)
+	vote.isClaimProven = vote.isClaimProven || vote.claimScore >= claimProofScore
+	if !batch.hasMajority { // the relays of a minority have missed the same messages
+		vote.denialScore, vote.isDenied, vote.counts = 0, false, voteCounts{}
+		return
+	}
+	vote.denialScore += probe.ComputeScore(faultBound, denialCount, batch.sampleCount-abstentionCount-denialCount)
+	counts := &vote.counts
+	counts.sampleCount += batch.sampleCount
+	counts.claimCount += len(claims)
+	for _, claim := range claims[:len(claims)-len(listClaims(claims, batch.now))] {
+		if counts.pastClaimCount++; claim&wire.LostLogBit == 0 {
+			counts.removalClaimCount++
+		}
+	}
+	counts.denialCount += denialCount
+	counts.abstentionCount += abstentionCount
+	switch isExhausted := counts.sampleCount >= maxVoteSampleCount; {
+	case isExhausted && counts.isClaimUnrefuted(faultBound):
+		vote.isClaimProven = true
+	case isExhausted, counts.claimCount == 0 && counts.denialCount+counts.abstentionCount >= unclaimedReplyCount:
+		vote.denialScore = denialProofScore
+	}
+	vote.denialScore = min(max(vote.denialScore, 0), denialProofScore)
+	vote.isDenied = vote.denialScore >= denialProofScore || vote.isDenied && vote.denialScore > denialProofScore/2
+	if vote.isDenied {
+		vote.counts = voteCounts{}
+	}
+}
+
+// isClaimUnrefuted reports whether more relays claim than can lie, or all that deny may be faulty
+// or have been absent too. The latter needs a removal, which the silent relays presumably share.
+func (counts *voteCounts) isClaimUnrefuted(faultBound float64) bool {
+	share := (faultBound + 0.5) / 2
+	threshold := share * float64(counts.sampleCount-counts.abstentionCount)
+	return float64(counts.claimCount) > share*float64(counts.sampleCount) || float64(counts.pastClaimCount) > threshold ||
+		counts.removalClaimCount > 0 && float64(counts.denialCount) < threshold
+}

@@ -1,0 +1,142 @@
+package gossip
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/wire"
+	"treecast/internal/lab/memorylog"
+)
+
+// missRemovedMessage restarts the absent peers after all others have delivered and removed a message.
+func (n *network) missRemovedMessage(absentCount int) {
+	for _, absent := range n.peers[:absentCount] {
+		n.cutOff(absent)
+	}
+	n.run(time.Minute)
+	missed := n.signChain(1)
+	for _, present := range n.peers[absentCount:] {
+		n.release(present, missed...)
+		present.log.RetainLast(0)
+	}
+	n.run(time.Minute)
+	for _, absent := range n.peers[:absentCount] {
+		n.start(absent.Self)
+	}
+}
+
+func (n *network) assertTimeGaps(peers []*peer, isExpected bool) {
+	n.t.Helper()
+	for _, checked := range peers {
+		if progress := checked.log.Progress(); (progress.MissedUntil != 0) != isExpected || n.now.Network.Sub(progress.CompleteUntil) > backlogLag {
+			n.t.Fatalf("peer %d has progress %+v at %d; expected a current log, and a time gap: %t", checked.Self, progress, n.now.Network, isExpected)
+		}
+	}
+}
+
+// eraseLog restarts a peer without its log, and with its watermark.
+func (n *network) eraseLog(erased *peer) {
+	lostUntil := erased.log.GetLoggedUntil()
+	erased.log = memorylog.New(erased.log.Salt())
+	erased.log.SetLostUntil(lostUntil)
+	n.start(erased.Self)
+}
+
+func TestRelaysThatReturnWhileOthersAreDownGetAGap(t *testing.T) {
+	n := newNetworkOfSize(t, 12)
+	n.missRemovedMessage(4)
+	for _, stopped := range n.peers[8:] {
+		n.cutOff(stopped)
+	}
+	n.run(30 * time.Second)
+	n.assertTimeGaps(n.peers[:4], true)
+}
+
+func TestNewRelaysDoNotDenyEachOthersGap(t *testing.T) {
+	n := newNetworkOfSize(t, 26)
+	n.missRemovedMessage(18)
+	for _, joined := range n.peers[:18] {
+		joined.log = memorylog.New(joined.log.Salt())
+		n.start(joined.Self)
+	}
+	n.run(30 * time.Second)
+	n.assertTimeGaps(n.peers[:18], true)
+}
+
+func TestVoteEndsUnderMixedRetention(t *testing.T) {
+	n := newNetworkOfSize(t, 14)
+	for _, stopped := range n.peers[:3] {
+		n.cutOff(stopped)
+	}
+	n.run(time.Minute)
+	missed := n.signChain(1)
+	n.release(n.peers[3], missed...)
+	n.run(time.Minute)
+	for _, short := range n.peers[9:] {
+		short.log.RetainLast(0)
+	}
+	n.start(0)
+	n.run(20 * time.Second)
+	n.assertTimeGaps(n.peers[:1], false)
+	n.assertLogs(n.peers[:1], missed...)
+}
+
+func TestProvenGapNeedsOnlyOneClaimingNeighbor(t *testing.T) {
+	n := newNetwork(t)
+	for _, denier := range n.peers[2:] {
+		denier.editFrame = func(frame *wire.Frame) {
+			if frame.Range != nil {
+				frame.Range.MissedUntil = 0
+			}
+		}
+	}
+	n.missRemovedMessage(1)
+	n.run(30 * time.Second)
+	n.assertTimeGaps(n.peers[:1], true)
+}
+
+func TestRemovalDuringAShortAbsenceGivesAGap(t *testing.T) {
+	n := newNetwork(t)
+	n.run(time.Minute)
+	n.cutOff(n.peers[0])
+	n.release(n.peers[1], n.signChain(1)...)
+	n.run(catchUpLag / 2)
+	for _, neighbor := range n.peers[1:] {
+		neighbor.log.RetainLast(0)
+	}
+	n.peers[0].isCutOff = false
+	n.run(20 * time.Second)
+	n.assertTimeGaps(n.peers[:1], true)
+}
+
+func TestLogsThatAreErasedInTurnCauseNoGap(t *testing.T) {
+	n := newNetworkOfSize(t, 10)
+	sent := n.signChain(1)
+	n.release(n.peers[0], sent...)
+	n.run(time.Minute)
+	for _, erased := range n.peers {
+		n.eraseLog(erased)
+		n.run(1500 * time.Millisecond)
+	}
+	n.run(time.Minute)
+	n.assertLogs(n.peers, sent...)
+}
+
+func TestRefutedClaimsOfNeighborsDoNotHoldTheProgress(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	for _, liar := range n.peers[5:] {
+		liar.editFrame = func(frame *wire.Frame) {
+			if frame.Range != nil {
+				frame.Range.MissedUntil = math.MaxInt64
+			}
+		}
+	}
+	n.run(time.Minute)
+	n.start(0)
+	n.run(8 * time.Second)
+	if n.assertTimeGaps(n.peers[:1], false); n.countEvents(counter.GapRecorded) > 0 {
+		t.Error("a gap was recorded")
+	}
+}
