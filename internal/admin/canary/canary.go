@@ -17,7 +17,8 @@ import (
 	"treecast/internal/format/roster"
 )
 
-const prefix = "Treecast canary: "
+// Prefix starts the payload of every canary.
+const Prefix = "Treecast canary: "
 
 type body struct {
 	Nonce      [16]byte
@@ -25,10 +26,10 @@ type body struct {
 	Signature  [ed25519.SignatureSize]byte
 }
 
-var payloadSize = len(prefix) + base64.RawStdEncoding.EncodedLen(binary.Size(body{}))
+var payloadSize = len(Prefix) + base64.RawStdEncoding.EncodedLen(binary.Size(body{}))
 
 func (canary body) computeDigest() [sha256.Size]byte {
-	return sha256.Sum256(append([]byte(prefix), canary.Nonce[:]...))
+	return sha256.Sum256(append([]byte(Prefix), canary.Nonce[:]...))
 }
 
 // NewPayload returns a canary that differs from every other.
@@ -37,16 +38,16 @@ func NewPayload(signer roster.Signer) []byte {
 	_, _ = rand.Read(canary.Nonce[:]) // crypto/rand.Read never fails.
 	copy(canary.Signature[:], signer.Key.Sign(canary.computeDigest()))
 	encoded, _ := binary.Append(nil, binary.BigEndian, canary)
-	return base64.RawStdEncoding.AppendEncode([]byte(prefix), encoded)
+	return base64.RawStdEncoding.AppendEncode([]byte(Prefix), encoded)
 }
 
 // IsCanary reports whether a signing key of operator made payload.
 func IsCanary(operator keys.OperatorPublic, payload []byte) bool {
-	if len(payload) != payloadSize || !bytes.HasPrefix(payload, []byte(prefix)) {
+	if len(payload) != payloadSize || !bytes.HasPrefix(payload, []byte(Prefix)) {
 		return false
 	}
 	var canary body
-	encoded, err := base64.RawStdEncoding.Strict().AppendDecode(nil, payload[len(prefix):])
+	encoded, err := base64.RawStdEncoding.Strict().AppendDecode(nil, payload[len(Prefix):])
 	if err == nil {
 		_, err = binary.Decode(encoded, binary.BigEndian, &canary)
 	}

@@ -18,7 +18,7 @@ func TestOnlyTheOperatorsExactBytesAreACanary(t *testing.T) {
 	if !IsCanary(testOperator.Public(), payload) || bytes.Equal(payload, NewPayload(testSigner)) {
 		t.Fatalf("%q is not recognized, or not unique", payload)
 	}
-	imitations := [][]byte{NewPayload(roster.NewSigner(otherOperator, testSigner.Key, 1)), append(bytes.Clone(payload), " and a tip"...), []byte(prefix)}
+	imitations := [][]byte{NewPayload(roster.NewSigner(otherOperator, testSigner.Key, 1)), append(bytes.Clone(payload), " and a tip"...), []byte(Prefix)}
 	for index := range payload {
 		changed := bytes.Clone(payload)
 		changed[index] ^= 1

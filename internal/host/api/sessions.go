@@ -16,7 +16,7 @@ import (
 	"treecast/internal/host/store"
 )
 
-// SessionDirectorySuffix, after the path of a node's key file, names the directory of its sessions.
+// SessionDirectorySuffix follows the path of a node's key file in that of its sessions' directory.
 const SessionDirectorySuffix = ".sessions"
 
 // maxSessionCount bounds the sessions. A further one ends the oldest.

@@ -7,8 +7,20 @@ import (
 	"treecast/internal/admin/canary"
 	"treecast/internal/format/keys"
 	"treecast/internal/host/api"
+	"treecast/internal/host/config"
 	"treecast/internal/host/store"
 )
+
+// getHiddenPayloads describes what canaryFilter hides, or returns nil if settings show canaries.
+func getHiddenPayloads(settings config.Node) *store.HiddenPayloads {
+	if settings.ShowsCanaries {
+		return nil
+	}
+	return &store.HiddenPayloads{
+		Prefix:   []byte(canary.Prefix),
+		IsHidden: func(payload []byte) bool { return canary.IsCanary(settings.OperatorKey, payload) },
+	}
+}
 
 // canaryFilter is a log without the operator's canaries.
 type canaryFilter struct {

@@ -84,6 +84,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
 		WatermarkFile: config.KeyFile + ".watermark", OutboxNonceFile: config.KeyFile + ".nonce",
+		HiddenPayloads: getHiddenPayloads(config),
 	})
 	if err != nil {
 		return err

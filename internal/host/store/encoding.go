@@ -27,6 +27,7 @@ const (
 	segmentMagic  = "TCsegmt\n"
 	indexMagic    = "TCindex\n"
 	keyFileMagic  = "TCkeyfl\n"
+	hiddenMagic   = "TChiddn\n"
 	outboxMagic   = "TCoutbx\n"
 )
 

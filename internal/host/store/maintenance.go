@@ -125,6 +125,7 @@ func (log *diskLog) removeSegmentsBefore(start inbox.Position) {
 	if start == log.Start() {
 		return
 	}
+	log.recordHiddenPositions(start)
 	log.writerMutex.Lock()
 	defer log.writerMutex.Unlock()
 

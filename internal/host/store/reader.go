@@ -71,7 +71,9 @@ func (store *Store) ReadEntries(after string, limit int) (entries []Entry, nextC
 		read, err := log.readEntries(position, int(min(end-position, inbox.Position(limit-len(entries)))))
 		if errors.Is(err, errRemoved) {
 			start := log.Start()
-			entries = append(entries, Entry{Cursor: log.formatCursor(start), Gap: &Gap{Reason: GapRetention, EntryCount: uint64(start - position)}})
+			if count := log.countVisibleEntries(position, start); count > 0 {
+				entries = append(entries, Entry{Cursor: log.formatCursor(start), Gap: &Gap{Reason: GapRetention, EntryCount: count}})
+			}
 			position = start
 		} else if err != nil {
 			return nil, "", fmt.Errorf("read the inbox: %w", err)

@@ -47,7 +47,9 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 		case !isVisiting || end == stop:
 			return log.formatCursor(end), uint64(end - min(start, end-1)), nil
 		case end <= start:
-			search.Visit(Entry{Cursor: log.formatCursor(end), Gap: &Gap{Reason: GapRetention, EntryCount: uint64(end)}})
+			if count := log.countVisibleEntries(0, end); count > 0 {
+				search.Visit(Entry{Cursor: log.formatCursor(end), Gap: &Gap{Reason: GapRetention, EntryCount: count}})
+			}
 			return "", 0, nil
 		}
 		// A node has one processor, and its relay must not wait for a search.

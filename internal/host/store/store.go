@@ -64,6 +64,8 @@ type Options struct {
 	WatermarkFile string
 	// OutboxNonceFile does the same for the outbox; see outbox.Snapshot.IsRestored.
 	OutboxNonceFile string
+	// HiddenPayloads, unless it is nil, describes the messages that a GapRetention does not count.
+	HiddenPayloads *HiddenPayloads
 	// Logger receives failures and repairs. By default they are discarded.
 	Logger *slog.Logger
 

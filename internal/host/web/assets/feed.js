@@ -141,7 +141,7 @@ class View {
     const tipCount = list.querySelectorAll('.tip').length;
     if (this.olderCursor || this.isThread) showText(progress, '');
     else if (this.text) showText(progress, tipCount ? 'No more stored tips match.' : 'No stored tip has all of these words.');
-    else showText(progress, tipCount ? 'There are no older tips.' : 'No tips yet. New ones appear here as they arrive.');
+    else showText(progress, this.rows.length ? 'There are no older tips.' : 'No tips yet. New ones appear here as they arrive.');
   }
 
   render() {

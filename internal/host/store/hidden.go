@@ -1,0 +1,150 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"runtime"
+	"slices"
+	"sync"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/keys"
+)
+
+const (
+	hiddenName = "hidden"
+	// maxHiddenRangeCount is 5 days of one canary a minute, with tips between all of them.
+	maxHiddenRangeCount = 8192
+)
+
+// HiddenPayloads describes the messages that readers never get, so that a GapRetention does not count them.
+type HiddenPayloads struct {
+	// Prefix starts every payload for which IsHidden is true.
+	Prefix   []byte
+	IsHidden func(payload []byte) bool
+}
+
+type positionRange struct{ First, End inbox.Position }
+
+// hiddenPositions says which of the positions that retention has removed had hidden messages.
+type hiddenPositions struct {
+	hiddenHeader
+	// ranges are the latest ones, in ascending order.
+	ranges []positionRange
+}
+
+type hiddenHeader struct {
+	// EpochID and End are the cursor up to which the log has been scanned.
+	EpochID uint64
+	End     inbox.Position
+	// EarlierCount is the number of hidden messages before the first range.
+	EarlierCount uint64
+}
+
+// hiddenTable holds the log's hiddenPositions. Any failure makes a hidden message count as a visible one.
+type hiddenTable struct {
+	mutex     sync.Mutex
+	positions *hiddenPositions // nil until the file has been read
+}
+
+func (hidden hiddenPositions) encode(network keys.NetworkID) []byte {
+	return encodeDocument(hiddenMagic, network, appendList(appendValue(nil, hidden.hiddenHeader), hidden.ranges))
+}
+
+func decodeHiddenPositions(network keys.NetworkID, data []byte) (hiddenPositions, error) {
+	body, err := decodeDocument(hiddenMagic, network, data)
+	if err != nil {
+		return hiddenPositions{}, err
+	}
+	input := &decoder{remaining: body}
+	hidden := hiddenPositions{decodeValue[hiddenHeader](input), decodeList[positionRange](input)}
+	return hidden, input.finish()
+}
+
+func (hidden *hiddenPositions) addPosition(position inbox.Position) {
+	if count := len(hidden.ranges); count > 0 && hidden.ranges[count-1].End == position {
+		hidden.ranges[count-1].End++
+		return
+	}
+	if hidden.ranges = append(hidden.ranges, positionRange{position, position + 1}); len(hidden.ranges) > maxHiddenRangeCount {
+		hidden.EarlierCount += uint64(hidden.ranges[0].End - hidden.ranges[0].First)
+		hidden.ranges = hidden.ranges[1:]
+	}
+}
+
+// getHiddenPositions reads the file at its first success. It ignores one that is damaged or belongs to another history.
+func (log *diskLog) getHiddenPositions() (hiddenPositions, error) {
+	table := &log.hidden
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.positions == nil {
+		data, err := readFile(log.files, log.getPath(hiddenName))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return hiddenPositions{}, err
+		}
+		stored, err := decodeHiddenPositions(log.options.Network, data)
+		if _, cursorErr := log.resolveCursor(cursor{stored.EpochID, stored.End}.encode()); err != nil || cursorErr != nil {
+			stored = hiddenPositions{}
+		}
+		table.positions = &stored
+	}
+	return *table.positions, nil
+}
+
+// recordHiddenPositions scans the entries before end, which retention is about to remove.
+func (log *diskLog) recordHiddenPositions(end inbox.Position) {
+	payloads := log.options.HiddenPayloads
+	if payloads == nil {
+		return
+	}
+	hidden, err := log.getHiddenPositions()
+	if err != nil || end <= hidden.End {
+		return
+	}
+	hidden.ranges = slices.Clone(hidden.ranges)
+	hasPrefix := func(record []byte) bool { return bytes.Contains(record, payloads.Prefix) }
+	var buffer []byte
+	for position := max(hidden.End, log.Start()); position < end && err == nil; runtime.Gosched() {
+		count := min(end-position, searchBatchCount)
+		if log.canSkipRecords(position, int(count), hasPrefix, &buffer) {
+			position += count
+			continue
+		}
+		var entries []logEntry
+		entries, err = log.readEntries(position, int(count))
+		for _, entry := range entries {
+			if entry.message != nil && payloads.IsHidden(entry.message.Payload()) {
+				hidden.addPosition(position)
+			}
+			position++
+		}
+	}
+	scanned, _ := decodeCursor(log.formatCursor(end)) // The cursor is valid.
+	hidden.EpochID, hidden.End = scanned.epochID, end
+	log.hidden.mutex.Lock()
+	log.hidden.positions = &hidden
+	log.hidden.mutex.Unlock()
+	if len(hidden.ranges) > 0 {
+		// Retention must go on, because it frees a full disk. The next removal repeats the write.
+		_ = replaceFile(log.files, log.getPath(hiddenName), hidden.encode(log.options.Network), fileMode)
+	}
+}
+
+// countVisibleEntries returns the number of removed entries in [first, end) that are not known to be hidden.
+func (log *diskLog) countVisibleEntries(first, end inbox.Position) uint64 {
+	count := uint64(end - first)
+	if log.options.HiddenPayloads == nil {
+		return count
+	}
+	hidden, _ := log.getHiddenPositions()
+	if first == 0 && len(hidden.ranges) > 0 && hidden.ranges[0].First <= end {
+		count -= hidden.EarlierCount
+	}
+	for _, span := range hidden.ranges {
+		if from, until := max(first, span.First), min(end, span.End); from < until {
+			count -= uint64(until - from)
+		}
+	}
+	return count
+}
