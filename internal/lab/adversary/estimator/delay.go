@@ -91,10 +91,19 @@ func (view *network) listDelayedCells() (cells map[uint64][]delayedCell, counts 
 	return cells, counts
 }
 
+// estimatePoolShare returns the colluders' mean share of the pools, which the monitor can lower.
+func (view *network) estimatePoolShare() float64 {
+	rootCount := 1.0
+	for _, round := range view.Rounds {
+		rootCount += float64(countRootCells(round))
+	}
+	return min(rootCount/float64(len(view.treeRounds))/view.treeCount, 1-float64(len(view.suspects))/float64(view.peerCount))
+}
+
 // addCoverCounts measures the cover for each phase of a window apart, because it may be uneven.
 func (a *analysis) addCoverCounts(cellCounts map[uint64]float64) {
 	parameters := a.Roster.Parameters
-	phaseCount, honestShare := uint64(parameters.MergeWindow), float64(len(a.suspects))/float64(a.peerCount)
+	phaseCount, honestShare := uint64(parameters.MergeWindow), 1-a.estimatePoolShare()
 	cellsPerWindow := parameters.GetMergedShare() * float64(phaseCount-1) * honestShare * (1 - honestShare*honestShare)
 	coverCounts, roundCounts := make([]float64, phaseCount), make([]float64, phaseCount)
 	for _, round := range a.treeRounds {

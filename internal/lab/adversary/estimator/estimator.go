@@ -71,6 +71,7 @@ var definitions = []definition{
 	{name: "chained_windows", evidence: append([]evidenceKind{evidenceDelayedCopies, evidenceChainedFailures}, countingEvidence...)},
 	{name: "long_silence", evidence: append([]evidenceKind{evidenceSilence}, countingEvidence...)},
 	{name: "silent_end", evidence: append([]evidenceKind{evidenceSilence, evidenceSilentEnd}, countingEvidence...)},
+	{name: "busiest_sender", evidence: []evidenceKind{evidenceBusiest}},
 }
 
 // Result holds one estimator's guesses.
@@ -109,6 +110,7 @@ type analysis struct {
 	windowModel
 	downtime
 	silenceModel
+	busiestScores scores
 	// delayedRounds is indexed by the round of the release.
 	delayedRounds map[uint64]*delayedRound
 }
@@ -133,6 +135,7 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 	a.fitWindowModel(summaries)
 	a.traceDelayedCopies(broadcasts)
 	a.fitSilenceModel(broadcasts)
+	a.busiestScores = a.scoreBusiest(broadcasts)
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {

@@ -57,6 +57,7 @@ const (
 	evidenceChainedFailures
 	evidenceSilence
 	evidenceSilentEnd
+	evidenceBusiest
 	evidenceKindCount
 )
 
@@ -88,6 +89,7 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceChainedFailures: (*analysis).addChainedFailures,
 	evidenceSilence:         (*analysis).addSilence,
 	evidenceSilentEnd:       (*analysis).addSilentEnd,
+	evidenceBusiest:         (*analysis).addBusiest,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

@@ -15,7 +15,12 @@ const (
 	// minSilenceScore is the score of a peer that ran throughout a long silence.
 	minSilenceScore = -7
 	// minSilenceScale is the least number of rounds in which a longer silence becomes e times rarer.
-	minSilenceScale = 6
+	minSilenceScale = 12
+	// resumptionScore is for a window that opens within resumptionRoundCount of a starting node's first decision.
+	// Each window that must have failed since adds failureScore.
+	resumptionScore      = 4
+	failureScore = -1.5
+	resumptionRoundCount = 2
 )
 
 // outage is the rounds from the first to before the second in which a peer was down.
@@ -83,8 +88,20 @@ func (a *analysis) addSilence(total scores, sent *broadcast) {
 			score += a.scoreSilence(runningSince, down.from)
 			runningSince = down.until + startDelay
 		}
+		if runningSince != sent.predecessor.firstRound {
+			score += a.scoreResumption(runningSince, sent)
+		}
 		total[peer] += max(score+a.scoreSilence(runningSince, sent.firstRound), minSilenceScore)
 	}
+}
+
+// scoreResumption returns how well the release of sent fits a first window that opened in round.
+func (view *network) scoreResumption(round uint64, sent *broadcast) float32 {
+	offset, period := int(view.getWindowStart(sent.firstRound)-round), view.countRetryRounds(sent.firstRound)
+	if offset < 0 || offset%period > resumptionRoundCount {
+		return 0
+	}
+	return max(resumptionScore+failureScore*float32(offset/period), 0)
 }
 
 // addSilentEnd favors the peers that stopped soon after the last broadcast of a channel that is not full.

@@ -42,11 +42,15 @@ type windowWeights struct {
 	shares []float64
 }
 
+func countRootCells(round *observation.Round) int {
+	return sort.Search(len(round.Cells), func(index int) bool { return round.Cells[index].Layer > 1 })
+}
+
 // listTreeRounds ignores the few cells that cross a change of the pace.
 func listTreeRounds(log *observation.Log) (rounds []uint64) {
 	counts := make([]int, len(log.Rounds))
 	for index, round := range log.Rounds {
-		counts[index] = sort.Search(len(round.Cells), func(index int) bool { return round.Cells[index].Layer > 1 })
+		counts[index] = countRootCells(round)
 	}
 	reach := int(log.Roster.Parameters.QuietSkipCount)
 	for index, round := range log.Rounds {
