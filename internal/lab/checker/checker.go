@@ -94,6 +94,10 @@ type broadcast struct {
 	rejectedAt time.Duration
 	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.
 	reportDelay time.Duration
+	// restoredAt is the latest restart with an old disk that still had the broadcast.
+	restoredAt time.Duration
+	// deferredUntil is the latest time at which the sender deferred the broadcast with a reason.
+	deferredUntil time.Duration
 	// deliveredAs lists the distinct identities with which the payload was delivered.
 	deliveredAs []identity
 }
@@ -172,6 +176,17 @@ func (checker *Checker) RecordReceipt(number int, at time.Duration, receipt outb
 // that is stopped between the two may report it during a later partition.
 func (checker *Checker) RecordReportDelay(number int, delay time.Duration) {
 	checker.broadcasts[number].reportDelay = delay
+}
+
+// RecordRestore records that the sender still has a pending broadcast after a restart with an
+// old disk, and so still owes it a final answer.
+func (checker *Checker) RecordRestore(number int, at time.Duration) {
+	checker.broadcasts[number].restoredAt = at
+}
+
+// RecordDeferral records that the sender announces a deferral at this time, and may defer this broadcast.
+func (checker *Checker) RecordDeferral(number int, at time.Duration) {
+	checker.broadcasts[number].deferredUntil = at
 }
 
 // Message is a delivered message in the form that a Recorder takes. It is immutable.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 )
 
@@ -16,7 +17,7 @@ func (checker *Checker) checkDeadlines(report *Report, reaches []reach, excesses
 		case result.reachedAt <= deadline:
 		case result.reachedAt == forever && end < deadline:
 			report.Undecided++
-		case isExcusable && (end < extended || checker.isSettledBy(number, extended) || checker.isErased(number)):
+		case isExcusable && (end < extended || checker.isSettledBy(number, extended, excesses) || checker.isErased(number)):
 			report.BeyondBound++ // checkCatchUp demands it of every peer
 		case result.reachedAt == forever:
 			lost.add(1, "broadcast %d, accepted at %.1f s, reached %d of %d peers",
@@ -54,21 +55,36 @@ func (found excesses) extendDeadline(record *broadcast) time.Duration {
 
 // isSettledBy reports whether ReachPercent of the honest peers that were online from the
 // acceptance of a broadcast until deadline delivered it by then, or show a gap for it.
-func (checker *Checker) isSettledBy(number int, deadline time.Duration) bool {
-	record := &checker.broadcasts[number]
-	countedCount, settledCount := 0, 0
+// If there are none, those that were absent only during excesses stand in.
+func (checker *Checker) isSettledBy(number int, deadline time.Duration, excesses excesses) bool {
+	span := interval{checker.broadcasts[number].getDeadlineSpan().from, deadline}
+	countedCount, settledCount := checker.countSettled(number, span, nil)
+	if countedCount == 0 {
+		countedCount, settledCount = checker.countSettled(number, span, excesses)
+	}
+	return settledCount >= countRequired(countedCount)
+}
+
+// countSettled counts the honest peers whose absences in span all lie within ignored, and those
+// of them that delivered a broadcast by the end of span or show a gap for it.
+func (checker *Checker) countSettled(number int, span interval, ignored excesses) (countedCount, settledCount int) {
+	isDisqualifying := func(absence interval) bool {
+		return span.overlaps(absence) && !slices.ContainsFunc(ignored, func(excess interval) bool {
+			return excess.from <= absence.from && absence.until <= excess.until
+		})
+	}
 	for index := range checker.recorders {
 		recorder := &checker.recorders[index]
-		if !recorder.isHonest || !recorder.isPresentThroughout(interval{record.getDeadlineSpan().from, deadline}) {
+		if !recorder.isHonest || slices.ContainsFunc(recorder.absences, isDisqualifying) {
 			continue
 		}
 		countedCount++
 		delay := recorder.getDelay(number)
-		if delay != neverDelivered && checker.toTime(number, delay) <= deadline || recorder.hasGapFor(record) {
+		if delay != neverDelivered && checker.toTime(number, delay) <= span.until || recorder.hasGapFor(&checker.broadcasts[number]) {
 			settledCount++
 		}
 	}
-	return settledCount >= countRequired(countedCount)
+	return countedCount, settledCount
 }
 
 // countRequired returns ReachPercent of peerCount, rounded up.

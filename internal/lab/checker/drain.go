@@ -55,10 +55,10 @@ func (checker *Checker) findChainDeadline(number int) time.Duration {
 
 // findAnswerDeadline returns by when a broadcast with a final answer had to have it. A drain that
 // is extended for one broadcast gives no other more time: its limit starts again only with its
-// own submission, its sender's return or deferral, and the network's return below the fault bound.
+// own submission or deferral, its sender's return, and the network's return below the fault bound.
 func (checker *Checker) findAnswerDeadline(number int, excesses excesses) time.Duration {
 	record, sender := &checker.broadcasts[number], checker.getSender(number)
-	start := max(checker.plan.DrainStart, record.submittedAt, sender.deferredUntil)
+	start := max(checker.plan.DrainStart, record.submittedAt, record.deferredUntil)
 	for _, obstacles := range [...][]interval{sender.absences, excesses} {
 		for _, obstacle := range obstacles {
 			if obstacle.from < record.getAnswerTime() {
@@ -83,7 +83,8 @@ func (checker *Checker) isInProgress(number int) bool {
 	if record.outcome == outcomeUnanswered {
 		return sender.isPresentThroughout(sinceSubmit)
 	}
-	return record.outcome == outcomePending && sender.absentFor == 0 && !sender.hasResetLog(sinceSubmit)
+	sinceRestore := interval{max(record.submittedAt, record.restoredAt+1), forever}
+	return record.outcome == outcomePending && sender.absentFor == 0 && !sender.hasResetLog(sinceRestore)
 }
 
 func (checker *Checker) getSender(number int) *Recorder {

@@ -189,20 +189,25 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses e
 
 // checkRecovery applies require_recovery: without a retention limit, an expiry or a loss of
 // logs beyond the fault bound, nothing justifies giving up on a broadcast, or a gap.
+// Retention by age justifies no failure of a broadcast that is younger than max_age_s.
 func (checker *Checker) checkRecovery(report *Report) {
 	plan := checker.plan
 	canExpire := plan.Deadline >= time.Duration(plan.Parameters.MessageLifetimeHours)*time.Hour
-	if !plan.RequiresRecovery || plan.Retention != (scenario.Retention{}) || canExpire || checker.hasLostTooManyLogs() {
+	maxAge := plan.Retention.MaxAge.Duration()
+	canRemoveEarly := plan.Retention.MaxSizeMiB > 0 ||
+		maxAge > 0 && slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultClockStep })
+	if !plan.RequiresRecovery || canRemoveEarly || canExpire || checker.hasLostTooManyLogs() {
 		return
 	}
 	var failed, gaps finding
 	for number := range checker.broadcasts {
-		if checker.broadcasts[number].outcome == outcomeFailed {
+		record := &checker.broadcasts[number]
+		if record.outcome == outcomeFailed && (maxAge == 0 || record.rejectedAt < record.submittedAt+maxAge) {
 			failed.add(1, "broadcast %d", number)
 		}
 	}
 	for peer := range checker.recorders {
-		if recorder := &checker.recorders[peer]; recorder.isHonest {
+		if recorder := &checker.recorders[peer]; recorder.isHonest && maxAge == 0 {
 			gaps.add(recorder.gapCount, "peer %d", peer)
 		}
 	}

@@ -69,7 +69,6 @@ type Recorder struct {
 	// cutOffs are the intervals of AbsenceCutOff, and stops those of AbsenceDown and AbsencePaused.
 	cutOffs, stops []interval
 	logResets      []time.Duration
-	deferredUntil  time.Duration
 
 	// delays holds, by submission number, the ticks from the planned time of the
 	// submission to its first delivery in any log.
@@ -120,9 +119,6 @@ func (recorder *Recorder) setAbsence(at time.Duration, causes Absence) {
 	update(&recorder.stops, AbsenceDown|AbsencePaused)
 	recorder.absentFor = causes
 }
-
-// RecordDeferral records that the node announces at this time that it defers a broadcast.
-func (recorder *Recorder) RecordDeferral(at time.Duration) { recorder.deferredUntil = at }
 
 // BeginLog records a restart with an empty or rolled-back disk. The driver then
 // records the new log from its first entry, including those that a rollback kept.

@@ -30,6 +30,10 @@ type application struct {
 type openSubmission struct {
 	number int
 	id     message.ID
+	// submittedHour is the hour of the node's network time at the submission.
+	submittedHour message.Hour
+	// isRestored: the broadcast has survived a rollback. The workload has gone on without it.
+	isRestored bool
 	// isStored: the node has reported the broadcast as pending.
 	isStored bool
 	// isDecided: the outbox has held the broadcast as accepted since its write at decidedAt.
@@ -52,17 +56,17 @@ func (peer *peer) submitPlanned(number int) {
 	if planned := peer.simulation.plan.Submissions[number]; planned.Kill != nil && planned.Kill.When == scenario.KillWhenSubmitted {
 		peer.setTimer(peer.now+planned.GetKillDelay(), event{kind: eventKill, number: int32(number)})
 	}
-	peer.submit(number)
+	peer.submit(number, message.GetHour(peer.core.GetStatus(peer.getLocalTime()).Time.Network))
 }
 
-func (peer *peer) submit(number int) {
+func (peer *peer) submit(number int, submittedHour message.Hour) {
 	submission := peer.simulation.plan.BuildSubmission(number)
 	submission.IdempotencyKey = strconv.Itoa(number)
 	if receipt, err := peer.core.Submit(peer.getLocalTime(), submission); err != nil {
 		peer.simulation.checker.RecordRefusal(number, peer.now, classifyRefusal(err))
 		peer.scheduleSuccessor(number)
 	} else {
-		peer.application.open = append(peer.application.open, openSubmission{number: number, id: receipt.ID})
+		peer.application.open = append(peer.application.open, openSubmission{number: number, id: receipt.ID, submittedHour: submittedHour})
 		peer.handleReceipt(receipt)
 	}
 	peer.applyActions()
@@ -91,7 +95,7 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	if open.isDecided && !open.isReportOverdue && peer.runningSince > open.decidedAt {
 		peer.simulation.checker.RecordReportDelay(open.number, peer.now-open.decidedAt)
 	}
-	if kill := peer.simulation.plan.Submissions[open.number].Kill; kill != nil {
+	if kill := peer.simulation.plan.Submissions[open.number].Kill; kill != nil && !open.isRestored {
 		isNewlyPending := receipt.State == outbox.StatePending && !open.isStored
 		if (kill.When == scenario.KillWhenPending && isNewlyPending) ||
 			(kill.When == scenario.KillWhenAccepted && receipt.State == outbox.StateAccepted) {
@@ -103,7 +107,9 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 		return
 	}
 	client.open = slices.Delete(client.open, index, index+1)
-	peer.scheduleSuccessor(open.number)
+	if !open.isRestored {
+		peer.scheduleSuccessor(open.number)
+	}
 }
 
 // recordDecisions takes each snapshot that the node writes or starts from.
@@ -137,8 +143,8 @@ func (peer *peer) scheduleSuccessor(number int) {
 }
 
 // reconnectApplication resumes after a start. The application polls its pending
-// broadcasts and repeats the unanswered ones. After a loss of data it abandons
-// both, because the node no longer knows their idempotency keys.
+// broadcasts and repeats the unanswered ones. After a loss of data the workload goes on
+// without either, but a pending broadcast that the old disk has is still polled.
 func (peer *peer) reconnectApplication(hasLostData bool) {
 	client := &peer.application
 	if hasLostData {
@@ -151,9 +157,17 @@ func (peer *peer) reconnectApplication(hasLostData bool) {
 	for _, open := range interrupted {
 		switch {
 		case hasLostData:
-			peer.scheduleSuccessor(open.number)
+			if !open.isRestored {
+				peer.scheduleSuccessor(open.number)
+			}
+			if receipt, isKnown := peer.core.GetReceipt(open.id); isKnown && open.isStored {
+				open.isRestored = true
+				client.open = append(client.open, open)
+				peer.simulation.checker.RecordRestore(open.number, peer.now)
+				peer.handleReceipt(receipt)
+			}
 		case !open.isStored:
-			peer.submit(open.number)
+			peer.submit(open.number, open.submittedHour)
 		default:
 			receipt, isKnown := peer.core.GetReceipt(open.id)
 			if !isKnown {

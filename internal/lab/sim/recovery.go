@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"treecast/internal/core/node"
+	"treecast/internal/format/message"
+	"treecast/internal/lab/scenario"
 )
 
 // recoveryWarnings are the warnings that must end once the faults have ended.
@@ -56,15 +58,26 @@ func (simulation *simulation) findDeadline(now time.Duration) time.Duration {
 	return deadline
 }
 
-// recordDeferrals reports whether any node defers a broadcast.
+// recordDeferrals reports whether any node defers a broadcast. Its warning counts only for a
+// broadcast that was submitted in an earlier hour, and for the successors of that broadcast.
 func (simulation *simulation) recordDeferrals(now time.Duration) (hasDeferral bool) {
 	isDeferral := func(warning node.Warning) bool { return warning.Code == "broadcast_deferred" }
 	for index := range simulation.peers {
 		checked := &simulation.peers[index]
-		if checked.isRunning() && len(checked.application.open) > 0 &&
-			slices.ContainsFunc(checked.core.GetStatus(checked.getLocalTime()).Warnings, isDeferral) {
-			checked.recorder.RecordDeferral(now)
-			hasDeferral = true
+		if !checked.isRunning() || len(checked.application.open) == 0 {
+			continue
+		}
+		status := checked.core.GetStatus(checked.getLocalTime())
+		if !slices.ContainsFunc(status.Warnings, isDeferral) {
+			continue
+		}
+		var staleChannels []int
+		for _, open := range checked.application.open {
+			channel := simulation.plan.Submissions[open.number].Channel
+			if open.submittedHour < message.GetHour(status.Time.Network) || channel != scenario.None && slices.Contains(staleChannels, channel) {
+				simulation.checker.RecordDeferral(open.number, now)
+				staleChannels, hasDeferral = append(staleChannels, channel), true
+			}
 		}
 	}
 	return hasDeferral

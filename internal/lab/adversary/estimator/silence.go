@@ -19,7 +19,7 @@ const (
 	// resumptionScore is for a window that opens within resumptionRoundCount of a starting node's first decision.
 	// Each window that must have failed since adds failureScore.
 	resumptionScore      = 4
-	failureScore = -1.5
+	failureScore         = -1.5
 	resumptionRoundCount = 2
 )
 
