@@ -30,8 +30,34 @@ func (e *entry) isInAnonymousChannel() bool {
 	return !e.IsUnlimited && (e.Receipt.Remaining > 0 || e.Receipt.Sequence > 1)
 }
 
+// One-shot broadcasts that leave one after another can be linked by their times, and each reveals
+// about a bit unless its copies merge (journal/bug-queued-tips-add-up.md).
+const (
+	// maxUnmergedCount bounds the linkable one-shot broadcasts that travel without a window.
+	maxUnmergedCount = 2
+	// A final one is linkable if the log has grown by at most maxLinkDistance entries since its submission.
+	maxLinkDistance = 8
+)
+
+func (e *entry) isOneShot() bool { return !e.IsUnlimited && !e.isInAnonymousChannel() }
+
+// addEntry appends added to the entries, and sets its isLinkable.
+func (outbox *Outbox) addEntry(added *entry) {
+	added.logEndAtSubmission = outbox.Log.End()
+	if added.isOneShot() {
+		earlierCount := 0
+		for _, earlier := range outbox.entries {
+			if earlier.isOneShot() && (!earlier.isFinal() || added.logEndAtSubmission-earlier.logEndAtSubmission <= maxLinkDistance) {
+				earlierCount++
+			}
+		}
+		added.isLinkable = earlierCount >= maxUnmergedCount
+	}
+	outbox.entries = append(outbox.entries, added)
+}
+
 func (outbox *Outbox) needsMerge(due *entry) bool {
-	return outbox.Roster.Parameters.MergeLayer != 0 && due.isInAnonymousChannel()
+	return outbox.Roster.Parameters.MergeLayer != 0 && (due.isInAnonymousChannel() || due.isLinkable)
 }
 
 // getBurstSize returns the attempts of the burst that is due. A merged attempt has several copies

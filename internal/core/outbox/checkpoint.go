@@ -37,7 +37,7 @@ func (outbox *Outbox) setCurrentUntil(now clock.Network) bool {
 	if outbox.conditions.NotReadyReason != "" {
 		return false
 	}
-	outbox.recordOutage(Outage{outbox.checkpoint.currentUntil, now})
+	outbox.recordOutage(Outage{outbox.checkpoint.currentUntil, now}, 0)
 	outbox.checkpoint.currentUntil = now
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 )
 
 // exposurePerBroadcast is a channel's budget for each of its max_channel_length
@@ -18,6 +19,10 @@ const (
 	splitSmoothingCount = 4
 	// minSplitShare is more than late bitmaps of an honest directory cost.
 	minSplitShare = 0.25
+	// unreviewedSplitBits come from the windows that open before an earlier one has been charged.
+	unreviewedSplitBits = 2.5
+	// minWithheldSplitBits is more than the return of an honest directory from a partition costs.
+	minWithheldSplitBits = 3
 )
 
 // addExposure charges an attempt to the anonymous channel with tag, if there is one.
@@ -31,9 +36,18 @@ func (outbox *Outbox) addExposure(tag message.Tag, exposure float64) {
 
 // ChargeSplit spends a share of the whole budget of the channel with tag, for an attempt
 // that may show which of two availability bitmaps this node had. One that surely does
-// halves the suspects, which is all that P4 leaves to spare.
+// halves the suspects, which is all that P4 leaves to spare. The channel's queued broadcasts are
+// withheld once they would leave too few suspects.
 func (outbox *Outbox) ChargeSplit(tag message.Tag, share float64) {
 	outbox.addExposure(tag, share*outbox.getBudget())
+	bits := share / float64(max(outbox.Roster.Parameters.GetMinCopyCount(), 1)) // a window's copies share their leaves
+	maxBits := math.Log2(float64(outbox.Roster.GetAnonymitySetSize())*roster.MaxNamedShare) - unreviewedSplitBits
+	for _, queued := range outbox.entries {
+		if queued.Receipt.Tag == tag && !queued.isFinal() && queued.burstCount == 0 && queued.isInAnonymousChannel() {
+			queued.splitBits += bits
+			queued.isWithheld = queued.isWithheld || queued.splitBits > max(maxBits, minWithheldSplitBits)
+		}
+	}
 }
 
 func (outbox *Outbox) getBudget() float64 {
@@ -43,6 +57,16 @@ func (outbox *Outbox) getBudget() float64 {
 // RecordSplit takes the share that ChargeSplit would spend for each tree, cover included.
 func (outbox *Outbox) RecordSplit(share float64) {
 	outbox.meanSplitShare += (share - outbox.meanSplitShare) / splitSmoothingCount
+}
+
+// chargeUnreviewedAttempts stands in for the charges of an earlier process's last attempts. It takes
+// their rounds to have been split like those of the search.
+func (outbox *Outbox) chargeUnreviewedAttempts() {
+	if outbox.meanSplitShare >= minSplitShare {
+		for tag := range outbox.restoration.pendingTags {
+			outbox.ChargeSplit(tag, outbox.meanSplitShare)
+		}
+	}
 }
 
 // checkSplits returns a *BusyError if the channel's pending broadcasts will probably spend

@@ -103,3 +103,17 @@ func TestExhaustedBudgetStaysExhausted(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartDoesNotForgetTheSplitRoundOfAPendingBroadcast(t *testing.T) {
+	f := newFixture(t)
+	idle := f.deliver(false)
+	f.submit("pending")
+	f.runUntil(f.round + 1)
+	f.restart()
+	for range 8 {
+		f.RecordSplit(1)
+	}
+	f.catchUp()
+	f.assertRefused(outbox.Submission{Payload: tip, Channel: "pending"}, outbox.ErrChannelExhausted)
+	f.assertContinuesAfter(idle)
+}

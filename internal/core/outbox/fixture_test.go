@@ -60,8 +60,12 @@ func newFixture(t *testing.T) *fixture {
 
 // newAnonymousFixture has a network that is large enough to hide a sender, and long channels.
 func newAnonymousFixture(t *testing.T) *fixture {
+	return newSizedFixture(t, roster.MinAnonymousMemberCount)
+}
+
+func newSizedFixture(t *testing.T, memberCount int) *fixture {
 	f := newFixture(t)
-	f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+	f.Roster = rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, _ []roster.Member) {
 		*parameters = f.Roster.Parameters
 		parameters.MaxChannelLength = 100
 	}).Roster

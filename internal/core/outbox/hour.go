@@ -1,18 +1,21 @@
 package outbox
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 )
 
 // A message whose hour has passed shows that it has waited, and colluders see which desks
 // have just returned from an outage. It cannot be signed again, because an earlier attempt
 // may still be delivered. So the hour is postdated, which hides most short outages, and a
 // message whose hour has passed all the same is deferred, so that its release does not
-// show when its desk returned (journal/signed-hour.md).
+// show when its desk returned (journal/signed-hour.md). If that would leave too few desks that
+// fit the hour, the message is withheld (withhold.go).
 
 const (
 	// maxPostdating leaves 5 minutes of the hour by which an inbox lets a message be ahead.
@@ -20,6 +23,12 @@ const (
 	// maxDeferral trades the delay of a late broadcast against the number of desks that
 	// have returned meanwhile.
 	maxDeferral = time.Hour
+	// estimateCandidateCount assumes that honestOfflineShare of the members are honest and
+	// down, for exponentially distributed times.
+	honestOfflineShare = 0.08
+	meanOutageHours    = 8
+	// signedHourSpreadHours is how closely a signed hour shows when its desk went down.
+	signedHourSpreadHours = 1.5
 	// maxTickInterval is exceeded only if the process was paused or its host suspended.
 	maxTickInterval = 10 * time.Second
 )
@@ -51,7 +60,11 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 		if now.Local >= waiting.deferredUntil && waiting.Message.Hour() < message.GetHour(now.Network) {
 			// Half of the remaining lifetime is left for the bursts.
 			lifetime := outbox.Inbox.GetExpiry(waiting.Message.Hour()).Sub(now.Network) - expiryMargin
-			waiting.deferredUntil = now.Local.Add(time.Duration(share * float64(min(maxDeferral, lifetime/2))))
+			spread := min(maxDeferral, lifetime/2)
+			waiting.deferredUntil = now.Local.Add(time.Duration(share * float64(spread)))
+			if outbox.estimateCandidateCount(now.Network.Sub(waiting.Message.Hour().Start()), spread)*roster.MaxNamedShare < 1 {
+				waiting.isWithheld, waiting.attemptsLeft = true, 0
+			}
 		}
 		// A successor shows its predecessor's hour.
 		waiting.deferredUntil = max(waiting.deferredUntil, channelDeferrals[waiting.Receipt.Tag])
@@ -60,6 +73,13 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 			channelDeferrals[waiting.Receipt.Tag] = waiting.deferredUntil
 		}
 	}
+}
+
+// estimateCandidateCount returns the expected number of honest desks that went down in the signed
+// hour that began age ago, and that have returned within spread.
+func (outbox *Outbox) estimateCandidateCount(age, spread time.Duration) float64 {
+	downCount := float64(outbox.Roster.GetAnonymitySetSize()) * honestOfflineShare * signedHourSpreadHours / meanOutageHours
+	return downCount * math.Exp(-age.Hours()/meanOutageHours) * -math.Expm1(-spread.Hours()/meanOutageHours)
 }
 
 // isDeferred is false for a message that needs no burst.

@@ -67,8 +67,9 @@ func (f *fixture) measureDeferral(sent ...*message.Message) []int {
 	return delays
 }
 
+// newLongLivedFixture has enough members for a deferral to hide a sender after an hour.
 func newLongLivedFixture(t *testing.T) *fixture {
-	f := newAnonymousFixture(t)
+	f := newSizedFixture(t, 40_000)
 	f.Roster.Parameters.MessageLifetimeHours = 24
 	f.restore(outbox.Snapshot{})
 	return f
@@ -120,10 +121,15 @@ func TestDeferralCoversOnlyAnonymousBroadcastsWithAPassedHourAndTheirSuccessors(
 
 func TestDeferralLeavesTimeBeforeExpiry(t *testing.T) {
 	f := newLongLivedFixture(t)
-	sent := f.submit("")
-	outages["restart"](f, 25*roundsPerHour-14*60) // it fails 4 minutes later
-	if delay := f.measureDeferral(sent)[0]; delay > 2*60+retryRounds+treeRounds {
-		t.Errorf("the broadcast waited for %d rounds; expected at most half of its remaining 4 minutes", delay)
+	f.Roster.Parameters.MessageLifetimeHours = 1
+	for sample := range 10 {
+		f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
+		f.restore(outbox.Snapshot{})
+		sent := f.submit("")
+		outages["restart"](f, roundsPerHour) // it fails 50 minutes later
+		if delay := f.measureDeferral(sent)[0]; delay > 25*60+retryRounds+treeRounds {
+			t.Errorf("the broadcast waited for %d rounds; expected at most half of its remaining 50 minutes", delay)
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	// maxMissedTickCount is the most consecutive ticks that separate outages are assumed to cover.
 	maxMissedTickCount = 4
 	maxOutageCount     = 256
+	// A shorter outage than minOutageDuration counts only if the submissions fit a timer within timerTolerance.
+	timerTolerance = time.Second
 )
 
 // Outage is an interval in which the node could not take a submission.
@@ -36,9 +38,14 @@ type Outage struct {
 
 func (outage Outage) getDuration() time.Duration { return outage.Until.Sub(outage.From) }
 
-// recordOutage keeps the longest maxOutageCount outages.
-func (outbox *Outbox) recordOutage(outage Outage) {
-	if outage.From == 0 || outage.getDuration() < minOutageDuration || !outbox.Roster.IsLarge() {
+// recordOutage keeps the longest maxOutageCount outages, and the latest short ones. The part
+// exemptDuration of an outage does not count toward minOutageDuration.
+func (outbox *Outbox) recordOutage(outage Outage, exemptDuration time.Duration) {
+	if outage.From == 0 || outage.getDuration() <= timerTolerance || !outbox.Roster.IsLarge() {
+		return
+	}
+	if outage.getDuration()-exemptDuration < minOutageDuration {
+		outbox.shortOutages = append(outbox.shortOutages[max(len(outbox.shortOutages)+1-maxOutageCount, 0):], outage)
 		return
 	}
 	outbox.outages = append(outbox.listDurableOutages(), outage)
@@ -54,9 +61,7 @@ func (outbox *Outbox) recordRestartOutages(now clock.Network) {
 	r := &outbox.restoration
 	waitDuration := max(r.settledAt.Sub(r.firstReadyAt), 0)
 	for _, from := range slices.Compact(slices.Sorted(maps.Values(r.currentUntil))) {
-		if outage := (Outage{from, now}); outage.getDuration()-waitDuration >= minOutageDuration {
-			outbox.recordOutage(outage)
-		}
+		outbox.recordOutage(Outage{from, now}, waitDuration)
 	}
 }
 
@@ -98,8 +103,9 @@ func (outbox *Outbox) chargeOutages(now clock.Network, channel Channel) (Channel
 
 // computeOutageBits returns what the most revealing timer would show of the interval that ends at now.
 func (outbox *Outbox) computeOutageBits(now clock.Network, channel Channel) (bits float64) {
+	bits = missedTickBits * float64(outbox.countShortOutagesAtTicks(now, channel))
 	for tickCount := 1; tickCount <= maxMissedTickCount; tickCount++ {
-		bits = max(bits, missedTickBits*float64(outbox.countCoveringOutages(channel, now, tickCount)))
+		bits = max(bits, missedTickBits*float64(countCoveringOutages(outbox.outages, channel, now, tickCount)))
 	}
 	for _, outage := range outbox.outages {
 		if !outage.appliesTo(channel) {
@@ -121,12 +127,12 @@ func (outbox *Outbox) computeOutageBits(now clock.Network, channel Channel) (bit
 
 // countCoveringOutages returns the outages that cover tickCount evenly spaced ticks between
 // the channel's last submission and until, or 0 if the node was up at any of them.
-func (outbox *Outbox) countCoveringOutages(channel Channel, until clock.Network, tickCount int) (count int) {
+func countCoveringOutages(outages []Outage, channel Channel, until clock.Network, tickCount int) (count int) {
 	from := channel.SubmittedAt
 	period, previousIndex := until.Sub(from)/time.Duration(tickCount+1), -1
 	for tick := 1; tick <= tickCount; tick++ {
 		at := from.Add(time.Duration(tick) * period)
-		index := slices.IndexFunc(outbox.outages, func(outage Outage) bool {
+		index := slices.IndexFunc(outages, func(outage Outage) bool {
 			return outage.appliesTo(channel) && outage.From <= at && at <= outage.Until
 		})
 		if index < 0 {
@@ -138,4 +144,15 @@ func (outbox *Outbox) countCoveringOutages(channel Channel, until clock.Network,
 		previousIndex = index
 	}
 	return count
+}
+
+// countShortOutagesAtTicks is countCoveringOutages for the short outages, if now is a later tick of a timer
+// with the channel's MinInterval. A submission that has waited for the end of an outage is no tick.
+func (outbox *Outbox) countShortOutagesAtTicks(now clock.Network, channel Channel) int {
+	interval, period, outages := now.Sub(channel.SubmittedAt), channel.MinInterval, outbox.shortOutages
+	if period < minOutageDuration || (interval-interval.Round(period)).Abs() > timerTolerance ||
+		len(outages) == 0 || now.Sub(outages[len(outages)-1].Until) <= busyRetryDelay+timerTolerance {
+		return 0
+	}
+	return countCoveringOutages(outages, channel, now, max(int(interval.Round(period)/period)-1, 0))
 }

@@ -58,3 +58,28 @@ func TestOutageBeyondTheBudgetEndsTheChannel(t *testing.T) {
 		t.Errorf("the outages %v are stored without an open channel", f.stored.Outages)
 	}
 }
+
+func TestShortOutageIsChargedOnlyIfAKnownTimerSkipsATick(t *testing.T) {
+	// The channel has broadcasts in rounds 1 and 61.
+	for name, test := range map[string]struct {
+		restartRound, submitRound int
+		expectedBits              float32
+	}{
+		"skipped tick":             {110, 181, 3},
+		"no timer":                 {110, 170, 0},
+		"restart between ticks":    {80, 181, 0},
+		"client waits for the end": {101, 121, 0},
+	} {
+		f := newAnonymousFixture(t)
+		for _, round := range []int{1, 61} {
+			f.runUntil(round)
+			f.receive(f.submit("a"))
+		}
+		f.runUntil(test.restartRound)
+		f.restartSlowly()
+		f.runUntil(test.submitRound)
+		if f.submit("a"); f.stored.Channels[0].OutageBits != test.expectedBits {
+			t.Errorf("%s: %v bits; expected %v", name, f.stored.Channels[0].OutageBits, test.expectedBits)
+		}
+	}
+}

@@ -12,7 +12,9 @@ func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry
 		if failed.Receipt.State == StateFailed && failed.Receipt.Tag == blocked.Receipt.Tag && failed.Message != nil &&
 			failed.attemptsLeft == 0 && now.Local >= max(failed.retryAt, failed.deferredUntil) &&
 			!outbox.isExpiring(now.Network, failed.Message) {
-			failed.isBurstDue = true
+			if failed.isBurstDue = true; failed.isWithheld {
+				outbox.failWithheld(now.Local, failed)
+			}
 		}
 	}
 }

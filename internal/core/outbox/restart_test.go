@@ -101,6 +101,18 @@ func TestTimeGapEndsNoChannelThatWasOpenedAfterIt(t *testing.T) {
 	f.assertContinuesAfter(first)
 }
 
+// signForeignMessage returns a one-shot broadcast of another member.
+func (f *fixture) signForeignMessage() *message.Message {
+	f.t.Helper()
+	var key message.ChannelKey
+	_, _ = f.Random.Read(key[:])
+	signed, err := message.Sign(f.Roster.NetworkID(), key, message.Reference{}, startHour, tip)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return signed
+}
+
 // Only unsynced entries can be read, as on a disk whose reads take arbitrarily long.
 func TestSearchReadsNoEntryOfTheCatchUpFromTheDisk(t *testing.T) {
 	f := newFixture(t)
@@ -110,13 +122,7 @@ func TestSearchReadsNoEntryOfTheCatchUpFromTheDisk(t *testing.T) {
 	f.runUntil(101)
 	f.log.SetReadFault(func() bool { return true })
 	for range 1000 {
-		var key message.ChannelKey
-		_, _ = f.Random.Read(key[:])
-		other, err := message.Sign(f.Roster.NetworkID(), key, message.Reference{}, startHour, tip)
-		if err != nil {
-			t.Fatal(err)
-		}
-		f.log.AppendMessage(other, f.getTime().Network)
+		f.log.AppendMessage(f.signForeignMessage(), f.getTime().Network)
 		f.store()
 		f.log.Sync()
 	}

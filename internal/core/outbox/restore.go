@@ -27,7 +27,9 @@ type restoration struct {
 	// currentUntil has the Channel.CurrentUntil for the tags of the snapshot's channels and
 	// of their pending broadcasts. It is empty once the search has ended.
 	currentUntil map[message.Tag]clock.Network
-	startedAt    clock.Local
+	// pendingTags are those of the snapshot's pending broadcasts.
+	pendingTags map[message.Tag]bool
+	startedAt   clock.Local
 	// settledAt is when the last attempt of an earlier process has come back.
 	settledAt clock.Local
 	// firstReadyAt is 0 until the node has been ready.
@@ -73,7 +75,10 @@ func (outbox *Outbox) beginRestoration(snapshot Snapshot, now, settledAt clock.L
 		}
 	}
 	end := outbox.Log.End()
-	outbox.restoration = restoration{currentUntil: currentUntil, startedAt: now, settledAt: settledAt, storedEnd: end, newPosition: end}
+	outbox.restoration = restoration{
+		currentUntil: currentUntil, pendingTags: outbox.listPendingTags(),
+		startedAt: now, settledAt: settledAt, storedEnd: end, newPosition: end,
+	}
 	outbox.writer.isDirty = outbox.writer.isDirty || isFirstVersion && outbox.restoration.isActive()
 }
 
@@ -139,7 +144,8 @@ func (outbox *Outbox) advanceRestoration(now clock.Instant) {
 		}
 	}
 	outbox.recordRestartOutages(now.Network)
-	r.currentUntil = nil
+	outbox.chargeUnreviewedAttempts()
+	r.currentUntil, r.pendingTags = nil, nil
 	outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel()
 }
 

@@ -75,7 +75,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.entries = append(outbox.entries, &entry{Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability})
+	outbox.addEntry(&entry{Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability})
 	outbox.writer.isDirty = true
 	return record.Receipt, nil
 }

@@ -13,3 +13,14 @@ func (roster *Roster) SimulateAsLarge() *Roster {
 	copied.isSimulatedAsLarge = true
 	return &copied
 }
+
+// simulatedMemberCount is the size of the network whose rules SimulateAsLarge applies.
+const simulatedMemberCount = 50_000
+
+// GetAnonymitySetSize returns the number of members for the rules that depend on it.
+func (roster *Roster) GetAnonymitySetSize() int {
+	if roster.isSimulatedAsLarge && roster.ActiveCount() < MinAnonymousMemberCount {
+		return simulatedMemberCount
+	}
+	return roster.ActiveCount()
+}

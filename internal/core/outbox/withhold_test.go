@@ -1,0 +1,90 @@
+package outbox_test
+
+import (
+	"slices"
+	"testing"
+
+	"treecast/internal/core/outbox"
+)
+
+func TestPassedHourThatTooFewDesksFitIsNotSent(t *testing.T) {
+	f := newAnonymousFixture(t)
+	for name, interrupt := range outages {
+		f.round = 0
+		f.restore(outbox.Snapshot{})
+		arrived, oneShot, inChannel := f.submit(""), f.submit(""), f.submit("a")
+		interrupt(f, roundsPerHour+10)
+		clear(f.attemptRounds)
+		f.receive(arrived)
+		f.confirmSpread()
+		f.catchUp()
+		f.runUntil(f.round + acceptRound)
+		if len(f.attemptRounds) != 0 || !f.HasWithheld() {
+			t.Errorf("%s: %d broadcasts were sent, and HasWithheld is %t", name, len(f.attemptRounds), f.HasWithheld())
+		}
+		f.assertState(arrived, outbox.StateAccepted)
+		f.assertState(oneShot, outbox.StateFailed)
+		f.assertState(inChannel, outbox.StateFailed)
+		f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
+	}
+}
+
+func TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds(t *testing.T) {
+	for splitCount, expected := range map[int]outbox.State{3: outbox.StatePending, 4: outbox.StateFailed} {
+		f := newAnonymousFixture(t)
+		sent := f.submitMany(nextInChannel, 3)
+		f.runUntil(1)
+		for range splitCount {
+			f.ChargeSplit(sent[0].Tag(), 1)
+		}
+		f.runUntil(30)
+		f.assertState(sent[0], outbox.StatePending)
+		if f.assertState(sent[2], expected); expected == outbox.StateFailed {
+			f.assertAttempts(sent[1])
+		}
+	}
+}
+
+func TestQueuedOneShotBroadcastsTravelInWindows(t *testing.T) {
+	for _, isRestart := range []bool{false, true} {
+		f := newAnonymousFixture(t)
+		f.Roster.Parameters.MergeLayer = 1
+		sent := f.submitMany(outbox.Submission{Payload: tip}, 6)
+		if isRestart {
+			f.restart()
+			f.round += treeRounds + retryRounds
+			f.Tick(f.getTime())
+		}
+		offer := f.buildOffer()
+		offer.MergedReleaseAt = offer.ReleaseAt
+		var mergedIndexes []int
+		for content := f.TakeAttempt(offer); content.Message != nil; content = f.TakeAttempt(offer) {
+			if content.IsMerged && len(content.Successors) == 0 {
+				mergedIndexes = append(mergedIndexes, slices.Index(sent, content.Message))
+			}
+		}
+		if !slices.Equal(mergedIndexes, []int{2, 3, 4, 5}) {
+			t.Errorf("restart %t: the broadcasts %v had a window each; expected all but the first two", isRestart, mergedIndexes)
+		}
+	}
+}
+
+func TestConsecutiveOneShotBroadcastsTravelInWindowsOnlyInAQuietNetwork(t *testing.T) {
+	for otherCount, expected := range map[int]bool{0: true, 10: false} {
+		f := newAnonymousFixture(t)
+		f.Roster.Parameters.MergeLayer = 1
+		f.receive(f.submit(""))
+		f.receive(f.submit(""))
+		for range otherCount {
+			f.receive(f.signForeignMessage())
+		}
+		f.confirmSpread()
+		f.runUntil(2 * acceptRound)
+		f.submit("")
+		offer := f.buildOffer()
+		offer.MergedReleaseAt = offer.ReleaseAt
+		if content := f.TakeAttempt(offer); content.Message == nil || content.IsMerged != expected {
+			t.Errorf("after %d other broadcasts the tree has %+v; expected IsMerged to be %t", otherCount, content, expected)
+		}
+	}
+}
