@@ -48,6 +48,7 @@ func TestKeyChanges(t *testing.T) {
 		"DirectoryPassesOnARosterThatIsInForce": checkDirectoryPassesOnARosterThatIsInForce,
 		"AbsentDeskGetsTheRosterFromTheService": checkAbsentDeskGetsTheRosterFromTheService,
 		"SecondJoinKeepsTheListedKey":           checkSecondJoinKeepsTheListedKey,
+		"RelayWithoutItsDataKeepsItsRoster":     checkRelayWithoutItsDataKeepsItsRoster,
 		"CancelledKeyHidesNoError":              checkCancelledKeyHidesNoError,
 	} {
 		subtests.Go(func() { t.Run(name, check) })
@@ -129,5 +130,24 @@ func checkCancelledKeyHidesNoError(t *testing.T) {
 	defer context.AfterFunc(network.ctx, func() { _ = relay.process.Process.Kill() })()
 	if _ = relay.process.Wait(); relay.process.ProcessState.ExitCode() != 1 {
 		t.Errorf("the node ended with %v; expected exit code 1", relay.process.ProcessState)
+	}
+}
+
+func checkRelayWithoutItsDataKeepsItsRoster(t *testing.T) {
+	network, relays := startNetworkOfRelays(t, 3)
+	members := append(slices.Clone(relays), network.admitDesk("later", "--relay", "no"), network.operator)
+	network.waitUntilReady(5, members...)
+	for _, member := range members {
+		member.stop()
+	}
+	checkNoError(t, os.RemoveAll(relays[0].Config.DataDir))
+	relays[0].start()
+	var memberCount int
+	relays[0].waitForStatus("it runs", func(status client.Status) bool {
+		memberCount = status.MemberCount
+		return true
+	})
+	if memberCount != 5 {
+		t.Errorf("the relay has a roster of %d members; expected 5", memberCount)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -50,4 +51,23 @@ func TestRootWritesNoFileBesideThoseOfAnotherUser(t *testing.T) {
 	admin.checkRefusal("sudo -Hu", "operator", "serve")
 	north.checkRefusal("sudo -Hu", "join", invitation)
 	north.checkRefusal("sudo -Hu", "node")
+}
+
+func TestImportThatPrintedNothingMarksNoDeskAsInvited(t *testing.T) {
+	t.Parallel()
+	admin := startManagedNetwork(t).operator
+	checkNoError(t, os.WriteFile(filepath.Join(admin.home, "desks.csv"), []byte("name\nNorth\n"), 0o600))
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	checkNoError(t, err)
+	defer full.Close()
+	arguments := []string{"operator", "invite", "--csv", "desks.csv"}
+	command := admin.newCommand(arguments)
+	if command.Stdout = full; command.Run() == nil {
+		t.Fatal("the import succeeded without its output")
+	}
+	for _, expected := range []string{",yes\n", ",no\n"} {
+		if output := admin.run(arguments...); !strings.HasSuffix(output, expected) {
+			t.Errorf("the output is %q; expected it to end with %q", output, expected)
+		}
+	}
 }

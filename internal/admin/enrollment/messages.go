@@ -57,6 +57,8 @@ type RelayOffer struct {
 	Token Secret `json:"token"`
 	// IsRequired: if the test fails, refuse the request and keep the invitation.
 	IsRequired bool `json:"required"`
+	// IsDefault: the user has not asked to relay, so a member that does not relay stays so.
+	IsDefault bool `json:"default,omitempty"`
 }
 
 // JoinResponse says how the desk will be listed.
@@ -76,9 +78,13 @@ type CheckInResponse struct {
 	Reason       string    `json:"reason,omitempty"`
 	NetworkTime  time.Time `json:"network_time"`
 	RetryAfterMs int64     `json:"retry_after_ms"`
-	// Serial is that of the newest roster, if IsListed.
-	Serial uint64 `json:"serial,omitempty"`
+	// Serial is that of the newest roster, if IsListed. HasSpread: the relays are known to have that roster.
+	Serial    uint64 `json:"serial,omitempty"`
+	HasSpread bool   `json:"spread,omitempty"`
 }
+
+// KeptRoleReason is the NonRelayReason of a desk that has kept its role.
+const KeptRoleReason = "it did not relay before, and joined without --relay auto"
 
 // RelayRefusalPrefix starts the reason of a Refusal that RelayOffer.IsRequired has caused.
 const RelayRefusalPrefix = "this desk cannot relay: "

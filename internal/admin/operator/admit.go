@@ -1,13 +1,11 @@
 package operator
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -19,6 +17,8 @@ import (
 
 // relayTester is enrollment.MeasureRelay, or a function that queues for it.
 type relayTester func(ctx context.Context, address netip.AddrPort, token enrollment.Secret) (float64, error)
+
+var errRelayBarred = errors.New("the operator does not admit it as a relay")
 
 // join redeems an invitation for a desk at source. The registry is not held during
 // the relay test, so the request is checked before and after it.
@@ -37,7 +37,9 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 	case offer == nil:
 		reason = errors.New("it joined with --relay no")
 	case desk.IsRelayBarred:
-		reason = errors.New("the operator does not admit it as a relay")
+		reason = errRelayBarred
+	case offer.IsDefault && desk.Entry != nil && !desk.Entry.Address.IsValid():
+		reason = errors.New(enrollment.KeptRoleReason)
 	case !isReachableLike(source, directory):
 		reason = fmt.Errorf("members that reach %s may be unable to reach its address %s", directory, source)
 	case offer.Port == 0 && desk.Entry != nil && desk.Entry.Address.Addr() == source:
@@ -55,7 +57,9 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 		if desk, err = registry.checkJoin(request); err != nil {
 			return err
 		}
-		if reason == nil {
+		if reason == nil && desk.IsRelayBarred {
+			reason = errRelayBarred
+		} else if reason == nil {
 			reason = registry.checkAddressIsFree(response.RelayAddress, desk)
 		}
 		if response.Name = desk.Name; reason != nil {
@@ -73,12 +77,11 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 // checkJoin returns the desk whose invitation the request may redeem.
 func (registry *registry) checkJoin(request enrollment.JoinRequest) (*Desk, error) {
 	digest := digestSecret(request.Secret)
-	isPresented := func(valid []byte) bool { return bytes.Equal(valid, digest) }
 	desk, err := registry.findClaimant(digest)
 	switch {
 	case err != nil:
 		return nil, err
-	case desk == nil || !slices.ContainsFunc(desk.listInvitationDigests(), isPresented):
+	case desk == nil || !desk.hasInvitation(digest):
 		return nil, enrollment.NewRefusal("the invitation was cancelled or replaced; ask the operator for a new one")
 	case desk.Joined != nil && desk.Joined.Keys == request.Keys:
 		return desk, nil
@@ -95,7 +98,7 @@ func (registry *registry) checkJoin(request enrollment.JoinRequest) (*Desk, erro
 		case err != nil:
 			return nil, err
 		case owner != nil && (owner.Name != desk.Name || owner.Entry != nil && owner.Entry.Keys.Identity == request.Keys.Identity):
-			return nil, enrollment.NewRefusal("the key was registered before; delete the file node.key.draft and join again")
+			return nil, enrollment.NewRefusal("the key was registered before; delete the files node.key.draft* and join again")
 		}
 	}
 	return desk, nil

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -35,45 +34,71 @@ func (operator *Operator) Backup(path string) error {
 		if err != nil {
 			return err
 		}
-		settings := desk.NewSettings(registry.Operator, 0)
-		previous := desk.GetPreviousSettings(settings)
-		for _, file := range []struct {
-			name string
-			read func(path string) ([]byte, error)
-		}{
-			{revisionFileName, func(string) ([]byte, error) { return []byte(backupRevision), nil }},
-			{rosterFileName, func(string) ([]byte, error) {
-				if newest == nil {
-					return nil, fs.ErrNotExist
-				}
-				return newest.Bytes(), nil
-			}},
-			{nodeConfigFileName, os.ReadFile},
-			// In this order, a key that stops being pending meanwhile is copied.
-			{filepath.Join(directoryName, desk.GetPendingKeyFile(settings)), readWithoutOnionKeys},
-			{filepath.Join(directoryName, settings.KeyFile), readWithoutOnionKeys},
-			{filepath.Join(directoryName, previous.RosterFile), os.ReadFile},
-			{filepath.Join(directoryName, previous.KeyFile), readWithoutOnionKeys},
-			{registryFileName, func(string) ([]byte, error) {
-				var content bytes.Buffer
-				_, err := registry.transaction.WriteTo(&content)
-				return content.Bytes(), err
-			}},
-		} {
-			content, err := file.read(operator.getPath(file.name))
-			if errors.Is(err, fs.ErrNotExist) && file.name != registryFileName {
-				continue
-			}
+		files, err := operator.readNodeFiles()
+		if err != nil {
+			return err
+		}
+		if newest != nil {
+			files = append(files, backupFile{rosterFileName, newest.Bytes()})
+		}
+		var content bytes.Buffer
+		if _, err := registry.transaction.WriteTo(&content); err != nil {
+			return err
+		}
+		// The registry is written last, so that its presence marks completion.
+		for _, file := range append(files, backupFile{revisionFileName, []byte(backupRevision)}, backupFile{registryFileName, content.Bytes()}) {
 			destination := filepath.Join(path, file.name)
-			if err = cmp.Or(err, store.CreateDirectory(filepath.Dir(destination))); err != nil {
+			if err := store.CreateDirectory(filepath.Dir(destination)); err != nil {
 				return err
 			}
-			if err := store.WriteFileAtomically(destination, content, config.SecretFileMode); err != nil {
+			if err := store.WriteFileAtomically(destination, file.content, config.SecretFileMode); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// backupFile has a name that is relative to the backup's directory.
+type backupFile struct {
+	name    string
+	content []byte
+}
+
+// readNodeFiles returns the directory node's keys and configuration. The copy has the default
+// key_file, because the configured one may be outside the state directory.
+func (operator *Operator) readNodeFiles() (files []backupFile, err error) {
+	copied, err := config.Read(operator.GetNodeConfigFile())
+	if err != nil {
+		return nil, err
+	}
+	settings, err := copied.ResolvePaths(operator.GetNodeConfigFile())
+	if err != nil {
+		return nil, err
+	}
+	copied.KeyFile = desk.NewSettings(copied.OperatorKey, 0).KeyFile
+	previous, copiedPrevious := desk.GetPreviousSettings(settings), desk.GetPreviousSettings(copied)
+	for _, file := range []struct {
+		source, name string
+		read         func(path string) ([]byte, error)
+	}{
+		// In this order, a key that stops being pending meanwhile is copied.
+		{desk.GetPendingKeyFile(settings), desk.GetPendingKeyFile(copied), readWithoutOnionKeys},
+		{settings.KeyFile, copied.KeyFile, readWithoutOnionKeys},
+		{previous.RosterFile, copiedPrevious.RosterFile, os.ReadFile},
+		{previous.KeyFile, copiedPrevious.KeyFile, readWithoutOnionKeys},
+	} {
+		if content, err := file.read(file.source); err == nil {
+			files = append(files, backupFile{filepath.Join(directoryName, file.name), content})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("the directory node's key_file %s is missing", settings.KeyFile)
+	}
+	text, err := config.Format(copied)
+	return append(files, backupFile{nodeConfigFileName, text}), err
 }
 
 // findRosterToBackUp returns a valid roster that lists the directory node's newest key, or nil before the first roster.
@@ -138,6 +163,10 @@ func (registry *registry) markRestored() error {
 	}
 	registry.IsRestored = true
 	for _, desk := range desks {
+		// Revoke cancels invitations, so this one is later, and the desk may be a member by now.
+		if desk.Entry == nil && desk.InvitationDigest != nil {
+			desk.IsRevoked = false
+		}
 		desk.cancelInvitations()
 		desk.IsNewlyRevoked = false
 		if err := registry.putDesk(desk); err != nil {

@@ -30,6 +30,8 @@ type contact struct {
 	hasReachedNetwork bool
 	// knownSerial is the highest serial of which the node has seen a certificate.
 	knownSerial uint64
+	// spreadSerial is the highest serial that half of the node's outbound neighbors have held.
+	spreadSerial uint64
 	// linkedSince is the zero value while the node has no outbound link.
 	linkedSince time.Time
 	// networkTime applied at sampledAt. isTimeProven: the node was ready then.
@@ -77,6 +79,7 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	defer monitor.mutex.Unlock()
 	contact := &monitor.contact
 	contact.knownSerial = max(contact.knownSerial, status.KnownRosterSerial)
+	contact.spreadSerial = max(contact.spreadSerial, min(status.NeighborRosterSerial, status.KnownRosterSerial))
 	if status.OutboundLinkCount == 0 {
 		contact.linkedSince = time.Time{}
 	} else if contact.linkedSince.IsZero() {

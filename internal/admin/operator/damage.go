@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -96,10 +97,8 @@ func (operator *Operator) runTransaction(isWritable bool, run func(*registry) er
 			return file, err
 		},
 	})
-	if err != nil && (file == nil || errors.Is(err, bolterrors.ErrTimeout)) {
-		return fmt.Errorf("open %s: %w", path, err)
-	} else if err != nil {
-		return fmt.Errorf("%w: %w", errDamaged, err)
+	if err != nil {
+		return describeOpenError(path, err, file != nil)
 	}
 	isCommitAttempted := false
 	checkAndRun := func(transaction *bbolt.Tx) error {
@@ -122,6 +121,15 @@ func (operator *Operator) runTransaction(isWritable bool, run func(*registry) er
 	}
 	_ = database.Close() // A commit is synced already.
 	return err
+}
+
+// describeOpenError reports damage only if the file's content has caused err.
+func describeOpenError(path string, err error, isFileOpened bool) error {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	if !isFileOpened || isSystemError && errno != syscall.EIO || errors.Is(err, bolterrors.ErrTimeout) {
+		return fmt.Errorf("open %s: %w", path, err)
+	}
+	return fmt.Errorf("%w: %w", errDamaged, err)
 }
 
 // loadRegistry reads the network's record, and checks as much of file as is due.

@@ -39,6 +39,8 @@ type Desk struct {
 	EarlierDigests   [][]byte  `json:"earlier_digests,omitempty"`
 	InvitationExpiry time.Time `json:"invitation_expiry,omitzero"`
 	IsRedeemed       bool      `json:"redeemed,omitempty"`
+	// IsUnprinted: no import has confirmed that its output had one of these invitations.
+	IsUnprinted bool `json:"unprinted,omitempty"`
 
 	// Joined becomes Entry when its node first runs. Listing a relay before that would
 	// count against the fault bound.
@@ -47,6 +49,8 @@ type Desk struct {
 	Entry     *Entry       `json:"entry,omitempty"`
 	Index     roster.Index `json:"index,omitempty"`
 	IsRevoked bool         `json:"revoked,omitempty"`
+	// SerialBeforeEntry is the last serial that was used before Entry got its identity, or 0 if that is unknown.
+	SerialBeforeEntry uint64 `json:"serial_before_entry,omitempty"`
 	// IsNewlyRevoked: the revocation is not from a backup, so it applies to any later key.
 	IsNewlyRevoked bool `json:"newly_revoked,omitempty"`
 	// IsRecovered: the desk got Index from a roster that the registry did not sign.
@@ -113,6 +117,10 @@ func (desk *Desk) listInvitationDigests() [][]byte {
 	return append(slices.Clone(desk.EarlierDigests), desk.InvitationDigest)
 }
 
+func (desk *Desk) hasInvitation(digest []byte) bool {
+	return slices.ContainsFunc(desk.listInvitationDigests(), func(valid []byte) bool { return bytes.Equal(valid, digest) })
+}
+
 // cancelInvitations also cancels a join whose node has not run.
 func (desk *Desk) cancelInvitations() {
 	desk.InvitationDigest, desk.EarlierDigests, desk.Joined = nil, nil, nil
@@ -159,7 +167,7 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 		desk.Index = roster.Index(registry.MemberCount)
 		registry.MemberCount++
 	}
-	desk.Entry, desk.Joined = &entry, nil
+	desk.Entry, desk.Joined, desk.SerialBeforeEntry = &entry, nil, registry.Serial
 	desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = false, false, false
 	return errors.Join(registry.claimEntry(desk, entry), registry.putDesk(desk))
 }
@@ -245,6 +253,9 @@ func (operator *Operator) RotateDirectoryKey() error {
 		return err
 	}
 	return operator.update(func(registry *registry) error {
+		if err := operator.checkIsRecovered(registry, "recover would undo the new key"); err != nil {
+			return err
+		}
 		directory, err := registry.getDesk(directoryName)
 		if err != nil {
 			return err

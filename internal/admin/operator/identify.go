@@ -41,13 +41,8 @@ func listUnnamedRevocations(desks []*Desk) (names []string) {
 
 // checkRevocationsAreNamed returns an error if any desk of a list may have been revoked since a backup.
 func (operator *Operator) checkRevocationsAreNamed(registry *registry) error {
-	newest, err := operator.findNewestRoster()
-	if err != nil {
+	if err := operator.checkIsRecovered(registry, "the list could invite a revoked desk"); err != nil {
 		return err
-	}
-	if registry.IsRestored || registry.lacksRoster(newest) {
-		return errors.New("the registry may lack revocations, so the list could invite a revoked desk; " +
-			"run \"treecast operator recover\" first")
 	}
 	desks, err := registry.listDesks()
 	if names := listUnnamedRevocations(desks); len(names) > 0 {

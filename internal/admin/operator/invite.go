@@ -73,7 +73,8 @@ func (operator *Operator) Invite(invitees []Invitee, lifetime time.Duration, isR
 
 // InviteList is Invite for a list that may have been imported before. Its result has an
 // invitation for every desk that has yet to join, because it may replace the only copy
-// of the earlier result. It applies each invitee's fields even if it skips that desk.
+// of the earlier result. It applies each invitee's fields even if it skips that desk. The caller
+// passes the result to ConfirmPrinted once the user has it.
 func (operator *Operator) InviteList(invitees []Invitee, lifetime time.Duration, isRenewal bool) ([]Issued, error) {
 	return operator.issueInvitations(invitees, lifetime, isRenewal, true)
 }
@@ -99,7 +100,7 @@ func (operator *Operator) issueInvitations(
 			result := Issued{Desk: cmp.Or(desk, &Desk{Name: invitee.Name})}
 			switch state := result.GetState(now); {
 			case state == StateExpired, isRenewal && state == StateInvited:
-				result.Invitation = registry.drawInvitation()
+				result.Invitation, result.IsUnprinted = registry.drawInvitation(), repeatsOpen
 			case state == StateInvited && repeatsOpen:
 				result.Invitation, result.IsRepeat = registry.drawInvitation(), true
 			}
@@ -118,14 +119,44 @@ func (operator *Operator) issueInvitations(
 	return results, err
 }
 
+// ConfirmPrinted clears Desk.IsUnprinted for the invitations of results that are still valid.
+func (operator *Operator) ConfirmPrinted(results []Issued) error {
+	return operator.update(func(registry *registry) error {
+		for _, result := range results {
+			if result.Invitation == nil || !result.IsUnprinted {
+				continue
+			}
+			desk, err := registry.getDesk(result.Name)
+			if err == nil && desk.hasInvitation(result.InvitationDigest) {
+				desk.IsUnprinted = false
+				err = registry.putDesk(desk)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // Rotate issues an invitation with which a desk replaces its key. A member's old key
 // works until the new one is in force, and a revoked desk returns with its new key.
-func (operator *Operator) Rotate(name string, lifetime time.Duration) (result Issued, err error) {
+func (operator *Operator) Rotate(name string, lifetime time.Duration) (Issued, error) {
+	return operator.reinvite(Invitee{Name: name}, lifetime)
+}
+
+// RotateAsRelay is Rotate for a desk that may relay from now on.
+func (operator *Operator) RotateAsRelay(name string, lifetime time.Duration) (Issued, error) {
+	return operator.reinvite(Invitee{Name: name, IsRelayAllowed: true}, lifetime)
+}
+
+func (operator *Operator) reinvite(invitee Invitee, lifetime time.Duration) (result Issued, err error) {
 	err = operator.update(func(registry *registry) error {
-		if result.Desk, err = registry.getDesk(name); err != nil {
+		if result.Desk, err = registry.getDesk(invitee.Name); err != nil {
 			return err
 		}
-		result.Invitation, result.IsUnconfirmed = registry.drawInvitation(), false
+		invitee.applyTo(result.Desk)
+		result.Invitation, result.IsUnconfirmed, result.IsUnprinted = registry.drawInvitation(), false, false
 		return registry.storeInvitations([]Issued{result}, time.Now(), lifetime)
 	})
 	return result, err

@@ -106,12 +106,16 @@ func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic
 	}
 	state := server.state.Load()
 	response := enrollment.CheckInResponse{
-		IsListed: isListed(state.newest, caller, identity), NetworkTime: server.monitor.getContact().getNetworkTime(),
+		IsListed:     isListed(state.newest, caller, identity) && server.isKnownToRelays(state, caller),
+		NetworkTime:  server.monitor.getContact().getNetworkTime(),
 		RetryAfterMs: max(chooseActivationDelay(server.ActivationDelay, state.network.MemberCount)/checkInsPerDelay, minCheckInDelay).Milliseconds(),
 	}
 	switch {
 	case response.IsListed:
 		response.Serial = state.newest.Serial
+		response.HasSpread = server.monitor.getContact().spreadSerial >= response.Serial
+	case isListed(state.newest, caller, identity):
+		response.Reason = "a roster lists this desk, and has yet to reach the relays; if this lasts, tell the operator"
 	case caller.Joined != nil && caller.Joined.Keys.Identity == identity:
 		response.Reason = fmt.Sprintf("the network needs %d relays, so this desk stays one with its old key until another has joined", roster.MinRelayCount)
 	case state.newest == nil && state.obstacle != nil:
@@ -131,11 +135,11 @@ func (server *server) serveRoster(_ *http.Request, identity keys.IdentityPublic)
 	if err != nil {
 		return nil, err
 	}
-	newest := server.state.Load().newest
-	if !isListed(newest, caller, identity) {
+	state := server.state.Load()
+	if !isListed(state.newest, caller, identity) || !server.isKnownToRelays(state, caller) {
 		return nil, enrollment.NewRefusal("no roster lists this desk yet")
 	}
-	return newest.Bytes(), nil
+	return state.newest.Bytes(), nil
 }
 
 func (server *server) serveOffer(request *http.Request, identity keys.IdentityPublic) ([]byte, error) {
@@ -150,6 +154,12 @@ func (server *server) serveOffer(request *http.Request, identity keys.IdentityPu
 		}
 	}
 	return nil, enrollment.NewRefusal("%v", rotation.ErrOutdatedOffer)
+}
+
+// isKnownToRelays reports whether the relays, if there are any, have a roster with the caller's key. They
+// refuse any other key, so new relays with a roster that has not spread could form a second network.
+func (server *server) isKnownToRelays(state *publication, caller *Desk) bool {
+	return caller.SerialBeforeEntry == 0 || state.network.IsAlone || server.monitor.getContact().spreadSerial > caller.SerialBeforeEntry
 }
 
 func isListed(newest *roster.Roster, caller *Desk, identity keys.IdentityPublic) bool {

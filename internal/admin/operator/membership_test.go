@@ -99,7 +99,7 @@ func TestLastRelaysKeepRelayingUntilAnotherHasJoined(t *testing.T) {
 	}
 }
 
-func TestTokenKeyFollowsTheWeekOfActivation(t *testing.T) {
+func TestRosterThatSpansTheWeeksEndSkipsNoTokenKey(t *testing.T) {
 	f := newFixture(t)
 	monday := time.Now().Truncate(tokenKeyLifetime).Add(2 * tokenKeyLifetime)
 	var tokenKeys []roster.TokenKey
@@ -109,8 +109,8 @@ func TestTokenKeyFollowsTheWeekOfActivation(t *testing.T) {
 		checkNoError(t, err)
 		tokenKeys = append(tokenKeys, signed.TokenKey)
 	}
-	if tokenKeys[0] == tokenKeys[1] || tokenKeys[1] != tokenKeys[2] {
-		t.Error("expected one new token key, in the first roster that takes effect on Monday")
+	if tokenKeys[0] != tokenKeys[1] || tokenKeys[1] == tokenKeys[2] {
+		t.Error("expected one new token key, in the first roster that is published on Monday")
 	}
 }
 
@@ -166,6 +166,25 @@ func TestTitleOrCellIsNeverTakenForTheHeader(t *testing.T) {
 		}
 		if !isCorrect {
 			t.Errorf("%q gives %+v and the error %v", sheet, invitees, err)
+		}
+	}
+}
+
+func TestOnlyAnExplicitOfferMakesAMemberARelay(t *testing.T) {
+	f := newFixture(t)
+	results, err := f.Invite([]Invitee{{Name: "North", IsRelayBarred: true}}, time.Hour, false)
+	checkNoError(t, err)
+	f.joinAndCheckIn(f.newRequest(results[0]))
+	for index, step := range []struct {
+		rotate                     func(string, time.Duration) (Issued, error)
+		isDefault, isRelayExpected bool
+	}{{f.Rotate, false, false}, {f.RotateAsRelay, true, false}, {f.Rotate, false, true}} {
+		issued, err := step.rotate("North", time.Hour)
+		checkNoError(t, err)
+		request := f.newRequest(issued)
+		request.Relay.IsDefault = step.isDefault
+		if response, err := f.join(t.Context(), request, testDeskIP, passRelayTest); err != nil || response.RelayAddress.IsValid() != step.isRelayExpected {
+			t.Errorf("step %d: the response is %+v, and the error %v", index, response, err)
 		}
 	}
 }

@@ -123,7 +123,10 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			activation := now.Add(chooseActivationDelay(activationDelay, activeCount))
 			header.ActivationRound = uint64(activation.UnixMilli())/uint64(header.Parameters.RoundMs) + 1
 		}
-		if header.TokenKey, err = chooseTokenKey(desk.GetActivationTime(header), newest, members); err != nil {
+		if newest == nil || newest.Serial != registry.Serial {
+			registry.PublishedAt = time.Time{} // That roster was never written.
+		}
+		if header.TokenKey, err = chooseTokenKey(now, registry.PublishedAt, newest, members); err != nil {
 			return err
 		}
 		if signed, err = registry.getSigner().Sign(header, members); err == nil && newest != nil {
@@ -133,7 +136,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			return err
 		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
-		if !registry.IsRestored {
+		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
 			registry.FirstSkippedSerial = 0
 		}
 		return nil

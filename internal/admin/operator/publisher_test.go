@@ -140,3 +140,20 @@ func TestRevocationThatNoRosterCanCarryIsReported(t *testing.T) {
 	checkNoError(t, restored.CheckRevocation(t.Context(), []string{"invited"}))
 	checkError(t, restored.CheckRevocation(t.Context(), []string{"0"}), "rotate-signing-key")
 }
+
+func TestNewKeyGetsNoRosterThatTheRelaysLack(t *testing.T) {
+	f := newFixture(t)
+	identity := f.admit("North").Keys.Identity
+	firstRelay := f.publishRoster().Member(1).Keys.Identity
+	service, err := f.newServer(ServeOptions{})
+	checkNoError(t, err)
+	_, err = service.serveRoster(nil, firstRelay)
+	checkNoError(t, err)
+	status := newLinkedStatus(true, 2)
+	for _, status.NeighborRosterSerial = range []uint64{1, 2} {
+		service.monitor.recordStatus(status)
+		if _, err = service.serveRoster(nil, identity); (err == nil) != (status.NeighborRosterSerial == 2) {
+			t.Errorf("the relays have roster %d, and the error is %v", status.NeighborRosterSerial, err)
+		}
+	}
+}

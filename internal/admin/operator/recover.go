@@ -84,6 +84,15 @@ func (network Network) lacksRoster(newest *roster.Roster) bool {
 		newest.Serial == network.Serial && network.RosterDigest != "" && network.RosterDigest != digestRoster(newest))
 }
 
+// checkIsRecovered returns an error that names consequence if Recover has yet to run.
+func (operator *Operator) checkIsRecovered(registry *registry, consequence string) error {
+	newest, err := operator.findNewestRoster()
+	if err == nil && (registry.IsRestored || registry.lacksRoster(newest)) {
+		err = fmt.Errorf("the registry may lack later changes, so %s; run \"treecast operator recover\" first", consequence)
+	}
+	return err
+}
+
 // Recover lets a registry continue after it was restored, or after the network got a
 // roster that it did not sign. The caller ensures that the directory node has the
 // network's present roster. Recover adopts that roster's members, unless isUndo is set

@@ -48,6 +48,8 @@ type Network struct {
 	Serial uint64 `json:"serial"`
 	// RosterDigest identifies the roster with Serial. It is empty if that is unknown.
 	RosterDigest string `json:"roster_digest,omitempty"`
+	// PublishedAt is when that roster was signed, or the zero value if that is unknown.
+	PublishedAt time.Time `json:"published_at,omitzero"`
 	// NeedsRoster: a roster is due even if its content is unchanged. Its serial shows an
 	// earlier copy of the registry that it lacks a change, such as a cancelled invitation.
 	NeedsRoster bool `json:"needs_roster,omitempty"`

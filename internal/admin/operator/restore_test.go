@@ -176,3 +176,36 @@ func TestRecoveryKeepsTheFailureDomain(t *testing.T) {
 		t.Errorf("the domain is %d, and the error %v; expected %d", actual.Domain, err, expected.Domain)
 	}
 }
+
+func TestBackupHasAKeyFromAnotherPath(t *testing.T) {
+	f := newFixture(t)
+	settings, err := config.Read(f.GetNodeConfigFile())
+	settings.KeyFile = filepath.Join(t.TempDir(), "moved.key")
+	checkNoError(t, errors.Join(err, config.Save(f.GetNodeConfigFile(), settings)))
+	checkError(t, f.Backup(t.TempDir()+"/backup"), "moved.key is missing")
+	checkNoError(t, os.Rename(f.getPath("directory/node.key.pending"), settings.KeyFile))
+	restored, err := config.Load(f.restoreBackup().GetNodeConfigFile())
+	checkNoError(t, errors.Join(err, os.Remove(settings.KeyFile)))
+	_, err = config.ReadMemberKey(restored.KeyFile)
+	checkNoError(t, err)
+}
+
+func TestDirectoryKeyIsNotReplacedBeforeRecover(t *testing.T) {
+	f := newFixture(t)
+	f.promoteDirectoryKey()
+	checkError(t, f.restoreBackup().RotateDirectoryKey(), "recover")
+}
+
+func TestRecoveryKeepsADeskWhoseFirstInvitationWasRevoked(t *testing.T) {
+	f := newFixture(t)
+	f.invite("North", time.Hour)
+	checkNoError(t, f.Revoke([]string{"North"}))
+	request := f.rotate("North")
+	checkNoError(t, f.tryJoin(request))
+	restored := f.restoreBackup()
+	f.joinAndCheckIn(request)
+	f.publishRoster()
+	if restored.recoverFrom(f); !restored.publishRoster().IsActive(5) {
+		t.Error("the member is revoked")
+	}
+}

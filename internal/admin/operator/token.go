@@ -12,13 +12,12 @@ import (
 // the directory one stock of tokens per member.
 const tokenKeyLifetime = 7 * 24 * time.Hour
 
-// chooseTokenKey returns the token key of the roster after newest, which may be nil.
-// The first roster to take effect in each tokenKeyLifetime gets a new key, as does a new directory.
-func chooseTokenKey(activation time.Time, newest *roster.Roster, members []roster.Member) (roster.TokenKey, error) {
+// chooseTokenKey returns the token key of the roster after newest, which may be nil and was published at
+// publishedAt. The first roster of each tokenKeyLifetime gets a new key, as does a new directory.
+func chooseTokenKey(now, publishedAt time.Time, newest *roster.Roster, members []roster.Member) (roster.TokenKey, error) {
 	if newest != nil && newest.HasTokens() {
 		directory, _ := newest.Directory()
-		activatedAt := time.Unix(0, int64(newest.GetActivation()))
-		isCurrent := activatedAt.Truncate(tokenKeyLifetime).Equal(activation.Truncate(tokenKeyLifetime))
+		isCurrent := publishedAt.Truncate(tokenKeyLifetime).Equal(now.Truncate(tokenKeyLifetime))
 		if isCurrent && slices.ContainsFunc(members, func(member roster.Member) bool {
 			return member.IsDirectory && member.Keys.Transport == newest.Member(directory).Keys.Transport
 		}) {

@@ -16,12 +16,12 @@ func TestTokenKeyChangesWeeklyAndWithTheDirectory(t *testing.T) {
 		members, listed[0].IsDirectory = listed, true
 		header.ActivationRound = uint64(start.UnixMilli()) / uint64(header.Parameters.RoundMs)
 		var err error
-		header.TokenKey, err = chooseTokenKey(start, nil, members)
+		header.TokenKey, err = chooseTokenKey(start, start, nil, members)
 		checkNoError(t, err)
 		return members
 	})
 	isKept := func(age time.Duration) bool {
-		key, err := chooseTokenKey(start.Add(age), newest, members)
+		key, err := chooseTokenKey(start.Add(age), start, newest, members)
 		checkNoError(t, err)
 		return key == newest.TokenKey
 	}

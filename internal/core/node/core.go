@@ -117,6 +117,8 @@ type Status struct {
 	RosterSerial uint64
 	// KnownRosterSerial also counts a roster that is pending, or of which the node has only the certificate.
 	KnownRosterSerial uint64
+	// NeighborRosterSerial is the highest serial that at least half of the outbound neighbors claim to hold.
+	NeighborRosterSerial uint64
 
 	Time              clock.Instant
 	OutboundLinkCount int

@@ -39,6 +39,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,
 	}
 	status.KnownRosterSerial = node.rosters.GetKnownSerial()
+	status.NeighborRosterSerial = node.gossip.GetNeighborRosterSerial()
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
 	if bitmap := node.availability.GetActive(node.now.Network); bitmap != nil {
 		status.Absence, status.ExcludedShare = bitmap.Absence(), min(float64(bitmap.ExcludedCount())/float64(node.roster.RelayCount()), 1)

@@ -83,7 +83,7 @@ func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
 			continue
 		}
 		isNew := "no"
-		if !result.IsRepeat {
+		if result.IsUnprinted {
 			isNew = "yes"
 			newCount++
 		}
@@ -92,6 +92,9 @@ func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
 	}
 	if err := writeCSV(rows); err != nil {
 		return fmt.Errorf("the invitations were not printed; repeat the command: %w", err)
+	}
+	if err := state.ConfirmPrinted(results); err != nil {
+		fmt.Fprintf(os.Stderr, "The invitations are valid, but the next import marks them as new again: %v\n", err)
 	}
 	fmt.Fprintf(os.Stderr, "Invited %d desks, and skipped %d that have joined or are revoked.\n",
 		newCount, len(results)-len(rows)+1)
@@ -176,7 +179,8 @@ func (command *revokeCommand) Run(state *operator.Operator) error {
 
 type rotateCommand struct {
 	LifetimeFlag
-	Name string `arg:"" help:"The desk's name. \"directory\" replaces the key of your own node, with no invitation."`
+	Relay bool   `help:"Let the desk relay, although it was invited with --no-relay or relay=no."`
+	Name  string `arg:"" help:"The desk's name. \"directory\" replaces the key of your own node, with no invitation."`
 }
 
 func (command *rotateCommand) Run(state *operator.Operator) error {
@@ -191,7 +195,11 @@ func (command *rotateCommand) Run(state *operator.Operator) error {
 		fmt.Println("Created a new key for the directory node; make a new backup.", publicationNote)
 		return nil
 	}
-	result, err := state.Rotate(command.Name, command.Expires)
+	rotate := state.Rotate
+	if command.Relay {
+		rotate = state.RotateAsRelay
+	}
+	result, err := rotate(command.Name, command.Expires)
 	if err != nil {
 		return err
 	}

@@ -105,7 +105,8 @@ func (updater *rosterUpdater) pollFile() {
 	}
 	next, err := store.MapRoster(updater.file, updater.operator)
 	var pathError *fs.PathError
-	switch {
+	switch inForce, _ := updater.driver.getRosterAndTime(); {
+	case err == nil && next.Equal(inForce): // A desk copies that roster to the file.
 	case err == nil:
 		err = updater.install(next)
 	case !errors.As(err, &pathError):

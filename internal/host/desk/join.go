@@ -130,7 +130,7 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 		return JoinResult{}, err
 	}
 	// The draft outlives a lost answer, so that a repeat presents the same key.
-	draftFile := resolved.KeyFile + ".draft"
+	draftFile := getDraftKeyFile(resolved, invitation)
 	member, err := config.ReadMemberKey(draftFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		member, err = CreateKey(draftFile)
@@ -143,6 +143,9 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 		options.keepRole(resolved)
 	}
 	options.Port = cmp.Or(options.Port, settings.APIAddress.Port()-1)
+	if options.Relay != RelayNo && options.Port == settings.APIAddress.Port() {
+		return JoinResult{}, fmt.Errorf("port is %d, which this desk's api_address has; choose another with --port", options.Port)
+	}
 	response, err := requestJoin(ctx, invitation, member, options)
 	refusal, isRefused := errors.AsType[*enrollment.Refusal](err)
 	if isRefused && options.Relay == RelayNo {
@@ -172,7 +175,7 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 		return JoinResult{}, err
 	}
 	if isDefault && options.Relay == RelayNo {
-		response.NonRelayReason = "it did not relay before, and joined without --relay auto"
+		response.NonRelayReason = enrollment.KeptRoleReason
 	}
 	return JoinResult{response, isRejoin}, replacePendingKey(resolved, draftFile)
 }
@@ -263,7 +266,7 @@ func requestJoin(
 	request := enrollment.JoinRequest{Secret: invitation.Secret, Keys: enrollment.MemberKeys(member.Public())}
 	service.Source = enrollment.Source{IP: options.Address, IsRelay: options.Relay != RelayNo}
 	if service.Source.IsRelay {
-		request.Relay = &enrollment.RelayOffer{IsRequired: options.Relay == RelayYes}
+		request.Relay = &enrollment.RelayOffer{IsRequired: options.Relay == RelayYes, IsDefault: options.Relay == RelayDefault}
 		var listenIP netip.Addr // all interfaces, unless the whole network is on loopback
 		if address, _ := netip.ParseAddrPort(invitation.Address); address.Addr().IsLoopback() {
 			listenIP = address.Addr()

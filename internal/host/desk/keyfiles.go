@@ -1,12 +1,14 @@
 package desk
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
@@ -16,7 +18,27 @@ import (
 // supersededInfix marks a key that was pending at a later join. A roster may list it all the same.
 const supersededInfix = ".superseded-"
 
-// replacePendingKey makes the key in draftFile the pending one.
+const draftInfix = ".draft"
+
+// getDraftKeyFile differs by invitation, because an earlier draft may have been stolen with the key that is being replaced.
+func getDraftKeyFile(settings config.Node, invitation enrollment.Invitation) string {
+	digest := sha256.Sum256([]byte(invitation.String()))
+	return fmt.Sprintf("%s%s-%x", settings.KeyFile, draftInfix, digest[:8])
+}
+
+// listKeyFiles returns the paths that start with key_file and infix.
+func listKeyFiles(settings config.Node, infix string) (paths []string) {
+	directory := filepath.Dir(settings.KeyFile)
+	entries, _ := os.ReadDir(directory) // The next poll or join tries again.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), filepath.Base(settings.KeyFile)+infix) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths
+}
+
+// replacePendingKey makes the key in draftFile the pending one, and removes all other drafts.
 func replacePendingKey(settings config.Node, draftFile string) error {
 	pendingFile := GetPendingKeyFile(settings)
 	if member, err := config.ReadMemberKey(pendingFile); err == nil {
@@ -27,21 +49,19 @@ func replacePendingKey(settings config.Node, draftFile string) error {
 			return err
 		}
 	}
-	return store.RenameFile(draftFile, pendingFile)
+	if err := store.RenameFile(draftFile, pendingFile); err != nil {
+		return err
+	}
+	for _, path := range listKeyFiles(settings, draftInfix) {
+		_ = os.Remove(path) // No roster lists such a key.
+	}
+	return nil
 }
 
 // listNewKeyFiles returns the files of the pending key and of those that it has superseded.
 func listNewKeyFiles(settings config.Node) map[keys.IdentityPublic]string {
-	paths := []string{GetPendingKeyFile(settings)}
-	directory := filepath.Dir(settings.KeyFile)
-	entries, _ := os.ReadDir(directory) // The next poll tries again.
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), filepath.Base(settings.KeyFile)+supersededInfix) {
-			paths = append(paths, filepath.Join(directory, entry.Name()))
-		}
-	}
 	pathByIdentity := map[keys.IdentityPublic]string{}
-	for _, path := range paths {
+	for _, path := range append(listKeyFiles(settings, supersededInfix), GetPendingKeyFile(settings)) {
 		if member, err := config.ReadMemberKey(path); err == nil {
 			pathByIdentity[member.Public().Identity] = path
 		}

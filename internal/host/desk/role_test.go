@@ -1,6 +1,7 @@
 package desk_test
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
 	"treecast/internal/host/devnet"
 )
@@ -57,5 +59,40 @@ func TestPlainJoinKeepsTheRoleAndPortOfTheLastJoin(t *testing.T) {
 	}
 	if offer == nil || !offer.IsRequired {
 		t.Error("a failed test would spend a relay's invitation and end its role")
+	}
+}
+
+func TestJoinRefusesTheAPIPort(t *testing.T) {
+	invitation := startMockService(t, make(chan enrollment.JoinRequest, 2))
+	port, release, err := devnet.ReservePorts(1)
+	checkNoError(t, err)
+	defer release()
+	options := desk.JoinOptions{ConfigFile: filepath.Join(t.TempDir(), "node.toml"), Port: uint16(port)}
+	_, err = desk.Join(t.Context(), invitation, options)
+	checkNoError(t, err)
+	options.Port++
+	if _, err = desk.Join(t.Context(), invitation, options); err == nil {
+		t.Error("the desk is a relay at its own API port")
+	}
+}
+
+func TestDraftOfAnotherInvitationIsNotReused(t *testing.T) {
+	requests := make(chan enrollment.JoinRequest, 1)
+	invitation, directory := startMockService(t, requests), t.TempDir()
+	port, release, err := devnet.ReservePorts(1)
+	checkNoError(t, err)
+	defer release()
+	options := desk.JoinOptions{ConfigFile: filepath.Join(directory, "node.toml"), Relay: desk.RelayNo, Port: uint16(port)}
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _ = desk.Join(cancelled, invitation, options)
+	drafts, _ := filepath.Glob(filepath.Join(directory, "node.key.draft*"))
+	stolen, err := config.ReadMemberKey(drafts[0])
+	checkNoError(t, err)
+	invitation.Secret[0]++
+	_, err = desk.Join(t.Context(), invitation, options)
+	checkNoError(t, err)
+	if (<-requests).Keys.Identity == stolen.Public().Identity {
+		t.Error("the new key is the earlier draft")
 	}
 }

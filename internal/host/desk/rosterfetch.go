@@ -2,13 +2,16 @@ package desk
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/core/node"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
@@ -23,18 +26,23 @@ const (
 )
 
 // fetchMissingRosters asks the operator's service for the newest roster while gossip cannot bring it:
-// the node knows no relay's present key, or its neighbors withhold the entries. The calls depend only
-// on the node's connection, and never on its outbox.
+// the node knows no relay's present key, or its neighbors withhold the entries. It also asks once after
+// the start, because relays with an old roster can be a majority of it. The calls never depend on the outbox.
 func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus func() node.Status, logger *slog.Logger) {
 	var fetchAt time.Time
+	hasAnswer := false
 	for delay := minFetchDelay; wait.Sleep(ctx, pollInterval) == nil; {
-		switch status := getStatus(); {
-		case !status.MayBeCutOff() && !hasWarning(status, "roster_stale"):
+		status := getStatus()
+		switch isWorking := !status.MayBeCutOff() && !hasWarning(status, "roster_stale"); {
+		case hasAnswer && isWorking:
 			fetchAt, delay = time.Time{}, minFetchDelay
 		case fetchAt.IsZero():
 			fetchAt = time.Now().Add(delay + rand.N(max(delay, time.Duration(status.MemberCount)*fetchDelayPerMember)))
 		case time.Now().After(fetchAt):
-			if err := fetchRosterAsMember(ctx, settings); err != nil {
+			err := fetchRosterAsMember(ctx, settings, isWorking)
+			if _, isRefused := errors.AsType[*enrollment.Refusal](err); err == nil || isRefused {
+				hasAnswer = true
+			} else {
 				logger.Debug("cannot get the roster from the operator's service", "error", err)
 			}
 			fetchAt, delay = time.Time{}, min(2*delay, maxFetchDelay)
@@ -42,7 +50,7 @@ func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus fu
 	}
 }
 
-func fetchRosterAsMember(ctx context.Context, settings config.Node) error {
+func fetchRosterAsMember(ctx context.Context, settings config.Node, isWorking bool) error {
 	service, err := newServiceClient(settings, settings.KeyFile)
 	if err != nil {
 		return err
@@ -50,6 +58,10 @@ func fetchRosterAsMember(ctx context.Context, settings config.Node) error {
 	response, err := service.CheckIn(ctx)
 	if err != nil || !response.IsListed || response.Serial == 0 {
 		return err
+	}
+	if isWorking && !response.HasSpread {
+		// The service withholds that roster from its new relays, so they would count as offline.
+		return errors.New("the newest roster has not reached the relays")
 	}
 	return fetchNewerRoster(ctx, settings, service, response.Serial)
 }
@@ -68,10 +80,49 @@ func fetchNewerRoster(ctx context.Context, settings config.Node, service *enroll
 	if err != nil || newest.Serial <= storedSerial {
 		return err
 	}
-	// Both the key watcher and fetchMissingRosters come here.
-	rosterFileMutex.Lock()
-	defer rosterFileMutex.Unlock()
-	return store.WriteFileAtomically(settings.RosterFile, newest.Bytes(), config.SecretFileMode)
+	return advanceRosterFile(settings, newest)
 }
 
+// keepRosterFileCurrent copies each roster that comes into force to roster_file. Relays that lose
+// data_dir would otherwise return to the roster of their join, and could form a network of their own.
+func keepRosterFileCurrent(ctx context.Context, settings config.Node, getStatus func() node.Status, logger *slog.Logger) {
+	var copiedSerial, loggedSerial uint64
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
+		serial := getStatus().RosterSerial
+		if delay = pollInterval; serial == copiedSerial {
+			continue
+		}
+		if err := copyStoredRoster(settings, serial); err == nil {
+			copiedSerial = serial
+		} else if delay = retryInterval; serial != loggedSerial {
+			loggedSerial = serial
+			logger.Warn("cannot copy the roster in force to roster_file; retrying", "serial", serial, "error", err)
+		}
+	}
+	if serial := getStatus().RosterSerial; serial != copiedSerial {
+		_ = copyStoredRoster(settings, serial) // The next start tries again.
+	}
+}
+
+func copyStoredRoster(settings config.Node, serial uint64) error {
+	for _, stored := range mapStoredRosters(settings) {
+		if stored.Serial == serial {
+			return advanceRosterFile(settings, stored)
+		}
+	}
+	return errors.New("data_dir lacks it")
+}
+
+// rosterFileMutex orders the goroutines that write roster_file.
 var rosterFileMutex sync.Mutex
+
+// advanceRosterFile writes next to roster_file, unless that has the same serial or a higher one.
+func advanceRosterFile(settings config.Node, next *roster.Roster) error {
+	rosterFileMutex.Lock()
+	defer rosterFileMutex.Unlock()
+	if present, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err == nil && present.Serial >= next.Serial {
+		return nil
+	}
+	defer runtime.KeepAlive(next)
+	return store.WriteFileAtomically(settings.RosterFile, next.Bytes(), config.SecretFileMode)
+}

@@ -64,8 +64,8 @@ func checkRosterFileIsReplaced(t *testing.T, settings config.Node, expected *ros
 	}
 }
 
-func TestStaleNodeFetchesTheRosterFromTheService(t *testing.T) {
-	t.Parallel()
+// startRosterService has a roster that has not spread.
+func startRosterService(t *testing.T) (config.Node, *roster.Roster) {
 	settings, signer, next := newMemberSettings(t)
 	certificate, err := enrollment.NewServiceCertificate(signer, netip.MustParseAddr("127.0.0.1"))
 	if err != nil {
@@ -79,13 +79,30 @@ func TestStaleNodeFetchesTheRosterFromTheService(t *testing.T) {
 			_, _ = writer.Write(next.Bytes())
 			return
 		}
-		_ = json.NewEncoder(writer).Encode(enrollment.CheckInResponse{IsListed: true, Serial: <-serials})
+		serial := <-serials
+		_ = json.NewEncoder(writer).Encode(enrollment.CheckInResponse{IsListed: true, Serial: serial, HasSpread: serial == 1})
 		serials <- next.Serial
 	}))
 	server.Listener = tls.NewListener(server.Listener, enrollment.NewServerConfig(func() *tls.Certificate { return &certificate }))
 	server.Start()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	settings.JoinAddress = server.Listener.Addr().String()
+	return settings, next
+}
+
+func TestWorkingNodeFetchesNoRosterThatHasNotSpread(t *testing.T) {
+	settings, _ := startRosterService(t)
+	for range 2 {
+		_ = fetchRosterAsMember(t.Context(), settings, true)
+	}
+	if serial := mapStoredRosters(settings)[0].Serial; serial != 1 {
+		t.Errorf("roster_file has serial %d; expected 1", serial)
+	}
+}
+
+func TestStaleNodeFetchesTheRosterFromTheService(t *testing.T) {
+	t.Parallel()
+	settings, next := startRosterService(t)
 	status := node.Status{OutboundLinkCount: 3, Warnings: []node.Warning{{Code: "roster_stale"}}}
 	checkRosterFileIsReplaced(t, settings, next, func(ctx context.Context) {
 		fetchMissingRosters(ctx, settings, func() node.Status { return status }, slog.New(slog.DiscardHandler))

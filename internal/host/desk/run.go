@@ -34,9 +34,7 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 			cancel(nil)
 		}()
 		err = runWithCurrentKey(runCtx, settings, addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
-			if settings.JoinAddress != "" {
-				fetchMissingRosters(ctx, settings, getStatus, options.Logger)
-			} else if err := confirmKey(ctx, settings, getStatus, confirmationTimeout); err != nil {
+			if err := confirmKey(ctx, settings, getStatus, confirmationTimeout); err != nil {
 				cancel(err)
 			}
 		}), watcher)
@@ -85,6 +83,12 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 			return service.SendOffer(ctx, offer)
 		}
 		options.IsKeyRefused = func(ctx context.Context) bool { return isKeyRefused(ctx, settings) }
+		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
+			fetchMissingRosters(ctx, settings, getStatus, watcher.logger)
+		})
+		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
+			keepRosterFileCurrent(ctx, settings, getStatus, watcher.logger)
+		})
 	}
 	// The pending key may end the error, as when it moves the relay to a free port. So may time.
 	for loggedError := ""; ctx.Err() == nil; {
