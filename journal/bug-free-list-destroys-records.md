@@ -9,6 +9,8 @@ modification time was unchanged, and a failing disk does not change it.
 
 **Fix.** Each free ID must be in range, unique, no meta page and not part of the tree. The pages are checked before every write.
 
-**Test.** `TestDamagedFreeListIsReportedBeforeAnyWrite` flips each low bit of each entry, and keeps the modification time.
+**Test.** `TestDamagedFreeListIsReportedBeforeAnyWrite` flips each low bit of each entry, and keeps the modification time. The test
+that failed by chance then passed 300 of 300 runs.
 
-**Cost.** Each write of the service reads the whole file. The free list is not rebuilt, so this damage needs a backup like any other.
+**Cost.** Each write of the service reads the whole file. With 50,000 desks, an invitation, a join and a check-in took 150 to 239 ms
+in six runs on a busy machine, and 11 ms in one run before. The free list is not rebuilt, so this damage needs a backup like any other.

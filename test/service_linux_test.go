@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"treecast/client"
 )
 
 func TestWildcardMetricsAddressMayHaveTheDefaultPort(t *testing.T) {
@@ -33,6 +35,7 @@ func TestRootWritesNoFileBesideThoseOfAnotherUser(t *testing.T) {
 	network := startManagedNetwork(t)
 	admin, north := network.operator, network.admitDesk("North", "--relay", "no")
 	invitation := admin.run("operator", "rotate", "North")
+	north.waitForStatus("it handles signals", func(client.Status) bool { return true })
 	north.stop()
 	for _, path := range []string{
 		filepath.Join(admin.home, ".treecast-operator/registry.db"),

@@ -35,8 +35,8 @@ func BenchmarkLargeNetwork(b *testing.B) {
 		operator = New(b.TempDir())
 		_, createErr := operator.Create(Addresses{Directory: testDirectoryAddress})
 		invitees, _, parseErr := ParseInvitees(strings.NewReader(sheet.String()))
-		_, err := operator.Invite(invitees, time.Hour, false)
-		return errors.Join(createErr, parseErr, err)
+		results, err := operator.InviteList(invitees, time.Hour, false)
+		return errors.Join(createErr, parseErr, err, operator.ConfirmPrinted(results))
 	})
 	if err := operator.update(func(registry *registry) error {
 		desks, err := registry.listDesks()
@@ -44,7 +44,7 @@ func BenchmarkLargeNetwork(b *testing.B) {
 			if !desk.isDirectory() {
 				desk.Entry = &Entry{enrollment.MemberKeys{Identity: drawSeed()}, netip.AddrPortFrom(testDeskIP, uint16(index+1))}
 				desk.Index, registry.MemberCount = roster.Index(registry.MemberCount), registry.MemberCount+1
-				err = errors.Join(err, registry.putDesk(desk))
+				err = errors.Join(err, registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
 			}
 		}
 		return err
@@ -60,6 +60,10 @@ func BenchmarkLargeNetwork(b *testing.B) {
 		_, joinErr := operator.join(b.Context(), request, testDeskIP, nil)
 		_, err = operator.checkIn(request.Keys.Identity)
 		return errors.Join(joinErr, err)
+	})
+	runStep("CheckAllRecords", func() error {
+		_, err := New(operator.path).ReadNetwork()
+		return err
 	})
 	rate := 100
 	runStep("SetAndPublish", func() error {
