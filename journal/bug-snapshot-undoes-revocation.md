@@ -19,5 +19,5 @@ so with `recover --no-network`.
 **Test.** `TestSnapshotNeitherPublishesNorAdmitsWithoutTheNetwork`, `TestRecoveryTellsRostersOfOneSerialApart` and
 `TestNetworkWithoutAMajorityGetsItsRevocations`.
 
-**Cost.** Joins wait for a few seconds after a start. A snapshot whose only links for 30 s lead to relays that lack or hide the
+**Cost.** Joins with earlier invitations wait for a few seconds after a start. A snapshot whose only links for 30 s lead to relays that lack or hide the
 last roster is still not noticed, nor is one that restores the running process.

@@ -13,5 +13,6 @@ would block revocations.
 
 **Test.** `TestStoredOverridesBlockNoRevocationAndBreakNoPromise`.
 
-**Cost.** The service runs the model once after its start and after each `set`, which delays that roster by about as long as `set`
-takes.
+**Cost.** From an upgrade until the next `set`, each start of the service runs the model, which delays its first roster by seconds. At
+first it also did so after each `set`. That stalled the publisher for 12 s on a busy machine, and a join met an outdated certificate. So
+`set` now stores a digest of what it has checked.

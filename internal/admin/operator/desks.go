@@ -39,6 +39,8 @@ type Desk struct {
 	EarlierDigests   [][]byte  `json:"earlier_digests,omitempty"`
 	InvitationExpiry time.Time `json:"invitation_expiry,omitzero"`
 	IsRedeemed       bool      `json:"redeemed,omitempty"`
+	// InvitationRevision is the revision of the registry that issued the first of these invitations.
+	InvitationRevision uint64 `json:"invitation_revision,omitempty"`
 	// IsUnprinted: no import has confirmed that its output had one of these invitations.
 	IsUnprinted bool `json:"unprinted,omitempty"`
 

@@ -189,6 +189,7 @@ func (registry *registry) storeInvitations(results []Issued, now time.Time, life
 			registry.NeedsRoster = registry.NeedsRoster || result.canBeAdmitted(now)
 			result.cancelInvitations()
 			result.InvitationExpiry, result.IsRedeemed = now.Add(lifetime).UTC(), false
+			result.InvitationRevision = registry.Revision + 1
 		}
 		result.InvitationDigest = digestSecret(result.Invitation.Secret)
 		desks = append(desks, keyedDesk{normalizeName(result.Name), result.Desk})

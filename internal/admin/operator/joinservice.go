@@ -33,8 +33,8 @@ func (server *server) newJoinHandler() http.Handler {
 		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
 			var body []byte
 			identity, err := enrollment.GetClientIdentity(request.TLS)
-			if err == nil {
-				err = server.checkMayAnswer(request.Context(), path, identity)
+			if err == nil && path != enrollment.PathJoin {
+				err = server.checkMayAnswer(request.Context(), identity)
 			}
 			if err == nil {
 				body, err = serve(request, identity)
@@ -55,14 +55,26 @@ func (server *server) newJoinHandler() http.Handler {
 // checkMayAnswer keeps an outdated registry from admitting a desk, assigning another member's index
 // or refusing a valid key. Listed members need not wait, because they may be the relays that the
 // directory node has to reach, and lack the roster.
-func (server *server) checkMayAnswer(ctx context.Context, path string, identity keys.IdentityPublic) error {
-	state := server.state.Load()
-	if path != enrollment.PathJoin && errors.Is(state.checkRegistryIsCurrent(server.monitor.getContact()), errNoContact) {
+func (server *server) checkMayAnswer(ctx context.Context, identity keys.IdentityPublic) error {
+	return server.waitUnlessExempt(ctx, identity[:], func(state *publication, caller *Desk) bool {
+		return isListed(state.newest, caller, identity)
+	})
+}
+
+// checkMayRedeem exempts an invitation that is newer than this start, because no later registry can have cancelled it.
+func (server *server) checkMayRedeem(ctx context.Context, secret enrollment.Secret) error {
+	return server.waitUnlessExempt(ctx, digestSecret(secret), func(state *publication, caller *Desk) bool {
+		return !state.network.IsRestored && caller.InvitationRevision > server.startRevision
+	})
+}
+
+func (server *server) waitUnlessExempt(ctx context.Context, claim []byte, isExempt func(*publication, *Desk) bool) error {
+	if state := server.state.Load(); errors.Is(state.checkRegistryIsCurrent(server.monitor.getContact()), errNoContact) {
 		var caller *Desk
 		if err := server.operator.view(func(registry *registry) (err error) {
-			caller, err = registry.findClaimant(identity[:])
+			caller, err = registry.findClaimant(claim)
 			return err
-		}); err != nil || caller != nil && isListed(state.newest, caller, identity) {
+		}); err != nil || caller != nil && isExempt(state, caller) {
 			return err
 		}
 	}
@@ -79,6 +91,9 @@ func (server *server) serveJoin(request *http.Request, identity keys.IdentityPub
 	}
 	source, err := netip.ParseAddrPort(request.RemoteAddr)
 	if err != nil {
+		return nil, err
+	}
+	if err := server.checkMayRedeem(request.Context(), join.Secret); err != nil {
 		return nil, err
 	}
 	response, err := server.operator.join(request.Context(), join, source.Addr().Unmap(), server.testRelay)

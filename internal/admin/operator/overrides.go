@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -28,9 +30,12 @@ func (cache *verdictCache) checkOverrides(network Network, overrides []Override,
 	if err := network.checkPresentSize(memberCount); err != nil {
 		return err
 	}
+	key := network.digestOverrides()
+	if key == network.CheckedOverrides {
+		return nil
+	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	key := fmt.Sprint(overrides)
 	verdict, isCached := cache.verdictByOverrides[key]
 	if !isCached {
 		if cache.verdictByOverrides == nil || len(cache.verdictByOverrides) == maxCachedVerdictCount {
@@ -40,6 +45,14 @@ func (cache *verdictCache) checkOverrides(network Network, overrides []Override,
 		cache.verdictByOverrides[key] = verdict
 	}
 	return verdict
+}
+
+var describeBuild = sync.OnceValue(func() string { return fmt.Sprint(debug.ReadBuildInfo()) })
+
+// digestOverrides identifies the overrides together with the defaults and the model that judge them.
+func (network Network) digestOverrides() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, network.Overrides, describeBuild(),
+		roster.NewDefaultParameters(roster.MinAnonymousMemberCount), roster.NewDefaultParameters(designMemberCount))))
 }
 
 // selectOverrides returns the overrides that apply among memberCount members. If it leaves

@@ -184,6 +184,7 @@ func (operator *Operator) SetParameters(changes []Override) error {
 		if err != nil {
 			return err
 		}
+		registry.CheckedOverrides = registry.digestOverrides()
 		return cmp.Or(registry.checkAnonymity(), registry.checkPresentSize(activeCount))
 	})
 }

@@ -86,12 +86,12 @@ func (server *server) runPublisher(ctx context.Context) {
 func (server *server) pollRegistry() {
 	previous, polledAt := server.state.Load(), time.Now()
 	state := *previous
+	// This takes seconds after an upgrade, so it precedes the reads of the registry and of the time.
+	_, state.overrideErr = server.operator.verdicts.selectOverrides(state.network, state.countActiveMembers())
 	err := server.readRegistry(&state)
 	if state.network.Revision != previous.network.Revision {
 		state.failure, state.failedAt = nil, time.Time{}
 	}
-	// This can take seconds after a change, so it precedes the choice of the activation time.
-	_, state.overrideErr = server.operator.verdicts.selectOverrides(state.network, state.countActiveMembers())
 	contact := server.monitor.getContact()
 	state.hasReachedNetwork = contact.hasReachedNetwork
 	if err == nil && state.network.IsAlone && !contact.linkedSince.IsZero() {

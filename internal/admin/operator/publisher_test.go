@@ -54,15 +54,17 @@ func TestSnapshotNeitherPublishesNorAdmitsWithoutTheNetwork(t *testing.T) {
 		member := f.admit("member")
 		f.publishRoster()
 		f.admit("change")
+		earlier := f.invite("earlier", time.Hour).Invitation.Secret
 		service := f.startPublisher()
 		advanceTime(2 * catchUpTimeout)
-		checkError(t, service.checkMayAnswer(t.Context(), enrollment.PathJoin, drawSeed()), "has not reached the network")
-		checkError(t, service.checkMayAnswer(t.Context(), enrollment.PathCheckIn, drawSeed()), "has not reached the network")
-		checkNoError(t, service.checkMayAnswer(t.Context(), enrollment.PathRoster, member.Keys.Identity))
+		checkError(t, service.checkMayRedeem(t.Context(), earlier), "has not reached the network")
+		checkError(t, service.checkMayAnswer(t.Context(), drawSeed()), "has not reached the network")
+		checkNoError(t, service.checkMayAnswer(t.Context(), member.Keys.Identity))
+		checkNoError(t, service.checkMayRedeem(t.Context(), f.invite("later", time.Hour).Invitation.Secret))
 		// The node has only the certificate of a pending roster.
 		service.monitor.recordStatus(newLinkedStatus(true, 3))
 		advanceTime(2 * catchUpTimeout)
-		checkError(t, service.checkMayAnswer(t.Context(), enrollment.PathJoin, drawSeed()), "did not sign")
+		checkError(t, service.checkMayRedeem(t.Context(), earlier), "did not sign")
 		if health := service.describeHealth(); health.PublishedSerial != 2 || health.Warnings[0].Code != "roster_unknown" {
 			t.Errorf("the health is %+v; expected serial 2 and roster_unknown", health)
 		}
@@ -87,7 +89,7 @@ func TestNetworkWithoutAMajorityGetsItsRevocations(t *testing.T) {
 				if advanceTime(time.Second); service.state.Load().newest.IsActive(1) {
 					t.Error("the revocation is not published")
 				}
-				checkNoError(t, service.checkMayAnswer(t.Context(), enrollment.PathJoin, drawSeed()))
+				checkNoError(t, service.checkMayRedeem(t.Context(), enrollment.Secret{}))
 			})
 		})
 	}
@@ -155,5 +157,13 @@ func TestNewKeyGetsNoRosterThatTheRelaysLack(t *testing.T) {
 		if _, err = service.serveRoster(nil, identity); (err == nil) != (status.NeighborRosterSerial == 2) {
 			t.Errorf("the relays have roster %d, and the error is %v", status.NeighborRosterSerial, err)
 		}
+	}
+}
+
+func TestPublisherDoesNotRepeatTheCheckOfSet(t *testing.T) {
+	f := newFixture(t)
+	checkNoError(t, f.set("max_broadcast_rate=300"))
+	if f.publishRoster().Parameters.MaxBroadcastRate != 300 || len(f.verdicts.verdictByOverrides) != 0 {
+		t.Error("the roster lacks the override, or has waited for the model")
 	}
 }

@@ -66,6 +66,8 @@ type Network struct {
 	MemberCount int `json:"member_count"`
 	// Overrides are the parameters that do not follow the defaults.
 	Overrides []Override `json:"overrides"`
+	// CheckedOverrides is digestOverrides at the last time that they passed checkAnonymity.
+	CheckedOverrides string `json:"checked_overrides,omitempty"`
 }
 
 // registry is one transaction. Changes to Network are stored when it commits.

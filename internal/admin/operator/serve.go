@@ -50,6 +50,7 @@ type server struct {
 	health           healthMonitor
 	monitor          contactMonitor
 	startedAt        time.Time
+	startRevision    uint64
 	offers           rotation.Queue
 	state            atomic.Pointer[publication]
 	relayTestPermits chan struct{}
@@ -122,6 +123,7 @@ func (operator *Operator) newServer(options ServeOptions) (*server, error) {
 	}
 	state := &publication{matchedAt: server.startedAt}
 	err := server.readRegistry(state)
+	server.startRevision = state.network.Revision
 	server.state.Store(state)
 	return server, err
 }
