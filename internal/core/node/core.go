@@ -123,6 +123,8 @@ type Status struct {
 	Time              clock.Instant
 	OutboundLinkCount int
 	InboundLinkCount  int
+	// TimeConfirmedAt: most of a batch of probes that was sent at this time has confirmed network time.
+	TimeConfirmedAt clock.Local
 	// ReachableShare is the share of recent probes that were answered.
 	ReachableShare float64
 	// HasBitmap: the node has a fresh availability bitmap from the directory.

@@ -33,8 +33,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
-		ReachableShare: node.prober.GetReachableShare(),
-		HopSuccess:     decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
+		ReachableShare: node.prober.GetReachableShare(), TimeConfirmedAt: node.prober.GetTimeConfirmedAt(),
+		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,
 	}
@@ -56,6 +56,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	status.IsReady = status.IsReady && !isCheckingChannels
 	warn(isCheckingChannels, WarningCheckingChannels, outbox.CheckingChannelsReason)
 	warn(node.outbox.HasDeferred(), "broadcast_deferred", outbox.DeferralReason)
+	warn(node.outbox.HasWithheld(), "broadcast_withheld", outbox.WithholdingReason)
 	if refusal := node.rosters.GetRefusal(); refusal != nil {
 		warn(true, "roster_refused", refusal.Error())
 	}

@@ -51,11 +51,15 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 	driver := backend.driver
 	var receipt outbox.Receipt
 	var updates chan outbox.Receipt
+	isTimeConfirmed := backend.confirmTime(ctx, submission)
 	err := backend.callCore(func(now clock.Local) (err error) {
 		// The check is under the driver's mutex, so that no key is erased between it and the lookup.
-		submission.IsLookup = submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
+		isLookup := submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
+		submission.IsLookup = isLookup || !isTimeConfirmed
 		if receipt, err = driver.core.Submit(now, submission); err == nil {
 			updates = driver.watchers.add(receipt.ID)
+		} else if errors.Is(err, outbox.ErrUnknownKey) && !isLookup {
+			err = errTimeUnconfirmed
 		}
 		return backend.addCause(now, err)
 	})
@@ -89,13 +93,18 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 	return receipt, nil
 }
 
-// isRevoked is false for a revocation that a pending key will end.
-func (backend *backend) isRevoked() bool {
-	var warnings []node.Warning
-	_ = backend.callCore(func(now clock.Local) error { // a stopping node has no warnings
-		warnings = backend.driver.core.GetStatus(now).Warnings
+// getCoreStatus returns the zero Status once the backend is closed.
+func (backend *backend) getCoreStatus() (status node.Status) {
+	_ = backend.callCore(func(now clock.Local) error {
+		status = backend.driver.core.GetStatus(now)
 		return nil
 	})
+	return status
+}
+
+// isRevoked is false for a revocation that a pending key will end.
+func (backend *backend) isRevoked() bool {
+	warnings := backend.getCoreStatus().Warnings
 	if backend.editWarnings != nil {
 		warnings = backend.editWarnings(warnings)
 	}

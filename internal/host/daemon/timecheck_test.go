@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+)
+
+// probingCore is a ready member of a large network, whose probes take confirmationDelay.
+type probingCore struct {
+	*scriptedCore
+	confirmationDelay time.Duration
+}
+
+func (core probingCore) GetStatus(now clock.Local) node.Status {
+	return node.Status{
+		IsReady: true, MemberCount: roster.MinAnonymousMemberCount,
+		Time: clock.Instant{Local: now}, TimeConfirmedAt: now.Add(-core.confirmationDelay),
+	}
+}
+
+func (core probingCore) Submit(now clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
+	if submission.IsLookup {
+		return outbox.Receipt{}, outbox.ErrUnknownKey
+	}
+	return core.scriptedCore.Submit(now, submission)
+}
+
+func TestSubmissionIsSignedOnlyAfterLaterProbesHaveConfirmedTheTime(t *testing.T) {
+	for delay, expectedErr := range map[time.Duration]error{time.Second: nil, time.Hour: errTimeUnconfirmed} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, backend, core := startBackend(t, nil)
+			backend.driver.runEvent(func(clock.Local) { backend.driver.core = probingCore{core, delay} })
+			backend.listCauses = func(node.Status) []node.Warning { return nil }
+			start := time.Now()
+			_, err := backend.Submit(ctx, submission, time.Time{}, 0)
+			if !errors.Is(err, expectedErr) || err == nil && time.Since(start) != delay+writeDuration {
+				t.Errorf("with probes of %v, Submit returned %v after %v; expected %v", delay, err, time.Since(start), expectedErr)
+			}
+		})
+	}
+}
