@@ -10,4 +10,5 @@ that stayed pending after a rollback, a false warning of a deferral, and needles
 **Fix.** Peers that were absent only during the excess stand in. A tip that survives a rollback is still polled. A
 deferral counts only for a tip of an earlier hour. Retention by age excuses no younger tip.
 
-**Test.** The four tests of `internal/lab/defect/excuse_test.go`.
+**Test.** The four tests of `internal/lab/defect/excuse_test.go`, and
+`TestRunFollowsBroadcastsThatSurviveARollback`.

@@ -44,6 +44,8 @@ const (
 	// KindSubmit and KindSkip use Peer and Number.
 	KindSubmit Kind = "submit"
 	KindSkip   Kind = "skip"
+	// KindRestore says that a rolled-back disk still has a pending broadcast: Peer, Number.
+	KindRestore Kind = "restore"
 	// KindRefusal uses Peer, Number and Refusal.
 	KindRefusal Kind = "refusal"
 	// KindReceipt uses Peer, Number, Identity and State.

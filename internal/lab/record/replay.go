@@ -191,6 +191,8 @@ func (replay *replayer) applySubmissionEvent(event Event) error {
 	case event.Kind == KindSubmit:
 		replay.checker.RecordSubmit(number, event.At)
 		row.submittedCount++
+	case event.Kind == KindRestore:
+		replay.checker.RecordRestore(number, event.At)
 	case event.Kind == KindSkip:
 		replay.checker.RecordSkip(number)
 	case event.Kind == KindRefusal && event.Refusal <= checker.RefusalInvalid:

@@ -1,11 +1,13 @@
 package runner
 
 import (
+	"context"
 	"slices"
 	"sort"
 
 	"treecast/client"
 	"treecast/internal/format/roster"
+	"treecast/internal/lab/record"
 	"treecast/internal/lab/scenario"
 )
 
@@ -38,18 +40,44 @@ func (run *runner) listOnlinePeers() []*peer {
 func (run *runner) resumePendingSubmissions() {
 	for number, pending := range run.writer.Previous.PendingReceipts {
 		sender := run.peerByIndex[pending.Peer]
-		diskCtx := sender.diskCtx
-		run.tasks.Go(func() {
-			receipt, err := sender.Client.WaitUntilFinal(diskCtx, client.Receipt{ID: pending.Identity.ID, State: client.StatePending})
-			switch {
-			case err != nil:
-				run.addFailure(sender, lostReceiptFormat, number, err)
-			case receipt.State == client.StatePending:
-			case getReceiptIdentity(receipt) != pending.Identity:
-				run.addFailure(sender, "changed the tag or sequence of broadcast %d across a restart", number)
-			default:
-				run.recordReceipt(sender, number, receipt)
-			}
-		})
+		run.followPending(sender.diskCtx, sender, number, pending.Identity)
 	}
+}
+
+// followRestored waits for a broadcast that was pending at a loss of data, if the old disk has it.
+func (run *runner) followRestored(ctx context.Context, sender *peer, number int, id string) {
+	sender.controlMutex.Lock()
+	diskCtx := sender.diskCtx
+	sender.controlMutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	for run.sleepUntil(ctx, run.now()+heartbeatInterval) {
+		receipt, err := sender.Client.GetReceipt(ctx, id)
+		if at := run.now(); err == nil && diskCtx.Err() == nil {
+			run.recordEvent(sender, record.Event{Kind: record.KindRestore, At: at, Number: number})
+			run.recordReceipt(sender, number, receipt)
+			if receipt.State == client.StatePending {
+				run.followPending(diskCtx, sender, number, getReceiptIdentity(receipt))
+			}
+		}
+		if err == nil || client.GetErrorCode(err) == client.CodeNotFound {
+			return
+		}
+	}
+}
+
+// followPending records the final answer to a broadcast, unless its sender loses its disk first.
+func (run *runner) followPending(diskCtx context.Context, sender *peer, number int, identity record.Identity) {
+	run.tasks.Go(func() {
+		receipt, err := sender.Client.WaitUntilFinal(diskCtx, client.Receipt{ID: identity.ID, State: client.StatePending})
+		switch {
+		case err != nil:
+			run.addFailure(sender, lostReceiptFormat, number, err)
+		case receipt.State == client.StatePending:
+		case getReceiptIdentity(receipt) != identity:
+			run.addFailure(sender, "changed the tag or sequence of broadcast %d across a restart", number)
+		default:
+			run.recordReceipt(sender, number, receipt)
+		}
+	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"treecast/internal/lab/record"
 	"treecast/internal/lab/scenario"
+	"treecast/internal/testutil/scenariotest"
 )
 
 const faultScenario = `
@@ -119,5 +120,25 @@ func TestRunEndsWithItsContext(t *testing.T) {
 	defer cancel()
 	if err := Run(ctx, plan, options); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("Run returned %v; expected the context's error", err)
+	}
+}
+
+func TestRunFollowsBroadcastsThatSurviveARollback(t *testing.T) {
+	_, options := prepareRun(t)
+	// Every peer submits at once, and three of them stop long before an acceptance.
+	plan := scenariotest.ParsePlan(t, `
+		peers = 12
+		warm_up_s = 4
+		phase = [{duration_s = 1, burst_share = 1, burst_window_s = 0, payload_size = 8}]
+		fault = [{kind = "crash", at_s = 4, duration_s = 0.5, share = 0.25, disk = "rolled_back", rollback_s = 0.5}]`)
+	if err := Run(t.Context(), plan, options); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := record.Merge(plan, options.RecordDirectory, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report := merged.Report; len(report.Violations) > 0 || report.Pending >= 3 {
+		t.Errorf("expected final answers from the restored peers:\n%s", report.FormatSummary())
 	}
 }

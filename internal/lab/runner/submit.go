@@ -84,6 +84,7 @@ func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
 		return
 	}
 	if receipt.State == client.StatePending { // The run has ended, or the sender has lost its disk.
+		run.startRequiredTask(func() { run.followRestored(ctx, sender, planned.Number, receipt.ID) })
 		return
 	}
 	if receipt.State == client.StateAccepted {
