@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
 )
 
 // rejectionPause is how long a Stream is not verified after an invalid item. It stays
@@ -22,10 +23,14 @@ type Stream struct {
 	sentNumber, firstSerial uint64
 	sentAt                  clock.Network
 	pausedUntil             clock.Local
+	// received is tried again once its serial is no longer early, or the roster is no longer rejectedUnder.
+	isEarly       bool
+	rejectedUnder *roster.Roster
 }
 
 // TakeUnsent returns the next item for the neighbor, or nil.
 func (tracker *Tracker) TakeUnsent(now clock.Network, stream *Stream) []byte {
+	tracker.retryRejected(now, stream)
 	if stream.sentNumber == tracker.addedCount || now < tracker.incompleteUntil && now.Sub(stream.sentAt).Abs() < overflowSendInterval {
 		return nil
 	}
@@ -80,6 +85,21 @@ func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded [
 	if stream.received = encoded; isIgnored {
 		return nil
 	}
+	return tracker.installBitmap(now.Network, stream, claimed)
+}
+
+// retryRejected installs a bitmap that arrived while this node's clock or roster was behind. No
+// neighbor sends it again, and the routes of a node that kept the older one would stand out.
+func (tracker *Tracker) retryRejected(now clock.Network, stream *Stream) {
+	claimed := &Bitmap{stream.received}
+	if stream.isEarly && isAlive(now, claimed.Serial()) || stream.rejectedUnder != nil && stream.rejectedUnder != tracker.Roster {
+		_ = tracker.installBitmap(now, stream, claimed) // It stays rejected.
+	}
+}
+
+func (tracker *Tracker) installBitmap(now clock.Network, stream *Stream, claimed *Bitmap) error {
+	encoded := claimed.encoded
+	stream.isEarly, stream.rejectedUnder = claimed.Serial() > getSecond(now)+maxLeadSeconds, nil
 	// The slack allows for a newer roster with more members.
 	if memberCount := tracker.Roster.MemberCount(); len(claimed.Absence()) > memberCount/4+128 {
 		return fmt.Errorf("an availability bitmap of %d bytes is too large for %d members", len(encoded), memberCount)
@@ -87,17 +107,19 @@ func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded [
 	if index, isHeld := tracker.findSerial(claimed.Serial()); isHeld {
 		held := tracker.held[index]
 		if !bytes.Equal(held.encoded, encoded) {
-			return tracker.addConflict(now.Network, conflict{held.buildCertificate(), claimed.buildCertificate()})
+			return tracker.addConflict(now, conflict{held.buildCertificate(), claimed.buildCertificate()})
 		}
 		stream.received = held.encoded
 		return nil
 	}
-	if _, isNeeded := tracker.findInsertionIndex(now.Network, claimed.Serial()); !isNeeded {
+	if _, isNeeded := tracker.findInsertionIndex(now, claimed.Serial()); !isNeeded {
 		return nil
 	}
 	bitmap, err := ParseBitmap(tracker.Roster, encoded)
-	if err == nil {
-		tracker.Add(now.Network, bitmap)
+	if err != nil {
+		stream.rejectedUnder = tracker.Roster
+		return err
 	}
-	return err
+	tracker.Add(now, bitmap)
+	return nil
 }

@@ -141,3 +141,20 @@ func TestBitmapFarLargerThanTheRosterIsRejected(t *testing.T) {
 		t.Errorf("got %v; expected an error about the size", err)
 	}
 }
+
+func TestBitmapIsKeptOnceTheClockOrTheRosterHasCaughtUp(t *testing.T) {
+	network := newNetwork(t)
+	withoutDirectory := rostertest.NewNetwork(t, 10, nil).Roster
+	for name, behind := range map[string]struct {
+		now     clock.Network
+		members *roster.Roster
+	}{"clock": {at(1), network.Roster}, "roster": {at(7), withoutDirectory}} {
+		receiver, forward := newTracker(network), new(link)
+		receiver.SetRoster(behind.members)
+		_ = forward.install(behind.now, receiver, signBitmap(network, 0)) // Only an invalid signature is an error.
+		receiver.SetRoster(network.Roster)
+		if receiver.TakeUnsent(at(8), &forward.receiver); receiver.GetActive(at(10)) == nil {
+			t.Errorf("a node whose %s was behind has no bitmap", name)
+		}
+	}
+}

@@ -16,6 +16,9 @@ const maxQuietClockOffset = time.Minute
 // WarningCheckingChannels is the code of the only warning that delays IsReady on account of the outbox.
 const WarningCheckingChannels = "checking_channels"
 
+const tooDistantReason = "this node's delay to the relays is longer than the network's first slot, so it cannot send anonymously; " +
+	"use a connection with less delay, or ask the operator to raise first_slot_ms"
+
 // The warnings that keep a node from being ready.
 var (
 	warningRevoked             = Warning{"revoked", "the operator has revoked this desk; it can neither send nor receive until it joins with a new invitation"}
@@ -75,6 +78,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		"the network is flooded or overloaded, and each member may send only its share of broadcasts")
 	warn(status.IsReady && node.isBeyondFaultBound(), "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
+	warn(node.prober.IsTooDistant(), "delay_too_high", tooDistantReason)
 	warn(node.availability.HasConflict(), "directory_conflict",
 		"the directory has signed conflicting lists of relays and is ignored; broadcasts are slower until the operator replaces it")
 	warn(status.IsReady && node.availability.IsOftenLate(), "directory_late",

@@ -67,6 +67,8 @@ type Prober struct {
 	proof           majorityProof
 	reachableShare  float64
 	timeConfirmedAt clock.Local
+	// lateReplies has one bit for each of the latest replies to a survey.
+	lateReplies uint64
 	// hasMinoritySamples: the clock may follow a minority, in which liars or wrong
 	// clocks can prevail.
 	hasMinoritySamples bool
@@ -201,6 +203,7 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		if open.countAnswer(answered, isSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network), reply.MissedUntil); answered.isSurveyed {
 			prober.Clock.AddSample(sentAt, now, reply.Time)
 			prober.RecordFloodReport(reply.Flood)
+			prober.recordRoundTrip(now.Sub(sentAt))
 		}
 		if 2*open.answeredCount > open.size {
 			prober.timeConfirmedAt = max(prober.timeConfirmedAt, open.sentAt)

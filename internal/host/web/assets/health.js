@@ -21,6 +21,7 @@ const textByWarningCode = {
   tokens_required: 'The network is flooded, so each desk may send only its share of tips for now.',
   fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
+  delay_too_high: 'This computer’s connection has too much delay for anonymous tips. Use another connection, or tell the operator.',
   directory_late: 'The network’s directory answers late, so anonymous channels may end early. Tell the operator if this lasts.',
   directory_conflict: 'The network’s directory gives conflicting answers, so tips may be slower. Tell the operator.',
   log_unreadable: 'Treecast cannot read its stored tips, so tips may be late or stay pending. Run “treecast status” for the cause.',
