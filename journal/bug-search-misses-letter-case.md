@@ -11,3 +11,5 @@ record is first compared by its folded characters without marks, which a table g
 `TestInboxShowsAndFindsTextInAnyForm`.
 
 **Cost.** A search for words reads every byte instead of skipping to a rare one.
+Over a million English messages it takes 1.2 s instead of 0.5 s at 100 bytes, and 4.7 s instead of 3.9 s at 4,096 bytes (one
+run each, under different loads). Without the conversion of eight ASCII bytes at once, it was five times slower than before.

@@ -25,6 +25,7 @@ import (
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
 	"treecast/internal/host/store"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/messagetest"
 )
 
@@ -244,4 +245,19 @@ func TestInboxShowsNewTipsWhileItLoadsOlderOnes(t *testing.T) {
 	}
 	f.appendTips("arrival")
 	f.waitForText("#tips", "arrival")
+}
+
+// The log has the order in which a long catch-up delivers: recent tips first, and then the history.
+func TestInboxListsTheNewestTipFirstAfterACatchUp(t *testing.T) {
+	f := startReadingTest(t)
+	f.appendTips("newest")
+	now := clock.Network(time.Now().UnixNano())
+	f.log.AppendMessage(messagetest.NewChannel(keys.NetworkID{}, "history").Sign(message.GetHour(now)-5, "five hours old"), now)
+	f.openPage()
+	f.waitForTexts(".tip-text", "both tips", func(texts []string) bool { return len(texts) == 2 })
+	var violation error
+	if texts := f.readTexts(".tip-text"); texts[0] != "newest" {
+		violation = fmt.Errorf("the page lists %q; expected the newest tip first", texts)
+	}
+	knownbug.ExpectFailure(t, "catch-up-buries-newest-tip", violation)
 }

@@ -87,6 +87,7 @@ func TestAllCasesOfALetterFoldAlike(t *testing.T) {
 func FuzzSearchTerm(f *testing.F) {
 	f.Add("HaRbor z", []byte("the harbOR"))
 	f.Add("ποΣ ПОРТ", []byte("\xffπος порт"))
+	f.Add("@az[`az{", []byte("x@AZ[`aZ{"))
 	f.Add("a aa", []byte("A"))
 	f.Add("ᾳ İß", []byte("ΑΙ iss"))
 	f.Fuzz(func(t *testing.T, text string, payload []byte) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"strings"
@@ -63,11 +64,12 @@ func parseSearchTerms(text string) (*termMatcher, error) {
 func (matcher *termMatcher) computeSkeleton(text []byte) []byte {
 	skeleton := matcher.buffer[:0]
 	for len(text) > 0 {
+		if len(text) >= 8 && binary.LittleEndian.Uint64(text)&(0x80*eachByte) == 0 {
+			skeleton, text = binary.LittleEndian.AppendUint64(skeleton, lowerASCIIBytes(binary.LittleEndian.Uint64(text))), text[8:]
+			continue
+		}
 		if first := text[0]; first < utf8.RuneSelf {
-			if 'A' <= first && first <= 'Z' {
-				first += 'a' - 'A'
-			}
-			skeleton, text = append(skeleton, first), text[1:]
+			skeleton, text = append(skeleton, byte(lowerASCIIBytes(uint64(first)))), text[1:]
 			continue
 		}
 		character, size := utf8.DecodeRune(text)
@@ -82,6 +84,14 @@ func (matcher *termMatcher) computeSkeleton(text []byte) []byte {
 	}
 	matcher.buffer = skeleton
 	return skeleton
+}
+
+const eachByte = 0x0101010101010101
+
+// lowerASCIIBytes converts the eight ASCII characters in word to lower case.
+func lowerASCIIBytes(word uint64) uint64 {
+	isFromA, isAfterZ := word+(0x80-'A')*eachByte, word+(0x7f-'Z')*eachByte
+	return word | (isFromA&^isAfterZ&(0x80*eachByte))>>2
 }
 
 func dropCombiningMark(character rune) rune {

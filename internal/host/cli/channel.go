@@ -66,7 +66,9 @@ func (command *channelCloseCommand) Run() error {
 	ctx, cancel := context.WithTimeout(context.Background(), channelTimeout)
 	defer cancel()
 	closure, err := nodeClient.CloseChannel(ctx, command.Name)
-	if err != nil {
+	if code := client.GetErrorCode(err); err != nil && !isNodeDown(err) && (code == "" || code == client.CodeUnavailable) {
+		return fmt.Errorf("the channel may or may not be closed; repeat the command: %w", err)
+	} else if err != nil {
 		return err
 	}
 	fmt.Println("closed; the key and the name are erased")
