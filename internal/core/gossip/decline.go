@@ -34,6 +34,16 @@ func (neighbor *link) getQueueEnds() queueEnds {
 	}
 }
 
+// declineOrphans ends a repair without its ancestor.
+func (gossip *Gossip) declineOrphans(finished *repair) {
+	gossip.recordDecline(finished)
+	for _, neighbor := range gossip.links {
+		if ends, isLacking := finished.lackingLinks[neighbor]; isLacking {
+			gossip.declineChannel(neighbor, finished.orphan.Tag, ends)
+		}
+	}
+}
+
 // declineChannel settles the orphans of the channel tag that neighbor has offered from its log before ends.
 func (gossip *Gossip) declineChannel(neighbor *link, tag message.Tag, ends queueEnds) {
 	for _, queue := range declinableQueues {

@@ -80,6 +80,7 @@ type Gossip struct {
 	download     rosterDownload
 	readRetries  readRetries
 	dialTest     dialTest
+	expiryCheck  expiryCheck
 	declines     declineReport
 
 	comparisonCursors map[roster.Index]*comparisonCursor
@@ -167,6 +168,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.recheckSpread(now)
 		gossip.renewAllowances(now.Local)
 		gossip.reviewFlood(now.Local)
+		gossip.updateExpiryClaim(now.Network)
 		gossip.updateProgress(now)
 		gossip.recordCatchUp()
 		gossip.updateSaturation(now)

@@ -9,10 +9,10 @@ import (
 )
 
 // At the fault bound, 2.5% of the nodes have too few honest neighbors to corroborate a tip,
-// which is more than may get it late. Nearly all of those lack just one, so such a near miss
-// starts a review at once. That leaves 0.4% to the periodic reviews.
+// which is more than may get it late. So a refused message that any uniform neighbor holds is a
+// near miss, and starts a review at once. That leaves 0.02% to the periodic reviews.
 const (
-	// nearMissDelay is the wait for one more announcer.
+	// nearMissDelay is the wait for more announcers.
 	nearMissDelay = 4 * time.Second
 	// maxNearMissCount is more than honest tips cause in that time. Any others start a review themselves.
 	maxNearMissCount = 2048
@@ -22,14 +22,14 @@ const (
 	promptReviewInterval = 15 * time.Second
 )
 
-// nearMiss is a refused message that one more holder would have corroborated.
+// nearMiss is a refused message that has too few holders.
 type nearMiss struct {
 	key       message.Key
 	refusedAt clock.Local
 }
 
 func (gossip *Gossip) recordNearMiss(now clock.Local, refused *want) {
-	if state := &gossip.reviewer; refused.holders.count() == gossip.getCorroborationCount()-1 && len(state.nearMisses) < maxNearMissCount {
+	if state := &gossip.reviewer; refused.holders != 0 && len(state.nearMisses) < maxNearMissCount {
 		state.nearMisses = append(state.nearMisses, nearMiss{refused.key, now})
 	}
 }

@@ -42,7 +42,7 @@ type want struct {
 	wasRefused  bool
 	// isVouched: a review has found that enough relays hold the message.
 	isVouched bool
-	// isExpired: a repeated lookup has found that the log lacks the message, and it has expired.
+	// isExpired: the log lacks the message, and it has expired.
 	isExpired bool
 	// isCounted: recordLoad has been called for the message.
 	isCounted bool
@@ -107,8 +107,8 @@ type receiver struct {
 	completeUntil clock.Network
 	// vouchedUntil is the latest such time at which the neighbor had caught up itself.
 	vouchedUntil clock.Network
-	// missedUntil is the neighbor's claim, and expiredUntil ends the last hour of
-	// which it announced a message that this node lacks and that has expired.
+	// missedUntil is the neighbor's claim, and expiredUntil is the latest expiry
+	// of the expired messages that it has announced and this node lacks.
 	missedUntil, expiredUntil clock.Network
 	isPeerCaughtUp            bool
 	// historyBodyAt is when the neighbor last supplied a new message while it had history left.
@@ -181,7 +181,7 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 				continue
 			}
 			if isExpired {
-				r.expiredUntil = max(r.expiredUntil, (run.Hour + 1).Start())
+				gossip.declineExpired(neighbor, run.Stream, run.First+uint64(offset), run.Hour)
 				continue
 			}
 			gossip.addOffer(now.Local, queue, run.First+uint64(offset), key, holder)
@@ -271,7 +271,7 @@ func (gossip *Gossip) settleOffers(neighbor *link) {
 				break
 			}
 			if wanted != nil && wanted.isExpired {
-				r.expiredUntil = max(r.expiredUntil, (wanted.key.Hour + 1).Start())
+				gossip.declineExpired(neighbor, wire.Stream(index), queue.offers[queue.head].position, wanted.key.Hour)
 			}
 			gossip.dropOffer(wanted)
 		}

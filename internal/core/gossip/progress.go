@@ -33,6 +33,8 @@ type progress struct {
 	hasTimeSteppedBack bool
 	// hasConfirmed: this process has stored a CompleteUntil since network time last stepped back.
 	hasConfirmed bool
+	// revokedFrom is the argument of the last effective revokeCheckpoints.
+	revokedFrom clock.Network
 }
 
 // checkpoint is what a quorum of neighbors vouched for at one time. It counts once
@@ -42,6 +44,18 @@ type checkpoint struct {
 	takenAt       clock.Local
 	completeUntil clock.Network
 	spreadEnd     inbox.Position
+}
+
+// revokeCheckpoints keeps the pending checkpoints from moving CompleteUntil past from. It does so once
+// for each from, because a liar could otherwise stop that value for ever.
+func (p *progress) revokeCheckpoints(from clock.Network) {
+	if from == p.revokedFrom {
+		return
+	}
+	p.revokedFrom = from
+	for index := range p.checkpoints {
+		p.checkpoints[index].completeUntil = 0
+	}
 }
 
 // IsCatchingUp reports whether the log may lack messages that others delivered.
@@ -86,9 +100,24 @@ func (gossip *Gossip) detectTimeStep(now clock.Network) {
 		clear(gossip.comparisonCursors)
 	}
 	if !p.hasConfirmed && gossip.environment.IsClockSynchronized && gossip.environment.HasMajority && gossip.Log.Progress().CompleteUntil > now {
-		gossip.Inbox.DiscardCompleteUntil()
+		gossip.discardCompleteUntil(now)
 	}
 	p.hasTimeSteppedBack = gossip.Log.Progress().CompleteUntil > now
+}
+
+// discardCompleteUntil keeps only the time of the newest entry. Append times never decrease, so
+// neighbors that have that entry have logged nothing earlier since the step.
+func (gossip *Gossip) discardCompleteUntil(now clock.Network) {
+	loggedUntil, err := gossip.findLoggedUntil(now)
+	if err != nil {
+		return // the next sweep repeats it
+	}
+	remaining := loggedUntil.Add(historyMargin)
+	if remaining.Add(historyMargin) > now || gossip.Log.LostUntil() >= loggedUntil.Add(-time.Second) {
+		remaining = 0
+	}
+	gossip.Inbox.DiscardCompleteUntil(remaining)
+	gossip.gapCheck, gossip.hasCheckedLog = gapCheck{}, false // the vote was about the discarded time
 }
 
 func (gossip *Gossip) updateProgress(now clock.Instant) {

@@ -15,12 +15,13 @@ import (
 
 // puller is the requesting side of a link.
 type puller struct {
-	requests          []request // unanswered, oldest first
-	window            int
-	hasSupplied       bool
-	penalty           time.Duration
-	penaltyUntil      clock.Local
-	invalidTokenCount int
+	requests     []request // unanswered, oldest first
+	window       int
+	hasSupplied  bool
+	penalty      time.Duration
+	penaltyUntil clock.Local
+	// invalidTokenCount is the level of a leaky bucket of bodies without a valid token.
+	invalidTokenCount float64
 }
 
 type request struct {
@@ -142,8 +143,13 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 				(isPenalized || isUntested && wanted.hasTimedOut) && now.Sub(wanted.changedAt) < lastResortAge {
 				continue
 			}
-			wanted.state, wanted.requestedFrom = wantRequested, neighbor
 			isTokenRequired := needsToken && !gossip.isExemptFromToken(wanted)
+			if isTokenRequired && p.invalidTokenCount > maxInvalidTokenCount {
+				gossip.Counters.Increment(counter.OfferRefused)
+				gossip.refuseOffer(now, neighbor, index, wanted)
+				continue
+			}
+			wanted.state, wanted.requestedFrom = wantRequested, neighbor
 			p.requests = append(p.requests, request{want: wanted, sentAt: now, queue: index, isTokenRequired: isTokenRequired})
 			frame := gossip.getFrame(neighbor)
 			frame.Requests = append(frame.Requests, wire.Request{Stream: stream, Position: queued.position, IsTokenRequired: isTokenRequired})
@@ -191,9 +197,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 		}
 		if body = gossip.Verifier.RemoveInvalidToken(body); sent.isTokenRequired && !body.HasToken() && !gossip.isExemptFromToken(sent.want) {
 			gossip.Counters.Increment(counter.TokenInvalid)
-			if p.invalidTokenCount++; p.invalidTokenCount > maxInvalidTokenCount {
-				return errors.New("too many bodies lack a valid token")
-			}
+			p.invalidTokenCount++
 			gossip.refuseOffer(now.Local, neighbor, sent.queue, sent.want)
 			continue
 		}
@@ -236,9 +240,26 @@ func (gossip *Gossip) withdrawOffer(now clock.Local, neighbor *link, sent reques
 	gossip.removeOffer(neighbor, sent.queue, sent.want)
 }
 
+// evictOrphanFor removes an orphan that fewer neighbors have delivered, so that one link cannot occupy the whole set.
+func (gossip *Gossip) evictOrphanFor(deferred *want) bool {
+	holderCount := deferred.holders.count()
+	return holderCount >= gossip.getCorroborationCount() && gossip.Inbox.EvictOrphan(func(key message.Key) bool {
+		other := gossip.wants[key]
+		return other == nil || 2*other.holders.count() <= holderCount
+	})
+}
+
 // receive passes a message to the inbox and updates its want.
 func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLive bool) inbox.Result {
-	result := gossip.Inbox.Add(now, received)
+	key, add := gossip.Inbox.GetKey(received.Fingerprint()), (*inbox.Inbox).Add
+	wanted := gossip.wants[key]
+	if wanted != nil && wanted.holders.count() >= gossip.dialer.getQuorum() {
+		add = (*inbox.Inbox).AddVouched
+	}
+	result := add(gossip.Inbox, now, received)
+	if result == inbox.ResultDeferred && wanted != nil && gossip.evictOrphanFor(wanted) {
+		result = add(gossip.Inbox, now, received)
+	}
 	if result == inbox.ResultDelivered || result == inbox.ResultOrphaned {
 		gossip.markActive(now.Local)
 		if isLive {
@@ -248,8 +269,6 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 	if result == inbox.ResultUndecided {
 		gossip.readRetries.addUndecided(received, isLive)
 	}
-	key := gossip.Inbox.GetKey(received.Fingerprint())
-	wanted := gossip.wants[key]
 	if result != inbox.ResultDuplicate && result != inbox.ResultUndecided && (wanted == nil || !wanted.isCounted && !wanted.isVouched) {
 		if gossip.recordLoad(now.Local); wanted != nil {
 			wanted.isCounted = true
@@ -263,6 +282,7 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantHeld, nil, now.Local
 		gossip.hasHeldWants = true
 	default:
+		wanted.isExpired = result == inbox.ResultRejected && gossip.Inbox.IsExpired(now.Network, key.Hour)
 		gossip.finishWant(wanted)
 	}
 	return result

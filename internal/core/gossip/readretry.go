@@ -16,9 +16,12 @@ type readRetries struct {
 	// uncheckedWants have the state wantUnchecked, or had it at the last sweep.
 	uncheckedWants []*want
 	undecided      []undecidedMessage
-	// Since failingSince, unless it is 0, uncheckedWants has not been empty and the log has ended at logEnd.
+	// Since failingSince, unless it is 0, the lookup of failingKey has failed. That outlasts its offers.
+	failingKey   message.Key
 	failingSince clock.Local
+	// The log has ended at logEnd since stalledSince, which is not before failingSince.
 	logEnd       inbox.Position
+	stalledSince clock.Local
 }
 
 // undecidedMessage is one for which the inbox has returned inbox.ResultUndecided.
@@ -50,11 +53,7 @@ func (gossip *Gossip) retryReads(now clock.Instant) {
 	retries.uncheckedWants = slices.DeleteFunc(retries.uncheckedWants, func(unchecked *want) bool {
 		return unchecked.state != wantUnchecked || gossip.checkWant(now, unchecked) == nil
 	})
-	if len(retries.uncheckedWants) == 0 {
-		retries.failingSince = 0
-	} else if retries.failingSince == 0 || retries.logEnd != gossip.Log.End() {
-		retries.failingSince, retries.logEnd = now.Local, gossip.Log.End()
-	}
+	gossip.trackFailingLookup(now)
 	undecided := retries.undecided
 	retries.undecided = nil
 	for _, received := range undecided {
@@ -79,15 +78,34 @@ func (gossip *Gossip) checkWant(now clock.Instant, unchecked *want) error {
 	return nil
 }
 
+// trackFailingLookup repeats one failed lookup until it succeeds, even if the links that have offered
+// the message are replaced meanwhile.
+func (gossip *Gossip) trackFailingLookup(now clock.Instant) {
+	retries := &gossip.readRetries
+	if retries.failingSince != 0 {
+		if _, _, err := gossip.Log.Find(retries.failingKey); err == nil || gossip.Inbox.IsExpired(now.Network, retries.failingKey.Hour) {
+			// Retention may have passed the stored CompleteUntil.
+			gossip.gapCheck.hasNewClaim = gossip.gapCheck.hasNewClaim || now.Local.Sub(retries.failingSince) > backlogLag
+			retries.failingSince = 0
+		}
+	}
+	if retries.failingSince == 0 && len(retries.uncheckedWants) > 0 {
+		retries.failingKey, retries.failingSince, retries.stalledSince = retries.uncheckedWants[0].key, now.Local, now.Local
+	}
+	if retries.logEnd != gossip.Log.End() {
+		retries.logEnd, retries.stalledSince = gossip.Log.End(), now.Local
+	}
+}
+
 // AreLookupsFailing reports whether failed reads have kept this node from storing any message for backlogLag.
 func (gossip *Gossip) AreLookupsFailing(now clock.Local) bool {
-	return gossip.readRetries.failingSince != 0 && now.Sub(gossip.readRetries.failingSince) > backlogLag
+	return gossip.readRetries.failingSince != 0 && now.Sub(gossip.readRetries.stalledSince) > backlogLag
 }
 
 // findReadLimit returns the latest CompleteUntil that may be stored. While lookups fail, only the
 // neighbors that offer nothing appear to be complete.
 func (gossip *Gossip) findReadLimit(now clock.Network) clock.Network {
-	if len(gossip.readRetries.uncheckedWants)+len(gossip.readRetries.undecided) > 0 {
+	if gossip.readRetries.failingSince != 0 || len(gossip.readRetries.undecided) > 0 {
 		return 0
 	}
 	return now

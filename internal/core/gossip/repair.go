@@ -242,7 +242,9 @@ func (gossip *Gossip) handleAnswers(now clock.Instant, neighbor *link, answers [
 		}
 	}
 	neighbor.queries = slices.Delete(neighbor.queries, 0, len(answers))
-	gossip.flushQueries(now.Local, neighbor)
+	if gossip.flushQueries(now.Local, neighbor); len(answers) > 0 && neighbor.isEvidence() {
+		gossip.queryHolders(now.Local, neighbor, gossip.Log.Progress().FloodEnd)
+	}
 	return nil
 }
 
@@ -270,15 +272,12 @@ func (gossip *Gossip) decideRepair(now clock.Instant, started *repair) bool {
 	}
 	switch {
 	case (isComplete || age >= slowAnswerTimeout && !started.isOffered && started.deliveredCount >= gossip.dialer.getQuorum()) &&
-		gossip.maySkip(started) && gossip.Inbox.SkipMessage(now.Network, started.key):
-		gossip.markActive(now.Local)
-	case isComplete && gossip.mayDecline(now.Local, started):
-		gossip.recordDecline(started)
-		for _, neighbor := range gossip.links {
-			if ends, isLacking := started.lackingLinks[neighbor]; isLacking {
-				gossip.declineChannel(neighbor, started.orphan.Tag, ends)
-			}
+		gossip.maySkip(started):
+		if gossip.markActive(now.Local); !gossip.Inbox.SkipMessage(now.Network, started.key) {
+			gossip.declineOrphans(started)
 		}
+	case isComplete && gossip.mayDecline(now.Local, started):
+		gossip.declineOrphans(started)
 	default:
 		return age >= repairTimeout
 	}

@@ -30,10 +30,10 @@ func withholdLog(frame *wire.Frame) {
 	}
 }
 
-// newRefusalNetwork returns a strict network in which 7 of the first peer's 8 outbound
+// newRefusalNetwork returns a strict network in which all of the first peer's outbound
 // neighbors withhold. All other peers hold count messages without a token.
 func newRefusalNetwork(t *testing.T, count int) (*network, []*message.Message) {
-	return newWithholdingNetwork(t, count, 7)
+	return newWithholdingNetwork(t, count, outboundLinkTarget)
 }
 
 func newWithholdingNetwork(t *testing.T, count, maxWithholderCount int) (*network, []*message.Message) {
@@ -69,8 +69,8 @@ func TestReviewRecoversAMessageThatTooFewNeighborsAnnounced(t *testing.T) {
 	}
 }
 
-func TestMessageThatLacksOneAnnouncerIsRecoveredPromptly(t *testing.T) {
-	n, plain := newWithholdingNetwork(t, 1, outboundLinkTarget-corroborationCount+1)
+func TestMessageWithOneAnnouncerIsRecoveredPromptly(t *testing.T) {
+	n, plain := newWithholdingNetwork(t, 1, outboundLinkTarget-1)
 	n.run(nearMissDelay - time.Second)
 	n.assertLogs(n.peers[:1])
 	n.run(promptReviewJitter + 4*time.Second)

@@ -15,6 +15,11 @@ const (
 	// A link that failed is not asked again for rosterRetryDelay.
 	rosterChunkTimeout = 3 * time.Second
 	rosterRetryDelay   = 5 * time.Second
+	// It also moves on if it takes over rosterChunkTimeout plus slowChunkDuration for each chunk, and
+	// another neighbor offers the roster. That limit doubles after every slowSourceCount slow neighbors,
+	// because this node may be the slow one.
+	slowChunkDuration = 250 * time.Millisecond
+	slowSourceCount   = 3
 	// After maxDeltaFailureCount invalid downloads the node asks for every entry, in
 	// case its base differs from its neighbors' roster of the same serial.
 	maxDeltaFailureCount = 3
@@ -56,6 +61,12 @@ type rosterDownload struct {
 	isStoring    bool
 	untaken      *RosterChunk
 	failureCount int
+	// The download has received chunkCount chunks. slowCount earlier ones were too slow.
+	chunkCount, slowCount int
+}
+
+func (d *rosterDownload) isSlow(now clock.Local) bool {
+	return now.Sub(d.startedAt) > (rosterChunkTimeout+time.Duration(d.chunkCount)*slowChunkDuration)<<(d.slowCount/slowSourceCount)
 }
 
 // SetRoster changes the roster from which neighbors are sampled.
@@ -66,7 +77,7 @@ func (gossip *Gossip) SetRoster(members *roster.Roster) {
 
 // HandleRosterAdded offers a new roster of the History to the neighbors.
 func (gossip *Gossip) HandleRosterAdded() {
-	gossip.download.failureCount = 0
+	gossip.download.failureCount, gossip.download.slowCount = 0, 0
 	for _, neighbor := range gossip.links {
 		gossip.offerRoster(neighbor)
 	}
@@ -182,24 +193,33 @@ func (gossip *Gossip) pullRoster(now clock.Local) {
 		!d.source.isOutbound && best != nil && best.isOutbound && now.Sub(d.startedAt) > rosterChunkTimeout:
 		gossip.abandonDownload(now)
 		best = gossip.selectRosterSource(now)
+	case d.isSlow(now) && gossip.countLinks(func(l *link) bool { return l != d.source && gossip.isRosterSource(now, l) }) > 0:
+		d.slowCount++
+		gossip.abandonDownload(now)
+		best = gossip.selectRosterSource(now)
 	}
 	if d.source != nil || best == nil {
 		return
 	}
 	d.source, d.certificate, d.base, d.startedAt = best, best.roster.offer, gossip.Rosters.GetNewest(), now
-	d.request = wire.RosterRequest{Serial: d.certificate.Serial}
+	d.request, d.chunkCount = wire.RosterRequest{Serial: d.certificate.Serial}, 0
 	if d.failureCount < maxDeltaFailureCount {
 		d.request.BaseSerial = d.base.Serial
 	}
 	gossip.requestChunk(now)
 }
 
+func (gossip *Gossip) isRosterSource(now clock.Local, neighbor *link) bool {
+	state := &neighbor.roster
+	return state.offer != nil && state.offer.Serial > gossip.Rosters.GetNewest().Serial &&
+		gossip.Rosters.RecordCertificate(state.offer) && now >= state.retryAt
+}
+
 // selectRosterSource prefers outbound links, and then the one that failed longest ago.
 func (gossip *Gossip) selectRosterSource(now clock.Local) (best *link) {
 	for _, neighbor := range gossip.links {
 		state := &neighbor.roster
-		if state.offer == nil || state.offer.Serial <= gossip.Rosters.GetNewest().Serial ||
-			!gossip.Rosters.RecordCertificate(state.offer) || now < state.retryAt {
+		if !gossip.isRosterSource(now, neighbor) {
 			continue
 		}
 		if best == nil || neighbor.isOutbound && !best.isOutbound || neighbor.isOutbound == best.isOutbound && state.retryAt < best.roster.retryAt {
@@ -227,6 +247,7 @@ func (gossip *Gossip) handleChunk(now clock.Local, neighbor *link, chunk *wire.R
 		gossip.abandonDownload(now)
 		return
 	}
+	d.chunkCount++
 	d.request.First, d.isStoring, d.untaken = chunk.End, true, &RosterChunk{d.certificate, d.base, chunk.Chunk}
 }
 

@@ -240,3 +240,25 @@ func TestSlowNodeOpensFewLinksAndRequests(t *testing.T) {
 		t.Errorf("%d requests were open at first, and %d outbound links are; expected at most 64 and %d", requestCount, outboundCount, outboundLinkTarget)
 	}
 }
+
+func TestFullOrphanSetAdmitsWhatSeveralNeighborsHaveDelivered(t *testing.T) {
+	n := newNetwork(t)
+	successors := n.signSuccessorsInGap(1)
+	n.peers[0].editFrame = skipRuns
+	n.release(n.peers[0], n.signChain(2*streamWindow + 1)[1:]...)
+	for _, holder := range n.peers[1:] {
+		n.release(holder, successors...)
+	}
+	n.run(2 * repairDelay)
+	n.assertLogs(n.peers[:1], nil, successors[0])
+}
+
+func TestReusedTokensCloseNoHonestLink(t *testing.T) {
+	n, stock := newStrictNetwork(t)
+	for range 2 * maxInvalidTokenCount {
+		n.peers[0].log.AppendMessage(attachToken(n.signChain(1)[0], stock[0]), n.now.Network)
+	}
+	if n.run(stallTimeout / 2); n.countEvents(counter.LinkClosedProtocolError) > 0 || n.countEvents(counter.TokenInvalid) < maxInvalidTokenCount {
+		t.Errorf("%d links were closed after %d invalid tokens", n.countEvents(counter.LinkClosedProtocolError), n.countEvents(counter.TokenInvalid))
+	}
+}

@@ -25,9 +25,11 @@ const (
 	// flood adds before it is noticed, and during a flood for several more bursts.
 	calmHolderCapacity  = 1 << 14
 	floodHolderCapacity = 1 << 16
-	// maxInvalidTokenCount closes a link. An honest neighbor supplies at most one invalid
-	// token for each that a member has spent twice.
+	// Beyond maxInvalidTokenCount, a link's offers are refused without a request. The link stays, because an
+	// honest neighbor supplies an invalid token for each that a member has spent twice.
 	maxInvalidTokenCount = 256
+	// A uniform link may supply them as fast as the colluders can earn them, and any other at minInvalidTokenRate a second.
+	minInvalidTokenRate = 4.0
 )
 
 // holderSet has one bit for each uniform link that has announced a message as logged.
@@ -138,6 +140,7 @@ func (gossip *Gossip) reviewFlood(now clock.Local) {
 		gossip.holders.trim(end, calmHolderCapacity)
 	}
 	for _, neighbor := range gossip.links {
+		gossip.drainInvalidTokens(neighbor)
 		if gossip.isFlooded && !wasFlooded {
 			neighbor.unqueriedEnd = end
 		}
@@ -145,6 +148,14 @@ func (gossip *Gossip) reviewFlood(now clock.Local) {
 			gossip.queryHolders(now, neighbor, stored.FloodEnd)
 		}
 	}
+}
+
+func (gossip *Gossip) drainInvalidTokens(neighbor *link) {
+	rate, parameters := minInvalidTokenRate, &gossip.Roster.Parameters
+	if neighbor.isUniform {
+		rate += parameters.FaultBound * float64(parameters.TokenIssueRate)
+	}
+	neighbor.puller.invalidTokenCount = max(neighbor.puller.invalidTokenCount-rate*sweepInterval.Seconds(), 0)
 }
 
 // recordRefusal marks an entry that the neighbor will acknowledge without taking it, because

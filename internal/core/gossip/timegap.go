@@ -108,6 +108,8 @@ func (gossip *Gossip) recordNeighborClaim(neighbor *link, missedUntil clock.Netw
 	r, completeUntil := &neighbor.receiver, gossip.progress.completeUntil
 	if r.hasRange {
 		completeUntil = r.completeUntil
+	} else if completeUntil.Sub(gossip.getGapStart()) > catchUpLag {
+		completeUntil = 0 // failed reads or another link dispute it
 	}
 	if neighbor.isUniform && missedUntil > max(r.missedUntil, completeUntil, gossip.getGapStart()) && !gossip.gapCheck.isUndecided {
 		gossip.gapCheck.hasNewClaim = true
@@ -122,6 +124,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 	gossip.reportDeclines(now)
 	if check.hasNewClaim {
 		*check = gapCheck{catchingUpAt: now.Network, confirmDueAt: check.confirmDueAt, isForNewClaim: true}
+		gossip.progress.revokeCheckpoints(from)
 	}
 	if gossip.progress.isCatchingUp {
 		if check.catchingUpAt = now.Network; from != 0 && now.Local >= gossip.saturationExpiresAt {
@@ -131,17 +134,10 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		*check, gossip.hasCheckedLog = gapCheck{}, true
 		return false
 	}
-	getClaim := func(l *link) clock.Network {
-		return min(max(l.receiver.missedUntil, l.receiver.expiredUntil), check.catchingUpAt)
-	}
-	getExpiredUntil := func(l *link) clock.Network { return min(l.receiver.expiredUntil, check.catchingUpAt) }
+	gossip.reportExpiries(now.Network)
+	getClaim := func(l *link) clock.Network { return min(l.receiver.missedUntil, check.catchingUpAt) }
 	quorum := gossip.dialer.getQuorum()
-	witnessCount := max(quorum-1, 1)
-	witnessedUntil, until := selectRank(gossip.links, witnessCount, getClaim), selectRank(gossip.links, witnessCount, getExpiredUntil)
-	if from > 0 {
-		// This exceeds from only after an absence of a message lifetime, so one witness suffices.
-		until = selectRank(gossip.links, 1, getExpiredUntil)
-	}
+	witnessedUntil, until := selectRank(gossip.links, max(quorum-1, 1), getClaim), from
 	if check.isClaimProven {
 		until = max(until, witnessedUntil)
 		if gossip.countLinks((*link).isEvidence) < quorum {

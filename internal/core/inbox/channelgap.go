@@ -43,7 +43,15 @@ func indexChannelGaps(gaps []Gap) map[message.Tag]Gap {
 	return latest
 }
 
-func (inbox *Inbox) dropExpiredChannelGaps(now clock.Network) {
-	firstLiveHour := max(inbox.getFirstLiveHour(now), inbox.log.FirstIndexedHour())
-	maps.DeleteFunc(inbox.channelGaps, func(_ message.Tag, gap Gap) bool { return gap.Hour < firstLiveHour })
+// reserveChannelGap reports whether there is room for another gap. Any member can fill
+// the table with expired ones, so those give way.
+func (inbox *Inbox) reserveChannelGap(now clock.Network) bool {
+	if len(inbox.channelGaps) >= MaxChannelGapCount && !inbox.isTimeDoubtful {
+		inbox.dropChannelGapsBefore(max(inbox.GetFirstLiveHour(now), inbox.log.FirstIndexedHour()))
+	}
+	return len(inbox.channelGaps) < MaxChannelGapCount
+}
+
+func (inbox *Inbox) dropChannelGapsBefore(hour message.Hour) {
+	maps.DeleteFunc(inbox.channelGaps, func(_ message.Tag, gap Gap) bool { return gap.Hour < hour })
 }

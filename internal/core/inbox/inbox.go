@@ -44,8 +44,9 @@ type Inbox struct {
 	isTimeDoubtful bool
 	// retentionClock pairs the last value passed to Log.SetRetentionTime with its local time.
 	retentionClock clock.Instant
-	// discardedUntil is the latest value that DiscardCompleteUntil has discarded.
-	discardedUntil clock.Network
+	steady         steadyClock
+	// minAppendTime is at least every CompleteUntil that this process has discarded.
+	minAppendTime clock.Network
 }
 
 // New returns an Inbox that appends to log.
@@ -69,15 +70,38 @@ func (inbox *Inbox) GetExpiry(hour message.Hour) clock.Network {
 // IsExpired reports whether the messages of hour can no longer be delivered. An
 // hour whose keys are forgotten stays expired even if the clock steps back.
 func (inbox *Inbox) IsExpired(now clock.Network, hour message.Hour) bool {
-	return hour < max(inbox.getFirstLiveHour(now), inbox.log.FirstIndexedHour())
+	return hour < max(inbox.GetFirstLiveHour(now), inbox.log.FirstIndexedHour())
 }
 
-func (inbox *Inbox) getFirstLiveHour(now clock.Network) message.Hour {
+// GetFirstLiveHour returns the first hour whose messages have not reached their expiry.
+func (inbox *Inbox) GetFirstLiveHour(now clock.Network) message.Hour {
 	return max(message.GetHour(now), inbox.lifetimeHours) - inbox.lifetimeHours
 }
 
 // Add delivers added, and the orphans that it unblocks, or holds it as an orphan.
 func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
+	return inbox.addMessage(now, added, false)
+}
+
+// AddVouched is Add for a message that a quorum of neighbors has delivered. Its hour may be up to a
+// lifetime ahead, as after network time has stepped back.
+func (inbox *Inbox) AddVouched(now clock.Instant, added *message.Message) Result {
+	return inbox.addMessage(now, added, true)
+}
+
+// isPremature reports whether a message's hour is too far ahead. A successor has at least the hour of its predecessor.
+func (inbox *Inbox) isPremature(now clock.Network, added *message.Message, isVouched bool) bool {
+	switch lastHour := message.GetHour(now) + 1; {
+	case added.Hour() <= lastHour, isVouched && added.Hour() <= lastHour+inbox.lifetimeHours:
+		return false
+	case !added.HasPredecessor() || added.PredecessorFingerprint().Hour != added.Hour():
+		return true
+	}
+	_, isLogged, _ := inbox.log.Find(inbox.GetKey(added.PredecessorFingerprint()))
+	return !isLogged
+}
+
+func (inbox *Inbox) addMessage(now clock.Instant, added *message.Message, isVouched bool) Result {
 	key := inbox.GetKey(added.Fingerprint())
 	switch _, isLogged, err := inbox.log.Find(key); {
 	case isLogged || inbox.HasOrphan(key):
@@ -85,7 +109,7 @@ func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
 	case err != nil:
 		return ResultUndecided
 	}
-	if added.Hour() > message.GetHour(now.Network)+1 {
+	if inbox.isPremature(now.Network, added, isVouched) {
 		return ResultDeferred // this node's clock may be the wrong one
 	}
 	if !inbox.isDeliverable(now.Network, added.Hour(), added.Tag(), added.Sequence()) {
@@ -105,16 +129,12 @@ func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
 // SkipMessage gives up on a message that orphans are waiting for: it records a
 // gap and delivers the orphans. It returns false if there is no room for the gap.
 func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) bool {
-	if len(inbox.channelGaps) >= MaxChannelGapCount && !inbox.isTimeDoubtful {
-		inbox.dropExpiredChannelGaps(now) // any member can fill the table with those before a restart
-	}
-	if len(inbox.channelGaps) >= MaxChannelGapCount {
+	if !inbox.reserveChannelGap(now) {
 		return false
 	}
 	for _, held := range inbox.orphans.byPredecessor[key] {
 		if gap := (Gap{Tag: held.Tag, Sequence: held.sequence - 1, Hour: key.Hour}); gap.Sequence > inbox.channelGaps[gap.Tag].Sequence {
 			inbox.recordChannelGap(now, gap)
-			inbox.channelGaps[gap.Tag] = gap
 		}
 	}
 	inbox.deliver(now, inbox.orphans.takeSuccessors(key))
@@ -129,15 +149,18 @@ func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) bool {
 
 // Expire applies a change of the hour. Call it only while network time is trusted.
 func (inbox *Inbox) Expire(now clock.Network) {
-	firstLiveHour := inbox.getFirstLiveHour(now)
+	// Keys outlive their messages by another lifetime, so that a successor can tell
+	// an expired predecessor that was delivered from one that was not.
+	firstIndexedHour := max(inbox.GetFirstLiveHour(inbox.steady.limit(now)), inbox.lifetimeHours) - inbox.lifetimeHours
+	if firstIndexedHour > inbox.log.FirstIndexedHour() {
+		inbox.log.ForgetHoursBefore(firstIndexedHour)
+		inbox.dropChannelGapsBefore(firstIndexedHour)
+	}
+	firstLiveHour := inbox.GetFirstLiveHour(now)
 	if firstLiveHour == inbox.sweptHour {
 		return
 	}
 	inbox.sweptHour = firstLiveHour
-	// Keys outlive their messages by another lifetime, so that a successor can tell
-	// an expired predecessor that was delivered from one that was not.
-	inbox.log.ForgetHoursBefore(max(firstLiveHour, inbox.lifetimeHours) - inbox.lifetimeHours)
-	inbox.dropExpiredChannelGaps(now)
 	inbox.releaseOrphans(now)
 }
 
@@ -148,13 +171,6 @@ func (inbox *Inbox) SetTimeTrusted(now clock.Network, isTrusted bool) {
 	if inbox.isTimeDoubtful = !isTrusted; isTrusted && wasDoubtful {
 		inbox.releaseOrphans(now)
 	}
-}
-
-// DiscardCompleteUntil stores 0 for Progress.CompleteUntil, after network time has stepped back.
-func (inbox *Inbox) DiscardCompleteUntil() {
-	progress := inbox.log.Progress()
-	inbox.discardedUntil, progress.CompleteUntil = max(inbox.discardedUntil, progress.CompleteUntil), 0
-	inbox.log.SetProgress(progress)
 }
 
 // releaseOrphans adds again the orphans whose predecessors have expired.
@@ -177,10 +193,14 @@ func (inbox *Inbox) isDeliverable(now clock.Network, hour message.Hour, tag mess
 // resolvePredecessor reports whether successor need not wait. It records a gap
 // for a predecessor that expired without being delivered.
 func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Message) (bool, error) {
-	if !successor.HasPredecessor() || successor.Sequence()-1 == inbox.channelGaps[successor.Tag()].Sequence {
+	if !successor.HasPredecessor() {
 		return true, nil
 	}
 	predecessor := successor.PredecessorFingerprint()
+	// Nodes differ in which expired gaps they keep, so those must not resolve an unexpired predecessor.
+	if gap := inbox.channelGaps[successor.Tag()]; successor.Sequence()-1 == gap.Sequence && predecessor.Hour <= gap.Hour {
+		return true, nil
+	}
 	if _, isLogged, err := inbox.log.Find(inbox.GetKey(predecessor)); isLogged || err != nil {
 		return isLogged, err
 	}
@@ -197,6 +217,10 @@ func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Mes
 }
 
 func (inbox *Inbox) recordChannelGap(now clock.Network, gap Gap) {
+	// The gap of an expired predecessor must hold too, because network time can step back.
+	if gap.Sequence > inbox.channelGaps[gap.Tag].Sequence && len(inbox.channelGaps) < MaxChannelGapCount {
+		inbox.channelGaps[gap.Tag] = gap
+	}
 	inbox.log.AppendGap(gap, now)
 	inbox.counters.Increment(counter.GapRecorded)
 }
@@ -208,9 +232,7 @@ func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
 			inbox.counters.Increment(counter.MessageRejected)
 			continue
 		}
-		// After network time has stepped back, an entry dated before CompleteUntil would be
-		// left out of the history of a node that was complete until then as well.
-		inbox.log.AppendMessage(queue[0], max(now, inbox.log.Progress().CompleteUntil, inbox.discardedUntil))
+		inbox.log.AppendMessage(queue[0], inbox.takeAppendTime(now))
 		inbox.counters.Increment(counter.MessageDelivered)
 		queue = append(queue, inbox.orphans.takeSuccessors(inbox.GetKey(queue[0].Fingerprint()))...)
 	}

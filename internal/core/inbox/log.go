@@ -87,7 +87,7 @@ type Log interface {
 	SetRetentionTime(now clock.Network)
 
 	// AppendMessage and AppendGap add an entry. An appendTime earlier than the
-	// previous entry's is raised to that, so that append times never decrease.
+	// previous entry's is raised to 1 ns after that, so that the Watermark still advances.
 	AppendMessage(appended *message.Message, appendTime clock.Network)
 	AppendGap(gap Gap, appendTime clock.Network)
 

@@ -94,6 +94,20 @@ func (inbox *Inbox) GetOrphan(key message.Key) *Orphan { return inbox.orphans.by
 // ListOrphans returns the orphans, oldest first. The result is valid until the Inbox changes.
 func (inbox *Inbox) ListOrphans() []*Orphan { return inbox.orphans.byAge }
 
+// EvictOrphan makes room in a full set by removing the oldest orphan whose key isEvictable. It reports
+// whether it has removed one.
+func (inbox *Inbox) EvictOrphan(isEvictable func(message.Key) bool) bool {
+	set := &inbox.orphans
+	if len(set.byAge) < maxOrphanCount {
+		return false
+	}
+	index := slices.IndexFunc(set.byAge, func(held *Orphan) bool { return isEvictable(held.key) })
+	if index >= 0 {
+		set.remove(set.byAge[index])
+	}
+	return index >= 0
+}
+
 // IsFinal reports whether an orphan that descends from the missing message with key says
 // that this message is final. Its sender then no longer retries it.
 func (inbox *Inbox) IsFinal(key message.Key) bool {

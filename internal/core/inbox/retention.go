@@ -7,6 +7,7 @@ import "treecast/internal/format/clock"
 // isProven, or while there is nothing to remove. Otherwise it follows the monotonic clock
 // from the last time for which the neighbors vouched, and never passes network time.
 func (inbox *Inbox) AdvanceRetention(now clock.Instant, isProven bool) {
+	inbox.steady.update(now, isProven, inbox.log.Progress().CompleteUntil)
 	previous := inbox.retentionClock
 	if previous == (clock.Instant{}) {
 		previous = clock.Instant{Local: now.Local, Network: inbox.log.Progress().CompleteUntil}

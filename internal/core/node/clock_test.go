@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
@@ -64,6 +65,7 @@ func (core *probingNode) answerProbes(duration, offset time.Duration) {
 // Forgetting an hour is permanent: the node rejects that hour's messages for ever.
 func TestBrieflyWrongNetworkTimeForgetsNoLiveHour(t *testing.T) {
 	core := newProbingNode(t)
+	core.log.SetProgress(inbox.Progress{CompleteUntil: trueHour.Start()})
 	core.answerProbes(5*time.Minute, 0)
 	if expected := trueHour - 2*lifetimeHours; core.log.FirstIndexedHour() != expected {
 		t.Fatalf("the first indexed hour is %d; expected %d", core.log.FirstIndexedHour(), expected)

@@ -145,7 +145,9 @@ func (log *diskLog) AppendGap(gap inbox.Gap, appendTime clock.Network) {
 func (log *diskLog) appendEntry(entry logEntry) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	entry.appendTime = max(entry.appendTime, log.lastAppendTime)
+	if entry.appendTime < log.lastAppendTime {
+		entry.appendTime = log.lastAppendTime + 1
+	}
 	log.lastAppendTime = entry.appendTime
 	if entry.message != nil {
 		key := entry.getFingerprint().Key(log.salt)

@@ -90,10 +90,10 @@ func (machine *logMachine) appendEntries(t *rapid.T) {
 	for range rapid.IntRange(1, 20).Draw(t, "count") {
 		machine.serial++
 		hour := message.Hour(rapid.IntRange(1, 4).Draw(t, "hour"))
-		appendTime := clock.Network(machine.serial - rapid.IntRange(0, 3).Draw(t, "clockStep"))
-		entry := logEntry{appendTime: max(appendTime, 0)}
-		if count := len(machine.entries); count > 0 {
-			entry.appendTime = max(appendTime, machine.entries[count-1].appendTime)
+		appendTime := clock.Network(max(machine.serial-rapid.IntRange(0, 3).Draw(t, "clockStep"), 0))
+		entry := logEntry{appendTime: appendTime}
+		if count := len(machine.entries); count > 0 && appendTime < machine.entries[count-1].appendTime {
+			entry.appendTime = machine.entries[count-1].appendTime + 1
 		}
 		if kind := rapid.IntRange(0, 9).Draw(t, "kind"); kind >= 8 {
 			entry.gap = &inbox.Gap{Sequence: uint32(kind - 8), Hour: hour, Until: clock.Network(machine.serial)}

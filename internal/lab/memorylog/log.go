@@ -96,6 +96,9 @@ func (log *Log) appendEntry(number uint32, appendTime clock.Network) {
 	if position >= log.index.getCapacity() {
 		log.rebuildIndex()
 	}
+	if position > 0 && appendTime < log.appendTimes[len(log.appendTimes)-1] {
+		appendTime = log.appendTimes[len(log.appendTimes)-1] + 1
+	}
 	if position == 0 || appendTime > log.appendTimes[len(log.appendTimes)-1] {
 		log.appendTimes, log.timePositions = append(log.appendTimes, appendTime), append(log.timePositions, uint32(position))
 	}

@@ -77,8 +77,8 @@ func TestAppendTimesNeverDecrease(t *testing.T) {
 	appendMessages(t, log, "a", 1)
 	log.Sync()
 	log.RetainLast(0)
-	if log.RemovedUntil() != 50 {
-		t.Errorf("RemovedUntil = %d; expected 50", log.RemovedUntil())
+	if log.RemovedUntil() != 51 {
+		t.Errorf("RemovedUntil = %d; expected 51", log.RemovedUntil())
 	}
 }
 

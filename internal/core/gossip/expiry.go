@@ -1,0 +1,82 @@
+package gossip
+
+import (
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
+)
+
+// An expired message is as unobtainable as a removed one. A relay therefore claims the part of its
+// log that is older than the lifetime, and the probes decide as for retention. A message that spread
+// late expires sooner. Any member can release one, so it must not raise MissedUntil, which ends
+// channels. Readers get a gap for it on the word of the neighbors.
+
+// expiryWitnessCount uniform links are honest with probability 0.996 at the fault bound.
+const expiryWitnessCount = 2
+
+// expiryCheck is what this node knows about expired messages.
+type expiryCheck struct {
+	// claimedUntil covers the entries that were logged before checkedHour, the first live one.
+	checkedHour  message.Hour
+	claimedUntil clock.Network
+	// reportedUntil is the latest expiry for which this process has added a gap.
+	reportedUntil clock.Network
+}
+
+// declineExpired settles the offer of a message that the log lacks and can no longer take.
+func (gossip *Gossip) declineExpired(neighbor *link, queue wire.Stream, position uint64, hour message.Hour) {
+	if queue == wire.StreamLive || queue == wire.StreamHistory {
+		neighbor.receiver.expiredUntil = max(neighbor.receiver.expiredUntil, gossip.Inbox.GetExpiry(hour))
+		frame := gossip.getFrame(neighbor)
+		frame.DeclinedEnd = max(frame.DeclinedEnd, position+1)
+	}
+}
+
+// updateExpiryClaim runs once per sweep. After a failed read, the next one repeats it.
+func (gossip *Gossip) updateExpiryClaim(now clock.Network) {
+	check, firstLiveHour := &gossip.expiryCheck, gossip.Inbox.GetFirstLiveHour(now)
+	if firstLiveHour == check.checkedHour || !gossip.environment.IsClockSynchronized || !gossip.environment.HasMajority {
+		return
+	}
+	if claimedUntil, err := gossip.findLoggedUntil(firstLiveHour.Start()); err == nil {
+		isRaised := claimedUntil > gossip.GetMissedUntil()
+		if check.checkedHour, check.claimedUntil = firstLiveHour, claimedUntil; isRaised {
+			gossip.sendRanges()
+		}
+	}
+}
+
+// findLoggedUntil returns the append time of the newest entry before limit, rounded up by at most a
+// second and at most to limit. It returns 0 if there has been no such entry.
+func (gossip *Gossip) findLoggedUntil(limit clock.Network) (clock.Network, error) {
+	low, high := min(gossip.Log.RemovedUntil(), limit), limit
+	end, err := gossip.Log.FindFirstAfter(limit)
+	if end <= gossip.Log.Start() {
+		return low, err
+	}
+	for err == nil && high.Sub(low) > time.Second {
+		var position inbox.Position
+		middle := low + (high-low)/2
+		if position, err = gossip.Log.FindFirstAfter(middle); position < end {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return high, err
+}
+
+// reportExpiries gives readers a time gap for announced messages that expired while this node was behind.
+func (gossip *Gossip) reportExpiries(now clock.Network) {
+	from, check := gossip.getGapStart(), &gossip.expiryCheck
+	expiredUntil := selectRank(gossip.links, min(expiryWitnessCount, gossip.dialer.target), func(l *link) clock.Network { return l.receiver.expiredUntil })
+	if expiredUntil > max(from, check.reportedUntil) && now > from {
+		check.reportedUntil = expiredUntil
+		gossip.Log.AppendGap(inbox.Gap{From: from, Until: min(expiredUntil, now)}, now)
+		gossip.Counters.Increment(counter.GapRecorded)
+	}
+}

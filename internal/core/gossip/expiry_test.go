@@ -1,0 +1,107 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/lab/memorylog"
+	"treecast/internal/testutil/messagetest"
+)
+
+// pendingLog never finishes the read of a record.
+type pendingLog struct{ inbox.Log }
+
+func (pendingLog) ReadMessage(inbox.Position) (*message.Message, error) {
+	return nil, memorylog.ErrInjected
+}
+
+// restartAt restarts all peers at another network time.
+func (n *network) restartAt(now clock.Network) {
+	n.now.Network = now
+	for _, restarted := range n.peers {
+		n.start(restarted.Self)
+	}
+}
+
+func (p *peer) hasGapAt(missedAt clock.Network) bool {
+	for position := range p.log.End() {
+		if gap, isGap := p.log.ReadGap(position); isGap && gap.From <= missedAt && missedAt <= gap.Until {
+			return true
+		}
+	}
+	return false
+}
+
+func TestLateMessageThatExpiresGivesAGap(t *testing.T) {
+	for name, returnDelay := range map[string]time.Duration{"before the return": time.Hour, "before its download": -2 * time.Second} {
+		n := newNetwork(t)
+		n.restartAt((hour + 16).Start())
+		n.run(time.Minute)
+		n.cutOff(n.peers[0])
+		releasedAt, expiry := n.now.Network, n.peers[0].Inbox.GetExpiry(hour)
+		n.release(n.peers[1], n.signChain(1)...)
+		n.run(time.Minute)
+		n.restartAt(expiry.Add(returnDelay))
+		for _, server := range n.peers[1:] {
+			server.Log = pendingLog{server.log}
+		}
+		n.run(3 * time.Second)
+		for _, server := range n.peers[1:] {
+			server.Log = server.log
+		}
+		if n.run(8 * time.Second); !n.peers[0].hasGapAt(releasedAt) || n.countEvents(counter.GapRecorded) != 1 {
+			t.Errorf("expiry %s: %d gaps were recorded; expected one that covers the message", name, n.countEvents(counter.GapRecorded))
+		}
+	}
+}
+
+func TestOneNeighborWithAnExpiredMessageCausesNoGap(t *testing.T) {
+	n := newNetwork(t)
+	n.run(time.Minute)
+	n.peers[1].log.AppendMessage(n.signChain(1)[0], n.now.Network)
+	n.restartAt((hour + 30).Start())
+	if n.run(time.Minute); n.countEvents(counter.GapRecorded) > 0 {
+		t.Errorf("%d gaps were recorded", n.countEvents(counter.GapRecorded))
+	}
+}
+
+func TestStepBackCausesNoGapForWhatWasDelivered(t *testing.T) {
+	n := newNetwork(t)
+	n.release(n.peers[0], n.signChain(1)...)
+	n.run(5 * time.Minute)
+	for _, holder := range n.peers {
+		holder.log.RetainLast(0)
+	}
+	n.restartAt(n.now.Network.Add(-time.Minute))
+	if n.run(2 * time.Minute); n.countEvents(counter.GapRecorded) > 0 {
+		t.Errorf("%d gaps were recorded", n.countEvents(counter.GapRecorded))
+	}
+}
+
+func TestChannelOfAFutureHourContinuesAfterAStepBack(t *testing.T) {
+	n := newNetwork(t)
+	n.restartAt((hour + 3).Start())
+	n.cutOff(n.peers[0])
+	chain := messagetest.NewChannel(n.members.NetworkID(), "future").SignMany(hour+3, 2)
+	n.release(n.peers[1], chain[0])
+	n.run(time.Minute)
+	n.restartAt(hour.Start().Add(time.Minute))
+	n.run(10 * time.Second)
+	n.release(n.peers[2], chain[1])
+	n.run(5 * time.Second)
+	n.assertLogs(n.peers, chain...)
+}
+
+func TestDeclinedOrphanThatNeighborsHaveDeliveredGivesAGap(t *testing.T) {
+	n, _, second := newNetworkWithFewHolders(t, 0, false)
+	n.run(time.Minute)
+	releasedAt := n.now.Network
+	n.release(n.peers[8], second)
+	if n.run(2 * declineTimeout); !n.peers[0].hasGapAt(releasedAt) && n.peers[0].countLogged([]*message.Message{second}) == 0 {
+		t.Error("the log has neither the message nor a gap")
+	}
+}

@@ -1,0 +1,32 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/rostertest"
+)
+
+func TestSlowNeighborLosesTheRosterDownload(t *testing.T) {
+	n, large := newNetwork(t), rostertest.NewNetwork(t, 100, nil)
+	target, next := n.peers[0], rostertest.SignUpdate(t, large.Operator, large.Roster, nil)
+	target.Rosters = roster.NewHistory(large.Roster, 0)
+	for _, neighbor := range target.links {
+		neighbor.roster.offer = next.Certificate()
+	}
+	n.run(sweepInterval)
+	slow := target.download.source
+	for first := range roster.Index(4) {
+		n.run(rosterChunkTimeout - time.Second)
+		if target.download.source != slow {
+			return
+		}
+		target.HandleFrame(n.now, slow.id, &wire.Frame{RosterChunk: &wire.RosterChunk{
+			Serial: next.Serial, Chunk: roster.Chunk{First: first, End: first + 1, Records: make([]byte, roster.MaxChunkSize)},
+		}})
+		target.HandleRosterChunkStored(n.now.Local, target.TakeRosterChunk() != nil)
+	}
+	t.Error("a neighbor that sends a chunk every 2 s still has the download")
+}
