@@ -22,7 +22,7 @@ const (
 	// After maxVoteSampleCount probes, a share is known to within 1.6% (one standard deviation).
 	maxVoteSampleCount = 1024
 	// unclaimedReplyCount replies without any claim are a denial, even if all are abstentions.
-	unclaimedReplyCount = 256
+	unclaimedReplyCount = 128
 )
 
 // gapVote is the verdict of the probed relays on one interval.

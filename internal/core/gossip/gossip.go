@@ -81,6 +81,7 @@ type Gossip struct {
 	readRetries  readRetries
 	dialTest     dialTest
 	expiryCheck  expiryCheck
+	stall        stallAllowance
 	declines     declineReport
 
 	comparisonCursors map[roster.Index]*comparisonCursor
@@ -172,6 +173,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.updateProgress(now)
 		gossip.recordCatchUp()
 		gossip.updateSaturation(now)
+		gossip.updateStallAllowance()
 		gossip.resampleIfDenied(now)
 		gossip.pullRoster(now.Local)
 		gossip.dialNeighbors(now.Local)

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"slices"
+	"time"
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
@@ -32,4 +33,23 @@ func (queue *offerQueue) hasMissingBody() bool {
 	return slices.ContainsFunc(queue.getOffers(), func(queued offer) bool {
 		return queued.want != nil && (queued.want.state == wantMissing || queued.want.state == wantRequested)
 	})
+}
+
+// stallAllowance spreads the backlog of a short stall over the stall's duration, so that it is no flood.
+type stallAllowance struct {
+	// lag is the highest since the node last kept up. exemptCount messages of that time have not arrived yet.
+	lag         time.Duration
+	exemptCount float64
+}
+
+// updateStallAllowance runs once per sweep. A lag that grows while bodies arrive is no stall.
+func (gossip *Gossip) updateStallAllowance() {
+	stall, lag, parameters := &gossip.stall, min(gossip.GetLag(), catchUpLag), &gossip.Roster.Parameters
+	thresholdRate := float64(parameters.MaxBroadcastRate) * float64(parameters.TokenThresholdPercent) / 100
+	if lag <= promptLag || gossip.isFlooded {
+		*stall = stallAllowance{}
+	} else if lag > stall.lag {
+		stall.exemptCount += (lag - stall.lag).Seconds() * max(thresholdRate-gossip.recentBodyCount/requestHorizon.Seconds(), 0)
+		stall.lag = lag
+	}
 }

@@ -262,3 +262,17 @@ func TestReusedTokensCloseNoHonestLink(t *testing.T) {
 		t.Errorf("%d links were closed after %d invalid tokens", n.countEvents(counter.LinkClosedProtocolError), n.countEvents(counter.TokenInvalid))
 	}
 }
+
+func TestBacklogOfAShortStallIsNoFlood(t *testing.T) {
+	n := newNetwork(t)
+	n.enableTokens()
+	n.cutOff(n.peers[0])
+	backlog := n.signChain(7 * 60)
+	n.release(n.peers[1], backlog...)
+	n.run(7 * time.Second)
+	n.peers[0].isCutOff = false
+	n.run(5 * time.Second)
+	if n.assertLogs(n.peers, backlog...); n.peers[0].Limiter.WasStrict(n.now.Local) {
+		t.Error("7 s at two thirds of the threshold caused strict mode")
+	}
+}

@@ -201,7 +201,9 @@ func (gossip *Gossip) recordAnnouncedLoad(now clock.Local, announced *want) {
 // recordLoad counts a message toward the flood threshold. A node that is catching up expects
 // many, so it counts them only during a flood that others report.
 func (gossip *Gossip) recordLoad(now clock.Local) {
-	if !gossip.progress.isCatchingUp || gossip.Limiter.AreTokensRequired() {
+	if gossip.stall.exemptCount >= 1 {
+		gossip.stall.exemptCount--
+	} else if !gossip.progress.isCatchingUp || gossip.Limiter.AreTokensRequired() {
 		gossip.Limiter.RecordMessage(now)
 	}
 }

@@ -127,7 +127,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		gossip.progress.revokeCheckpoints(from)
 	}
 	if gossip.progress.isCatchingUp {
-		if check.catchingUpAt = now.Network; from != 0 && now.Local >= gossip.saturationExpiresAt {
+		if check.catchingUpAt = now.Network; now.Local >= gossip.saturationExpiresAt {
 			check.confirmDueAt = now.Local.Add(confirmTimeout)
 		}
 	} else if from >= check.catchingUpAt {
