@@ -115,17 +115,10 @@ func (estimator *Estimator) DiscardSamples() {
 }
 
 // RecordWallClockStep discards the samples, because local time may have stopped for step. The
-// estimate follows a forward step of up to MaxTimeDifference at once, since a wrong one is harmless.
-// It follows any other if a quarter of the next samples do, which a wrong step does not cause.
-// So members that were frozen together do not confirm each other.
+// estimate follows the wall clock only once other members confirm it (followWallClock).
 func (estimator *Estimator) RecordWallClockStep(step time.Duration) {
 	estimator.DiscardSamples()
 	estimator.wallStep = min(max(estimator.wallStep+step, -maxOffset), maxOffset)
-	if !estimator.hasWallOffset && step > 0 && step <= MaxTimeDifference {
-		estimator.offset += step
-		estimator.majorityOffset += step
-		return
-	}
 	if !estimator.hasWallOffset {
 		estimator.wallOffset = estimator.majorityOffset
 		estimator.hasWallOffset = true
@@ -181,6 +174,12 @@ func (estimator *Estimator) followSamples(sampleWeight float64) {
 	offsets := estimator.networkOffsets
 	sorted := offsets[:count]
 	slices.Sort(sorted)
+	if estimator.hasWallOffset && estimator.isShortFreezeProven(count, sampleWeight) {
+		// The samples are from before the other members' steps, and would cause a step back.
+		estimator.offset, estimator.hasWallOffset = estimator.wallOffset, false
+		estimator.DiscardSamples()
+		return
+	}
 	if estimator.hasWallOffset {
 		estimator.followWallClock(sorted)
 	}
@@ -244,15 +243,26 @@ func (estimator *Estimator) followWallClock(samples []time.Duration) {
 		!isConfirmed && (len(samples) < windowSize || estimator.isWallStepShared())
 }
 
+// isShortFreezeProven reports whether wallOffset is at most MaxTimeDifference ahead, and as many wall clocks
+// have it as a step needs. After a freeze all honest ones do. After a wrong step, so many make the others follow.
+func (estimator *Estimator) isShortFreezeProven(sampleCount int, sampleWeight float64) bool {
+	distance := estimator.wallOffset - estimator.offset
+	return estimator.hasMajority && sampleCount == windowSize && distance > 0 && distance <= MaxTimeDifference &&
+		float64(estimator.countSteppedWallClocks()) >= min(stepSampleCount/sampleWeight, maxStepSampleCount)
+}
+
 // isWallStepShared reports whether most wall clocks of a full window are nearer to wallOffset than to offset.
 func (estimator *Estimator) isWallStepShared() bool {
-	nearerCount := 0
+	return 2*estimator.countSteppedWallClocks() > windowSize
+}
+
+func (estimator *Estimator) countSteppedWallClocks() (nearerCount int) {
 	for _, sample := range estimator.localOffsets {
 		if (sample - estimator.wallOffset).Abs() < (sample - estimator.offset).Abs() {
 			nearerCount++
 		}
 	}
-	return 2*nearerCount > windowSize
+	return nearerCount
 }
 
 func (estimator *Estimator) agreesWith(offset time.Duration) bool {

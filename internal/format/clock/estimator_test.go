@@ -172,7 +172,11 @@ func TestToLocalAppliesTheCurrentOffset(t *testing.T) {
 }
 
 func TestWallClockStepIsFollowedOnlyIfOtherMembersHaveThatTime(t *testing.T) {
-	const step = 2 * clock.MaxTimeDifference
+	checkWallClockStep(t, 30*time.Second)
+	checkWallClockStep(t, 2*clock.MaxTimeDifference)
+}
+
+func checkWallClockStep(t *testing.T, step time.Duration) {
 	frozen := newSampler(1, 0)
 	frozen.addBatches(100, 0, 0)
 	frozen.localError = -step
@@ -212,23 +216,21 @@ func TestSmallerGroupJoinsALargerOneThatCannotCauseAStep(t *testing.T) {
 	}
 }
 
-func TestShortForwardStepIsFollowedUntilTheMajorityRefutesIt(t *testing.T) {
+func TestShortStepIsFollowedOnlyIfMostWallClocksHaveIt(t *testing.T) {
 	const step = 20 * time.Second
-	frozen := newSampler(1, 0)
-	frozen.addBatches(100, 0, 0)
-	frozen.localError = -step
-	frozen.RecordWallClockStep(step)
-	if frozen.getError() > time.Second || frozen.IsSynchronized() {
-		t.Errorf("after a freeze, the error is %v and IsSynchronized is %t", frozen.getError(), frozen.IsSynchronized())
-	}
-
-	stepped := newSampler(1, 0)
-	stepped.addBatches(100, 0, 0)
-	stepped.RecordWallClockStep(step)
-	stepped.addBatches(20, 0, 0)
-	if stepped.getError() > time.Second || !stepped.IsSynchronized() {
-		t.Errorf("after a wrong step, the error is %v and IsSynchronized is %t",
-			stepped.getError(), stepped.IsSynchronized())
+	for steppedCount, expected := range map[int]time.Duration{32: 0, 48: step} {
+		s := newSampler(1, 0)
+		s.addBatches(100, 0, 0)
+		unchanged := s.GetReportedInstant(s.trueNow)
+		s.RecordWallClockStep(step)
+		stepped := clock.Instant{Local: unchanged.Local.Add(step), Network: unchanged.Network}
+		for index := range 64 {
+			s.AddSample(s.trueNow, s.trueNow, [...]clock.Instant{stepped, unchanged}[index/steppedCount])
+		}
+		s.Update(true, 1)
+		if actual := s.GetInstant(s.trueNow).Network.Sub(unchanged.Network); (actual - expected).Abs() > time.Second {
+			t.Errorf("with %d of 64 stepped wall clocks, the time moved by %v; expected %v", steppedCount, actual, expected)
+		}
 	}
 }
 
