@@ -31,6 +31,7 @@ func getEarliestTime(config Config) clock.Network {
 
 // HandleRoster implements Core.
 func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
+	node.clock.RaiseInitialTime(now, getEarliestTime(Config{Roster: next, Log: node.gossip.Log}))
 	instant := node.advanceTime(now)
 	if next.Equal(node.rosters.GetNewest()) {
 		return nil

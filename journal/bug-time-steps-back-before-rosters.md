@@ -1,0 +1,8 @@
+# After all clocks stepped back at a restart, tips stayed pending for an hour
+
+Found by random fault schedules.
+
+A node never starts before the activation of a roster that its log has passed, but looked only at the older of its two stored rosters. After three updates, most nodes then started an hour before any roster of the others.
+The rule now covers both. With the earlier rules for gaps, that change made `time-passes-a-stored-moment` fail on 12 of 12 seeds; with the present ones it passes on 16 of 16.
+
+Test: the schedule `time-steps-back-before-three-rosters`. It has run only in the simulator.
