@@ -241,15 +241,17 @@ var slowUploadPattern = regexp.MustCompile(`the upload is [0-9.]+ Mbit/s|did not
 // because the rate of a veth pair depends on the free CPU time.
 func (space *namespace) runJoin(name string, arguments ...string) string {
 	space.t.Helper()
-	for {
+	const maxAttemptCount = 8
+	for attemptCount := 1; ; attemptCount++ {
 		output, err := space.tryRun(name, arguments...)
 		if err == nil {
 			return output
 		}
-		if !slowUploadPattern.MatchString(output) || space.ctx.Err() != nil {
+		if !slowUploadPattern.MatchString(output) || attemptCount == maxAttemptCount {
 			space.t.Fatalf("%s %.200q: %v: %s", name, arguments, err, output)
 		}
-		time.Sleep(time.Second)
+		space.t.Logf("repeating the join after: %s", output)
+		time.Sleep(time.Duration(attemptCount) * time.Second)
 	}
 }
 

@@ -50,9 +50,7 @@ func (log *diskLog) runCommits() {
 
 // commit makes every entry durable that was appended before the call.
 func (log *diskLog) commit() error {
-	log.mutex.Lock()
-	log.commitStartTime = time.Now()
-	log.mutex.Unlock()
+	log.restartCommitTimeout()
 	log.reserveMutex.Lock()
 	defer log.reserveMutex.Unlock()
 	log.writerMutex.Lock()
@@ -87,6 +85,12 @@ func (log *diskLog) commit() error {
 		log.commitSignal.send()
 	}
 	return err
+}
+
+func (log *diskLog) restartCommitTimeout() {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.commitStartTime = time.Now()
 }
 
 func (log *diskLog) IsSyncFailing() bool {
@@ -143,6 +147,7 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 	if err := updated.writeIndex(log.writer.index, first, index); err != nil {
 		return 0, err
 	}
+	log.restartCommitTimeout()
 	// Only a synced index entry proves to recovery that a damaged last record is not a torn one.
 	if err := log.writer.index.syncData(); err != nil {
 		return 0, err

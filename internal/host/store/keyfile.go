@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"cmp"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -70,8 +71,14 @@ func (block keyBlock) getEntry(index int) keyEntry {
 // keyFile is an open key file.
 type keyFile struct {
 	keyFileInfo
-	// file is nil if the file is missing.
+	files fileSystem
+	path  string
+	// file is nil if the file could not be opened.
 	file file
+	// restored is the block that the parity has restored, if any.
+	restored atomic.Pointer[restoredBlock]
+	// isParityInsufficient: the parity is missing, or more than one block is damaged.
+	isParityInsufficient atomic.Bool
 	// fences has the first key of each block. It is nil if they are unreadable.
 	fences []message.ShortID
 	// filter, if not nil, has every key of the file.
@@ -80,14 +87,16 @@ type keyFile struct {
 	isDamaged atomic.Bool
 	// hasBadPage: a read has returned an errBadPage.
 	hasBadPage atomic.Bool
+	// isDeleted: path did not exist at the last attempt to open it.
+	isDeleted atomic.Bool
 	// rebuilt caches the result of rebuildKeys.
 	rebuilt atomic.Pointer[[]keyEntry]
 }
 
 func (log *diskLog) openKeyFile(info keyFileInfo) (*keyFile, error) {
-	opened := &keyFile{keyFileInfo: info}
+	opened := &keyFile{keyFileInfo: info, files: log.files, path: log.getPath(info.getName())}
 	var err error
-	if opened.file, err = log.files.openFile(log.getPath(info.getName()), os.O_RDONLY, 0); err != nil && !isDamage(err) {
+	if opened.file, err = log.files.openFile(opened.path, os.O_RDONLY, 0); err != nil && !isDamage(err) && !isBadPage(err) {
 		return nil, err
 	}
 	if err := opened.loadFences(); err != nil && !isBadPage(err) {
@@ -107,19 +116,41 @@ func (opened *keyFile) loadFences() error {
 	return err
 }
 
+// readAt uses the path once the open file has failed, so that it notices a deletion or a replacement.
+func (opened *keyFile) readAt(buffer []byte, offset int64) (err error) {
+	source := opened.file
+	if source == nil || opened.hasBadPage.Load() {
+		if source, err = opened.files.openFile(opened.path, os.O_RDONLY, 0); err != nil {
+			opened.isDeleted.Store(isDamage(err))
+			return err
+		}
+		defer closeQuietly(source)
+	}
+	_, err = source.ReadAt(buffer, offset)
+	return err
+}
+
 // readChecksummed fills buffer from a block's offset and returns the content. If that is
 // missing or invalid, it marks the file as damaged and returns nil without an error.
 func (opened *keyFile) readChecksummed(blockIndex int, buffer []byte) ([]byte, error) {
-	if opened.file != nil {
-		count, err := opened.file.ReadAt(buffer, getBlockOffset(blockIndex))
-		if isBadPage(err) {
-			opened.hasBadPage.Store(true)
-		}
+	if restored := opened.restored.Load(); restored != nil && restored.index == blockIndex {
+		return restored.content, nil
+	}
+	readErr := opened.readAt(buffer, getBlockOffset(blockIndex))
+	if content, isValid := verifyChecksum(buffer, opened.getSeed(blockIndex)); isValid && readErr == nil {
+		return content, nil
+	}
+	if readErr != nil && !isDamage(readErr) && !isBadPage(readErr) {
+		return nil, readErr
+	}
+	content, parityErr := opened.restoreBlock(blockIndex, len(buffer))
+	if content != nil {
+		return content, nil
+	}
+	for _, err := range []error{parityErr, readErr} {
 		if err != nil && !isDamage(err) {
+			opened.hasBadPage.CompareAndSwap(false, isBadPage(err))
 			return nil, err
-		}
-		if content, isValid := verifyChecksum(buffer, opened.getSeed(blockIndex)); isValid && count == len(buffer) {
-			return content, nil
 		}
 	}
 	opened.isDamaged.Store(true)
@@ -135,7 +166,7 @@ func (opened *keyFile) readBlock(blockIndex int, buffer *[keyBlockSize]byte) (ke
 // needsRebuild reports whether the file is to be replaced with the help of the indexes, which
 // begin at start. A bad page may hold the only copy of a removed entry's key, so its file is kept.
 func (opened *keyFile) needsRebuild(start inbox.Position) bool {
-	if opened.hasBadPage.Load() {
+	if opened.hasBadPage.Load() && !opened.isDeleted.Load() {
 		return opened.First >= start
 	}
 	return opened.isDamaged.Load()
@@ -246,8 +277,8 @@ func mergeKeySources(sources []keySource, emit func(keyEntry)) (err error) {
 // writeKeyFile merges sources into a durable file. It sets info's ID and KeyCount.
 func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFile, error) {
 	info.ID, info.KeyCount = generateRandomID(), 0
-	created := &keyFile{keyFileInfo: info}
 	path := log.getPath(info.getName())
+	created := &keyFile{keyFileInfo: info, files: log.files, path: path}
 	var err error
 	if created.file, err = log.files.openFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode); err != nil {
 		return nil, err
@@ -260,8 +291,10 @@ func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFil
 		block = block[:0]
 	}
 	writeBlock()
+	parity := make([]byte, keyBlockSize)
 	finishBlock := func() {
 		block = appendChecksum(block, 0, info.getSeed(len(created.fences)-1))
+		subtle.XORBytes(parity, parity, block)
 		writeBlock()
 	}
 	readErr := mergeKeySources(sources, func(entry keyEntry) {
@@ -278,6 +311,7 @@ func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFil
 	}
 	created.fences = slices.Clone(created.fences)
 	_, _ = output.Write(appendChecksum(appendValue(nil, created.fences), 0, info.getSeed(len(created.fences))))
+	_, _ = output.Write(parity)
 	if err := errors.Join(readErr, output.Flush(), created.file.syncData(), log.files.syncDirectory(log.directory)); err != nil {
 		created.close()
 		return nil, errors.Join(err, log.files.remove(path))

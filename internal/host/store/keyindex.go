@@ -110,9 +110,10 @@ func (log *diskLog) flushKeys() error {
 	// The latest keys stay in memory as well, since most lookups are for them. A
 	// new map returns the memory of one that grew during a failure.
 	kept := map[message.Key]inbox.Position{}
+	clear(log.recentHours)
 	for key, position := range log.recentKeys {
 		if position+inbox.Position(log.options.keyFlushCount/8) >= end {
-			kept[key] = position
+			kept[key], log.recentHours[key.Hour] = position, true
 		}
 	}
 	log.recentKeys = kept

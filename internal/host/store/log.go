@@ -78,6 +78,8 @@ type diskLog struct {
 	retentionTime          clock.Network
 	// recentKeys holds every key from root.IndexedEnd on, and some earlier ones.
 	recentKeys map[message.Key]inbox.Position
+	// recentHours has the hours of recentKeys.
+	recentHours map[message.Hour]bool
 	// keyFiles are those of root.keyFiles. The slices are replaced, never modified.
 	keyFiles map[message.Hour][]*keyFile
 	// progress was set when End was progressEnd.
@@ -151,7 +153,7 @@ func (log *diskLog) appendEntry(entry logEntry) {
 	log.lastAppendTime = entry.appendTime
 	if entry.message != nil {
 		key := entry.getFingerprint().Key(log.salt)
-		log.recentKeys[key] = log.getEndLocked()
+		log.recentKeys[key], log.recentHours[key.Hour] = log.getEndLocked(), true
 		log.lookups.forget(key)
 	}
 	log.addTimeMark(log.getEndLocked(), entry.appendTime)
@@ -304,7 +306,7 @@ func (log *diskLog) SetProgress(progress inbox.Progress) {
 	if storedProgress(progress) == log.progress {
 		return
 	}
-	if log.progress == log.saved.Progress {
+	if log.progress == log.saved.Progress || storedProgress(progress).isFarFrom(log.saved.Progress) {
 		log.maintenanceSignal.send()
 	}
 	log.progress, log.progressEnd = storedProgress(progress), log.getEndLocked()

@@ -49,7 +49,15 @@ func (log *diskLog) getProgressDelayLocked() time.Duration {
 	if log.progress == log.saved.Progress {
 		return math.MaxInt64
 	}
+	if log.progress.isFarFrom(log.saved.Progress) {
+		return log.options.CommitInterval - time.Since(log.saveTime)
+	}
 	return progressInterval - time.Since(log.saveTime)
+}
+
+// isFarFrom reports whether a restart from saved would test for a gap over an absence that has been settled.
+func (progress storedProgress) isFarFrom(saved storedProgress) bool {
+	return progress.MissedUntil != saved.MissedUntil || progress.CompleteUntil.Sub(saved.CompleteUntil).Abs() > progressInterval
 }
 
 func (log *diskLog) SetRetentionTime(now clock.Network) {

@@ -9,7 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 )
 
 // readFault fails the reads of the files with one of suffixes, or of all files if there is none.
@@ -164,13 +166,81 @@ func TestKeyFileWithBadPageIsRebuiltFromTheIndexes(t *testing.T) {
 	})
 }
 
+// appendAndRemoveMessages returns messages whose keys are only in the key file at path.
+func (disk *faultyDisk) appendAndRemoveMessages(count int) (messages []*message.Message, path string) {
+	messages = appendMessages(disk.Log(), count, 10)
+	disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+	disk.reopenStore()
+	requireEqual(disk.t, "start", int(disk.Log().Start()), count)
+	return messages, disk.files.findPaths(keyFileSuffix)[0]
+}
+
+func TestParityRestoresOneBlockOfRemovedKeys(t *testing.T) {
+	for _, isUnreadable := range []bool{false, true} {
+		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+			messages, badPath := disk.appendAndRemoveMessages(1200)
+			disk.files.modifyFile(badPath, func(data []byte) []byte {
+				data[getBlockOffset(1)] ^= 1
+				return data
+			})
+			disk.options.files = &hookedFileSystem{disk.files, func(path string, offset int64) error {
+				if isUnreadable && path == badPath && offset == getBlockOffset(1) {
+					return syscall.EIO
+				}
+				return nil
+			}}
+			disk.reopenStore()
+			advanceTime(time.Minute)
+			requireKeys(t, disk.Log(), messages)
+		})
+	}
+}
+
+func TestUnreadableKeyFileBlocksLookupsOnlyUntilItIsDeleted(t *testing.T) {
+	for _, failed := range []operation{operationOpen, operationReadAt} {
+		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+			_, badPath := disk.appendAndRemoveMessages(20)
+			requireNoError(t, disk.Close())
+			disk.files.setFault(func(called operation, path string) error {
+				if called == failed && path == badPath && (failed == operationReadAt || disk.files.cached[path] != nil) {
+					return syscall.EIO
+				}
+				return nil
+			})
+			disk.Store = openStore(t, testDirectory, disk.options)
+			key := getKey(disk.Log(), newMessage(100, 1, 10))
+			_, err := disk.log.searchKeyFiles(key)
+			requireError(t, err, syscall.EIO)
+			requireNoError(t, disk.files.remove(badPath))
+			_, isLogged := findKey(t, disk.Log(), key)
+			requireEqual(t, "isLogged", isLogged, false)
+		})
+	}
+}
+
+func TestSlowSyncsAreNoFailure(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		appendMessages(disk.Log(), 1, 10)
+		advanceTime(time.Second)
+		disk.files.setFault(func(called operation, _ string) error {
+			if called == operationSync {
+				time.Sleep(4 * time.Second)
+			}
+			return nil
+		})
+		appendMessages(disk.Log(), 1, 10)
+		advanceTime(7 * time.Second)
+		requireNoError(t, disk.Err())
+	})
+}
+
 func TestKeyFileIsRepairedBeforeItsIndexesAreRemoved(t *testing.T) {
 	runOnFaultyDisk(t, Options{RetentionAge: time.Hour, keyFlushCount: 8}, func(t *testing.T, disk *faultyDisk) {
 		messages := appendMessages(disk.Log(), 20, 10)
 		disk.reopenStore()
 		disk.files.modifyFile(disk.files.findPaths(keyFileSuffix)[0], func(data []byte) []byte {
 			data[keyBlockSize] ^= 1
-			return data
+			return data[:len(data)-keyBlockSize] // without the parity, as in version 1
 		})
 		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
 		disk.reopenStore()
@@ -231,6 +301,10 @@ func TestDamagedLastCommitIsNoTornTail(t *testing.T) {
 func TestRetentionFreesAFullDisk(t *testing.T) {
 	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
 		messages := appendMessages(disk.Log(), 500, 4096)
+		for hour := range message.Hour(24) {
+			messages = append(messages, newMessage(len(messages), hour, 10))
+			disk.Log().AppendMessage(messages[len(messages)-1], clock.Network(len(messages)))
+		}
 		advanceTime(time.Second)
 		getUsedSize := func() (size int) {
 			for _, node := range disk.files.cached {
@@ -252,4 +326,19 @@ func TestRetentionFreesAFullDisk(t *testing.T) {
 		disk.reopenStore()
 		requireKeys(t, disk.Log(), messages)
 	})
+}
+
+func TestProgressOfACatchUpSurvivesAKill(t *testing.T) {
+	for _, progress := range []inbox.Progress{{CompleteUntil: clock.Network(time.Hour)}, {MissedUntil: 1}} {
+		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+			disk.Log().SetProgress(inbox.Progress{CompleteUntil: 1})
+			advanceTime(time.Second)
+			appendMessages(disk.Log(), 3, 10)
+			disk.Log().SetProgress(progress)
+			advanceTime(2 * time.Second)
+			killStore(t, disk.Store, disk.files)
+			disk.reopenStore()
+			requireEqual(t, "Progress", disk.Log().Progress(), progress)
+		})
+	}
 }

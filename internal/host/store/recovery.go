@@ -19,9 +19,10 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		files:     &retryingFileSystem{fileSystem: files, probePath: filepath.Join(directory, manifestName)},
 		directory: directory, options: options,
 		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
-		stopped:    make(chan struct{}),
-		recentKeys: map[message.Key]inbox.Position{},
-		keyFiles:   map[message.Hour][]*keyFile{},
+		stopped:     make(chan struct{}),
+		recentKeys:  map[message.Key]inbox.Position{},
+		recentHours: map[message.Hour]bool{},
+		keyFiles:    map[message.Hour][]*keyFile{},
 	}
 	if err := log.load(); err != nil {
 		log.closeKeyFiles()
@@ -64,7 +65,7 @@ func (log *diskLog) load() error {
 	var gapPositions []inbox.Position
 	err := log.visitSummaries(log.root.IndexedEnd, end, func(position inbox.Position, entry indexEntry) {
 		if entry.kind == kindMessage {
-			log.recentKeys[entry.fingerprint.Key(log.salt)] = position
+			log.recentKeys[entry.fingerprint.Key(log.salt)], log.recentHours[entry.fingerprint.Hour] = position, true
 		} else if entry.kind == kindGap && position >= listedEnd {
 			gapPositions = append(gapPositions, position)
 		}

@@ -13,6 +13,8 @@ const (
 	reserveName = "reserve"
 	// reserveStepSize is the least surplus of the reserve, and the unit in which it grows.
 	reserveStepSize = 64 << 10
+	// keyFileOverhead covers the header, a partial block, the fence pointers and the parity.
+	keyFileOverhead = 4 * keyBlockSize
 )
 
 // maintainWithReserve is maintain, repeated with the reserve's space if a full disk blocks retention.
@@ -45,6 +47,7 @@ func (log *diskLog) getRequiredReserveSize() int64 {
 		return 0
 	}
 	size := int(log.root.getSyncedEnd()-log.root.IndexedEnd)*keyEntrySize +
+		len(log.recentHours)*keyFileOverhead + len(log.root.keyFiles)*binary.Size(keyFileInfo{}) +
 		len(log.root.channelGaps)*binary.Size(storedGap{}) + len(log.root.segments)*binary.Size(segment{})
 	return int64(size/reserveStepSize+2) * reserveStepSize
 }
