@@ -80,8 +80,10 @@ func (a *analysis) addCrashes(total scores, sent *broadcast) {
 	// stops and starts extend a peer's uptime by a round at either end.
 	stopRound := sent.rounds[len(sent.rounds)-1] + countRounds(parameters.AcceptDelayMs) + 2
 	a.addCoincidences(total, a.stops, stopRound, stopRound+a.burstSpan)
-	a.addCoincidences(total, a.starts, sent.rounds[0]-countRounds(parameters.RetryDelayMs+readyDelayMs)-2,
-		sent.rounds[0]-countRounds(parameters.RetryDelayMs)-1)
+	// A starting node also waits for the longest window of its earlier process.
+	round := sent.rounds[0] - uint64((a.GetMaxReleaseDelay()-a.TreeDuration())/a.RoundDuration())
+	a.addCoincidences(total, a.starts, round-countRounds(parameters.RetryDelayMs+readyDelayMs)-2,
+		round-countRounds(parameters.RetryDelayMs)-1)
 }
 
 // addCoincidences favors the peers with an event from firstRound to lastRound. The
