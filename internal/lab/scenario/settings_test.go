@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -53,5 +54,19 @@ func TestInlineFaultRefusesAKeyOfAnotherKind(t *testing.T) {
 	document := "peers = 100\n" + `fault = [{kind = "pause", share = 0.1, duration_s = 2, disk = "empty"}]` + "\n" + onePhase
 	if _, err := Parse([]byte(document), Overrides{}); err == nil || err.Error() != expected {
 		t.Errorf("Parse returned %v; expected %q", err, expected)
+	}
+}
+
+func TestShippedScenariosDemandRecovery(t *testing.T) {
+	for _, pattern := range []string{"*.toml", "hosts/*.toml"} {
+		paths, err := filepath.Glob("../../../scenarios/" + pattern)
+		if err != nil || len(paths) == 0 {
+			t.Fatalf("no scenario matches %s (error: %v)", pattern, err)
+		}
+		for _, path := range paths {
+			if loaded, err := Load(path, Overrides{}); err != nil || loaded.AllowsPending || !loaded.RequiresRecovery {
+				t.Errorf("%s has allow_pending or lacks require_recovery (error: %v)", path, err)
+			}
+		}
 	}
 }

@@ -1,6 +1,10 @@
 package estimator
 
-import "math"
+import (
+	"math"
+
+	"treecast/internal/format/roster"
+)
 
 // scoreBusiest favors the peers without whose trees fewer single tips arrive: those of the rounds
 // in which the peer was down, or a colluding first hop dropped its cell. That needs no trace.
@@ -22,8 +26,8 @@ func (a *analysis) scoreBusiest(broadcasts []broadcast) scores {
 		}
 		count := releaseCounts[round]
 		overall = tally{overall.roundCount + 1, overall.releaseCount + count}
-		for peer, weight := range a.passWeights[round] {
-			if weight == 0 {
+		for peer, dropCount := range a.dropsByRound[round] {
+			if dropCount > 0 || a.isDown(roster.Index(peer), round) {
 				silent[peer] = tally{silent[peer].roundCount + 1, silent[peer].releaseCount + count}
 			}
 		}

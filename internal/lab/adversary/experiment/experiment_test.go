@@ -67,6 +67,7 @@ func TestPositiveControls(t *testing.T) {
 		{"signed-hour", "signed_hour", "crash_time"},
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
+		{"stopping-desks", "silent_end", "root_copies"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()

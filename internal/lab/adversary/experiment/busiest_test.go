@@ -1,0 +1,19 @@
+package experiment
+
+import (
+	"fmt"
+	"testing"
+
+	"treecast/internal/lab/checker"
+	"treecast/internal/testutil/knownbug"
+)
+
+func TestColludersDoNotLearnTheBusiestSender(t *testing.T) {
+	t.Parallel()
+	_, report, _ := simulate(t, "busiest-sender", 1, nil)
+	var violation error
+	if named := report.NamedShareDetails.ByEstimator["busiest_sender"]; named.Low > checker.MaxNamedShare {
+		violation = fmt.Errorf("busiest_sender named %s", named)
+	}
+	knownbug.ExpectFailure(t, "busy-desk-is-named", violation)
+}
