@@ -59,6 +59,11 @@ func TestKeyChanges(t *testing.T) {
 func checkDirectoryPassesOnARosterThatIsInForce(t *testing.T) {
 	network, relays := startNetworkOfRelays(t, 4)
 	admin, previous := network.operator, network.operator.readKeys().LongTermSeed
+	// With two earlier rosters, a starting node has the second one pending at first.
+	admin.run("operator", "set", "max_broadcast_rate=400")
+	network.waitForHealth("a second roster is in force", func(health operator.Health) bool {
+		return health.SerialInForce > 1 && health.SerialInForce == health.PublishedSerial
+	})
 	// Without the service's address, these relays get rosters only by gossip.
 	for _, relay := range relays {
 		relay.stop()

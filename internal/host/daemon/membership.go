@@ -88,11 +88,8 @@ func (member *membership) newRosterUpdater(driver *driver, rotator *keyRotator, 
 		driver: driver, logger: logger, rotator: rotator,
 		operator: member.operator, directory: member.directory, file: member.file, examined: member.fileInfo,
 	}
-	for _, next := range member.updates {
-		if _, err := updater.passToCore(next); err != nil {
-			logger.Warn("roster is not applied", "serial", next.Serial, "error", err)
-		}
-	}
+	updater.storedUpdates = member.updates
+	updater.passStoredUpdates()
 	return updater
 }
 

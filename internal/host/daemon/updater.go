@@ -39,6 +39,8 @@ type rosterUpdater struct {
 	// invalidCount counts the versions of file that were not signed rosters.
 	invalidCount atomic.Uint64
 
+	// storedUpdates were on the disk at the start, and have yet to be passed to the core.
+	storedUpdates []*roster.Roster
 	// draft is nil unless a download is in progress.
 	draft     *bytes.Buffer
 	assembler *roster.Assembler
@@ -66,6 +68,7 @@ func (updater *rosterUpdater) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			updater.passStoredUpdates()
 			updater.pollFile()
 		case chunk := <-updater.driver.rosterChunks:
 			err := updater.storeChunk(chunk)
@@ -95,6 +98,19 @@ func (updater *rosterUpdater) storeChunk(chunk *gossip.RosterChunk) error {
 }
 
 func (updater *rosterUpdater) discardDownload() { updater.draft, updater.assembler = nil, nil }
+
+// passStoredUpdates stops at an update that must wait until the pending one is in force.
+func (updater *rosterUpdater) passStoredUpdates() {
+	for ; len(updater.storedUpdates) > 0; updater.storedUpdates = updater.storedUpdates[1:] {
+		next := updater.storedUpdates[0]
+		if _, err := updater.passToCore(next); errors.Is(err, roster.ErrUpdatePending) {
+			return
+		} else if err != nil {
+			updater.logger.Warn("roster is not applied", "serial", next.Serial, "error", err)
+		}
+	}
+	updater.storedUpdates = nil
+}
 
 // pollFile installs the roster file if it has changed. After an I/O error, or while
 // another update is pending, it tries again at the next poll.
