@@ -9,6 +9,9 @@ have been pending again, although the client package calls "accepted" final.
 log take the space. An outcome is reported only once it is stored. While writes fail, the status warns `storage_failed`, and a stop exits with 1. The
 metrics omit that warning, because its start could show a submission.
 
+The first version held an unstored acceptance until the disk worked again. Random schedule 426 then reported it 40 s into a minority partition. A failed write
+now undoes the acceptance, so that it needs new evidence (`full-disk-ends-in-a-partition`).
+
 **Tests.** `TestFullDiskAllowsAnErasureButNoNewRecord`, `TestAcceptanceIsReportedOnlyOnceItIsStored` and `TestFailedErasureIsReported`.
 
 **Cost.** The outbox takes twice its size plus 16 KiB. On a file system that copies on write the reserve may not help, and the tip then stays pending.

@@ -6,6 +6,6 @@ An independent test of the core made a desk's reads fail for 40 s with 250 publi
 for spread once they were readable again. That combination means "delivered and removed", which fails at once.
 
 **Fix.** Being unreadable is no lasting verdict. Such a message is in doubt, as after a flood: it is repeated, and accepted when a quorum says that it holds it.
-With that change alone nothing failed, but 133 tips were still pending after 130 s, because trees carry one per second.
+With that change alone nothing failed, but 133 tips were still pending after 130 s, because trees carry one per second. Now that gossip distrusts such acknowledgements too, all 250 are accepted.
 
 **Test.** `TestAcknowledgementOfAnUnreadableEntryNeitherFailsNorAcceptsIt`. The fix costs nothing.

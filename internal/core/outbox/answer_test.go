@@ -1,11 +1,14 @@
 package outbox_test
 
 import (
+	"fmt"
 	"testing"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestOneFailedCheckDoesNotShowInAChannelsAcceptance(t *testing.T) {
@@ -88,4 +91,34 @@ func TestEvidenceFromBeforeAnOutageDoesNotCount(t *testing.T) {
 			f.assertState(sent, outbox.StateAccepted)
 		})
 	}
+}
+
+// measureAcceptanceRound submits in round 0, and lets the neighbors deny their evidence until deniedUntilRound.
+func measureAcceptanceRound(t *testing.T, channel string, seed byte, deniedUntilRound int) int {
+	f := newAnonymousFixture(t)
+	f.Random = csprng.New([32]byte{seed})
+	f.restart()
+	sent := f.submit(channel)
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.runUntil(deniedUntilRound)
+	f.confirmSpread()
+	f.runUntil(100)
+	return f.finalRounds[sent.ID()]
+}
+
+func TestLongDenialShowsInAChannelsAcceptance(t *testing.T) {
+	var violation error
+	if denied, usual := measureAcceptanceRound(t, "a", 0, 30), measureAcceptanceRound(t, "a", 0, 0); denied != usual {
+		violation = fmt.Errorf("the acceptance moves from round %d to %d", usual, denied)
+	}
+	knownbug.ExpectFailure(t, "late-acceptance-tests-suspect", violation)
+}
+
+func TestTimeOfAcceptanceFollowsFromTheRelease(t *testing.T) {
+	var violation error
+	if round := measureAcceptanceRound(t, "", 1, 0); round == measureAcceptanceRound(t, "", 2, 0) {
+		violation = fmt.Errorf("a desk that stops at its acceptance always stops in round %d", round)
+	}
+	knownbug.ExpectFailure(t, "uptime-names-sender", violation)
 }

@@ -17,6 +17,8 @@ const (
 	maxSeriesBurstCount = 64
 	maxRetryDelay       = 5 * time.Minute
 	maxDoublingCount    = 16
+	// maxArrivalCount leaves room within P4 for a day of hourly bursts (journal/bug-retries-name-sender.md).
+	maxArrivalCount = 120
 )
 
 // computeSeriesShare returns the share of a series that a burst of attemptCount trees, or one
@@ -38,4 +40,24 @@ func computeRetryDelay(parameters roster.Parameters, seriesCount float64) time.D
 	delay := roster.ToDuration(parameters.RetryDelayMs)
 	doublingCount := int(min(max(math.Ceil(seriesCount)-1, 0), maxDoublingCount))
 	return max(delay, min(delay<<doublingCount, maxRetryDelay))
+}
+
+// countArrivals follows an attempt of sent. Each tree that reaches the leaves can be traced, even if they
+// shed or refuse its message. So beyond maxArrivalCount, a tag has one burst per maxDeferral.
+func (outbox *Outbox) countArrivals(sent *entry) {
+	if sent.IsUnlimited || !outbox.Roster.IsLarge() {
+		return
+	}
+	count := outbox.conditions.ArrivalProbability
+	if outbox.needsMerge(sent) {
+		count *= float64(outbox.Roster.Parameters.GetMaxCopyCount())
+	}
+	for _, linked := range outbox.entries {
+		if linked.Receipt.Tag != sent.Receipt.Tag || linked.Message == nil {
+			continue
+		}
+		if linked.arrivalCount += count; linked.arrivalCount >= maxArrivalCount {
+			linked.deferredUntil, linked.isBurstDue = outbox.tickedAt.Add(maxDeferral), false
+		}
+	}
 }

@@ -107,6 +107,10 @@ func (outbox *Outbox) endChannel(tag message.Tag) {
 // eraseExhaustedChannels drops the key of each exhausted channel, and its tag once none
 // of its broadcasts has a record.
 func (outbox *Outbox) eraseExhaustedChannels() {
+	recordedTags := make(map[message.Tag]bool, len(outbox.entries))
+	for _, recorded := range outbox.entries {
+		recordedTags[recorded.Receipt.Tag] = true
+	}
 	for index := range outbox.channels {
 		channel := &outbox.channels[index]
 		if !outbox.isExhausted(*channel) {
@@ -114,8 +118,7 @@ func (outbox *Outbox) eraseExhaustedChannels() {
 		}
 		channel.Key, channel.Last = message.ChannelKey{}, message.Reference{Sequence: channel.Last.Sequence}
 		channel.NameDigest = outbox.getNameDigest(*channel)
-		if channel.Tag != (message.Tag{}) &&
-			!slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == channel.Tag }) {
+		if !recordedTags[channel.Tag] {
 			channel.Tag = message.Tag{}
 		}
 	}

@@ -34,9 +34,16 @@ func TestAcceptanceIsReportedOnlyOnceItIsStored(t *testing.T) {
 	if receipts, repeated := f.TakeReceipts(), f.stage(submission); len(receipts) != 0 || repeated.State != outbox.StatePending || f.CountPending() != 1 {
 		t.Fatalf("the failed writes reported %+v, and a repeat gave %+v", receipts, repeated)
 	}
-	f.runUntil(302)
-	if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] != 301 {
-		t.Errorf("the acceptance was reported in round %d; expected 301", f.finalRounds[sent.ID()])
+	// The evidence from before the partition does not count once the disk works again.
+	partitioned := ready
+	partitioned.IsMajorityUnproven = true
+	f.SetConditions(partitioned)
+	f.runUntil(330)
+	f.assertState(sent, outbox.StatePending)
+	f.SetConditions(ready)
+	f.runUntil(340)
+	if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] == 0 {
+		t.Error("the acceptance was not reported")
 	}
 }
 

@@ -34,7 +34,7 @@ const (
 )
 
 // DeferralReason describes the state in which Outbox.HasDeferred is true.
-const DeferralReason = "a broadcast has waited through an outage of this node, and is deferred by up to an hour " +
+const DeferralReason = "a broadcast has waited through an outage of this node or has had many attempts, and is deferred by up to an hour " +
 	"so that its arrival does not reveal its sender; keep the node running"
 
 // drawHour returns the hour to sign at now.

@@ -82,7 +82,8 @@ func (outbox *Outbox) listDurableRecords() []Record {
 
 // HandleWritten ends the outstanding write. If it failed, every broadcast that is
 // not durable is refused, including later ones, which may be its successors,
-// and every closure that is not durable is undone.
+// and every closure that is not durable is undone. So is every such acceptance, whose
+// evidence would be stale by the time of its report.
 func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	w := &outbox.writer
 	if w.outstanding == nil {
@@ -95,12 +96,16 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
 		for _, stored := range w.outstandingFinal {
-			stored.isOutcomeUnstored, stored.forgetAt = false, now.Add(getReceiptLifetime(stored.Receipt.State))
+			stored.isOutcomeUnstored, stored.beforeAcceptance = false, nil
+			stored.forgetAt = now.Add(getReceiptLifetime(stored.Receipt.State))
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
 	} else {
 		outbox.channels, outbox.exhaustedNames = slices.Clone(w.storedChannels), w.storedNames
 		outbox.entries = slices.DeleteFunc(outbox.entries, func(candidate *entry) bool {
+			if candidate.beforeAcceptance != nil {
+				*candidate = *candidate.beforeAcceptance
+			}
 			if !candidate.isStoring() {
 				return false
 			}

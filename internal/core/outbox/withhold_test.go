@@ -88,3 +88,25 @@ func TestConsecutiveOneShotBroadcastsTravelInWindowsOnlyInAQuietNetwork(t *testi
 		}
 	}
 }
+
+func TestTreesThatReachTheLeavesAreBoundedOverALifetime(t *testing.T) {
+	f, conditions := newAnonymousFixture(t), ready
+	f.Roster.Parameters.MessageLifetimeHours, conditions.ArrivalProbability = 24, 1
+	for _, submission := range []outbox.Submission{{Payload: tip}, nextInChannel} {
+		f.round = 0
+		clear(f.attemptRounds)
+		f.restore(outbox.Snapshot{})
+		f.SetConditions(conditions)
+		sent := f.submitMany(submission, 3)
+		f.runUntil(24 * roundsPerHour)
+		var rounds []int
+		for _, linked := range sent {
+			if linked.Tag() == sent[0].Tag() {
+				rounds = append(rounds, f.attemptRounds[linked.ID()]...)
+			}
+		}
+		if len(rounds) > 200 || slices.Max(rounds) < 22*roundsPerHour || !f.HasDeferred() {
+			t.Errorf("channel %q: %d attempts until round %d; expected at most 200, until the expiry", submission.Channel, len(rounds), slices.Max(rounds))
+		}
+	}
+}
