@@ -4,7 +4,7 @@ An independent test of the sender exhausted a channel, restarted and closed it.
 
 **Cause.** An exhausted channel was stored without its tag, by which the closure counts.
 
-**Fix.** It keeps the tag while one of its broadcasts is pending, whose record has the tag anyway. The test is
+**Fix.** It keeps the tag while one of its records has it anyway. The test is
 `TestClosureCountsThePendingBroadcastsOfAnExhaustedChannelAfterARestart`.
 
 **Cost.** For that time, the file links the name's hash to the tag.

@@ -107,10 +107,7 @@ func (outbox *Outbox) endChannel(tag message.Tag) {
 // eraseExhaustedChannels drops the key of each exhausted channel, and its tag once none
 // of its broadcasts has a record.
 func (outbox *Outbox) eraseExhaustedChannels() {
-	recordedTags := make(map[message.Tag]bool, len(outbox.entries))
-	for _, recorded := range outbox.entries {
-		recordedTags[recorded.Receipt.Tag] = true
-	}
+	recordedTags := outbox.listRecordedTags()
 	for index := range outbox.channels {
 		channel := &outbox.channels[index]
 		if !outbox.isExhausted(*channel) {
@@ -124,14 +121,22 @@ func (outbox *Outbox) eraseExhaustedChannels() {
 	}
 }
 
+func (outbox *Outbox) listRecordedTags() map[message.Tag]bool {
+	tags := make(map[message.Tag]bool, len(outbox.entries))
+	for _, recorded := range outbox.entries {
+		tags[recorded.Receipt.Tag] = true
+	}
+	return tags
+}
+
 // listDurableChannels returns Snapshot.Channels. It follows eraseExhaustedChannels.
 func (outbox *Outbox) listDurableChannels() []Channel {
-	durable, pendingTags := slices.Clone(outbox.channels), outbox.listPendingTags()
+	durable, recordedTags := slices.Clone(outbox.channels), outbox.listRecordedTags()
 	for index, channel := range durable {
 		switch {
 		case channel.hasKey():
 			durable[index].CurrentUntil = outbox.getCurrentUntil(channel)
-		case pendingTags[channel.Tag]:
+		case recordedTags[channel.Tag]:
 			durable[index] = Channel{NameDigest: channel.NameDigest, Tag: channel.Tag}
 		default:
 			durable[index] = Channel{NameDigest: channel.NameDigest}

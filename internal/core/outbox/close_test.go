@@ -31,7 +31,7 @@ func (f *fixture) assertOnlyDigest(stored outbox.Channel) {
 	f.t.Helper()
 	expected := outbox.Channel{NameDigest: stored.NameDigest}
 	for _, record := range f.stored.Records {
-		if record.Receipt.State == outbox.StatePending && record.Receipt.Tag == stored.Tag {
+		if record.Receipt.Tag == stored.Tag {
 			expected.Tag = stored.Tag // the record has it anyway
 		}
 	}

@@ -77,6 +77,25 @@ func TestClosureErasesTheTagOfFinalBroadcastsAndKeepsTheirKeys(t *testing.T) {
 	}
 }
 
+func TestTagOfAnExhaustedChannelGoesWithItsLastRecordOrItsClosure(t *testing.T) {
+	for _, isClosure := range []bool{false, true} {
+		f := newFixture(t)
+		for range channelLength {
+			f.deliver(false)
+		}
+		if isClosure {
+			f.conceal()
+			f.restart()
+			f.closeChannel("a")
+			f.store()
+		}
+		stored := f.stored.Conceal(func(message.ID) bool { return !isClosure }, f.Random)
+		if len(stored.Records) != 0 || !isClosure && stored.Channels[0].Tag != (message.Tag{}) {
+			t.Errorf("closure %t: %d records remain, or the channel has its tag", isClosure, len(stored.Records))
+		}
+	}
+}
+
 func TestFailedClosureErasesNoRecord(t *testing.T) {
 	f := newFixture(t)
 	failed := f.failInTimeGap("a")

@@ -83,7 +83,7 @@ func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, s
 
 // Conceal returns the snapshot to store in place of this one. Of each accepted
 // broadcast for which isReported or IsChannelClosed holds, it keeps only the SealedReceipt. It pads those
-// from random, so that the result does not show whether there are any.
+// from random, unless that is nil, so that the result does not show whether there are any.
 func (snapshot Snapshot) Conceal(isReported func(message.ID) bool, random io.Reader) *Snapshot {
 	var sealed []SealedReceipt
 	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(record Record) bool {
@@ -93,7 +93,8 @@ func (snapshot Snapshot) Conceal(isReported func(message.ID) bool, random io.Rea
 		}
 		return isConcealed
 	})
-	for len(sealed) == 0 || len(sealed)%sealedBlockCount != 0 {
+	snapshot.eraseUnrecordedTags()
+	for random != nil && (len(sealed) == 0 || len(sealed)%sealedBlockCount != 0) {
 		var padding SealedReceipt
 		for _, field := range [][]byte{padding.Label[:], padding.Nonce[:], padding.Ciphertext[:]} {
 			_, _ = random.Read(field) // crypto/rand.Reader never fails
@@ -102,4 +103,18 @@ func (snapshot Snapshot) Conceal(isReported func(message.ID) bool, random io.Rea
 	}
 	snapshot.Sealed = append(sealed, snapshot.Sealed...)
 	return &snapshot
+}
+
+// eraseUnrecordedTags drops the tag of each exhausted channel that no Record has.
+func (snapshot *Snapshot) eraseUnrecordedTags() {
+	recordedTags := make(map[message.Tag]bool, len(snapshot.Records))
+	for _, record := range snapshot.Records {
+		recordedTags[record.Receipt.Tag] = true
+	}
+	snapshot.Channels = slices.Clone(snapshot.Channels)
+	for index, channel := range snapshot.Channels {
+		if !channel.hasKey() && !recordedTags[channel.Tag] {
+			snapshot.Channels[index].Tag = message.Tag{}
+		}
+	}
 }

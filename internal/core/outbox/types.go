@@ -128,7 +128,7 @@ type Snapshot struct {
 }
 
 // Channel is the signing state of a named channel. In a Snapshot, an exhausted channel
-// has only its NameDigest, or its Name in the first file version, and its Tag while a broadcast is pending.
+// has only its NameDigest, or its Name in the first file version, and its Tag while a Record has that.
 type Channel struct {
 	Name        string
 	NameDigest  NameDigest

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"treecast/client"
@@ -42,6 +43,8 @@ type backend struct {
 	editWarnings func([]node.Warning) []node.Warning
 	// fail stops the daemon with an error.
 	fail func(error)
+	// lastTurn is closed when the latest submission that waits in confirmTime has reached the core.
+	lastTurn atomic.Pointer[chan struct{}]
 	// isClosed refuses further calls of the core. The driver's mutex guards it.
 	isClosed bool
 }
@@ -51,7 +54,7 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 	driver := backend.driver
 	var receipt outbox.Receipt
 	var updates chan outbox.Receipt
-	isTimeConfirmed := backend.confirmTime(ctx, submission)
+	isTimeConfirmed, endTurn := backend.confirmTime(submission)
 	err := backend.callCore(func(now clock.Local) (err error) {
 		// The check is under the driver's mutex, so that no key is erased between it and the lookup.
 		isLookup := submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
@@ -63,6 +66,7 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 		}
 		return backend.addCause(now, err)
 	})
+	endTurn()
 	if err != nil {
 		return outbox.Receipt{}, err
 	}

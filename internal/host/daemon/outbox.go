@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -37,6 +38,8 @@ type outboxWriter struct {
 	// it is the one that the core is waiting for.
 	stored           *outbox.Snapshot
 	isOutcomeUnknown bool
+	// hasPadding: a write of this process has stored its padding.
+	hasPadding bool
 	// retryAt is zero unless a write has failed that the core does not repeat.
 	retryAt time.Time
 	// reported wakes run after a change of reportedAt.
@@ -151,18 +154,25 @@ func (writer *outboxWriter) finish() error {
 	return nil
 }
 
-// writeSnapshot conceals the receipts that were reported concealDelay ago, or at all if isLast.
-func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, isLast bool) error {
+// writeConcealed conceals the receipts that were reported concealDelay ago, or at all if isLast.
+func (writer *outboxWriter) writeConcealed(snapshot *outbox.Snapshot, isLast bool, padding io.Reader) error {
 	writer.mutex.Lock()
 	writer.writtenAt = time.Now()
 	concealed := snapshot.Conceal(func(id message.ID) bool {
 		reportedAt, exists := writer.reportedAt[id]
 		return exists && (isLast || writer.writtenAt.Sub(reportedAt) >= concealDelay)
-	}, rand.Reader)
+	}, padding)
 	writer.mutex.Unlock()
 	concealed.IsFromCleanStop = isLast
-	err := writer.writeOutbox(concealed)
+	return writer.writeOutbox(concealed)
+}
 
+// writeSnapshot omits the padding if a process that has started on a full disk has no room for it.
+func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, isLast bool) error {
+	err := writer.writeConcealed(snapshot, isLast, rand.Reader)
+	if writer.hasPadding = writer.hasPadding || err == nil; !writer.hasPadding && !errors.Is(err, store.ErrOutcomeUnknown) {
+		err = writer.writeConcealed(snapshot, isLast, nil)
+	}
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.err = err; err == nil {

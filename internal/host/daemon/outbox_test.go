@@ -133,3 +133,17 @@ func TestFailedErasureIsReported(t *testing.T) {
 		t.Errorf("finish returned %v, and getError %v", err, writer.getError())
 	}
 }
+
+func TestErasureOmitsPaddingThatHasNoRoom(t *testing.T) {
+	var written *outbox.Snapshot
+	writer := newOutboxWriter(nil, newAcceptedSnapshot(1), func(snapshot *outbox.Snapshot) error {
+		if len(snapshot.Sealed) > 0 {
+			return errors.New("disk full")
+		}
+		written = snapshot
+		return nil
+	})
+	if err := writer.finish(); err != nil || len(written.Records) != 0 {
+		t.Errorf("the last write returned %v, or keeps the record", err)
+	}
+}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -45,4 +46,39 @@ func TestSubmissionIsSignedOnlyAfterLaterProbesHaveConfirmedTheTime(t *testing.T
 			}
 		})
 	}
+}
+
+// orderingCore refuses every submission, and lists their payloads.
+type orderingCore struct {
+	probingCore
+	payloads []byte
+}
+
+func (core *orderingCore) Submit(_ clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
+	if !submission.IsLookup {
+		core.payloads = append(core.payloads, submission.Payload...)
+	}
+	return outbox.Receipt{}, outbox.ErrInvalidSubmission
+}
+
+func TestWaitForProbesNeitherCancelsNorReordersSubmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, backend, scripted := startBackend(t, nil)
+		core := &orderingCore{probingCore: probingCore{scripted, time.Hour}}
+		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
+		ctx, cancel := context.WithCancel(ctx)
+		cancel()
+		const expected = "abcdefgh"
+		for _, payload := range []byte(expected) {
+			go func() { _, _ = backend.Submit(ctx, outbox.Submission{Payload: []byte{payload}}, time.Time{}, 0) }()
+			time.Sleep(7 * time.Millisecond)
+		}
+		backend.driver.runEvent(func(clock.Local) { core.confirmationDelay = 0 })
+		time.Sleep(time.Second)
+		backend.driver.runEvent(func(clock.Local) {
+			if string(core.payloads) != expected {
+				t.Errorf("the core got %q; expected %q", core.payloads, expected)
+			}
+		})
+	})
 }

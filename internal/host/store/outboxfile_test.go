@@ -109,6 +109,7 @@ func TestFullDiskAllowsAnErasureButNoNewRecord(t *testing.T) {
 		return nil
 	})
 	requireError(t, store.WriteOutbox(&outbox.Snapshot{Records: slices.Repeat(pending.Records, 2)}), syscall.ENOSPC)
+	requireError(t, store.WriteOutbox(&outbox.Snapshot{Sealed: make([]outbox.SealedReceipt, 128)}), syscall.ENOSPC)
 	requireNoError(t, store.WriteOutbox(&outbox.Snapshot{}))
 	files.setFault(nil)
 	requireNoError(t, store.Close())

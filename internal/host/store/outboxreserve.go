@@ -10,7 +10,7 @@ import (
 
 const (
 	outboxReserveSuffix = ".reserve"
-	// outboxReserveMargin covers the padding that a restart adds to the outbox.
+	// outboxReserveMargin covers the rounding to blocks, and what an erasure can add.
 	outboxReserveMargin = 16 << 10
 )
 
@@ -24,15 +24,20 @@ func replaceWithReserve(files fileSystem, path string, data []byte, addsRecords 
 		}
 	}
 	err := replaceFile(files, path, data, fileMode)
-	if err != nil && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) {
-		if size, _ := getFileSize(files, reservePath); size >= int64(len(data)) {
-			err = replaceFile(reserveFileSystem{files, reservePath, int64(len(data))}, path, data, fileMode)
-		}
+	if err != nil && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) && fitsReserve(files, path, int64(len(data))) {
+		err = replaceFile(reserveFileSystem{files, reservePath, int64(len(data))}, path, data, fileMode)
 	}
 	if !addsRecords {
 		_ = resizeReserve(files, reservePath, reserveSize) // the next write repeats it
 	}
 	return err
+}
+
+// fitsReserve reports whether the reserve has room for size bytes, and would regain as much from the file at path.
+func fitsReserve(files fileSystem, path string, size int64) bool {
+	storedSize, _ := getFileSize(files, path) // 0 after an error
+	reserveSize, _ := getFileSize(files, path+outboxReserveSuffix)
+	return size <= reserveSize && (size <= storedSize || 2*size+outboxReserveMargin/2 <= storedSize+reserveSize)
 }
 
 // resizeReserve always writes a byte, so that the file's times are those of the outbox.
