@@ -69,6 +69,9 @@ const (
 	WarningUDPBlocked         = "udp_blocked"
 	WarningNetworkUnreachable = "network_unreachable"
 	WarningMTUTooSmall        = "mtu_too_small"
+	WarningRoundTripTooLong   = "round_trip_too_long"
+	// WarningRelayStorageFailed: most relays cannot write to their disks.
+	WarningRelayStorageFailed = "relay_storage_failed"
 	// WarningAddressChanged: a relay's host no longer has its roster address.
 	WarningAddressChanged = "address_changed"
 	// WarningNotListed: relays say that their roster lacks the node's key.

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math/bits"
 	"time"
 
 	"treecast/internal/format/clock"
@@ -31,9 +30,6 @@ const (
 	// reportMargin is how long a node still reports strict mode after it. Senders then
 	// attach tokens throughout a flood that returns at once.
 	reportMargin = 10 * time.Second
-	// reportCount is the probe replies that vote. With 22% liars among them, a wrong
-	// majority has probability 2e-4.
-	reportCount = 32
 )
 
 // Limiter decides when messages need rate-limit tokens. Each node decides alone
@@ -54,8 +50,8 @@ type Limiter struct {
 	// beyond the threshold rate after it, which a flood without tokens cannot cause.
 	timeoutAt   clock.Local
 	wasOverload bool
-	// One bit per probe reply, the newest lowest.
-	strictReports, enforcedReports, issuedReports uint32
+	// These test the flags of the probe replies.
+	strictReports, enforcedReports, issuedReports reportTest
 	saturation                                    saturationTest
 }
 
@@ -159,9 +155,10 @@ func (limiter *Limiter) GetReport(now clock.Local) (report wire.FloodReport) {
 
 // RecordReport takes the report of a uniformly sampled relay.
 func (limiter *Limiter) RecordReport(report wire.FloodReport) {
-	limiter.strictReports = limiter.strictReports<<1 | uint32(min(report&wire.ReportStrict, 1))
-	limiter.enforcedReports = limiter.enforcedReports<<1 | uint32(min(report&wire.ReportEnforced, 1))
-	limiter.issuedReports = limiter.issuedReports<<1 | uint32(min(report&wire.ReportIssued, 1))
+	faultBound, isStrict := limiter.saturation.faultBound, report&wire.ReportStrict != 0
+	limiter.strictReports.recordReport(faultBound, isStrict)
+	limiter.enforcedReports.recordReport(faultBound, isStrict && report&wire.ReportEnforced != 0)
+	limiter.issuedReports.recordReport(faultBound, report&wire.ReportIssued != 0)
 	limiter.saturation.recordReport(report&wire.ReportSaturated != 0)
 }
 
@@ -170,15 +167,15 @@ func (limiter *Limiter) AreTokensRequired() bool { return limiter.isReported(lim
 
 // AreTokensEnforced reports whether most relays have also ended their grace period.
 func (limiter *Limiter) AreTokensEnforced() bool {
-	return limiter.isReported(limiter.strictReports & limiter.enforcedReports)
+	return limiter.isReported(limiter.enforcedReports)
 }
 
-func (limiter *Limiter) isReported(reports uint32) bool {
-	return limiter.hasTokens && (limiter.thresholdRate == 0 || 2*bits.OnesCount32(reports) > reportCount)
+func (limiter *Limiter) isReported(reports reportTest) bool {
+	return limiter.hasTokens && (limiter.thresholdRate == 0 || reports.isMajority())
 }
 
 // AreTokensCommon reports whether the issuer has served most relays. If it served
 // only a few members, spending a token would mark the sender as one of them.
 func (limiter *Limiter) AreTokensCommon() bool {
-	return 2*bits.OnesCount32(limiter.issuedReports) > reportCount
+	return limiter.issuedReports.isMajority()
 }

@@ -164,3 +164,21 @@ func TestThresholdOfZeroLeavesNoStrictMode(t *testing.T) {
 		t.Error("strict mode outlasts token_threshold_percent=0")
 	}
 }
+
+func TestLiarsAtTheFaultBoundRarelyMakeASenderSpendTokens(t *testing.T) {
+	const replyCount = 100_000
+	limiter, random, requiredCount := newLimiter(t, fasttoken.NewKey(0), 80), rand.New(rand.NewPCG(1, 1)), 0
+	for range replyCount {
+		var report wire.FloodReport
+		if random.Float64() < 0.35 {
+			report = wire.ReportStrict
+		}
+		limiter.RecordReport(report)
+		if limiter.AreTokensRequired() {
+			requiredCount++
+		}
+	}
+	if requiredCount > replyCount/500 {
+		t.Errorf("tokens were required after %d of %d replies; expected at most 0.2%%", requiredCount, replyCount)
+	}
+}

@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"treecast/internal/core/probe"
-	"treecast/internal/format/clock"
-)
+import "treecast/internal/format/clock"
 
 // Uplinks that carry less than the threshold rate hide a flood from the count of messages. Strict mode
 // therefore also starts when most relays report saturation. A node's own saturation is only its report,
@@ -24,11 +21,7 @@ type saturationTest struct {
 }
 
 func (test *saturationTest) recordReport(isSaturated bool) {
-	if isSaturated {
-		test.score -= probe.ComputeScore(test.faultBound, 0, 1)
-	} else {
-		test.score -= probe.ComputeScore(test.faultBound, 1, 0)
-	}
+	test.score += computeReportScore(test.faultBound, isSaturated)
 	test.isProven = test.isProven || test.score >= saturationProofScore
 	test.score = min(max(test.score, 0), saturationProofScore)
 }

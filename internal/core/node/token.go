@@ -40,7 +40,15 @@ func (node *Node) getFloodReport() (report wire.FloodReport) {
 	if node.wallet.HasReceived() {
 		report |= wire.ReportIssued
 	}
+	if node.limiter.AreTokensRequired() {
+		report = report.WithTokenWait(node.wallet.GetWait())
+	}
 	return report
+}
+
+func (node *Node) recordFloodReport(report wire.FloodReport) {
+	node.limiter.RecordReport(report)
+	node.wallet.RecordReport(report)
 }
 
 func (node *Node) setTokenRoster(next *roster.Roster) {

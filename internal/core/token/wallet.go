@@ -35,6 +35,10 @@ type Wallet struct {
 	receivedCount, dueCount int
 	requestedAt             clock.Local
 
+	// polledAt is the time of the latest TakeRequest, and stockedAt its value when a batch last entered stock.
+	polledAt, stockedAt clock.Local
+	reports             reportWindow
+
 	// firstRequestAt is 0 until it has been drawn.
 	firstRequestAt clock.Local
 
@@ -64,7 +68,7 @@ func (wallet *Wallet) SetRoster(members *roster.Roster) {
 // TakeRequest returns the request to send to the issuer now, or nil. isFlooded must
 // be public knowledge.
 func (wallet *Wallet) TakeRequest(now clock.Local, isFlooded bool) *wire.TokenBatch {
-	if isFlooded {
+	if wallet.polledAt = now; isFlooded {
 		wallet.dueCount = StockSize
 	}
 	if wallet.dueCount <= 0 || !wallet.members.HasTokens() || !isFlooded && wallet.isBeforeFirstRequest(now) {
@@ -112,7 +116,8 @@ func (wallet *Wallet) getRequestInterval(isFlooded bool) time.Duration {
 	return max(interval, calmRequestInterval)
 }
 
-// HandleReply stocks the tokens of a valid reply to the open request.
+// HandleReply stocks the tokens of a valid reply to the open request, unless most
+// relays have been waiting since before the previous batch that it stocked.
 func (wallet *Wallet) HandleReply(reply *wire.TokenBatch) {
 	if wallet.request == nil || reply.Nonce != wallet.request.Nonce {
 		return
@@ -121,7 +126,10 @@ func (wallet *Wallet) HandleReply(reply *wire.TokenBatch) {
 	if received == nil {
 		return
 	}
-	wallet.stock = append(wallet.stock, received...)
+	// Spending a batch that most relays were denied would mark this member as one that the issuer has chosen.
+	if !wallet.HasReceived() || !wallet.reports.haveMostWaitedLonger(wallet.polledAt.Sub(wallet.stockedAt)) {
+		wallet.stock, wallet.stockedAt = append(wallet.stock, received...), wallet.polledAt
+	}
 	wallet.stock = slices.Delete(wallet.stock, 0, max(len(wallet.stock)-StockSize, 0))
 	wallet.receivedCount, wallet.dueCount = wallet.receivedCount+len(received), wallet.dueCount-len(received)
 	wallet.request, wallet.unblind = nil, nil

@@ -140,7 +140,7 @@ func ParsePacket(encoded []byte) (Packet, error) {
 			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
 			Network: clock.Network(binary.BigEndian.Uint64(encoded[17:])),
 		}, MissedUntil: clock.Network(binary.BigEndian.Uint64(encoded[25:])), Flood: FloodReport(encoded[33])}
-		if encoded[0] == kindProbeReply && fields.Flood <= allReports {
+		if encoded[0] == kindProbeReply {
 			return Packet{ProbeReply: &fields}, nil
 		}
 		if encoded[0] == kindProbe && fields == (ProbeReply{Nonce: fields.Nonce}) {

@@ -2,6 +2,9 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
+	"time"
 
 	"treecast/internal/format/message"
 )
@@ -35,8 +38,20 @@ const (
 	ReportEnforced
 	// ReportSaturated: the relay cannot download new messages as fast as its neighbors announce them.
 	ReportSaturated
-	allReports = 1<<iota - 1
+	// The bits from tokenWaitShift on hold the bit length of the relay's wait for tokens in minutes.
+	tokenWaitShift = iota
 )
+
+// WithTokenWait returns the flags of report, with the time for which the relay's request for tokens has been unanswered.
+func (report FloodReport) WithTokenWait(wait time.Duration) FloodReport {
+	bitLength := min(bits.Len64(uint64(max(wait, 0)/time.Minute)), math.MaxUint8>>tokenWaitShift)
+	return report&(1<<tokenWaitShift-1) | FloodReport(bitLength<<tokenWaitShift)
+}
+
+// GetTokenWait returns the argument of WithTokenWait, rounded down to 0 or to a power of two of minutes.
+func (report FloodReport) GetTokenWait() time.Duration {
+	return time.Duration(1<<(report>>tokenWaitShift)>>1) * time.Minute
+}
 
 func appendTokenBatch(encoded []byte, batch *TokenBatch) []byte {
 	kind := kindTokenRequest

@@ -15,6 +15,11 @@ import (
 // minWitnessCount relays must agree on a claim, so that no single one decides.
 const minWitnessCount = 2
 
+// countWitnesses returns how many of checkedCount relays must agree on a claim.
+func countWitnesses(checkedCount int) int {
+	return max(minWitnessCount, checkedCount*minWitnessCount/sampleSize)
+}
+
 // maxRoundTrip is the timeout of the core's probes.
 const maxRoundTrip = time.Second
 
@@ -52,7 +57,7 @@ func (observed evidence) findCause() *node.Warning {
 	})
 	switch {
 	// During an upgrade, the relays that still answer probes may be most of the sample.
-	case observed.isAgreed(versionCount) || versionCount >= minWitnessCount && !isUDPSilent:
+	case observed.isAgreed(versionCount) || versionCount >= countWitnesses(len(observed.results)) && !isUDPSilent:
 		return describeVersion(version)
 	case observed.isAgreed(observed.countResults(isUnlisted)):
 		return newWarning(client.WarningNotListed,
@@ -63,9 +68,9 @@ func (observed evidence) findCause() *node.Warning {
 			"most relays cannot write to their disks, so the network accepts no tips; tell the operator")
 	case !isUDPSilent:
 		return nil
-	case len(observed.roundTrips) >= minWitnessCount:
+	case len(observed.roundTrips) >= countWitnesses(len(observed.results)):
 		return describeRoundTrip(observed.roundTrips[len(observed.roundTrips)/2])
-	case observed.countResults(isAnswered) < minWitnessCount:
+	case observed.countResults(isAnswered) < countWitnesses(len(observed.results)):
 		return newWarning(client.WarningNetworkUnreachable,
 			"the relays answer neither by TCP nor by UDP; check this host's connection and firewall, "+
 				"and otherwise ask the operator whether the network is down")
@@ -80,7 +85,7 @@ func (observed evidence) findLinkCause() *node.Warning {
 	connectedCount := observed.countResults(
 		func(result transport.CheckResult) bool { return result.Stage == transport.CheckConnected },
 	)
-	switch isTCPSilent := observed.countResults(isAnswered) < minWitnessCount; {
+	switch isTCPSilent := observed.countResults(isAnswered) < countWitnesses(len(observed.results)); {
 	case observed.newerNeighborCount >= max(minWitnessCount, observed.outboundLinkCount+1):
 		return newWarning(
 			client.WarningUpgradeRequired,
@@ -88,7 +93,7 @@ func (observed evidence) findLinkCause() *node.Warning {
 		)
 	case observed.outboundLinkCount > 0 || observed.sentProbeCount == 0:
 		return nil
-	case isTCPSilent && connectedCount >= minWitnessCount:
+	case isTCPSilent && connectedCount >= countWitnesses(len(observed.results)):
 		return newWarning(client.WarningTCPBlocked,
 			"the relays answer by UDP, but the TLS handshake fails on TCP connections to them; "+
 				"exempt Treecast from any proxy or firewall that inspects TLS")
@@ -149,7 +154,7 @@ func newWarning(code, message string) *node.Warning {
 
 // isAgreed reports whether count relays are enough, and most of those that answered.
 func (observed evidence) isAgreed(count int) bool {
-	return count >= minWitnessCount && 2*count > observed.countResults(isAnswered)
+	return count >= countWitnesses(len(observed.results)) && 2*count > observed.countResults(isAnswered)
 }
 
 func (observed evidence) countResults(matches func(transport.CheckResult) bool) (count int) {

@@ -3,8 +3,9 @@ package diagnosis
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/rand"
 	"encoding/binary"
-	"math/rand/v2"
+	"maps"
 	"sync"
 	"time"
 
@@ -22,11 +23,8 @@ var warningDuplicate = node.Warning{
 		"stop one copy, or ask the operator to revoke the desk if you did not start it",
 }
 
-// stamp names one moment of one process.
-type stamp struct {
-	Process uint64
-	Uptime  time.Duration
-}
+// stamp names one note. Each is drawn from the kernel, so that processes which were cloned from one memory differ.
+type stamp [16]byte
 
 // noteContent is the plaintext of a transport.Note.
 type noteContent struct {
@@ -40,10 +38,11 @@ type noteContent struct {
 // Only a holder of the key can seal one, so relays can hide a copy but cannot invent one.
 type copyDetector struct {
 	aead      cipher.AEAD
-	process   uint64
 	startedAt time.Time
 
 	mutex sync.Mutex
+	// uptimeByStamp holds this process's notes of the last proofLifetime.
+	uptimeByStamp map[stamp]time.Duration
 	// warnUntil is an uptime.
 	warnUntil time.Duration
 }
@@ -54,7 +53,7 @@ func newCopyDetector(key [32]byte) (*copyDetector, error) {
 		return nil, err
 	}
 	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return &copyDetector{aead: aead, process: rand.Uint64() | 1, startedAt: time.Now()}, err
+	return &copyDetector{aead: aead, startedAt: time.Now(), uptimeByStamp: map[stamp]time.Duration{}}, err
 }
 
 // replaceNote is safe for concurrent use.
@@ -63,20 +62,21 @@ func (detector *copyDetector) replaceNote(stored transport.Note) transport.Note 
 	if plaintext, err := detector.aead.Open(nil, nil, stored[:], nil); err == nil {
 		_, _ = binary.Decode(plaintext, binary.BigEndian, &previous) // The size of a Note fixes that of plaintext.
 	}
-	next := noteContent{Writer: stamp{detector.process, time.Since(detector.startedAt)}, Quoted: previous.Writer}
-	if previous.Writer.Process == detector.process {
-		next.Quoted = previous.Quoted // the other copy has not checked since
-	} else if previous.Quoted.Process == detector.process {
-		detector.extendWarning(previous.Quoted.Uptime + proofLifetime)
-	}
-	plaintext, _ := binary.Append(nil, binary.BigEndian, next) // Every field has a fixed size.
-	return transport.Note(detector.aead.Seal(nil, nil, plaintext, nil))
-}
+	next := noteContent{Quoted: previous.Writer}
+	_, _ = rand.Read(next.Writer[:]) // crypto/rand.Read never fails.
 
-func (detector *copyDetector) extendWarning(until time.Duration) {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
-	detector.warnUntil = max(detector.warnUntil, until)
+	uptime := time.Since(detector.startedAt)
+	maps.DeleteFunc(detector.uptimeByStamp, func(_ stamp, writtenAt time.Duration) bool { return uptime-writtenAt > proofLifetime })
+	if _, isOwn := detector.uptimeByStamp[previous.Writer]; isOwn {
+		next.Quoted = previous.Quoted // the other copy has not checked since
+	} else if writtenAt, quotesOwn := detector.uptimeByStamp[previous.Quoted]; quotesOwn {
+		detector.warnUntil = max(detector.warnUntil, writtenAt+proofLifetime)
+	}
+	detector.uptimeByStamp[next.Writer] = uptime
+	plaintext, _ := binary.Append(nil, binary.BigEndian, next) // Every field has a fixed size.
+	return transport.Note(detector.aead.Seal(nil, nil, plaintext, nil))
 }
 
 func (detector *copyDetector) isOtherRunning() bool {

@@ -28,6 +28,9 @@ const (
 	// sampleSize relays are checked at once. At the fault bound, 2 or more are honest
 	// and online 95 times in 100.
 	sampleSize = 5
+	// confirmationSize relays decide once those have shown a cause. With 22% colluders, they are
+	// most of the first sample 7 times in 100, and of this one once in 1,000.
+	confirmationSize = 25
 	// A working node checks every workingInterval, for the causes that show no symptom. Any other
 	// checks after each pollInterval, and counts its probes for a further probeWindow.
 	workingInterval = 30 * time.Second
@@ -120,14 +123,23 @@ func (diagnoser *Diagnoser) ListWarnings(status node.Status) []node.Warning {
 	return nil
 }
 
-// diagnose runs one check, and returns the cause or nil.
+// diagnose returns the cause or nil. It checks the larger sample only for a cause that it has seen.
 func (diagnoser *Diagnoser) diagnose(ctx context.Context, members *roster.Roster, before node.Status) *node.Warning {
+	relays := diagnoser.sampleRelays(members)
+	isCauseKnown := diagnoser.cause.Load() != nil && before.MayBeCutOff()
+	if len(relays) > sampleSize && !isCauseKnown && diagnoser.checkRelays(ctx, members, relays[:sampleSize], before) == nil {
+		return nil
+	}
+	return diagnoser.confirmRevocation(ctx, diagnoser.checkRelays(ctx, members, relays, before))
+}
+
+// checkRelays runs one check, and returns the cause that it shows or nil.
+func (diagnoser *Diagnoser) checkRelays(ctx context.Context, members *roster.Roster, relays []roster.Index, before node.Status) *node.Warning {
 	diagnoser.Network.TakeNewerNeighborCount()
 	request := transport.CheckRequest{
 		ReplaceNote: diagnoser.copies.replaceNote,
 		IsPadded:    before.OutboundLinkCount == 0,
 	}
-	relays := diagnoser.sampleRelays(members)
 	results := make([]transport.CheckResult, len(relays))
 	var checks sync.WaitGroup
 	for index, relay := range relays {
@@ -153,7 +165,7 @@ func (diagnoser *Diagnoser) diagnose(ctx context.Context, members *roster.Roster
 	if self := members.Member(diagnoser.Self); self.IsRelay {
 		observed.relayAddress, observed.isRelayIPLocal = self.Address, transport.IsLocalIP(self.Address.Addr())
 	}
-	return diagnoser.confirmRevocation(ctx, observed.findCause())
+	return observed.findCause()
 }
 
 // confirmRevocation replaces the cause not_listed if the operator refuses the key. Clients do not
@@ -176,12 +188,13 @@ func (diagnoser *Diagnoser) confirmRevocation(ctx context.Context, cause *node.W
 
 // probeDatagramSize reports whether large datagrams are lost. One answer to a large one refutes that.
 func (diagnoser *Diagnoser) probeDatagramSize(ctx context.Context, members *roster.Roster) bool {
-	for range sizeProbeCount {
-		if diagnoser.Network.ProbeDatagramSize(ctx, diagnoser.sampleRelays(members)) < minWitnessCount {
+	relays := diagnoser.sampleRelays(members)
+	for range sizeProbeCount - 1 {
+		if diagnoser.Network.ProbeDatagramSize(ctx, relays[:min(len(relays), sampleSize)]) < minWitnessCount {
 			return false
 		}
 	}
-	return true
+	return diagnoser.Network.ProbeDatagramSize(ctx, relays) >= minWitnessCount
 }
 
 // sampleRelays returns the same relays in every copy of a desk. No other member can predict them.
@@ -191,7 +204,7 @@ func (diagnoser *Diagnoser) sampleRelays(members *roster.Roster) (relays []roste
 	if _, isRelay := members.RelayRank(diagnoser.Self); isRelay {
 		otherCount--
 	}
-	for len(relays) < min(sampleSize, otherCount) {
+	for len(relays) < min(confirmationSize, otherCount) {
 		if relay := members.Relay(
 			random.IntN(members.RelayCount()),
 		); relay != diagnoser.Self &&

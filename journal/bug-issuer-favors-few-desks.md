@@ -1,0 +1,18 @@
+# An issuer that served only a few desks narrowed down the senders
+
+**Found.** The documents listed it as a limit.
+
+**Cause.** Relays reported only whether they had ever been served, so one batch for everyone let the chosen desks spend
+without limit.
+
+**Fix.** During a flood, probe replies also say how long the relay's request has been unanswered. A wallet drops a batch if
+most relays have been waiting since before its previous one. Its requests do not change, so the issuer cannot see that.
+
+**Rejected.** Spending only while most relays have a recent batch. A dead or slow directory would then stop all desks,
+although their stocks reveal nothing.
+
+**Tests.** `TestMemberThatAloneIsServedGainsFewTokens`, `TestSlowHonestIssuerStillSuppliesAMember`.
+
+**Cost.** A probe reply uses four more bits, and earlier releases ignore such a reply. The bits are set only after a minute
+without tokens during a flood. A member that an honest issuer serves twice in one turn of over 2 minutes loses the second
+batch. A member can still double its share by claiming a restart.
