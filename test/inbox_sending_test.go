@@ -174,7 +174,7 @@ func TestInboxReportsARefusedRepeatAsNotSent(t *testing.T) {
 			dropRequest(writer, request, node)
 			return
 		case count > 2: // The stamp is aged, in place of a wait of a minute.
-			request.Header.Set("Idempotency-Stamp", fmt.Sprintf("%d.", time.Now().Add(-61*time.Second).UnixMilli()))
+			request.Header.Set("Idempotency-Stamp", fmt.Sprintf("%d..0", time.Now().Add(-61*time.Second).UnixMilli()))
 		}
 		node.ServeHTTP(writer, request)
 	})

@@ -27,10 +27,12 @@ type idempotencyStamp struct {
 	issuedAt time.Time
 	// endCursor becomes unknown if the data directory is lost or rolled back.
 	endCursor string
+	// generation is the outbox's. A node that has not opened its data directory has neither this nor endCursor.
+	generation uint64
 }
 
 func (stamp idempotencyStamp) String() string {
-	return fmt.Sprintf("%d.%s", stamp.issuedAt.UnixMilli(), stamp.endCursor)
+	return fmt.Sprintf("%d.%s.%d", stamp.issuedAt.UnixMilli(), stamp.endCursor, stamp.generation)
 }
 
 // parseStamp returns nil for a request without a stamp.
@@ -39,9 +41,11 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 	if len(values) == 0 {
 		return nil, nil
 	}
-	timeText, endCursor, _ := strings.Cut(values[0], ".")
+	timeText, rest, _ := strings.Cut(values[0], ".")
+	endCursor, generationText, _ := strings.Cut(rest, ".")
 	milliseconds, _ := strconv.ParseUint(timeText, 10, 48) // A malformed value fails the comparison.
-	stamp := &idempotencyStamp{time.UnixMilli(int64(milliseconds)), endCursor}
+	generation, _ := strconv.ParseUint(generationText, 10, 64)
+	stamp := &idempotencyStamp{time.UnixMilli(int64(milliseconds)), endCursor, generation}
 	if len(values) > 1 || stamp.String() != values[0] || header.Get("Idempotency-Key") == "" {
 		return nil, newError(client.CodeInvalidRequest,
 			"the Idempotency-Stamp header is %.100q; expected one idempotency_stamp of the status, and an Idempotency-Key", values[0])
@@ -51,6 +55,9 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 
 // hasKeysSince reports whether the node still has every idempotency key that it has stored since stamp.
 func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp) bool {
+	if stamp.endCursor != "" && stamp.generation != handler.log.OutboxGeneration() {
+		return false
+	}
 	age := time.Since(stamp.issuedAt)
 	return handler.checkCursor(ctx, stamp.endCursor) == nil && -clockTolerance < age && age < outbox.AcceptedReceiptLifetime-clockTolerance
 }

@@ -17,7 +17,7 @@ func TestRequestAfterItsStoreDeadlineIsALookup(t *testing.T) {
 		_, err := running.GetStatus(ctx)
 		return err
 	})
-	stamp := fmt.Sprintf("%d.", time.Now().Add(-61*time.Second).UnixMilli())
+	stamp := fmt.Sprintf("%d..0", time.Now().Add(-61*time.Second).UnixMilli())
 	_, err := running.Submit(ctx, client.Submission{Payload: []byte("tip"), IdempotencyKey: "key", IdempotencyStamp: stamp}, 0)
 	if client.GetErrorCode(err) != client.CodeSubmissionExpired {
 		t.Errorf("Submit returned %v; expected %s", err, client.CodeSubmissionExpired)

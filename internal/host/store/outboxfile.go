@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 
 	"treecast/internal/core/outbox"
 )
@@ -16,6 +17,8 @@ type outboxState struct {
 	nonces outboxNonces
 	// recordsSize is getRecordsSize of the stored snapshot.
 	recordsSize int
+	// generation is read without the mutex, which a slow write holds.
+	generation atomic.Uint64
 }
 
 // ReadOutbox returns the stored snapshot, which is empty if none was ever
@@ -28,6 +31,7 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 		return outbox.Snapshot{}, err
 	}
 	store.outbox.nonces = outboxNonces{Current: nonce, Previous: nonce}
+	store.outbox.generation.Store(generateRandomID() & generationMask)
 	path := filepath.Join(store.directory, outboxName)
 	data, err := readFile(store.log.files, path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -40,7 +44,11 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 	if err != nil {
 		return outbox.Snapshot{}, fmt.Errorf("%s: %w", path, err)
 	}
-	snapshot.IsRestored = snapshot.IsRestored || nonce != nonces.Current && nonce != nonces.Previous
+	isLatest := nonce == nonces.Current || nonce == nonces.Previous
+	if isLatest && nonces.Current != 0 {
+		store.outbox.generation.Store(nonces.Current & generationMask)
+	}
+	snapshot.IsRestored = snapshot.IsRestored || !isLatest
 	store.outbox.recordsSize = getRecordsSize(snapshot.Records)
 	return snapshot, nil
 }

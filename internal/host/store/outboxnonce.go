@@ -13,6 +13,12 @@ import (
 
 const outboxNonceMagic = "TCnonce\n"
 
+// generationMask selects the bits of a nonce that all writes since the outbox was last lost or restored share.
+const generationMask = 1<<24 - 1
+
+// OutboxGeneration returns a value that changes when ReadOutbox finds the outbox missing or restored.
+func (store *Store) OutboxGeneration() uint64 { return store.outbox.generation.Load() }
+
 // outboxNonces are the values that the nonce file can have while an outbox is the latest one:
 // Previous until its write has ended, and Current afterwards. 0 stands for no valid file.
 type outboxNonces struct{ Current, Previous uint64 }
@@ -47,8 +53,8 @@ func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error
 		return err
 	}
 	defer closeQuietly(opened)
-	if nonces.Current == nonces.Previous {
-		nonces.Current = generateRandomID() // otherwise a failed write may have left either in the file
+	if nonces.Current == nonces.Previous { // otherwise a failed write may have left either in the file
+		nonces.Current = generateRandomID()&^generationMask | store.OutboxGeneration()
 	}
 	if err := writeOutbox(*nonces); err != nil {
 		return err

@@ -1,0 +1,15 @@
+# One `send` broadcast twice if the data directory was restored meanwhile
+
+**Found.** By an independent test of the [stamp](bug-send-duplicates-after-outage.md). The answer was lost, and a copy was
+restored within a minute in a quiet network.
+
+**Cause.** The stamp judged the outbox by the log's cursor, which the copy also had.
+
+**Fix.** 24 bits of the outbox's nonce stay the same until the outbox is found missing or restored, and the stamp includes
+them.
+
+**Limit.** A snapshot of the whole machine restores the nonce file too, and is noticed only if the log had grown.
+
+**Tests.** `TestOutboxGenerationChangesOnlyWithALossOrRestoration`, `TestOnlyARecentStampOfThisLogStores`.
+
+**Cost.** Two writes' nonces differ in 40 random bits instead of 64.
