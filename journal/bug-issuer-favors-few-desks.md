@@ -16,3 +16,6 @@ although their stocks reveal nothing.
 **Cost.** A probe reply uses four more bits, and earlier releases ignore such a reply. The bits are set only after a minute
 without tokens during a flood. A member that an honest issuer serves twice in one turn of over 2 minutes loses the second
 batch. A member can still double its share by claiming a restart.
+
+**Result.** Among 9 real relays that always needed tokens, a firewall kept the issuer's replies from all desks but one. From 200 to
+260 s that desk stored 113 tips before the fix, 8 after it, and 119 without the firewall (one run each).

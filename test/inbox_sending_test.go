@@ -116,11 +116,25 @@ func TestInboxSendsOnlyInTheChosenChannel(t *testing.T) {
 	}
 }
 
+func reportFailure(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	fmt.Fprint(writer, `{"state":"failed"}`)
+}
+
+func TestInboxRestoresTheChannelOfATipThatIsEditedAgain(t *testing.T) {
+	f := startSendingTest(t)
+	f.proxy.setInterceptor("GET /v1/broadcasts/", reportFailure)
+	f.sendText("unlinked tip")
+	f.waitForText("#outcomes", "Failed.")
+	f.chooseNewChannel("other story")
+	f.activateControl("#outcomes button")
+	if choice := evaluateScript[string](f.browser, `channel.value`); choice != "none" {
+		t.Errorf("the picker has the value %q; expected none", choice)
+	}
+}
+
 func TestInboxKeepsATipThatIsEditedAgain(t *testing.T) {
 	f := startSendingTest(t)
-	f.proxy.setInterceptor("GET /v1/broadcasts/", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		fmt.Fprint(writer, `{"state":"failed"}`)
-	})
+	f.proxy.setInterceptor("GET /v1/broadcasts/", reportFailure)
 	f.sendText("tip A")
 	f.waitForText("#outcomes", "Failed.")
 	if evaluateScript[bool](f.browser, `dispatchEvent(new Event('beforeunload', {cancelable: true}))`) {

@@ -35,12 +35,25 @@ type tailCommand struct {
 	JSON   bool   `help:"Print one JSON object per line, with the exact payload in base64."`
 }
 
+// lineWriter never flushes within one Write. After an interrupt, a file would otherwise end
+// with a valid cursor and a part of its payload.
+type lineWriter struct{ *bufio.Writer }
+
+func (writer lineWriter) Write(line []byte) (int, error) {
+	if len(line) > writer.Available() {
+		if err := writer.Flush(); err != nil {
+			return 0, err
+		}
+	}
+	return writer.Writer.Write(line)
+}
+
 func (command *tailCommand) Run() error {
 	nodeClient, err := command.newClient()
 	if err != nil {
 		return err
 	}
-	output := bufio.NewWriterSize(os.Stdout, outputBufferSize)
+	output := lineWriter{bufio.NewWriterSize(os.Stdout, outputBufferSize)}
 	encoder := json.NewEncoder(output)
 	info, err := os.Stdout.Stat()
 	isTerminal := err == nil && info.Mode()&os.ModeCharDevice != 0
@@ -48,7 +61,7 @@ func (command *tailCommand) Run() error {
 		if command.JSON {
 			return encoder.Encode(entry)
 		}
-		_, err := output.WriteString(formatEntry(entry, isTerminal))
+		_, err := output.Write([]byte(formatEntry(entry, isTerminal)))
 		return err
 	}
 	ctx := context.Background()

@@ -82,6 +82,12 @@ export function selectOpenedChannel(name, { tag, remaining }) {
   renderOptions(EXISTING_PREFIX + name);
 }
 
+// Selects the channel with tag, or no channel if name is empty.
+export function restoreChannelChoice({ name, tag }) {
+  if (!name) renderOptions(NO_CHANNEL);
+  else renderOptions(tag && findChannel(name)?.tag === tag ? EXISTING_PREFIX + name : CLOSED_CHANNEL);
+}
+
 // Repeats the request until the node has closed the channel or refuses to.
 async function closeChannel(closing) {
   for (let isRepeat = false; ; isRepeat = true) {

@@ -2,7 +2,7 @@
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
 import { APIError } from './api.js';
-import { getChannelChoice, refreshChannels, selectOpenedChannel, startChannels } from './channels.js';
+import { getChannelChoice, refreshChannels, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
 import { createElement, formatCount, getElement, resetField, showText } from './dom.js';
 import { CONNECT_TIMEOUT_MS, Submission } from './submission.js';
 import { countInvisibleCharacters, createTextNodes, encodeText, revealText } from './text.js';
@@ -25,12 +25,13 @@ let lockingSubmission;
 const unconfirmedTexts = new Set();
 
 // Returns a function that sets the state of a new item in the list of outcomes.
-function addOutcome(text = '') {
+function addOutcome(text = '', destination = {}) {
   outcomes.querySelectorAll(':is([data-state=busy], [data-state=refused]):not(:has(button))').forEach((element) => element.remove());
   const element = createElement('li');
   const restoreText = (event) => {
     const draft = getDraft();
     if (event.detail > 1) return; // The next item has moved under the pointer.
+    if (!draft.value) restoreChannelChoice(destination);
     if (draft.value !== text) draft.value += (draft.value && '\n\n') + text;
     if (!unconfirmedTexts.has(text)) element.remove();
     draft.focus();
@@ -95,7 +96,8 @@ function removeFromDraft(text) {
 
 async function sendDraft() {
   const [text, choice, obstacle] = [getDraft().value, getChannelChoice(), findObstacle()];
-  const setState = addOutcome(text);
+  const destination = { name: choice.name, tag: choice.channel?.tag };
+  const setState = addOutcome(text, destination);
   if (obstacle) return setState('refused', obstacle);
   setState('saving', 'Waiting for Treecast. Keep this page open.');
   const submission = lockingSubmission = new Submission(text, choice);
@@ -115,6 +117,7 @@ async function sendDraft() {
       }, CONNECT_TIMEOUT_MS);
     });
     if (receipt.state !== 'unknown' && receipt.state !== 'failed') {
+      destination.tag = receipt.tag;
       if (choice.isNew) selectOpenedChannel(choice.name, receipt);
       removeFromDraft(text);
       setState('pending', 'Treecast keeps sending it, even if you close this page.');
