@@ -11,13 +11,12 @@ of rosters in force.
 **Fix.** After each start the service neither publishes nor admits until its node is ready with an outbound link. A certificate of
 an unknown roster counts, even if that is pending or not downloaded. The registry stores the digest of its last roster.
 
-Requiring readiness alone would deadlock in four cases, so each has a way out. A network without a majority needs revocations and
-joins to regain it, so 30 s with an outbound link count too. Listed members may fetch the roster at once, because they may be the
-first relays. A directory node that members refuse gets one roster after `recover`. If no other relay is left, the operator says
-so with `recover --no-network`.
+Requiring readiness alone would deadlock in three cases, so each has a way out. Listed members may fetch the roster at once,
+because they may be the first relays. A directory node that members refuse gets one roster after `recover`. If [no
+majority](bug-revoked-relay-confirms-backup.md) is left, the operator says so with `recover --no-network`.
 
 **Test.** `TestSnapshotNeitherPublishesNorAdmitsWithoutTheNetwork`, `TestRecoveryTellsRostersOfOneSerialApart` and
-`TestNetworkWithoutAMajorityGetsItsRevocations`.
+`TestMinorityConfirmsNoRegistryWithoutTheOperator`.
 
-**Cost.** Joins with earlier invitations wait for a few seconds after a start. A snapshot whose only links for 30 s lead to relays that lack or hide the
-last roster is still not noticed, nor is one that restores the running process.
+**Cost.** Joins with earlier invitations wait for a few seconds after a start. A snapshot from before the first roster is still
+not noticed, nor is one that restores the running process.

@@ -11,8 +11,8 @@ not pass it on.
 The members of the first roster need not wait, nor does anyone after `recover --no-network`. Waiting for the directory node to be
 ready on the new roster would deadlock, because that can need the new relays.
 
-In the first attempt, the old relays fetched the roster by their check after a start, and lost their majority to the nine that were
-still waiting. A working node now fetches only a roster that has spread (`TestWorkingNodeFetchesNoRosterThatHasNotSpread`).
+In the first attempt, the old relays fetched the roster by their check after a start, and lost their majority to the nine that
+were still waiting. A node now [fetches only a roster that has spread](bug-fetched-roster-stalls-network.md).
 
 **Test.** `TestNewKeyGetsNoRosterThatTheRelaysLack`.
 

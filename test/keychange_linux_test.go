@@ -84,7 +84,7 @@ func checkDirectoryPassesOnARosterThatIsInForce(t *testing.T) {
 		return errors.Is(err, os.ErrNotExist)
 	})
 	admin.stop()
-	admin.checkRefusal("has no effect until", "operator", "revoke", relays[3].name)
+	admin.checkRefusal("no effect until", "operator", "revoke", relays[3].name)
 }
 
 func checkAbsentDeskGetsTheRosterFromTheService(t *testing.T) {

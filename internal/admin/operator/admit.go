@@ -18,7 +18,10 @@ import (
 // relayTester is enrollment.MeasureRelay, or a function that queues for it.
 type relayTester func(ctx context.Context, address netip.AddrPort, token enrollment.Secret) (float64, error)
 
-var errRelayBarred = errors.New("the operator does not admit it as a relay")
+var (
+	errRelayBarred = errors.New("the operator does not admit it as a relay")
+	errKeptRole    = errors.New(enrollment.KeptRoleReason)
+)
 
 // join redeems an invitation for a desk at source. The registry is not held during
 // the relay test, so the request is checked before and after it.
@@ -39,7 +42,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 	case desk.IsRelayBarred:
 		reason = errRelayBarred
 	case offer.IsDefault && desk.Entry != nil && !desk.Entry.Address.IsValid():
-		reason = errors.New(enrollment.KeptRoleReason)
+		reason = errKeptRole
 	case !isReachableLike(source, directory):
 		reason = fmt.Errorf("members that reach %s may be unable to reach its address %s", directory, source)
 	case offer.Port == 0 && desk.Entry != nil && desk.Entry.Address.Addr() == source:
@@ -63,7 +66,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 			reason = registry.checkAddressIsFree(response.RelayAddress, desk)
 		}
 		if response.Name = desk.Name; reason != nil {
-			if request.Relay != nil && request.Relay.IsRequired {
+			if request.Relay != nil && request.Relay.IsRequired && !errors.Is(reason, errKeptRole) {
 				return enrollment.NewRefusal(enrollment.RelayRefusalPrefix+"%v. The invitation is still valid", reason)
 			}
 			response.RelayAddress, response.NonRelayReason = netip.AddrPort{}, reason.Error()

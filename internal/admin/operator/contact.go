@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"treecast/internal/core/counter"
 	"treecast/internal/core/node"
+	"treecast/internal/host/desk"
 	"treecast/internal/host/wait"
 )
 
@@ -16,8 +18,8 @@ import (
 
 const (
 	contactSampleInterval = 100 * time.Millisecond
-	// catchUpTimeout is how long links must last to count as contact if the directory node is not
-	// ready. A network without a majority needs the revocations and joins that restore it.
+	// catchUpTimeout is how long links must last to count as contact while the directory node has a
+	// majority, but is still catching up.
 	catchUpTimeout = 30 * time.Second
 )
 
@@ -26,12 +28,15 @@ var errNoContact = errors.New("the directory node has not reached the network, w
 
 // contact is what the directory node has learned since the service started.
 type contact struct {
-	// hasReachedNetwork: neighbors have had the time to name their rosters.
-	hasReachedNetwork bool
+	// isInNetwork: a majority answers, and neighbors have had the time to name their rosters. A minority
+	// proves nothing, because it may be relays that a later roster revokes. hasReachedNetwork: that has held once.
+	isInNetwork, hasReachedNetwork bool
 	// knownSerial is the highest serial of which the node has seen a certificate.
 	knownSerial uint64
 	// spreadSerial is the highest serial that half of the node's outbound neighbors have held.
 	spreadSerial uint64
+	// answeredProbeCount adds up the node's counter over its restarts. probeCounter is that counter's last value.
+	answeredProbeCount, probeCounter uint64
 	// linkedSince is the zero value while the node has no outbound link.
 	linkedSince time.Time
 	// networkTime applied at sampledAt. isTimeProven: the node was ready then.
@@ -70,7 +75,7 @@ func (monitor *contactMonitor) observeStatus(ctx context.Context, getStatus func
 	}
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	monitor.contact.linkedSince = time.Time{}
+	monitor.contact.linkedSince, monitor.contact.isInNetwork = time.Time{}, false
 }
 
 func (monitor *contactMonitor) recordStatus(status node.Status) {
@@ -80,14 +85,16 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	contact := &monitor.contact
 	contact.knownSerial = max(contact.knownSerial, status.KnownRosterSerial)
 	contact.spreadSerial = max(contact.spreadSerial, min(status.NeighborRosterSerial, status.KnownRosterSerial))
+	probeCounter := status.Counters[counter.ProbeAnswered]
+	contact.answeredProbeCount += probeCounter - min(probeCounter, contact.probeCounter)
+	contact.probeCounter = probeCounter
 	if status.OutboundLinkCount == 0 {
 		contact.linkedSince = time.Time{}
 	} else if contact.linkedSince.IsZero() {
 		contact.linkedSince = now
 	}
-	if status.IsReady && status.OutboundLinkCount > 0 || contact.hasLastingLink() {
-		contact.hasReachedNetwork = true
-	}
+	contact.isInNetwork = status.IsReady && status.OutboundLinkCount > 0 || desk.HasMajority(status) && contact.hasLastingLink()
+	contact.hasReachedNetwork = contact.hasReachedNetwork || contact.isInNetwork
 	if status.IsReady || !contact.isTimeProven {
 		contact.networkTime, contact.sampledAt, contact.isTimeProven = time.Unix(0, int64(status.Time.Network)), now, status.IsReady
 	}

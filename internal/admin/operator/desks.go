@@ -53,7 +53,7 @@ type Desk struct {
 	IsRevoked bool         `json:"revoked,omitempty"`
 	// SerialBeforeEntry is the last serial that was used before Entry got its identity, or 0 if that is unknown.
 	SerialBeforeEntry uint64 `json:"serial_before_entry,omitempty"`
-	// IsNewlyRevoked: the revocation is not from a backup, so it applies to any later key.
+	// IsNewlyRevoked: the revocation is neither published nor from a backup, so it applies to any later key.
 	IsNewlyRevoked bool `json:"newly_revoked,omitempty"`
 	// IsRecovered: the desk got Index from a roster that the registry did not sign.
 	IsRecovered bool `json:"recovered,omitempty"`

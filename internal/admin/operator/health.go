@@ -39,6 +39,10 @@ type Health struct {
 	Warnings   []client.Warning `json:"warnings"`
 	// IsConnected: the directory node has reached the network, and has a link that can carry a roster.
 	IsConnected bool `json:"connected"`
+	// HasSpread: the relays are known to have the roster that was published last.
+	HasSpread bool `json:"spread"`
+	// AnsweredProbeCount counts the answers of relays since the service started.
+	AnsweredProbeCount uint64 `json:"probes_answered"`
 	// Revision counts the changes of the registry that the service has examined.
 	Revision uint64 `json:"registry_revision"`
 
@@ -123,9 +127,10 @@ func (server *server) describeHealth() Health {
 	health, state := server.health.getHealth(), server.state.Load()
 	contact := server.monitor.getContact()
 	health.IsConnected, health.Revision = state.hasReachedNetwork && !contact.linkedSince.IsZero(), state.network.Revision
-	health.KnownSerial = contact.knownSerial
+	health.KnownSerial, health.AnsweredProbeCount = contact.knownSerial, contact.answeredProbeCount
 	health.HasUnpublishedChanges = state.revision != state.network.Revision
 	if newest := state.newest; newest != nil {
+		health.HasSpread = contact.spreadSerial >= newest.Serial
 		health.PublishedSerial, health.ActivationTime = newest.Serial, desk.GetActivationTime(newest.Header)
 		health.MemberCount, health.RelayCount, health.FaultBound = newest.ActiveCount(), newest.RelayCount(), newest.Parameters.FaultBound
 	}

@@ -182,7 +182,7 @@ func TestOnlyAnExplicitOfferMakesAMemberARelay(t *testing.T) {
 		issued, err := step.rotate("North", time.Hour)
 		checkNoError(t, err)
 		request := f.newRequest(issued)
-		request.Relay.IsDefault = step.isDefault
+		request.Relay.IsDefault, request.Relay.IsRequired = step.isDefault, step.isDefault
 		if response, err := f.join(t.Context(), request, testDeskIP, passRelayTest); err != nil || response.RelayAddress.IsValid() != step.isRelayExpected {
 			t.Errorf("step %d: the response is %+v, and the error %v", index, response, err)
 		}

@@ -135,6 +135,11 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if err != nil {
 			return err
 		}
+		if registry.NeedsRoster && !registry.IsRestored && !registry.IsAlone && newest != nil && !operator.isAwaitingReadmission(newest) {
+			if err := registry.markRevocationsPublished(); err != nil {
+				return err
+			}
+		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
 			registry.FirstSkippedSerial = 0
@@ -146,6 +151,19 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 	}
 	operator.signedSerial.Store(signed.Serial)
 	return signed, operator.writeRoster(signed)
+}
+
+// markRevocationsPublished clears IsNewlyRevoked, so that a snapshot does not apply it to a later key.
+// The registry must be known to be current.
+func (registry *registry) markRevocationsPublished() error {
+	desks, err := registry.listDesks()
+	for _, desk := range desks {
+		if err == nil && desk.IsNewlyRevoked && desk.Entry != nil {
+			desk.IsNewlyRevoked = false
+			err = registry.putDesk(desk)
+		}
+	}
+	return err
 }
 
 // checkCanSign returns why no roster with relayCount relays can be signed, or nil.

@@ -94,7 +94,7 @@ func (server *server) pollRegistry() {
 	}
 	contact := server.monitor.getContact()
 	state.hasReachedNetwork = contact.hasReachedNetwork
-	if err == nil && state.network.IsAlone && !contact.linkedSince.IsZero() {
+	if err == nil && state.network.IsAlone && contact.isInNetwork {
 		err = server.operator.update(func(registry *registry) error {
 			registry.IsAlone = false
 			return nil

@@ -71,21 +71,23 @@ func TestSnapshotNeitherPublishesNorAdmitsWithoutTheNetwork(t *testing.T) {
 	})
 }
 
-func TestNetworkWithoutAMajorityGetsItsRevocations(t *testing.T) {
-	for name, confirm := range map[string]func(*fixture, *server){
-		"a lasting link": func(_ *fixture, service *server) {
-			service.monitor.recordStatus(newLinkedStatus(false, 1))
-			advanceTime(catchUpTimeout)
-			service.monitor.recordStatus(newLinkedStatus(false, 1))
-		},
-		"no other relay": func(f *fixture, _ *server) { checkNoError(f.t, f.ConfirmNoNetwork()) },
+func TestMinorityConfirmsNoRegistryWithoutTheOperator(t *testing.T) {
+	for name, restore := range map[string]func(*fixture) *fixture{
+		"backup": (*fixture).restoreBackup, "snapshot": (*fixture).takeSnapshot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeTime(t, func(t *testing.T, f *fixture) {
+				f = restore(f)
 				checkNoError(t, f.Revoke([]string{"0"}))
 				service := f.startPublisher()
-				synctest.Wait()
-				confirm(f, service)
+				for range 3 {
+					service.monitor.recordStatus(newLinkedStatus(false, 1))
+					advanceTime(catchUpTimeout)
+				}
+				if serial := service.state.Load().newest.Serial; serial != 1 {
+					t.Errorf("roster %d was published on the word of one link", serial)
+				}
+				checkNoError(t, f.ConfirmNoNetwork())
 				if advanceTime(time.Second); service.state.Load().newest.IsActive(1) {
 					t.Error("the revocation is not published")
 				}
@@ -138,9 +140,8 @@ func TestRevocationThatNoRosterCanCarryIsReported(t *testing.T) {
 	f.publishRoster()
 	restored.recoverFrom(f)
 	restored.invite("invited", time.Hour)
-	checkNoError(t, restored.Revoke([]string{"0", "invited"}))
-	checkNoError(t, restored.CheckRevocation(t.Context(), []string{"invited"}))
-	checkError(t, restored.CheckRevocation(t.Context(), []string{"0"}), "rotate-signing-key")
+	checkNoError(t, restored.Revoke([]string{"invited"}))
+	checkError(t, restored.CheckRevocation(t.Context()), "rotate-signing-key")
 }
 
 func TestNewKeyGetsNoRosterThatTheRelaysLack(t *testing.T) {

@@ -126,7 +126,7 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 	return recovery, err
 }
 
-// ConfirmNoNetwork records that no other relay runs, so that none has a newer roster than the
+// ConfirmNoNetwork records that no majority of the relays runs, and that none has a newer roster than the
 // directory node. The service then publishes and admits without having reached the network.
 func (operator *Operator) ConfirmNoNetwork() error {
 	newest, err := operator.findNewestRoster()

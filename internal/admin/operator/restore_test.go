@@ -209,3 +209,15 @@ func TestRecoveryKeepsADeskWhoseFirstInvitationWasRevoked(t *testing.T) {
 		t.Error("the member is revoked")
 	}
 }
+
+func TestSnapshotKeepsADeskThatReturnedAfterItsRevocation(t *testing.T) {
+	f := newFixture(t)
+	checkNoError(t, f.Revoke([]string{"0"}))
+	f.publishRoster()
+	snapshot := f.takeSnapshot()
+	f.joinAndCheckIn(f.rotate("0"))
+	f.publishRoster()
+	if snapshot.recoverFrom(f); !snapshot.publishRoster().IsActive(1) {
+		t.Error("the member is revoked again")
+	}
+}

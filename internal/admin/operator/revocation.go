@@ -13,19 +13,12 @@ import (
 // contactTimeout is how long CheckPublisher waits for a service that is starting or changing its key.
 const contactTimeout = time.Minute
 
-// CheckRevocation returns an error if the stored revocation of the named desks needs a roster, and the
-// service cannot publish one to the network now. A pending roster is no obstacle.
-func (operator *Operator) CheckRevocation(ctx context.Context, names []string) error {
+// CheckRevocation returns an error if the network has started, and the service cannot bring it a roster
+// now. A pending roster is no obstacle. In a snapshot, even a desk without an entry may be a member.
+func (operator *Operator) CheckRevocation(ctx context.Context) error {
 	mayBeListed := false
 	err := operator.view(func(registry *registry) error {
-		for _, name := range names {
-			desk, err := registry.getDesk(name)
-			if err != nil {
-				return err
-			}
-			mayBeListed = mayBeListed || desk.Entry != nil && (registry.Serial != 0 || registry.IsRestored)
-		}
-		if !mayBeListed {
+		if mayBeListed = registry.Serial != 0 || registry.IsRestored; !mayBeListed {
 			return nil
 		}
 		members, err := registry.listMembers()
@@ -49,12 +42,21 @@ func (operator *Operator) CheckPublisher(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
+	first, err := operator.FetchHealth()
+	if err != nil {
+		return err
+	}
+	if first.Revision == 0 {
+		return errors.New("the running service is of an earlier release, and does not report that; restart it")
+	}
 	for {
 		health, err := operator.FetchHealth()
 		if err != nil {
 			return err
 		}
-		isDecided := health.Revision >= network.Revision && health.IsConnected
+		isExamined := health.Revision >= network.Revision && health.IsConnected
+		// A link outlasts the start of an outage, so only an answer since this call proves a connection.
+		hasEvidence := health.HasSpread && (!health.HasUnpublishedChanges || health.AnsweredProbeCount > first.AnsweredProbeCount)
 		index := slices.IndexFunc(health.Warnings, func(warning client.Warning) bool {
 			return warning.Code == "roster_unknown" || warning.Code == "publication_blocked"
 		})
@@ -63,10 +65,12 @@ func (operator *Operator) CheckPublisher(ctx context.Context) error {
 			err = errors.New(health.Warnings[index].Message)
 		case !health.IsConnected:
 			err = errors.New("the directory node has no link to the network")
-		case !isDecided:
+		case !isExamined:
 			err = errors.New("the service has not read the change")
+		case !hasEvidence:
+			err = errors.New("the relays do not answer the directory node, or lack its newest roster")
 		}
-		if isDecided || wait.Sleep(ctx, contactSampleInterval) != nil {
+		if isExamined && (index >= 0 || hasEvidence) || wait.Sleep(ctx, contactSampleInterval) != nil {
 			return err
 		}
 	}

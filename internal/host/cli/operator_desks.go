@@ -170,8 +170,8 @@ func (command *revokeCommand) Run(state *operator.Operator) error {
 	if err := state.Revoke(command.Names); err != nil {
 		return err
 	}
-	if err := state.CheckRevocation(context.Background(), command.Names); err != nil {
-		return fmt.Errorf("the revocation is stored, but has no effect until a roster reaches the network: %w", err)
+	if err := state.CheckRevocation(context.Background()); err != nil {
+		return fmt.Errorf("the revocation is stored, but may have no effect until a roster reaches the network: %w", err)
 	}
 	fmt.Println("Stored the revocation.", publicationNote)
 	return nil

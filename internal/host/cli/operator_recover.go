@@ -39,13 +39,13 @@ func (command *backupCommand) Run(state *operator.Operator) error {
 type recoverCommand struct {
 	Roster    string `placeholder:"PATH" xor:"roster" help:"A copy of the directory data/rosters of a connected member that you trust, or of its newest file. Needed if members refuse the directory node, as they do if its key is older than theirs."`
 	Undo      bool   `xor:"undo" help:"Undo the roster even if its signing key is newer than the backup. Use it if that key was stolen."`
-	NoNetwork bool   `xor:"roster,undo" help:"Confirm that no other relay runs, because the network has never started or all relays are gone for good. The service then publishes and admits desks without having reached one. If one does run, this can split the network and undo revocations."`
+	NoNetwork bool   `xor:"roster,undo" help:"Confirm that the network has never started, or that half of its relays or more are gone for good. The service then publishes and admits desks without having reached a majority. If a member has a newer roster than this state, this can split the network and undo revocations."`
 }
 
 func (command *recoverCommand) Run(state *operator.Operator) (err error) {
 	if command.NoNetwork {
 		if err = state.ConfirmNoNetwork(); err == nil {
-			fmt.Println("The service now publishes and admits desks without having reached another relay.")
+			fmt.Println("The service now publishes and admits desks without having reached a majority of the relays.")
 		}
 		return err
 	}

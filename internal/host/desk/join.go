@@ -60,6 +60,9 @@ type JoinOptions struct {
 	// Address is the local IP to register for a relay. If it is invalid, a relay keeps
 	// its address while the host has it, and otherwise the system selects one.
 	Address netip.Addr
+
+	// isRelayDefault: the user has not set Relay, although keepRole may have.
+	isRelayDefault bool
 }
 
 // JoinResult describes a recorded join.
@@ -138,7 +141,7 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err != nil {
 		return JoinResult{}, err
 	}
-	isDefault := options.Relay == RelayDefault
+	options.isRelayDefault = options.Relay == RelayDefault
 	if isRejoin {
 		options.keepRole(resolved)
 	}
@@ -155,7 +158,7 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 			return JoinResult{repeated, isRejoin}, errors.Join(SaveSettings(options.ConfigFile, settings), os.Remove(draftFile))
 		}
 	}
-	if isRefused && isDefault && strings.HasPrefix(refusal.Reason, enrollment.RelayRefusalPrefix) {
+	if isRefused && options.isRelayDefault && strings.HasPrefix(refusal.Reason, enrollment.RelayRefusalPrefix) {
 		return JoinResult{}, fmt.Errorf("%w. This desk has been a relay; to stop relaying, join with --relay no", err)
 	}
 	if err != nil {
@@ -174,7 +177,7 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err := SaveSettings(options.ConfigFile, settings); err != nil {
 		return JoinResult{}, err
 	}
-	if isDefault && options.Relay == RelayNo {
+	if options.isRelayDefault && options.Relay == RelayNo {
 		response.NonRelayReason = enrollment.KeptRoleReason
 	}
 	return JoinResult{response, isRejoin}, replacePendingKey(resolved, draftFile)
@@ -266,7 +269,7 @@ func requestJoin(
 	request := enrollment.JoinRequest{Secret: invitation.Secret, Keys: enrollment.MemberKeys(member.Public())}
 	service.Source = enrollment.Source{IP: options.Address, IsRelay: options.Relay != RelayNo}
 	if service.Source.IsRelay {
-		request.Relay = &enrollment.RelayOffer{IsRequired: options.Relay == RelayYes, IsDefault: options.Relay == RelayDefault}
+		request.Relay = &enrollment.RelayOffer{IsRequired: options.Relay == RelayYes, IsDefault: options.isRelayDefault}
 		var listenIP netip.Addr // all interfaces, unless the whole network is on loopback
 		if address, _ := netip.ParseAddrPort(invitation.Address); address.Addr().IsLoopback() {
 			listenIP = address.Addr()

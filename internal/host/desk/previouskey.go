@@ -72,9 +72,7 @@ func savePreviousKey(settings config.Node, next keys.IdentityPublic) error {
 func confirmKey(ctx context.Context, settings config.Node, getStatus func() node.Status, timeout time.Duration) error {
 	deadline, isConfirmed := time.Now().Add(timeout), false
 	for isPresent(GetPreviousSettings(settings).KeyFile) && wait.Sleep(ctx, confirmationInterval) == nil {
-		// The core warns catching_up only if it has a majority.
-		status := getStatus()
-		if isConfirmed = isConfirmed || status.IsReady || hasWarning(status, "catching_up"); isConfirmed {
+		if isConfirmed = isConfirmed || HasMajority(getStatus()); isConfirmed {
 			_ = removePreviousKey(settings) // The loop tries again.
 		} else if time.Now().After(deadline) {
 			return errKeyUnconfirmed
@@ -96,6 +94,9 @@ func runWithPreviousKey(ctx context.Context, settings config.Node, options daemo
 		options.Logger.Warn("cannot run with the previous key", "error", err)
 	}
 }
+
+// HasMajority reports whether most relays answer the node. The core warns catching_up only if they do.
+func HasMajority(status node.Status) bool { return status.IsReady || hasWarning(status, "catching_up") }
 
 func hasWarning(status node.Status, code string) bool {
 	return slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == code })

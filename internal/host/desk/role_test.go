@@ -57,6 +57,9 @@ func TestPlainJoinKeepsTheRoleAndPortOfTheLastJoin(t *testing.T) {
 	if offer == nil || int(offer.Port) != port+2 {
 		t.Errorf("the offer is %+v; expected port %d", offer, port+2)
 	}
+	if offer == nil || !offer.IsDefault {
+		t.Error("the service cannot tell a stored role, which may be obsolete, from the user's request")
+	}
 	if offer == nil || !offer.IsRequired {
 		t.Error("a failed test would spend a relay's invitation and end its role")
 	}

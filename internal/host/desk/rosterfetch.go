@@ -32,14 +32,13 @@ func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus fu
 	var fetchAt time.Time
 	hasAnswer := false
 	for delay := minFetchDelay; wait.Sleep(ctx, pollInterval) == nil; {
-		status := getStatus()
-		switch isWorking := !status.MayBeCutOff() && !hasWarning(status, "roster_stale"); {
-		case hasAnswer && isWorking:
+		switch status := getStatus(); {
+		case hasAnswer && !status.MayBeCutOff() && !hasWarning(status, "roster_stale"):
 			fetchAt, delay = time.Time{}, minFetchDelay
 		case fetchAt.IsZero():
 			fetchAt = time.Now().Add(delay + rand.N(max(delay, time.Duration(status.MemberCount)*fetchDelayPerMember)))
 		case time.Now().After(fetchAt):
-			err := fetchRosterAsMember(ctx, settings, isWorking)
+			err := fetchRosterAsMember(ctx, settings, status.KnownRosterSerial)
 			if _, isRefused := errors.AsType[*enrollment.Refusal](err); err == nil || isRefused {
 				hasAnswer = true
 			} else {
@@ -50,7 +49,7 @@ func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus fu
 	}
 }
 
-func fetchRosterAsMember(ctx context.Context, settings config.Node, isWorking bool) error {
+func fetchRosterAsMember(ctx context.Context, settings config.Node, knownSerial uint64) error {
 	service, err := newServiceClient(settings, settings.KeyFile)
 	if err != nil {
 		return err
@@ -59,7 +58,7 @@ func fetchRosterAsMember(ctx context.Context, settings config.Node, isWorking bo
 	if err != nil || !response.IsListed || response.Serial == 0 {
 		return err
 	}
-	if isWorking && !response.HasSpread {
+	if response.Serial > knownSerial && !response.HasSpread {
 		// The service withholds that roster from its new relays, so they would count as offline.
 		return errors.New("the newest roster has not reached the relays")
 	}

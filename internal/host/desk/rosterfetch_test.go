@@ -90,10 +90,10 @@ func startRosterService(t *testing.T) (config.Node, *roster.Roster) {
 	return settings, next
 }
 
-func TestWorkingNodeFetchesNoRosterThatHasNotSpread(t *testing.T) {
+func TestNodeFetchesNoRosterThatHasNotSpread(t *testing.T) {
 	settings, _ := startRosterService(t)
 	for range 2 {
-		_ = fetchRosterAsMember(t.Context(), settings, true)
+		_ = fetchRosterAsMember(t.Context(), settings, 1)
 	}
 	if serial := mapStoredRosters(settings)[0].Serial; serial != 1 {
 		t.Errorf("roster_file has serial %d; expected 1", serial)
@@ -103,7 +103,7 @@ func TestWorkingNodeFetchesNoRosterThatHasNotSpread(t *testing.T) {
 func TestStaleNodeFetchesTheRosterFromTheService(t *testing.T) {
 	t.Parallel()
 	settings, next := startRosterService(t)
-	status := node.Status{OutboundLinkCount: 3, Warnings: []node.Warning{{Code: "roster_stale"}}}
+	status := node.Status{OutboundLinkCount: 3, KnownRosterSerial: next.Serial, Warnings: []node.Warning{{Code: "roster_stale"}}}
 	checkRosterFileIsReplaced(t, settings, next, func(ctx context.Context) {
 		fetchMissingRosters(ctx, settings, func() node.Status { return status }, slog.New(slog.DiscardHandler))
 	})
