@@ -64,7 +64,7 @@ no violation. Every scenario but the controls now sets it, and those with `allow
 | New seeds for regression schedules (bb64df9, 1f82acc) | Sound, because they were chosen to fail. But schedules drift again |
 
 With their own seeds, `kills-during-the-drain`, `submissions-during-the-drain`, `gap-in-network-time`, `gap-after-network-time-stopped` and `successor-behind-neighbors-gaps`
-passed with their mechanism disabled. The second has since got a seed that needs it. All 26 mutations were killed at 05a3c9d; they were not run on later code.
+passed with their mechanism disabled. The second needs it with seed 2, but three of its eight relays then collude, which is beyond the bound. All 26 mutations were killed at 05a3c9d; they were not run on later code.
 
 ## Changes from an unmerged branch
 
