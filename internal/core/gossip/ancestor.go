@@ -44,7 +44,6 @@ func (gossip *Gossip) queryAncestors(neighbor *link, queue wire.Stream, orphan *
 	}
 	if frame := gossip.getFrame(neighbor); len(frame.AncestorQueries) < wire.MaxQueryCount {
 		frame.AncestorQueries = append(frame.AncestorQueries, orphan.PredecessorFingerprint())
-		neighbor.receiver.hasQueriedAncestors = true
 	}
 }
 
@@ -107,7 +106,7 @@ func (gossip *Gossip) readAncestor(neighbor *link, fingerprint message.Fingerpri
 func (gossip *Gossip) handleAncestors(now clock.Instant, neighbor *link, ancestors []wire.LogEntry) {
 	queue := &neighbor.receiver.queues[repairQueue]
 	for _, entry := range ancestors {
-		if !neighbor.receiver.hasQueriedAncestors || len(queue.getOffers()) >= catchUpWindow {
+		if len(queue.getOffers()) >= catchUpWindow {
 			return
 		}
 		_, isLogged, err := gossip.Log.Find(entry.Key)

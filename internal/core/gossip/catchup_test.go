@@ -110,7 +110,9 @@ func losePredecessors(n *network) []*message.Message {
 	progress.CompleteUntil = n.now.Network
 	n.peers[0].log.SetProgress(progress)
 	n.start(0)
-	n.markCompared(n.peers[0])
+	for _, comparing := range n.peers {
+		n.markCompared(comparing)
+	}
 	n.run(5 * time.Second)
 	n.assertLogs(n.peers[:1])
 	return chain

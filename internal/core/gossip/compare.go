@@ -45,6 +45,9 @@ type comparison struct {
 	keys  []message.Key
 	next  uint64
 	dueAt clock.Local
+	// listed is empty if the pass began on another link.
+	listed listedSet
+	nearby nearbyKeys
 	// isRequested: the link's unanswered listing request is not that of a review.
 	isRequested, isListed, isDone bool
 }
@@ -63,28 +66,32 @@ func (gossip *Gossip) advanceComparisons(now clock.Instant) {
 		}
 		remainingCount -= gossip.offerListedKeys(now, neighbor, remainingCount)
 		if len(neighbor.comparison.keys) == 0 && len(neighbor.receiver.queues[comparisonQueue].getOffers()) == 0 {
-			gossip.continueComparison(now.Network, neighbor)
+			gossip.continueComparison(now, neighbor)
 		}
 	}
 }
 
 // continueComparison requests the next page, or ends the pass after the last one.
-func (gossip *Gossip) continueComparison(now clock.Network, neighbor *link) {
+func (gossip *Gossip) continueComparison(now clock.Instant, neighbor *link) {
 	c := &neighbor.comparison
 	if c.cursor == nil {
 		if c.cursor = gossip.comparisonCursors[neighbor.peer]; c.cursor == nil {
 			c.cursor = &comparisonCursor{}
 			gossip.comparisonCursors[neighbor.peer] = c.cursor
 		}
-		if max(c.cursor.comparedUntil, c.cursor.startedAt) > now {
+		if max(c.cursor.comparedUntil, c.cursor.startedAt) > now.Network {
 			*c.cursor = comparisonCursor{} // network time has stepped back
 		}
 		if c.next = c.cursor.next; c.cursor.startedAt == 0 {
-			c.cursor.startedAt = now
+			c.cursor.startedAt = now.Network
+			c.listed = gossip.newListedSet(neighbor, c.cursor)
 		}
 	}
-	c.cursor.next, c.keys = c.next, nil
+	if c.cursor.next, c.keys = c.next, nil; c.isListed {
+		c.nearby = nearbyKeys{}
+	}
 	switch {
+	case c.isListed && !gossip.offerUnlisted(now.Local, neighbor):
 	case c.isListed && c.cursor.isIncomplete:
 		c.isDone, *c.cursor = true, comparisonCursor{comparedUntil: c.cursor.comparedUntil}
 	case c.isListed:
@@ -110,11 +117,13 @@ func (gossip *Gossip) offerListedKeys(now clock.Instant, neighbor *link, maxCoun
 		if gossip.Inbox.IsExpired(now.Network, c.keys[0].Hour) {
 			continue
 		}
-		_, isLogged, err := gossip.Log.Find(c.keys[0])
+		position, isLogged, err := gossip.findNearby(&c.nearby, c.keys[0])
 		if err != nil {
 			break
 		}
-		if !isLogged {
+		if isLogged {
+			c.listed.add(position)
+		} else {
 			wanted, _ := gossip.findOrAddWant(now.Local, c.keys[0])
 			wanted.holders |= neighbor.getHolderBit()
 			neighbor.receiver.queues[comparisonQueue].addOffer(c.next, wanted)

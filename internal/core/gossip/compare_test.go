@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
 	"treecast/internal/format/wire"
+	"treecast/internal/lab/memorylog"
 )
 
 // partitionTCP separates the first count peers from the others, and leaves the probes intact.
@@ -83,4 +86,48 @@ func TestMessageThatOneRelayHoldsSpreadsAfterAFlood(t *testing.T) {
 	n.peers[0].editFrame = skipRuns
 	n.run(35 * time.Minute)
 	n.assertLogs(n.peers, plain...)
+}
+
+func TestMessageThatAllNeighborsFalselyAcknowledgedSpreadsAtTheNextLink(t *testing.T) {
+	n := newNetworkOfSize(t, 24)
+	sender, sent := n.peers[0], n.signChain(2)
+	sender.editFrame = func(frame *wire.Frame) { // no announcement has an effect, and no member lists this log
+		offered := frame.Ancestors
+		withholdLog(frame)
+		frame.Ancestors = offered
+	}
+	n.release(sender, sent...)
+	n.run(rotationInterval + historyMargin)
+	n.assertLogs(n.peers, sent...)
+}
+
+// slowLog finishes the lookup of a logged key only when it is repeated.
+type slowLog struct {
+	inbox.Log
+	startedKeys map[message.Key]bool
+}
+
+func (log slowLog) Find(key message.Key) (inbox.Position, bool, error) {
+	position, isLogged, err := log.Log.Find(key)
+	if isLogged && !log.startedKeys[key] {
+		log.startedKeys[key] = true
+		return 0, false, memorylog.ErrInjected
+	}
+	return position, isLogged, err
+}
+
+func TestComparisonDoesNotWaitForEachLookup(t *testing.T) {
+	n := newNetwork(t)
+	slow, missed := n.peers[0], n.signChain(1)
+	n.release(slow, n.signChain(5*wire.MaxListingCount)...)
+	n.run(2 * time.Minute)
+	for _, holder := range n.peers[1:] {
+		holder.editFrame = skipRuns
+		n.release(holder, missed...)
+	}
+	n.start(0)
+	slow.Log = slowLog{slow.log, map[message.Key]bool{}}
+	if n.run(20 * time.Second); slow.countLogged(missed) == 0 {
+		t.Error("the comparison has not reached the missing message")
+	}
 }

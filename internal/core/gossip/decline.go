@@ -96,12 +96,14 @@ type declineReport struct {
 	reportedAt clock.Local
 }
 
-// recordDecline notes an orphan that is left out although a neighbor has delivered it. Any member
-// can forge one, so its predecessor must be one that this node may have missed.
+// recordDecline notes an orphan that is left out although neighbors have delivered it. Any member can
+// forge one. So after the catch-up, its predecessor must be one that this node may have missed, and a
+// quarter of the outbound neighbors must have delivered it.
 func (gossip *Gossip) recordDecline(declined *repair) {
-	isPlausible := gossip.gapCheck.isClaimProven ||
-		gossip.isWithinTimeGap(declined.key.Hour) && !gossip.mayBeDenied(declined)
-	if report, addedAt := &gossip.declines, declined.orphan.AddedAt; isPlausible && declined.deliveredCount > 0 && addedAt > report.reportedAt {
+	isWitnessed := 4*(declined.deliveredCount+declined.spareTally.deliveredCount) >= max(gossip.dialer.target+declined.spareCount, outboundLinkTarget)
+	isPlausible := gossip.gapCheck.isClaimProven && declined.deliveredCount > 0 ||
+		isWitnessed && gossip.isWithinTimeGap(declined.key.Hour) && !gossip.mayBeDenied(declined)
+	if report, addedAt := &gossip.declines, declined.orphan.AddedAt; isPlausible && addedAt > report.reportedAt {
 		report.firstAt = min(cmp.Or(report.firstAt, addedAt), addedAt)
 	}
 }

@@ -21,6 +21,7 @@ const (
 	denialProofScore = 13.8
 	// After maxVoteSampleCount probes, a share is known to within 1.6% (one standard deviation).
 	maxVoteSampleCount = 1024
+	shareTolerance     = 0.05
 	// unclaimedReplyCount replies without any claim are a denial, even if all are abstentions.
 	unclaimedReplyCount = 128
 )
@@ -44,10 +45,10 @@ type voteCounts struct {
 
 // claimBatch is the outcome of sampleCount probes, for an interval that starts at from.
 type claimBatch struct {
-	missedUntil []clock.Network
-	sampleCount int
-	from, now   clock.Network
-	hasMajority bool
+	missedUntil            []clock.Network
+	sampleCount            int
+	from, now              clock.Network
+	hasMajority, wasAbsent bool
 }
 
 // listClaims returns the values of missedUntil that exceed from, in ascending order.
@@ -80,7 +81,7 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	counts.denialCount += denialCount
 	counts.abstentionCount += abstentionCount
 	switch isExhausted := counts.sampleCount >= maxVoteSampleCount; {
-	case isExhausted && counts.isClaimUnrefuted(faultBound):
+	case isExhausted && counts.isClaimUnrefuted(faultBound, batch.wasAbsent):
 		vote.isClaimProven = true
 	case isExhausted, counts.claimCount == 0 && counts.denialCount+counts.abstentionCount >= unclaimedReplyCount:
 		vote.denialScore = denialProofScore
@@ -92,11 +93,14 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	}
 }
 
-// isClaimUnrefuted reports whether more relays claim than can lie, or all that deny may be faulty
-// or have been absent too. The latter needs a removal, which the silent relays presumably share.
-func (counts *voteCounts) isClaimUnrefuted(faultBound float64) bool {
-	share := (faultBound + 0.5) / 2
-	threshold := share * float64(counts.sampleCount-counts.abstentionCount)
-	return float64(counts.claimCount) > share*float64(counts.sampleCount) || float64(counts.pastClaimCount) > threshold ||
-		counts.removalClaimCount > 0 && float64(counts.denialCount) < threshold
+// isClaimUnrefuted reports whether more relays claim than can lie. After an absence, it also suffices that
+// a removal explains the counts within the fault bound: those that deny may be faulty or have been
+// absent too, and the silent ones may have removed the same.
+func (counts *voteCounts) isClaimUnrefuted(faultBound float64, wasAbsent bool) bool {
+	share, votingCount := (faultBound+0.5)/2, float64(counts.sampleCount-counts.abstentionCount)
+	if float64(counts.claimCount) > share*float64(counts.sampleCount) || float64(counts.pastClaimCount) > share*votingCount {
+		return true
+	}
+	return wasAbsent && float64(counts.denialCount) < share*votingCount &&
+		float64(counts.removalClaimCount) > (1-2*faultBound-shareTolerance)*votingCount
 }

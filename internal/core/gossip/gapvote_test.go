@@ -140,3 +140,31 @@ func TestRefutedClaimsOfNeighborsDoNotHoldTheProgress(t *testing.T) {
 		t.Error("a gap was recorded")
 	}
 }
+
+func TestLossOfHalfOfTheLogsGivesAGap(t *testing.T) {
+	n := newNetworkOfSize(t, 10)
+	n.release(n.peers[0], n.signChain(1)...)
+	n.run(time.Minute)
+	for _, erased := range n.peers[:5] {
+		n.eraseLog(erased)
+	}
+	n.run(25 * time.Second)
+	n.assertTimeGaps(n.peers[:5], true)
+}
+
+func TestLiarsInAnOutageCauseNoGap(t *testing.T) {
+	n := newNetworkOfSize(t, 10)
+	n.run(time.Minute)
+	for _, stopped := range n.peers[6:] {
+		n.cutOff(stopped)
+	}
+	n.start(0)
+	for range 75 {
+		for _, liar := range n.peers[4:6] {
+			liar.provenLostUntil = n.now.Network
+			liar.sendRanges()
+		}
+		n.run(time.Second)
+	}
+	n.assertLogs(n.peers[:4])
+}

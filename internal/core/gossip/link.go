@@ -159,6 +159,7 @@ func (gossip *Gossip) removeLink(neighbor *link) {
 	gossip.links = slices.DeleteFunc(gossip.links, func(other *link) bool { return other == neighbor })
 	neighbor.pending = nil
 	for _, sent := range neighbor.puller.requests {
+		sent.want.recordFailure(gossip.nextSweepAt.Add(-sweepInterval), neighbor.peer) // it may dial again at once
 		sent.want.abandonRequest(neighbor)
 	}
 	for queue := range neighbor.receiver.queues {

@@ -46,7 +46,7 @@ type want struct {
 	isExpired bool
 	// isCounted: recordLoad has been called for the message.
 	isCounted bool
-	// failures has one element for each peer that was asked for the message and withdrew its offer.
+	// failures has one element for each peer that was asked for the message and has not supplied it.
 	failures []supplyFailure
 }
 
@@ -89,7 +89,7 @@ func (queue *offerQueue) getSettled() uint64 {
 
 // receiver is the receiving side of a link's streams.
 type receiver struct {
-	hasRange, hasQueriedAncestors bool
+	hasRange bool
 	// historyEnd is liveStart until postponeOrphans extends it.
 	liveStart, historyEnd uint64
 	queues                [comparisonQueue + 1]offerQueue

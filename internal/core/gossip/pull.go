@@ -32,7 +32,7 @@ type request struct {
 	isTokenRequired bool
 }
 
-// supplyFailure is the last time at which a peer withdrew its offer of a want.
+// supplyFailure is the last time at which a peer withdrew its offer of a want, or lost its link.
 type supplyFailure struct {
 	peer     roster.Index
 	failedAt clock.Local

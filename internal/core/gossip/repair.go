@@ -273,7 +273,11 @@ func (gossip *Gossip) decideRepair(now clock.Instant, started *repair) bool {
 	switch {
 	case (isComplete || age >= slowAnswerTimeout && !started.isOffered && started.deliveredCount >= gossip.dialer.getQuorum()) &&
 		gossip.maySkip(started):
-		if gossip.markActive(now.Local); !gossip.Inbox.SkipMessage(now.Network, started.key) {
+		isSkipped, err := gossip.Inbox.SkipMessage(now.Network, started.key)
+		if err != nil {
+			return false
+		}
+		if gossip.markActive(now.Local); !isSkipped {
 			gossip.declineOrphans(started)
 		}
 	case isComplete && gossip.mayDecline(now.Local, started):

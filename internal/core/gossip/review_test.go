@@ -18,6 +18,7 @@ const (
 
 // skipRuns replaces announcements with skips, which keeps the streams moving.
 func skipRuns(frame *wire.Frame) {
+	frame.Ancestors = nil
 	for index, run := range frame.Runs {
 		frame.Runs[index] = wire.Run{Stream: run.Stream, First: run.First + uint64(len(run.ShortIDs))}
 	}

@@ -276,3 +276,44 @@ func TestBacklogOfAShortStallIsNoFlood(t *testing.T) {
 		t.Error("7 s at two thirds of the threshold caused strict mode")
 	}
 }
+
+func TestUndecidableOrphanOutsideATimeGapIsDeclined(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	_, forged := n.signPair(0)
+	for _, holder := range n.peers[4:] {
+		holder.log.AppendMessage(forged, n.now.Network)
+	}
+	if n.run(2 * declineTimeout); n.peers[0].IsCatchingUp() {
+		t.Error("the orphan still blocks peer 0")
+	}
+}
+
+func TestRepeatedReconnectionDelaysNoMessage(t *testing.T) {
+	n := newNetwork(t)
+	sent := n.signChain(1)
+	for step := range 12 {
+		n.peers[0].HandleLinkDown(n.now.Local, scriptedLink)
+		n.sendScripted(greeting)
+		n.peers[0].findLink(scriptedLink).puller.hasSupplied = true
+		if n.announceScripted(wire.StreamLive, sent...); step == 0 {
+			n.release(n.peers[1], sent...)
+		}
+		n.run(500 * time.Millisecond)
+	}
+	n.assertLogs(n.peers, sent...)
+}
+
+func TestOneForgerCausesNoGapAtNodesWithAnEarlierOne(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	missedUntil := n.now.Network
+	n.run(time.Minute)
+	for _, returned := range n.peers[:5] {
+		progress := returned.log.Progress()
+		progress.MissedUntil = missedUntil
+		returned.log.SetProgress(progress)
+	}
+	_, forged := n.signPair(0)
+	n.peers[8].log.AppendMessage(forged, n.now.Network)
+	n.run(2 * declineTimeout)
+	n.assertLogs(n.peers[:8])
+}

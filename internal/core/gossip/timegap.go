@@ -30,6 +30,8 @@ type gapCheck struct {
 	isUndecided bool
 	// hasNewClaim: a neighbor has made a claim that the vote may be too old to judge. isForNewClaim: such a claim started it.
 	hasNewClaim, isForNewClaim bool
+	// wasAbsent: the node has been catching up since the stored CompleteUntil.
+	wasAbsent bool
 	// confirmDueAt is confirmTimeout after the catch-up.
 	confirmDueAt clock.Local
 }
@@ -94,6 +96,7 @@ func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Netwo
 	check.recordBatch(gossip.Roster.Parameters.FaultBound, claimBatch{
 		missedUntil: missedUntil, sampleCount: sampleCount, from: gossip.getGapStart(),
 		now: gossip.networkStartedAt.Add(now.Sub(gossip.startedAt)), hasMajority: gossip.environment.HasMajority,
+		wasAbsent: check.wasAbsent,
 	})
 	if check.isClaimProven && !wasProven {
 		// Neighbors that were absent as well learn of the gap at about this time.
@@ -123,7 +126,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 	gossip.networkStartedAt = now.Network.Add(gossip.startedAt.Sub(now.Local))
 	gossip.reportDeclines(now)
 	if check.hasNewClaim {
-		*check = gapCheck{catchingUpAt: now.Network, confirmDueAt: check.confirmDueAt, isForNewClaim: true}
+		*check = gapCheck{catchingUpAt: now.Network, confirmDueAt: check.confirmDueAt, isForNewClaim: true, wasAbsent: check.wasAbsent && now.Network.Sub(from) > catchUpLag}
 		gossip.progress.revokeCheckpoints(from)
 	}
 	if gossip.progress.isCatchingUp {
@@ -134,6 +137,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		*check, gossip.hasCheckedLog = gapCheck{}, true
 		return false
 	}
+	check.wasAbsent = check.wasAbsent || gossip.progress.isCatchingUp
 	gossip.reportExpiries(now.Network)
 	getClaim := func(l *link) clock.Network { return min(l.receiver.missedUntil, check.catchingUpAt) }
 	quorum := gossip.dialer.getQuorum()

@@ -99,3 +99,15 @@ func TestReadersAreToldOfALossOnlyIfMostLogsAreLost(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeIsReadyOnlyOnceItsCatchUpIsStored(t *testing.T) {
+	n := newNetwork(t)
+	returned := n.peers[0]
+	n.cutOff(returned)
+	n.run(time.Minute)
+	n.start(0)
+	for returned.IsCatchingUp() || returned.IsConfirmingCatchUp(n.now.Local) {
+		n.run(stepDuration)
+	}
+	n.assertTimeGaps(n.peers[:1], false)
+}

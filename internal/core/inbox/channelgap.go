@@ -9,8 +9,7 @@ import (
 	"treecast/internal/format/message"
 )
 
-// MaxChannelGapCount bounds the unexpired channel gaps. At the limit, orphans
-// wait for their predecessor to expire instead of skipping it.
+// MaxChannelGapCount bounds the channel gaps in memory. Further ones are indexed (indexedgap.go).
 const MaxChannelGapCount = 1 << 15
 
 // LimitChannelGaps returns gaps if there are at most MaxChannelGapCount, and otherwise
@@ -46,8 +45,11 @@ func indexChannelGaps(gaps []Gap) map[message.Tag]Gap {
 // reserveChannelGap reports whether there is room for another gap. Any member can fill
 // the table with expired ones, so those give way.
 func (inbox *Inbox) reserveChannelGap(now clock.Network) bool {
-	if len(inbox.channelGaps) >= MaxChannelGapCount && !inbox.isTimeDoubtful {
-		inbox.dropChannelGapsBefore(max(inbox.GetFirstLiveHour(now), inbox.log.FirstIndexedHour()))
+	firstLiveHour := max(inbox.GetFirstLiveHour(now), inbox.log.FirstIndexedHour())
+	if len(inbox.channelGaps) >= MaxChannelGapCount && !inbox.isTimeDoubtful && firstLiveHour != inbox.fullHour {
+		if inbox.dropChannelGapsBefore(firstLiveHour); len(inbox.channelGaps) >= MaxChannelGapCount {
+			inbox.fullHour = firstLiveHour
+		}
 	}
 	return len(inbox.channelGaps) < MaxChannelGapCount
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"treecast/internal/core/counter"
+	"treecast/internal/core/recent"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -39,7 +40,10 @@ type Inbox struct {
 	counters      *counter.Set
 	orphans       orphanSet
 	channelGaps   map[message.Tag]Gap
-	sweptHour     message.Hour
+	recentGaps    recent.Map[message.Tag, Gap]
+	// fullHour is the first live hour at which channelGaps last had no room, and no expired gap.
+	fullHour  message.Hour
+	sweptHour message.Hour
 	// isTimeDoubtful is the opposite of the last value passed to SetTimeTrusted.
 	isTimeDoubtful bool
 	// retentionClock pairs the last value passed to Log.SetRetentionTime with its local time.
@@ -54,6 +58,7 @@ func New(log Log, parameters roster.Parameters, counters *counter.Set) *Inbox {
 	return &Inbox{
 		log: log, salt: log.Salt(), lifetimeHours: message.Hour(parameters.MessageLifetimeHours),
 		counters: counters, orphans: newOrphanSet(), channelGaps: indexChannelGaps(log.ReadChannelGaps()),
+		recentGaps: recent.Map[message.Tag, Gap]{Capacity: recentGapCapacity},
 	}
 }
 
@@ -116,6 +121,13 @@ func (inbox *Inbox) addMessage(now clock.Instant, added *message.Message, isVouc
 		inbox.counters.Increment(counter.MessageRejected)
 		return ResultRejected
 	}
+	switch result := inbox.checkIndexedGaps(added); result {
+	case ResultDelivered:
+	case ResultOrphaned:
+		return inbox.addOrphan(now.Local, key, added)
+	default:
+		return result
+	}
 	switch isResolved, err := inbox.resolvePredecessor(now.Network, added); {
 	case err != nil:
 		return ResultUndecided
@@ -127,13 +139,23 @@ func (inbox *Inbox) addMessage(now clock.Instant, added *message.Message, isVouc
 }
 
 // SkipMessage gives up on a message that orphans are waiting for: it records a
-// gap and delivers the orphans. It returns false if there is no room for the gap.
-func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) bool {
-	if !inbox.reserveChannelGap(now) {
-		return false
+// gap and delivers the orphans. It returns false if it cannot rule out a delivery out of order.
+func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) (bool, error) {
+	hasRoom, successors := inbox.reserveChannelGap(now), inbox.orphans.byPredecessor[key]
+	if !hasRoom && key.Hour >= inbox.getIndexedGapEnd() {
+		return false, nil
 	}
-	for _, held := range inbox.orphans.byPredecessor[key] {
-		if gap := (Gap{Tag: held.Tag, Sequence: held.sequence - 1, Hour: key.Hour}); gap.Sequence > inbox.channelGaps[gap.Tag].Sequence {
+	for _, held := range successors {
+		if gapEnd, err := inbox.findIndexedGap(held.Tag, key.Hour); gapEnd > 0 || err != nil {
+			return false, err
+		}
+	}
+	for _, held := range successors {
+		if gap := (Gap{Tag: held.Tag, Sequence: held.sequence - 1, Hour: key.Hour}); gap.Sequence > inbox.getChannelGap(gap.Tag).Sequence {
+			if !hasRoom {
+				gap.From = indexedGapMark
+				inbox.recentGaps.Set(gap.Tag, gap)
+			}
 			inbox.recordChannelGap(now, gap)
 		}
 	}
@@ -144,7 +166,7 @@ func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) bool {
 			inbox.orphans.remove(held)
 		}
 	}
-	return true
+	return true, nil
 }
 
 // Expire applies a change of the hour. Call it only while network time is trusted.
@@ -187,7 +209,7 @@ func (inbox *Inbox) releaseOrphans(now clock.Network) {
 
 // isDeliverable reports whether a message is unexpired and not behind a gap.
 func (inbox *Inbox) isDeliverable(now clock.Network, hour message.Hour, tag message.Tag, sequence uint32) bool {
-	return !inbox.IsExpired(now, hour) && sequence > inbox.channelGaps[tag].Sequence
+	return !inbox.IsExpired(now, hour) && sequence > inbox.getChannelGap(tag).Sequence
 }
 
 // resolvePredecessor reports whether successor need not wait. It records a gap
@@ -198,7 +220,7 @@ func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Mes
 	}
 	predecessor := successor.PredecessorFingerprint()
 	// Nodes differ in which expired gaps they keep, so those must not resolve an unexpired predecessor.
-	if gap := inbox.channelGaps[successor.Tag()]; successor.Sequence()-1 == gap.Sequence && predecessor.Hour <= gap.Hour {
+	if gap := inbox.getChannelGap(successor.Tag()); successor.Sequence()-1 == gap.Sequence && predecessor.Hour <= gap.Hour {
 		return true, nil
 	}
 	if _, isLogged, err := inbox.log.Find(inbox.GetKey(predecessor)); isLogged || err != nil {

@@ -175,9 +175,9 @@ func TestExpiredOrphansAreDropped(t *testing.T) {
 func TestSkippedMessagesAreNeverDeliveredLaterEvenAfterARestart(t *testing.T) {
 	f, chain := newFixture(), newChannel("a").SignMany(hour, 6)
 	f.assertAdd(t, inbox.ResultOrphaned, chain[1], chain[4], chain[3])
-	f.SkipMessage(f.now.Network, f.GetKey(chain[2].Fingerprint()))
+	_, _ = f.SkipMessage(f.now.Network, f.GetKey(chain[2].Fingerprint()))
 	f.assertAdd(t, inbox.ResultRejected, chain[0], chain[2])
-	f.SkipMessage(f.now.Network, f.GetKey(chain[0].Fingerprint())) // must not release chain[1]
+	_, _ = f.SkipMessage(f.now.Network, f.GetKey(chain[0].Fingerprint())) // must not release chain[1]
 	f.restart()
 	f.setTime(f.now.Network)
 	f.assertAdd(t, inbox.ResultRejected, chain[:3]...)

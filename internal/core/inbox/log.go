@@ -19,6 +19,7 @@ type Gap struct {
 	Hour     message.Hour
 	// From and Until delimit a time gap: messages that the network delivered in
 	// this interval may be missing. From is 0 if the node started with no log.
+	// In a channel gap, From is 0 or indexedGapMark.
 	From, Until clock.Network
 }
 
@@ -93,7 +94,7 @@ type Log interface {
 
 	// Find returns the position of the message with this key under Salt, even if
 	// retention has removed the entry. It has no false negatives for hours from
-	// FirstIndexedHour on.
+	// FirstIndexedHour on. It finds an indexed gap by Gap.GetFingerprint.
 	Find(key message.Key) (position Position, isLogged bool, err error)
 	// FindFirstAfter returns the first position, at least Start, whose append time
 	// is at least appendTime, or End if there is none. With an error, it returns a
@@ -111,7 +112,7 @@ type Log interface {
 	// ForgetHoursBefore lets the log drop the keys and channel gaps of earlier
 	// hours. The new FirstIndexedHour is durable before anything is dropped.
 	ForgetHoursBefore(hour message.Hour)
-	// ReadChannelGaps returns the channel gaps with an Hour from FirstIndexedHour
+	// ReadChannelGaps returns the unindexed channel gaps with an Hour from FirstIndexedHour
 	// on, even if retention has removed their entries, as far as LimitChannelGaps keeps
 	// them. It is called at start-up.
 	ReadChannelGaps() []Gap

@@ -142,7 +142,7 @@ func TestBroadcastThatTheInboxHasSkippedFails(t *testing.T) {
 	f := newFixture(t)
 	skipped, successor := f.submit("a"), f.submit("a")
 	f.receive(successor)
-	f.Inbox.SkipMessage(f.getTime().Network, f.Inbox.GetKey(skipped.Fingerprint()))
+	_, _ = f.Inbox.SkipMessage(f.getTime().Network, f.Inbox.GetKey(skipped.Fingerprint()))
 	f.runUntil(100)
 	f.assertState(skipped, outbox.StateFailed)
 }

@@ -84,7 +84,8 @@ type Frame struct {
 	ListingRequest *ListingRequest
 	Listing        *Listing
 	// AncestorQueries name missing predecessors of orphans. Ancestors offer each such message
-	// after its own predecessors. They are hints: a query need not be answered.
+	// after its own predecessors. They are hints: a query need not be answered. Without a query,
+	// Ancestors offer what a Listing has left out.
 	AncestorQueries []message.Fingerprint
 	Ancestors       []LogEntry
 	// HistoryEnd, unless it is 0, extends the receiver's StreamHistory to this position, because

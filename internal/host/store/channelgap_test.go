@@ -19,7 +19,7 @@ func TestExpiredChannelGapsAreBoundedAndDisplaceNoOthers(t *testing.T) {
 	parameters := roster.Parameters{Scalars: roster.Scalars{MessageLifetimeHours: lifetimeHours}}
 	skipPredecessor := func(box *inbox.Inbox, chain []*message.Message) {
 		requireEqual(t, "result for an orphan", box.Add(now, chain[1]), inbox.ResultOrphaned)
-		box.SkipMessage(now.Network, box.GetKey(chain[0].Fingerprint()))
+		_, _ = box.SkipMessage(now.Network, box.GetKey(chain[0].Fingerprint()))
 		requireEqual(t, "result for a message after a gap", box.Add(now, chain[1]), inbox.ResultDuplicate)
 	}
 	synctest.Test(t, func(t *testing.T) {

@@ -115,7 +115,9 @@ func (log *diskLog) ReadFingerprints(first inbox.Position, fingerprints []messag
 			return count, err
 		}
 		for i, summary := range summaries[:min(len(summaries), len(remaining))] {
-			remaining[i] = summary.fingerprint
+			if remaining[i] = summary.fingerprint; summary.kind == kindGap {
+				remaining[i] = message.Fingerprint{}
+			}
 			count++
 		}
 	}

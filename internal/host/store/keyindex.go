@@ -66,7 +66,7 @@ func (log *diskLog) rebuildKeys(damaged *keyFile) ([]keyEntry, error) {
 	var entries []keyEntry
 	start := log.Start()
 	err := log.visitSummaries(max(start, damaged.First), damaged.End, func(position inbox.Position, entry indexEntry) {
-		if entry.kind == kindMessage && entry.fingerprint.Hour == damaged.Hour {
+		if entry.hasKey() && entry.fingerprint.Hour == damaged.Hour {
 			entries = append(entries, keyEntry{entry.fingerprint.Key(log.salt).Short, position})
 		}
 	})

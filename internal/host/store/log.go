@@ -151,8 +151,8 @@ func (log *diskLog) appendEntry(entry logEntry) {
 		entry.appendTime = log.lastAppendTime + 1
 	}
 	log.lastAppendTime = entry.appendTime
-	if entry.message != nil {
-		key := entry.getFingerprint().Key(log.salt)
+	if fingerprint := entry.getIndexedFingerprint(); fingerprint != (message.Fingerprint{}) {
+		key := fingerprint.Key(log.salt)
 		log.recentKeys[key], log.recentHours[key.Hour] = log.getEndLocked(), true
 		log.lookups.forget(key)
 	}
@@ -287,7 +287,7 @@ func (log *diskLog) limitChannelGaps() {
 
 func appendChannelGaps(gaps []inbox.Gap, entries []logEntry) []inbox.Gap {
 	for _, entry := range entries {
-		if entry.gap != nil && entry.gap.IsChannelGap() {
+		if entry.gap != nil && entry.gap.IsChannelGap() && !entry.gap.IsIndexed() {
 			gaps = append(gaps, *entry.gap)
 		}
 	}

@@ -52,6 +52,14 @@ func (entry logEntry) getFingerprint() message.Fingerprint {
 	return entry.message.Fingerprint()
 }
 
+// getIndexedFingerprint is getFingerprint, but includes indexed gaps.
+func (entry logEntry) getIndexedFingerprint() message.Fingerprint {
+	if entry.gap != nil {
+		return entry.gap.GetFingerprint()
+	}
+	return entry.getFingerprint()
+}
+
 // getMemorySize estimates the bytes that the entry keeps alive.
 func (entry logEntry) getMemorySize() int {
 	const overhead = 200
@@ -138,8 +146,10 @@ type indexEntry struct {
 }
 
 func newIndexEntry(entry logEntry, offset int64, size int) indexEntry {
-	return indexEntry{entry.getKind(), uint16(size), uint32(offset), entry.appendTime, entry.getFingerprint()}
+	return indexEntry{entry.getKind(), uint16(size), uint32(offset), entry.appendTime, entry.getIndexedFingerprint()}
 }
+
+func (entry indexEntry) hasKey() bool { return entry.fingerprint != message.Fingerprint{} }
 
 func (entry indexEntry) getEndOffset() int64 { return int64(entry.offset) + int64(entry.size) }
 

@@ -64,7 +64,7 @@ func (log *diskLog) load() error {
 	}
 	var gapPositions []inbox.Position
 	err := log.visitSummaries(log.root.IndexedEnd, end, func(position inbox.Position, entry indexEntry) {
-		if entry.kind == kindMessage {
+		if entry.hasKey() {
 			log.recentKeys[entry.fingerprint.Key(log.salt)], log.recentHours[entry.fingerprint.Hour] = position, true
 		} else if entry.kind == kindGap && position >= listedEnd {
 			gapPositions = append(gapPositions, position)

@@ -48,6 +48,7 @@ func withholdMessages(_ *Link, frame *wire.Frame) {
 
 // withholdListing claims an empty log.
 func withholdListing(frame *wire.Frame) {
+	frame.Ancestors = nil // a comparison offers entries there too
 	if frame.Listing != nil {
 		frame.Listing = &wire.Listing{}
 	}

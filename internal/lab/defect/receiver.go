@@ -88,7 +88,7 @@ type historySkipper struct{ node.Core }
 func (core historySkipper) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	copied := *frame
 	copied.Runs = slices.DeleteFunc(slices.Clone(frame.Runs), func(run wire.Run) bool { return run.Stream == wire.StreamHistory })
-	if copied.Listing != nil {
+	if copied.Ancestors = nil; copied.Listing != nil {
 		copied.Listing = &wire.Listing{}
 	}
 	core.Core.HandleFrame(now, link, &copied)

@@ -70,6 +70,11 @@ func (log *Log) GetPosition(key message.Key) (inbox.Position, bool) {
 			}
 		}
 	}
+	if position, exists := log.gapPositions[key]; exists {
+		if index := log.countGapsBefore(position); index < len(log.gaps) && log.gaps[index].gap.GetFingerprint().Key(log.salt) == key {
+			return position, true
+		}
+	}
 	return 0, false
 }
 

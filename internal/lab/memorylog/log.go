@@ -27,6 +27,8 @@ type Log struct {
 	index   keyIndex
 	// numbers holds each entry's number in catalog.
 	numbers []uint32
+	// gapPositions has those of the indexed gaps, including any that a crash has lost.
+	gapPositions map[message.Key]inbox.Position
 	// appendTimes are distinct and ascending. Each applies from the position at
 	// the same index of timePositions on.
 	appendTimes   []clock.Network
@@ -87,6 +89,12 @@ func (log *Log) AppendMessage(appended *message.Message, appendTime clock.Networ
 
 // AppendGap implements inbox.Log.
 func (log *Log) AppendGap(gap inbox.Gap, appendTime clock.Network) {
+	if gap.IsIndexed() {
+		if log.gapPositions == nil {
+			log.gapPositions = map[message.Key]inbox.Position{}
+		}
+		log.gapPositions[gap.GetFingerprint().Key(log.salt)] = log.End()
+	}
 	log.gaps = append(log.gaps, positionedGap{log.End(), gap})
 	log.appendEntry(gapNumber, appendTime)
 }
@@ -177,7 +185,7 @@ func (log *Log) ForgetHoursBefore(hour message.Hour) {
 func (log *Log) ReadChannelGaps() []inbox.Gap {
 	var channelGaps []inbox.Gap
 	for _, entry := range log.gaps {
-		if entry.gap.IsChannelGap() && entry.gap.Hour >= log.FirstIndexedHour() {
+		if entry.gap.IsChannelGap() && !entry.gap.IsIndexed() && entry.gap.Hour >= log.FirstIndexedHour() {
 			channelGaps = append(channelGaps, entry.gap)
 		}
 	}
