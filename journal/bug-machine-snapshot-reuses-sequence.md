@@ -12,4 +12,4 @@ is restored. The starting process reads the same bytes and gets the same message
 | Store the file's inode number or change time | It notices `cp` and `tar`, but no disk image. A recursive `chown` or a new mount would end channels without a cause |
 | Fail pending broadcasts unsent after a time gap | It covers only two restorations in reverse order, and loses the tips of every desk that was off for longer than retention |
 
-`TestMachineSnapshotReusesTheSequenceOfAWithheldBroadcast` shows the bug. Deleting the nonce file after such a restoration avoids it.
+`TestMachineSnapshotReusesTheSequenceOfAWithheldBroadcast` shows the bug. Overwriting the nonce file after such a restoration avoids it.

@@ -3,9 +3,9 @@
 The threat model listed this as an exception to P4. A tip that the leaves shed or refuse for a day got over 600 trees. Four colluding neighbors could also
 prolong the bursts of a tip that met a flood.
 
-| Bursts that reach the leaves and are not released | 30 | 100 |
-|---|---|---|
-| Named among 1,000 simulated peers, and the upper end of the 95% interval | 1.0% (2.2) | 2.8% (4.5) |
+| Bursts that reach the leaves and are not released | 30 | 100 | 250 |
+|---|---|---|---|
+| Named among 1,000 simulated peers, and the upper end of the 95% interval | 1.0% (2.2) | 2.8% (4.5) | 8.0% (10.4) |
 
 Each is one run of `scenarios/anonymity/many-retries.toml`, with about two trees per burst. Beyond 30 bursts the backoff was disabled, to save time.
 

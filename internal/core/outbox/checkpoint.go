@@ -16,9 +16,10 @@ const checkpointInterval = 10 * time.Second
 type checkpoint struct {
 	// currentUntil applies to the channels that are not being searched for. It is 0 until the node is ready.
 	currentUntil clock.Network
-	// logEnd is the log's end at the last write, and dueAt the earliest time of the next.
-	logEnd inbox.Position
-	dueAt  clock.Local
+	// logEnd is the log's end at currentUntil, and storedLogEnd its value at the last write.
+	logEnd, storedLogEnd inbox.Position
+	// dueAt is the earliest time of the next write.
+	dueAt clock.Local
 }
 
 // advanceCheckpoint notes that the outbox knows all broadcasts of its checked channels until now,
@@ -27,7 +28,7 @@ func (outbox *Outbox) advanceCheckpoint(now clock.Instant) {
 	if c := &outbox.checkpoint; outbox.setCurrentUntil(now.Network) && now.Local >= c.dueAt {
 		c.dueAt = now.Local.Add(checkpointInterval)
 		// A large network's channels also need the time as the start of an outage.
-		isBehind := outbox.Log.End() != c.logEnd || outbox.Roster.IsLarge()
+		isBehind := c.logEnd != c.storedLogEnd || outbox.Roster.IsLarge()
 		outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel() && isBehind
 	}
 }
@@ -38,7 +39,7 @@ func (outbox *Outbox) setCurrentUntil(now clock.Network) bool {
 		return false
 	}
 	outbox.recordOutage(Outage{outbox.checkpoint.currentUntil, now}, 0)
-	outbox.checkpoint.currentUntil = now
+	outbox.checkpoint.currentUntil, outbox.checkpoint.logEnd = now, outbox.Log.End()
 	return true
 }
 
@@ -51,7 +52,7 @@ func (outbox *Outbox) getCurrentUntil(channel Channel) clock.Network {
 func (outbox *Outbox) takeCheckpoint(now clock.Local) clock.Network {
 	c := &outbox.checkpoint
 	if !outbox.restoration.isActive() && outbox.conditions.NotReadyReason == "" {
-		c.logEnd, c.dueAt = outbox.Log.End(), now.Add(checkpointInterval)
+		c.storedLogEnd, c.dueAt = c.logEnd, now.Add(checkpointInterval)
 	}
 	switch {
 	case !outbox.hasOpenChannel() && len(outbox.listPendingTags()) == 0:

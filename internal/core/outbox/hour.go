@@ -44,7 +44,7 @@ func (outbox *Outbox) drawHour(now clock.Network) message.Hour {
 
 // deferStaleBroadcasts acts when the node is ready again after a start, a pause or any other outage.
 func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
-	isReady := outbox.conditions.NotReadyReason == ""
+	isReady := outbox.conditions.NotReadyReason == "" && outbox.conditions.NoTreeReason == ""
 	hasResumed := isReady && (!outbox.wasReady || now.Local.Sub(outbox.tickedAt) > maxTickInterval)
 	outbox.wasReady, outbox.tickedAt = isReady, now.Local
 	if !hasResumed || !outbox.Roster.IsLarge() {

@@ -43,6 +43,11 @@ var outages = map[string]func(f *fixture, resumeRound int){
 		f.runUntil(1) // a burst has begun
 		f.round = resumeRound
 	},
+	"no trees": func(f *fixture, resumeRound int) {
+		f.SetConditions(outbox.Conditions{NoTreeReason: "too distant"})
+		f.runUntil(resumeRound)
+		f.SetConditions(ready)
+	},
 	"partition": func(f *fixture, resumeRound int) {
 		f.SetConditions(outbox.Conditions{NotReadyReason: "cut off"})
 		f.runUntil(resumeRound)

@@ -191,3 +191,17 @@ func TestFailedPredecessorIsNotStatedAsFinalAfterItsReceiptIsErased(t *testing.T
 		t.Errorf("FinalSequence is %d; expected 0", finalSequence)
 	}
 }
+
+func TestEntryJustBeforeAWriteEndsNoChannelOnceItIsRemoved(t *testing.T) {
+	f := newFixture(t)
+	last := f.deliver(true)
+	f.runUntil(200)
+	f.receive(f.signForeignMessage())
+	f.RequestWrite()
+	f.store()
+	f.runUntil(300)
+	f.log.RetainLast(0)
+	f.restart()
+	f.catchUp()
+	f.assertContinuesAfter(last)
+}

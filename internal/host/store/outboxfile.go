@@ -44,7 +44,7 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 	if err != nil {
 		return outbox.Snapshot{}, fmt.Errorf("%s: %w", path, err)
 	}
-	isLatest := nonce == nonces.Current || nonce == nonces.Previous
+	isLatest := nonce != invalidNonce && (nonce == nonces.Current || nonce == nonces.Previous)
 	if isLatest && nonces.Current != 0 {
 		store.outbox.generation.Store(nonces.Current & generationMask)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -121,4 +122,20 @@ func TestFullDiskAllowsAnErasureButNoNewRecord(t *testing.T) {
 	store, stored := openOutbox(t, files)
 	requireEqual(t, "the number of records", len(stored.Records), 0)
 	requireNoError(t, store.Close())
+}
+
+func TestOverwrittenNonceFileMarksAnOutboxWithoutANonceAsRestored(t *testing.T) {
+	directory, nonceFile, snapshot := t.TempDir(), filepath.Join(t.TempDir(), "nonce"), newSnapshot(1)
+	store := openStore(t, directory, Options{})
+	requireNoError(t, store.WriteOutbox(&snapshot))
+	requireNoError(t, store.Close())
+	requireNoError(t, os.WriteFile(nonceFile, bytes.Repeat([]byte("restored\n"), 20), fileMode))
+	for _, expected := range []bool{true, false} {
+		store = openStore(t, directory, Options{OutboxNonceFile: nonceFile})
+		stored, err := store.ReadOutbox()
+		requireNoError(t, err)
+		requireEqual(t, "IsRestored", stored.IsRestored, expected)
+		requireNoError(t, store.WriteOutbox(&snapshot))
+		requireNoError(t, store.Close())
+	}
 }

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 )
@@ -20,10 +22,13 @@ const generationMask = 1<<24 - 1
 func (store *Store) OutboxGeneration() uint64 { return store.outbox.generation.Load() }
 
 // outboxNonces are the values that the nonce file can have while an outbox is the latest one:
-// Previous until its write has ended, and Current afterwards. 0 stands for no valid file.
+// Previous until its write has ended, and Current afterwards. 0 stands for no file.
 type outboxNonces struct{ Current, Previous uint64 }
 
-// readOutboxNonce returns 0 if the file is missing, damaged or of another network.
+// invalidNonce stands for a file without outboxNonceMagic, which a user has overwritten to mark a restoration.
+const invalidNonce = math.MaxUint64
+
+// readOutboxNonce returns 0 if the file is missing, incomplete, damaged or of another network.
 func (store *Store) readOutboxNonce() (uint64, error) {
 	options := &store.log.options
 	if options.OutboxNonceFile == "" {
@@ -35,6 +40,9 @@ func (store *Store) readOutboxNonce() (uint64, error) {
 	}
 	input := &decoder{}
 	input.remaining, input.err = decodeDocument(outboxNonceMagic, options.Network, data)
+	if start := bytes.TrimRight(data[:min(len(data), len(outboxNonceMagic))], "\x00"); !bytes.HasPrefix([]byte(outboxNonceMagic), start) {
+		return invalidNonce, nil
+	}
 	return decodeValue[uint64](input), nil
 }
 
@@ -71,7 +79,7 @@ func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error
 // writeOutboxNonce overwrites the file in place, which needs no free space. It fits in one sector.
 func writeOutboxNonce(options *Options, opened file, nonces outboxNonces) error {
 	encoded := encodeDocument(outboxNonceMagic, options.Network, appendValue(nil, nonces.Current))
-	if nonces.Previous != 0 {
+	if nonces.Previous != 0 && nonces.Previous != invalidNonce {
 		return writeAndSync(opened, encoded, 0)
 	}
 	return errors.Join(opened.Truncate(int64(len(encoded))), writeAndSync(opened, encoded, 0),
