@@ -23,10 +23,10 @@ import (
 var previousRelease = flag.String(
 	"previous-release",
 	"",
-	"absolute path of the previous release's treecast, for TestUpgrade",
+	"absolute path of the previous release's treecast, for TestUpgrade and TestRollingUpgrade",
 )
 
-// TestUpgrade follows the upgrade steps of CHANGELOG.md, one host at a time.
+// TestUpgrade follows the steps of CHANGELOG.md for an upgrade from the first release, one host at a time.
 func TestUpgrade(t *testing.T) {
 	if *previousRelease == "" {
 		t.Skip("-previous-release is not set")
@@ -52,13 +52,9 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	var tips []string
 	sendTip := func(desk *host, text string, flags ...string) {
 		tips = append(tips, text)
-		desk.waitForOutput("accepted", append([]string{"send", "--idempotency-key", text, text}, flags...)...)
+		desk.sendUntilAccepted(text, flags...)
 	}
-	upgrade := func(target *host, arguments ...string) {
-		target.terminate()
-		target.executable = "treecast"
-		target.start(arguments...)
-	}
+	upgrade := (*host).upgradeService
 	joiningHost := segment.addHost(t)
 	invitation := operator.inviteDesk(joiningHost)
 	upgradeOperator := func(order string) {
@@ -74,19 +70,7 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 
 	// The sender has an open channel, and a tip in it that stays pending because its cells are dropped.
 	sendTip(sender, "channel tip 1", "--channel", "story")
-	sender.setFirewall("output", "udp length > 500 drop;")
-	_, _ = sender.tryRun(
-		"treecast",
-		"send",
-		"--timeout",
-		"1s",
-		"--channel",
-		"story",
-		"--idempotency-key",
-		"channel tip 2",
-		"channel tip 2",
-	)
-	sender.waitForStatus("has a pending tip", func(status client.Status) bool { return status.PendingCount == 1 })
+	sender.storePendingTip("story", "channel tip 2")
 
 	operator.run("treecast", "operator", "backup", "backup")
 
@@ -141,6 +125,73 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 		desk.waitForOutput("tip of the new tree", "tail")
 		checkUpgradedLog(t, desk.run("treecast", "tail", "--json"), tips)
 	}
+}
+
+// TestRollingUpgrade replaces a release of the same wire version, one host at a time, while both releases send.
+func TestRollingUpgrade(t *testing.T) {
+	if *previousRelease == "" {
+		t.Skip("-previous-release is not set")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	defer cancel()
+	segment := newSegment(ctx, t, ipv4Prefix, 1500)
+	segment.executable = *previousRelease
+	operator := segment.addHost(t)
+	operator.startOperator(operator.primaryIP)
+	desks := append(addDesks(t, operator, 1, "no"), addDesks(t, operator, 5, "yes")...)
+	for _, desk := range desks {
+		desk.waitUntilWorking(7)
+	}
+	var tips []string
+	sendTip := func(desk *host, text string, flags ...string) {
+		tips = append(tips, text)
+		desk.sendUntilAccepted(text, flags...)
+	}
+	sender, joiningHost := desks[0], segment.addHost(t)
+	invitation := operator.inviteDesk(joiningHost)
+	sendTip(sender, "channel tip 1", "--channel", "story")
+	sender.storePendingTip("story", "channel tip 2")
+	for index, desk := range desks {
+		desk.upgradeService("node")
+		if desk == sender {
+			sender.setFirewall("output", "")
+			sendTip(sender, "channel tip 2", "--channel", "story")
+		}
+		if index == len(desks)/2 {
+			operator.upgradeService(operatorArguments...)
+		}
+		sendTip(desks[(index+1)%len(desks)], fmt.Sprint("tip after upgrade ", index))
+	}
+
+	joiningHost.executable = "treecast"
+	joiningHost.run("treecast", "join", invitation)
+	joiningHost.start("node")
+	desks = append(desks, joiningHost)
+	for _, desk := range desks {
+		desk.waitUntilWorking(8)
+	}
+	sendTip(sender, "channel tip 3", "--channel", "story")
+	for _, desk := range desks {
+		desk.waitForOutput("channel tip 3", "tail")
+		checkUpgradedLog(t, desk.run("treecast", "tail", "--json"), tips)
+	}
+}
+
+func (host *host) upgradeService(arguments ...string) {
+	host.terminate()
+	host.executable = "treecast"
+	host.start(arguments...)
+}
+
+func (host *host) sendUntilAccepted(text string, flags ...string) {
+	host.waitForOutput("accepted", append([]string{"send", "--idempotency-key", text, text}, flags...)...)
+}
+
+// storePendingTip leaves a firewall rule that drops the host's cells.
+func (host *host) storePendingTip(channel, text string) {
+	host.setFirewall("output", "udp length > 500 drop;")
+	_, _ = host.tryRun("treecast", "send", "--timeout", "1s", "--channel", channel, "--idempotency-key", text, text)
+	host.waitForStatus("has a pending tip", func(status client.Status) bool { return status.PendingCount == 1 })
 }
 
 // waitForParameters waits until the operator has published expected, and every desk has that roster in force.
