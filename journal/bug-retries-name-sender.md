@@ -7,7 +7,7 @@ prolong the bursts of a tip that met a flood.
 |---|---|---|---|
 | Named among 1,000 simulated peers, and the upper end of the 95% interval | 1.0% (2.2) | 2.8% (4.5) | 8.0% (10.4) |
 
-Each is one run of `scenarios/anonymity/many-retries.toml`, with about two trees per burst. Beyond 30 bursts the backoff was disabled, to save time.
+Each is one run of `scenarios/anonymity/many-retries.toml`, with colluders that only relay and about two trees per burst. [First-hop drops](bug-retried-single-tip-is-named.md) reveal far more. Beyond 30 bursts the backoff was disabled, to save time.
 
 **Cause.** Each tree that reaches the leaves can be traced, and the backoff ended at 5 minutes.
 

@@ -31,6 +31,9 @@ func (node *Node) takeContent(offer relay.Offer) relay.Content {
 
 func (node *Node) recordTree(tree relay.Tree) {
 	if node.roster.IsLarge() {
+		// The higher of two estimates, because a corrupt directory can understate its own.
+		hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))
+		node.arrivalProbability = node.roster.Parameters.Fanout.PathProbability(hopSuccess)
 		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, node.now.Local.Add(availability.ReviewDelay)})
 	}
 }

@@ -19,6 +19,9 @@ const (
 	maxDoublingCount    = 16
 	// maxArrivalCount leaves room within P4 for a day of hourly bursts (journal/bug-retries-name-sender.md).
 	maxArrivalCount = 120
+	// A tree that a colluding leaf sees rules out the peers whose first hop dropped in that round. So
+	// a one-shot broadcast goes on in windows after the burst that reaches maxUnmergedArrivalCount.
+	maxUnmergedArrivalCount = 4
 )
 
 // computeSeriesShare returns the share of a series that a burst of attemptCount trees, or one
@@ -59,5 +62,8 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 		if linked.arrivalCount += count; linked.arrivalCount >= maxArrivalCount {
 			linked.deferredUntil, linked.isBurstDue = outbox.tickedAt.Add(maxDeferral), false
 		}
+	}
+	if sent.attemptsLeft == 0 && sent.arrivalCount >= maxUnmergedArrivalCount {
+		sent.isLinkable = true
 	}
 }

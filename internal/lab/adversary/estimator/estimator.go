@@ -72,6 +72,7 @@ var definitions = []definition{
 	{name: "long_silence", evidence: append([]evidenceKind{evidenceSilence}, countingEvidence...)},
 	{name: "silent_end", evidence: append([]evidenceKind{evidenceSilence, evidenceSilentEnd}, countingEvidence...)},
 	{name: "busiest_sender", evidence: []evidenceKind{evidenceBusiest}},
+	{name: "mixed_retries", evidence: []evidenceKind{evidenceMixedRetries, evidenceAllAttempts, evidenceUptime}},
 }
 
 // Result holds one estimator's guesses.

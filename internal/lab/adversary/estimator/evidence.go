@@ -58,6 +58,7 @@ const (
 	evidenceSilence
 	evidenceSilentEnd
 	evidenceBusiest
+	evidenceMixedRetries
 	evidenceKindCount
 )
 
@@ -90,6 +91,7 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceSilence:         (*analysis).addSilence,
 	evidenceSilentEnd:       (*analysis).addSilentEnd,
 	evidenceBusiest:         (*analysis).addBusiest,
+	evidenceMixedRetries:    (*analysis).addMixedRetries,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

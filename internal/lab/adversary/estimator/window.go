@@ -230,3 +230,20 @@ func (a *analysis) addWindows(total scores, sent *broadcast) {
 		a.addWindow(total, sent.attempts[index].round, sent.attempts[index].merges, a.successLikelihoods)
 	}
 }
+
+// addMixedRetries scores a one-shot broadcast that goes on in windows after some bursts. The first
+// window shows in the longer interval before its release.
+func (a *analysis) addMixedRetries(total scores, sent *broadcast) {
+	isWindow, previousRound := sent.isMerged, uint64(0)
+	for _, traced := range sent.attempts {
+		if !traced.isCertain || a.mergeLayer == 0 {
+			continue
+		}
+		isWindow = isWindow || previousRound != 0 && int(traced.round-previousRound) >= a.countRetryRounds(traced.round)
+		if previousRound = traced.round; isWindow {
+			a.addWindow(total, traced.round, traced.merges, a.successLikelihoods)
+		} else {
+			total.addAll(traced.dropScores)
+		}
+	}
+}

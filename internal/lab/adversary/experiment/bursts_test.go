@@ -26,13 +26,13 @@ const (
 )
 
 // simulateDocument simulates 30 peers without loss, of which 3 collude.
-func simulateDocument(t *testing.T, behavior, keys string) (*sim.Result, *Outcome) {
+func simulateDocument(t *testing.T, keys string) (*sim.Result, *Outcome) {
 	t.Helper()
 	plan := scenariotest.ParsePlan(t, `
 		peers = 30
 		cipher_suite = "fast"
 		network = {round_trip_ms = 50}
-		adversary = {share = 0.1, behavior = "`+behavior+`"}
+		adversary.share = 0.1
 		`+keys)
 	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
 	if err != nil {
@@ -63,7 +63,7 @@ func TestBurstsAreCountedAndForcedToFail(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, outcome := simulateDocument(t, "relay", test.keys)
+			_, outcome := simulateDocument(t, test.keys)
 			for _, truth := range outcome.Truths {
 				if truth.BurstCount != test.burstCount {
 					t.Errorf("broadcast %s took %d bursts; expected %d", truth.ID, truth.BurstCount, test.burstCount)
@@ -75,7 +75,7 @@ func TestBurstsAreCountedAndForcedToFail(t *testing.T) {
 
 func TestPoolsOfTheLogFollowARosterUpdate(t *testing.T) {
 	t.Parallel()
-	_, outcome := simulateDocument(t, "relay", rosterUpdate+channelPhase+windowParameters+"min_pool_size = 8")
+	_, outcome := simulateDocument(t, rosterUpdate+channelPhase+windowParameters+"min_pool_size = 8")
 	log := outcome.Log
 	for _, round := range log.Rounds[len(log.Rounds)-20:] {
 		pools := log.ListPools(round.Number)
@@ -89,8 +89,30 @@ func TestPoolsOfTheLogFollowARosterUpdate(t *testing.T) {
 
 func TestCopiesAreCountedPerWindow(t *testing.T) {
 	t.Parallel()
-	result, outcome := simulateDocument(t, "relay", channelPhase+windowParameters)
+	result, outcome := simulateDocument(t, channelPhase+windowParameters)
 	if simulated, observed := *result.Report.SenderCopiesMax, countMergedCopies(outcome.Log); simulated != 3 || observed != 3 {
 		t.Errorf("sender_copies_max is %d, and colluders saw up to %d copies; expected b = 3", simulated, observed)
+	}
+}
+
+// The corrupt directory claims that no tree arrives, which asks for the largest bursts.
+func TestRetriedOneShotBroadcastGoesOnInWindows(t *testing.T) {
+	t.Parallel()
+	_, outcome := simulateDocument(t, `
+		adversary.corrupt_directory = true
+		large_network_rules = true
+		control = {failed_bursts = 7}
+		phase = [{duration_s = 10}, {duration_s = 1, burst_share = 0.5, payload_size = 8}]`+windowParameters+"max_burst_size = 6")
+	sightingCount := 0
+	for _, round := range outcome.Log.Rounds {
+		for _, cell := range round.Cells {
+			if int(cell.Layer) == outcome.Log.Roster.Parameters.Fanout.LayerCount() && cell.Output != 0 {
+				sightingCount++
+			}
+		}
+	}
+	// A release has 0.3 colluding leaves. Eight bursts have 48 releases, and one burst and seven windows 13.
+	if mean := sightingCount / len(outcome.Truths); mean > 8 {
+		t.Errorf("colluding leaves saw each broadcast %d times; expected about 4", mean)
 	}
 }
