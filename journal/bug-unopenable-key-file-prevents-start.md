@@ -1,13 +1,21 @@
-# A key file that is lost as a whole blocks or repeats tips (open)
+# A key file that was lost as a whole blocked or repeated tips
 
-Found by an independent attempt to break the store's fixes.
+**Found.** By an independent attempt to break the store's fixes. `EIO` on opening a key file first ended the start, and then
+kept the node from becoming ready. If the file was deleted, tips could come twice.
 
-After the fix of failed reads, `EIO` on opening a key file ended the start. That is fixed (`TestUnreadableKeyFileBlocksLookupsOnlyUntilItIsDeleted`).
+**Cause.** Once retention has removed the records, nothing else said which of that hour's tips were delivered.
+[Parity](bug-bad-key-page-stops-delivery.md) covers one block, and lies in the same file.
 
-**Open.** Once retention has removed the records, nothing else says which of that hour's tips were delivered. While the file is unreadable, the node delivers none of them and is not ready.
-If it is deleted, or several of its blocks are damaged, tips can come twice.
+**Fix.** Before retention removes any of a key file's records, the store writes a mirror of it. A block that the file and its
+parity cannot supply is read there, and the file is then written anew.
 
-[Parity](bug-bad-key-page-stops-delivery.md) covers one block. Answering "already delivered" was rejected on paper, since the sender's own lookup would then accept an unsent tip.
-Left to try: let the inbox reject that hour's messages and record a time gap.
+**Rejected.** Answering "already delivered", since the sender's own lookup would then accept an unsent tip. Rejecting that
+hour's messages with a time gap, which loses every new tip until the hour ends.
 
-Expected failure: `test/repro/core/unopenable_key_file_prevents_start.py`.
+**Limit.** If both files are unreadable, the node still delivers none of that hour's tips, and if both are destroyed, tips
+can come twice. A full disk postpones the mirror.
+
+**Tests.** `TestMirrorReplacesALostKeyFile`. `TestUnreadableKeyFileBlocksLookupsOnlyUntilItIsDeleted` has the case without a
+mirror.
+
+**Cost.** Keys of removed records take 32 bytes instead of 16.

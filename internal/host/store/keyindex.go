@@ -43,6 +43,9 @@ func (log *diskLog) searchKeyFiles(key message.Key) (lookup, error) {
 // searchKeyFile falls back on the indexes if the file is not intact. lookupMutex must be held.
 func (log *diskLog) searchKeyFile(opened *keyFile, short message.ShortID) (lookup, error) {
 	found, readErr := opened.find(short, &log.lookupBuffer)
+	if opened.dependsOnMirror.Load() {
+		log.maintenanceSignal.send()
+	}
 	if found.isLogged || opened.isIntact() {
 		return found, readErr
 	}
@@ -77,7 +80,7 @@ func (log *diskLog) rebuildKeys(damaged *keyFile) ([]keyEntry, error) {
 	damaged.rebuilt.Store(&entries)
 	if !damaged.needsRebuild(start) {
 		log.options.Logger.Error("a key file is unreadable; messages that it may list are not delivered until it is readable or deleted", "file", damaged.getName())
-	} else if damaged.First < start {
+	} else if damaged.First < start && !damaged.isIntact() {
 		log.options.Logger.Error("a key file is damaged; messages that retention has removed may be delivered again", "file", damaged.getName())
 	} else {
 		log.options.Logger.Warn("a key file is damaged; rebuilding it", "file", damaged.getName())

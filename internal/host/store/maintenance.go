@@ -95,6 +95,7 @@ func (log *diskLog) maintain() error {
 	}
 	log.closeRetiredKeyFiles()
 	log.updateKeyFilters()
+	log.mirrorKeyFiles(retainedStart)
 	log.removeSegmentsBefore(retainedStart)
 
 	log.mutex.Lock()
@@ -168,7 +169,7 @@ func (log *diskLog) deleteGarbage() error {
 		isListed[listed.getName(segmentSuffix)], isListed[listed.getName(indexSuffix)] = true, true
 	}
 	for _, info := range keyFiles {
-		isListed[info.getName()] = true
+		isListed[info.getName()], isListed[info.getName()+keyMirrorSuffix] = true, true
 	}
 	for _, name := range names {
 		if isLogFile(name) && !isListed[name] {
@@ -182,5 +183,5 @@ func (log *diskLog) deleteGarbage() error {
 }
 
 func isLogFile(name string) bool {
-	return slices.Contains([]string{segmentSuffix, indexSuffix, keyFileSuffix}, filepath.Ext(name))
+	return slices.Contains([]string{segmentSuffix, indexSuffix, keyFileSuffix, keyMirrorSuffix}, filepath.Ext(name))
 }

@@ -201,6 +201,7 @@ func TestUnreadableKeyFileBlocksLookupsOnlyUntilItIsDeleted(t *testing.T) {
 		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
 			_, badPath := disk.appendAndRemoveMessages(20)
 			requireNoError(t, disk.Close())
+			requireNoError(t, disk.files.remove(badPath+keyMirrorSuffix))
 			disk.files.setFault(func(called operation, path string) error {
 				if called == failed && path == badPath && (failed == operationReadAt || disk.files.cached[path] != nil) {
 					return syscall.EIO

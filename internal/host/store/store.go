@@ -53,7 +53,7 @@ type Options struct {
 	// RetentionAge is how long an entry is kept after its append time, by the time passed to
 	// SetRetentionTime; it may be kept 1/16 longer. Zero means no limit.
 	RetentionAge time.Duration
-	// RetentionSize bounds the bytes of entries. Key files come on top, with 16
+	// RetentionSize bounds the bytes of entries. Key files come on top, with 32
 	// bytes per message. Zero means no limit.
 	RetentionSize int64
 	// CommitInterval is the least time between two syncs of the log at a normal

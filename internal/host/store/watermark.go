@@ -33,6 +33,11 @@ func (log *diskLog) openWatermark() {
 		return
 	}
 	previous, err := log.readWatermark()
+	if isBadPage(err) {
+		// Without a new file, one bad sector would hide every later loss of the log.
+		log.options.Logger.Warn("the inbox watermark has a bad sector; setting it aside", "file", path, "error", err)
+		err = log.files.rename(path, path+".unreadable")
+	}
 	if err != nil {
 		log.options.Logger.Warn("cannot read the inbox watermark; it is left unchanged", "file", path, "error", err)
 		return

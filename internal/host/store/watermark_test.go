@@ -37,3 +37,19 @@ func TestWatermarkRevealsAnErasedOrRestoredLog(t *testing.T) {
 	options.WatermarkFile = filepath.Join(root, "missing", "watermark")
 	appendEntry(70, 0)
 }
+
+func TestBadSectorInTheWatermarkHidesNoLaterErasure(t *testing.T) {
+	path := filepath.Join(testDirectory, "watermark")
+	runOnFaultyDisk(t, Options{WatermarkFile: path}, func(t *testing.T, disk *faultyDisk) {
+		requireNoError(t, disk.Close())
+		failPath(disk.files, operationReadAt, path)
+		disk.Store = openStore(t, testDirectory, disk.options)
+		disk.Log().AppendMessage(newMessage(1, 1, 10), 20)
+		requireNoError(t, disk.Close())
+		if len(disk.files.findPaths(".unreadable")) == 1 {
+			disk.files.setFault(nil) // The sector has moved with its file.
+		}
+		disk.Store = openStore(t, testDirectory+"-empty", disk.options)
+		requireEqual(t, "LostUntil", disk.Log().LostUntil(), 20)
+	})
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestMirrorReplacesALostKeyFile(t *testing.T) {
+	for name, loseFile := range map[string]func(*memoryFileSystem, string){
+		"deleted": func(files *memoryFileSystem, path string) { requireNoError(t, files.remove(path)) },
+		"zeroed": func(files *memoryFileSystem, path string) {
+			files.modifyFile(path, func(data []byte) []byte { return make([]byte, len(data)) })
+		},
+		"unopenable": func(files *memoryFileSystem, path string) { failPath(files, operationOpen, path) },
+		"unreadable": func(files *memoryFileSystem, path string) { failPath(files, operationReadAt, path) },
+	} {
+		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+			messages, _ := disk.appendAndRemoveMessages(3 * keysPerBlock)
+			// The second loss needs the mirror of the file that replaced the first.
+			for range 2 {
+				requireNoError(t, disk.Close())
+				loseFile(disk.files, disk.files.findPaths(keyFileSuffix)[0])
+				disk.Store = openStore(t, testDirectory, disk.options)
+				advanceTime(time.Minute)
+				requireKeys(t, disk.Log(), messages)
+				_, err := disk.log.searchKeyFiles(getKey(disk.Log(), newMessage(1<<20, 1, 10)))
+				requireNoError(t, err)
+				requireEqual(t, name+": mirrors", len(disk.files.findPaths(keyMirrorSuffix)), 1)
+			}
+		})
+	}
+}
+
+func failPath(files *memoryFileSystem, failed operation, failedPath string) {
+	files.setFault(func(called operation, path string) error {
+		if called == failed && path == failedPath {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
