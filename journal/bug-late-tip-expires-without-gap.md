@@ -4,10 +4,8 @@ An independent test of the core found it: a tip waited 16 hours at its sender, a
 
 **Cause.** An expired announcement was dated by its signed hour, which preceded the absence.
 
-**Fix.** It is dated by its expiry, and two neighbors' announcements give readers a gap. Any member can release a message just before it expires, so that gap ends no channel.
+**Fix.** It is dated by its expiry, and [enough neighbors'](bug-expired-keys-cause-time-gap.md) announcements give readers a gap. Any member can release a message just before it expires, so that gap ends no channel.
 An absence of a whole lifetime now goes through [the vote on a gap](bug-returning-relays-deny-gap.md), because relays claim their expired entries like removed ones. One liar could
 cause that gap before.
 
-**Test.** `TestLateMessageThatExpiresGivesAGap` and `TestOneNeighborWithAnExpiredMessageCausesNoGap`.
-
-**Cost.** Two colluding neighbors can show readers a needless gap for an absence that spans a full hour. Three witnesses would miss a true one at 2.5% of the nodes at the fault bound.
+**Test.** `TestLateMessageThatExpiresGivesAGap` and `TestTwoNeighborsWithAnExpiredMessageCauseNoGap`.

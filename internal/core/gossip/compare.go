@@ -54,7 +54,7 @@ type comparison struct {
 
 // advanceComparisons runs once per sweep. The links take turns in being first.
 func (gossip *Gossip) advanceComparisons(now clock.Instant) {
-	if gossip.progress.isCatchingUp || gossip.GetLag() > currentLag || gossip.gapCheck.isUndecided {
+	if gossip.progress.isCatchingUp || gossip.GetLag() > currentLag || gossip.gapCheck.isUndecided && gossip.gapCheck.wasAbsent {
 		return
 	}
 	gossip.comparisonTurn++

@@ -19,7 +19,7 @@ type dialer struct {
 	// resampleAt is the earliest time for resampleIfDenied. resampledAt is when it last closed the links.
 	resampleAt, resampledAt clock.Local
 	outage                  outage
-	// Until sampleUntil, a repair needs spare links as a larger sample.
+	// Until sampleUntil, a repair or reportExpiries needs spare links as a larger sample.
 	sampleUntil clock.Local
 	spareStep   spareStep
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
 	"treecast/internal/core/counter"
@@ -15,8 +16,9 @@ import (
 // late expires sooner. Any member can release one, so it must not raise MissedUntil, which ends
 // channels. Readers get a gap for it on the word of the neighbors.
 
-// expiryWitnessCount uniform links are honest with probability 0.996 at the fault bound.
-const expiryWitnessCount = 2
+// minExpiryWitnessCount uniform links are honest with probability 0.996 at the fault bound. Half of the nodes have
+// as many colluders, so fewer than half of the links only make the node sample more.
+const minExpiryWitnessCount = 2
 
 // expiryCheck is what this node knows about expired messages.
 type expiryCheck struct {
@@ -71,12 +73,33 @@ func (gossip *Gossip) findLoggedUntil(limit clock.Network) (clock.Network, error
 }
 
 // reportExpiries gives readers a time gap for announced messages that expired while this node was behind.
-func (gossip *Gossip) reportExpiries(now clock.Network) {
-	from, check := gossip.getGapStart(), &gossip.expiryCheck
-	expiredUntil := selectRank(gossip.links, min(expiryWitnessCount, gossip.dialer.target), func(l *link) clock.Network { return l.receiver.expiredUntil })
-	if expiredUntil > max(from, check.reportedUntil) && now > from {
+// It returns true while it waits for spare links to confirm the announcements of a few neighbors.
+func (gossip *Gossip) reportExpiries(now clock.Instant) (isUndecided bool) {
+	from, check, witnessCount := gossip.getGapStart(), &gossip.expiryCheck, max(gossip.dialer.getQuorum()-1, 1)
+	getExpiredUntil := func(l *link) clock.Network { return l.receiver.expiredUntil }
+	expiredUntil := selectRank(gossip.links, witnessCount, getExpiredUntil)
+	var sampled []clock.Network
+	for _, neighbor := range gossip.links {
+		if neighbor.isOutbound && !neighbor.isQuiet {
+			sampled = append(sampled, getExpiredUntil(neighbor))
+		}
+	}
+	dueAt := &gossip.gapCheck.expiriesDueAt
+	if slices.Sort(sampled); *dueAt != 0 && now.Local >= *dueAt && len(sampled) > outboundLinkTarget {
+		faultyCount := int(gossip.Roster.Parameters.FaultBound * float64(len(sampled)))
+		expiredUntil = max(expiredUntil, sampled[len(sampled)-1-faultyCount])
+	}
+	if expiredUntil > max(from, check.reportedUntil) && now.Network > from {
 		check.reportedUntil = expiredUntil
-		gossip.Log.AppendGap(inbox.Gap{From: from, Until: min(expiredUntil, now)}, now)
+		gossip.Log.AppendGap(inbox.Gap{From: from, Until: min(expiredUntil, now.Network)}, now.Network)
 		gossip.Counters.Increment(counter.GapRecorded)
 	}
+	if selectRank(gossip.links, minExpiryWitnessCount, getExpiredUntil) <= max(from, check.reportedUntil) {
+		return false
+	}
+	if *dueAt == 0 {
+		*dueAt = now.Local.Add(witnessTimeout)
+		gossip.dialer.sampleUntil = max(gossip.dialer.sampleUntil, *dueAt)
+	}
+	return now.Local < *dueAt
 }

@@ -59,10 +59,12 @@ func TestLateMessageThatExpiresGivesAGap(t *testing.T) {
 	}
 }
 
-func TestOneNeighborWithAnExpiredMessageCausesNoGap(t *testing.T) {
-	n := newNetwork(t)
+func TestTwoNeighborsWithAnExpiredMessageCauseNoGap(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
 	n.run(time.Minute)
-	n.peers[1].log.AppendMessage(n.signChain(1)[0], n.now.Network)
+	for _, liar := range n.peers[1:3] {
+		liar.log.AppendMessage(n.signChain(1)[0], n.now.Network)
+	}
 	n.restartAt((hour + 30).Start())
 	if n.run(time.Minute); n.countEvents(counter.GapRecorded) > 0 {
 		t.Errorf("%d gaps were recorded", n.countEvents(counter.GapRecorded))
@@ -103,5 +105,34 @@ func TestDeclinedOrphanThatNeighborsHaveDeliveredGivesAGap(t *testing.T) {
 	n.release(n.peers[8], second)
 	if n.run(2 * declineTimeout); !n.peers[0].hasGapAt(releasedAt) && n.peers[0].countLogged([]*message.Message{second}) == 0 {
 		t.Error("the log has neither the message nor a gap")
+	}
+}
+
+func TestSpareLinksConfirmAnExpiryThatMostNeighborsWithhold(t *testing.T) {
+	n := newNetworkOfSize(t, 24)
+	returned := n.peers[0]
+	n.restartAt((hour + 16).Start())
+	n.run(time.Minute)
+	n.cutOff(returned)
+	releasedAt := n.now.Network
+	n.release(n.peers[1], n.signChain(1)...)
+	n.run(time.Minute)
+	n.restartAt(returned.Inbox.GetExpiry(hour).Add(time.Hour))
+	n.cutOff(returned)
+	n.run(5 * time.Second)
+	n.start(0)
+	n.run(stepDuration)
+	withholderCount := 0
+	for _, neighbor := range returned.links {
+		if neighbor.isUniform && withholderCount < 6 {
+			n.peers[neighbor.peer].editFrame = withholdLog
+			withholderCount++
+		}
+	}
+	if n.run(5 * time.Second); withholderCount < 6 || returned.hasGapAt(releasedAt) {
+		t.Fatal("two witnesses sufficed for a gap")
+	}
+	if n.run(10 * time.Second); !returned.hasGapAt(releasedAt) {
+		t.Error("no gap covers the expired message")
 	}
 }

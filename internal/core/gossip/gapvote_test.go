@@ -2,10 +2,12 @@ package gossip
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
 	"treecast/internal/lab/memorylog"
 )
@@ -167,4 +169,24 @@ func TestLiarsInAnOutageCauseNoGap(t *testing.T) {
 		n.run(time.Second)
 	}
 	n.assertLogs(n.peers[:4])
+}
+
+// Unlike a claim about the future, one about the past counts after maxVoteSampleCount probes.
+func TestClaimOfARemovalIsProvenOnlyIfItFitsTheFaultBound(t *testing.T) {
+	for _, test := range []struct {
+		claimCount, denialCount int // of 100
+		wasAbsent, isProven     bool
+	}{
+		{34, 66, true, false}, {20, 40, true, false}, {34, 0, false, false}, {34, 26, false, false},
+		{30, 35, true, true},
+	} {
+		var vote gapVote
+		missedUntil := append(slices.Repeat([]clock.Network{2}, test.claimCount), make([]clock.Network, test.denialCount)...)
+		for range 300 {
+			vote.recordBatch(0.35, claimBatch{missedUntil: missedUntil, sampleCount: 100, now: 4, hasMajority: true, wasAbsent: test.wasAbsent})
+		}
+		if vote.isClaimProven != test.isProven {
+			t.Errorf("the vote is %+v; expected %+v", vote, test)
+		}
+	}
 }

@@ -26,6 +26,8 @@ type gapCheck struct {
 	provenUntil clock.Network
 	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 outside that wait.
 	witnessesDueAt clock.Local
+	// expiriesDueAt is when the wait of reportExpiries ends, or 0 before it begins.
+	expiriesDueAt clock.Local
 	// isUndecided is the last result of checkTimeGap.
 	isUndecided bool
 	// hasNewClaim: a neighbor has made a claim that the vote may be too old to judge. isForNewClaim: such a claim started it.
@@ -138,7 +140,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		return false
 	}
 	check.wasAbsent = check.wasAbsent || gossip.progress.isCatchingUp
-	gossip.reportExpiries(now.Network)
+	isExpiryUndecided := gossip.reportExpiries(now)
 	getClaim := func(l *link) clock.Network { return min(l.receiver.missedUntil, check.catchingUpAt) }
 	quorum := gossip.dialer.getQuorum()
 	witnessedUntil, until := selectRank(gossip.links, max(quorum-1, 1), getClaim), from
@@ -158,7 +160,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		// These neighbors may lack what other relays retain, which the comparisons of new links find.
 		gossip.dialer.outage.endedAt = now.Local
 	}
-	check.isUndecided = check.witnessesDueAt != 0 || !check.isDenied && !check.isClaimProven
+	check.isUndecided = isExpiryUndecided || check.witnessesDueAt != 0 || !check.isDenied && !check.isClaimProven
 	gossip.hasCheckedLog = gossip.hasCheckedLog || !check.isUndecided && !gossip.progress.isCatchingUp
 	return check.isUndecided
 }
