@@ -13,9 +13,13 @@ although their stocks reveal nothing.
 
 **Tests.** `TestMemberThatAloneIsServedGainsFewTokens`, `TestSlowHonestIssuerStillSuppliesAMember`.
 
-**Cost.** A probe reply uses four more bits, and earlier releases ignore such a reply. The bits are set only after a minute
-without tokens during a flood. A member that an honest issuer serves twice in one turn of over 2 minutes loses the second
-batch. A member can still double its share by claiming a restart.
+**Wrong first.** The wait used spare bits of the reply's flags. An independent test showed that this cut off desks of the previous
+release, which drop such replies; it now travels in the low bits of the local time
+(`TestTokenWaitSetsNoFlagThatEarlierReleasesReject`). The wallet also dropped 56 tokens of its first stock after an outage of an
+honest directory; that stock is now exempt (`TestFirstStockIsKeptWhileOthersReportAnOutage`).
+
+**Cost.** A member that an honest issuer serves twice in one turn of over 2 minutes loses the second batch. A member can still
+double its share by claiming a restart.
 
 **Result.** Among 9 real relays that always needed tokens, a firewall kept the issuer's replies from all desks but one. From 200 to
 260 s that desk stored 113 tips before the fix, 8 after it, and 119 without the firewall (one run each).

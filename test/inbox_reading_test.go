@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -260,4 +262,42 @@ func TestInboxListsTheNewestTipFirstAfterACatchUp(t *testing.T) {
 		violation = fmt.Errorf("the page lists %q; expected the newest tip first", texts)
 	}
 	knownbug.ExpectFailure(t, "catch-up-buries-newest-tip", violation)
+}
+
+func TestInboxSearchWaitsForANodeWithoutALog(t *testing.T) {
+	f := startReadingTest(t)
+	f.appendTips("stored tip")
+	f.openPage()
+	f.waitForText("#tips", "stored tip")
+	f.proxy.setInterceptor("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		fmt.Fprint(writer, `{"warnings":[{"code":"joining","message":"waiting"}],"end_cursor":""}`)
+	})
+	f.pressKeys("/stored" + kb.Enter)
+	f.waitForText("#warnings", "waiting")
+	f.proxy.removeInterceptor()
+	f.waitForText("#feed-progress", "No more stored tips match.")
+}
+
+// The listener answers nothing itself: it holds each request until a node has started, and forwards it.
+func TestInboxGivesNoTokenToAListenerThatHoldsItsRequests(t *testing.T) {
+	f := startReadingTest(t)
+	f.openPage()
+	f.waitForText("#feed-progress", "No tips yet")
+	var hasForwarded, hasToken atomic.Bool
+	getRestartedNode := sync.OnceValue(func() http.Handler { return api.NewHandler(f.desk.Config.APIToken, f.profileDirectory, nil, nil) })
+	f.proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		if request.Header.Get("Authorization") == "" {
+			node = getRestartedNode()
+			hasForwarded.Store(true)
+		} else if hasForwarded.Load() {
+			hasToken.Store(true)
+		}
+		node.ServeHTTP(writer, request)
+	})
+	f.waitForTexts("#signed-out", "a refusal or a request", func(texts []string) bool { return len(texts) > 0 || hasToken.Load() })
+	var violation error
+	if hasToken.Load() {
+		violation = errors.New("the listener got the session token after a proof that is younger than its request")
+	}
+	knownbug.ExpectFailure(t, "kept-connection-gets-inbox-tip", violation)
 }

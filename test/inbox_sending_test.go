@@ -234,16 +234,16 @@ func TestInboxReportsANodeThatHangs(t *testing.T) {
 
 func TestInboxGivesAnotherListenerNothing(t *testing.T) {
 	f := startSendingTest(t)
-	var requestCount atomic.Int32
-	f.proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		if request.Method == http.MethodPost {
-			t.Errorf("the listener got %s %s", request.Method, request.URL)
-		}
-		requestCount.Add(1)
-		fmt.Fprint(writer, `{"ready":true,"member_count":5,"warnings":[],"channels":[],"messages":[],"idempotency_stamp":"1.","state":"accepted"}`)
+	f.proxy.setInterceptor("", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		fmt.Fprint(writer, `{"ready":true,"member_count":5,"warnings":[],"channels":[],"messages":[],"remaining_count":0}`)
+	})
+	f.waitForText("#signed-out", "quit the browser")
+
+	// The listener has kept its connections, and forwards the proofs of the restarted node.
+	f.proxy.setInterceptor("POST", func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+		t.Errorf("the listener got %s %s", request.Method, request.URL)
 	})
 	f.sendText("a tip")
-	f.waitForText("#health", "Not connected")
-	waitUntil(f.testCtx, t, "the page has tried repeatedly", func() bool { return requestCount.Load() > 20 })
+	f.waitForText("#outcomes", "Not sent.")
 	f.checkDraft("a tip")
 }

@@ -62,3 +62,21 @@ func TestSlowHonestIssuerStillSuppliesAMember(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstStockIsKeptWhileOthersReportAnOutage(t *testing.T) {
+	members := newRoster(t, 0)
+	wallet, issuer := newWallet(members), token.NewIssuer(fasttoken.Scheme{}, members, uploadMbitPerSecond)
+	for range 200 {
+		wallet.RecordReport(wire.ReportStrict.WithTokenWait(time.Hour))
+	}
+	for now := clock.Local(0); now < clock.Local(time.Minute); now = now.Add(tickInterval) {
+		if request := wallet.TakeRequest(now, true); request != nil {
+			if reply := issuer.HandleRequest(now, 1, request, true); reply != nil {
+				wallet.HandleReply(reply)
+			}
+		}
+	}
+	if wallet.CountTokens() != token.StockSize {
+		t.Errorf("the wallet has %d tokens; expected %d", wallet.CountTokens(), token.StockSize)
+	}
+}

@@ -116,8 +116,8 @@ func (wallet *Wallet) getRequestInterval(isFlooded bool) time.Duration {
 	return max(interval, calmRequestInterval)
 }
 
-// HandleReply stocks the tokens of a valid reply to the open request, unless most
-// relays have been waiting since before the previous batch that it stocked.
+// HandleReply stocks the tokens of a valid reply to the open request. After the first stock, it
+// drops them if most relays have been waiting since before the previous batch that it stocked.
 func (wallet *Wallet) HandleReply(reply *wire.TokenBatch) {
 	if wallet.request == nil || reply.Nonce != wallet.request.Nonce {
 		return
@@ -127,7 +127,7 @@ func (wallet *Wallet) HandleReply(reply *wire.TokenBatch) {
 		return
 	}
 	// Spending a batch that most relays were denied would mark this member as one that the issuer has chosen.
-	if !wallet.HasReceived() || !wallet.reports.haveMostWaitedLonger(wallet.polledAt.Sub(wallet.stockedAt)) {
+	if wallet.receivedCount < StockSize || !wallet.reports.haveMostWaitedLonger(wallet.polledAt.Sub(wallet.stockedAt)) {
 		wallet.stock, wallet.stockedAt = append(wallet.stock, received...), wallet.polledAt
 	}
 	wallet.stock = slices.Delete(wallet.stock, 0, max(len(wallet.stock)-StockSize, 0))

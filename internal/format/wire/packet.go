@@ -108,7 +108,7 @@ func AppendPacket(encoded []byte, packet Packet) []byte {
 	case packet.Probe != nil:
 		return appendProbe(encoded, kindProbe, ProbeReply{Nonce: packet.Probe.Nonce})
 	default:
-		return appendProbe(encoded, kindProbeReply, *packet.ProbeReply)
+		return appendProbe(encoded, kindProbeReply, packTokenWait(*packet.ProbeReply))
 	}
 }
 
@@ -140,8 +140,8 @@ func ParsePacket(encoded []byte) (Packet, error) {
 			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
 			Network: clock.Network(binary.BigEndian.Uint64(encoded[17:])),
 		}, MissedUntil: clock.Network(binary.BigEndian.Uint64(encoded[25:])), Flood: FloodReport(encoded[33])}
-		if encoded[0] == kindProbeReply {
-			return Packet{ProbeReply: &fields}, nil
+		if encoded[0] == kindProbeReply && fields.Flood <= allReports {
+			return Packet{ProbeReply: unpackTokenWait(fields)}, nil
 		}
 		if encoded[0] == kindProbe && fields == (ProbeReply{Nonce: fields.Nonce}) {
 			return Packet{Probe: &Probe{Nonce: fields.Nonce}}, nil

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"time"
 
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -40,17 +41,41 @@ const (
 	ReportSaturated
 	// The bits from tokenWaitShift on hold the bit length of the relay's wait for tokens in minutes.
 	tokenWaitShift = iota
+	allReports     = 1<<tokenWaitShift - 1
 )
 
 // WithTokenWait returns the flags of report, with the time for which the relay's request for tokens has been unanswered.
 func (report FloodReport) WithTokenWait(wait time.Duration) FloodReport {
 	bitLength := min(bits.Len64(uint64(max(wait, 0)/time.Minute)), math.MaxUint8>>tokenWaitShift)
-	return report&(1<<tokenWaitShift-1) | FloodReport(bitLength<<tokenWaitShift)
+	return report&allReports | FloodReport(bitLength<<tokenWaitShift)
 }
 
 // GetTokenWait returns the argument of WithTokenWait, rounded down to 0 or to a power of two of minutes.
 func (report FloodReport) GetTokenWait() time.Duration {
 	return time.Duration(1<<(report>>tokenWaitShift)>>1) * time.Minute
+}
+
+// Earlier releases drop a probe reply with unknown flags. So a wait travels in the lowest 16 bits of the
+// reply's local time, after tokenWaitMarker. That moves the time by under 66 µs, and a time has the
+// marker by chance once in 4,096 replies.
+const (
+	tokenWaitMarker = 0xa5d0
+	tokenWaitMask   = 0x000f
+)
+
+func packTokenWait(fields ProbeReply) ProbeReply {
+	if bitLength := fields.Flood >> tokenWaitShift; bitLength != 0 {
+		fields.Time.Local = fields.Time.Local&^math.MaxUint16 | tokenWaitMarker | clock.Local(bitLength)
+	}
+	fields.Flood &= allReports
+	return fields
+}
+
+func unpackTokenWait(fields ProbeReply) *ProbeReply {
+	if fields.Time.Local&math.MaxUint16&^tokenWaitMask == tokenWaitMarker {
+		fields.Flood |= FloodReport(fields.Time.Local&tokenWaitMask) << tokenWaitShift
+	}
+	return &fields
 }
 
 func appendTokenBatch(encoded []byte, batch *TokenBatch) []byte {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -119,21 +118,19 @@ func (auth *authenticator) signSession(signed session) string {
 }
 
 // addProof answers the request's challenge, if it has one, with the API token or the named session's token as the key.
-func (auth *authenticator) addProof(header http.Header, request *http.Request) error {
+func (auth *authenticator) addProof(header http.Header, request *http.Request) {
 	nonce, claims, hasSession := strings.Cut(request.Header.Get(nodeproof.ChallengeHeader), " ")
 	if nonce == "" {
-		return nil
+		return
 	}
-	// A node that is stopping may no longer have its address.
-	if err := context.Cause(request.Context()); err != nil {
-		return err
-	}
-	key := auth.apiToken
+	key, uptime := auth.apiToken, time.Since(auth.startTime)
 	if hasSession {
 		key = auth.signSession(parseSession(claims))
 	}
-	header.Set(nodeproof.ProofHeader, nodeproof.Sign(key, nonce, time.Since(auth.startTime)))
-	return nil
+	if request.Context().Err() != nil {
+		uptime = 0 // A node that is stopping may no longer have its address.
+	}
+	header.Set(nodeproof.ProofHeader, nodeproof.Sign(key, nonce, uptime))
 }
 
 func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {

@@ -105,9 +105,7 @@ func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *htt
 	if err := checkRequestSource(request); err != nil {
 		return err
 	}
-	if err := handler.auth.addProof(writer.Header(), request); err != nil {
-		return err
-	}
+	handler.auth.addProof(writer.Header(), request)
 	endpoint, exists := handler.findRoute(request.URL.Path)
 	if err := handler.auth.checkAccess(request, endpoint.access); err != nil {
 		return err

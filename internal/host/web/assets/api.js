@@ -24,19 +24,30 @@ export class APIError extends Error {
 
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
+// Once another program has answered, the browser may reuse its connections, on which it can forward the node's proofs.
+let impostorError;
+
 // Any program can bind the node's port while the node is down. This throws unless the listener can derive the session's token.
 async function verifyNode(token, signal) {
   const [nonce, encoder] = [crypto.randomUUID(), new TextEncoder()];
   const headers = { 'Treecast-Challenge': `${nonce} ${token.split('.', 2).join('.')}` };
   const response = await fetch('/assets/icon.svg', { headers, signal, cache: 'no-store' });
-  await response.arrayBuffer();
   const [, uptime, mac] = response.headers.get('Treecast-Proof')?.match(/^(\d+)\.([0-9a-f]{64})$/) ?? [];
-  if (!mac) throw new Error('the listener did not prove that it is the node');
-  const key = await crypto.subtle.importKey('raw', encoder.encode(token), { name: 'HMAC', hash: 'SHA-256' }, false, ['verify']);
-  const macBytes = Uint8Array.from(mac.match(/../g), (digits) => parseInt(digits, 16));
-  if (!await crypto.subtle.verify('HMAC', key, macBytes, encoder.encode(`treecast node proof ${uptime} ${nonce}`))) {
-    throw new APIError({ error: 'unauthorized', message: 'this tab is not signed in' }, response);
+  if (!mac) {
+    const message = 'another program has answered at Treecast’s address; quit the browser before you open the inbox again';
+    impostorError = Object.assign(new APIError({ error: 'unauthorized', message }, response), { isImpostor: true });
   }
+  const key = await crypto.subtle.importKey('raw', encoder.encode(token), { name: 'HMAC', hash: 'SHA-256' }, false, ['verify']);
+  const macBytes = Uint8Array.from(mac?.match(/../g) ?? [], (digits) => parseInt(digits, 16));
+  if (!await crypto.subtle.verify('HMAC', key, macBytes, encoder.encode(`treecast node proof ${uptime} ${nonce}`))) {
+    impostorError ??= new APIError({ error: 'unauthorized', message: 'the listener does not know its login' }, response);
+  }
+  if (impostorError) {
+    sessionStorage.removeItem(SESSION_KEY);
+    throw impostorError;
+  }
+  await response.arrayBuffer();
+  if (uptime === '0') throw new Error('the node is stopping');
 }
 
 // Every request is short and has a timeout, because a browser allows six connections per host across all tabs.
@@ -49,6 +60,7 @@ export async function fetchJSON(method, path, { query = {}, headers, body, login
   try {
     const token = loginCode ?? sessionStorage.getItem(SESSION_KEY) ?? 'none';
     if (!loginCode) await verifyNode(token, signal);
+    if (impostorError) throw impostorError;
     const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
     const response = await fetch(`${path}?${parameters}`, {
       method, body, signal, cache: 'no-store', headers: { ...headers, Authorization: `Bearer ${token}` },
@@ -74,6 +86,14 @@ export async function fetchUntilAnswered(path, query, signal) {
       if ((error instanceof APIError && error.code !== 'busy') || signal?.aborted) throw error;
     }
     timeoutMs += performance.now() - startTime > timeoutMs / 2 ? timeoutMs : 0; // A slow disk or tunnel needs longer.
+  }
+}
+
+// A node that waits for its new key has a status, but no log yet.
+export async function fetchEndCursor(signal) {
+  for (; ; await sleep(RETRY_INTERVAL_MS)) {
+    const cursor = (await fetchUntilAnswered('/v1/status', {}, signal)).end_cursor;
+    if (cursor) return cursor;
   }
 }
 

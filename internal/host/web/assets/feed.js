@@ -1,7 +1,7 @@
 // The list of tips. It is always one unbroken run of the log's matching entries, and
 // bounded: what leaves the list is fetched again by cursor.
 
-import { fetchUntilAnswered, pollEntries, sleep } from './api.js';
+import { fetchEndCursor, fetchUntilAnswered, pollEntries, sleep } from './api.js';
 import { createElement, formatCount, getElement, isolateText, showText } from './dom.js';
 import { isMuted, setMuted } from './mute.js';
 import { isAimedClick } from './pointer.js';
@@ -57,7 +57,7 @@ class View {
   }
 
   async start() {
-    const endCursor = (await this.fetchUntilAnswered('/v1/status')).end_cursor;
+    const endCursor = await fetchEndCursor(this.controller.signal);
     this.olderCursor = endCursor;
     // Loading can take long if most tips are muted, so new ones do not wait for it.
     await Promise.all([this.loadOlder(), this.text || this.follow(endCursor)]);

@@ -60,7 +60,7 @@ async function runPage() {
     try {
       status = await fetchJSON('GET', '/v1/status');
     } catch (error) {
-      if (error.code === 'unauthorized') return showSignedOut('This tab is not signed in.');
+      if (error.code === 'unauthorized') return showSignedOut(`This tab is not signed in${error.isImpostor ? `: ${error.message}` : ''}.`);
     }
     if (!isStarted) startInbox();
     isStarted = true;
