@@ -1,0 +1,20 @@
+# Open: a busy desk is named above 5%
+
+**Found by** a review of the merging tree.
+
+**Symptom.** If senders follow Zipf's law with exponent 0.9, naming the busiest desk every time is right for 8.7% of the
+tips among 2,000 members and 5.1% among 50,000.
+
+**Cause.** A constant guess is right for that desk's share of the tips, whatever the protocol does. So no routing keeps
+P4 once colluders know of a desk with over 5%. They can learn it from the protocol, too: fewer tips arrive from the
+rounds in which they dropped its cell. With the merging tree, `busiest_sender` found the busiest of 64 peers, which sent
+19%, after 6,300 tips in 2 of 3 runs of `scenarios/anonymity/busy-senders.toml`.
+
+**Fix.** None. Windows for all single tips would slow the learning and more than double their latency. They would not
+end it, because a desk sends nothing while it is down, and rare traces also sample the senders. Only refusing the tips
+of a busy desk would keep the 5%, and a lost tip is worse.
+
+**Test.** `TestColludersDoNotLearnTheBusiestSender` is an expected failure.
+
+**Limit.** A desk sends at most 1.8 anonymous attempts a second, so its single tips cannot exceed 5% while the network
+carries over 36 tips a second.
