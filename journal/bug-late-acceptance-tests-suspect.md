@@ -5,9 +5,15 @@ for over 7 s see whether the channel pauses. That was possible at 0.4% of the no
 
 **Cause.** An acceptance needs the neighbors' evidence, and P1 forbids reporting it without.
 
-| Option | Why it was not built |
-|---|---|
-| End the channel after a late acceptance | A wrong suspect ends nothing, so colluders have as many tests. The right one ends the channel, which is a clearer sign than a pause |
-| Hide a longer time | Every acceptance takes that much longer, and a longer denial still shows |
+**Built and removed:** ending a channel whose tip is accepted after its second check. Each cell is one simulator run under `postpone`, with the named share, the upper
+end of its 95% interval, and the submissions that found their channel ended.
+
+| Network | Unchanged | With the rule |
+|---|---|---|
+| 1,000 peers with churn, marks of 20 s | 1.3% (3.0); 10 of 3,541 | 1.8% (3.7); 16 |
+| 128 peers that one neighbor can delay, marks of 10 s | 2.6% (6.4); 0 of 1,395 | 2.5% (6.8); 308 |
+
+The rule protected nobody. A wrong suspect ends nothing, so colluders have as many tests, and the right one ends the channel, which is a clearer sign than a pause.
+These colluders mark at random; none that aims at one channel is scripted. Hiding a longer time would slow every acceptance, and a longer denial would still show.
 
 A client that submits on a timer, or without waiting, is not affected. `TestLongDenialShowsInAChannelsAcceptance` shows the leak.

@@ -15,9 +15,10 @@ networks found three more ways, and a random fault schedule the last one. Reader
 
 **Fix.** Each write of the outbox syncs a random nonce to a file beside the key, before anything is sent. An outbox without that nonce is a copy, and its
 channels end. No member can influence that. A counter would have shown how much the desk sends. The outbox also holds the previous nonce, so a crash
-between the two writes ends nothing (`TestFaultsDoNotMakeAnOutboxLookRestored`). The search stays for copies that include the nonce file, with the
+between the two writes ends nothing (`TestFaultsDoNotMakeAnOutboxLookRestored`). The nonce file holds its birth time, which shows a copy
+of the whole desk (`TestCopyOfTheWholeDeskIsReadAsRestored`). The search stays for snapshots, with the
 particular causes corrected.
 
-**Cost.** Restoring `data_dir` or `outbox` always ends the open channels. Each write has a third sync, and the outbox has version 3.
+**Cost.** Restoring `data_dir` or `outbox` always ends the open channels, and so does moving a desk to another disk. Each write has a third sync, and the outbox has version 3.
 
-**What remains** is [a snapshot of the whole desk](bug-machine-snapshot-reuses-sequence.md).
+**What remains** is [a snapshot of the whole machine](bug-machine-snapshot-reuses-sequence.md).

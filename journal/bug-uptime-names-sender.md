@@ -6,8 +6,15 @@ The threat model lists this leak, and `scenarios/controls/leave-on-accept.toml` 
 
 **Done.** The advice now says to leave the node running.
 
-**Not built:** a random wait after a start, and a random delay of the acceptance. To leave 20 suspects, each must span 20 other starts or stops. If 1.25% of the desks
-stop per hour, that is 96 minutes among 1,000 members and 2 minutes among 50,000, for every tip of every desk. Two linked tips would still leave one suspect. These
-figures are calculated. Shorter delays would pass the control, in which all senders stop, and protect nobody.
+**Built and removed:** a uniform random delay of each acceptance. The control ran for 900 s with 0.17 stops a second, as 50,000 members have if 1.25% stop per hour,
+and the estimator's window was widened by the delay. Each column is one run of about 160 tips.
+
+| Longest delay | None | 30 s | 120 s |
+|---|---|---|---|
+| Named, and the upper end of the 95% interval | 75% (81) | 6.9% (12) | 4.4% (8.8) |
+| Median time to acceptance | 7 s | 24 s | 81 s |
+
+Neither delay shows P4, and the longer one exceeds the default timeout of `send`. To span as many other stops among 1,000 members, it would have to be 100 minutes.
+A desk that starts to send needs an equally long wait before its submission, which was not built, and two linked tips would still leave one suspect.
 
 `TestTimeOfAcceptanceFollowsFromTheRelease` shows the leak.

@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"treecast/internal/core/outbox"
 )
@@ -138,4 +140,20 @@ func TestOverwrittenNonceFileMarksAnOutboxWithoutANonceAsRestored(t *testing.T) 
 		requireNoError(t, store.WriteOutbox(&snapshot))
 		requireNoError(t, store.Close())
 	}
+}
+
+func TestCopyOfTheWholeDeskIsReadAsRestored(t *testing.T) {
+	isRestored := func(directory string) bool {
+		store := openStore(t, filepath.Join(directory, "data"), Options{OutboxNonceFile: filepath.Join(directory, "nonce")})
+		stored, err := store.ReadOutbox()
+		requireNoError(t, errors.Join(err, store.WriteOutbox(&stored), store.Close()))
+		return stored.IsRestored
+	}
+	original, renamed, copied := filepath.Join(t.TempDir(), "desk"), filepath.Join(t.TempDir(), "desk"), t.TempDir()
+	isRestored(original)
+	requireNoError(t, errors.Join(os.Rename(original, renamed), os.Chmod(filepath.Join(renamed, "nonce"), fileMode)))
+	requireEqual(t, "IsRestored after a rename", isRestored(renamed), false)
+	time.Sleep(50 * time.Millisecond) // file times have a resolution of up to 16 ms
+	requireNoError(t, os.CopyFS(copied, os.DirFS(renamed)))
+	requireEqual(t, "IsRestored of a copy", isRestored(copied), readBirthTime(copied) != 0)
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // Each write of the outbox puts a new random nonce into it, and then into Options.OutboxNonceFile.
-// An outbox without that file's nonce is not the one that was written last.
+// An outbox without that file's nonce is not the one that was written last. The file also holds its
+// own birth time, which shows if it is itself a copy.
 
 const outboxNonceMagic = "TCnonce\n"
 
@@ -25,7 +26,13 @@ func (store *Store) OutboxGeneration() uint64 { return store.outbox.generation.L
 // Previous until its write has ended, and Current afterwards. 0 stands for no file.
 type outboxNonces struct{ Current, Previous uint64 }
 
-// invalidNonce stands for a file without outboxNonceMagic, which a user has overwritten to mark a restoration.
+// storedNonce is the body of the nonce file.
+type storedNonce struct {
+	Nonce     uint64
+	BirthTime int64
+}
+
+// invalidNonce stands for a copied file, or one without outboxNonceMagic, which a user has overwritten to mark a restoration.
 const invalidNonce = math.MaxUint64
 
 // readOutboxNonce returns 0 if the file is missing, incomplete, damaged or of another network.
@@ -43,7 +50,11 @@ func (store *Store) readOutboxNonce() (uint64, error) {
 	if start := bytes.TrimRight(data[:min(len(data), len(outboxNonceMagic))], "\x00"); !bytes.HasPrefix([]byte(outboxNonceMagic), start) {
 		return invalidNonce, nil
 	}
-	return decodeValue[uint64](input), nil
+	stored, birthTime := decodeValue[storedNonce](input), readBirthTime(options.OutboxNonceFile)
+	if stored.BirthTime != birthTime && stored.BirthTime != 0 && birthTime != 0 {
+		return invalidNonce, nil
+	}
+	return stored.Nonce, nil
 }
 
 // renewOutboxNonce calls writeOutbox, and then stores its nonce. If no nonce file exists and none
@@ -78,7 +89,8 @@ func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error
 
 // writeOutboxNonce overwrites the file in place, which needs no free space. It fits in one sector.
 func writeOutboxNonce(options *Options, opened file, nonces outboxNonces) error {
-	encoded := encodeDocument(outboxNonceMagic, options.Network, appendValue(nil, nonces.Current))
+	stored := storedNonce{nonces.Current, readBirthTime(options.OutboxNonceFile)}
+	encoded := encodeDocument(outboxNonceMagic, options.Network, appendValue(nil, stored))
 	if nonces.Previous != 0 && nonces.Previous != invalidNonce {
 		return writeAndSync(opened, encoded, 0)
 	}
