@@ -247,3 +247,14 @@ func TestInboxGivesAnotherListenerNothing(t *testing.T) {
 	f.waitForText("#outcomes", "Not sent.")
 	f.checkDraft("a tip")
 }
+
+func TestInboxReportsATipForAWaitingNodeAsNotSent(t *testing.T) {
+	f := startSendingTest(t)
+	f.proxy.setInterceptor("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		fmt.Fprint(writer, `{"warnings":[],"end_cursor":"","idempotency_stamp":"1..0"}`)
+	})
+	f.sendText("a tip")
+	evaluateScript[chromedp.Void](f.browser, `const realNow = Date.now; Date.now = () => realNow() + 60000`)
+	f.waitForText("#outcomes", "Not sent.")
+	f.checkDraft("a tip")
+}

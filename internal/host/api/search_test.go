@@ -96,7 +96,11 @@ func FuzzSearchTerm(f *testing.F) {
 		if err != nil || strings.Contains(foldText(text), "\u034f") {
 			return
 		}
-		isMissing := func(word string) bool { return !strings.Contains(foldText(string(payload)), foldText(word)) }
+		fold := foldText
+		if !strings.ContainsFunc(text+string(payload), func(character rune) bool { return character > unicode.MaxASCII }) {
+			fold = strings.ToUpper
+		}
+		isMissing := func(word string) bool { return !strings.Contains(fold(string(payload)), fold(word)) }
 		if expected := !slices.ContainsFunc(strings.Fields(text), isMissing); matcher.matchesText(payload) != expected {
 			t.Errorf("matchesText(%q) for %q is not %t", payload, text, expected)
 		}

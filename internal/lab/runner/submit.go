@@ -19,9 +19,10 @@ const acceptanceTimeout = 30 * time.Second
 const lostReceiptFormat = "lost track of the pending broadcast %d: %v"
 
 var refusalByCode = map[client.ErrorCode]checker.Refusal{
-	client.CodeBusy:             checker.RefusalBusy,
-	client.CodeChannelExhausted: checker.RefusalChannelExhausted,
-	client.CodeStorageFailed:    checker.RefusalStorage,
+	client.CodeBusy:              checker.RefusalBusy,
+	client.CodeSubmissionExpired: checker.RefusalBusy,
+	client.CodeChannelExhausted:  checker.RefusalChannelExhausted,
+	client.CodeStorageFailed:     checker.RefusalStorage,
 }
 
 var stateByName = map[client.State]outbox.State{
@@ -118,7 +119,7 @@ func (run *runner) recordError(sender *peer, number int, err error) {
 	refusal, isExpected := refusalByCode[code]
 	event := record.Event{Kind: record.KindRefusal, Number: number, Refusal: refusal}
 	switch {
-	case code == "" || code == client.CodeSubmissionExpired: // the process was down or paused, and got no request in time
+	case code == "": // no connection: the process has just been killed or does not listen yet
 		event.Kind = record.KindSkip
 	case !isExpected:
 		event.Refusal = checker.RefusalInvalid

@@ -12,11 +12,12 @@ export const CONNECT_TIMEOUT_MS = 60_000;
 // The refusals that say nothing about an earlier request with the same idempotency key.
 const CODES_WITHOUT_LOOKUP = ['unauthorized', 'forbidden'];
 
-// Returns undefined if the node does not answer within CONNECT_TIMEOUT_MS.
+// Returns undefined if the node has not answered with an open data directory within CONNECT_TIMEOUT_MS.
 async function fetchStamp() {
   for (const startTime = Date.now(); Date.now() - startTime < CONNECT_TIMEOUT_MS; await sleep(POLL_INTERVAL_MS)) {
     try {
-      return (await fetchJSON('GET', '/v1/status')).idempotency_stamp;
+      const status = await fetchJSON('GET', '/v1/status');
+      if (status.end_cursor) return status.idempotency_stamp;
     } catch (error) {
       if (error instanceof APIError) throw error;
     }
