@@ -31,11 +31,25 @@ func (node *Node) takeContent(offer relay.Offer) relay.Content {
 
 func (node *Node) recordTree(tree relay.Tree) {
 	if node.roster.IsLarge() {
-		// The higher of two estimates, because a corrupt directory can understate its own.
-		hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))
-		node.arrivalProbability = node.roster.Parameters.Fanout.PathProbability(hopSuccess)
+		node.arrivalProbability = node.estimateArrivalProbability()
 		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, node.now.Local.Add(availability.ReviewDelay)})
 	}
+}
+
+// Colluders can lower both estimates of the hop success, so the probability of an arrival has a floor.
+// It is higher while a bitmap leaves out the offline relays (journal/bug-retried-single-tip-is-named.md).
+const (
+	minArrivalProbability           = 0.1
+	minArrivalProbabilityWithBitmap = 0.25
+)
+
+func (node *Node) estimateArrivalProbability() float64 {
+	floor := minArrivalProbability
+	if node.availability.GetActive(node.now.Network) != nil {
+		floor = minArrivalProbabilityWithBitmap
+	}
+	hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))
+	return max(node.roster.Parameters.Fanout.PathProbability(hopSuccess), floor)
 }
 
 // reviewTrees charges channels for attempts in rounds in which nodes may have sampled from
