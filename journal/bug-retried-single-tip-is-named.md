@@ -22,3 +22,4 @@ estimators also took the windows for trees and ruled out the sender, which flatt
 
 **Cost.** A retry in a window takes 2 s longer, and succeeds less often while many relays drop. The count is not stored,
 so a restart begins it again.
+Among 1,000 peers of `no-directory.toml`, the p99 rose from 205 to 317 s, in one run each.
