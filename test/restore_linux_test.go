@@ -55,3 +55,27 @@ func TestBackupFromBeforeKeyRotationsRegainsTheNetwork(t *testing.T) {
 	admin.run("operator", "revoke", "D")
 	network.waitUntilReady(4, desks[:3]...)
 }
+
+func TestUndoKeepsARevokedDeskOutUntilItIsReadmitted(t *testing.T) {
+	t.Parallel()
+	network, relays := startNetworkOfRelays(t, 4)
+	admin := network.operator
+	stateDirectory := filepath.Join(admin.home, ".treecast-operator")
+	checkNoError(t, os.Rename(filepath.Join(stateDirectory, "operator.key"), filepath.Join(admin.home, "offline.key")))
+	admin.run("operator", "backup", "backup")
+	admin.run("operator", "revoke", relays[3].name)
+	network.waitUntilReady(4, relays[:3]...)
+
+	admin.stop()
+	checkNoError(t, errors.Join(os.RemoveAll(stateDirectory), os.Rename(filepath.Join(admin.home, "backup"), stateDirectory)))
+	admin.start()
+	admin.run("operator", "rotate-signing-key", "--operator-key", "offline.key")
+	admin.run("operator", "recover")
+	health := network.waitForHealth("a roster has the new key", func(health operator.Health) bool { return health.SerialInForce >= 1_000_000 })
+	if health.MemberCount != 4 {
+		t.Errorf("the roster has %d members; expected 4", health.MemberCount)
+	}
+	admin.checkRefusal("not an unconfirmed desk", "operator", "readmit", relays[0].name)
+	admin.run("operator", "readmit", "--all")
+	network.waitUntilReady(5, relays...)
+}

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// catchUpTimeout is how long links must last to count as contact while the directory node has a
 	// majority, but is still catching up.
 	catchUpTimeout = 30 * time.Second
+	// shareSampleCount averages the node's reachable share over a minute, because chance peaks must release no roster.
+	shareSampleCount = float64(time.Minute / contactSampleInterval)
 )
 
 var errNoContact = errors.New("the directory node has not reached the network, which may have a newer roster than " +
@@ -33,8 +36,14 @@ type contact struct {
 	isInNetwork, hasReachedNetwork bool
 	// knownSerial is the highest serial of which the node has seen a certificate.
 	knownSerial uint64
-	// spreadSerial is the highest serial that half of the node's outbound neighbors have held.
+	// spreadSerial is the highest serial that half of the node's outbound neighbors have held, while a majority answered.
 	spreadSerial uint64
+	// These are from the latest status.
+	neighborSerial uint64
+	linkCount      int
+	serialInForce  uint64
+	// reachableShare rises from 0 to the mean for the roster with serialInForce.
+	reachableShare float64
 	// answeredProbeCount adds up the node's counter over its restarts. probeCounter is that counter's last value.
 	answeredProbeCount, probeCounter uint64
 	// linkedSince is the zero value while the node has no outbound link.
@@ -84,7 +93,15 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	defer monitor.mutex.Unlock()
 	contact := &monitor.contact
 	contact.knownSerial = max(contact.knownSerial, status.KnownRosterSerial)
-	contact.spreadSerial = max(contact.spreadSerial, min(status.NeighborRosterSerial, status.KnownRosterSerial))
+	contact.neighborSerial = min(status.NeighborRosterSerial, status.KnownRosterSerial)
+	if contact.linkCount = status.OutboundLinkCount; contact.serialInForce != status.RosterSerial {
+		contact.serialInForce, contact.reachableShare = status.RosterSerial, 0
+	}
+	contact.reachableShare += (status.ReachableShare - contact.reachableShare) / shareSampleCount
+	isUnproven := slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "majority_unproven" })
+	if desk.HasMajority(status) && !isUnproven {
+		contact.spreadSerial = max(contact.spreadSerial, contact.neighborSerial)
+	}
 	probeCounter := status.Counters[counter.ProbeAnswered]
 	contact.answeredProbeCount += probeCounter - min(probeCounter, contact.probeCounter)
 	contact.probeCounter = probeCounter

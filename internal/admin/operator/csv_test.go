@@ -78,3 +78,10 @@ func FuzzParseOverride(f *testing.F) {
 		}
 	})
 }
+
+func TestEmptyRelayCellSaysNothing(t *testing.T) {
+	invitees, _, err := ParseInvitees(strings.NewReader("name,relay\nNorth,\n"))
+	if err != nil || !slices.Equal(invitees, []Invitee{{Name: "North"}}) {
+		t.Errorf("got %+v and error %v", invitees, err)
+	}
+}

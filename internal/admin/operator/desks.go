@@ -53,6 +53,8 @@ type Desk struct {
 	IsRevoked bool         `json:"revoked,omitempty"`
 	// SerialBeforeEntry is the last serial that was used before Entry got its identity, or 0 if that is unknown.
 	SerialBeforeEntry uint64 `json:"serial_before_entry,omitempty"`
+	// RelayCountBeforeEntry is Network.RelayCount at that time.
+	RelayCountBeforeEntry int `json:"relay_count_before_entry,omitempty"`
 	// IsNewlyRevoked: the revocation is neither published nor from a backup, so it applies to any later key.
 	IsNewlyRevoked bool `json:"newly_revoked,omitempty"`
 	// IsRecovered: the desk got Index from a roster that the registry did not sign.
@@ -170,6 +172,7 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 		registry.MemberCount++
 	}
 	desk.Entry, desk.Joined, desk.SerialBeforeEntry = &entry, nil, registry.Serial
+	desk.RelayCountBeforeEntry = registry.RelayCount
 	desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = false, false, false
 	return errors.Join(registry.claimEntry(desk, entry), registry.putDesk(desk))
 }

@@ -141,6 +141,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			}
 		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
+		registry.RelayCount = relayCount
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
 			registry.FirstSkippedSerial = 0
 		}

@@ -168,3 +168,35 @@ func TestPublisherDoesNotRepeatTheCheckOfSet(t *testing.T) {
 		t.Error("the roster lacks the override, or has waited for the model")
 	}
 }
+
+func TestMinorityReleasesNoRosterToNewRelays(t *testing.T) {
+	for name, test := range map[string]struct {
+		linkCount         int
+		reachableShare    float64
+		age               time.Duration
+		isReleaseExpected bool
+	}{
+		"one link":           {1, 0.3, time.Hour, false},
+		"unsettled share":    {1, 0.5, 0, false},
+		"links to most":      {2, 0, 0, true},
+		"most are reachable": {1, 0.5, time.Hour, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeTime(t, func(t *testing.T, f *fixture) {
+				identity := f.admit("North").Keys.Identity
+				f.publishRoster()
+				service, err := f.newServer(ServeOptions{})
+				checkNoError(t, err)
+				status := newLinkedStatus(false, 2)
+				status.NeighborRosterSerial, status.OutboundLinkCount, status.ReachableShare = 2, test.linkCount, test.reachableShare
+				status.RosterSerial = 2
+				for range 1 + test.age/contactSampleInterval {
+					service.monitor.recordStatus(status)
+				}
+				if _, err = service.serveRoster(nil, identity); (err == nil) != test.isReleaseExpected {
+					t.Errorf("the error is %v", err)
+				}
+			})
+		})
+	}
+}

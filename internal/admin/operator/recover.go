@@ -158,7 +158,7 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 		recovery.AddedCount++
 	}
 	if registry.NeedsRoster = true; newest.Serial >= registry.Serial {
-		registry.Serial, registry.RosterDigest = newest.Serial, digestRoster(newest)
+		registry.Serial, registry.RosterDigest, registry.RelayCount = newest.Serial, digestRoster(newest), newest.RelayCount()
 	}
 	desks, err := registry.listDesks()
 	if err != nil {

@@ -50,6 +50,8 @@ type Network struct {
 	RosterDigest string `json:"roster_digest,omitempty"`
 	// PublishedAt is when that roster was signed, or the zero value if that is unknown.
 	PublishedAt time.Time `json:"published_at,omitzero"`
+	// RelayCount is the number of relays in that roster, or 0 if that is unknown.
+	RelayCount int `json:"relay_count,omitempty"`
 	// NeedsRoster: a roster is due even if its content is unchanged. Its serial shows an
 	// earlier copy of the registry that it lacks a change, such as a cancelled invitation.
 	NeedsRoster bool `json:"needs_roster,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,7 +155,9 @@ func TestUndoRevivesNoReplacedOrRevokedKey(t *testing.T) {
 	checkNoError(t, f.Revoke([]string{"revoked"}))
 	f.publishRoster()
 	checkNoError(t, restored.RotateSigningKey(f.GetOperatorKeyFile()))
-	restored.recoverFrom(f)
+	if names := restored.recoverFrom(f).UnconfirmedNames; !slices.Equal(names, []string{"moved", "revoked"}) {
+		t.Errorf("the unconfirmed desks are %q", names)
+	}
 	if next := restored.publishRoster(); next.IsActive(5) || next.IsActive(6) || next.ActiveCount() != 5 {
 		t.Errorf("%d members are active; expected the first 5", next.ActiveCount())
 	}
