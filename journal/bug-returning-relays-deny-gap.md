@@ -6,7 +6,7 @@ gap, and the next tip of an old channel then stopped all acceptance.
 **Cause.** The two sequential tests could both drift away from their thresholds for ever. Relays that did not know denied the gap, a silence counted in only
 one test, and any neighbor's claim held the stored progress.
 
-**Fix.** One vote (`gapvote.go`) that always ends.
+**Fix.** One vote (`gapvote.go`) that always ends within the fault bound.
 
 | Rule | Reason |
 |---|---|

@@ -18,5 +18,5 @@ mode, so its rules apply for 16 more minutes.
 
 **Cost.** In the long run each message is listed by all 32 candidates: about 290 bytes and 32 lookups, capped at 8,192 lookups a second. Ingress in
 `peak.toml` at 1,000 peers rose from 2.32 to 2.35 bytes per payload byte, but that run is shorter than a rotation. The cursors are not stored, so each
-start lists the neighbors' whole logs at that capped rate. Recovery follows the rotation of links and can take minutes. A minority of a TCP
-partition can still accept until about two dial timeouts after its links fell silent; those tips spread after the heal.
+start lists the neighbors' whole logs at that capped rate. Recovery follows the rotation of links and can take minutes. If TCP is dropped silently,
+a node with five neighbors on its own side can still accept for about 6 s; those tips spread after the heal.

@@ -90,9 +90,9 @@ func (gossip *Gossip) GetProbeClaim() clock.Network {
 		return wire.UnknownMissedUntil
 	}
 	if gossip.getLostUntil() != 0 && !gossip.gapCheck.isClaimProven {
-		return claim | wire.LostLogBit
+		return claim | wire.LostLogBits
 	}
-	return claim &^ wire.LostLogBit
+	return claim &^ 1
 }
 
 // GetMissedUntil returns the time before which this node's log lacks messages.

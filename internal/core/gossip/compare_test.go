@@ -131,3 +131,17 @@ func TestComparisonDoesNotWaitForEachLookup(t *testing.T) {
 		t.Error("the comparison has not reached the missing message")
 	}
 }
+
+func TestMinorityHasNoEvidenceRightAfterItsLinksAreReset(t *testing.T) {
+	n := newNetworkOfSize(t, 24)
+	n.partitionTCP(8)
+	n.release(n.peers[0], n.signChain(1)...)
+	for range 10 * time.Second / sweepInterval {
+		n.run(sweepInterval)
+		for _, minor := range n.peers[:8] {
+			if minor.log.Progress().SpreadEnd > 0 {
+				t.Fatalf("peer %d has evidence of spread", minor.Self)
+			}
+		}
+	}
+}

@@ -74,7 +74,7 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	counts.sampleCount += batch.sampleCount
 	counts.claimCount += len(claims)
 	for _, claim := range claims[:len(claims)-len(listClaims(claims, batch.now))] {
-		if counts.pastClaimCount++; claim&wire.LostLogBit == 0 {
+		if counts.pastClaimCount++; claim&wire.LostLogBits != wire.LostLogBits {
 			counts.removalClaimCount++
 		}
 	}
@@ -83,6 +83,8 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	switch isExhausted := counts.sampleCount >= maxVoteSampleCount; {
 	case isExhausted && counts.isClaimUnrefuted(faultBound, batch.wasAbsent):
 		vote.isClaimProven = true
+	case isExhausted && float64(counts.denialCount+counts.abstentionCount) < getDecisiveShare(faultBound)*float64(counts.sampleCount):
+		*counts = voteCounts{} // too many relays are faulty for either verdict
 	case isExhausted, counts.claimCount == 0 && counts.denialCount+counts.abstentionCount >= unclaimedReplyCount:
 		vote.denialScore = denialProofScore
 	}
@@ -93,11 +95,14 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	}
 }
 
+// getDecisiveShare returns the share of the probes that faulty relays do not reach by chance.
+func getDecisiveShare(faultBound float64) float64 { return (faultBound + 0.5) / 2 }
+
 // isClaimUnrefuted reports whether more relays claim than can lie. After an absence, it also suffices that
 // a removal explains the counts within the fault bound: those that deny may be faulty or have been
 // absent too, and the silent ones may have removed the same.
 func (counts *voteCounts) isClaimUnrefuted(faultBound float64, wasAbsent bool) bool {
-	share, votingCount := (faultBound+0.5)/2, float64(counts.sampleCount-counts.abstentionCount)
+	share, votingCount := getDecisiveShare(faultBound), float64(counts.sampleCount-counts.abstentionCount)
 	if float64(counts.claimCount) > share*float64(counts.sampleCount) || float64(counts.pastClaimCount) > share*votingCount {
 		return true
 	}

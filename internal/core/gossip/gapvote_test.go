@@ -181,7 +181,7 @@ func TestClaimOfARemovalIsProvenOnlyIfItFitsTheFaultBound(t *testing.T) {
 		{30, 35, true, true},
 	} {
 		var vote gapVote
-		missedUntil := append(slices.Repeat([]clock.Network{2}, test.claimCount), make([]clock.Network, test.denialCount)...)
+		missedUntil := append(slices.Repeat([]clock.Network{3}, test.claimCount), make([]clock.Network, test.denialCount)...) // an odd time is no lost log
 		for range 300 {
 			vote.recordBatch(0.35, claimBatch{missedUntil: missedUntil, sampleCount: 100, now: 4, hasMajority: true, wasAbsent: test.wasAbsent})
 		}

@@ -191,6 +191,9 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	if len(p.checkpoints) < maxCheckpointCount {
 		p.checkpoints = append(p.checkpoints, taken)
 	}
+	if gossip.isPartitionSuspected() {
+		return
+	}
 	confirmed, confirmedCount := gossip.Log.Progress(), 0
 	for _, candidate := range p.checkpoints {
 		if candidate.takenAt > gossip.environment.MajorityProvenAt {

@@ -22,7 +22,9 @@ const (
 	// which is -ln(10,000), until the score is 0 again.
 	reachableScore   = 4.6
 	partitionedScore = -9.2
-	// dialTestInterval follows each test, because colluders can start one at will.
+	// One batch ends below suspectedScore with probability 0.99 if a third of the relays are reachable, and 0.05 if two thirds are.
+	suspectedScore = -1
+	// dialTestInterval follows each test, because colluders can start one at will. Twice the suspicion ends it.
 	dialTestInterval = 10 * time.Second
 )
 
@@ -35,12 +37,17 @@ type dialTest struct {
 	// pendingPeers are the samples of the current batch that have no outcome yet.
 	pendingPeers   []roster.Index
 	batchStartedAt clock.Local
-	startedAt      clock.Local
 	nextStartAt    clock.Local
 }
 
 // AreMostDialsFailing reports whether most relays answer probes but accept no connection.
 func (gossip *Gossip) AreMostDialsFailing() bool { return gossip.dialTest.isPartitioned }
+
+// isPartitionSuspected reports whether the unfinished test leans toward a partition. Colluders
+// can start a test, but can rarely make it do that, and so cannot time a node's acceptances.
+func (gossip *Gossip) isPartitionSuspected() bool {
+	return gossip.dialTest.score < suspectedScore && (!gossip.IsBacklogged() || !gossip.isDownloading())
+}
 
 // advanceDialTest runs once per sweep. hasProbeMajority is the verdict of the probes alone.
 func (gossip *Gossip) advanceDialTest(now clock.Local, hasProbeMajority bool) {
@@ -54,13 +61,14 @@ func (gossip *Gossip) advanceDialTest(now clock.Local, hasProbeMajority bool) {
 	}
 	if !test.isRunning {
 		silentCount := gossip.countLinks(func(l *link) bool { return l.isEvidence() && now.Sub(l.heardAt) > lossTimeout })
-		if now < test.nextStartAt || test.failureScore+float64(silentCount) < minSuspicionScore {
+		suspicionScore := test.failureScore + float64(silentCount)
+		if suspicionScore < minSuspicionScore || now < test.nextStartAt && suspicionScore < 2*minSuspicionScore {
 			return
 		}
-		*test = dialTest{isRunning: true, startedAt: now}
+		*test = dialTest{isRunning: true}
 	}
 	// While no proof follows the failures, the probes themselves prevent acceptance.
-	if len(test.pendingPeers) > 0 || gossip.environment.MajorityProvenAt < max(test.startedAt.Add(-keepaliveInterval), test.batchStartedAt) {
+	if len(test.pendingPeers) > 0 || gossip.environment.MajorityProvenAt < test.batchStartedAt {
 		return
 	}
 	test.score = max(test.score, partitionedScore)

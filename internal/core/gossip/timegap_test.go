@@ -66,10 +66,9 @@ func TestLiarsAmongFewPeersCauseNoGapAndOnlyDelayProgress(t *testing.T) {
 	n.cutOff(n.peers[4])
 	n.start(0)
 	absentSince := returned.log.Progress().CompleteUntil
-	if n.run(15 * time.Second); returned.log.Progress().CompleteUntil != absentSince {
-		t.Error("CompleteUntil advanced before maxVoteSampleCount probes, while 2 of 3 reachable peers claimed a gap")
+	if n.run(2 * time.Minute); returned.log.Progress().CompleteUntil != absentSince {
+		t.Error("CompleteUntil advanced while 2 of 3 reachable peers claimed a gap")
 	}
-	n.run(2 * time.Minute)
 	n.start(3)
 	n.start(4)
 	n.run(2 * time.Minute) // 2 claims in 5 replies are near the test's indifference point

@@ -56,8 +56,9 @@ type ProbeReply struct {
 // UnknownMissedUntil says that the relay does not know yet what its log lacks.
 const UnknownMissedUntil clock.Network = -1
 
-// LostLogBit is set in ProbeReply.MissedUntil while the relay refills a log that it has lost.
-const LostLogBit clock.Network = 1
+// LostLogBits are all set in ProbeReply.MissedUntil while the relay refills a log that it has lost. The
+// times of a release without that rule rarely have this pattern.
+const LostLogBits clock.Network = 1<<16 - 1
 
 const (
 	kindCell byte = iota + 1
