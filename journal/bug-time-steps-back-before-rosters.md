@@ -6,3 +6,8 @@ A node never starts before the activation of a roster that its log has passed, b
 The rule now covers both. With the earlier rules for gaps, that change made `time-passes-a-stored-moment` fail on 12 of 12 seeds; with the present ones it passes on 16 of 16.
 
 Test: the schedule `time-steps-back-before-three-rosters`. It has run only in the simulator.
+
+**Open.** If network time itself settles before every roster that a sender has stored, its tips stay pending until that time returns. That needs wrong clocks beyond the fault bound, and nothing is lost.
+Left to try: keep older rosters and their onion keys, and restart from the one in force at the proven time. That would prolong what a seized relay can open.
+
+Expected failure: `TestTipsLeaveAfterTimeStepsBackBeforeAllRosters`.
