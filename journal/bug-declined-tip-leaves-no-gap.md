@@ -9,4 +9,4 @@ offers the tip again. While two or more neighbors have delivered it, the node al
 
 **Test.** `TestDeclinedOrphanThatNeighborsHaveDeliveredGivesAGap`.
 
-**Cost.** The tip can still arrive after its gap. Such a gap ends no channel.
+**Cost.** The tip can still arrive after its gap, which was then needless; `TestPredecessorThatMayStillBePendingIsNotSkippedWithoutAQuorum` now has one. Such a gap ends no channel.

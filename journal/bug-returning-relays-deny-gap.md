@@ -28,4 +28,4 @@ tips. A silent relay has probably removed what others have, but has not lost its
 Letting only members of later rosters abstain missed logs that were erased without a watermark.
 
 **Cost.** A node is ready about a second later, and about two at its first start. Liars that claim a removal in the past cause a needless gap at a returning node if they are over 25%, and with
-the silent relays over 58%. Those are the replies of this bug, so no rule can avoid both. It takes an outage beyond the bound, or that most relays are new. The lab's liars claim the future, and do not show that.
+the silent relays over 58%. Those are the replies of this bug, so no rule can avoid both. It takes an outage beyond the bound, or [many new relays](bug-one-liar-outvotes-new-relays.md). The lab's liars claim the future, and do not show that.

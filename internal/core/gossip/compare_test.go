@@ -134,6 +134,9 @@ func TestComparisonDoesNotWaitForEachLookup(t *testing.T) {
 
 func TestMinorityHasNoEvidenceRightAfterItsLinksAreReset(t *testing.T) {
 	n := newNetworkOfSize(t, 24)
+	for _, tested := range n.peers {
+		tested.dialTest.nextStartAt = n.now.Local.Add(dialTestInterval) // as after an earlier test
+	}
 	n.partitionTCP(8)
 	n.release(n.peers[0], n.signChain(1)...)
 	for range 10 * time.Second / sweepInterval {

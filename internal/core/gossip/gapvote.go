@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"slices"
 
 	"treecast/internal/core/probe"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// claimProofScore is ln(10^6), in nats. By Wald's bound, liars within the fault bound reach it
-	// with probability at most 10^-6 per excursion, however many others are absent.
+	// with probability at most 10^-6 per excursion, however many others are absent. isClaimUnrefuted demands less.
 	claimProofScore = 13.8
 	// A denial holds from denialProofScore until the score has fallen to half of that.
 	denialProofScore = 13.8
@@ -39,12 +40,29 @@ type gapVote struct {
 // voteCounts covers the probes since the vote was last decided, or without a majority.
 type voteCounts struct {
 	sampleCount, claimCount, denialCount, abstentionCount int
-	// pastClaimCount leaves out the claims that end in the future, and removalClaimCount also those of lost logs.
-	pastClaimCount, removalClaimCount int
+	// pastClaims leaves out the claims that end in the future, and removalClaims also those of lost logs.
+	pastClaims, removalClaims rankHistogram
+}
+
+// rankHistogram counts replies by their relay's position in the roster, which is the order of joining.
+type rankHistogram [32]int
+
+func (histogram *rankHistogram) add(rank, relayCount int) {
+	histogram[min((2*rank+1)*len(histogram)/(2*relayCount), len(histogram)-1)]++
+}
+
+// countOldest returns the replies of the given share of the relays that joined first.
+func (histogram *rankHistogram) countOldest(share float64) (count float64) {
+	for _, bucket := range histogram[:int(math.Round(share*float64(len(histogram))))] {
+		count += float64(bucket)
+	}
+	return count
 }
 
 // claimBatch is the outcome of sampleCount probes, for an interval that starts at from.
 type claimBatch struct {
+	ranks                  []int
+	relayCount             int
 	missedUntil            []clock.Network
 	sampleCount            int
 	from, now              clock.Network
@@ -73,9 +91,12 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	counts := &vote.counts
 	counts.sampleCount += batch.sampleCount
 	counts.claimCount += len(claims)
-	for _, claim := range claims[:len(claims)-len(listClaims(claims, batch.now))] {
-		if counts.pastClaimCount++; claim&wire.LostLogBits != wire.LostLogBits {
-			counts.removalClaimCount++
+	for index, claim := range batch.missedUntil {
+		if claim <= batch.from || claim > batch.now {
+			continue
+		}
+		if counts.pastClaims.add(batch.ranks[index], batch.relayCount); claim&wire.LostLogBits != wire.LostLogBits {
+			counts.removalClaims.add(batch.ranks[index], batch.relayCount)
 		}
 	}
 	counts.denialCount += denialCount
@@ -103,9 +124,11 @@ func getDecisiveShare(faultBound float64) float64 { return (faultBound + 0.5) / 
 // absent too, and the silent ones may have removed the same.
 func (counts *voteCounts) isClaimUnrefuted(faultBound float64, wasAbsent bool) bool {
 	share, votingCount := getDecisiveShare(faultBound), float64(counts.sampleCount-counts.abstentionCount)
-	if float64(counts.claimCount) > share*float64(counts.sampleCount) || float64(counts.pastClaimCount) > share*votingCount {
+	// New liars do not abstain, so only as many relays count as vote, and those that joined first.
+	oldShare := votingCount / float64(counts.sampleCount)
+	if float64(counts.claimCount) > share*float64(counts.sampleCount) || counts.pastClaims.countOldest(oldShare) > share*votingCount {
 		return true
 	}
 	return wasAbsent && float64(counts.denialCount) < share*votingCount &&
-		float64(counts.removalClaimCount) > (1-2*faultBound-shareTolerance)*votingCount
+		counts.removalClaims.countOldest(oldShare) > (1-2*faultBound-shareTolerance)*votingCount
 }

@@ -183,10 +183,40 @@ func TestClaimOfARemovalIsProvenOnlyIfItFitsTheFaultBound(t *testing.T) {
 		var vote gapVote
 		missedUntil := append(slices.Repeat([]clock.Network{3}, test.claimCount), make([]clock.Network, test.denialCount)...) // an odd time is no lost log
 		for range 300 {
-			vote.recordBatch(0.35, claimBatch{missedUntil: missedUntil, sampleCount: 100, now: 4, hasMajority: true, wasAbsent: test.wasAbsent})
+			vote.recordBatch(0.35, claimBatch{
+				missedUntil: missedUntil, ranks: make([]int, len(missedUntil)), relayCount: 100,
+				sampleCount: 100, now: 4, hasMajority: true, wasAbsent: test.wasAbsent,
+			})
 		}
 		if vote.isClaimProven != test.isProven {
 			t.Errorf("the vote is %+v; expected %+v", vote, test)
+		}
+	}
+}
+
+func TestOnlyOldRelaysProveAClaimAgainstAbstentions(t *testing.T) {
+	for name, test := range map[string]struct {
+		isClaiming func(rank int) bool
+		isProven   bool
+	}{
+		"a tenth lies":     {func(rank int) bool { return rank%10 == 0 }, false},
+		"a fifth lies":     {func(rank int) bool { return rank%5 == 0 }, false},
+		"the oldest tenth": {func(rank int) bool { return rank < 10 }, true},
+	} {
+		batch := claimBatch{relayCount: 100, sampleCount: 100, now: 4, hasMajority: true, wasAbsent: true}
+		for rank := range 100 {
+			claim := wire.UnknownMissedUntil
+			if test.isClaiming(rank) {
+				claim = 2
+			}
+			batch.missedUntil, batch.ranks = append(batch.missedUntil, claim), append(batch.ranks, rank)
+		}
+		var vote gapVote
+		for range 300 {
+			vote.recordBatch(0.35, batch)
+		}
+		if vote.isClaimProven != test.isProven {
+			t.Errorf("%s: the claim is proven: %t; expected %t", name, vote.isClaimProven, test.isProven)
 		}
 	}
 }

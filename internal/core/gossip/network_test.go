@@ -151,13 +151,15 @@ func (n *network) run(duration time.Duration) {
 // probeAll gives prober the claims of all peers that it can reach.
 func (n *network) probeAll(prober *peer) {
 	var missedUntil []clock.Network
+	var ranks []int
 	for _, probed := range n.peers {
 		if !probed.isCutOff {
 			missedUntil = append(missedUntil, cmp.Or(probed.falseMissedUntil, probed.GetProbeClaim()))
+			ranks = append(ranks, len(n.peers)-1-int(probed.Self)) // the first peers are the newest
 		}
 	}
 	prober.RecordProbes(n.now.Local, missedUntil, len(n.peers))
-	prober.RecordGapClaims(n.now.Local, missedUntil, len(n.peers))
+	prober.RecordGapClaims(n.now.Local, missedUntil, ranks, len(n.peers))
 }
 
 func (n *network) step(running *peer) {

@@ -88,8 +88,8 @@ func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network,
 	}
 }
 
-// RecordGapClaims is like RecordProbes, for all probes of a batch.
-func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Network, sampleCount int) {
+// RecordGapClaims is like RecordProbes, for all probes of a batch. ranks has the rank of each relay that answered.
+func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Network, ranks []int, sampleCount int) {
 	check := &gossip.gapCheck
 	if check.catchingUpAt == 0 && !gossip.progress.isCatchingUp {
 		return
@@ -98,7 +98,7 @@ func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Netwo
 	check.recordBatch(gossip.Roster.Parameters.FaultBound, claimBatch{
 		missedUntil: missedUntil, sampleCount: sampleCount, from: gossip.getGapStart(),
 		now: gossip.networkStartedAt.Add(now.Sub(gossip.startedAt)), hasMajority: gossip.environment.HasMajority,
-		wasAbsent: check.wasAbsent,
+		wasAbsent: check.wasAbsent, ranks: ranks, relayCount: gossip.Roster.RelayCount(),
 	})
 	if check.isClaimProven && !wasProven {
 		// Neighbors that were absent as well learn of the gap at about this time.

@@ -25,7 +25,7 @@ func sampleClaims(prober *peer, claimingShare, denyingShare float64, batchCount 
 				missedUntil = append(missedUntil, 0)
 			}
 		}
-		prober.RecordGapClaims(0, missedUntil, 4)
+		prober.RecordGapClaims(0, missedUntil, make([]int, len(missedUntil)), 4)
 	}
 }
 

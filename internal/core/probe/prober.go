@@ -50,8 +50,9 @@ type Config struct {
 	RecordFloodReport func(wire.FloodReport)
 	// RecordBatch takes the MissedUntil of each reply to a survey of sampleCount probes.
 	RecordBatch func(now clock.Local, missedUntil []clock.Network, sampleCount int)
-	// RecordClaims is like RecordBatch, for a whole batch. While NeedsClaims, that has at least claimBatchSize probes.
-	RecordClaims func(now clock.Local, missedUntil []clock.Network, sampleCount int)
+	// RecordClaims is like RecordBatch, for a whole batch. ranks has the rank of each replying relay.
+	// While NeedsClaims, that has at least claimBatchSize probes.
+	RecordClaims func(now clock.Local, missedUntil []clock.Network, ranks []int, sampleCount int)
 	NeedsClaims  func(now clock.Local) bool
 	// GetOwnClaim returns the MissedUntil for a probe of this node itself.
 	GetOwnClaim func() clock.Network
@@ -82,16 +83,18 @@ type batch struct {
 	survey     tally
 	// missedUntil has the value of each reply to the survey, and claims that of every reply.
 	missedUntil, claims []clock.Network
+	claimRanks          []int
 }
 
 type target struct {
 	nonce      uint64 // even
 	peer       roster.Index
 	isSurveyed bool
+	rank       int
 }
 
 func (open *batch) countAnswer(answered target, hasSameTime bool, missedUntil clock.Network) {
-	open.claims = append(open.claims, missedUntil)
+	open.claims, open.claimRanks = append(open.claims, missedUntil), append(open.claimRanks, answered.rank)
 	if hasSameTime {
 		open.answeredCount++
 	}
@@ -173,9 +176,10 @@ func (prober *Prober) sampleBatch(now clock.Local) *batch {
 	}
 	next.unanswered, next.claims = make([]target, 0, next.size), make([]clock.Network, 0, next.size)
 	for index := range next.size {
-		peer := prober.Roster.Relay(prober.Random.IntN(prober.Roster.RelayCount()))
+		rank := prober.Random.IntN(prober.Roster.RelayCount())
+		peer := prober.Roster.Relay(rank)
 		// The sample includes this node, which is on its own side of any partition.
-		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size}); peer == prober.Self {
+		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size, rank}); peer == prober.Self {
 			next.countAnswer(sampled, true, prober.GetOwnClaim())
 		} else {
 			next.unanswered = append(next.unanswered, sampled)
@@ -233,7 +237,7 @@ func (prober *Prober) closeBatches(now clock.Local) {
 		survey := oldest.survey
 		prober.majority.record(ComputeScore(prober.Roster.Parameters.FaultBound, survey.answeredCount, survey.size-survey.answeredCount))
 		prober.RecordBatch(now, oldest.missedUntil, survey.size)
-		prober.RecordClaims(now, oldest.claims, oldest.size)
+		prober.RecordClaims(now, oldest.claims, oldest.claimRanks, oldest.size)
 		if prober.majority.score == 0 {
 			prober.hasMinoritySamples = true
 		} else if prober.hasMinoritySamples && prober.HasMajority() {

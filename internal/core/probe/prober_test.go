@@ -24,7 +24,7 @@ func newFixture(t *testing.T) *fixture {
 	now := clock.Local(1000 * time.Hour)
 	return &fixture{New(Config{
 		GetFloodReport: func() wire.FloodReport { return 0 }, RecordFloodReport: func(wire.FloodReport) {},
-		RecordBatch: func(clock.Local, []clock.Network, int) {}, RecordClaims: func(clock.Local, []clock.Network, int) {},
+		RecordBatch: func(clock.Local, []clock.Network, int) {}, RecordClaims: func(clock.Local, []clock.Network, []int, int) {},
 		NeedsClaims: func(clock.Local) bool { return false }, GetOwnClaim: func() clock.Network { return 0 },
 		Roster: members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
 	}, now), now}
