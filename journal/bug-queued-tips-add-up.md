@@ -18,3 +18,7 @@ Refusing them beyond a budget would have left a desk two pending tips instead of
 **Tests.** `TestQueuedOneShotBroadcastsTravelInWindows` and `TestConsecutiveOneShotBroadcastsTravelInWindowsOnlyInAQuietNetwork`.
 
 **Cost.** The median latency of those queues rose from 13 to 22 s. The mixture of two plain tips and later windows was not measured, nor was a queue of 64.
+
+The p99 of `scenarios/peak.toml` among 1,000 peers rose from 5.3 to 18 s, and the median from 3.8 to 3.9 s, in one run each. Its busiest desk sends over 1% of the tips
+and has a standing queue. Counting only tips that had not yet left gave 16 s, with 25 of 28 windows at that desk, and was dropped. Exempting queues in a busy network was
+rejected: colluders can make a quiet network look busy with tips that they know to be their own. That way they can still defeat the rule for tips that are not pending together.

@@ -12,7 +12,7 @@ attempt has arrived, and otherwise fails, with the warning `broadcast_withheld`.
 | Fail a tip whose hour passed over an hour ago | A shorter outage still leaves under 2 desks among 1,000. Among 50,000 it fails tips that a deferral hides |
 | Sign again | The ID that the API has returned changes, and after a time gap the node cannot know that the first version was not delivered |
 
-**Cost.** From 1,000 to about 13,000 members, an undelivered tip fails if its hour passes during an outage: 1.5% after 10 minutes, 14% after 30, and all after two hours.
+**Cost.** From 1,000 to about 13,000 members, an undelivered tip fails if its hour passes during an outage, even by seconds: 1.5% after 10 minutes, 14% after 30, and all after two hours.
 Its user must submit it again. That holds even if the whole network was down, which a node cannot prove. With `large_network_rules`, `scenarios/controls/signed-hour.toml`
 failed 83 of 236 tips, and the random schedules 59 and 164 reported their failed tips as violations. Those runs took their few dozen peers for the size of the network.
 `large_network_rules` now stands for 50,000 members, so they defer as before, and no random schedule reaches this rule before 12 hours.

@@ -14,7 +14,7 @@ and the estimator's window was widened by the delay. Each column is one run of a
 | Named, and the upper end of the 95% interval | 75% (81) | 6.9% (12) | 4.4% (8.8) |
 | Median time to acceptance | 7 s | 24 s | 81 s |
 
-Neither delay shows P4, and the longer one exceeds the default timeout of `send`. To span as many other stops among 1,000 members, it would have to be 100 minutes.
+Neither delay shows P4, and the longer one exceeds the default timeout of `send`. With an eighth of those stops, among 64 peers, 30 s left 70% named. To span as many other stops among 1,000 members, it would have to be 100 minutes.
 A desk that starts to send needs an equally long wait before its submission, which was not built, and two linked tips would still leave one suspect.
 
 `TestTimeOfAcceptanceFollowsFromTheRelease` shows the leak.

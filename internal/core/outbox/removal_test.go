@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
 )
 
 func TestMessageThatMostRelaysHaveRemovedFails(t *testing.T) {
@@ -61,4 +62,31 @@ func TestRemovalBeforeTheSubmissionDoesNotFailABroadcast(t *testing.T) {
 	f.SetConditions(conditions)
 	f.runUntil(40)
 	f.assertState(sent, outbox.StateAccepted)
+}
+
+func TestRemovalFailsNoSuccessorThatNeedsNoSkip(t *testing.T) {
+	for name, submit := range map[string]func(f *fixture) []*message.Message{
+		"its predecessor is stated as final": func(f *fixture) []*message.Message {
+			f.receive(f.signForeignMessage())
+			f.log.RetainLast(0)
+			return f.submitMany(nextInChannel, 1)
+		},
+		"the removal precedes its submission": func(f *fixture) []*message.Message {
+			f.log.RetainLast(0)
+			return f.submitMany(nextInChannel, 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.deliver(true)
+			f.runUntil(100)
+			sent := submit(f)
+			for _, returned := range sent {
+				f.receive(returned)
+			}
+			f.confirmSpread()
+			f.runUntil(140)
+			f.assertState(sent[len(sent)-1], outbox.StateAccepted)
+		})
+	}
 }
