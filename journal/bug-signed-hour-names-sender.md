@@ -12,6 +12,10 @@ attempt has arrived, and otherwise fails, with the warning `broadcast_withheld`.
 | Fail a tip whose hour passed over an hour ago | A shorter outage still leaves under 2 desks among 1,000. Among 50,000 it fails tips that a deferral hides |
 | Sign again | The ID that the API has returned changes, and after a time gap the node cannot know that the first version was not delivered |
 
+The first option was tried in a Monte Carlo run of that churn model, outside the simulator, with colluders that name the desk whose outage best fits the hour and the release.
+Of the deferred tips whose hour had passed by under an hour, they named 69% among 1,000 members, 49% among 2,000 and 16% among 10,000, of over 2,000 tips each.
+For under 10 minutes it was 75%, 57% and 22%.
+
 **Cost.** From 1,000 to about 13,000 members, an undelivered tip fails if its hour passes during an outage, even by seconds: 1.5% after 10 minutes, 14% after 30, and all after two hours.
 Its user must submit it again. That holds even if the whole network was down, which a node cannot prove. With `large_network_rules`, `scenarios/controls/signed-hour.toml`
 failed 83 of 236 tips, and the random schedules 59 and 164 reported their failed tips as violations. Those runs took their few dozen peers for the size of the network.
