@@ -4,9 +4,9 @@ An independent test of the core found it: five relays declined an accepted tip, 
 
 **Cause.** A decline was reported only during the catch-up that had the time gap.
 
-**Fix.** It gives a gap whenever a quarter of the outbound neighbors have delivered the orphan, the predecessor may lie in a time gap, and no quorum denies it. The [comparison](bug-tcp-partition-loses-tips.md)
+**Fix.** It gives a gap whenever over 35% of the outbound neighbors have delivered the orphan, the predecessor may lie in a time gap, and no quorum denies it. The [comparison](bug-tcp-partition-loses-tips.md)
 offers the tip again. While two or more neighbors have delivered it, the node also dials spare links and skips the predecessor if most of that larger sample has.
 
 **Test.** `TestDeclinedOrphanThatNeighborsHaveDeliveredGivesAGap`.
 
-**Cost.** The tip can still arrive after its gap, which was then needless; `TestPredecessorThatMayStillBePendingIsNotSkippedWithoutAQuorum` now has one. Such a gap ends no channel.
+**Cost.** The tip can still arrive after its gap, which was then needless. Such a gap ends no channel.

@@ -4,6 +4,9 @@ An independent attempt to break [the gap for declined tips](bug-declined-tip-lea
 
 **Cause.** One neighbor's claim to have delivered an orphan sufficed, once enough others had a time gap and could not deny its predecessor.
 
-**Fix.** It takes two, and a quarter of all outbound links including the spare ones. Colluders that have that share can still cause such gaps, which end no channel.
+**Fix.** It takes more than the fault bound's share of all outbound links, including the spare ones. A first fix took a quarter, and a second independent attempt
+broke that with two forgers among nine.
 
-**Test.** `TestOneForgerCausesNoGapAtNodesWithAnEarlierOne`.
+**Test.** `TestTwoForgersCauseNoGapAtNodesWithAnEarlierOne`.
+
+**Cost.** A declined tip that fewer neighbors have delivered leaves no gap. Comparisons offer it again while it is retained.

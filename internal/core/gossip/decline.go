@@ -97,10 +97,11 @@ type declineReport struct {
 }
 
 // recordDecline notes an orphan that is left out although neighbors have delivered it. Any member can
-// forge one. So after the catch-up, its predecessor must be one that this node may have missed, and a
-// quarter of the outbound neighbors must have delivered it.
+// forge one. So after the catch-up, its predecessor must be one that this node may have missed, and more
+// outbound neighbors than can be faulty must have delivered it.
 func (gossip *Gossip) recordDecline(declined *repair) {
-	isWitnessed := 4*(declined.deliveredCount+declined.spareTally.deliveredCount) >= max(gossip.dialer.target+declined.spareCount, outboundLinkTarget)
+	isWitnessed := float64(declined.deliveredCount+declined.spareTally.deliveredCount) >
+		gossip.Roster.Parameters.FaultBound*float64(gossip.dialer.target+declined.spareCount)
 	isPlausible := gossip.gapCheck.isClaimProven && declined.deliveredCount > 0 ||
 		isWitnessed && gossip.isWithinTimeGap(declined.key.Hour) && !gossip.mayBeDenied(declined)
 	if report, addedAt := &gossip.declines, declined.orphan.AddedAt; isPlausible && addedAt > report.reportedAt {

@@ -99,10 +99,14 @@ func TestChannelOfAFutureHourContinuesAfterAStepBack(t *testing.T) {
 }
 
 func TestDeclinedOrphanThatNeighborsHaveDeliveredGivesAGap(t *testing.T) {
-	n, _, second := newNetworkWithFewHolders(t, 0, false)
+	n := newNetworkOfSize(t, 9)
+	_, second := n.signPair(0)
+	n.addTimeGap(n.peers[:5])
 	n.run(time.Minute)
 	releasedAt := n.now.Network
-	n.release(n.peers[8], second)
+	for _, holder := range n.peers[5:] {
+		holder.log.AppendMessage(second, releasedAt)
+	}
 	if n.run(2 * declineTimeout); !n.peers[0].hasGapAt(releasedAt) && n.peers[0].countLogged([]*message.Message{second}) == 0 {
 		t.Error("the log has neither the message nor a gap")
 	}

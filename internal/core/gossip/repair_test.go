@@ -63,7 +63,7 @@ func TestPredecessorThatMayStillBePendingIsNotSkippedWithoutAQuorum(t *testing.T
 	n.run(3 * declineTimeout)
 	n.release(n.peers[0], first)
 	n.run(10 * time.Second)
-	n.assertLogs(n.peers[:7], nil, first, second) // a time gap reports the decline
+	n.assertLogs(n.peers[:7], first, second)
 }
 
 func TestFinalPredecessorThatANeighborRetainsIsFetched(t *testing.T) {

@@ -303,7 +303,7 @@ func TestRepeatedReconnectionDelaysNoMessage(t *testing.T) {
 	n.assertLogs(n.peers, sent...)
 }
 
-func TestOneForgerCausesNoGapAtNodesWithAnEarlierOne(t *testing.T) {
+func TestTwoForgersCauseNoGapAtNodesWithAnEarlierOne(t *testing.T) {
 	n := newNetworkOfSize(t, 9)
 	missedUntil := n.now.Network
 	n.run(time.Minute)
@@ -313,7 +313,9 @@ func TestOneForgerCausesNoGapAtNodesWithAnEarlierOne(t *testing.T) {
 		returned.log.SetProgress(progress)
 	}
 	_, forged := n.signPair(0)
-	n.peers[8].log.AppendMessage(forged, n.now.Network)
+	for _, forger := range n.peers[7:] {
+		forger.log.AppendMessage(forged, n.now.Network)
+	}
 	n.run(2 * declineTimeout)
-	n.assertLogs(n.peers[:8])
+	n.assertLogs(n.peers[:7])
 }
