@@ -8,9 +8,12 @@ submissions were never made.
 **Cause.** The drain limit counted from the planned time of the last submission, but a `next_after_accept` submission is
 made later.
 
-**Fix.** The limit starts again with each chained submission. So that this hides nothing, the checker now holds each
-broadcast to its own limit, even if it is answered later. Hosts that run apart cannot extend the drain, and list a young
-chained submission in `not_checked`.
+**Fix.** The limit starts again with each chained submission. So that this hides nothing, each broadcast, each catch-up
+and each node's recovery keeps its own limit. Hosts that run apart cannot extend the drain, so they stop chaining when
+it begins, and say so in `not_applied`.
 
 **Test.** `TestDrainLimitStartsAgainWithEachChainedSubmission`, and the checker's cases "answer in an extended drain"
-and "young chained submission".
+and "catch-up in an extended drain".
+
+**Failed attempt.** The first fix gave catch-ups the extended time too, and excused a young chained tip across hosts. An
+independent review found both.

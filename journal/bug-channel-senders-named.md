@@ -13,3 +13,7 @@ adds it to the other evidence.
 
 **Test.** `TestWindowControls/no-cover-windows` shows that the estimator catches a network without cover windows.
 `scenarios/anonymity` measures the product.
+
+With the alignment built in again, `delayed_copies` gained 0.11 to 0.15 nats per broadcast in three runs among 1,000 peers,
+against at most 0.013 without it. It named only 1 of their 68 channels, so it may be weaker than the original estimator.
+That one names 0 of 155 channels of the fixed build.

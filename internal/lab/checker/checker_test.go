@@ -362,7 +362,11 @@ func TestEachCheck(t *testing.T) {
 			f.accept(3)
 			f.deliverToAll(3)
 		}},
-		{"young chained submission", "", func(f *fixture) { f.plan.Submissions[1].IsChained = true; f.store(1, outbox.StatePending) }},
+		{"catch-up in an extended drain", "P1 deliveries to a peer", func(f *fixture) {
+			f.plan.Deadline, f.plan.DrainLimit = 50*second, 40
+			f.missAt(AbsenceDown)
+			f.deliver(999, 1000, 90*second, 0)
+		}},
 		{"driver failure", "health node 1 exited", func(f *fixture) { f.measurements.Failures = []string{"node 1 exited"} }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -57,16 +57,45 @@ func (checker *Checker) findChainDeadline(number int) time.Duration {
 // is extended for one broadcast gives no other more time: its limit starts again only with its
 // own submission or deferral, its sender's return, and the network's return below the fault bound.
 func (checker *Checker) findAnswerDeadline(number int, excesses excesses) time.Duration {
-	record, sender := &checker.broadcasts[number], checker.getSender(number)
-	start := max(checker.plan.DrainStart, record.submittedAt, record.deferredUntil)
-	for _, obstacles := range [...][]interval{sender.absences, excesses} {
+	record := &checker.broadcasts[number]
+	recoveredAt := checker.getSender(number).findRecovery(excesses, record.getAnswerTime())
+	return max(checker.plan.DrainStart, record.submittedAt, record.deferredUntil, recoveredAt) + checker.plan.DrainLimit.Duration()
+}
+
+// findRecovery returns the last moment up to until at which the peer was absent or the network beyond the bound.
+func (recorder *Recorder) findRecovery(excesses excesses, until time.Duration) (at time.Duration) {
+	for _, obstacles := range [...][]interval{recorder.absences, excesses} {
 		for _, obstacle := range obstacles {
-			if obstacle.from < record.getAnswerTime() {
-				start = max(start, min(obstacle.until, record.getAnswerTime()))
+			if obstacle.from < until {
+				at = max(at, min(obstacle.until, until))
 			}
 		}
 	}
-	return start + checker.plan.DrainLimit.Duration()
+	return at
+}
+
+// checkLateCatchUp keeps an extended drain from giving a returning peer more than the drain limit.
+func (checker *Checker) checkLateCatchUp(report *Report, excesses excesses, end time.Duration) {
+	if end <= checker.plan.Deadline {
+		return
+	}
+	var late finding
+	limit := max(checker.plan.DrainLimit.Duration(), DeliveryDeadline)
+	for _, number := range checker.listAccepted() {
+		record := &checker.broadcasts[number]
+		for peer := range checker.recorders {
+			recorder := &checker.recorders[peer]
+			delay := recorder.getDelay(number)
+			if delay == neverDelivered {
+				continue
+			}
+			if at := checker.toTime(number, delay); at > checker.plan.Deadline && at > record.acceptedAt+limit &&
+				at > recorder.findRecovery(excesses, at)+limit && recorder.mustCatchUpOn(record, excesses) && !recorder.hasGapFor(record) {
+				late.add(1, "peer %d delivered broadcast %d at %.1f s", peer, number, at.Seconds())
+			}
+		}
+	}
+	report.addViolation("P1", "deliveries to a peer that had been back for longer than the drain limit", late)
 }
 
 // mustCatchUpOn reports whether the peer was away around the acceptance of a

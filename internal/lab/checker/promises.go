@@ -150,14 +150,12 @@ func (checker *Checker) canBeForked(a, b int, excesses excesses) bool {
 }
 
 // checkAnswers checks that P5's answers are explicit and true.
-func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses excesses, end time.Duration) {
+func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses excesses) {
 	var unanswered, stalled, overdue, unfinished, interrupted, invalid, refusedButDelivered finding
 	for number := range checker.broadcasts {
 		record, sender := &checker.broadcasts[number], checker.plan.Submissions[number].Sender
 		var found *finding
 		switch {
-		case checker.isInProgress(number) && checker.plan.Submissions[number].IsChained && end < checker.findChainDeadline(number):
-			found = &unfinished // hosts that run apart cannot extend the drain
 		case record.outcome == outcomeUnanswered && checker.isInProgress(number):
 			found = &unanswered
 		case checker.isInProgress(number) && !checker.plan.AllowsPending:

@@ -116,11 +116,12 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	checker.addService(report, reaches, measurements.End)
 	checker.checkDeadlines(report, reaches, excesses, measurements.End)
 	checker.checkCatchUp(report, excesses, measurements.End)
+	checker.checkLateCatchUp(report, excesses, measurements.End)
 	checker.checkMinorityAcceptance(report)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
 	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts(reaches)
-	checker.checkAnswers(report, reaches, excesses, measurements.End)
+	checker.checkAnswers(report, reaches, excesses)
 	checker.checkRecovery(report)
 	report.ColluderUptimes, report.rootCellCount = checker.listColluderUptimes(measurements.End), measurements.MaxSenderCopies
 	report.CheckSenderCopies(plan.Parameters, measurements.MaxMergedCopies)

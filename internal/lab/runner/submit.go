@@ -48,6 +48,10 @@ func (run *runner) dispatchSubmissions(ctx context.Context) {
 		}
 		run.tasks.Go(func() {
 			for number := first; number != scenario.None && run.sleepUntil(ctx, submissions[number].At); number = submissions[number].Next {
+				// Several hosts cannot extend the drain, and every submission needs its whole limit.
+				if submissions[number].IsChained && len(run.peers) < run.plan.PeerCount && run.now() > run.plan.DrainStart {
+					return
+				}
 				if submissions[number].At >= skipBefore {
 					run.submit(ctx, submissions[number])
 				}

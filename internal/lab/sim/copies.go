@@ -9,17 +9,18 @@ import (
 // emission counts the first-layer cells that one process sends per round, less one
 // if the directory has ordered a path probe for that round.
 type emission struct {
-	orderedRound            uint64
-	round                   uint64
-	startCount              int32
-	cellCount, maxCellCount int
+	// The next order can arrive before the last cell of a round has left.
+	orderedRound, previousOrderedRound uint64
+	round                              uint64
+	startCount                         int32
+	cellCount, maxCellCount            int
 }
 
 func (peer *peer) countRootCell(cell *wire.Cell) {
 	emitted := &peer.emission
 	if emitted.round != cell.Round || emitted.startCount != peer.startCount {
 		emitted.round, emitted.startCount, emitted.cellCount = cell.Round, peer.startCount, 0
-		if emitted.orderedRound == emitted.round {
+		if emitted.orderedRound == emitted.round || emitted.previousOrderedRound == emitted.round {
 			emitted.cellCount--
 		}
 	}

@@ -107,8 +107,8 @@ func (peer *peer) receivePacket(arrival *event) {
 	if arrival.packet.Cell != nil && arrival.kind == eventDatagrams {
 		peer.countMergedCopy(arrival.from, arrival.packet.Cell)
 	}
-	if order := arrival.packet.PathOrder; order != nil {
-		peer.emission.orderedRound = order.Round
+	if order := arrival.packet.PathOrder; order != nil && order.Round != peer.emission.orderedRound {
+		peer.emission.orderedRound, peer.emission.previousOrderedRound = order.Round, peer.emission.orderedRound
 	}
 	peer.core.HandlePacket(peer.getLocalTime(), arrival.from, arrival.packet)
 	peer.applyActions()

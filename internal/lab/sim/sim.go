@@ -91,7 +91,10 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 		}
 		simulation.printProgress(&lastProgress, now)
 		if now > nextDrainCheck || now >= deadline {
-			if len(simulation.listUnrecovered()) == 0 && now > simulation.findLastRestart() && simulation.checker.IsDrained(now) {
+			isRecovered, lastRestartAt := len(simulation.listUnrecovered()) == 0, simulation.findLastRestart()
+			// A drain that is extended for a broadcast gives no node more time to recover.
+			isRecoveryOverdue := !isRecovered && now >= max(plan.Deadline, lastRestartAt+plan.DrainLimit.Duration())
+			if isRecoveryOverdue || isRecovered && now > lastRestartAt && simulation.checker.IsDrained(now) {
 				break
 			}
 			deadline = max(deadline, simulation.findDeadline(now))
