@@ -1,4 +1,6 @@
-# Five random schedules that still fail
+# Five random schedules that failed at the second release
+
+All five have since been fixed, and are files in `internal/lab/fuzz/testdata`. The rest of this entry is from before that.
 
 Of the 10,000 seeds from 9,000,001 on, these failed at commit 9d56c6e. Each was traced, and passes with a trial fix. **None of the fixes is
 applied,** because they have not run against other schedules, and two of them change the simulator or its deadline and need a second reader.
