@@ -1,19 +1,20 @@
-# Open: the control for late acceptance has too few ready senders
+# Open: a new network is ready too late for two controls
 
-**Found by** its own test.
+**Found by** the tests of the positive controls.
 
-**Symptom.** In `controls/late-acceptance.toml`, 312 of 712 submissions are busy 5 to 8 s after the start, where 104
-were. The remaining channels no longer show the estimator's success: 6.0% (2.1 to 16.2).
+**Symptom.** Five seconds after the start, 312 of 712 submissions of `late-acceptance.toml` are busy, where 104 were,
+and 127 of 236 of `signed-hour.toml`, where 9 were. The remaining samples are too few to show the estimators' success.
 
-**Cause.** Not traced. It began with one of 2321a12, 882e03f and 9bb2b5e. The nodes of this control are weakened and
-under attack; those of `short-tree.toml` are all ready after the same warm-up.
+**Cause.** 882e03f, by bisection. By reading, a node with an empty log now waits for the vote on a time gap, in which
+all relays of a new network abstain. Among 128 peers, 127 submissions are busy after 5 s, 16 after 6 s and the usual 9
+after 7 s.
 
-**Fix.** None. `late-acceptance-warm.toml` has the same leak and threshold with the default warm-up, and tests the
-estimator.
+**Fix.** None, because the wait belongs to the fixes for missing gaps. Both files are unchanged. The estimators are
+tested with the same leaks and thresholds after the default warm-up: `signed_hour` names 14% as before, and
+`late-acceptance-warm.toml` 17 to 26% on three seeds. With half of its channels, that one named 7.8% (4.5 to 13.1) and
+failed.
 
-**Test.** `TestLateAcceptanceControlHasEnoughReadySenders` is an expected failure.
+**Test.** `TestControlsHaveReadySendersAfterAShortWarmUp` is an expected failure.
 
-**Rejected.** We first gave the control channels of 16. That doubles the leak, so that a weaker estimator passes. An
-independent review rejected it, and it is undone.
-
-The new control names 17 to 26% on three seeds. With half of its channels it named 7.8% (4.5 to 13.1), and failed.
+**Rejected.** We first gave `late-acceptance.toml` channels of 16. That doubles the leak, so that a weaker estimator
+passes. An independent review rejected it, and it is undone.

@@ -18,13 +18,16 @@ func TestColludersDoNotLearnTheBusiestSender(t *testing.T) {
 	knownbug.ExpectFailure(t, "busy-desk-is-named", violation)
 }
 
-func TestLateAcceptanceControlHasEnoughReadySenders(t *testing.T) {
-	t.Parallel()
-	_, report, _ := simulate(t, "late-acceptance", 1, nil)
-	var violation error
-	if 4*report.Busy > report.Submitted {
-		violation = fmt.Errorf("%d of %d submissions were busy, and late_acceptance named %s",
-			report.Busy, report.Submitted, report.NamedShareDetails.ByEstimator["late_acceptance"])
+func TestControlsHaveReadySendersAfterAShortWarmUp(t *testing.T) {
+	for _, name := range []string{"late-acceptance", "signed-hour"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, report, _ := simulate(t, name, 1, nil)
+			var violation error
+			if 4*report.Busy > report.Submitted {
+				violation = fmt.Errorf("%d of %d submissions were busy", report.Busy, report.Submitted)
+			}
+			knownbug.ExpectFailure(t, "short-warm-up-control-is-busy", violation)
+		})
 	}
-	knownbug.ExpectFailure(t, "short-warm-up-control-is-busy", violation)
 }

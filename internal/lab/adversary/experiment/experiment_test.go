@@ -71,7 +71,11 @@ func TestPositiveControls(t *testing.T) {
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
-			_, report, _ := simulate(t, test.scenario, 1, nil)
+			_, report, _ := simulate(t, test.scenario, 1, func(edited *scenario.Scenario) {
+				if test.scenario == "signed-hour" {
+					edited.WarmUp = 12 // TestControlsHaveReadySendersAfterAShortWarmUp has the file's own
+				}
+			})
 			shares := report.NamedShareDetails.ByEstimator
 			named, simpler := shares[test.estimator], shares[test.simpler]
 			t.Logf("%s %s, %s %s", test.estimator, named, test.simpler, simpler)
