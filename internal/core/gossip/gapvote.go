@@ -67,6 +67,8 @@ type claimBatch struct {
 	sampleCount            int
 	from, now              clock.Network
 	hasMajority, wasAbsent bool
+	// hasLostLog: the voter itself claims the loss of its log.
+	hasLostLog bool
 }
 
 // listClaims returns the values of missedUntil that exceed from, in ascending order.
@@ -105,7 +107,9 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	case isExhausted && counts.isClaimUnrefuted(faultBound, batch.wasAbsent):
 		vote.isClaimProven = true
 	case isExhausted && float64(counts.denialCount+counts.abstentionCount) < getDecisiveShare(faultBound)*float64(counts.sampleCount):
-		*counts = voteCounts{} // too many relays are faulty for either verdict
+		// Too many relays are faulty for either verdict. A voter that has lost its log is one of them
+		// until its vote ends, so it takes the gap instead of waiting.
+		*counts, vote.isClaimProven = voteCounts{}, vote.isClaimProven || batch.hasLostLog
 	case isExhausted, counts.claimCount == 0 && counts.denialCount+counts.abstentionCount >= unclaimedReplyCount:
 		vote.denialScore = denialProofScore
 	}

@@ -98,7 +98,7 @@ func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Netwo
 	check.recordBatch(gossip.Roster.Parameters.FaultBound, claimBatch{
 		missedUntil: missedUntil, sampleCount: sampleCount, from: gossip.getGapStart(),
 		now: gossip.networkStartedAt.Add(now.Sub(gossip.startedAt)), hasMajority: gossip.environment.HasMajority,
-		wasAbsent: check.wasAbsent, ranks: ranks, relayCount: gossip.Roster.RelayCount(),
+		wasAbsent: check.wasAbsent, hasLostLog: gossip.getLostUntil() != 0, ranks: ranks, relayCount: gossip.Roster.RelayCount(),
 	})
 	if check.isClaimProven && !wasProven {
 		// Neighbors that were absent as well learn of the gap at about this time.
