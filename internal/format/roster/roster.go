@@ -65,7 +65,7 @@ type Roster struct {
 	members     []byte // memberSize bytes per member
 	relays      []byte // the ascending indexes of all relays, 4 bytes each
 
-	isSimulatedAsLarge bool
+	simulatedMemberCount int
 }
 
 // Operator returns the key that signed the roster.

@@ -28,8 +28,9 @@ type Scenario struct {
 	AllowsPending bool `toml:"allow_pending"`
 	// RequiresRecovery: every running honest node must become ready during the drain.
 	RequiresRecovery bool `toml:"require_recovery"`
-	// HasLargeNetworkRules: simulated nodes act as in a network of roster.MinAnonymousMemberCount.
+	// HasLargeNetworkRules: simulated nodes act as in a network of GetLargeNetworkSize members.
 	HasLargeNetworkRules bool `toml:"large_network_rules"`
+	LargeNetworkSize     *int `toml:"large_network_size"`
 	// HasNoDirectory: no peer signs availability bitmaps.
 	HasNoDirectory bool              `toml:"no_directory"`
 	Parameters     roster.Parameters `toml:"parameters"`
@@ -262,3 +263,11 @@ func (milliseconds Milliseconds) Duration() time.Duration {
 
 // Range is a closed interval, written as one number or as [min, max].
 type Range struct{ Min, Max float64 }
+
+// GetLargeNetworkSize returns large_network_size, or its default.
+func (scenario *Scenario) GetLargeNetworkSize() int {
+	if scenario.LargeNetworkSize == nil {
+		return 50_000
+	}
+	return *scenario.LargeNetworkSize
+}

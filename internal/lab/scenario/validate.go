@@ -76,6 +76,8 @@ func (scenario *Scenario) validate(lines keyLines) error {
 	checkChoice(v, "scale", scenario.Scale, ScaleNone, ScaleRate, ScaleTreesPerRound)
 	checkNumber(v, "warm_up_s", scenario.WarmUp, 0, maxSeconds)
 	checkNumber(v, "drain_limit_s", scenario.DrainLimit, 0, maxSeconds)
+	checkNumber(v, "large_network_size", scenario.GetLargeNetworkSize(), roster.MinAnonymousMemberCount, roster.MaxMemberCount)
+	v.require(scenario.LargeNetworkSize == nil || scenario.HasLargeNetworkRules, "large_network_size", "needs large_network_rules = true")
 	if err := scenario.Parameters.Validate(); err != nil {
 		// Each message of Validate starts with the parameter's key.
 		key, problem, _ := strings.Cut(err.Error(), " ")

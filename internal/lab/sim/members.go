@@ -46,7 +46,7 @@ func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster,
 	sign := func() (*roster.Roster, error) {
 		signed, err := roster.Sign(operator, header, members)
 		if err == nil && plan.HasLargeNetworkRules {
-			signed = signed.SimulateAsLarge()
+			signed = signed.SimulateAsLarge(plan.GetLargeNetworkSize())
 		}
 		return signed, err
 	}

@@ -1,0 +1,17 @@
+# What the fixes since 5e65a64 cost
+
+Each `bug-NAME.md` has the cost of its own fix. These are the totals in `treecast-lab sim scenarios/peak.toml --peers N`, with the file's seed. No run had a violation.
+
+| Peers | Commit | Submit to 99%, p50 | p99 | Maximum | Acceptance, p99 | Busy | Ingress per payload byte |
+|---|---|---|---|---|---|---|---|
+| 1,000 | 5e65a64 | 3.5 s | 4.9 s | 9.8 s | 8.5 s | 1 of 1,661 | 2.32 |
+| 1,000 | 0141b28 | 3.9 s | **15.5 s** | 25.7 s | 18.7 s | 4 | 2.37 |
+| 10,000 | 5e65a64 | 3.8 s | 4.8 s | 10.2 s | 8.3 s | 7 of 5,290 | 1.40 |
+| 10,000 | 73f69b1 | 4.1 s | **10.5 s** | 40.0 s | 13.6 s | 12 | 1.40 |
+
+The median has the longer first slot for [distant desks](bug-distant-desk-never-sends.md). The tail comes from [queued single tips](bug-queued-tips-add-up.md), which now travel in windows because together
+they named their sender.
+
+The simulation of 1,000 peers took 127 to 148 s of CPU time instead of 114 to 119 s, in three alternating runs each on 32 idle cores.
+
+Not measured again: 50,000 simulated peers, and the main job on 1,000 real processes.
