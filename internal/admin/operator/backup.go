@@ -161,7 +161,7 @@ func (registry *registry) markRestored() error {
 	if err != nil {
 		return err
 	}
-	registry.IsRestored = true
+	registry.IsRestored, registry.IsAlone = true, false
 	for _, desk := range desks {
 		// Revoke cancels invitations, so this one is later, and the desk may be a member by now.
 		if desk.Entry == nil && desk.InvitationDigest != nil {

@@ -123,7 +123,7 @@ func (state *publication) checkRegistryIsCurrent(contact contact) error {
 	switch network := state.network; {
 	case contact.knownSerial > network.Serial:
 		return newUnknownRosterError(contact.knownSerial)
-	case contact.hasReachedNetwork, network.IsAlone, !network.IsRestored && (state.isFirstRun || state.newest == nil):
+	case contact.hasReachedNetwork, state.isAlone, !network.IsRestored && (state.isFirstRun || state.newest == nil):
 		return nil
 	}
 	return errNoContact

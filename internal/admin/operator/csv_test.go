@@ -79,9 +79,11 @@ func FuzzParseOverride(f *testing.F) {
 	})
 }
 
-func TestEmptyRelayCellSaysNothing(t *testing.T) {
-	invitees, _, err := ParseInvitees(strings.NewReader("name,relay\nNorth,\n"))
-	if err != nil || !slices.Equal(invitees, []Invitee{{Name: "North"}}) {
-		t.Errorf("got %+v and error %v", invitees, err)
+func TestEmptyOrOmittedRelayCellSaysNothing(t *testing.T) {
+	for _, sheet := range []string{"name,relay\nNorth,\n", "\tRelay\tName\tEmail\n\t\tNorth\n", "name;email;relay\nNorth;\n"} {
+		invitees, _, err := ParseInvitees(strings.NewReader(sheet))
+		if err != nil || !slices.Equal(invitees, []Invitee{{Name: "North"}}) {
+			t.Errorf("%q: got %+v and error %v", sheet, invitees, err)
+		}
 	}
 }

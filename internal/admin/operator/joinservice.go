@@ -128,7 +128,7 @@ func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic
 	switch {
 	case response.IsListed:
 		response.Serial = state.newest.Serial
-		response.HasSpread = state.network.IsAlone || server.monitor.getContact().spreadSerial >= response.Serial
+		response.HasSpread = state.isAlone || server.monitor.getContact().spreadSerial >= response.Serial
 	case isListed(state.newest, caller, identity):
 		response.Reason = "a roster lists this desk, and has yet to reach the relays; if this lasts, tell the operator"
 	case caller.Joined != nil && caller.Joined.Keys.Identity == identity:
@@ -175,7 +175,7 @@ func (server *server) serveOffer(request *http.Request, identity keys.IdentityPu
 // refuse any other key, so new relays with a roster that has not spread could form a second network.
 func (server *server) isKnownToRelays(state *publication, caller *Desk) bool {
 	contact := server.monitor.getContact()
-	if caller.SerialBeforeEntry == 0 || state.network.IsAlone || contact.spreadSerial > caller.SerialBeforeEntry {
+	if caller.SerialBeforeEntry == 0 || state.isAlone || contact.spreadSerial > caller.SerialBeforeEntry {
 		return true
 	}
 	// A majority of the new roster can need the relays that wait here, so one of the earlier roster counts too.

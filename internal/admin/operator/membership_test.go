@@ -176,13 +176,13 @@ func TestOnlyAnExplicitOfferMakesAMemberARelay(t *testing.T) {
 	checkNoError(t, err)
 	f.joinAndCheckIn(f.newRequest(results[0]))
 	for index, step := range []struct {
-		rotate                     func(string, time.Duration) (Issued, error)
-		isDefault, isRelayExpected bool
-	}{{f.Rotate, false, false}, {f.RotateAsRelay, true, false}, {f.Rotate, false, true}} {
+		rotate                                 func(string, time.Duration) (Issued, error)
+		isDefault, isRequired, isRelayExpected bool
+	}{{f.Rotate, false, false, false}, {f.RotateAsRelay, true, false, false}, {f.Rotate, true, true, false}, {f.Rotate, false, false, true}} {
 		issued, err := step.rotate("North", time.Hour)
 		checkNoError(t, err)
 		request := f.newRequest(issued)
-		request.Relay.IsDefault, request.Relay.IsRequired = step.isDefault, step.isDefault
+		request.Relay.IsDefault, request.Relay.IsRequired = step.isDefault, step.isRequired
 		if response, err := f.join(t.Context(), request, testDeskIP, passRelayTest); err != nil || response.RelayAddress.IsValid() != step.isRelayExpected {
 			t.Errorf("step %d: the response is %+v, and the error %v", index, response, err)
 		}

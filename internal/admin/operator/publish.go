@@ -135,7 +135,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if err != nil {
 			return err
 		}
-		if registry.NeedsRoster && !registry.IsRestored && !registry.IsAlone && newest != nil && !operator.isAwaitingReadmission(newest) {
+		if registry.NeedsRoster && !registry.IsRestored && newest != nil && !operator.isAwaitingReadmission(newest) {
 			if err := registry.markRevocationsPublished(); err != nil {
 				return err
 			}

@@ -29,6 +29,8 @@ type publication struct {
 	newest *roster.Roster
 	// isFirstRun: this process has seen the registry before its first roster.
 	isFirstRun bool
+	// isAlone: this process has taken Network.IsAlone, and has not reached a majority since.
+	isAlone bool
 	// hasReachedNetwork is that of the contact on which obstacle rests.
 	hasReachedNetwork bool
 	// revision is the latest of the registry that newest is known to match. No change
@@ -94,12 +96,14 @@ func (server *server) pollRegistry() {
 	}
 	contact := server.monitor.getContact()
 	state.hasReachedNetwork = contact.hasReachedNetwork
-	if err == nil && state.network.IsAlone && contact.isInNetwork {
+	// The confirmation moves to memory, so that no later copy of the registry has it.
+	if err == nil && state.network.IsAlone {
 		err = server.operator.update(func(registry *registry) error {
-			registry.IsAlone = false
+			state.isAlone, registry.IsAlone = registry.IsAlone, false
 			return nil
 		})
 	}
+	state.isAlone = state.isAlone && !contact.isInNetwork && !state.network.IsRestored
 	if err == nil {
 		err = server.checkMayPublish(&state, contact)
 	}

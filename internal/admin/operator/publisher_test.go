@@ -142,6 +142,8 @@ func TestRevocationThatNoRosterCanCarryIsReported(t *testing.T) {
 	restored.invite("invited", time.Hour)
 	checkNoError(t, restored.Revoke([]string{"invited"}))
 	checkError(t, restored.CheckRevocation(t.Context()), "rotate-signing-key")
+	checkNoError(t, restored.Revoke([]string{"0"}))
+	checkError(t, restored.CheckRevocation(t.Context()), "rotate-signing-key")
 }
 
 func TestNewKeyGetsNoRosterThatTheRelaysLack(t *testing.T) {
@@ -193,10 +195,29 @@ func TestMinorityReleasesNoRosterToNewRelays(t *testing.T) {
 				for range 1 + test.age/contactSampleInterval {
 					service.monitor.recordStatus(status)
 				}
+				if service.describeHealth().HasSpread {
+					t.Error("revoke would succeed without a majority")
+				}
 				if _, err = service.serveRoster(nil, identity); (err == nil) != test.isReleaseExpected {
 					t.Errorf("the error is %v", err)
 				}
 			})
 		})
 	}
+}
+
+func TestCopyKeepsNoConfirmationThatTheNetworkIsGone(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		checkNoError(t, f.ConfirmNoNetwork())
+		backup := f.restoreBackup()
+		f.startPublisher()
+		advanceTime(time.Second)
+		for name, restored := range map[string]*fixture{"backup": backup, "snapshot": f.takeSnapshot()} {
+			checkNoError(t, restored.RotateSigningKey(f.GetOperatorKeyFile()))
+			service := restored.startPublisher()
+			if advanceTime(time.Second); service.state.Load().newest.Serial != 1 {
+				t.Errorf("the %s has published without the network", name)
+			}
+		}
+	})
 }

@@ -55,7 +55,7 @@ type Network struct {
 	// NeedsRoster: a roster is due even if its content is unchanged. Its serial shows an
 	// earlier copy of the registry that it lacks a change, such as a cancelled invitation.
 	NeedsRoster bool `json:"needs_roster,omitempty"`
-	// IsAlone: the operator has confirmed that no majority of the relays runs, and none has been reached since.
+	// IsAlone: the operator has confirmed that no majority of the relays runs. The service clears it.
 	IsAlone bool `json:"alone,omitempty"`
 
 	// IsRestored: the registry may lack later changes, and Recover has not run since.
