@@ -44,7 +44,8 @@ type contact struct {
 	serialInForce  uint64
 	// reachableShare rises from 0 to the mean for the roster with serialInForce.
 	reachableShare float64
-	// answeredProbeCount adds up the node's counter over its restarts. probeCounter is that counter's last value.
+	// answeredProbeCount adds up the node's counter over its restarts, while it has a proven majority.
+	// probeCounter is that counter's last value.
 	answeredProbeCount, probeCounter uint64
 	// linkedSince is the zero value while the node has no outbound link.
 	linkedSince time.Time
@@ -99,11 +100,11 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	}
 	contact.reachableShare += (status.ReachableShare - contact.reachableShare) / shareSampleCount
 	isUnproven := slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "majority_unproven" })
+	probeCounter := status.Counters[counter.ProbeAnswered]
 	if desk.HasMajority(status) && !isUnproven {
 		contact.spreadSerial = max(contact.spreadSerial, contact.neighborSerial)
+		contact.answeredProbeCount += probeCounter - min(probeCounter, contact.probeCounter)
 	}
-	probeCounter := status.Counters[counter.ProbeAnswered]
-	contact.answeredProbeCount += probeCounter - min(probeCounter, contact.probeCounter)
 	contact.probeCounter = probeCounter
 	if status.OutboundLinkCount == 0 {
 		contact.linkedSince = time.Time{}

@@ -41,7 +41,7 @@ type Health struct {
 	IsConnected bool `json:"connected"`
 	// HasSpread: the relays are known to have the roster that was published last.
 	HasSpread bool `json:"spread"`
-	// AnsweredProbeCount counts the answers of relays since the service started.
+	// AnsweredProbeCount counts the answers of relays since the service started, apart from those without a proven majority.
 	AnsweredProbeCount uint64 `json:"probes_answered"`
 	// Revision counts the changes of the registry that the service has examined.
 	Revision uint64 `json:"registry_revision"`
