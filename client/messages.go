@@ -39,6 +39,9 @@ const (
 	// GapTime: the node may lack messages that the network delivered between From
 	// and Until.
 	GapTime GapKind = "time"
+	// GapBlocked: messages of the entry's Tag from between From and Until await a
+	// predecessor that the node may have missed. They can still be delivered later.
+	GapBlocked GapKind = "blocked"
 	// GapRetention: the node removed entries before this reader had read them.
 	GapRetention GapKind = "retention"
 	// GapUnreadable: an entry is damaged on the node's disk.

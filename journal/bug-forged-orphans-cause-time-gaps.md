@@ -7,6 +7,6 @@ An independent attempt to break [the gap for declined tips](bug-declined-tip-lea
 **Fix.** It takes more than the fault bound's share of all outbound links, including the spare ones. A first fix took a quarter, and a second independent attempt
 broke that with two forgers among nine.
 
-**Test.** `TestTwoForgersCauseNoGapAtNodesWithAnEarlierOne`.
+**Test.** `TestTwoForgersCauseAGapOnlyInTheirOwnChannel`.
 
-**Cost.** A declined tip that fewer neighbors have delivered leaves no gap. Comparisons offer it again while it is retained.
+**Cost.** A declined tip that fewer neighbors had delivered [left no gap](bug-decline-with-few-holders-leaves-no-gap.md). It now gets one that names only its channel.

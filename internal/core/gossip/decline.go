@@ -35,8 +35,8 @@ func (neighbor *link) getQueueEnds() queueEnds {
 }
 
 // declineOrphans ends a repair without its ancestor.
-func (gossip *Gossip) declineOrphans(finished *repair) {
-	gossip.recordDecline(finished)
+func (gossip *Gossip) declineOrphans(now clock.Instant, finished *repair) {
+	gossip.recordDecline(now, finished)
 	for _, neighbor := range gossip.links {
 		if ends, isLacking := finished.lackingLinks[neighbor]; isLacking {
 			gossip.declineChannel(neighbor, finished.orphan.Tag, ends)
@@ -58,16 +58,21 @@ func (gossip *Gossip) declineChannel(neighbor *link, tag message.Tag, ends queue
 }
 
 // declineBlockedQueues settles the held and deferred offers of each queue that one of them has blocked for blockTimeout.
-func (gossip *Gossip) declineBlockedQueues(now clock.Local, neighbor *link) {
-	isBlocked := func(queued offer) bool { return queued.want.state == wantHeld || now < queued.want.changedAt }
+func (gossip *Gossip) declineBlockedQueues(now clock.Instant, neighbor *link) {
+	isBlocked := func(queued offer) bool { return queued.want.state == wantHeld || now.Local < queued.want.changedAt }
 	for _, index := range declinableQueues {
 		queue := &neighbor.receiver.queues[index]
 		switch offers := queue.getOffers(); {
 		case len(offers) == 0 || offers[0].want == nil:
 			queue.headWant = nil
 		case offers[0].want != queue.headWant:
-			queue.headWant, queue.headSince = offers[0].want, now
-		case now.Sub(queue.headSince) > blockTimeout && isBlocked(offers[0]):
+			queue.headWant, queue.headSince = offers[0].want, now.Local
+		case now.Local.Sub(queue.headSince) > blockTimeout && isBlocked(offers[0]):
+			for _, queued := range offers {
+				if queued.want != nil && gossip.Inbox.HasOrphan(queued.want.key) {
+					gossip.reportBlockedOrphan(now, gossip.Inbox.GetOrphan(queued.want.key))
+				}
+			}
 			gossip.declineOffers(neighbor, index, isBlocked)
 		}
 	}
@@ -96,16 +101,19 @@ type declineReport struct {
 	reportedAt clock.Local
 }
 
-// recordDecline notes an orphan that is left out although neighbors have delivered it. Any member can
-// forge one. So after the catch-up, its predecessor must be one that this node may have missed, and more
-// outbound neighbors than can be faulty must have delivered it.
-func (gossip *Gossip) recordDecline(declined *repair) {
+// recordDecline gives readers a gap for an orphan that is left out. Any member can forge one. So after the
+// catch-up, its predecessor must be one that this node may have missed, and the gap names only its channel
+// unless more outbound neighbors than can be faulty have delivered it.
+func (gossip *Gossip) recordDecline(now clock.Instant, declined *repair) {
 	isWitnessed := float64(declined.deliveredCount+declined.spareTally.deliveredCount) >
 		gossip.Roster.Parameters.FaultBound*float64(gossip.dialer.target+declined.spareCount)
 	isPlausible := gossip.gapCheck.isClaimProven && declined.deliveredCount > 0 ||
 		isWitnessed && gossip.isWithinTimeGap(declined.key.Hour) && !gossip.mayBeDenied(declined)
 	if report, addedAt := &gossip.declines, declined.orphan.AddedAt; isPlausible && addedAt > report.reportedAt {
 		report.firstAt = min(cmp.Or(report.firstAt, addedAt), addedAt)
+		gossip.blockedChannels.Set(declined.orphan.Tag, now.Local)
+	} else if declined.deniedCount < gossip.dialer.getQuorum() && (declined.deliveredCount > 0 || now.Local.Sub(addedAt) > declineTimeout) {
+		gossip.reportBlockedOrphan(now, declined.orphan)
 	}
 }
 

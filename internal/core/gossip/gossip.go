@@ -83,6 +83,8 @@ type Gossip struct {
 	expiryCheck  expiryCheck
 	stall        stallAllowance
 	declines     declineReport
+	// blockedChannels has the time of each channel's latest gap for a declined orphan.
+	blockedChannels recent.Map[message.Tag, clock.Local]
 
 	comparisonCursors map[roster.Index]*comparisonCursor
 	comparisonTurn    int
@@ -138,7 +140,8 @@ func New(config Config, now clock.Local) *Gossip {
 		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},
 		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]message.Fingerprint{},
 		repairsByKey: map[message.Key]*repair{}, comparisonCursors: map[roster.Index]*comparisonCursor{},
-		postponedAt: map[wire.TagPrefix]clock.Local{},
+		postponedAt:     map[wire.TagPrefix]clock.Local{},
+		blockedChannels: recent.Map[message.Tag, clock.Local]{Capacity: blockedChannelCapacity},
 	}
 }
 

@@ -40,6 +40,7 @@ type want struct {
 	hasTimedOut bool
 	holders     holderSet
 	wasRefused  bool
+	wasDeferred bool
 	// isVouched: a review has found that enough relays hold the message.
 	isVouched bool
 	// isExpired: the log lacks the message, and it has expired.
@@ -334,7 +335,7 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 	}
 	for _, neighbor := range gossip.links {
 		gossip.postponeOrphans(now.Local, neighbor)
-		gossip.declineBlockedQueues(now.Local, neighbor)
+		gossip.declineBlockedQueues(now, neighbor)
 		gossip.settleOffers(neighbor)
 	}
 	gossip.updatePostponedTags(now.Local)

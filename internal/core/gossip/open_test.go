@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"treecast/internal/core/uplink"
-	"treecast/internal/format/message"
 	"treecast/internal/format/wire"
 	"treecast/internal/testutil/knownbug"
 )
@@ -66,16 +65,4 @@ func TestLiarsNearTheFaultBoundProveNothingAmongNewRelays(t *testing.T) {
 		violation = errors.New("3 liars among 10 new relays prove a gap")
 	}
 	knownbug.ExpectFailure(t, "spaced-liars-outvote-new-relays", violation)
-}
-
-func TestDeclinedOrphanThatTwoNeighborsHaveDeliveredGivesAGap(t *testing.T) {
-	n, _, second := newNetworkWithFewHolders(t, 0, false)
-	n.run(time.Minute)
-	releasedAt := n.now.Network
-	n.release(n.peers[8], second)
-	var violation error
-	if n.run(2 * declineTimeout); !n.peers[0].hasGapAt(releasedAt) && n.peers[0].countLogged([]*message.Message{second}) == 0 {
-		violation = errors.New("the log has neither the message nor a gap")
-	}
-	knownbug.ExpectFailure(t, "decline-with-few-holders-leaves-no-gap", violation)
 }

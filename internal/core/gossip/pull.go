@@ -278,6 +278,9 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 	case wanted == nil:
 	case result == inbox.ResultDeferred || result == inbox.ResultUndecided:
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantMissing, nil, now.Local.Add(deferralDelay)
+		if result == inbox.ResultDeferred {
+			gossip.recordDeferral(now, wanted, received)
+		}
 	case result != inbox.ResultDelivered && gossip.Inbox.HasOrphan(key):
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantHeld, nil, now.Local
 		gossip.hasHeldWants = true

@@ -267,21 +267,21 @@ func (gossip *Gossip) decideRepair(now clock.Instant, started *repair) bool {
 	started.isOffered = started.isOffered && gossip.wants[started.key] != nil // the offers may have been withdrawn
 	age := now.Local.Sub(started.startedAt)
 	isComplete := age >= repairTimeout || started.unansweredCount == 0 && !started.isOffered
-	if isComplete && started.deliveredCount > 1 && !started.isOffered && gossip.isWithinTimeGap(started.key.Hour) && !gossip.maySkip(started) {
+	if isComplete && started.deliveredCount > 1 && !started.isOffered && gossip.isWithinTimeGap(started.key.Hour) && !gossip.maySkip(now.Network, started) {
 		gossip.dialer.sampleUntil = now.Local.Add(2 * repairRetryInterval) // colluders may be half of the regular links
 	}
 	switch {
 	case (isComplete || age >= slowAnswerTimeout && !started.isOffered && started.deliveredCount >= gossip.dialer.getQuorum()) &&
-		gossip.maySkip(started):
+		gossip.maySkip(now.Network, started):
 		isSkipped, err := gossip.Inbox.SkipMessage(now.Network, started.key)
 		if err != nil {
 			return false
 		}
 		if gossip.markActive(now.Local); !isSkipped {
-			gossip.declineOrphans(started)
+			gossip.declineOrphans(now, started)
 		}
 	case isComplete && gossip.mayDecline(now.Local, started):
-		gossip.declineOrphans(started)
+		gossip.declineOrphans(now, started)
 	default:
 		return age >= repairTimeout
 	}
@@ -290,8 +290,8 @@ func (gossip *Gossip) decideRepair(now clock.Instant, started *repair) bool {
 
 // maySkip reports whether to give up the ancestor and deliver the orphans. Colluders can release
 // a successor and drop its predecessor, which the sender then retries. So a skip needs evidence
-// that the ancestor is past: the sender's word, or a quorum that has delivered the orphan.
-func (gossip *Gossip) maySkip(finished *repair) bool {
+// that the ancestor is past: the sender's word, its imminent expiry, or a quorum that has delivered the orphan.
+func (gossip *Gossip) maySkip(now clock.Network, finished *repair) bool {
 	quorum := gossip.dialer.getQuorum()
 	if finished.lackingCount < quorum {
 		return false
@@ -306,7 +306,7 @@ func (gossip *Gossip) maySkip(finished *repair) bool {
 	isPlausible := hasContinued || isInGap && !gossip.mayBeDenied(finished)
 	_, wasRefused := gossip.refusedHolders.Get(finished.key)
 	isAnnounced := finished.isOffered || wasRefused || gossip.wants[finished.key] != nil
-	return isPlausible && !isAnnounced && gossip.environment.HasMajority && gossip.Inbox.IsFinal(finished.key)
+	return isPlausible && !isAnnounced && gossip.environment.HasMajority && gossip.isFinal(now, finished.key)
 }
 
 // mayBeDenied reports whether a quorum denies the ancestor, or might with the missing answers.

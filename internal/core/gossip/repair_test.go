@@ -63,7 +63,8 @@ func TestPredecessorThatMayStillBePendingIsNotSkippedWithoutAQuorum(t *testing.T
 	n.run(3 * declineTimeout)
 	n.release(n.peers[0], first)
 	n.run(10 * time.Second)
-	n.assertLogs(n.peers[:7], first, second)
+	n.assertBlockedChannel(n.peers[:7], second)
+	n.assertLogs(n.peers[:7], nil, first, second)
 }
 
 func TestFinalPredecessorThatANeighborRetainsIsFetched(t *testing.T) {

@@ -303,7 +303,7 @@ func TestRepeatedReconnectionDelaysNoMessage(t *testing.T) {
 	n.assertLogs(n.peers, sent...)
 }
 
-func TestTwoForgersCauseNoGapAtNodesWithAnEarlierOne(t *testing.T) {
+func TestTwoForgersCauseAGapOnlyInTheirOwnChannel(t *testing.T) {
 	n := newNetworkOfSize(t, 9)
 	missedUntil := n.now.Network
 	n.run(time.Minute)
@@ -317,5 +317,7 @@ func TestTwoForgersCauseNoGapAtNodesWithAnEarlierOne(t *testing.T) {
 		forger.log.AppendMessage(forged, n.now.Network)
 	}
 	n.run(2 * declineTimeout)
-	n.assertLogs(n.peers[:7])
+	n.assertBlockedChannel(n.peers[:5], forged)
+	n.assertLogs(n.peers[:5], nil)
+	n.assertLogs(n.peers[5:7])
 }

@@ -13,7 +13,7 @@ type Position uint64
 type Gap struct {
 	// Tag, Sequence and Hour name the last missing message of one channel. That
 	// message and all earlier ones of the channel are never delivered afterwards.
-	// Sequence is 0 in a time gap.
+	// Sequence is 0 in a time gap, and a Tag then limits it to one blocked channel.
 	Tag      message.Tag
 	Sequence uint32
 	Hour     message.Hour
@@ -25,6 +25,9 @@ type Gap struct {
 
 // IsChannelGap distinguishes a channel gap from a time gap.
 func (gap Gap) IsChannelGap() bool { return gap.Sequence > 0 }
+
+// HasTag reports whether the gap concerns only the channel with its Tag.
+func (gap Gap) HasTag() bool { return gap.Tag != message.Tag{} }
 
 // Progress records how far the log is known to agree with the network. A stale
 // value is safe: it only causes more announcements after a restart.

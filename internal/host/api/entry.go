@@ -104,6 +104,9 @@ func convertGap(cursor string, gap *store.Gap) client.Entry {
 		entry.Gap.Kind, entry.Tag, entry.Sequence = client.GapChannel, missed.Tag.String(), missed.Sequence
 	default:
 		entry.Gap.Kind, entry.Gap.From, entry.Gap.Until = client.GapTime, convertTime(missed.From), convertTime(missed.Until)
+		if missed.HasTag() {
+			entry.Gap.Kind, entry.Tag = client.GapBlocked, missed.Tag.String()
+		}
 	}
 	return entry
 }

@@ -69,6 +69,8 @@ func TestGapEncoding(t *testing.T) {
 		`"gap":{"kind":"unreadable","entry_count":1}`:                        {Reason: store.GapUnreadable, EntryCount: 1},
 		`"gap":{"kind":"time","until":"1970-01-01T00:00:02Z"}`:               {Reason: store.GapMissed, Missed: inbox.Gap{Until: 2e9}},
 		`"tag":"` + tag.String() + `","sequence":4,"gap":{"kind":"channel"}`: {Reason: store.GapMissed, Missed: inbox.Gap{Tag: tag, Sequence: 4}},
+
+		`"tag":"` + tag.String() + `","gap":{"kind":"blocked","until":"1970-01-01T00:00:02Z"}`: {Reason: store.GapMissed, Missed: inbox.Gap{Tag: tag, Until: 2e9}},
 	} {
 		if encoded := string(new(entryEncoder).appendEntry(nil, store.Entry{Cursor: "c", Gap: &gap})); encoded != `{"cursor":"c",`+expected+"}" {
 			t.Errorf("entry is %s; expected the members %s", encoded, expected)

@@ -43,7 +43,7 @@ func parseSearchFilter(query url.Values) (filter searchFilter, err error) {
 // matchesEntry is true for a gap that may stand for a matching message.
 func (filter searchFilter) matchesEntry(entry store.Entry) bool {
 	if entry.Gap != nil {
-		return !entry.Gap.Missed.IsChannelGap() || bytes.HasPrefix(entry.Gap.Missed.Tag[:], filter.tag)
+		return !entry.Gap.Missed.HasTag() || bytes.HasPrefix(entry.Gap.Missed.Tag[:], filter.tag)
 	}
 	tag := entry.Message.Tag()
 	return bytes.HasPrefix(tag[:], filter.tag) && filter.terms.matchesText(entry.Message.Payload())

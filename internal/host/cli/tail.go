@@ -100,6 +100,8 @@ func describeEntry(entry client.Entry) string {
 		return fmt.Sprintf("%.*s #%d  %s", tagDigitCount, entry.Tag, entry.Sequence, escapePayload(entry.Payload))
 	case gap.Kind == client.GapChannel:
 		return fmt.Sprintf("gap: channel %.*s lacks messages up to #%d", tagDigitCount, entry.Tag, entry.Sequence)
+	case gap.Kind == client.GapBlocked:
+		return fmt.Sprintf("gap: messages of channel %.*s await a missing predecessor", tagDigitCount, entry.Tag)
 	case gap.Kind == client.GapRetention:
 		return fmt.Sprintf("gap: retention removed %d entries before they were read", gap.EntryCount)
 	case gap.Kind == client.GapUnreadable:

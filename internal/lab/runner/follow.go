@@ -44,6 +44,8 @@ func (run *runner) recordGap(target *peer, entry client.Entry) error {
 		event.Kind, event.From, event.Until = record.KindTimeGap, run.convertTime(entry.Gap.From), run.convertTime(entry.Gap.Until)
 	case client.GapRetention:
 		event.Kind = record.KindRetentionGap
+	case client.GapBlocked:
+		return nil // it excuses no missing delivery
 	default:
 		return fmt.Errorf("unexpected gap kind %q", entry.Gap.Kind)
 	}

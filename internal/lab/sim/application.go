@@ -204,6 +204,9 @@ func (peer *peer) recordGap(gap inbox.Gap) {
 		peer.recorder.RecordChannelGap(gap.Tag, gap.Sequence)
 		return
 	}
+	if gap.HasTag() {
+		return // the gap of a blocked channel excuses no missing delivery
+	}
 	peer.recorder.RecordTimeGap(peer.getEarliestTrueTime(gap.From), peer.getLatestTrueTime(gap.Until))
 }
 

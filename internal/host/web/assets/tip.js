@@ -17,6 +17,8 @@ export function describeGap({ gap, tag, sequence }) {
   switch (gap.kind) {
     case 'channel':
       return `Missing: part ${sequence} of channel ${formatTag(tag)} never arrived. Earlier parts may be missing too.`;
+    case 'blocked':
+      return `Missing: tips of channel ${formatTag(tag)} are held back, because an earlier part has not arrived. They may still appear.`;
     case 'retention':
       return `Deleted: this computer no longer stores ${formatCount(gap.entry_count, 'older tip')}.`;
     case 'unreadable':
