@@ -112,7 +112,7 @@ func (gossip *Gossip) recordDecline(now clock.Instant, declined *repair) {
 	if report, addedAt := &gossip.declines, declined.orphan.AddedAt; isPlausible && addedAt > report.reportedAt {
 		report.firstAt = min(cmp.Or(report.firstAt, addedAt), addedAt)
 		gossip.blockedChannels.Set(declined.orphan.Tag, now.Local)
-	} else if declined.deniedCount < gossip.dialer.getQuorum() && (declined.deliveredCount > 0 || now.Local.Sub(addedAt) > declineTimeout) {
+	} else if declined.deniedCount < gossip.dialer.getQuorum() && (declined.deliveredCount > 0 || now.Local > addedAt.Add(declineTimeout)) {
 		gossip.reportBlockedOrphan(now, declined.orphan)
 	}
 }
