@@ -15,6 +15,7 @@ const maxUndecidedCount = 256
 type readRetries struct {
 	// uncheckedWants have the state wantUnchecked, or had it at the last sweep.
 	uncheckedWants []*want
+	nearby         nearbyKeys
 	undecided      []undecidedMessage
 	// Since failingSince, unless it is 0, the lookup of failingKey has failed. That outlasts its offers.
 	failingKey   message.Key
@@ -53,6 +54,9 @@ func (gossip *Gossip) retryReads(now clock.Instant) {
 	retries.uncheckedWants = slices.DeleteFunc(retries.uncheckedWants, func(unchecked *want) bool {
 		return unchecked.state != wantUnchecked || gossip.checkWant(now, unchecked) == nil
 	})
+	if len(retries.uncheckedWants) == 0 {
+		retries.nearby = nearbyKeys{}
+	}
 	gossip.trackFailingLookup(now)
 	undecided := retries.undecided
 	retries.undecided = nil
@@ -63,7 +67,7 @@ func (gossip *Gossip) retryReads(now clock.Instant) {
 
 // checkWant repeats the lookup of a want in the state wantUnchecked.
 func (gossip *Gossip) checkWant(now clock.Instant, unchecked *want) error {
-	position, isLogged, err := gossip.Log.Find(unchecked.key)
+	position, isLogged, err := gossip.findNearby(&gossip.readRetries.nearby, unchecked.key)
 	switch {
 	case err != nil:
 		return err
