@@ -14,13 +14,16 @@ import (
 // what is not in memory comes from a readCache.
 
 // The entries of one read, and the least number of results that each cache holds.
-// Together the caches take at most about 2.5 MiB.
+// Together the caches take at most about 4.5 MiB.
 const (
 	summaryBlockCount    = 256
-	summaryCacheCapacity = 32
+	summaryCacheCapacity = 128
 	recordBlockCount     = 16
 	recordCacheCapacity  = 8
 	lookupCacheCapacity  = 1024
+	// maxBlocksPerListing is the summaries that one page of a listing needs in the cache at
+	// once: 8 for FindFirstAfter and 5 for ReadFingerprints, rounded up.
+	maxBlocksPerListing = 16
 	// maxTimeMarkCount covers 20 minutes at 200 messages a second.
 	maxTimeMarkCount = 1024
 )
@@ -44,9 +47,9 @@ type timeMark struct {
 }
 
 func (log *diskLog) startReadCaches() {
-	log.lookups.start(log, lookupCacheCapacity, log.searchKeyFiles)
-	log.summaries.start(log, summaryCacheCapacity, newBlockReader(log, log.readAvailableIndex))
-	log.records.start(log, recordCacheCapacity, newBlockReader(log, log.readRecords))
+	log.lookups.start(log, lookupCacheCapacity, lookupCacheCapacity/2, log.searchKeyFiles)
+	log.summaries.start(log, summaryCacheCapacity, summaryCacheCapacity/maxBlocksPerListing, newBlockReader(log, log.readAvailableIndex))
+	log.records.start(log, recordCacheCapacity, recordCacheCapacity/2, newBlockReader(log, log.readRecords))
 }
 
 func newBlockReader[Item any](log *diskLog, read func(segment, inbox.Position, int) ([]Item, error)) func(block) ([]Item, error) {

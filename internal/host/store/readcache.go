@@ -65,10 +65,11 @@ type cachedRead[Key comparable, Value any] struct {
 }
 
 // start runs read on a goroutine of log. The cache holds between capacity and twice
-// as many results, so each outlasts the reads that are queued behind it.
-func (cache *readCache[Key, Value]) start(log *diskLog, capacity int, read func(Key) (Value, error)) {
+// as many results. capacity must exceed queueLength times the results that a caller needs at
+// once, or concurrent callers evict each other's results and none finishes.
+func (cache *readCache[Key, Value]) start(log *diskLog, capacity, queueLength int, read func(Key) (Value, error)) {
 	cache.budget, cache.reads.Capacity = &log.waitBudget, capacity
-	cache.queue = make(chan *cachedRead[Key, Value], capacity/2)
+	cache.queue = make(chan *cachedRead[Key, Value], queueLength)
 	log.goroutines.Go(func() {
 		var failure error
 		for {
