@@ -48,6 +48,14 @@ func (info keyFileInfo) getBlockCount() int {
 // block after the last.
 func (info keyFileInfo) getSeed(blockIndex int) uint32 { return uint32(info.ID) + uint32(blockIndex) }
 
+// getChecksummedSize returns the size of a block, or of the fence pointers, with its checksum.
+func (info keyFileInfo) getChecksummedSize(blockIndex int) int {
+	if blockIndex == info.getBlockCount() {
+		return 8*blockIndex + checksumSize
+	}
+	return min(keysPerBlock, int(info.KeyCount)-blockIndex*keysPerBlock)*keyEntrySize + checksumSize
+}
+
 // getBlockOffset leaves the first block to the file header, to align the others.
 func getBlockOffset(blockIndex int) int64 { return int64(blockIndex+1) * keyBlockSize }
 
@@ -112,7 +120,7 @@ func (log *diskLog) openKeyFile(info keyFileInfo) (*keyFile, error) {
 
 func (opened *keyFile) loadFences() error {
 	blockCount := opened.getBlockCount()
-	content, err := opened.readChecksummed(blockCount, make([]byte, 8*blockCount+checksumSize))
+	content, err := opened.readChecksummed(blockCount, make([]byte, opened.getChecksummedSize(blockCount)))
 	opened.fences = slices.Grow(opened.fences, len(content)/8)
 	for fence := range slices.Chunk(content, 8) {
 		opened.fences = append(opened.fences, message.ShortID(byteOrder.Uint64(fence)))
@@ -168,8 +176,7 @@ func (opened *keyFile) readChecksummed(blockIndex int, buffer []byte) ([]byte, e
 
 // readBlock returns nil if the block is damaged.
 func (opened *keyFile) readBlock(blockIndex int, buffer *[keyBlockSize]byte) (keyBlock, error) {
-	keyCount := min(keysPerBlock, int(opened.KeyCount)-blockIndex*keysPerBlock)
-	return opened.readChecksummed(blockIndex, buffer[:keyCount*keyEntrySize+checksumSize])
+	return opened.readChecksummed(blockIndex, buffer[:opened.getChecksummedSize(blockIndex)])
 }
 
 // needsRebuild reports whether the file is to be replaced with the help of the indexes, which

@@ -43,11 +43,30 @@ func (log *diskLog) mirrorKeyFiles(retainedStart inbox.Position) {
 	}
 }
 
-// writeMirror writes the fence pointers last, so that valid ones show a complete mirror.
+// isMirrorIntact reads the whole mirror. A bad page counts as damage, because the key file has the same keys.
+func (opened *keyFile) isMirrorIntact() (bool, error) {
+	for index := range opened.getBlockCount() + 1 {
+		if content, err := opened.readMirror(index, make([]byte, opened.getChecksummedSize(index))); isBadPage(err) {
+			return false, nil
+		} else if content == nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// writeMirror replaces a mirror that is not intact.
 func (log *diskLog) writeMirror(opened *keyFile) error {
 	blockCount, path := opened.getBlockCount(), opened.path+keyMirrorSuffix
 	fences := appendChecksum(appendValue(nil, opened.fences), 0, opened.getSeed(blockCount))
-	if existing, err := opened.readMirror(blockCount, make([]byte, len(fences))); existing != nil || err != nil {
+	if isIntact, err := opened.isMirrorIntact(); isIntact || err != nil {
+		return err
+	}
+	// A damaged mirror may have the only copy of a block. Maintenance then replaces both files.
+	if err := opened.visitKeys(func(keyEntry) {}); err != nil || !opened.isIntact() || opened.dependsOnMirror.Load() {
+		return errors.Join(err, ErrCorrupt)
+	}
+	if err := removeIfExists(log.files, path); err != nil {
 		return err
 	}
 	mirror, err := log.files.openFile(path, os.O_WRONLY|os.O_CREATE, fileMode)

@@ -40,3 +40,38 @@ func failPath(files *memoryFileSystem, failed operation, failedPath string) {
 		return nil
 	})
 }
+
+func TestDamagedMirrorIsReplacedAtAStart(t *testing.T) {
+	for name, damageMirror := range map[string]func(*memoryFileSystem, string){
+		"flipped bit": func(files *memoryFileSystem, path string) {
+			files.modifyFile(path, func(data []byte) []byte {
+				data[getBlockOffset(1)] ^= 1
+				return data
+			})
+		},
+		"bad sector": func(files *memoryFileSystem, path string) {
+			isRemoved := false
+			files.setFault(func(called operation, calledPath string) error {
+				if isRemoved = isRemoved || called == operationRemove && calledPath == path; !isRemoved && called == operationReadAt && calledPath == path {
+					return syscall.EIO
+				}
+				return nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+				messages, _ := disk.appendAndRemoveMessages(3 * keysPerBlock)
+				requireNoError(t, disk.Close())
+				damageMirror(disk.files, disk.files.findPaths(keyMirrorSuffix)[0])
+				disk.Store = openStore(t, testDirectory, disk.options)
+				advanceTime(time.Minute)
+				requireNoError(t, disk.Close())
+				requireNoError(t, disk.files.remove(disk.files.findPaths(keyFileSuffix)[0]))
+				disk.Store = openStore(t, testDirectory, disk.options)
+				advanceTime(time.Minute)
+				requireKeys(t, disk.Log(), messages)
+			})
+		})
+	}
+}
