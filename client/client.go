@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
@@ -25,6 +26,8 @@ type Client struct {
 	baseURL    string
 	token      string
 	httpClient *http.Client
+	// nodeAddress is the address in the node's first proof. Behind a tunnel, it differs from that of baseURL.
+	nodeAddress atomic.Pointer[netip.AddrPort]
 }
 
 // New returns a client for the API at baseURL, such as "http://127.0.0.1:7401".

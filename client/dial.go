@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
+	"strings"
 	"time"
 
 	"treecast/internal/host/nodeproof"
@@ -28,55 +30,121 @@ func (client *Client) dialNode(ctx context.Context, network, address string) (ne
 	}
 	for {
 		dialTime := time.Now()
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		connection, proof, err := client.dialWithProof(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-		uptime, err := client.requestProof(connection)
-		if !stopClosing() {
-			err = ctx.Err()
-		}
+		nextAddress, err := client.checkAddress(address, connection.RemoteAddr(), proof.address)
 		// If the node started after the dial, the port's previous holder may be relaying its proof.
-		if err == nil && uptime >= time.Since(dialTime) {
+		if err == nil && nextAddress == address && proof.uptime >= time.Since(dialTime) {
 			return connection, nil
 		}
 		_ = connection.Close()
-		if err == nil {
+		if err == nil && nextAddress == address {
 			err = waitForRetry(ctx)
 		}
 		if err != nil {
 			return nil, err
 		}
+		address = nextAddress
 	}
 }
 
-// requestProof sends a challenge without the token, and returns the uptime of a valid proof.
-func (client *Client) requestProof(connection net.Conn) (time.Duration, error) {
+// checkAddress returns the address to use in place of dialed, which has led to remote. Where the
+// node does not listen itself, another program can relay its proof.
+func (client *Client) checkAddress(dialed string, remote net.Addr, proved netip.AddrPort) (string, error) {
+	if proved.IsValid() {
+		client.nodeAddress.CompareAndSwap(nil, &proved)
+	}
+	host, port, _ := net.SplitHostPort(dialed) // The dial has parsed it.
+	switch first := client.nodeAddress.Load(); {
+	case proved.String() == remote.String():
+	case first != nil && *first != proved:
+		return "", permanentError{fmt.Errorf("the node has left %s, so the listener at %s got no request", first, dialed)}
+	case !strings.EqualFold(host, "localhost"):
+	case !proved.IsValid():
+		return "", permanentError{fmt.Errorf("the listener at %s did not prove its address; use the IP address of api_address", dialed)}
+	case port == fmt.Sprint(proved.Port()):
+		return proved.String(), nil
+	}
+	return dialed, nil
+}
+
+// nodeProof is the content of a valid response to a challenge.
+type nodeProof struct {
+	uptime time.Duration
+	// address is zero if the response does not prove one.
+	address netip.AddrPort
+	// isConnectionClosed: a proxy allows no further request on the response's connection.
+	isConnectionClosed bool
+}
+
+// dialWithProof returns a connection to address, and a proof that was requested from address after the dial.
+func (client *Client) dialWithProof(ctx context.Context, network, address string) (net.Conn, nodeProof, error) {
+	connection, proof, err := client.challengeListener(ctx, network, address)
+	if err != nil || !proof.isConnectionClosed {
+		return connection, proof, err
+	}
+	_ = connection.Close()
+	if connection, err = new(net.Dialer).DialContext(ctx, network, address); err != nil {
+		return nil, nodeProof{}, err
+	}
+	challenged, proof, err := client.challengeListener(ctx, network, connection.RemoteAddr().String())
+	if err != nil {
+		_ = connection.Close()
+		return nil, nodeProof{}, err
+	}
+	_ = challenged.Close()
+	return connection, proof, nil
+}
+
+// challengeListener returns a new connection, and the proof that has arrived on it.
+func (client *Client) challengeListener(ctx context.Context, network, address string) (net.Conn, nodeProof, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, nodeProof{}, err
+	}
+	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	proof, err := client.requestProof(connection)
+	if !stopClosing() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = connection.Close()
+		return nil, nodeProof{}, err
+	}
+	return connection, proof, nil
+}
+
+// requestProof sends a challenge without the token.
+func (client *Client) requestProof(connection net.Conn) (nodeProof, error) {
 	request, err := http.NewRequest(http.MethodGet, client.baseURL+"/v1/status", nil)
 	if err != nil {
-		return 0, err
+		return nodeProof{}, err
 	}
 	nonce := rand.Text()
 	request.Header.Set(nodeproof.ChallengeHeader, nonce)
 	if err := request.Write(connection); err != nil {
-		return 0, err
+		return nodeProof{}, err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(connection, maxProofResponseSize)), request)
 	if err != nil {
-		return 0, err
+		return nodeProof{}, err
 	}
 	proof := response.Header.Get(nodeproof.ProofHeader)
 	uptime, isValid := nodeproof.Verify(client.token, nonce, proof)
 	switch {
+	case proof == "" && response.StatusCode == http.StatusForbidden:
+		return nodeProof{}, &Error{Code: CodeForbidden, StatusCode: http.StatusForbidden,
+			Message: "the listener refused the challenge; the node requires a loopback IP address or localhost in the Host header"}
 	case proof == "":
-		return 0, classifyForeignResponse(response, fmt.Errorf("the listener answered with the status %d and did not prove that it is "+
+		return nodeProof{}, classifyForeignResponse(response, fmt.Errorf("the listener answered with the status %d and did not prove that it is "+
 			"the node, so it got no request; if the node is of an earlier release, restart it", response.StatusCode))
 	case !isValid:
-		return 0, &Error{Code: CodeUnauthorized, Message: "the listener does not have this api_token", StatusCode: http.StatusUnauthorized}
-	case response.Close:
-		return 0, fmt.Errorf("%s does not keep its connection open", client.baseURL)
+		return nodeProof{}, &Error{Code: CodeUnauthorized, Message: "the listener does not have this api_token", StatusCode: http.StatusUnauthorized}
 	}
 	_, err = io.Copy(io.Discard, response.Body)
-	return uptime, err
+	address := nodeproof.VerifyAddress(client.token, nonce, response.Header.Get(nodeproof.AddressHeader))
+	// A stopping node closes its connections too, and has the uptime 0.
+	return nodeProof{uptime, address, response.Close && uptime > 0}, err
 }

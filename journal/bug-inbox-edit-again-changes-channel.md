@@ -4,8 +4,11 @@
 
 **Cause.** Only the text was restored, so the tip could be linked to another story.
 
-**Fix.** Restoring a tip into an empty form selects its channel too, or asks for a new choice if that is gone.
+**Fix.** Restoring a tip selects its channel too. If that is gone, or the form has text for another channel, the page asks for a
+choice before it sends. The first fix covered only an empty form: with one space in it, Chromium still sent an unlinked tip in
+the selected channel.
 
-**Test.** `TestInboxRestoresTheChannelOfATipThatIsEditedAgain`.
+**Test.** `TestInboxRestoresTheChannelOfATipThatIsEditedAgain`, `TestInboxAsksForAChannelWhenATipIsAddedToAnotherDraft`,
+`TestInboxRestoresTheNameOfAChannelThatWasNotOpened`.
 
 **Cost.** None.

@@ -56,7 +56,7 @@ func startReadingTest(t *testing.T) readingFixture {
 // startLogServer returns a readingFixture without a browser.
 func startLogServer(t *testing.T) readingFixture {
 	const token = "0123456789abcdef"
-	opened, err := store.Open(t.TempDir(), store.Options{})
+	opened, err := store.Open(t.TempDir(), store.Options{RetentionAge: 24 * time.Hour})
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, opened.Close()) })
 	server := httptest.NewServer(api.NewHandler(token, t.TempDir(), idleBackend{}, opened))

@@ -21,7 +21,7 @@ const (
 	maxRestoredSealedCount = 512 * sealedBlockCount
 )
 
-// SealedReceipt is a Receipt encrypted under its idempotency key, with the channel
+// SealedReceipt is a Receipt encrypted under its idempotency key, with the flags, channel
 // name and payload as associated data. Without that key it looks like random bytes.
 type SealedReceipt struct {
 	// Label is derived from the idempotency key, and finds the receipt.
@@ -42,6 +42,8 @@ type receiptCipher struct {
 	label          [16]byte
 	aead           cipher.AEAD
 	associatedData []byte
+	// flagsSize is the length of the prefix of associatedData that earlier releases omitted.
+	flagsSize int
 }
 
 func newReceiptCipher(submission Submission) receiptCipher {
@@ -49,7 +51,8 @@ func newReceiptCipher(submission Submission) receiptCipher {
 	derived, _ := hkdf.Key(sha256.New, []byte(submission.IdempotencyKey), nil, "treecast sealed receipt", 32)
 	block, _ := aes.NewCipher(derived[16:])
 	aead, _ := cipher.NewGCM(block)
-	return receiptCipher{[16]byte(derived), aead, append(fmt.Appendf(nil, "%q", submission.Channel), submission.Payload...)}
+	flags := fmt.Sprintf("last=%t public=%t ", submission.IsLast, submission.IsPublic)
+	return receiptCipher{[16]byte(derived), aead, fmt.Appendf(nil, "%s%q%s", flags, submission.Channel, submission.Payload), len(flags)}
 }
 
 func (c receiptCipher) sealReceipt(random io.Reader, receipt Receipt) SealedReceipt {
@@ -63,7 +66,10 @@ func (c receiptCipher) sealReceipt(random io.Reader, receipt Receipt) SealedRece
 func (c receiptCipher) openReceipt(sealed SealedReceipt, state State) (Receipt, error) {
 	plaintext, err := c.aead.Open(nil, sealed.Nonce[:], sealed.Ciphertext[:], c.associatedData)
 	if err != nil {
-		return Receipt{}, fmt.Errorf("%w: the idempotency key was used for another payload or channel", ErrInvalidSubmission)
+		plaintext, err = c.aead.Open(nil, sealed.Nonce[:], sealed.Ciphertext[:], c.associatedData[c.flagsSize:])
+	}
+	if err != nil {
+		return Receipt{}, fmt.Errorf("%w: the idempotency key was used for another payload or channel, or another value of last or public", ErrInvalidSubmission)
 	}
 	var opened receiptPlaintext
 	_, err = binary.Decode(plaintext, binary.BigEndian, &opened)

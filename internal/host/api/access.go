@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -76,7 +77,7 @@ type authenticator struct {
 func newAuthenticator(apiToken, sessionDirectory string) *authenticator {
 	return &authenticator{
 		apiToken: apiToken, tokenDigest: sha256.Sum256([]byte(apiToken)), startTime: time.Now(),
-		sessions: &sessionTable{directory: sessionDirectory}, expiryByCodeID: map[string]time.Time{},
+		sessions: newSessionTable(sessionDirectory), expiryByCodeID: map[string]time.Time{},
 	}
 }
 
@@ -131,6 +132,9 @@ func (auth *authenticator) addProof(header http.Header, request *http.Request) {
 		uptime = 0 // A node that is stopping may no longer have its address.
 	}
 	header.Set(nodeproof.ProofHeader, nodeproof.Sign(key, nonce, uptime))
+	if address, isTCP := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); isTCP {
+		header.Set(nodeproof.AddressHeader, nodeproof.SignAddress(key, nonce, address.AddrPort()))
+	}
 }
 
 func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {

@@ -19,8 +19,14 @@ import (
 // SessionDirectorySuffix follows the path of a node's key file in that of its sessions' directory.
 const SessionDirectorySuffix = ".sessions"
 
-// maxSessionCount bounds the sessions. A further one ends the oldest.
-const maxSessionCount = 256
+const (
+	// maxSessionCount bounds the sessions. A further one ends the oldest.
+	maxSessionCount = 256
+	// revokedSuffix ends the file name of a revoked session.
+	revokedSuffix = ".revoked"
+	// expiryCheckInterval is short, because a timer stands still while the host is suspended.
+	expiryCheckInterval = time.Minute
+)
 
 // session is one login of a browser.
 type session struct {
@@ -46,11 +52,18 @@ func parseSession(text string) session {
 
 type sessionRecord struct {
 	session
-	// isRevoked is only in memory, so that further uses of the code are still reported.
+	// A revoked session keeps its record, so that further uses of its code are reported.
 	isRevoked bool
 }
 
-// sessionTable has an empty file in directory for each valid session. So a revocation
+func (record sessionRecord) getFileName() string {
+	if record.isRevoked {
+		return record.String() + revokedSuffix
+	}
+	return record.String()
+}
+
+// sessionTable has an empty file in directory for each session. A revocation removes it first, so it
 // needs no free space, and a lost file can only end a session.
 type sessionTable struct {
 	directory string
@@ -59,6 +72,39 @@ type sessionTable struct {
 	isLoaded bool
 	// records are oldest first.
 	records []sessionRecord
+	// isExpiryScheduled: a timer will call removeExpired.
+	isExpiryScheduled bool
+}
+
+func newSessionTable(directory string) *sessionTable {
+	table := &sessionTable{directory: directory}
+	table.removeExpired()
+	return table
+}
+
+// removeExpired removes the files of expired sessions, whose names show when the inbox was opened.
+func (table *sessionTable) removeExpired() {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.trimLocked(maxSessionCount)
+	table.isExpiryScheduled = false
+	table.scheduleExpiryLocked()
+}
+
+func (table *sessionTable) scheduleExpiryLocked() {
+	if !table.isExpiryScheduled && len(table.records) > 0 {
+		table.isExpiryScheduled = true
+		time.AfterFunc(expiryCheckInterval, table.removeExpired)
+	}
+}
+
+// trimLocked removes the expired sessions, and the oldest beyond maxCount.
+func (table *sessionTable) trimLocked(maxCount int) {
+	_ = table.loadLocked()
+	for len(table.records) > maxCount || len(table.records) > 0 && table.records[0].isExpired() {
+		_ = store.RemoveFile(table.getPath(table.records[0]))
+		table.records = table.records[1:]
+	}
 }
 
 // loadLocked reads the directory, unless an earlier call has.
@@ -71,8 +117,14 @@ func (table *sessionTable) loadLocked() error {
 		return fmt.Errorf("read the inbox's sessions: %w", err)
 	}
 	for _, file := range files {
-		if stored := parseSession(file.Name()); stored.String() == file.Name() && table.findLocked(stored.id) < 0 {
-			table.records = append(table.records, sessionRecord{session: stored})
+		stored := sessionRecord{parseSession(file.Name()), strings.HasSuffix(file.Name(), revokedSuffix)}
+		switch index := table.findLocked(stored.id); {
+		case stored.getFileName() != file.Name():
+		case index < 0:
+			table.records = append(table.records, stored)
+		case stored.isRevoked: // A restored copy of the session's file sorts before this one.
+			table.records[index] = stored
+			_ = store.RemoveFile(table.getPath(sessionRecord{session: stored.session}))
 		}
 	}
 	slices.SortStableFunc(table.records, func(a, b sessionRecord) int { return cmp.Compare(a.expiry, b.expiry) })
@@ -84,8 +136,8 @@ func (table *sessionTable) findLocked(id string) int {
 	return slices.IndexFunc(table.records, func(record sessionRecord) bool { return record.id == id })
 }
 
-func (table *sessionTable) getPath(stored session) string {
-	return filepath.Join(table.directory, stored.String())
+func (table *sessionTable) getPath(stored sessionRecord) string {
+	return filepath.Join(table.directory, stored.getFileName())
 }
 
 func (table *sessionTable) isValid(claimed session) (bool, error) {
@@ -102,14 +154,12 @@ func (table *sessionTable) isValid(claimed session) (bool, error) {
 func (table *sessionTable) addSession(created session) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	_ = table.loadLocked()
-	for len(table.records) >= maxSessionCount || len(table.records) > 0 && table.records[0].isExpired() {
-		_ = store.RemoveFile(table.getPath(table.records[0].session))
-		table.records = table.records[1:]
-	}
-	table.records = append(table.records, sessionRecord{session: created})
+	table.trimLocked(maxSessionCount - 1)
+	record := sessionRecord{session: created}
+	table.records = append(table.records, record)
+	table.scheduleExpiryLocked()
 	if store.CreateDirectory(table.directory) == nil {
-		_ = store.WriteFileAtomically(table.getPath(created), nil, 0o600)
+		_ = store.WriteFileAtomically(table.getPath(record), nil, 0o600)
 	}
 }
 
@@ -122,6 +172,9 @@ func (table *sessionTable) revokeSession(id string) (exists bool, err error) {
 	if index < 0 {
 		return false, err
 	}
-	table.records[index].isRevoked = true
-	return true, store.RemoveFile(table.getPath(table.records[index].session))
+	record := &table.records[index]
+	record.isRevoked = true
+	err = store.RemoveFile(table.getPath(sessionRecord{session: record.session}))
+	_ = store.WriteFileAtomically(table.getPath(*record), nil, 0o600) // The revocation holds without this file.
+	return true, err
 }

@@ -58,8 +58,10 @@ func TestRevokedSessionsBlockNoLoginAndTheTableIsBounded(t *testing.T) {
 	_, token := node.createSession(t)
 	node.checkAccess(t, "newest session", "GET /v1/status", token, 200)
 	node.checkAccess(t, "oldest session", "GET /v1/status", oldestToken, 401)
-	if files, err := os.ReadDir(directory); len(files) != 1 {
-		t.Errorf("the directory has %d files with error %v; expected 1", len(files), err)
+	revokedPaths, _ := filepath.Glob(filepath.Join(directory, "*"+revokedSuffix))
+	if files, err := os.ReadDir(directory); len(files) != maxSessionCount || len(revokedPaths) != maxSessionCount-1 {
+		t.Errorf("the directory has %d files, %d of them revoked, with error %v; expected %d, all but one revoked",
+			len(files), len(revokedPaths), err, maxSessionCount)
 	}
 }
 
@@ -95,4 +97,35 @@ func TestRevocationEndsAnOpenStream(t *testing.T) {
 			t.Fatalf("the revoked session read %s", lines.Text())
 		}
 	}
+}
+
+func TestThirdUseIsReportedAfterARestart(t *testing.T) {
+	directory := t.TempDir()
+	node := newHandlerFixture(testToken, directory)
+	code, _ := node.createSession(t)
+	node.checkAccess(t, "second use", "POST /v1/sessions", code, 401)
+	response := newHandlerFixture(testToken, directory).sendRequest("POST", "/v1/sessions", "", "Authorization", "Bearer "+code)
+	if !strings.Contains(response.Body.String(), "already used") {
+		t.Errorf("the response to the third use is %s", response.Body)
+	}
+}
+
+func TestFileOfAnExpiredSessionIsRemovedWithoutALogin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		checkIsEmpty := func(description string) {
+			synctest.Wait()
+			if files, err := os.ReadDir(directory); len(files) != 0 || err != nil {
+				t.Errorf("%s, the directory has %v with error %v; expected no file", description, files, err)
+			}
+		}
+		if err := os.WriteFile(filepath.Join(directory, "1.id"), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		node := newHandlerFixture(testToken, directory)
+		checkIsEmpty("after a start")
+		node.createSession(t)
+		time.Sleep(sessionLifetime + time.Minute)
+		checkIsEmpty("after the expiry")
+	})
 }

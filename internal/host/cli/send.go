@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"treecast/client"
 	"treecast/internal/host/invisible"
@@ -19,16 +22,31 @@ const minStoreTimeout = 30 * time.Second
 
 type sendCommand struct {
 	ConfigFlag
-	Channel        *string       `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
+	Channel        *singleValue  `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
 	NewChannel     bool          `help:"Refuse the broadcast if the channel's name is in use, instead of linking it to the earlier ones."`
 	Unlimited      bool          `help:"Open the channel without a length limit, and so without the anonymity promise."`
 	Public         bool          `help:"Send in a feed: an unlimited, fast channel that shows this node as its sender. Needed on each of its broadcasts."`
 	Last           bool          `help:"End the channel with this broadcast, and tell its readers."`
-	IdempotencyKey *string       `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
+	IdempotencyKey *singleValue  `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
 	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, a file's name or a small network."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
+}
+
+// singleValue is the value of a flag that may be repeated only with the same value.
+type singleValue string
+
+// Decode implements kong.MapperValue.
+func (value *singleValue) Decode(decodeContext *kong.DecodeContext) error {
+	previous := *value
+	if err := decodeRawString(decodeContext, reflect.ValueOf(value).Elem()); err != nil {
+		return err
+	}
+	if decodeContext.Value.Set && previous != *value {
+		return fmt.Errorf("got both %q and %q; expected one value", previous, *value)
+	}
+	return nil
 }
 
 // Validate refuses an empty --channel or --idempotency-key, such as an unset shell variable.
@@ -38,7 +56,7 @@ func (command *sendCommand) Validate() error {
 		return errors.New("--channel is empty; omit the flag to broadcast without a channel")
 	}
 	// HTTP strips the white space around a header's value.
-	if command.IdempotencyKey != nil && strings.TrimSpace(*command.IdempotencyKey) == "" {
+	if command.IdempotencyKey != nil && strings.TrimSpace(string(*command.IdempotencyKey)) == "" {
 		return errors.New("--idempotency-key is empty; omit the flag to use a random key")
 	}
 	return nil
@@ -68,10 +86,10 @@ func (command *sendCommand) Run() error {
 		IsPublic: command.Public, IsLast: command.Last,
 	}
 	if command.IdempotencyKey != nil {
-		submission.IdempotencyKey = *command.IdempotencyKey
+		submission.IdempotencyKey = string(*command.IdempotencyKey)
 	}
 	if command.Channel != nil {
-		submission.Channel = *command.Channel
+		submission.Channel = string(*command.Channel)
 	}
 	receipt, err := nodeClient.StoreSubmission(storeCtx, submission)
 	if err != nil {

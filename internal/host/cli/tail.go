@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -26,8 +25,6 @@ import (
 // tag that looks like another channel's.
 const tagDigitCount = 32
 
-const outputBufferSize = 64 << 10
-
 type tailCommand struct {
 	ConfigFlag
 	After  string `placeholder:"CURSOR" help:"Start after this cursor. Default: the start of the log."`
@@ -35,25 +32,12 @@ type tailCommand struct {
 	JSON   bool   `help:"Print one JSON object per line, with the exact payload in base64."`
 }
 
-// lineWriter never flushes within one Write. After an interrupt, a file would otherwise end
-// with a valid cursor and a part of its payload.
-type lineWriter struct{ *bufio.Writer }
-
-func (writer lineWriter) Write(line []byte) (int, error) {
-	if len(line) > writer.Available() {
-		if err := writer.Flush(); err != nil {
-			return 0, err
-		}
-	}
-	return writer.Writer.Write(line)
-}
-
 func (command *tailCommand) Run() error {
 	nodeClient, err := command.newClient()
 	if err != nil {
 		return err
 	}
-	output := lineWriter{bufio.NewWriterSize(os.Stdout, outputBufferSize)}
+	output := newLineWriter(os.Stdout)
 	encoder := json.NewEncoder(output)
 	info, err := os.Stdout.Stat()
 	isTerminal := err == nil && info.Mode()&os.ModeCharDevice != 0

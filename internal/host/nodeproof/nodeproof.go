@@ -6,15 +6,17 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
 )
 
-// The header of a request that holds a nonce, and that of its response.
+// The header of a request that holds a nonce, and those of its response.
 const (
 	ChallengeHeader = "Treecast-Challenge"
 	ProofHeader     = "Treecast-Proof"
+	AddressHeader   = "Treecast-Address"
 )
 
 // Sign returns the proof of a node that has been listening on its address for uptime.
@@ -30,4 +32,21 @@ func Verify(token, nonce, proof string) (uptime time.Duration, isValid bool) {
 	microseconds, _ := strconv.ParseInt(uptimeText, 10, 64) // A malformed value fails the comparison.
 	uptime = time.Duration(microseconds) * time.Microsecond
 	return uptime, hmac.Equal([]byte(proof), []byte(Sign(token, nonce, uptime)))
+}
+
+// SignAddress returns the proof of a node that listens on address.
+func SignAddress(token, nonce string, address netip.AddrPort) string {
+	mac := hmac.New(sha256.New, []byte(token))
+	mac.Write(fmt.Appendf(nil, "treecast node address %s %s", address, nonce))
+	return fmt.Sprintf("%s %x", address, mac.Sum(nil))
+}
+
+// VerifyAddress returns the address that proof states, or the zero value unless SignAddress made it for token and nonce.
+func VerifyAddress(token, nonce, proof string) netip.AddrPort {
+	addressText, _, _ := strings.Cut(proof, " ")
+	address, err := netip.ParseAddrPort(addressText)
+	if err != nil || !hmac.Equal([]byte(proof), []byte(SignAddress(token, nonce, address))) {
+		return netip.AddrPort{}
+	}
+	return address
 }

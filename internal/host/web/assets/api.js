@@ -8,6 +8,8 @@ const LOGIN_TIMEOUT_MS = 120_000;
 const RETRY_INTERVAL_MS = 1000;
 const POLL_INTERVAL_MS = 500;
 const POLL_LIMIT = 500;
+// A node that waits for its key answers every read with one of these, until it has joined.
+const WAITING_CODES = ['busy', 'revoked'];
 
 // The browser would list each request's address, with the IDs of sent tips and the names of channels.
 performance.setResourceTimingBufferSize(0);
@@ -83,7 +85,7 @@ export async function fetchUntilAnswered(path, query, signal) {
       signal?.throwIfAborted();
       return result;
     } catch (error) {
-      if ((error instanceof APIError && error.code !== 'busy') || signal?.aborted) throw error;
+      if ((error instanceof APIError && !WAITING_CODES.includes(error.code)) || signal?.aborted) throw error;
     }
     timeoutMs += performance.now() - startTime > timeoutMs / 2 ? timeoutMs : 0; // A slow disk or tunnel needs longer.
   }

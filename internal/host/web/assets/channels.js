@@ -5,7 +5,9 @@ import { formatCount, getElement, isolateText, resetField, showText } from './do
 import { revealText } from './text.js';
 
 // The value of an existing channel's option is EXISTING_PREFIX and its name.
-const [NO_CHANNEL, NEW_CHANNEL, CLOSED_CHANNEL, EXISTING_PREFIX] = ['none', 'new', 'closed', ':'];
+const [NO_CHANNEL, NEW_CHANNEL, CLOSED_CHANNEL, UNDECIDED_CHANNEL, EXISTING_PREFIX] = ['none', 'new', 'closed', 'undecided', ':'];
+// These options block sending, and only the page selects them.
+const labelByBlockingValue = { [CLOSED_CHANNEL]: 'Closed channel', [UNDECIDED_CHANNEL]: 'Choose a channel' };
 const RETRY_INTERVAL_MS = 1000;
 
 const [picker, hint, closeButton, dialog] = ['channel', 'channel-hint', 'close-channel', 'close-dialog'].map(getElement);
@@ -24,6 +26,7 @@ const isSameChannel = (earlier, latest) => latest.name === earlier.name && (!lat
 export function getChannelChoice() {
   if (picker.value === NO_CHANNEL) return { name: '' };
   if (picker.value === CLOSED_CHANNEL) return { isClosed: true };
+  if (picker.value === UNDECIDED_CHANNEL) return { isUndecided: true };
   if (picker.value === NEW_CHANNEL) {
     const name = getNameInput().value.trim();
     return { name, isNew: true, isNameInUse: Boolean(findChannel(name)) };
@@ -35,6 +38,7 @@ export function getChannelChoice() {
 function describeChoice({ channel, isNameInUse }) {
   if (picker.value === NO_CHANNEL) return 'Readers cannot tell that this tip and any other come from one desk.';
   if (picker.value === CLOSED_CHANNEL) return 'The selected channel is closed or used up. Choose another, or no channel.';
+  if (picker.value === UNDECIDED_CHANNEL) return 'The form has texts for different channels. Sending them together links them.';
   if (isNameInUse) return 'This name is in use. Choose another, or select that channel above to link this tip to its earlier ones.';
   if (!channel) return 'Readers see that a channel’s tips come from one desk, and get them in order. Each tip makes that desk easier to find, so a channel has a limit.';
   if (channel.remaining === null) return 'This channel has no limit, so it does not hide your desk.';
@@ -47,7 +51,7 @@ function renderChoice() {
   getNameInput().hidden = picker.value !== NEW_CHANNEL;
   closeButton.hidden = !choice.channel;
   showText(hint, describeChoice(choice));
-  hint.classList.toggle('is-error', choice.isClosed || choice.isNameInUse || choice.channel?.remaining === 0 || choice.channel?.remaining === null);
+  hint.classList.toggle('is-error', choice.isClosed || choice.isUndecided || choice.isNameInUse || choice.channel?.remaining === 0 || choice.channel?.remaining === null);
   handleChange();
 }
 
@@ -57,7 +61,8 @@ function renderOptions(selectedValue) {
     new Option('No channel (safest)', NO_CHANNEL),
     ...channels.map((channel) => new Option(`${isolateText(revealText(channel.name))} (${describeRemaining(channel)})`, EXISTING_PREFIX + channel.name)),
     new Option('New channel…', NEW_CHANNEL));
-  if (selectedValue === CLOSED_CHANNEL) picker.add(Object.assign(new Option('Closed channel', CLOSED_CHANNEL), { disabled: true }), 0);
+  const blockingLabel = labelByBlockingValue[selectedValue];
+  if (blockingLabel) picker.add(Object.assign(new Option(blockingLabel, selectedValue), { disabled: true }), 0);
   picker.value = selectedValue;
   renderChoice();
 }
@@ -82,10 +87,20 @@ export function selectOpenedChannel(name, { tag, remaining }) {
   renderOptions(EXISTING_PREFIX + name);
 }
 
-// Selects the channel with tag, or no channel if name is empty.
-export function restoreChannelChoice({ name, tag }) {
-  if (!name) renderOptions(NO_CHANNEL);
-  else renderOptions(tag && findChannel(name)?.tag === tag ? EXISTING_PREFIX + name : CLOSED_CHANNEL);
+// Selects the channel with tag, a new one if the node has reported no tag for it, or no channel if name is empty.
+export function restoreChannelChoice({ name, isNew, tag }) {
+  if (!name) return renderOptions(NO_CHANNEL);
+  if (isNew && !tag) {
+    resetField('channel-name', name);
+    return renderOptions(NEW_CHANNEL);
+  }
+  renderOptions(tag && findChannel(name)?.tag === tag ? EXISTING_PREFIX + name : CLOSED_CHANNEL);
+}
+
+// Blocks sending until the user has chosen again, unless the choice has this name and tag.
+export function requireChannelChoice({ name, tag }) {
+  const choice = getChannelChoice();
+  if (choice.name !== name || choice.channel?.tag !== tag) renderOptions(UNDECIDED_CHANNEL);
 }
 
 // Repeats the request until the node has closed the channel or refuses to.

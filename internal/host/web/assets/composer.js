@@ -2,7 +2,7 @@
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
 import { APIError } from './api.js';
-import { getChannelChoice, refreshChannels, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
+import { getChannelChoice, refreshChannels, requireChannelChoice, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
 import { createElement, formatCount, getElement, resetField, showText } from './dom.js';
 import { CONNECT_TIMEOUT_MS, Submission } from './submission.js';
 import { countInvisibleCharacters, createTextNodes, encodeText, revealText } from './text.js';
@@ -31,7 +31,8 @@ function addOutcome(text = '', destination = {}) {
   const restoreText = (event) => {
     const draft = getDraft();
     if (event.detail > 1) return; // The next item has moved under the pointer.
-    if (!draft.value) restoreChannelChoice(destination);
+    if (draft.value && draft.value !== text) requireChannelChoice(destination);
+    else restoreChannelChoice(destination);
     if (draft.value !== text) draft.value += (draft.value && '\n\n') + text;
     if (!unconfirmedTexts.has(text)) element.remove();
     draft.focus();
@@ -53,12 +54,13 @@ function addOutcome(text = '', destination = {}) {
 
 // Returns why the draft cannot be sent, or an empty string.
 function findObstacle() {
-  const { name, isNew, isNameInUse, isClosed, channel } = getChannelChoice();
+  const { name, isNew, isNameInUse, isClosed, isUndecided, channel } = getChannelChoice();
   const draft = getDraft();
   if (!draft.value.trim()) return 'The text is empty.';
   if (encodeText(draft.value).length > MAX_PAYLOAD_SIZE) return 'The text is too long.';
   if (isNew && !name) return 'The new channel needs a name.';
   if (isNameInUse) return 'The new channel needs another name.';
+  if (isUndecided) return 'Choose a channel, or no channel.';
   if (isClosed) return 'The channel is closed. Choose another, or no channel.';
   return channel?.remaining === 0 ? 'The channel is used up.' : '';
 }
@@ -96,7 +98,7 @@ function removeFromDraft(text) {
 
 async function sendDraft() {
   const [text, choice, obstacle] = [getDraft().value, getChannelChoice(), findObstacle()];
-  const destination = { name: choice.name, tag: choice.channel?.tag };
+  const destination = { name: choice.name, isNew: choice.isNew, tag: choice.channel?.tag };
   const setState = addOutcome(text, destination);
   if (obstacle) return setState('refused', obstacle);
   setState('saving', 'Waiting for Treecast. Keep this page open.');

@@ -36,6 +36,9 @@ class View {
   isLoading = false;
   // isStale: entries between the list and the arrivals are missing.
   isStale = false;
+  // hasMissedArrivals: the list is stale because the page was hidden, not because the user has paged back.
+  hasMissedArrivals = false;
+  hasMutedEntries = false;
 
   constructor({ text = '', tag = '' }) {
     Object.assign(this, { text, tag, isThread: Boolean(tag), isInbox: !text && !tag });
@@ -73,6 +76,7 @@ class View {
       const page = await this.fetchUntilAnswered('/v1/messages/search', { text: this.text, tag: this.tag, until, limit: PAGE_SIZE });
       if (until !== this.olderCursor) break; // Arrivals have filled the list meanwhile.
       this.olderCursor = page.next_cursor;
+      this.hasMutedEntries ||= page.messages.some((entry) => isMuted(entry.tag));
       for (const entry of page.messages.filter((candidate) => this.isShown(candidate))) {
         const row = this.createRow(entry);
         list[this.isThread ? 'prepend' : 'append'](row.element);
@@ -101,7 +105,7 @@ class View {
     const shouldContinue = async () => {
       const hiddenTime = Date.now();
       while (document.hidden && !signal.aborted) await sleep(RENDER_INTERVAL_MS);
-      this.isStale ||= Date.now() - hiddenTime > MAX_RESUME_AGE_MS;
+      if (!this.isStale && Date.now() - hiddenTime > MAX_RESUME_AGE_MS) this.isStale = this.hasMissedArrivals = true;
       return !this.isStale;
     };
     await pollEntries(cursor, { signal, shouldContinue }, (entry) => this.isShown(entry) && this.addArrival(entry));
@@ -141,13 +145,14 @@ class View {
     const tipCount = list.querySelectorAll('.tip').length;
     if (this.olderCursor || this.isThread) showText(progress, '');
     else if (this.text) showText(progress, tipCount ? 'No more stored tips match.' : 'No stored tip has all of these words.');
+    else if (this.hasMutedEntries) showText(progress, 'All other stored tips are in muted channels.');
     else showText(progress, this.rows.length ? 'There are no older tips.' : 'No tips yet. New ones appear here as they arrive.');
   }
 
   render() {
     if (document.hidden) return;
     if (!isHeld()) {
-      if (this.isStale && this.isInbox) return openView(this);
+      if (this.hasMissedArrivals || (this.isStale && this.isInbox)) return openView(this);
       if (!this.isStale && this.arrivalCount) this.showArrivals();
     }
     showText(newestButton, this.isStale ? 'Show the newest' : this.arrivalCount ? `Show ${formatCount(this.arrivalCount, 'new tip')}` : '');
