@@ -7,13 +7,13 @@ and `send` exited with 0.
 
 **Fix.** On each new connection, the client first sends a nonce, and the node answers with an HMAC under the token. The proof
 includes how long the node has been listening, and the client refuses it on an older connection. Otherwise the impostor could
-accept a connection, free the port and relay the proof of the node that then starts. The page asks for a proof under its
-session token before each request.
+accept a connection, free the port and relay the proof of the node that then starts. The page first asked for such a
+proof too, and now [encrypts its requests](bug-kept-connection-gets-inbox-tip.md).
 
 **Rejected.** A Unix socket, and TLS with a key derived from the token. The first does not pass `ssh -L`, the second no HTTP
 proxy, and neither helps a browser.
 
-**Limits.** curl makes no such check. A browser cannot tie the proof to a connection, or check a page that it reloads from
+**Limits.** curl makes no such check. A browser cannot check a page that it reloads from
 the impostor. A local user can test guesses of a weak token offline; `join` draws a strong one.
 
 **Tests.** `TestListenerWithoutAValidProofGetsNoRequest`, `TestInboxGivesAnotherListenerNothing`.

@@ -168,6 +168,7 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 	api.token = code.Token
 	api.checkResponse(ctx, "POST /v1/sessions", "", 201)
 	api.checkResponse(ctx, "GET /v1/status", "", 401)
+	api.checkResponse(ctx, "POST /v1/envelopes", "not encrypted", 401)
 
 	for path, item := range api.description.Paths.Map() {
 		for method, operation := range item.Operations() {

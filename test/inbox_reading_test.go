@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -209,14 +208,15 @@ func TestInboxOfARevokedLoginGetsNoFurtherTip(t *testing.T) {
 
 func TestInboxAnnouncesEveryGapInEveryView(t *testing.T) {
 	f := startReadingTest(t)
+	var isWatching atomic.Bool
+	f.proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		isWatching.CompareAndSwap(false, request.URL.Query().Has("gaps_only"))
+		node.ServeHTTP(writer, request)
+	})
 	f.openPage()
 	ctx, cancel := context.WithTimeout(t.Context(), pageTimeout)
 	defer cancel()
-	waitUntil(ctx, t, "the page watches for gaps", func() bool {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		return slices.ContainsFunc(f.requestedURLs, func(url string) bool { return strings.Contains(url, "gaps_only") })
-	})
+	waitUntil(ctx, t, "the page watches for gaps", isWatching.Load)
 	f.pressKeys("/word" + kb.Enter)
 	f.waitForText("#feed-progress", "No stored tip")
 	evaluateScript[bool](f.browser, `Object.defineProperty(document, 'hidden', {value: true}).hidden`)
@@ -276,28 +276,4 @@ func TestInboxSearchWaitsForANodeWithoutALog(t *testing.T) {
 	f.waitForText("#warnings", "waiting")
 	f.proxy.removeInterceptor()
 	f.waitForText("#feed-progress", "No more stored tips match.")
-}
-
-// The listener answers nothing itself: it holds each request until a node has started, and forwards it.
-func TestInboxGivesNoTokenToAListenerThatHoldsItsRequests(t *testing.T) {
-	f := startReadingTest(t)
-	f.openPage()
-	f.waitForText("#feed-progress", "No tips yet")
-	var hasForwarded, hasToken atomic.Bool
-	getRestartedNode := sync.OnceValue(func() http.Handler { return api.NewHandler(f.desk.Config.APIToken, f.profileDirectory, nil, nil) })
-	f.proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
-		if request.Header.Get("Authorization") == "" {
-			node = getRestartedNode()
-			hasForwarded.Store(true)
-		} else if hasForwarded.Load() {
-			hasToken.Store(true)
-		}
-		node.ServeHTTP(writer, request)
-	})
-	f.waitForTexts("#signed-out", "a refusal or a request", func(texts []string) bool { return len(texts) > 0 || hasToken.Load() })
-	var violation error
-	if hasToken.Load() {
-		violation = errors.New("the listener got the session token after a proof that is younger than its request")
-	}
-	knownbug.ExpectFailure(t, "kept-connection-gets-inbox-tip", violation)
 }

@@ -234,18 +234,21 @@ func TestInboxReportsANodeThatHangs(t *testing.T) {
 
 func TestInboxGivesAnotherListenerNothing(t *testing.T) {
 	f := startSendingTest(t)
+	f.proxy.isOpaque.Store(true)
 	f.proxy.setInterceptor("", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		fmt.Fprint(writer, `{"ready":true,"member_count":5,"warnings":[],"channels":[],"messages":[],"remaining_count":0}`)
 	})
 	f.waitForText("#signed-out", "quit the browser")
 
-	// The listener has kept its connections, and forwards the proofs of the restarted node.
-	f.proxy.setInterceptor("POST", func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
-		t.Errorf("the listener got %s %s", request.Method, request.URL)
-	})
+	// A request from before the sign-out may still be under way, so the page itself counts the later ones.
+	evaluateScript[chromedp.Void](f.browser, `window.requestCount = 0; const realStringify = JSON.stringify;
+		JSON.stringify = (value) => (requestCount += value.target ? 1 : 0, realStringify(value))`)
 	f.sendText("a tip")
 	f.waitForText("#outcomes", "Not sent.")
 	f.checkDraft("a tip")
+	if !evaluateScript[bool](f.browser, `requestCount === 0 && !sessionStorage.session`) {
+		t.Error("the page has kept its session, or made a further request")
+	}
 }
 
 func TestInboxReportsATipForAWaitingNodeAsNotSent(t *testing.T) {

@@ -197,8 +197,13 @@ func TestInboxReadsTheLog(t *testing.T) {
 	tab.waitForText("#outcomes", "Busy. Nothing was sent. Try again in")
 	tab.waitForText("#byte-count", "10 of 4,096")
 	// A node takes hours to give up on a tip, so the next answers are replaced, and wait for releaseAnswers.
-	evaluateScript[chromedp.Void](tab, `const realFetch = fetch, released = new Promise((resolve) => { window.releaseAnswers = resolve; }); window.fetch = (url, options) =>
-		url.startsWith('/v1/broadcasts') ? released.then(() => Response.json({state: options.method === 'POST' ? 'pending' : 'failed'})) : realFetch(url, options)`)
+	evaluateScript[chromedp.Void](tab, `const released = new Promise((resolve) => { window.releaseAnswers = resolve; });
+		const realDecrypt = crypto.subtle.decrypt.bind(crypto.subtle);
+		crypto.subtle.decrypt = async (...parameters) => {
+			const plaintext = await realDecrypt(...parameters);
+			const state = {busy: 'pending', invalid_request: 'failed'}[new TextDecoder().decode(plaintext).match(/"error":"(\w+)"/)?.[1]];
+			return state ? released.then(() => new TextEncoder().encode('{"status":200}\n' + JSON.stringify({state}))) : plaintext;
+		}`)
 	tab.activateControl("#send")
 	tab.waitForText("#outcomes", "Saving. Treecast has not confirmed the tip yet")
 	evaluateScript[chromedp.Void](tab, `releaseAnswers()`)

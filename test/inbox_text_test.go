@@ -2,7 +2,9 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -78,22 +80,27 @@ func TestInboxDrawsEachLineInItsOwnDirection(t *testing.T) {
 func TestInboxLinksNoTipByAccident(t *testing.T) {
 	ctx := startParallelTest(t)
 	tab, desk := startBrowser(ctx, t), startCluster(ctx, t, 6).Nodes[0]
-	tab.openInbox(desk)
+	proxy := startAPIProxy(t, desk)
+	tab.openInboxThrough(proxy, desk)
 	tab.pressKeys("n")
 	tab.pasteDraft("per\u200dmit con\u200ctract می\u200cخواهم 👩\u200d⚖\ufe0f")
 	tab.waitForText("#invisible-notice", "3 invisible characters")
 
 	// The page does not learn that another client opens the channel, so only the node can refuse it.
-	// The script returns at the first blocked request, when no earlier one is under way.
-	evaluateScript[chromedp.Void](tab, `window.realFetch = fetch; new Promise((resolve) => { window.fetch = (url, options) =>
-		(url.startsWith('/v1/channels') ? Promise.reject(new Error(resolve())) : realFetch(url, options)); })`)
+	// At the first blocked request, no earlier one is under way.
+	var isBlocked atomic.Bool
+	proxy.setInterceptor("GET /v1/channels", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		isBlocked.Store(true)
+		dropRequest(writer, request, node)
+	})
+	waitUntil(ctx, t, "a request is blocked", isBlocked.Load)
 	payloadSet{}.storeTips(ctx, t, desk, newTip("harbor", "from another source"))
 	tab.pressKeys(kb.Tab + kb.End + kb.Tab + "harbor")
 	tab.activateControl("#send")
 	tab.waitForText("#outcomes", `Not sent. Treecast refused it: channel exists`)
 
 	// Once it knows, it says so, and does not select the old channel.
-	evaluateScript[chromedp.Void](tab, `window.fetch = realFetch`)
+	proxy.removeInterceptor()
 	tab.waitForText("#channel-hint", "This name is in use")
 	tab.activateControl("#send")
 	tab.waitForText("#outcomes", "Not sent. The new channel needs another name.")

@@ -1,27 +1,42 @@
 package test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"treecast/client"
 	"treecast/internal/host/devnet"
+	"treecast/internal/host/envelope"
 )
 
 // interceptor answers a request in place of node, or passes it on.
 type interceptor func(writer http.ResponseWriter, request *http.Request, node http.Handler)
 
-// apiProxy is a tunnel to a node's API whose faults a test controls.
+// outerWriterKey gives an interceptor the http.ResponseWriter outside the envelope.
+type outerWriterKey struct{}
+
+// apiProxy is a tunnel to a node's API whose faults a test controls. It knows the sessions' tokens,
+// so that an interceptor gets the request inside an envelope.
 type apiProxy struct {
 	url       string
 	intercept atomic.Pointer[interceptor]
+	// isOpaque makes an interceptor get the envelope itself, as any other listener does.
+	isOpaque atomic.Bool
+	// tokenBySession has the values of envelope.SessionHeader as keys.
+	tokenBySession sync.Map
 }
 
 func startAPIProxy(t *testing.T, node devnet.Node) *apiProxy {
@@ -30,16 +45,48 @@ func startAPIProxy(t *testing.T, node devnet.Node) *apiProxy {
 	proxy, forwarder := &apiProxy{}, httputil.NewSingleHostReverseProxy(target)
 	forwarder.Transport = &http.Transport{DisableKeepAlives: true}
 	forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
+	forwarder.ModifyResponse = proxy.recordSession
 	proxy.removeInterceptor()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
 		defer context.AfterFunc(t.Context(), cancel)()
-		(*proxy.intercept.Load())(writer, request.WithContext(ctx), forwarder)
+		proxy.serveRequest(writer, request.WithContext(context.WithValue(ctx, outerWriterKey{}, writer)), forwarder)
 	}))
 	t.Cleanup(server.Close)
 	proxy.url = server.URL
 	return proxy
+}
+
+func (proxy *apiProxy) recordSession(response *http.Response) error {
+	if response.Request.URL.Path != "/v1/sessions" || response.StatusCode != http.StatusCreated {
+		return nil
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	var session client.Credential
+	if err := cmp.Or(err, json.Unmarshal(body, &session)); err != nil {
+		return err
+	}
+	proxy.tokenBySession.Store(session.Token[:strings.LastIndex(session.Token, ".")], session.Token)
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return nil
+}
+
+func (proxy *apiProxy) serveRequest(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+	intercept := *proxy.intercept.Load()
+	token, isKnown := proxy.tokenBySession.Load(request.Header.Get(envelope.SessionHeader))
+	if !isKnown || proxy.isOpaque.Load() {
+		intercept(writer, request, node)
+		return
+	}
+	exchange, err := envelope.OpenRequest(request, token.(string))
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	intercept(exchange, exchange.Request, node)
+	sealed, _ := exchange.SealResponse("")
+	_, _ = writer.Write(sealed)
 }
 
 // setInterceptor passes the requests whose method and path start with prefix, such as "POST /v1", to intercept.

@@ -118,16 +118,13 @@ func (auth *authenticator) signSession(signed session) string {
 	return claims + hex.EncodeToString(mac.Sum(nil))
 }
 
-// addProof answers the request's challenge, if it has one, with the API token or the named session's token as the key.
+// addProof answers the request's challenge, if it has one.
 func (auth *authenticator) addProof(header http.Header, request *http.Request) {
-	nonce, claims, hasSession := strings.Cut(request.Header.Get(nodeproof.ChallengeHeader), " ")
+	nonce := request.Header.Get(nodeproof.ChallengeHeader)
 	if nonce == "" {
 		return
 	}
 	key, uptime := auth.apiToken, time.Since(auth.startTime)
-	if hasSession {
-		key = auth.signSession(parseSession(claims))
-	}
 	if request.Context().Err() != nil {
 		uptime = 0 // A node that is stopping may no longer have its address.
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/envelope"
 	"treecast/internal/host/web"
 )
 
@@ -42,6 +43,7 @@ type handler struct {
 	backend Backend
 	log     LogReader
 	routes  []route
+	replays envelope.ReplayFilter
 }
 
 // route is one endpoint. serve returns an error only if it has written nothing.
@@ -74,6 +76,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log LogReader) 
 		{http.MethodGet, "/openapi.yaml", accessSession, nil, serveOpenAPIDescription},
 		{http.MethodPost, "/v1/login-codes", accessAPIToken, nil, handler.auth.serveLoginCode},
 		{http.MethodPost, "/v1/sessions", accessPublic, nil, handler.auth.serveSession},
+		{http.MethodPost, envelope.Path, accessPublic, nil, handler.serveEnvelope},
 		{http.MethodGet, "/", accessPublic, nil, serveAsset},
 		{http.MethodGet, "/assets/{name}", accessPublic, nil, serveAsset},
 	}

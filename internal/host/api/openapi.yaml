@@ -169,6 +169,19 @@ paths:
       responses:
         "201": {$ref: "#/components/responses/Credential"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/envelopes:
+    post:
+      operationId: exchangeEnvelope
+      summary: Make an encrypted request for the web inbox
+      description: Only the node's own page uses this endpoint, and its encoding can change.
+      security: []
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The encrypted response.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: getMetrics

@@ -77,6 +77,19 @@ class Tab:
             raise harness.SetupError(f"{expression!r} failed: {result['exceptionDetails']}")
         return result["result"].get("value")
 
+    def label_requests(self):
+        """Repeat the method and target of each encrypted request in a header, so that a proxy can select it."""
+        self.evaluate_expression("""{
+            const [labelByNonce, realFetch, realEncrypt] = [new Map(), fetch, crypto.subtle.encrypt.bind(crypto.subtle)];
+            crypto.subtle.encrypt = (algorithm, key, plaintext) => {
+                const head = JSON.parse(new TextDecoder().decode(plaintext).split('\\n')[0]);
+                labelByNonce.set(String(algorithm.iv), `${head.method} ${head.target}`);
+                return realEncrypt(algorithm, key, plaintext);
+            };
+            window.fetch = (url, options) => realFetch(url, {
+                ...options, headers: {...options.headers, 'Test-Request': labelByNonce.get(String(options.body?.slice(0, 12)))}});
+        }""")
+
     def list_texts(self, selector):
         """Return the text of each displayed element that matches selector."""
         return self.evaluate_expression(f"[...document.querySelectorAll({json.dumps(selector)})]"

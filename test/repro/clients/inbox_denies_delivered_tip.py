@@ -20,7 +20,7 @@ def run_check(environment):
     sender, reader, stalled_connections = nodes[1], nodes[2], []
 
     def handle_response(connection, _data):
-        if stalled_connections or not connection.last_request.startswith(b"POST /v1/broadcasts"):
+        if stalled_connections or b"POST /v1/broadcasts" not in connection.last_request:
             return True
         connection.is_stalled = True
         stalled_connections.append(connection)
@@ -28,6 +28,7 @@ def run_check(environment):
 
     proxy = harness.Proxy(sender.port, handle_response)
     tab = browser.Browser(environment).open_inbox(sender.write_config(environment.get_path("tunnel.toml"), api_address=proxy.address))
+    tab.label_requests()
     if "--one-shot" not in sys.argv:
         tab.evaluate_expression("{ const picker = document.getElementById('channel'); picker.value = 'new'; picker.dispatchEvent(new Event('change')); }")
         tab.insert_text("#channel-name", "story")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A program that had a stopped node's port gets the inbox's session token and tip through the connections that it keeps.
 
-It answers 503 while the node is down, closes its listening socket, and forwards later requests to the restarted node.
-With --control, it also closes the accepted connections.
+While the node is down, it holds the requests, or at a second node answers 503. It then closes its listening socket,
+and forwards requests to the restarted node. With --control, it also closes the accepted connections.
 """
 
 import signal
@@ -17,7 +17,8 @@ TEXT = "The vote is on Friday."
 
 
 class Forwarder:
-    def __init__(self, port):
+    def __init__(self, port, is_holding):
+        self.is_holding = is_holding
         self.port, self.is_forwarding, self.connections, self.requests = port, False, [], []
         self.listener = socket.create_server(("127.0.0.1", port))
         threading.Thread(target=self.accept_connections, daemon=True).start()
@@ -35,6 +36,8 @@ class Forwarder:
         try:
             while data := client_socket.recv(65536):
                 self.requests.append(data)
+                while self.is_holding and not self.is_forwarding:
+                    time.sleep(0.01)
                 if not self.is_forwarding:
                     client_socket.sendall(b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n")
                     continue
@@ -54,27 +57,35 @@ def copy_bytes(source, destination):
         pass
 
 
-def run_check(environment):
-    node, reader = environment.start_devnet()[1:3]
-    tab = browser.Browser(environment).open_inbox(node.config)
+def list_leaks(environment, chromium, node, reader, is_holding):
+    tab = chromium.open_inbox(node.config)
+    earlier_count = reader.count_deliveries(TEXT.encode())
     session_token = tab.evaluate_expression("sessionStorage.getItem('session')")
     node.stop_process(signal.SIGTERM)
-    forwarder = Forwarder(node.port)
+    forwarder = Forwarder(node.port, is_holding)
     harness.wait_until(lambda: forwarder.requests, 30, "a request of the page")
     time.sleep(4)
     for endpoint in [forwarder.listener, *(forwarder.connections if environment.is_control else [])]:
         endpoint.shutdown(socket.SHUT_RDWR)
         endpoint.close()
     node.start_process()
-    node.wait_until_ready()
+    harness.wait_until(node.get_status, 30, "the node's API")
     forwarder.is_forwarding = True
+    node.wait_until_ready()
     harness.wait_until(lambda: tab.list_texts("#health.is-ready"), 60, "the page to reconnect")
+    request_count = len(forwarder.requests)
     tab.insert_text("#draft", TEXT)
     tab.click_element("#send")
-    harness.wait_until(lambda: reader.count_deliveries(TEXT.encode()), 60, "the delivery")
+    harness.wait_until(lambda: reader.count_deliveries(TEXT.encode()) > earlier_count, 60, "the delivery")
     received = b"".join(forwarder.requests)
-    has_token, has_tip = session_token.encode() in received, TEXT.encode() in received
-    return has_token or has_tip, f"the other program got the session token: {has_token}; the tip: {has_tip}"
+    print(f"is_holding={is_holding}: the other program has read {len(forwarder.requests) - request_count} times since the tip was typed")
+    return [name for name, secret in [("the session token", session_token), ("the tip", TEXT)] if secret.encode() in received]
+
+
+def run_check(environment):
+    nodes, chromium = environment.start_devnet(), browser.Browser(environment)
+    leaks = list_leaks(environment, chromium, nodes[1], nodes[2], True) or list_leaks(environment, chromium, nodes[3], nodes[2], False)
+    return bool(leaks), f"the other program got {' and '.join(leaks) or 'neither the session token nor the tip'}"
 
 
 harness.run_script(run_check)

@@ -1,5 +1,6 @@
-// Calls the node's HTTP API. A cookie would also reach other ports of this host, so
-// the session token is sent as a header.
+// Calls the node's HTTP API. The session token is no cookie, because that would also reach other ports of this host.
+
+import { sealRequest } from './envelope.js';
 
 const SESSION_KEY = 'session';
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -17,59 +18,50 @@ performance.setResourceTimingBufferSize(0);
 // APIError is the node's decision about a request. Any other error means that the
 // node did not answer.
 export class APIError extends Error {
-  constructor(body, response) {
+  constructor(body, retryAfter) {
     super(body.message);
     this.code = body.error;
-    this.retryAfterSeconds = Number(response.headers.get('Retry-After'));
+    this.retryAfterSeconds = Number(retryAfter);
   }
 }
 
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
-// Once another program has answered, the browser may reuse its connections, on which it can forward the node's proofs.
-let impostorError;
+// The reason why this tab has signed out. It says nothing about a request, which the listener may have forwarded.
+let signOutError;
 
-// Any program can bind the node's port while the node is down. This throws unless the listener can derive the session's token.
-async function verifyNode(token, signal) {
-  const [nonce, encoder] = [crypto.randomUUID(), new TextEncoder()];
-  const headers = { 'Treecast-Challenge': `${nonce} ${token.split('.', 2).join('.')}` };
-  const response = await fetch('/assets/icon.svg', { headers, signal, cache: 'no-store' });
-  const [, uptime, mac] = response.headers.get('Treecast-Proof')?.match(/^(\d+)\.([0-9a-f]{64})$/) ?? [];
-  if (!mac) {
-    const message = 'another program has answered at Treecast’s address; quit the browser before you open the inbox again';
-    impostorError = Object.assign(new APIError({ error: 'unauthorized', message }, response), { isImpostor: true });
-  }
-  const key = await crypto.subtle.importKey('raw', encoder.encode(token), { name: 'HMAC', hash: 'SHA-256' }, false, ['verify']);
-  const macBytes = Uint8Array.from(mac?.match(/../g) ?? [], (digits) => parseInt(digits, 16));
-  if (!await crypto.subtle.verify('HMAC', key, macBytes, encoder.encode(`treecast node proof ${uptime} ${nonce}`))) {
-    impostorError ??= new APIError({ error: 'unauthorized', message: 'the listener does not know its login' }, response);
-  }
-  if (impostorError) {
-    sessionStorage.removeItem(SESSION_KEY);
-    throw impostorError;
-  }
-  await response.arrayBuffer();
-  if (uptime === '0') throw new Error('the node is stopping');
+// Erases the session, because a program that answers in the node's place can also serve the page at the next reload.
+function signOut(isImpostor) {
+  sessionStorage.removeItem(SESSION_KEY);
+  const message = isImpostor
+    ? 'another program has answered at Treecast’s address; quit the browser before you open the inbox again' : 'the listener does not know its login';
+  signOutError ??= Object.assign(new APIError({ error: 'unauthorized', message }), { isImpostor, isUnverified: true });
+}
+
+function getResult({ status, retryAfter, body }) {
+  if (status < 300) return body;
+  throw body.error === 'unavailable' || !body.error ? new Error(body.message) : new APIError(body, retryAfter);
 }
 
 // Every request is short and has a timeout, because a browser allows six connections per host across all tabs.
-export async function fetchJSON(method, path, { query = {}, headers, body, loginCode, timeoutMs = REQUEST_TIMEOUT_MS, signal: callerSignal } = {}) {
+export async function fetchJSON(method, path, { query = {}, headers, body, timeoutMs = REQUEST_TIMEOUT_MS, signal: callerSignal } = {}) {
   const controller = new AbortController();
   const { signal } = controller;
   callerSignal?.throwIfAborted();
+  if (signOutError) throw signOutError;
   callerSignal?.addEventListener('abort', () => controller.abort(), { signal });
   const timer = setTimeout(() => controller.abort(new Error('Treecast did not answer')), timeoutMs);
   try {
-    const token = loginCode ?? sessionStorage.getItem(SESSION_KEY) ?? 'none';
-    if (!loginCode) await verifyNode(token, signal);
-    if (impostorError) throw impostorError;
-    const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
-    const response = await fetch(`${path}?${parameters}`, {
-      method, body, signal, cache: 'no-store', headers: { ...headers, Authorization: `Bearer ${token}` },
-    });
-    const result = await response.json();
-    if (response.ok) return result;
-    throw result.error === 'unavailable' || !result.error ? new Error(result.message) : new APIError(result, response);
+    const target = `${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
+    const request = await sealRequest(sessionStorage.getItem(SESSION_KEY) ?? 'none', { method, target, headers, body });
+    if (!request) throw new APIError({ error: 'invalid_request', message: 'the channel’s name or the search is too long' });
+    const response = await fetch(request.url, { ...request.options, signal, cache: 'no-store', redirect: 'manual' });
+    const sealed = await response.arrayBuffer();
+    if (response.status >= 500) throw new Error('Treecast did not answer'); // A proxy reports a node that is down in this way.
+    const opened = await request.openResponse(sealed);
+    if (opened) return getResult(opened);
+    signOut(response.status !== 401);
+    throw signOutError;
   } finally {
     clearTimeout(timer);
     controller.abort(); // This removes the listener.
@@ -114,5 +106,8 @@ export async function logIn() {
   const loginCode = new URLSearchParams(location.hash.slice(1)).get('login');
   if (!loginCode) return;
   history.replaceState(null, '', '/');
-  sessionStorage.setItem(SESSION_KEY, (await fetchJSON('POST', '/v1/sessions', { loginCode, timeoutMs: LOGIN_TIMEOUT_MS })).token);
+  const response = await fetch('/v1/sessions', {
+    method: 'POST', headers: { Authorization: `Bearer ${loginCode}` }, signal: AbortSignal.timeout(LOGIN_TIMEOUT_MS), cache: 'no-store',
+  });
+  sessionStorage.setItem(SESSION_KEY, getResult({ status: response.status, body: await response.json() }).token);
 }

@@ -112,7 +112,7 @@ async function closeChannel(closing) {
       return;
     } catch (error) {
       if (error.code === 'not_found') return;
-      if (error instanceof APIError) throw Object.assign(error, { state: isRepeat && error.code !== 'storage_failed' ? 'unknown' : 'open' });
+      if (error instanceof APIError) throw Object.assign(error, { state: (isRepeat || error.isUnverified) && error.code !== 'storage_failed' ? 'unknown' : 'open' });
     }
     await sleep(RETRY_INTERVAL_MS);
   }

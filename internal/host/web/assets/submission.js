@@ -55,7 +55,7 @@ export class Submission {
         return await this.sendRequest(performance.now() - startTime > MAX_REPEAT_AGE_MS);
       } catch (error) {
         if (error.code === 'submission_expired') throw refusal ?? error;
-        if (error instanceof APIError && !isRepeat) throw error;
+        if (error instanceof APIError && !isRepeat && !error.isUnverified) throw error;
         if (CODES_WITHOUT_LOOKUP.includes(error.code)) return { state: 'unknown' };
         // Until the stamp has expired, an unanswered request can still arrive and be stored.
         if (error instanceof APIError) refusal = error;
