@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -23,7 +24,7 @@ func TestEveryMutationAppliesAndCompiles(t *testing.T) {
 			if err != nil {
 				t.Fatalf("update or remove this entry of mutations.toml: %v", err)
 			}
-			overlayPath, err := built.writeOverlay(t.TempDir())
+			overlayPath, err := writeOverlay(t.TempDir(), built)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -40,11 +41,19 @@ func TestOnlyANewTestFailureKillsAMutant(t *testing.T) {
 	const testSource = `package limit
 		import "testing"
 		func TestLimit(t *testing.T) { if tested != 1 { t.Fail() } }`
+	const expectedFailureSource = `package limit
+		import ("errors"; "testing"; "example/internal/testutil/knownbug")
+		func TestOpenBug(t *testing.T) { knownbug.ExpectFailure(t, "open", map[int]error{2: errors.ErrUnsupported}[ignored]) }`
 	directory := t.TempDir()
+	knownBugPackage := expectedFailureRemoval.Package
+	if err := os.CopyFS(filepath.Join(directory, knownBugPackage), os.DirFS(filepath.Join(moduleRoot, knownBugPackage))); err != nil {
+		t.Fatal(err)
+	}
 	if err := os.CopyFS(directory, fstest.MapFS{
 		"go.mod":               {Data: []byte("module example\n")},
 		"limit/limit.go":       {Data: []byte("package limit\nconst tested = 1\nconst ignored = 2\n")},
 		"limit/limit_test.go":  {Data: []byte(testSource)},
+		"limit/open_test.go":   {Data: []byte(expectedFailureSource)},
 		"broken/limit.go":      {Data: []byte("package limit\nconst tested = 2\n")},
 		"broken/limit_test.go": {Data: []byte(testSource)},
 	}); err != nil {

@@ -21,6 +21,10 @@ var fallbackPackages = []string{
 // failurePattern matches a test's failure, or the panic that ends the test binary.
 var failurePattern = regexp.MustCompile(`(?m)^(?:\s*--- FAIL: (\S+)|(panic: .*))`)
 
+// expectedFailureRemoval accompanies every mutation. A mutant can hide an open bug by chance, and
+// the resulting failure of that bug's test shows nothing about the mutated mechanism.
+var expectedFailureRemoval = mutation{Package: "internal/testutil/knownbug", Pattern: `func ExpectFailure\(.*\{`, Replacement: "$0 return;"}
+
 // tester runs the tests of one module on its mutants.
 type tester struct {
 	moduleDirectory  string
@@ -40,12 +44,16 @@ func (tester *tester) findFailingTests(ctx context.Context, change mutation) ([]
 	if err != nil {
 		return nil, err
 	}
+	neutralized, err := expectedFailureRemoval.buildMutant(tester.moduleDirectory)
+	if err != nil {
+		return nil, err
+	}
 	directory, err := os.MkdirTemp("", "treecast-mutant-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	overlayPath, err := built.writeOverlay(directory)
+	overlayPath, err := writeOverlay(directory, built, neutralized)
 	if err != nil {
 		return nil, err
 	}
@@ -94,15 +102,19 @@ func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath str
 	return failedTests, nil
 }
 
-// writeOverlay writes the mutant into directory, and returns the file for the go command's -overlay.
-func (built mutant) writeOverlay(directory string) (string, error) {
-	sourcePath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
-	if err := os.WriteFile(sourcePath, built.content, 0o600); err != nil {
-		return "", err
+// writeOverlay writes the mutants into directory, and returns the file for the go command's -overlay.
+func writeOverlay(directory string, mutants ...mutant) (string, error) {
+	sourcePaths := map[string]string{}
+	for index, built := range mutants {
+		sourcePaths[built.path] = filepath.Join(directory, fmt.Sprintf("mutant%d.go", index))
+		if err := os.WriteFile(sourcePaths[built.path], built.content, 0o600); err != nil {
+			return "", err
+		}
 	}
-	overlay, err := json.Marshal(struct{ Replace map[string]string }{map[string]string{built.path: sourcePath}})
+	overlay, err := json.Marshal(struct{ Replace map[string]string }{sourcePaths})
 	if err != nil {
 		return "", err
 	}
+	overlayPath := filepath.Join(directory, "overlay.json")
 	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
 }
