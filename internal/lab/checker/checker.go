@@ -74,6 +74,8 @@ const (
 	RefusalStorage
 	// RefusalInvalid: any other error. Every planned submission is valid, so this is a violation.
 	RefusalInvalid
+	// RefusalExpired: no request was stored before the stamp expired. This is a violation unless the sender stopped meanwhile.
+	RefusalExpired
 )
 
 // identity is what a node calls a broadcast.
@@ -87,6 +89,8 @@ type identity struct {
 type broadcast struct {
 	outcome outcome
 	refusal Refusal
+	// isUnreachable: the submission is skipped because the driver got no connection to its sender.
+	isUnreachable bool
 	// storedAt is the time of the first receipt, and receipt its content.
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
@@ -140,8 +144,11 @@ func (checker *Checker) RecordSubmit(number int, at time.Duration) {
 	checker.broadcasts[number].outcome, checker.broadcasts[number].submittedAt = outcomeUnanswered, at
 }
 
-// RecordSkip undoes RecordSubmit for a submission that never reached its sender.
-func (checker *Checker) RecordSkip(number int) { checker.broadcasts[number].outcome = outcomeSkipped }
+// RecordSkip undoes RecordSubmit for a submission that never reached its sender. That is a
+// violation unless the sender was stopped within UptimeBeforeAcceptance of the submission.
+func (checker *Checker) RecordSkip(number int) {
+	checker.broadcasts[number].outcome, checker.broadcasts[number].isUnreachable = outcomeSkipped, true
+}
 
 // RecordRefusal records that the sender refused a submission.
 func (checker *Checker) RecordRefusal(number int, at time.Duration, refusal Refusal) {

@@ -99,7 +99,7 @@ func (outcomes *Outcomes) add(record *broadcast) {
 	}
 	refusalCounts := [...]*int{
 		RefusalBusy: &outcomes.Busy, RefusalChannelExhausted: &outcomes.ChannelExhausted,
-		RefusalStorage: &outcomes.RefusedOther, RefusalInvalid: &outcomes.RefusedOther,
+		RefusalStorage: &outcomes.RefusedOther, RefusalInvalid: &outcomes.RefusedOther, RefusalExpired: &outcomes.RefusedOther,
 	}
 	counts := [...]*int{
 		outcomeSkipped: &outcomes.Skipped, outcomeUnanswered: &outcomes.Unanswered, outcomePending: &outcomes.Pending,

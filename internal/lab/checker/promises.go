@@ -151,7 +151,7 @@ func (checker *Checker) canBeForked(a, b int, excesses excesses) bool {
 
 // checkAnswers checks that P5's answers are explicit and true.
 func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses excesses) {
-	var unanswered, stalled, overdue, unfinished, interrupted, invalid, refusedButDelivered finding
+	var unanswered, stalled, overdue, unfinished, interrupted, invalid, expired, unreachable, refusedButDelivered finding
 	for number := range checker.broadcasts {
 		record, sender := &checker.broadcasts[number], checker.plan.Submissions[number].Sender
 		var found *finding
@@ -170,6 +170,12 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses e
 			found = &refusedButDelivered
 		case record.outcome == outcomeRefused && record.refusal == RefusalInvalid:
 			found = &invalid
+		case record.outcome == outcomeRefused && record.refusal == RefusalExpired &&
+			checker.recorders[sender].isRunningThroughout(interval{record.submittedAt, record.rejectedAt}):
+			found = &expired
+		case record.isUnreachable &&
+			checker.recorders[sender].isRunningThroughout(interval{record.submittedAt - UptimeBeforeAcceptance, record.submittedAt + UptimeBeforeAcceptance}):
+			found = &unreachable
 		default:
 			continue
 		}
@@ -180,6 +186,8 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses e
 	report.addViolation("P5", "broadcasts still pending at a running sender when the run ended", stalled)
 	report.addViolation("P5", "broadcasts that were pending at a running sender for longer than the drain limit", overdue)
 	report.addViolation("P5", "valid submissions refused with an unexpected error", invalid)
+	report.addViolation("P5", "submissions that expired at a running sender", expired)
+	report.addViolation("P5", "submissions for which a running sender was unreachable", unreachable)
 	report.addOmission(unfinished.count > 0, "P5", "%d broadcasts were still pending at a running sender", unfinished.count)
 	report.addOmission(interrupted.count > 0, "P5", "%d submissions have no final answer, because their sender stopped or lost its disk",
 		interrupted.count)

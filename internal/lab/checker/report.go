@@ -108,7 +108,8 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	report := &Report{
 		Scenario: plan.Name, Driver: measurements.Driver, Seed: plan.Seed, Peers: plan.PeerCount,
 		Fanout: plan.Parameters.Fanout, TreesPerRound: plan.Parameters.TreesPerRound,
-		Violations: []Violation{}, NotChecked: []Omission{}, NotApplied: append([]string{}, slices.Concat(plan.NotApplied, measurements.NotApplied)...),
+		Violations: []Violation{}, NotChecked: []Omission{},
+		NotApplied:       append([]string{}, slices.Concat(plan.NotApplied, checker.listKillOverlaps(), measurements.NotApplied)...),
 		MaxChannelLength: plan.Parameters.MaxChannelLength,
 		WallS:            measurements.Wall.Seconds(), SimulatedS: (measurements.End + plan.WarmUp.Duration()).Seconds(),
 	}

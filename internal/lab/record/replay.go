@@ -195,7 +195,7 @@ func (replay *replayer) applySubmissionEvent(event Event) error {
 		replay.checker.RecordRestore(number, event.At)
 	case event.Kind == KindSkip:
 		replay.checker.RecordSkip(number)
-	case event.Kind == KindRefusal && event.Refusal <= checker.RefusalInvalid:
+	case event.Kind == KindRefusal && event.Refusal <= checker.RefusalExpired:
 		replay.checker.RecordRefusal(number, event.At, event.Refusal)
 		row.refusedCount++
 	case event.Kind == KindReceipt:

@@ -9,6 +9,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/host/devnet"
+	"treecast/internal/lab/checker"
 	"treecast/internal/lab/record"
 	"treecast/internal/lab/scenario"
 )
@@ -30,6 +31,20 @@ func newRecordingRunner(t testing.TB) (*runner, client.Entry) {
 	}
 	t.Cleanup(func() { _ = run.writer.Close() })
 	return run, client.Entry{Cursor: "c", ReceivedAt: time.Now(), ID: strings.Repeat("a", 64), Tag: strings.Repeat("b", 64), Sequence: 1, Payload: run.plan.BuildPayload(0)}
+}
+
+// buildRecordReport ends the record of run after one minute, and checks it.
+func buildRecordReport(t *testing.T, run *runner) *checker.Report {
+	t.Helper()
+	run.writer.Append(record.Event{Kind: record.KindEnd, At: time.Minute, Usage: &record.Usage{}})
+	if err := run.writer.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := record.Merge(run.plan, run.options.RecordDirectory, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return merged.Report
 }
 
 func TestDeliveryOfKnownIDIsStillChecked(t *testing.T) {
@@ -55,15 +70,7 @@ func TestDeliveryOfKnownIDIsStillChecked(t *testing.T) {
 			}
 			test.change(&entry)
 		}
-		run.writer.Append(record.Event{Kind: record.KindEnd, At: time.Minute, Usage: &record.Usage{}})
-		if err := run.writer.Sync(); err != nil {
-			t.Fatal(err)
-		}
-		merged, err := record.Merge(run.plan, run.options.RecordDirectory, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if report := merged.Report; report.Deliveries != 2 || report.Corrupt != test.corruptCount || report.Duplicates != test.repeatCount {
+		if report := buildRecordReport(t, run); report.Deliveries != 2 || report.Corrupt != test.corruptCount || report.Duplicates != test.repeatCount {
 			t.Errorf("%s: expected %d corrupt and %d repeated of 2 deliveries:\n%s", name, test.corruptCount, test.repeatCount, report.FormatSummary())
 		}
 	}

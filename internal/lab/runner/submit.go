@@ -20,7 +20,7 @@ const lostReceiptFormat = "lost track of the pending broadcast %d: %v"
 
 var refusalByCode = map[client.ErrorCode]checker.Refusal{
 	client.CodeBusy:              checker.RefusalBusy,
-	client.CodeSubmissionExpired: checker.RefusalBusy,
+	client.CodeSubmissionExpired: checker.RefusalExpired,
 	client.CodeChannelExhausted:  checker.RefusalChannelExhausted,
 	client.CodeStorageFailed:     checker.RefusalStorage,
 }

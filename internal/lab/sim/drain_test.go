@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"treecast/internal/lab/checker"
@@ -36,5 +38,21 @@ func TestDiskFaultOutlastsAnEarlierOneThatItOverlaps(t *testing.T) {
 		fault = [{kind = "full_disk", share = 1, at_s = 1, duration_s = 2}, {kind = "full_disk", share = 1, at_s = 2, duration_s = 40}]`)
 	if report.Submitted == 0 || report.Accepted > 0 {
 		t.Errorf("expected full disks to refuse every submission:\n%s", report.FormatSummary())
+	}
+}
+
+func TestOverlappingCrashMakesTheVerdictInconclusive(t *testing.T) {
+	t.Parallel()
+	for firstFault, expected := range map[string]string{
+		`{kind = "crash", share = 0.25, at_s = 5, duration_s = 30}`:                 "fault restart_all at 20 s for 4 stopped peers",
+		`{kind = "kill_sender", share = 1, at_s = 0, until_s = 3, duration_s = 20}`: "events while kill_sender had stopped the peer",
+	} {
+		report := simulateSixteenPeers(t, `
+			network = {round_trip_ms = 50}
+			phase = [{duration_s = 3, rate = 1, payload_size = 8}]
+			fault = [`+firstFault+`, {kind = "restart_all", at_s = 20, duration_s = 10, disk = "torn"}]`)
+		if !slices.ContainsFunc(report.NotChecked, func(omitted checker.Omission) bool { return strings.Contains(omitted.Message, expected) }) {
+			t.Errorf("expected not_checked to contain %q:\n%s", expected, report.FormatSummary())
+		}
 	}
 }
