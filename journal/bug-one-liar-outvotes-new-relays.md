@@ -9,5 +9,4 @@ only their usual share of it.
 
 **Test.** `TestOnlyOldRelaysProveAClaimAgainstAbstentions`.
 
-**What remains.** While about half of the relays or more have started for the first time within the last half minute, liars that are over 25% of those oldest relays can still
-give new and returning nodes a needless gap. In a network of ten, that can be one relay. A stricter rule would hide true gaps when a fifth deny and a tenth are down.
+Liars that were over 25% of those relays [still caused a gap](bug-spaced-liars-outvote-new-relays.md), so the old relays are now found in another way.

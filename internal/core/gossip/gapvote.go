@@ -1,11 +1,11 @@
 package gossip
 
 import (
-	"math"
 	"slices"
 
 	"treecast/internal/core/probe"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
@@ -23,13 +23,15 @@ const (
 	// After maxVoteSampleCount probes, a share is known to within 1.6% (one standard deviation).
 	maxVoteSampleCount = 1024
 	shareTolerance     = 0.05
+	// After a mass join, the vote continues until the old relays have had minOldSampleCount probes.
+	minOldSampleCount = 256
 	// unclaimedReplyCount replies without any claim are a denial, even if all are abstentions.
 	unclaimedReplyCount = 128
 )
 
 // gapVote is the verdict of the probed relays on one interval.
 type gapVote struct {
-	// An unanswered probe lowers both scores, and an abstention lowers claimScore.
+	// An unanswered probe or an abstention lowers both scores.
 	claimScore, denialScore float64
 	isClaimProven, isDenied bool
 	// claimedUntil is the median claim of the latest batch that had one.
@@ -39,24 +41,24 @@ type gapVote struct {
 
 // voteCounts covers the probes since the vote was last decided, or without a majority.
 type voteCounts struct {
-	sampleCount, claimCount, denialCount, abstentionCount int
-	// pastClaims leaves out the claims that end in the future, and removalClaims also those of lost logs.
-	pastClaims, removalClaims rankHistogram
+	sampleCount int
+	replyCounts
+	// byRank divides the replies by their relay's position in the roster, which is the order of joining.
+	byRank [32]replyCounts
 }
 
-// rankHistogram counts replies by their relay's position in the roster, which is the order of joining.
-type rankHistogram [32]int
-
-func (histogram *rankHistogram) add(rank, relayCount int) {
-	histogram[min((2*rank+1)*len(histogram)/(2*relayCount), len(histogram)-1)]++
+type replyCounts struct {
+	claimCount, denialCount, abstentionCount int
+	// pastClaimCount leaves out the claims that end in the future, and removalClaimCount also those of lost logs.
+	pastClaimCount, removalClaimCount int
 }
 
-// countOldest returns the replies of the given share of the relays that joined first.
-func (histogram *rankHistogram) countOldest(share float64) (count float64) {
-	for _, bucket := range histogram[:int(math.Round(share*float64(len(histogram))))] {
-		count += float64(bucket)
-	}
-	return count
+func (counts *replyCounts) add(added replyCounts) {
+	counts.claimCount += added.claimCount
+	counts.denialCount += added.denialCount
+	counts.abstentionCount += added.abstentionCount
+	counts.pastClaimCount += added.pastClaimCount
+	counts.removalClaimCount += added.removalClaimCount
 }
 
 // claimBatch is the outcome of sampleCount probes, for an interval that starts at from.
@@ -69,6 +71,21 @@ type claimBatch struct {
 	hasMajority, wasAbsent bool
 	// hasLostLog: the voter itself claims the loss of its log.
 	hasLostLog bool
+}
+
+// classifyReply returns the counts of one reply.
+func (batch *claimBatch) classifyReply(missedUntil clock.Network) replyCounts {
+	switch {
+	case missedUntil <= wire.UnknownMissedUntil:
+		return replyCounts{abstentionCount: 1}
+	case missedUntil <= batch.from:
+		return replyCounts{denialCount: 1}
+	case missedUntil > batch.now:
+		return replyCounts{claimCount: 1}
+	case missedUntil&wire.LostLogBits == wire.LostLogBits:
+		return replyCounts{claimCount: 1, pastClaimCount: 1}
+	}
+	return replyCounts{claimCount: 1, pastClaimCount: 1, removalClaimCount: 1}
 }
 
 // listClaims returns the values of missedUntil that exceed from, in ascending order.
@@ -89,22 +106,21 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 		vote.denialScore, vote.isDenied, vote.counts = 0, false, voteCounts{}
 		return
 	}
-	vote.denialScore += probe.ComputeScore(faultBound, denialCount, batch.sampleCount-abstentionCount-denialCount)
+	opposingCount := batch.sampleCount - denialCount // liars do not abstain, and would otherwise outvote the old relays
+	if vote.isDenied {
+		opposingCount -= abstentionCount
+	}
+	vote.denialScore += probe.ComputeScore(faultBound, denialCount, opposingCount)
 	counts := &vote.counts
 	counts.sampleCount += batch.sampleCount
-	counts.claimCount += len(claims)
-	for index, claim := range batch.missedUntil {
-		if claim <= batch.from || claim > batch.now {
-			continue
-		}
-		if counts.pastClaims.add(batch.ranks[index], batch.relayCount); claim&wire.LostLogBits != wire.LostLogBits {
-			counts.removalClaims.add(batch.ranks[index], batch.relayCount)
-		}
+	for index, missedUntil := range batch.missedUntil {
+		reply := batch.classifyReply(missedUntil)
+		counts.add(reply)
+		counts.byRank[min(batch.ranks[index]*len(counts.byRank)/batch.relayCount, len(counts.byRank)-1)].add(reply)
 	}
-	counts.denialCount += denialCount
-	counts.abstentionCount += abstentionCount
-	switch isExhausted := counts.sampleCount >= maxVoteSampleCount; {
-	case isExhausted && counts.isClaimUnrefuted(faultBound, batch.wasAbsent):
+	_, oldSampleCount := counts.selectOldRelays(faultBound, batch.relayCount)
+	switch isExhausted := counts.sampleCount >= maxVoteSampleCount && oldSampleCount >= minOldSampleCount; {
+	case isExhausted && counts.isClaimUnrefuted(faultBound, &batch):
 		vote.isClaimProven = true
 	case isExhausted && float64(counts.denialCount+counts.abstentionCount) < getDecisiveShare(faultBound)*float64(counts.sampleCount):
 		// Too many relays are faulty for either verdict. A voter that has lost its log is one of them
@@ -123,16 +139,37 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 // getDecisiveShare returns the share of the probes that faulty relays do not reach by chance.
 func getDecisiveShare(faultBound float64) float64 { return (faultBound + 0.5) / 2 }
 
+// selectOldRelays returns the replies of the relays that preceded a mass join, and the expected number of their
+// probes. They are the start of the roster up to where abstentions exceed what faulty relays explain. If there is no such
+// start, as in a new network, no earlier roster can have accepted anything without the abstainers, and all relays count.
+func (counts *voteCounts) selectOldRelays(faultBound float64, relayCount int) (replies replyCounts, sampleCount float64) {
+	replies, sampleCount = counts.replyCounts, float64(counts.sampleCount)
+	var prefix replyCounts
+	bestScore := 0.0
+	for index, bucket := range counts.byRank {
+		prefix.add(bucket)
+		rankCount := ((index+1)*relayCount + len(counts.byRank) - 1) / len(counts.byRank)
+		replyCount := prefix.claimCount + prefix.denialCount + prefix.abstentionCount
+		score := getDecisiveShare(faultBound)*float64(replyCount) - float64(prefix.abstentionCount)
+		if rankCount >= roster.MinRelayCount && score > 0 && score >= bestScore {
+			replies, sampleCount, bestScore = prefix, float64(counts.sampleCount*rankCount)/float64(relayCount), score
+		}
+	}
+	return replies, sampleCount
+}
+
 // isClaimUnrefuted reports whether more relays claim than can lie. After an absence, it also suffices that
 // a removal explains the counts within the fault bound: those that deny may be faulty or have been
 // absent too, and the silent ones may have removed the same.
-func (counts *voteCounts) isClaimUnrefuted(faultBound float64, wasAbsent bool) bool {
-	share, votingCount := getDecisiveShare(faultBound), float64(counts.sampleCount-counts.abstentionCount)
-	// New liars do not abstain, so only as many relays count as vote, and those that joined first.
-	oldShare := votingCount / float64(counts.sampleCount)
-	if float64(counts.claimCount) > share*float64(counts.sampleCount) || counts.pastClaims.countOldest(oldShare) > share*votingCount {
+func (counts *voteCounts) isClaimUnrefuted(faultBound float64, batch *claimBatch) bool {
+	share := getDecisiveShare(faultBound)
+	old, sampleCount := counts.selectOldRelays(faultBound, batch.relayCount)
+	if batch.from == 0 && !batch.hasLostLog {
+		old.denialCount += old.abstentionCount // other voters know that the network has run, so that these relays were faulty
+	}
+	if float64(counts.claimCount) > share*float64(counts.sampleCount) || float64(old.pastClaimCount) > share*sampleCount {
 		return true
 	}
-	return wasAbsent && float64(counts.denialCount) < share*votingCount &&
-		counts.removalClaims.countOldest(oldShare) > (1-2*faultBound-shareTolerance)*votingCount
+	return batch.wasAbsent && float64(old.denialCount) < share*sampleCount &&
+		float64(old.removalClaimCount) > (1-2*faultBound-shareTolerance)*sampleCount
 }

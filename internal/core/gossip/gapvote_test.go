@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -217,6 +218,55 @@ func TestOnlyOldRelaysProveAClaimAgainstAbstentions(t *testing.T) {
 		}
 		if vote.isClaimProven != test.isProven {
 			t.Errorf("%s: the claim is proven: %t; expected %t", name, vote.isClaimProven, test.isProven)
+		}
+	}
+}
+
+func TestLiarsNearTheFaultBoundProveNothingAmongNewRelays(t *testing.T) {
+	batch := claimBatch{relayCount: 10, sampleCount: 10, now: 4, hasMajority: true, wasAbsent: true}
+	for rank := range 10 {
+		batch.missedUntil, batch.ranks = append(batch.missedUntil, wire.UnknownMissedUntil), append(batch.ranks, rank)
+	}
+	batch.missedUntil[2], batch.missedUntil[5], batch.missedUntil[9] = 2, 2, 2
+	var vote gapVote
+	wasDenied := false
+	for range maxVoteSampleCount {
+		vote.recordBatch(0.35, batch)
+		wasDenied = wasDenied || vote.isDenied
+	}
+	if vote.isClaimProven || !wasDenied {
+		t.Errorf("with 3 liars among 10 new relays, proven is %t and denied is %t", vote.isClaimProven, wasDenied)
+	}
+}
+
+// A fifth of the relays of any age lie, and a tenth are down.
+func TestOldRelaysDecideTheVoteAfterAMassJoin(t *testing.T) {
+	const relayCount, batchSize = 3000, 32
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, oldCount := range []int{0, 300, 1000, 2000} {
+		for trial := range 200 {
+			isRemoved := trial%2 == 0 && oldCount > 0
+			var vote gapVote
+			for !vote.isClaimProven && !vote.isDenied {
+				batch := claimBatch{relayCount: relayCount, sampleCount: batchSize, now: 4, hasMajority: true, wasAbsent: true}
+				for range batchSize {
+					rank, claim := random.IntN(relayCount), clock.Network(0)
+					switch isLiar := rank%5 == 1; {
+					case rank%10 == 0:
+						continue
+					case rank >= oldCount && !isLiar:
+						claim = wire.UnknownMissedUntil
+					case isRemoved != isLiar:
+						claim = 2
+					}
+					batch.missedUntil, batch.ranks = append(batch.missedUntil, claim), append(batch.ranks, rank)
+				}
+				vote.recordBatch(0.35, batch)
+			}
+			if vote.isClaimProven != isRemoved {
+				t.Errorf("with %d old relays, the claim is proven: %t; expected %t", oldCount, vote.isClaimProven, isRemoved)
+				break
+			}
 		}
 	}
 }

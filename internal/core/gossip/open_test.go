@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"treecast/internal/core/uplink"
-	"treecast/internal/format/wire"
 	"treecast/internal/testutil/knownbug"
 )
 
@@ -50,19 +49,3 @@ func TestCompleteLogGetsNoGap(t *testing.T) {
 	knownbug.ExpectFailure(t, "complete-log-gets-gap-and-loses-channel", violation)
 }
 
-func TestLiarsNearTheFaultBoundProveNothingAmongNewRelays(t *testing.T) {
-	batch := claimBatch{relayCount: 10, sampleCount: 10, now: 4, hasMajority: true, wasAbsent: true}
-	for rank := range 10 {
-		batch.missedUntil, batch.ranks = append(batch.missedUntil, wire.UnknownMissedUntil), append(batch.ranks, rank)
-	}
-	batch.missedUntil[2], batch.missedUntil[5], batch.missedUntil[9] = 2, 2, 2
-	var vote gapVote
-	for range maxVoteSampleCount {
-		vote.recordBatch(0.35, batch)
-	}
-	var violation error
-	if vote.isClaimProven {
-		violation = errors.New("3 liars among 10 new relays prove a gap")
-	}
-	knownbug.ExpectFailure(t, "spaced-liars-outvote-new-relays", violation)
-}

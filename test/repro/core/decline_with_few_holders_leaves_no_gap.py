@@ -33,8 +33,12 @@ def run_scenario(network, is_control):
     sender.stop()
 
     # A brief short retention stands for the sender's absence of a day.
+    sender.set_config(retention_age="3s")
+    sender.start()
     restart_nodes(network, others, "3s")
-    require(wait_until(lambda: not any(list_ids(node.read_entries()) for node in others), 30), "part 1 was not removed")
+    require(wait_until(lambda: not any(list_ids(node.read_entries()) for node in nodes), 30), "part 1 was not removed")
+    sender.stop()
+    sender.set_config(retention_age="24h")
     restart_nodes(network, others, "24h")
     network.heal_partition()
     if not is_control:
