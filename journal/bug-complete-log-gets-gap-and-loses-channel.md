@@ -1,12 +1,21 @@
-# Open: a desk that has every tip can get a gap and lose its channels
+# A desk that had every tip got a gap and lost its channels
 
 An independent test of the core found it. Three of 6 relays had removed what the desk missed, and two supplied all of it.
+A fault campaign saw the same mistake as up to five gaps for one absence: each new link stated a later removal, of tips that the node had already fetched.
 
-**Cause.** The desk cannot tell that its log is complete. Two of 6 are within the fault bound, and it gets the same replies if they collude, supply all but one tip and
-deny any removal. No rule on these replies avoids both the needless gap here and a silent miss there, and a missing gap is worse.
+**Cause.** "Most relays have removed something since I left" was stored as "I lack something".
 
-**Tried.** [The new vote](bug-returning-relays-deny-gap.md) ends within seconds and gives no gap if over 42% of the relays retain the interval, but here a third do.
-Believing two neighbors would, by calculation, hide a true gap from half of the returning nodes when a fifth collude. A fix needs the relays to list the
-keys that they have removed since a given time. The index keeps those keys, but not their times, so that takes a new disk format and a new request.
+**Failed attempt.** [The new vote](bug-returning-relays-deny-gap.md) gives no gap if over 42% of the relays retain the interval, but here a third do.
+No rule on those replies can do better: two of 6 are within the fault bound, and could supply all but one tip.
 
-**Test.** `TestCompleteLogGetsNoGap` is expected to fail.
+**Rejected on paper.** A count or digest of the removed entries, because no two logs have the same order or the same boundaries. A minimum retention in the roster, because the size limit overrides it.
+
+**Fix.** Retention keeps the index of a removed segment. After a proof, each claiming neighbor lists those keys, and its claim counts only if the node lacks one (`claimcheck.go`).
+This trusts no supplier, and a liar can clear only its own claim. Every failure of a listing confirms the claim.
+
+At first a long download still ended in a gap. The node closed the claiming links because they announced less than it logged, and a closed link confirms its claim. They are now kept while their check progresses.
+
+**Test.** `TestCompleteLogGetsNoGap`, `TestClaimsAwaitALongDownload`, `TestRemovalsOfDownloadedMessagesAddNoGaps` (4 gaps before, 1 now), and `TestOneNeighborThatListsAMissingMessageGivesAGap` for the opposite error.
+
+**Cost.** Up to 1/16 of the size limit in further disk space, and two optional fields of a frame. A true gap comes one round trip and up to two sweeps later.
+Once most relays have really removed the interval, one lying neighbor, one of an earlier release, or one that was absent too still causes a needless gap.

@@ -4,6 +4,6 @@ An independent test of the receiving side found it: 4 of 12 relays had a shorter
 
 **Cause.** Neither test on the probes could conclude.
 
-**Fix.** The counts end [the vote on a gap](bug-returning-relays-deny-gap.md) after 1,024 probes. With only a third denying, the result is a gap, which [can be needless](bug-complete-log-gets-gap-and-loses-channel.md).
+**Fix.** The counts end [the vote on a gap](bug-returning-relays-deny-gap.md) after 1,024 probes. With only a third denying, the claim is proven, and the node [checks whether it lacks anything](bug-complete-log-gets-gap-and-loses-channel.md).
 
 **Test.** `TestVoteEndsUnderMixedRetention`.

@@ -135,7 +135,14 @@ func (gossip *Gossip) rotateLink(now clock.Local) {
 	if gossip.countLinks((*link).isRegular) < d.target || d.target == 0 {
 		return
 	}
-	oldest := gossip.links[slices.IndexFunc(gossip.links, (*link).isRegular)]
+	// Closing a link confirms a claim that is being checked, so that link gets the usual lifetime.
+	index := slices.IndexFunc(gossip.links, func(l *link) bool {
+		return l.isRegular() && (now >= l.claimCheck.deadline || now.Sub(l.openedAt) > outboundLinkTarget*rotationInterval)
+	})
+	if index < 0 {
+		return
+	}
+	oldest := gossip.links[index]
 	// After an outage, each replacement waits until the last one has answered.
 	isBiased := oldest.openedAt < d.outage.endedAt && gossip.countLinks((*link).isEvidence) == d.target
 	if isBiased || now.Sub(d.rotatedAt) >= interval && now.Sub(oldest.openedAt) > stallTimeout {

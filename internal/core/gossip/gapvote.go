@@ -34,6 +34,8 @@ type gapVote struct {
 	// An unanswered probe or an abstention lowers both scores.
 	claimScore, denialScore float64
 	isClaimProven, isDenied bool
+	// isInconclusive: too many relays have been faulty for either verdict, and the vote has continued.
+	isInconclusive bool
 	// claimedUntil is the median claim of the latest batch that had one.
 	claimedUntil clock.Network
 	counts       voteCounts
@@ -123,9 +125,7 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	case isExhausted && counts.isClaimUnrefuted(faultBound, &batch):
 		vote.isClaimProven = true
 	case isExhausted && float64(counts.denialCount+counts.abstentionCount) < getDecisiveShare(faultBound)*float64(counts.sampleCount):
-		// Too many relays are faulty for either verdict. A voter that has lost its log is one of them
-		// until its vote ends, so it takes the gap instead of waiting.
-		*counts, vote.isClaimProven = voteCounts{}, vote.isClaimProven || batch.hasLostLog
+		*counts, vote.isInconclusive = voteCounts{}, true
 	case isExhausted, counts.claimCount == 0 && counts.denialCount+counts.abstentionCount >= unclaimedReplyCount:
 		vote.denialScore = denialProofScore
 	}

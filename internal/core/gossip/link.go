@@ -42,6 +42,7 @@ type link struct {
 	roster     rosterLink
 	bitmaps    availability.Stream
 	comparison comparison
+	claimCheck claimCheck
 	// queries are unanswered, and unsentQueries await room in that window. Both are oldest first.
 	queries, unsentQueries []query
 	// repairCount unfinished repairs were started for this link's offers.
@@ -158,6 +159,9 @@ func (gossip *Gossip) closeLink(neighbor *link, reason counter.Event) {
 func (gossip *Gossip) removeLink(neighbor *link) {
 	gossip.links = slices.DeleteFunc(gossip.links, func(other *link) bool { return other == neighbor })
 	neighbor.pending = nil
+	if c := &neighbor.claimCheck; c.isConfirmed || len(c.keys) > 0 {
+		gossip.gapCheck.closedLinkClaim = max(gossip.gapCheck.closedLinkClaim, gossip.getOpenClaim(neighbor))
+	}
 	for _, sent := range neighbor.puller.requests {
 		sent.want.recordFailure(gossip.nextSweepAt.Add(-sweepInterval), neighbor.peer) // it may dial again at once
 		sent.want.abandonRequest(neighbor)
@@ -208,7 +212,7 @@ func (gossip *Gossip) isWithholding(now clock.Local, neighbor *link) bool {
 		return true
 	}
 	state := &neighbor.audit
-	if state.dueAt == 0 || gossip.progress.isCatchingUp {
+	if state.dueAt == 0 || gossip.progress.isCatchingUp || now < neighbor.claimCheck.deadline {
 		*state = audit{dueAt: now.Add(stallTimeout), startEnd: gossip.Log.End(), checkedEnd: gossip.Log.End()}
 	}
 	if now < state.dueAt {

@@ -49,7 +49,11 @@ func (gossip *Gossip) serveListing(now clock.Local, neighbor *link) {
 
 // readListing returns a whole page or none, because a short page ends the listing.
 func (gossip *Gossip) readListing(requested *wire.ListingRequest, salt message.Salt) (*wire.Listing, error) {
-	first, err := gossip.Log.FindFirstAfter(requested.From - requested.From%listingTimeStep)
+	from := requested.From - requested.From%listingTimeStep
+	if requested.IsForRemoved {
+		return gossip.readRemovedListing(from, inbox.Position(requested.First), salt)
+	}
+	first, err := gossip.Log.FindFirstAfter(from)
 	if err != nil {
 		return nil, err
 	}
@@ -58,9 +62,13 @@ func (gossip *Gossip) readListing(requested *wire.ListingRequest, salt message.S
 	if _, err := gossip.Log.ReadFingerprints(first, fingerprints); err != nil {
 		return nil, err
 	}
-	page := &wire.Listing{First: uint64(first), Keys: make([]message.Key, len(fingerprints))}
+	return &wire.Listing{First: uint64(first), Keys: listKeys(fingerprints, salt)}, nil
+}
+
+func listKeys(fingerprints []message.Fingerprint, salt message.Salt) []message.Key {
+	keys := make([]message.Key, len(fingerprints))
 	for index, fingerprint := range fingerprints {
-		page.Keys[index] = fingerprint.Key(salt)
+		keys[index] = fingerprint.Key(salt)
 	}
-	return page, nil
+	return keys
 }

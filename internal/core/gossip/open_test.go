@@ -39,13 +39,3 @@ func TestEightColludingNeighborsAreNoEvidenceOfSpread(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "all-neighbors-collude", violation)
 }
-
-func TestCompleteLogGetsNoGap(t *testing.T) {
-	n := newNetwork(t)
-	var violation error
-	if chain := missRemovedMessages(n, 2); n.peers[0].countLogged(chain) == len(chain) && n.peers[0].log.Progress().MissedUntil != 0 {
-		violation = errors.New("the log has every message, and a time gap")
-	}
-	knownbug.ExpectFailure(t, "complete-log-gets-gap-and-loses-channel", violation)
-}
-

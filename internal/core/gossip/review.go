@@ -211,6 +211,10 @@ func (gossip *Gossip) handleListing(now clock.Instant, neighbor *link, page *wir
 		return errors.New("a listing was not requested")
 	}
 	neighbor.isListingRequested = false
+	if neighbor.claimCheck.isRequested {
+		neighbor.claimCheck.handlePage(page)
+		return nil
+	}
 	if neighbor.comparison.isRequested {
 		neighbor.comparison.handlePage(now.Local, page)
 		return nil

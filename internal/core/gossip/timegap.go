@@ -26,6 +26,8 @@ type gapCheck struct {
 	provenUntil clock.Network
 	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 outside that wait.
 	witnessesDueAt clock.Local
+	// closedLinkClaim is the highest claim of a link that was closed while the log lacked what it had listed.
+	closedLinkClaim clock.Network
 	// expiriesDueAt is when the wait of reportExpiries ends, or 0 before it begins.
 	expiriesDueAt clock.Local
 	// isUndecided is the last result of checkTimeGap.
@@ -39,9 +41,9 @@ type gapCheck struct {
 }
 
 // IsConfirmingCatchUp reports whether a catch-up has ended, but a restart would repeat it or the
-// node still claims the loss of its log. The node is not ready meanwhile.
+// node awaits the first result of the vote on the loss of its log. The node is not ready meanwhile.
 func (gossip *Gossip) IsConfirmingCatchUp(now clock.Local) bool {
-	return now < gossip.gapCheck.confirmDueAt || gossip.getLostUntil() != 0
+	return now < gossip.gapCheck.confirmDueAt || gossip.getLostUntil() != 0 && !gossip.gapCheck.isInconclusive
 }
 
 // NeedsGapClaims reports whether the node waits for replies to its probes, for a vote or for readiness.
@@ -141,16 +143,24 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 	}
 	check.wasAbsent = check.wasAbsent || gossip.progress.isCatchingUp
 	isExpiryUndecided := gossip.reportExpiries(now)
-	getClaim := func(l *link) clock.Network { return min(l.receiver.missedUntil, check.catchingUpAt) }
+	isCheckPending := check.isClaimProven && gossip.checkClaims(now.Local)
 	quorum := gossip.dialer.getQuorum()
-	witnessedUntil, until := selectRank(gossip.links, max(quorum-1, 1), getClaim), from
+	witnessCount := max(quorum-1, 1)
+	witnessedUntil, until := selectRank(gossip.links, witnessCount, gossip.getOpenClaim), from
 	if check.isClaimProven {
-		until = max(until, witnessedUntil)
 		if gossip.countLinks((*link).isEvidence) < quorum {
 			check.witnessesDueAt = now.Local.Add(witnessTimeout)
-		} else if check.witnessesDueAt != 0 && now.Local >= check.witnessesDueAt {
-			// One neighbor could claim too much, and the probes follow retention past what the links have supplied.
-			until, check.witnessesDueAt = max(until, min(selectRank(gossip.links, 1, getClaim), check.provenUntil)), 0
+		}
+		isDue := check.witnessesDueAt != 0 && now.Local >= check.witnessesDueAt
+		confirmedUntil := max(selectRank(gossip.links, 1, gossip.getConfirmedClaim), check.closedLinkClaim)
+		// One neighbor could claim too much, and the probes follow retention past what the links have supplied.
+		if selectRank(gossip.links, witnessCount, gossip.getConfirmedClaim) > from {
+			until = max(witnessedUntil, min(confirmedUntil, check.provenUntil))
+		} else if isDue {
+			until = min(confirmedUntil, check.provenUntil)
+		}
+		if isDue && !isCheckPending {
+			check.witnessesDueAt = 0
 		}
 	}
 	if until > from {
@@ -160,7 +170,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		// These neighbors may lack what other relays retain, which the comparisons of new links find.
 		gossip.dialer.outage.endedAt = now.Local
 	}
-	check.isUndecided = isExpiryUndecided || check.witnessesDueAt != 0 || !check.isDenied && !check.isClaimProven
+	check.isUndecided = isExpiryUndecided || isCheckPending || check.witnessesDueAt != 0 || !check.isDenied && !check.isClaimProven
 	gossip.hasCheckedLog = gossip.hasCheckedLog || !check.isUndecided && !gossip.progress.isCatchingUp
 	return check.isUndecided
 }

@@ -84,6 +84,9 @@ type Log interface {
 	// RemovedUntil is the append time of the newest entry that retention has
 	// removed, or 0 if it has removed none.
 	RemovedUntil() clock.Network
+	// ListRemoved returns the removed entries from append time from and position first on, which are
+	// fewer than maxCount only at Start. It returns nil if the log no longer knows one of them.
+	ListRemoved(from clock.Network, first Position, maxCount int) (*RemovedPage, error)
 	// LostUntil is that of the node's Watermark when the log was opened.
 	LostUntil() clock.Network
 	// SetRetentionTime sets the only time against which retention measures the age of

@@ -54,6 +54,7 @@ type frameWriter struct {
 }
 
 func (writer *frameWriter) writeFrame(frame *Frame) {
+	fields := extension.Append(nil, frame.listFields())
 	var parts uint64
 	for bit, isPresent := range [...]bool{
 		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
@@ -61,7 +62,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
 		frame.DeclinedEnd > 0, frame.ListingRequest != nil, frame.Listing != nil,
 		len(frame.AncestorQueries) > 0, len(frame.Ancestors) > 0, frame.HistoryEnd != 0,
-		len(frame.UnknownFields) > 0 || frame.Postponement != nil,
+		len(fields) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -129,7 +130,6 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	}
 	writer.writeListingParts(frame)
 	writer.writeCatchUpParts(frame)
-	fields := extension.Append(nil, frame.listFields())
 	writer.writeCount(len(fields))
 	writer.writeBytes(fields)
 }

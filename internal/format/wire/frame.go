@@ -106,6 +106,8 @@ type LogEntry struct {
 type ListingRequest struct {
 	From  clock.Network
 	First uint64
+	// IsForRemoved asks for the entries that retention has removed instead of the retained ones.
+	IsForRemoved bool
 }
 
 // Listing has the keys of consecutive log entries from First, under the salt of its
@@ -114,6 +116,17 @@ type ListingRequest struct {
 type Listing struct {
 	First uint64
 	Keys  []message.Key
+	// Removal is set if the keys are those of removed entries. A short page then ends those.
+	Removal *RemovalReport
+}
+
+// RemovalReport explains the sender's Range.MissedUntil.
+type RemovalReport struct {
+	// Retention has removed the entries before End, which were logged until RemovedUntil.
+	End          uint64
+	RemovedUntil clock.Network
+	// UnlistedUntil is the time before which the sender lacks messages that it does not list.
+	UnlistedUntil clock.Network
 }
 
 // RosterOffer says that the sender can serve a roster.

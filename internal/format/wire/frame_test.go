@@ -40,8 +40,11 @@ func newFullFrame(payloadSize int) *wire.Frame {
 
 		Bitmap:         []byte{1},
 		UnknownFields:  []extension.Field{{Tag: 1}, {Tag: extension.Critical - 1, Value: []byte("value")}},
-		ListingRequest: &wire.ListingRequest{From: math.MaxInt64, First: maxPosition},
-		Listing:        &wire.Listing{First: maxPosition - wire.MaxListingCount, Keys: []message.Key{{Hour: math.MaxUint32, Short: 1}, {}}},
+		ListingRequest: &wire.ListingRequest{From: math.MaxInt64, First: maxPosition, IsForRemoved: true},
+		Listing: &wire.Listing{
+			First: maxPosition - wire.MaxListingCount, Keys: []message.Key{{Hour: math.MaxUint32, Short: 1}, {}},
+			Removal: &wire.RemovalReport{End: maxPosition, RemovedUntil: math.MaxInt64, UnlistedUntil: 1},
+		},
 
 		AncestorQueries: []message.Fingerprint{{Hour: math.MaxUint32, High: 3, Low: 4}},
 		Ancestors:       []wire.LogEntry{{Position: maxPosition, Key: message.Key{Hour: math.MaxUint32, Short: 5}}},
@@ -106,6 +109,7 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.AncestorQueries = slices.Repeat(frame.AncestorQueries, wire.MaxQueryCount)
 	frame.Ancestors = slices.Repeat(frame.Ancestors, wire.MaxAncestorCount)
 	frame.Listing.Keys = slices.Repeat(frame.Listing.Keys, wire.MaxListingCount/2)
+	frame.ListingRequest.IsForRemoved, frame.Listing.Removal = false, nil
 	frame.UnknownFields = []extension.Field{{Value: make([]byte, extension.MaxSize-4)}}
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)
 	frame.RosterOffer, frame.RosterRequest = &wire.RosterOffer{Certificate: make([]byte, wire.MaxCertificateSize)}, &wire.RosterRequest{}
@@ -127,6 +131,7 @@ func TestParseFrameNamesWhatIsMalformed(t *testing.T) {
 		"upgrade required":    encode(wire.Frame{UnknownFields: []extension.Field{{Tag: extension.Critical}}}),
 		"out of order":        encode(wire.Frame{UnknownFields: []extension.Field{{Tag: 2}, {Tag: 1}}}),
 		"postponement has":    encode(wire.Frame{Postponement: &wire.Postponement{ToggledTags: make([]wire.TagPrefix, wire.MaxToggledTagCount+1)}}),
+		"lacks a listing":     encode(wire.Frame{UnknownFields: []extension.Field{{Tag: 0x0102}}}),
 		"trailing":            append(encode(wire.Frame{}), 0),
 		"the limit":           make([]byte, wire.MaxFrameSize+1),
 		"minimal varint":      append(bytes.Clone(request[:len(request)-1]), 0x80, 0),

@@ -21,6 +21,7 @@ import (
 // append or to read the tail, and it is never held across I/O.
 type diskLog struct {
 	hidden    hiddenTable
+	removed   removedIndexes
 	files     *retryingFileSystem
 	directory string
 	options   Options

@@ -141,6 +141,7 @@ func (log *diskLog) removeSegmentsBefore(start inbox.Position) {
 	log.mutex.Lock()
 	segments := log.root.segments
 	for len(segments) > 0 && segments[0].Count > 0 && segments[0].getEnd() <= min(start, log.root.IndexedEnd) {
+		log.removed.segments = append(log.removed.segments, removedSegment{segments[0], log.root.RemovedUntil})
 		log.root.Start, log.root.RemovedUntil = segments[0].getEnd(), segments[0].LastAppendTime
 		segments, log.hasGarbage = segments[1:], true
 	}
@@ -164,6 +165,7 @@ func (log *diskLog) deleteGarbage() error {
 	segments, keyFiles := slices.Clone(log.root.segments), slices.Clone(log.root.keyFiles)
 	log.mutex.Unlock()
 
+	log.keepRemovedIndexes(names)
 	isListed := map[string]bool{}
 	for _, listed := range segments {
 		isListed[listed.getName(segmentSuffix)], isListed[listed.getName(indexSuffix)] = true, true

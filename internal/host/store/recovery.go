@@ -30,6 +30,7 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 	}
 	log.openWatermark()
 	log.startReadCaches()
+	log.removed.pages.start(log, removedPageCacheCapacity, removedPageCacheCapacity/2, log.readRemovedPage)
 	log.goroutines.Go(log.runCommits)
 	log.goroutines.Go(log.runMaintenance)
 	return log, nil
@@ -81,6 +82,9 @@ func (log *diskLog) load() error {
 		log.root.channelGaps = appendChannelGaps(log.root.channelGaps, entries)
 	}
 	log.root.channelGaps = inbox.LimitChannelGaps(log.dropForgottenGapsLocked(log.root.channelGaps))
+	if err := log.loadRemovedSegments(); err != nil {
+		return err
+	}
 	return log.deleteGarbage()
 }
 

@@ -70,8 +70,12 @@ func (log *diskLog) getPath(name string) string { return filepath.Join(log.direc
 // readRawIndex returns count entries from first on, invalid ones as kindUnknown.
 // It also returns them with an errBadPage.
 func (log *diskLog) readRawIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
+	return log.readIndexFile(listed.getName(indexSuffix), listed, first, count)
+}
+
+func (log *diskLog) readIndexFile(name string, listed segment, first inbox.Position, count int) ([]indexEntry, error) {
 	data := make([]byte, count*indexEntrySize)
-	err := readRange(log.files, log.getPath(listed.getName(indexSuffix)), listed.getIndexOffset(first), data)
+	err := readRange(log.files, log.getPath(name), listed.getIndexOffset(first), data)
 	if err != nil && !isBadPage(err) {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import time
 from harness import list_gaps, list_ids, require, run_script, stop_nodes, wait_until
 
 CHANNEL = {"channel": "story", "unlimited": "true"}
+GAP_KINDS = ("time", "channel", "blocked")
 
 
 def restart_nodes(network, nodes, retention_age):
@@ -50,13 +51,13 @@ def run_scenario(network, is_control):
         network.start_nodes([node])
         require(wait_until(lambda: list_gaps(node.read_entries(), ["time"]), 40), "a time gap is missing")
     time.sleep(12)
-    gap_counts = [len(list_gaps(node.read_entries())) for node in erased_nodes]
+    gap_counts = [len(list_gaps(node.read_entries(), GAP_KINDS)) for node in erased_nodes]
     sender.start()
     require(wait_until(lambda: sender.get_state(second_id) == "accepted", 120), "part 2 was not accepted")
 
     def list_outcomes():
         logs = [node.read_entries() for node in erased_nodes]
-        return ["tip" if second_id in list_ids(entries) else "+".join(entry["gap"]["kind"] for entry in list_gaps(entries)[count:])
+        return ["tip" if second_id in list_ids(entries) else "+".join(entry["gap"]["kind"] for entry in list_gaps(entries, GAP_KINDS)[count:])
                 for entries, count in zip(logs, gap_counts)]
 
     wait_until(lambda: all(list_outcomes()), 60)

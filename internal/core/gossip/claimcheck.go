@@ -1,0 +1,143 @@
+package gossip
+
+import (
+	"slices"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
+)
+
+// The vote shows only that most relays have removed something since this node was last complete. Others
+// may have supplied all of it. So each neighbor with a claim lists what it has removed, and its claim
+// is cleared if the log has all of that. A liar can clear only its own claim
+// (journal/bug-complete-log-gets-gap-and-loses-channel.md).
+
+// claimCheck compares the entries that one neighbor has removed with this node's log.
+type claimCheck struct {
+	// from is the start of the possible gap, for which the other fields hold.
+	from clock.Network
+	// clearedUntil is the highest claim whose entries the log has. requestedUntil is the claim at the last request.
+	clearedUntil, requestedUntil clock.Network
+	// isConfirmed: the log lacks a removed entry, or the neighbor does not list what it lacks.
+	isConfirmed bool
+	// keys are those of the last page that have not been found yet, from position next on.
+	keys                    []message.Key
+	next                    uint64
+	isRequested, isLastPage bool
+	// deadline is witnessTimeout after the last progress, or 0 while no claim is open.
+	deadline clock.Local
+	// The neighbor logged the entries before removedEnd until removedUntil.
+	removedEnd   uint64
+	removedUntil clock.Network
+	nearby       nearbyKeys
+}
+
+// getOpenClaim returns the neighbor's claim up to the end of the catch-up, or 0 if it is cleared.
+func (gossip *Gossip) getOpenClaim(neighbor *link) clock.Network {
+	if claim := min(neighbor.receiver.missedUntil, gossip.gapCheck.catchingUpAt); claim > neighbor.claimCheck.clearedUntil {
+		return claim
+	}
+	return 0
+}
+
+// getConfirmedClaim is getOpenClaim, but returns 0 until the check has ended.
+func (gossip *Gossip) getConfirmedClaim(neighbor *link) clock.Network {
+	if !neighbor.claimCheck.isConfirmed {
+		return 0
+	}
+	return gossip.getOpenClaim(neighbor)
+}
+
+// checkClaims runs once per sweep after a proof. It reports whether any check has not ended.
+func (gossip *Gossip) checkClaims(now clock.Local) (isPending bool) {
+	from := gossip.getGapStart()
+	for _, neighbor := range gossip.links {
+		c := &neighbor.claimCheck
+		if c.from != from && !c.isRequested {
+			c.moveStart(from, gossip.Log.Progress().MissedUntil)
+		}
+		if neighbor.isEvidence() && !c.isConfirmed && gossip.getOpenClaim(neighbor) > from {
+			gossip.advanceClaimCheck(now, neighbor)
+			isPending = isPending || !c.isConfirmed && gossip.getOpenClaim(neighbor) > from
+		}
+	}
+	return isPending
+}
+
+// moveStart discards the verdict, because what the log lacked may precede from.
+func (c *claimCheck) moveStart(from, missedUntil clock.Network) {
+	moved := claimCheck{from: from, removedEnd: c.removedEnd, removedUntil: c.removedUntil}
+	if from > c.from { // otherwise network time has stepped back
+		moved.clearedUntil, moved.next = c.clearedUntil, c.next
+	}
+	if c.removedUntil != 0 && c.removedUntil <= missedUntil {
+		moved.next = max(moved.next, c.removedEnd) // the time in a request is too coarse to leave those out
+	}
+	*c = moved
+}
+
+func (gossip *Gossip) advanceClaimCheck(now clock.Local, neighbor *link) {
+	c := &neighbor.claimCheck
+	if c.deadline == 0 {
+		c.deadline = now.Add(witnessTimeout)
+	}
+	for ; len(c.keys) > 0; c.keys, c.next = c.keys[1:], c.next+1 {
+		if c.keys[0] == (message.Key{}) {
+			continue
+		}
+		if _, isLogged, err := gossip.findNearby(&c.nearby, c.keys[0]); !isLogged {
+			c.isConfirmed = err == nil && !gossip.mayBeSupplied(c.keys[0])
+			break
+		}
+		c.deadline = now.Add(witnessTimeout)
+	}
+	switch {
+	case len(c.keys) == 0 && c.isLastPage:
+		c.clearedUntil, c.isLastPage, c.deadline, c.keys, c.nearby = c.requestedUntil, false, 0, nil, nearbyKeys{}
+	case now >= c.deadline:
+		c.isConfirmed = true
+	case len(c.keys) == 0 && !neighbor.isListingRequested:
+		stored := gossip.Log.Progress()
+		from := max(stored.CompleteUntil.Add(-historyMargin), stored.MissedUntil)
+		c.isRequested, c.requestedUntil, neighbor.isListingRequested = true, neighbor.receiver.missedUntil, true
+		gossip.getFrame(neighbor).ListingRequest = &wire.ListingRequest{From: from, First: c.next, IsForRemoved: true}
+	}
+}
+
+// mayBeSupplied reports whether a link has offered the message with key, or has history left that may have it.
+func (gossip *Gossip) mayBeSupplied(key message.Key) bool {
+	return gossip.wants[key] != nil || slices.ContainsFunc(gossip.links, func(l *link) bool {
+		return l.receiver.hasUnsettledHistory() && l.receiver.missedUntil <= gossip.getGapStart()
+	})
+}
+
+// handlePage confirms the claim of an earlier release, which ignores wire.ListingRequest.IsForRemoved.
+func (c *claimCheck) handlePage(page *wire.Listing) {
+	report := page.Removal
+	if c.isRequested = false; report == nil {
+		c.isConfirmed = true
+		return
+	}
+	c.removedEnd, c.removedUntil = report.End, report.RemovedUntil
+	if c.isConfirmed = c.isConfirmed || report.UnlistedUntil > c.from; !c.isConfirmed {
+		c.keys, c.next, c.isLastPage = page.Keys, page.First, len(page.Keys) < wire.MaxListingCount
+		c.requestedUntil = max(c.requestedUntil, report.RemovedUntil)
+	}
+}
+
+// readRemovedListing answers a request with IsForRemoved.
+func (gossip *Gossip) readRemovedListing(from clock.Network, first inbox.Position, salt message.Salt) (*wire.Listing, error) {
+	// Retention runs concurrently, so each of these reads must cover the one before.
+	report := &wire.RemovalReport{End: uint64(gossip.Log.Start()), RemovedUntil: gossip.Log.RemovedUntil(), UnlistedUntil: gossip.getUnloggedUntil()}
+	removed, err := gossip.Log.ListRemoved(from, first, wire.MaxListingCount)
+	if err != nil {
+		return nil, err
+	}
+	if removed == nil || gossip.getGapStart() < report.RemovedUntil { // this node may yet find that it has missed some
+		report.UnlistedUntil = gossip.GetMissedUntil()
+		return &wire.Listing{Removal: report}, nil
+	}
+	return &wire.Listing{First: uint64(removed.First), Keys: listKeys(removed.Fingerprints, salt), Removal: report}, nil
+}
