@@ -32,6 +32,9 @@ type want struct {
 	// it lies in the future, and the want is not requested before then.
 	changedAt     clock.Local
 	requestedFrom *link
+	// From hedgeAt on, unless it is 0, one more link may request the message although another has. hedgedLinks have done so.
+	hedgeAt     clock.Local
+	hedgedLinks holderSet
 	// position is that of the message in the log, if isLogged.
 	position    inbox.Position
 	offerCount  int32

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -56,6 +57,21 @@ func (wanted *want) abandonRequest(neighbor *link) {
 	if wanted.state == wantRequested && wanted.requestedFrom == neighbor {
 		wanted.state, wanted.requestedFrom, wanted.hasTimedOut = wantMissing, nil, true
 	}
+}
+
+// isHedgeDue reports whether neighbor should request a want that another link has not supplied yet. Colluders
+// could otherwise hold it in turns, each for a timeout that they have stretched.
+func (wanted *want) isHedgeDue(now clock.Local, neighbor *link) bool {
+	return wanted.state == wantRequested && now >= wanted.hedgeAt && neighbor.getHolderBit()&^wanted.hedgedLinks != 0
+}
+
+// recordRequest notes that neighbor has been asked for the message.
+func (wanted *want) recordRequest(now clock.Local, neighbor *link) {
+	if wanted.state == wantRequested {
+		wanted.hedgeAt, wanted.hedgedLinks = now.Add(minRequestTimeout), wanted.hedgedLinks|neighbor.getHolderBit()
+		return
+	}
+	wanted.state, wanted.requestedFrom, wanted.hedgeAt = wantRequested, neighbor, cmp.Or(wanted.hedgeAt, now.Add(maxRequestTimeout))
 }
 
 func (p *puller) penalize(now clock.Local) {
@@ -114,6 +130,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 	// A doubtful link gets a message only after the others have had their turn.
 	isPenalized, isUntested := now < p.penaltyUntil, !neighbor.isOutbound && !p.hasSupplied
 	lastResortAge, isStrict := 2*gossip.getRequestTimeout(), gossip.Limiter.IsStrict(now)
+	isIdle := len(p.requests) == 0 // no link is while the downlink is full, when duplicates would do harm
 	fullWindow, isHistoryFirst := 0, gossip.isHistoryEnding(now, neighbor)
 	for _, index := range [...]wire.Stream{repairQueue, wire.StreamLive, wire.StreamOrphan, wire.StreamHistory, comparisonQueue} {
 		queue := &neighbor.receiver.queues[index]
@@ -139,7 +156,8 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 				}
 				queue.scannedOrphanCount++
 			}
-			if wanted == nil || wanted.state != wantMissing || now < wanted.changedAt || wanted.isBarred(neighbor.peer, now.Add(-lastResortAge)) ||
+			if wanted == nil || wanted.state != wantMissing && (!isIdle || !wanted.isHedgeDue(now, neighbor)) ||
+				now < wanted.changedAt || wanted.isBarred(neighbor.peer, now.Add(-lastResortAge)) ||
 				(isPenalized || isUntested && wanted.hasTimedOut) && now.Sub(wanted.changedAt) < lastResortAge {
 				continue
 			}
@@ -149,7 +167,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 				gossip.refuseOffer(now, neighbor, index, wanted)
 				continue
 			}
-			wanted.state, wanted.requestedFrom = wantRequested, neighbor
+			wanted.recordRequest(now, neighbor)
 			p.requests = append(p.requests, request{want: wanted, sentAt: now, queue: index, isTokenRequired: isTokenRequired})
 			frame := gossip.getFrame(neighbor)
 			frame.Requests = append(frame.Requests, wire.Request{Stream: stream, Position: queued.position, IsTokenRequired: isTokenRequired})
@@ -274,8 +292,10 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 			wanted.isCounted = true
 		}
 	}
-	switch {
-	case wanted == nil:
+	if wanted == nil {
+		return result
+	}
+	switch wanted.hedgeAt, wanted.hedgedLinks = 0, 0; {
 	case result == inbox.ResultDeferred || result == inbox.ResultUndecided:
 		wanted.state, wanted.requestedFrom, wanted.changedAt = wantMissing, nil, now.Local.Add(deferralDelay)
 		if result == inbox.ResultDeferred {
