@@ -36,17 +36,20 @@ type comparisonCursor struct {
 	next      uint64
 	// isIncomplete: the pass has dropped an offer, so it does not advance comparedUntil.
 	isIncomplete bool
+	// isRepeat: the previous pass has offered the peer entries, and this one offers again what it has not taken.
+	isRepeat bool
+	listed   listedSet
+	// expiredKeys are the latest listed ones whose messages expired before this node had them.
+	expiredKeys []message.Key
 }
 
 // comparison is the state of the pass on one link. It is never evidence of progress.
 type comparison struct {
 	cursor *comparisonCursor // nil before the first request
 	// keys are those of the last page that await a lookup, from position next on and after dueAt.
-	keys  []message.Key
-	next  uint64
-	dueAt clock.Local
-	// listed is empty if the pass began on another link.
-	listed listedSet
+	keys   []message.Key
+	next   uint64
+	dueAt  clock.Local
 	nearby nearbyKeys
 	// isRequested: the link's unanswered listing request is not that of a review.
 	isRequested, isListed, isDone bool
@@ -84,22 +87,29 @@ func (gossip *Gossip) continueComparison(now clock.Instant, neighbor *link) {
 		}
 		if c.next = c.cursor.next; c.cursor.startedAt == 0 {
 			c.cursor.startedAt = now.Network
-			c.listed = gossip.newListedSet(neighbor, c.cursor)
+			c.cursor.listed = gossip.newListedSet(neighbor, c.cursor)
 		}
 	}
 	if c.cursor.next, c.keys = c.next, nil; c.isListed {
 		c.nearby = nearbyKeys{}
 	}
 	switch {
-	case c.isListed && !gossip.offerUnlisted(now.Local, neighbor):
-	case c.isListed && c.cursor.isIncomplete:
-		c.isDone, *c.cursor = true, comparisonCursor{comparedUntil: c.cursor.comparedUntil}
 	case c.isListed:
-		c.isDone, *c.cursor = true, comparisonCursor{comparedUntil: c.cursor.startedAt}
+		if c.isDone = gossip.offerUnlisted(now, neighbor); c.isDone {
+			c.cursor.finishPass()
+		}
 	case !neighbor.isListingRequested:
 		c.isRequested, neighbor.isListingRequested = true, true
 		gossip.getFrame(neighbor).ListingRequest = &wire.ListingRequest{From: max(c.cursor.comparedUntil.Add(-historyMargin), 0), First: c.next}
 	}
+}
+
+func (cursor *comparisonCursor) finishPass() {
+	next := comparisonCursor{comparedUntil: cursor.comparedUntil, isRepeat: cursor.listed.hasOffered, expiredKeys: cursor.expiredKeys}
+	if !cursor.isIncomplete && (!cursor.listed.hasOffered || cursor.isRepeat) {
+		next.comparedUntil, next.isRepeat = cursor.startedAt, false
+	}
+	*cursor = next
 }
 
 func (c *comparison) handlePage(now clock.Local, page *wire.Listing) {
@@ -114,7 +124,8 @@ func (c *comparison) handlePage(now clock.Local, page *wire.Listing) {
 func (gossip *Gossip) offerListedKeys(now clock.Instant, neighbor *link, maxCount int) (count int) {
 	for c := &neighbor.comparison; len(c.keys) > 0 && count < maxCount; c.keys, c.next = c.keys[1:], c.next+1 {
 		count++
-		if gossip.Inbox.IsExpired(now.Network, c.keys[0].Hour) {
+		isExpired := gossip.Inbox.IsExpired(now.Network, c.keys[0].Hour)
+		if isExpired && !gossip.isExpiryUnreported(c.keys[0].Hour) {
 			continue
 		}
 		position, isLogged, err := gossip.findNearby(&c.nearby, c.keys[0])
@@ -122,7 +133,9 @@ func (gossip *Gossip) offerListedKeys(now clock.Instant, neighbor *link, maxCoun
 			break
 		}
 		if isLogged {
-			c.listed.add(position)
+			c.cursor.listed.add(position)
+		} else if isExpired {
+			gossip.recordListedExpiry(now.Network, c.cursor, c.keys[0])
 		} else {
 			wanted, _ := gossip.findOrAddWant(now.Local, c.keys[0])
 			wanted.holders |= neighbor.getHolderBit()
@@ -130,6 +143,19 @@ func (gossip *Gossip) offerListedKeys(now clock.Instant, neighbor *link, maxCoun
 		}
 	}
 	return count
+}
+
+// admitRecovery reports whether to request a listed message now. Strict mode would refuse the rest of a
+// recovery from few holders for floodCooldown. So each counts twice, and gets half of the rate that is left.
+func (gossip *Gossip) admitRecovery(now clock.Local, wanted *want) bool {
+	if gossip.isExemptFromToken(wanted) {
+		return true
+	}
+	hasHeadroom := gossip.Limiter.HasHeadroom(now)
+	if hasHeadroom {
+		gossip.Limiter.RecordMessage(now)
+	}
+	return hasHeadroom
 }
 
 // recordDroppedOffer notes that an offer in queue is settled without its message. The next pass

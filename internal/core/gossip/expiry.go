@@ -20,6 +20,9 @@ import (
 // as many colluders, so fewer than half of the links only make the node sample more.
 const minExpiryWitnessCount = 2
 
+// maxExpiredKeyCount bounds comparisonCursor.expiredKeys.
+const maxExpiredKeyCount = 64
+
 // expiryCheck is what this node knows about expired messages.
 type expiryCheck struct {
 	// claimedUntil covers the entries that were logged before checkedHour, the first live one.
@@ -27,6 +30,8 @@ type expiryCheck struct {
 	claimedUntil clock.Network
 	// reportedUntil is the latest expiry for which this process has added a gap.
 	reportedUntil clock.Network
+	// storedCompleteUntil is that of the log at the start. An earlier process was responsible for earlier expiries.
+	storedCompleteUntil clock.Network
 }
 
 // declineExpired settles the offer of a message that the log lacks and can no longer take.
@@ -102,4 +107,32 @@ func (gossip *Gossip) reportExpiries(now clock.Instant) (isUndecided bool) {
 		gossip.dialer.sampleUntil = max(gossip.dialer.sampleUntil, *dueAt)
 	}
 	return now.Local < *dueAt
+}
+
+// isExpiryUnreported reports whether the lack of an expired message of hour would be certain, and have no gap yet.
+func (gossip *Gossip) isExpiryUnreported(hour message.Hour) bool {
+	check := &gossip.expiryCheck
+	return hour != 0 && hour >= gossip.Log.FirstIndexedHour() && !gossip.isWithinTimeGap(hour) &&
+		gossip.Inbox.GetExpiry(hour) > max(check.reportedUntil, check.storedCompleteUntil)
+}
+
+// recordListedExpiry takes the key of an expired message that a comparison has found too late. Readers
+// get a time gap once most candidates have listed it.
+func (gossip *Gossip) recordListedExpiry(now clock.Network, cursor *comparisonCursor, key message.Key) {
+	if slices.Contains(cursor.expiredKeys, key) {
+		return
+	}
+	cursor.expiredKeys = append(cursor.expiredKeys[max(len(cursor.expiredKeys)+1-maxExpiredKeyCount, 0):], key)
+	witnessCount := 0
+	for _, other := range gossip.comparisonCursors {
+		if slices.Contains(other.expiredKeys, key) {
+			witnessCount++
+		}
+	}
+	if witnessCount >= gossip.dialer.getQuorum() && 2*witnessCount > len(listCandidates(gossip.Roster, gossip.Self)) {
+		expiry := gossip.Inbox.GetExpiry(key.Hour)
+		gossip.expiryCheck.reportedUntil = expiry
+		gossip.Log.AppendGap(inbox.Gap{From: key.Hour.Start().Add(-time.Hour), Until: expiry}, now)
+		gossip.Counters.Increment(counter.GapRecorded)
+	}
 }

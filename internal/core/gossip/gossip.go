@@ -136,6 +136,7 @@ func New(config Config, now clock.Local) *Gossip {
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer:         newDialer(config, now),
 		progress:       progress{isCatchingUp: true},
+		expiryCheck:    expiryCheck{storedCompleteUntil: config.Log.Progress().CompleteUntil},
 		holders:        holderTable{first: config.Log.End() - min(config.Log.End(), floodHolderCapacity)},
 		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},
 		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]message.Fingerprint{},

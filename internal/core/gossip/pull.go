@@ -167,6 +167,9 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 				gossip.refuseOffer(now, neighbor, index, wanted)
 				continue
 			}
+			if index == comparisonQueue && !needsToken && !gossip.admitRecovery(now, wanted) {
+				break
+			}
 			wanted.recordRequest(now, neighbor)
 			p.requests = append(p.requests, request{want: wanted, sentAt: now, queue: index, isTokenRequired: isTokenRequired})
 			frame := gossip.getFrame(neighbor)
