@@ -20,3 +20,5 @@ For under 10 minutes it was 75%, 57% and 22%.
 Its user must submit it again. That holds even if the whole network was down, which a node cannot prove. With `large_network_rules`, `scenarios/controls/signed-hour.toml`
 failed 83 of 236 tips, and the random schedules 59 and 164 reported their failed tips as violations. Those runs took their few dozen peers for the size of the network.
 `large_network_rules` now stands for 50,000 members, so they defer as before, and no random schedule reaches this rule before 12 hours.
+
+This rule lost tips, and [renewal](bug-withheld-tip-fails-before-expiry.md) has replaced it and its test.

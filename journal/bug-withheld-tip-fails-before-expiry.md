@@ -1,13 +1,33 @@
-# Open: a tip that waits through an outage can fail unsent
+# A tip that waited through an outage failed unsent
 
 Found by an independent review of changed tests.
 
-From 1,000 to about 13,000 members, an unsent tip whose signed hour passes during an outage is [withheld](bug-signed-hour-names-sender.md), because that hour would name its desk. Its user is told, and must submit it again.
-That also happens after an outage of the whole network, when the hour names nobody.
+**Symptom.** From 1,000 to about 13,000 members, an unsent tip whose signed hour passed during an outage was [withheld](bug-signed-hour-names-sender.md) and erased, because that hour would have named its desk.
+Random schedules 59 and 164 showed it.
 
-Random schedules 59 and 164 showed it. `large_network_rules` was then made to stand for 50,000 members, where such a tip is deferred, so **the generator no longer draws this case**. The review rejected that as a changed workload.
-Both schedules are therefore kept with `large_network_size = 2000`.
+**Cause.** The ID covered the hour, so the tip could only leave with that hour or not at all.
 
-Left to try: take the hour out of the ID and sign the tip again. Until then, the generator should draw both sizes, and the checker should excuse only tips that are reported as withheld.
+**Fix.** Anonymous messages of such networks are *renewable*: their ID omits the hour, and the desk signs the tip again after its deferral. Inboxes deliver the first version that arrives.
+[The signed hour](signed-hour.md#renewal) has the options and the reasons.
 
-Expected failure: `TestOpenSchedulesKeepThePromises`.
+**Failed attempt.** `large_network_rules` was first made to stand for 50,000 members, so that the generator no longer drew this case. A review rejected that as a changed workload.
+The generator now gives half of those schedules 2,000 members, and both schedules are ordinary regressions.
+
+**Tests.** `renew_test.go` of the outbox, `version_test.go` of the inbox, gossip and tokens, and `renewable_test.go` of the message format. Thirteen single changes that disable a part each fail one of them.
+On real processes, `core/withheld_tip_fails_before_expiry` has 1,000 members, of which 60 run, and `core/kept_version_is_delivered_once` lets a relay release the first versions after the renewed ones.
+
+**Cost.**
+
+- A new message format, the roster parameter `renewable_messages` and version 4 of the outbox. A first message has 16 more bytes.
+- The tip waits for up to 3.6 hours among 1,000 members.
+- One new tip in 256 travels in a window, and every node verifies a signature and searches all its keys for it.
+- Keys stay for 4 more hours, and all have a filter: one byte each in memory, or 38 MB after 53 hours at 200 tips a second.
+- One more write of the outbox per tip. A pending tip's key is on the disk, also if its channel is closed.
+- A dishonest sender can have its own message delivered twice under one ID. During a flood each version needs a token.
+
+**What remains.**
+
+- A tip that has left the desk, and whose fate a time gap hides, fails as unconfirmed without a repeat. That is new above 13,000 members.
+- A tip that an earlier release stored cannot be renewed. It is deferred, and leaves with its old hour.
+- Colluders that alone hold an attempt see its retries stop when the desk goes down. Withholding did not hide that either.
+- An outage in which the hour does not pass causes no deferral. The tip looks like any other, but a guess of "the desk that has just returned" is right for it.

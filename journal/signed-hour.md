@@ -40,3 +40,28 @@ gap, and the lab's announcement times, which are unsigned offsets from that star
 
 The daemon reads `CLOCK_BOOTTIME` on Linux, and `CLOCK_MONOTONIC` on macOS. Both count a suspend, so it is an ordinary pause. A frozen virtual
 machine stops those too; [proven time](proven-time.md) covers that.
+
+## Renewal
+
+Failing the tip [lost it](bug-withheld-tip-fails-before-expiry.md), so the options were weighed again. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Backdate every tip by an exponential time | A wait then changes the likelihood little. But the backdating and the outage together must fit in the lifetime, returning readers get gaps for tips of a few hours, and every rule that reads the hour as a time of sending changes |
+| Sign again only what never left | The returned ID must stay, so it needs an ID without the hour anyway. A cut uplink, a crash before a sync and a restored disk leave "never left" unknown, so P2 cannot rest on it |
+| An ID without the hour, and a search of all keys for every message | About 3 disk reads per message after two days at the peak rate, even with filters, and 100 until those are built |
+| **The same, with that search only for a renewed form** | The original searches only later hours, which hardly exist. The form would show a wait, so a few new messages have it too |
+
+**A first message stays unsigned.** Its ID covers a commitment to the first hour. The original opens it, and a renewed version shows only the commitment and a signature.
+A successor has no spare byte in a cell, and is signed anyway. Its final distance and its predecessor's hour left the ID too, because both would show the wait.
+
+**The deferral grew.** The form makes a returning desk only about 1.4 times as likely as another, if tips are pending for 5 s and deferred by up to an hour. But colluders may
+guess among the returning desks all the same, and among 1,000 members only 10 honest ones return in an hour. That guess would be right for a tenth of the tips that did wait.
+
+**A deferral may outlast the expiry.** Cut to the remaining lifetime, it would single out the desks that return after 21 to 25 hours, which adds about 1.4 points to the named share.
+
+**Wrong guesses.**
+
+- A predecessor was first searched only in the hours that the reference's form allows. A dishonest sender could then sign a successor that half of the nodes deliver.
+- A token signs the ID, so one token would have paid for 25 versions.
+- Renewing every tip after a time gap would repeat those that were delivered just before the outage, which are most of the pending ones, and name their desks.

@@ -93,12 +93,12 @@ func (gossip *Gossip) readAncestor(neighbor *link, fingerprint message.Fingerpri
 	if neighbor.announcer.hasUnsettledHistory() {
 		settled = neighbor.announcer.settled[wire.StreamHistory]
 	}
-	position, isLogged, err := gossip.Log.Find(gossip.Inbox.GetKey(fingerprint))
-	if !isLogged || uint64(position) < settled {
+	found, err := gossip.Inbox.FindFingerprint(fingerprint)
+	if !found.IsLogged || uint64(found.Position) < settled {
 		return nil, 0, err
 	}
-	body, err := gossip.Log.ReadMessage(position)
-	return body, uint64(position), err
+	body, err := gossip.Log.ReadMessage(found.Position)
+	return body, uint64(found.Position), err
 }
 
 // handleAncestors queues the offers ahead of all streams. It ignores an entry that it

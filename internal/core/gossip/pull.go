@@ -213,7 +213,12 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 			gossip.withdrawOffer(now.Local, neighbor, sent)
 			continue
 		}
-		if gossip.Inbox.GetKey(body.Fingerprint()) != sent.want.key {
+		if key := gossip.Inbox.GetKey(body.Fingerprint()); key.Short == sent.want.key.Short && key != sent.want.key &&
+			sent.queue == repairQueue && body.IsRenewable() {
+			// A query is answered with any version. Other links may still offer the one that was asked for.
+			sent.want.abandonRequest(neighbor)
+			gossip.removeOffer(neighbor, sent.queue, sent.want)
+		} else if key != sent.want.key {
 			return errors.New("a body is not the announced message")
 		}
 		if body = gossip.Verifier.RemoveInvalidToken(body); sent.isTokenRequired && !body.HasToken() && !gossip.isExemptFromToken(sent.want) {

@@ -72,7 +72,7 @@ type query struct {
 // findMissingAncestor follows the predecessors of an orphan to the first one that is not an orphan.
 func (gossip *Gossip) findMissingAncestor(held *inbox.Orphan) message.Fingerprint {
 	key := gossip.Inbox.GetKey(held.Predecessor)
-	predecessor := gossip.Inbox.GetOrphan(key)
+	predecessor := gossip.Inbox.GetOrphanVersion(key)
 	if predecessor == nil {
 		return held.Predecessor
 	}
@@ -188,14 +188,14 @@ func (gossip *Gossip) handleQueries(now clock.Local, neighbor *link, queries []m
 func (gossip *Gossip) serveQueries(now clock.Local, neighbor *link) {
 	for s := &neighbor.server; len(s.queries) > 0; s.queries = s.queries[1:] {
 		var answer wire.Answer
-		switch position, isLogged, err := gossip.Log.Find(gossip.Inbox.GetKey(s.queries[0])); {
+		switch found, err := gossip.Inbox.FindFingerprint(s.queries[0]); {
 		case err != nil:
 			gossip.scheduleServeRetry(now)
 			return
-		case isLogged && position >= gossip.Log.Start():
-			answer = wire.Answer{Presence: wire.PresenceLogged, Position: uint64(position)}
+		case found.IsLogged && found.Position >= gossip.Log.Start():
+			answer = wire.Answer{Presence: wire.PresenceLogged, Position: uint64(found.Position)}
 			gossip.addCredit(neighbor, wire.StreamHistory, 1)
-		case isLogged:
+		case found.IsLogged:
 			answer.Presence = wire.PresenceRemoved
 		case gossip.isWithinTimeGap(s.queries[0].Hour):
 			answer.Presence = wire.PresenceMissed
@@ -333,7 +333,7 @@ func (gossip *Gossip) mayDecline(now clock.Local, finished *repair) bool {
 }
 
 func (gossip *Gossip) hasMessage(key message.Key) (bool, error) {
-	if gossip.Inbox.HasOrphan(key) {
+	if gossip.Inbox.GetOrphanVersion(key) != nil {
 		return true, nil
 	}
 	_, isLogged, err := gossip.Log.Find(key)

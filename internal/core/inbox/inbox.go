@@ -102,14 +102,16 @@ func (inbox *Inbox) isPremature(now clock.Network, added *message.Message, isVou
 	case !added.HasPredecessor() || added.PredecessorFingerprint().Hour != added.Hour():
 		return true
 	}
-	_, isLogged, _ := inbox.log.Find(inbox.GetKey(added.PredecessorFingerprint()))
-	return !isLogged
+	found, _ := inbox.findPredecessor(added)
+	return !found.IsLogged
 }
 
 func (inbox *Inbox) addMessage(now clock.Instant, added *message.Message, isVouched bool) Result {
 	key := inbox.GetKey(added.Fingerprint())
-	switch _, isLogged, err := inbox.log.Find(key); {
-	case isLogged || inbox.HasOrphan(key):
+	switch found, err := inbox.FindMessage(added); {
+	case found.IsLogged && found.Hour != key.Hour:
+		return ResultRejected // unlike a duplicate, it counts as load
+	case found.IsLogged || inbox.HasOrphan(key):
 		return ResultDuplicate
 	case err != nil:
 		return ResultUndecided
@@ -141,7 +143,7 @@ func (inbox *Inbox) addMessage(now clock.Instant, added *message.Message, isVouc
 // SkipMessage gives up on a message that orphans are waiting for: it records a
 // gap and delivers the orphans. It returns false if it cannot rule out a delivery out of order.
 func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) (bool, error) {
-	hasRoom, successors := inbox.reserveChannelGap(now), inbox.orphans.byPredecessor[key]
+	hasRoom, successors := inbox.reserveChannelGap(now), inbox.orphans.byPredecessor[key.Short]
 	if !hasRoom && key.Hour >= inbox.getIndexedGapEnd() {
 		return false, nil
 	}
@@ -155,6 +157,8 @@ func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) (bool, error
 			if !hasRoom {
 				gap.From = indexedGapMark
 				inbox.recentGaps.Set(gap.Tag, gap)
+			} else if held.isRenewable {
+				gap.Hour += inbox.GetRenewalSpan() // the gap must outlast every version
 			}
 			inbox.recordChannelGap(now, gap)
 		}
@@ -172,8 +176,9 @@ func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) (bool, error
 // Expire applies a change of the hour. Call it only while network time is trusted.
 func (inbox *Inbox) Expire(now clock.Network) {
 	// Keys outlive their messages by another lifetime, so that a successor can tell
-	// an expired predecessor that was delivered from one that was not.
-	firstIndexedHour := max(inbox.GetFirstLiveHour(inbox.steady.limit(now)), inbox.lifetimeHours) - inbox.lifetimeHours
+	// an expired predecessor that was delivered from one that was not, and until all later versions have expired.
+	span := inbox.GetRenewalSpan()
+	firstIndexedHour := max(inbox.GetFirstLiveHour(inbox.steady.limit(now)), span) - span
 	if firstIndexedHour > inbox.log.FirstIndexedHour() {
 		inbox.log.ForgetHoursBefore(firstIndexedHour)
 		inbox.dropChannelGapsBefore(firstIndexedHour)
@@ -223,8 +228,8 @@ func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Mes
 	if gap := inbox.getChannelGap(successor.Tag()); successor.Sequence()-1 == gap.Sequence && predecessor.Hour <= gap.Hour {
 		return true, nil
 	}
-	if _, isLogged, err := inbox.log.Find(inbox.GetKey(predecessor)); isLogged || err != nil {
-		return isLogged, err
+	if found, err := inbox.findPredecessor(successor); found.IsLogged || err != nil {
+		return found.IsLogged, err
 	}
 	if inbox.isTimeDoubtful || !inbox.IsExpired(now, predecessor.Hour) {
 		return false, nil
@@ -256,6 +261,10 @@ func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
 		}
 		inbox.log.AppendMessage(queue[0], inbox.takeAppendTime(now))
 		inbox.counters.Increment(counter.MessageDelivered)
-		queue = append(queue, inbox.orphans.takeSuccessors(inbox.GetKey(queue[0].Fingerprint()))...)
+		key := inbox.GetKey(queue[0].Fingerprint())
+		if queue[0].IsRenewable() {
+			queue = inbox.dropOtherVersions(queue, key.Short)
+		}
+		queue = append(queue, inbox.orphans.takeSuccessors(key)...)
 	}
 }

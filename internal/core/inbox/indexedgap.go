@@ -44,7 +44,7 @@ func (inbox *Inbox) getIndexedGapEnd() message.Hour {
 // findIndexedGap returns the position after the channel's latest indexed gap from firstHour on, or 0.
 func (inbox *Inbox) findIndexedGap(tag message.Tag, firstHour message.Hour) (end Position, err error) {
 	// An hour further ahead has no message yet, even if network time has stepped back.
-	for hour := firstHour; hour < min(inbox.getIndexedGapEnd(), firstHour+2*inbox.lifetimeHours+2); hour++ {
+	for hour := firstHour; hour < min(inbox.getIndexedGapEnd(), firstHour+inbox.GetRenewalSpan()+2*inbox.lifetimeHours+2); hour++ {
 		position, isLogged, err := inbox.log.Find(inbox.GetKey(getGapFingerprint(tag, hour)))
 		if err != nil {
 			return 0, err
@@ -59,7 +59,11 @@ func (inbox *Inbox) findIndexedGap(tag message.Tag, firstHour message.Hour) (end
 // checkIndexedGaps returns ResultRejected for a message at or before an indexed gap, ResultOrphaned
 // for one that may be, ResultUndecided after a failed read, and otherwise ResultDelivered.
 func (inbox *Inbox) checkIndexedGaps(added *message.Message) Result {
-	gapEnd, err := inbox.findIndexedGap(added.Tag(), added.Hour())
+	firstHour := added.Hour()
+	if added.Form() == message.FormRenewed {
+		firstHour -= min(inbox.GetRenewalSpan(), firstHour)
+	}
+	gapEnd, err := inbox.findIndexedGap(added.Tag(), firstHour)
 	switch recent, isRecent := inbox.recentGaps.Get(added.Tag()); {
 	case err != nil:
 		return ResultUndecided
@@ -68,12 +72,12 @@ func (inbox *Inbox) checkIndexedGaps(added *message.Message) Result {
 	case !added.HasPredecessor():
 		return ResultRejected
 	}
-	switch position, isLogged, err := inbox.log.Find(inbox.GetKey(added.PredecessorFingerprint())); {
+	switch found, err := inbox.findPredecessor(added); {
 	case err != nil:
 		return ResultUndecided
-	case !isLogged:
+	case !found.IsLogged:
 		return ResultOrphaned
-	case position < gapEnd:
+	case found.Position < gapEnd:
 		return ResultRejected
 	}
 	return ResultDelivered

@@ -102,6 +102,8 @@ type Log interface {
 	// retention has removed the entry. It has no false negatives for hours from
 	// FirstIndexedHour on. It finds an indexed gap by Gap.GetFingerprint.
 	Find(key message.Key) (position Position, isLogged bool, err error)
+	// FindVersion is Find for the keys with short in all hours from firstHour on.
+	FindVersion(short message.ShortID, firstHour message.Hour) (LoggedVersion, error)
 	// FindFirstAfter returns the first position, at least Start, whose append time
 	// is at least appendTime, or End if there is none. With an error, it returns a
 	// lower bound of that position.

@@ -36,14 +36,18 @@ type Orphan struct {
 	// body is nil once maxOrphanBodySize has forced it out.
 	body                *message.Message
 	key, predecessorKey message.Key
+	isRenewable         bool
 }
 
 // HasBody reports whether the orphan can be delivered without another download.
 func (orphan *Orphan) HasBody() bool { return orphan.body != nil }
 
 type orphanSet struct {
-	byKey         map[message.Key]*Orphan
-	byPredecessor map[message.Key][]*Orphan
+	byKey map[message.Key]*Orphan
+	// byPredecessor ignores the hour, which differs between the versions of a message.
+	byPredecessor map[message.ShortID][]*Orphan
+	// versions has the renewable orphans.
+	versions map[message.ShortID][]*Orphan
 	// The first bodilessCount orphans of byAge have no body, and the others bodySize bytes.
 	byAge                   []*Orphan
 	bodilessCount, bodySize int
@@ -54,7 +58,9 @@ type orphanSet struct {
 }
 
 func newOrphanSet() orphanSet {
-	return orphanSet{byKey: map[message.Key]*Orphan{}, byPredecessor: map[message.Key][]*Orphan{}}
+	return orphanSet{
+		byKey: map[message.Key]*Orphan{}, byPredecessor: map[message.ShortID][]*Orphan{}, versions: map[message.ShortID][]*Orphan{},
+	}
 }
 
 // HasOrphan reports whether the message with key is held as an orphan.
@@ -112,7 +118,7 @@ func (inbox *Inbox) EvictOrphan(isEvictable func(message.Key) bool) bool {
 // that this message is final. Its sender then no longer retries it.
 func (inbox *Inbox) IsFinal(key message.Key) bool {
 	byPredecessor := inbox.orphans.byPredecessor
-	queue := slices.Clone(byPredecessor[key])
+	queue := slices.Clone(byPredecessor[key.Short])
 	if len(queue) == 0 {
 		return false
 	}
@@ -121,7 +127,10 @@ func (inbox *Inbox) IsFinal(key message.Key) bool {
 		if queue[0].finalSequence >= missingSequence {
 			return true
 		}
-		queue = append(queue, byPredecessor[queue[0].key]...)
+		// The versions of one orphan share their successors, which are visited once.
+		if short := queue[0].key.Short; !queue[0].isRenewable || inbox.orphans.versions[short][0] == queue[0] {
+			queue = append(queue, byPredecessor[short]...)
+		}
 	}
 	return false
 }
@@ -138,10 +147,13 @@ func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.M
 	held := &Orphan{
 		Fingerprint: added.Fingerprint(), Predecessor: added.PredecessorFingerprint(), Tag: added.Tag(), sequence: added.Sequence(),
 		body: added, key: key, predecessorKey: inbox.GetKey(added.PredecessorFingerprint()), AddedAt: now,
-		finalSequence: added.FinalSequence(),
+		finalSequence: added.FinalSequence(), isRenewable: added.IsRenewable(),
 	}
 	set.byKey[key] = held
-	set.byPredecessor[held.predecessorKey] = append(set.byPredecessor[held.predecessorKey], held)
+	set.byPredecessor[held.predecessorKey.Short] = append(set.byPredecessor[held.predecessorKey.Short], held)
+	if held.isRenewable {
+		set.versions[key.Short] = append(set.versions[key.Short], held)
+	}
 	set.byAge = append(set.byAge, held)
 	for set.bodySize += len(added.Bytes()); set.bodySize > maxOrphanBodySize; set.bodilessCount++ {
 		oldest := set.byAge[set.bodilessCount]
@@ -159,7 +171,7 @@ func (inbox *Inbox) addOrphan(now clock.Local, key message.Key, added *message.M
 // bodies. There is more than one only where a channel has forked.
 func (set *orphanSet) takeSuccessors(key message.Key) []*message.Message {
 	var successors []*message.Message
-	for _, held := range slices.Clone(set.byPredecessor[key]) {
+	for _, held := range slices.Clone(set.byPredecessor[key.Short]) {
 		if body := set.takeBody(held); body != nil {
 			successors = append(successors, body)
 		}
@@ -171,7 +183,7 @@ func (set *orphanSet) takeSuccessors(key message.Key) []*message.Message {
 // descendants without one are removed too, so that gossip requests them all together.
 func (set *orphanSet) takeBody(held *Orphan) *message.Message {
 	if set.remove(held); held.body == nil {
-		for _, successor := range slices.Clone(set.byPredecessor[held.key]) {
+		for _, successor := range slices.Clone(set.byPredecessor[held.key.Short]) {
 			if successor.body == nil {
 				set.takeBody(successor)
 			}
@@ -181,17 +193,21 @@ func (set *orphanSet) takeBody(held *Orphan) *message.Message {
 }
 
 func (set *orphanSet) remove(held *Orphan) {
-	isHeld := func(other *Orphan) bool { return other == held }
 	delete(set.byKey, held.key)
-	set.byAge = slices.DeleteFunc(set.byAge, isHeld)
+	set.byAge = slices.DeleteFunc(set.byAge, func(other *Orphan) bool { return other == held })
 	if held.body == nil {
 		set.bodilessCount--
 	} else {
 		set.bodySize -= len(held.body.Bytes())
 	}
-	if siblings := slices.DeleteFunc(set.byPredecessor[held.predecessorKey], isHeld); len(siblings) > 0 {
-		set.byPredecessor[held.predecessorKey] = siblings
+	removeOrphan(set.byPredecessor, held.predecessorKey.Short, held)
+	removeOrphan(set.versions, held.key.Short, held)
+}
+
+func removeOrphan(index map[message.ShortID][]*Orphan, short message.ShortID, held *Orphan) {
+	if others := slices.DeleteFunc(index[short], func(other *Orphan) bool { return other == held }); len(others) > 0 {
+		index[short] = others
 	} else {
-		delete(set.byPredecessor, held.predecessorKey)
+		delete(index, short)
 	}
 }

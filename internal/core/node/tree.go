@@ -30,6 +30,9 @@ func (node *Node) takeContent(offer relay.Offer) relay.Content {
 }
 
 func (node *Node) recordTree(tree relay.Tree) {
+	if tree.Content != nil {
+		node.outbox.RecordEmission(node.now.Local, tree.Content)
+	}
 	if node.roster.IsLarge() {
 		node.arrivalProbability = node.estimateArrivalProbability()
 		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, node.now.Local.Add(availability.ReviewDelay)})

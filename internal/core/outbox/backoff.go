@@ -59,11 +59,13 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 		if linked.Receipt.Tag != sent.Receipt.Tag || linked.Message == nil {
 			continue
 		}
-		if linked.arrivalCount += count; linked.arrivalCount >= maxArrivalCount {
+		if linked.ArrivalCount += count; linked.ArrivalCount >= maxArrivalCount {
 			linked.deferredUntil, linked.isBurstDue = outbox.tickedAt.Add(maxDeferral), false
 		}
 	}
-	if sent.attemptsLeft == 0 && sent.arrivalCount >= maxUnmergedArrivalCount {
+	// The first burst needs no write of its own, because RecordEmission causes one.
+	outbox.writer.isDirty = outbox.writer.isDirty || sent.attemptsLeft == 0 && (sent.burstCount > 1 || sent.firstSentAt == 0 && !sent.Renewal.IsUnsent)
+	if sent.attemptsLeft == 0 && sent.ArrivalCount >= maxUnmergedArrivalCount {
 		sent.isLinkable = true
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -51,13 +52,14 @@ func (outbox *Outbox) addEntry(added *entry) {
 				earlierCount++
 			}
 		}
-		added.isLinkable = earlierCount >= maxUnmergedCount
+		added.isLinkable = earlierCount >= maxUnmergedCount || added.ArrivalCount >= maxUnmergedArrivalCount
 	}
 	outbox.entries = append(outbox.entries, added)
 }
 
+// needsMerge includes a renewed message, whose sender hides only among the desks that have just returned.
 func (outbox *Outbox) needsMerge(due *entry) bool {
-	return outbox.Roster.Parameters.MergeLayer != 0 && (due.isInAnonymousChannel() || due.isLinkable)
+	return outbox.Roster.Parameters.MergeLayer != 0 && (due.isInAnonymousChannel() || due.isLinkable || due.Message.Form() == message.FormRenewed)
 }
 
 // getBurstSize returns the attempts of the burst that is due. A merged attempt has several copies

@@ -73,14 +73,13 @@ func (outbox *Outbox) CloseChannel(name string) (ClosureID, error) {
 	return closure.ID, nil
 }
 
-// closeRecords marks the final broadcasts with tag for erasure, and returns the number of the others.
+// closeRecords marks the broadcasts with tag for erasure once they are final, and returns the number that are not yet.
 func (outbox *Outbox) closeRecords(tag message.Tag, id ClosureID) (pendingCount int) {
 	for _, candidate := range outbox.entries {
-		switch {
-		case candidate.Receipt.Tag != tag:
-		case candidate.isFinal():
-			candidate.closureID = id
-		default:
+		if candidate.Receipt.Tag != tag {
+			continue
+		}
+		if candidate.closureID = id; !candidate.isFinal() {
 			pendingCount++
 		}
 	}

@@ -77,6 +77,26 @@ func TestClosureErasesTheTagOfFinalBroadcastsAndKeepsTheirKeys(t *testing.T) {
 	}
 }
 
+func TestBroadcastThatBecomesFinalAfterItsChannelsClosureKeepsNoTag(t *testing.T) {
+	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateFailed} {
+		f := newFixture(t)
+		pending := f.submit("a")
+		f.closeChannel("a")
+		f.store()
+		if f.restart(); expected == outbox.StateAccepted {
+			f.receive(pending)
+			f.confirmSpread()
+		} else {
+			f.round = 3 * roundsPerHour
+		}
+		f.runUntil(f.round + acceptRound)
+		f.assertState(pending, expected)
+		if records := f.stored.Conceal(func(message.ID) bool { return false }, nil).Records; len(records) > 0 {
+			t.Errorf("the %s broadcast has the records %+v", expected, records)
+		}
+	}
+}
+
 func TestTagOfAnExhaustedChannelGoesWithItsLastRecordOrItsClosure(t *testing.T) {
 	for _, isClosure := range []bool{false, true} {
 		f := newFixture(t)

@@ -45,7 +45,8 @@ func (outbox *Outbox) ChargeSplit(tag message.Tag, share float64) {
 	for _, queued := range outbox.entries {
 		if queued.Receipt.Tag == tag && !queued.isFinal() && queued.burstCount == 0 && queued.isInAnonymousChannel() {
 			queued.splitBits += bits
-			queued.isWithheld = queued.isWithheld || queued.splitBits > max(maxBits, minWithheldSplitBits)
+			queued.IsWithheld = queued.IsWithheld || queued.splitBits > max(maxBits, minWithheldSplitBits)
+			outbox.writer.isDirty = outbox.writer.isDirty || queued.IsWithheld
 		}
 	}
 }

@@ -46,6 +46,8 @@ type fixture struct {
 	// attemptRounds and finalRounds record what an observer of the node could time.
 	attemptRounds map[message.ID][]int
 	finalRounds   map[message.ID]int
+	// sentVersions, if not nil, has the content of each broadcast's latest attempt.
+	sentVersions map[message.ID]*message.Message
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -128,6 +130,9 @@ func (f *fixture) runUntil(round int) {
 		f.Tick(f.getTime())
 		if sent := f.TakeAttempt(f.buildOffer()).Message; sent != nil {
 			f.attemptRounds[sent.ID()] = append(f.attemptRounds[sent.ID()], f.round)
+			if f.sentVersions != nil {
+				f.sentVersions[sent.ID()] = sent
+			}
 		}
 		f.store()
 	}

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -10,32 +9,27 @@ import (
 	"treecast/internal/format/roster"
 )
 
-// A message whose hour has passed shows that it has waited, and colluders see which desks
-// have just returned from an outage. It cannot be signed again, because an earlier attempt
-// may still be delivered. So the hour is postdated, which hides most short outages, and a
-// message whose hour has passed all the same is deferred, so that its release does not
-// show when its desk returned (journal/signed-hour.md). If that would leave too few desks that
-// fit the hour, the message is withheld (withhold.go).
+// A message whose hour has passed shows that it has waited, and colluders see which desks have
+// just returned from an outage. So the hour is postdated, which hides most short outages. A message
+// whose hour has passed all the same is deferred, so that its release does not show when its desk
+// returned, and is then renewed (renew.go, journal/signed-hour.md).
 
 const (
 	// maxPostdating leaves 5 minutes of the hour by which an inbox lets a message be ahead.
 	maxPostdating = 55 * time.Minute
 	// maxDeferral trades the delay of a late broadcast against the number of desks that
-	// have returned meanwhile.
-	maxDeferral = time.Hour
-	// estimateCandidateCount assumes that honestOfflineShare of the members are honest and
-	// down, for exponentially distributed times.
-	honestOfflineShare = 0.08
-	meanOutageHours    = 8
-	// signedHourSpreadHours is how closely a signed hour shows when its desk went down.
-	signedHourSpreadHours = 1.5
+	// have returned meanwhile. It is exceeded only if those would be under minReturnCount.
+	maxDeferral    = time.Hour
+	minReturnCount = 36
+	// hourlyReturnShare assumes that 8% of the members are honest and down, for 8 hours on average.
+	hourlyReturnShare = 0.01
 	// maxTickInterval is exceeded only if the process was paused or its host suspended.
 	maxTickInterval = 10 * time.Second
 )
 
 // DeferralReason describes the state in which Outbox.HasDeferred is true.
-const DeferralReason = "a broadcast has waited through an outage of this node or has had many attempts, and is deferred by up to an hour " +
-	"so that its arrival does not reveal its sender; keep the node running"
+const DeferralReason = "a broadcast has waited through an outage of this node or has had many attempts, and is deferred " +
+	"by up to an hour, or 4 in a network of under 3,600 members, so that its arrival does not reveal its sender; keep the node running"
 
 // drawHour returns the hour to sign at now.
 func (outbox *Outbox) drawHour(now clock.Network) message.Hour {
@@ -47,7 +41,15 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 	isReady := outbox.conditions.NotReadyReason == "" && outbox.conditions.NoTreeReason == ""
 	hasResumed := isReady && (!outbox.wasReady || now.Local.Sub(outbox.tickedAt) > maxTickInterval)
 	outbox.wasReady, outbox.tickedAt = isReady, now.Local
-	if !hasResumed || !outbox.Roster.IsLarge() {
+	if !outbox.Roster.IsLarge() {
+		return
+	}
+	for _, sent := range outbox.entries {
+		if !isReady && sent.attemptsLeft > 0 && !sent.IsUnlimited && sent.Message.Hour() < message.GetHour(now.Network) {
+			sent.attemptsLeft = 0 // a node that wakes from a suspension emits trees before it is ready
+		}
+	}
+	if !hasResumed {
 		return
 	}
 	// All broadcasts share one draw: the first of several would come sooner after the return.
@@ -57,14 +59,12 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 		if waiting.Message == nil || waiting.IsUnlimited {
 			continue
 		}
-		if now.Local >= waiting.deferredUntil && waiting.Message.Hour() < message.GetHour(now.Network) {
-			// Half of the remaining lifetime is left for the bursts.
-			lifetime := outbox.Inbox.GetExpiry(waiting.Message.Hour()).Sub(now.Network) - expiryMargin
-			spread := min(maxDeferral, lifetime/2)
-			waiting.deferredUntil = now.Local.Add(time.Duration(share * float64(spread)))
-			if outbox.estimateCandidateCount(now.Network.Sub(waiting.Message.Hour().Start()), spread)*roster.MaxNamedShare < 1 {
-				waiting.isWithheld, waiting.attemptsLeft = true, 0
-			}
+		if now.Local >= waiting.deferredUntil && outbox.hasPassedHour(waiting) && !outbox.isExpiring(now.Network, waiting) {
+			// Half of the first version's remaining lifetime is left for the bursts.
+			expiry := outbox.getExpiry(waiting)
+			waiting.isExpiryExtended = true
+			limit := (expiry.Sub(now.Network)-expiryMargin)/2 + outbox.getExpiry(waiting).Sub(expiry)
+			waiting.deferredUntil = now.Local.Add(time.Duration(share * float64(min(ComputeDeferralSpread(outbox.Roster), limit))))
 		}
 		// A successor shows its predecessor's hour.
 		waiting.deferredUntil = max(waiting.deferredUntil, channelDeferrals[waiting.Receipt.Tag])
@@ -75,11 +75,23 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 	}
 }
 
-// estimateCandidateCount returns the expected number of honest desks that went down in the signed
-// hour that began age ago, and that have returned within spread.
-func (outbox *Outbox) estimateCandidateCount(age, spread time.Duration) float64 {
-	downCount := float64(outbox.Roster.GetAnonymitySetSize()) * honestOfflineShare * signedHourSpreadHours / meanOutageHours
-	return downCount * math.Exp(-age.Hours()/meanOutageHours) * -math.Expm1(-spread.Hours()/meanOutageHours)
+// ComputeDeferralSpread returns the longest deferral after an outage.
+func ComputeDeferralSpread(members *roster.Roster) time.Duration {
+	if !members.IsLarge() {
+		return 0
+	}
+	hours := minReturnCount / (hourlyReturnShare * float64(members.GetAnonymitySetSize()))
+	return max(time.Duration(hours*float64(time.Hour)), maxDeferral)
+}
+
+func (outbox *Outbox) hasPassedHour(e *entry) bool {
+	return e.Message.Hour() < message.GetHour(outbox.readyAt.Network)
+}
+
+// isLateRepeat reports whether pending may have left before its hour passed. If the log cannot show what became
+// of it, it has probably been delivered, and a repeat would show that its desk went down just after that.
+func (outbox *Outbox) isLateRepeat(pending *entry) bool {
+	return outbox.Roster.IsLarge() && !pending.IsUnlimited && !pending.Renewal.IsUnsent && outbox.hasPassedHour(pending)
 }
 
 // isDeferred is false for a message that needs no burst.

@@ -56,10 +56,11 @@ func (outbox *Outbox) getNameDigest(channel Channel) NameDigest {
 	return computeNameDigest(outbox.getNameSalt(), channel.Name)
 }
 
-// findEvictableChannel returns the index of the oldest exhausted channel without a pending broadcast, or -1.
+// findEvictableChannel returns the index of the oldest exhausted channel without a record, or -1. The closure
+// of an evicted name could not find its records.
 func (outbox *Outbox) findEvictableChannel() int {
-	pendingTags := outbox.listPendingTags()
-	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return outbox.isExhausted(channel) && !pendingTags[channel.Tag] })
+	recordedTags := outbox.listRecordedTags()
+	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return outbox.isExhausted(channel) && !recordedTags[channel.Tag] })
 }
 
 // checkChannelCount returns an error unless saveChannel has room for another channel.
@@ -71,7 +72,7 @@ func (outbox *Outbox) checkChannelCount() error {
 		return fmt.Errorf("%w: this node already has %d channel names; close exhausted channels",
 			ErrInvalidSubmission, MaxChannelCount+maxExhaustedNameCount)
 	case outbox.findEvictableChannel() < 0:
-		return fmt.Errorf("%w: this node already has %d channels that are open or still sending; close some", ErrInvalidSubmission, MaxChannelCount)
+		return fmt.Errorf("%w: this node already has %d channels that are open or have recent broadcasts; close some", ErrInvalidSubmission, MaxChannelCount)
 	}
 	return nil
 }

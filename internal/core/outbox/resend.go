@@ -11,8 +11,8 @@ func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry
 	for _, failed := range earlier {
 		if failed.Receipt.State == StateFailed && failed.Receipt.Tag == blocked.Receipt.Tag && failed.Message != nil &&
 			failed.attemptsLeft == 0 && now.Local >= max(failed.retryAt, failed.deferredUntil) &&
-			!outbox.isExpiring(now.Network, failed.Message) {
-			if failed.isBurstDue = true; failed.isWithheld {
+			!outbox.isExpiring(now.Network, failed) {
+			if failed.isBurstDue = true; failed.IsWithheld {
 				outbox.failWithheld(now.Local, failed)
 			}
 		}
@@ -32,7 +32,7 @@ func (outbox *Outbox) reviewFailedMessages(now clock.Network) {
 		}
 		hasSuccessor := pendingTags[failed.Receipt.Tag]
 		failed.isBurstDue = failed.isBurstDue && hasSuccessor
-		if outbox.isExpiring(now, failed.Message) || !hasSuccessor && !outbox.mayContinue(failed.Receipt.Tag) {
+		if outbox.isExpiring(now, failed) || !hasSuccessor && !outbox.mayContinue(failed.Receipt.Tag) {
 			failed.eraseMessage()
 			outbox.writer.isDirty = true
 		}

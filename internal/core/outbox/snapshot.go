@@ -62,7 +62,7 @@ func (outbox *Outbox) listDurableRecords() []Record {
 	records, pendingTags := make([]Record, 0, len(outbox.entries)), outbox.listPendingTags()
 	for _, included := range outbox.entries {
 		record := included.Record
-		record.IsChannelClosed = included.closureID != 0
+		record.IsChannelClosed = record.IsChannelClosed || included.closureID != 0
 		switch {
 		case included.isStoring():
 			record.Receipt.State = StatePending
@@ -91,6 +91,7 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	}
 	if isStored {
 		w.storedChannels, w.storedNames = w.outstandingChannels, w.outstandingNames
+		outbox.confirmRenewals(w.outstanding)
 		for _, stored := range w.outstandingStoring {
 			stored.Receipt.State = StatePending
 			outbox.receipts = append(outbox.receipts, stored.Receipt)

@@ -53,16 +53,11 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	}
 	// An end by the budget is not marked, because its sequence would show the node's outages and retries.
 	isAtLimit := !channel.IsUnlimited && channel.Last.Sequence+1 == outbox.Roster.Parameters.MaxChannelLength
-	sign := message.SignWithFinalSequence
-	if submission.IsLast || channel.Name != "" && isAtLimit {
-		sign = message.SignLast
-	}
-	signed, err := sign(outbox.Roster.NetworkID(), channel.Key, channel.Last,
-		outbox.drawFinalSequence(now, channel), outbox.drawHour(now), submission.Payload)
+	signed, renewal, err := outbox.signSubmission(now, channel, submission.IsLast || channel.Name != "" && isAtLimit, submission.Payload)
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
-	record := Record{Message: signed, SubmittedAt: now, IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited}
+	record := Record{Message: signed, SubmittedAt: now, IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
@@ -153,7 +148,7 @@ func (outbox *Outbox) drawFinalSequence(now clock.Network, channel Channel) uint
 	latest := outbox.tickedAt.Add(-time.Duration(outbox.random.Int64N(int64(maxFinalAge))))
 	for _, earlier := range outbox.entries {
 		finishedAt := earlier.forgetAt.Add(-getReceiptLifetime(earlier.Receipt.State))
-		if earlier.Receipt.Tag == channel.Tag && (!earlier.isFinal() || finishedAt > latest) {
+		if earlier.Receipt.Tag == channel.Tag && earlier.Receipt.Sequence <= channel.Last.Sequence && (!earlier.isFinal() || finishedAt > latest) {
 			return earlier.Receipt.Sequence - 1
 		}
 	}

@@ -165,6 +165,12 @@ type Record struct {
 	Sealed SealedReceipt
 	// IsPublic and IsUnlimited are those of the channel, which the broadcast can outlast.
 	IsPublic, IsUnlimited bool
-	// IsChannelClosed: the channel was closed after the broadcast became final. It is not stored.
+	// Renewal is zero unless the broadcast is pending and its Message is renewable.
+	Renewal Renewal
+	// IsWithheld: no further burst starts (withhold.go).
+	IsWithheld bool
+	// ArrivalCount is the expected number of its tag's trees that have reached a leaf while it had its Message.
+	ArrivalCount float64
+	// IsChannelClosed: the channel is closed, so a final broadcast keeps no ID or tag on disk.
 	IsChannelClosed bool
 }

@@ -20,7 +20,7 @@ func (outbox *Outbox) failWithheld(now clock.Local, withheld *entry) {
 		if later.Receipt.Tag != withheld.Receipt.Tag || later.isFinal() {
 			continue
 		}
-		if later.isWithheld = true; !later.isStoring() {
+		if later.IsWithheld = true; !later.isStoring() {
 			outbox.finish(now, later, StateFailed)
 		}
 	}
@@ -28,5 +28,5 @@ func (outbox *Outbox) failWithheld(now clock.Local, withheld *entry) {
 
 // HasWithheld reports whether a withheld broadcast has failed in this process, and still has its receipt.
 func (outbox *Outbox) HasWithheld() bool {
-	return slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.isWithheld && e.Receipt.State == StateFailed })
+	return slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.IsWithheld && e.Receipt.State == StateFailed })
 }

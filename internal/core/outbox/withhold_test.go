@@ -7,28 +7,6 @@ import (
 	"treecast/internal/core/outbox"
 )
 
-func TestPassedHourThatTooFewDesksFitIsNotSent(t *testing.T) {
-	f := newAnonymousFixture(t)
-	for name, interrupt := range outages {
-		f.round = 0
-		f.restore(outbox.Snapshot{})
-		arrived, oneShot, inChannel := f.submit(""), f.submit(""), f.submit("a")
-		interrupt(f, roundsPerHour+10)
-		clear(f.attemptRounds)
-		f.receive(arrived)
-		f.confirmSpread()
-		f.catchUp()
-		f.runUntil(f.round + acceptRound)
-		if len(f.attemptRounds) != 0 || !f.HasWithheld() {
-			t.Errorf("%s: %d broadcasts were sent, and HasWithheld is %t", name, len(f.attemptRounds), f.HasWithheld())
-		}
-		f.assertState(arrived, outbox.StateAccepted)
-		f.assertState(oneShot, outbox.StateFailed)
-		f.assertState(inChannel, outbox.StateFailed)
-		f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
-	}
-}
-
 func TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds(t *testing.T) {
 	for splitCount, expected := range map[int]outbox.State{3: outbox.StatePending, 4: outbox.StateFailed} {
 		f := newAnonymousFixture(t)
@@ -40,6 +18,9 @@ func TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds(t *testing.T) {
 		f.runUntil(30)
 		f.assertState(sent[0], outbox.StatePending)
 		if f.assertState(sent[2], expected); expected == outbox.StateFailed {
+			if f.restart(); !f.HasWithheld() {
+				t.Error("a restart has ended the warning")
+			}
 			f.assertAttempts(sent[1])
 		}
 	}
@@ -108,5 +89,22 @@ func TestTreesThatReachTheLeavesAreBoundedOverALifetime(t *testing.T) {
 		if len(rounds) > 200 || slices.Max(rounds) < 22*roundsPerHour || !f.HasDeferred() {
 			t.Errorf("channel %q: %d attempts until round %d; expected at most 200, until the expiry", submission.Channel, len(rounds), slices.Max(rounds))
 		}
+	}
+}
+
+func TestRetriedOneShotBroadcastStaysInWindowsAfterARestart(t *testing.T) {
+	f, conditions := newAnonymousFixture(t), ready
+	conditions.ArrivalProbability = 1
+	f.SetConditions(conditions)
+	f.submit("")
+	f.runUntil(2 * acceptRound)
+	f.Roster.Parameters.MergeLayer = 1
+	f.restart()
+	f.round += treeRounds + retryRounds
+	f.Tick(f.getTime())
+	offer := f.buildOffer()
+	offer.MergedReleaseAt = offer.ReleaseAt
+	if content := f.TakeAttempt(offer); content.Message == nil || !content.IsMerged {
+		t.Errorf("the tree has %+v; expected a window", content)
 	}
 }

@@ -28,13 +28,13 @@ func NewVerifier(scheme Scheme, members *roster.Roster, salt message.Salt) *Veri
 }
 
 // RemoveInvalidToken returns received, without its token if that is invalid or has
-// been spent on another message.
+// been spent on another message, or on a version of it with another hour.
 func (verifier *Verifier) RemoveInvalidToken(received *message.Message) *message.Message {
 	if !received.HasToken() {
 		return received
 	}
 	attached := received.Token()
-	keyDigest, idDigest := verifier.computeDigest(attached.Key), verifier.computeDigest(received.ID())
+	keyDigest, idDigest := verifier.computeDigest(attached.Key), verifier.computeDigest(received.ID())+uint32(received.Hour())
 	if spentOn, isSpent := verifier.spent.Get(keyDigest); isSpent && spentOn != idDigest ||
 		!verifier.Roster.HasTokens() || !verifier.scheme.Verify(&verifier.Roster.TokenKey, attached, received.ID()) {
 		return received.WithoutToken()

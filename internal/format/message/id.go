@@ -9,7 +9,7 @@ import (
 	"treecast/internal/format/clock"
 )
 
-// ID identifies a message. It commits to every field except the signature.
+// ID identifies a message. It commits to every field except the signature and those that Message.Renew changes.
 type ID [32]byte
 
 // String returns the ID in hexadecimal.

@@ -13,6 +13,8 @@
 // signature is over the ID. The tag is a hash of the key and the origin, which is
 // the start of the first message's digest. So the tag itself authenticates the first
 // message, and the key its successors (journal/first-message-signature.md).
+//
+// A renewable message differs in that its ID does not depend on its hour (renewable.go).
 package message
 
 import (
@@ -25,7 +27,7 @@ import (
 	"treecast/internal/format/keys"
 )
 
-// FormatVersion is the version of the message encoding.
+// FormatVersion is the version of a message of FormFixed. That of a renewable one is 0.
 const FormatVersion = 1
 
 // The version byte has the version in its low versionBitCount bits, and the final distance above them.
@@ -33,8 +35,8 @@ const (
 	versionBitCount  = 2
 	maxFinalDistance = 31
 	versionMask      = 1<<versionBitCount - 1
-	// lastVersion replaces FormatVersion in the last message of a channel.
-	lastVersion = 3
+	// lastBit is set in the version of the last message of a channel.
+	lastBit = 2
 )
 
 // Sizes in bytes.
@@ -60,6 +62,7 @@ type ChannelKey [ed25519.SeedSize]byte
 type Reference struct {
 	Sequence uint32
 	Hour     Hour
+	Form     Form
 	Digest   [sha256.Size]byte
 	// Origin is the same for all messages of a channel.
 	Origin [originSize]byte
@@ -76,7 +79,9 @@ func (reference Reference) computeID(network keys.NetworkID, tag Tag) ID {
 	input := append(make([]byte, 0, 128), "treecast message"...)
 	input = append(append(input, network[:]...), tag[:]...)
 	input = binary.BigEndian.AppendUint32(input, reference.Sequence)
-	input = binary.BigEndian.AppendUint32(input, uint32(reference.Hour))
+	if reference.Form == FormFixed {
+		input = binary.BigEndian.AppendUint32(input, uint32(reference.Hour))
+	}
 	return sha256.Sum256(append(input, reference.Digest[:]...))
 }
 
@@ -101,39 +106,59 @@ func Sign(network keys.NetworkID, key ChannelKey, predecessor Reference, hour Ho
 func SignWithFinalSequence(
 	network keys.NetworkID, key ChannelKey, predecessor Reference, finalSequence uint32, hour Hour, payload []byte,
 ) (*Message, error) {
-	return signWithVersion(FormatVersion, network, key, predecessor, finalSequence, hour, payload)
+	return Draft{Predecessor: predecessor, FinalSequence: finalSequence, Hour: hour, Payload: payload}.Sign(network, key)
 }
 
-// SignLast is SignWithFinalSequence for a message whose IsLast is true.
-func SignLast(
-	network keys.NetworkID, key ChannelKey, predecessor Reference, finalSequence uint32, hour Hour, payload []byte,
-) (*Message, error) {
-	return signWithVersion(lastVersion, network, key, predecessor, finalSequence, hour, payload)
+// Draft is the content of a message that is not signed yet.
+type Draft struct {
+	Predecessor   Reference
+	FinalSequence uint32
+	Hour          Hour
+	// Form is at least FormOriginal if Predecessor is renewable.
+	Form    Form
+	IsLast  bool
+	Payload []byte
 }
 
-func signWithVersion(
-	versionByte byte, network keys.NetworkID, key ChannelKey, predecessor Reference,
-	finalSequence uint32, hour Hour, payload []byte,
-) (*Message, error) {
-	if finalSequence > 0 && predecessor.Sequence-finalSequence < maxFinalDistance {
-		versionByte |= byte(predecessor.Sequence+1-finalSequence) << versionBitCount
+// Sign is SignWithFinalSequence for any draft.
+func (draft Draft) Sign(network keys.NetworkID, key ChannelKey) (*Message, error) {
+	nonce := deriveNonce(key)
+	if draft.Form == FormRenewed {
+		nonce = commitToHour(nonce, draft.Hour)
+	}
+	return draft.signWithNonce(network, key, nonce)
+}
+
+// signWithNonce uses nonce only in a renewable first message.
+func (draft Draft) signWithNonce(network keys.NetworkID, key ChannelKey, nonce [nonceSize]byte) (*Message, error) {
+	predecessor, versionByte := draft.Predecessor, byte(0)
+	if draft.Form = max(draft.Form, min(predecessor.Form, FormOriginal)); draft.Form == FormFixed {
+		versionByte = FormatVersion
+	}
+	if draft.IsLast {
+		versionByte |= lastBit
+	}
+	if draft.FinalSequence > 0 && predecessor.Sequence-draft.FinalSequence < maxFinalDistance {
+		versionByte |= byte(predecessor.Sequence+1-draft.FinalSequence) << versionBitCount
 	}
 	private := ed25519.NewKeyFromSeed(key[:])
-	encoded := append(make([]byte, 0, MaxEncodedSize-tokenPrefixSize-MaxPayloadSize+len(payload)), versionByte)
-	encoded = binary.BigEndian.AppendUint32(encoded, uint32(max(hour, predecessor.Hour)))
+	encoded := append(make([]byte, 0, MaxEncodedSize-tokenPrefixSize-MaxPayloadSize+len(draft.Payload)), versionByte)
+	encoded = appendHourField(encoded, max(draft.Hour, predecessor.Hour), draft.Form)
 	encoded = binary.BigEndian.AppendUint32(encoded, predecessor.Sequence+1)
 	encoded = append(encoded, private[ed25519.SeedSize:]...)
 	if predecessor.Sequence > 0 {
-		encoded = binary.BigEndian.AppendUint32(append(encoded, predecessor.Origin[:]...), uint32(predecessor.Hour))
+		encoded = appendHourField(append(encoded, predecessor.Origin[:]...), predecessor.Hour, predecessor.Form)
 		encoded = append(encoded, predecessor.Digest[:]...)
+	} else if draft.Form != FormFixed {
+		encoded = append(encoded, nonce[:]...)
 	}
-	encoded = append(append(encoded, payload...), make([]byte, getSignatureSize(predecessor.Sequence+1))...)
+	encoded = append(append(encoded, draft.Payload...), make([]byte, getSignatureSize(predecessor.Sequence+1, draft.Form))...)
 	message, err := ParseTrusted(network, encoded)
 	if err != nil {
 		return nil, err
 	}
-	if message.HasPredecessor() {
-		copy(message.getSignature(), ed25519.Sign(private, message.id[:]))
+	if message.getSignatureSize() > 0 {
+		copy(message.getSignature(), ed25519.Sign(private, message.getSignatureInput()))
 	}
 	return message, nil
 }
@@ -158,38 +183,44 @@ func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
 	if len(encoded) < headerSize {
 		return nil, fmt.Errorf("message is truncated at %d bytes", len(encoded))
 	}
-	if version := encoded[0] &^ (maxFinalDistance << versionBitCount); version != FormatVersion && version != lastVersion {
-		return nil, fmt.Errorf("message has format version %d; this build reads version %d", version, FormatVersion)
+	if version := encoded[0] &^ (maxFinalDistance << versionBitCount); version > versionMask {
+		return nil, fmt.Errorf("message has format version %d; this build reads versions up to %d", version, versionMask)
 	}
-	message := &Message{encoded: whole, reference: Reference{
-		Hour:     Hour(binary.BigEndian.Uint32(encoded[hourOffset:])),
-		Sequence: binary.BigEndian.Uint32(encoded[sequenceOffset:]),
-	}}
+	message := &Message{encoded: whole, reference: Reference{Sequence: binary.BigEndian.Uint32(encoded[sequenceOffset:])}}
+	message.reference.Hour, message.reference.Form = message.readHourField(hourOffset)
+	if form := message.Form(); encoded[0]&FormatVersion == 0 && form != FormOriginal && form != FormRenewed {
+		return nil, fmt.Errorf("renewable message has form %d; expected %d or %d", form, FormOriginal, FormRenewed)
+	}
 	if message.Sequence() == 0 {
 		return nil, errors.New("message has sequence 0; sequences start at 1")
 	}
 	if distance := message.getFinalDistance(); distance >= message.Sequence() {
 		return nil, fmt.Errorf("message has final distance %d; expected less than its sequence %d", distance, message.Sequence())
 	}
-	signedSize := len(encoded) - getSignatureSize(message.Sequence())
+	signedSize := len(encoded) - message.getSignatureSize()
 	if payloadSize := signedSize - message.getPayloadOffset(); payloadSize < 1 || payloadSize > MaxPayloadSize {
 		return nil, fmt.Errorf("message payload has %d bytes; expected 1 to %d", payloadSize, MaxPayloadSize)
 	}
-	message.reference.Digest = sha256.Sum256(encoded[:signedSize])
-	if message.reference.Origin = [originSize]byte(message.reference.Digest[:]); message.HasPredecessor() {
-		message.reference.Origin = [originSize]byte(encoded[headerSize:])
-	}
-	message.tag = computeTag(network, message.PublicKey(), message.reference.Origin)
 	if message.HasPredecessor() {
-		predecessor := Reference{
-			Sequence: message.Sequence() - 1,
-			Hour:     message.getPredecessorHour(),
-			Digest:   [sha256.Size]byte(encoded[headerSize+originSize+4:]),
-		}
+		message.reference.Origin = [originSize]byte(encoded[headerSize:])
+		message.tag = computeTag(network, message.PublicKey(), message.reference.Origin)
+		predecessor := message.PredecessorReference()
 		if predecessor.Hour > message.Hour() {
 			return nil, fmt.Errorf("message of hour %d has a predecessor of the later hour %d", message.Hour(), predecessor.Hour)
 		}
+		if predecessor.Form > FormRenewed {
+			return nil, fmt.Errorf("message has a predecessor of form %d; expected at most %d", predecessor.Form, FormRenewed)
+		}
 		message.predecessorID = predecessor.computeID(network, message.Tag())
+	}
+	if message.IsRenewable() {
+		message.reference.Digest = message.computeRenewableDigest()
+	} else {
+		message.reference.Digest = sha256.Sum256(encoded[:signedSize])
+	}
+	if !message.HasPredecessor() {
+		message.reference.Origin = [originSize]byte(message.reference.Digest[:])
+		message.tag = computeTag(network, message.PublicKey(), message.reference.Origin)
 	}
 	message.id = message.reference.computeID(network, message.Tag())
 	return message, nil
@@ -207,7 +238,7 @@ func (message *Message) PublicKey() []byte { return message.getSigned()[keyOffse
 // Sequence returns the message's number within its channel, starting at 1.
 func (message *Message) Sequence() uint32 { return message.reference.Sequence }
 
-// Hour returns the hour in which the message was submitted.
+// Hour returns the signed hour.
 func (message *Message) Hour() Hour { return message.reference.Hour }
 
 // Reference returns the value from which Sign builds the message's successor.
@@ -224,7 +255,8 @@ func (message *Message) PredecessorID() ID { return message.predecessorID }
 
 // PredecessorFingerprint returns the predecessor's fingerprint. HasPredecessor must hold.
 func (message *Message) PredecessorFingerprint() Fingerprint {
-	return NewFingerprint(message.getPredecessorHour(), message.predecessorID)
+	hour, _ := message.readHourField(headerSize + originSize)
+	return NewFingerprint(hour, message.predecessorID)
 }
 
 // FinalSequence returns a sequence up to which all broadcasts of the channel had been accepted
@@ -237,7 +269,7 @@ func (message *Message) FinalSequence() uint32 {
 }
 
 // IsLast reports whether the sender has declared that this message ends its channel.
-func (message *Message) IsLast() bool { return message.getSigned()[0]&versionMask == lastVersion }
+func (message *Message) IsLast() bool { return message.getSigned()[0]&lastBit != 0 }
 
 func (message *Message) getFinalDistance() uint32 {
 	return uint32(message.getSigned()[0] >> versionBitCount)
@@ -246,19 +278,28 @@ func (message *Message) getFinalDistance() uint32 {
 // Payload returns the submitted bytes. The caller must not modify them.
 func (message *Message) Payload() []byte {
 	signed := message.getSigned()
-	return signed[message.getPayloadOffset() : len(signed)-getSignatureSize(message.Sequence())]
+	return signed[message.getPayloadOffset() : len(signed)-message.getSignatureSize()]
 }
 
 // Bytes returns the encoding. The caller must not modify it.
 func (message *Message) Bytes() []byte { return message.encoded }
 
-func (message *Message) getPredecessorHour() Hour {
-	return Hour(binary.BigEndian.Uint32(message.getSigned()[headerSize+originSize:]))
+// PredecessorReference returns the Draft.Predecessor of the message.
+func (message *Message) PredecessorReference() Reference {
+	if !message.HasPredecessor() {
+		return Reference{}
+	}
+	hour, form := message.readHourField(headerSize + originSize)
+	digest := [sha256.Size]byte(message.getSigned()[headerSize+originSize+4:])
+	return Reference{Sequence: message.Sequence() - 1, Hour: hour, Form: form, Digest: digest, Origin: message.reference.Origin}
 }
 
 func (message *Message) getPayloadOffset() int {
 	if message.HasPredecessor() {
 		return headerSize + predecessorSize
+	}
+	if message.IsRenewable() {
+		return headerSize + nonceSize
 	}
 	return headerSize
 }
@@ -267,8 +308,12 @@ func (message *Message) getSignature() []byte {
 	return message.encoded[len(message.encoded)-ed25519.SignatureSize:]
 }
 
-func getSignatureSize(sequence uint32) int {
-	if sequence > 1 {
+func (message *Message) getSignatureSize() int {
+	return getSignatureSize(message.Sequence(), message.Form())
+}
+
+func getSignatureSize(sequence uint32, form Form) int {
+	if sequence > 1 || form == FormRenewed {
 		return ed25519.SignatureSize
 	}
 	return 0

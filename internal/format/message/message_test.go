@@ -127,6 +127,10 @@ func FuzzParse(f *testing.F) {
 		f.Add(signed.Bytes())
 		f.Add(signed.WithToken(message.Token{}).Bytes())
 	}
+	originals, renewed := messagetest.NewChannel(network, "a").SignVersions(7, 9, 2)
+	for _, signed := range append(originals, renewed...) {
+		f.Add(signed.Bytes())
+	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		parsed, err := message.ParseTrusted(network, encoded)
 		if _, verifyErr := message.Parse(network, encoded); err != nil {
@@ -139,20 +143,21 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("the token of %x encodes differently", encoded)
 		}
 		encoded = parsed.WithoutToken().Bytes()
-		// Sign the parsed fields again. Only the key and the signature may differ.
-		const keyOffset, originEnd = 9, 57
-		var predecessor message.Reference
-		if parsed.HasPredecessor() {
-			predecessor = message.Reference{Sequence: parsed.Sequence() - 1, Hour: parsed.PredecessorFingerprint().Hour,
-				Digest: [32]byte(encoded[originEnd+4:]), Origin: parsed.Reference().Origin}
-		}
-		signed, err := message.Sign(network, message.ChannelKey{}, predecessor, parsed.Hour(), parsed.Payload())
+		// Sign the parsed fields again. Only the key, the nonce and the signature may differ.
+		const keyOffset, keyEnd, nonceEnd = 9, 41, 57
+		signed, err := message.Draft{
+			Predecessor: parsed.PredecessorReference(), FinalSequence: parsed.FinalSequence(), Hour: parsed.Hour(),
+			Form: parsed.Form(), IsLast: parsed.IsLast(), Payload: parsed.Payload(),
+		}.Sign(network, message.ChannelKey{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		rebuilt := bytes.Clone(signed.Bytes())
-		if copy(rebuilt[keyOffset:], parsed.PublicKey()); parsed.HasPredecessor() {
+		if copy(rebuilt[keyOffset:], parsed.PublicKey()); parsed.HasPredecessor() || parsed.Form() == message.FormRenewed {
 			copy(rebuilt[len(rebuilt)-ed25519.SignatureSize:], encoded[len(encoded)-ed25519.SignatureSize:])
+		}
+		if parsed.IsRenewable() && !parsed.HasPredecessor() {
+			copy(rebuilt[keyEnd:], encoded[keyEnd:nonceEnd])
 		}
 		if !bytes.Equal(rebuilt, encoded) {
 			t.Errorf("%x encodes as %x", encoded, rebuilt)

@@ -23,7 +23,7 @@ var verifyOptions = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 func Verify(messages ...*Message) error {
 	var signed []*Message
 	for _, message := range messages {
-		if message != nil && message.HasPredecessor() {
+		if message != nil && message.getSignatureSize() > 0 {
 			signed = append(signed, message)
 		}
 	}
@@ -31,7 +31,7 @@ func Verify(messages ...*Message) error {
 		return verifyBatch(signed)
 	}
 	for _, message := range signed {
-		if !ed25519.VerifyWithOptions(message.PublicKey(), message.id[:], message.getSignature(), verifyOptions) {
+		if !ed25519.VerifyWithOptions(message.PublicKey(), message.getSignatureInput(), message.getSignature(), verifyOptions) {
 			return ErrInvalidSignature
 		}
 	}
@@ -45,8 +45,9 @@ func verifyBatch(messages []*Message) error {
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(messages)).ForceNoPublicKeyExpansion()
 	transcript := sha256.New()
 	for _, message := range messages {
-		verifier.AddWithOptions(message.PublicKey(), message.id[:], message.getSignature(), verifyOptions)
-		transcript.Write(message.id[:])
+		input := message.getSignatureInput()
+		verifier.AddWithOptions(message.PublicKey(), input, message.getSignature(), verifyOptions)
+		transcript.Write(input)
 		transcript.Write(message.getSignature())
 	}
 	if !verifier.VerifyBatchOnly(bytes.NewReader(transcript.Sum(nil))) {

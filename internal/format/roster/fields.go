@@ -25,6 +25,7 @@ func (parameters *Parameters) listParameterFields() []parameterField {
 		bindParameter(extension.Critical|4, &parameters.MergeWindow, 0),
 		bindParameter(extension.Critical|5, &parameters.MinCopyCount, 0),
 		bindParameter(extension.Critical|6, &parameters.FirstSlotMs, 0),
+		bindParameter(extension.Critical|7, &parameters.RenewableMessages, 0),
 	}
 }
 

@@ -45,6 +45,9 @@ type Parameters struct {
 	// sender's one-way delay, and adds to the latency of every broadcast. It is the same for all
 	// members, because the rounds of a desk that emitted earlier would show that it is distant.
 	FirstSlotMs uint32 `toml:"first_slot_ms" json:"first_slot_ms"`
+	// RenewableMessages, if 1, makes anonymous messages renewable, so that one that has waited through
+	// an outage does not show that by its hour. The second release cannot read them.
+	RenewableMessages uint32 `toml:"renewable_messages" json:"renewable_messages"`
 	Scalars
 }
 
@@ -146,6 +149,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters.BatchSize = 20
 	parameters.RoundMs = 550
 	parameters.FirstSlotMs = 500
+	parameters.RenewableMessages = 1
 	parameters.SlotMs = 200
 	parameters.BranchSlotMs = 60
 	parameters.GuardMs = 110
@@ -179,6 +183,7 @@ func (parameters Parameters) Validate() error {
 		{"round_ms", parameters.RoundMs, 50, 60_000},
 		{"slot_ms", parameters.SlotMs, 20, 60_000},
 		{"first_slot_ms", parameters.FirstSlotMs, 0, 60_000},
+		{"renewable_messages", parameters.RenewableMessages, 0, 1},
 		{"branch_slot_ms", parameters.BranchSlotMs, 0, 60_000},
 		{"guard_ms", parameters.GuardMs, 1, parameters.SlotMs - 1},
 		{"parity_fragments", parameters.ParityFragments, 0, 8},

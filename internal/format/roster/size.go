@@ -6,6 +6,11 @@ func (roster *Roster) IsLarge() bool {
 	return roster.simulatedMemberCount > 0 || roster.ActiveCount() >= MinAnonymousMemberCount
 }
 
+// HasRenewableMessages reports whether senders sign anonymous messages as renewable.
+func (roster *Roster) HasRenewableMessages() bool {
+	return roster.simulatedMemberCount > 0 || roster.Parameters.RenewableMessages != 0
+}
+
 // SimulateAsLarge returns a copy for which IsLarge is true, so that the simulator can test those
 // rules in small networks. The encoding is unchanged, so no parsed roster has this property.
 func (roster *Roster) SimulateAsLarge(memberCount int) *Roster {

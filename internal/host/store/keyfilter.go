@@ -6,10 +6,9 @@ import (
 	"treecast/internal/format/message"
 )
 
-// filteredHourCount is the number of latest hours whose key files have a filter.
-// Live traffic belongs to them, and each of its keys is looked up several times
-// before it is in the log.
-const filteredHourCount = 2
+// liveHourCount is the number of latest hours whose key files get a filter at once. Live traffic belongs
+// to them, and each of its keys is looked up several times before it is in the log. FindVersion needs the others.
+const liveHourCount = 2
 
 // keyFilter is a Bloom filter of one byte per key, with about 3% false positives.
 // A key sets four bits of one word. Short IDs are uniform, so they are not hashed.
@@ -40,7 +39,8 @@ func (opened *keyFile) buildFilter() {
 	}
 }
 
-// updateKeyFilters builds the filters of the latest hours and releases the others.
+// updateKeyFilters builds the filters of the latest hours, and one other per call, so that
+// the rest of the maintenance does not wait for all key files after a start.
 func (log *diskLog) updateKeyFilters() {
 	var files []*keyFile
 	var latestHour message.Hour
@@ -51,11 +51,19 @@ func (log *diskLog) updateKeyFilters() {
 		}
 	}
 	log.mutex.Unlock()
+	var earlier *keyFile
 	for _, opened := range files {
-		if latestHour-opened.Hour >= filteredHourCount {
-			opened.filter.Store(nil)
-		} else if opened.filter.Load() == nil && opened.isIntact() {
+		switch {
+		case opened.filter.Load() != nil || !opened.isIntact():
+		case latestHour-opened.Hour < liveHourCount:
 			opened.buildFilter()
+		case earlier == nil || opened.Hour > earlier.Hour:
+			earlier = opened
+		}
+	}
+	if earlier != nil {
+		if earlier.buildFilter(); earlier.filter.Load() != nil {
+			log.maintenanceSignal.send()
 		}
 	}
 }

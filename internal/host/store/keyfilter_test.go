@@ -9,9 +9,9 @@ import (
 	"treecast/internal/format/message"
 )
 
-func TestOnlyTheLatestHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T) {
+func TestAllHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const hourCount, keysPerHour = filteredHourCount + 1, 2000
+		const hourCount, keysPerHour = liveHourCount + 3, 2000
 		store := openStore(t, testDirectory, Options{files: newMemoryFileSystem(), keyFlushCount: keysPerHour})
 		defer store.Close()
 		log := store.log
@@ -25,9 +25,17 @@ func TestOnlyTheLatestHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T
 			position, isFound := findKey(t, log, getKey(log, buildMessage(serial)))
 			requireEqual(t, "isFound", isFound, true)
 			requireEqual(t, "position", int(position), serial)
+			key := getKey(log, buildMessage(serial))
+			for _, firstHour := range []message.Hour{0, key.Hour, key.Hour + 1} {
+				found, err := log.FindVersion(key.Short, firstHour)
+				for ; err != nil; found, err = log.FindVersion(key.Short, firstHour) {
+					advanceTime(time.Millisecond)
+				}
+				requireEqual(t, "presence of a version", found.IsLogged && found.Hour == key.Hour && found.Position == position, firstHour <= key.Hour)
+			}
 		}
-		for hour, files := range log.keyFiles {
-			requireEqual(t, "presence of a filter", files[0].filter.Load() != nil, hour > 1)
+		for _, files := range log.keyFiles {
+			requireEqual(t, "presence of a filter", files[0].filter.Load() != nil, true)
 		}
 		filter, falsePositiveCount := log.keyFiles[hourCount][0].filter.Load(), 0
 		for serial := range keysPerHour {

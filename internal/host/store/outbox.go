@@ -15,7 +15,8 @@ import (
 // The stored types fix the file's layout, whatever becomes of the types of package outbox.
 
 // storedChannel is the fixed-size part of an outbox.Channel. The name follows it, and from
-// version 2 on a storedNameDigest and a storedChannelUse, and from version 3 on a storedChannelProgress.
+// version 2 on a storedNameDigest and a storedChannelUse, from version 3 on a storedChannelProgress,
+// and from version 4 on the form of its last message.
 type storedChannel struct {
 	Key, Tag     [32]byte
 	IsUnlimited  bool
@@ -39,6 +40,17 @@ type storedChannelProgress struct {
 
 type storedRecordFlags struct{ IsPublic, IsUnlimited bool }
 
+type storedExposure struct {
+	IsChannelClosed, IsWithheld bool
+	ArrivalCount                float64
+}
+
+type storedRenewal struct {
+	Key       message.ChannelKey
+	FirstHour message.Hour
+	IsUnsent  bool
+}
+
 // storedOutboxTrailer ends the file from version 3 on.
 type storedOutboxTrailer struct {
 	IsRestored, IsFromCleanStop bool
@@ -54,7 +66,8 @@ type storedNameDigest struct {
 }
 
 // storedRecord is the fixed-size part of an outbox.Record. The message follows it, and
-// from version 2 on the time of submission, and from version 3 on a storedRecordFlags.
+// from version 2 on the time of submission, from version 3 on a storedRecordFlags, and from version 4 on a storedRenewal
+// and a storedExposure.
 type storedRecord struct {
 	ID, Tag   [32]byte
 	Sequence  uint32
@@ -106,11 +119,12 @@ func appendChannel(output []byte, channel outbox.Channel) []byte {
 	output = appendValue(output, storedChannelUse{
 		channel.IsPublic, channel.OutageBits, int64(channel.SubmittedAt), int64(channel.MinInterval),
 	})
-	return appendValue(output, storedChannelProgress{channel.CurrentUntil, channel.FailedSequence})
+	return append(appendValue(output, storedChannelProgress{channel.CurrentUntil, channel.FailedSequence}), byte(last.Form))
 }
 
 func getRecordsSize(records []outbox.Record) int {
-	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + binary.Size(clock.Network(0)) + binary.Size(storedRecordFlags{}))
+	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + binary.Size(clock.Network(0)) +
+		binary.Size(storedRecordFlags{}) + binary.Size(storedRenewal{}) + binary.Size(storedExposure{}))
 	for _, stored := range records {
 		size += len(getMessageBytes(stored))
 	}
@@ -125,7 +139,10 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	output = byteOrder.AppendUint64(byteOrder.AppendUint32(output, receipt.Sequence), uint64(receipt.Remaining))
 	output = appendList(appendSealedReceipt(append(output, byte(receipt.State)), stored.Sealed), encoded)
 	output = byteOrder.AppendUint64(output, uint64(stored.SubmittedAt))
-	return appendValue(appendValue(output, stored.IsPublic), stored.IsUnlimited)
+	output = appendValue(appendValue(output, stored.IsPublic), stored.IsUnlimited)
+	output = byteOrder.AppendUint32(append(output, stored.Renewal.Key[:]...), uint32(stored.Renewal.FirstHour))
+	output = appendValue(appendValue(appendValue(output, stored.Renewal.IsUnsent), stored.IsChannelClosed), stored.IsWithheld)
+	return appendValue(output, stored.ArrivalCount)
 }
 
 func appendSealedReceipt(output []byte, sealed outbox.SealedReceipt) []byte {
@@ -198,6 +215,9 @@ func decodeChannel(input *decoder, version uint32) outbox.Channel {
 		progress := decodeValue[storedChannelProgress](input)
 		channel.CurrentUntil, channel.FailedSequence = progress.CurrentUntil, progress.FailedSequence
 	}
+	if version >= 4 {
+		channel.Last.Form = decodeValue[message.Form](input)
+	}
 	return channel
 }
 
@@ -216,6 +236,11 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 	if version >= 3 {
 		flags := decodeValue[storedRecordFlags](input)
 		decoded.IsPublic, decoded.IsUnlimited = flags.IsPublic, flags.IsUnlimited
+	}
+	if version >= 4 {
+		decoded.Renewal = outbox.Renewal(decodeValue[storedRenewal](input))
+		exposure := decodeValue[storedExposure](input)
+		decoded.IsChannelClosed, decoded.IsWithheld, decoded.ArrivalCount = exposure.IsChannelClosed, exposure.IsWithheld, exposure.ArrivalCount
 	}
 	if decoded.Receipt.State > outbox.StateRefused {
 		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)

@@ -59,12 +59,26 @@ func TestOutboxOfVersion2IsReadWhole(t *testing.T) {
 	requireOutboxFile(t, "testdata/outbox-version-2", newVersion2Snapshot(t))
 }
 
-func TestOutboxOfVersion3HasFixedBytes(t *testing.T) {
+func newVersion3Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot := newVersion2Snapshot(t)
 	snapshot.Channels[0].CurrentUntil, snapshot.Channels[0].FailedSequence = 14, 15
 	snapshot.Records[0].IsUnlimited, snapshot.IsFromCleanStop = true, true
 	snapshot.ExhaustedNames = []outbox.NameDigest{{Salt: [16]byte{16}, Hash: [16]byte{17}}}
-	expected := requireOutboxFile(t, "testdata/outbox-version-3", snapshot)
+	return snapshot
+}
+
+func TestOutboxOfVersion3IsReadWhole(t *testing.T) {
+	requireOutboxFile(t, "testdata/outbox-version-3", newVersion3Snapshot(t))
+}
+
+func TestOutboxOfVersion4HasFixedBytes(t *testing.T) {
+	snapshot := newVersion3Snapshot(t)
+	sent, err := message.Draft{Hour: 500_001, Form: message.FormRenewed, Payload: []byte("tip")}.Sign(testNetwork, message.ChannelKey{1})
+	requireNoError(t, err)
+	snapshot.Channels[0].Last, snapshot.Records[0].Message = sent.Reference(), sent
+	snapshot.Records[0].Renewal = outbox.Renewal{Key: message.ChannelKey{1}, FirstHour: 500_000, IsUnsent: true}
+	snapshot.Records[0].IsChannelClosed, snapshot.Records[0].IsWithheld, snapshot.Records[0].ArrivalCount = true, true, 2.5
+	expected := requireOutboxFile(t, "testdata/outbox-version-4", snapshot)
 	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
 }
 

@@ -42,6 +42,7 @@ func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 		duplication slow_share nat_share far_off_share mean_duration_s max_age_s max_broadcast_rate burst_share
 		unlimited next_after_accept "suspend" large_network_rules burst_window_s
 		merge_layer thinning_layer quiet_skip_count`)
+	features = append(features, "large_network_size = 2000", "large_network_size = 50000")
 	for _, behavior := range adversary.ListBehaviors() {
 		features = append(features, `behavior = "`+behavior+`"`)
 	}

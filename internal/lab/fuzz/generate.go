@@ -103,7 +103,11 @@ func (g *generator) writeScenario(seed uint64) {
 	g.writeKey("cipher_suite", string(scenario.CipherSuiteFast))
 	g.writeKey("drain_limit_s", drainLimit)
 	g.writeKey("require_recovery", true)
-	g.writeKeyWithChance(0.5, "large_network_rules", true)
+	if g.sampleChance(0.5) {
+		// The size follows from the peer count, because a draw would change the rest of every seed's schedule.
+		g.writeKey("large_network_rules", true)
+		g.writeKey("large_network_size", [...]int{50_000, 2000}[g.peerCount%2])
+	}
 	g.hasLongSuspend = g.sampleChance(0.06)
 	g.writeKeyWithChance(0.3, "peers_per_host", 1+g.random.IntN(g.peerCount/3))
 	if !g.hasInjector {

@@ -12,8 +12,6 @@ import (
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
 		"time-steps-back-before-all-rosters.toml": "time-steps-back-before-rosters",
-		"withheld-tip-59.toml":                    "withheld-tip-fails-before-expiry",
-		"withheld-tip-164.toml":                   "withheld-tip-fails-before-expiry",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()

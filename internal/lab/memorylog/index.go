@@ -56,6 +56,27 @@ func (log *Log) Find(key message.Key) (inbox.Position, bool, error) {
 	return position, isLogged, nil
 }
 
+// FindVersion implements inbox.Log.
+func (log *Log) FindVersion(short message.ShortID, firstHour message.Hour) (inbox.LoggedVersion, error) {
+	index := &log.index
+	slotIndex, hashBits := index.splitHash(message.Key{Short: short})
+	for ; index.slots[slotIndex] != 0; slotIndex = index.getNextSlot(slotIndex) {
+		if slot := index.slots[slotIndex]; slot&^index.mask == hashBits {
+			key := log.getEntry(inbox.Position(slot&index.mask - 1)).fingerprint.Key(log.salt)
+			if key.Short != short || key.Hour < firstHour {
+				continue
+			}
+			switch position, isLogged, err := log.Find(key); {
+			case err != nil:
+				return inbox.LoggedVersion{}, err
+			case isLogged:
+				return inbox.LoggedVersion{IsLogged: true, Hour: key.Hour, Position: position}, nil
+			}
+		}
+	}
+	return inbox.LoggedVersion{}, nil
+}
+
 // GetPosition is Find without injected errors.
 func (log *Log) GetPosition(key message.Key) (inbox.Position, bool) {
 	if key.Hour < log.synced.firstIndexedHour {

@@ -43,6 +43,9 @@ func CheckAnonymity(parameters roster.Parameters, peerCount int) error {
 	if err := checkCover(parameters, peerCount); err != nil {
 		return err
 	}
+	if parameters.RenewableMessages < defaults.RenewableMessages {
+		return fmt.Errorf("renewable_messages is 0; among %d members, a broadcast that waits through an outage would name its sender", peerCount)
+	}
 	if limit := parameters.ComputeChannelLimit(peerCount, peerCount); parameters.MaxChannelLength > limit {
 		return fmt.Errorf("max_channel_length is %d; among %d members, the leak budget permits %d with these parameters",
 			parameters.MaxChannelLength, peerCount, limit)

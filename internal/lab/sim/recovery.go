@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/core/node"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 	"treecast/internal/lab/scenario"
 )
 
@@ -36,8 +37,15 @@ func (simulation *simulation) listUnrecovered() []string {
 	return descriptions
 }
 
-// maxDeferral is the longest time for which a node may announce that it defers a broadcast.
-const maxDeferral = time.Hour
+// getMaxDeferral returns the longest time for which a node may announce that it defers a
+// broadcast: an hour, or 3,600 hours divided by the members if that is more.
+func (simulation *simulation) getMaxDeferral() time.Duration {
+	memberCount := simulation.plan.PeerCount
+	if memberCount < roster.MinAnonymousMemberCount {
+		memberCount = simulation.plan.GetLargeNetworkSize()
+	}
+	return max(time.Hour, 3600*time.Hour/time.Duration(memberCount))
+}
 
 // findLastRestart returns the end of the latest kill of a sender, which the plan cannot time.
 func (simulation *simulation) findLastRestart() (at time.Duration) {
@@ -53,7 +61,7 @@ func (simulation *simulation) findDeadline(now time.Duration) time.Duration {
 	drainLimit := simulation.plan.DrainLimit.Duration()
 	deadline := max(simulation.checker.FindDeadline(), simulation.findLastRestart()+drainLimit)
 	if simulation.plan.RequiresRecovery && simulation.recordDeferrals(now) {
-		return min(max(deadline, now+drainLimit), deadline+maxDeferral)
+		return min(max(deadline, now+drainLimit), deadline+simulation.getMaxDeferral())
 	}
 	return deadline
 }

@@ -42,3 +42,23 @@ func (channel *Channel) SignMany(hour message.Hour, count int) []*message.Messag
 	}
 	return messages
 }
+
+// SignVersions returns the first count messages of the channel as renewable ones of hour, and renewed for laterHour.
+func (channel *Channel) SignVersions(hour, laterHour message.Hour, count int) (originals, renewed []*message.Message) {
+	var last, lastRenewed message.Reference
+	for index := range count {
+		draft := message.Draft{
+			Predecessor: last, FinalSequence: channel.FinalSequence, Hour: hour, Form: message.FormOriginal, Payload: []byte(strconv.Itoa(index)),
+		}
+		original, err := draft.Sign(channel.network, channel.key)
+		if err != nil {
+			panic(err)
+		}
+		later, err := original.Renew(channel.network, channel.key, lastRenewed, channel.FinalSequence, laterHour)
+		if err != nil {
+			panic(err)
+		}
+		originals, renewed, last, lastRenewed = append(originals, original), append(renewed, later), original.Reference(), later.Reference()
+	}
+	return originals, renewed
+}

@@ -2,7 +2,10 @@ package estimator
 
 import (
 	"math"
+	"time"
 
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -15,6 +18,10 @@ const stalledScore = -7
 func (a *analysis) addSignedHour(total scores, sent *broadcast) {
 	signedRound := a.GetRound((max(sent.Hour, sent.SignedHour) + 1).Start())
 	if len(a.Rounds) == 0 || sent.firstRound == 0 {
+		return
+	}
+	if sent.IsRenewed {
+		a.addRenewal(total, sent)
 		return
 	}
 	// A running node sends within this many rounds of its start or of a failed burst.
@@ -35,5 +42,32 @@ func (a *analysis) addSignedHour(total scores, sent *broadcast) {
 	for _, peer := range a.suspects {
 		delayCount := runningCounts[peer] / usualRoundCount
 		total[peer] += float32(max(contradictionScore*math.Abs(delayCount-1), stalledScore))
+	}
+}
+
+const (
+	// A sender signs the hour of a uniform moment within maxPostdating.
+	maxPostdating = 55 * time.Minute
+	// renewalDelay covers the start of a node, and the time from the end of a deferral to a release.
+	renewalDelay = time.Minute
+)
+
+// addRenewal takes a renewed message to have waited, as if no cover had that form. Its sender has returned within
+// the longest deferral, from an outage in which a signed hour has passed, and has run since for a uniform time.
+func (a *analysis) addRenewal(total scores, sent *broadcast) {
+	earliest := a.GetRound(a.GetRoundStart(sent.firstRound).Add(-outbox.ComputeDeferralSpread(a.Roster) - renewalDelay))
+	for _, peer := range a.suspects {
+		likelihood, lastSeen := 0.0, uint64(0)
+		for _, round := range a.Rounds {
+			if round.Number > sent.firstRound || !round.Present.Contains(peer) {
+				continue
+			}
+			if lastSeen != 0 && round.Number >= earliest && time.Duration(round.Number-lastSeen)*a.RoundDuration() >= minOutage {
+				stoppedAt, hourStart := a.GetRoundStart(lastSeen), message.GetHour(a.GetRoundStart(round.Number)).Start()
+				likelihood += min(max(float64(hourStart.Sub(stoppedAt))/float64(maxPostdating), 0), 1)
+			}
+			lastSeen = round.Number
+		}
+		total[peer] += float32(max(math.Log(likelihood), stalledScore))
 	}
 }

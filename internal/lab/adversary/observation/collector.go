@@ -88,13 +88,14 @@ func (collector *Collector) addMessage(body *message.Message, memberCount int) *
 	}
 	seen.ID, seen.Tag, seen.Sequence = body.ID().String(), body.Tag().String(), body.Sequence()
 	seen.setSignedHour(body.Hour())
+	seen.IsRenewed = body.Form() == message.FormRenewed
 	return collector.storeMessage(seen, memberCount)
 }
 
 // storeMessage returns the stored message, which differs from seen if another colluder was first.
 func (collector *Collector) storeMessage(seen *Message, memberCount int) *Message {
 	if collector.isStreaming {
-		seen.unwritten = &messageUpdate{Digest: seen.Digest, ID: seen.ID, Tag: seen.Tag, Sequence: seen.Sequence, Hour: seen.SignedHour}
+		seen.unwritten = &messageUpdate{Digest: seen.Digest, ID: seen.ID, Tag: seen.Tag, Sequence: seen.Sequence, Hour: seen.SignedHour, IsRenewed: seen.IsRenewed}
 	} else {
 		seen.AnnouncedMs, seen.Requesters = make([]uint32, memberCount), NewPeerSet(memberCount)
 	}

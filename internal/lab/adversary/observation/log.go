@@ -112,6 +112,8 @@ type Message struct {
 	// that case and until the log is built, and otherwise the same.
 	SignedHour message.Hour `json:"signed_hour"`
 	Hour       message.Hour `json:"hour"`
+	// IsRenewed: the version that was seen first has message.FormRenewed.
+	IsRenewed bool `json:"renewed,omitempty"`
 	// AnnouncedMs holds, by peer, the time of its first announcement to any colluder,
 	// from the start of Hour. It is 0 for none.
 	AnnouncedMs []uint32 `json:"announced_ms"`

@@ -47,10 +47,11 @@ type roundUpdate struct {
 
 type messageUpdate struct {
 	Digest Digest
-	// ID, Tag, Sequence and Hour are in a message's first update only.
-	ID, Tag  string
-	Sequence uint32
-	Hour     message.Hour
+	// ID, Tag, Sequence, Hour and IsRenewed are in a message's first update only.
+	ID, Tag   string
+	Sequence  uint32
+	Hour      message.Hour
+	IsRenewed bool
 	// AnnouncedMs is parallel to Announcers.
 	Announcers, AnnouncedMs, Requesters []uint32
 }

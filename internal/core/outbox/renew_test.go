@@ -1,0 +1,187 @@
+package outbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/csprng"
+	"treecast/internal/format/message"
+)
+
+// maxDeferralRounds is that among 1,000 members.
+const maxDeferralRounds = 36*roundsPerHour/10 + treeRounds + 2*retryRounds
+
+func newRenewingFixture(t *testing.T) *fixture {
+	f := newAnonymousFixture(t)
+	f.Roster.Parameters.MessageLifetimeHours, f.Roster.Parameters.RenewableMessages = 24, 1
+	f.restore(outbox.Snapshot{})
+	return f
+}
+
+// runUntilSent returns the next version of each message that leaves, or nil after maxDeferralRounds.
+func (f *fixture) runUntilSent(waiting ...*message.Message) (sent []*message.Message) {
+	f.sentVersions = map[message.ID]*message.Message{}
+	for end := f.round + maxDeferralRounds; len(f.sentVersions) < len(waiting) && f.round < end; {
+		f.runUntil(f.round + 1)
+	}
+	for _, version := range waiting {
+		sent = append(sent, f.sentVersions[version.ID()])
+	}
+	return sent
+}
+
+func (f *fixture) assertRenewed(sent ...*message.Message) {
+	f.t.Helper()
+	hour := message.GetHour(f.getTime().Network.Add(-time.Minute))
+	for index, version := range sent {
+		if version == nil {
+			f.t.Fatalf("message %d was not sent", index)
+		}
+		if version.Hour() < hour || version.HasPredecessor() && version.PredecessorFingerprint().Hour < hour {
+			f.t.Fatalf("message %d shows an hour before %d", index, hour)
+		}
+	}
+}
+
+func (f *fixture) assertAcceptedOnReturn(returned ...*message.Message) {
+	f.t.Helper()
+	for _, version := range returned {
+		f.receive(version)
+	}
+	progress := f.log.Progress()
+	progress.SpreadEnd = f.log.End()
+	f.log.SetProgress(progress)
+	f.runUntil(f.round + 3*acceptRound)
+	for _, version := range returned {
+		f.assertState(version, outbox.StateAccepted)
+	}
+}
+
+func TestBroadcastThatWaitsThroughAnOutageIsSentWithThePresentHour(t *testing.T) {
+	f := newRenewingFixture(t)
+	for name, interrupt := range outages {
+		t.Log(name)
+		f.round, f.Random = 0, csprng.New([32]byte{})
+		f.restore(outbox.Snapshot{})
+		waiting := []*message.Message{f.submit(""), f.submit("a"), f.submit("a")}
+		interrupt(f, 8*roundsPerHour)
+		f.catchUp()
+		sent := f.runUntilSent(waiting...)
+		f.assertRenewed(sent...)
+		f.restart()
+		f.catchUp()
+		f.assertRenewed(f.submit("a"))
+		f.assertAcceptedOnReturn(sent[0], waiting[1], sent[2]) // a colluder has kept an attempt
+		for _, record := range f.stored.Records {
+			if record.Receipt.State == outbox.StateAccepted && record.Renewal != (outbox.Renewal{}) {
+				t.Errorf("the key of an accepted broadcast is still stored")
+			}
+		}
+	}
+}
+
+func TestDeferralAmongFewMembersIsUniformEvenJustBeforeTheExpiry(t *testing.T) {
+	const sampleCount = 20
+	f := newRenewingFixture(t)
+	var delays []int
+	for sample := range sampleCount {
+		f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
+		f.restore(outbox.Snapshot{})
+		waiting := f.submit("")
+		outages["restart"](f, 25*roundsPerHour-11*60)
+		sent := f.runUntilSent(waiting)
+		if f.assertRenewed(sent...); sent[0].Hour() > waiting.Hour()+f.Inbox.GetRenewalSpan() {
+			t.Fatalf("hour %d is renewed as %d, which outlasts its key", waiting.Hour(), sent[0].Hour())
+		}
+		delays = append(delays, f.round-(25*roundsPerHour-11*60))
+		f.assertAcceptedOnReturn(sent...)
+	}
+	if slices.Sort(delays); delays[sampleCount/4] > maxDeferralRounds/2 || delays[3*sampleCount/4] < maxDeferralRounds/2 {
+		t.Errorf("the delays are %v s; expected a uniform spread over %d", delays, maxDeferralRounds)
+	}
+}
+
+func TestRenewedVersionLeavesOnlyOnceItIsStored(t *testing.T) {
+	f := newRenewingFixture(t)
+	waiting := f.submit("a")
+	outages["restart"](f, 8*roundsPerHour)
+	for end := f.round + maxDeferralRounds; f.round < end; f.round++ {
+		if f.Tick(f.getTime()); f.TakeAttempt(f.buildOffer()).Message != nil {
+			t.Fatal("a version has left that a restart would not know")
+		}
+	}
+	f.assertRenewed(f.runUntilSent(waiting)...)
+}
+
+func TestHourThatPassesAtAReadyNodeIsRenewedWithoutADeferral(t *testing.T) {
+	f := newRenewingFixture(t)
+	waiting, rationed := f.submit(""), ready
+	rationed.AreTokensRequired = true
+	f.SetConditions(rationed)
+	f.runUntil(3 * roundsPerHour)
+	f.SetConditions(ready)
+	if f.assertRenewed(f.runUntilSent(waiting)...); f.round > 3*roundsPerHour+retryRounds {
+		t.Errorf("the broadcast waited until round %d", f.round)
+	}
+}
+
+func TestBurstThatASuspensionInterruptsEndsBeforeTheNodeIsReady(t *testing.T) {
+	f := newRenewingFixture(t)
+	waiting := f.submit("")
+	outages["suspend"](f, 8*roundsPerHour)
+	f.SetConditions(outbox.Conditions{NotReadyReason: "catching up"})
+	f.runUntil(f.round + burstSize)
+	f.assertAttempts(waiting, 1)
+}
+
+func TestAfterATimeGapOnlyABroadcastThatNeverLeftIsSent(t *testing.T) {
+	f := newRenewingFixture(t)
+	for _, name := range []string{"queued", "cut off", "left", "restored"} {
+		t.Log(name)
+		f.round = 0
+		f.restore(outbox.Snapshot{})
+		waiting := f.submit("")
+		if name == "cut off" || name == "left" {
+			f.RecordEmission(f.getTime().Local, waiting)
+			conditions := outbox.Conditions{NotReadyReason: "no majority", LastReplyAt: f.getTime().Local.Add(-time.Second)}
+			if name == "left" {
+				conditions.LastReplyAt = f.getTime().Local.Add(time.Second)
+			}
+			f.SetConditions(conditions)
+			f.runUntil(2)
+		}
+		f.stored.IsRestored = name == "restored"
+		outages["restart"](f, 8*roundsPerHour)
+		f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network.Add(-time.Hour)})
+		if sent := f.runUntilSent(waiting); name == "left" || name == "restored" {
+			f.assertAttempts(waiting)
+			f.assertState(waiting, outbox.StateFailed)
+		} else {
+			f.assertRenewed(sent...)
+			f.assertAcceptedOnReturn(sent...)
+		}
+	}
+}
+
+func TestFewNewMessagesLookRenewedAndASuccessorFollowsAPendingPredecessor(t *testing.T) {
+	const sampleCount = 4000
+	f, renewedCount := newRenewingFixture(t), 0
+	f.round = roundsPerHour / 2
+	for range sampleCount {
+		f.stored = outbox.Snapshot{}
+		f.restart()
+		first, second := f.submit("a"), f.submit("a")
+		if !first.IsRenewable() || second.Hour() != first.Hour() || second.Form() != first.Form() {
+			t.Fatalf("the hours are %d and %d, and the forms %d and %d", first.Hour(), second.Hour(), first.Form(), second.Form())
+		}
+		if first.Form() == message.FormRenewed {
+			renewedCount++
+		}
+	}
+	if renewedCount < 5 || renewedCount > 30 {
+		t.Errorf("%d of %d new messages have FormRenewed; expected about 16", renewedCount, sampleCount)
+	}
+}

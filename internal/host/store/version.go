@@ -1,0 +1,38 @@
+package store
+
+import (
+	"cmp"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
+)
+
+// FindVersion continues after an error, so that the reads of all hours are queued together.
+func (log *diskLog) FindVersion(short message.ShortID, firstHour message.Hour) (inbox.LoggedVersion, error) {
+	var firstErr error
+	for _, hour := range log.listKeyHours(firstHour) {
+		position, isLogged, err := log.Find(message.Key{Hour: hour, Short: short})
+		if isLogged {
+			return inbox.LoggedVersion{IsLogged: true, Hour: hour, Position: position}, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return inbox.LoggedVersion{}, firstErr
+}
+
+// listKeyHours returns the hours from firstHour on that have keys.
+func (log *diskLog) listKeyHours(firstHour message.Hour) (hours []message.Hour) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	for hour := range log.recentHours {
+		if hour >= firstHour {
+			hours = append(hours, hour)
+		}
+	}
+	for hour := range log.keyFiles {
+		if hour >= firstHour && !log.recentHours[hour] {
+			hours = append(hours, hour)
+		}
+	}
+	return hours
+}

@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""Among 1,000 members, tips that never left their desks wait through an outage of 8 hours.
+
+Only 12 relays and 48 senders run. Each tip is deferred by up to 3.6 hours of real time, so the script waits for
+the first 2, which takes 9 minutes on average. None may fail, and none may show its first hour.
+--control has an outage of 1 minute.
+"""
+import csv
+import glob
+import io
+import os
+import signal
+import struct
+import time
+
+from clocks import HOUR, compute_offset, restart_with_offset
+from harness import list_ids, log, map_in_parallel, require, run_script, wait_until
+
+MEMBER_COUNT, RELAY_COUNT, SENDER_COUNT = 1000, 12, 48
+TIMEOUT_S = int(os.environ.get("DEFERRAL_TIMEOUT_S", 500))
+
+
+def join_idle_desks(network, count):
+    path = os.path.join(network.directory, "idle.csv")
+    with open(path, "w") as output:
+        output.write("name,domain\n" + "".join(f"idle-{index},idle-{index}\n" for index in range(count)))
+    rows = list(csv.DictReader(io.StringIO(network.run_command("operator", "invite", "--csv", path).lstrip("\ufeff"))))
+    for row in rows:
+        network.run_command("join", "--config", os.path.join(network.directory, row["name"], "node.toml"), "--relay", "no", row["invitation"])
+
+
+def read_signed_hour(node, payload):
+    """Return the hour of the renewable first message with payload in the node's log."""
+    for path in glob.glob(os.path.join(node.inbox_directory, "*.segment")):
+        with open(path, "rb") as segment:
+            data = segment.read()
+        if payload in data:
+            return struct.unpack_from(">I", data, data.index(payload) - 56)[0] & (1 << 30) - 1
+    return None
+
+
+def run_scenario(network, is_control):
+    network.start_operator("--activation-delay", "5s")
+    service = network.processes[-1]
+    relays = [network.join_desk(True) for _ in range(RELAY_COUNT)]
+    network.start_nodes(relays)
+    senders = [network.join_desk(False) for _ in range(SENDER_COUNT)]
+    join_idle_desks(network, MEMBER_COUNT - RELAY_COUNT - SENDER_COUNT - 1)
+    network.start_nodes(senders)
+    require(wait_until(lambda: all(node.get_status().get("member_count") == MEMBER_COUNT for node in network.nodes), 120),
+            "the last roster is not in force: " + network.run_command("operator", "status"))
+    service.terminate()
+    service.wait(60)
+
+    offset = compute_offset(0)
+    restart_with_offset(network.nodes, offset)
+    time.sleep(5)
+
+    def store_tip(sender):
+        payload = f"the tip of desk {sender.index:03}".encode()
+        tip_id = sender.store_broadcast(payload)
+        sender.stop(signal.SIGKILL)
+        return sender, tip_id, payload
+
+    tips = map_in_parallel(store_tip, senders)
+    time.sleep(15)
+    tips = [tip for tip in tips if tip[1] not in list_ids(relays[0].read_entries())]
+    require(len(tips) > SENDER_COUNT // 2, f"only {len(tips)} tips are unsent")
+    offset += 60 if is_control else 8 * HOUR
+    restart_with_offset(network.nodes, offset)
+    return_hour = int(time.time() + offset) // HOUR
+    log(f"{len(tips)} tips have waited through the outage")
+
+    def list_tips(state):
+        return [tip for tip in tips if tip[0].get_state(tip[1]) == state]
+
+    wait_until(lambda: list_tips("failed") or len(list_tips("accepted")) >= 2, TIMEOUT_S, 10)
+    if failed := list_tips("failed"):
+        return True, f"{len(failed)} of {len(tips)} unsent tips failed"
+    accepted = list_tips("accepted")
+    require(accepted, f"no deferral has ended within {TIMEOUT_S} s; raise DEFERRAL_TIMEOUT_S")
+    counts = {list_ids(relay.read_entries()).count(tip[1]) for relay in relays for tip in accepted}
+    hours = {read_signed_hour(relays[0], tip[2]) - return_hour for tip in accepted}
+    return counts != {1} or not hours <= {0, 1}, (
+        f"{len(accepted)} tips are accepted and none failed; the relays have each ID {counts} times, with hours {hours} after the return")
+
+
+run_script(run_scenario)
