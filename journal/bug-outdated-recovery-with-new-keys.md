@@ -1,16 +1,20 @@
-# A recovery from outdated rosters with a new signing key can undo revocations
+# A recovery from outdated rosters with a new signing key undid revocations
 
-**Found by** a review of the fixes, by reading. **Open**.
+**Found by** a review of the fixes, by reading.
 
-**Symptom.** Members refuse the restored directory node, `recover --roster` gets an outdated copy, and the signing key is
-replaced. If the operator copies the next roster to a member, it replaces the later ones.
+**Symptom.** Members refused the restored directory node, `recover --roster` got an outdated copy, and the signing key was replaced. The
+roster that the operator then copied to a member replaced the later ones, and a revoked desk read new tips.
 
 **Cause.** The directory node cannot ask the network, and a new signing key's serials exceed all earlier ones.
 
-**Fix.** [The fix without a new signing key](bug-recover-undoes-revocation.md) relies on the serial, so it does not cover this.
-Each roster would have to name its predecessor, which nodes that skip serials cannot check. `recover` prints the serial to compare
-at that member first.
+**Fix.** That one roster names the serials that it skips, in an optional extension field, and a member that holds one of them refuses it,
+[after a restart too](bug-restart-adopts-refused-roster.md). `recover --roster` then takes that member's rosters, although their serials are
+below its own.
 
-**Test.** `TestRecoveryFromAnOutdatedRosterWithNewKeysUndoesNoRevocation`, as an expected failure.
+The first account held this to be impossible, because nodes that skip serials cannot check a predecessor. They can check a range. Signing
+the next serial with the new key would need no field, but a thief of the old key could then answer with the serial after it.
 
-**Cost.** None.
+**Test.** `TestRecoveryFromAnOutdatedRosterWithNewKeysUndoesNoRevocation`, and `test/repro/commands/outdated_recovery_with_new_keys.py`.
+
+**Cost.** Nodes of earlier releases skip the field, and still accept the roster. If a thief publishes between `recover` and the copy, the
+operator has to repeat both, as was already so if that roster added a member.

@@ -8,7 +8,7 @@
 
 **Fix.** A flag forces the publication, and the service [first reaches the network](bug-snapshot-undoes-revocation.md). A
 directory node that members refuse cannot check. Its one roster then has a serial that members already have, so they refuse it.
-After a new signing key they would not, so `recover` tells the operator which serial to compare before copying it.
+After a new signing key they would not, which needed [a fix of its own](bug-outdated-recovery-with-new-keys.md).
 
 **Test.** `TestRecoveryFromAnOutdatedRosterNoticesTheNextOne`.
 

@@ -10,5 +10,4 @@
 
 **Test.** `TestRevocationTakesEffectWithinTwoDelays/pending_roster`.
 
-**Cost.** Such a roster has about 3 s less to spread. No delay goes below 3 s, so very short configured delays still exceed the
-bound, as the guide says.
+**Cost.** Such a roster has about 3 s less to spread. Very short delays needed [a further fix](bug-short-delay-exceeds-revocation-deadline.md).

@@ -1,17 +1,28 @@
 # A snapshot that no roster contradicts revives cancelled invitations
 
-**Found by** a review of the fixes, by reading. **Open**.
+**Found by** a review of the fixes, by reading. **Open** for some kinds of snapshot.
 
-**Symptom.** A snapshot of the operator's host is not noticed if it predates the first roster, or if the host was lost before a
-roster followed the cancellation. One that restores the running process is noticed only once its node hears of a later roster, and
-may publish before that.
+**Symptom.** The host was lost before a roster followed a cancellation. After a snapshot was restored, the invitation admitted a desk,
+without a warning.
 
-**Cause.** Only [the network's rosters](bug-snapshot-revives-invitations.md) show that time has passed.
+**Cause.** Only [the network's rosters](bug-snapshot-revives-invitations.md) showed that time had passed.
 
-**Fix.** None. In the first two cases the files equal those of an ordinary restart, and the service knows no relay that could say
-otherwise. Cancelling all invitations at every start would work, but would break the promised lifetime of an invitation. A
-restored `backup` is not affected.
+**Fix.** The service now uses two signs of the host. `registry.stamp` holds its own birth time, which shows a copy of the files. The
+registry holds the boot ID while the service runs, which shows a disk image of a running host. Either suspends all invitations until
+`readmit`.
 
-**Test.** `TestSnapshotThatNoRosterContradictsRevivesNoInvitation`, as an expected failure.
+What remains is an image of a stopped service, a file system that is rolled back without a boot, and a snapshot of the memory. Take two
+runs: in one the service stops and starts, and in the other it stops, is imaged, stores a cancellation and is restored. It reads the same
+bytes and gets the same messages in both, so it admits in both or in neither.
 
-**Cost.** None.
+| Option | Result |
+|---|---|
+| The birth time of `registry.db` | Not built. `cp` over the existing file keeps it |
+| Cancel the invitations, as for a backup | Not built. A power failure would void 50,000 mails |
+| Suspend them at every start | Not built. Each upgrade or reboot would stop all joins until the operator acts, and invitations are promised to outlast an upgrade |
+
+**Test.** `TestSnapshotThatNoRosterContradictsRevivesNoInvitation`, and `test/repro/commands/snapshot_without_evidence.py` with and without
+`--overwrite` and `--image`. `TestImageOfAStoppedServiceRevivesNoInvitation` shows the rest, as an expected failure.
+
+**Cost.** After a power failure, or a move of the state directory to another disk, invited desks wait for `readmit --all`. Members are not
+affected.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -235,29 +234,9 @@ func findInvitation(t *testing.T, output string) string {
 	return ""
 }
 
-var slowUploadPattern = regexp.MustCompile(`the upload is [0-9.]+ Mbit/s|did not complete the upload test`)
-
-// runJoin is run for a join that must succeed. It repeats one that is refused for its upload,
-// because the rate of a veth pair depends on the free CPU time.
-func (space *namespace) runJoin(name string, arguments ...string) string {
-	space.t.Helper()
-	const maxAttemptCount = 8
-	for attemptCount := 1; ; attemptCount++ {
-		output, err := space.tryRun(name, arguments...)
-		if err == nil {
-			return output
-		}
-		if !slowUploadPattern.MatchString(output) || attemptCount == maxAttemptCount {
-			space.t.Fatalf("%s %.200q: %v: %s", name, arguments, err, output)
-		}
-		space.t.Logf("repeating the join after: %s", output)
-		time.Sleep(time.Duration(attemptCount) * time.Second)
-	}
-}
-
 // joinAndStart returns the output of the join.
 func (host *host) joinAndStart(operator *host, flags ...string) string {
-	output := host.runJoin("treecast", append([]string{"join", operator.inviteDesk(host)}, flags...)...)
+	output := host.run("treecast", append([]string{"join", operator.inviteDesk(host)}, flags...)...)
 	host.start("node")
 	return output
 }

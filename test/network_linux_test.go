@@ -91,7 +91,7 @@ func checkSecondAddress(t *testing.T, segment *segment) {
 	// A new key changes neither the address nor the role.
 	for desk, expected := range map[*host]string{relay: relay.secondIP.String(), firewalled: "does not relay"} {
 		invitation := findInvitation(t, operator.run("treecast", "operator", "rotate", desk.port))
-		if output := desk.runJoin("treecast", "join", invitation); !strings.Contains(output, expected) {
+		if output := desk.run("treecast", "join", invitation); !strings.Contains(output, expected) {
 			t.Errorf("the second join printed %q; expected %q", output, expected)
 		}
 	}
@@ -143,7 +143,7 @@ func checkDualStack(t *testing.T, segment *segment) {
 		t.Errorf("without IPv4, join printed %q; expected that reason", output)
 	}
 	desk.changeIP("add", desk.primaryIP, "")
-	if output := desk.runJoin("sh", "-ec", script); !strings.Contains(output, desk.primaryIP.String()) {
+	if output := desk.run("sh", "-ec", script); !strings.Contains(output, desk.primaryIP.String()) {
 		t.Errorf("join printed %q; expected the address %s", output, desk.primaryIP)
 	}
 }

@@ -81,6 +81,8 @@ type CheckInResponse struct {
 	// Serial is that of the newest roster, if IsListed. HasSpread: the relays are known to have that roster.
 	Serial    uint64 `json:"serial,omitempty"`
 	HasSpread bool   `json:"spread,omitempty"`
+	// IsUnsent: the network runs, and the directory node's neighbors lack that roster. It could be lost with the operator's host.
+	IsUnsent bool `json:"unsent,omitempty"`
 }
 
 // KeptRoleReason is the NonRelayReason of a desk that has kept its role.

@@ -104,6 +104,11 @@ func (responder *Responder) serveUploads(ctx context.Context) {
 	}
 }
 
+// UploadError is a failure of MeasureRelay that a busy host at either end can cause too.
+type UploadError struct{ Reason string }
+
+func (err UploadError) Error() string { return err.Reason }
+
 // MeasureRelay is the service's side of the relay test. It returns the upload of
 // the Responder at address in Mbit/s, or why that cannot be a relay.
 func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (float64, error) {
@@ -115,9 +120,9 @@ func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (fl
 	rate, err := measureUpload(connection, token)
 	switch {
 	case err != nil:
-		return 0, fmt.Errorf("%s did not complete the upload test; a relay needs %d Mbit/s", address, MinRelayMbitsPerSecond)
+		return 0, UploadError{fmt.Sprintf("%s did not complete the upload test; a relay needs %d Mbit/s", address, MinRelayMbitsPerSecond)}
 	case rate < MinRelayMbitsPerSecond:
-		return 0, fmt.Errorf("the upload is %.1f Mbit/s; a relay needs %d", rate, MinRelayMbitsPerSecond)
+		return 0, UploadError{fmt.Sprintf("the upload is %.1f Mbit/s; a relay needs %d", rate, MinRelayMbitsPerSecond)}
 	case isEchoing(address, token, datagram.MaxSize):
 		return rate, nil
 	case isEchoing(address, token, len(token)):

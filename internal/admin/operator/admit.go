@@ -56,7 +56,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 	if ctx.Err() != nil {
 		return response, ctx.Err()
 	}
-	err = operator.update(func(registry *registry) (err error) {
+	err = operator.updateForDesk(ctx, func(registry *registry) (err error) {
 		if desk, err = registry.checkJoin(request); err != nil {
 			return err
 		}
@@ -71,10 +71,22 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 			}
 			response.RelayAddress, response.NonRelayReason = netip.AddrPort{}, reason.Error()
 		}
+		registry.JoinCount++
 		desk.IsRedeemed, desk.Joined = true, &Entry{request.Keys, response.RelayAddress}
 		return errors.Join(registry.claimEntry(desk, *desk.Joined), registry.putDesk(desk))
 	})
 	return response, err
+}
+
+// updateForDesk is update in a queue of its own. Thousands of desks may join at
+// once, and the publisher and each check-in then wait for only one of their writes.
+func (operator *Operator) updateForDesk(ctx context.Context, change func(*registry) error) error {
+	operator.admissionMutex.Lock()
+	defer operator.admissionMutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return operator.update(change)
 }
 
 // checkJoin returns the desk whose invitation the request may redeem.
@@ -86,6 +98,8 @@ func (registry *registry) checkJoin(request enrollment.JoinRequest) (*Desk, erro
 		return nil, err
 	case desk == nil || !desk.hasInvitation(digest):
 		return nil, enrollment.NewRefusal("the invitation was cancelled or replaced; ask the operator for a new one")
+	case desk.hasUnconfirmedInvitation(time.Now()):
+		return nil, enrollment.NewRefusal(unconfirmedInvitationReason)
 	case desk.Joined != nil && desk.Joined.Keys == request.Keys:
 		return desk, nil
 	case desk.IsRedeemed:
@@ -151,12 +165,15 @@ func (operator *Operator) checkIn(identity keys.IdentityPublic) (desk *Desk, err
 		}
 		return enrollment.NewRefusal("the operator has revoked or replaced this desk's key; ask for a new invitation")
 	}
-	if err := operator.view(findDesk); err != nil || !hasJoined {
+	if err := operator.view(findDesk); err != nil || !hasJoined || desk.IsInvitationUnconfirmed {
 		return desk, err
 	}
-	err = operator.update(func(registry *registry) error {
+	err = operator.updateForDesk(context.Background(), func(registry *registry) error {
 		if err := findDesk(registry); err != nil || !hasJoined {
 			return err
+		}
+		if desk.IsInvitationUnconfirmed {
+			return errUnchanged
 		}
 		if desk.IsRelay() && !desk.Joined.Address.IsValid() && registry.Serial != 0 {
 			// No roster could be signed with fewer relays, so the desk keeps its entry for now.

@@ -29,13 +29,30 @@ func (operator *Operator) Backup(path string) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists; a backup needs a new directory", path)
 	}
-	return operator.view(func(registry *registry) error {
+	files, err := operator.readBackupFiles()
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		destination := filepath.Join(path, file.name)
+		if err := store.CreateDirectory(filepath.Dir(destination)); err != nil {
+			return err
+		}
+		if err := store.WriteFileAtomically(destination, file.content, config.SecretFileMode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readBackupFiles copies the state to memory, so that a slow destination does not hold the registry's lock.
+func (operator *Operator) readBackupFiles() (files []backupFile, err error) {
+	err = operator.view(func(registry *registry) error {
 		newest, err := operator.findRosterToBackUp(registry)
 		if err != nil {
 			return err
 		}
-		files, err := operator.readNodeFiles()
-		if err != nil {
+		if files, err = operator.readNodeFiles(); err != nil {
 			return err
 		}
 		if newest != nil {
@@ -46,17 +63,10 @@ func (operator *Operator) Backup(path string) error {
 			return err
 		}
 		// The registry is written last, so that its presence marks completion.
-		for _, file := range append(files, backupFile{revisionFileName, []byte(backupRevision)}, backupFile{registryFileName, content.Bytes()}) {
-			destination := filepath.Join(path, file.name)
-			if err := store.CreateDirectory(filepath.Dir(destination)); err != nil {
-				return err
-			}
-			if err := store.WriteFileAtomically(destination, file.content, config.SecretFileMode); err != nil {
-				return err
-			}
-		}
+		files = append(files, backupFile{revisionFileName, []byte(backupRevision)}, backupFile{registryFileName, content.Bytes()})
 		return nil
 	})
+	return files, err
 }
 
 // backupFile has a name that is relative to the backup's directory.
@@ -111,8 +121,7 @@ func (operator *Operator) findRosterToBackUp(registry *registry) (*roster.Roster
 	case err != nil:
 		return nil, err
 	case newest == nil:
-		return nil, fmt.Errorf("%s is missing or damaged, and the directory node has no copy; "+
-			"see --roster in \"treecast operator recover --help\"", operator.GetRosterFile())
+		return nil, errRosterLost
 	case newest.Member(directoryIndex).Keys.Identity != directory.Entry.Keys.Identity:
 		return nil, ErrDirectoryKeyUnpublished
 	default:
@@ -162,13 +171,14 @@ func (registry *registry) markRestored() error {
 		return err
 	}
 	registry.IsRestored, registry.IsAlone = true, false
+	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {
 		// Revoke cancels invitations, so this one is later, and the desk may be a member by now.
 		if desk.Entry == nil && desk.InvitationDigest != nil {
 			desk.IsRevoked = false
 		}
 		desk.cancelInvitations()
-		desk.IsNewlyRevoked = false
+		desk.IsNewlyRevoked = desk.IsNewlyRevoked && desk.Entry == nil && hasUnnamedMembers // It still waits for Identify.
 		if err := registry.putDesk(desk); err != nil {
 			return err
 		}

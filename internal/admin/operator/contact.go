@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +29,9 @@ const (
 
 var errNoContact = errors.New("the directory node has not reached the network, which may have a newer roster than " +
 	"this registry; if this lasts, check this host's connection, and see \"treecast operator recover --help\"")
+
+var errRosterLost = errors.New(rosterFileName + " is missing or damaged, and the directory node has no copy; " +
+	"see --roster in \"treecast operator recover --help\"")
 
 // contact is what the directory node has learned since the service started.
 type contact struct {
@@ -124,8 +128,10 @@ func (state *publication) checkRegistryIsCurrent(contact contact) error {
 	switch network := state.network; {
 	case contact.knownSerial > network.Serial:
 		return newUnknownRosterError(contact.knownSerial)
-	case contact.hasReachedNetwork, state.isAlone, !network.IsRestored && (state.isFirstRun || state.newest == nil):
+	case contact.hasReachedNetwork, state.isAlone, state.isFirstRun:
 		return nil
+	case state.newest == nil && network.Serial != 0:
+		return fmt.Errorf("%w: %w", errRosterLost, errNoContact)
 	}
 	return errNoContact
 }
@@ -137,7 +143,7 @@ func (server *server) checkMayPublish(state *publication, contact contact) error
 	case err == nil || state.network.IsRestored:
 	case errors.Is(err, errNoContact):
 		// Members refuse the node until they have the next roster.
-		if server.operator.isAwaitingReadmission(state.newest) {
+		if state.network.Readmission.Serial != 0 || state.newest != nil && server.operator.isAwaitingReadmission(state.newest) {
 			return nil
 		}
 	case contact.knownSerial < state.network.MinSerial && contact.hasLastingLink():

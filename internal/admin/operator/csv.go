@@ -200,7 +200,7 @@ func (rows *table) readInvitees() (invitees []Invitee, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
-		name := string(normalizeName(invitee.Name))
+		name := foldName(invitee.Name)
 		if firstLine, exists := lineByName[name]; exists {
 			return nil, fmt.Errorf("line %d: the name %q is also on line %d; every desk needs its own", line, invitee.Name, firstLine)
 		}

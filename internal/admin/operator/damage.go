@@ -90,6 +90,8 @@ func (operator *Operator) runTransaction(isWritable bool, run func(*registry) er
 			operator.crash = crashRecord{info, err}
 		}
 	}()
+	leaveQueue := enterLockQueue(operator.path)
+	defer leaveQueue()
 	database, err := bbolt.Open(path, config.SecretFileMode, &bbolt.Options{
 		Timeout: lockTimeout, ReadOnly: !isWritable,
 		OpenFile: func(name string, flag int, mode fs.FileMode) (_ *os.File, err error) {
@@ -97,7 +99,7 @@ func (operator *Operator) runTransaction(isWritable bool, run func(*registry) er
 			return file, err
 		},
 	})
-	if err != nil {
+	if leaveQueue(); err != nil {
 		return describeOpenError(path, err, file != nil)
 	}
 	isCommitAttempted := false

@@ -13,6 +13,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
 	"treecast/internal/admin/enrollment"
@@ -43,6 +44,8 @@ type Desk struct {
 	InvitationRevision uint64 `json:"invitation_revision,omitempty"`
 	// IsUnprinted: no import has confirmed that its output had one of these invitations.
 	IsUnprinted bool `json:"unprinted,omitempty"`
+	// IsInvitationUnconfirmed: a state that a snapshot has replaced may have cancelled these invitations and Joined.
+	IsInvitationUnconfirmed bool `json:"invitation_unconfirmed,omitempty"`
 
 	// Joined becomes Entry when its node first runs. Listing a relay before that would
 	// count against the fault bound.
@@ -81,7 +84,7 @@ const (
 	StateMember   State = "member"
 	StateRotating State = "rotating" // a member with an open invitation or a joined key
 	StateRevoked  State = "revoked"
-	// StateUnconfirmed is StateRevoked with Desk.IsUnconfirmed.
+	// StateUnconfirmed is StateRevoked with Desk.IsUnconfirmed, or StateInvited or StateJoined with Desk.IsInvitationUnconfirmed.
 	StateUnconfirmed State = "unconfirmed"
 )
 
@@ -93,6 +96,8 @@ func (desk *Desk) GetState(now time.Time) State {
 		return StateRotating
 	case isMember:
 		return StateMember
+	case desk.hasUnconfirmedInvitation(now):
+		return StateUnconfirmed
 	case desk.Joined != nil:
 		return StateJoined
 	case isInvited:
@@ -114,6 +119,10 @@ func (desk *Desk) canBeAdmitted(now time.Time) bool {
 	return desk.hasOpenInvitation(now) || desk.Joined != nil
 }
 
+func (desk *Desk) hasUnconfirmedInvitation(now time.Time) bool {
+	return desk.IsInvitationUnconfirmed && desk.canBeAdmitted(now)
+}
+
 func (desk *Desk) listInvitationDigests() [][]byte {
 	if desk.InvitationDigest == nil {
 		return nil
@@ -128,6 +137,7 @@ func (desk *Desk) hasInvitation(digest []byte) bool {
 // cancelInvitations also cancels a join whose node has not run.
 func (desk *Desk) cancelInvitations() {
 	desk.InvitationDigest, desk.EarlierDigests, desk.Joined = nil, nil, nil
+	desk.IsInvitationUnconfirmed = false
 }
 
 func (desk *Desk) isMember() bool { return desk.Entry != nil && !desk.IsRevoked }
@@ -137,9 +147,15 @@ func (desk *Desk) IsRelay() bool { return desk.isMember() && desk.Entry.Address.
 
 func (desk *Desk) isDirectory() bool { return desk.Name == directoryName }
 
-// normalizeName makes names equal that differ only in case, spacing or composition.
+// normalizeName returns the key of a name in deskBucket, so its results must not change.
 func normalizeName(name string) []byte {
 	return norm.NFC.Bytes(bytes.ToLower([]byte(collapseSpaces(name))))
+}
+
+// foldName makes names equal that differ only in case, spacing or composition. Unlike normalizeName,
+// it covers letters with two lower-case forms, such as the final sigma, the dotless i and the sharp s.
+func foldName(name string) string {
+	return string(norm.NFD.Bytes(cases.Fold().Bytes(bytes.ToUpper(normalizeName(name)))))
 }
 
 func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
@@ -202,6 +218,9 @@ func (registry *registry) claimEntry(desk *Desk, entry Entry) error {
 func (operator *Operator) ListDesks() (desks []*Desk, err error) {
 	err = operator.view(func(registry *registry) (err error) {
 		desks, err = registry.listDesks()
+		for _, desk := range desks {
+			desk.IsInvitationUnconfirmed = desk.IsInvitationUnconfirmed || registry.isSnapshot
+		}
 		return err
 	})
 	return desks, err
@@ -236,6 +255,7 @@ func (operator *Operator) Revoke(names []string) error {
 		if err != nil {
 			return err
 		}
+		registry.recordUnconfirmedInvitations(desks)
 		doubt = operator.checkRevocationIsComplete(registry.Network, revoked, desks)
 		_, relayCount := countMembers(registry.convertDesks(desks))
 		if revokesRelay && registry.Serial != 0 && relayCount < roster.MinRelayCount {
@@ -292,4 +312,4 @@ func (operator *Operator) replaceDirectoryKey(registry *registry) error {
 }
 
 // IsDirectoryName reports whether name is the directory node's.
-func IsDirectoryName(name string) bool { return string(normalizeName(name)) == directoryName }
+func IsDirectoryName(name string) bool { return foldName(name) == directoryName }

@@ -154,8 +154,11 @@ func (server *server) describeHealth() Health {
 		warn("parameters_ignored", state.overrideErr.Error())
 	}
 	if state.network.IsRestored {
-		warn("registry_restored", "the registry has gone back to an earlier state, so its invitations were cancelled and "+
+		warn("registry_restored", "the registry may have gone back to an earlier state, so its invitations admit nobody and "+
 			"later changes are missing; run \"treecast operator recover\"")
+	}
+	if state.network.HasUnconfirmedInvitations {
+		warn("invitations_unconfirmed", errUnconfirmedInvitations.Error())
 	}
 	if health.Canaries.Failure != "" {
 		warn("canary_failed", "the last canary broadcast failed: "+health.Canaries.Failure)
@@ -182,8 +185,12 @@ func (operator *Operator) FetchHealth() (health Health, err error) {
 	if err != nil {
 		return health, err
 	}
+	return fetchHealth(network.Addresses)
+}
+
+func fetchHealth(addresses Addresses) (health Health, err error) {
 	httpClient := http.Client{Timeout: healthTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := httpClient.Get("http://" + network.Addresses.GetMetricsAddress().String() + "/status")
+	response, err := httpClient.Get("http://" + addresses.GetMetricsAddress().String() + "/status")
 	if err != nil {
 		return health, fmt.Errorf("\"treecast operator serve\" is not running; the network works without it, but desks cannot join and changes wait: %w", errors.Unwrap(err))
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"treecast/internal/format/roster"
 )
@@ -45,6 +46,9 @@ func (operator *Operator) checkRevocationsAreNamed(registry *registry) error {
 		return err
 	}
 	desks, err := registry.listDesks()
+	if registry.recordUnconfirmedInvitations(desks); registry.HasUnconfirmedInvitations {
+		return fmt.Errorf("the list could invite a revoked desk: %w", errUnconfirmedInvitations)
+	}
 	if names := listUnnamedRevocations(desks); len(names) > 0 {
 		return fmt.Errorf("the list could invite a revoked desk: %d that joined and were revoked since the backup have no name, "+
 			"such as %q. Name each with \"treecast operator identify INDEX NAME\", or revoke it if it is in no list", len(names), names[0])
@@ -53,7 +57,7 @@ func (operator *Operator) checkRevocationsAreNamed(registry *registry) error {
 }
 
 // Identify gives a name to the recovered member at index. If a desk has that name and
-// has never been a member, it becomes that member, and a revocation of it applies.
+// has never been a member, it becomes that member, and a revocation since the restoration applies.
 func (operator *Operator) Identify(index roster.Index, name string) (named *Desk, err error) {
 	invitee := Invitee{Name: name}
 	if err := invitee.normalize(); err != nil {
@@ -71,7 +75,7 @@ func (operator *Operator) Identify(index roster.Index, name string) (named *Desk
 			return fmt.Errorf("no recovered member without a name has the index %d; see \"treecast operator list\"", index)
 		}
 		recovered := desks[position]
-		if named, err = registry.findDesk(invitee.Name); err != nil {
+		if named, err = registry.findDeskByName(invitee.Name); err != nil {
 			return err
 		}
 		named = cmp.Or(named, &Desk{Name: invitee.Name})
@@ -79,14 +83,32 @@ func (operator *Operator) Identify(index roster.Index, name string) (named *Desk
 			return fmt.Errorf("the desk %q has the index %d already; if it also has the index %d, revoke %q",
 				named.Name, named.Index, index, recovered.Name)
 		}
-		named.cancelInvitations()
-		named.Entry, named.Index, named.IsRecovered = recovered.Entry, index, true
-		named.AdoptedDomain = recovered.AdoptedDomain
-		named.IsRevoked = named.IsRevoked || recovered.IsRevoked
-		return errors.Join(registry.transaction.Bucket(deskBucket).Delete(normalizeName(recovered.Name)),
-			registry.claimEntry(named, *named.Entry), registry.putDesk(named))
+		named, err = registry.mergeDesks(named, recovered)
+		return err
 	})
 	return named, err
+}
+
+// mergeDesks replaces both records with one that has the name and settings of named, and the keys and
+// invitations of recovered. A revocation of named applies unless it is older than the backup, and so than the membership.
+func (registry *registry) mergeDesks(named, recovered *Desk) (*Desk, error) {
+	merged := new(*recovered)
+	merged.Name, merged.Email, merged.Domain, merged.IsUnconfirmed = named.Name, named.Email, named.Domain, false
+	Invitee{IsRelayBarred: named.IsRelayBarred}.applyTo(merged)
+	registry.NeedsRoster = registry.NeedsRoster || named.IsNewlyRevoked || named.canBeAdmitted(time.Now())
+	if named.IsNewlyRevoked {
+		merged.IsRevoked, merged.IsNewlyRevoked = true, true
+		merged.cancelInvitations()
+	}
+	err := errors.Join(registry.transaction.Bucket(deskBucket).Delete(normalizeName(recovered.Name)),
+		registry.claimEntry(merged, *merged.Entry), registry.putDesk(merged))
+	for _, digest := range merged.listInvitationDigests() {
+		err = errors.Join(err, registry.putClaim(digest, merged))
+	}
+	if merged.Joined != nil {
+		err = errors.Join(err, registry.claimEntry(merged, *merged.Joined))
+	}
+	return merged, err
 }
 
 // checkRevocationIsComplete returns an error if one of the revoked desks may still be a
@@ -113,10 +135,12 @@ func (operator *Operator) checkRevocationIsComplete(network Network, revoked, de
 	return nil
 }
 
-// Readmit lists unconfirmed desks again, with the keys that the registry has: those with
-// names, or all if names is empty. It returns their number.
+// Readmit lists unconfirmed desks again, with the keys that the registry has, and confirms
+// invitations: those of the desks with names, or all if names is empty. It returns their number.
 func (operator *Operator) Readmit(names []string) (count int, err error) {
-	isReadmissible := func(desk *Desk) bool { return desk.IsUnconfirmed && !isPlaceholder(desk.Name) }
+	isReadmissible := func(desk *Desk) bool {
+		return desk.IsUnconfirmed && !isPlaceholder(desk.Name) || desk.hasUnconfirmedInvitation(time.Now())
+	}
 	err = operator.update(func(registry *registry) (err error) {
 		var desks []*Desk
 		if len(names) == 0 {
@@ -134,12 +158,23 @@ func (operator *Operator) Readmit(names []string) (count int, err error) {
 		}
 		for _, desk := range desks {
 			if err == nil && isReadmissible(desk) {
-				desk.IsRevoked, desk.IsUnconfirmed = false, false
 				count++
-				err = errors.Join(registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
+				err = registry.readmitDesk(desk)
 			}
+		}
+		if err == nil {
+			desks, err = registry.listDesks()
+			registry.recordUnconfirmedInvitations(desks)
 		}
 		return err
 	})
 	return count, err
+}
+
+func (registry *registry) readmitDesk(desk *Desk) (err error) {
+	if desk.IsInvitationUnconfirmed = false; desk.IsUnconfirmed {
+		desk.IsRevoked, desk.IsUnconfirmed = false, false
+		err = registry.claimEntry(desk, *desk.Entry)
+	}
+	return errors.Join(err, registry.putDesk(desk))
 }

@@ -93,7 +93,7 @@ func (operator *Operator) issueInvitations(
 			if err := invitee.normalize(); err != nil {
 				return err
 			}
-			desk, err := registry.findDesk(invitee.Name)
+			desk, err := registry.findDeskByName(invitee.Name)
 			if err != nil {
 				return err
 			}

@@ -96,7 +96,7 @@ func (server *server) serveJoin(request *http.Request, identity keys.IdentityPub
 	if err := server.checkMayRedeem(request.Context(), join.Secret); err != nil {
 		return nil, err
 	}
-	response, err := server.operator.join(request.Context(), join, source.Addr().Unmap(), server.testRelay)
+	response, err := server.operator.join(request.Context(), join, source.Addr().Unmap(), server.addUploadRetries(server.testRelay))
 	if err != nil {
 		return nil, err
 	}
@@ -128,9 +128,13 @@ func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic
 	switch {
 	case response.IsListed:
 		response.Serial = state.newest.Serial
-		response.HasSpread = state.isAlone || server.monitor.getContact().spreadSerial >= response.Serial
+		contact := server.monitor.getContact()
+		response.HasSpread = state.isAlone || contact.spreadSerial >= response.Serial
+		response.IsUnsent = !response.HasSpread && contact.spreadSerial != 0 && contact.neighborSerial < response.Serial
 	case isListed(state.newest, caller, identity):
 		response.Reason = "a roster lists this desk, and has yet to reach the relays; if this lasts, tell the operator"
+	case caller.IsInvitationUnconfirmed && caller.Joined != nil && caller.Joined.Keys.Identity == identity:
+		response.Reason = unconfirmedInvitationReason
 	case caller.Joined != nil && caller.Joined.Keys.Identity == identity:
 		response.Reason = fmt.Sprintf("the network needs %d relays, so this desk stays one with its old key until another has joined", roster.MinRelayCount)
 	case state.newest == nil && state.obstacle != nil:

@@ -43,6 +43,7 @@ const (
 	registryFileName      = "registry.db"
 	revisionFileName      = "registry.revision"
 	revisionDraftFileName = revisionFileName + ".draft"
+	stampFileName         = "registry.stamp"
 	rosterFileName        = "roster.bin"
 	serveLockFileName     = "serve.lock"
 	nodeConfigFileName    = directoryName + "/node.toml"
@@ -62,6 +63,8 @@ type Operator struct {
 	path string
 	// mutex queues this process's transactions, which the file lock would make poll.
 	mutex sync.Mutex
+	// admissionMutex precedes mutex for the writes that desks cause.
+	admissionMutex sync.Mutex
 	// checkedFile describes the registry when it was last known to be valid. Its records were read at checkedAt.
 	checkedFile fs.FileInfo
 	checkedAt   time.Time
@@ -69,6 +72,10 @@ type Operator struct {
 	// signedSerial is the latest serial that this process has used.
 	signedSerial atomic.Uint64
 	verdicts     verdictCache
+	// loadedNetwork is the record that this process has read or committed last, or nil.
+	loadedNetwork atomic.Pointer[Network]
+	// skippedRoster passes from ImportRoster to Recover. It is among the UnknownSerials of the newest roster, or nil.
+	skippedRoster atomic.Pointer[roster.Roster]
 }
 
 // New does no I/O.

@@ -27,6 +27,8 @@ const (
 	bucketElementFlag = 0x01
 )
 
+const bufferedLevelCount = 10
+
 var (
 	pageByteOrder  = binary.NativeEndian
 	errInvalidPage = errors.New("a page has an invalid type or size")
@@ -39,13 +41,15 @@ type pageChecker struct {
 	file      io.ReaderAt
 	pageSize  int64
 	isVisited []bool
+	// buffers has a page for each of the next levels of the tree.
+	buffers []byte
 }
 
 // checkPages returns an error unless the pages of transaction form a tree within file,
 // and the free list names none of them.
 func checkPages(transaction *bbolt.Tx, file io.ReaderAt) error {
 	pageSize := int64(transaction.DB().Info().PageSize)
-	checker := pageChecker{file, pageSize, make([]bool, transaction.Size()/pageSize)}
+	checker := pageChecker{file, pageSize, make([]bool, transaction.Size()/pageSize), make([]byte, bufferedLevelCount*pageSize)}
 	committedID := int64(transaction.ID())
 	if transaction.Writable() {
 		committedID--
@@ -91,8 +95,12 @@ func (checker pageChecker) markVisited(id uint64) error {
 }
 
 // readPage returns a page with its overflow pages, none of which may have been read before.
-func (checker pageChecker) readPage(id uint64) ([]byte, error) {
-	header := make([]byte, pageHeaderSize)
+func (checker *pageChecker) readPage(id uint64) ([]byte, error) {
+	if int64(len(checker.buffers)) < checker.pageSize {
+		checker.buffers = make([]byte, checker.pageSize)
+	}
+	header := checker.buffers[:checker.pageSize:checker.pageSize]
+	checker.buffers = checker.buffers[checker.pageSize:]
 	if _, err := checker.file.ReadAt(header, int64(id)*checker.pageSize); err != nil {
 		return nil, fmt.Errorf("page %d: %w", id, err)
 	}
@@ -105,11 +113,15 @@ func (checker pageChecker) readPage(id uint64) ([]byte, error) {
 			return nil, err
 		}
 	}
+	if pageCount == 1 {
+		return header, nil
+	}
 	page := make([]byte, int64(pageCount)*checker.pageSize)
 	_, err := checker.file.ReadAt(page, int64(id)*checker.pageSize)
 	return page, err
 }
 
+// checkTree has a copy of checker, so its return frees the buffer of the page.
 func (checker pageChecker) checkTree(id uint64) error {
 	page, err := checker.readPage(id)
 	if err != nil {

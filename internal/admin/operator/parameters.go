@@ -185,7 +185,10 @@ func (operator *Operator) SetParameters(changes []Override) error {
 			return err
 		}
 		registry.CheckedOverrides = registry.digestOverrides()
-		return cmp.Or(registry.checkAnonymity(), registry.checkPresentSize(activeCount))
+		if slices.ContainsFunc(changes, Override{Name: "round_ms"}.hasSameName) {
+			err = checkActivationDelay(chooseActivationDelay(registry.ActivationDelay, 0), parameters)
+		}
+		return cmp.Or(registry.checkAnonymity(), registry.checkPresentSize(activeCount), err)
 	})
 }
 

@@ -93,14 +93,17 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 	if err != nil {
 		return nil, err
 	}
+	var readmission Readmission
 	err = operator.update(func(registry *registry) error {
 		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
 		}
-		members, err := registry.listMembers()
+		desks, err := registry.listDesks()
 		if err != nil {
 			return err
 		}
+		registry.recordUnconfirmedInvitations(desks)
+		members := registry.convertDesks(desks)
 		activeCount, relayCount := countMembers(members)
 		if err := registry.checkCanSign(relayCount); err != nil {
 			return err
@@ -112,11 +115,15 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
 		header := roster.Header{Serial: max(registry.Serial+1, registry.MinSerial), Seed: drawSeed()}
+		// A new signing key skips serials, which the network may have used since the roster of the recovery.
+		if readmission = registry.Readmission; readmission.Serial != 0 && readmission.Serial+1 < registry.MinSerial {
+			header.UnknownSerials = roster.SerialRange{Start: readmission.Serial + 1, End: registry.MinSerial}
+		}
 		if header.Parameters, err = operator.chooseParameters(registry.Network, activeCount, relayCount, newest); err != nil {
 			return err
 		}
 		if newest != nil {
-			isCurrent := newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster
+			isCurrent := newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster && readmission.Serial == 0
 			if isCurrent && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
 				return errUnchanged
 			}
@@ -135,7 +142,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if err != nil {
 			return err
 		}
-		if registry.NeedsRoster && !registry.IsRestored && newest != nil && !operator.isAwaitingReadmission(newest) {
+		if registry.NeedsRoster && !registry.IsRestored && readmission.Serial == 0 && newest != nil && !operator.isAwaitingReadmission(newest) {
 			if err := registry.markRevocationsPublished(); err != nil {
 				return err
 			}
@@ -151,15 +158,24 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		return nil, err
 	}
 	operator.signedSerial.Store(signed.Serial)
-	return signed, operator.writeRoster(signed)
+	if err = operator.writeRoster(signed); err != nil || readmission.Serial == 0 {
+		return signed, err
+	}
+	return signed, operator.update(func(registry *registry) error {
+		if registry.Readmission == readmission {
+			registry.Readmission.Serial = 0
+		}
+		return nil
+	})
 }
 
 // markRevocationsPublished clears IsNewlyRevoked, so that a snapshot does not apply it to a later key.
 // The registry must be known to be current.
 func (registry *registry) markRevocationsPublished() error {
 	desks, err := registry.listDesks()
+	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {
-		if err == nil && desk.IsNewlyRevoked && desk.Entry != nil {
+		if err == nil && desk.IsNewlyRevoked && (desk.Entry != nil || !hasUnnamedMembers) {
 			desk.IsNewlyRevoked = false
 			err = registry.putDesk(desk)
 		}

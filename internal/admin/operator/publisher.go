@@ -3,28 +3,22 @@ package operator
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
 
-	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/roster"
-	"treecast/internal/host/desk"
 	"treecast/internal/host/wait"
 )
 
 const (
 	registryPollInterval = 250 * time.Millisecond
 	publishRetryInterval = 5 * time.Second
-	// activationMargin lets every node activate a roster before the next one arrives.
-	activationMargin = time.Second
 )
 
 // publication is the publisher's latest view. It is immutable.
 type publication struct {
-	network     Network
-	certificate *tls.Certificate
+	network Network
 	// newest is the roster that was published or adopted last, or nil.
 	newest *roster.Roster
 	// isFirstRun: this process has seen the registry before its first roster.
@@ -46,24 +40,11 @@ type publication struct {
 	overrideErr error
 }
 
-// isPending is false for a roster that the next one has to replace.
-func (state *publication) isPending(now time.Time, activationDelay time.Duration) bool {
-	return state.newest != nil && now.Before(desk.GetActivationTime(state.newest.Header).Add(activationMargin)) &&
-		!isPostdated(state.newest, now, activationDelay)
-}
-
-// readRegistry updates the network, the certificate and the roster of state.
+// readRegistry updates the network and the roster of state.
 func (server *server) readRegistry(state *publication) error {
 	network, err := server.operator.ReadNetwork()
 	if err != nil {
 		return err
-	}
-	if network.Delegation != state.network.Delegation {
-		certificate, err := enrollment.NewServiceCertificate(network.getSigner(), network.Addresses.Directory.Addr())
-		if err != nil {
-			return err
-		}
-		state.certificate = &certificate
 	}
 	if state.newest == nil || network.RosterDigest != state.network.RosterDigest {
 		newest, err := server.operator.findOwnRoster(network)
@@ -91,7 +72,10 @@ func (server *server) pollRegistry() {
 	// This takes seconds after an upgrade, so it precedes the reads of the registry and of the time.
 	_, state.overrideErr = server.operator.verdicts.selectOverrides(state.network, state.countActiveMembers())
 	err := server.readRegistry(&state)
-	if state.network.Revision != previous.network.Revision {
+	// publish reads every desk, which would take most of the registry's time while many desks join.
+	if changeCount := state.network.Revision - previous.network.Revision; changeCount == state.network.JoinCount-previous.network.JoinCount {
+		state.revision += changeCount
+	} else {
 		state.failure, state.failedAt = nil, time.Time{}
 	}
 	contact := server.monitor.getContact()
@@ -99,7 +83,7 @@ func (server *server) pollRegistry() {
 	// The confirmation moves to memory, so that no later copy of the registry has it.
 	if err == nil && state.network.IsAlone {
 		err = server.operator.update(func(registry *registry) error {
-			state.isAlone, registry.IsAlone = registry.IsAlone, false
+			state.isAlone, registry.IsAlone = registry.IsAlone && time.Now().Before(registry.AloneExpiry), false
 			return nil
 		})
 	}
@@ -135,17 +119,6 @@ func (state *publication) countActiveMembers() int {
 	return state.newest.ActiveCount()
 }
 
-// computeDelayReduction returns by how much the next roster's delay must shrink, so that its oldest
-// change takes effect within two delays. At least half of the delay remains for the roster to spread.
-func (server *server) computeDelayReduction(state *publication) time.Duration {
-	if state.newest == nil {
-		return 0
-	}
-	delay, shortestDelay := chooseActivationDelay(server.ActivationDelay, state.newest.ActiveCount()), chooseActivationDelay(server.ActivationDelay, 0)
-	excess := time.Since(state.matchedAt) + roster.ToDuration(state.newest.Parameters.RoundMs) - delay
-	return max(0, min(excess, shortestDelay/2, shortestDelay-MinActivationDelay))
-}
-
 func (server *server) publishChanges(state *publication, now time.Time) error {
 	signed, err := server.operator.publish(now.Add(-server.computeDelayReduction(state)), server.ActivationDelay, &server.offers)
 	if err != nil && !errors.Is(err, errUnchanged) {
@@ -156,6 +129,10 @@ func (server *server) publishChanges(state *publication, now time.Time) error {
 		state.newest, state.revision, state.network.Serial = signed, state.revision+1, signed.Serial
 		state.network.Revision, state.network.RosterDigest = state.revision, digestRoster(signed)
 		server.Logger.Info("roster published", "serial", signed.Serial, "member_count", signed.ActiveCount(), "activation_round", signed.ActivationRound)
+		select {
+		case server.rosterFileChanges <- struct{}{}:
+		default:
+		}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/roster"
@@ -13,6 +14,9 @@ import (
 	"treecast/internal/host/desk"
 	"treecast/internal/host/store"
 )
+
+// ErrNothingToRecover is the result of Recover for a registry that is current.
+var ErrNothingToRecover = errors.New("there is nothing to recover: the directory node knows no roster that this registry did not sign")
 
 // Recovery describes what Recover did.
 type Recovery struct {
@@ -36,6 +40,14 @@ type Recovery struct {
 	// IsDirectoryShutOut: members refuse the directory node until they have the next
 	// roster, which therefore cannot reach them by gossip.
 	IsDirectoryShutOut bool
+}
+
+// Readmission is the basis of a roster that is signed without contact to the network.
+type Readmission struct {
+	// Serial is that of the merged roster, until the next roster is written, and then 0.
+	Serial uint64 `json:"serial,omitempty"`
+	// IsAdopted is that of the Recovery.
+	IsAdopted bool `json:"adopted,omitempty"`
 }
 
 // ImportRoster gives the directory node the roster of a member. path is a roster file,
@@ -65,6 +77,10 @@ func (operator *Operator) ImportRoster(path string) error {
 	newest, err := operator.findNewestRoster()
 	if err != nil {
 		return err
+	}
+	if newest != nil && newest.UnknownSerials.Contains(imported.Serial) {
+		operator.skippedRoster.Store(imported)
+		return nil
 	}
 	if newest != nil && isNewer(newest, imported) {
 		return fmt.Errorf("%s has roster %d, but the directory node already has roster %d; "+
@@ -102,14 +118,18 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 	if err != nil {
 		return recovery, err
 	}
+	skipped := operator.skippedRoster.Swap(nil)
 	err = operator.update(func(registry *registry) (err error) {
+		if skipped != nil {
+			recovery, err = registry.mergeSkippedRoster(skipped, isUndo)
+			return err
+		}
 		if registry.lacksRoster(newest) {
 			recovery, err = registry.mergeRoster(newest, isUndo)
 		} else if !registry.IsRestored {
-			err = errors.New("there is nothing to recover: " +
-				"the directory node knows no roster that this registry did not sign")
+			err = ErrNothingToRecover
 		} else if newest == nil {
-			err = errors.New("the backup has no roster, so the network may have started since, and nothing was changed. " +
+			err = errors.New("the registry has no roster and may be a backup or snapshot, so the network may have started since, and nothing was changed. " +
 				"Get the directory data/rosters from a connected member, and pass it as --roster. " +
 				"If the network has never started, pass --no-network")
 		}
@@ -120,11 +140,29 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 			return nil
 		}
 		recovery.NeedsSigningKey = registry.Serial >= registry.Delegation.MaxSerial
-		recovery.IsDirectoryShutOut, err = operator.readmitDirectory(registry, newest)
+		if recovery.IsDirectoryShutOut, err = operator.readmitDirectory(registry, newest); recovery.IsDirectoryShutOut {
+			registry.Readmission = Readmission{recovery.Serial, recovery.IsAdopted}
+		}
 		return err
 	})
 	return recovery, err
 }
+
+// mergeSkippedRoster repeats the last recovery with a later roster, whose members have refused its
+// result. The directory node keeps the key that it got then.
+func (registry *registry) mergeSkippedRoster(skipped *roster.Roster, isUndo bool) (Recovery, error) {
+	directory, err := registry.getDesk(directoryName)
+	if err != nil {
+		return Recovery{}, err
+	}
+	recovery, err := registry.mergeMembers(skipped, !isUndo && registry.Readmission.IsAdopted)
+	recovery.IsDirectoryShutOut, registry.IsRestored = true, false
+	registry.Readmission = Readmission{recovery.Serial, recovery.IsAdopted}
+	return recovery, errors.Join(err, registry.putDesk(directory))
+}
+
+// NoNetworkLifetime is the time after ConfirmNoNetwork within which the service has to run.
+const NoNetworkLifetime = 10 * time.Minute
 
 // ConfirmNoNetwork records that no majority of the relays runs, and that none has a newer roster than the
 // directory node. The service then publishes and admits without having reached the network.
@@ -137,12 +175,13 @@ func (operator *Operator) ConfirmNoNetwork() error {
 		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
 		}
-		registry.IsRestored, registry.IsAlone = false, newest != nil
+		registry.IsRestored, registry.IsAlone = false, registry.Serial != 0
+		registry.AloneExpiry = time.Now().Add(NoNetworkLifetime).UTC()
 		return nil
 	})
 }
 
-// mergeRoster gives each index of newest a desk, and moves the registry to its serial.
+// mergeRoster adopts or undoes newest, depending on the key that signed it.
 func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recovery, error) {
 	isRetired := newest.Serial < registry.MinSerial
 	if isUndo && !isRetired {
@@ -150,7 +189,12 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 			"run \"treecast operator rotate-signing-key\" first", newest.Serial)
 	}
 	isKeyNewer := registry.FirstSkippedSerial != 0 && newest.Serial >= registry.FirstSkippedSerial
-	recovery := Recovery{Serial: newest.Serial, IsAdopted: !isUndo && (!isRetired || isKeyNewer)}
+	return registry.mergeMembers(newest, !isUndo && (!isRetired || isKeyNewer))
+}
+
+// mergeMembers gives each index of newest a desk, and moves the registry to its serial.
+func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (Recovery, error) {
+	recovery := Recovery{Serial: newest.Serial, IsAdopted: isAdopted}
 	for ; registry.MemberCount < newest.MemberCount(); registry.MemberCount++ {
 		if err := registry.addRecoveredDesk(newest, roster.Index(registry.MemberCount), recovery.IsAdopted); err != nil {
 			return recovery, err
@@ -166,8 +210,8 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 	}
 	for _, desk := range desks {
 		// Invitations may have been used or cancelled since. Those of a registry that is marked
-		// as restored are newer than the roster.
-		if !registry.IsRestored {
+		// as restored are newer than the roster, unless they are unconfirmed.
+		if !registry.IsRestored || desk.IsInvitationUnconfirmed {
 			desk.cancelInvitations()
 		}
 		switch {
@@ -181,6 +225,7 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 			return recovery, err
 		}
 	}
+	registry.recordUnconfirmedInvitations(desks)
 	recovery.UnnamedCount, recovery.UnnamedRevocations = CountUnnamedMembers(desks), listUnnamedRevocations(desks)
 	_, relayCount := countMembers(registry.convertDesks(desks))
 	recovery.LacksRelays = relayCount < roster.MinRelayCount

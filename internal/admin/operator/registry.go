@@ -35,7 +35,9 @@ var (
 type Network struct {
 	Version int `json:"version"`
 	// Revision counts the changes of the registry.
-	Revision  uint64              `json:"revision"`
+	Revision uint64 `json:"revision"`
+	// JoinCount counts the revisions that only stored a join, which changes no roster.
+	JoinCount uint64              `json:"join_count,omitempty"`
 	Addresses Addresses           `json:"addresses"`
 	Operator  keys.OperatorPublic `json:"operator"`
 
@@ -55,14 +57,25 @@ type Network struct {
 	// NeedsRoster: a roster is due even if its content is unchanged. Its serial shows an
 	// earlier copy of the registry that it lacks a change, such as a cancelled invitation.
 	NeedsRoster bool `json:"needs_roster,omitempty"`
-	// IsAlone: the operator has confirmed that no majority of the relays runs. The service clears it.
-	IsAlone bool `json:"alone,omitempty"`
+	// IsAlone: the operator has confirmed that no majority of the relays runs. The service clears it,
+	// and ignores it after AloneExpiry, because it may then come from a snapshot.
+	IsAlone     bool      `json:"alone,omitempty"`
+	AloneExpiry time.Time `json:"alone_expiry,omitzero"`
 
 	// IsRestored: the registry may lack later changes, and Recover has not run since.
 	IsRestored bool `json:"restored,omitempty"`
 	// FirstSkippedSerial starts the serials that a rotation has skipped while IsRestored,
 	// or is 0. A key that is newer than the backup may have signed them.
 	FirstSkippedSerial uint64 `json:"first_skipped_serial,omitempty"`
+	// Readmission describes the last Recover, if members refused the directory node then.
+	Readmission Readmission `json:"readmission,omitzero"`
+	// HasUnconfirmedInvitations: a desk may have IsInvitationUnconfirmed.
+	HasUnconfirmedInvitations bool `json:"unconfirmed_invitations,omitempty"`
+
+	// ServiceBootID is the host's boot ID from the start of the service until its clean stop, and otherwise empty.
+	ServiceBootID string `json:"service_boot_id,omitempty"`
+	// ActivationDelay is that of the service's last start.
+	ActivationDelay time.Duration `json:"activation_delay_ns,omitempty"`
 
 	// MemberCount is the number of roster indexes that are assigned.
 	MemberCount int `json:"member_count"`
@@ -76,6 +89,10 @@ type Network struct {
 type registry struct {
 	Network
 	transaction *bbolt.Tx
+	// isSnapshot: the files may be an earlier state, and no stored change has recorded that yet.
+	isSnapshot bool
+	// keyByFoldedName indexes deskBucket. It is nil until findDeskByName needs it.
+	keyByFoldedName map[string]string
 }
 
 // createRegistry builds the file under another name, so that it never exists empty.
@@ -93,7 +110,7 @@ func (operator *Operator) createRegistry(network Network, fill func(*registry) e
 				return err
 			}
 		}
-		return (&registry{network, transaction}).applyChange(fill)
+		return (&registry{Network: network, transaction: transaction}).applyChange(fill)
 	}), database.Close())
 	if err != nil {
 		return err
@@ -102,6 +119,7 @@ func (operator *Operator) createRegistry(network Network, fill func(*registry) e
 	if err != nil {
 		return err
 	}
+	operator.renewStamp()
 	return store.WriteFileAtomically(operator.getPath(registryFileName), content, config.SecretFileMode)
 }
 
@@ -134,20 +152,30 @@ func (registry *registry) applyChange(change func(*registry) error) error {
 func (operator *Operator) transact(isWritable bool, run func(*registry) error) error {
 	operator.mutex.Lock()
 	defer operator.mutex.Unlock()
+	var changed Network
 	return operator.runTransaction(isWritable, func(opened *registry) error {
 		isRolledBack, err := operator.isRolledBack(opened.Revision)
 		if err == nil && isRolledBack && isWritable {
 			err = opened.markRestored()
 		}
+		if err == nil && operator.mayBeSnapshot(opened.Network) {
+			err = opened.markSnapshot()
+		}
 		if err != nil {
 			return err
 		}
 		opened.IsRestored = opened.IsRestored || isRolledBack
+		operator.loadedNetwork.Store(new(opened.Network))
 		if err := run(opened); err != nil || !isWritable {
 			return err
 		}
+		changed = opened.Network
 		return operator.prepareRevision(opened.Revision)
-	}, operator.recordRevision)
+	}, func() {
+		operator.loadedNetwork.Store(&changed)
+		operator.recordRevision()
+		operator.renewStamp()
+	})
 }
 
 func (registry *registry) readNetwork() error {
@@ -188,8 +216,25 @@ func (registry *registry) findDesk(name string) (*Desk, error) {
 	return decodeDesk(key, encoded)
 }
 
+// findDeskByName is findDesk for a user's input, which may differ from the stored key as foldName permits. An exact
+// key has priority, because earlier releases stored such names as separate desks. It does not find a desk
+// that this transaction has added under another spelling.
+func (registry *registry) findDeskByName(name string) (*Desk, error) {
+	if desk, err := registry.findDesk(name); err != nil || desk != nil {
+		return desk, err
+	}
+	if registry.keyByFoldedName == nil {
+		registry.keyByFoldedName = map[string]string{}
+		cursor := registry.transaction.Bucket(deskBucket).Cursor()
+		for key, _ := cursor.First(); key != nil; key, _ = cursor.Next() {
+			registry.keyByFoldedName[foldName(string(key))] = string(key)
+		}
+	}
+	return registry.findDesk(registry.keyByFoldedName[foldName(name)])
+}
+
 func (registry *registry) getDesk(name string) (*Desk, error) {
-	desk, err := registry.findDesk(name)
+	desk, err := registry.findDeskByName(name)
 	if err == nil && desk == nil {
 		err = fmt.Errorf("no desk is named %q; \"treecast operator list\" shows them all", name)
 	}

@@ -10,12 +10,17 @@ import (
 	"time"
 
 	"treecast/internal/host/config"
+	"treecast/internal/host/store"
 )
 
 // takeSnapshot copies the whole state directory.
 func (f *fixture) takeSnapshot() *fixture {
-	path := f.t.TempDir()
-	checkNoError(f.t, os.CopyFS(path, os.DirFS(f.path)))
+	path := f.path
+	// A copy within the kernel's tick would have the same birth time.
+	for birthTime := store.ReadBirthTime(f.getPath(stampFileName)); path == f.path || birthTime != 0 && birthTime == store.ReadBirthTime(filepath.Join(path, stampFileName)); {
+		path = f.t.TempDir()
+		checkNoError(f.t, os.CopyFS(path, os.DirFS(f.path)))
+	}
 	keyFiles, _ := filepath.Glob(filepath.Join(path, "directory", "node.key*"))
 	for _, keyFile := range keyFiles {
 		checkNoError(f.t, os.Chmod(keyFile, config.SecretFileMode))

@@ -53,7 +53,10 @@ type server struct {
 	startRevision    uint64
 	offers           rotation.Queue
 	state            atomic.Pointer[publication]
+	certificate      atomic.Pointer[serviceCertificate]
 	relayTestPermits chan struct{}
+	// rosterFileChanges is that of daemon.Options.
+	rosterFileChanges chan struct{}
 }
 
 // Serve runs the directory node, the join service, the publisher, the canaries and
@@ -81,6 +84,8 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 		return fmt.Errorf("\"treecast operator serve\" is already running on %s: %w", operator.path, err)
 	}
 	defer lock.Close()
+	server.recordService(getBootID())
+	defer server.recordService("")
 	if err := operator.repairRosterFile(state.newest); err != nil {
 		options.Logger.Warn("cannot repair the roster file", "error", err)
 	}
@@ -95,7 +100,7 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	defer fail(nil)
 	var workers sync.WaitGroup
 	addresses := state.network.Addresses
-	joinTLS := enrollment.NewServerConfig(func() *tls.Certificate { return server.state.Load().certificate })
+	joinTLS := enrollment.NewServerConfig(server.getCertificate)
 	workers.Go(func() { fail(serveHTTP(runCtx, addresses.getJoinListenAddress(), server.newJoinHandler(), joinTLS)) })
 	for _, address := range listMetricsAddresses(addresses.GetMetricsAddress(), options.MetricsAddress) {
 		workers.Go(func() {
@@ -108,7 +113,11 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	options.Logger.Info("operator service started", "join_address", addresses.Join, "metrics_address", addresses.GetMetricsAddress())
 	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), daemon.Options{
 		Logger: options.Logger, SendOffer: server.addDirectoryOffer, ObserveStatus: server.monitor.observeStatus,
+		RosterFileChanges: server.rosterFileChanges,
 	})
+	if nodeErr != nil && state.newest == nil && state.network.Serial != 0 {
+		nodeErr = fmt.Errorf("%w: %w", errRosterLost, nodeErr)
+	}
 	fail(nodeErr)
 	workers.Wait()
 	if ctx.Err() != nil {
@@ -120,12 +129,27 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 func (operator *Operator) newServer(options ServeOptions) (*server, error) {
 	server := &server{
 		ServeOptions: options, operator: operator, startedAt: time.Now(), relayTestPermits: make(chan struct{}, maxRelayTestCount),
+		rosterFileChanges: make(chan struct{}, 1),
 	}
 	state := &publication{matchedAt: server.startedAt}
 	err := server.readRegistry(state)
 	server.startRevision = state.network.Revision
 	server.state.Store(state)
+	memberCount := state.countActiveMembers()
+	if parameters, invalidErr := state.network.resolveParameters(memberCount, memberCount); err == nil && invalidErr == nil {
+		err = checkActivationDelay(chooseActivationDelay(options.ActivationDelay, memberCount), parameters)
+	}
 	return server, err
+}
+
+// recordService only logs an error, because the directory node is useful on a full disk too.
+func (server *server) recordService(bootID string) {
+	if err := server.operator.update(func(registry *registry) error {
+		registry.ServiceBootID, registry.ActivationDelay = bootID, server.ActivationDelay
+		return nil
+	}); err != nil {
+		server.Logger.Warn("cannot record the service's start or stop", "error", err)
+	}
 }
 
 func (server *server) addDirectoryOffer(_ context.Context, offer rotation.Offer) error {

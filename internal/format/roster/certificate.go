@@ -47,7 +47,7 @@ func ParseCertificate(encoded []byte, operator keys.OperatorPublic) (*Certificat
 	for _, childCount := range bytes.TrimRight(start.Fanout[:], "\x00") {
 		header.Parameters.Fanout = append(header.Parameters.Fanout, int(childCount))
 	}
-	if header.UnknownFields, err = decodeFields(header.Parameters.listParameterFields(), start.fields); err != nil {
+	if header.UnknownFields, err = decodeFields(header.listFields(), start.fields); err != nil {
 		return nil, fmt.Errorf("roster: %w", err)
 	}
 	return &Certificate{header, int(start.MemberCount), encoded, header.checkSupported()}, nil

@@ -108,7 +108,7 @@ func (signer Signer) Encode(header Header, members []Member) (encoded, certifica
 		}
 		entries = appendMember(entries, member, rank)
 	}
-	fields := encodeFields(header.Parameters.listParameterFields(), header.UnknownFields)
+	fields := encodeFields(header.listFields(), header.UnknownFields)
 	start := preamble{
 		Magic: magic, FormatVersion: versionWithoutFields, Operator: signer.Operator, Delegation: signer.Delegation,
 		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, TokenKey: header.TokenKey, Directory: directory,

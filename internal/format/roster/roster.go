@@ -49,6 +49,8 @@ type Header struct {
 	Seed       [keys.Size]byte
 	Parameters Parameters
 	TokenKey   TokenKey
+	// UnknownSerials may belong to rosters whose changes the signer lacks. This roster replaces none of them.
+	UnknownSerials SerialRange
 	// UnknownFields are the extension fields that this build skips.
 	UnknownFields []extension.Field
 }

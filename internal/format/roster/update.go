@@ -25,10 +25,14 @@ func (header Header) GetActivation() clock.Network {
 }
 
 // CheckUpdate returns why running nodes cannot move from roster to next, or nil.
-// The rules are transitive, so a node may skip serials.
+// A node may skip serials.
 func (roster *Roster) CheckUpdate(next *Certificate) error {
 	if next.Serial <= roster.Serial {
 		return fmt.Errorf("the update has serial %d; expected more than %d", next.Serial, roster.Serial)
+	}
+	if next.UnknownSerials.Contains(roster.Serial) {
+		return fmt.Errorf("the update was recovered from roster %d, and would undo roster %d; "+
+			"the operator must run recover again with this node's rosters", next.UnknownSerials.Start-1, roster.Serial)
 	}
 	if next.memberCount < roster.MemberCount() {
 		return fmt.Errorf("the update has %d members; expected at least %d, because a member is revoked and never removed",

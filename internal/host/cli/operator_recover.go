@@ -45,7 +45,8 @@ type recoverCommand struct {
 func (command *recoverCommand) Run(state *operator.Operator) (err error) {
 	if command.NoNetwork {
 		if err = state.ConfirmNoNetwork(); err == nil {
-			fmt.Println("The service now publishes and admits desks without having reached a majority of the relays.")
+			fmt.Printf("The service now publishes and admits desks without having reached a majority of the relays.\n"+
+				"If it is not running, start it within %.0f minutes.\n", operator.NoNetworkLifetime.Minutes())
 		}
 		return err
 	}
@@ -58,6 +59,10 @@ func (command *recoverCommand) Run(state *operator.Operator) (err error) {
 		return err
 	}
 	recovery, err := state.Recover(command.Undo)
+	if command.Roster != "" && errors.Is(err, operator.ErrNothingToRecover) {
+		fmt.Println("Stored the roster. This registry has signed it, so nothing else was changed.")
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -108,8 +113,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	if recovery.IsDirectoryShutOut {
 		fmt.Printf("  - The directory node has a new key, which members do not know. Once the status shows\n"+
 			"    a roster after %d, copy %s over the roster_file of one connected member.\n"+
-			"    First check that the roster_serial in its \"treecast status --json\" is not above %[1]d.\n"+
-			"    Otherwise the copy can undo later revocations, so recover again with that member's rosters.\n",
+			"    If the roster_serial in its \"treecast status --json\" is above %[1]d already, it refuses\n"+
+			"    the copy. In that case, recover again with that member's rosters.\n",
 			recovery.Serial, rosterFile)
 	}
 	printNames("These desks are shut out as unconfirmed, because the roster revokes them or lists another key.\n"+

@@ -35,6 +35,8 @@ type Options struct {
 	EditWarnings func([]node.Warning) []node.Warning
 	// ObserveStatus, if not nil, runs on a goroutine at each start of the core. It must return when ctx ends.
 	ObserveStatus func(ctx context.Context, getStatus func() node.Status)
+	// RosterFileChanges, if not nil, makes the node read roster_file before its next poll.
+	RosterFileChanges <-chan struct{}
 	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
 	// in the product; the lab uses it to observe or change a node from outside.
 	WrapCore func(core node.Core, nodeConfig node.Config) node.Core
@@ -117,6 +119,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	})
 	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.store.WriteOutbox)
 	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
+	daemon.updater.fileChanges = options.RosterFileChanges
 
 	daemon.diagnoser, err = diagnosis.New(diagnosis.Config{
 		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, Logger: daemon.logger,

@@ -34,6 +34,8 @@ type rosterUpdater struct {
 	operator  keys.OperatorPublic
 	directory store.RosterDirectory
 	file      string
+	// fileChanges is Options.RosterFileChanges.
+	fileChanges <-chan struct{}
 	// examined describes file as it was last read, or is nil.
 	examined fs.FileInfo
 	// invalidCount counts the versions of file that were not signed rosters.
@@ -69,6 +71,8 @@ func (updater *rosterUpdater) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			updater.passStoredUpdates()
+			updater.pollFile()
+		case <-updater.fileChanges:
 			updater.pollFile()
 		case chunk := <-updater.driver.rosterChunks:
 			err := updater.storeChunk(chunk)

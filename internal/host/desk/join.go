@@ -63,6 +63,9 @@ type JoinOptions struct {
 
 	// isRelayDefault: the user has not set Relay, although keepRole may have.
 	isRelayDefault bool
+	// listenAddress is that of the configuration. listedPort is the port of the desk's roster entry, or 0.
+	listenAddress netip.AddrPort
+	listedPort    uint16
 }
 
 // JoinResult describes a recorded join.
@@ -141,7 +144,7 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err != nil {
 		return JoinResult{}, err
 	}
-	options.isRelayDefault = options.Relay == RelayDefault
+	options.isRelayDefault, options.listenAddress = options.Relay == RelayDefault, settings.ListenAddress
 	if isRejoin {
 		options.keepRole(resolved)
 	}
@@ -158,8 +161,8 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 			return JoinResult{repeated, isRejoin}, errors.Join(SaveSettings(options.ConfigFile, settings), os.Remove(draftFile))
 		}
 	}
-	if isRefused && options.isRelayDefault && strings.HasPrefix(refusal.Reason, enrollment.RelayRefusalPrefix) {
-		return JoinResult{}, fmt.Errorf("%w. This desk has been a relay; to stop relaying, join with --relay no", err)
+	if isRefused && strings.HasPrefix(refusal.Reason, enrollment.RelayRefusalPrefix) {
+		return JoinResult{}, options.explainRelayError(err)
 	}
 	if err != nil {
 		return JoinResult{}, err
@@ -183,6 +186,18 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	return JoinResult{response, isRejoin}, replacePendingKey(resolved, draftFile)
 }
 
+// explainRelayError adds the settings that may have caused err.
+func (options *JoinOptions) explainRelayError(err error) error {
+	if address := options.listenAddress; address.IsValid() && address.Port() != options.Port {
+		err = fmt.Errorf("%w. listen_address is %s; stop the node, and change it in %s unless a router maps port %d to it",
+			err, address, options.ConfigFile, options.Port)
+	}
+	if options.isRelayDefault {
+		err = fmt.Errorf("%w. This desk has been a relay; to stop relaying, join with --relay no", err)
+	}
+	return err
+}
+
 // keepRole fills the options that the user has not set from the desk's last join, or else from its roster entry.
 func (options *JoinOptions) keepRole(settings config.Node) {
 	listed, _ := findListedMember(settings, mapStoredRosters(settings))
@@ -191,7 +206,8 @@ func (options *JoinOptions) keepRole(settings config.Node) {
 		listedMode = RelayYes
 	}
 	options.Relay = cmp.Or(options.Relay, RelayMode(settings.JoinRelay), listedMode)
-	options.Port = cmp.Or(options.Port, settings.JoinPort, listed.Address.Port())
+	options.listedPort = listed.Address.Port()
+	options.Port = cmp.Or(options.Port, settings.JoinPort, options.listedPort)
 	if ip := listed.Address.Addr(); listed.IsRelay && !options.Address.IsValid() && transport.IsLocalIP(ip) {
 		options.Address = ip
 	}
@@ -274,9 +290,13 @@ func requestJoin(
 		if address, _ := netip.ParseAddrPort(invitation.Address); address.Addr().IsLoopback() {
 			listenIP = address.Addr()
 		}
-		if responder, err := enrollment.StartResponder(ctx, netip.AddrPortFrom(listenIP, options.Port)); err == nil {
+		// The test must reach the address that the node will bind.
+		if responder, err := enrollment.StartResponder(ctx, cmp.Or(options.listenAddress, netip.AddrPortFrom(listenIP, options.Port))); err == nil {
 			defer responder.Close()
 			request.Relay.Port, request.Relay.Token = options.Port, responder.Token
+		} else if options.Relay == RelayYes && options.listedPort != 0 && options.Port != options.listedPort {
+			// The service would keep listedPort.
+			return enrollment.JoinResponse{}, options.explainRelayError(fmt.Errorf("cannot test port %d: %w", options.Port, err))
 		}
 	}
 	return service.Join(ctx, request)

@@ -99,3 +99,25 @@ func TestDraftOfAnotherInvitationIsNotReused(t *testing.T) {
 		t.Error("the new key is the earlier draft")
 	}
 }
+
+func TestRelayTestUsesTheListenAddress(t *testing.T) {
+	invitation := startMockService(t, make(chan enrollment.JoinRequest, 2))
+	requests := make(chan enrollment.JoinRequest, 1)
+	port, release, err := devnet.ReservePorts(2)
+	checkNoError(t, err)
+	defer release()
+	options := desk.JoinOptions{ConfigFile: filepath.Join(t.TempDir(), "node.toml"), Port: uint16(port)}
+	_, err = desk.Join(t.Context(), invitation, options)
+	checkNoError(t, err)
+	settings, err := config.Read(options.ConfigFile)
+	checkNoError(t, err)
+	settings.ListenAddress = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), options.Port)
+	checkNoError(t, desk.SaveSettings(options.ConfigFile, settings))
+	runningNode, err := enrollment.StartResponder(t.Context(), settings.ListenAddress)
+	checkNoError(t, err)
+	defer runningNode.Close()
+	options.Port += 2
+	if _, err = desk.Join(t.Context(), startMockService(t, requests), options); err == nil && (<-requests).Relay.Port != 0 {
+		t.Error("the desk has offered a port that its node will not bind")
+	}
+}

@@ -1,11 +1,15 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -68,18 +72,51 @@ func fetchRosterAsMember(ctx context.Context, settings config.Node, knownSerial 
 // fetchNewerRoster writes the service's roster to roster_file, unless the node has that one or a
 // later one. serial is 0 if the service has not named it.
 func fetchNewerRoster(ctx context.Context, settings config.Node, service *enrollment.Client, serial uint64) error {
-	var storedSerial uint64
-	for _, stored := range mapStoredRosters(settings) {
-		storedSerial = max(storedSerial, stored.Serial)
-	}
-	if serial != 0 && serial <= storedSerial {
+	stored := findNewestRoster(mapStoredRosters(settings))
+	if stored != nil && serial != 0 && serial <= stored.Serial {
 		return nil
 	}
 	newest, err := service.FetchRoster(ctx)
-	if err != nil || newest.Serial <= storedSerial {
+	if err != nil || stored != nil && newest.Serial <= stored.Serial {
 		return err
 	}
+	if err := checkConflict(stored, newest); err != nil {
+		return fmt.Errorf("the join service's roster is refused: %w", err)
+	}
 	return advanceRosterFile(settings, newest)
+}
+
+// findNewestRoster returns nil if rosters is empty.
+func findNewestRoster(rosters []*roster.Roster) *roster.Roster {
+	if len(rosters) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(rosters, func(a, b *roster.Roster) int { return cmp.Compare(a.Serial, b.Serial) })
+}
+
+// checkConflict returns why a running node with held, which may be nil, refuses other, unless other is merely older.
+func checkConflict(held, other *roster.Roster) error {
+	if held == nil || other.Serial < held.Serial || other.Equal(held) {
+		return nil
+	}
+	return held.CheckUpdate(other.Certificate())
+}
+
+// discardRefusedRosterFile keeps a desk from starting with a roster that it would refuse while it runs.
+func discardRefusedRosterFile(settings config.Node, logger *slog.Logger) error {
+	if settings.JoinAddress == "" {
+		return nil
+	}
+	present, err := store.MapRoster(settings.RosterFile, settings.OperatorKey)
+	if err != nil {
+		return nil // The daemon reports it.
+	}
+	stored := findNewestRoster(store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll())
+	if err := checkConflict(stored, present); err != nil {
+		logger.Warn("removing roster_file, because it conflicts with the roster in data_dir", "error", err)
+		return os.Remove(settings.RosterFile)
+	}
+	return nil
 }
 
 // keepRosterFileCurrent copies each roster that comes into force to roster_file. Relays that lose

@@ -26,6 +26,9 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 		if err := config.CheckOwner(settings.KeyFile, GetPendingKeyFile(settings)); err != nil {
 			return err
 		}
+		if err := discardRefusedRosterFile(settings, options.Logger); err != nil {
+			return err
+		}
 		watcher := &keyWatcher{configFile: configFile, settings: settings, logger: options.Logger}
 		runCtx, cancel := context.WithCancelCause(ctx)
 		isInForce := make(chan bool, 1)
@@ -123,12 +126,17 @@ func isKeyRefused(ctx context.Context, settings config.Node) bool {
 	return isRefused
 }
 
+// newServiceClient refuses every signing key that the invitation or a stored roster has retired.
 func newServiceClient(settings config.Node, keyFile string) (*enrollment.Client, error) {
 	member, err := config.ReadMemberKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
-	return enrollment.NewClient(enrollment.Service{Address: settings.JoinAddress, Operator: settings.OperatorKey, MinSerial: settings.JoinMinSerial}, member)
+	service := enrollment.Service{Address: settings.JoinAddress, Operator: settings.OperatorKey, MinSerial: settings.JoinMinSerial}
+	if newest := findNewestRoster(mapStoredRosters(settings)); newest != nil {
+		service.MinSerial = max(service.MinSerial, newest.Serial)
+	}
+	return enrollment.NewClient(service, member)
 }
 
 func isPresent(path string) bool {

@@ -40,8 +40,7 @@ type keyWatcher struct {
 	key         keys.MemberPublic
 	listing     *keyListing
 	nextCheckIn time.Time
-	// clockOffset is network time minus local time, as last learned.
-	clockOffset time.Duration
+	clock       networkClock
 }
 
 // keyListing is a new key, and the first roster to take effect that lists it.
@@ -61,7 +60,7 @@ func (watcher *keyWatcher) waitUntilInForce(ctx context.Context) bool {
 		} else if listing := watcher.listing; listing != nil {
 			watcher.readNodeClock(ctx)
 			activation := GetActivationTime(listing.Header)
-			if delay = min(delay, time.Until(activation)-watcher.clockOffset); delay <= 0 {
+			if delay = min(delay, activation.Sub(watcher.clock.getTime())); delay <= 0 {
 				return true
 			}
 			watcher.setProgress(fmt.Sprintf("roster %d lists this desk's new key, and takes effect at %s (round %d)",
@@ -88,14 +87,15 @@ func (watcher *keyWatcher) findListing(ctx context.Context) error {
 	if public := member.Public(); public != watcher.key {
 		watcher.key, watcher.listing, watcher.nextCheckIn = public, nil, time.Time{}
 	}
-	if time.Now().Before(watcher.nextCheckIn) {
+	hasClockJumped := watcher.clock.takeJump()
+	if time.Now().Before(watcher.nextCheckIn) && !hasClockJumped {
 		return nil
 	}
 	// The operator can replace a pending roster, so the search goes on. No request may delay the activation.
 	isImminent := false
 	if listing := watcher.listing; listing != nil {
 		watcher.nextCheckIn = time.Now().Add(retryInterval)
-		isImminent = time.Until(GetActivationTime(listing.Header))-watcher.clockOffset < 2*enrollment.RequestTimeout
+		isImminent = !hasClockJumped && GetActivationTime(listing.Header).Sub(watcher.clock.getTime()) < 2*enrollment.RequestTimeout
 	}
 	// A join may have changed the service's address since the node started.
 	settings, err := config.Load(watcher.configFile)
@@ -125,10 +125,13 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 	if err != nil {
 		return err
 	}
-	watcher.clockOffset = time.Until(response.NetworkTime)
+	watcher.clock.setTime(response.NetworkTime)
 	watcher.nextCheckIn = time.Now().Add(min(time.Duration(response.RetryAfterMs)*time.Millisecond, maxPollInterval))
 	if !response.IsListed {
 		return errors.New(response.Reason)
+	}
+	if response.IsUnsent {
+		return errors.New("the newest roster has yet to reach the relays; if this lasts, tell the operator")
 	}
 	return fetchNewerRoster(ctx, settings, service, response.Serial)
 }
@@ -149,10 +152,10 @@ func (watcher *keyWatcher) findStoredListing() (first *keyListing) {
 	return first
 }
 
-// mapStoredRosters returns the valid rosters of the data directory and of roster_file.
+// mapStoredRosters returns the valid rosters of the data directory and that of roster_file unless it conflicts with them.
 func mapStoredRosters(settings config.Node) []*roster.Roster {
 	rosters := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll()
-	if fileRoster, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err == nil {
+	if fileRoster, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err == nil && checkConflict(findNewestRoster(rosters), fileRoster) == nil {
 		rosters = append(rosters, fileRoster)
 	}
 	return rosters
@@ -163,7 +166,7 @@ func (watcher *keyWatcher) readNodeClock(ctx context.Context) {
 	nodeClient := client.New(watcher.settings.APIURL(), watcher.settings.APIToken)
 	defer nodeClient.CloseIdleConnections()
 	if status, err := nodeClient.GetStatus(ctx); err == nil && status.IsReady {
-		watcher.clockOffset = time.Until(status.NetworkTime)
+		watcher.clock.setTime(status.NetworkTime)
 	}
 }
 

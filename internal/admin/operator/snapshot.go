@@ -1,0 +1,77 @@
+package operator
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"treecast/internal/host/config"
+	"treecast/internal/host/store"
+)
+
+// The network contradicts a snapshot only if a roster has followed it. The host has two further signs: a copied
+// file has a new birth time, and the disk image of a running service starts under another boot ID. A moved directory
+// and a power failure have the same signs, so they suspend invitations instead of cancelling them.
+
+var errUnconfirmedInvitations = errors.New("the state directory was copied, or the host restarted while the service ran, " +
+	"so open invitations admit nobody until you confirm them. If you have restored a snapshot, repeat each revoke and " +
+	"rotate since then. Then run \"treecast operator readmit --all\"")
+
+const unconfirmedInvitationReason = "the operator has yet to confirm this desk's invitation after a restart or " +
+	"restoration of its host; tell the operator"
+
+// getBootID returns an empty string on a system other than Linux.
+var getBootID = sync.OnceValue(func() string {
+	text, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(text))
+})
+
+// renewStamp creates a file that holds its own birth time. Each commit creates a new one, so that
+// a copy over the existing files shows too. After an error the file is missing or empty, which is no sign.
+func (operator *Operator) renewStamp() {
+	path := operator.getPath(stampFileName)
+	_ = os.Remove(path)
+	if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, config.SecretFileMode); err == nil {
+		_, _ = file.WriteString(strconv.FormatInt(store.ReadBirthTime(path), 10))
+		_ = file.Close()
+	}
+}
+
+func (operator *Operator) mayBeSnapshot(network Network) bool {
+	if network.ServiceBootID != "" && getBootID() != "" && network.ServiceBootID != getBootID() {
+		return true
+	}
+	path := operator.getPath(stampFileName)
+	text, _ := os.ReadFile(path)
+	birthTime, _ := strconv.ParseInt(string(text), 10, 64)
+	return birthTime != 0 && birthTime != store.ReadBirthTime(path)
+}
+
+// markSnapshot suspends all invitations. A registry without a roster also needs Recover, because
+// it knows no relay that could show whether the network has started.
+func (registry *registry) markSnapshot() error {
+	registry.isSnapshot, registry.ServiceBootID, registry.IsAlone = true, "", false
+	registry.IsRestored = registry.IsRestored || registry.Serial == 0
+	if !registry.transaction.Writable() {
+		return nil
+	}
+	desks, err := registry.listDesks()
+	for _, desk := range desks {
+		if err == nil && desk.canBeAdmitted(time.Time{}) { // The clock may be wrong after a boot.
+			desk.IsInvitationUnconfirmed = true
+			err = registry.putDesk(desk)
+		}
+	}
+	registry.recordUnconfirmedInvitations(desks)
+	return err
+}
+
+// recordUnconfirmedInvitations takes all desks.
+func (registry *registry) recordUnconfirmedInvitations(desks []*Desk) {
+	now := time.Now()
+	registry.HasUnconfirmedInvitations = slices.ContainsFunc(desks, func(desk *Desk) bool { return desk.hasUnconfirmedInvitation(now) })
+}

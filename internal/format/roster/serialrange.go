@@ -1,0 +1,18 @@
+package roster
+
+import "treecast/internal/format/extension"
+
+const unknownSerialsTag extension.Tag = 0x0100
+
+// SerialRange has the serials from Start to End, without End.
+type SerialRange struct{ Start, End uint64 }
+
+// Contains reports whether serial is in the range.
+func (serials SerialRange) Contains(serial uint64) bool {
+	return serials.Start <= serial && serial < serials.End
+}
+
+// listFields binds all known extension fields.
+func (header *Header) listFields() []parameterField {
+	return append(header.Parameters.listParameterFields(), bindParameter(unknownSerialsTag, &header.UnknownSerials, SerialRange{}))
+}
