@@ -72,6 +72,8 @@ type Operator struct {
 	// signedSerial is the latest serial that this process has used.
 	signedSerial atomic.Uint64
 	verdicts     verdictCache
+	// isIsolated: the service publishes without having reached the network, which may have later rosters.
+	isIsolated atomic.Bool
 	// loadedNetwork is the record that this process has read or committed last, or nil.
 	loadedNetwork atomic.Pointer[Network]
 	// skippedRoster passes from ImportRoster to Recover. It is among the UnknownSerials of the newest roster, or nil.
@@ -209,6 +211,9 @@ func (operator *Operator) RotateSigningKey(operatorKeyFile string) error {
 			return fmt.Errorf("%s holds the operator key of another network", operatorKeyFile)
 		}
 		generation := max(network.Delegation.MaxSerial, network.Serial)/serialsPerSigningKey + 1
+		if network.FirstSkippedSerial != 0 {
+			network.HeldGenerations = append(network.HeldGenerations, network.MinSerial/serialsPerSigningKey)
+		}
 		if network.IsRestored {
 			// The number of keys since the backup is unknown, but less than one per second.
 			network.FirstSkippedSerial = cmp.Or(network.FirstSkippedSerial, generation*serialsPerSigningKey)

@@ -142,7 +142,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if err != nil {
 			return err
 		}
-		if registry.NeedsRoster && !registry.IsRestored && readmission.Serial == 0 && newest != nil && !operator.isAwaitingReadmission(newest) {
+		if registry.NeedsRoster && !registry.IsRestored && !operator.isIsolated.Load() {
 			if err := registry.markRevocationsPublished(); err != nil {
 				return err
 			}
@@ -150,7 +150,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
 		registry.RelayCount = relayCount
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
-			registry.FirstSkippedSerial = 0
+			registry.FirstSkippedSerial, registry.HeldGenerations = 0, nil
 		}
 		return nil
 	})

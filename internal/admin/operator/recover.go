@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"treecast/internal/admin/enrollment"
@@ -188,7 +189,8 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 		return Recovery{}, fmt.Errorf("the key that signed roster %d is still valid; "+
 			"run \"treecast operator rotate-signing-key\" first", newest.Serial)
 	}
-	isKeyNewer := registry.FirstSkippedSerial != 0 && newest.Serial >= registry.FirstSkippedSerial
+	isKeyNewer := registry.FirstSkippedSerial != 0 && newest.Serial >= registry.FirstSkippedSerial &&
+		!slices.Contains(registry.HeldGenerations, newest.Serial/serialsPerSigningKey)
 	return registry.mergeMembers(newest, !isUndo && (!isRetired || isKeyNewer))
 }
 
@@ -209,6 +211,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		return recovery, err
 	}
 	for _, desk := range desks {
+		joined := desk.Joined
 		// Invitations may have been used or cancelled since. Those of a registry that is marked
 		// as restored are newer than the roster, unless they are unconfirmed.
 		if !registry.IsRestored || desk.IsInvitationUnconfirmed {
@@ -217,6 +220,9 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		switch {
 		case desk.Entry == nil || !newest.Contains(desk.Index):
 		case recovery.IsAdopted:
+			if joined != nil && joined.Keys.Identity == newest.Member(desk.Index).Keys.Identity {
+				desk.IsRevoked, desk.IsNewlyRevoked = false, false // Revoke cancels a join, so this one is later.
+			}
 			err = registry.adoptEntry(desk, newest.Member(desk.Index))
 		case desk.undoEntry(newest.Member(desk.Index)):
 			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)

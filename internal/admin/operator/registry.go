@@ -67,6 +67,8 @@ type Network struct {
 	// FirstSkippedSerial starts the serials that a rotation has skipped while IsRestored,
 	// or is 0. A key that is newer than the backup may have signed them.
 	FirstSkippedSerial uint64 `json:"first_skipped_serial,omitempty"`
+	// HeldGenerations are the ranges above FirstSkippedSerial whose keys this registry has held and retired.
+	HeldGenerations []uint64 `json:"held_generations,omitempty"`
 	// Readmission describes the last Recover, if members refused the directory node then.
 	Readmission Readmission `json:"readmission,omitzero"`
 	// HasUnconfirmedInvitations: a desk may have IsInvitationUnconfirmed.

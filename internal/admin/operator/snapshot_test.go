@@ -158,3 +158,48 @@ func TestSnapshotKeepsNoUnusedConfirmationThatTheNetworkIsGone(t *testing.T) {
 		}
 	})
 }
+
+func TestRosterWithoutTheNetworkDropsNoRevocation(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	f.joinAndCheckIn(f.rotate("0"))
+	f.publishRoster()
+	checkNoError(t, errors.Join(restored.ConfirmNoNetwork(), restored.Revoke([]string{"0"})))
+	restored.createServer().pollRegistry()
+	if restored.recoverFrom(f); restored.publishRoster().IsActive(1) {
+		t.Error("the revoked member is active")
+	}
+}
+
+func TestCopyFromDuringARecoveryUndoesTheRostersOfItsOwnKey(t *testing.T) {
+	for name, restore := range map[string]func(*fixture) *fixture{"backup": (*fixture).restoreBackup, "snapshot": (*fixture).takeImage} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			stolen := f.restoreBackup()
+			checkNoError(t, stolen.RotateSigningKey(f.GetOperatorKeyFile()))
+			restored := restore(stolen)
+			stolen.recoverFrom(f)
+			stolen.publishChange()
+			checkNoError(t, restored.RotateSigningKey(f.GetOperatorKeyFile()))
+			if restored.recoverFrom(stolen).IsAdopted {
+				t.Error("the roster of the retired key is adopted")
+			}
+		})
+	}
+}
+
+func TestSnapshotKeepsADeskThatJoinedAfterItsRevocation(t *testing.T) {
+	f := newFixture(t)
+	f.invite("North", time.Hour)
+	checkNoError(t, f.Revoke([]string{"North", "0"}))
+	first, second := f.rotate("North"), f.rotate("0")
+	checkNoError(t, errors.Join(f.tryJoin(first), f.tryJoin(second)))
+	snapshot := f.takeSnapshot()
+	f.joinAndCheckIn(first)
+	f.joinAndCheckIn(second)
+	f.publishRoster()
+	snapshot.recoverFrom(f)
+	if count := snapshot.publishRoster().ActiveCount(); count != 6 {
+		t.Errorf("%d members are active; expected 6", count)
+	}
+}
