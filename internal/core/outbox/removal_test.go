@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"testing"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 )
@@ -89,4 +90,16 @@ func TestRemovalFailsNoSuccessorThatNeedsNoSkip(t *testing.T) {
 			f.assertState(sent[len(sent)-1], outbox.StateAccepted)
 		})
 	}
+}
+
+func TestGapAndRemovalFromBeforeABackwardStepFailNoLaterBroadcast(t *testing.T) {
+	f := newFixture(t)
+	f.round = roundsPerHour / 2
+	f.receive(f.signForeignMessage())
+	f.log.RetainLast(0)
+	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
+	f.round = 1
+	sent := f.submitMany(nextInChannel, 2)
+	f.runUntil(acceptRound)
+	f.assertAcceptedOnReturn(sent...)
 }

@@ -5,6 +5,6 @@ package outbox
 // until 5 of its neighbors have delivered the message, and those may be waiting too. A broadcast that was
 // submitted before the removed entries were logged may have an unfinished predecessor among them.
 func (outbox *Outbox) awaitsSkips(pending *entry) bool {
-	sent := pending.Message
-	return sent.FinalSequence()+1 < sent.Sequence() && pending.SubmittedAt <= outbox.Log.RemovedUntil()
+	sent, removedUntil := pending.Message, outbox.Log.RemovedUntil()
+	return sent.FinalSequence()+1 < sent.Sequence() && pending.SubmittedAt <= removedUntil && removedUntil != pending.earlierRemovedUntil
 }

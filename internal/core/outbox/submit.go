@@ -70,7 +70,10 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.addEntry(&entry{Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability})
+	outbox.addEntry(&entry{
+		Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability,
+		earlierMissedUntil: outbox.Log.Progress().MissedUntil, earlierRemovedUntil: outbox.Log.RemovedUntil(),
+	})
 	outbox.writer.isDirty = true
 	return record.Receipt, nil
 }

@@ -48,7 +48,7 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 	if isLatest && nonces.Current != 0 {
 		store.outbox.generation.Store(nonces.Current & generationMask)
 	}
-	snapshot.IsRestored = snapshot.IsRestored || !isLatest
+	snapshot.IsRestored = snapshot.IsRestored || !isLatest || readFileVersion(data) < 3 && isCopiedFile(path)
 	store.outbox.recordsSize = getRecordsSize(snapshot.Records)
 	return snapshot, nil
 }

@@ -157,3 +157,40 @@ func TestCopyOfTheWholeDeskIsReadAsRestored(t *testing.T) {
 	requireNoError(t, os.CopyFS(copied, os.DirFS(renamed)))
 	requireEqual(t, "IsRestored of a copy", isRestored(copied), readBirthTime(copied) != 0)
 }
+
+func TestNonceFileOfAnotherUserIsReplaced(t *testing.T) {
+	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+	store, _ := openOutbox(t, files)
+	requireNoError(t, errors.Join(store.WriteOutbox(&snapshot), store.Close()))
+	files.modifyFile(testNonceFile, func([]byte) []byte { return []byte("restored\n") })
+	foreign := files.cached[testNonceFile]
+	for _, expected := range []bool{true, false} {
+		store, stored := openOutbox(t, files)
+		requireEqual(t, "IsRestored", stored.IsRestored, expected)
+		files.setFault(func(called operation, path string) error {
+			if called == operationOpen && files.cached[path] == foreign {
+				return syscall.EACCES
+			}
+			return nil
+		})
+		requireNoError(t, errors.Join(store.WriteOutbox(&snapshot), store.Close()))
+		files.setFault(nil)
+	}
+}
+
+func TestOutboxWithoutANonceIsRestoredIfItWasCreatedAfterItsLastChange(t *testing.T) {
+	data, err := os.ReadFile("testdata/outbox-version-2")
+	requireNoError(t, err)
+	for _, isCopy := range []bool{false, true} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, outboxName)
+		requireNoError(t, os.WriteFile(path, data, fileMode))
+		if isCopy {
+			requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
+		}
+		store := openStore(t, directory, Options{OutboxNonceFile: filepath.Join(t.TempDir(), "nonce")})
+		stored, err := store.ReadOutbox()
+		requireNoError(t, errors.Join(err, store.Close()))
+		requireEqual(t, "IsRestored", stored.IsRestored, isCopy && readBirthTime(path) > time.Now().Add(-30*time.Second).UnixNano())
+	}
+}

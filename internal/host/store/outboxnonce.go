@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // Each write of the outbox puts a new random nonce into it, and then into Options.OutboxNonceFile.
@@ -57,6 +58,15 @@ func (store *Store) readOutboxNonce() (uint64, error) {
 	return stored.Nonce, nil
 }
 
+// fileTimeResolution covers the coarsest modification times, which are those of FAT.
+const fileTimeResolution = 2 * time.Second
+
+// isCopiedFile reports whether the file at path was created after its last change, as by a copy that keeps that time.
+func isCopiedFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && readBirthTime(path) > info.ModTime().Add(fileTimeResolution).UnixNano()
+}
+
 // renewOutboxNonce calls writeOutbox, and then stores its nonce. If no nonce file exists and none
 // can be written, as in a read-only directory, Previous stays 0 and no restoration is noticed.
 func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error {
@@ -65,6 +75,17 @@ func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error
 		return writeOutbox(*nonces)
 	}
 	opened, err := options.files.openFile(options.OutboxNonceFile, os.O_WRONLY|os.O_CREATE, fileMode)
+	if errors.Is(err, fs.ErrPermission) && nonces.Previous == invalidNonce {
+		// Another user has marked a restoration. With these nonces, the outbox stays marked without that file.
+		if err := writeOutbox(*nonces); err != nil || options.files.remove(options.OutboxNonceFile) != nil {
+			return err
+		}
+		nonces.Current, nonces.Previous = 0, 0
+		if err := store.renewOutboxNonce(writeOutbox); err != nil {
+			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		}
+		return nil
+	}
 	if err != nil && nonces.Previous == 0 {
 		return writeOutbox(*nonces)
 	}

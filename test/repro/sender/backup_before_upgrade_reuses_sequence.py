@@ -3,7 +3,7 @@
 
 The whole directory of a desk with a feed is copied just before the upgrade.
 Its next tip reaches one reader, which then goes offline.
-The desk is restored without a nonce file, as docs/protocol.md advises. --control takes the copy after the
+The desk is restored with its files' times, and without a nonce file. --control takes the copy after the
 upgrade. PREVIOUS_BINARY_DIRECTORY in the environment has the programs of 5e65a64.
 """
 
