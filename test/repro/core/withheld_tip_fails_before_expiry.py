@@ -5,28 +5,31 @@ Only 12 relays and 48 senders run. Each tip is deferred by up to 3.6 hours of re
 the first 2, which takes 9 minutes on average. None may fail, and none may show its first hour.
 --control has an outage of 1 minute.
 """
-import csv
 import glob
-import io
 import os
 import signal
 import struct
 import time
 
 from clocks import HOUR, compute_offset, restart_with_offset
-from harness import list_ids, log, map_in_parallel, require, run_script, wait_until
+from harness import list_ids, log, map_in_parallel, require, run_script, stop_nodes, wait_until
 
 MEMBER_COUNT, RELAY_COUNT, SENDER_COUNT = 1000, 12, 48
 TIMEOUT_S = int(os.environ.get("DEFERRAL_TIMEOUT_S", 500))
 
 
-def join_idle_desks(network, count):
-    path = os.path.join(network.directory, "idle.csv")
-    with open(path, "w") as output:
-        output.write("name,domain\n" + "".join(f"idle-{index},idle-{index}\n" for index in range(count)))
-    rows = list(csv.DictReader(io.StringIO(network.run_command("operator", "invite", "--csv", path).lstrip("\ufeff"))))
-    for row in rows:
-        network.run_command("join", "--config", os.path.join(network.directory, row["name"], "node.toml"), "--relay", "no", row["invitation"])
+def add_idle_members(network):
+    """A desk is admitted only while its node runs, so each runs until the roster has it."""
+    active_count = len(network.nodes)
+    while missing_count := MEMBER_COUNT - 1 - len(network.nodes):
+        batch = [network.join_desk(False) for _ in range(min(missing_count, 60))]
+        for node in batch:
+            node.start()
+        require(wait_until(lambda: network.nodes[0].get_status().get("member_count") == len(network.nodes) + 1, 90),
+                f"member {len(network.nodes) + 1} was not admitted")
+        stop_nodes(batch, signal.SIGKILL)
+    del network.nodes[active_count:]
+    log("the roster is complete")
 
 
 def read_signed_hour(node, payload):
@@ -45,7 +48,7 @@ def run_scenario(network, is_control):
     relays = [network.join_desk(True) for _ in range(RELAY_COUNT)]
     network.start_nodes(relays)
     senders = [network.join_desk(False) for _ in range(SENDER_COUNT)]
-    join_idle_desks(network, MEMBER_COUNT - RELAY_COUNT - SENDER_COUNT - 1)
+    add_idle_members(network)
     network.start_nodes(senders)
     require(wait_until(lambda: all(node.get_status().get("member_count") == MEMBER_COUNT for node in network.nodes), 120),
             "the last roster is not in force: " + network.run_command("operator", "status"))
