@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
 )
 
@@ -29,10 +31,48 @@ type idempotencyStamp struct {
 	endCursor string
 	// generation is the outbox's. A node that has not opened its data directory has neither this nor endCursor.
 	generation uint64
+	clocks     stampClocks
+}
+
+// stampClocks are the readings that a step of the wall clock does not change.
+type stampClocks struct {
+	// runID names the handler, whose start is the origin of uptimeMilliseconds.
+	runID, uptimeMilliseconds uint64
+	// networkMilliseconds is 0 until the node has synchronized its clock.
+	networkMilliseconds uint64
+}
+
+func (handler *handler) readClocks(status Status) stampClocks {
+	clocks := stampClocks{runID: handler.runID, uptimeMilliseconds: uint64(time.Since(handler.auth.startTime).Milliseconds())}
+	if !slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "clock_unsynchronized" }) {
+		clocks.networkMilliseconds = uint64(status.Time.Network.Sub(0).Milliseconds())
+	}
+	return clocks
 }
 
 func (stamp idempotencyStamp) String() string {
-	return fmt.Sprintf("%d.%s.%d", stamp.issuedAt.UnixMilli(), stamp.endCursor, stamp.generation)
+	text := fmt.Sprintf("%d.%s.%d", stamp.issuedAt.UnixMilli(), stamp.endCursor, stamp.generation)
+	if clocks := stamp.clocks; clocks != (stampClocks{}) {
+		text += fmt.Sprintf(".%d.%d.%d", clocks.runID, clocks.uptimeMilliseconds, clocks.networkMilliseconds)
+	}
+	return text
+}
+
+// measureAge returns the greatest age that any clock gives stamp.
+func (stamp idempotencyStamp) measureAge(now stampClocks) time.Duration {
+	age := time.Since(stamp.issuedAt)
+	include := func(earlier, later uint64) { age = max(age, time.Duration(later-earlier)*time.Millisecond) }
+	switch stamp.clocks.runID {
+	case 0:
+	case now.runID:
+		include(stamp.clocks.uptimeMilliseconds, now.uptimeMilliseconds)
+	default:
+		include(0, now.uptimeMilliseconds)
+	}
+	if stamp.clocks.networkMilliseconds != 0 {
+		include(stamp.clocks.networkMilliseconds, now.networkMilliseconds)
+	}
+	return age
 }
 
 // parseStamp returns nil for a request without a stamp.
@@ -41,11 +81,16 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 	if len(values) == 0 {
 		return nil, nil
 	}
-	timeText, rest, _ := strings.Cut(values[0], ".")
-	endCursor, generationText, _ := strings.Cut(rest, ".")
-	milliseconds, _ := strconv.ParseUint(timeText, 10, 48) // A malformed value fails the comparison.
-	generation, _ := strconv.ParseUint(generationText, 10, 64)
-	stamp := &idempotencyStamp{time.UnixMilli(int64(milliseconds)), endCursor, generation}
+	// A missing or malformed field fails the comparison.
+	var fields [6]string
+	copy(fields[:], strings.SplitN(values[0], ".", len(fields)))
+	parseField := func(index, bitSize int) uint64 {
+		value, _ := strconv.ParseUint(fields[index], 10, bitSize)
+		return value
+	}
+	stamp := &idempotencyStamp{
+		time.UnixMilli(int64(parseField(0, 48))), fields[1], parseField(2, 64), stampClocks{parseField(3, 64), parseField(4, 43), parseField(5, 43)},
+	}
 	if len(values) > 1 || stamp.String() != values[0] || header.Get("Idempotency-Key") == "" {
 		return nil, newError(client.CodeInvalidRequest,
 			"the Idempotency-Stamp header is %.100q; expected one idempotency_stamp of the status, and an Idempotency-Key", values[0])
@@ -54,33 +99,40 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 }
 
 // hasKeysSince reports whether the node still has every idempotency key that it has stored since stamp.
-func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp) bool {
+func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp, now stampClocks) bool {
 	if stamp.endCursor != "" && stamp.generation != handler.log.OutboxGeneration() {
 		return false
 	}
-	age := time.Since(stamp.issuedAt)
-	return handler.checkCursor(ctx, stamp.endCursor) == nil && -clockTolerance < age && age < outbox.AcceptedReceiptLifetime-clockTolerance
+	return handler.checkCursor(ctx, stamp.endCursor) == nil && time.Since(stamp.issuedAt) > -clockTolerance &&
+		stamp.measureAge(now) < outbox.AcceptedReceiptLifetime-clockTolerance
 }
 
 // submitOnce is Backend.Submit, except that it stores nothing if an earlier request with stamp may have done so.
 func (handler *handler) submitOnce(
 	ctx context.Context, submission outbox.Submission, stamp *idempotencyStamp, timeout time.Duration,
 ) (outbox.Receipt, error) {
-	var storeDeadline time.Time
-	if stamp != nil {
-		storeDeadline = stamp.issuedAt.Add(maxStoreAge)
-		submission.IsLookup = submission.IsLookup || !handler.hasKeysSince(ctx, stamp)
-	}
 	status, _ := handler.backend.GetStatus(ctx) // Submit has the same error.
+	var storeDeadline time.Time
+	// isAgeUnknown: an earlier run may have erased the key before the wall clock stepped back.
+	var isAgeUnknown bool
+	if stamp != nil {
+		now := handler.readClocks(status)
+		// The deadline has no monotonic reading, which would stand still while the host is suspended.
+		storeDeadline = time.Now().Round(0).Add(maxStoreAge - stamp.measureAge(now))
+		submission.IsLookup = submission.IsLookup || !handler.hasKeysSince(ctx, stamp, now)
+		isAgeUnknown = stamp.clocks.runID != now.runID && stamp.clocks.networkMilliseconds != 0 && now.networkMilliseconds == 0
+	}
 	isLookup := submission.IsLookup
-	submission.IsLookup = isLookup || status.StoreError != nil
+	submission.IsLookup = isLookup || isAgeUnknown || status.StoreError != nil
 	receipt, err := handler.backend.Submit(ctx, submission, storeDeadline, timeout)
 	switch {
 	case !errors.Is(err, outbox.ErrUnknownKey):
 		return receipt, err
-	case isLookup || stamp != nil && !handler.hasKeysSince(ctx, stamp):
+	case isLookup || stamp != nil && !handler.hasKeysSince(ctx, stamp, handler.readClocks(status)):
 		return receipt, newError(client.CodeOutcomeUnknown,
 			"this node has no record of the idempotency key; it erases a record %s after acceptance", outbox.AcceptedReceiptLifetime)
+	case isAgeUnknown:
+		return receipt, newError(client.CodeUnavailable, "this node has restarted, and cannot tell the stamp's age until it knows the network's time")
 	case status.StoreError != nil && (stamp == nil || time.Now().Before(storeDeadline)):
 		return receipt, &outbox.BusyError{Reason: "this node cannot write its log: " + status.StoreError.Error()}
 	}

@@ -35,15 +35,15 @@ func TestOnlyARecentStampOfThisLogStores(t *testing.T) {
 		t.Errorf("the response to a new stamp is %d %s; expected 202", response.Code, response.Body)
 	}
 	formatStamp := func(age time.Duration) string {
-		return idempotencyStamp{time.Now().Add(-age), status.EndCursor, 0}.String()
+		return idempotencyStamp{time.Now().Add(-age), status.EndCursor, 0, stampClocks{}}.String()
 	}
 	checkError(t, submit("", formatStamp(maxStoreAge+time.Second)), 409, client.CodeSubmissionExpired)
 	checkError(t, submit("", formatStamp(outbox.AcceptedReceiptLifetime)), 410, client.CodeOutcomeUnknown)
 	checkError(t, submit("", formatStamp(-time.Hour)), 410, client.CodeOutcomeUnknown)
 	checkError(t, submit("?lookup=true", status.IdempotencyStamp), 410, client.CodeOutcomeUnknown)
-	lostLogStamp := idempotencyStamp{time.Now(), newFixture(t, &fakeBackend{}).store.EndCursor(), 0}
+	lostLogStamp := idempotencyStamp{time.Now(), newFixture(t, &fakeBackend{}).store.EndCursor(), 0, stampClocks{}}
 	checkError(t, submit("", lostLogStamp.String()), 410, client.CodeOutcomeUnknown)
-	lostOutboxStamp := idempotencyStamp{time.Now(), status.EndCursor, 1}
+	lostOutboxStamp := idempotencyStamp{time.Now(), status.EndCursor, 1, stampClocks{}}
 	checkError(t, submit("", lostOutboxStamp.String()), 410, client.CodeOutcomeUnknown)
 	checkError(t, submit("", "now"), 400, client.CodeInvalidRequest)
 	checkError(t, node.sendRequest("POST", "/v1/broadcasts?lookup=true", "tip"), 400, client.CodeInvalidRequest)
@@ -74,6 +74,7 @@ func TestNodeThatCannotWriteItsLogIsBusy(t *testing.T) {
 func FuzzParseStamp(f *testing.F) {
 	f.Add("1799418365000.AX3k")
 	f.Add("-1.")
+	f.Add("1799418365000.AX3k.1.2.3.4")
 	f.Fuzz(func(t *testing.T, text string) {
 		stamp, err := parseStamp(http.Header{"Idempotency-Key": {"key"}, "Idempotency-Stamp": {text}})
 		if err == nil && stamp.String() != text {

@@ -14,11 +14,12 @@ import (
 // has only the warnings, and it refuses every other request for the node with the first of them.
 // hasOutbox: the desk has run with an earlier key, so it may have stored broadcasts.
 func NewWaitingHandler(token, sessionDirectory string, hasOutbox bool, getWarnings func() []client.Warning) http.Handler {
+	waiting := newHandler(token, sessionDirectory, nil, nil)
 	serveWaiting := func(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 		status := client.Status{Warnings: getWarnings(), Counters: map[string]uint64{}}
 		switch {
 		case request.URL.Path == "/v1/status":
-			status.IdempotencyStamp = idempotencyStamp{issuedAt: time.Now()}.String()
+			status.IdempotencyStamp = idempotencyStamp{issuedAt: time.Now(), clocks: waiting.readClocks(Status{})}.String()
 			writeJSON(writer, http.StatusOK, status)
 			return nil
 		case hasOutbox && (request.Header.Get("Idempotency-Key") != "" || strings.HasPrefix(request.URL.Path, receiptPathPrefix)):
@@ -27,7 +28,6 @@ func NewWaitingHandler(token, sessionDirectory string, hasOutbox bool, getWarnin
 		busyErr := newError(client.CodeBusy, "this node has not joined its network yet: %s", status.Warnings[0].Message)
 		return cmp.Or[error](checkRevocation(status), busyErr)
 	}
-	waiting := newHandler(token, sessionDirectory, nil, nil)
 	for index, endpoint := range waiting.routes {
 		if endpoint.access != accessPublic {
 			waiting.routes[index].serve = serveWaiting

@@ -1,0 +1,19 @@
+package main
+
+import (
+	"treecast/internal/core/node"
+	"treecast/internal/format/wire"
+)
+
+func init() {
+	// report_flood makes every probe reply claim strict mode.
+	commands["report_flood"] = func(member *mockMember, _ []int) {
+		member.actionsHook = func(actions *node.Actions) {
+			for _, sent := range actions.Packets {
+				if reply := sent.Packet.ProbeReply; reply != nil {
+					reply.Flood |= wire.ReportStrict
+				}
+			}
+		}
+	}
+}
