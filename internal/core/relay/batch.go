@@ -86,7 +86,7 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 	if layer < 1 || layer > generation.Parameters.Fanout.LayerCount() {
 		return counter.CellDroppedInvalid
 	}
-	if cell.Round >= relay.nextOpenRound {
+	if cell.Round >= relay.nextOpenRound || !relay.wasTimeProven {
 		return counter.CellDroppedEarly
 	}
 	if now >= generation.schedule.GetSlot(cell.Round, layer).End {

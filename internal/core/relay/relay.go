@@ -24,8 +24,9 @@ import (
 )
 
 // maxClockRetreat is the largest backward step of network time after which the
-// relay waits for rounds that it has not used yet. After a larger one, its old
-// time was wrong, and no other node used those rounds.
+// relay waits for rounds that it has not used yet. After a larger one, it starts anew
+// once a majority has its new time. Liars can set the time of a relay that is cut off,
+// and could otherwise replay the cells of any past round through it.
 const maxClockRetreat = time.Minute
 
 // Config connects a Relay to the rest of its node.
@@ -44,6 +45,8 @@ type Config struct {
 	TakeContent func(offer Offer) Content
 	// RecordTree is called for every tree, cover included.
 	RecordTree func(tree Tree)
+	// IsTimeProven reports whether a majority of the relays is known to have this node's network time.
+	IsTimeProven func() bool
 }
 
 // Relay is the relay-tree side of a node.
@@ -54,6 +57,9 @@ type Relay struct {
 	successor *Config
 	random    *rand.Rand
 
+	// wasTimeProven: IsTimeProven has held at some Tick. Until then, an open round may be one
+	// that an earlier process has used.
+	wasTimeProven bool
 	nextEmitRound uint64
 	nextOpenRound uint64
 	batches       []*batch
@@ -77,8 +83,9 @@ func New(config Config) *Relay {
 // this node's isolation.
 func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
 	relay.startSuccessor(now.Network)
+	relay.wasTimeProven = relay.wasTimeProven || relay.IsTimeProven()
 	round := relay.Schedule.GetRound(now.Network)
-	if relay.nextEmitRound > relay.Schedule.GetRound(now.Network.Add(maxClockRetreat))+1 {
+	if relay.nextEmitRound > relay.Schedule.GetRound(now.Network.Add(maxClockRetreat))+1 && relay.IsTimeProven() {
 		relay.nextEmitRound, relay.nextOpenRound, relay.batches = 0, 0, nil
 		relay.delayed = nil
 		relay.lanes = nil

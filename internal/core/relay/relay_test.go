@@ -41,6 +41,7 @@ type fixture struct {
 	random     *rand.ChaCha8
 	now        clock.Local
 	clockError time.Duration
+	isCutOff   bool
 	sent       []sentCell
 	releases   []relay.Release
 }
@@ -70,8 +71,9 @@ func (f *fixture) restart() {
 		Roster: members, Schedule: schedule.New(members), HeaderCipher: onion.NewHPKECipher(members, f.network.Keys[0].Onion),
 		Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(f.random), f.now),
 		Random:       f.random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
-		TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
-		RecordTree:  func(relay.Tree) {},
+		TakeContent:  func(relay.Offer) relay.Content { return relay.Content{} },
+		RecordTree:   func(relay.Tree) {},
+		IsTimeProven: func() bool { return !f.isCutOff },
 	})
 }
 
@@ -225,6 +227,28 @@ func TestReplayAfterARestartIsNotForwardedEvenIfTheClockIsBehind(t *testing.T) {
 	f.handle(1, cell)
 	if f.runUntil(f.Schedule.GetRoundStart(round + 2)); len(f.getSent(leafLayer)) != 1 {
 		t.Errorf("the cell was forwarded %d times", len(f.getSent(leafLayer)))
+	}
+}
+
+func TestCutOffRelayForwardsNoReplayAfterALargeBackwardStep(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixture(t)
+		cell, stepTime := f.buildCell(round, 1, nil), f.Schedule.GetRoundStart(round+120)
+		f.handle(1, cell)
+		if f.runUntil(stepTime); isRestarted {
+			f.restart()
+		}
+		f.isCutOff, f.clockError = true, f.Schedule.GetRoundStart(round).Sub(stepTime)
+		f.runUntil(stepTime)
+		f.handle(1, cell)
+		if f.runUntil(stepTime.Add(2 * time.Second)); len(f.getSent(leafLayer)) != 1 {
+			t.Errorf("with isRestarted = %t, the cell was forwarded %d times; expected 1", isRestarted, len(f.getSent(leafLayer)))
+		}
+		f.isCutOff, f.clockError = false, 0
+		f.runUntil(f.Schedule.GetRoundStart(round + 124))
+		if event := f.handle(1, f.buildCell(round+124, 1, nil)); event != counter.CellAccepted {
+			t.Errorf("with isRestarted = %t, a cell after the relay's return counted event %d; expected its acceptance", isRestarted, event)
+		}
 	}
 }
 

@@ -59,7 +59,8 @@ func newMergeNetwork(t *testing.T) *mergeNetwork {
 	for self := range roster.Index(mergeMemberCount) {
 		output, random := &wire.Output{}, rand.NewChaCha8([32]byte{byte(self)})
 		network.relays = append(network.relays, relay.New(relay.Config{
-			Roster: members, Schedule: schedule.New(members), Self: self, HeaderCipher: onion.NewHPKECipher(members, network.Keys[self].Onion),
+			IsTimeProven: func() bool { return true },
+			Roster:       members, Schedule: schedule.New(members), Self: self, HeaderCipher: onion.NewHPKECipher(members, network.Keys[self].Onion),
 			Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(random), 0),
 			Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
 			TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
