@@ -75,6 +75,20 @@ func listRunningPeers(plan *scenario.Plan, isStopped map[roster.Index]bool) (run
 	return running
 }
 
+// listStoppingChannels reports for each channel whether the plan has one of its candidates stopped at any time.
+func (assigned assignment) listStoppingChannels() (hasStop []bool) {
+	isEverStopped := map[roster.Index]bool{}
+	for _, event := range assigned.plan.Events {
+		applyEvent(isEverStopped, event) // a start, too, gives its peers a key
+	}
+	for _, pair := range assigned.candidates {
+		_, isFirstStopped := isEverStopped[pair[0]]
+		_, isSecondStopped := isEverStopped[pair[1]]
+		hasStop = append(hasStop, isFirstStopped || isSecondStopped)
+	}
+	return hasStop
+}
+
 // buildPlan returns the plan in which each channel is sent by its candidate 0 or 1.
 func (assigned assignment) buildPlan(selectSide func(channel int) int) *scenario.Plan {
 	plan := *assigned.plan

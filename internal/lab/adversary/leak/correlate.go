@@ -34,6 +34,8 @@ type Finding struct {
 	// Z is the significance, and NewZ what remains of it beside the earlier findings.
 	Z    float64 `json:"z"`
 	NewZ float64 `json:"new_z"`
+	// RunningZ is Z among the channels whose candidates both run throughout. It is near 0 for a proxy of uptime.
+	RunningZ float64 `json:"running_z"`
 	// Bits is what the two features say per broadcast about which of the two candidates has sent.
 	// That is a lower bound of what they say about the sender among all peers.
 	Bits float64 `json:"bits"`
@@ -85,6 +87,16 @@ func computeZ(sums []float32) float64 {
 		total += float64(sum)
 	}
 	return total / math.Sqrt(max(computeDotProduct(sums, sums), 1e-6)) // the floor hides rounding errors
+}
+
+func (report *Report) computeRunningZ(sums []float32) float64 {
+	var runningSums []float32
+	for channel, sum := range sums {
+		if !report.hasStop[channel] {
+			runningSums = append(runningSums, sum)
+		}
+	}
+	return computeZ(runningSums)
 }
 
 func computeDotProduct(first, second []float32) (product float64) {
@@ -141,6 +153,7 @@ func (report *Report) testCondition(set sampleSet, featureNames []string, tested
 	kept = slices.Clone(kept[:min(len(kept), maxKeptTestCount)])
 	for index := range kept {
 		kept[index].Bits = estimateBits(set.peerFeatures[kept[index].PeerFeature], tested.weights)
+		kept[index].RunningZ = report.computeRunningZ(kept[index].sums)
 	}
 	return kept
 }

@@ -37,6 +37,8 @@ type Report struct {
 	// Threshold is the z that any of the tests exceeds by chance with falseAlarmProbability.
 	Threshold float64   `json:"threshold"`
 	Findings  []Finding `json:"findings"`
+	// hasStop holds, by channel, whether a candidate is stopped at any time.
+	hasStop []bool
 }
 
 // run is what one simulation has left for the search.
@@ -119,6 +121,7 @@ func Search(ctx context.Context, base *scenario.Scenario, options Options) (*Rep
 		}
 		s.addPair(ctx, pairIndex, assigned, report.ChannelCount)
 		report.ChannelCount += len(assigned.candidates)
+		report.hasStop = append(report.hasStop, assigned.listStoppingChannels()...)
 	}
 	failures := make([]error, len(s.tasks))
 	runParallel(options.WorkerCount, len(s.tasks), func(index int) { failures[index] = s.tasks[index]() })

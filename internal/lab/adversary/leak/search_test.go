@@ -1,6 +1,7 @@
 package leak_test
 
 import (
+	"math"
 	"reflect"
 	"regexp"
 	"slices"
@@ -154,6 +155,18 @@ func TestSearchRefusesWhatCannotShowALeak(t *testing.T) {
 		_, err = leak.Search(t.Context(), parsed, leak.Options{PairCount: 1, WorkerCount: 1})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Search returned %v; expected an error with %q", err, expected)
+		}
+	}
+}
+
+func TestRunningZSeparatesUptimeFromOtherLeaks(t *testing.T) {
+	t.Parallel()
+	for weakness, isUptime := range map[string]bool{"": true, "self_release": false} {
+		report := runSearch(t, shortTree+relaying+`control = {weakness = "`+weakness+`"}
+			phase = [{duration_s = 8, rate = 80, payload_size = 8, channel_share = 1, channel_spacing_s = 20}]
+			fault = [{kind = "crash", at_s = 14, share = 0.25}]`, leak.Options{PairCount: 1, WorkerCount: 1})
+		if len(report.Findings) == 0 || (math.Abs(report.Findings[0].RunningZ) < report.Threshold/2) != isUptime {
+			t.Errorf("weakness %q: expected isUptime = %t for the first finding:\n%s", weakness, isUptime, report.FormatSummary())
 		}
 	}
 }

@@ -25,15 +25,15 @@ func (report *Report) FormatSummary() string {
 	if len(report.Findings) == 0 {
 		return text.String()
 	}
-	text.WriteString("\n| The sender has | For messages with | z | New z | Bits per broadcast, at least |\n" +
-		"|---|---|---|---|---|\n")
+	text.WriteString("\n| The sender has | For messages with | z | New z | z without outages | Bits per broadcast, at least |\n" +
+		"|---|---|---|---|---|---|\n")
 	for _, finding := range report.Findings {
 		direction := "higher"
 		if finding.Z < 0 {
 			direction = "lower"
 		}
-		fmt.Fprintf(&text, "| a %s %s | %s | %.1f | %.1f | %.3f |\n",
-			direction, finding.PeerFeature, finding.Condition, finding.Z, finding.NewZ, finding.Bits)
+		fmt.Fprintf(&text, "| a %s %s | %s | %.1f | %.1f | %.1f | %.3f |\n",
+			direction, finding.PeerFeature, finding.Condition, finding.Z, finding.NewZ, finding.RunningZ, finding.Bits)
 	}
 	return text.String()
 }
