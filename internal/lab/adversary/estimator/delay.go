@@ -1,6 +1,8 @@
 package estimator
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -42,16 +44,19 @@ type delayedRound struct {
 }
 
 // listChainedFailures returns the ends of the windows that must have failed if sent was submitted
-// when its predecessor was accepted.
+// when its predecessor was accepted, without those that colluding leaves saw.
 func (view *network) listChainedFailures(sent *broadcast) (releases []uint64) {
-	if !sent.isMerged || sent.firstRound == 0 || sent.predecessor == nil || len(sent.predecessor.rounds) == 0 {
+	last := sent.announcedRound
+	if !sent.isMerged || last == 0 || sent.predecessor == nil || sent.predecessor.announcedRound == 0 {
 		return nil
 	}
 	wait := view.TreeDuration() + roster.ToDuration(view.Roster.Parameters.AcceptDelayMs) + secondCheckDelay
-	earliest := slices.Max(sent.predecessor.rounds) + uint64(wait/view.RoundDuration()) + sent.firstRound - view.getWindowStart(sent.firstRound)
-	period := uint64(view.countRetryRounds(sent.firstRound))
-	for release := sent.firstRound - period; release >= earliest && len(releases) < maxChainedFailureCount; release -= period {
-		releases = append(releases, release)
+	earliest := sent.predecessor.announcedRound + uint64(wait/view.RoundDuration()) + last - view.getWindowStart(last)
+	period := uint64(view.countRetryRounds(last))
+	for release := last - period; release >= earliest && len(releases) < maxChainedFailureCount; release -= period {
+		if !slices.Contains(sent.rounds, release) {
+			releases = append(releases, release)
+		}
 	}
 	return releases
 }
@@ -60,11 +65,17 @@ func (view *network) inferWindows(sent *broadcast) (windows []inferredWindow) {
 	if !sent.isMerged || sent.firstRound == 0 {
 		return nil
 	}
-	for _, release := range slices.Concat(sent.rounds, view.listChainedFailures(sent)) {
+	releases := slices.Concat(sent.rounds, view.listChainedFailures(sent))
+	period := uint64(view.countRetryRounds(sent.firstRound))
+	for count := uint64(0); count <= maxChainedFailureCount && sent.firstRound+count*period <= sent.announcedRound; count++ {
+		releases = append(releases, sent.announcedRound-count*period)
+	}
+	slices.Sort(releases)
+	for _, release := range slices.Compact(releases) {
 		windows = append(windows, inferredWindow{release, 1})
 	}
 	for count := 1; sent.predecessor == nil && count <= guessedFailureCount; count++ {
-		release := sent.firstRound - uint64(count*view.countRetryRounds(sent.firstRound))
+		release := sent.firstRound - uint64(count)*period
 		windows = append(windows, inferredWindow{release, math.Pow(windowFailureProbability, float64(count))})
 	}
 	return windows
@@ -100,20 +111,29 @@ func (view *network) estimatePoolShare() float64 {
 	return min(rootCount/float64(len(view.treeRounds))/view.treeCount, 1-float64(len(view.suspects))/float64(view.peerCount))
 }
 
-// addCoverCounts measures the cover for each phase of a window apart, because it may be uneven.
+// addCoverCounts measures the cover for each phase of a window apart, because it may be uneven. It prefers
+// the rounds with few broadcasts, since the cells that those add can only be estimated.
 func (a *analysis) addCoverCounts(cellCounts map[uint64]float64) {
 	parameters := a.Roster.Parameters
 	phaseCount, honestShare := uint64(parameters.MergeWindow), 1-a.estimatePoolShare()
 	cellsPerWindow := parameters.GetMergedShare() * float64(phaseCount-1) * honestShare * (1 - honestShare*honestShare)
-	coverCounts, roundCounts := make([]float64, phaseCount), make([]float64, phaseCount)
+	coverCounts, weightSums := make([]float64, phaseCount), make([]float64, phaseCount)
+	attemptedRounds := slices.Collect(maps.Keys(a.delayedRounds))
+	firstRound, lastRound := slices.Min(attemptedRounds), slices.Max(attemptedRounds)
 	for _, round := range a.treeRounds {
-		if attempted := a.delayedRounds[round]; attempted != nil {
-			coverCounts[round%phaseCount] += cellCounts[round]/cellsPerWindow - attempted.windowCount
-			roundCounts[round%phaseCount]++
+		if round < firstRound || round > lastRound {
+			continue
 		}
+		windowCount := 0.0
+		if attempted := a.delayedRounds[round]; attempted != nil {
+			windowCount = attempted.windowCount
+		}
+		weight := 1 / (minOtherWindowCount + windowCount)
+		coverCounts[round%phaseCount] += weight * (cellCounts[round]/cellsPerWindow - windowCount)
+		weightSums[round%phaseCount] += weight
 	}
 	for round, attempted := range a.delayedRounds {
-		attempted.windowCount += max(coverCounts[round%phaseCount]/max(roundCounts[round%phaseCount], 1), minOtherWindowCount)
+		attempted.windowCount += max(coverCounts[round%phaseCount]/cmp.Or(weightSums[round%phaseCount], 1), minOtherWindowCount)
 	}
 }
 

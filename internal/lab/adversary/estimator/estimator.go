@@ -196,7 +196,8 @@ func (view *network) traceBroadcasts() ([]broadcast, []roundSummary) {
 		}
 	}
 	for index := range broadcasts {
-		broadcasts[index].firstRound = view.findFirstRound(&broadcasts[index], spreads[index])
+		broadcasts[index].announcedRound = view.findAnnouncedRound(&broadcasts[index], spreads[index])
+		broadcasts[index].firstRound = view.findFirstRound(&broadcasts[index])
 	}
 	view.traceCopies(broadcasts)
 	return broadcasts, summaries

@@ -14,6 +14,8 @@ type broadcast struct {
 	rounds   []uint64
 	// firstRound is that of the first attempt that came through, or 0 if it is unknown.
 	firstRound uint64
+	// announcedRound is that of the attempt that reached gossip, or 0. It is after firstRound if leaves withheld the message.
+	announcedRound uint64
 	// delay is the rounds by which firstRound is behind the timer of its channel.
 	delay int
 	// isMerged: each attempt is a window, which ends with the attempt's round.

@@ -49,16 +49,20 @@ func (g *graph) countDrops() dropCounts {
 }
 
 // findFirstRound takes the earlier of the first announcement and the first colluding leaf.
-func (view *network) findFirstRound(sent *broadcast, announced spread) uint64 {
-	var first uint64
-	if announced.firstMs != math.MaxUint32 && len(view.Rounds) > 0 {
-		base := view.Rounds[0].Number
-		first = base + uint64(max(announced.firstMs+leafBinMs-view.getReleaseMs(sent.Message, base), 0)/view.RoundDuration().Milliseconds())
-	}
-	if len(sent.rounds) > 0 && (first == 0 || sent.rounds[0] < first) {
+func (view *network) findFirstRound(sent *broadcast) uint64 {
+	if len(sent.rounds) > 0 && (sent.announcedRound == 0 || sent.rounds[0] < sent.announcedRound) {
 		return sent.rounds[0]
 	}
-	return first
+	return sent.announcedRound
+}
+
+// findAnnouncedRound returns the round whose release precedes the first announcement, or 0 without one.
+func (view *network) findAnnouncedRound(sent *broadcast, announced spread) uint64 {
+	if announced.firstMs == math.MaxUint32 || len(view.Rounds) == 0 {
+		return 0
+	}
+	base := view.Rounds[0].Number
+	return base + uint64(max(announced.firstMs+leafBinMs-view.getReleaseMs(sent.Message, base), 0)/view.RoundDuration().Milliseconds())
 }
 
 // measureSpacing returns the rounds between the broadcasts of a channel: the median of
