@@ -14,6 +14,15 @@ adds it to the other evidence.
 **Test.** `TestWindowControls/no-cover-windows` shows that the estimator catches a network without cover windows.
 `scenarios/anonymity` measures the product.
 
-With the alignment built in again, `delayed_copies` gained 0.11 to 0.15 nats per broadcast in three runs among 1,000 peers,
-against at most 0.013 without it. It named only 1 of their 68 channels, so it may be weaker than the original estimator.
-That one names 0 of 155 channels of the fixed build.
+**The adopted estimator was at first weaker than its original.** It dated a broadcast's windows from the first colluding leaf, and so missed those
+after a withheld release. It now begins at the announcement (`TestWindowsAfterAWithheldReleaseAreInferred`), and measures the cover in idle rounds too, which gained only 0.02 bits.
+
+Both ran on the same 146 channels of a build with the alignment put back: the original scenario at 0.6 tips a second, seeds 21 to 26. The last two seeds were
+not used for the repair; on those the original names 3 of 50, and `chained_windows` 8.
+
+| Estimator | Named | In the top 10 | Gain in the sender's rank over the original, in bits, with its standard error |
+|---|---|---|---|
+| The original | 8 | 31 | |
+| `delayed_copies` before | 10 | 21 | −0.48 (0.11) |
+| `delayed_copies` now | 11 | 28 | −0.10 (0.09) |
+| `chained_windows` now | 14 | 34 | +0.09 (0.12) |
