@@ -202,6 +202,10 @@ func checkNotLowered(changes []Override, resolved roster.Parameters) error {
 		return fmt.Errorf("max_channel_length is %d; above %d it would break the anonymity promise at this network's size, because each tip of a channel adds evidence against its sender",
 			requested.MaxChannelLength, resolved.MaxChannelLength)
 	}
+	if resolved.MergeLayer != 0 && int(requested.MinCopyCount) > resolved.GetMinCopyCount() {
+		return fmt.Errorf("min_copy_count is %d; fanout %s permits at most %d, because a sender uploads at most %d copies per attempt",
+			requested.MinCopyCount, resolved.Fanout, resolved.GetMinCopyCount(), resolved.Fanout.BranchingFactor())
+	}
 	if requested.FaultBound > maxFaultBound {
 		return fmt.Errorf("fault_bound is %v; expected at most %v, because tips are rarely accepted while more relays are unreachable",
 			requested.FaultBound, maxFaultBound)

@@ -52,7 +52,7 @@ func (outbox *Outbox) ChargeSplit(tag message.Tag, share float64) {
 }
 
 func (outbox *Outbox) getBudget() float64 {
-	return exposurePerBroadcast * float64(outbox.Roster.Parameters.MaxChannelLength)
+	return exposurePerBroadcast * float64(outbox.Roster.GetChannelLimit())
 }
 
 // RecordSplit takes the share that ChargeSplit would spend for each tree, cover included.
@@ -94,7 +94,7 @@ func (outbox *Outbox) countAffordable(channel Channel, sequence int) int {
 		leak := parameters.ComputeLeak(1)
 		spentCount += float64(channel.OutageBits) / (leak.DropBits + leak.ThinningBits + leak.UptimeBits)
 	}
-	return int(max(float64(parameters.MaxChannelLength)-math.Ceil(spentCount), 0))
+	return int(max(float64(outbox.Roster.GetChannelLimit())-math.Ceil(spentCount), 0))
 }
 
 // updateRemaining lowers a receipt's count by what its channel's attempts have spent since.

@@ -52,7 +52,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 		return Receipt{}, err
 	}
 	// An end by the budget is not marked, because its sequence would show the node's outages and retries.
-	isAtLimit := !channel.IsUnlimited && channel.Last.Sequence+1 == outbox.Roster.Parameters.MaxChannelLength
+	isAtLimit := !channel.IsUnlimited && channel.Last.Sequence+1 == outbox.Roster.GetChannelLimit()
 	signed, renewal, err := outbox.signSubmission(now, channel, submission.IsLast || channel.Name != "" && isAtLimit, submission.Payload)
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
