@@ -1,9 +1,16 @@
 package test
 
 import (
+	"bytes"
+	"net/http"
+	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
+
+	"treecast/client"
+	"treecast/internal/host/api"
 )
 
 func TestSendIgnoresNoFlag(t *testing.T) {
@@ -29,5 +36,29 @@ func TestSendIgnoresNoFlag(t *testing.T) {
 		if code := command.ProcessState.ExitCode(); code != test.expectedCode {
 			t.Errorf("with %q, send exited with %d; expected %d: %s", test.flags, code, test.expectedCode, output)
 		}
+	}
+}
+
+func TestStrictSendChecksTheNetworkOfANodeThatWaitedForItsKey(t *testing.T) {
+	ctx := startParallelTest(t)
+	desk := startCluster(ctx, t, 5).Nodes[1]
+	proxy := startAPIProxy(t, desk)
+	waiting := api.NewWaitingHandler(desk.Config.APIToken, t.TempDir(), true, func() []client.Warning { return []client.Warning{{Code: client.WarningJoining}} })
+	proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		if request.Header.Get("Authorization") != "" {
+			node = waiting
+		}
+		if request.Method == http.MethodPost {
+			proxy.removeInterceptor()
+		}
+		node.ServeHTTP(writer, request)
+	})
+	settings, err := os.ReadFile(desk.ConfigFile)
+	checkNoError(t, err)
+	settings = bytes.ReplaceAll(settings, []byte(desk.Config.APIAddress.String()), []byte(strings.TrimPrefix(proxy.url, "http://")))
+	checkNoError(t, os.WriteFile(desk.ConfigFile, settings, 0o600))
+	output, err := exec.CommandContext(ctx, "treecast", "send", "--config", desk.ConfigFile, "--strict", "--idempotency-key", "key", "a tip").CombinedOutput()
+	if err == nil || !bytes.Contains(output, []byte("too small to hide a sender")) {
+		t.Errorf("send ended with %v and printed %q; expected a refusal because of the network's size", err, output)
 	}
 }

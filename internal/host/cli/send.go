@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,9 +79,6 @@ func (command *sendCommand) Run() error {
 	waitCtx, cancelWait := context.WithTimeout(ctx, command.Timeout)
 	defer cancelWait()
 
-	if err := command.reportRisks(storeCtx, nodeClient, payload); err != nil {
-		return err
-	}
 	submission := client.Submission{
 		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
 		IsPublic: command.Public, IsLast: command.Last,
@@ -91,7 +89,7 @@ func (command *sendCommand) Run() error {
 	if command.Channel != nil {
 		submission.Channel = string(*command.Channel)
 	}
-	receipt, err := nodeClient.StoreSubmission(storeCtx, submission)
+	receipt, err := command.storeSubmission(storeCtx, nodeClient, submission)
 	if err != nil {
 		return err
 	}
@@ -113,16 +111,29 @@ func (command *sendCommand) Run() error {
 	}
 }
 
-// reportRisks warns of what could reveal the sender or the source. With --strict that is an error.
-func (command *sendCommand) reportRisks(ctx context.Context, nodeClient *client.Client, payload []byte) error {
-	status, err := nodeClient.GetStatus(ctx)
-	if err != nil {
-		return err
+// storeSubmission stores a new broadcast only once it has reported all of its risks.
+func (command *sendCommand) storeSubmission(ctx context.Context, nodeClient *client.Client, submission client.Submission) (client.Receipt, error) {
+	for risks := command.listPayloadRisks(submission.Payload); ; risks = nil {
+		status, err := nodeClient.GetStatus(ctx)
+		if err != nil {
+			return client.Receipt{}, err
+		}
+		if warning, exists := status.FindWarning(client.WarningNetworkTooSmall); exists {
+			risks = slices.Insert(risks, 0, warning.Message)
+		}
+		if err := command.reportRisks(risks); err != nil {
+			return client.Receipt{}, err
+		}
+		// A node that waits for its key does not report the network's size.
+		submission.IsLookup = status.MemberCount == 0
+		receipt, err := nodeClient.StoreSubmission(ctx, submission)
+		if !submission.IsLookup || client.GetErrorCode(err) != client.CodeOutcomeUnknown {
+			return receipt, err
+		}
 	}
-	var risks []string
-	if warning, exists := status.FindWarning(client.WarningNetworkTooSmall); exists {
-		risks = append(risks, warning.Message)
-	}
+}
+
+func (command *sendCommand) listPayloadRisks(payload []byte) (risks []string) {
 	if characters := invisible.FindCharacters(payload); len(characters) > 0 {
 		risks = append(risks, fmt.Sprintf("the payload has invisible characters, which can identify "+
 			"the copy of a document (%d in all, the first is %U); retype pasted text", len(characters), characters[0]))
@@ -130,6 +141,11 @@ func (command *sendCommand) reportRisks(ctx context.Context, nodeClient *client.
 	if command.Text != nil && isRegularFile(*command.Text) {
 		risks = append(risks, "the payload is the name of a file; to broadcast its content, pass it on standard input")
 	}
+	return risks
+}
+
+// reportRisks warns of what could reveal the sender or the source. With --strict that is an error.
+func (command *sendCommand) reportRisks(risks []string) error {
 	for _, risk := range risks {
 		printRisk(risk)
 	}
