@@ -179,3 +179,11 @@ func (limiter *Limiter) isReported(reports reportTest) bool {
 func (limiter *Limiter) AreTokensCommon() bool {
 	return limiter.issuedReports.isMajority()
 }
+
+// ComputeThresholdLoad returns rate divided by the threshold rate, or 0 without a threshold.
+func (limiter *Limiter) ComputeThresholdLoad(rate float64) float64 {
+	if limiter.thresholdRate == 0 {
+		return 0
+	}
+	return rate / limiter.thresholdRate
+}

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"math"
+
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -9,6 +11,28 @@ import (
 // A public channel is a feed. Its messages enter gossip at this node, so the neighbors know
 // the sender. It shares no tree, queue or token with the node's other broadcasts, because any
 // delay or refusal that one caused the other would link them (journal/busy-desks.md).
+
+const (
+	// After tokens were required, feeds aim at a ThresholdLoad of feedTargetLoad. Otherwise the
+	// backlog of their pause would cause the next one.
+	feedTargetLoad = 0.75
+	// feedGainPerSecond is low enough for a feedback lag of 5 s not to overshoot the threshold.
+	feedGainPerSecond = 0.2
+)
+
+func (outbox *Outbox) getPublicPendingLimit() int {
+	return int(math.Round(maxPublicPendingCount * math.Exp(-outbox.feedBackoff)))
+}
+
+// updateFeedBackoff runs once per round. The limit restarts from 1, and follows the load until it is at its maximum again.
+func (outbox *Outbox) updateFeedBackoff() {
+	if maxBackoff := math.Log(maxPublicPendingCount); outbox.conditions.AreTokensRequired {
+		outbox.feedBackoff = maxBackoff
+	} else if outbox.feedBackoff > 0 {
+		step := feedGainPerSecond * roster.ToDuration(outbox.Roster.Parameters.RoundMs).Seconds() * (outbox.conditions.ThresholdLoad - feedTargetLoad)
+		outbox.feedBackoff = min(max(outbox.feedBackoff+step, 0), maxBackoff)
+	}
+}
 
 // isDirect reports whether the burst that is due needs no tree. Gossip spreads a message
 // only once, so one that this node has already taken is repeated through trees.
@@ -24,6 +48,7 @@ func (outbox *Outbox) TakeReleases(now clock.Instant) (released []*message.Messa
 		return nil
 	}
 	outbox.releasedRound = round
+	outbox.updateFeedBackoff()
 	for _, due := range outbox.entries {
 		if due.isBurstDue && !due.isStoring() && outbox.isDirect(due) {
 			due.hasTokenBurst = false

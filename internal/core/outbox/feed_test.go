@@ -74,3 +74,23 @@ func TestPublicFlagMustMatchTheChannel(t *testing.T) {
 	f.assertRefused(outbox.Submission{Payload: tip, Channel: "long", IsPublic: true}, outbox.ErrInvalidSubmission)
 	f.assertRefused(outbox.Submission{Payload: tip, IsPublic: true}, outbox.ErrInvalidSubmission)
 }
+
+func TestFeedResumesBelowTheThresholdAfterTokensWereRequired(t *testing.T) {
+	f, pendingCount := newFixture(t), 0
+	for _, step := range []struct {
+		areTokensRequired         bool
+		thresholdLoad             float64
+		roundCount, expectedCount int
+	}{{true, 0, 1, 0}, {false, 0, 1, 1}, {false, 0, 19, 20}, {false, 0.75, 10, 20}, {false, 0, 20, 256}} {
+		conditions := ready
+		conditions.AreTokensRequired, conditions.ThresholdLoad = step.areTokensRequired, step.thresholdLoad
+		f.SetConditions(conditions)
+		for range step.roundCount {
+			f.round++
+			f.TakeReleases(f.getTime())
+		}
+		if pendingCount += f.fillQueue(inFeed); pendingCount != step.expectedCount {
+			t.Fatalf("%d broadcasts are pending after step %+v", pendingCount, step)
+		}
+	}
+}

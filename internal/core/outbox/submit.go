@@ -137,7 +137,7 @@ func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 		}
 	}
 	if isPublic {
-		return pendingCount >= maxPublicPendingCount
+		return pendingCount >= outbox.getPublicPendingLimit()
 	}
 	treeCount := int(outbox.Roster.Parameters.TreesPerRound)
 	return pendingCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||
