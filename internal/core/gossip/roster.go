@@ -182,6 +182,7 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 // a roster that this node needs.
 func (gossip *Gossip) pullRoster(now clock.Local) {
 	d, best := &gossip.download, gossip.selectRosterSource(now)
+	gossip.Rosters.SetMissingUnused(gossip.isOwnRosterNewest())
 	switch {
 	case d.isStoring:
 		return
@@ -207,6 +208,14 @@ func (gossip *Gossip) pullRoster(now clock.Local) {
 		d.request.BaseSerial = d.base.Serial
 	}
 	gossip.requestChunk(now)
+}
+
+// isOwnRosterNewest reports whether a quorum of uniform neighbors has no newer roster, and no link has offered
+// one. The only holder of a roster can go down between its offer and the first download.
+func (gossip *Gossip) isOwnRosterNewest() bool {
+	serial := gossip.Rosters.GetNewest().Serial
+	return gossip.countLinks(func(l *link) bool { return l.roster.offer != nil && l.roster.offer.Serial > serial }) == 0 &&
+		gossip.countLinks(func(l *link) bool { return l.isUniform && l.roster.peerSerial == serial }) >= max(gossip.dialer.getQuorum(), 1)
 }
 
 func (gossip *Gossip) isRosterSource(now clock.Local, neighbor *link) bool {

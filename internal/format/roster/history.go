@@ -14,6 +14,8 @@ type History struct {
 	// missing is the first to take effect among the newer rosters that are known
 	// to exist and are not held, or nil.
 	missing *Certificate
+	// isMissingUnused: the neighbors lack the missing roster too.
+	isMissingUnused bool
 	// refusal wraps ErrMemberChanged, and applies to refused, the roster of refusedSerial.
 	// Neighbors still get that one, because this member may be its only source.
 	refused       *Roster
@@ -74,6 +76,7 @@ func (history *History) RecordCertificate(next *Certificate) bool {
 	if history.missing == nil || next.GetActivation() < history.missing.GetActivation() {
 		history.missing = next
 	}
+	history.isMissingUnused = false
 	return next.upgradeError == nil && next.Serial > history.refusedSerial && !history.mustWait(next)
 }
 
@@ -118,9 +121,15 @@ func (history *History) Activate(now clock.Network) *Roster {
 	return history.current
 }
 
+// SetMissingUnused records whether the network is known to lack the missing roster too.
+// A roster that this member has refused or cannot read always counts as used.
+func (history *History) SetMissingUnused(isUnused bool) {
+	history.isMissingUnused = isUnused && history.refused == nil && history.GetUpgradeError() == nil
+}
+
 // IsStale reports whether the rest of the network uses another roster at now.
 func (history *History) IsStale(now clock.Network) bool {
-	return now < history.current.GetActivation() || history.missing != nil && now >= history.missing.GetActivation()
+	return now < history.current.GetActivation() || history.missing != nil && !history.isMissingUnused && now >= history.missing.GetActivation()
 }
 
 // IsPreviousInForce reports whether the rest of the network uses the previous roster at now,
