@@ -10,4 +10,7 @@ Test: the schedule `time-steps-back-before-three-rosters`. It has run only in th
 **Open.** If network time itself settles before every roster that a sender has stored, its tips stay pending until that time returns. That needs wrong clocks beyond the fault bound, and nothing is lost.
 Left to try: keep older rosters and their onion keys, and restart from the one in force at the proven time. That would prolong what a seized relay can open.
 
+Two further options were weighed and not built. Fetching the older roster from neighbors would let a wrong time undo a revocation. Raising network time to a roster's time of signing
+would let one wrong clock at the operator expire every pending tip, for good.
+
 Expected failure: `TestOpenSchedulesKeepThePromises`.
