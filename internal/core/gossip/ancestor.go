@@ -15,7 +15,7 @@ import (
 // refused a part of a channel. The neighbor then cannot tell where that part begins, and offers the most.
 
 const (
-	// A channel with more than maxAncestorDepth messages in the unsettled history waits for the history.
+	// A channel with more than maxAncestorDepth messages in the unsettled history needs a channelSearch.
 	maxAncestorDepth = 256
 	// maxAncestorReadCount bounds a link's log reads per sweep, to about the rate of a history stream.
 	maxAncestorReadCount = 256

@@ -96,7 +96,8 @@ type Gossip struct {
 	// hasLostPostponedBody: since postponedAt was last empty, the inbox has dropped the body of a postponed orphan.
 	hasLostPostponedBody bool
 	// prolongedAt is when the history last supplied a message of a postponed channel.
-	prolongedAt clock.Local
+	prolongedAt     clock.Local
+	searchedOrphans map[*inbox.Orphan]*searchedOrphan
 	// recentBodyCount is about the number of bodies received in the last requestHorizon.
 	recentBodyCount float64
 
@@ -142,6 +143,7 @@ func New(config Config, now clock.Local) *Gossip {
 		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]message.Fingerprint{},
 		repairsByKey: map[message.Key]*repair{}, comparisonCursors: map[roster.Index]*comparisonCursor{},
 		postponedAt:     map[wire.TagPrefix]clock.Local{},
+		searchedOrphans: map[*inbox.Orphan]*searchedOrphan{},
 		blockedChannels: recent.Map[message.Tag, clock.Local]{Capacity: blockedChannelCapacity},
 	}
 }
@@ -165,6 +167,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.expireRequests(now.Local)
 		gossip.retryReads(now)
 		gossip.finishRepairs(now)
+		gossip.advanceChannelSearches(now.Local)
 		gossip.reviewOffers(now)
 		gossip.retryRepair(now.Local)
 		gossip.advanceReview(now)
@@ -210,6 +213,8 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	gossip.serve(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.serveListing(now.Local, neighbor)
 	gossip.serveAncestors(neighbor)
+	gossip.serveChannelPage(neighbor)
+	gossip.continueChannelSearches(now.Local, neighbor)
 	gossip.pull(now.Local, neighbor)
 	gossip.exchangeBitmaps(now, neighbor, frame)
 	gossip.piggybackAnnouncement(now, neighbor)
@@ -234,8 +239,9 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 		gossip.distrustAcknowledgements(neighbor, inbox.Position(frame.DeclinedEnd))
 	}
 	neighbor.server.ancestors.addQueries(frame.AncestorQueries)
-	gossip.handleAncestors(now, neighbor, frame.Ancestors)
+	gossip.handleAncestors(now, neighbor, gossip.handleChannelPage(now.Network, neighbor, frame.ChannelPage, frame.Ancestors))
 	return errors.Join(
+		neighbor.handleChannelQuery(frame.ChannelQuery),
 		gossip.handleBodies(now, neighbor, frame.Bodies),
 		gossip.handleRuns(now, neighbor, frame.Runs),
 		gossip.handleHistoryEnd(now.Local, neighbor, frame.HistoryEnd),

@@ -34,15 +34,16 @@ type link struct {
 	hopSuccess uint8
 	pending    *wire.Frame
 
-	announcer  announcer
-	receiver   receiver
-	puller     puller
-	server     server
-	audit      audit
-	roster     rosterLink
-	bitmaps    availability.Stream
-	comparison comparison
-	claimCheck claimCheck
+	announcer       announcer
+	receiver        receiver
+	puller          puller
+	server          server
+	audit           audit
+	roster          rosterLink
+	bitmaps         availability.Stream
+	comparison      comparison
+	claimCheck      claimCheck
+	channelSearches channelSearches
 	// queries are unanswered, and unsentQueries await room in that window. Both are oldest first.
 	queries, unsentQueries []query
 	// repairCount unfinished repairs were started for this link's offers.

@@ -67,6 +67,9 @@ const repairQueue = wire.StreamCount
 // comparisonQueue holds the offers that a comparison has found.
 const comparisonQueue = repairQueue + 1
 
+// channelQueue holds the offers that a channelSearch has found.
+const channelQueue = comparisonQueue + 1
+
 // offerQueue holds the unsettled offers of one stream.
 type offerQueue struct {
 	offers []offer
@@ -96,7 +99,7 @@ type receiver struct {
 	hasRange bool
 	// historyEnd is liveStart until postponeOrphans extends it.
 	liveStart, historyEnd uint64
-	queues                [comparisonQueue + 1]offerQueue
+	queues                [channelQueue + 1]offerQueue
 	// postponedTags are those that the neighbor has been told, in ascending order.
 	postponedTags []wire.TagPrefix
 
@@ -320,7 +323,7 @@ func (gossip *Gossip) reviewOffers(now clock.Instant) {
 	hasHeldWants := gossip.hasHeldWants
 	gossip.hasHeldWants = false
 	// History comes first, because its repairs unblock the live stream too.
-	for _, index := range [...]wire.Stream{wire.StreamHistory, wire.StreamLive, wire.StreamOrphan, repairQueue, comparisonQueue} {
+	for _, index := range [...]wire.Stream{wire.StreamHistory, wire.StreamLive, wire.StreamOrphan, repairQueue, comparisonQueue, channelQueue} {
 		for _, neighbor := range gossip.links {
 			queue := &neighbor.receiver.queues[index]
 			queue.scanIndex = queue.head

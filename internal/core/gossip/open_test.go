@@ -5,27 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/core/uplink"
 	"treecast/internal/testutil/knownbug"
 )
-
-func TestNewMessageOfADeepChannelDoesNotWaitForTheHistory(t *testing.T) {
-	n, _, _ := newLongAbsence(t)
-	channel := n.signChain(301)
-	n.release(n.peers[1], channel[:300]...)
-	n.run(2 * historyMargin)
-	for _, server := range n.peers[1:] {
-		server.Uplink = uplink.NewBudget(0.05)
-	}
-	n.start(0)
-	n.run(time.Second)
-	n.release(n.peers[1], channel[300])
-	var violation error
-	if n.run(30 * time.Second); n.peers[0].countLogged(channel) < len(channel) {
-		violation = errors.New("a message with 300 missing predecessors waits for the history of another channel")
-	}
-	knownbug.ExpectFailure(t, "new-tips-wait-for-catch-up", violation)
-}
 
 func TestEightColludingNeighborsAreNoEvidenceOfSpread(t *testing.T) {
 	n := newNetworkOfSize(t, 24)

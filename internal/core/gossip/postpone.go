@@ -90,8 +90,10 @@ func (gossip *Gossip) handleHistoryEnd(now clock.Local, neighbor *link, end uint
 
 // updatePostponedTags runs once per sweep.
 func (gossip *Gossip) updatePostponedTags(now clock.Local) {
+	searchedTags := gossip.listSearchedTags()
 	for _, orphan := range gossip.Inbox.ListOrphans() {
-		if orphan.IsPostponed {
+		// A message that the neighbors skip waits for the whole history, even if a search succeeds.
+		if orphan.IsPostponed && (!orphan.HasBody() || !searchedTags[orphan.Tag]) {
 			gossip.postponedAt[wire.GetTagPrefix(orphan.Tag)] = now
 			gossip.hasLostPostponedBody = gossip.hasLostPostponedBody || !orphan.HasBody()
 		}

@@ -132,7 +132,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 	lastResortAge, isStrict := 2*gossip.getRequestTimeout(), gossip.Limiter.IsStrict(now)
 	isIdle := len(p.requests) == 0 // no link is while the downlink is full, when duplicates would do harm
 	fullWindow, isHistoryFirst := 0, gossip.isHistoryEnding(now, neighbor)
-	for _, index := range [...]wire.Stream{repairQueue, wire.StreamLive, wire.StreamOrphan, wire.StreamHistory, comparisonQueue} {
+	for _, index := range [...]wire.Stream{repairQueue, wire.StreamLive, wire.StreamOrphan, channelQueue, wire.StreamHistory, comparisonQueue} {
 		queue := &neighbor.receiver.queues[index]
 		if max(queue.scanIndex, queue.head) == len(queue.offers) || isHistoryFirst && index < wire.StreamHistory {
 			continue
@@ -140,7 +140,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 		if fullWindow == 0 {
 			fullWindow = gossip.getRequestWindow(neighbor)
 		}
-		window, stream, isBulk := fullWindow, min(index, wire.StreamHistory), index == wire.StreamHistory || index == comparisonQueue
+		window, stream, isBulk := fullWindow, min(index, wire.StreamHistory), index == wire.StreamHistory || index >= comparisonQueue
 		if isBulk {
 			window -= window / 4 // room for live traffic
 		}

@@ -63,6 +63,7 @@ func (gossip *Gossip) renewAllowances(now clock.Local) {
 		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
 		neighbor.server.ancestors.readCount = 0
 		gossip.serveAncestors(neighbor)
+		gossip.serveChannelPage(neighbor)
 		gossip.serve(now, neighbor, wire.MaxRequestCount)
 	}
 }

@@ -218,7 +218,7 @@ func (gossip *Gossip) refuseOffer(now clock.Local, neighbor *link, queue wire.St
 	if gossip.isExemptFromToken(wanted) {
 		return
 	}
-	if queue != comparisonQueue { // the next comparison offers it again
+	if queue < comparisonQueue { // otherwise the next comparison or the history offers it again
 		gossip.requireReview(now, neighbor)
 		gossip.recordNearMiss(now, wanted)
 	}

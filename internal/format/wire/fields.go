@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"treecast/internal/format/extension"
+	"treecast/internal/format/message"
 )
 
 // The tags of a frame's extension fields, which are all optional.
@@ -15,6 +17,8 @@ const (
 	postponementTag extension.Tag = 0x0100 + iota
 	removalRequestTag
 	removalReportTag
+	channelQueryTag
+	channelPageTag
 )
 
 func encodeIntegers(values ...uint64) (encoded []byte) {
@@ -37,6 +41,13 @@ func (frame *Frame) listFields() []extension.Field {
 		report := frame.Listing.Removal
 		value := encodeIntegers(report.End, uint64(report.RemovedUntil), uint64(report.UnlistedUntil))
 		fields = append(fields, extension.Field{Tag: removalReportTag, Value: value})
+	}
+	if query := frame.ChannelQuery; query != nil {
+		fields = append(fields, extension.Field{Tag: channelQueryTag, Value: encodeIntegers(uint64(query.Hour), query.High, query.Low)})
+	}
+	if page := frame.ChannelPage; page != nil {
+		value := encodeIntegers(uint64(page.EntryCount), uint64(page.Next.Hour), page.Next.High, page.Next.Low)
+		fields = append(fields, extension.Field{Tag: channelPageTag, Value: value})
 	}
 	if fields == nil {
 		return frame.UnknownFields
@@ -64,6 +75,11 @@ func (frame *Frame) setFields(fields []extension.Field) error {
 			}
 			end := reader.checkLimit("position", reader.readFixed(), maxPosition)
 			frame.Listing.Removal = &RemovalReport{End: end, RemovedUntil: reader.readTime(), UnlistedUntil: reader.readTime()}
+		case channelQueryTag:
+			frame.ChannelQuery = new(reader.readFixedFingerprint())
+		case channelPageTag:
+			count := reader.checkLimit("entry count", reader.readFixed(), MaxAncestorCount)
+			frame.ChannelPage = &ChannelPage{EntryCount: int(count), Next: reader.readFixedFingerprint()}
 		default:
 			frame.UnknownFields = append(frame.UnknownFields, field)
 			continue
@@ -76,4 +92,9 @@ func (frame *Frame) setFields(fields []extension.Field) error {
 		}
 	}
 	return nil
+}
+
+func (reader *frameReader) readFixedFingerprint() message.Fingerprint {
+	hour := reader.checkLimit("hour", reader.readFixed(), math.MaxUint32)
+	return message.Fingerprint{Hour: message.Hour(hour), High: reader.readFixed(), Low: reader.readFixed()}
 }

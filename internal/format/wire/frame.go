@@ -92,8 +92,18 @@ type Frame struct {
 	// the sender settles positions of StreamLive before it without having delivered them.
 	HistoryEnd   uint64
 	Postponement *Postponement
+	// ChannelPage answers ChannelQuery, which names a missing message. One query may be unanswered at a time.
+	ChannelQuery *message.Fingerprint
+	ChannelPage  *ChannelPage
 	// UnknownFields are the optional extension fields of a later release, which this build skips.
 	UnknownFields []extension.Field
+}
+
+// ChannelPage says that the first EntryCount Ancestors are the queried message and its predecessors, newest first.
+type ChannelPage struct {
+	EntryCount int
+	// Next is the predecessor of the last of them, or zero.
+	Next message.Fingerprint
 }
 
 // LogEntry is a message in the sender's log, with its key under the receiver's salt.

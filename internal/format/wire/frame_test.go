@@ -49,6 +49,8 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		AncestorQueries: []message.Fingerprint{{Hour: math.MaxUint32, High: 3, Low: 4}},
 		Ancestors:       []wire.LogEntry{{Position: maxPosition, Key: message.Key{Hour: math.MaxUint32, Short: 5}}},
 		HistoryEnd:      maxPosition,
+		ChannelQuery:    &message.Fingerprint{Hour: math.MaxUint32, High: 6, Low: 7},
+		ChannelPage:     &wire.ChannelPage{EntryCount: wire.MaxAncestorCount, Next: message.Fingerprint{Hour: 1, High: 8, Low: 9}},
 	}
 }
 
@@ -81,6 +83,8 @@ func TestFramesRoundTrip(t *testing.T) {
 
 			AncestorQueries: drawList(t, "ancestorQueries", rapid.Make[message.Fingerprint]()),
 			Ancestors:       drawList(t, "ancestors", rapid.SampledFrom([]wire.LogEntry{{}, full.Ancestors[0]})),
+			ChannelQuery:    rapid.SampledFrom([]*message.Fingerprint{nil, full.ChannelQuery}).Draw(t, "channelQuery"),
+			ChannelPage:     rapid.SampledFrom([]*wire.ChannelPage{nil, {}, full.ChannelPage}).Draw(t, "channelPage"),
 			HistoryEnd:      position.Draw(t, "historyEnd"),
 			Postponement: rapid.SampledFrom([]*wire.Postponement{
 				nil, {}, {SkippedEnd: maxPosition, ToggledTags: slices.Repeat([]wire.TagPrefix{math.MaxUint64}, wire.MaxToggledTagCount)},
@@ -109,7 +113,7 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.AncestorQueries = slices.Repeat(frame.AncestorQueries, wire.MaxQueryCount)
 	frame.Ancestors = slices.Repeat(frame.Ancestors, wire.MaxAncestorCount)
 	frame.Listing.Keys = slices.Repeat(frame.Listing.Keys, wire.MaxListingCount/2)
-	frame.ListingRequest.IsForRemoved, frame.Listing.Removal = false, nil
+	frame.ListingRequest.IsForRemoved, frame.Listing.Removal, frame.ChannelQuery, frame.ChannelPage = false, nil, nil, nil
 	frame.UnknownFields = []extension.Field{{Value: make([]byte, extension.MaxSize-4)}}
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)
 	frame.RosterOffer, frame.RosterRequest = &wire.RosterOffer{Certificate: make([]byte, wire.MaxCertificateSize)}, &wire.RosterRequest{}

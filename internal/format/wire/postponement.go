@@ -7,8 +7,8 @@ import (
 	"treecast/internal/format/message"
 )
 
-// MaxToggledTagCount bounds Postponement.ToggledTags.
-const MaxToggledTagCount = 120
+// MaxToggledTagCount bounds Postponement.ToggledTags, so that all extension fields fit into one frame.
+const MaxToggledTagCount = 112
 
 // TagPrefix is the first 8 bytes of a channel's tag.
 type TagPrefix uint64
