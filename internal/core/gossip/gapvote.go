@@ -34,7 +34,7 @@ type gapVote struct {
 	// An unanswered probe or an abstention lowers both scores.
 	claimScore, denialScore float64
 	isClaimProven, isDenied bool
-	// isInconclusive: too many relays have been faulty for either verdict, and the vote has continued.
+	// isInconclusive: the counts have allowed no verdict, and the vote has continued.
 	isInconclusive bool
 	// claimedUntil is the median claim of the latest batch that had one.
 	claimedUntil clock.Network
@@ -124,7 +124,9 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	switch isExhausted := counts.sampleCount >= maxVoteSampleCount && oldSampleCount >= minOldSampleCount; {
 	case isExhausted && counts.isClaimUnrefuted(faultBound, &batch):
 		vote.isClaimProven = true
-	case isExhausted && float64(counts.denialCount+counts.abstentionCount) < getDecisiveShare(faultBound)*float64(counts.sampleCount):
+	case isExhausted && float64(counts.denialCount+counts.abstentionCount) < getDecisiveShare(faultBound)*float64(counts.sampleCount),
+		// Other voters may have proven so many claims by chance. They join them in a second count.
+		isExhausted && !vote.isInconclusive && float64(counts.pastClaimCount) > getMinClaimShare(faultBound)*float64(counts.sampleCount):
 		*counts, vote.isInconclusive = voteCounts{}, true
 	case isExhausted, counts.claimCount == 0 && counts.denialCount+counts.abstentionCount >= unclaimedReplyCount:
 		vote.denialScore = denialProofScore
@@ -138,6 +140,9 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 
 // getDecisiveShare returns the share of the probes that faulty relays do not reach by chance.
 func getDecisiveShare(faultBound float64) float64 { return (faultBound + 0.5) / 2 }
+
+// getMinClaimShare returns the least share of the probes that bring a true claim within the fault bound.
+func getMinClaimShare(faultBound float64) float64 { return 1 - 2*faultBound - shareTolerance }
 
 // selectOldRelays returns the replies of the relays that preceded a mass join, and the expected number of their
 // probes. They are the start of the roster up to where abstentions exceed what faulty relays explain. If there is no such
@@ -171,5 +176,5 @@ func (counts *voteCounts) isClaimUnrefuted(faultBound float64, batch *claimBatch
 		return true
 	}
 	return batch.wasAbsent && float64(old.denialCount) < share*sampleCount &&
-		float64(old.removalClaimCount) > (1-2*faultBound-shareTolerance)*sampleCount
+		float64(old.removalClaimCount) > getMinClaimShare(faultBound)*sampleCount
 }

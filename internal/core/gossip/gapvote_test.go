@@ -270,3 +270,35 @@ func TestOldRelaysDecideTheVoteAfterAMassJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestContestedClaimIsCountedTwice(t *testing.T) {
+	for laterClaimCount, isProven := range map[int]bool{38: false, 50: true} {
+		var vote gapVote
+		for claimCount := 38; !vote.isDenied && !vote.isClaimProven; {
+			batch := claimBatch{relayCount: 100, sampleCount: 100, from: 1, now: 4, hasMajority: true, ranks: make([]int, 85)}
+			batch.missedUntil = append(slices.Repeat([]clock.Network{2}, claimCount), make([]clock.Network, 85-claimCount)...)
+			if vote.recordBatch(0.35, batch); vote.counts.sampleCount == 0 {
+				claimCount = laterClaimCount
+			}
+		}
+		if vote.isClaimProven != isProven {
+			t.Errorf("with 38 and then %d claims in 100, proven is %t", laterClaimCount, vote.isClaimProven)
+		}
+	}
+}
+
+func TestOneLossOfAllLogsGivesEachNodeOneGap(t *testing.T) {
+	n := newNetworkOfSize(t, 20)
+	n.release(n.peers[0], n.signChain(1)...)
+	n.run(time.Minute + stepDuration)
+	for _, erased := range n.peers {
+		n.cutOff(erased)
+	}
+	for _, erased := range n.peers {
+		n.eraseLog(erased)
+		n.run(stepDuration)
+	}
+	if n.run(time.Minute); n.countEvents(counter.GapRecorded) != 20 {
+		t.Errorf("20 nodes recorded %d gaps", n.countEvents(counter.GapRecorded))
+	}
+}

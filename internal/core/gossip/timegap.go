@@ -164,6 +164,9 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		}
 	}
 	if until > from {
+		// The claims after one event differ by milliseconds, and each would otherwise add a gap.
+		const second = clock.Network(time.Second)
+		until = min(until+(second-until%second)%second, check.catchingUpAt)
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: until})
 	}
 	if check.isUndecided && check.isDenied && !check.isClaimProven && !check.isForNewClaim && witnessedUntil > from {
