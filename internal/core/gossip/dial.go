@@ -20,8 +20,9 @@ type dialer struct {
 	resampleAt, resampledAt clock.Local
 	outage                  outage
 	// Until sampleUntil, a repair or reportExpiries needs spare links as a larger sample.
-	sampleUntil clock.Local
-	spareStep   spareStep
+	sampleUntil     clock.Local
+	spareStep       spareStep
+	temporaryDialAt clock.Local
 }
 
 type dial struct {
@@ -31,6 +32,7 @@ type dial struct {
 	hadMajority  bool
 	isSpare      bool
 	isQuiet      bool
+	isTemporary  bool
 	// isSample: only the outcome matters, for a dialTest.
 	isSample  bool
 	hasFailed bool
@@ -103,6 +105,7 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 		return !started.isInProgress && now.Sub(started.startedAt) >= redialDelay
 	})
 	gossip.adjustSpareLinks(now)
+	gossip.replaceTemporaryLink(now)
 	gossip.pollAbsentPeers(now)
 	missingCount := d.target - gossip.countLinks((*link).isRegular) - d.countDialsInProgress(false) + d.countOverdueDials(now)
 	if missingCount <= 0 {

@@ -24,6 +24,8 @@ type link struct {
 	unqueriedEnd inbox.Position
 	// isSpare: this node dialed the link because it was backlogged, or for a review. It is never uniform.
 	isSpare bool
+	// isTemporary: it is the spare link of replaceTemporaryLink.
+	isTemporary bool
 	// isQuiet: the link serves the dialer's review, and neither side announces.
 	isQuiet            bool
 	isListingRequested bool
@@ -73,6 +75,7 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 			finished = dial{isSpare: true} // its substitute was faster
 		}
 		added.isUniform, added.isSpare, added.isQuiet = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare, finished.isQuiet
+		added.isTemporary = finished.isTemporary
 		added.puller.window, added.holderBit, added.unqueriedEnd = initialOutboundWindow, gossip.assignHolderBit(), gossip.Log.End()
 	} else {
 		added.isGuest = !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)

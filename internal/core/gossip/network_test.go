@@ -78,10 +78,18 @@ type peer struct {
 // newNetwork returns peers that are linked and have caught up.
 func newNetwork(t *testing.T) *network { return newNetworkOfSize(t, peerCount) }
 
-func newNetworkOfSize(t *testing.T, size int) *network {
+func newNetworkOfSize(t *testing.T, size int) *network { return newNetworkWithRelays(t, size, size) }
+
+// newNetworkWithRelays makes the last relayCount peers relays.
+func newNetworkWithRelays(t *testing.T, size, relayCount int) *network {
 	n := &network{
 		t: t, links: map[wire.LinkID][2]*peer{}, now: clock.Instant{Local: clock.Local(time.Hour), Network: hour.Start()},
-		members: rostertest.NewNetwork(t, size, func(parameters *roster.Parameters, _ []roster.Member) { parameters.MessageLifetimeHours = 24 }).Roster,
+		members: rostertest.NewNetwork(t, size, func(parameters *roster.Parameters, members []roster.Member) {
+			parameters.MessageLifetimeHours = 24
+			for index := range size - relayCount {
+				members[index].IsRelay = false
+			}
+		}).Roster,
 	}
 	for index := range roster.Index(size) {
 		n.peers = append(n.peers, &peer{log: memorylog.New(message.Salt(2 * index))})

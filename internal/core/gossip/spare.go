@@ -51,7 +51,7 @@ func (gossip *Gossip) updateLinkLimit(now clock.Local) int {
 }
 
 func (gossip *Gossip) closeSpareLink() {
-	if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && !l.isQuiet }); index >= 0 {
+	if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && !l.isQuiet && !l.isTemporary }); index >= 0 {
 		gossip.closeLink(gossip.links[index], counter.LinkReplaced)
 	}
 }
@@ -78,14 +78,19 @@ func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	if len(gossip.links) > maxLinkCount && maxLinkCount < backloggedLinkTarget-1 {
 		gossip.closeSpareLink()
 	}
-	if len(gossip.links)+d.countDialsInProgress(true) >= maxLinkCount {
-		return
+	if len(gossip.links)+d.countDialsInProgress(true) < maxLinkCount {
+		gossip.dialUnlinkedCandidate(dial{startedAt: now, isSpare: true})
 	}
+}
+
+// dialUnlinkedCandidate chooses the peer of started at random.
+func (gossip *Gossip) dialUnlinkedCandidate(started dial) {
 	candidates := slices.DeleteFunc(listCandidates(gossip.Roster, gossip.Self), func(peer roster.Index) bool {
-		return d.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.peer == peer })
+		return gossip.dialer.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.peer == peer })
 	})
 	if len(candidates) > 0 {
-		gossip.startDial(dial{peer: candidates[gossip.Random.IntN(len(candidates))], startedAt: now, isSpare: true})
+		started.peer = candidates[gossip.Random.IntN(len(candidates))]
+		gossip.startDial(started)
 	}
 }
 
