@@ -11,9 +11,9 @@ told readers every 5 s that any tip might be missing.
 **Rejected on paper.** Skipping the predecessor would let one neighbor rule out a pending tip for good. Failing the tip at its sender does not help nodes that return after the acceptance.
 
 **Fix.** A third outcome that is true in all three cases: a `blocked` gap names the channel and rules out nothing. It needs no neighbor's word, and a full orphan set gives it too.
-And a predecessor counts as final from 5 minutes before its expiry, because its sender has failed it by then, so the tip is delivered before it expires.
+And a predecessor that cannot be renewed counts as final from 5 minutes before its expiry, because its sender has failed it by then, so the tip is delivered before it expires.
 
 **Test.** `TestDeclinedOrphanThatTwoNeighborsHaveDeliveredGivesAGap`, `TestBlockedOrphanIsDeliveredBeforeItExpires` and `TestOrphanWithoutRoomInTheInboxGivesAGap`.
 
 **Cost.** Readers see a new kind of gap. A forger can cause one for each orphan of its own channels, at nodes with a time gap. The tip itself can be a day late, and is not delivered
-if the node restarts after all holders have removed it. An earlier release shows a stored `blocked` gap as a time gap.
+if it is renewable or the node restarts after all holders have removed it. An earlier release shows a stored `blocked` gap as a time gap.

@@ -4,7 +4,7 @@ An independent test of the core found it: five relays declined an accepted tip, 
 
 **Cause.** A decline was reported only during the catch-up that had the time gap.
 
-**Fix.** It gives a gap whenever over 35% of the outbound neighbors have delivered the orphan, the predecessor may lie in a time gap, and no quorum denies it. The [comparison](bug-tcp-partition-loses-tips.md)
+**Fix.** It gives [a gap for its channel](bug-decline-with-few-holders-leaves-no-gap.md) whenever the predecessor may lie in a time gap and no quorum denies it. The [comparison](bug-tcp-partition-loses-tips.md)
 offers the tip again. While two or more neighbors have delivered it, the node also dials spare links and skips the predecessor if most of that larger sample has.
 
 **Test.** `TestDeclinedOrphanThatNeighborsHaveDeliveredGivesAGap`.

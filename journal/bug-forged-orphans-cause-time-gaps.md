@@ -4,9 +4,9 @@ An independent attempt to break [the gap for declined tips](bug-declined-tip-lea
 
 **Cause.** One neighbor's claim to have delivered an orphan sufficed, once enough others had a time gap and could not deny its predecessor.
 
-**Fix.** It takes more than the fault bound's share of all outbound links, including the spare ones. A first fix took a quarter, and a second independent attempt
-broke that with two forgers among nine.
+**Failed attempts.** A first fix took a quarter of the neighbors, and an independent attempt broke that with two forgers among nine. A second took more than the fault bound's share of all outbound links.
+That [left tips without a gap](bug-decline-with-few-holders-leaves-no-gap.md), and a further independent attempt broke it with three forgers among ten. Any threshold on 8 neighbors errs both ways.
 
-**Test.** `TestTwoForgersCauseAGapOnlyInTheirOwnChannel`.
+**Fix.** After a catch-up, a decline gives only a `blocked` gap, which names the orphan's channel.
 
-**Cost.** A declined tip that fewer neighbors had delivered [left no gap](bug-decline-with-few-holders-leaves-no-gap.md). It now gets one that names only its channel.
+**Test.** `TestForgersCauseAGapOnlyInTheirOwnChannel`.

@@ -1,11 +1,18 @@
-# Open: a tip with over 256 missing predecessors waits for the catch-up
+# A tip with over 256 missing predecessors waited for the catch-up
 
-The documents listed it. The tip is late, not lost.
+The documents listed it. On real processes, a desk with 1.5 Mbit/s that had missed 600 tips of a feed and 6,400 others delivered the feed's next tip 161 s after its acceptance.
 
-**Cause.** A neighbor follows a channel back for at most 256 messages. Beyond that the channel arrives with the history, behind all other channels.
+**Cause.** A neighbor follows a channel back for at most 256 messages. Beyond that the channel arrived with the history, behind all other channels.
 
-**Why it remains.** A search of any depth reads one record per message and holds up that link's other searches. Its downloads precede live tips, so a few long feeds would delay
-every other tip by [the whole catch-up](bug-catch-up-never-ends.md). It needs a third priority between live traffic and history, which was not built.
-A tip that spread over 30 s before the node connected is history too.
+**Rejected on paper.** A deeper search of that kind holds up the link's other searches. Its downloads precede live tips, so a few long feeds would delay
+every other tip by [the whole catch-up](bug-catch-up-never-ends.md).
 
-**Test.** `TestNewMessageOfADeepChannelDoesNotWaitForTheHistory` is expected to fail.
+**Fix.** The node lists such a channel backward in pages of 256, and then fetches it forward in a third queue between live traffic and history (`deepchannel.go`). Shorter channels go first.
+Every 4 s it adds a link, up to 4, so a silent neighbor costs 4 s. The same tip now takes 21 s, against 11 s with 100 predecessors (one run each, on a busy machine).
+
+**Test.** `TestNewMessageOfADeepChannelDoesNotWaitForTheHistory` and `TestDeepChannelsFollowLiveTrafficAndShorterChannels`.
+
+**Cost.** Two optional fields of a frame, and up to 4 more reads of each such record at the neighbors.
+
+**Limits.** Delivery in order needs the predecessors first, so a tip is still late if they cannot be listed and fetched in 30 s. It waits for the whole history beyond 32,768 of them, or if over 2 MiB of
+new tips queue up behind such channels.

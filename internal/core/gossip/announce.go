@@ -166,7 +166,7 @@ func (gossip *Gossip) announce(now clock.Instant, neighbor *link) {
 	status := wire.Status{
 		Settled:      gossip.getDurableSettled(neighbor), // which also marks what the neighbor holds
 		HopSuccess:   gossip.environment.HopSuccess,
-		IsCaughtUp:   gossip.environment.HasMajority && !gossip.progress.isCatchingUp,
+		IsCaughtUp:   gossip.environment.HasMajority && !gossip.progress.isCatchingUp && !gossip.isPartitionSuspected(),
 		RosterSerial: gossip.Rosters.GetNewest().Serial,
 	}
 	if neighbor.pending == nil && !neighbor.isStatusDue(now.Local) && !a.isUrgent(&status, ends) {

@@ -17,7 +17,7 @@ import (
 const (
 	// blockedChannelCapacity channels keep the time of their latest gap. An inbox holds as many orphans.
 	blockedChannelCapacity = 2048
-	// A pending broadcast fails 10 minutes before its expiry, so every message is final from finalityMargin before it.
+	// A pending broadcast fails 10 minutes before its expiry, unless it is renewed. So it is final from finalityMargin before it.
 	finalityMargin = 5 * time.Minute
 )
 
@@ -48,7 +48,7 @@ func (gossip *Gossip) reportBlockedChannel(now clock.Instant, tag message.Tag, h
 	gossip.Counters.Increment(counter.GapRecorded)
 }
 
-// isFinal reports whether the sender of the missing message with key no longer retries it.
-func (gossip *Gossip) isFinal(now clock.Network, key message.Key) bool {
-	return now.Add(finalityMargin) >= gossip.Inbox.GetExpiry(key.Hour) || gossip.Inbox.IsFinal(key)
+// isFinal reports whether the sender of the repair's ancestor no longer retries it.
+func (gossip *Gossip) isFinal(now clock.Network, finished *repair) bool {
+	return !finished.orphan.IsRenewable() && now.Add(finalityMargin) >= gossip.Inbox.GetExpiry(finished.key.Hour) || gossip.Inbox.IsFinal(finished.key)
 }

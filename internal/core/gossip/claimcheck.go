@@ -88,8 +88,11 @@ func (gossip *Gossip) advanceClaimCheck(now clock.Local, neighbor *link) {
 			continue
 		}
 		if _, isLogged, err := gossip.findNearby(&c.nearby, c.keys[0]); !isLogged {
-			c.isConfirmed = err == nil && !gossip.mayBeSupplied(c.keys[0])
-			break
+			// The log may have another version of the message.
+			if found, versionErr := gossip.Log.FindVersion(c.keys[0].Short, 0); !found.IsLogged {
+				c.isConfirmed = err == nil && versionErr == nil && !gossip.mayBeSupplied(c.keys[0])
+				break
+			}
 		}
 		c.deadline = now.Add(witnessTimeout)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -129,6 +130,11 @@ func (gossip *Gossip) offerListedKeys(now clock.Instant, neighbor *link, maxCoun
 			continue
 		}
 		position, isLogged, err := gossip.findNearby(&c.nearby, c.keys[0])
+		if isExpired && !isLogged && err == nil {
+			var version inbox.LoggedVersion
+			version, err = gossip.Log.FindVersion(c.keys[0].Short, 0)
+			position, isLogged = version.Position, version.IsLogged
+		}
 		if err != nil {
 			break
 		}

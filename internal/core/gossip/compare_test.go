@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -144,6 +145,21 @@ func TestMinorityHasNoEvidenceRightAfterItsLinksAreReset(t *testing.T) {
 		for _, minor := range n.peers[:8] {
 			if minor.log.Progress().SpreadEnd > 0 {
 				t.Fatalf("peer %d has evidence of spread", minor.Self)
+			}
+		}
+	}
+}
+
+func TestLargeMinorityHasNoEvidenceAfterItsLinksAreReset(t *testing.T) {
+	for size := 19; size < 41; size += 2 {
+		n := newNetworkOfSize(t, size)
+		n.run(5 * time.Second)
+		n.partitionTCP(size / 2)
+		n.release(n.peers[0], n.signChain(1)...)
+		for range 30 * time.Second / sweepInterval {
+			if n.run(sweepInterval); slices.ContainsFunc(n.peers[:size/2], func(p *peer) bool { return p.log.Progress().SpreadEnd > 0 }) {
+				t.Errorf("a minority of %d among %d has evidence of spread", size/2, size)
+				break
 			}
 		}
 	}

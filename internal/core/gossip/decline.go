@@ -102,13 +102,9 @@ type declineReport struct {
 }
 
 // recordDecline gives readers a gap for an orphan that is left out. Any member can forge one. So after the
-// catch-up, its predecessor must be one that this node may have missed, and the gap names only its channel
-// unless more outbound neighbors than can be faulty have delivered it.
+// catch-up, its predecessor must be one that this node may have missed, and the gap names only its channel.
 func (gossip *Gossip) recordDecline(now clock.Instant, declined *repair) {
-	isWitnessed := float64(declined.deliveredCount+declined.spareTally.deliveredCount) >
-		gossip.Roster.Parameters.FaultBound*float64(gossip.dialer.target+declined.spareCount)
-	isPlausible := gossip.gapCheck.isClaimProven && declined.deliveredCount > 0 ||
-		isWitnessed && gossip.isWithinTimeGap(declined.key.Hour) && !gossip.mayBeDenied(declined)
+	isPlausible := gossip.gapCheck.isClaimProven && declined.deliveredCount > 0
 	if report, addedAt := &gossip.declines, declined.orphan.AddedAt; isPlausible && addedAt > report.reportedAt {
 		report.firstAt = min(cmp.Or(report.firstAt, addedAt), addedAt)
 		gossip.blockedChannels.Set(declined.orphan.Tag, now.Local)

@@ -88,7 +88,7 @@ func (gossip *Gossip) startChannelSearches(now clock.Local, suppliers []*link) {
 	for _, held := range gossip.Inbox.ListOrphans() {
 		searched := gossip.searchedOrphans[held]
 		if searched == nil {
-			if now.Sub(held.AddedAt) <= repairDelay || searchedTags[held.Tag] || gossip.Inbox.HasOrphan(gossip.Inbox.GetKey(held.Predecessor)) {
+			if now.Sub(held.AddedAt) <= repairDelay || searchedTags[held.Tag] || gossip.Inbox.GetOrphanVersion(gossip.Inbox.GetKey(held.Predecessor)) != nil {
 				continue
 			}
 			searched = &searchedOrphan{}

@@ -41,6 +41,7 @@ func (gossip *Gossip) recordLinkLoss(now clock.Local, lost *link) {
 		return
 	}
 	gossip.dialTest.failureScore++
+	gossip.dialTest.lostLinkCount, gossip.dialTest.lostAt = gossip.dialTest.lostLinkCount+1, now
 	o, peer := &gossip.dialer.outage, lost.peer
 	if o.lostCount < minOutageLinkCount && now.Sub(o.lostAt) > silenceTimeout {
 		*o = outage{endedAt: o.endedAt}

@@ -34,6 +34,11 @@ type dialTest struct {
 	failureScore             float64
 	isRunning, isPartitioned bool
 	score                    float64
+	// lostLinkCount uniform links were lost in a series that ended at lostAt.
+	lostLinkCount int
+	lostAt        clock.Local
+	// hasLostHalf: half of the uniform links were lost or silent together, so the test must succeed before evidence counts.
+	hasLostHalf bool
 	// pendingPeers are the samples of the current batch that have no outcome yet.
 	pendingPeers   []roster.Index
 	batchStartedAt clock.Local
@@ -43,10 +48,11 @@ type dialTest struct {
 // AreMostDialsFailing reports whether most relays answer probes but accept no connection.
 func (gossip *Gossip) AreMostDialsFailing() bool { return gossip.dialTest.isPartitioned }
 
-// isPartitionSuspected reports whether the unfinished test leans toward a partition. Colluders
-// can start a test, but can rarely make it do that, and so cannot time a node's acceptances.
+// isPartitionSuspected reports whether the unfinished test leans toward a partition, or follows the loss of half
+// of the links. Colluders can start a test, but can rarely cause either, and so cannot time a node's acceptances.
+// The node is no witness meanwhile, so that a neighbor whose own test errs finds no quorum.
 func (gossip *Gossip) isPartitionSuspected() bool {
-	return gossip.dialTest.score < suspectedScore && (!gossip.IsBacklogged() || !gossip.isDownloading())
+	return (gossip.dialTest.score < suspectedScore || gossip.dialTest.hasLostHalf) && (!gossip.IsBacklogged() || !gossip.isDownloading())
 }
 
 // advanceDialTest runs once per sweep. hasProbeMajority is the verdict of the probes alone.
@@ -59,14 +65,18 @@ func (gossip *Gossip) advanceDialTest(now clock.Local, hasProbeMajority bool) {
 	if gossip.IsBacklogged() && gossip.isDownloading() && !test.isPartitioned {
 		return // a full downlink makes dials fail, and the node accepts nothing meanwhile
 	}
+	silentCount := gossip.countLinks(func(l *link) bool { return l.isEvidence() && now.Sub(l.heardAt) > lossTimeout })
+	if now.Sub(test.lostAt) > silenceTimeout {
+		test.lostLinkCount = 0
+	}
 	if !test.isRunning {
-		silentCount := gossip.countLinks(func(l *link) bool { return l.isEvidence() && now.Sub(l.heardAt) > lossTimeout })
 		suspicionScore := test.failureScore + float64(silentCount)
 		if suspicionScore < minSuspicionScore || now < test.nextStartAt && suspicionScore < 2*minSuspicionScore {
 			return
 		}
-		*test = dialTest{isRunning: true}
+		*test = dialTest{isRunning: true, lostLinkCount: test.lostLinkCount, lostAt: test.lostAt}
 	}
+	test.hasLostHalf = test.hasLostHalf || 2*(test.lostLinkCount+silentCount) >= gossip.dialer.target
 	// While no proof follows the failures, the probes themselves prevent acceptance.
 	if len(test.pendingPeers) > 0 || gossip.environment.MajorityProvenAt < test.batchStartedAt {
 		return

@@ -306,7 +306,7 @@ func (gossip *Gossip) maySkip(now clock.Network, finished *repair) bool {
 	isPlausible := hasContinued || isInGap && !gossip.mayBeDenied(finished)
 	_, wasRefused := gossip.refusedHolders.Get(finished.key)
 	isAnnounced := finished.isOffered || wasRefused || gossip.wants[finished.key] != nil
-	return isPlausible && !isAnnounced && gossip.environment.HasMajority && gossip.isFinal(now, finished.key)
+	return isPlausible && !isAnnounced && gossip.environment.HasMajority && gossip.isFinal(now, finished)
 }
 
 // mayBeDenied reports whether a quorum denies the ancestor, or might with the missing answers.

@@ -303,21 +303,23 @@ func TestRepeatedReconnectionDelaysNoMessage(t *testing.T) {
 	n.assertLogs(n.peers, sent...)
 }
 
-func TestTwoForgersCauseAGapOnlyInTheirOwnChannel(t *testing.T) {
-	n := newNetworkOfSize(t, 9)
-	missedUntil := n.now.Network
-	n.run(time.Minute)
-	for _, returned := range n.peers[:5] {
-		progress := returned.log.Progress()
-		progress.MissedUntil = missedUntil
-		returned.log.SetProgress(progress)
+func TestForgersCauseAGapOnlyInTheirOwnChannel(t *testing.T) {
+	for _, forgerCount := range []int{2, 3} {
+		n := newNetworkOfSize(t, 9)
+		missedUntil := n.now.Network
+		n.run(time.Minute)
+		for _, returned := range n.peers[:5] {
+			progress := returned.log.Progress()
+			progress.MissedUntil = missedUntil
+			returned.log.SetProgress(progress)
+		}
+		_, forged := n.signPair(0)
+		for _, forger := range n.peers[9-forgerCount:] {
+			forger.log.AppendMessage(forged, n.now.Network)
+		}
+		n.run(2 * declineTimeout)
+		n.assertBlockedChannel(n.peers[:5], forged)
+		n.assertLogs(n.peers[:5], nil)
+		n.assertLogs(n.peers[5 : 9-forgerCount])
 	}
-	_, forged := n.signPair(0)
-	for _, forger := range n.peers[7:] {
-		forger.log.AppendMessage(forged, n.now.Network)
-	}
-	n.run(2 * declineTimeout)
-	n.assertBlockedChannel(n.peers[:5], forged)
-	n.assertLogs(n.peers[:5], nil)
-	n.assertLogs(n.peers[5:7])
 }

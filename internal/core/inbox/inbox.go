@@ -183,12 +183,15 @@ func (inbox *Inbox) Expire(now clock.Network) {
 		inbox.log.ForgetHoursBefore(firstIndexedHour)
 		inbox.dropChannelGapsBefore(firstIndexedHour)
 	}
-	firstLiveHour := inbox.GetFirstLiveHour(now)
-	if firstLiveHour == inbox.sweptHour {
-		return
+	inbox.sweepOrphans(now)
+}
+
+// sweepOrphans runs releaseOrphans once per hour.
+func (inbox *Inbox) sweepOrphans(now clock.Network) {
+	if firstLiveHour := inbox.GetFirstLiveHour(now); firstLiveHour != inbox.sweptHour {
+		inbox.sweptHour = firstLiveHour
+		inbox.releaseOrphans(now)
 	}
-	inbox.sweptHour = firstLiveHour
-	inbox.releaseOrphans(now)
 }
 
 // SetTimeTrusted says whether a majority stands behind network time. A minority's
@@ -197,6 +200,8 @@ func (inbox *Inbox) SetTimeTrusted(now clock.Network, isTrusted bool) {
 	wasDoubtful := inbox.isTimeDoubtful
 	if inbox.isTimeDoubtful = !isTrusted; isTrusted && wasDoubtful {
 		inbox.releaseOrphans(now)
+	} else if isTrusted {
+		inbox.sweepOrphans(now) // Expire waits for a settled clock, which takes minutes after a start
 	}
 }
 

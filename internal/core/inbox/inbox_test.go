@@ -255,3 +255,12 @@ func TestUnindexedPredecessorGivesAGapUnlessItIsFinalAndInNoTimeGap(t *testing.T
 		}
 	}
 }
+
+func TestOrphanIsReleasedAtTheExpiryBeforeTheClockHasSettled(t *testing.T) {
+	f, channel := newFixture(), newChannel("a")
+	channel.Sign(hour, "first")
+	second := channel.Sign(hour+1, "second")
+	f.assertAdd(t, inbox.ResultOrphaned, second)
+	f.SetTimeTrusted(f.GetExpiry(hour), true)
+	f.assertLog(t, nil, second)
+}

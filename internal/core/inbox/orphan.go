@@ -42,6 +42,9 @@ type Orphan struct {
 // HasBody reports whether the orphan can be delivered without another download.
 func (orphan *Orphan) HasBody() bool { return orphan.body != nil }
 
+// IsRenewable reports whether the orphan's sender can sign it again for a later hour.
+func (orphan *Orphan) IsRenewable() bool { return orphan.isRenewable }
+
 type orphanSet struct {
 	byKey map[message.Key]*Orphan
 	// byPredecessor ignores the hour, which differs between the versions of a message.
