@@ -164,3 +164,21 @@ func TestLargeMinorityHasNoEvidenceAfterItsLinksAreReset(t *testing.T) {
 		}
 	}
 }
+
+func TestMinorityHasNoEvidenceWhileItsLinksAreSilent(t *testing.T) {
+	for size := 20; size < 45; size += 5 {
+		n := newNetworkOfSize(t, size)
+		n.run(5 * time.Second)
+		minority := n.peers[:2*size/5]
+		for _, minor := range minority {
+			minor.tcpSide = 1
+		}
+		n.release(n.peers[0], n.signChain(1)...)
+		for range 30 * time.Second / sweepInterval {
+			if n.run(sweepInterval); slices.ContainsFunc(minority, func(p *peer) bool { return p.log.Progress().SpreadEnd > 0 }) {
+				t.Errorf("a minority of %d among %d has evidence of spread", len(minority), size)
+				break
+			}
+		}
+	}
+}

@@ -193,7 +193,7 @@ func (n *network) step(running *peer) {
 		if running.editFrame != nil {
 			running.editFrame(sent.Frame)
 		}
-		if ends, exists := n.links[sent.Link]; exists {
+		if ends, exists := n.links[sent.Link]; exists && ends[0].tcpSide == ends[1].tcpSide {
 			n.inFlight = append(n.inFlight, delivery{sent, ends[1-slices.Index(ends[:], running)]})
 		}
 	}

@@ -188,6 +188,13 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 		p.checkpoints = nil
 		return
 	}
+	silenceStart := gossip.findSilenceStart()
+	if silenceStart < taken.takenAt.Add(-silenceNoticeDelay) {
+		p.checkpoints = slices.DeleteFunc(p.checkpoints, func(early checkpoint) bool {
+			return early.takenAt > silenceStart && early.takenAt <= silenceStart.Add(silenceNoticeDelay)
+		})
+		silenceStart = clock.Never
+	}
 	if len(p.checkpoints) < maxCheckpointCount {
 		p.checkpoints = append(p.checkpoints, taken)
 	}
@@ -196,7 +203,7 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 	}
 	confirmed, confirmedCount := gossip.Log.Progress(), 0
 	for _, candidate := range p.checkpoints {
-		if candidate.takenAt > gossip.environment.MajorityProvenAt {
+		if candidate.takenAt > min(gossip.environment.MajorityProvenAt, silenceStart) {
 			break
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
