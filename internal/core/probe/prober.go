@@ -253,6 +253,9 @@ func (prober *Prober) closeBatches(now clock.Local) {
 // updateClock discards the proof after a step, because it was for another time.
 func (prober *Prober) updateClock(now clock.Local) {
 	previous := prober.Clock.GetInstant(now).Network
+	if prober.Clock.OwnShare = 0; prober.Roster.Member(prober.Self).IsRelay {
+		prober.Clock.OwnShare = 1 / float64(prober.Roster.RelayCount())
+	}
 	prober.Clock.Update(prober.HasMajority(), prober.reachableShare)
 	if !isSameTime(previous, prober.Clock.GetInstant(now).Network) {
 		prober.proof = majorityProof{}

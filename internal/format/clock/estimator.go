@@ -44,6 +44,9 @@ const (
 // Estimator derives network time from the clocks of randomly sampled members.
 // The zero value trusts the local clock and is not synchronized.
 type Estimator struct {
+	// OwnShare is the part of Update's answeredShare that stands for probes of this member itself. DiscardSamples resets it.
+	OwnShare float64
+
 	networkOffsets [windowSize]time.Duration
 	localOffsets   [windowSize]time.Duration
 	sampleCount    int
@@ -51,6 +54,10 @@ type Estimator struct {
 	stepSampleIndex int
 	// majoritySampleIndex is the value of sampleCount when the present majority began.
 	majoritySampleIndex int
+	// distantRun counts the latest samples, in a row, that were beyond MaxTimeDifference from offset.
+	distantRun int
+	// largeStepSampleIndex is the value of sampleCount since which every Update has supported a large step.
+	largeStepSampleIndex int
 	// disagreementRun counts the latest samples, in a row, that disagreed with offset.
 	disagreementRun int
 	offset          time.Duration
@@ -133,6 +140,10 @@ func (estimator *Estimator) AddSample(sentAt, receivedAt Local, remote Instant) 
 	estimator.networkOffsets[index] = min(max(Local(remote.Network).Sub(midpoint), -maxOffset), maxOffset)
 	estimator.localOffsets[index] = min(max(remote.Local.Sub(midpoint), -maxOffset), maxOffset)
 	estimator.sampleCount++
+	estimator.distantRun++
+	if (estimator.networkOffsets[index] - estimator.offset).Abs() <= MaxTimeDifference {
+		estimator.distantRun = 0
+	}
 	estimator.disagreementRun++
 	if estimator.agreesWith(estimator.networkOffsets[index]) {
 		estimator.disagreementRun = 0
@@ -161,7 +172,7 @@ func (estimator *Estimator) Update(hasMajority bool, answeredShare float64) {
 func (estimator *Estimator) setOffset(offset time.Duration) {
 	if !estimator.agreesWith(offset) {
 		estimator.stepSampleIndex = estimator.sampleCount
-		estimator.disagreementRun = 0
+		estimator.disagreementRun, estimator.distantRun = 0, 0
 	}
 	estimator.offset = offset
 }
@@ -183,16 +194,8 @@ func (estimator *Estimator) followSamples(sampleWeight float64) {
 	if estimator.hasWallOffset {
 		estimator.followWallClock(sorted)
 	}
-	// A step goes only as far as requiredCount samples do. The median may be a wrong clock's.
-	requiredCount := math.Ceil(stepSampleCount / sampleWeight)
-	if estimator.sampleCount-estimator.majoritySampleIndex >= windowSize {
-		requiredCount = min(requiredCount, maxStepSampleCount)
-	}
-	if count == windowSize && requiredCount <= windowSize {
-		target := min(max(estimator.offset, sorted[count-int(requiredCount)]), sorted[int(requiredCount)-1])
-		if !estimator.agreesWith(target) {
-			estimator.setOffset(target)
-		}
+	if target := estimator.findStepTarget(sorted, sampleWeight); estimator.confirmStep(sorted, sampleWeight, target) && !estimator.agreesWith(target) {
+		estimator.setOffset(target)
 	}
 	estimator.followCenter(findCenter(sorted), count)
 	agreeingCount := countAgreeing(sorted, estimator.offset)
@@ -201,6 +204,31 @@ func (estimator *Estimator) followSamples(sampleWeight float64) {
 	} else if 4*agreeingCount < count {
 		estimator.isSynchronized = false
 	}
+}
+
+// findStepTarget returns the offset that enough samples reach, or the present one. The median may be a wrong clock's.
+func (estimator *Estimator) findStepTarget(sorted []time.Duration, sampleWeight float64) time.Duration {
+	requiredCount := math.Ceil(stepSampleCount / sampleWeight)
+	if estimator.sampleCount-estimator.majoritySampleIndex >= windowSize {
+		requiredCount = min(requiredCount, maxStepSampleCount)
+	}
+	if len(sorted) < windowSize || requiredCount > windowSize {
+		return estimator.offset
+	}
+	return min(max(estimator.offset, sorted[windowSize-int(requiredCount)]), sorted[int(requiredCount)-1])
+}
+
+// confirmStep reports whether the estimate may move to target now. A step beyond MaxTimeDifference can expire
+// messages, and one member that takes it by chance can tip a small network. So while other members and some wall
+// clock share the estimate, the step needs support throughout a second window, in which this member counts against it.
+func (estimator *Estimator) confirmStep(sorted []time.Duration, sampleWeight float64, target time.Duration) bool {
+	isLarge := func(offset time.Duration) bool { return (offset - estimator.offset).Abs() > MaxTimeDifference }
+	if !isLarge(estimator.findStepTarget(sorted, max(sampleWeight-estimator.OwnShare, 0))) {
+		estimator.largeStepSampleIndex = estimator.sampleCount
+	}
+	hasWallClock := slices.ContainsFunc(estimator.localOffsets[:], func(offset time.Duration) bool { return !isLarge(offset) })
+	return !estimator.hasMajority || !isLarge(target) || !hasWallClock || estimator.distantRun >= 2*maxDisagreementRun ||
+		estimator.sampleCount-max(estimator.largeStepSampleIndex, windowSize) >= windowSize
 }
 
 // followCenter corrects the estimate by less than a step.

@@ -266,3 +266,21 @@ func TestMembersFrozenTogetherFollowThoseThatStartLater(t *testing.T) {
 		t.Errorf("the error is %v after half of the members have started with the true time", s.getError())
 	}
 }
+
+// Of 7 relays, one is the member itself, one is down and 3 have a wrong date.
+func TestLargeMinorityOfWrongClocksCausesNoStep(t *testing.T) {
+	stepCount := 0
+	for seed := range uint64(300) {
+		s := newSampler(seed, 0)
+		s.OwnShare, s.absentShare = 1.0/7, 1.0/7
+		for range 120 {
+			if s.addBatches(1, 0.6, 7*24*time.Hour); s.getError() > time.Hour {
+				stepCount++
+				break
+			}
+		}
+	}
+	if stepCount > 0 {
+		t.Errorf("%d of 300 members adopted the wrong date", stepCount)
+	}
+}
