@@ -9,6 +9,7 @@
 **Fix.** `set` refuses more than 0.4, and a stored override is capped at that. The format's range is unchanged, so stored rosters
 still open.
 
-**Test.** `TestSetChecksTheLoadOfASmallNetworkAndTheFaultBound` and `TestStoredOverridesBlockNoRevocationAndBreakNoPromise`.
+**Test.** `TestSetChecksTheLoadOfASmallNetworkAndTheFaultBound` and `TestStoredOverridesBlockNoRevocationAndBreakNoPromise`,
+and `test/repro/commands/fault_bound_above_acceptance_limit.py`.
 
 **Cost.** None.

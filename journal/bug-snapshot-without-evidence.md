@@ -19,10 +19,11 @@ bytes and gets the same messages in both, so it admits in both or in neither.
 |---|---|
 | The birth time of `registry.db` | Not built. `cp` over the existing file keeps it |
 | Cancel the invitations, as for a backup | Not built. A power failure would void 50,000 mails |
+| Confirm them with `readmit --all` | Built and replaced. It also readmitted the desks that an earlier `recover` had left unconfirmed |
 | Suspend them at every start | Not built. Each upgrade or reboot would stop all joins until the operator acts, and invitations are promised to outlast an upgrade |
 
 **Test.** `TestSnapshotThatNoRosterContradictsRevivesNoInvitation`, and `test/repro/commands/snapshot_without_evidence.py` with and without
 `--overwrite` and `--image`. `TestImageOfAStoppedServiceRevivesNoInvitation` shows the rest, as an expected failure.
 
-**Cost.** After a power failure, or a move of the state directory to another disk, invited desks wait for `readmit --all`. Members are not
+**Cost.** After a power failure, or a move of the state directory to another disk, invited desks wait for `readmit --invitations`. Members are not
 affected.

@@ -182,6 +182,13 @@ func (operator *Operator) checkIn(identity keys.IdentityPublic) (desk *Desk, err
 				return cmp.Or(err, errUnchanged)
 			}
 		}
+		if registry.RelayCount == 0 { // The second release did not store it.
+			if newest, err := operator.findNewestRoster(); err != nil {
+				return err
+			} else if newest != nil {
+				registry.RelayCount = newest.RelayCount()
+			}
+		}
 		return registry.activateEntry(desk, *desk.Joined)
 	})
 	if errors.Is(err, errUnchanged) {

@@ -135,12 +135,10 @@ func (operator *Operator) checkRevocationIsComplete(network Network, revoked, de
 	return nil
 }
 
-// Readmit lists unconfirmed desks again, with the keys that the registry has, and confirms
-// invitations: those of the desks with names, or all if names is empty. It returns their number.
+// Readmit lists unconfirmed desks again, with the keys that the registry has: those with
+// names, or all if names is empty. It returns their number.
 func (operator *Operator) Readmit(names []string) (count int, err error) {
-	isReadmissible := func(desk *Desk) bool {
-		return desk.IsUnconfirmed && !isPlaceholder(desk.Name) || desk.hasUnconfirmedInvitation(time.Now())
-	}
+	isReadmissible := func(desk *Desk) bool { return desk.IsUnconfirmed && !isPlaceholder(desk.Name) }
 	err = operator.update(func(registry *registry) (err error) {
 		var desks []*Desk
 		if len(names) == 0 {
@@ -158,23 +156,12 @@ func (operator *Operator) Readmit(names []string) (count int, err error) {
 		}
 		for _, desk := range desks {
 			if err == nil && isReadmissible(desk) {
+				desk.IsRevoked, desk.IsUnconfirmed = false, false
 				count++
-				err = registry.readmitDesk(desk)
+				err = errors.Join(registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
 			}
-		}
-		if err == nil {
-			desks, err = registry.listDesks()
-			registry.recordUnconfirmedInvitations(desks)
 		}
 		return err
 	})
 	return count, err
-}
-
-func (registry *registry) readmitDesk(desk *Desk) (err error) {
-	if desk.IsInvitationUnconfirmed = false; desk.IsUnconfirmed {
-		desk.IsRevoked, desk.IsUnconfirmed = false, false
-		err = registry.claimEntry(desk, *desk.Entry)
-	}
-	return errors.Join(err, registry.putDesk(desk))
 }

@@ -89,3 +89,15 @@ func TestJoinAloneCausesNoAttemptToPublish(t *testing.T) {
 	service.pollRegistry()
 	checkError(t, service.state.Load().failure, "node.toml")
 }
+
+func TestCheckInTakesAMissingRelayCountFromTheRoster(t *testing.T) {
+	f := newFixture(t)
+	checkNoError(t, f.update(func(registry *registry) error {
+		registry.RelayCount = 0
+		return nil
+	}))
+	desk, err := f.checkIn(f.admit("North").Keys.Identity)
+	if checkNoError(t, err); desk.RelayCountBeforeEntry != 5 {
+		t.Errorf("RelayCountBeforeEntry is %d; expected 5", desk.RelayCountBeforeEntry)
+	}
+}

@@ -19,7 +19,7 @@ import (
 
 var errUnconfirmedInvitations = errors.New("the state directory was copied, or the host restarted while the service ran, " +
 	"so open invitations admit nobody until you confirm them. If you have restored a snapshot, repeat each revoke and " +
-	"rotate since then. Then run \"treecast operator readmit --all\"")
+	"rotate since then. Then run \"treecast operator readmit --invitations\"")
 
 const unconfirmedInvitationReason = "the operator has yet to confirm this desk's invitation after a restart or " +
 	"restoration of its host; tell the operator"
@@ -68,6 +68,23 @@ func (registry *registry) markSnapshot() error {
 	}
 	registry.recordUnconfirmedInvitations(desks)
 	return err
+}
+
+// ConfirmInvitations ends the suspension of all invitations, and returns the number of desks that had one.
+func (operator *Operator) ConfirmInvitations() (count int, err error) {
+	err = operator.update(func(registry *registry) error {
+		registry.HasUnconfirmedInvitations = false
+		desks, err := registry.listDesks()
+		for _, desk := range desks {
+			if err == nil && desk.IsInvitationUnconfirmed {
+				desk.IsInvitationUnconfirmed = false
+				count++
+				err = registry.putDesk(desk)
+			}
+		}
+		return err
+	})
+	return count, err
 }
 
 // recordUnconfirmedInvitations takes all desks.

@@ -68,8 +68,8 @@ func TestSnapshotThatNoRosterContradictsRevivesNoInvitation(t *testing.T) {
 			checkError(t, err, "readmit")
 			checkNoError(t, f.Revoke([]string{"leaked"}))
 			hasWarned := f.hasWarning("invitations_unconfirmed")
-			if count, err := f.Readmit(nil); err != nil || count != 2 || !hasWarned || f.hasWarning("invitations_unconfirmed") {
-				t.Errorf("Readmit returned %d and %v; expected 2, and a warning until then", count, err)
+			if count, err := f.ConfirmInvitations(); err != nil || count != 2 || !hasWarned || f.hasWarning("invitations_unconfirmed") {
+				t.Errorf("ConfirmInvitations returned %d and %v; expected 2, and a warning until then", count, err)
 			}
 			f.joinAndCheckIn(valid)
 			if f.joinAndCheckIn(joined); f.publishRoster().Member(1).Keys.Identity != joined.Keys.Identity {

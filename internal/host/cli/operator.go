@@ -31,7 +31,7 @@ type operatorCommand struct {
 	Status           operatorStatusCommand   `cmd:"" help:"Print the network's health."`
 	Backup           backupCommand           `cmd:"" help:"Copy the state, without the operator key, to a new directory."`
 	Recover          recoverCommand          `cmd:"" help:"Continue after restoring a backup, or after the network got a roster that this state did not sign. It adopts that roster's members. After a theft, run rotate-signing-key first: it then undoes that roster."`
-	Readmit          readmitCommand          `cmd:"" help:"Let desks that recover has left unconfirmed return with the keys that they had before, and confirm invitations after a snapshot or a crash of the host."`
+	Readmit          readmitCommand          `cmd:"" help:"Let desks that recover has left unconfirmed return with the keys that they had before, or confirm invitations after a snapshot or a crash of the host."`
 	Identify         identifyCommand         `cmd:"" help:"Name a member that recover has added."`
 }
 

@@ -142,19 +142,27 @@ func printNames(step string, names []string) {
 }
 
 type readmitCommand struct {
-	All   bool     `help:"Readmit every unconfirmed desk. First revoke those that you had revoked or given a new key."`
-	Names []string `arg:"" optional:"" name:"NAME" sep:"none" help:"The desks' names."`
+	All         bool     `help:"Readmit every unconfirmed desk. First revoke those that you had revoked or given a new key."`
+	Invitations bool     `help:"Confirm the open invitations after a snapshot or a crash of the host. First repeat each revoke and rotate that the state lacks."`
+	Names       []string `arg:"" optional:"" name:"NAME" sep:"none" help:"The desks' names."`
 }
 
 // Validate implements kong's check of a command's arguments.
 func (command *readmitCommand) Validate() error {
-	if command.All == (len(command.Names) > 0) {
-		return errors.New("expected either the names of desks or --all")
+	if command.All && command.Invitations || (command.All || command.Invitations) == (len(command.Names) > 0) {
+		return errors.New("expected either the names of desks, --all or --invitations")
 	}
 	return nil
 }
 
 func (command *readmitCommand) Run(state *operator.Operator) error {
+	if command.Invitations {
+		count, err := state.ConfirmInvitations()
+		if err == nil {
+			fmt.Printf("Confirmed the invitations of %d desks.\n", count)
+		}
+		return err
+	}
 	count, err := state.Readmit(command.Names)
 	if err != nil {
 		return err

@@ -45,7 +45,7 @@ def test(network, is_control):
         return True, f"the cancelled invitation admitted a desk; the service warned {warnings}"
     if not is_control:
         network.run_operator("revoke", "leaked")
-        network.run_operator("readmit", "--all")
+        network.run_operator("readmit", "--invitations")
     exit_codes = [network.create_desk("desk").join(text, "--relay", "no", check=False).returncode for text in (leaked, valid)]
     return exit_codes != [1, 0], f"the cancelled and the valid invitation exit with {exit_codes}; the service warned {warnings}"
 
