@@ -23,6 +23,8 @@ type puller struct {
 	penaltyUntil clock.Local
 	// invalidTokenCount is the level of a leaky bucket of bodies without a valid token.
 	invalidTokenCount float64
+	// orderingDeadline ends the waits of awaitEarlierHistory. It is 0 before the first.
+	orderingDeadline clock.Local
 }
 
 type request struct {
@@ -160,6 +162,9 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 				now < wanted.changedAt || wanted.isBarred(neighbor.peer, now.Add(-lastResortAge)) ||
 				(isPenalized || isUntested && wanted.hasTimedOut) && now.Sub(wanted.changedAt) < lastResortAge {
 				continue
+			}
+			if index == wire.StreamHistory && neighbor.awaitEarlierHistory(now) {
+				break
 			}
 			isTokenRequired := needsToken && !gossip.isExemptFromToken(wanted)
 			if isTokenRequired && p.invalidTokenCount > maxInvalidTokenCount {
