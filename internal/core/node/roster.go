@@ -60,10 +60,17 @@ func (node *Node) HandleRosterChunkStored(now clock.Local, isValid bool) {
 // activateRoster moves every part to the pending roster once its round has begun.
 // The relay has it already, because it selects a roster for each round.
 func (node *Node) activateRoster() {
-	if !node.clock.IsSynchronized() && node.now.Local.Sub(node.startedAt) < localActivationDelay {
+	now := node.now.Network
+	switch {
+	case node.clock.IsSynchronized():
+		node.synchronizedAt = node.now
+	case node.synchronizedAt != clock.Instant{}:
+		// An activation cannot be undone, so an unconfirmed step does not count.
+		now = min(now, node.synchronizedAt.Network.Add(node.now.Local.Sub(node.synchronizedAt.Local)))
+	case node.now.Local.Sub(node.startedAt) < localActivationDelay:
 		return
 	}
-	next := node.rosters.Activate(node.now.Network)
+	next := node.rosters.Activate(now)
 	if next == nil {
 		return
 	}

@@ -20,7 +20,6 @@ TIMEOUT_S = int(os.environ.get("DEFERRAL_TIMEOUT_S", 500))
 
 def add_idle_members(network):
     """A desk is admitted only while its node runs, so each runs until the roster has it."""
-    active_count = len(network.nodes)
     while missing_count := MEMBER_COUNT - SENDER_COUNT - 1 - len(network.nodes):
         batch = [network.join_desk(False) for _ in range(min(missing_count, 60))]
         for node in batch:
@@ -28,7 +27,6 @@ def add_idle_members(network):
         require(wait_until(lambda: network.nodes[0].get_status().get("member_count") == len(network.nodes) + 1, 90),
                 f"member {len(network.nodes) + 1} was not admitted: " + network.run_command("operator", "status"))
         stop_nodes(batch, signal.SIGKILL)
-    del network.nodes[active_count:]
     log("the roster is complete")
 
 
@@ -49,6 +47,7 @@ def run_scenario(network, is_control):
     network.start_nodes(relays)
     add_idle_members(network)
     senders = [network.join_desk(False) for _ in range(SENDER_COUNT)]
+    network.nodes = relays + senders
     network.start_nodes(senders)
     require(wait_until(lambda: all(node.get_status().get("member_count") == MEMBER_COUNT for node in network.nodes), 120),
             "the last roster is not in force: " + network.run_command("operator", "status"))
