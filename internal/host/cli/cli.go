@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"io"
 	"os"
 	"os/signal"
 	"reflect"
@@ -68,11 +69,18 @@ func Run(arguments []string) int {
 		printUsageError(parser, err)
 		return exitUsage
 	}
+	var errorOutput io.Writer = os.Stderr
+	// A service must exit even if its log is blocked, so that its manager restarts it.
+	if name := command.Command(); name == "node" || name == "operator serve" {
+		queue := newLogQueue(os.Stderr)
+		defer queue.flushLines()
+		errorOutput = queue
+	}
 	if err = command.Run(); err != nil {
-		fmt.Fprintf(os.Stderr, "treecast: %v\n", err)
+		fmt.Fprintf(errorOutput, "treecast: %v\n", err)
 	}
 	if isNodeDown(err) {
-		fmt.Fprintln(os.Stderr, `The node does not seem to be running. Start it with "treecast node".`)
+		fmt.Fprintln(errorOutput, `The node does not seem to be running. Start it with "treecast node".`)
 	}
 	return getExitCode(err)
 }
