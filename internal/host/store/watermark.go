@@ -51,7 +51,7 @@ func (log *diskLog) openWatermark() {
 	opened, err := log.files.openFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
 	if err == nil {
 		log.watermark.opened = opened
-		err = errors.Join(log.writeWatermark(), opened.syncData(), log.files.syncDirectory(filepath.Dir(path)))
+		err = errors.Join(log.writeWatermark(), opened.Truncate(int64(len(log.encodeWatermark()))), opened.syncData(), log.files.syncDirectory(filepath.Dir(path)))
 	}
 	if err != nil {
 		log.options.Logger.Warn("cannot write the inbox watermark", "file", path, "error", err)
@@ -78,10 +78,13 @@ func (log *diskLog) advanceWatermark(loggedUntil clock.Network) {
 	}
 }
 
-func (log *diskLog) writeWatermark() error {
+func (log *diskLog) encodeWatermark() []byte {
 	stored := storedWatermark{int64(log.watermark.LoggedUntil), int64(log.watermark.LostUntil)}
-	encoded := encodeDocument(watermarkMagic, log.options.Network, appendValue(nil, stored))
-	_, err := log.watermark.opened.WriteAt(encoded, 0)
+	return encodeDocument(watermarkMagic, log.options.Network, appendValue(nil, stored))
+}
+
+func (log *diskLog) writeWatermark() error {
+	_, err := log.watermark.opened.WriteAt(log.encodeWatermark(), 0)
 	return err
 }
 

@@ -34,6 +34,12 @@ func TestWatermarkRevealsAnErasedOrRestoredLog(t *testing.T) {
 
 	requireNoError(t, os.WriteFile(options.WatermarkFile, []byte("damaged"), fileMode))
 	appendEntry(60, 0)
+
+	requireNoError(t, os.WriteFile(options.WatermarkFile, make([]byte, 4096), fileMode))
+	appendEntry(63, 0)
+	requireNoError(t, os.RemoveAll(directory))
+	appendEntry(66, 63) // a longer damaged file has been replaced whole
+
 	options.WatermarkFile = filepath.Join(root, "missing", "watermark")
 	appendEntry(70, 0)
 }
