@@ -299,36 +299,6 @@ func TestDamagedLastCommitIsNoTornTail(t *testing.T) {
 	}
 }
 
-func TestRetentionFreesAFullDisk(t *testing.T) {
-	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
-		messages := appendMessages(disk.Log(), 500, 4096)
-		for hour := range message.Hour(24) {
-			messages = append(messages, newMessage(len(messages), hour, 10))
-			disk.Log().AppendMessage(messages[len(messages)-1], clock.Network(len(messages)))
-		}
-		advanceTime(time.Second)
-		getUsedSize := func() (size int) {
-			for _, node := range disk.files.cached {
-				size += len(node.cached)
-			}
-			return size
-		}
-		capacity := getUsedSize()
-		disk.files.setFault(func(called operation, _ string) error {
-			if called == operationWrite && getUsedSize() >= capacity {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
-		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
-		advanceTime(time.Minute)
-		requireNoError(t, disk.Err())
-		requireEqual(t, "segment count", len(disk.files.findPaths(segmentSuffix)), 0)
-		disk.reopenStore()
-		requireKeys(t, disk.Log(), messages)
-	})
-}
-
 func TestProgressOfACatchUpSurvivesAKill(t *testing.T) {
 	for _, progress := range []inbox.Progress{{CompleteUntil: clock.Network(time.Hour)}, {MissedUntil: 1}} {
 		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 )
 
@@ -49,6 +50,12 @@ func (log *diskLog) getRequiredReserveSize() int64 {
 	size := int(log.root.getSyncedEnd()-log.root.IndexedEnd)*keyEntrySize +
 		len(log.recentHours)*keyFileOverhead + len(log.root.keyFiles)*binary.Size(keyFileInfo{}) +
 		len(log.root.channelGaps)*binary.Size(storedGap{}) + len(log.root.segments)*binary.Size(segment{})
+	// A damaged key file is rewritten before the removal, too.
+	rewriteSize := 0
+	for _, info := range log.root.keyFiles {
+		rewriteSize = max(rewriteSize, info.getBlockCount()*(keyBlockSize+8)+keyFileOverhead)
+	}
+	size += rewriteSize
 	return int64(size/reserveStepSize+2) * reserveStepSize
 }
 
@@ -64,9 +71,6 @@ func (log *diskLog) growReserve() {
 	}
 	defer closeQuietly(opened)
 	// Random bytes take space on a file system that compresses, too.
-	filler := make([]byte, size-log.reserveSize)
-	_, _ = rand.Read(filler) // It never returns an error.
-	if _, err := opened.WriteAt(filler, log.reserveSize); err == nil {
-		log.reserveSize = size
-	}
+	writtenSize, _ := io.CopyN(io.NewOffsetWriter(opened, log.reserveSize), rand.Reader, size-log.reserveSize)
+	log.reserveSize += writtenSize
 }

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+func (disk *faultyDisk) requireRetentionOnAFullDisk(messages []*message.Message) {
+	t := disk.t
+	getUsedSize := func() (size int) {
+		for _, node := range disk.files.cached {
+			size += len(node.cached)
+		}
+		return size
+	}
+	capacity := getUsedSize()
+	disk.files.setFault(func(called operation, _ string) error {
+		if called == operationWrite && getUsedSize() >= capacity {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+	advanceTime(time.Minute)
+	requireNoError(t, disk.Err())
+	requireEqual(t, "segment count", len(disk.files.findPaths(segmentSuffix)), 0)
+	disk.reopenStore()
+	requireKeys(t, disk.Log(), messages)
+}
+
+func TestRetentionFreesAFullDisk(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(_ *testing.T, disk *faultyDisk) {
+		messages := appendMessages(disk.Log(), 500, 4096)
+		for hour := range message.Hour(24) {
+			messages = append(messages, newMessage(len(messages), hour, 10))
+			disk.Log().AppendMessage(messages[len(messages)-1], clock.Network(len(messages)))
+		}
+		advanceTime(time.Second)
+		disk.requireRetentionOnAFullDisk(messages)
+	})
+}
+
+func TestRetentionFreesAFullDiskWithADamagedKeyFile(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		messages := appendMessages(disk.Log(), disk.log.options.keyFlushCount, 10)
+		advanceTime(time.Second)
+		// The reserve is built anew, without the space that the unflushed keys needed.
+		requireNoError(t, disk.files.remove(disk.log.getPath(reserveName)))
+		disk.reopenStore()
+		disk.files.modifyFile(disk.files.findPaths(keyFileSuffix)[0], func(data []byte) []byte { return make([]byte, len(data)) })
+		disk.requireRetentionOnAFullDisk(messages)
+	})
+}
