@@ -13,4 +13,4 @@ modification time was unchanged, and a failing disk does not change it.
 that failed by chance then passed 300 of 300 runs.
 
 **Cost.** Each write of the service reads the whole file. With 50,000 desks, an invitation, a join and a check-in took 150 to 239 ms
-in six runs on a busy machine, and 11 ms in one run before. The free list is not rebuilt, so this damage needs a backup like any other.
+in six runs on a busy machine, and 11 ms in one run before, which [delayed revocations](bug-joins-block-revocation.md). The free list is not rebuilt, so this damage needs a backup like any other.

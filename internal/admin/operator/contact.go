@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +37,8 @@ type contact struct {
 	// isInNetwork: a majority answers, and neighbors have had the time to name their rosters. A minority
 	// proves nothing, because it may be relays that a later roster revokes. hasReachedNetwork: that has held once.
 	isInNetwork, hasReachedNetwork bool
+	// provenAt is when the probes of the latest proof of a majority began.
+	provenAt time.Time
 	// knownSerial is the highest serial of which the node has seen a certificate.
 	knownSerial uint64
 	// spreadSerial is the highest serial that half of the node's outbound neighbors have held, while a majority answered.
@@ -103,9 +104,9 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 		contact.serialInForce, contact.reachableShare = status.RosterSerial, 0
 	}
 	contact.reachableShare += (status.ReachableShare - contact.reachableShare) / shareSampleCount
-	isUnproven := slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "majority_unproven" })
 	probeCounter := status.Counters[counter.ProbeAnswered]
-	if desk.HasMajority(status) && !isUnproven {
+	if desk.HasMajority(status) && !status.IsMajorityUnproven {
+		contact.provenAt = now.Add(-status.ProofAge)
 		contact.spreadSerial = max(contact.spreadSerial, contact.neighborSerial)
 		contact.answeredProbeCount += probeCounter - min(probeCounter, contact.probeCounter)
 	}
@@ -115,7 +116,8 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	} else if contact.linkedSince.IsZero() {
 		contact.linkedSince = now
 	}
-	contact.isInNetwork = status.IsReady && status.OutboundLinkCount > 0 || desk.HasMajority(status) && contact.hasLastingLink()
+	contact.isInNetwork = !status.IsMajorityUnproven &&
+		(status.IsReady && status.OutboundLinkCount > 0 || desk.HasMajority(status) && contact.hasLastingLink())
 	contact.hasReachedNetwork = contact.hasReachedNetwork || contact.isInNetwork
 	if status.IsReady || !contact.isTimeProven {
 		contact.networkTime, contact.sampledAt, contact.isTimeProven = time.Unix(0, int64(status.Time.Network)), now, status.IsReady

@@ -228,7 +228,7 @@ func (operator *Operator) RotateSigningKey(operatorKeyFile string) error {
 func (network *Network) delegate(operatorKey keys.OperatorPrivate, generation uint64) {
 	network.SigningSeed, network.MinSerial = drawSeed(), generation*serialsPerSigningKey
 	signer := roster.NewSigner(operatorKey, keys.NewSigningPrivate(network.SigningSeed), network.MinSerial+serialsPerSigningKey-1)
-	network.Operator, network.Delegation = signer.Operator, signer.Delegation
+	network.Operator, network.Delegation, network.IsRangeShared = signer.Operator, signer.Delegation, false
 }
 
 func (network Network) getSigner() roster.Signer {

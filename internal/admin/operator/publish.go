@@ -186,7 +186,7 @@ func (registry *registry) markRevocationsPublished() error {
 // checkCanSign returns why no roster with relayCount relays can be signed, or nil.
 func (network Network) checkCanSign(relayCount int) error {
 	switch {
-	case network.Serial >= network.Delegation.MaxSerial:
+	case network.Serial >= network.Delegation.MaxSerial, network.IsRangeShared:
 		return errors.New("the signing key is retired or used up; run \"treecast operator rotate-signing-key\"")
 	case relayCount < roster.MinRelayCount:
 		return fmt.Errorf("the network needs %d relays and has %d; more desks must join as relays and start their nodes", roster.MinRelayCount, relayCount)

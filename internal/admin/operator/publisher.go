@@ -23,8 +23,9 @@ type publication struct {
 	newest *roster.Roster
 	// isFirstRun: this process has seen the registry before its first roster.
 	isFirstRun bool
-	// isAlone: this process has taken Network.IsAlone, and has not reached a majority since.
-	isAlone bool
+	// isAlone: this process has taken Network.IsAlone at aloneSince, and has not proven a majority since.
+	isAlone    bool
+	aloneSince time.Time
 	// hasReachedNetwork is that of the contact on which obstacle rests.
 	hasReachedNetwork bool
 	// revision is the latest of the registry that newest is known to match. No change
@@ -82,12 +83,13 @@ func (server *server) pollRegistry() {
 	state.hasReachedNetwork = contact.hasReachedNetwork
 	// The confirmation moves to memory, so that no later copy of the registry has it.
 	if err == nil && state.network.IsAlone {
+		state.aloneSince = time.Now()
 		err = server.operator.update(func(registry *registry) error {
 			state.isAlone, registry.IsAlone = registry.IsAlone && time.Now().Before(registry.AloneExpiry), false
 			return nil
 		})
 	}
-	state.isAlone = state.isAlone && !contact.isInNetwork && !state.network.IsRestored
+	state.isAlone = state.isAlone && (!contact.isInNetwork || contact.provenAt.Before(state.aloneSince)) && !state.network.IsRestored
 	if err == nil {
 		err = server.checkMayPublish(&state, contact)
 	}

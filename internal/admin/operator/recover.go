@@ -140,7 +140,8 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		if registry.IsRestored = false; recovery.Serial == 0 {
 			return nil
 		}
-		recovery.NeedsSigningKey = registry.Serial >= registry.Delegation.MaxSerial
+		registry.IsRangeShared = newest.Serial >= registry.MinSerial && newest.GetSigningKey() != registry.Delegation.Key
+		recovery.NeedsSigningKey = registry.Serial >= registry.Delegation.MaxSerial || registry.IsRangeShared
 		if recovery.IsDirectoryShutOut, err = operator.readmitDirectory(registry, newest); recovery.IsDirectoryShutOut {
 			registry.Readmission = Readmission{recovery.Serial, recovery.IsAdopted}
 		}

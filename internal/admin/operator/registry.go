@@ -45,6 +45,8 @@ type Network struct {
 	SigningSeed [keys.Size]byte   `json:"signing_seed"`
 	Delegation  roster.Delegation `json:"delegation"`
 	MinSerial   uint64            `json:"min_serial"`
+	// IsRangeShared: another key may sign these serials too, so the signing key must be replaced.
+	IsRangeShared bool `json:"range_shared,omitempty"`
 	// Serial is the highest one used. It is stored before its roster is written, so
 	// that no crash makes two rosters share a serial.
 	Serial uint64 `json:"serial"`

@@ -203,3 +203,16 @@ func TestSnapshotKeepsADeskThatJoinedAfterItsRevocation(t *testing.T) {
 		t.Errorf("%d members are active; expected 6", count)
 	}
 }
+
+func TestSnapshotSharesNoSerialsWithALaterSigningKey(t *testing.T) {
+	f := newFixture(t)
+	snapshot, keyFile := f.takeSnapshot(), f.GetOperatorKeyFile()
+	checkNoError(t, errors.Join(f.RotateSigningKey(keyFile), snapshot.RotateSigningKey(keyFile)))
+	if f.publishRoster(); !snapshot.recoverFrom(f).NeedsSigningKey {
+		t.Error("recover asks for no new signing key")
+	}
+	_, err := snapshot.tryPublish()
+	checkError(t, err, "rotate-signing-key")
+	checkNoError(t, snapshot.RotateSigningKey(keyFile))
+	checkError(t, snapshot.publishRoster().CheckUpdate(f.publishChange().Certificate()), "expected more than")
+}

@@ -143,6 +143,11 @@ type Status struct {
 	AdmissionProbability float64
 	PendingCount         int
 	Counters             counter.Set
+
+	// IsMajorityUnproven: recent probes do not rule out a minority partition, whether or not the node is ready.
+	IsMajorityUnproven bool
+	// ProofAge is the age of the oldest probe in the latest proof of a majority.
+	ProofAge time.Duration
 }
 
 // Warning is a health problem, with a stable code and an explanation for users.

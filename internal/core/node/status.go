@@ -37,6 +37,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(), TimeConfirmedAt: node.prober.GetTimeConfirmedAt(),
+		IsMajorityUnproven: !node.prober.IsTimeProven() || !node.prober.HasRecentProof(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,

@@ -108,7 +108,7 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	}
 	fmt.Println("Next:")
 	if recovery.NeedsSigningKey {
-		fmt.Println(`  - Run "treecast operator rotate-signing-key". The network has retired the backup's signing key.`)
+		fmt.Println(`  - Run "treecast operator rotate-signing-key". The network has a signing key that this state has not retired.`)
 	}
 	if recovery.IsDirectoryShutOut {
 		fmt.Printf("  - The directory node has a new key, which members do not know. Once the status shows\n"+
