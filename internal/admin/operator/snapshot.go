@@ -47,8 +47,7 @@ func (operator *Operator) mayBeSnapshot(network Network) bool {
 	}
 	path := operator.getPath(stampFileName)
 	text, _ := os.ReadFile(path)
-	birthTime, _ := strconv.ParseInt(string(text), 10, 64)
-	return birthTime != 0 && birthTime != store.ReadBirthTime(path)
+	return len(text) > 0 && string(text) != strconv.FormatInt(store.ReadBirthTime(path), 10)
 }
 
 // markSnapshot suspends all invitations. A registry without a roster also needs Recover, because

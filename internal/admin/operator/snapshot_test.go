@@ -216,3 +216,12 @@ func TestSnapshotSharesNoSerialsWithALaterSigningKey(t *testing.T) {
 	checkNoError(t, snapshot.RotateSigningKey(keyFile))
 	checkError(t, snapshot.publishRoster().CheckUpdate(f.publishChange().Certificate()), "expected more than")
 }
+
+func TestOverwrittenStampSuspendsInvitations(t *testing.T) {
+	f := newFixture(t)
+	for name, text := range map[string]string{"sh": "1\n", "cmd": "1 \r\n", "text": "restored"} {
+		request := f.newRequest(f.invite(name, time.Hour))
+		checkNoError(t, os.WriteFile(f.getPath(stampFileName), []byte(text), 0o600))
+		checkError(t, f.tryJoin(request), "has yet to confirm")
+	}
+}
