@@ -17,11 +17,13 @@ var mutationsDocument []byte
 
 // mutation disables one mechanism. mutations.toml describes the fields.
 type mutation struct {
-	Name        string `toml:"name"`
-	Effect      string `toml:"effect"`
-	Package     string `toml:"package"`
-	Pattern     string `toml:"pattern"`
-	Replacement string `toml:"replacement"`
+	Name        string   `toml:"name"`
+	Effect      string   `toml:"effect"`
+	Package     string   `toml:"package"`
+	Pattern     string   `toml:"pattern"`
+	Replacement string   `toml:"replacement"`
+	Schedules   []string `toml:"schedules"`
+	Fallbacks   []string `toml:"fallbacks"`
 }
 
 // mutant is the changed content of the source file at the absolute path.

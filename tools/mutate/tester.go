@@ -39,42 +39,52 @@ func newTester(moduleDirectory string, fallbackPackages []string) *tester {
 
 // findFailingTests returns the tests that fail in the first package that detects the mutation. It
 // returns an error if the mutant does not compile, or if that package also fails without it.
-func (tester *tester) findFailingTests(ctx context.Context, change mutation) ([]string, error) {
-	built, err := change.buildMutant(tester.moduleDirectory)
-	if err != nil {
-		return nil, err
-	}
-	neutralized, err := expectedFailureRemoval.buildMutant(tester.moduleDirectory)
-	if err != nil {
-		return nil, err
+func (tester *tester) findFailingTests(ctx context.Context, change mutation) (failedTests []string, err error) {
+	others := slices.DeleteFunc(slices.Clone(tester.fallbackPackages), func(path string) bool { return path == change.Package })
+	err = tester.runWithOverlay([]mutation{change, expectedFailureRemoval}, func(overlayPath string) (err error) {
+		for _, packagePath := range append([]string{change.Package}, others...) {
+			if failedTests, err = tester.runTests(ctx, packagePath, overlayPath, "-failfast"); err != nil {
+				return err
+			}
+			if len(failedTests) > 0 {
+				return tester.checkUnmutated(ctx, packagePath)
+			}
+		}
+		return nil
+	})
+	return failedTests, err
+}
+
+// runWithOverlay calls run with a temporary overlay of changes, which must apply to different files.
+func (tester *tester) runWithOverlay(changes []mutation, run func(overlayPath string) error) error {
+	var mutants []mutant
+	for _, change := range changes {
+		built, err := change.buildMutant(tester.moduleDirectory)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(mutants, func(earlier mutant) bool { return earlier.path == built.path }) {
+			return fmt.Errorf("two mutations change %s; expected different files", built.path)
+		}
+		mutants = append(mutants, built)
 	}
 	directory, err := os.MkdirTemp("", "treecast-mutant-")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer os.RemoveAll(directory)
-	overlayPath, err := writeOverlay(directory, built, neutralized)
+	overlayPath, err := writeOverlay(directory, mutants...)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	others := slices.DeleteFunc(slices.Clone(tester.fallbackPackages), func(path string) bool { return path == change.Package })
-	for _, packagePath := range append([]string{change.Package}, others...) {
-		failedTests, err := tester.runTests(ctx, packagePath, overlayPath)
-		if err != nil {
-			return nil, err
-		}
-		if len(failedTests) > 0 {
-			return failedTests, tester.checkUnmutated(ctx, packagePath)
-		}
-	}
-	return nil, nil
+	return run(overlayPath)
 }
 
 func (tester *tester) checkUnmutated(ctx context.Context, packagePath string) error {
 	if tester.passingPackages[packagePath] {
 		return nil
 	}
-	failedTests, err := tester.runTests(ctx, packagePath, "")
+	failedTests, err := tester.runTests(ctx, packagePath, "", "-failfast")
 	if len(failedTests) > 0 {
 		return fmt.Errorf("%q fail in %s without any mutation", failedTests, packagePath)
 	}
@@ -83,8 +93,8 @@ func (tester *tester) checkUnmutated(ctx context.Context, packagePath string) er
 }
 
 // runTests returns the failed tests of a package. overlayPath is empty for the unchanged source.
-func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath string) ([]string, error) {
-	command := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-timeout=5m",
+func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath, testFlag string) ([]string, error) {
+	command := exec.CommandContext(ctx, "go", "test", "-vet=off", testFlag, "-timeout=5m",
 		"-overlay="+overlayPath, "./"+packagePath)
 	command.Dir = tester.moduleDirectory
 	output, err := command.CombinedOutput()
