@@ -1,20 +1,21 @@
-# Open: a new network is ready too late for two controls
+# A new network was ready 2 s later than before
 
 **Found by** the tests of the positive controls.
 
-**Symptom.** Five seconds after the start, 312 of 712 submissions of `late-acceptance.toml` are busy, where 104 were,
-and 127 of 236 of `signed-hour.toml`, where 9 were. The remaining samples are too few to show the estimators' success.
+**Symptom.** Five seconds after the start, 312 of 712 submissions of `late-acceptance.toml` were busy, where 104 had been,
+and 127 of 236 of `signed-hour.toml`, where 9 had been. The remaining samples were too few to show the estimators' success.
 
-**Cause.** 882e03f, by bisection. By reading, a node with an empty log now waits for the vote on a time gap, in which
-all relays of a new network abstain. Among 128 peers, 127 submissions are busy after 5 s, 16 after 6 s and the usual 9
-after 7 s.
+**Cause.** Readiness waited until the node had stored that its log is complete, so that a restart would not repeat the catch-up.
+That takes the vote on a time gap, in which all relays of a new network abstain, and then a further proof of a majority.
 
-**Fix.** None, because the wait belongs to the fixes for missing gaps. Both files are unchanged. The estimators are
-tested with the same leaks and thresholds after the default warm-up: `signed_hour` names 14% as before, and
-`late-acceptance-warm.toml` 17 to 26% on three seeds. With half of its channels, that one named 7.8% (4.5 to 13.1) and
-failed.
+**Fix.** A node does not wait after its first catch-up, unless it has lost a log. The counts are 104 and 9 again, and both controls run
+with their own files.
 
-**Test.** `TestControlsHaveReadySendersAfterAShortWarmUp` is an expected failure.
+**Test.** `TestControlsHaveReadySendersAfterAShortWarmUp`.
 
-**Rejected.** We first gave `late-acceptance.toml` channels of 16. That doubles the leak, so that a weaker estimator
-passes. An independent review rejected it, and it is undone.
+**Failed attempts.** We blamed the vote alone, and sent 128 probes per batch instead of 32. That repaired `signed-hour.toml`, and left the other at 312.
+Omitting the wait only for an empty log left 192. Omitting it always would weaken [its fix](bug-two-short-absences-cause-gap.md).
+Before that we gave `late-acceptance.toml` channels of 16, which doubles the leak so that a weaker estimator passes. An independent review rejected it.
+
+**Cost.** Such a node can record a gap for the time before it joined just after it is ready, instead of just before. If it stops within seconds, it repeats
+that catch-up.

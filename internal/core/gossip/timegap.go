@@ -134,7 +134,9 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		gossip.progress.revokeCheckpoints(from)
 	}
 	if gossip.progress.isCatchingUp {
-		if check.catchingUpAt = now.Network; now.Local >= gossip.saturationExpiresAt {
+		// The wait keeps two absences apart, and a member's first catch-up ends none.
+		isFirst := !gossip.hasCheckedLog && gossip.expiryCheck.storedCompleteUntil == 0 && gossip.Log.LostUntil() == 0
+		if check.catchingUpAt = now.Network; now.Local >= gossip.saturationExpiresAt && !isFirst {
 			check.confirmDueAt = now.Local.Add(confirmTimeout)
 		}
 	} else if from >= check.catchingUpAt {

@@ -101,6 +101,7 @@ func TestReadersAreToldOfALossOnlyIfMostLogsAreLost(t *testing.T) {
 
 func TestNodeIsReadyOnlyOnceItsCatchUpIsStored(t *testing.T) {
 	n := newNetwork(t)
+	n.run(confirmTimeout) // the peers store their first progress
 	returned := n.peers[0]
 	n.cutOff(returned)
 	n.run(time.Minute)

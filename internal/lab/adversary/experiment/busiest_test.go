@@ -23,11 +23,9 @@ func TestControlsHaveReadySendersAfterAShortWarmUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, report, _ := simulate(t, name, 1, nil)
-			var violation error
 			if 4*report.Busy > report.Submitted {
-				violation = fmt.Errorf("%d of %d submissions were busy", report.Busy, report.Submitted)
+				t.Errorf("%d of %d submissions were busy; expected at most a quarter", report.Busy, report.Submitted)
 			}
-			knownbug.ExpectFailure(t, "short-warm-up-control-is-busy", violation)
 		})
 	}
 }

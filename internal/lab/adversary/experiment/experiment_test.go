@@ -62,6 +62,7 @@ func TestPositiveControls(t *testing.T) {
 		{"late-messages", "missed_attempt", "combined"},
 		{"small-groups", "channel_intersection", "drop_pattern"},
 		{"split-views", "split_view", "missed_attempt"},
+		{"late-acceptance", "late_acceptance", "combined"},
 		{"late-acceptance-warm", "late_acceptance", "combined"},
 		{"counted-copies", "root_copies", "missed_attempt"},
 		{"signed-hour", "signed_hour", "crash_time"},
@@ -71,11 +72,7 @@ func TestPositiveControls(t *testing.T) {
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
-			_, report, _ := simulate(t, test.scenario, 1, func(edited *scenario.Scenario) {
-				if test.scenario == "signed-hour" {
-					edited.WarmUp = 12 // TestControlsHaveReadySendersAfterAShortWarmUp has the file's own
-				}
-			})
+			_, report, _ := simulate(t, test.scenario, 1, nil)
 			shares := report.NamedShareDetails.ByEstimator
 			named, simpler := shares[test.estimator], shares[test.simpler]
 			t.Logf("%s %s, %s %s", test.estimator, named, test.simpler, simpler)
