@@ -16,18 +16,30 @@ The generator now gives half of those schedules 2,000 members, and both schedule
 **Tests.** `renew_test.go` of the outbox, `version_test.go` of the inbox, gossip and tokens, and `renewable_test.go` of the message format. Thirteen single changes that disable a part each fail one of them.
 On real processes, `core/withheld_tip_fails_before_expiry` has 1,000 members, of which 60 run, and `core/kept_version_is_delivered_once` lets a relay release the first versions after the renewed ones.
 
+**Anonymity.** The estimator `signed_hour` now takes every renewed message to have waited. Each row is one run.
+
+| Run | Named, with the 95% interval |
+|---|---|
+| `anonymity/returning-desks.toml`: all 145 tips wait, and desks return as often as among 1,000 members. All were delivered | 4.8% (2.4 to 9.6), too few to decide P4. Of 5 retried tips, 1 was named |
+| `controls/signed-hour.toml` with `large_network_rules` and a warm-up of 12 s. None failed, where 83 had | 4.1% (2.2 to 7.6), by `crossing`, among 128 peers |
+| `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterALongOutage`: the outbox's delays and a model of the returns, without any evidence from trees | 3.3% (up to 3.6) |
+
+`treecast-lab leaks scenarios/leaks.toml` reports 0.003 bits each for uptime and for a cell at a colluding first hop, both known. The code before the fix showed only the first. That scenario has no long outage.
+`returning-desks.toml` replaces `long-outage.toml`, whose tips were meant to fail; its 1,000 peers would now take 3.6 simulated hours.
+
 **Cost.**
 
 - A new message format, the roster parameter `renewable_messages` and version 4 of the outbox. A first message has 16 more bytes.
-- The tip waits for up to 3.6 hours among 1,000 members.
+- The tip waits for up to 3.6 hours among 1,000 members, and can expire unsent at a desk that runs for less.
+- An unreadable key file of any hour holds up renewed tips and queries.
 - One new tip in 256 travels in a window, and every node verifies a signature and searches all its keys for it.
 - Keys stay for 4 more hours, and all have a filter: one byte each in memory, or 38 MB after 53 hours at 200 tips a second.
 - One more write of the outbox per tip. A pending tip's key is on the disk, also if its channel is closed.
-- A dishonest sender can have its own message delivered twice under one ID. During a flood each version needs a token.
+- [A dishonest sender can have its own message delivered twice under one ID](bug-sender-repeats-own-id.md). During a flood each version needs a token.
 
 **What remains.**
 
 - A tip that has left the desk, and whose fate a time gap hides, fails as unconfirmed without a repeat. That is new above 13,000 members.
 - A tip that an earlier release stored cannot be renewed. It is deferred, and leaves with its old hour.
 - Colluders that alone hold an attempt see its retries stop when the desk goes down. Withholding did not hide that either.
-- An outage in which the hour does not pass causes no deferral. The tip looks like any other, but a guess of "the desk that has just returned" is right for it.
+- [An outage in which the hour does not pass causes no deferral](bug-short-outage-names-sender.md).

@@ -192,6 +192,8 @@ func (gossip *Gossip) serveQueries(now clock.Local, neighbor *link) {
 		case err != nil:
 			gossip.scheduleServeRetry(now)
 			return
+		case found.IsLogged && found.Hour != s.queries[0].Hour && found.Hour < gossip.expiryCheck.checkedHour:
+			answer.Presence = wire.PresenceRemoved // the neighbor awaits an unexpired version, and would reject this one
 		case found.IsLogged && found.Position >= gossip.Log.Start():
 			answer = wire.Answer{Presence: wire.PresenceLogged, Position: uint64(found.Position)}
 			gossip.addCredit(neighbor, wire.StreamHistory, 1)

@@ -73,3 +73,17 @@ func TestRepairFetchesAPredecessorOfWhichNeighborsHaveAnotherVersion(t *testing.
 		t.Errorf("%d links were replaced", n.nextLinkID-linkID)
 	}
 }
+
+func TestPredecessorOfWhichNeighborsHaveOnlyAnExpiredVersionIsSkipped(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	channel := messagetest.NewChannel(n.members.NetworkID(), "a")
+	channel.FinalSequence = 1
+	originals, renewed := channel.SignVersions(hour-26, hour-18, 2)
+	for _, holder := range n.peers[1:] {
+		holder.log.AppendMessage(originals[0], n.now.Network.Add(-18*time.Hour))
+	}
+	n.run(5 * time.Second)
+	n.release(n.peers[8], renewed[1])
+	n.run(15 * time.Second)
+	n.assertLogs(n.peers[:1], nil, nil, renewed[1]) // a gap for the expiry, and one for the channel
+}

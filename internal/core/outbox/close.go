@@ -41,11 +41,11 @@ type stagedClosure struct {
 	name string
 }
 
-// ListChannels returns the channels in the order in which they were opened. It omits
+// ListChannels returns the stored channels in the order in which they were opened. It omits
 // those that were exhausted before this process started, whose names are erased.
 func (outbox *Outbox) ListChannels() []ChannelSummary {
 	summaries := make([]ChannelSummary, 0, len(outbox.channels))
-	for _, channel := range outbox.channels {
+	for _, channel := range outbox.writer.storedChannels {
 		if channel.Name != "" {
 			summary := ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel)}
 			summaries = append(summaries, summary)

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"math"
+	"time"
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -16,6 +17,11 @@ const (
 	// After tokens were required, feeds aim at a ThresholdLoad of feedTargetLoad. Otherwise the
 	// backlog of their pause would cause the next one.
 	feedTargetLoad = 0.75
+	// That target rises to maxFeedTargetLoad during the second feedRampInterval. After feedBackoffTimeout the
+	// backoff ends, so that no steady load below the threshold keeps the feeds limited.
+	maxFeedTargetLoad  = 0.95
+	feedRampInterval   = 30 * time.Second
+	feedBackoffTimeout = 15 * time.Minute
 	// feedGainPerSecond is low enough for a feedback lag of 5 s not to overshoot the threshold.
 	feedGainPerSecond = 0.2
 )
@@ -27,9 +33,14 @@ func (outbox *Outbox) getPublicPendingLimit() int {
 // updateFeedBackoff runs once per round. The limit restarts from 1, and follows the load until it is at its maximum again.
 func (outbox *Outbox) updateFeedBackoff() {
 	if maxBackoff := math.Log(maxPublicPendingCount); outbox.conditions.AreTokensRequired {
-		outbox.feedBackoff = maxBackoff
+		outbox.feedBackoff, outbox.feedBackoffAge = maxBackoff, 0
+	} else if outbox.feedBackoffAge >= feedBackoffTimeout {
+		outbox.feedBackoff = 0
 	} else if outbox.feedBackoff > 0 {
-		step := feedGainPerSecond * roster.ToDuration(outbox.Roster.Parameters.RoundMs).Seconds() * (outbox.conditions.ThresholdLoad - feedTargetLoad)
+		round := roster.ToDuration(outbox.Roster.Parameters.RoundMs)
+		outbox.feedBackoffAge += round
+		ramp := min(max(outbox.feedBackoffAge.Seconds()/feedRampInterval.Seconds()-1, 0), 1)
+		step := feedGainPerSecond * round.Seconds() * (outbox.conditions.ThresholdLoad - feedTargetLoad - ramp*(maxFeedTargetLoad-feedTargetLoad))
 		outbox.feedBackoff = min(max(outbox.feedBackoff+step, 0), maxBackoff)
 	}
 }

@@ -94,3 +94,16 @@ func TestFeedResumesBelowTheThresholdAfterTokensWereRequired(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold(t *testing.T) {
+	f, conditions := newFixture(t), ready
+	conditions.ThresholdLoad = 0.99
+	for f.round = 1; f.round < 20*60; f.round++ {
+		conditions.AreTokensRequired = f.round == 1
+		f.SetConditions(conditions)
+		f.TakeReleases(f.getTime())
+	}
+	if count := f.fillQueue(inFeed); count != 256 {
+		t.Errorf("the feed takes %d broadcasts; expected 256", count)
+	}
+}

@@ -185,3 +185,22 @@ func TestFewNewMessagesLookRenewedAndASuccessorFollowsAPendingPredecessor(t *tes
 		t.Errorf("%d of %d new messages have FormRenewed; expected about 16", renewedCount, sampleCount)
 	}
 }
+
+func TestFailedMessageIsResentWhileNodesAwaitItsRenewedVersion(t *testing.T) {
+	f := newRenewingFixture(t)
+	first := f.submit("a")
+	f.runUntil(12 * roundsPerHour)
+	f.submit("a")
+	f.runUntil(26 * roundsPerHour)
+	f.assertState(first, outbox.StateFailed)
+	second := f.stored.Records[1].Message
+	if f.receive(second); f.log.End() > 0 {
+		t.Fatal("the successor was delivered; expected it to await its predecessor")
+	}
+	f.sentVersions = map[message.ID]*message.Message{}
+	if f.runUntil(f.round + 10*60); f.sentVersions[first.ID()] == nil {
+		t.Fatal("the predecessor was not resent")
+	}
+	f.receive(f.sentVersions[first.ID()])
+	f.assertAcceptedOnReturn(second)
+}

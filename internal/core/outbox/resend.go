@@ -20,19 +20,21 @@ func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry
 }
 
 // reviewFailedMessages cancels the resends of channels without a pending broadcast, and erases
-// the failed messages that expire or can have no further successor.
+// the failed messages that expire, have an accepted successor or can have no further one.
 func (outbox *Outbox) reviewFailedMessages(now clock.Network) {
 	var pendingTags map[message.Tag]bool
+	var acceptedSequences map[message.Tag]uint32
 	for _, failed := range outbox.entries {
 		if failed.Receipt.State != StateFailed || failed.Message == nil || failed.attemptsLeft > 0 {
 			continue
 		}
 		if pendingTags == nil {
-			pendingTags = outbox.listPendingTags()
+			pendingTags, acceptedSequences = outbox.listPendingTags(), outbox.listAcceptedSequences()
 		}
 		hasSuccessor := pendingTags[failed.Receipt.Tag]
 		failed.isBurstDue = failed.isBurstDue && hasSuccessor
-		if outbox.isExpiring(now, failed) || !hasSuccessor && !outbox.mayContinue(failed.Receipt.Tag) {
+		isObsolete := acceptedSequences[failed.Receipt.Tag] > failed.Receipt.Sequence
+		if outbox.isExpiring(now, failed) || isObsolete || !hasSuccessor && !outbox.mayContinue(failed.Receipt.Tag) {
 			failed.eraseMessage()
 			outbox.writer.isDirty = true
 		}
@@ -48,6 +50,17 @@ func (outbox *Outbox) listPendingTags() map[message.Tag]bool {
 		}
 	}
 	return tags
+}
+
+// listAcceptedSequences returns the sequence of each tag's latest broadcast whose acceptance is stored.
+func (outbox *Outbox) listAcceptedSequences() map[message.Tag]uint32 {
+	sequences := map[message.Tag]uint32{}
+	for _, candidate := range outbox.entries {
+		if candidate.getReportedState() == StateAccepted {
+			sequences[candidate.Receipt.Tag] = candidate.Receipt.Sequence
+		}
+	}
+	return sequences
 }
 
 // mayContinue reports whether the stored channel with tag has its key.

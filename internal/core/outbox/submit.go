@@ -129,15 +129,18 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 
 // isQueueFull counts public and other broadcasts apart, so that a refusal of one kind shows nothing of the other.
 func (outbox *Outbox) isQueueFull(isPublic bool) bool {
-	pendingCount, attemptCount := 0, 0
+	pendingCount, attemptCount, unconfirmableCount := 0, 0, 0
 	for _, queued := range outbox.entries {
 		if !queued.isFinal() && queued.IsPublic == isPublic {
 			pendingCount++
-			attemptCount += outbox.getBurstSize(queued)
+			if attemptCount += outbox.getBurstSize(queued); queued.wasUnconfirmable {
+				unconfirmableCount++
+			}
 		}
 	}
 	if isPublic {
-		return pendingCount >= outbox.getPublicPendingLimit()
+		// The last bursts of the unconfirmable ones can take many minutes.
+		return pendingCount-min(unconfirmableCount, maxPublicPendingCount) >= outbox.getPublicPendingLimit()
 	}
 	treeCount := int(outbox.Roster.Parameters.TreesPerRound)
 	return pendingCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||

@@ -26,7 +26,7 @@ type Content struct {
 	Message *message.Message
 	// IsMerged: the message opens a window, and this tree need not be one of its copies.
 	IsMerged bool
-	// Successors of Message in its channel share its cell. IsMerged must hold.
+	// Successors of Message in its channel share its cell.
 	Successors []*message.Message
 }
 
@@ -103,7 +103,7 @@ func (relay *Relay) planTree(present emission, sequence *lane, exposure float64)
 	case content.Message == nil:
 		return cover, nil
 	case !content.IsMerged:
-		return &route{content: content.Message, releaseRound: present.round, depth: leafLayer}, nil
+		return &route{content: content.Message, successors: content.Successors, releaseRound: present.round, depth: leafLayer}, nil
 	}
 	next.content = content.Message
 	next.successors = content.Successors
@@ -128,7 +128,7 @@ func (relay *Relay) buildTree(present emission, planned *route) []wire.Addressed
 	for _, firstHop := range present.sampler.SampleChildren(1, relay.Self) {
 		if mergeLayer == 0 {
 			root := onion.Duty{Relay: firstHop, Round: present.round, Layer: 1}
-			cells = append(cells, builder.BuildSubtree(root, planned.content, later.SampleChildren))
+			cells = append(cells, builder.BuildSubtree(root, planned.content, later.SampleChildren, planned.successors...))
 			continue
 		}
 		root := onion.Duty{Relay: later.SampleMergeRelay(), Round: planned.releaseRound, Layer: mergeLayer}
