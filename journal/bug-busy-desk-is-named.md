@@ -14,6 +14,9 @@ rounds in which they dropped its cell. With the merging tree, `busiest_sender` f
 end it, because a desk sends nothing while it is down, and rare traces also sample the senders. Only refusing the tips
 of a busy desk would keep the 5%, and a lost tip is worse.
 
+Holding a desk's tips back until they are 5% of the network's is the same refusal, because its backlog then grows without bound.
+Dummy tips do not count as broadcasts, and colluders can read that they are dummies. Neither was built.
+
 **Test.** `TestColludersDoNotLearnTheBusiestSender` is an expected failure.
 
 **Limit.** A desk sends at most 1.8 anonymous attempts a second, so its single tips cannot exceed 5% while the network

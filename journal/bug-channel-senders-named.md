@@ -26,3 +26,5 @@ not used for the repair; on those the original names 3 of 50, and `chained_windo
 | `delayed_copies` before | 10 | 21 | −0.48 (0.11) |
 | `delayed_copies` now | 11 | 28 | −0.10 (0.09) |
 | `chained_windows` now | 14 | 34 | +0.09 (0.12) |
+
+On the fixed build, in `dead-directory.toml` with seed 3001, the original names 8 of 890 channels and `chained_windows` 10. The reproduction's control names 1 of 70.

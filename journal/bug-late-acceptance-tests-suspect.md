@@ -16,4 +16,6 @@ end of its 95% interval, and the submissions that found their channel ended.
 The rule protected nobody. A wrong suspect ends nothing, so colluders have as many tests, and the right one ends the channel, which is a clearer sign than a pause.
 These colluders mark at random; none that aims at one channel is scripted. Hiding a longer time would slow every acceptance, and a longer denial would still show.
 
+Asking further relays for evidence only while a tip is pending was rejected on paper, because those relays would see who is sending.
+
 A client that submits on a timer, or without waiting, is not affected. `TestLongDenialShowsInAChannelsAcceptance` shows the leak.

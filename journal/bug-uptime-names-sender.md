@@ -17,4 +17,6 @@ and the estimator's window was widened by the delay. Each column is one run of a
 Neither delay shows P4, and the longer one exceeds the default timeout of `send`. With an eighth of those stops, among 64 peers, 30 s left 70% named. To span as many other stops among 1,000 members, it would have to be 100 minutes.
 A desk that starts to send needs an equally long wait before its submission, which was not built, and two linked tips would still leave one suspect.
 
+Relays that hold a tip for hours before its release were rejected on paper. The desk could not learn that they had dropped it, and P1 allows only 30 s after an acceptance.
+
 `TestTimeOfAcceptanceFollowsFromTheRelease` shows the leak.
