@@ -6,4 +6,5 @@ An independent test of the clocks suspected it from reading, and `TestGapAndRemo
 
 **Fix.** A gap or removal that the log already had at the submission does not count.
 
-**What remains.** Across a restart the node does not know that order. Until network time has caught up, a restart therefore still fails the pending tips as unconfirmed, and ends the channels.
+**Open.** Across a restart the node does not know that order. Until network time has caught up, a restart therefore still fails the pending tips as unconfirmed, and ends the channels.
+Left to try: store both times with each record and channel. Expected failure: `TestGapFromBeforeABackwardStepFailsNoBroadcastAfterARestart`.

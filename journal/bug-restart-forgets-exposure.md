@@ -4,8 +4,8 @@ Independent tests of the outbox suspected both from reading, and unit tests conf
 
 **Cause.** Neither was stored. Each restart gave a retried single tip new bursts without a window, which reveal about a bit each, and ended the warning `broadcast_withheld`.
 
-**Fix.** Version 4 of the outbox stores both.
+**Fix.** Version 4 of the outbox stores both. A tip that gets one burst an hour waits for a uniform part of an hour after a restart.
 
-**Tests.** `TestRetriedOneShotBroadcastStaysInWindowsAfterARestart` and `TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds`. Neither case ran on real processes.
+**Tests.** `TestRetriedOneShotBroadcastStaysInWindowsAfterARestart`, `TestRestartsGiveABroadcastWithManyArrivalsFewBursts` and `TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds`. Neither case ran on real processes.
 
-**Cost.** From 1,000 members on, each retry writes the outbox. A tip that gets one burst an hour still gets one after each restart.
+**Cost.** From 1,000 members on, each retry writes the outbox.

@@ -25,12 +25,12 @@ On real processes, `core/withheld_tip_fails_before_expiry` has 1,000 members, of
 | `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterALongOutage`: the outbox's delays and a model of the returns, without any evidence from trees | 3.3% (up to 3.6) |
 
 `treecast-lab leaks scenarios/leaks.toml` reports 0.003 bits each for uptime and for a cell at a colluding first hop, both known. The code before the fix showed only the first. That scenario has no long outage.
-`returning-desks.toml` replaces `long-outage.toml`, whose tips were meant to fail; its 1,000 peers would now take 3.6 simulated hours.
+`long-outage.toml` says nothing about P4 for waiting tips, because only 4% of its tips wait.
 
 **Cost.**
 
 - A new message format, the roster parameter `renewable_messages` and version 4 of the outbox. A first message has 16 more bytes.
-- The tip waits for up to 3.6 hours among 1,000 members, and can expire unsent at a desk that runs for less.
+- The tip waits for up to 3.6 hours among 1,000 members, and [can expire unsent](bug-deferred-tip-expires-unsent.md) at a desk that runs for less.
 - An unreadable key file of any hour holds up renewed tips and queries.
 - One new tip in 256 travels in a window, and every node verifies a signature and searches all its keys for it.
 - Keys stay for 4 more hours, and all have a filter: one byte each in memory, or 38 MB after 53 hours at 200 tips a second.
@@ -41,5 +41,5 @@ On real processes, `core/withheld_tip_fails_before_expiry` has 1,000 members, of
 
 - A tip that has left the desk, and whose fate a time gap hides, fails as unconfirmed without a repeat. That is new above 13,000 members.
 - A tip that an earlier release stored cannot be renewed. It is deferred, and leaves with its old hour.
-- Colluders that alone hold an attempt see its retries stop when the desk goes down. Withholding did not hide that either.
+- [Colluders that alone hold an attempt](bug-outage-shows-in-attempts.md) see its retries stop when the desk goes down. Withholding did not hide that either.
 - [An outage in which the hour does not pass causes no deferral](bug-short-outage-names-sender.md).

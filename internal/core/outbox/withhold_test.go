@@ -108,3 +108,16 @@ func TestRetriedOneShotBroadcastStaysInWindowsAfterARestart(t *testing.T) {
 		t.Errorf("the tree has %+v; expected a window", content)
 	}
 }
+
+func TestRestartsGiveABroadcastWithManyArrivalsFewBursts(t *testing.T) {
+	f := newRenewingFixture(t)
+	sent := f.submit("")
+	f.stored.Records[0].ArrivalCount = 120
+	for range 20 {
+		f.restart()
+		f.runUntil(f.round + 30)
+	}
+	if count := len(f.attemptRounds[sent.ID()]); count > burstSize {
+		t.Errorf("it had %d attempts in 10 minutes; expected at most one burst", count)
+	}
+}

@@ -1,0 +1,69 @@
+package outbox_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+	"treecast/internal/testutil/knownbug"
+)
+
+// Among 1,000 members, 20 honest desks go down in 2 hours.
+func TestEndOfTheRetriesDoesNotShowWhenTheDeskWentDown(t *testing.T) {
+	f := newRenewingFixture(t)
+	withheld := f.submit("")
+	f.runUntil(30)
+	var violation error
+	if distance := f.round - slices.Max(f.attemptRounds[withheld.ID()]); distance < 2*roundsPerHour {
+		violation = fmt.Errorf("the last attempt precedes the stop by %d s", distance)
+	}
+	knownbug.ExpectFailure(t, "outage-shows-in-attempts", violation)
+}
+
+func TestBroadcastOfAnEarlierReleaseShowsNoPassedHour(t *testing.T) {
+	f := newRenewingFixture(t)
+	f.Roster.Parameters.RenewableMessages = 0
+	waiting := f.submit("")
+	f.Roster.Parameters.RenewableMessages = 1
+	outages["restart"](f, 8*roundsPerHour)
+	var violation error
+	if sent := f.runUntilSent(waiting)[0]; sent.Hour() < message.GetHour(f.getTime().Network) {
+		violation = fmt.Errorf("it leaves with hour %d", sent.Hour())
+	}
+	knownbug.ExpectFailure(t, "outage-shows-in-attempts", violation)
+}
+
+func TestDeferredBroadcastLeavesADeskThatRunsForTenMinutes(t *testing.T) {
+	f := newRenewingFixture(t)
+	waiting := f.submit("")
+	outages["restart"](f, 8*roundsPerHour)
+	f.runUntil(f.round + 10*60)
+	outages["restart"](f, 32*roundsPerHour)
+	f.runUntil(f.round + maxDeferralRounds)
+	var violation error
+	if receipt, _ := f.GetReceipt(waiting.ID()); len(f.attemptRounds) == 0 {
+		violation = fmt.Errorf("it is %s without an attempt", receipt.State)
+	}
+	knownbug.ExpectFailure(t, "deferred-tip-expires-unsent", violation)
+}
+
+func TestGapFromBeforeABackwardStepFailsNoBroadcastAfterARestart(t *testing.T) {
+	f := newFixture(t)
+	progress := inbox.Progress{MissedUntil: (startHour + 1).Start()}
+	f.log.SetProgress(progress)
+	sent := f.submit("")
+	f.restart()
+	f.runUntil(1)
+	f.receive(sent)
+	progress.SpreadEnd = f.log.End()
+	f.log.SetProgress(progress)
+	f.runUntil(3 * acceptRound)
+	var violation error
+	if receipt, _ := f.GetReceipt(sent.ID()); receipt.State != outbox.StateAccepted {
+		violation = fmt.Errorf("the delivered broadcast is %s", receipt.State)
+	}
+	knownbug.ExpectFailure(t, "earlier-gap-fails-tips-after-step", violation)
+}

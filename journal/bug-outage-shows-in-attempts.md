@@ -1,0 +1,10 @@
+# Open: attempts can still show that a tip's desk went down
+
+Found while designing [renewal](bug-withheld-tip-fails-before-expiry.md), which hides only a wait of which nobody has seen the start.
+
+- **Colluders that alone hold an attempt see its retries stop** within seconds of the desk's stop, and so does everybody if a successor awaits the tip. Every release has this, and failing the tip did not hide it.
+  A stopped desk can send nothing, so only retries that are hours apart would hide that moment. The share of such tips was not measured.
+- **Two kinds of tip leave with a passed hour:** one that an earlier release stored, whose ID covers the hour, and a failed one that a successor needs, which shows that hour itself.
+  [Withholding them](bug-signed-hour-names-sender.md) was built, and lost tips.
+
+Expected failures: `TestEndOfTheRetriesDoesNotShowWhenTheDeskWentDown` and `TestBroadcastOfAnEarlierReleaseShowsNoPassedHour`.
