@@ -15,7 +15,10 @@ This trusts no supplier, and a liar can clear only its own claim. Every failure 
 
 At first a long download still ended in a gap. The node closed the claiming links because they announced less than it logged, and a closed link confirms its claim. They are now kept while their check progresses.
 
-**Test.** `TestCompleteLogGetsNoGap`, `TestClaimsAwaitALongDownload`, `TestRemovalsOfDownloadedMessagesAddNoGaps` (4 gaps before, 1 now), and `TestOneNeighborThatListsAMissingMessageGivesAGap` for the opposite error.
+Nodes that returned or joined together also still gave each other the gap, because each repeated the proven claim and could not list it. An independent check found that with 6 relays that joined 4.
+Such a neighbor now says that it is undecided, which holds the stored progress for up to 25 s.
+
+**Test.** `TestCompleteLogGetsNoGap`, `TestNodesThatReturnTogetherGiveEachOtherNoGap`, `TestClaimsAwaitALongDownload`, `TestRemovalsOfDownloadedMessagesAddNoGaps` (4 gaps before, 1 now), and `TestOneNeighborThatListsAMissingMessageGivesAGap` for the opposite error.
 
 **Cost.** Up to 1/16 of the size limit in further disk space, and two optional fields of a frame. A true gap comes one round trip and up to two sweeps later.
-Once most relays have really removed the interval, one lying neighbor, one of an earlier release, or one that was absent too still causes a needless gap.
+Once most relays have really removed the interval, one lying neighbor, one of an earlier release, or one with a gap of its own still causes a needless gap.

@@ -1,6 +1,7 @@
 # Relays that had refilled a full log gave a desk a needless gap
 
 An independent check of recorded histories found it. Six of 10 relays were erased one at a time, and a desk that fetched every tip still got a gap and lost its channel.
+Six relays that joined four had the same effect.
 
 **Cause.** A catch-up logs old tips with the present time, so their removal is claimed up to a whole retention too late.
 

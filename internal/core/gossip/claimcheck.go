@@ -1,7 +1,9 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
@@ -14,6 +16,14 @@ import (
 // is cleared if the log has all of that. A liar can clear only its own claim
 // (journal/bug-complete-log-gets-gap-and-loses-channel.md).
 
+// A neighbor that was absent too repeats the claim until it has decided. Its claim is cleared if it is
+// still undecided after undecidedTimeout, by when it would have recorded a gap, and minDecidedCount others
+// with a claim have decided.
+const (
+	undecidedTimeout = 25 * time.Second
+	minDecidedCount  = 2
+)
+
 // claimCheck compares the entries that one neighbor has removed with this node's log.
 type claimCheck struct {
 	// from is the start of the possible gap, for which the other fields hold.
@@ -22,10 +32,14 @@ type claimCheck struct {
 	clearedUntil, requestedUntil clock.Network
 	// isConfirmed: the log lacks a removed entry, or the neighbor does not list what it lacks.
 	isConfirmed bool
+	// unlistedUntil, unless it is 0, limits the confirmed claim. The rest is checked after the gap.
+	unlistedUntil clock.Network
 	// keys are those of the last page that have not been found yet, from position next on.
 	keys                    []message.Key
 	next                    uint64
 	isRequested, isLastPage bool
+	// undecidedSince is 0 unless the last page had IsUndecided. The next request then waits until requestAt.
+	undecidedSince, requestAt clock.Local
 	// deadline is witnessTimeout after the last progress, or 0 while no claim is open.
 	deadline clock.Local
 	// The neighbor logged the entries before removedEnd until removedUntil.
@@ -47,7 +61,8 @@ func (gossip *Gossip) getConfirmedClaim(neighbor *link) clock.Network {
 	if !neighbor.claimCheck.isConfirmed {
 		return 0
 	}
-	return gossip.getOpenClaim(neighbor)
+	claim := gossip.getOpenClaim(neighbor)
+	return min(claim, cmp.Or(neighbor.claimCheck.unlistedUntil, claim))
 }
 
 // checkClaims runs once per sweep after a proof. It reports whether any check has not ended.
@@ -63,6 +78,8 @@ func (gossip *Gossip) checkClaims(now clock.Local) (isPending bool) {
 			isPending = isPending || !c.isConfirmed && gossip.getOpenClaim(neighbor) > from
 		}
 	}
+	isCleared := func(l *link) bool { return l.claimCheck.clearedUntil > from && l.claimCheck.undecidedSince == 0 }
+	gossip.gapCheck.hasClearedClaims = gossip.gapCheck.hasClearedClaims || gossip.countLinks(isCleared) >= minDecidedCount
 	return isPending
 }
 
@@ -96,12 +113,19 @@ func (gossip *Gossip) advanceClaimCheck(now clock.Local, neighbor *link) {
 		}
 		c.deadline = now.Add(witnessTimeout)
 	}
+	hasDecidedClaim := func(l *link) bool {
+		return l.isEvidence() && l.receiver.missedUntil > c.from && l.claimCheck.undecidedSince == 0
+	}
 	switch {
+	case c.undecidedSince != 0 && !gossip.gapCheck.hasClearedClaims && gossip.countLinks(hasDecidedClaim) < minDecidedCount:
+		c.isConfirmed = true
+	case len(c.keys) == 0 && c.isLastPage && c.undecidedSince != 0 && now.Sub(c.undecidedSince) < undecidedTimeout:
+		c.isLastPage, c.requestAt, c.deadline = false, now.Add(keepaliveInterval), now.Add(witnessTimeout)
 	case len(c.keys) == 0 && c.isLastPage:
 		c.clearedUntil, c.isLastPage, c.deadline, c.keys, c.nearby = c.requestedUntil, false, 0, nil, nearbyKeys{}
 	case now >= c.deadline:
 		c.isConfirmed = true
-	case len(c.keys) == 0 && !neighbor.isListingRequested:
+	case len(c.keys) == 0 && !neighbor.isListingRequested && now >= c.requestAt:
 		stored := gossip.Log.Progress()
 		from := max(stored.CompleteUntil.Add(-historyMargin), stored.MissedUntil)
 		c.isRequested, c.requestedUntil, neighbor.isListingRequested = true, neighbor.receiver.missedUntil, true
@@ -117,14 +141,21 @@ func (gossip *Gossip) mayBeSupplied(key message.Key) bool {
 }
 
 // handlePage confirms the claim of an earlier release, which ignores wire.ListingRequest.IsForRemoved.
-func (c *claimCheck) handlePage(page *wire.Listing) {
+func (c *claimCheck) handlePage(now clock.Local, page *wire.Listing) {
 	report := page.Removal
 	if c.isRequested = false; report == nil {
 		c.isConfirmed = true
 		return
 	}
+	if c.undecidedSince = cmp.Or(c.undecidedSince, now); !report.IsUndecided {
+		c.undecidedSince = 0
+	}
 	c.removedEnd, c.removedUntil = report.End, report.RemovedUntil
-	if c.isConfirmed = c.isConfirmed || report.UnlistedUntil > c.from; !c.isConfirmed {
+	switch {
+	case c.isConfirmed:
+	case report.UnlistedUntil > c.from:
+		c.isConfirmed, c.unlistedUntil = true, report.UnlistedUntil
+	default:
 		c.keys, c.next, c.isLastPage = page.Keys, page.First, len(page.Keys) < wire.MaxListingCount
 		c.requestedUntil = max(c.requestedUntil, report.RemovedUntil)
 	}
@@ -138,7 +169,8 @@ func (gossip *Gossip) readRemovedListing(from clock.Network, first inbox.Positio
 	if err != nil {
 		return nil, err
 	}
-	if removed == nil || gossip.getGapStart() < report.RemovedUntil { // this node may yet find that it has missed some
+	report.IsUndecided = gossip.getGapStart() < max(report.RemovedUntil, gossip.gapCheck.provenUntil)
+	if removed == nil {
 		report.UnlistedUntil = gossip.GetMissedUntil()
 		return &wire.Listing{Removal: report}, nil
 	}

@@ -106,3 +106,28 @@ func TestRemovalsOfDownloadedMessagesAddNoGaps(t *testing.T) {
 		t.Errorf("one absence gave %d gaps; expected 1", n.countEvents(counter.GapRecorded))
 	}
 }
+
+func TestNodesThatReturnTogetherGiveEachOtherNoGap(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	returned := n.peers[:2]
+	n.cutOff(returned[0])
+	n.cutOff(returned[1])
+	n.run(time.Minute)
+	history := n.signChain(2)
+	n.release(n.peers[8], history...)
+	n.run(time.Minute)
+	for _, short := range n.peers[2:8] {
+		short.log.RetainLast(0)
+	}
+	n.start(0)
+	n.start(1)
+	n.run(witnessTimeout)
+	for _, short := range n.peers[3:6] {
+		n.cutOff(short)
+	}
+	n.closeLinks(n.peers[6])
+	n.closeLinks(n.peers[7])
+	n.run(time.Minute)
+	n.assertLogs(returned, history...)
+	n.assertTimeGaps(returned, false)
+}

@@ -212,7 +212,7 @@ func (gossip *Gossip) handleListing(now clock.Instant, neighbor *link, page *wir
 	}
 	neighbor.isListingRequested = false
 	if neighbor.claimCheck.isRequested {
-		neighbor.claimCheck.handlePage(page)
+		neighbor.claimCheck.handlePage(now.Local, page)
 		return nil
 	}
 	if neighbor.comparison.isRequested {

@@ -74,6 +74,13 @@ func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	if now < d.spareDialAt {
 		return
 	}
+	if now < d.sampleUntil && (!gossip.IsBacklogged() || !gossip.isDownloading()) {
+		// Inbound links are no sample, so they do not count here.
+		if outboundCount, _ := gossip.CountLinks(); outboundCount+d.countDialsInProgress(true) < candidateCount {
+			gossip.dialCandidate(dial{startedAt: now, isSpare: true}, func(l *link) bool { return l.isOutbound })
+		}
+		return
+	}
 	maxLinkCount := gossip.updateLinkLimit(now)
 	if len(gossip.links) > maxLinkCount && maxLinkCount < backloggedLinkTarget-1 {
 		gossip.closeSpareLink()
@@ -83,10 +90,14 @@ func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	}
 }
 
-// dialUnlinkedCandidate chooses the peer of started at random.
 func (gossip *Gossip) dialUnlinkedCandidate(started dial) {
+	gossip.dialCandidate(started, func(*link) bool { return true })
+}
+
+// dialCandidate chooses the peer of started at random, but not that of a link that isExcluded.
+func (gossip *Gossip) dialCandidate(started dial, isExcluded func(*link) bool) {
 	candidates := slices.DeleteFunc(listCandidates(gossip.Roster, gossip.Self), func(peer roster.Index) bool {
-		return gossip.dialer.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.peer == peer })
+		return gossip.dialer.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.peer == peer && isExcluded(l) })
 	})
 	if len(candidates) > 0 {
 		started.peer = candidates[gossip.Random.IntN(len(candidates))]

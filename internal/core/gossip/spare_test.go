@@ -74,3 +74,13 @@ func TestRegularLinksAreSampledFromAllCandidates(t *testing.T) {
 		t.Errorf("60 replacements reached %d of %d candidates", len(sampled), candidateCount)
 	}
 }
+
+func TestInboundLinksDoNotLimitALargerSample(t *testing.T) {
+	n := newNetworkOfSize(t, 14)
+	sampler := n.peers[0]
+	sampler.dialer.sampleUntil = n.now.Local.Add(witnessTimeout)
+	n.run(witnessTimeout)
+	if outboundCount, _ := sampler.CountLinks(); outboundCount != 13 {
+		t.Errorf("the sample has %d of 13 candidates", outboundCount)
+	}
+}

@@ -28,6 +28,8 @@ type gapCheck struct {
 	witnessesDueAt clock.Local
 	// closedLinkClaim is the highest claim of a link that was closed while the log lacked what it had listed.
 	closedLinkClaim clock.Network
+	// hasClearedClaims: minDecidedCount links have had a cleared claim together.
+	hasClearedClaims bool
 	// expiriesDueAt is when the wait of reportExpiries ends, or 0 before it begins.
 	expiriesDueAt clock.Local
 	// isUndecided is the last result of checkTimeGap.
@@ -156,8 +158,9 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		isDue := check.witnessesDueAt != 0 && now.Local >= check.witnessesDueAt
 		confirmedUntil := max(selectRank(gossip.links, 1, gossip.getConfirmedClaim), check.closedLinkClaim)
 		// One neighbor could claim too much, and the probes follow retention past what the links have supplied.
-		if selectRank(gossip.links, witnessCount, gossip.getConfirmedClaim) > from {
-			until = max(witnessedUntil, min(confirmedUntil, check.provenUntil))
+		areAnswersIn := !isCheckPending || check.witnessesDueAt.Sub(now.Local) < witnessTimeout-slowAnswerTimeout
+		if witnessedUntil > from && areAnswersIn {
+			until = min(confirmedUntil, max(witnessedUntil, check.provenUntil))
 		} else if isDue {
 			until = min(confirmedUntil, check.provenUntil)
 		}

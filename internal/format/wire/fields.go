@@ -39,8 +39,9 @@ func (frame *Frame) listFields() []extension.Field {
 	}
 	if frame.Listing != nil && frame.Listing.Removal != nil {
 		report := frame.Listing.Removal
-		value := encodeIntegers(report.End, uint64(report.RemovedUntil), uint64(report.UnlistedUntil))
-		fields = append(fields, extension.Field{Tag: removalReportTag, Value: value})
+		writer := frameWriter{encoded: encodeIntegers(report.End, uint64(report.RemovedUntil), uint64(report.UnlistedUntil))}
+		writer.writeBool(report.IsUndecided)
+		fields = append(fields, extension.Field{Tag: removalReportTag, Value: writer.encoded})
 	}
 	if query := frame.ChannelQuery; query != nil {
 		fields = append(fields, extension.Field{Tag: channelQueryTag, Value: encodeIntegers(uint64(query.Hour), query.High, query.Low)})
@@ -74,7 +75,9 @@ func (frame *Frame) setFields(fields []extension.Field) error {
 				return errors.New("the removal report lacks a listing")
 			}
 			end := reader.checkLimit("position", reader.readFixed(), maxPosition)
-			frame.Listing.Removal = &RemovalReport{End: end, RemovedUntil: reader.readTime(), UnlistedUntil: reader.readTime()}
+			frame.Listing.Removal = &RemovalReport{
+				End: end, RemovedUntil: reader.readTime(), UnlistedUntil: reader.readTime(), IsUndecided: reader.readByte("undecided flag", 1) == 1,
+			}
 		case channelQueryTag:
 			frame.ChannelQuery = new(reader.readFixedFingerprint())
 		case channelPageTag:

@@ -137,6 +137,8 @@ type RemovalReport struct {
 	RemovedUntil clock.Network
 	// UnlistedUntil is the time before which the sender lacks messages that it does not list.
 	UnlistedUntil clock.Network
+	// IsUndecided: the sender may yet find that it has missed further messages.
+	IsUndecided bool
 }
 
 // RosterOffer says that the sender can serve a roster.

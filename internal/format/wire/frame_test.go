@@ -43,7 +43,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		ListingRequest: &wire.ListingRequest{From: math.MaxInt64, First: maxPosition, IsForRemoved: true},
 		Listing: &wire.Listing{
 			First: maxPosition - wire.MaxListingCount, Keys: []message.Key{{Hour: math.MaxUint32, Short: 1}, {}},
-			Removal: &wire.RemovalReport{End: maxPosition, RemovedUntil: math.MaxInt64, UnlistedUntil: 1},
+			Removal: &wire.RemovalReport{End: maxPosition, RemovedUntil: math.MaxInt64, UnlistedUntil: 1, IsUndecided: true},
 		},
 
 		AncestorQueries: []message.Fingerprint{{Hour: math.MaxUint32, High: 3, Low: 4}},
