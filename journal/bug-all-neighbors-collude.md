@@ -1,6 +1,6 @@
 # Eight colluding neighbors could fake the spread of a tip
 
-The design accepted this. It needs 8 bad outbound neighbors (2·10⁻⁴ at the fault bound), no honest inbound neighbor and no honest leaf, so it mainly concerns members that do not relay.
+The design accepted this. It needs 8 bad outbound neighbors (2·10⁻⁴ at the fault bound), no honest inbound neighbor and no honest leaf.
 
 **Cause.** Acknowledgements cannot be verified, and later links announced nothing before `SpreadEnd`, so the accepted tip was lost.
 
@@ -9,8 +9,9 @@ link, which rotation brings only within minutes (`TestMessageThatAllNeighborsFal
 
 **Rejected on paper.** A second sample before each acceptance would show its members who is sending.
 
-**Fix: the 30 s.** A member that does not relay keeps one more link, and replaces it every 5 s, whatever it sends. Each new link announces the last 30 s.
+**Fix: the 30 s.** Each member keeps one more link, and replaces it every 5 s, whatever it sends. Each new link announces the last 30 s.
 The acceptance is as early as before, but a late tip now needs 14 bad relays: 4·10⁻⁷ by calculation, which is below the error of the proof of a majority. No sample can make that 0.
+At first only members that do not relay had that link. An independent review showed that a restarted relay often has no inbound link either.
 
 **Test.** `TestMessageThatEightColludingNeighborsAcknowledgedSpreadsInTime`. It replaces an expected failure that discarded the sender's own announcements on every link, which colluders cannot do.
 

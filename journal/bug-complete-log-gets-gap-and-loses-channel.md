@@ -22,3 +22,4 @@ Such a neighbor now says that it is undecided, which holds the stored progress f
 
 **Cost.** Up to 1/16 of the size limit in further disk space, and two optional fields of a frame. A true gap comes one round trip and up to two sweeps later.
 Once most relays have really removed the interval, one lying neighbor, one of an earlier release, or one with a gap of its own still causes a needless gap.
+The node cannot tell that liar from the only honest one among its claiming neighbors, so `TestLiarCannotConfirmAProvenRemoval` is expected to fail.

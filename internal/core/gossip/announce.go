@@ -97,12 +97,12 @@ func (gossip *Gossip) GetProbeClaim() clock.Network {
 
 // GetMissedUntil returns the time before which this node's log lacks messages.
 func (gossip *Gossip) GetMissedUntil() clock.Network {
-	return max(gossip.Log.RemovedUntil(), gossip.getUnloggedUntil(), gossip.getSuspectedUntil())
+	return max(gossip.Log.RemovedUntil(), gossip.expiryCheck.claimedUntil, gossip.getUnloggedUntil(), gossip.getSuspectedUntil())
 }
 
-// getUnloggedUntil is GetMissedUntil for all causes but retention and the claims of others.
+// getUnloggedUntil is GetMissedUntil for all causes but retention, expiry and the claims of others.
 func (gossip *Gossip) getUnloggedUntil() clock.Network {
-	return max(gossip.Log.Progress().MissedUntil, gossip.expiryCheck.claimedUntil, gossip.provenLostUntil, gossip.getLostUntil())
+	return max(gossip.Log.Progress().MissedUntil, gossip.provenLostUntil, gossip.getLostUntil())
 }
 
 // announceIfDue starts a frame if the link has announced nothing for announceInterval.

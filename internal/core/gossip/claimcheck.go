@@ -34,6 +34,8 @@ type claimCheck struct {
 	isConfirmed bool
 	// unlistedUntil, unless it is 0, limits the confirmed claim. The rest is checked after the gap.
 	unlistedUntil clock.Network
+	// wasLimited: an earlier verdict had that limit. A liar could otherwise add a gap for each second.
+	wasLimited bool
 	// keys are those of the last page that have not been found yet, from position next on.
 	keys                    []message.Key
 	next                    uint64
@@ -85,7 +87,7 @@ func (gossip *Gossip) checkClaims(now clock.Local) (isPending bool) {
 
 // moveStart discards the verdict, because what the log lacked may precede from.
 func (c *claimCheck) moveStart(from, missedUntil clock.Network) {
-	moved := claimCheck{from: from, removedEnd: c.removedEnd, removedUntil: c.removedUntil}
+	moved := claimCheck{from: from, removedEnd: c.removedEnd, removedUntil: c.removedUntil, wasLimited: c.wasLimited || c.unlistedUntil != 0}
 	if from > c.from { // otherwise network time has stepped back
 		moved.clearedUntil, moved.next = c.clearedUntil, c.next
 	}
@@ -117,10 +119,11 @@ func (gossip *Gossip) advanceClaimCheck(now clock.Local, neighbor *link) {
 		return l.isEvidence() && l.receiver.missedUntil > c.from && l.claimCheck.undecidedSince == 0
 	}
 	switch {
-	case c.undecidedSince != 0 && !gossip.gapCheck.hasClearedClaims && gossip.countLinks(hasDecidedClaim) < minDecidedCount:
-		c.isConfirmed = true
 	case len(c.keys) == 0 && c.isLastPage && c.undecidedSince != 0 && now.Sub(c.undecidedSince) < undecidedTimeout:
 		c.isLastPage, c.requestAt, c.deadline = false, now.Add(keepaliveInterval), now.Add(witnessTimeout)
+	case len(c.keys) == 0 && c.isLastPage && c.undecidedSince != 0 &&
+		!gossip.gapCheck.hasClearedClaims && gossip.countLinks(hasDecidedClaim) < minDecidedCount:
+		c.isConfirmed = true
 	case len(c.keys) == 0 && c.isLastPage:
 		c.clearedUntil, c.isLastPage, c.deadline, c.keys, c.nearby = c.requestedUntil, false, 0, nil, nearbyKeys{}
 	case now >= c.deadline:
@@ -154,7 +157,9 @@ func (c *claimCheck) handlePage(now clock.Local, page *wire.Listing) {
 	switch {
 	case c.isConfirmed:
 	case report.UnlistedUntil > c.from:
-		c.isConfirmed, c.unlistedUntil = true, report.UnlistedUntil
+		if c.isConfirmed = true; !c.wasLimited {
+			c.unlistedUntil = report.UnlistedUntil
+		}
 	default:
 		c.keys, c.next, c.isLastPage = page.Keys, page.First, len(page.Keys) < wire.MaxListingCount
 		c.requestedUntil = max(c.requestedUntil, report.RemovedUntil)
@@ -168,6 +173,9 @@ func (gossip *Gossip) readRemovedListing(from clock.Network, first inbox.Positio
 	removed, err := gossip.Log.ListRemoved(from, first, wire.MaxListingCount)
 	if err != nil {
 		return nil, err
+	}
+	if gossip.expiryCheck.claimedUntil > report.RemovedUntil { // otherwise the listing has the expired entries
+		report.UnlistedUntil = max(report.UnlistedUntil, gossip.expiryCheck.claimedUntil)
 	}
 	report.IsUndecided = gossip.getGapStart() < max(report.RemovedUntil, gossip.gapCheck.provenUntil)
 	if removed == nil {

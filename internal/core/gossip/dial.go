@@ -59,7 +59,7 @@ func (gossip *Gossip) finishDial(peer roster.Index, hasFailed bool) dial {
 		started.isInProgress, started.hasFailed = false, hasFailed
 		finished = *started
 	}
-	if finished.isSample { // it must not delay a regular dial
+	if finished.isSample || finished.isTemporary { // it must not delay a regular dial
 		d.dials = slices.DeleteFunc(d.dials, func(started dial) bool { return started.peer == peer })
 	}
 	gossip.recordDialOutcome(finished)

@@ -100,7 +100,9 @@ func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	abstentionCount := len(batch.missedUntil) - len(listClaims(batch.missedUntil, wire.UnknownMissedUntil))
 	denialCount := len(batch.missedUntil) - abstentionCount - len(claims)
 	if len(claims) > 0 {
-		vote.claimedUntil = claims[(len(claims)-1)/2]
+		if vote.claimedUntil = claims[(len(claims)-1)/2]; vote.claimedUntil&wire.LostLogBits == wire.LostLogBits {
+			vote.claimedUntil &^= wire.LostLogBits // no neighbor's claim would reach it
+		}
 	}
 	vote.claimScore = max(vote.claimScore-probe.ComputeScore(faultBound, batch.sampleCount-len(claims), len(claims)), 0)
 	vote.isClaimProven = vote.isClaimProven || vote.claimScore >= claimProofScore

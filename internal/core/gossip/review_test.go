@@ -65,7 +65,8 @@ func TestReviewRecoversAMessageThatTooFewNeighborsAnnounced(t *testing.T) {
 	n.run(reviewDeadline)
 	n.assertLogs(n.peers, plain...)
 	recovering := n.peers[0]
-	if outboundCount, _ := recovering.CountLinks(); outboundCount != outboundLinkTarget || recovering.log.Progress().RefusedFrom != 0 {
+	outboundCount := recovering.countLinks(func(l *link) bool { return l.isOutbound && !l.isTemporary })
+	if outboundCount != outboundLinkTarget || recovering.log.Progress().RefusedFrom != 0 {
 		t.Errorf("%d outbound links and progress %+v remain; expected the review to have ended", outboundCount, recovering.log.Progress())
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Acknowledgements cannot be verified, so all outbound neighbors together can fake the spread of a message.
-// A relay also offers it to those that have dialed it. Any other member instead keeps one more link, which
+// A member may have no honest inbound neighbor either. So each keeps one more link, which
 // it replaces at a fixed rate, whatever it sends (journal/bug-all-neighbors-collude.md).
 
 // temporaryLinkInterval gives 6 further relays within historyMargin, each of which is offered the message.
@@ -25,7 +25,7 @@ func (gossip *Gossip) replaceTemporaryLink(now clock.Local) {
 		gossip.closeLink(gossip.links[index], counter.LinkReplaced)
 	}
 	// A node that catches up accepts nothing, and each new link would announce its whole history.
-	if !gossip.Roster.Member(gossip.Self).IsRelay && !gossip.progress.isCatchingUp {
+	if !gossip.progress.isCatchingUp {
 		gossip.dialUnlinkedCandidate(dial{startedAt: now, isSpare: true, isTemporary: true})
 	}
 }

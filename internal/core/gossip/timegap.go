@@ -164,7 +164,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		} else if isDue {
 			until = min(confirmedUntil, check.provenUntil)
 		}
-		if isDue && !isCheckPending {
+		if isDue && !isCheckPending && until <= from {
 			check.witnessesDueAt = 0
 		}
 	}

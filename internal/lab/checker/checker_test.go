@@ -287,12 +287,6 @@ func TestEachCheck(t *testing.T) {
 		{"slow catch-up", "", func(f *fixture) { f.missAt(AbsenceDown); f.deliver(999, 1000, 90*second, 0) }},
 		{"time gap", "", func(f *fixture) { f.missAt(AbsenceDown).RecordTimeGap(second, 20*second) }},
 		{"channel gap", "", func(f *fixture) { f.missAt(AbsenceDown).RecordChannelGap(message.Tag{}, 1) }},
-		{"blocked channel", "", func(f *fixture) { f.blockChannel(message.Tag{}, 20*second) }},
-		{"another blocked channel", "P1 peers that returned", func(f *fixture) { f.blockChannel(message.Tag{9}, 20*second) }},
-		{"channel that was blocked earlier", "P1 peers that returned", func(f *fixture) { f.blockChannel(message.Tag{}, -second) }},
-		{"blocked channel without a time gap", "P1 peers that returned", func(f *fixture) {
-			f.missAt(AbsenceDown).RecordBlockedChannel(message.Tag{}, 20*second)
-		}},
 		{"gap of another time", "P1 peers that returned", func(f *fixture) { f.missAt(AbsenceDown).RecordTimeGap(-forever, -second) }},
 		{"new log without old entries", "P1 peers that returned", func(f *fixture) {
 			f.accept(0)
@@ -473,11 +467,4 @@ func BenchmarkFullScale(b *testing.B) {
 			b.Fatal(report.FormatSummary())
 		}
 	}
-}
-
-// blockChannel gives the peer that misses a broadcast an earlier time gap, and one for the channel tag.
-func (f *fixture) blockChannel(tag message.Tag, until time.Duration) {
-	recorder := f.missAt(AbsenceDown)
-	recorder.RecordTimeGap(-forever, -second)
-	recorder.RecordBlockedChannel(tag, until)
 }

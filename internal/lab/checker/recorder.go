@@ -40,12 +40,6 @@ func (span interval) overlaps(other interval) bool {
 	return span.from < other.until && other.from < span.until
 }
 
-// blockedChannel stands for the messages of tag that were submitted before until.
-type blockedChannel struct {
-	tag   message.Tag
-	until time.Duration
-}
-
 // channelGap stands for all messages of tag up to sequence.
 type channelGap struct {
 	tag      message.Tag
@@ -86,7 +80,6 @@ type Recorder struct {
 	heads           []channelHead
 	timeGaps        []interval
 	channelGaps     []channelGap
-	blockedChannels []blockedChannel
 	hasRetentionGap bool
 
 	inversions                                                       []inversion
@@ -133,7 +126,7 @@ func (recorder *Recorder) BeginLog(at time.Duration) {
 	recorder.logResets = append(recorder.logResets, at)
 	clear(recorder.isLogged)
 	clear(recorder.heads)
-	recorder.timeGaps, recorder.channelGaps, recorder.blockedChannels, recorder.hasRetentionGap = nil, nil, nil, false
+	recorder.timeGaps, recorder.channelGaps, recorder.hasRetentionGap = nil, nil, false
 }
 
 // RecordDelivery records the next entry of the peer's log, when it is readable.
@@ -219,15 +212,6 @@ func (recorder *Recorder) hasLogged(number int) bool {
 	return recorder.isLogged != nil && recorder.isLogged[number/64]&(1<<(number%64)) != 0
 }
 
-// RecordBlockedChannel records an entry which says that the messages of tag up to the time until
-// await a missing predecessor. Only a time gap can justify it.
-func (recorder *Recorder) RecordBlockedChannel(tag message.Tag, until time.Duration) {
-	if len(recorder.timeGaps) > 0 {
-		recorder.blockedChannels = append(recorder.blockedChannels, blockedChannel{tag, until})
-	}
-	recorder.gapCount++
-}
-
 func (recorder *Recorder) hasChannelGap(tag message.Tag, sequence uint32) bool {
 	return slices.ContainsFunc(recorder.channelGaps, func(gap channelGap) bool { return gap.sequence >= sequence && gap.tag == tag })
 }
@@ -236,9 +220,6 @@ func (recorder *Recorder) hasChannelGap(tag message.Tag, sequence uint32) bool {
 func (recorder *Recorder) hasGapFor(record *broadcast) bool {
 	spreading := interval{record.submittedAt, record.acceptedAt + DeliveryDeadline}
 	return slices.ContainsFunc(recorder.timeGaps, spreading.overlaps) ||
-		slices.ContainsFunc(recorder.blockedChannels, func(blocked blockedChannel) bool {
-			return blocked.tag == record.receipt.tag && record.submittedAt < blocked.until
-		}) ||
 		recorder.hasChannelGap(record.receipt.tag, record.receipt.sequence)
 }
 

@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -13,18 +14,30 @@ import (
 //go:embed open/too-few-holders-to-prove-a-loss.toml
 var unprovenLossSchedule string
 
-// About half of the simulator's seeds leave few enough holders.
-func TestLossOfFewHoldersGivesAGap(t *testing.T) {
-	t.Parallel()
-	var violation error
-	for seed := 1; seed <= 16 && violation == nil; seed++ {
-		report, err := Check(t.Context(), strings.Replace(unprovenLossSchedule, "seed = 1\n", fmt.Sprintf("seed = %d\n", seed), 1))
+//go:embed open/mixed-claims-extend-gap.toml
+var mixedClaimsSchedule string
+
+// findViolation returns the summary of the first of 16 seeds with which it contains description.
+func findViolation(t *testing.T, schedule, description string) error {
+	for seed := 1; seed <= 16; seed++ {
+		report, err := Check(t.Context(), regexp.MustCompile(`(?m)^seed = \d+$`).ReplaceAllString(schedule, fmt.Sprintf("seed = %d", seed)))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if summary := report.FormatSummary(); strings.Contains(summary, "neither caught up nor showed a gap") {
-			violation = errors.New(summary)
+		if summary := report.FormatSummary(); strings.Contains(summary, description) {
+			return errors.New(summary)
 		}
 	}
-	knownbug.ExpectFailure(t, "too-few-holders-to-prove-a-loss", violation)
+	return nil
+}
+
+// About half of the simulator's seeds leave few enough holders.
+func TestLossOfFewHoldersGivesAGap(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "too-few-holders-to-prove-a-loss", findViolation(t, unprovenLossSchedule, "neither caught up nor showed a gap"))
+}
+
+func TestFewLostLogsDoNotExtendTheGapOfARemoval(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "mixed-claims-extend-gap", findViolation(t, mixedClaimsSchedule, "broadcasts that failed although"))
 }

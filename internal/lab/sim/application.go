@@ -205,8 +205,7 @@ func (peer *peer) recordGap(gap inbox.Gap) {
 		return
 	}
 	if gap.HasTag() {
-		peer.recorder.RecordBlockedChannel(gap.Tag, peer.getLatestTrueTime(gap.Until))
-		return
+		return // the gap of a blocked channel excuses no missing delivery
 	}
 	peer.recorder.RecordTimeGap(peer.getEarliestTrueTime(gap.From), peer.getLatestTrueTime(gap.Until))
 }

@@ -1,0 +1,13 @@
+# Open: a few lost logs extend the gap of a removal
+
+A random fault schedule found it, beyond the fault bound: a third of the logs were erased, further relays were down, and retention was 65 s. Returning nodes had a true gap, but it ended
+at the erased relays' restart, and pending tips failed as unconfirmed. An independent test also saw 4 erased relays of 13 get a needless gap when 2 others had a short retention.
+
+**Cause.** Claims of a removal and of a lost log add up in the vote. The gap then ends at the median claim, although too few relays make that one to prove it.
+
+**Failed attempt.** The gap ended at the claim that 42% of the probes reach. 8 of 60 seeds then failed instead of 18, but `TestTimeGapIsRecordedAlthoughTheNeighborsClaimItLate` failed too.
+In a close vote, liars with early claims could also shorten a true gap, which is worse. It was not kept.
+
+Before the recent changes of the vote, 15 of those seeds failed, and 23 at one step in between.
+
+**Test.** `TestFewLostLogsDoNotExtendTheGapOfARemoval` is expected to fail.
