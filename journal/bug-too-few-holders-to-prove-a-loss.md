@@ -17,4 +17,5 @@ because the nodes with new logs cannot use that rule. It would also let liars ad
 A new network with 19% liars and 12% down, which is within the bound, gives a node with a new log the same replies. A gap there would let any colluders end every returning desk's channels.
 Listing the lost keys would not tell the cases apart, because liars can sign messages. If no relay knows of the loss, the state is that of an ordinary outage.
 
-**Test.** `TestLossOfFewHoldersGivesAGap` is expected to fail. 12 of the 24 seeds show the bug.
+**Test.** `TestLossOfFewHoldersGivesAGap` is expected to fail. Since [acceptance waits for all neighbors](bug-hanging-syncs-lose-accepted-tip.md), 1 of 48 seeds shows the bug, where 13 of 24 did.
+That only moved the acceptance behind the rollback: in a second schedule, with the rollback 8 s later, 12 of 16 do.

@@ -75,6 +75,18 @@ func (gossip *Gossip) GetLag() time.Duration {
 
 func (neighbor *link) getCompleteUntil() clock.Network { return neighbor.receiver.completeUntil }
 
+// CountUnacknowledged returns the number of latest log entries that some uniform neighbor has not acknowledged.
+func (gossip *Gossip) CountUnacknowledged() inbox.Position {
+	end := gossip.Log.End()
+	heldEnd := end
+	for _, neighbor := range gossip.links {
+		if neighbor.isEvidence() {
+			heldEnd = min(heldEnd, neighbor.announcer.getHeldEnd())
+		}
+	}
+	return end - heldEnd
+}
+
 // IsStalled reports whether too few neighbors announce or acknowledge.
 func (gossip *Gossip) IsStalled() bool { return gossip.progress.isStalled }
 

@@ -122,3 +122,21 @@ func TestTimeOfAcceptanceFollowsFromTheRelease(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "uptime-names-sender", violation)
 }
+
+func TestAcceptanceAwaitsTheDetectionOfHangingDisks(t *testing.T) {
+	for unacknowledgedCount, expectedRound := range []int{acceptRound, acceptRound + 4} {
+		f := newFixture(t)
+		sent := f.submit("")
+		f.runUntil(burstSize + treeRounds)
+		f.receive(sent)
+		f.confirmSpread()
+		conditions := ready
+		conditions.UnacknowledgedCount = inbox.Position(unacknowledgedCount)
+		f.SetConditions(conditions)
+		f.runUntil(acceptRound + 20)
+		f.assertState(sent, outbox.StateAccepted)
+		if round := f.finalRounds[sent.ID()]; round != expectedRound {
+			t.Errorf("with %d unacknowledged entries, the acceptance was in round %d; expected %d", unacknowledgedCount, round, expectedRound)
+		}
+	}
+}

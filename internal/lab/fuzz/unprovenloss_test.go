@@ -14,6 +14,9 @@ import (
 //go:embed open/too-few-holders-to-prove-a-loss.toml
 var unprovenLossSchedule string
 
+//go:embed open/too-few-holders-to-prove-a-loss-later.toml
+var laterUnprovenLossSchedule string
+
 //go:embed open/mixed-claims-extend-gap.toml
 var mixedClaimsSchedule string
 
@@ -31,10 +34,12 @@ func findViolation(t *testing.T, schedule, description string) error {
 	return nil
 }
 
-// About half of the simulator's seeds leave few enough holders.
+// Few seeds of the first schedule leave few enough holders, and most of the second.
 func TestLossOfFewHoldersGivesAGap(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "too-few-holders-to-prove-a-loss", findViolation(t, unprovenLossSchedule, "neither caught up nor showed a gap"))
+	const description = "neither caught up nor showed a gap"
+	violation := errors.Join(findViolation(t, unprovenLossSchedule, description), findViolation(t, laterUnprovenLossSchedule, description))
+	knownbug.ExpectFailure(t, "too-few-holders-to-prove-a-loss", violation)
 }
 
 func TestFewLostLogsDoNotExtendTheGapOfARemoval(t *testing.T) {
