@@ -16,7 +16,7 @@ import (
 // refusals of a repeat, only CodeSubmissionExpired proves that nothing was stored, so any other
 // is ErrOutcomeUnknown.
 func (client *Client) StoreSubmission(ctx context.Context, submission Submission) (Receipt, error) {
-	status, err := client.waitForStatus(ctx)
+	status, err := client.WaitForStatus(ctx)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -61,8 +61,8 @@ func (client *Client) attemptSubmission(ctx context.Context, submission Submissi
 	return receipt, err
 }
 
-// waitForStatus waits for a node that is stopping or stalled, but not for one that is down at the first attempt.
-func (client *Client) waitForStatus(ctx context.Context) (Status, error) {
+// WaitForStatus is GetStatus with retries. It waits for a node that is stopping or stalled, but not for one that is down at the first attempt.
+func (client *Client) WaitForStatus(ctx context.Context) (Status, error) {
 	for isFirst := true; ; isFirst = false {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		status, err := client.GetStatus(attemptCtx)

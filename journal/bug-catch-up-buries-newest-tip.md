@@ -15,6 +15,7 @@ of the log's tips. Sorting by that hour would pass the test, but change none of 
 
 **What is left.** Neighbors could announce their own delivery times, the log could store them, and a second index could order
 the list by them. That changes the wire and disk formats, and lets a lying neighbor bury a new tip by calling it old. A flag for
-each entry that came as history would need only a disk change and a search in two passes. Neither was built.
+each entry that came as history would need only a disk change and a search in two passes. Neither was built. The flag is no small change either: it passes through
+gossip, the inbox, the log's format and the search cursor, and it would list the tips of every short catch-up below all older live ones.
 
 **Test.** `TestInboxListsTheNewestTipFirstAfterACatchUp`, an expected failure.

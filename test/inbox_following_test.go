@@ -80,3 +80,18 @@ func TestInboxDeniesNoDeletedTips(t *testing.T) {
 	f.waitForText(".gap", "no longer stores 1 older tip")
 	f.waitForText("#feed-progress", "There are no older tips.")
 }
+
+func TestInboxAtAWaitingNodeAnnouncesTheGapsOfItsStart(t *testing.T) {
+	f := startReadingTest(t)
+	var statusCount atomic.Int32
+	f.proxy.setInterceptor("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		statusCount.Add(1)
+		_, _ = fmt.Fprint(writer, `{"warnings":[{"code":"joining","message":"no roster lists this desk yet"}],"counters":{}}`)
+	})
+	f.openPage()
+	f.waitForTexts("#health", "a status for each part of the page", func([]string) bool { return statusCount.Load() > 4 })
+	now := clock.Network(time.Now().UnixNano())
+	f.log.AppendGap(inbox.Gap{Until: now}, now)
+	f.proxy.removeInterceptor()
+	f.waitForText("#gap-notice", "may not have reached this computer")
+}

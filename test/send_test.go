@@ -53,12 +53,35 @@ func TestStrictSendChecksTheNetworkOfANodeThatWaitedForItsKey(t *testing.T) {
 		}
 		node.ServeHTTP(writer, request)
 	})
-	settings, err := os.ReadFile(desk.ConfigFile)
-	checkNoError(t, err)
-	settings = bytes.ReplaceAll(settings, []byte(desk.Config.APIAddress.String()), []byte(strings.TrimPrefix(proxy.url, "http://")))
-	checkNoError(t, os.WriteFile(desk.ConfigFile, settings, 0o600))
+	replaceAPIAddress(t, desk.ConfigFile, desk.Config.APIAddress.String(), proxy.url)
 	output, err := exec.CommandContext(ctx, "treecast", "send", "--config", desk.ConfigFile, "--strict", "--idempotency-key", "key", "a tip").CombinedOutput()
 	if err == nil || !bytes.Contains(output, []byte("too small to hide a sender")) {
 		t.Errorf("send ended with %v and printed %q; expected a refusal because of the network's size", err, output)
+	}
+}
+
+func replaceAPIAddress(t *testing.T, configFile, address, proxyURL string) {
+	settings, err := os.ReadFile(configFile)
+	checkNoError(t, err)
+	settings = bytes.ReplaceAll(settings, []byte(address), []byte(strings.TrimPrefix(proxyURL, "http://")))
+	checkNoError(t, os.WriteFile(configFile, settings, 0o600))
+}
+
+func TestSendRepeatsItsFirstRequest(t *testing.T) {
+	ctx := startParallelTest(t)
+	desk := startCluster(ctx, t, 5).Nodes[1]
+	proxy := startAPIProxy(t, desk)
+	proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		if request.Header.Get("Authorization") == "" {
+			node.ServeHTTP(writer, request)
+			return
+		}
+		proxy.removeInterceptor()
+		http.Error(writer, `{"error":"unavailable","message":"the node is shutting down"}`, http.StatusServiceUnavailable)
+	})
+	replaceAPIAddress(t, desk.ConfigFile, desk.Config.APIAddress.String(), proxy.url)
+	output, _ := exec.CommandContext(ctx, "treecast", "send", "--config", desk.ConfigFile, "--strict", "a tip").CombinedOutput()
+	if !bytes.Contains(output, []byte("too small to hide a sender")) {
+		t.Errorf("send printed %q; expected the warning of the second status", output)
 	}
 }

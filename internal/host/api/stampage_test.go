@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -22,6 +23,21 @@ func (emptyLog) EndCursor() string { return "" }
 func (emptyLog) OutboxGeneration() uint64 { return 0 }
 
 func (emptyLog) WaitForEntries(ctx context.Context, _ string) error { return ctx.Err() }
+
+func (desk *fixture) fetchStampText(t *testing.T) string {
+	var status client.Status
+	if err := json.Unmarshal(desk.sendRequest("GET", "/v1/status", "").Body.Bytes(), &status); err != nil {
+		t.Fatal(err)
+	}
+	return status.IdempotencyStamp
+}
+
+// submitWithWallAge sends stamp with a later wall time, which stands for a backward step of the clock.
+func (desk *fixture) submitWithWallAge(stamp string, wallAge time.Duration) *httptest.ResponseRecorder {
+	_, rest, _ := strings.Cut(stamp, ".")
+	stamp = fmt.Sprintf("%d.%s", time.Now().Add(-wallAge).UnixMilli(), rest)
+	return desk.sendRequest("POST", "/v1/broadcasts", "tip", "Idempotency-Key", "key", "Idempotency-Stamp", stamp)
+}
 
 func TestBackwardStepOfTheWallClockMakesNoStampYounger(t *testing.T) {
 	log := emptyLog{}
@@ -42,10 +58,7 @@ func TestBackwardStepOfTheWallClockMakesNoStampYounger(t *testing.T) {
 			backend := &keylessBackend{}
 			backend.status.Time.Network = clock.Network(time.Hour)
 			desk := &fixture{handler: NewHandler(testToken, t.TempDir(), backend, log)}
-			var status client.Status
-			if err := json.Unmarshal(desk.sendRequest("GET", "/v1/status", "").Body.Bytes(), &status); err != nil {
-				t.Fatal(err)
-			}
+			stamp := desk.fetchStampText(t)
 			time.Sleep(test.age)
 			backend.status.Time.Network += clock.Network(test.age)
 			if test.hasRestart {
@@ -54,10 +67,7 @@ func TestBackwardStepOfTheWallClockMakesNoStampYounger(t *testing.T) {
 			if test.isUnsynchronized {
 				backend.status.Warnings = []node.Warning{{Code: "clock_unsynchronized"}}
 			}
-			// A later wall time in the stamp stands for the step.
-			_, rest, _ := strings.Cut(status.IdempotencyStamp, ".")
-			stamp := fmt.Sprintf("%d.%s", time.Now().Add(-test.wallAge).UnixMilli(), rest)
-			response := desk.sendRequest("POST", "/v1/broadcasts", "tip", "Idempotency-Key", "key", "Idempotency-Stamp", stamp)
+			response := desk.submitWithWallAge(stamp, test.wallAge)
 			if response.Code != test.expectedCode {
 				t.Errorf("%+v: the response is %d %s", test, response.Code, response.Body)
 			}

@@ -114,7 +114,7 @@ func (command *sendCommand) Run() error {
 // storeSubmission stores a new broadcast only once it has reported all of its risks.
 func (command *sendCommand) storeSubmission(ctx context.Context, nodeClient *client.Client, submission client.Submission) (client.Receipt, error) {
 	for risks := command.listPayloadRisks(submission.Payload); ; risks = nil {
-		status, err := nodeClient.GetStatus(ctx)
+		status, err := nodeClient.WaitForStatus(ctx)
 		if err != nil {
 			return client.Receipt{}, err
 		}

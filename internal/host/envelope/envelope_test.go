@@ -48,7 +48,7 @@ func TestResponseIsPaddedBoundedAndValidOnlyForItsRequest(t *testing.T) {
 
 func TestChangeIsAdmittedOnce(t *testing.T) {
 	var filter ReplayFilter
-	read := &Exchange{Request: &http.Request{Method: http.MethodGet}}
+	read := &Exchange{Request: httptest.NewRequest(http.MethodGet, "/v1/status", nil)}
 	epoch, isReadAdmitted := filter.AdmitRequest(read)
 	change := &Exchange{Request: &http.Request{Method: http.MethodDelete}, Nonce: Nonce{1}, Epoch: epoch}
 	if _, isAdmitted := filter.AdmitRequest(change); !isAdmitted || !isReadAdmitted {
@@ -66,4 +66,14 @@ func TestChangeIsAdmittedOnce(t *testing.T) {
 	}
 	checkIsRefused(&filter, "in the next epoch")
 	checkIsRefused(new(ReplayFilter), "after a restart")
+}
+
+func TestReadIsNotReplayedAfterARestart(t *testing.T) {
+	var filter ReplayFilter
+	epoch, _ := filter.AdmitRequest(&Exchange{Request: httptest.NewRequest(http.MethodGet, "/v1/status", nil)})
+	search := &Exchange{Request: httptest.NewRequest(http.MethodGet, "/v1/messages/search?text=word", nil), Nonce: Nonce{1}, Epoch: epoch}
+	_, isAdmitted := filter.AdmitRequest(search)
+	if _, isReplayed := new(ReplayFilter).AdmitRequest(search); !isAdmitted || isReplayed {
+		t.Errorf("the search is admitted: %t; its replay: %t", isAdmitted, isReplayed)
+	}
 }

@@ -9,8 +9,8 @@ import (
 // maxNonceCount bounds the nonces of one epoch. An open page uses that many in about an hour.
 const maxNonceCount = 1 << 14
 
-// ReplayFilter lets each request that can change something run at most once. It remembers the
-// nonces of one random epoch, which such a request must name. The zero value is ready for use.
+// ReplayFilter lets each request run at most once, except a read of the status, from which a page learns the epoch.
+// It remembers the nonces of one random epoch, which any other request must name. The zero value is ready for use.
 type ReplayFilter struct {
 	mutex  sync.Mutex
 	epoch  string
@@ -25,7 +25,8 @@ func (filter *ReplayFilter) AdmitRequest(exchange *Exchange) (epoch string, isAd
 	if filter.nonces == nil || len(filter.nonces) >= maxNonceCount {
 		filter.epoch, filter.nonces = rand.Text(), map[Nonce]bool{}
 	}
-	isAdmitted = !filter.nonces[exchange.Nonce] && (exchange.Request.Method == http.MethodGet || exchange.Epoch == filter.epoch)
+	isStatusRead := exchange.Request.Method == http.MethodGet && exchange.Request.URL.Path == "/v1/status"
+	isAdmitted = !filter.nonces[exchange.Nonce] && (isStatusRead || exchange.Epoch == filter.epoch)
 	filter.nonces[exchange.Nonce] = true
 	return filter.epoch, isAdmitted
 }

@@ -6,7 +6,7 @@ const NONCE_SIZE = 12;
 
 const encoder = new TextEncoder();
 
-// The node refuses a change that does not name its current epoch, because that may be a replay.
+// The node answers only a read of the status without its current epoch, because any request may be a replay.
 let epoch = '';
 
 async function deriveKey(token) {

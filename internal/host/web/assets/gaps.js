@@ -1,6 +1,6 @@
 // The notice of the gaps that arrive while the page is open, whatever it shows and also while it is hidden.
 
-import { fetchEndCursor, pollEntries } from './api.js';
+import { fetchUntilAnswered, pollEntries } from './api.js';
 import { formatCount, getElement, showText } from './dom.js';
 import { isMuted } from './mute.js';
 import { describeGap } from './tip.js';
@@ -30,7 +30,8 @@ export async function watchGaps() {
   };
   for (let cursor; ; cursor = '') {
     try {
-      cursor ??= await fetchEndCursor();
+      // A node that waits for its key has no end_cursor, and can store gaps before the page gets the first one.
+      cursor ??= (await fetchUntilAnswered('/v1/status')).end_cursor;
       await pollEntries(cursor, { query: { gaps_only: true, limit: SCAN_LIMIT } }, (entry) => isMuted(entry.tag) || addNotice(entry.gap.kind, describeGap(entry)));
     } catch (error) {
       if (error.code !== 'unknown_cursor') return; // The list and the header report it.
