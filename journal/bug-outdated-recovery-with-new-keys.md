@@ -17,4 +17,4 @@ the next serial with the new key would need no field, but a thief of the old key
 **Test.** `TestRecoveryFromAnOutdatedRosterWithNewKeysUndoesNoRevocation`, and `test/repro/commands/outdated_recovery_with_new_keys.py`.
 
 **Cost.** Nodes of earlier releases skip the field, and still accept the roster. If a thief publishes between `recover` and the copy, the
-operator has to repeat both, as was already so if that roster added a member.
+operator has to repeat both, as was already so if that roster added a member. Those repeats [had no bound at first](bug-stolen-key-blocks-recovery.md).

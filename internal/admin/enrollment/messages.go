@@ -55,6 +55,8 @@ type RelayOffer struct {
 	// port then keeps its address.
 	Port  uint16 `json:"port"`
 	Token Secret `json:"token"`
+	// ListedPort is the port in the desk's own roster, or 0. It differs from the registry's after an undo.
+	ListedPort uint16 `json:"listed_port,omitempty"`
 	// IsRequired: if the test fails, refuse the request and keep the invitation.
 	IsRequired bool `json:"required"`
 	// IsDefault: the user has not asked to relay, so a member that does not relay stays so.

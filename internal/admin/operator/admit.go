@@ -19,8 +19,9 @@ import (
 type relayTester func(ctx context.Context, address netip.AddrPort, token enrollment.Secret) (float64, error)
 
 var (
-	errRelayBarred = errors.New("the operator does not admit it as a relay")
-	errKeptRole    = errors.New(enrollment.KeptRoleReason)
+	errRelayBarred  = errors.New("the operator does not admit it as a relay")
+	errKeptRole     = errors.New(enrollment.KeptRoleReason)
+	errAddressTaken = errors.New("another relay has the address")
 )
 
 // join redeems an invitation for a desk at source. The registry is not held during
@@ -45,7 +46,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 		reason = errKeptRole
 	case !isReachableLike(source, directory):
 		reason = fmt.Errorf("members that reach %s may be unable to reach its address %s", directory, source)
-	case offer.Port == 0 && desk.Entry != nil && desk.Entry.Address.Addr() == source:
+	case offer.Port == 0 && desk.Entry != nil && desk.Entry.Address == netip.AddrPortFrom(source, cmp.Or(offer.ListedPort, desk.Entry.Address.Port())):
 		response.RelayAddress = desk.Entry.Address
 	case offer.Port == 0:
 		reason = errors.New("its port is in use; stop the program that has it, which may be this desk's node, or choose another with --port")
@@ -98,10 +99,10 @@ func (registry *registry) checkJoin(request enrollment.JoinRequest) (*Desk, erro
 		return nil, err
 	case desk == nil || !desk.hasInvitation(digest):
 		return nil, enrollment.NewRefusal("the invitation was cancelled or replaced; ask the operator for a new one")
+	case desk.Joined != nil && desk.Joined.Keys == request.Keys && (request.Relay == nil || !desk.IsInvitationUnconfirmed):
+		return desk, nil // A suspended desk may still withdraw its offer to relay.
 	case desk.hasUnconfirmedInvitation(time.Now()):
 		return nil, enrollment.NewRefusal(unconfirmedInvitationReason)
-	case desk.Joined != nil && desk.Joined.Keys == request.Keys:
-		return desk, nil
 	case desk.IsRedeemed:
 		return nil, enrollment.NewRefusal("the invitation was already used. If this desk used it, run \"treecast node\"; otherwise tell the operator at once")
 	case !time.Now().Before(desk.InvitationExpiry):
@@ -146,7 +147,7 @@ func (registry *registry) checkAddressIsFree(address netip.AddrPort, desk *Desk)
 	owner, err := registry.findClaimant([]byte(address.String()))
 	if owner != nil && owner.Name != desk.Name &&
 		(owner.IsRelay() && owner.Entry.Address == address || owner.Joined != nil && owner.Joined.Address == address) {
-		return fmt.Errorf("another relay has the address %s; choose another port with --port", address)
+		return fmt.Errorf("%w %s; choose another port with --port", errAddressTaken, address)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"slices"
 	"time"
@@ -158,7 +159,11 @@ func (operator *Operator) Readmit(names []string) (count int, err error) {
 			if err == nil && isReadmissible(desk) {
 				desk.IsRevoked, desk.IsUnconfirmed = false, false
 				count++
-				err = errors.Join(registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
+				// Another desk may have taken the address while this one was shut out.
+				if err = registry.checkAddressIsFree(desk.Entry.Address, desk); errors.Is(err, errAddressTaken) {
+					desk.Entry.Address, err = netip.AddrPort{}, nil
+				}
+				err = errors.Join(err, registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
 			}
 		}
 		return err

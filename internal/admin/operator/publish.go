@@ -116,7 +116,9 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
 		header := roster.Header{Serial: max(registry.Serial+1, registry.MinSerial), Seed: drawSeed()}
 		// A new signing key skips serials, which the network may have used since the roster of the recovery.
-		if readmission = registry.Readmission; readmission.Serial != 0 && readmission.Serial+1 < registry.MinSerial {
+		if readmission = registry.Readmission; readmission.Serial == 0 {
+			registry.Readmission.ReplacedSerials = roster.SerialRange{}
+		} else if readmission.Serial+1 < registry.MinSerial && readmission.ReplacedSerials == (roster.SerialRange{}) {
 			header.UnknownSerials = roster.SerialRange{Start: readmission.Serial + 1, End: registry.MinSerial}
 		}
 		if header.Parameters, err = operator.chooseParameters(registry.Network, activeCount, relayCount, newest); err != nil {

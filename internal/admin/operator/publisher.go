@@ -39,6 +39,8 @@ type publication struct {
 	obstacle error
 	// overrideErr names the overrides that rosters leave out, or is nil.
 	overrideErr error
+	// snapshotSeenAt is the time of the last attempt to record that the files may be a snapshot.
+	snapshotSeenAt time.Time
 }
 
 // readRegistry updates the network and the roster of state.
@@ -72,6 +74,11 @@ func (server *server) pollRegistry() {
 	state := *previous
 	// This takes seconds after an upgrade, so it precedes the reads of the registry and of the time.
 	_, state.overrideErr = server.operator.verdicts.selectOverrides(state.network, state.countActiveMembers())
+	// Only a write stores the suspension of invitations, which the status reports.
+	if time.Since(state.snapshotSeenAt) > publishRetryInterval && server.operator.mayBeSnapshot(state.network) {
+		state.snapshotSeenAt = time.Now()
+		server.recordService(getBootID())
+	}
 	err := server.readRegistry(&state)
 	// publish reads every desk, which would take most of the registry's time while many desks join.
 	if changeCount := state.network.Revision - previous.network.Revision; changeCount == state.network.JoinCount-previous.network.JoinCount {

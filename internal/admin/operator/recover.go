@@ -41,6 +41,8 @@ type Recovery struct {
 	// IsDirectoryShutOut: members refuse the directory node until they have the next
 	// roster, which therefore cannot reach them by gossip.
 	IsDirectoryShutOut bool
+	// ReplacesLaterRosters: members accept the next roster even if theirs is later than Serial.
+	ReplacesLaterRosters bool
 }
 
 // Readmission is the basis of a roster that is signed without contact to the network.
@@ -49,6 +51,11 @@ type Readmission struct {
 	Serial uint64 `json:"serial,omitempty"`
 	// IsAdopted is that of the Recovery.
 	IsAdopted bool `json:"adopted,omitempty"`
+	// ReplacedSerials is set by a repeated undo, whose roster replaces these serials instead of
+	// naming them as unknown. The first roster after that one clears it.
+	ReplacedSerials roster.SerialRange `json:"replaced_serials,omitzero"`
+	// SpareCount is the number of revoked entries that addSpareEntries added last.
+	SpareCount int `json:"spare_count,omitempty"`
 }
 
 // ImportRoster gives the directory node the roster of a member. path is a roster file,
@@ -79,7 +86,7 @@ func (operator *Operator) ImportRoster(path string) error {
 	if err != nil {
 		return err
 	}
-	if newest != nil && newest.UnknownSerials.Contains(imported.Serial) {
+	if newest != nil && newest.UnknownSerials.Contains(imported.Serial) || network.Readmission.ReplacedSerials.Contains(imported.Serial) {
 		operator.skippedRoster.Store(imported)
 		return nil
 	}
@@ -143,7 +150,7 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		registry.IsRangeShared = newest.Serial >= registry.MinSerial && newest.GetSigningKey() != registry.Delegation.Key
 		recovery.NeedsSigningKey = registry.Serial >= registry.Delegation.MaxSerial || registry.IsRangeShared
 		if recovery.IsDirectoryShutOut, err = operator.readmitDirectory(registry, newest); recovery.IsDirectoryShutOut {
-			registry.Readmission = Readmission{recovery.Serial, recovery.IsAdopted}
+			registry.Readmission = Readmission{Serial: recovery.Serial, IsAdopted: recovery.IsAdopted}
 		}
 		return err
 	})
@@ -159,8 +166,34 @@ func (registry *registry) mergeSkippedRoster(skipped *roster.Roster, isUndo bool
 	}
 	recovery, err := registry.mergeMembers(skipped, !isUndo && registry.Readmission.IsAdopted)
 	recovery.IsDirectoryShutOut, registry.IsRestored = true, false
-	registry.Readmission = Readmission{recovery.Serial, recovery.IsAdopted}
+	readmission := &registry.Readmission
+	// skipped is from a connected member, so it includes the operator's own changes. Any later roster is the thief's.
+	if recovery.ReplacesLaterRosters = !readmission.IsAdopted; recovery.ReplacesLaterRosters {
+		readmission.ReplacedSerials = roster.SerialRange{Start: skipped.Serial + 1, End: registry.MinSerial}
+		if err == nil && recovery.AddedCount > 0 {
+			readmission.SpareCount = max(minSpareCount, 2*(readmission.SpareCount+recovery.AddedCount))
+			err = registry.addSpareEntries(readmission.SpareCount, skipped.Serial)
+		}
+	}
+	readmission.Serial, readmission.IsAdopted = recovery.Serial, recovery.IsAdopted
 	return recovery, errors.Join(err, registry.putDesk(directory))
+}
+
+const minSpareCount = 16
+
+// addSpareEntries appends count revoked entries. Members refuse a roster with fewer
+// entries than theirs, to which a thief can add until the recovery reaches them.
+func (registry *registry) addSpareEntries(count int, serial uint64) error {
+	for end := min(registry.MemberCount+count, roster.MaxMemberCount); registry.MemberCount < end; registry.MemberCount++ {
+		index := roster.Index(registry.MemberCount)
+		if err := registry.putDesk(&Desk{
+			Name: fmt.Sprintf(placeholderFormat, index, serial), Index: index, IsRevoked: true, IsRecovered: true,
+			Entry: &Entry{Keys: enrollment.MemberKeys{Identity: drawSeed()}},
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // NoNetworkLifetime is the time after ConfirmNoNetwork within which the service has to run.

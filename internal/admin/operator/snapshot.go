@@ -47,7 +47,13 @@ func (operator *Operator) mayBeSnapshot(network Network) bool {
 	}
 	path := operator.getPath(stampFileName)
 	text, _ := os.ReadFile(path)
-	return len(text) > 0 && string(text) != strconv.FormatInt(store.ReadBirthTime(path), 10)
+	if len(text) == 0 {
+		// Earlier releases wrote no stamp. A copy from an archive is younger than its modification time.
+		registryFile := operator.getPath(registryFileName)
+		info, err := os.Stat(registryFile)
+		return err == nil && store.ReadBirthTime(registryFile) > info.ModTime().UnixNano()
+	}
+	return string(text) != strconv.FormatInt(store.ReadBirthTime(path), 10)
 }
 
 // markSnapshot suspends all invitations. A registry without a roster also needs Recover, because

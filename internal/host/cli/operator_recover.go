@@ -39,7 +39,7 @@ func (command *backupCommand) Run(state *operator.Operator) error {
 type recoverCommand struct {
 	Roster    string `placeholder:"PATH" xor:"roster" help:"A copy of the directory data/rosters of a connected member that you trust, or of its newest file. Needed if members refuse the directory node, as they do if its key is older than theirs."`
 	Undo      bool   `xor:"undo" help:"Undo the roster even if its signing key is newer than the backup. Use it if that key was stolen."`
-	NoNetwork bool   `xor:"roster,undo" help:"Confirm that the network has never started, or that half of its relays or more are gone for good. The service then publishes and admits desks without having reached a majority. If a member has a newer roster than this state, this can split the network and undo revocations."`
+	NoNetwork bool   `xor:"roster,undo" help:"Confirm that the network has never started, or that so many relays are gone for good that the service proves no majority, which can be so from 40% on. The service then publishes and admits desks without having reached a majority. If a member has a newer roster than this state, this can split the network and undo revocations."`
 }
 
 func (command *recoverCommand) Run(state *operator.Operator) (err error) {
@@ -89,7 +89,7 @@ func waitForPresentRoster(state *operator.Operator) error {
 		}
 		if wait.Sleep(ctx, time.Second) != nil {
 			return errors.Join(err, errors.New("the directory node is not ready, so its roster may be obsolete, and "+
-				"nothing was changed. If it is still catching up, repeat the command later. If its key was "+
+				"nothing was changed. If it is still catching up, repeat the command later. If its key, or those of the relays, were "+
 				"replaced since the backup, get the directory data/rosters from a connected member, "+
 				"and pass it as --roster"))
 		}
@@ -112,10 +112,14 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	}
 	if recovery.IsDirectoryShutOut {
 		fmt.Printf("  - The directory node has a new key, which members do not know. Once the status shows\n"+
-			"    a roster after %d, copy %s over the roster_file of one connected member.\n"+
-			"    If the roster_serial in its \"treecast status --json\" is above %[1]d already, it refuses\n"+
-			"    the copy. In that case, recover again with that member's rosters.\n",
-			recovery.Serial, rosterFile)
+			"    a roster after %d, copy %s over the roster_file of one connected member.\n", recovery.Serial, rosterFile)
+	}
+	if recovery.ReplacesLaterRosters {
+		fmt.Printf("    The copy also replaces the rosters after %d, so repeat any revocation of yours that they had.\n"+
+			"    If the member refuses it, recover again with that member's rosters.\n", recovery.Serial)
+	} else if recovery.IsDirectoryShutOut {
+		fmt.Printf("    If the roster_serial in its \"treecast status --json\" is above %d already, it refuses\n"+
+			"    the copy. In that case, recover again with that member's rosters.\n", recovery.Serial)
 	}
 	printNames("These desks are shut out as unconfirmed, because the roster revokes them or lists another key.\n"+
 		"    If you did that, run \"treecast operator revoke\" or \"rotate\" again. If the thief did,\n"+

@@ -285,7 +285,7 @@ func requestJoin(
 	request := enrollment.JoinRequest{Secret: invitation.Secret, Keys: enrollment.MemberKeys(member.Public())}
 	service.Source = enrollment.Source{IP: options.Address, IsRelay: options.Relay != RelayNo}
 	if service.Source.IsRelay {
-		request.Relay = &enrollment.RelayOffer{IsRequired: options.Relay == RelayYes, IsDefault: options.isRelayDefault}
+		request.Relay = &enrollment.RelayOffer{IsRequired: options.Relay == RelayYes, IsDefault: options.isRelayDefault, ListedPort: options.listedPort}
 		var listenIP netip.Addr // all interfaces, unless the whole network is on loopback
 		if address, _ := netip.ParseAddrPort(invitation.Address); address.Addr().IsLoopback() {
 			listenIP = address.Addr()
