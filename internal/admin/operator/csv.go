@@ -49,6 +49,8 @@ type table struct {
 	headerLine int
 	// fieldCountByLine covers the first rows of the file that are valid with this separator.
 	fieldCountByLine map[int]int
+	// maxTitleFilledCount is the greatest number of filled cells in a row above the header.
+	maxTitleFilledCount int
 	// fieldIndexes is -1 for an absent column.
 	fieldIndexes [columnCount]int
 }
@@ -95,6 +97,7 @@ func listCandidates(text []byte) (candidates []*table) {
 			}
 			candidate := newTable(text, separator)
 			for range rowIndex + 1 {
+				candidate.maxTitleFilledCount = max(candidate.maxTitleFilledCount, countFilled(candidate.header))
 				candidate.header, _ = candidate.Read()
 			}
 			candidate.headerLine, candidate.fieldCountByLine = line, fieldCountByLine
@@ -109,6 +112,11 @@ func listCandidates(text []byte) (candidates []*table) {
 
 // isTitleOf reports whether the header of rows, such as "Desk", can only be a title above later.
 func (rows *table) isTitleOf(later *table) bool {
+	if nameIndex := slices.IndexFunc(rows.header, isNameHeader); rows.Comma == later.Comma && nameIndex < len(later.header) && len(later.header) <= len(rows.header) {
+		if _, isKnown := findColumn(later.header[nameIndex]); !isKnown && !isBlank(later.header[nameIndex]) {
+			return false // later may be a desk's row, with values in columns that have no header.
+		}
+	}
 	return countFilled(later.header) > 1 && (countFilled(rows.header) == 1 || rows.fieldCountByLine[later.headerLine] <= 1)
 }
 
@@ -119,7 +127,7 @@ func findTable(text []byte) (best *table, err error) {
 		switch {
 		case best == nil:
 			best = candidate
-		case countKnown(candidate.header) < countKnown(best.header), slices.Equal(candidate.header, best.header):
+		case countKnown(candidate.header) < countKnown(best.header) && !hasOnlyKnownHeaders(candidate.header), slices.Equal(candidate.header, best.header):
 		case best.isTitleOf(candidate):
 			best = candidate
 		default:
@@ -130,6 +138,12 @@ func findTable(text []byte) (best *table, err error) {
 	}
 	if best == nil {
 		return nil, errors.New(`found no header row with a column "name"; the optional columns are "email", "domain" and "relay". Save a spreadsheet as "CSV UTF-8"`)
+	}
+	// Unlike "name", the word "desk" is a plausible value.
+	isDesk := func(header string) bool { return string(normalizeName(header)) == "desk" }
+	if filledCount := countFilled(best.header); countKnown(best.header) == 1 && slices.ContainsFunc(best.header, isDesk) &&
+		filledCount > 1 && filledCount <= best.maxTitleFilledCount {
+		return nil, fmt.Errorf(`the header could be %.100q on line %d or an earlier row; give the column of names the header "name"`, best.header, best.headerLine)
 	}
 	for index, header := range best.header {
 		if known, isKnown := findColumn(header); isKnown {
@@ -166,6 +180,11 @@ func countKnown(headers []string) (count int) {
 		}
 	}
 	return count
+}
+
+// hasOnlyKnownHeaders reports whether fields has at least two known headers, and no other text.
+func hasOnlyKnownHeaders(fields []string) bool {
+	return countKnown(fields) >= max(countFilled(fields), 2)
 }
 
 func isBlank(field string) bool { return strings.TrimSpace(field) == "" }

@@ -87,3 +87,19 @@ func TestEmptyOrOmittedRelayCellSaysNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestDataRowIsNotTakenForTheHeader(t *testing.T) {
+	for _, sheet := range []string{
+		"name,\nNorth,radio\nSouth,desk\nEast,newspaper\n", "name;;\nSouth;desk;relay\nEast;radio;\n",
+		"Station,Type\nA,desk\nB,radio\n", "Desk,Email,Domain\nname,relay\nNorth,no\n",
+	} {
+		if invitees, _, err := ParseInvitees(strings.NewReader(sheet)); err == nil || !strings.Contains(err.Error(), "the header could be") {
+			t.Errorf("%q: got %+v and error %v; expected a refusal", sheet, invitees, err)
+		}
+	}
+	for _, sheet := range []string{"Desk,\nName,Phone\nNorth,1\n", "Desk\nPhone,Name\n1,North\n", "Desks, 2027\nName,Phone\nNorth,1\n", "Members,\nDesk,Phone\nNorth,1\n"} {
+		if invitees, _, err := ParseInvitees(strings.NewReader(sheet)); err != nil || !slices.Equal(invitees, []Invitee{{Name: "North"}}) {
+			t.Errorf("%q: got %+v and error %v", sheet, invitees, err)
+		}
+	}
+}

@@ -6,8 +6,10 @@
 package operator
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,6 +42,7 @@ const (
 // Names within the operator's directory.
 const (
 	operatorKeyFileName   = "operator.key"
+	unusedKeyFileName     = "init.pending"
 	registryFileName      = "registry.db"
 	revisionFileName      = "registry.revision"
 	revisionDraftFileName = revisionFileName + ".draft"
@@ -154,16 +157,29 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 	operatorSeed := drawSeed()
 	network := Network{Version: registryVersion, Addresses: addresses}
 	network.delegate(keys.NewOperatorPrivate(operatorSeed), 0)
-	if err := store.WriteFileAtomically(operator.GetOperatorKeyFile(), config.FormatOperatorKey(operatorSeed), config.SecretFileMode); err != nil {
+	if err := operator.writeOperatorKey(config.FormatOperatorKey(operatorSeed)); err != nil {
 		return Network{}, err
 	}
 	member, err := operator.createDirectoryNode(network)
 	if err != nil {
 		return Network{}, err
 	}
-	return network, operator.createRegistry(network, func(registry *registry) error {
+	err = operator.createRegistry(network, func(registry *registry) error {
 		return registry.activateEntry(&Desk{Name: directoryName}, Entry{Keys: enrollment.MemberKeys(member.Public()), Address: addresses.Directory})
 	})
+	if err != nil {
+		return Network{}, err
+	}
+	return network, os.Remove(operator.getPath(unusedKeyFileName))
+}
+
+// writeOperatorKey first stores the digest of content, which marks the key as unused until the registry exists.
+func (operator *Operator) writeOperatorKey(content []byte) error {
+	digest := sha256.Sum256(content)
+	if err := store.WriteFileAtomically(operator.getPath(unusedKeyFileName), digest[:], config.SecretFileMode); err != nil {
+		return err
+	}
+	return store.WriteFileAtomically(operator.GetOperatorKeyFile(), content, config.SecretFileMode)
 }
 
 func (operator *Operator) checkHoldsNoNetwork() error {
@@ -171,6 +187,12 @@ func (operator *Operator) checkHoldsNoNetwork() error {
 		if _, err := os.Stat(operator.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s already holds a network; a new one needs another directory", operator.path)
 		}
+	}
+	content, err := os.ReadFile(operator.GetOperatorKeyFile())
+	unusedDigest, _ := os.ReadFile(operator.getPath(unusedKeyFileName)) // Without it, no key counts as unused.
+	if digest := sha256.Sum256(content); !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(digest[:], unusedDigest) {
+		return fmt.Errorf("%s exists, and may be the only key of a network; restore that network's backup, "+
+			"or move the file away before you create a new one", operator.GetOperatorKeyFile())
 	}
 	return nil
 }
