@@ -7,6 +7,6 @@ With 64 links and reads of 8 ms, 29 pages were unread after 10 s, although all r
 
 **Fix.** The cache holds 16 times as many blocks as it queues.
 
-**Test.** `TestConcurrentListingsOfASlowDiskEnd`.
+**Test.** `TestConcurrentListingsOfASlowDiskEnd`. The script fails without the fix too, but it shows only the smaller cache, and no listing that never ends.
 
 **Cost.** Up to 2 MiB more memory.
