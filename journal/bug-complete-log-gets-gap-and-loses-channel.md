@@ -16,7 +16,7 @@ This trusts no supplier, and a liar can clear only its own claim. Every failure 
 At first a long download still ended in a gap. The node closed the claiming links because they announced less than it logged, and a closed link confirms its claim. They are now kept while their check progresses.
 
 Nodes that returned or joined together also still gave each other the gap, because each repeated the proven claim and could not list it. An independent check found that with 6 relays that joined 4.
-Such a neighbor now says that it is undecided, which holds the stored progress for up to 25 s.
+Such a neighbor now says that it is undecided, which holds the stored progress for up to 40 s. A timeout for each link did not suffice, because every new link restarted the wait.
 
 **Test.** `TestCompleteLogGetsNoGap`, `TestNodesThatReturnTogetherGiveEachOtherNoGap`, `TestClaimsAwaitALongDownload`, `TestRemovalsOfDownloadedMessagesAddNoGaps` (4 gaps before, 1 now), and `TestOneNeighborThatListsAMissingMessageGivesAGap` for the opposite error.
 

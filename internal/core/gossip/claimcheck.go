@@ -16,11 +16,11 @@ import (
 // is cleared if the log has all of that. A liar can clear only its own claim
 // (journal/bug-complete-log-gets-gap-and-loses-channel.md).
 
-// A neighbor that was absent too repeats the claim until it has decided. Its claim is cleared if it is
-// still undecided after undecidedTimeout, by when it would have recorded a gap, and minDecidedCount others
-// with a claim have decided.
+// A neighbor that was absent too repeats the claim until it has decided. Its claim is cleared if it is still
+// undecided undecidedTimeout after this node's proof, by when it would have recorded a gap, and minDecidedCount
+// others have been cleared. Without those, it is confirmed after twice that time, by when it would have been cleared.
 const (
-	undecidedTimeout = 25 * time.Second
+	undecidedTimeout = 20 * time.Second
 	minDecidedCount  = 2
 )
 
@@ -40,8 +40,9 @@ type claimCheck struct {
 	keys                    []message.Key
 	next                    uint64
 	isRequested, isLastPage bool
-	// undecidedSince is 0 unless the last page had IsUndecided. The next request then waits until requestAt.
-	undecidedSince, requestAt clock.Local
+	// isUndecided is that of the last page. The next request then waits until requestAt.
+	isUndecided bool
+	requestAt   clock.Local
 	// deadline is witnessTimeout after the last progress, or 0 while no claim is open.
 	deadline clock.Local
 	// The neighbor logged the entries before removedEnd until removedUntil.
@@ -80,7 +81,7 @@ func (gossip *Gossip) checkClaims(now clock.Local) (isPending bool) {
 			isPending = isPending || !c.isConfirmed && gossip.getOpenClaim(neighbor) > from
 		}
 	}
-	isCleared := func(l *link) bool { return l.claimCheck.clearedUntil > from && l.claimCheck.undecidedSince == 0 }
+	isCleared := func(l *link) bool { return l.claimCheck.clearedUntil > from && !l.claimCheck.isUndecided }
 	gossip.gapCheck.hasClearedClaims = gossip.gapCheck.hasClearedClaims || gossip.countLinks(isCleared) >= minDecidedCount
 	return isPending
 }
@@ -115,15 +116,12 @@ func (gossip *Gossip) advanceClaimCheck(now clock.Local, neighbor *link) {
 		}
 		c.deadline = now.Add(witnessTimeout)
 	}
-	hasDecidedClaim := func(l *link) bool {
-		return l.isEvidence() && l.receiver.missedUntil > c.from && l.claimCheck.undecidedSince == 0
-	}
+	isUndecided, sinceProof := len(c.keys) == 0 && c.isLastPage && c.isUndecided, now.Sub(gossip.gapCheck.provenAt)
 	switch {
-	case len(c.keys) == 0 && c.isLastPage && c.undecidedSince != 0 && now.Sub(c.undecidedSince) < undecidedTimeout:
-		c.isLastPage, c.requestAt, c.deadline = false, now.Add(keepaliveInterval), now.Add(witnessTimeout)
-	case len(c.keys) == 0 && c.isLastPage && c.undecidedSince != 0 &&
-		!gossip.gapCheck.hasClearedClaims && gossip.countLinks(hasDecidedClaim) < minDecidedCount:
+	case isUndecided && !gossip.gapCheck.hasClearedClaims && sinceProof >= 2*undecidedTimeout:
 		c.isConfirmed = true
+	case isUndecided && (!gossip.gapCheck.hasClearedClaims || sinceProof < undecidedTimeout):
+		c.isLastPage, c.requestAt, c.deadline = false, now.Add(keepaliveInterval), now.Add(witnessTimeout)
 	case len(c.keys) == 0 && c.isLastPage:
 		c.clearedUntil, c.isLastPage, c.deadline, c.keys, c.nearby = c.requestedUntil, false, 0, nil, nearbyKeys{}
 	case now >= c.deadline:
@@ -144,16 +142,13 @@ func (gossip *Gossip) mayBeSupplied(key message.Key) bool {
 }
 
 // handlePage confirms the claim of an earlier release, which ignores wire.ListingRequest.IsForRemoved.
-func (c *claimCheck) handlePage(now clock.Local, page *wire.Listing) {
+func (c *claimCheck) handlePage(page *wire.Listing) {
 	report := page.Removal
 	if c.isRequested = false; report == nil {
 		c.isConfirmed = true
 		return
 	}
-	if c.undecidedSince = cmp.Or(c.undecidedSince, now); !report.IsUndecided {
-		c.undecidedSince = 0
-	}
-	c.removedEnd, c.removedUntil = report.End, report.RemovedUntil
+	c.removedEnd, c.removedUntil, c.isUndecided = report.End, report.RemovedUntil, report.IsUndecided
 	switch {
 	case c.isConfirmed:
 	case report.UnlistedUntil > c.from:

@@ -127,7 +127,10 @@ func TestNodesThatReturnTogetherGiveEachOtherNoGap(t *testing.T) {
 	}
 	n.closeLinks(n.peers[6])
 	n.closeLinks(n.peers[7])
-	n.run(time.Minute)
+	for range 4 {
+		n.closeLinks(returned[0]) // a new link must not restart the wait
+		n.run(15 * time.Second)
+	}
 	n.assertLogs(returned, history...)
 	n.assertTimeGaps(returned, false)
 }

@@ -212,7 +212,7 @@ func (gossip *Gossip) handleListing(now clock.Instant, neighbor *link, page *wir
 	}
 	neighbor.isListingRequested = false
 	if neighbor.claimCheck.isRequested {
-		neighbor.claimCheck.handlePage(now.Local, page)
+		neighbor.claimCheck.handlePage(page)
 		return nil
 	}
 	if neighbor.comparison.isRequested {

@@ -24,6 +24,7 @@ type gapCheck struct {
 	gapVote
 	// provenUntil is claimedUntil at the time of the proof.
 	provenUntil clock.Network
+	provenAt    clock.Local
 	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 outside that wait.
 	witnessesDueAt clock.Local
 	// closedLinkClaim is the highest claim of a link that was closed while the log lacked what it had listed.
@@ -107,6 +108,7 @@ func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Netwo
 	if check.isClaimProven && !wasProven {
 		// Neighbors that were absent as well learn of the gap at about this time.
 		check.provenUntil, check.witnessesDueAt = min(check.claimedUntil, check.catchingUpAt), now.Add(witnessTimeout)
+		check.provenAt = now
 		gossip.sendRanges()
 	}
 }
