@@ -90,7 +90,7 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 		waiting.Message, waiting.withToken, waiting.hasTokenBurst, waiting.attemptsLeft = renewed, nil, false, 0
 		if waiting.Renewal.IsUnsent {
 			// No gap of the log hides an earlier delivery, so the message can be accepted if it comes back.
-			waiting.SubmittedAt, waiting.wasRenewedAfterGap, waiting.wasInGap = now, waiting.wasRenewedAfterGap || waiting.wasInGap, false
+			waiting.SubmittedAt, waiting.wasInGap = now, false
 		}
 		waiting.isRenewalUnstored, outbox.writer.isDirty, predecessor = true, true, renewed.Reference()
 		outbox.amendChannel(tag, func(channel *Channel) {
@@ -99,6 +99,14 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 			}
 		})
 	}
+}
+
+// mayBeRenewedAfterGap reports whether renewChannel has reset the SubmittedAt of stored, and a time gap may follow the first one.
+// That gap hides a delivery if Renewal.IsUnsent was wrong, as after a cut of the downlink alone.
+func (outbox *Outbox) mayBeRenewedAfterGap(stored Record) bool {
+	firstHour := stored.Renewal.FirstHour
+	return firstHour != 0 && message.GetHour(stored.SubmittedAt) > firstHour &&
+		outbox.Log.Progress().MissedUntil > firstHour.Start().Add(-maxPostdating)
 }
 
 // findFailedSequence returns sequence if that broadcast of tag has failed, and otherwise 0.

@@ -204,3 +204,14 @@ func TestFailedMessageIsResentWhileNodesAwaitItsRenewedVersion(t *testing.T) {
 	f.receive(f.sentVersions[first.ID()])
 	f.assertAcceptedOnReturn(second)
 }
+
+func TestBroadcastThatIsRenewedAfterAGapFailsAfterItsLastBurstsDespiteARestart(t *testing.T) {
+	f := newRenewingFixture(t)
+	waiting := f.submit("")
+	outages["restart"](f, 8*roundsPerHour)
+	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network.Add(-time.Hour)})
+	f.assertRenewed(f.runUntilSent(waiting)...)
+	f.restart()
+	f.runUntil(f.round + 100)
+	f.assertState(waiting, outbox.StateFailed)
+}

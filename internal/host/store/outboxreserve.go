@@ -10,6 +10,8 @@ import (
 
 const (
 	outboxReserveSuffix = ".reserve"
+	// outboxReplacedSuffix names the replaced outbox until it has become the reserve.
+	outboxReplacedSuffix = ".replaced"
 	// outboxReserveMargin covers the rounding to blocks, and what an erasure can add.
 	outboxReserveMargin = 16 << 10
 )
@@ -18,6 +20,7 @@ const (
 // reserve. Otherwise it falls back on the reserve.
 func replaceWithReserve(files fileSystem, path string, data []byte, addsRecords bool) error {
 	reservePath, reserveSize := path+outboxReserveSuffix, int64(len(data)+outboxReserveMargin)
+	_ = os.Remove(path + outboxReplacedSuffix) // it exists only after a crash, and the next write repeats this
 	if addsRecords {
 		if err := resizeReserve(files, reservePath, reserveSize); err != nil {
 			return err
@@ -25,12 +28,37 @@ func replaceWithReserve(files fileSystem, path string, data []byte, addsRecords 
 	}
 	err := replaceFile(files, path, data, fileMode)
 	if err != nil && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) && fitsReserve(files, path, int64(len(data))) {
-		err = replaceFile(reserveFileSystem{files, reservePath, int64(len(data))}, path, data, fileMode)
+		err = exchangeWithReserve(files, path, data)
 	}
 	if !addsRecords {
 		_ = resizeReserve(files, reservePath, reserveSize) // the next write repeats it
 	}
 	return err
+}
+
+// exchangeWithReserve writes data into the reserve, and keeps the blocks of the replaced file as the
+// next reserve, because another program could take them. Without hard links, it frees them.
+func exchangeWithReserve(files fileSystem, path string, data []byte) error {
+	reservePath, replacedPath := path+outboxReserveSuffix, path+outboxReplacedSuffix
+	linkErr := os.Link(path, replacedPath)
+	err := replaceFile(reserveFileSystem{files, reservePath, int64(len(data))}, path, data, fileMode)
+	if linkErr == nil && (err != nil || overwriteWithZeros(files, replacedPath) != nil || files.rename(replacedPath, reservePath) != nil) {
+		_ = files.remove(replacedPath) // the next write repeats it
+	}
+	return err
+}
+
+func overwriteWithZeros(files fileSystem, path string) error {
+	opened, err := files.openFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(opened)
+	size, err := opened.getSize()
+	if err != nil {
+		return err
+	}
+	return writeAndSync(opened, make([]byte, size), 0)
 }
 
 // fitsReserve reports whether the reserve has room for size bytes, and would regain as much from the file at path.

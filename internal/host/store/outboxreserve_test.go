@@ -1,0 +1,44 @@
+package store
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
+
+// alwaysFullFileSystem lets no file grow, as if another program took every freed block.
+type alwaysFullFileSystem struct{ osFileSystem }
+
+type fixedSizeFile struct{ file }
+
+func (files alwaysFullFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
+	opened, err := files.osFileSystem.openFile(path, flag, mode)
+	return fixedSizeFile{opened}, err
+}
+
+func (opened fixedSizeFile) WriteAt(data []byte, offset int64) (int, error) {
+	if size, _ := opened.getSize(); offset+int64(len(data)) > size {
+		return 0, syscall.ENOSPC
+	}
+	return opened.file.WriteAt(data, offset)
+}
+
+func TestErasuresNeedNoFreedBlock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), outboxName)
+	requireNoError(t, replaceWithReserve(osFileSystem{}, path, []byte("secret, pending"), true))
+	for _, content := range []string{"secret, final", "erased", "erased"} {
+		requireNoError(t, replaceWithReserve(alwaysFullFileSystem{}, path, []byte(content), false))
+	}
+	paths, err := filepath.Glob(path + "*")
+	requireNoError(t, err)
+	for _, checked := range paths {
+		data, err := os.ReadFile(checked)
+		requireNoError(t, err)
+		if content := string(bytes.Trim(data, "\x00")); checked == path && content != "erased" || checked != path && content != "" {
+			t.Errorf("%s holds %q", checked, content)
+		}
+	}
+}
