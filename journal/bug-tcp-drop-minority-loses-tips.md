@@ -11,7 +11,7 @@ By then the neighbors behind the cut [are no witnesses](bug-large-tcp-minority-l
 
 **Test.** `TestMinorityHasNoEvidenceWhileItsLinksAreSilent`.
 
-**Cost.** One silent neighbor delays evidence by up to 4 s, which the 7 s between the checks of an anonymous channel should hide. That was not tested against an adversary.
+**Cost.** One silent neighbor delays evidence by up to 4 s, which the 7 s between the checks of an anonymous channel should hide. At first [two could add up without a bound](bug-two-neighbors-stop-acceptance.md).
 
-**Limits.** By calculation, 0.015% of a minority of a third have all 8 links on their own side, and can still accept for about 3 s. So can a node whose cut begins while a link has been silent for 4 to 8 s.
+**Limits.** By calculation, 0.015% of a minority of a third have all 8 links on their own side, and can still accept for about 3 s. So can a node whose cut begins during an exemption from that wait.
 `TestMinorityWithAllLinksOnItsSideHasNoEvidence` is expected to fail. Only a sample of dials before every acceptance would tell such a node.

@@ -35,6 +35,8 @@ type link struct {
 	heardAt    clock.Local
 	hopSuccess uint8
 	pending    *wire.Frame
+	// unawaitedUntil is silentLinkCooldown after the link's last long silence.
+	unawaitedUntil clock.Local
 
 	announcer       announcer
 	receiver        receiver

@@ -29,6 +29,8 @@ type progress struct {
 	// isBlocked: the same, or resampleIfDenied has found the quorum denied.
 	isStalled, isBlocked bool
 	checkpoints          []checkpoint
+	// Checkpoints that are taken before exemptUntil have isExempt.
+	exemptUntil clock.Local
 	// hasTimeSteppedBack: the stored CompleteUntil is in the future.
 	hasTimeSteppedBack bool
 	// hasConfirmed: this process has stored a CompleteUntil since network time last stepped back.
@@ -44,6 +46,8 @@ type checkpoint struct {
 	takenAt       clock.Local
 	completeUntil clock.Network
 	spreadEnd     inbox.Position
+	// isExempt: it does not await silent links.
+	isExempt bool
 }
 
 // revokeCheckpoints keeps the pending checkpoints from moving CompleteUntil past from. It does so once
@@ -175,6 +179,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p.isStalled = gossip.environment.HasMajority && (p.isCatchingUp && limit == now.Network ||
 		heldEnd < gossip.Log.End() && heldEnd < gossip.findLowerBound(now.Network.Add(-catchUpLag)))
 	p.isBlocked = p.isStalled
+	gossip.exemptLateEvidence(now, heldEnd)
 	gossip.confirmCheckpoints(taken)
 }
 
@@ -200,13 +205,8 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 		p.checkpoints = nil
 		return
 	}
-	silenceStart := gossip.findSilenceStart()
-	if silenceStart < taken.takenAt.Add(-silenceNoticeDelay) {
-		p.checkpoints = slices.DeleteFunc(p.checkpoints, func(early checkpoint) bool {
-			return early.takenAt > silenceStart && early.takenAt <= silenceStart.Add(silenceNoticeDelay)
-		})
-		silenceStart = clock.Never
-	}
+	silenceStart := gossip.applySilences(taken.takenAt)
+	taken.isExempt = taken.takenAt < p.exemptUntil
 	if len(p.checkpoints) < maxCheckpointCount {
 		p.checkpoints = append(p.checkpoints, taken)
 	}
@@ -214,14 +214,17 @@ func (gossip *Gossip) confirmCheckpoints(taken checkpoint) {
 		return
 	}
 	confirmed, confirmedCount := gossip.Log.Progress(), 0
-	for _, candidate := range p.checkpoints {
-		if candidate.takenAt > min(gossip.environment.MajorityProvenAt, silenceStart) {
+	for index, candidate := range p.checkpoints {
+		if candidate.takenAt > gossip.environment.MajorityProvenAt {
 			break
+		}
+		if candidate.takenAt > silenceStart && !candidate.isExempt {
+			continue
 		}
 		confirmed.CompleteUntil = max(confirmed.CompleteUntil, candidate.completeUntil)
 		p.hasConfirmed = p.hasConfirmed || candidate.completeUntil != 0
 		confirmed.SpreadEnd = max(confirmed.SpreadEnd, candidate.spreadEnd)
-		confirmedCount++
+		confirmedCount = index + 1
 	}
 	if confirmedCount > 0 {
 		p.checkpoints = slices.Delete(p.checkpoints, 0, confirmedCount)

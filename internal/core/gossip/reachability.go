@@ -26,8 +26,6 @@ const (
 	suspectedScore = -1
 	// dialTestInterval follows each test, because colluders can start one at will. Twice the suspicion ends it.
 	dialTestInterval = 10 * time.Second
-	// Once links have been silent for silenceNoticeDelay, the neighbors behind the same cut suspect it too.
-	silenceNoticeDelay = lossTimeout + keepaliveInterval + 2*sweepInterval
 )
 
 // dialTest is the evidence on whether most relays accept connections from this node.
@@ -55,18 +53,6 @@ func (gossip *Gossip) AreMostDialsFailing() bool { return gossip.dialTest.isPart
 // The node is no witness meanwhile, so that a neighbor whose own test errs finds no quorum.
 func (gossip *Gossip) isPartitionSuspected() bool {
 	return (gossip.dialTest.score < suspectedScore || gossip.dialTest.hasLostHalf) && (!gossip.IsBacklogged() || !gossip.isDownloading())
-}
-
-// findSilenceStart returns the earliest time since which a uniform link has sent nothing.
-// Dropped connections show no other sign for several seconds.
-func (gossip *Gossip) findSilenceStart() clock.Local {
-	start := clock.Never
-	for _, neighbor := range gossip.links {
-		if neighbor.isEvidence() {
-			start = min(start, neighbor.heardAt)
-		}
-	}
-	return start
 }
 
 // advanceDialTest runs once per sweep. hasProbeMajority is the verdict of the probes alone.
