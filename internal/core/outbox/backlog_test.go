@@ -62,3 +62,15 @@ func TestChannelListShowsNoChangeThatIsNotStored(t *testing.T) {
 		t.Errorf("the channels are %+v; expected one at sequence 1", listed)
 	}
 }
+
+func TestLastBurstsOfARemovedBroadcastComeWithThoseOfAnEarlierFailedOne(t *testing.T) {
+	f := newFixture(t)
+	failed := f.removeBeforeSpread(inUnlimitedChannel, 1)[0]
+	f.runUntil(100)
+	f.assertState(failed, outbox.StateFailed)
+	clear(f.attemptRounds)
+	successor := f.removeBeforeSpread(inUnlimitedChannel, 1)[0]
+	f.runUntil(200)
+	f.assertSent(failed, successor)
+	f.assertState(successor, outbox.StateFailed)
+}

@@ -90,7 +90,7 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 		waiting.Message, waiting.withToken, waiting.hasTokenBurst, waiting.attemptsLeft = renewed, nil, false, 0
 		if waiting.Renewal.IsUnsent {
 			// No gap of the log hides an earlier delivery, so the message can be accepted if it comes back.
-			waiting.SubmittedAt, waiting.wasInGap = now, false
+			waiting.SubmittedAt, waiting.wasInGap, waiting.wasUnconfirmable = now, false, false
 		}
 		waiting.isRenewalUnstored, outbox.writer.isDirty, predecessor = true, true, renewed.Reference()
 		outbox.amendChannel(tag, func(channel *Channel) {

@@ -23,6 +23,8 @@ const (
 	concealDelay = 5 * time.Second
 	// outboxRetryDelay is the pause after a failed write.
 	outboxRetryDelay = time.Second
+	// outboxWriteTimeout is the duration after which a write in progress counts as failing.
+	outboxWriteTimeout = 5 * time.Second
 )
 
 // outboxWriter stores the core's snapshots so that the file tells little about
@@ -51,6 +53,7 @@ type outboxWriter struct {
 	// writtenAt is when the latest write chose the receipts to conceal, and err is its result.
 	writtenAt time.Time
 	err       error
+	isWriting bool
 }
 
 func newOutboxWriter(driver *driver, stored outbox.Snapshot, writeOutbox func(*outbox.Snapshot) error) *outboxWriter {
@@ -84,6 +87,9 @@ func (writer *outboxWriter) recordReport(receipt outbox.Receipt) {
 func (writer *outboxWriter) getError() error {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
+	if writer.isWriting && time.Since(writer.writtenAt) > outboxWriteTimeout {
+		return fmt.Errorf("write the outbox: no result within %v", outboxWriteTimeout)
+	}
 	return writer.err
 }
 
@@ -157,7 +163,7 @@ func (writer *outboxWriter) finish() error {
 // writeConcealed conceals the receipts that were reported concealDelay ago, or at all if isLast.
 func (writer *outboxWriter) writeConcealed(snapshot *outbox.Snapshot, isLast bool, padding io.Reader) error {
 	writer.mutex.Lock()
-	writer.writtenAt = time.Now()
+	writer.writtenAt, writer.isWriting = time.Now(), true
 	concealed := snapshot.Conceal(func(id message.ID) bool {
 		reportedAt, exists := writer.reportedAt[id]
 		return exists && (isLast || writer.writtenAt.Sub(reportedAt) >= concealDelay)
@@ -175,7 +181,7 @@ func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, isLast bool
 	}
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if writer.err = err; err == nil {
+	if writer.err, writer.isWriting = err, false; err == nil {
 		writer.retryAt = time.Time{}
 		writer.forgetReports(snapshot)
 	} else {

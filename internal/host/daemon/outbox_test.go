@@ -147,3 +147,19 @@ func TestErasureOmitsPaddingThatHasNoRoom(t *testing.T) {
 		t.Errorf("the last write returned %v, or keeps the record", err)
 	}
 }
+
+func TestHangingWriteOfTheOutboxCountsAsFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		driver := newDriver(&scriptedCore{nextTick: clock.Never}, &recordingNetwork{}, newFakeClock())
+		writer := newOutboxWriter(driver, outbox.Snapshot{}, func(*outbox.Snapshot) error {
+			time.Sleep(10 * time.Second)
+			return nil
+		})
+		defer startWorker(writer.run)()
+		for index, isFailing := range []bool{false, true, false} {
+			if time.Sleep(4 * time.Second); (writer.getError() != nil) != isFailing {
+				t.Errorf("after %d s, the error is %v", 4*(index+1), writer.getError())
+			}
+		}
+	})
+}

@@ -1,0 +1,9 @@
+# A successor's last bursts were futile without its failed predecessor
+
+An independent audit found this regression of [an earlier fix](bug-failed-predecessors-block-feed.md). Two stored tips failed undelivered in a healthy network.
+
+**Cause.** A tip that the sender's retention had removed caused no resend, so all its last bursts arrived as orphans.
+
+**Fix.** It causes resends of the predecessors that had already failed at its removal.
+
+**Tests.** `TestLastBurstsOfARemovedBroadcastComeWithThoseOfAnEarlierFailedOne` and `core/removed_successor_gets_no_resend`.
