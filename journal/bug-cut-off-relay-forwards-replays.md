@@ -11,7 +11,6 @@ restarted one. Colluders could then replay one recorded cell alone, and see wher
 
 **Test.** `TestCutOffRelayForwardsNoReplayAfterALargeBackwardStep`. It was not shown on real processes.
 
-**Rejected.** Never reusing a round would stop the network for an hour after all clocks step back by an hour. Remembering the accepted cells does not survive a
-restart. So if a majority's time steps back, which is beyond the fault bound, recorded cells can still be replayed.
+**Still open** if [a majority's time steps back](bug-majority-step-allows-replays.md).
 
 **Cost.** A started relay drops cells between its synchronization and its first proof. Its cover is unchanged.

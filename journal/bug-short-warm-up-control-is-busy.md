@@ -11,7 +11,8 @@ That takes the vote on a time gap, in which all relays of a new network abstain,
 **Fix.** A node does not wait after its first catch-up, unless it has lost a log. The counts are 104 and 9 again, and both controls run
 with their own files.
 
-**Test.** `TestControlsHaveReadySendersAfterAShortWarmUp`.
+**Test.** `TestControlsHaveReadySendersAfterAShortWarmUp`. The fix broke `TestNodeIsReadyOnlyOnceItsCatchUpIsStored`, whose peer had never stored its progress, and now does so first.
+At a review's request, `TestTwoAbsencesBeforeTheFirstStoredProgressGiveNoGap` keeps the old case.
 
 **Failed attempts.** We blamed the vote alone, and sent 128 probes per batch instead of 32. That repaired `signed-hour.toml`, and left the other at 312.
 Omitting the wait only for an empty log left 192. Omitting it always would weaken [its fix](bug-two-short-absences-cause-gap.md).

@@ -270,6 +270,12 @@ func TestEachCheck(t *testing.T) {
 			f.accept(0)
 			f.deliverToAll(0)
 		}},
+		{"decided before the partition, and reported after a pause", "", func(f *fixture) {
+			f.setAbsent(440, AbsenceCutOff, 4*second, 20*second)
+			f.accept(0)
+			f.RecordReportDelay(0, acceptTime-3*second)
+			f.deliverToAll(0)
+		}},
 		{"submitted before the partition", "", func(f *fixture) {
 			f.setAbsent(349, AbsenceCutOff, 9*second, 20*second)
 			f.accept(0)

@@ -1,0 +1,31 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+)
+
+// A member that has never stored its progress is ready before it has.
+func TestTwoAbsencesBeforeTheFirstStoredProgressGiveNoGap(t *testing.T) {
+	n := newNetwork(t)
+	returned, missed := n.peers[0], n.signChain(3)
+	n.cutOff(returned)
+	n.release(n.peers[1], missed...)
+	n.run(time.Minute)
+	n.start(0)
+	for returned.IsCatchingUp() || returned.IsConfirmingCatchUp(n.now.Local) {
+		n.run(stepDuration)
+	}
+	if stored := returned.log.Progress(); stored.CompleteUntil != 0 {
+		t.Fatalf("the peer is ready with the progress %+v; this test needs none", stored)
+	}
+	n.cutOff(returned)
+	for _, other := range n.peers[1:] {
+		other.log.RetainLast(0)
+	}
+	n.run(time.Minute)
+	n.start(0)
+	n.run(time.Minute)
+	n.assertLogs(n.peers[:1], missed...)
+	n.assertTimeGaps(n.peers[:1], false)
+}
