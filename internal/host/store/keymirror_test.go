@@ -1,9 +1,12 @@
 package store
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
+
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestMirrorReplacesALostKeyFile(t *testing.T) {
@@ -74,4 +77,19 @@ func TestDamagedMirrorIsReplacedAtAStart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRemovedMessageStaysKnownWithoutAnyCopyOfItsKey(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		messages, path := disk.appendAndRemoveMessages(10)
+		requireNoError(t, disk.Close())
+		requireNoError(t, errors.Join(disk.files.remove(path), disk.files.remove(path+keyMirrorSuffix)))
+		disk.Store = openStore(t, testDirectory, disk.options)
+		advanceTime(time.Minute)
+		var violation error
+		if found, err := disk.log.searchKeyFiles(getKey(disk.Log(), messages[0])); err == nil && !found.isLogged {
+			violation = errors.New("a delivered message counts as new")
+		}
+		knownbug.ExpectFailure(t, "destroyed-keys-duplicate-tips", violation)
+	})
 }

@@ -1,0 +1,10 @@
+# Open: a tip can be delivered twice once every copy of its key is destroyed
+
+The documents listed it as a limit. An independent audit of the fixes found that it had been narrowed, but was neither fixed nor a known issue.
+
+**Cause.** After retention has removed a record, only its key file and that file's [mirror](bug-unopenable-key-file-prevents-start.md) say that it was delivered.
+
+**Why no fix is possible.** Without both, a desk that delivered the tip has the same disk as one that missed it. Refusing every tip of that hour would lose those that it has not delivered, which is worse.
+The node logs an error that names the file.
+
+**Test.** `TestRemovedMessageStaysKnownWithoutAnyCopyOfItsKey` is expected to fail.
