@@ -4,7 +4,7 @@ An independent test of [the gradual resumption](bug-feed-backlog-keeps-network-s
 
 **Cause.** The feeds' limit grew only below 75% of the threshold.
 
-**Fix.** That target rises to 95% between 30 and 60 s after the pause, and the limit is restored after 15 minutes in any case.
+**Fix.** The limit starts at the documented rate, aims at 92%, and ends after 15 minutes in any case.
 
 **Tests.** `TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold` and `core/feeds_stay_throttled_below_threshold`.
 

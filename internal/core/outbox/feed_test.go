@@ -75,35 +75,37 @@ func TestPublicFlagMustMatchTheChannel(t *testing.T) {
 	f.assertRefused(outbox.Submission{Payload: tip, IsPublic: true}, outbox.ErrInvalidSubmission)
 }
 
+// runFeedRounds runs roundCount rounds with these conditions, and then returns how many submissions the feed takes at once.
+func (f *fixture) runFeedRounds(roundCount int, areTokensRequired bool, thresholdLoad float64) int {
+	conditions := ready
+	conditions.AreTokensRequired, conditions.ThresholdLoad = areTokensRequired, thresholdLoad
+	f.SetConditions(conditions)
+	for range roundCount {
+		f.round++
+		f.TakeReleases(f.getTime())
+	}
+	return f.fillQueue(inFeed)
+}
+
 func TestFeedResumesBelowTheThresholdAfterTokensWereRequired(t *testing.T) {
-	f, pendingCount := newFixture(t), 0
-	for _, step := range []struct {
-		areTokensRequired         bool
-		thresholdLoad             float64
-		roundCount, expectedCount int
-	}{{true, 0, 1, 0}, {false, 0, 1, 1}, {false, 0, 19, 20}, {false, 0.75, 10, 20}, {false, 0, 20, 256}} {
-		conditions := ready
-		conditions.AreTokensRequired, conditions.ThresholdLoad = step.areTokensRequired, step.thresholdLoad
-		f.SetConditions(conditions)
-		for range step.roundCount {
-			f.round++
-			f.TakeReleases(f.getTime())
-		}
-		if pendingCount += f.fillQueue(inFeed); pendingCount != step.expectedCount {
-			t.Fatalf("%d broadcasts are pending after step %+v", pendingCount, step)
+	f := newFixture(t)
+	for index, step := range []struct {
+		areTokensRequired bool
+		thresholdLoad     float64
+		expectedCount     int
+	}{{true, 0, 0}, {false, 0.92, 40}, {false, 0.92, 20}, {true, 0, 0}, {true, 0, 0}, {false, 0.92, 20}, {false, 3, 10}, {false, 0.92, 8}} {
+		if count := f.runFeedRounds(1, step.areTokensRequired, step.thresholdLoad); count != step.expectedCount {
+			t.Fatalf("the feed took %d submissions in round %d; expected %d", count, index+1, step.expectedCount)
 		}
 	}
 }
 
 func TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold(t *testing.T) {
-	f, conditions := newFixture(t), ready
-	conditions.ThresholdLoad = 0.99
-	for f.round = 1; f.round < 20*60; f.round++ {
-		conditions.AreTokensRequired = f.round == 1
-		f.SetConditions(conditions)
-		f.TakeReleases(f.getTime())
-	}
-	if count := f.fillQueue(inFeed); count != 256 {
-		t.Errorf("the feed takes %d broadcasts; expected 256", count)
+	for thresholdLoad, roundCount := range map[float64]int{0: 25, 0.99: 20 * 60} {
+		f := newFixture(t)
+		f.runFeedRounds(1, true, thresholdLoad)
+		if count := f.runFeedRounds(roundCount, false, thresholdLoad); count != 256 {
+			t.Errorf("the feed takes %d broadcasts at a load of %v; expected 256", count, thresholdLoad)
+		}
 	}
 }

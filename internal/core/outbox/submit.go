@@ -124,6 +124,9 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 	if outbox.random.Float64() >= max(conditions.AdmissionProbability, conditions.SubmissionProbability) {
 		return &BusyError{"the network is at its maximum broadcast rate", busyRetryDelay}
 	}
+	if channel.IsPublic && !outbox.feedLimiter.admitSubmission() {
+		return &BusyError{"the network was rationing broadcasts, and public channels resume at a limited rate", busyRetryDelay}
+	}
 	return nil
 }
 
@@ -140,7 +143,7 @@ func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 	}
 	if isPublic {
 		// The last bursts of the unconfirmable ones can take many minutes.
-		return pendingCount-min(unconfirmableCount, maxPublicPendingCount) >= outbox.getPublicPendingLimit()
+		return pendingCount-min(unconfirmableCount, maxPublicPendingCount) >= maxPublicPendingCount
 	}
 	treeCount := int(outbox.Roster.Parameters.TreesPerRound)
 	return pendingCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||
