@@ -114,13 +114,16 @@ func (gossip *Gossip) pullFromAll(now clock.Local) {
 // getRequestWindow limits a link's window so that all links together have no more requests open
 // than the downlink has recently carried in requestHorizon.
 func (gossip *Gossip) getRequestWindow(neighbor *link) int {
-	freeCount := minRequestBudget + int(gossip.recentBodyCount)
+	freeCount, minWindow := minRequestBudget+int(gossip.recentBodyCount), initialInboundWindow
+	if gossip.IsBacklogged() && gossip.recentBodyCount < slowBodyCount {
+		freeCount, minWindow = slowRequestBudget+int(gossip.recentBodyCount/2), 1
+	}
 	for _, other := range gossip.links {
 		if requests := other.puller.requests; other != neighbor && len(requests) > 0 && !requests[0].isTimedOut {
 			freeCount -= len(requests)
 		}
 	}
-	return min(neighbor.puller.window, max(freeCount, initialInboundWindow))
+	return min(neighbor.puller.window, max(freeCount, minWindow))
 }
 
 // pull requests missing messages that neighbor has offered, up to its window.

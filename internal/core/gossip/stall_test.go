@@ -236,8 +236,8 @@ func TestSlowNodeOpensFewLinksAndRequests(t *testing.T) {
 		requestCount += len(neighbor.puller.requests)
 	}
 	n.run(9 * time.Second)
-	if outboundCount, _ := slow.CountLinks(); requestCount > 64 || outboundCount > outboundLinkTarget {
-		t.Errorf("%d requests were open at first, and %d outbound links are; expected at most 64 and %d", requestCount, outboundCount, outboundLinkTarget)
+	if outboundCount, _ := slow.CountLinks(); requestCount > 24 || outboundCount > outboundLinkTarget {
+		t.Errorf("%d requests were open at first, and %d outbound links are; expected at most 24 and %d", requestCount, outboundCount, outboundLinkTarget)
 	}
 }
 
