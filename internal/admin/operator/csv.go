@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -41,6 +42,9 @@ var columnByHeader = map[string]column{
 }
 
 var headerNormalizer = strings.NewReplacer(" ", "", "-", "", "_", "")
+
+// relayQuestionPattern matches normalized headers such as "Relay?" and "Relay (yes/no)".
+var relayQuestionPattern = regexp.MustCompile(`^relay[?:]?(\(.*\))?[?:]?$`)
 
 // table reads the rows that follow a header.
 type table struct {
@@ -127,7 +131,7 @@ func findTable(text []byte) (best *table, err error) {
 		switch {
 		case best == nil:
 			best = candidate
-		case countKnown(candidate.header) < countKnown(best.header) && !hasOnlyKnownHeaders(candidate.header), slices.Equal(candidate.header, best.header):
+		case countKnown(candidate.header) < countKnown(best.header) && !hasOnlyKnownHeaders(candidate.header), isSameHeader(candidate.header, best.header):
 		case best.isTitleOf(candidate):
 			best = candidate
 		default:
@@ -164,8 +168,19 @@ func newTable(text []byte, separator rune) *table {
 }
 
 func findColumn(header string) (column, bool) {
-	known, isKnown := columnByHeader[headerNormalizer.Replace(string(normalizeName(header)))]
+	if header = normalizeHeader(header); relayQuestionPattern.MatchString(header) {
+		return columnRelay, true
+	}
+	known, isKnown := columnByHeader[header]
 	return known, isKnown
+}
+
+func normalizeHeader(header string) string {
+	return headerNormalizer.Replace(string(normalizeName(header)))
+}
+
+func isSameHeader(fields, header []string) bool {
+	return slices.EqualFunc(fields, header, func(a, b string) bool { return normalizeHeader(a) == normalizeHeader(b) })
 }
 
 func isNameHeader(header string) bool {
@@ -209,7 +224,7 @@ func (rows *table) readInvitees() (invitees []Invitee, err error) {
 			return invitees, nil
 		case err != nil:
 			return nil, err
-		case countFilled(fields) == 0 || slices.Equal(fields, rows.header):
+		case countFilled(fields) == 0 || isSameHeader(fields, rows.header):
 			continue
 		case len(invitees) == roster.MaxMemberCount:
 			return nil, fmt.Errorf("the file has more than %d desks", roster.MaxMemberCount)

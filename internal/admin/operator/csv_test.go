@@ -103,3 +103,14 @@ func TestDataRowIsNotTakenForTheHeader(t *testing.T) {
 		}
 	}
 }
+
+func TestVariantsOfTheHeaderAreRecognized(t *testing.T) {
+	for _, sheet := range []string{
+		"name,Relay?\nNorth,no\n", "name,relay (yes/no)\nNorth,no\n",
+		"name,relay\nNorth,no\n" + strings.Repeat(",\n", maxTitleRowCount) + "Name,RELAY\n",
+	} {
+		if invitees, _, err := ParseInvitees(strings.NewReader(sheet)); err != nil || !slices.Equal(invitees, []Invitee{{Name: "North", IsRelayBarred: true}}) {
+			t.Errorf("%.30q: got %+v and error %v", sheet, invitees, err)
+		}
+	}
+}

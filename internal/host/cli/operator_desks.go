@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -49,13 +50,16 @@ func (command *inviteCommand) Run(state *operator.Operator) error {
 	if result := results[0]; result.Invitation == nil {
 		return fmt.Errorf("the desk %q exists, in state %s; for a new invitation run: treecast operator rotate %[1]q", result.Name, result.GetState(time.Now()))
 	}
-	return printInvitation(results[0])
+	return printInvitation(os.Stdout, results[0])
 }
 
-func printInvitation(result operator.Issued) error {
+func printInvitation(output io.Writer, result operator.Issued) error {
 	fmt.Fprintf(os.Stderr, "Send this to %q privately. It works once, until %s, with \"treecast join INVITATION\".\n", result.Name, result.InvitationExpiry.Format(timeLayout))
-	_, err := fmt.Println(result.Invitation)
-	return err
+	if _, err := fmt.Fprintln(output, result.Invitation); err != nil {
+		return fmt.Errorf("the invitation is stored and replaces any earlier one, but was not printed: %w; "+
+			"for a new one run: treecast operator rotate %q", err, result.Name)
+	}
+	return nil
 }
 
 func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
@@ -203,5 +207,5 @@ func (command *rotateCommand) Run(state *operator.Operator) error {
 	if err != nil {
 		return err
 	}
-	return printInvitation(result)
+	return printInvitation(os.Stdout, result)
 }
