@@ -8,8 +8,11 @@ and 127 of 236 of `signed-hour.toml`, where 9 had been. The remaining samples we
 **Cause.** Readiness waited until the node had stored that its log is complete, so that a restart would not repeat the catch-up.
 That takes the vote on a time gap, in which all relays of a new network abstain, and then a further proof of a majority.
 
-**Fix.** A node does not wait after its first catch-up, unless it has lost a log. The counts are 104 and 9 again, and both controls run
-with their own files.
+**Fix.** A node does not wait after its first catch-up, unless it has lost a log. The counts are 104 and 9 again, and `signed-hour.toml` runs
+with its own warm-up.
+
+`late-acceptance.toml` passed as a positive control too, with 10 of 76 channels named, until an unrelated change made that 7, which is not significantly above 5%. With seeds 1 to 6 it names
+8.3%, and the second release 11.0%, so it passes with one and four of them. We took it out of that test again. `late-acceptance-warm.toml`, with the same leak and four times the sample, tests the estimator.
 
 **Test.** `TestControlsHaveReadySendersAfterAShortWarmUp`. The fix broke `TestNodeIsReadyOnlyOnceItsCatchUpIsStored`, whose peer had never stored its progress, and now does so first.
 At a review's request, `TestTwoAbsencesBeforeTheFirstStoredProgressGiveNoGap` keeps the old case.

@@ -62,7 +62,6 @@ func TestPositiveControls(t *testing.T) {
 		{"late-messages", "missed_attempt", "combined"},
 		{"small-groups", "channel_intersection", "drop_pattern"},
 		{"split-views", "split_view", "missed_attempt"},
-		{"late-acceptance", "late_acceptance", "combined"},
 		{"late-acceptance-warm", "late_acceptance", "combined"},
 		{"counted-copies", "root_copies", "missed_attempt"},
 		{"signed-hour", "signed_hour", "crash_time"},
