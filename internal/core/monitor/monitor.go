@@ -69,6 +69,8 @@ type Monitor struct {
 	polledHops hopEstimator
 	// busyAt is the last time at which the broadcast rate was high or unknown.
 	busyAt clock.Local
+	// exclusionResetAt is when resetIneffectiveExclusions acts, unless the hops recover.
+	exclusionResetAt clock.Local
 }
 
 // New returns a Monitor that collects heartbeats before it issues its first bitmap.
@@ -172,6 +174,7 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 	for index, relay := range excluded {
 		monitor.standings[relay].isListed = index < limit
 	}
+	monitor.resetIneffectiveExclusions(now.Local, excluded, limit) // for the next bitmap
 	excluded = excluded[:min(len(excluded), limit)]
 	monitor.hasIssued = true
 	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
