@@ -20,6 +20,5 @@ estimators also took the windows for trees and ruled out the sender, which flatt
 
 **Rejected.** Windows from a fixed third burst on would triple every latency without a directory.
 
-**Cost.** A retry in a window takes 2 s longer, and succeeds less often while many relays drop. The count is not stored,
-so a restart begins it again.
+**Cost.** A retry in a window takes 2 s longer, and succeeds less often while many relays drop.
 Among 1,000 peers of `no-directory.toml`, the p99 rose from 205 to 317 s, in one run each.

@@ -17,4 +17,8 @@ was rejected because slowing it suffices.
 
 **Test.** `TestTreesThatReachTheLeavesAreBoundedOverALifetime`.
 
-**Cost.** Such a tip can leave up to an hour after the fault has ended. The count is not stored, so a restart begins it again.
+**Cost.** Such a tip can leave up to an hour after the fault has ended.
+
+**The long test was lost, and is back.** `many-retries.toml` had been cut from 200 failed bursts to 12, and an independent review objected. Against relaying colluders, the hourly limit now
+ends such a run. `long-retries.toml` has the 200 bursts again, with `selective` colluders and no directory, which lower the count of arrivals so that the sender does not slow down. They named 12 of 600 senders.
+At the count's floor a tip has about 420 bursts in a day. With that many, the hourly limit disabled and another seed, they also named 12 of 600 (at most 3.5%).

@@ -14,3 +14,7 @@ first submission. The sender must still run at each attempt, and the other candi
 **Test.** None; the figures come from `--export-dir`.
 
 **Wrong guess.** We suspected that a sender is never its own leaf. That would make it announce less.
+
+**Two later findings** had the same cause: more bitmap frames and more probe replies from the sender in earlier rounds. The search now repeats each test on the channels whose
+candidates never stop (`TestRunningZSeparatesUptimeFromOtherLeaks`). At 0d3c4c4, the two had z = 4.5 and 5.3, and there −0.8 and 0.0. That search reported fewer failed dials to the
+sender instead (−7.7, and there 0.0), and the known first-hop cells of single tips (−6.6, and there −5.6).
