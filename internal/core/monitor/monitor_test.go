@@ -35,6 +35,8 @@ type fixture struct {
 	isLost       func(from, to roster.Index) bool
 	isOffline    func(member roster.Index) bool
 	losesReports bool
+	// reportLossProbability applies to each report of a duty.
+	reportLossProbability float64
 	// lossLayer, if not 0, is the only layer whose relays isLost applies to as senders.
 	lossLayer int
 	// losesOnlyDelayed limits isLost to the probes that a relay has delayed.
@@ -123,6 +125,9 @@ func (f *fixture) reportProbes(orders []wire.AddressedPacket) {
 		}
 	}
 	for key, digests := range digestsByDuty {
+		if f.reportLossProbability > 0 && f.random.Float64() < f.reportLossProbability {
+			continue
+		}
 		if slices.Sort(digests); !f.isOffline(key.relay) {
 			f.monitor.HandleReport(f.getTime(), key.relay, &wire.DutyReport{Round: key.round, Layer: key.layer, Digests: digests})
 		}

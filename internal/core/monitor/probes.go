@@ -150,7 +150,7 @@ func (monitor *Monitor) judgeHop(now clock.Local, emitter roster.Index, path []h
 	if parent.isOnProbation || child.isOnProbation || !parent.isConfirmed && !judged.isConfirmed {
 		return
 	}
-	if !judged.isOnProbation {
+	if !judged.isOnProbation && (judged.hasReport || child.hasReport) {
 		monitor.hops.record(now, judged.isConfirmed || child.isConfirmed)
 		monitor.classHops[judged.getClass()].record(now, judged.isConfirmed || child.isConfirmed, minRecentHopCount)
 	}
