@@ -10,7 +10,7 @@ Each side failed half of its probes, so nobody else was excluded, and the three 
 **Fix.** If the list is full and hops have still failed beyond the fault bound for 30 s, the monitor readmits the excluded relays. The honest majority then excludes the
 colluders. Seeds 1 to 24 pass, and no acceptance takes over 250 s. A fifth colluding and a tenth offline do not fill the list.
 
-**Test.** The schedule `framed-relays-stay-excluded`.
+**Test.** The schedule `framed-relays-stay-excluded`. On real processes with a drain limit of 400 s, one of two seeds left 169 tips pending before the fix, and neither does now.
 
 **Failed attempt.** The schedule has the rules of large networks, which disable [the small network's way around a bitmap](bug-exclusions-stop-small-network.md). With that enabled, 6 of 12 seeds
 still failed, and 4 without those rules at all. Among 150 peers, none of 3 did.
