@@ -65,20 +65,32 @@ func (f sendingFixture) checkSequences(expected ...uint32) {
 	}
 }
 
+// checkEmptyUndoHistory checks that undo and redo leave the empty form empty.
+func (f sendingFixture) checkEmptyUndoHistory() {
+	f.t.Helper()
+	evaluateScript[chromedp.Void](f.browser, `draft.focus()`)
+	for _, command := range []string{"undo", "undo", "undo", "redo", "redo", "redo"} {
+		_, err := chromedp.Call(f.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "rawKeyDown", Commands: []string{command}})
+		checkNoError(f.t, err)
+		if text := evaluateScript[string](f.browser, `draft.value + document.getElementById('channel-name').value`); text != "" {
+			f.t.Errorf("%s restored %q", command, text)
+		}
+	}
+}
+
+// shortenConnectTimeout makes the page's timers of 60 s expire after 1 s.
+func (f sendingFixture) shortenConnectTimeout() {
+	evaluateScript[chromedp.Void](f.browser, `const realSetTimeout = setTimeout;
+		window.setTimeout = (callback, delay) => realSetTimeout(callback, delay === 60000 ? 1000 : delay)`)
+}
+
 func TestInboxKeepsNoTraceOfASentTip(t *testing.T) {
 	f := startSendingTest(t)
 	f.pressKeys("nsecret tip")
 	f.chooseNewChannel("story")
 	f.activateControl("#send")
 	f.waitForText("#outcomes", "Accepted.")
-	evaluateScript[chromedp.Void](f.browser, `draft.focus()`)
-	for _, command := range []string{"undo", "undo", "undo", "redo", "redo", "redo"} {
-		_, err := chromedp.Call(f.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "rawKeyDown", Commands: []string{command}})
-		checkNoError(t, err)
-		if text := evaluateScript[string](f.browser, `draft.value + document.getElementById('channel-name').value`); text != "" {
-			t.Errorf("%s restored %q", command, text)
-		}
-	}
+	f.checkEmptyUndoHistory()
 	for _, address := range evaluateScript[[]string](f.browser, `performance.getEntries().map((entry) => entry.name)`) {
 		if strings.Contains(address, "/v1/broadcasts") {
 			t.Errorf("the tab lists %s", address)
@@ -158,8 +170,7 @@ func TestInboxKeepsATipThatIsEditedAgain(t *testing.T) {
 
 func TestInboxSettlesAnUnknownOutcomeWithoutASecondBroadcast(t *testing.T) {
 	f := startSendingTest(t)
-	evaluateScript[chromedp.Void](f.browser, `const realSetTimeout = setTimeout;
-		window.setTimeout = (callback, delay) => realSetTimeout(callback, delay === 60000 ? 1000 : delay)`)
+	f.shortenConnectTimeout()
 	f.proxy.setInterceptor("POST /v1/broadcasts", dropResponse)
 	f.chooseNewChannel("story")
 	f.sendText("the only copy")

@@ -24,6 +24,11 @@ let lockingSubmission;
 // The texts of the submissions of which the node has not yet said whether it has stored them.
 const unconfirmedTexts = new Set();
 
+const padText = (text) => `\n\n${text}\n\n`;
+// Returns the first index at which the draft has text as whole paragraphs, or -1.
+const findInDraft = (text) => padText(getDraft().value).indexOf(padText(text));
+const hasUnconfirmedText = () => [...unconfirmedTexts].some((text) => findInDraft(text) >= 0);
+
 // Returns a function that sets the state of a new item in the list of outcomes.
 function addOutcome(text = '', destination = {}) {
   outcomes.querySelectorAll(':is([data-state=busy], [data-state=refused]):not(:has(button))').forEach((element) => element.remove());
@@ -33,7 +38,7 @@ function addOutcome(text = '', destination = {}) {
     if (event.detail > 1) return; // The next item has moved under the pointer.
     if (draft.value && draft.value !== text) requireChannelChoice(destination);
     else restoreChannelChoice(destination);
-    if (draft.value !== text) draft.value += (draft.value && '\n\n') + text;
+    if (findInDraft(text) < 0) draft.value += (draft.value && '\n\n') + text;
     if (!unconfirmedTexts.has(text)) element.remove();
     draft.focus();
     renderDraft();
@@ -75,7 +80,7 @@ function renderDraft() {
   showText(getElement('invisible-notice'), invisibleCount
     ? `The text has ${formatCount(invisibleCount, 'invisible character')}, which can identify the copy of a document. Retype pasted text.` : '');
   draft.readOnly = Boolean(lockingSubmission);
-  sendButton.ariaDisabled = String(draft.readOnly || unconfirmedTexts.has(draft.value) || Boolean(findObstacle()));
+  sendButton.ariaDisabled = String(draft.readOnly || hasUnconfirmedText() || Boolean(findObstacle()));
 }
 
 const explanationByFinalState = {
@@ -90,10 +95,15 @@ function describeRefusal(error) {
   return ['refused', isRefused ? `Treecast refused it: ${error.message}.` : 'Treecast did not answer in time.'];
 }
 
-// Keeps whatever was added to the draft since it was sent.
+// Keeps whatever was added to the draft since it was sent. The field is reset even if the draft
+// no longer contains text, because its undo history still does.
 function removeFromDraft(text) {
-  const { value } = getDraft();
-  if (value === text || value.startsWith(`${text}\n\n`)) resetField('draft', value.slice(text.length + 2));
+  const { value, selectionStart, selectionEnd, selectionDirection, scrollTop } = getDraft();
+  const [index, paddedValue, removedLength] = [findInDraft(text), padText(value), text.length + 2];
+  resetField('draft', index < 0 ? value : (paddedValue.slice(0, index) + paddedValue.slice(index + removedLength)).slice(2, -2));
+  const shiftOffset = (offset) => (index < 0 || offset < index ? offset : Math.max(index, offset - removedLength));
+  getDraft().setSelectionRange(shiftOffset(selectionStart), shiftOffset(selectionEnd), selectionDirection);
+  getDraft().scrollTop = scrollTop;
 }
 
 async function sendDraft() {
@@ -150,7 +160,7 @@ export function startComposer() {
   form.onsubmit = (event) => {
     event.preventDefault();
     // A second click finds the form locked, or already empty.
-    if (!lockingSubmission && getDraft().value && !unconfirmedTexts.has(getDraft().value)) sendDraft();
+    if (!lockingSubmission && getDraft().value && !hasUnconfirmedText()) sendDraft();
   };
   addEventListener('beforeunload', (event) => {
     if (getDraft().value || outcomes.querySelector('button, [data-state=closing]')) event.preventDefault();
