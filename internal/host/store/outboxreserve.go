@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 )
 
 // An erasure replaces the outbox, and so needs free space. A file of zeros beside it reserves that.
@@ -20,6 +21,7 @@ const (
 // reserve. Otherwise it falls back on the reserve.
 func replaceWithReserve(files fileSystem, path string, data []byte, addsRecords bool) error {
 	reservePath, reserveSize := path+outboxReserveSuffix, int64(len(data)+outboxReserveMargin)
+	recoverReserve(files, path)
 	_ = os.Remove(path + outboxReplacedSuffix) // it exists only after a crash, and the next write repeats this
 	if addsRecords {
 		if err := resizeReserve(files, reservePath, reserveSize); err != nil {
@@ -46,6 +48,25 @@ func exchangeWithReserve(files fileSystem, path string, data []byte) error {
 		_ = files.remove(replacedPath) // the next write repeats it
 	}
 	return err
+}
+
+// recoverReserve makes the file that an interrupted exchange has left the reserve again.
+func recoverReserve(files fileSystem, path string) {
+	if size, _ := getFileSize(files, path+outboxReserveSuffix); size > 0 {
+		return
+	}
+	stored, err := os.Stat(path)
+	if err != nil {
+		return
+	}
+	for _, leftoverPath := range []string{path + outboxReplacedSuffix, path + temporarySuffix} {
+		// Until the rename is durable, the replaced file is the outbox.
+		leftover, err := os.Stat(leftoverPath)
+		if err == nil && !os.SameFile(leftover, stored) && files.syncDirectory(filepath.Dir(path)) == nil &&
+			overwriteWithZeros(files, leftoverPath) == nil && files.rename(leftoverPath, path+outboxReserveSuffix) == nil {
+			return
+		}
+	}
 }
 
 func overwriteWithZeros(files fileSystem, path string) error {

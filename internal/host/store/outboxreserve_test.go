@@ -42,3 +42,20 @@ func TestErasuresNeedNoFreedBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestCrashDuringAnExchangeKeepsTheReserve(t *testing.T) {
+	for _, leftoverSuffix := range []string{".tmp", outboxReplacedSuffix} {
+		path := filepath.Join(t.TempDir(), outboxName)
+		requireNoError(t, os.WriteFile(path, []byte("secret"), fileMode))
+		requireNoError(t, os.WriteFile(path+leftoverSuffix, []byte("secret"), fileMode))
+		if leftoverSuffix != outboxReplacedSuffix {
+			requireNoError(t, os.Link(path, path+outboxReplacedSuffix))
+		}
+		for _, step := range []struct{ written, expected string }{{"too large for the reserve", "secret"}, {"erased", "erased"}} {
+			writeErr := replaceWithReserve(alwaysFullFileSystem{}, path, []byte(step.written), false)
+			if data, err := os.ReadFile(path); string(data) != step.expected {
+				t.Errorf("with a leftover %s, the outbox holds %q (%v, %v); expected %q", leftoverSuffix, data, writeErr, err, step.expected)
+			}
+		}
+	}
+}

@@ -130,6 +130,7 @@ func (store *Store) open(options Options) (err error) {
 		return err
 	}
 	// A killed process may have left a partial outbox, or a rename that is not synced.
+	recoverReserve(files, filepath.Join(store.directory, outboxName))
 	if err := removeIfExists(files, filepath.Join(store.directory, outboxName+temporarySuffix)); err != nil {
 		return err
 	}
