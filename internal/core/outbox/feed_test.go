@@ -101,11 +101,19 @@ func TestFeedResumesBelowTheThresholdAfterTokensWereRequired(t *testing.T) {
 }
 
 func TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold(t *testing.T) {
-	for thresholdLoad, roundCount := range map[float64]int{0: 25, 0.99: 20 * 60} {
+	for thresholdLoad, roundCount := range map[float64]int{0: 16 * 60, 0.99: 20 * 60} {
 		f := newFixture(t)
 		f.runFeedRounds(1, true, thresholdLoad)
 		if count := f.runFeedRounds(roundCount, false, thresholdLoad); count != 256 {
 			t.Errorf("the feed takes %d broadcasts at a load of %v; expected 256", count, thresholdLoad)
 		}
+	}
+}
+
+func TestFeedRateGrowsOnlyWhileItIsUsed(t *testing.T) {
+	f := newFixture(t)
+	f.runFeedRounds(1, true, 0)
+	if idleCount, laterCount := f.runFeedRounds(30, false, 0), f.runFeedRounds(4, false, 0); idleCount != 60 || laterCount <= idleCount {
+		t.Errorf("the feed took %d and then %d submissions; expected 60 and more", idleCount, laterCount)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	// The rate follows ThresholdLoad toward feedTargetLoad, slowly enough for a feedback lag of 4 s not to overshoot.
 	feedTargetLoad    = 0.92
 	feedGainPerSecond = 0.1
+	// Beyond initialFeedRate, it grows only for feedGrowthDuration after a refusal, because the load says nothing about a rate that is not used.
+	feedGrowthDuration = 3 * time.Second
 	// After feedLimitTimeout without tokens, no steady load below the threshold keeps the feeds limited.
 	feedLimitTimeout = 15 * time.Minute
 )
@@ -27,6 +29,8 @@ type feedLimiter struct {
 	rate, credit float64
 	isPaused     bool
 	sincePause   time.Duration
+	// growthEnd is the value of sincePause up to which the rate may grow.
+	growthEnd time.Duration
 }
 
 func (limiter *feedLimiter) advanceRound(conditions Conditions, round time.Duration) {
@@ -37,13 +41,15 @@ func (limiter *feedLimiter) advanceRound(conditions Conditions, round time.Durat
 		} else if !limiter.isPaused {
 			limiter.rate = min(max(limiter.rate/2, minFeedRate), initialFeedRate)
 		}
-		limiter.credit, limiter.sincePause = limiter.rate, 0
+		limiter.credit, limiter.sincePause, limiter.growthEnd = limiter.rate, 0, 0
 	case limiter.rate >= maxFeedRate || limiter.sincePause >= feedLimitTimeout:
 		*limiter = feedLimiter{}
 	case limiter.rate > 0:
 		limiter.sincePause += round
 		limiter.credit = min(limiter.credit+limiter.rate*round.Seconds(), limiter.rate*max(feedBurstSeconds, round.Seconds()))
-		limiter.rate = max(limiter.rate*math.Exp(feedGainPerSecond*round.Seconds()*(feedTargetLoad-conditions.ThresholdLoad)), minFeedRate)
+		if headroom := feedTargetLoad - conditions.ThresholdLoad; headroom < 0 || limiter.rate < initialFeedRate || limiter.sincePause <= limiter.growthEnd {
+			limiter.rate = max(limiter.rate*math.Exp(feedGainPerSecond*round.Seconds()*headroom), minFeedRate)
+		}
 	}
 	limiter.isPaused = conditions.AreTokensRequired
 }
@@ -51,6 +57,7 @@ func (limiter *feedLimiter) advanceRound(conditions Conditions, round time.Durat
 // admitSubmission reports whether the rate allows another submission, and counts it.
 func (limiter *feedLimiter) admitSubmission() bool {
 	if limiter.rate > 0 && limiter.credit < 1 {
+		limiter.growthEnd = limiter.sincePause + feedGrowthDuration
 		return false
 	}
 	limiter.credit--
