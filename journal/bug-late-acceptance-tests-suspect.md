@@ -18,4 +18,7 @@ These colluders mark at random; none that aims at one channel is scripted. Hidin
 
 Asking further relays for evidence only while a tip is pending was rejected on paper, because those relays would see who is sending.
 
+Single tips have no second check. Since the fixes for [silent links](bug-tcp-drop-minority-loses-tips.md) and [hanging disks](bug-hanging-syncs-lose-accepted-tip.md), one neighbor can delay their acceptance by up to 7 s,
+where it took four. By reading, that tests a suspect for a series of linkable single tips that each await the last. It was not measured.
+
 A client that submits on a timer, or without waiting, is not affected. `TestLongDenialShowsInAChannelsAcceptance` shows the leak.

@@ -50,12 +50,24 @@ From reading:
 ## Relays and anonymity
 
 - With 45% inbound UDP loss at the directory, up to 2 of 16 relays were excluded in a single run.
+- The lab's estimators named 0.5% in a run of [two neighbors that stop acceptances](bug-two-neighbors-stop-acceptance.md), where an independent one named 87 of 199 channels. It is not adopted yet.
+- Fewer than 4 colluding neighbors can set `hasLostHalf`, by reading.
+- The prober keeps its proof of a majority across a change of the roster, by reading.
 - Colluders can lower the estimate of the batch size from which a tag's arrivals are counted.
 
 ## The operator's tools
 
+- With 3 of 7 relays down, a revocation stalled in 1 of 2 runs, until `recover --no-network`.
+- A restored backup cannot connect if all relays have new keys, and a slow join moves about 100 MB.
+- With 11 relays, the 1,000th member lowers `max_channel_length` from 3 to 1, which ends all open channels.
 - `mapStoredRosters` takes 112 ms per call with three rosters of 50,000 members.
 
+## The web inbox
+
+- A name can stay in the hidden field "New channel", by reading.
+
 ## Not run
+
+No independent test has tried to break the fixes of inbound-limit-starves-desks, sequence-reused-after-growth, immediate-restart-ends-channel and new-channel-charged-for-earlier-outage, which need larger networks.
 
 Link delay and power losses; spare links among over 80 nodes; a new token key during a flood; a suspended host; Safari; and the web inbox among 1,000 members.
