@@ -8,4 +8,5 @@ An independent attempt to break [the feeds' limit](bug-feed-backlog-keeps-networ
 
 **Test.** `TestFeedRateGrowsOnlyWhileItIsUsed`. `TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold` had required the bug, by expecting an idle feed's limit to end within 25 s.
 
-**Cost.** For 15 minutes after a pause, an idle feed takes a burst of 60 instead of 256.
+**Cost.** For 15 minutes after a pause, an idle feed takes a burst of 60 instead of 256. In two runs of the script there was one period of rationing instead of three.
+Those clients still fall as far behind as before, by about 30,000 tips, because of their own waits.

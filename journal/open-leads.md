@@ -10,6 +10,7 @@ Measured:
 - If all wall clocks step by 30 s, all nodes are ready again after 10 to 14 s, against 3 to 4 s on 5e65a64.
 - Once, at 4 nodes: after strict mode and a stop of all nodes, with a retention of 60 s, nodes that had missed nothing recorded a time gap. By reading, `finishReview` does that.
 - Once: a joining desk with slow syncs reported `ready` 6 s before readers got any entry.
+- With 30 tips a second in 220 channels, a desk whose link carries 1.6 times that still lacked 432 and 679 of about 1,350 tips after 130 s.
 - Nine members that send up to 27,000 bitmap deltas a second take a node to 70% of a core. No tip was late.
 
 From reading:
@@ -44,13 +45,14 @@ From reading:
 - Within 10 minutes of a flash crowd, `sheddingCheck` ignores the next one until its average load recovers. Two crowds 130 s apart among 1,500 simulated peers lost nothing,
   but the median latency was 31 s with 304 busy, against 21 s with 538 on 5e65a64.
 - Raising `max_broadcast_rate` does not end a strict mode, which can last 16 minutes.
+- A transient `EIO` in `exchangeWithReserve` frees the erasure's reserve, and a restart forgets the feeds' limit.
 - The reserve frees one inode, where retention needs two.
 - A watermark that the node's user cannot read is never replaced, and so hides later erasures. The start logs a warning.
 
 ## Relays and anonymity
 
 - With 45% inbound UDP loss at the directory, up to 2 of 16 relays were excluded in a single run.
-- The lab's estimators named 0.5% in a run of [two neighbors that stop acceptances](bug-two-neighbors-stop-acceptance.md), where an independent one named 87 of 199 channels. It is not adopted yet.
+- The lab's estimators named 0.5% in a run of [two neighbors that stop acceptances](bug-two-neighbors-stop-acceptance.md), where an independent one named 87 of 199 channels. It is in `test/repro/core/_batching_simulation`, and not adopted yet.
 - Fewer than 4 colluding neighbors can set `hasLostHalf`, by reading.
 - The prober keeps its proof of a majority across a change of the roster, by reading.
 - Colluders can lower the estimate of the batch size from which a tag's arrivals are counted.
@@ -61,6 +63,10 @@ From reading:
 - A restored backup cannot connect if all relays have new keys, and a slow join moves about 100 MB.
 - With 11 relays, the 1,000th member lowers `max_channel_length` from 3 to 1, which ends all open channels.
 - `mapStoredRosters` takes 112 ms per call with three rosters of 50,000 members.
+
+## The lab
+
+- Neither driver counts `blocked` gaps, so a needless one goes unnoticed.
 
 ## The web inbox
 
