@@ -6,6 +6,7 @@ Each `bug-NAME.md` has the cost of its own fix. These are the totals in `treecas
 |---|---|---|---|---|---|---|---|
 | 1,000 | 5e65a64 | 3.5 s | 4.9 s | 9.8 s | 8.5 s | 1 of 1,661 | 2.32 |
 | 1,000 | 0141b28 | 3.9 s | **15.5 s** | 25.7 s | 18.7 s | 4 | 2.37 |
+| 1,000 | 38d80b3, before a rebase | 3.9 s | **17.4 s** | 23.8 s | 20.8 s | 2 | 2.37 |
 | 10,000 | 5e65a64 | 3.8 s | 4.8 s | 10.2 s | 8.3 s | 7 of 5,290 | 1.40 |
 | 10,000 | 73f69b1 | 4.1 s | **10.5 s** | 40.0 s | 13.6 s | 12 | 1.40 |
 
@@ -14,4 +15,10 @@ they named their sender.
 
 The simulation of 1,000 peers took 127 to 148 s of CPU time instead of 114 to 119 s, in three alternating runs each on 32 idle cores.
 
-Not measured again: 50,000 simulated peers, and the main job on 1,000 real processes.
+`scenarios/hosts/main-job.toml` ran on 1,000 real processes on one machine with 32 cores, once at each of two lower rates. Nothing was lost, late, repeated or reordered, and there was no gap.
+Both verdicts are inconclusive: the first sample is too small for P4, and the second run refused over 1%. Higher rates were not tried.
+
+| Commit | Submissions per second | Submitted | Refused | Submit to 99%, p50 | p99 | Acceptance, p99 |
+|---|---|---|---|---|---|---|
+| 826fc36 | 10 | 1,779 | 15 | 4.0 s | 19.2 s | 30.3 s |
+| 72c005f | 60 | 10,218 | 113 | 4.0 s | 18.9 s | 30.0 s |
