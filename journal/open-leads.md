@@ -11,6 +11,7 @@ Measured:
 - Once, at 4 nodes: after strict mode and a stop of all nodes, with a retention of 60 s, nodes that had missed nothing recorded a time gap. By reading, `finishReview` does that.
 - Once: a joining desk with slow syncs reported `ready` 6 s before readers got any entry.
 - With 30 tips a second in 220 channels, a desk whose link carries 1.6 times that still lacked 432 and 679 of about 1,350 tips after 130 s.
+- With `fault_bound=0.4` and 5 of 13 relays killed, acceptance took 7 to 34 s.
 - Nine members that send up to 27,000 bitmap deltas a second take a node to 70% of a core. No tip was late.
 
 From reading:
@@ -22,6 +23,7 @@ From reading:
 - `provenUntil` is fixed at the proof, which comes early in a TCP outage. With few confirmed claims, the gap may end too early.
 - `recordRemovalClaims` takes the false claims of refilled logs too, which can fail a returning desk's delivered tip.
 - `handleAncestors` looks up unrequested keys without a limit. On a slow disk, one member may keep a quiet relay from answering probes.
+- `getInboundLinkLimit` assumes 8 links per member. With the temporary link, they fit only while 56% of the relays run.
 - `handleBodies` records no failure when a request that needs a token gets no body.
 - One link that offers a roster and never supplies it keeps a desk busy while no other node has that roster.
 
@@ -66,6 +68,7 @@ From reading:
 
 ## The lab
 
+- `late-acceptance.toml` is too small for a test of significance with one seed. A review asked to pool fixed seeds.
 - Neither driver counts `blocked` gaps, so a needless one goes unnoticed.
 
 ## The web inbox

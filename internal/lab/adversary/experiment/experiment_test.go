@@ -75,6 +75,10 @@ func TestPositiveControls(t *testing.T) {
 			shares := report.NamedShareDetails.ByEstimator
 			named, simpler := shares[test.estimator], shares[test.simpler]
 			t.Logf("%s %s, %s %s", test.estimator, named, test.simpler, simpler)
+			// This larger sample must show the share that late-acceptance.toml needs for significance.
+			if test.scenario == "late-acceptance-warm" && named.Share < 0.105 {
+				t.Errorf("%s named under 10.5%%", test.estimator)
+			}
 			if named.Low <= checker.MaxNamedShare || named.Share <= simpler.Share {
 				t.Errorf("%s is not significantly above 5%%, or not above %s", test.estimator, test.simpler)
 			}

@@ -1,0 +1,20 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLimitOfABusyFeedEndsWithin25SecondsInACalmNetwork(t *testing.T) {
+	var limiter feedLimiter
+	limiter.advanceRound(Conditions{AreTokensRequired: true}, time.Second)
+	for range 25 {
+		for range maxPublicPendingCount {
+			limiter.admitSubmission()
+		}
+		limiter.advanceRound(Conditions{}, time.Second)
+	}
+	if limiter.rate != 0 {
+		t.Errorf("the rate is limited to %.0f a second; expected no limit", limiter.rate)
+	}
+}
