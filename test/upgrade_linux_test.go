@@ -190,8 +190,16 @@ func (host *host) sendUntilAccepted(text string, flags ...string) {
 // storePendingTip leaves a firewall rule that drops the host's cells.
 func (host *host) storePendingTip(channel, text string) {
 	host.setFirewall("output", "udp length > 500 drop;")
-	_, _ = host.tryRun("treecast", "send", "--timeout", "1s", "--channel", channel, "--idempotency-key", text, text)
-	host.waitForStatus("has a pending tip", func(status client.Status) bool { return status.PendingCount == 1 })
+	sendTip := func() {
+		_, _ = host.tryRun("treecast", "send", "--timeout", "1s", "--channel", channel, "--idempotency-key", text, text)
+	}
+	sendTip()
+	host.waitForStatus("has a pending tip", func(status client.Status) bool {
+		if status.PendingCount == 0 {
+			sendTip() // the node may have been busy for the whole timeout
+		}
+		return status.PendingCount == 1
+	})
 }
 
 // waitForParameters waits until the operator has published expected, and every desk has that roster in force.
