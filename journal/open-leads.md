@@ -49,7 +49,6 @@ From reading:
 - Raising `max_broadcast_rate` does not end a strict mode, which can last 16 minutes.
 - A transient `EIO` in `exchangeWithReserve` frees the erasure's reserve, and a restart forgets the feeds' limit.
 - The reserve frees one inode, where retention needs two.
-- A watermark that the node's user cannot read is never replaced, and so hides later erasures. The start logs a warning.
 
 ## Relays and anonymity
 

@@ -24,11 +24,14 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		recentHours: map[message.Hour]bool{},
 		keyFiles:    map[message.Hour][]*keyFile{},
 	}
-	if err := log.load(); err != nil {
+	err := log.load()
+	if err == nil {
+		err = log.openWatermark()
+	}
+	if err != nil {
 		log.closeKeyFiles()
 		return nil, err
 	}
-	log.openWatermark()
 	log.startReadCaches()
 	log.removed.pages.start(log, removedPageCacheCapacity, removedPageCacheCapacity/2, log.readRemovedPage)
 	log.goroutines.Go(log.runCommits)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -25,12 +26,12 @@ type watermarkFile struct {
 // LostUntil implements inbox.Log.
 func (log *diskLog) LostUntil() clock.Network { return log.lostUntil }
 
-// openWatermark compares the recovered log with the watermark. A failure does not prevent
+// openWatermark compares the recovered log with the watermark. A failed write does not prevent
 // the start, because the directory may be read-only or full.
-func (log *diskLog) openWatermark() {
+func (log *diskLog) openWatermark() error {
 	path := log.options.WatermarkFile
 	if path == "" {
-		return
+		return nil
 	}
 	previous, err := log.readWatermark()
 	if isBadPage(err) {
@@ -39,8 +40,7 @@ func (log *diskLog) openWatermark() {
 		err = log.files.rename(path, path+".unreadable")
 	}
 	if err != nil {
-		log.options.Logger.Warn("cannot read the inbox watermark; it is left unchanged", "file", path, "error", err)
-		return
+		return fmt.Errorf("read the inbox watermark %s: %w", path, err)
 	}
 	log.watermark.Watermark = previous
 	log.watermark.Observe(log.lastAppendTime)
@@ -56,6 +56,7 @@ func (log *diskLog) openWatermark() {
 	if err != nil {
 		log.options.Logger.Warn("cannot write the inbox watermark", "file", path, "error", err)
 	}
+	return nil
 }
 
 // readWatermark returns the zero value if the file is missing, damaged or of another network.

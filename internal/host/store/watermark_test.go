@@ -3,6 +3,8 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"treecast/internal/format/clock"
@@ -56,6 +58,29 @@ func TestBadSectorInTheWatermarkHidesNoLaterErasure(t *testing.T) {
 			disk.files.setFault(nil) // The sector has moved with its file.
 		}
 		disk.Store = openStore(t, testDirectory+"-empty", disk.options)
+		requireEqual(t, "LostUntil", disk.Log().LostUntil(), 20)
+	})
+}
+
+func TestUnopenableWatermarkHidesNoErasure(t *testing.T) {
+	path, emptyDirectory := filepath.Join(testDirectory, "watermark"), testDirectory+"-empty"
+	runOnFaultyDisk(t, Options{WatermarkFile: path}, func(t *testing.T, disk *faultyDisk) {
+		disk.Log().AppendMessage(newMessage(1, 1, 10), 20)
+		requireNoError(t, disk.Close())
+		disk.files.setFault(func(_ operation, calledPath string) error {
+			if calledPath == path {
+				return syscall.EACCES
+			}
+			return nil
+		})
+		if opened, err := Open(emptyDirectory, disk.options); err == nil {
+			t.Errorf("the store has opened with LostUntil = %d", opened.Log().LostUntil())
+			requireNoError(t, opened.Close())
+		} else if !strings.Contains(err.Error(), path) {
+			t.Errorf("the error %q does not name %s", err, path)
+		}
+		disk.files.setFault(nil)
+		disk.Store = openStore(t, emptyDirectory, disk.options)
 		requireEqual(t, "LostUntil", disk.Log().LostUntil(), 20)
 	})
 }
