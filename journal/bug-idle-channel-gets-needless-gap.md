@@ -1,0 +1,12 @@
+# Open: a channel gap can name a tip that the reader has
+
+The second release's documents listed it as a limit.
+
+**Cause.** A node drops a tip's key after about two lifetimes. If the channel continues later, and the node has had a time gap since, it cannot tell whether it delivered the predecessor. It records a channel gap.
+
+**Why no fix is possible with bounded storage.** Any channel can continue at any time. A node with a time gap must therefore know, of every channel that it has ever seen, whether it has the latest tip. At the peak rate
+that is 17 million new channels a day. With less state, two nodes have the same disk although only one has the tip, and a missing gap at one is worse than a needless gap at the other.
+
+Storing each time gap's start would spare channels whose last tip had expired by then. That is not built.
+
+Expected failure: `TestIdleChannelGetsNoGapForADeliveredMessage`. A single liar's gap after a long absence, listed with it, [is fixed](bug-late-tip-expires-without-gap.md).
