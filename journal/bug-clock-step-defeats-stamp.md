@@ -7,9 +7,8 @@ was a second broadcast after one of 90 s.
 guarded against that.
 
 **Fix.** The stamp also has the node's uptime and network time, and the greatest of the three ages counts. After a restart only
-network time shows how long the previous run lasted, so the node answers 503 until it has that. A step together with a restart
-[still goes unnoticed](bug-step-with-restart-defeats-stamp.md) if the whole network's clocks stepped, or if the stamp predates the node's synchronization. Answering 410
-after every restart would close that, but leave each submission that a restart interrupts unknown.
+network time shows how long the previous run lasted, so the node answers 503 until it has that. A step of all clocks together with a restart
+was [another bug](bug-step-with-restart-defeats-stamp.md).
 
 **Test.** `TestBackwardStepOfTheWallClockMakesNoStampYounger`, and `test/repro/history/clock_step_defeats_stamp.py`.
 

@@ -11,6 +11,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/host/api"
+	"treecast/internal/host/daemon"
 )
 
 func TestSendIgnoresNoFlag(t *testing.T) {
@@ -43,7 +44,7 @@ func TestStrictSendChecksTheNetworkOfANodeThatWaitedForItsKey(t *testing.T) {
 	ctx := startParallelTest(t)
 	desk := startCluster(ctx, t, 5).Nodes[1]
 	proxy := startAPIProxy(t, desk)
-	waiting := api.NewWaitingHandler(desk.Config.APIToken, t.TempDir(), true, func() []client.Warning { return []client.Warning{{Code: client.WarningJoining}} })
+	waiting := api.NewWaitingHandler(desk.Config.APIToken, t.TempDir(), true, func() []client.Warning { return []client.Warning{{Code: client.WarningJoining}} }, daemon.ReadRun)
 	proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
 		if request.Header.Get("Authorization") != "" {
 			node = waiting

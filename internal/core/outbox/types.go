@@ -125,6 +125,14 @@ type Snapshot struct {
 	IsRestored bool
 	// IsFromCleanStop is set by the driver if no client has seen the accepted Records.
 	IsFromCleanStop bool
+	// Runs is set by the driver. It covers the last AcceptedReceiptLifetime of uptime, oldest first.
+	Runs []Run
+}
+
+// Run is one process of the node. In a Snapshot, Uptime is that at the process's last write.
+type Run struct {
+	ID     uint64
+	Uptime time.Duration
 }
 
 // Channel is the signing state of a named channel. In a Snapshot, an exhausted channel

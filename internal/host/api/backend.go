@@ -44,6 +44,9 @@ type Status struct {
 	ReadError error
 	// TransportCounters must not depend on whether the node itself sends.
 	TransportCounters []Counter
+	// Run is this process. EarlierRuns are those that its outbox listed at the start, oldest first.
+	Run         outbox.Run
+	EarlierRuns []outbox.Run
 }
 
 // Counter is a count that never decreases within one process.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -45,8 +44,6 @@ type handler struct {
 	log     LogReader
 	routes  []route
 	replays envelope.ReplayFilter
-	// runID is random and not 0.
-	runID uint64
 }
 
 // route is one endpoint. serve returns an error only if it has written nothing.
@@ -65,7 +62,7 @@ func NewHandler(token, sessionDirectory string, backend Backend, log LogReader) 
 }
 
 func newHandler(token, sessionDirectory string, backend Backend, log LogReader) *handler {
-	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: backend, log: log, runID: rand.Uint64() | 1}
+	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: backend, log: log}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSession, submissionParameterNames, handler.serveSubmission},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSession, nil, handler.serveReceipt},

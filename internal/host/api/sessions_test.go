@@ -23,7 +23,7 @@ func TestRevocationSurvivesARestart(t *testing.T) {
 	code, token := node.createSession(t)
 	node.checkAccess(t, "second use", "POST /v1/sessions", code, 401)
 	newHandlerFixture(testToken, directory).checkAccess(t, "restarted node", "GET /v1/status", token, 401)
-	waiting := &fixture{handler: NewWaitingHandler(testToken, directory, true, nil)}
+	waiting := &fixture{handler: NewWaitingHandler(testToken, directory, true, nil, readZeroRun)}
 	waiting.checkAccess(t, "waiting node", "GET /v1/status", token, 401)
 }
 

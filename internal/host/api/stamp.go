@@ -36,14 +36,14 @@ type idempotencyStamp struct {
 
 // stampClocks are the readings that a step of the wall clock does not change.
 type stampClocks struct {
-	// runID names the handler, whose start is the origin of uptimeMilliseconds.
+	// runID names the process, whose start is the origin of uptimeMilliseconds.
 	runID, uptimeMilliseconds uint64
 	// networkMilliseconds is 0 until the node has synchronized its clock.
 	networkMilliseconds uint64
 }
 
-func (handler *handler) readClocks(status Status) stampClocks {
-	clocks := stampClocks{runID: handler.runID, uptimeMilliseconds: uint64(time.Since(handler.auth.startTime).Milliseconds())}
+func readClocks(status Status) stampClocks {
+	clocks := stampClocks{runID: status.Run.ID, uptimeMilliseconds: uint64(status.Run.Uptime.Milliseconds())}
 	if !slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "clock_unsynchronized" }) {
 		clocks.networkMilliseconds = uint64(status.Time.Network.Sub(0).Milliseconds())
 	}
@@ -58,19 +58,27 @@ func (stamp idempotencyStamp) String() string {
 	return text
 }
 
-// measureAge returns the greatest age that any clock gives stamp.
-func (stamp idempotencyStamp) measureAge(now stampClocks) time.Duration {
-	age := time.Since(stamp.issuedAt)
-	include := func(earlier, later uint64) { age = max(age, time.Duration(later-earlier)*time.Millisecond) }
-	switch stamp.clocks.runID {
-	case 0:
-	case now.runID:
-		include(stamp.clocks.uptimeMilliseconds, now.uptimeMilliseconds)
-	default:
-		include(0, now.uptimeMilliseconds)
+// measureUptimeAge returns for how long the node has run since stamp. It omits the time from a
+// killed process's last write of the outbox, in which no key was durably erased.
+func (stamp idempotencyStamp) measureUptimeAge(status Status) time.Duration {
+	if stamp.clocks == (stampClocks{}) {
+		return 0
 	}
-	if stamp.clocks.networkMilliseconds != 0 {
-		include(stamp.clocks.networkMilliseconds, now.networkMilliseconds)
+	var laterUptime time.Duration
+	for _, run := range slices.Backward(append(slices.Clip(status.EarlierRuns), status.Run)) {
+		if run.ID == stamp.clocks.runID {
+			return laterUptime + max(0, run.Uptime-time.Duration(stamp.clocks.uptimeMilliseconds)*time.Millisecond)
+		}
+		laterUptime += run.Uptime
+	}
+	return outbox.AcceptedReceiptLifetime // The outbox drops a run at this age.
+}
+
+// measureAge returns the greatest age that any clock gives stamp.
+func (stamp idempotencyStamp) measureAge(status Status) time.Duration {
+	age := max(time.Since(stamp.issuedAt), stamp.measureUptimeAge(status))
+	if issued := stamp.clocks.networkMilliseconds; issued != 0 {
+		age = max(age, time.Duration(readClocks(status).networkMilliseconds-issued)*time.Millisecond)
 	}
 	return age
 }
@@ -99,12 +107,12 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 }
 
 // hasKeysSince reports whether the node still has every idempotency key that it has stored since stamp.
-func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp, now stampClocks) bool {
+func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp, status Status) bool {
 	if stamp.endCursor != "" && stamp.generation != handler.log.OutboxGeneration() {
 		return false
 	}
 	return handler.checkCursor(ctx, stamp.endCursor) == nil && time.Since(stamp.issuedAt) > -clockTolerance &&
-		stamp.measureAge(now) < outbox.AcceptedReceiptLifetime-clockTolerance
+		stamp.measureAge(status) < outbox.AcceptedReceiptLifetime-clockTolerance
 }
 
 // submitOnce is Backend.Submit, except that it stores nothing if an earlier request with stamp may have done so.
@@ -113,22 +121,25 @@ func (handler *handler) submitOnce(
 ) (outbox.Receipt, error) {
 	status, _ := handler.backend.GetStatus(ctx) // Submit has the same error.
 	var storeDeadline time.Time
-	// isAgeUnknown: an earlier run may have erased the key before the wall clock stepped back.
+	// isAgeUnknown: an earlier run may have answered submission_expired before the wall clock stepped back.
 	var isAgeUnknown bool
 	if stamp != nil {
-		now := handler.readClocks(status)
+		now := readClocks(status)
 		// The deadline has no monotonic reading, which would stand still while the host is suspended.
-		storeDeadline = time.Now().Round(0).Add(maxStoreAge - stamp.measureAge(now))
-		submission.IsLookup = submission.IsLookup || !handler.hasKeysSince(ctx, stamp, now)
+		storeDeadline = time.Now().Round(0).Add(maxStoreAge - stamp.measureAge(status))
+		submission.IsLookup = submission.IsLookup || !handler.hasKeysSince(ctx, stamp, status)
 		isAgeUnknown = stamp.clocks.runID != now.runID && stamp.clocks.networkMilliseconds != 0 && now.networkMilliseconds == 0
 	}
 	isLookup := submission.IsLookup
 	submission.IsLookup = isLookup || isAgeUnknown || status.StoreError != nil
 	receipt, err := handler.backend.Submit(ctx, submission, storeDeadline, timeout)
-	switch {
-	case !errors.Is(err, outbox.ErrUnknownKey):
+	if !errors.Is(err, outbox.ErrUnknownKey) {
 		return receipt, err
-	case isLookup || stamp != nil && !handler.hasKeysSince(ctx, stamp, handler.readClocks(status)):
+	}
+	switch latest, err := handler.backend.GetStatus(ctx); {
+	case err != nil:
+		return receipt, err
+	case isLookup || stamp != nil && !handler.hasKeysSince(ctx, stamp, latest):
 		return receipt, newError(client.CodeOutcomeUnknown,
 			"this node has no record of the idempotency key; it erases a record %s after acceptance", outbox.AcceptedReceiptLifetime)
 	case isAgeUnknown:

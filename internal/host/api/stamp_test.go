@@ -49,11 +49,13 @@ func TestOnlyARecentStampOfThisLogStores(t *testing.T) {
 	checkError(t, node.sendRequest("POST", "/v1/broadcasts?lookup=true", "tip"), 400, client.CodeInvalidRequest)
 }
 
+func readZeroRun() outbox.Run { return outbox.Run{} }
+
 func TestWaitingNodeDeniesNoStoredBroadcast(t *testing.T) {
 	getWarnings := func() []client.Warning { return []client.Warning{{Code: client.WarningJoining, Message: "waiting"}} }
-	newDesk := &fixture{handler: NewWaitingHandler(testToken, t.TempDir(), false, getWarnings)}
+	newDesk := &fixture{handler: NewWaitingHandler(testToken, t.TempDir(), false, getWarnings, readZeroRun)}
 	checkError(t, newDesk.sendRequest("POST", "/v1/broadcasts", "tip", "Idempotency-Key", "key"), 429, client.CodeBusy)
-	oldDesk := &fixture{handler: NewWaitingHandler(testToken, t.TempDir(), true, getWarnings)}
+	oldDesk := &fixture{handler: NewWaitingHandler(testToken, t.TempDir(), true, getWarnings, readZeroRun)}
 	checkError(t, oldDesk.sendRequest("POST", "/v1/broadcasts", "tip", "Idempotency-Key", "key"), 503, client.CodeUnavailable)
 	checkError(t, oldDesk.sendRequest("GET", "/v1/broadcasts/01", ""), 503, client.CodeUnavailable)
 	checkError(t, oldDesk.sendRequest("POST", "/v1/broadcasts", "tip"), 429, client.CodeBusy)

@@ -12,6 +12,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 )
 
@@ -61,7 +62,9 @@ func TestBackwardStepOfTheWallClockMakesNoStampYounger(t *testing.T) {
 			stamp := desk.fetchStampText(t)
 			time.Sleep(test.age)
 			backend.status.Time.Network += clock.Network(test.age)
-			if test.hasRestart {
+			backend.status.Run.Uptime = test.age
+			if test.hasRestart { // The stored uptime is 0, so that only the other clocks show the age.
+				backend.status.Run, backend.status.EarlierRuns = outbox.Run{ID: 1}, []outbox.Run{{}}
 				desk.handler = NewHandler(testToken, t.TempDir(), backend, log)
 			}
 			if test.isUnsynchronized {
@@ -72,5 +75,36 @@ func TestBackwardStepOfTheWallClockMakesNoStampYounger(t *testing.T) {
 				t.Errorf("%+v: the response is %d %s", test, response.Code, response.Body)
 			}
 		})
+	}
+}
+
+func TestClockStepWithARestartMakesNoStampYounger(t *testing.T) {
+	const stampUptime, wallAge = time.Hour, 32 * time.Second
+	newRun := func(id uint64, uptimeSeconds int) outbox.Run {
+		return outbox.Run{ID: id, Uptime: time.Duration(uptimeSeconds) * time.Second}
+	}
+	for _, test := range []struct {
+		earlierRuns  []outbox.Run
+		expectedCode int
+	}{
+		{[]outbox.Run{newRun(1, 3722)}, 410},
+		{[]outbox.Run{newRun(1, 3692)}, 409},
+		{[]outbox.Run{newRun(1, 3632)}, 202},
+		{[]outbox.Run{newRun(1, 3541), newRun(2, 1)}, 202},
+		{[]outbox.Run{newRun(1, 3541), newRun(2, 122)}, 410},
+		{[]outbox.Run{newRun(2, 1)}, 410},
+	} {
+		for _, stampWarnings := range [][]node.Warning{nil, {{Code: "clock_unsynchronized"}}} {
+			backend := &keylessBackend{}
+			backend.status.Time.Network, backend.status.Warnings = clock.Network(time.Hour), stampWarnings
+			backend.status.Run = outbox.Run{ID: 1, Uptime: stampUptime}
+			desk := &fixture{handler: NewHandler(testToken, t.TempDir(), backend, emptyLog{})}
+			stamp := desk.fetchStampText(t)
+			backend.status.Time.Network, backend.status.Warnings = clock.Network(time.Hour+wallAge), nil
+			backend.status.Run, backend.status.EarlierRuns = outbox.Run{ID: 3}, test.earlierRuns
+			if response := desk.submitWithWallAge(stamp, wallAge); response.Code != test.expectedCode {
+				t.Errorf("%v, stamp %s: the response is %d %s", test, stamp, response.Code, response.Body)
+			}
+		}
 	}
 }

@@ -17,7 +17,7 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 	}
 	converted := convertStatus(status)
 	converted.EndCursor = handler.log.EndCursor()
-	converted.IdempotencyStamp = idempotencyStamp{time.Now(), converted.EndCursor, handler.log.OutboxGeneration(), handler.readClocks(status)}.String()
+	converted.IdempotencyStamp = idempotencyStamp{time.Now(), converted.EndCursor, handler.log.OutboxGeneration(), readClocks(status)}.String()
 	writeJSON(writer, http.StatusOK, converted)
 	return nil
 }

@@ -8,18 +8,19 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/core/outbox"
 )
 
 // NewWaitingHandler returns the API of a node that is not a member yet. Its status
 // has only the warnings, and it refuses every other request for the node with the first of them.
-// hasOutbox: the desk has run with an earlier key, so it may have stored broadcasts.
-func NewWaitingHandler(token, sessionDirectory string, hasOutbox bool, getWarnings func() []client.Warning) http.Handler {
+// hasOutbox: the desk has run with an earlier key, so it may have stored broadcasts. readRun returns Status.Run.
+func NewWaitingHandler(token, sessionDirectory string, hasOutbox bool, getWarnings func() []client.Warning, readRun func() outbox.Run) http.Handler {
 	waiting := newHandler(token, sessionDirectory, nil, nil)
 	serveWaiting := func(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 		status := client.Status{Warnings: getWarnings(), Counters: map[string]uint64{}}
 		switch {
 		case request.URL.Path == "/v1/status":
-			status.IdempotencyStamp = idempotencyStamp{issuedAt: time.Now(), clocks: waiting.readClocks(Status{})}.String()
+			status.IdempotencyStamp = idempotencyStamp{issuedAt: time.Now(), clocks: readClocks(Status{Run: readRun()})}.String()
 			writeJSON(writer, http.StatusOK, status)
 			return nil
 		case hasOutbox && (request.Header.Get("Idempotency-Key") != "" || strings.HasPrefix(request.URL.Path, receiptPathPrefix)):

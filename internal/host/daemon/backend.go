@@ -41,6 +41,8 @@ type backend struct {
 	recordReport func(outbox.Receipt)
 	// editWarnings is Options.EditWarnings.
 	editWarnings func([]node.Warning) []node.Warning
+	// earlierRuns is api.Status.EarlierRuns.
+	earlierRuns []outbox.Run
 	// fail stops the daemon with an error.
 	fail func(error)
 	// lastTurn is closed when the latest submission that waits in confirmTime has reached the core.
@@ -163,6 +165,7 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 		status.StoreError, status.ReadError = backend.getStoreError(), backend.getReadError()
 		return nil
 	})
+	status.Run, status.EarlierRuns = ReadRun(), backend.earlierRuns
 	// StoreError is in the metrics, where the time of a failed write would mark a sender.
 	if outboxErr := backend.getOutboxError(); outboxErr != nil && status.StoreError == nil {
 		status.Warnings = append(status.Warnings, node.Warning{

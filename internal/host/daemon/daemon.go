@@ -12,6 +12,7 @@ import (
 
 	"treecast/internal/admin/rotation"
 	"treecast/internal/core/node"
+	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
@@ -117,7 +118,8 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		daemon.logger.Warn("restarting, because network time is before the activation of the roster in force")
 		cancel()
 	})
-	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.store.WriteOutbox)
+	daemon.earlierRuns = listEarlierRuns(nodeConfig.Outbox.Runs)
+	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.writeOutbox)
 	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
 	daemon.updater.fileChanges = options.RosterFileChanges
 
@@ -144,6 +146,7 @@ type daemon struct {
 	driver           *driver
 	updater          *rosterUpdater
 	outboxWriter     *outboxWriter
+	earlierRuns      []outbox.Run
 	rotator          *keyRotator
 	diagnoser        *diagnosis.Diagnoser
 	apiListener      net.Listener
@@ -168,6 +171,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		getReadError:   daemon.store.ReadErr,
 		listCauses:     daemon.diagnoser.ListWarnings,
 		editWarnings:   daemon.editWarnings,
+		earlierRuns:    daemon.earlierRuns,
 	}
 
 	sleeper, err := newSleeper()

@@ -9,6 +9,7 @@ import (
 
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
+	"treecast/internal/host/daemon"
 	"treecast/internal/host/transport"
 )
 
@@ -21,7 +22,7 @@ func serveWaitingAPI(ctx context.Context, settings config.Node, watcher *keyWatc
 	}
 	hasOutbox := isPresent(settings.KeyFile) || isPresent(settings.DataDir)
 	server := &http.Server{
-		Handler:           api.NewWaitingHandler(settings.APIToken, settings.KeyFile+api.SessionDirectorySuffix, hasOutbox, watcher.listJoiningWarnings),
+		Handler:           api.NewWaitingHandler(settings.APIToken, settings.KeyFile+api.SessionDirectorySuffix, hasOutbox, watcher.listJoiningWarnings, daemon.ReadRun),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		BaseContext:       func(net.Listener) context.Context { return ctx },

@@ -51,10 +51,15 @@ type storedRenewal struct {
 	IsUnsent  bool
 }
 
-// storedOutboxTrailer ends the file from version 3 on.
+// storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun follows it.
 type storedOutboxTrailer struct {
 	IsRestored, IsFromCleanStop bool
 	Nonces                      outboxNonces
+}
+
+type storedRun struct {
+	ID     uint64
+	Uptime time.Duration
 }
 
 type storedOutage struct {
@@ -106,6 +111,10 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot, nonces outb
 		body = append(append(body, digest.Salt[:]...), digest.Hash[:]...)
 	}
 	body = appendValue(body, storedOutboxTrailer{snapshot.IsRestored, snapshot.IsFromCleanStop, nonces})
+	body = byteOrder.AppendUint32(body, uint32(len(snapshot.Runs)))
+	for _, run := range snapshot.Runs {
+		body = appendValue(body, storedRun(run))
+	}
 	return encodeDocument(outboxMagic, network, body)
 }
 
@@ -186,6 +195,11 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxN
 		}
 		trailer = decodeValue[storedOutboxTrailer](input)
 		snapshot.IsRestored, snapshot.IsFromCleanStop = trailer.IsRestored, trailer.IsFromCleanStop
+	}
+	if version >= 5 {
+		for _, run := range decodeList[storedRun](input) {
+			snapshot.Runs = append(snapshot.Runs, outbox.Run(run))
+		}
 	}
 	if err := input.finish(); err != nil {
 		return outbox.Snapshot{}, outboxNonces{}, err

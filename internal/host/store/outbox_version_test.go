@@ -71,14 +71,24 @@ func TestOutboxOfVersion3IsReadWhole(t *testing.T) {
 	requireOutboxFile(t, "testdata/outbox-version-3", newVersion3Snapshot(t))
 }
 
-func TestOutboxOfVersion4HasFixedBytes(t *testing.T) {
+func newVersion4Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot := newVersion3Snapshot(t)
 	sent, err := message.Draft{Hour: 500_001, Form: message.FormRenewed, Payload: []byte("tip")}.Sign(testNetwork, message.ChannelKey{1})
 	requireNoError(t, err)
 	snapshot.Channels[0].Last, snapshot.Records[0].Message = sent.Reference(), sent
 	snapshot.Records[0].Renewal = outbox.Renewal{Key: message.ChannelKey{1}, FirstHour: 500_000, IsUnsent: true}
 	snapshot.Records[0].IsChannelClosed, snapshot.Records[0].IsWithheld, snapshot.Records[0].ArrivalCount = true, true, 2.5
-	expected := requireOutboxFile(t, "testdata/outbox-version-4", snapshot)
+	return snapshot
+}
+
+func TestOutboxOfVersion4IsReadWhole(t *testing.T) {
+	requireOutboxFile(t, "testdata/outbox-version-4", newVersion4Snapshot(t))
+}
+
+func TestOutboxOfVersion5HasFixedBytes(t *testing.T) {
+	snapshot := newVersion4Snapshot(t)
+	snapshot.Runs = []outbox.Run{{ID: 20, Uptime: 21}, {ID: 22, Uptime: 23}}
+	expected := requireOutboxFile(t, "testdata/outbox-version-5", snapshot)
 	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
 }
 

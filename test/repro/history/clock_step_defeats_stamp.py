@@ -26,7 +26,7 @@ def set_clock_offset(node, offset_seconds):
         memory.write(code)
 
 
-def start_with_clock_patch(cluster, node):
+def start_with_clock_patch(cluster, node, offset_seconds=0):
     def prepare_child():
         LIBC.prctl(PR_SET_TIMERSLACK, 4_000_000, 0, 0, 0)  # With less slack, `node` executes itself again.
         LIBC.ptrace(PTRACE_TRACEME, 0, None, None)
@@ -36,7 +36,7 @@ def start_with_clock_patch(cluster, node):
         node.process = subprocess.Popen([cluster.binary_directory + "/treecast", "node", "--config", node.config],
                                         stdout=log, stderr=log, env=cluster.environment, preexec_fn=prepare_child)
     os.waitpid(node.process.pid, 0)  # The child stops at its execve.
-    set_clock_offset(node, 0)
+    set_clock_offset(node, offset_seconds)
     LIBC.ptrace(PTRACE_DETACH, node.process.pid, None, None)
 
 
@@ -77,4 +77,5 @@ async def run_scenario(cluster, is_control):
     return has_bug, f"the repeats of two accepted tips got {repeats}; another node has delivered them {delivery_counts} times"
 
 
-run_script(run_scenario, 6)
+if __name__ == "__main__":
+    run_script(run_scenario, 6)
