@@ -7,11 +7,17 @@ import (
 
 // resendFailedPredecessors unblocks a channel. Nodes hold blocked back until they
 // have its predecessors, so if it does not spread, a failed one may never have arrived.
-func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry, earlier []*entry) {
+//
+// If isLastBurst, blocked may fail before a predecessor's retryAt, so that does not apply. The
+// predecessors that have had their last bursts together with blocked get no more.
+func (outbox *Outbox) resendFailedPredecessors(now clock.Instant, blocked *entry, earlier []*entry, isLastBurst bool) {
 	for _, failed := range earlier {
+		isDue := now.Local >= failed.retryAt
+		if isLastBurst {
+			isDue = failed.Receipt.Sequence <= blocked.earlierFailedSequence
+		}
 		if failed.Receipt.State == StateFailed && failed.Receipt.Tag == blocked.Receipt.Tag && failed.Message != nil &&
-			failed.attemptsLeft == 0 && now.Local >= max(failed.retryAt, failed.deferredUntil) &&
-			!outbox.isExpiring(now.Network, failed) {
+			failed.attemptsLeft == 0 && isDue && now.Local >= failed.deferredUntil && !outbox.isExpiring(now.Network, failed) {
 			if failed.isBurstDue = true; failed.IsWithheld {
 				outbox.failWithheld(now.Local, failed)
 			}

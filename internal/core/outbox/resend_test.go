@@ -176,3 +176,36 @@ func TestBroadcastExpiresWhileTheNodeIsNotReady(t *testing.T) {
 		t.Error("the expired message is still stored")
 	}
 }
+
+// Each burst moves the acceptance check past the next retry, so none falls between the bursts.
+func TestEachLastBurstOfASuccessorCausesOneResendDespiteTheBackoff(t *testing.T) {
+	for _, blockedRoundCount := range []int{0, 1000} {
+		f := newFixture(t)
+		failed := f.removeBeforeSpread(nextInChannel, 1)[0]
+		f.runUntil(100)
+		successor := f.submit("a")
+		f.runUntil(f.round + burstSize)
+		f.receive(successor)
+		f.runUntil(f.round + blockedRoundCount)
+		f.log.RetainLast(0)
+		clear(f.attemptRounds)
+		f.runUntil(f.round + 600)
+		f.assertState(successor, outbox.StateFailed)
+		if rounds := f.attemptRounds[failed.ID()]; len(rounds) != 4*burstSize {
+			t.Errorf("after %d blocked rounds, the predecessor was resent in rounds %v; expected 4 bursts", blockedRoundCount, rounds)
+		}
+	}
+}
+
+func TestRepeatsOfADeclinedSuccessorDoNotDelayTheResend(t *testing.T) {
+	f := newFixture(t)
+	failed := f.removeBeforeSpread(nextInChannel, 1)[0]
+	f.runUntil(100)
+	successor := f.submit("a")
+	f.runUntil(f.round + burstSize)
+	f.receive(successor)
+	f.acknowledgeDuringFlood()
+	clear(f.attemptRounds)
+	f.runUntil(f.round + acceptRound)
+	f.assertSent(successor, failed)
+}
