@@ -45,6 +45,9 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 		return
 	}
 	for _, sent := range outbox.entries {
+		if !isReady || hasResumed {
+			outbox.extendExpiry(outbox.getTrustedTime(now.Local), sent, hasResumed)
+		}
 		if !isReady && sent.attemptsLeft > 0 && !sent.IsUnlimited && sent.Message.Hour() < message.GetHour(now.Network) {
 			sent.attemptsLeft = 0 // a node that wakes from a suspension emits trees before it is ready
 		}
@@ -60,10 +63,10 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 			continue
 		}
 		if now.Local >= waiting.deferredUntil && outbox.hasPassedHour(waiting) && !outbox.isExpiring(now.Network, waiting) {
-			// Half of the first version's remaining lifetime is left for the bursts.
-			expiry := outbox.getExpiry(waiting)
-			waiting.isExpiryExtended = true
-			limit := (expiry.Sub(now.Network)-expiryMargin)/2 + outbox.getExpiry(waiting).Sub(expiry)
+			// Half of the first version's remaining lifetime is left for the bursts. After its expiry, the
+			// deferral can outlast the broadcast, because a lower limit would show when the node has returned.
+			expiry := outbox.getFirstExpiry(waiting)
+			limit := max(expiry.Sub(now.Network)-expiryMargin, 0)/2 + outbox.getExpiry(waiting).Sub(expiry)
 			waiting.deferredUntil = now.Local.Add(time.Duration(share * float64(min(ComputeDeferralSpread(outbox.Roster), limit))))
 		}
 		// A successor shows its predecessor's hour.

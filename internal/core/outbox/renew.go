@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,15 +54,28 @@ func (outbox *Outbox) getLastHour(pending *entry) message.Hour {
 	return pending.Renewal.FirstHour + outbox.Inbox.GetRenewalSpan()
 }
 
-// getExpiry returns the expiry of the first version, which only a deferral that began before it extends.
+// getFirstExpiry returns the expiry of the first version, or of the stored one if e cannot be renewed.
+func (outbox *Outbox) getFirstExpiry(e *entry) clock.Network {
+	return outbox.Inbox.GetExpiry(cmp.Or(e.Renewal.FirstHour, e.Message.Hour()))
+}
+
+// getExpiry is getFirstExpiry, except that an outage extends it for as long as e can be renewed.
 func (outbox *Outbox) getExpiry(e *entry) clock.Network {
-	switch {
-	case e.isFinal() || !e.Message.IsRenewable():
-		return outbox.Inbox.GetExpiry(e.Message.Hour())
-	case e.isExpiryExtended:
+	if e.isExpiryExtended && e.Renewal.FirstHour != 0 {
 		return outbox.getLastHour(e).Start().Add(time.Hour)
 	}
-	return outbox.Inbox.GetExpiry(e.Renewal.FirstHour)
+	return outbox.getFirstExpiry(e)
+}
+
+// extendExpiry runs during an outage, and with hasResumed at its end. It omits a message whose version may
+// have been delivered and has expired meanwhile, because the log cannot show that delivery.
+func (outbox *Outbox) extendExpiry(now clock.Network, waiting *entry, hasResumed bool) {
+	if firstHour := waiting.Renewal.FirstHour; firstHour == 0 || firstHour >= message.GetHour(now) {
+		return
+	}
+	if waiting.Renewal.IsUnsent || hasResumed && now.Add(expiryMargin) < outbox.Inbox.GetExpiry(waiting.Message.Hour()) {
+		waiting.isExpiryExtended = true
+	}
 }
 
 // needsRenewal reports whether another burst of e would show a passed hour that is not public.

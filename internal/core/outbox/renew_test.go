@@ -9,13 +9,18 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 )
 
 // maxDeferralRounds is that among 1,000 members.
 const maxDeferralRounds = 36*roundsPerHour/10 + treeRounds + 2*retryRounds
 
 func newRenewingFixture(t *testing.T) *fixture {
-	f := newAnonymousFixture(t)
+	return newSizedRenewingFixture(t, roster.MinAnonymousMemberCount)
+}
+
+func newSizedRenewingFixture(t *testing.T, memberCount int) *fixture {
+	f := newSizedFixture(t, memberCount)
 	f.Roster.Parameters.MessageLifetimeHours, f.Roster.Parameters.RenewableMessages = 24, 1
 	f.restore(outbox.Snapshot{})
 	return f
@@ -214,4 +219,54 @@ func TestBroadcastThatIsRenewedAfterAGapFailsAfterItsLastBurstsDespiteARestart(t
 	f.restart()
 	f.runUntil(f.round + 100)
 	f.assertState(waiting, outbox.StateFailed)
+}
+
+// newRenewingFixtureWithShortDeferral has a deferral of at most an hour.
+func newRenewingFixtureWithShortDeferral(t *testing.T) *fixture {
+	return newSizedRenewingFixture(t, 10_000)
+}
+
+func TestBroadcastIsSentIfAnOutageEndsAfterItsFirstVersionHasExpired(t *testing.T) {
+	f := newRenewingFixtureWithShortDeferral(t)
+	for name, interrupt := range outages {
+		t.Log(name)
+		f.round = 0
+		f.restore(outbox.Snapshot{})
+		waiting := f.submit("")
+		interrupt(f, 27*roundsPerHour)
+		sent := f.runUntilSent(waiting)
+		f.assertRenewed(sent...)
+		f.RecordEmission(f.getTime().Local, sent[0])
+		f.store()
+		f.restart()
+		f.assertAcceptedOnReturn(sent...)
+	}
+}
+
+// A deferral that is cut to the remaining 10 minutes would show when the desk has returned.
+func TestDeferralIsNotShortenedBeforeTheLastRenewableHourEnds(t *testing.T) {
+	const sampleCount = 60
+	f, sentCount := newRenewingFixtureWithShortDeferral(t), 0
+	for range sampleCount {
+		f.round = 0
+		f.restore(outbox.Snapshot{})
+		waiting := f.submit("")
+		outages["restart"](f, int(f.Inbox.GetRenewalSpan()+1)*roundsPerHour-20*60)
+		f.runUntil(f.round + 10*60)
+		f.assertState(waiting, outbox.StateFailed)
+		sentCount += min(len(f.attemptRounds[waiting.ID()]), 1)
+	}
+	if sentCount == 0 || sentCount > sampleCount/3 {
+		t.Errorf("%d of %d broadcasts were sent; expected about a sixth", sentCount, sampleCount)
+	}
+}
+
+func TestBroadcastThatHasLeftAndExpiredDuringAnOutageIsNotRepeated(t *testing.T) {
+	f := newRenewingFixture(t)
+	sent := f.submit("")
+	f.RecordEmission(f.getTime().Local, sent)
+	f.store()
+	outages["restart"](f, 25*roundsPerHour)
+	f.runUntil(f.round + 1)
+	f.assertState(sent, outbox.StateFailed)
 }

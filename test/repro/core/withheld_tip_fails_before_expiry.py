@@ -40,7 +40,8 @@ def read_signed_hour(node, payload):
     return None
 
 
-def run_scenario(network, is_control):
+def run_outages(network, durations):
+    """Store the tips, and restart all nodes after each of the durations, in seconds."""
     network.start_operator("--activation-delay", "5s")
     service = network.processes[-1]
     relays = [network.join_desk(True) for _ in range(RELAY_COUNT)]
@@ -68,8 +69,9 @@ def run_scenario(network, is_control):
     time.sleep(15)
     tips = [tip for tip in tips if tip[1] not in list_ids(relays[0].read_entries())]
     require(len(tips) > SENDER_COUNT // 2, f"only {len(tips)} tips are unsent")
-    offset += 60 if is_control else 8 * HOUR
-    restart_with_offset(network.nodes, offset)
+    for duration in durations:
+        offset += duration
+        restart_with_offset(network.nodes, offset)
     return_hour = int(time.time() + offset) // HOUR
     log(f"{len(tips)} tips have waited through the outage")
 
@@ -87,4 +89,5 @@ def run_scenario(network, is_control):
         f"{len(accepted)} tips are accepted and none failed; the relays have each ID {counts} times, with hours {hours} after the return")
 
 
-run_script(run_scenario)
+if __name__ == "__main__":
+    run_script(lambda network, is_control: run_outages(network, [60 if is_control else 8 * HOUR]))
