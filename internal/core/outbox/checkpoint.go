@@ -18,6 +18,8 @@ type checkpoint struct {
 	currentUntil clock.Network
 	// logEnd is the log's end at currentUntil, and storedLogEnd its value at the last write.
 	logEnd, storedLogEnd inbox.Position
+	// losses and storedLosses are the log's at the same times.
+	losses, storedLosses LogLosses
 	// dueAt is the earliest time of the next write.
 	dueAt clock.Local
 }
@@ -28,7 +30,7 @@ func (outbox *Outbox) advanceCheckpoint(now clock.Instant) {
 	if c := &outbox.checkpoint; outbox.setCurrentUntil(now.Network) && now.Local >= c.dueAt {
 		c.dueAt = now.Local.Add(checkpointInterval)
 		// A large network's channels also need the time as the start of an outage.
-		isBehind := c.logEnd != c.storedLogEnd || outbox.Roster.IsLarge()
+		isBehind := c.logEnd != c.storedLogEnd || c.losses != c.storedLosses || outbox.Roster.IsLarge()
 		outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel() && isBehind
 	}
 }
@@ -39,8 +41,12 @@ func (outbox *Outbox) setCurrentUntil(now clock.Network) bool {
 		return false
 	}
 	outbox.recordOutage(Outage{outbox.checkpoint.currentUntil, now}, 0)
-	outbox.checkpoint.currentUntil, outbox.checkpoint.logEnd = now, outbox.Log.End()
+	outbox.checkpoint.currentUntil, outbox.checkpoint.logEnd, outbox.checkpoint.losses = now, outbox.Log.End(), outbox.getLogLosses()
 	return true
+}
+
+func (outbox *Outbox) getLogLosses() LogLosses {
+	return LogLosses{outbox.Log.Progress().MissedUntil, outbox.Log.RemovedUntil()}
 }
 
 // getCurrentUntil returns Channel.CurrentUntil for a write.
@@ -48,17 +54,17 @@ func (outbox *Outbox) getCurrentUntil(channel Channel) clock.Network {
 	return cmp.Or(outbox.restoration.currentUntil[channel.Tag], outbox.checkpoint.currentUntil)
 }
 
-// takeCheckpoint returns Snapshot.CurrentUntil for a write at now.
-func (outbox *Outbox) takeCheckpoint(now clock.Local) clock.Network {
+// takeCheckpoint returns Snapshot.CurrentUntil and Snapshot.CheckedLosses for a write at now.
+func (outbox *Outbox) takeCheckpoint(now clock.Local) (clock.Network, LogLosses) {
 	c := &outbox.checkpoint
 	if !outbox.restoration.isActive() && outbox.conditions.NotReadyReason == "" {
-		c.storedLogEnd, c.dueAt = c.logEnd, now.Add(checkpointInterval)
+		c.storedLogEnd, c.storedLosses, c.dueAt = c.logEnd, c.losses, now.Add(checkpointInterval)
 	}
 	switch {
 	case !outbox.hasOpenChannel() && len(outbox.listPendingTags()) == 0:
-		return 0 // the time would show when the last broadcast was accepted
+		return 0, LogLosses{} // the time would show when the last broadcast was accepted
 	case outbox.restoration.isActive():
-		return outbox.restoration.getSearchStart()
+		return outbox.restoration.getSearchStart(), outbox.restoration.checkedLosses
 	}
-	return c.currentUntil
+	return c.currentUntil, c.losses
 }

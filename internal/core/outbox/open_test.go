@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"treecast/internal/core/inbox"
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/knownbug"
 )
@@ -48,22 +46,4 @@ func TestDeferredBroadcastLeavesADeskThatRunsForTenMinutes(t *testing.T) {
 		violation = fmt.Errorf("it is %s without an attempt", receipt.State)
 	}
 	knownbug.ExpectFailure(t, "deferred-tip-expires-unsent", violation)
-}
-
-func TestGapFromBeforeABackwardStepFailsNoBroadcastAfterARestart(t *testing.T) {
-	f := newFixture(t)
-	progress := inbox.Progress{MissedUntil: (startHour + 1).Start()}
-	f.log.SetProgress(progress)
-	sent := f.submit("")
-	f.restart()
-	f.runUntil(1)
-	f.receive(sent)
-	progress.SpreadEnd = f.log.End()
-	f.log.SetProgress(progress)
-	f.runUntil(3 * acceptRound)
-	var violation error
-	if receipt, _ := f.GetReceipt(sent.ID()); receipt.State != outbox.StateAccepted {
-		violation = fmt.Errorf("the delivered broadcast is %s", receipt.State)
-	}
-	knownbug.ExpectFailure(t, "earlier-gap-fails-tips-after-step", violation)
 }

@@ -92,14 +92,57 @@ func TestRemovalFailsNoSuccessorThatNeedsNoSkip(t *testing.T) {
 	}
 }
 
-func TestGapAndRemovalFromBeforeABackwardStepFailNoLaterBroadcast(t *testing.T) {
-	f := newFixture(t)
+// stepBackAfterLosses leaves a removal and a time gap half an hour ahead of network time.
+func (f *fixture) stepBackAfterLosses() {
 	f.round = roundsPerHour / 2
 	f.receive(f.signForeignMessage())
 	f.log.RetainLast(0)
 	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
 	f.round = 1
+}
+
+func TestGapAndRemovalFromBeforeABackwardStepFailNoLaterBroadcast(t *testing.T) {
+	f := newFixture(t)
+	f.stepBackAfterLosses()
 	sent := f.submitMany(nextInChannel, 2)
 	f.runUntil(acceptRound)
 	f.assertAcceptedOnReturn(sent...)
+}
+
+func TestGapFromBeforeABackwardStepFailsNoBroadcastAfterARestart(t *testing.T) {
+	f := newFixture(t)
+	f.stepBackAfterLosses()
+	sent := f.submitMany(nextInChannel, 2)
+	f.restart()
+	f.runUntil(f.round + 1)
+	f.submit("") // a write during the search
+	f.restart()
+	f.catchUp()
+	f.assertAcceptedOnReturn(sent...)
+	f.assertContinuesAfter(sent[1])
+}
+
+func TestChannelContinuesIfTimeStepsBackToBeforeARemovalAtARestart(t *testing.T) {
+	f := newFixture(t)
+	f.round = roundsPerHour / 2
+	last := f.deliver(true)
+	f.log.RetainLast(0)
+	f.runUntil(f.round + 11)
+	f.round = 1
+	f.restart()
+	f.catchUp()
+	f.assertContinuesAfter(last)
+}
+
+func TestRemovalAfterABackwardStepEndsARestoredChannel(t *testing.T) {
+	f := newFixture(t)
+	f.stepBackAfterLosses()
+	f.assertAcceptedOnReturn(f.submit("a"))
+	backup := f.stored
+	f.assertAcceptedOnReturn(f.submit("a"))
+	f.log.RetainLast(0)
+	f.stored = backup
+	f.restart()
+	f.catchUp()
+	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
 }

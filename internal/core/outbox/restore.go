@@ -27,6 +27,8 @@ type restoration struct {
 	// currentUntil has the Channel.CurrentUntil for the tags of the snapshot's channels and
 	// of their pending broadcasts. It is empty once the search has ended.
 	currentUntil map[message.Tag]clock.Network
+	// checkedLosses is that of the snapshot.
+	checkedLosses LogLosses
 	// pendingTags are those of the snapshot's pending broadcasts.
 	pendingTags map[message.Tag]bool
 	startedAt   clock.Local
@@ -49,6 +51,17 @@ func (r *restoration) hasTag(tag message.Tag) bool { return r.currentUntil[tag] 
 // getSearchStart returns Snapshot.CurrentUntil while r.isActive.
 func (r *restoration) getSearchStart() clock.Network {
 	return slices.Min(slices.Collect(maps.Values(r.currentUntil)))
+}
+
+// getUncheckedUntil returns the latest time of a loss that has followed the snapshot, or 0.
+func (r *restoration) getUncheckedUntil(missedUntil clock.Network) (until clock.Network) {
+	if r.unsearchedUntil != r.checkedLosses.RemovedUntil {
+		until = r.unsearchedUntil
+	}
+	if missedUntil != r.checkedLosses.MissedUntil {
+		until = max(until, missedUntil-1)
+	}
+	return until
 }
 
 func (outbox *Outbox) beginRestoration(snapshot Snapshot, now, settledAt clock.Local) {
@@ -76,7 +89,7 @@ func (outbox *Outbox) beginRestoration(snapshot Snapshot, now, settledAt clock.L
 	}
 	end := outbox.Log.End()
 	outbox.restoration = restoration{
-		currentUntil: currentUntil, pendingTags: outbox.listPendingTags(),
+		currentUntil: currentUntil, checkedLosses: snapshot.CheckedLosses, pendingTags: outbox.listPendingTags(),
 		startedAt: now, settledAt: settledAt, storedEnd: end, newPosition: end,
 	}
 	outbox.writer.isDirty = outbox.writer.isDirty || isFirstVersion && outbox.restoration.isActive()
@@ -137,7 +150,7 @@ func (outbox *Outbox) advanceRestoration(now clock.Instant) {
 		}
 	}
 	// After network time has stepped back, a stored time can be later than the start of this process.
-	missedUntil, startedAt := max(r.unsearchedUntil, progress.MissedUntil-1), now.Network.Add(r.startedAt.Sub(now.Local))
+	missedUntil, startedAt := r.getUncheckedUntil(progress.MissedUntil), now.Network.Add(r.startedAt.Sub(now.Local))
 	for tag, currentUntil := range r.currentUntil {
 		if missedUntil >= min(currentUntil, startedAt) {
 			outbox.endChannel(tag)

@@ -6,5 +6,5 @@ package outbox
 // submitted before the removed entries were logged may have an unfinished predecessor among them.
 func (outbox *Outbox) awaitsSkips(pending *entry) bool {
 	sent, removedUntil := pending.Message, outbox.Log.RemovedUntil()
-	return sent.FinalSequence()+1 < sent.Sequence() && pending.SubmittedAt <= removedUntil && removedUntil != pending.earlierRemovedUntil
+	return sent.FinalSequence()+1 < sent.Sequence() && pending.SubmittedAt <= removedUntil && removedUntil != pending.EarlierLosses.RemovedUntil
 }

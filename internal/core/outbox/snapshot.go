@@ -41,8 +41,9 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	outbox.eraseExhaustedChannels()
 	w.outstandingChannels, w.outstandingNames = slices.Clone(outbox.channels), outbox.exhaustedNames
 	w.outstandingClosures, w.closures = w.closures, nil
+	currentUntil, checkedLosses := outbox.takeCheckpoint(now)
 	w.outstanding = &Snapshot{
-		Channels: outbox.listDurableChannels(), CurrentUntil: outbox.takeCheckpoint(now),
+		Channels: outbox.listDurableChannels(), CurrentUntil: currentUntil, CheckedLosses: checkedLosses,
 		Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed,
 		Outages: outbox.listDurableOutages(), ExhaustedNames: outbox.exhaustedNames,
 	}

@@ -57,7 +57,10 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
-	record := Record{Message: signed, SubmittedAt: now, IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal}
+	record := Record{
+		Message: signed, SubmittedAt: now, EarlierLosses: outbox.getLogLosses(),
+		IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal,
+	}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
@@ -70,10 +73,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.addEntry(&entry{
-		Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability,
-		earlierMissedUntil: outbox.Log.Progress().MissedUntil, earlierRemovedUntil: outbox.Log.RemovedUntil(),
-	})
+	outbox.addEntry(&entry{Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability})
 	outbox.writer.isDirty = true
 	return record.Receipt, nil
 }

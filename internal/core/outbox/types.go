@@ -112,6 +112,8 @@ type Snapshot struct {
 	// CurrentUntil: the channels had no other broadcasts until this time. It is 0 if no
 	// channel is open and nothing is pending, and in the first file version.
 	CurrentUntil clock.Network
+	// CheckedLosses are those of the log at CurrentUntil, and zero if that is.
+	CheckedLosses LogLosses
 	// Records are in submission order.
 	Records []Record
 	// Sealed are the receipts of accepted broadcasts that have no Record, newest
@@ -127,6 +129,12 @@ type Snapshot struct {
 	IsFromCleanStop bool
 	// Runs is set by the driver. It covers the last AcceptedReceiptLifetime of uptime, oldest first.
 	Runs []Run
+}
+
+// LogLosses identifies a log's latest time gap and removal. Network time can step back, so only a
+// change of these values shows that a loss has followed an event.
+type LogLosses struct {
+	MissedUntil, RemovedUntil clock.Network
 }
 
 // Run is one process of the node. In a Snapshot, Uptime is that at the process's last write.
@@ -169,6 +177,8 @@ type Record struct {
 	Message *message.Message
 	// SubmittedAt is 0 unless the broadcast is pending, and in the first file version.
 	SubmittedAt clock.Network
+	// EarlierLosses are those of the log at the submission, and zero unless the broadcast is pending.
+	EarlierLosses LogLosses
 	// Sealed is zero if the submission had no idempotency key.
 	Sealed SealedReceipt
 	// IsPublic and IsUnlimited are those of the channel, which the broadcast can outlast.

@@ -51,7 +51,7 @@ type storedRenewal struct {
 	IsUnsent  bool
 }
 
-// storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun follows it.
+// storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun and a storedLogLosses follow it.
 type storedOutboxTrailer struct {
 	IsRestored, IsFromCleanStop bool
 	Nonces                      outboxNonces
@@ -60,6 +60,10 @@ type storedOutboxTrailer struct {
 type storedRun struct {
 	ID     uint64
 	Uptime time.Duration
+}
+
+type storedLogLosses struct {
+	MissedUntil, RemovedUntil clock.Network
 }
 
 type storedOutage struct {
@@ -72,7 +76,7 @@ type storedNameDigest struct {
 
 // storedRecord is the fixed-size part of an outbox.Record. The message follows it, and
 // from version 2 on the time of submission, from version 3 on a storedRecordFlags, and from version 4 on a storedRenewal
-// and a storedExposure.
+// and a storedExposure, and from version 5 on a storedLogLosses.
 type storedRecord struct {
 	ID, Tag   [32]byte
 	Sequence  uint32
@@ -115,6 +119,7 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot, nonces outb
 	for _, run := range snapshot.Runs {
 		body = appendValue(body, storedRun(run))
 	}
+	body = appendValue(body, storedLogLosses(snapshot.CheckedLosses))
 	return encodeDocument(outboxMagic, network, body)
 }
 
@@ -133,7 +138,7 @@ func appendChannel(output []byte, channel outbox.Channel) []byte {
 
 func getRecordsSize(records []outbox.Record) int {
 	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + binary.Size(clock.Network(0)) +
-		binary.Size(storedRecordFlags{}) + binary.Size(storedRenewal{}) + binary.Size(storedExposure{}))
+		binary.Size(storedRecordFlags{}) + binary.Size(storedRenewal{}) + binary.Size(storedExposure{}) + binary.Size(storedLogLosses{}))
 	for _, stored := range records {
 		size += len(getMessageBytes(stored))
 	}
@@ -151,7 +156,8 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	output = appendValue(appendValue(output, stored.IsPublic), stored.IsUnlimited)
 	output = byteOrder.AppendUint32(append(output, stored.Renewal.Key[:]...), uint32(stored.Renewal.FirstHour))
 	output = appendValue(appendValue(appendValue(output, stored.Renewal.IsUnsent), stored.IsChannelClosed), stored.IsWithheld)
-	return appendValue(output, stored.ArrivalCount)
+	output = byteOrder.AppendUint64(appendValue(output, stored.ArrivalCount), uint64(stored.EarlierLosses.MissedUntil))
+	return byteOrder.AppendUint64(output, uint64(stored.EarlierLosses.RemovedUntil))
 }
 
 func appendSealedReceipt(output []byte, sealed outbox.SealedReceipt) []byte {
@@ -200,6 +206,7 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxN
 		for _, run := range decodeList[storedRun](input) {
 			snapshot.Runs = append(snapshot.Runs, outbox.Run(run))
 		}
+		snapshot.CheckedLosses = outbox.LogLosses(decodeValue[storedLogLosses](input))
 	}
 	if err := input.finish(); err != nil {
 		return outbox.Snapshot{}, outboxNonces{}, err
@@ -255,6 +262,9 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 		decoded.Renewal = outbox.Renewal(decodeValue[storedRenewal](input))
 		exposure := decodeValue[storedExposure](input)
 		decoded.IsChannelClosed, decoded.IsWithheld, decoded.ArrivalCount = exposure.IsChannelClosed, exposure.IsWithheld, exposure.ArrivalCount
+	}
+	if version >= 5 {
+		decoded.EarlierLosses = outbox.LogLosses(decodeValue[storedLogLosses](input))
 	}
 	if decoded.Receipt.State > outbox.StateRefused {
 		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)

@@ -88,6 +88,8 @@ func TestOutboxOfVersion4IsReadWhole(t *testing.T) {
 func TestOutboxOfVersion5HasFixedBytes(t *testing.T) {
 	snapshot := newVersion4Snapshot(t)
 	snapshot.Runs = []outbox.Run{{ID: 20, Uptime: 21}, {ID: 22, Uptime: 23}}
+	snapshot.CheckedLosses = outbox.LogLosses{MissedUntil: 24, RemovedUntil: 25}
+	snapshot.Records[0].EarlierLosses = outbox.LogLosses{MissedUntil: 26, RemovedUntil: 27}
 	expected := requireOutboxFile(t, "testdata/outbox-version-5", snapshot)
 	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
 }
