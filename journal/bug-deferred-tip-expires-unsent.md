@@ -1,9 +1,16 @@
-# Open: a deferred tip expires unsent at a desk that runs only briefly
+# Partly open: a deferred tip expires unsent at a desk that runs only briefly
 
 A review of [renewal](bug-withheld-tip-fails-before-expiry.md) noted it. The second release has it with a deferral of an hour.
 
-**Cause.** After an outage a tip waits for up to 3.6 hours, with the warning `broadcast_deferred`. If the desk stops before that and returns after the expiry, the tip fails. So does one whose deferral has passed the expiry at a restart.
+**Cause.** After an outage a tip waits for hours, with the warning `broadcast_deferred`. If the desk stops before that and returns after the expiry, the tip fails.
 
-**Why it stays.** A desk that runs for 10 minutes must send within those. Under 2 other desks have returned by then among 1,000 members, so P4 cannot hold. [Without a deferral](bug-short-outage-names-sender.md), nearly all are named.
+**Fixed.** A tip can be renewed for some hours after its first version has expired, but only memory said that a deferral was using them. A restart in those hours failed the tip, and so did a first return in them.
+Now every outage extends the expiry, unless the tip has left and that version has expired, since the log cannot show its delivery. The deferral is not shortened toward the end, so a late return is no easier to name, but may be too late.
+The tests are `TestBroadcastIsSentIfAnOutageEndsAfterItsFirstVersionHasExpired`, the two after it, and `core/deferred_tip_expires_unsent`.
+
+**Why the rest stays.** Take a desk that runs for only t hours within its tip's lifetime, while r honest desks return per hour. If it always sends within those, colluders guess among the desks that returned in the last t hours,
+and are right with probability (1 − e^−rt) / rt. Among 1,000 members r is 10, so that is 49% for 10 minutes, and P4 needs 2 hours. Relays cannot wait in the desk's place, because a colluding one sees when it gets the cell.
+
+Nor can the tip leave after its last renewable hour. Nodes drop its key, and a crash before a sync or a cut downlink can hide that it has left, so it could be delivered twice.
 
 Expected failure: `TestDeferredBroadcastLeavesADeskThatRunsForTenMinutes`.

@@ -3,12 +3,19 @@
 This is what remains of [the reused sequences](bug-restored-outbox-reuses-sequence.md). A snapshot that includes the nonce file and keeps its birth time passes for the latest state.
 If the lost state had signed a broadcast that the search cannot find, the channel signs that sequence again.
 
-**Why no fix is possible.** Take two runs. In one, the desk stops and starts. In the other it is copied, sends a broadcast that a colluder withholds, and
-is restored. The starting process reads the same bytes and gets the same messages in both, so it continues the channel in both or in neither.
+**Why no fix is possible.** Assume what the API promises: a channel's sequences are consecutive, and the receipt and all readers show the same one. Let the channel be at sequence n − 1 when the machine is copied.
 
-**Nor can the readers avoid it.** Let the colluder release the withheld broadcast to some nodes just before the new one reaches them. Those deliver it, because they cannot tell it from
-a broadcast that will be accepted. The sender and its neighbors see nothing of that, and accept the new one, so P1 makes those nodes deliver it too. They have the sequence twice, or lose an accepted tip.
-Readers do see the repeated sequence, with two IDs.
+| Run | History |
+|---|---|
+| A | The desk is stopped or suspended for a time, and continues. It then submits N |
+| B | In that time the desk submits W, whose attempts end at colluding leaves that withhold it. The copy is restored, and submits N |
+| C | The desk submits W and is never restored. The colluders release W to a reader R, and W is later accepted |
+
+1. In A and B the desk has the same disk, clock and, with a snapshot of the memory, state. Its peers act alike too, because P4 requires that honest relays cannot tell W's cells from cover. So it signs N with sequence n in both, or ends the channel in both.
+2. R must deliver W with sequence n in C, by P1. Let the colluders in B release W to R likewise, while the desk is cut off and before N leaves. R cannot tell the runs apart, and delivers it.
+3. N is stored by then. If readers take a second message for n, R has that sequence twice. If they do not, they lose N or W, whichever comes later, and the colluders can give each to half of them.
+
+So a design either ends every channel at every restart and suspension, or can repeat a sequence, or can lose a stored tip at some readers. We repeat it: readers get both tips, with two IDs.
 
 | Option | Result |
 |---|---|

@@ -10,6 +10,9 @@ Test: the schedule `time-steps-back-before-three-rosters`. It has run only in th
 **Open.** If network time itself settles before every roster that a sender has stored, its tips stay pending until that time returns. That needs wrong clocks beyond the fault bound, and nothing is lost.
 Left to try: keep older rosters and their onion keys, and restart from the one in force at the proven time. That would prolong what a seized relay can open.
 
+**Failed attempt.** A node's oldest roster was made to apply to all earlier rounds. The open schedule still failed, and so did 5 of 12 other seeds, against 10 before; nodes differ in their oldest roster.
+A new member that holds only a future roster would also send over pools that nobody else uses, which names it.
+
 Two further options were weighed and not built. Fetching the older roster from neighbors would let a wrong time undo a revocation. Raising network time to a roster's time of signing
 would let one wrong clock at the operator expire every pending tip, for good.
 

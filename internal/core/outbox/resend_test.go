@@ -189,7 +189,11 @@ func TestEachLastBurstOfASuccessorCausesOneResendDespiteTheBackoff(t *testing.T)
 		f.runUntil(f.round + blockedRoundCount)
 		f.log.RetainLast(0)
 		clear(f.attemptRounds)
+		f.exposure = 1
 		f.runUntil(f.round + 600)
+		if exposure := f.stored.Channels[0].Exposure; exposure != 8*burstSize {
+			t.Errorf("the channel's Exposure is %v; expected that of 8 bursts", exposure)
+		}
 		f.assertState(successor, outbox.StateFailed)
 		if rounds := f.attemptRounds[failed.ID()]; len(rounds) != 4*burstSize {
 			t.Errorf("after %d blocked rounds, the predecessor was resent in rounds %v; expected 4 bursts", blockedRoundCount, rounds)
