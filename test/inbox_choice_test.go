@@ -75,3 +75,10 @@ func TestInboxRepeatReopensNoClosedChannel(t *testing.T) {
 		})
 	}
 }
+
+func TestInboxKeepsNoNameInTheHiddenField(t *testing.T) {
+	f := startSendingTest(t)
+	f.chooseNewChannel("story")
+	evaluateScript[bool](f.browser, `channel.value = 'none', channel.dispatchEvent(new Event('change'))`)
+	f.checkEmptyUndoHistory()
+}

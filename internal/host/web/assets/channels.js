@@ -48,6 +48,7 @@ function describeChoice({ channel, isNameInUse }) {
 
 function renderChoice() {
   const choice = getChannelChoice();
+  if (picker.value !== NEW_CHANNEL && !getNameInput().hidden) resetField('channel-name');
   getNameInput().hidden = picker.value !== NEW_CHANNEL;
   closeButton.hidden = !choice.channel;
   showText(hint, describeChoice(choice));
@@ -83,7 +84,6 @@ export function selectOpenedChannel(name, { tag, remaining }) {
   if (!choice.isNew || choice.name !== name) return;
   refreshCount++; // A list that was requested earlier lacks the channel.
   channels = [...channels.filter((channel) => channel.name !== name), { name, tag, remaining }];
-  resetField('channel-name');
   renderOptions(EXISTING_PREFIX + name);
 }
 
