@@ -8,7 +8,8 @@ restored within a minute in a quiet network.
 **Fix.** 24 bits of the outbox's nonce stay the same until the outbox is found missing or restored, and the stamp includes
 them.
 
-**Limit.** A snapshot of the whole machine restores the nonce file too, and is noticed only if the log had grown.
+**Limit.** A snapshot of the whole machine restores the nonce file too. It is noticed if the log had grown, or by the
+[stored uptime](bug-step-with-restart-defeats-stamp.md) if it precedes the stamp by a restart or 2 minutes. A later one can have the same bytes as the disk after a crash before the request.
 
 **Tests.** `TestOutboxGenerationChangesOnlyWithALossOrRestoration`, `TestOnlyARecentStampOfThisLogStores`.
 

@@ -66,8 +66,10 @@ func (stamp idempotencyStamp) measureUptimeAge(status Status) time.Duration {
 	}
 	var laterUptime time.Duration
 	for _, run := range slices.Backward(append(slices.Clip(status.EarlierRuns), status.Run)) {
-		if run.ID == stamp.clocks.runID {
-			return laterUptime + max(0, run.Uptime-time.Duration(stamp.clocks.uptimeMilliseconds)*time.Millisecond)
+		// Every node writes its outbox once a minute, so a much older one may be from a snapshot of the machine.
+		age := run.Uptime - time.Duration(stamp.clocks.uptimeMilliseconds)*time.Millisecond
+		if run.ID == stamp.clocks.runID && age > -outbox.AcceptedReceiptLifetime {
+			return laterUptime + max(0, age)
 		}
 		laterUptime += run.Uptime
 	}

@@ -93,6 +93,7 @@ func TestClockStepWithARestartMakesNoStampYounger(t *testing.T) {
 		{[]outbox.Run{newRun(1, 3541), newRun(2, 1)}, 202},
 		{[]outbox.Run{newRun(1, 3541), newRun(2, 122)}, 410},
 		{[]outbox.Run{newRun(2, 1)}, 410},
+		{[]outbox.Run{newRun(1, 3479)}, 410},
 	} {
 		for _, stampWarnings := range [][]node.Warning{nil, {{Code: "clock_unsynchronized"}}} {
 			backend := &keylessBackend{}
