@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -122,7 +121,7 @@ func (client *Client) requestProof(connection net.Conn) (nodeProof, error) {
 	if err != nil {
 		return nodeProof{}, err
 	}
-	nonce := rand.Text()
+	nonce := nodeproof.NewNonce(connection.RemoteAddr().String())
 	request.Header.Set(nodeproof.ChallengeHeader, nonce)
 	if err := request.Write(connection); err != nil {
 		return nodeProof{}, err
@@ -136,7 +135,8 @@ func (client *Client) requestProof(connection net.Conn) (nodeProof, error) {
 	switch {
 	case proof == "" && response.StatusCode == http.StatusForbidden:
 		return nodeProof{}, &Error{Code: CodeForbidden, StatusCode: http.StatusForbidden,
-			Message: "the listener refused the challenge; the node requires a loopback IP address or localhost in the Host header"}
+			Message: "the listener refused the challenge; the node requires a loopback IP address or localhost in the Host header, " +
+				"and a URL that is not one of its previous addresses, which it lists in key_file with the suffix .addresses"}
 	case proof == "":
 		return nodeProof{}, classifyForeignResponse(response, fmt.Errorf("the listener answered with the status %d and did not prove that it is "+
 			"the node, so it got no request; if the node is of an earlier release, restart it", response.StatusCode))

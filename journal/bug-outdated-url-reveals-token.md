@@ -1,13 +1,20 @@
-# A new Go client with an outdated URL gives its token to a forwarding listener (open)
+# A new Go client with an outdated URL gave its token to a forwarding listener
 
-**Found.** By the author of [the earlier fix](bug-proof-names-no-address.md), by reading. After `api_address` has changed, another user
-of the host listens on the previous address and forwards to the new one. A program that starts with the previous URL sends it the token
-and its tips. The commands read the address from the configuration, and are not affected.
+**Found.** By the author of [the earlier fix](bug-proof-names-no-address.md), by reading. After `api_address` had changed, another user
+of the host could listen on the previous address and forward to the new one. A program that started with the previous URL sent it the token
+and its tips.
 
 **Cause.** The listener passes on the same bytes as `ssh -L` from another port, so the client cannot tell them apart.
 
-**Options.** Requiring the URL's address in the proof would break programs that use such a tunnel. Encrypting the connection under the
-token, as TLS with a key derived from it, would work, but is a second protocol on the API's port; the web inbox's envelopes cannot
-carry streams. Neither was built.
+**Fix.** The node can. It records each of its addresses in a file, and the client puts the address that it has dialed into the nonce,
+which the proof covers. The node gives no proof for a previous address.
 
-**Test.** `TestNewClientWithAnOutdatedURLRevealsNoToken`, an expected failure.
+**Rejected.** Requiring the URL's address in the proof breaks tunnels. TLS under the token passes no HTTP proxy, and the listener could pose as one.
+
+**Limits.** The node knows no address from before this release, and a program must be rebuilt. The port of a tunnel that is down was
+never the node's, and is [another bug](bug-stopped-tunnel-reveals-token.md).
+
+**Test.** `TestNewClientWithAnOutdatedURLRevealsNoToken`, `TestOnlyPreviousAddressesAndPortsAreRefused`, and
+`test/repro/clients/outdated_url_reveals_token.py`.
+
+**Cost.** One more file beside `key_file`. A tunnel or proxy on a previous port needs its line deleted.

@@ -6,8 +6,8 @@ previous address, or at the other address of `localhost`, got the Go client's to
 **Cause.** The proof showed that the node was listening, but not where.
 
 **Fix.** The node also proves its address. The client takes it for `localhost`, and refuses a forwarded proof whose address
-differs from its first. Requiring the URL's address was rejected, because it rules out `ssh -L` to another port. So a new client
-with an outdated URL [still takes a forwarding listener for a tunnel](bug-outdated-url-reveals-token.md).
+differs from its first. Requiring the URL's address was rejected, because it rules out `ssh -L` to another port. A new client
+with an outdated URL was [another bug](bug-outdated-url-reveals-token.md).
 
 **Test.** `TestListenerAtTheNodesPreviousAddressGetsNoToken`, `TestListenerAtAnotherAddressOfLocalhostGetsNoToken`.
 

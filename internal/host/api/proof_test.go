@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -89,5 +91,21 @@ func TestListenerAtAnotherAddressOfLocalhostGetsNoToken(t *testing.T) {
 	defer node.Close()
 	if err := requestStatus(t, client.New(strings.Replace(proxy.URL, "127.0.0.1", "localhost", 1), testToken)); err != nil || proxy.hasToken.Load() {
 		t.Errorf("the error is %v, and the other listener got the token: %t", err, proxy.hasToken.Load())
+	}
+}
+
+func TestOnlyPreviousAddressesAndPortsAreRefused(t *testing.T) {
+	keyFile := filepath.Join(t.TempDir(), "node.key")
+	var history AddressHistory
+	for _, address := range []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.2:2"} {
+		history = NewAddressHistory(keyFile, netip.MustParseAddrPort(address))
+		if err := history.RecordAddress(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for dialed, isRefused := range map[string]bool{"[::1]:1": true, "127.0.0.1:2": true, "[::1]:2": false, "127.0.0.1:3": false} {
+		if err := history.checkAddress(netip.MustParseAddrPort(dialed)); (err != nil) != isRefused {
+			t.Errorf("checkAddress(%s) = %v", dialed, err)
+		}
 	}
 }

@@ -83,6 +83,10 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return fmt.Errorf("bind the API address: %w", err)
 	}
 	defer func() { _ = daemon.apiListener.Close() }()
+	daemon.apiAddresses = api.NewAddressHistory(config.KeyFile, config.APIAddress)
+	if err := daemon.apiAddresses.RecordAddress(); err != nil {
+		daemon.logger.Warn("cannot record api_address", "error", err)
+	}
 
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
@@ -150,6 +154,7 @@ type daemon struct {
 	rotator          *keyRotator
 	diagnoser        *diagnosis.Diagnoser
 	apiListener      net.Listener
+	apiAddresses     api.AddressHistory
 	apiToken         string
 	sessionDirectory string
 	apiLog           api.LogReader
@@ -186,7 +191,8 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopDiagnoser := startWorker(daemon.diagnoser.Run)
 	stopObserver := startWorker(daemon.runObserver)
 	stopOutboxWriter := startWorker(daemon.outboxWriter.run)
-	stopAPIServer := startAPIServer(daemon.apiListener, api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog), daemon.logger, fail)
+	handler := api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog)
+	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiAddresses.FilterChallenges(handler), daemon.logger, fail)
 
 	select {
 	case <-ctx.Done():

@@ -21,8 +21,11 @@ func serveWaitingAPI(ctx context.Context, settings config.Node, watcher *keyWatc
 		return fmt.Errorf("bind the API address: %w", err)
 	}
 	hasOutbox := isPresent(settings.KeyFile) || isPresent(settings.DataDir)
+	addresses := api.NewAddressHistory(settings.KeyFile, settings.APIAddress)
+	_ = addresses.RecordAddress() // daemon.Run repeats it, and logs the error.
+	handler := api.NewWaitingHandler(settings.APIToken, settings.KeyFile+api.SessionDirectorySuffix, hasOutbox, watcher.listJoiningWarnings, daemon.ReadRun)
 	server := &http.Server{
-		Handler:           api.NewWaitingHandler(settings.APIToken, settings.KeyFile+api.SessionDirectorySuffix, hasOutbox, watcher.listJoiningWarnings, daemon.ReadRun),
+		Handler:           addresses.FilterChallenges(handler),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		BaseContext:       func(net.Listener) context.Context { return ctx },

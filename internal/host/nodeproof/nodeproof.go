@@ -4,6 +4,7 @@ package nodeproof
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"net/netip"
@@ -18,6 +19,17 @@ const (
 	ProofHeader     = "Treecast-Proof"
 	AddressHeader   = "Treecast-Address"
 )
+
+// NewNonce returns the nonce of a client that has connected to dialed. The proof covers the
+// nonce, so a listener that forwards it cannot hide that address from the node.
+func NewNonce(dialed string) string { return rand.Text() + "@" + dialed }
+
+// ParseDialedAddress returns the address in nonce, or the zero value if it has none.
+func ParseDialedAddress(nonce string) netip.AddrPort {
+	_, text, _ := strings.Cut(nonce, "@")
+	address, _ := netip.ParseAddrPort(text)
+	return address
+}
 
 // Sign returns the proof of a node that has been listening on its address for uptime.
 func Sign(token, nonce string, uptime time.Duration) string {
