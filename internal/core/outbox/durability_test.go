@@ -201,3 +201,18 @@ func TestNewNameIsRefusedAtTheLimitOfExhaustedNames(t *testing.T) {
 	f.assertRefused(nextInChannel, outbox.ErrInvalidSubmission)
 	f.submit("")
 }
+
+func TestRefusedSubmissionsDoNotPostponeAnErasure(t *testing.T) {
+	f := newFixture(t)
+	f.deliver(false)
+	for end := f.round + int(outbox.AcceptedReceiptLifetime.Seconds()); f.round <= end; f.round++ {
+		f.stage(inFeed)
+		f.Tick(f.getTime())
+		f.TakeWrite(f.getTime().Local)
+		f.HandleWritten(f.getTime().Local, false)
+		f.store()
+	}
+	if count := len(f.stored.Records); count != 0 {
+		t.Errorf("%d records are stored after AcceptedReceiptLifetime; expected 0", count)
+	}
+}

@@ -115,7 +115,10 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			outbox.receipts = append(outbox.receipts, candidate.Receipt)
 			return true
 		})
-		w.isDirty, w.retryAt = true, now.Add(writeRetryDelay)
+		// A write without new records may use the disk's reserve, so refusals must not postpone it.
+		if w.isDirty = true; len(w.outstandingStoring) == 0 {
+			w.retryAt = now.Add(writeRetryDelay)
+		}
 		w.outstandingClosures, w.closures = append(w.outstandingClosures, w.closures...), nil
 	}
 	for _, closure := range w.outstandingClosures {
