@@ -21,6 +21,8 @@ const (
 	maxAncestorReadCount = 256
 	// maxAncestorQueryCount queries of one link may wait. Further ones are ignored.
 	maxAncestorQueryCount = 256
+	// maxPendingLookupCount bounds the reads that a link's offers of ancestors start per sweep. All links share one queue of reads.
+	maxPendingLookupCount = 16
 )
 
 // ancestorSearch is the state of a link's unanswered ancestor queries.
@@ -106,11 +108,13 @@ func (gossip *Gossip) readAncestor(neighbor *link, fingerprint message.Fingerpri
 func (gossip *Gossip) handleAncestors(now clock.Instant, neighbor *link, ancestors []wire.LogEntry) {
 	queue := &neighbor.receiver.queues[repairQueue]
 	for _, entry := range ancestors {
-		if len(queue.getOffers()) >= catchUpWindow {
+		if len(queue.getOffers()) >= catchUpWindow || neighbor.receiver.pendingLookupCount >= maxPendingLookupCount {
 			return
 		}
 		_, isLogged, err := gossip.Log.Find(entry.Key)
-		if err == nil && !isLogged && !gossip.Inbox.IsExpired(now.Network, entry.Key.Hour) {
+		if err != nil {
+			neighbor.receiver.pendingLookupCount++
+		} else if !isLogged && !gossip.Inbox.IsExpired(now.Network, entry.Key.Hour) {
 			gossip.addOffer(now.Local, queue, entry.Position, entry.Key, neighbor.getHolderBit())
 		}
 	}

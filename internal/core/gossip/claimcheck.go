@@ -48,7 +48,9 @@ type claimCheck struct {
 	// The neighbor logged the entries before removedEnd until removedUntil.
 	removedEnd   uint64
 	removedUntil clock.Network
-	nearby       nearbyKeys
+	// listedEnd: the neighbor has removed no entry of this node's log from here on, as of clearedUntil.
+	listedEnd inbox.Position
+	nearby    nearbyKeys
 }
 
 // getOpenClaim returns the neighbor's claim up to the end of the catch-up, or 0 if it is cleared.
@@ -90,7 +92,7 @@ func (gossip *Gossip) checkClaims(now clock.Local) (isPending bool) {
 func (c *claimCheck) moveStart(from, missedUntil clock.Network) {
 	moved := claimCheck{from: from, removedEnd: c.removedEnd, removedUntil: c.removedUntil, wasLimited: c.wasLimited || c.unlistedUntil != 0}
 	if from > c.from { // otherwise network time has stepped back
-		moved.clearedUntil, moved.next = c.clearedUntil, c.next
+		moved.clearedUntil, moved.next, moved.listedEnd = c.clearedUntil, c.next, c.listedEnd
 	}
 	if c.removedUntil != 0 && c.removedUntil <= missedUntil {
 		moved.next = max(moved.next, c.removedEnd) // the time in a request is too coarse to leave those out
@@ -103,17 +105,9 @@ func (gossip *Gossip) advanceClaimCheck(now clock.Local, neighbor *link) {
 	if c.deadline == 0 {
 		c.deadline = now.Add(witnessTimeout)
 	}
-	for ; len(c.keys) > 0; c.keys, c.next = c.keys[1:], c.next+1 {
-		if c.keys[0] == (message.Key{}) {
-			continue
-		}
-		if _, isLogged, err := gossip.findNearby(&c.nearby, c.keys[0]); !isLogged {
-			// The log may have another version of the message.
-			if found, versionErr := gossip.Log.FindVersion(c.keys[0].Short, 0); !found.IsLogged {
-				c.isConfirmed = err == nil && versionErr == nil && !gossip.mayBeSupplied(c.keys[0])
-				break
-			}
-		}
+	keyCount := len(c.keys)
+	c.isConfirmed = gossip.skipLoggedKeys(c) && !gossip.mayBeSupplied(c.keys[0])
+	if len(c.keys) < keyCount {
 		c.deadline = now.Add(witnessTimeout)
 	}
 	isUndecided, sinceProof := len(c.keys) == 0 && c.isLastPage && c.isUndecided, now.Sub(gossip.gapCheck.provenAt)
@@ -127,11 +121,34 @@ func (gossip *Gossip) advanceClaimCheck(now clock.Local, neighbor *link) {
 	case now >= c.deadline:
 		c.isConfirmed = true
 	case len(c.keys) == 0 && !neighbor.isListingRequested && now >= c.requestAt:
-		stored := gossip.Log.Progress()
-		from := max(stored.CompleteUntil.Add(-historyMargin), stored.MissedUntil)
-		c.isRequested, c.requestedUntil, neighbor.isListingRequested = true, neighbor.receiver.missedUntil, true
-		gossip.getFrame(neighbor).ListingRequest = &wire.ListingRequest{From: from, First: c.next, IsForRemoved: true}
+		c.listedEnd = max(c.listedEnd, gossip.findUnlistedEnd(c.from))
+		gossip.requestRemovedKeys(neighbor, c, gossip.Log.Progress().CompleteUntil.Add(-historyMargin))
 	}
+}
+
+// requestRemovedKeys asks for the next page of what neighbor logged from the time from on, and has removed.
+func (gossip *Gossip) requestRemovedKeys(neighbor *link, c *claimCheck, from clock.Network) {
+	c.isRequested, c.requestedUntil, neighbor.isListingRequested = true, neighbor.receiver.missedUntil, true
+	gossip.getFrame(neighbor).ListingRequest = &wire.ListingRequest{From: max(from, gossip.Log.Progress().MissedUntil), First: c.next, IsForRemoved: true}
+}
+
+// skipLoggedKeys removes the leading keys of c that the log has. It returns true if the log lacks the next
+// one, and false if none is left or its lookup has failed.
+func (gossip *Gossip) skipLoggedKeys(c *claimCheck) (isMissing bool) {
+	for ; len(c.keys) > 0; c.keys, c.next = c.keys[1:], c.next+1 {
+		if c.keys[0] == (message.Key{}) {
+			continue
+		}
+		position, isLogged, err := gossip.findNearby(&c.nearby, c.keys[0])
+		if !isLogged {
+			var versionErr error
+			if position, isLogged, versionErr = gossip.findVersion(c.keys[0]); !isLogged {
+				return err == nil && versionErr == nil
+			}
+		}
+		c.listedEnd = max(c.listedEnd, position+1)
+	}
+	return false
 }
 
 // mayBeSupplied reports whether a link has offered the message with key, or has history left that may have it.

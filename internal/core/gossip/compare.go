@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -131,9 +130,7 @@ func (gossip *Gossip) offerListedKeys(now clock.Instant, neighbor *link, maxCoun
 		}
 		position, isLogged, err := gossip.findNearby(&c.nearby, c.keys[0])
 		if isExpired && !isLogged && err == nil {
-			var version inbox.LoggedVersion
-			version, err = gossip.Log.FindVersion(c.keys[0].Short, 0)
-			position, isLogged = version.Position, version.IsLogged
+			position, isLogged, err = gossip.findVersion(c.keys[0])
 		}
 		if err != nil {
 			break
@@ -153,12 +150,13 @@ func (gossip *Gossip) offerListedKeys(now clock.Instant, neighbor *link, maxCoun
 
 // admitRecovery reports whether to request a listed message now. Strict mode would refuse the rest of a
 // recovery from few holders for floodCooldown. So each counts twice, and gets half of the rate that is left.
-func (gossip *Gossip) admitRecovery(now clock.Local, wanted *want) bool {
+// A request to a penalized link counts only if it is supplied, because that link may have invented the key.
+func (gossip *Gossip) admitRecovery(now clock.Local, neighbor *link, wanted *want) bool {
 	if gossip.isExemptFromToken(wanted) {
 		return true
 	}
 	hasHeadroom := gossip.Limiter.HasHeadroom(now)
-	if hasHeadroom {
+	if hasHeadroom && now >= neighbor.puller.penaltyUntil {
 		gossip.Limiter.RecordMessage(now)
 	}
 	return hasHeadroom

@@ -52,6 +52,9 @@ func getOutboundTarget(members *roster.Roster, self roster.Index) int {
 // half of the target.
 func (d *dialer) getQuorum() int { return d.target/2 + 1 }
 
+// getWitnessCount returns the number of uniform links whose claims of a loss count together.
+func (d *dialer) getWitnessCount() int { return max(d.getQuorum()-1, 1) }
+
 // finishDial ends a dial and returns it. An unknown one has no flags of its start.
 func (gossip *Gossip) finishDial(peer roster.Index, hasFailed bool) dial {
 	finished, d := dial{peer: peer, hasFailed: hasFailed}, &gossip.dialer

@@ -34,6 +34,12 @@ type expiryCheck struct {
 	storedCompleteUntil clock.Network
 }
 
+// findVersion is Log.Find for any version of the message with key.
+func (gossip *Gossip) findVersion(key message.Key) (inbox.Position, bool, error) {
+	found, err := gossip.Log.FindVersion(key.Short, 0)
+	return found.Position, found.IsLogged, err
+}
+
 // declineExpired settles the offer of a message that the log lacks and can no longer take.
 func (gossip *Gossip) declineExpired(neighbor *link, queue wire.Stream, position uint64, hour message.Hour) {
 	if queue == wire.StreamLive || queue == wire.StreamHistory {
@@ -80,7 +86,7 @@ func (gossip *Gossip) findLoggedUntil(limit clock.Network) (clock.Network, error
 // reportExpiries gives readers a time gap for announced messages that expired while this node was behind.
 // It returns true while it waits for spare links to confirm the announcements of a few neighbors.
 func (gossip *Gossip) reportExpiries(now clock.Instant) (isUndecided bool) {
-	from, check, witnessCount := gossip.getGapStart(), &gossip.expiryCheck, max(gossip.dialer.getQuorum()-1, 1)
+	from, check, witnessCount := gossip.getGapStart(), &gossip.expiryCheck, gossip.dialer.getWitnessCount()
 	getExpiredUntil := func(l *link) clock.Network { return l.receiver.expiredUntil }
 	expiredUntil := selectRank(gossip.links, witnessCount, getExpiredUntil)
 	var sampled []clock.Network

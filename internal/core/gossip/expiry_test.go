@@ -140,3 +140,20 @@ func TestSpareLinksConfirmAnExpiryThatMostNeighborsWithhold(t *testing.T) {
 		t.Error("no gap covers the expired message")
 	}
 }
+
+func TestLossBeforeAStepBackGivesNoGapsAtLaterLinks(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	n.restartAt((hour + 1).Start())
+	n.release(n.peers[0], n.signChain(1)...)
+	n.run(time.Minute)
+	n.now.Network = hour.Start()
+	for _, erased := range n.peers {
+		n.eraseLog(erased)
+	}
+	n.run(time.Minute)
+	n.assertTimeGaps(n.peers, true)
+	gapCount := n.countEvents(counter.GapRecorded)
+	if n.run(2 * rotationInterval); n.countEvents(counter.GapRecorded) != gapCount {
+		t.Errorf("running nodes have recorded %d further gaps", n.countEvents(counter.GapRecorded)-gapCount)
+	}
+}

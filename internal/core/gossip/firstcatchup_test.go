@@ -29,3 +29,19 @@ func TestTwoAbsencesBeforeTheFirstStoredProgressGiveNoGap(t *testing.T) {
 	n.assertLogs(n.peers[:1], missed...)
 	n.assertTimeGaps(n.peers[:1], false)
 }
+
+func TestFirstCatchUpEndsOnlyOnceItsEntriesAreSynced(t *testing.T) {
+	n := newNetwork(t)
+	joined, missed := n.peers[0], n.signChain(3)
+	n.cutOff(joined)
+	n.release(n.peers[1], missed...)
+	n.run(time.Minute)
+	n.start(0)
+	for _, isDiskStalled := range []bool{true, false} {
+		joined.isDiskStalled = isDiskStalled
+		n.run(3 * time.Second)
+		if isCatchingUp := joined.IsCatchingUp() || joined.IsConfirmingCatchUp(n.now.Local); isCatchingUp != isDiskStalled {
+			t.Errorf("catching up is %t with %d of %d entries synced", isCatchingUp, joined.log.SyncedEnd(), joined.log.End())
+		}
+	}
+}

@@ -95,14 +95,20 @@ func listClaims(missedUntil []clock.Network, from clock.Network) []clock.Network
 	return slices.DeleteFunc(slices.Sorted(slices.Values(missedUntil)), func(until clock.Network) bool { return until <= from })
 }
 
+// clearLostLogBits returns claim without the mark of a lost log, which no neighbor's claim would reach.
+func clearLostLogBits(claim clock.Network) clock.Network {
+	if claim&wire.LostLogBits == wire.LostLogBits {
+		return claim &^ wire.LostLogBits
+	}
+	return claim
+}
+
 func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	claims := listClaims(batch.missedUntil, batch.from)
 	abstentionCount := len(batch.missedUntil) - len(listClaims(batch.missedUntil, wire.UnknownMissedUntil))
 	denialCount := len(batch.missedUntil) - abstentionCount - len(claims)
 	if len(claims) > 0 {
-		if vote.claimedUntil = claims[(len(claims)-1)/2]; vote.claimedUntil&wire.LostLogBits == wire.LostLogBits {
-			vote.claimedUntil &^= wire.LostLogBits // no neighbor's claim would reach it
-		}
+		vote.claimedUntil = clearLostLogBits(claims[(len(claims)-1)/2])
 	}
 	vote.claimScore = max(vote.claimScore-probe.ComputeScore(faultBound, batch.sampleCount-len(claims), len(claims)), 0)
 	vote.isClaimProven = vote.isClaimProven || vote.claimScore >= claimProofScore

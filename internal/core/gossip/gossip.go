@@ -115,6 +115,8 @@ type Gossip struct {
 	// saturationExpiresAt is when a catch-up stops counting as the result of saturation.
 	saturationExpiresAt clock.Local
 
+	// fetchedEnd is the end of the log after the latest catch-up that saturation did not cause.
+	fetchedEnd inbox.Position
 	// hasRewound: a recheck of this process has found entries that most neighbors lack.
 	hasRewound bool
 	// hasCheckedLog: this process has caught up once, and has decided whether that left a time gap.
@@ -229,7 +231,7 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 		gossip.handleHello(now, neighbor, frame.Hello)
 	}
 	if frame.Range != nil {
-		gossip.recordNeighborClaim(neighbor, frame.Range.MissedUntil)
+		gossip.recordNeighborClaim(now.Network, neighbor, frame.Range.MissedUntil)
 		neighbor.receiver.handleRange(frame.Range)
 	}
 	if frame.Postponement != nil && frame.Postponement.SkippedEnd > 0 {

@@ -26,3 +26,22 @@ func TestSuccessiveWithdrawalsDelayAMessageOnlyOnce(t *testing.T) {
 	}
 	n.assertLogs(n.peers, sent...)
 }
+
+func TestRepeatedRefusalsDoNotHoldAMessageInStrictMode(t *testing.T) {
+	n := newNetworkOfSize(t, 24)
+	target, sent := n.peers[0], attachToken(n.signChain(1)[0], n.requireTokens()[0])
+	const id = wire.LinkID(1_000_000)
+	short := target.Inbox.GetKey(sent.Fingerprint()).Short
+	target.HandleLinkUp(n.now.Local, id, 20, false)
+	for _, frame := range []wire.Frame{greeting, announce(0, short, short)} {
+		target.HandleFrame(n.now, id, &frame)
+	}
+	n.release(n.peers[1], sent)
+	for turn := range uint64(8) {
+		n.run(sweepInterval)
+		frame := announce(turn+2, short)
+		frame.Bodies = make([]*message.Message, len(target.findLink(id).puller.requests))
+		target.HandleFrame(n.now, id, &frame)
+	}
+	n.assertLogs(n.peers, sent)
+}

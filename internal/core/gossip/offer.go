@@ -120,6 +120,8 @@ type receiver struct {
 	isPeerCaughtUp            bool
 	// historyBodyAt is when the neighbor last supplied a new message while it had history left.
 	historyBodyAt clock.Local
+	// pendingLookupCount lookups of handleAncestors have returned an error in this sweep.
+	pendingLookupCount int
 }
 
 // mark says that the receiver is complete until a time once it has settled the
@@ -176,6 +178,10 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 		for offset, short := range run.ShortIDs {
 			key := message.Key{Hour: run.Hour, Short: short}
 			position, isLogged, err := gossip.Log.Find(key)
+			// One missing message of an hour decides on the gap, so the others need no search.
+			if isExpired && !isLogged && err == nil && gossip.Inbox.GetExpiry(run.Hour) > max(r.expiredUntil, gossip.getGapStart()) {
+				position, isLogged, err = gossip.findVersion(key)
+			}
 			if err != nil {
 				gossip.addUncheckedOffer(now.Local, queue, run.First+uint64(offset), key, holder)
 				continue

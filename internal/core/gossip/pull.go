@@ -175,7 +175,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 				gossip.refuseOffer(now, neighbor, index, wanted)
 				continue
 			}
-			if index == comparisonQueue && !needsToken && !gossip.admitRecovery(now, wanted) {
+			if index == comparisonQueue && !needsToken && !gossip.admitRecovery(now, neighbor, wanted) {
 				break
 			}
 			wanted.recordRequest(now, neighbor)

@@ -68,10 +68,14 @@ func (gossip *Gossip) retryReads(now clock.Instant) {
 // checkWant repeats the lookup of a want in the state wantUnchecked.
 func (gossip *Gossip) checkWant(now clock.Instant, unchecked *want) error {
 	position, isLogged, err := gossip.findNearby(&gossip.readRetries.nearby, unchecked.key)
+	isExpired := gossip.Inbox.IsExpired(now.Network, unchecked.key.Hour)
+	if isExpired && !isLogged && err == nil {
+		position, isLogged, err = gossip.findVersion(unchecked.key)
+	}
 	switch {
 	case err != nil:
 		return err
-	case isLogged || gossip.Inbox.IsExpired(now.Network, unchecked.key.Hour):
+	case isLogged || isExpired:
 		unchecked.isExpired = !isLogged
 		gossip.finishWantAt(unchecked, position, isLogged)
 	default:

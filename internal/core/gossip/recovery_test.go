@@ -6,7 +6,10 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
+	"treecast/internal/lab/fasttoken"
+	"treecast/internal/testutil/rostertest"
 )
 
 // keepOnlyUnlisted leaves the end of a comparison as the only way in which the peer's messages spread.
@@ -69,5 +72,32 @@ func TestExpiredMessageThatMostCandidatesListGivesAGap(t *testing.T) {
 		if n.run(time.Minute); n.peers[0].Counters[counter.GapRecorded] > 0 {
 			t.Error("a restart repeated the gap")
 		}
+	}
+}
+
+func TestInventedKeysInListingsDoNotStarveARecovery(t *testing.T) {
+	n := newNetwork(t)
+	target, holder := n.peers[0], n.peers[1]
+	target.Limiter.SetRoster(rostertest.NewRosterWithTokens(t, peerCount, fasttoken.NewKey(0), func(parameters *roster.Parameters) { parameters.MaxBroadcastRate = 20 }))
+	for _, liar := range n.peers[2:] {
+		liar.editFrame = func(frame *wire.Frame) {
+			withholdLog(frame)
+			for frame.Listing != nil && len(frame.Listing.Keys) < wire.MaxListingCount {
+				frame.Listing.First = 1 << 20
+				frame.Listing.Keys = append(frame.Listing.Keys, message.Key{Hour: hour, Short: message.ShortID(liar.Random.Uint64())})
+			}
+			for _, neighbor := range liar.links {
+				neighbor.server.credit[wire.StreamHistory] = wire.MaxListingCount
+			}
+		}
+	}
+	n.closeLinks(target)
+	n.run(20 * time.Second)
+	holder.editFrame = skipRuns
+	missed := n.signChain(200)
+	n.release(holder, missed...)
+	n.closeLinks(holder)
+	if n.run(30 * time.Second); target.countLogged(missed) < len(missed) {
+		t.Errorf("%d of %d messages were recovered", target.countLogged(missed), len(missed))
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/lab/memorylog"
 )
 
 // sampleRemovalClaims gives prober batchCount batches of 4 probes, of which claimingShare claim until.
@@ -59,5 +61,32 @@ func TestRemovalCoversWhatACatchUpLoggedLater(t *testing.T) {
 	n.sampleRemovalClaims(n.peers[0], removedUntil, 1, 20)
 	if end := n.peers[0].GetRemovedEnd(); end != 1 {
 		t.Errorf("GetRemovedEnd is %d; expected 1", end)
+	}
+}
+
+// A relay that refills a full log removes its oldest entry at once, and so claims the time of the refill.
+func TestClaimsOfRefilledLogsDoNotCoverWhatTheyRetain(t *testing.T) {
+	for retainedCount, expectedEnd := range map[int]inbox.Position{2: 1, 0: 3} {
+		n := newNetwork(t)
+		chain := n.signChain(3)
+		n.run(10 * time.Second)
+		n.release(n.peers[1], chain[0])
+		n.run(time.Minute)
+		n.cutOff(n.peers[0])
+		n.release(n.peers[1], chain[1:]...)
+		n.run(time.Minute)
+		for _, refilled := range n.peers[2:] {
+			refilled.log = memorylog.New(refilled.log.Salt())
+			n.start(refilled.Self)
+			n.run(10 * time.Second)
+		}
+		for _, refilled := range n.peers[2:] {
+			refilled.log.RetainLast(retainedCount)
+		}
+		n.start(0)
+		n.run(30 * time.Second)
+		if end := n.peers[0].GetRemovedEnd(); end != expectedEnd {
+			t.Errorf("GetRemovedEnd is %d if the relays retain %d entries; expected %d", end, retainedCount, expectedEnd)
+		}
 	}
 }

@@ -91,6 +91,8 @@ type voter struct {
 	votes []vote
 	// isSupplying: some of the votes are for messages that enough voters hold.
 	isSupplying bool
+	// claimCheck compares what the voter has removed since the start of the review with the log.
+	claimCheck claimCheck
 }
 
 type vote struct {
@@ -144,9 +146,32 @@ func (gossip *Gossip) advanceReview(now clock.Instant) {
 	if !gossip.reviewer.isUrgent {
 		timeout <<= gossip.reviewer.failureCount
 	}
-	if r.countVoters(func(v *voter) bool { return v.isDone() || v.state == voterFailed }) == len(r.voters) || now.Local.Sub(r.activeAt) > timeout {
+	finishedCount := r.countVoters(func(v *voter) bool { return v.isDone() && gossip.checkVoterClaim(r, v) || v.state == voterFailed })
+	if finishedCount == len(r.voters) || now.Local.Sub(r.activeAt) > timeout {
 		gossip.finishReview(now, r)
 	}
+}
+
+// checkVoterClaim continues the claimCheck of a voter whose claim the probes have proven, and reports whether it has ended.
+func (gossip *Gossip) checkVoterClaim(r *review, v *voter) bool {
+	c := &v.claimCheck
+	c.from = gossip.getReviewGapStart()
+	if gossip.reviewer.claimScore < claimProofScore || !v.hasOpenClaim(c.from) || !slices.Contains(gossip.links, v.link) {
+		return true
+	}
+	switch c.isConfirmed = c.isConfirmed || c.isUndecided || gossip.skipLoggedKeys(c); {
+	case c.isConfirmed || len(c.keys) > 0:
+	case c.isLastPage:
+		c.clearedUntil, c.isLastPage, c.keys, c.nearby = c.requestedUntil, false, nil, nearbyKeys{}
+	case !v.link.isListingRequested:
+		gossip.requestRemovedKeys(v.link, c, r.from)
+	}
+	return c.isConfirmed || !v.hasOpenClaim(c.from)
+}
+
+// hasOpenClaim reports whether the voter may have removed or missed a message after gapStart that the log lacks.
+func (v *voter) hasOpenClaim(gapStart clock.Network) bool {
+	return v.link != nil && v.link.receiver.missedUntil > max(gapStart, v.claimCheck.clearedUntil)
 }
 
 func (gossip *Gossip) getVoteThreshold(voterCount int) int {
@@ -223,11 +248,17 @@ func (gossip *Gossip) handleListing(now clock.Instant, neighbor *link, page *wir
 	if r == nil {
 		return nil
 	}
-	index := slices.IndexFunc(r.voters, func(v voter) bool { return v.link == neighbor && v.state == voterRequested })
+	index := slices.IndexFunc(r.voters, func(v voter) bool {
+		return v.link == neighbor && (v.state == voterRequested || v.claimCheck.isRequested)
+	})
 	if index < 0 {
 		return nil // it answers an earlier review
 	}
 	v := &r.voters[index]
+	if v.claimCheck.isRequested {
+		v.claimCheck.handlePage(page)
+		return nil
+	}
 	for offset, key := range page.Keys {
 		// After an error the key gets a vote, and offerVotes repeats the lookup.
 		if _, isLogged, _ := gossip.Log.Find(key); !isLogged && !gossip.Inbox.IsExpired(now.Network, key.Hour) && r.voterSets[key]&(1<<index) == 0 {
@@ -298,7 +329,7 @@ func (gossip *Gossip) getReviewGapStart() clock.Network {
 
 // finishReview advances RefusedFrom if most voters have listed and supplied everything.
 // A voter whose retention has removed the start counts only if the probes have proven
-// that claim, which gives a time gap.
+// that claim, which gives a time gap unless every such claim is cleared.
 func (gossip *Gossip) finishReview(now clock.Instant, r *review) {
 	state, gapStart := &gossip.reviewer, gossip.getReviewGapStart()
 	state.current = nil
@@ -315,7 +346,8 @@ func (gossip *Gossip) finishReview(now clock.Instant, r *review) {
 	}
 	gossip.Counters.Increment(counter.ReviewCompleted)
 	slices.Sort(missedUntil)
-	if until := min(missedUntil[len(missedUntil)/2], now.Network); until > gapStart {
+	hasOpenClaim := r.countVoters(func(v *voter) bool { return v.hasOpenClaim(gapStart) }) > 0
+	if until := min(missedUntil[len(missedUntil)/2], now.Network); until > gapStart && hasOpenClaim {
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: gapStart, Until: until})
 	}
 	stored := gossip.Log.Progress()

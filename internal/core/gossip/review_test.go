@@ -205,3 +205,20 @@ func TestReviewRecordsAGapIfRetentionHasRemovedTheRefusedMessage(t *testing.T) {
 		t.Errorf("progress is %+v; expected no further review", n.peers[0].log.Progress())
 	}
 }
+
+func TestReviewRecordsNoGapIfTheLogHasEveryRemovedMessage(t *testing.T) {
+	n, _ := newStrictNetwork(t)
+	n.run(time.Minute)
+	plain := n.signChain(1)
+	for _, leaf := range n.peers[:corroborationCount] {
+		n.release(leaf, plain...)
+		n.run(time.Second)
+	}
+	for _, holder := range n.peers {
+		holder.log.RetainLast(0)
+	}
+	n.run(reviewDeadline)
+	if n.assertLogs(n.peers, plain...); n.countEvents(counter.ReviewCompleted) == 0 {
+		t.Error("no review has completed")
+	}
+}

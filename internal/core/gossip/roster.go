@@ -46,6 +46,8 @@ type rosterLink struct {
 	// offer is the neighbor's latest certificate, if it was newer than this node's.
 	offer   *roster.Certificate
 	retryAt clock.Local
+	// failedSerial is that of the last download from this link that failed.
+	failedSerial uint64
 }
 
 // rosterDownload pulls a roster from one neighbor, a chunk at a time.
@@ -182,7 +184,7 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 // a roster that this node needs.
 func (gossip *Gossip) pullRoster(now clock.Local) {
 	d, best := &gossip.download, gossip.selectRosterSource(now)
-	gossip.Rosters.SetMissingUnused(gossip.isOwnRosterNewest())
+	defer func() { gossip.Rosters.SetMissingUnused(gossip.isOwnRosterNewest()) }() // each RecordCertificate resets it
 	switch {
 	case d.isStoring:
 		return
@@ -210,11 +212,14 @@ func (gossip *Gossip) pullRoster(now clock.Local) {
 	gossip.requestChunk(now)
 }
 
-// isOwnRosterNewest reports whether a quorum of uniform neighbors has no newer roster, and no link has offered
-// one. The only holder of a roster can go down between its offer and the first download.
+// isOwnRosterNewest reports whether a quorum of uniform neighbors has no newer roster, and none may still supply
+// one. The only holder of a roster can go down between its offer and the first download, or withhold it.
 func (gossip *Gossip) isOwnRosterNewest() bool {
 	serial := gossip.Rosters.GetNewest().Serial
-	return gossip.countLinks(func(l *link) bool { return l.roster.offer != nil && l.roster.offer.Serial > serial }) == 0 &&
+	maySupply := func(l *link) bool {
+		return l.isUniform && l.roster.offer != nil && l.roster.offer.Serial > max(serial, l.roster.failedSerial)
+	}
+	return gossip.countLinks(maySupply) == 0 &&
 		gossip.countLinks(func(l *link) bool { return l.isUniform && l.roster.peerSerial == serial }) >= max(gossip.dialer.getQuorum(), 1)
 }
 
@@ -262,5 +267,7 @@ func (gossip *Gossip) handleChunk(now clock.Local, neighbor *link, chunk *wire.R
 
 func (gossip *Gossip) abandonDownload(now clock.Local) {
 	gossip.Counters.Increment(counter.RosterDownloadFailed)
-	gossip.download.source.roster.retryAt, gossip.download.source = now.Add(rosterRetryDelay), nil
+	d := &gossip.download
+	d.source.roster.retryAt, d.source.roster.failedSerial = now.Add(rosterRetryDelay), d.certificate.Serial
+	d.source = nil
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,4 +30,24 @@ func TestSlowNeighborLosesTheRosterDownload(t *testing.T) {
 		target.HandleRosterChunkStored(n.now.Local, target.TakeRosterChunk() != nil)
 	}
 	t.Error("a neighbor that sends a chunk every 2 s still has the download")
+}
+
+func TestRosterThatOneLinkOffersAndNeverSuppliesIsNotInForce(t *testing.T) {
+	for _, isOutbound := range []bool{false, true} {
+		n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+		target, next := n.peers[0], rostertest.SignUpdate(t, other.Operator, other.Roster, nil)
+		n.run(2 * redialDelay)
+		target.Rosters = roster.NewHistory(other.Roster, 0)
+		withholder := target.links[slices.IndexFunc(target.links, func(l *link) bool { return l.isOutbound == isOutbound })]
+		withholder.roster.offer = next.Certificate()
+		if n.run(time.Second); isOutbound && !target.Rosters.IsStale(next.GetActivation()) {
+			t.Error("the node is not stale during its first download from an outbound neighbor")
+		}
+		n.run(rosterChunkTimeout)
+		for range 3 * rosterRetryDelay / sweepInterval {
+			if n.run(sweepInterval); target.Rosters.IsStale(next.GetActivation()) {
+				t.Fatalf("the node is stale after a failed download, and isOutbound is %t", isOutbound)
+			}
+		}
+	}
 }

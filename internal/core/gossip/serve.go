@@ -61,7 +61,7 @@ func (s *server) addLiveAllowance(count float64) {
 func (gossip *Gossip) renewAllowances(now clock.Local) {
 	for _, neighbor := range gossip.links {
 		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
-		neighbor.server.ancestors.readCount = 0
+		neighbor.server.ancestors.readCount, neighbor.receiver.pendingLookupCount = 0, 0
 		gossip.serveAncestors(neighbor)
 		gossip.serveChannelPage(neighbor)
 		gossip.serve(now, neighbor, wire.MaxRequestCount)

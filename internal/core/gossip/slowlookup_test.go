@@ -7,6 +7,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/memorylog"
 )
 
@@ -38,5 +39,31 @@ func TestCatchUpDoesNotWaitForEachLookup(t *testing.T) {
 	startedAt := n.now.Network
 	if n.run(10 * time.Second); slow.log.Progress().CompleteUntil <= startedAt {
 		t.Errorf("CompleteUntil has not advanced since the restart, and %d lookups are pending", len(slow.readRetries.uncheckedWants))
+	}
+}
+
+// pendingLookupLog counts the lookups, and finishes none.
+type pendingLookupLog struct {
+	inbox.Log
+	lookupCount int
+}
+
+func (log *pendingLookupLog) Find(message.Key) (inbox.Position, bool, error) {
+	log.lookupCount++
+	return 0, false, memorylog.ErrInjected
+}
+
+func TestUnrequestedAncestorsStartFewReadsPerSweep(t *testing.T) {
+	n := newNetwork(t)
+	slow := n.peers[0]
+	log := &pendingLookupLog{Log: slow.log}
+	slow.Log = log
+	for sweepCount := 1; sweepCount <= 2; sweepCount++ {
+		for range 10 {
+			slow.HandleFrame(n.now, slow.links[0].id, &wire.Frame{Ancestors: make([]wire.LogEntry, wire.MaxAncestorCount)})
+		}
+		if n.run(sweepInterval); log.lookupCount != 16*sweepCount {
+			t.Fatalf("one link has started %d reads in %d sweeps; expected 16 in each", log.lookupCount, sweepCount)
+		}
 	}
 }

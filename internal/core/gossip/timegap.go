@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"time"
 
 	"treecast/internal/core/counter"
@@ -22,7 +23,7 @@ type gapCheck struct {
 	// catchingUpAt is the last time at which the node was catching up, or got a new claim. No gap ends later.
 	catchingUpAt clock.Network
 	gapVote
-	// provenUntil is claimedUntil at the time of the proof.
+	// provenUntil is claimedUntil at the time of the proof, until extendProof raises it.
 	provenUntil clock.Network
 	provenAt    clock.Local
 	// witnessesDueAt is when the wait for the neighbors' claims ends, or 0 outside that wait.
@@ -43,10 +44,11 @@ type gapCheck struct {
 	confirmDueAt clock.Local
 }
 
-// IsConfirmingCatchUp reports whether a catch-up has ended, but a restart would repeat it or the
-// node awaits the first result of the vote on the loss of its log. The node is not ready meanwhile.
+// IsConfirmingCatchUp reports whether a catch-up has ended, but a restart would repeat it, readers cannot see its
+// entries yet, or the node awaits the first result of the vote on the loss of its log. The node is not ready meanwhile.
 func (gossip *Gossip) IsConfirmingCatchUp(now clock.Local) bool {
-	return now < gossip.gapCheck.confirmDueAt || gossip.getLostUntil() != 0 && !gossip.gapCheck.isInconclusive
+	return now < gossip.gapCheck.confirmDueAt || gossip.Log.SyncedEnd() < gossip.fetchedEnd && !gossip.Log.IsSyncFailing() ||
+		gossip.getLostUntil() != 0 && !gossip.gapCheck.isInconclusive
 }
 
 // NeedsGapClaims reports whether the node waits for replies to its probes, for a vote or for readiness.
@@ -86,10 +88,19 @@ func (gossip *Gossip) getLostUntil() clock.Network {
 // RecordProbes takes the outcome of a survey of sampleCount uniform probes. missedUntil has the
 // result of GetProbeClaim at each relay that answered.
 func (gossip *Gossip) RecordProbes(now clock.Local, missedUntil []clock.Network, sampleCount int) {
-	gossip.recordRemovalClaims(now, missedUntil, sampleCount)
+	gossip.extendProof(now, gossip.recordRemovalClaims(now, missedUntil, sampleCount))
 	if state := &gossip.reviewer; gossip.Log.Progress().RefusedFrom != 0 {
 		claimCount := len(listClaims(missedUntil, gossip.getReviewGapStart()))
 		state.claimScore = max(state.claimScore-probe.ComputeScore(gossip.Roster.Parameters.FaultBound, sampleCount-claimCount, claimCount), 0)
+	}
+}
+
+// extendProof takes a time up to which the latest probes prove a removal. The vote ends at the first
+// removal that the node has missed, and retention continues for as long as the node has no links.
+func (gossip *Gossip) extendProof(now clock.Local, provenUntil clock.Network) {
+	check := &gossip.gapCheck
+	if provenUntil = min(clearLostLogBits(provenUntil), check.catchingUpAt); check.isClaimProven && provenUntil > check.provenUntil {
+		check.provenUntil, check.witnessesDueAt = provenUntil, cmp.Or(check.witnessesDueAt, now)
 	}
 }
 
@@ -115,12 +126,14 @@ func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Netwo
 
 // recordNeighborClaim must run before the receiver takes missedUntil. Retention can overtake a
 // node that is too little behind to be catching up, or whose vote has ended.
-func (gossip *Gossip) recordNeighborClaim(neighbor *link, missedUntil clock.Network) {
+func (gossip *Gossip) recordNeighborClaim(now clock.Network, neighbor *link, missedUntil clock.Network) {
 	r, completeUntil := &neighbor.receiver, gossip.progress.completeUntil
 	if r.hasRange {
 		completeUntil = r.completeUntil
 	} else if completeUntil.Sub(gossip.getGapStart()) > catchUpLag {
 		completeUntil = 0 // failed reads or another link dispute it
+	} else if missedUntil > now.Add(time.Second) {
+		return // it is from before network time stepped back, and every new link would repeat it
 	}
 	if neighbor.isUniform && missedUntil > max(r.missedUntil, completeUntil, gossip.getGapStart()) && !gossip.gapCheck.isUndecided {
 		gossip.gapCheck.hasNewClaim = true
@@ -140,8 +153,10 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 	if gossip.progress.isCatchingUp {
 		// The wait keeps two absences apart, and a member's first catch-up ends none.
 		isFirst := !gossip.hasCheckedLog && gossip.expiryCheck.storedCompleteUntil == 0 && gossip.Log.LostUntil() == 0
-		if check.catchingUpAt = now.Network; now.Local >= gossip.saturationExpiresAt && !isFirst {
-			check.confirmDueAt = now.Local.Add(confirmTimeout)
+		if check.catchingUpAt = now.Network; now.Local >= gossip.saturationExpiresAt {
+			if gossip.fetchedEnd = gossip.Log.End(); !isFirst {
+				check.confirmDueAt = now.Local.Add(confirmTimeout)
+			}
 		}
 	} else if from >= check.catchingUpAt {
 		*check, gossip.hasCheckedLog = gapCheck{}, true
@@ -150,8 +165,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 	check.wasAbsent = check.wasAbsent || gossip.progress.isCatchingUp
 	isExpiryUndecided := gossip.reportExpiries(now)
 	isCheckPending := check.isClaimProven && gossip.checkClaims(now.Local)
-	quorum := gossip.dialer.getQuorum()
-	witnessCount := max(quorum-1, 1)
+	quorum, witnessCount := gossip.dialer.getQuorum(), gossip.dialer.getWitnessCount()
 	witnessedUntil, until := selectRank(gossip.links, witnessCount, gossip.getOpenClaim), from
 	if check.isClaimProven {
 		if gossip.countLinks((*link).isEvidence) < quorum {

@@ -111,3 +111,32 @@ func TestNodeIsReadyOnlyOnceItsCatchUpIsStored(t *testing.T) {
 	}
 	n.assertTimeGaps(n.peers[:1], false)
 }
+
+// The probes prove the first removal long before the links return, and only two neighbors state their claims.
+func TestGapCoversWhatWasRemovedAfterItsProof(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	n.run(time.Minute)
+	n.partitionTCP(1)
+	var releasedAt clock.Network
+	for range 2 {
+		n.run(time.Minute)
+		releasedAt = n.now.Network
+		n.release(n.peers[1], n.signChain(1)...)
+		n.run(time.Minute)
+		for _, relay := range n.peers[1:] {
+			relay.log.RetainLast(0)
+		}
+	}
+	for _, denier := range n.peers[3:] {
+		denier.editFrame = func(frame *wire.Frame) {
+			if frame.Range != nil {
+				frame.Range.MissedUntil = 0
+			}
+		}
+	}
+	n.peers[0].tcpSide = 0
+	n.run(time.Minute)
+	if n.assertTimeGaps(n.peers[:1], true); !n.peers[0].hasGapAt(releasedAt) {
+		t.Error("the log has neither the second message nor a gap that covers it")
+	}
+}

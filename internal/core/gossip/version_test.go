@@ -87,3 +87,17 @@ func TestPredecessorOfWhichNeighborsHaveOnlyAnExpiredVersionIsSkipped(t *testing
 	n.run(15 * time.Second)
 	n.assertLogs(n.peers[:1], nil, nil, renewed[1]) // a gap for the expiry, and one for the channel
 }
+
+func TestExpiredVersionOfADeliveredMessageGivesNoGap(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	originals, renewed := messagetest.NewChannel(n.members.NetworkID(), "a").SignVersions(hour-8, hour, 1)
+	n.run(time.Minute)
+	n.release(n.peers[0], renewed...)
+	for _, leaf := range n.peers[1:] {
+		n.release(leaf, originals...)
+	}
+	n.run(5 * time.Second)
+	n.restartAt((hour + 18).Start())
+	n.run(time.Minute)
+	n.assertLogs(n.peers[:1], renewed...)
+}
