@@ -57,7 +57,7 @@ func (log *diskLog) load() error {
 		}
 	}
 	end := log.root.getSyncedEnd()
-	log.tailFirst, log.root.epochs = end, appendEpoch(log.root.epochs, end)
+	log.tailFirst = end
 
 	for _, info := range log.root.keyFiles {
 		opened, err := log.openKeyFile(info)
@@ -66,6 +66,8 @@ func (log *diskLog) load() error {
 		}
 		log.keyFiles[info.Hour] = append(log.keyFiles[info.Hour], opened)
 	}
+	log.splitEpochsAtMissingRecords()
+	log.root.epochs = appendEpoch(log.root.epochs, end)
 	var gapPositions []inbox.Position
 	err := log.visitSummaries(log.root.IndexedEnd, end, func(position inbox.Position, entry indexEntry) {
 		if entry.hasKey() {
