@@ -40,8 +40,8 @@ type outboxWriter struct {
 	// it is the one that the core is waiting for.
 	stored           *outbox.Snapshot
 	isOutcomeUnknown bool
-	// hasPadding: a write of this process has stored its padding.
-	hasPadding bool
+	// sealedCount is the number of sealed receipts, padding included, that this process has last stored.
+	sealedCount int
 	// retryAt is zero unless a write has failed that the core does not repeat.
 	retryAt time.Time
 	// reported wakes run after a change of reportedAt.
@@ -160,8 +160,8 @@ func (writer *outboxWriter) finish() error {
 	return nil
 }
 
-// writeConcealed conceals the receipts that were reported concealDelay ago, or at all if isLast.
-func (writer *outboxWriter) writeConcealed(snapshot *outbox.Snapshot, isLast bool, padding io.Reader) error {
+// beginWrite conceals the receipts that were reported concealDelay ago, or at all if isLast.
+func (writer *outboxWriter) beginWrite(snapshot *outbox.Snapshot, isLast bool, padding io.Reader) *outbox.Snapshot {
 	writer.mutex.Lock()
 	writer.writtenAt, writer.isWriting = time.Now(), true
 	concealed := snapshot.Conceal(func(id message.ID) bool {
@@ -170,19 +170,21 @@ func (writer *outboxWriter) writeConcealed(snapshot *outbox.Snapshot, isLast boo
 	}, padding)
 	writer.mutex.Unlock()
 	concealed.IsFromCleanStop = isLast
-	return writer.writeOutbox(concealed)
+	return concealed
 }
 
-// writeSnapshot omits the padding if a process that has started on a full disk has no room for it.
+// writeSnapshot omits the padding if a full disk has no room for a further block of it.
 func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, isLast bool) error {
-	err := writer.writeConcealed(snapshot, isLast, rand.Reader)
-	if writer.hasPadding = writer.hasPadding || err == nil; !writer.hasPadding && !errors.Is(err, store.ErrOutcomeUnknown) {
-		err = writer.writeConcealed(snapshot, isLast, nil)
+	concealed := writer.beginWrite(snapshot, isLast, rand.Reader)
+	err := writer.writeOutbox(concealed)
+	if err != nil && len(concealed.Sealed) > writer.sealedCount && !errors.Is(err, store.ErrOutcomeUnknown) {
+		concealed = writer.beginWrite(snapshot, isLast, nil)
+		err = writer.writeOutbox(concealed)
 	}
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.err, writer.isWriting = err, false; err == nil {
-		writer.retryAt = time.Time{}
+		writer.retryAt, writer.sealedCount = time.Time{}, len(concealed.Sealed)
 		writer.forgetReports(snapshot)
 	} else {
 		writer.retryAt = time.Now().Add(outboxRetryDelay)

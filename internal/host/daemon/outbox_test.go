@@ -148,6 +148,25 @@ func TestErasureOmitsPaddingThatHasNoRoom(t *testing.T) {
 	}
 }
 
+func TestErasureOmitsAFurtherBlockOfPaddingThatHasNoRoom(t *testing.T) {
+	var snapshot, written outbox.Snapshot
+	writer := newOutboxWriter(nil, snapshot, func(concealed *outbox.Snapshot) error {
+		if len(concealed.Sealed) > 129 {
+			return errors.New("disk full")
+		}
+		written = *concealed
+		return nil
+	})
+	for index := range byte(129) {
+		receipt := outbox.Receipt{ID: message.ID{index}, State: outbox.StateAccepted}
+		snapshot.Records = append(snapshot.Records, outbox.Record{Receipt: receipt, Sealed: outbox.SealedReceipt{Label: [16]byte{1, index}}})
+		writer.recordReport(receipt)
+		if err := writer.writeSnapshot(&snapshot, true); err != nil || len(written.Records) != 0 || len(written.Sealed) < 128 {
+			t.Fatalf("erasure %d returned %v, and stored %d records and %d receipts", index+1, err, len(written.Records), len(written.Sealed))
+		}
+	}
+}
+
 func TestHangingWriteOfTheOutboxCountsAsFailing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		driver := newDriver(&scriptedCore{nextTick: clock.Never}, &recordingNetwork{}, newFakeClock())
