@@ -46,6 +46,8 @@ type Status struct {
 
 	// EndCursor is the cursor after which only future deliveries follow.
 	EndCursor string `json:"end_cursor"`
+	// HistoryCursor is that of the last entry that a catch-up has delivered after a newer one, or empty.
+	HistoryCursor string `json:"history_cursor,omitempty"`
 	// IdempotencyStamp is the Submission.IdempotencyStamp for a submission that starts now.
 	IdempotencyStamp string `json:"idempotency_stamp"`
 	// Counters holds the event counts since the process started, by metric name

@@ -1,21 +1,24 @@
-# After a catch-up, the inbox lists the newest tip below older ones (open)
+# After a catch-up, the inbox listed the newest tip below older ones
 
-**Found.** By an independent test of the web inbox, after a desk had refilled an erased log. No tip is lost, and search finds
-it.
+**Found.** By an independent test of the web inbox, after a desk had refilled an erased log. In one refill of 20,000 tips, all of
+them were listed above the newest.
 
-**Cause.** The page lists the log backward, and the log is in order of delivery. New tips do not wait for a catch-up, and with
-over 4,096 tips to fetch it takes the last 30 s first. In one refill of 20,000, all of them were listed above the newest tip.
-The [order within the history](bug-refill-shuffles-newest-tips.md) is fixed.
+**Cause.** The page listed the log backward, and the log is in order of delivery. New tips do not wait for a catch-up, and with
+over 4,096 tips to fetch it takes the last 30 s first.
 
 **Failed attempt.** Fetching the history first. `TestRecentMessagesDoNotWaitForTheHistory` then fails: a new tip waits for
 the whole history, which breaks P1 and is worse than a wrong order.
 
-**Rejected.** Sorting in the page. A tip has no time of sending but its signed hour, on purpose, and the page holds only 200
-of the log's tips. Sorting by that hour would pass the test, but change none of the runs, whose tips had one hour.
+**Fix.** Gossip marks what a catch-up fetches, and the store keeps those positions in `inbox/history`. The page's search lists each
+catch-up's other entries first. Entries move only within their catch-up, so a short one changes little and a lying neighbor cannot
+bury a tip any deeper. A channel's successor of a live tip is not marked. The log and its cursors are unchanged.
 
-**What is left.** Neighbors could announce their own delivery times, the log could store them, and a second index could order
-the list by them. That changes the wire and disk formats, and lets a lying neighbor bury a new tip by calling it old. A flag for
-each entry that came as history would need only a disk change and a search in two passes. Neither was built. The flag is no small change either: it passes through
-gossip, the inbox, the log's format and the search cursor, and it would list the tips of every short catch-up below all older live ones.
+**Rejected.** Sorting by the signed hour changes none of the runs, whose tips had one hour. Neighbors' delivery times need a wire change, and can be false.
 
-**Test.** `TestInboxListsTheNewestTipFirstAfterACatchUp`, an expected failure.
+**Limits.** A tip has no exact time, so the history keeps its order of arrival. A restart divides a catch-up into two. A crash can lose the marks of the last
+30 s, and those entries keep the order of delivery, as do all beyond 65,536 runs. An open page shows that order until the catch-up ends.
+
+**Test.** `TestInboxListsTheNewestTipFirstAfterACatchUp`, `TestCatchUpMarksItsHistoryAndNoRecentMessage`,
+`TestReorderedSearchVisitsEachEntryOnceAndHistoryLast`, and `test/repro/clients/catch_up_buries_newest_tip.py`.
+
+**Cost.** A file of at most 1.5 MiB, a parameter of the search and a field of the status.

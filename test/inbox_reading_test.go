@@ -26,7 +26,6 @@ import (
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
 	"treecast/internal/host/store"
-	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/messagetest"
 )
 
@@ -252,16 +251,21 @@ func TestInboxShowsNewTipsWhileItLoadsOlderOnes(t *testing.T) {
 // The log has the order in which a long catch-up delivers: recent tips first, and then the history.
 func TestInboxListsTheNewestTipFirstAfterACatchUp(t *testing.T) {
 	f := startReadingTest(t)
-	f.appendTips("newest")
-	now := clock.Network(time.Now().UnixNano())
-	f.log.AppendMessage(messagetest.NewChannel(keys.NetworkID{}, "history").Sign(message.GetHour(now)-5, "five hours old"), now)
-	f.openPage()
-	f.waitForTexts(".tip-text", "both tips", func(texts []string) bool { return len(texts) == 2 })
-	var violation error
-	if texts := f.readTexts(".tip-text"); texts[0] != "newest" {
-		violation = fmt.Errorf("the page lists %q; expected the newest tip first", texts)
+	appendHistory := func(text string) {
+		now := clock.Network(time.Now().UnixNano())
+		fetched := messagetest.NewChannel(keys.NetworkID{}, text).Sign(message.GetHour(now)-5, text)
+		f.log.(inbox.HistoryLog).MarkHistory(fetched.Fingerprint(), 1)
+		f.log.AppendMessage(fetched, now)
 	}
-	knownbug.ExpectFailure(t, "catch-up-buries-newest-tip", violation)
+	waitForTips := func(expected ...string) {
+		f.waitForTexts(".tip-text", fmt.Sprintf("%q", expected), func(texts []string) bool { return slices.Equal(texts, expected) })
+	}
+	f.appendTips("before the outage", "newest")
+	appendHistory("five hours old")
+	f.openPage()
+	waitForTips("newest", "five hours old", "before the outage")
+	appendHistory("fetched later")
+	waitForTips("newest", "fetched later", "five hours old", "before the outage")
 }
 
 func TestInboxSearchWaitsForANodeWithoutALog(t *testing.T) {

@@ -131,6 +131,8 @@ type Gossip struct {
 	// activeUntil: until then, links may have announcements or acknowledgements.
 	activeUntil  clock.Local
 	fingerprints [64]message.Fingerprint
+
+	historyMarker historyMarker
 }
 
 // New returns a Gossip without links.
@@ -139,6 +141,7 @@ func New(config Config, now clock.Local) *Gossip {
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer:         newDialer(config, now),
 		progress:       progress{isCatchingUp: true},
+		historyMarker:  newHistoryMarker(config.Log),
 		expiryCheck:    expiryCheck{storedCompleteUntil: config.Log.Progress().CompleteUntil},
 		holders:        holderTable{first: config.Log.End() - min(config.Log.End(), floodHolderCapacity)},
 		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},

@@ -156,6 +156,9 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p.lag = now.Network.Sub(p.completeUntil)
 	p.hasPromptLinks = now.Network.Sub(selectRank(gossip.links, min(minCurrentLinkCount, quorum), (*link).getCompleteUntil)) < promptLag
 	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
+	if !p.isCatchingUp {
+		gossip.historyMarker = newHistoryMarker(gossip.Log)
+	}
 
 	taken := checkpoint{takenAt: now.Local}
 	taken.completeUntil = min(limit, gossip.findHistoryLimit(now), gossip.findReadLimit(now.Network), selectRank(gossip.links, quorum, func(l *link) clock.Network {

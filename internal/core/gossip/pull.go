@@ -290,6 +290,7 @@ func (gossip *Gossip) receive(now clock.Instant, received *message.Message, isLi
 	if wanted != nil && wanted.holders.count() >= gossip.dialer.getQuorum() {
 		add = (*inbox.Inbox).AddVouched
 	}
+	gossip.markHistory(received, isLive)
 	result := add(gossip.Inbox, now, received)
 	if result == inbox.ResultDeferred && wanted != nil && gossip.evictOrphanFor(wanted) {
 		result = add(gossip.Inbox, now, received)

@@ -70,7 +70,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log LogReader) 
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSession, nil, handler.serveChannelClosure},
 		{http.MethodGet, "/v1/messages", accessSession, []string{"after", "limit", "until", "gaps_only"}, handler.servePage},
 		{http.MethodGet, "/v1/messages/stream", accessSession, []string{"after"}, handler.serveStream},
-		{http.MethodGet, "/v1/messages/search", accessSession, []string{"text", "tag", "until", "limit"}, handler.serveSearch},
+		{http.MethodGet, "/v1/messages/search", accessSession, []string{"text", "tag", "until", "reorder_until", "limit"}, handler.serveSearch},
 		{http.MethodGet, "/v1/status", accessSession, nil, handler.serveStatus},
 		{http.MethodGet, "/metrics", accessSession, nil, handler.serveMetrics},
 		{http.MethodGet, "/openapi.yaml", accessSession, nil, serveOpenAPIDescription},

@@ -31,6 +31,7 @@ type LogReader interface {
 	SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error)
 	WaitForEntries(ctx context.Context, after string) error
 	EndCursor() string
+	HistoryCursor() string
 	// OutboxGeneration identifies the history of the outbox beside the log.
 	OutboxGeneration() uint64
 }

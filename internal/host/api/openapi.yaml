@@ -126,6 +126,7 @@ paths:
         - {name: text, in: query, schema: {type: string}, description: "Up to 16 words and 256 bytes. Each word must occur in the payload, in any letter case and normal form."}
         - {name: tag, in: query, schema: {type: string, pattern: "^([0-9a-f]{32}){1,2}$"}, description: "The only channel to search: its tag, or the first half of it."}
         - {name: until, in: query, schema: {type: string}, description: The cursor of the newest entry to consider. By default the end of the log.}
+        - {name: reorder_until, in: query, schema: {type: string}, description: "The end_cursor of a status, the same in each request of a search. Lists what a catch-up has fetched after the newer entries that arrived meanwhile."}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "A response has at most 1,000 entries."}
       responses:
         "200":
@@ -319,6 +320,7 @@ components:
         broadcast_rate: {type: number}
         admission_probability: {type: number}
         pending_count: {type: integer}
+        history_cursor: {type: string, description: "The last entry that reorder_until lists after an earlier one, if any."}
         end_cursor: {type: string, description: The cursor after which only future deliveries follow.}
         idempotency_stamp: {type: string, description: The opaque value of the Idempotency-Stamp header for a submission that starts now.}
         counters: {type: object, additionalProperties: {type: integer}}

@@ -62,6 +62,7 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	buffer, matchCount := []byte(`{"messages":[`), 0
 	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), store.Search{
 		Until:         query.Get("until"),
+		ReorderUntil:  query.Get("reorder_until"),
 		MaxEntryCount: maxScannedCount,
 		MayMatch:      func(record []byte) bool { return bytes.Contains(record, filter.tag) && filter.terms.mayMatch(record) },
 		Visit: func(entry store.Entry) bool {

@@ -21,6 +21,8 @@ type emptyLog struct{ LogReader }
 
 func (emptyLog) EndCursor() string { return "" }
 
+func (emptyLog) HistoryCursor() string { return "" }
+
 func (emptyLog) OutboxGeneration() uint64 { return 0 }
 
 func (emptyLog) WaitForEntries(ctx context.Context, _ string) error { return ctx.Err() }

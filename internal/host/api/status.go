@@ -16,7 +16,7 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	converted := convertStatus(status)
-	converted.EndCursor = handler.log.EndCursor()
+	converted.HistoryCursor, converted.EndCursor = handler.log.HistoryCursor(), handler.log.EndCursor()
 	converted.IdempotencyStamp = idempotencyStamp{time.Now(), converted.EndCursor, handler.log.OutboxGeneration(), readClocks(status)}.String()
 	writeJSON(writer, http.StatusOK, converted)
 	return nil

@@ -21,6 +21,7 @@ import (
 // append or to read the tail, and it is never held across I/O.
 type diskLog struct {
 	hidden    hiddenTable
+	history   historyTable
 	removed   removedIndexes
 	files     *retryingFileSystem
 	directory string
@@ -157,6 +158,7 @@ func (log *diskLog) appendEntry(entry logEntry) {
 		log.recentKeys[key], log.recentHours[key.Hour] = log.getEndLocked(), true
 		log.lookups.forget(key)
 	}
+	log.recordHistoryLocked(entry)
 	log.addTimeMark(log.getEndLocked(), entry.appendTime)
 	if log.unsyncedSize == 0 {
 		log.commitSignal.send()

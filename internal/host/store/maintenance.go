@@ -22,11 +22,13 @@ const (
 
 // runMaintenance does all the writing that commits must not wait for.
 func (log *diskLog) runMaintenance() {
+	defer log.saveHistory()
 	for {
 		err := log.maintainWithReserve()
 		log.setFailure(&log.maintenanceErr, err)
 		delay, interruption := retryInterval, signal(nil)
 		if err == nil {
+			log.saveHistory()
 			delay, interruption = log.getMaintenanceDelay(), log.maintenanceSignal
 		}
 		select {

@@ -32,6 +32,7 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		log.closeKeyFiles()
 		return nil, err
 	}
+	log.loadHistory()
 	log.startReadCaches()
 	log.removed.pages.start(log, removedPageCacheCapacity, removedPageCacheCapacity/2, log.readRemovedPage)
 	log.goroutines.Go(log.runCommits)

@@ -16,6 +16,9 @@ type Search struct {
 	// Until is the cursor of the first entry to visit. If it is empty, the scan
 	// starts at the end of the log.
 	Until string
+	// ReorderUntil, if not empty, stands for the end of the log. Up to this cursor, the history of each
+	// catch-up is visited after its live entries. All calls of one scan need the same value.
+	ReorderUntil string
 	// MaxEntryCount bounds the number of positions that are scanned.
 	MaxEntryCount uint64
 	// MayMatch receives bytes that contain a message's tag and payload. If it returns
@@ -30,6 +33,9 @@ type Search struct {
 // number of positions left, or "" and 0 at the start of the log. What retention
 // has removed is visited last, as one gap.
 func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCursor string, remainingCount uint64, err error) {
+	if search.ReorderUntil != "" {
+		return store.searchReordered(ctx, search)
+	}
 	log := store.log
 	end := log.SyncedEnd()
 	if search.Until != "" {

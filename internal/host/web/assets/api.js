@@ -84,10 +84,10 @@ export async function fetchUntilAnswered(path, query, signal) {
 }
 
 // A node that waits for its new key has a status, but no log yet.
-export async function fetchEndCursor(signal) {
+export async function fetchStatusWithLog(signal) {
   for (; ; await sleep(RETRY_INTERVAL_MS)) {
-    const cursor = (await fetchUntilAnswered('/v1/status', {}, signal)).end_cursor;
-    if (cursor) return cursor;
+    const status = await fetchUntilAnswered('/v1/status', {}, signal);
+    if (status.end_cursor) return status;
   }
 }
 

@@ -1,7 +1,7 @@
 // The list of tips. It is always one unbroken run of the log's matching entries, and
 // bounded: what leaves the list is fetched again by cursor.
 
-import { fetchEndCursor, fetchUntilAnswered, pollEntries, sleep } from './api.js';
+import { fetchStatusWithLog, fetchUntilAnswered, pollEntries, sleep } from './api.js';
 import { createElement, formatCount, getElement, isolateText, showText } from './dom.js';
 import { isMuted, setMuted } from './mute.js';
 import { isAimedClick } from './pointer.js';
@@ -14,6 +14,8 @@ const RENDER_INTERVAL_MS = 500;
 const TOUCH_HOLD_MS = 3000;
 // After the page was hidden for longer, loading the newest page is cheaper than catching up.
 const MAX_RESUME_AGE_MS = 60_000;
+// After a catch-up, the newest entry need not be the log's last, so its cursor is unknown.
+const NEWEST_ENTRY = Symbol();
 
 const [feed, list] = ['feed', 'tips'].map(getElement);
 const [title, pauseButton, newestButton, olderButton, progress] = ['feed-title', 'pause', 'show-newest', 'show-older', 'feed-progress'].map(getElement);
@@ -33,6 +35,8 @@ class View {
   overflowCursor = '';
   // olderCursor continues the list, and is empty at the start of the log.
   olderCursor = '';
+  // status is the node's when the view was opened.
+  status;
   isLoading = false;
   // isStale: entries between the list and the arrivals are missing.
   isStale = false;
@@ -60,10 +64,10 @@ class View {
   }
 
   async start() {
-    const endCursor = await fetchEndCursor(this.controller.signal);
-    this.olderCursor = endCursor;
+    this.status = await fetchStatusWithLog(this.controller.signal);
+    this.olderCursor = this.isThread ? this.status.end_cursor : NEWEST_ENTRY;
     // Loading can take long if most tips are muted, so new ones do not wait for it.
-    await Promise.all([this.loadOlder(), this.text || this.follow(endCursor)]);
+    await Promise.all([this.loadOlder(), this.text || this.follow(this.status.end_cursor)]);
   }
 
   // Returns the first element that it added.
@@ -73,7 +77,9 @@ class View {
     olderButton.hidden = true;
     for (let count = 0; this.olderCursor && count < PAGE_SIZE;) {
       const until = this.olderCursor;
-      const page = await this.fetchUntilAnswered('/v1/messages/search', { text: this.text, tag: this.tag, until, limit: PAGE_SIZE });
+      const page = await this.fetchUntilAnswered('/v1/messages/search', {
+        text: this.text, tag: this.tag, until: until !== NEWEST_ENTRY && until, reorder_until: !this.isThread && this.status.end_cursor, limit: PAGE_SIZE,
+      });
       if (until !== this.olderCursor) break; // Arrivals have filled the list meanwhile.
       this.olderCursor = page.next_cursor;
       this.hasMutedEntries ||= page.messages.some((entry) => isMuted(entry.tag));
@@ -198,6 +204,11 @@ function focusTitle() {
 export function showView(filter = {}) {
   focusTitle();
   openView(filter);
+}
+
+// Arrivals are listed in the order of delivery, so the list is loaded again after a catch-up that has differed from their age.
+export function applyCatchUp(status) {
+  if (view.isInbox && view.status && status?.history_cursor && !status.catching_up && status.history_cursor !== view.status.history_cursor) view.isStale = true;
 }
 
 export function moveFocus(isForward) {

@@ -2,7 +2,7 @@ import { fetchJSON, logIn, sleep } from './api.js';
 import { refreshChannels } from './channels.js';
 import { startComposer } from './composer.js';
 import { getElement, showText } from './dom.js';
-import { applyMuteChange, moveFocus, showView, startFeed } from './feed.js';
+import { applyCatchUp, applyMuteChange, moveFocus, showView, startFeed } from './feed.js';
 import { watchGaps } from './gaps.js';
 import { renderHealth } from './health.js';
 import { startMutes } from './mute.js';
@@ -65,6 +65,7 @@ async function runPage() {
     if (!isStarted) startInbox();
     isStarted = true;
     renderHealth(status);
+    applyCatchUp(status);
     if (!document.hidden) await refreshChannels();
   }
 }

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"treecast/internal/core/inbox"
+)
+
+// orderByAge divides the positions before end into ranges, oldest first: the history of each catch-up precedes its other entries.
+func orderByAge(history []historyRange, end inbox.Position) []positionRange {
+	var ordered, live []positionRange
+	var position inbox.Position
+	for _, fetched := range history {
+		if fetched.CatchUpStart >= position {
+			ordered = append(append(ordered, live...), positionRange{position, fetched.CatchUpStart})
+			live, position = nil, fetched.CatchUpStart
+		}
+		live = append(live, positionRange{position, fetched.First})
+		ordered, position = append(ordered, positionRange{fetched.First, fetched.End}), fetched.End
+	}
+	ordered = append(append(ordered, live...), positionRange{position, end})
+	return slices.DeleteFunc(ordered, func(span positionRange) bool { return span.First == span.End })
+}
+
+// listSearchRanges returns the retained positions that search has yet to visit, oldest first.
+func (log *diskLog) listSearchRanges(search Search) ([]positionRange, error) {
+	reorderEnd, err := log.resolveCursor(search.ReorderUntil)
+	if err != nil {
+		return nil, err
+	}
+	until, err := log.resolveCursor(search.Until)
+	if err != nil {
+		return nil, err
+	}
+	var ranges []positionRange
+	start := log.Start()
+	for _, span := range orderByAge(log.listHistory(reorderEnd), max(reorderEnd, until)) {
+		hasUntil := span.First < until && until <= span.End
+		if hasUntil {
+			span.End = until
+		}
+		if span.First = max(span.First, start); span.First < span.End {
+			ranges = append(ranges, span)
+		}
+		if hasUntil {
+			break
+		}
+	}
+	return ranges, nil
+}
+
+// searchReordered is SearchEntries for a search with ReorderUntil. A GapRetention has no
+// position in that order, so it follows the oldest entry even if Visit has returned false.
+func (store *Store) searchReordered(ctx context.Context, search Search) (nextCursor string, remainingCount uint64, err error) {
+	log := store.log
+	ranges, err := log.listSearchRanges(search)
+	isVisiting := true
+	visit := func(entry Entry) bool {
+		isVisiting = entry.Gap != nil && entry.Gap.Reason == GapRetention || search.Visit(entry)
+		return isVisiting
+	}
+	for budget := search.MaxEntryCount; err == nil && isVisiting && budget > 0 && len(ranges) > 0; {
+		span := &ranges[len(ranges)-1]
+		count := min(budget, uint64(span.End-span.First))
+		budget -= count
+		nextCursor, _, err = store.SearchEntries(ctx, Search{Until: log.formatCursor(span.End), MaxEntryCount: count, MayMatch: search.MayMatch, Visit: visit})
+		next, _ := decodeCursor(nextCursor) // The empty cursor gives position 0.
+		if span.End = next.position; span.End <= span.First {
+			ranges = ranges[:len(ranges)-1]
+		}
+	}
+	if start := log.Start(); err == nil && len(ranges) == 0 && start > 0 {
+		return store.SearchEntries(ctx, Search{Until: log.formatCursor(start), MaxEntryCount: 1, Visit: search.Visit})
+	}
+	if err != nil || len(ranges) == 0 {
+		return "", 0, err
+	}
+	for _, span := range ranges {
+		remainingCount += uint64(span.End - span.First)
+	}
+	return log.formatCursor(ranges[len(ranges)-1].End), remainingCount, nil
+}
