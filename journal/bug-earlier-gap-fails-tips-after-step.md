@@ -6,6 +6,6 @@ An independent test of the clocks suspected it from reading. On real processes, 
 
 **Fix.** A gap or removal that the log already had then does not count. Keeping that in memory left the bug after a restart, so version 5 of the outbox stores both times with each pending tip and with the checkpoint.
 
-**Cost.** 16 bytes per record. A removal causes a checkpoint at a desk with an open channel, at most once in 10 s. A loss within those 10 s before a restart with a step still ends the channels.
+**Cost.** 16 bytes per record. A removal causes a checkpoint at a desk with an open channel. A loss within the last 10 s before a restart with a step still ends the channels.
 
 **Tests.** The tests with `Step` in their names in the outbox's `removal_test.go`, and `core/earlier_gap_fails_tips_after_step`.

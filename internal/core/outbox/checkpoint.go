@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"treecast/internal/core/inbox"
@@ -11,6 +12,9 @@ import (
 // checkpointInterval bounds how often Snapshot.CurrentUntil alone causes a write, and so
 // the part of the log that a start has to search again.
 const checkpointInterval = 10 * time.Second
+
+// outageCheckpointInterval applies while a channel can be charged for an outage, which a crash overstates by this much at most.
+const outageCheckpointInterval = 3 * time.Second
 
 // checkpoint keeps Snapshot.CurrentUntil recent.
 type checkpoint struct {
@@ -28,11 +32,18 @@ type checkpoint struct {
 // and asks for a write if the stored CurrentUntil has fallen behind the log.
 func (outbox *Outbox) advanceCheckpoint(now clock.Instant) {
 	if c := &outbox.checkpoint; outbox.setCurrentUntil(now.Network) && now.Local >= c.dueAt {
-		c.dueAt = now.Local.Add(checkpointInterval)
+		c.dueAt = now.Local.Add(outbox.getCheckpointInterval())
 		// A large network's channels also need the time as the start of an outage.
 		isBehind := c.logEnd != c.storedLogEnd || c.losses != c.storedLosses || outbox.Roster.IsLarge()
 		outbox.writer.isDirty = outbox.writer.isDirty || outbox.hasOpenChannel() && isBehind
 	}
+}
+
+func (outbox *Outbox) getCheckpointInterval() time.Duration {
+	if outbox.Roster.IsLarge() && slices.ContainsFunc(outbox.channels, func(channel Channel) bool { return channel.hasKey() && !channel.IsUnlimited }) {
+		return outageCheckpointInterval
+	}
+	return checkpointInterval
 }
 
 // setCurrentUntil does nothing and returns false while now may be wrong.
@@ -58,7 +69,7 @@ func (outbox *Outbox) getCurrentUntil(channel Channel) clock.Network {
 func (outbox *Outbox) takeCheckpoint(now clock.Local) (clock.Network, LogLosses) {
 	c := &outbox.checkpoint
 	if !outbox.restoration.isActive() && outbox.conditions.NotReadyReason == "" {
-		c.storedLogEnd, c.storedLosses, c.dueAt = c.logEnd, c.losses, now.Add(checkpointInterval)
+		c.storedLogEnd, c.storedLosses, c.dueAt = c.logEnd, c.losses, now.Add(outbox.getCheckpointInterval())
 	}
 	switch {
 	case !outbox.hasOpenChannel() && len(outbox.listPendingTags()) == 0:

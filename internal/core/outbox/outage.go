@@ -19,7 +19,7 @@ import (
 const (
 	// missedTickBits: an eighth of the honest members are down at any time.
 	missedTickBits = 3
-	// minOutageDuration exceeds checkpointInterval, by which a crash can overstate an outage.
+	// minOutageDuration exceeds outageCheckpointInterval, by which a crash can overstate an outage.
 	minOutageDuration = 15 * time.Second
 	// A submission within retryWindow after an outage of minRetriedOutage has probably waited for its end.
 	retryWindow      = 30 * time.Second

@@ -205,3 +205,21 @@ func TestEntryJustBeforeAWriteEndsNoChannelOnceItIsRemoved(t *testing.T) {
 	f.catchUp()
 	f.assertContinuesAfter(last)
 }
+
+func TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint(t *testing.T) {
+	f := newAnonymousFixture(t)
+	for outageRounds, isChargeExpected := range map[int]bool{10: false, 15: true} {
+		for crashRound := 10; crashRound < 20; crashRound++ {
+			f.round = 0
+			f.restore(outbox.Snapshot{})
+			f.receive(f.submit("a"))
+			f.runUntil(crashRound)
+			f.round += outageRounds - 1
+			f.restartSlowly()
+			f.runUntil(f.round + 21)
+			if f.submit("a"); (f.stored.Channels[0].OutageBits != 0) != isChargeExpected {
+				t.Errorf("a crash in round %d with an outage of %d s cost %v bits", crashRound, outageRounds, f.stored.Channels[0].OutageBits)
+			}
+		}
+	}
+}
