@@ -87,6 +87,7 @@ type Meter struct {
 	// may last, and the network must be kept busy but not flooded in either case.
 	submissionFactor float64
 	samples          []sample
+	postponedUntil   clock.Local
 	broadcastCount   uint64
 	rate             float64
 	// frozenCount is the updates for which the probability does not rise, because the
@@ -189,7 +190,7 @@ func (meter *Meter) DiscardSamples() {
 // Update derives the probability anew. Call it at least once a second. lag is how far
 // the node is behind its neighbors.
 func (meter *Meter) Update(now clock.Local, lag time.Duration) {
-	if count := len(meter.samples); count > 0 && now.Sub(meter.samples[count-1].takenAt) < updateInterval {
+	if !meter.isSampleDue(now) {
 		return
 	}
 	// Shedding keeps the rate moderate, so only its selection shows it to every node.
@@ -223,6 +224,18 @@ func (meter *Meter) Update(now clock.Local, lag time.Duration) {
 	}
 	meter.probabilities = append(slices.Delete(meter.probabilities, 0, 1), max(probability, floor/maxSubmissionsPerTree/meter.submissionFactor))
 	meter.submissionFactor = min(meter.submissionFactor, 1/meter.GetProbability())
+}
+
+// isSampleDue postpones the first sample after a pause of this node, so that one interval has both the pause and its backlog.
+func (meter *Meter) isSampleDue(now clock.Local) bool {
+	if len(meter.samples) == 0 {
+		return true
+	}
+	takenAt := meter.samples[len(meter.samples)-1].takenAt
+	if now.Sub(takenAt) > updateInterval+congestionLag && meter.postponedUntil <= takenAt {
+		meter.postponedUntil = now.Add(spreadDuration)
+	}
+	return now.Sub(takenAt) >= updateInterval && now >= meter.postponedUntil
 }
 
 // getLagged returns the probabilities within the feedback lag.

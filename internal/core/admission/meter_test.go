@@ -266,3 +266,15 @@ func TestChosenIDsDoNotFakeALastingOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogOfAPauseIsNoOverload(t *testing.T) {
+	const demand, pauseSeconds = 0.6 * capacity, 7
+	n := newNetwork(t)
+	n.offer(demand, 30)
+	n.now = n.now.Add(pauseSeconds * time.Second)
+	n.Update(n.now, 0)
+	n.queue = append(n.queue, demand*pauseSeconds)
+	if least := slices.Min(n.offer(demand, 30)); least != demand {
+		t.Errorf("admitted as few as %v of %v per second", least, demand)
+	}
+}
