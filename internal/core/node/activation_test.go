@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -41,5 +42,32 @@ func TestUnconfirmedStepActivatesNoRosterEarly(t *testing.T) {
 	}
 	if status := core.GetStatus(core.now); status.RosterSerial != first.Serial {
 		t.Errorf("roster %d is in force %v early", status.RosterSerial, next.GetActivation().Sub(status.Time.Network))
+	}
+}
+
+func TestLocalClockActivatesOnlyARosterWithOtherRelays(t *testing.T) {
+	for movedCount, isActivationExpected := range map[int]bool{0: false, 4: true} {
+		core := newProbingNode(t)
+		first := core.network.Roster
+		next := rostertest.SignUpdate(t, core.network.Operator, first, func(header *roster.Header, members []roster.Member) []roster.Member {
+			header.ActivationRound = schedule.New(first).GetRound(clock.Network(core.now))
+			for index := 1; index <= movedCount; index++ {
+				members[index].Address = netip.AddrPortFrom(members[index].Address.Addr(), members[index].Address.Port()+100)
+			}
+			return members
+		})
+		if err := core.HandleRoster(core.now, next, onion.NewHPKECipher(next, core.network.Keys[0].Onion)); err != nil {
+			t.Fatal(err)
+		}
+		for end := core.now.Add(time.Minute); core.now < end; core.now = core.now.Add(100 * time.Millisecond) {
+			core.Tick(core.now)
+			core.TakeActions()
+		}
+		if isActive := core.GetStatus(core.now).RosterSerial == next.Serial; isActive != isActivationExpected {
+			t.Errorf("with %d moved relays and no reply, isActive is %t", movedCount, isActive)
+		}
+		if core.runProbes(time.Minute, 0); core.GetStatus(core.now).RosterSerial != next.Serial {
+			t.Errorf("with %d moved relays, network time has not activated the roster", movedCount)
+		}
 	}
 }

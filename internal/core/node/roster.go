@@ -13,9 +13,22 @@ import (
 )
 
 // localActivationDelay is how long a starting node waits for network time before
-// its own clock decides whether the pending roster is in force. The relays of the
+// its own clock decides whether a pending roster with other relays is in force. Those of the
 // older roster may all be gone.
 const localActivationDelay = 5 * time.Second
+
+// hasOtherRelays reports whether two rosters differ in over a tenth of their relays. Otherwise most relays
+// of current run whenever next is within the fault bound, and so provide network time.
+func hasOtherRelays(current, next *roster.Roster) bool {
+	commonCount := 0
+	for rank := range current.RelayCount() {
+		from, to := current.Member(current.Relay(rank)), next.Member(current.Relay(rank))
+		if to.IsRelay && to.Address == from.Address && to.Keys.IsSameMember(from.Keys) {
+			commonCount++
+		}
+	}
+	return 10*commonCount < 9*max(current.RelayCount(), next.RelayCount())
+}
 
 // maxReactivationWait is how long a node waits for network time to reach the activation of
 // its roster again, instead of restarting.
@@ -46,6 +59,7 @@ func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCiphe
 		return err
 	}
 	node.counters.Increment(counter.RosterInstalled)
+	node.needsLocalActivation = node.synchronizedAt == clock.Instant{} && hasOtherRelays(node.roster, next)
 	node.relay.AddRoster(instant.Network, next, headerCipher)
 	node.gossip.HandleRosterAdded()
 	node.activateRoster()
@@ -67,7 +81,7 @@ func (node *Node) activateRoster() {
 	case node.synchronizedAt != clock.Instant{}:
 		// An activation cannot be undone, so an unconfirmed step does not count.
 		now = min(now, node.synchronizedAt.Network.Add(node.now.Local.Sub(node.synchronizedAt.Local)))
-	case node.now.Local.Sub(node.startedAt) < localActivationDelay:
+	case !node.needsLocalActivation || node.now.Local.Sub(node.startedAt) < localActivationDelay:
 		return
 	}
 	next := node.rosters.Activate(now)
