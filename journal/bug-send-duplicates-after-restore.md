@@ -12,5 +12,6 @@ them.
 [stored uptime](bug-step-with-restart-defeats-stamp.md) if it precedes the stamp by a restart or 2 minutes. A later one can have the same bytes as the disk after a crash before the request.
 
 **Tests.** `TestOutboxGenerationChangesOnlyWithALossOrRestoration`, `TestOnlyARecentStampOfThisLogStores`.
+`TestRepeatAfterARecentMachineSnapshotIsNotStored` is an expected failure.
 
 **Cost.** Two writes' nonces differ in 40 random bits instead of 64.

@@ -148,27 +148,34 @@ func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, _ *http.Re
 	return nil
 }
 
+// redeemCode starts the session of an unused login code. write is nil for any other id.
+func (auth *authenticator) redeemCode(id string) (created session, write *sessionWrite) {
+	auth.mutex.Lock()
+	defer auth.mutex.Unlock()
+	if !time.Now().Before(auth.expiryByCodeID[id]) {
+		return session{}, nil
+	}
+	delete(auth.expiryByCodeID, id)
+	created = session{time.Now().Add(sessionLifetime).Unix(), id}
+	return created, auth.sessions.addSession(created)
+}
+
 // serveSession revokes the session of a code that is presented twice: another user
 // of the host may have read the code in the browser's arguments and been faster.
 func (auth *authenticator) serveSession(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
-	auth.mutex.Lock()
-	defer auth.mutex.Unlock()
 	id := computeCodeID(getBearerToken(request))
-	if time.Now().Before(auth.expiryByCodeID[id]) {
-		delete(auth.expiryByCodeID, id)
-		created := session{time.Now().Add(sessionLifetime).Unix(), id}
-		auth.sessions.addSession(created)
+	if created, write := auth.redeemCode(id); write != nil {
+		_ = write.waitForResult() // The session works without its file.
 		writeJSON(writer, http.StatusCreated, client.Credential{Token: auth.signSession(created), ExpiresAt: time.Unix(created.expiry, 0).UTC()})
 		return nil
 	}
-	const reuseMessage = "the link was already used; if not by you, change api_token in the node's configuration"
-	switch exists, err := auth.sessions.revokeSession(id); {
-	case exists && err != nil:
-		return newError(client.CodeUnauthorized, "%s, because the revocation of its session is not stored: %v", reuseMessage, err)
-	case exists:
-		return newError(client.CodeUnauthorized, reuseMessage)
-	case err != nil:
-		return err
+	write, err := auth.sessions.revokeSession(id)
+	if write == nil {
+		return cmp.Or[error](err, newError(client.CodeUnauthorized, "the link has expired"))
 	}
-	return newError(client.CodeUnauthorized, "the link has expired")
+	const reuseMessage = "the link was already used; if not by you, change api_token in the node's configuration"
+	if err := write.waitForResult(); err != nil {
+		return newError(client.CodeUnauthorized, "%s, because the revocation of its session is not stored: %v", reuseMessage, err)
+	}
+	return newError(client.CodeUnauthorized, reuseMessage)
 }

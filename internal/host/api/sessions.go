@@ -26,6 +26,8 @@ const (
 	revokedSuffix = ".revoked"
 	// expiryCheckInterval is short, because a timer stands still while the host is suspended.
 	expiryCheckInterval = time.Minute
+	// sessionWriteTimeout is how long a login or a revocation waits for the disk.
+	sessionWriteTimeout = 20 * time.Second
 )
 
 // session is one login of a browser.
@@ -74,6 +76,37 @@ type sessionTable struct {
 	records []sessionRecord
 	// isExpiryScheduled: a timer will call removeExpired.
 	isExpiryScheduled bool
+	// lastWrite is the latest queued change of directory, or nil.
+	lastWrite *sessionWrite
+}
+
+// sessionWrite is a change of the sessions' directory. err is set before done is closed.
+type sessionWrite struct {
+	done chan struct{}
+	err  error
+}
+
+func (write *sessionWrite) waitForResult() error {
+	select {
+	case <-write.done:
+		return write.err
+	case <-time.After(sessionWriteTimeout):
+		return fmt.Errorf("the disk gave no result within %v", sessionWriteTimeout)
+	}
+}
+
+// queueWriteLocked runs changeFiles after all earlier changes, and without the mutex, which every request of a page needs.
+func (table *sessionTable) queueWriteLocked(changeFiles func() error) *sessionWrite {
+	previous, write := table.lastWrite, &sessionWrite{done: make(chan struct{})}
+	table.lastWrite = write
+	go func() {
+		if previous != nil {
+			<-previous.done
+		}
+		write.err = changeFiles()
+		close(write.done)
+	}()
+	return write
 }
 
 func newSessionTable(directory string) *sessionTable {
@@ -102,7 +135,8 @@ func (table *sessionTable) scheduleExpiryLocked() {
 func (table *sessionTable) trimLocked(maxCount int) {
 	_ = table.loadLocked()
 	for len(table.records) > maxCount || len(table.records) > 0 && table.records[0].isExpired() {
-		_ = store.RemoveFile(table.getPath(table.records[0]))
+		path := table.getPath(table.records[0])
+		table.queueWriteLocked(func() error { return store.RemoveFile(path) })
 		table.records = table.records[1:]
 	}
 }
@@ -124,7 +158,7 @@ func (table *sessionTable) loadLocked() error {
 			table.records = append(table.records, stored)
 		case stored.isRevoked: // A restored copy of the session's file sorts before this one.
 			table.records[index] = stored
-			_ = store.RemoveFile(table.getPath(sessionRecord{session: stored.session}))
+			table.queueWriteLocked(func() error { return store.RemoveFile(table.getPath(sessionRecord{session: stored.session})) })
 		}
 	}
 	slices.SortStableFunc(table.records, func(a, b sessionRecord) int { return cmp.Compare(a.expiry, b.expiry) })
@@ -150,31 +184,33 @@ func (table *sessionTable) isValid(claimed session) (bool, error) {
 	return false, err
 }
 
-// addSession ignores the disk's errors, so that a desk with a full disk can still read. Its session then ends with the process.
-func (table *sessionTable) addSession(created session) {
+// addSession takes effect even if the write fails, so that a desk with a full disk can still read. Its session then ends with the process.
+func (table *sessionTable) addSession(created session) *sessionWrite {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.trimLocked(maxSessionCount - 1)
 	record := sessionRecord{session: created}
 	table.records = append(table.records, record)
 	table.scheduleExpiryLocked()
-	if store.CreateDirectory(table.directory) == nil {
-		_ = store.WriteFileAtomically(table.getPath(record), nil, 0o600)
-	}
+	return table.queueWriteLocked(func() error {
+		return errors.Join(store.CreateDirectory(table.directory), store.WriteFileAtomically(table.getPath(record), nil, 0o600))
+	})
 }
 
-// revokeSession ends the session with id, durably unless it returns an error.
-func (table *sessionTable) revokeSession(id string) (exists bool, err error) {
+// revokeSession ends the session with id, durably once write has succeeded. write is nil if there is no such session.
+func (table *sessionTable) revokeSession(id string) (write *sessionWrite, err error) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	err = table.loadLocked()
 	index := table.findLocked(id)
 	if index < 0 {
-		return false, err
+		return nil, err
 	}
-	record := &table.records[index]
-	record.isRevoked = true
-	err = store.RemoveFile(table.getPath(sessionRecord{session: record.session}))
-	_ = store.WriteFileAtomically(table.getPath(*record), nil, 0o600) // The revocation holds without this file.
-	return true, err
+	table.records[index].isRevoked = true
+	record := table.records[index]
+	return table.queueWriteLocked(func() error {
+		err := store.RemoveFile(table.getPath(sessionRecord{session: record.session}))
+		_ = store.WriteFileAtomically(table.getPath(record), nil, 0o600) // The revocation holds without this file.
+		return err
+	}), nil
 }

@@ -129,3 +129,23 @@ func TestFileOfAnExpiredSessionIsRemovedWithoutALogin(t *testing.T) {
 		checkIsEmpty("after the expiry")
 	})
 }
+
+func TestHangingDiskBlocksNoPageAndNoLogin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newHandler(testToken, t.TempDir(), &fakeBackend{}, repeatingLog{})
+		node := &fixture{handler: handler}
+		code, token := node.createSession(t)
+		handler.auth.sessions.queueWriteLocked(func() error { time.Sleep(time.Hour); return nil })
+		startTime := time.Now()
+		_, laterToken := node.createSession(t)
+		node.checkAccess(t, "earlier session", "GET /v1/status", token, 200)
+		node.checkAccess(t, "later session", "GET /v1/status", laterToken, 200)
+		response := node.sendRequest("POST", "/v1/sessions", "", "Authorization", "Bearer "+code)
+		if duration := time.Since(startTime); duration > 2*sessionWriteTimeout || !strings.Contains(response.Body.String(), "is not stored") {
+			t.Errorf("after %v, the response to the second use is %s", duration, response.Body)
+		}
+		node.checkAccess(t, "revoked session", "GET /v1/status", token, 401)
+		<-handler.auth.sessions.lastWrite.done
+		newHandlerFixture(testToken, handler.auth.sessions.directory).checkAccess(t, "restarted node", "GET /v1/status", token, 401)
+	})
+}
