@@ -26,6 +26,14 @@ type segmentWriter struct {
 	creationTime   time.Time
 }
 
+// truncateUnsynced frees the space of a failed write. The index comes first, because its entries prove records.
+func (writer *segmentWriter) truncateUnsynced() error {
+	if err := errors.Join(writer.index.Truncate(writer.segment.getIndexOffset(writer.segment.getEnd())), writer.index.syncData()); err != nil {
+		return err
+	}
+	return writer.records.Truncate(writer.segment.Size)
+}
+
 // runCommits commits at once after a quiet period, and otherwise once per interval.
 func (log *diskLog) runCommits() {
 	for {
@@ -65,10 +73,14 @@ func (log *diskLog) commit() error {
 	log.mutex.Unlock()
 
 	var err error
-	for len(batch) > 0 && err == nil {
+	for maxCount := len(batch); len(batch) > 0 && err == nil; maxCount = min(maxCount, len(batch)) {
 		var count int
-		count, err = log.writeBatch(batch)
+		count, err = log.writeBatch(batch[:maxCount])
 		batch = batch[count:]
+		// Retention can free only what is synced, so a full disk gets as much as fits.
+		if isDiskFull(err) && log.writer != nil && log.writer.truncateUnsynced() == nil && maxCount > 1 {
+			maxCount, err = maxCount/2, nil
+		}
 	}
 	if err != nil {
 		err = fmt.Errorf("write the inbox: %w", err)

@@ -40,11 +40,11 @@ func (log *diskLog) isRemovalDue() bool {
 	return log.getRetainedStartLocked() > log.saved.Start
 }
 
-// getRequiredReserveSize returns 0 if retention has nothing that it could remove.
+// getRequiredReserveSize returns 0 without retention. An empty log has a reserve too, because one commit can fill the disk.
 func (log *diskLog) getRequiredReserveSize() int64 {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if len(log.root.segments) == 0 || log.options.RetentionAge == 0 && log.options.RetentionSize == 0 {
+	if log.options.RetentionAge == 0 && log.options.RetentionSize == 0 {
 		return 0
 	}
 	size := int(log.root.getSyncedEnd()-log.root.IndexedEnd)*keyEntrySize +

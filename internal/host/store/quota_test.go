@@ -1,0 +1,63 @@
+package store
+
+import (
+	"io/fs"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"treecast/internal/format/clock"
+)
+
+// quotaFileSystem writes as much as fits into capacity bytes.
+type quotaFileSystem struct {
+	*memoryFileSystem
+	capacity int64
+}
+
+type quotaFile struct {
+	file
+	files quotaFileSystem
+}
+
+func (files quotaFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
+	opened, err := files.memoryFileSystem.openFile(path, flag, mode)
+	return quotaFile{opened, files}, err
+}
+
+func (files quotaFileSystem) getFreeSize() int64 {
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	size := files.capacity
+	for _, node := range files.cached {
+		size -= int64(len(node.cached))
+	}
+	return size
+}
+
+func (opened quotaFile) WriteAt(data []byte, offset int64) (int, error) {
+	size, _ := opened.getSize() // no fault is set
+	if limit := max(size+opened.files.getFreeSize()-offset, 0); int64(len(data)) > limit {
+		count, _ := opened.file.WriteAt(data[:limit], min(offset, size))
+		return count, syscall.ENOSPC
+	}
+	return opened.file.WriteAt(data, offset)
+}
+
+func TestBacklogThatExceedsTheDiskIsCommittedInParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: quotaFileSystem{newMemoryFileSystem(), 1 << 20}})
+		messages := appendMessages(store.Log(), 1, 4096)
+		advanceTime(time.Second)
+		messages = append(messages, appendMessages(store.Log(), 600, 4096)...)
+		advanceTime(time.Second)
+		store.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		advanceTime(time.Minute)
+		if syncedEnd := store.Log().SyncedEnd(); int(syncedEnd) != len(messages) {
+			t.Errorf("%d of %d entries are synced", syncedEnd, len(messages))
+		}
+		requireKeys(t, store.Log(), messages)
+		requireNoError(t, store.Close())
+	})
+}
