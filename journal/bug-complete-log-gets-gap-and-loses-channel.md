@@ -22,4 +22,8 @@ Such a neighbor now says that it is undecided, which holds the stored progress f
 
 **Cost.** Up to 1/16 of the size limit in further disk space, and two optional fields of a frame. A true gap comes one round trip and up to two sweeps later.
 Once most relays have really removed the interval, one lying neighbor, one of an earlier release, or one with a gap of its own still causes a needless gap.
-The node cannot tell that liar from the only honest one among its claiming neighbors, so `TestLiarCannotConfirmAProvenRemoval` is expected to fail.
+So do keys that the node has dropped. `TestLiarCannotConfirmAProvenRemoval` is expected to fail.
+
+**Why no rule fixes the rest.** Take a node whose links show one neighbor that cannot list the interval, or lists a missing key, while the others are cleared. In one network that neighbor lies, or its gap hides nothing.
+In another it is honest, a tip is gone, and the other claiming neighbors leave it out, as in `TestOneNeighborThatListsAMissingMessageGivesAGap`. Up to 7 liars are within the fault bound from 20 relays on.
+The node receives the same in both, and a removed tip has no signature left to show. Asking more relays only trades the two errors, since the tip's honest holders can be few or down. A missing gap is the worse one.

@@ -15,5 +15,5 @@ And a predecessor that cannot be renewed counts as final from 5 minutes before i
 
 **Test.** `TestDeclinedOrphanThatTwoNeighborsHaveDeliveredGivesAGap`, `TestBlockedOrphanIsDeliveredBeforeItExpires` and `TestOrphanWithoutRoomInTheInboxGivesAGap`.
 
-**Cost.** Readers see a new kind of gap. A forger can cause one for each orphan of its own channels, at nodes with a time gap. The tip itself can be a day late, and is not delivered
-if it is renewable or the node restarts after all holders have removed it. An earlier release shows a stored `blocked` gap as a time gap.
+**Cost.** Readers see a new kind of gap. A forger can cause one for each orphan of its own channels, at nodes with a time gap. Each counts toward the flood threshold, like a tip that it could send instead.
+The tip itself can be a day late, or [never arrive](bug-blocked-tip-never-arrives.md). An earlier release shows a stored `blocked` gap as a time gap.

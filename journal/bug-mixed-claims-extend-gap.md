@@ -8,6 +8,9 @@ at the erased relays' restart, and pending tips failed as unconfirmed. An indepe
 **Failed attempt.** The gap ended at the claim that 42% of the probes reach. 8 of 60 seeds then failed instead of 18, but `TestTimeGapIsRecordedAlthoughTheNeighborsClaimItLate` failed too.
 In a close vote, liars with early claims could also shorten a true gap, which is worse. It was not kept.
 
-Before the recent changes of the vote, 15 of those seeds failed, and 23 at one step in between.
+**Partly fixed.** The median leaves out the claims of lost logs while under 42% of the probes bring them, and a relay keeps marking its claim as such after it has proven a mere removal.
+1 of those 60 seeds fails instead of 16; either change alone left 10 or 16. With half or 70% of the logs erased, none of 40 runs lacked a gap, before or after.
 
-**Test.** `TestFewLostLogsDoNotExtendTheGapOfARemoval` is expected to fail.
+**What remains.** The share is sampled, and 4 outbound neighbors with such a claim extend a proven gap whatever the probes say. They are what corrects a sample that is too low after a real loss, so they stay.
+
+**Test.** `TestClaimsOfLostLogsEndAGapOnlyIfTheyExceedTheFaultBound` and `TestFewLostLogsRarelyExtendTheGapOfARemoval`. `TestFewLostLogsAmongTheNeighborsDoNotExtendTheGapOfARemoval` is expected to fail.

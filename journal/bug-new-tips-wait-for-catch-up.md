@@ -14,5 +14,5 @@ Every 4 s it adds a link, up to 4, so a silent neighbor costs 4 s. The same tip 
 
 **Cost.** Two optional fields of a frame, and up to 4 more reads of each such record at the neighbors.
 
-**Limits.** Delivery in order needs the predecessors first, so a tip is still late if they cannot be listed and fetched in 30 s. It waits for the whole history beyond 32,768 of them, or if over 2 MiB of
-new tips queue up behind such channels.
+**Open.** Delivery in order needs the predecessors first, so a tip is still late if they cannot be listed and fetched in 30 s. It waits for the whole history beyond 32,768 of them, or if over 2 MiB of
+new tips queue up behind such channels. Nothing is lost, and no fix was tried. `TestChannelBeyondTheSearchDepthPrecedesOtherHistory` is expected to fail.

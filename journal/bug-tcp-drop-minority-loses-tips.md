@@ -13,5 +13,9 @@ By then the neighbors behind the cut [are no witnesses](bug-large-tcp-minority-l
 
 **Cost.** One silent neighbor delays evidence by up to 4 s, which the 7 s between the checks of an anonymous channel should hide. At first [two could add up without a bound](bug-two-neighbors-stop-acceptance.md).
 
-**Limits.** By calculation, 0.015% of a minority of a third have all 8 links on their own side, and can still accept for about 3 s. So can a node whose cut begins during an exemption from that wait.
-`TestMinorityWithAllLinksOnItsSideHasNoEvidence` is expected to fail. Only a sample of dials before every acceptance would tell such a node.
+**Open.** By calculation, 0.015% of a minority of a third have all 8 links on their own side, and have evidence for about 3 s more. So can a node whose cut begins during an exemption from that wait.
+`TestMinorityWithAllLinksOnItsSideHasNoEvidence` is expected to fail. A new tip is safe, because its first check comes 3 or 4 s after its release: with 19 moments of the cut among 30 peers of the unit tests,
+none had evidence after 2.8 s, and 4 after 2.5 s (`TestMinorityWithAllLinksOnItsSideLosesItsEvidenceBeforeTheFirstCheck`). That leaves a tip that reaches the neighbors late, just at the cut.
+
+**Failed attempt.** Evidence counted only if the quorum was still ready 4 s later. That test then passed, but 33 others of gossip failed, among them `TestAlternatingSilencesDelayEvidenceOnlyOnce` and
+`TestSilenceDoesNotAddToLateAcknowledgements`: the wait adds to the delay that colluders can cause, which must stay within what an anonymous channel's checks hide.

@@ -41,7 +41,8 @@ func (gossip *Gossip) queryAncestors(neighbor *link, queue wire.Stream, orphan *
 		isUseful = queue == wire.StreamLive || queue == wire.StreamOrphan || isUseful && orphan.Sequence() <= maxAncestorDepth
 	}
 	key := gossip.Inbox.GetKey(orphan.PredecessorFingerprint())
-	if !isUseful || gossip.Inbox.HasOrphan(key) || gossip.wants[key] != nil {
+	// An offer of the predecessor that awaits its request may be far back in the history.
+	if wanted := gossip.wants[key]; !isUseful || gossip.Inbox.HasOrphan(key) || wanted != nil && wanted.state != wantMissing {
 		return
 	}
 	if frame := gossip.getFrame(neighbor); len(frame.AncestorQueries) < wire.MaxQueryCount {

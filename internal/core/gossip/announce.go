@@ -89,7 +89,8 @@ func (gossip *Gossip) GetProbeClaim() clock.Network {
 	if claim == 0 && !gossip.hasCheckedLog && gossip.Log.Progress().CompleteUntil == 0 {
 		return wire.UnknownMissedUntil
 	}
-	if gossip.getLostUntil() != 0 && !gossip.gapCheck.isClaimProven {
+	// A proof that ends long before this process started is that of a removal.
+	if gossip.getLostUntil() != 0 && (!gossip.gapCheck.isClaimProven || gossip.gapCheck.provenUntil < gossip.networkStartedAt.Add(-catchUpLag)) {
 		return claim | wire.LostLogBits
 	}
 	return claim &^ 1

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/messagetest"
 )
 
 // assertBlockedChannel requires the first entry of each peer's log to be a gap that names the channel of
@@ -57,4 +59,34 @@ func TestOrphanWithoutRoomInTheInboxGivesAGap(t *testing.T) {
 	}
 	n.run(2 * deferralDelay)
 	n.assertBlockedChannel(n.peers[:1], second)
+}
+
+// runPastExpiry restarts the peers just before the messages of hour count as final, and again after they have expired.
+func (n *network) runPastExpiry() {
+	expiry := n.peers[0].Inbox.GetExpiry(hour)
+	for _, startAt := range []clock.Network{expiry.Add(-finalityMargin), expiry.Add(time.Minute)} {
+		n.restartAt(startAt)
+		n.run(time.Minute)
+	}
+}
+
+// newBlockedRenewableChannel returns a network of which only the last two peers have delivered the second message.
+func newBlockedRenewableChannel(t *testing.T) (n *network, originals, renewed []*message.Message) {
+	n = newNetworkOfSize(t, 9)
+	originals, renewed = messagetest.NewChannel(n.members.NetworkID(), "a").SignVersions(hour, hour+25, 2)
+	n.addTimeGap(n.peers[:7])
+	for _, holder := range n.peers[7:] {
+		holder.log.AppendMessage(originals[1], n.now.Network)
+	}
+	return n, originals, renewed
+}
+
+// The two holders lie, and the sender has deferred the first message.
+func TestTwoNeighborsCannotRuleOutAPredecessorThatIsRenewedLater(t *testing.T) {
+	n, _, renewed := newBlockedRenewableChannel(t)
+	n.runPastExpiry()
+	n.release(n.peers[0], renewed...)
+	if n.run(5 * time.Second); n.peers[1].countLogged(renewed) < len(renewed) {
+		t.Error("the renewed messages were not delivered")
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"treecast/internal/core/counter"
+	"treecast/internal/core/uplink"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/lab/memorylog"
 )
@@ -136,5 +138,39 @@ func TestPeerThatWasNotAwayNeverSkipsOnItsNeighborsWord(t *testing.T) {
 	n.run(time.Minute)
 	if n.assertLogs(n.peers[:1]); n.countEvents(counter.GapRecorded) > 0 {
 		t.Error("a gap was recorded")
+	}
+}
+
+// The predecessors are within the history's window, so each already has an offer at the priority of history.
+func TestLiveOrphanFetchesPredecessorsThatTheHistoryHasOffered(t *testing.T) {
+	n := newNetwork(t)
+	history, channel := n.signChain(catchUpWindow-100), n.signChain(7)
+	n.cutOff(n.peers[0])
+	n.release(n.peers[1], history...)
+	n.release(n.peers[1], channel[:6]...)
+	n.run(2 * historyMargin)
+	for _, server := range n.peers[1:] {
+		server.Uplink = uplink.NewBudget(0.1)
+	}
+	n.start(0)
+	n.run(time.Second)
+	n.release(n.peers[1], channel[6])
+	n.run(repairDelay)
+	n.assertLoggedBeforeHistory(channel, history)
+}
+
+func TestNodeWithASlowClockFetchesNothingUntilItsTimeIsTrusted(t *testing.T) {
+	n := newNetwork(t)
+	n.run(time.Minute)
+	returned, sent, stoppedAt := n.peers[0], n.signChain(1), n.now.Network
+	n.restartAt(stoppedAt.Add(10 * time.Hour))
+	returned.Inbox.SetTimeTrusted(n.now.Network, false)
+	returned.Inbox.AdvanceRetention(clock.Instant{Local: clock.Local(stoppedAt), Network: n.now.Network}, false)
+	n.release(n.peers[1], sent...)
+	n.run(5 * time.Second)
+	returned.Inbox.SetTimeTrusted(n.now.Network, true)
+	n.run(5 * time.Second)
+	if n.assertLogs(n.peers, sent...); n.now.Network.Sub(returned.log.GetLoggedUntil()) > time.Minute {
+		t.Errorf("the entry is dated %v ago", n.now.Network.Sub(returned.log.GetLoggedUntil()))
 	}
 }

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -83,7 +84,11 @@ func (gossip *Gossip) checkClaims(now clock.Local) (isPending bool) {
 			isPending = isPending || !c.isConfirmed && gossip.getOpenClaim(neighbor) > from
 		}
 	}
-	isCleared := func(l *link) bool { return l.claimCheck.clearedUntil > from && !l.claimCheck.isUndecided }
+	// A neighbor's own removals count although it is undecided, because all relays can be so together.
+	isCleared := func(l *link) bool {
+		c := &l.claimCheck
+		return c.clearedUntil > from && !c.isUndecided || c.removedUntil > from && len(c.keys) == 0 && !c.isConfirmed
+	}
 	gossip.gapCheck.hasClearedClaims = gossip.gapCheck.hasClearedClaims || gossip.countLinks(isCleared) >= minDecidedCount
 	return isPending
 }
@@ -186,13 +191,37 @@ func (gossip *Gossip) readRemovedListing(from clock.Network, first inbox.Positio
 	if err != nil {
 		return nil, err
 	}
-	if gossip.expiryCheck.claimedUntil > report.RemovedUntil { // otherwise the listing has the expired entries
-		report.UnlistedUntil = max(report.UnlistedUntil, gossip.expiryCheck.claimedUntil)
-	}
-	report.IsUndecided = gossip.getGapStart() < max(report.RemovedUntil, gossip.gapCheck.provenUntil)
+	report.IsUndecided = gossip.getGapStart() < max(report.RemovedUntil, gossip.expiryCheck.claimedUntil, gossip.gapCheck.provenUntil)
 	if removed == nil {
 		report.UnlistedUntil = gossip.GetMissedUntil()
 		return &wire.Listing{Removal: report}, nil
 	}
-	return &wire.Listing{First: uint64(removed.First), Keys: listKeys(removed.Fingerprints, salt), Removal: report}, nil
+	page := &wire.Listing{First: uint64(removed.First), Keys: listKeys(removed.Fingerprints, salt), Removal: report}
+	if gossip.expiryCheck.claimedUntil > report.RemovedUntil { // otherwise the expired entries are among the removed ones
+		err = gossip.appendExpiredKeys(page, from, first, salt)
+	}
+	return page, err
+}
+
+// appendExpiredKeys continues page with the retained entries that the node claims as expired.
+func (gossip *Gossip) appendExpiredKeys(page *wire.Listing, from clock.Network, first inbox.Position, salt message.Salt) error {
+	start, startErr := gossip.Log.FindFirstAfter(from)
+	end, endErr := gossip.Log.FindFirstAfter(gossip.expiryCheck.claimedUntil + 1)
+	if err := cmp.Or(startErr, endErr); err != nil {
+		return err
+	}
+	if len(page.Keys) == 0 {
+		page.First = uint64(max(start, first))
+	}
+	next := inbox.Position(page.First) + inbox.Position(len(page.Keys))
+	fingerprints := make([]message.Fingerprint, min(inbox.Position(wire.MaxListingCount-len(page.Keys)), end-min(next, end)))
+	if _, err := gossip.Log.ReadFingerprints(next, fingerprints); err != nil {
+		return err
+	}
+	if uint64(gossip.Log.Start()) != page.Removal.End {
+		return errors.New("retention has advanced during the listing")
+	}
+	page.Keys = append(page.Keys, listKeys(fingerprints, salt)...)
+	page.Removal.End, page.Removal.RemovedUntil = uint64(end), gossip.expiryCheck.claimedUntil
+	return nil
 }

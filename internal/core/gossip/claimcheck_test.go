@@ -9,6 +9,7 @@ import (
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/message"
 	"treecast/internal/format/wire"
+	"treecast/internal/lab/memorylog"
 )
 
 func TestCompleteLogGetsNoGap(t *testing.T) {
@@ -133,4 +134,23 @@ func TestNodesThatReturnTogetherGiveEachOtherNoGap(t *testing.T) {
 	}
 	n.assertLogs(returned, history...)
 	n.assertTimeGaps(returned, false)
+}
+
+// Each joined relay claims the time of its own removal, and is undecided because the others do.
+func TestRelaysThatJoinAndFillTheirLogsGiveEachOtherNoGap(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	joined, history := n.peers[:6], n.signChain(3)
+	n.release(n.peers[8], history...)
+	n.run(time.Minute)
+	for _, relay := range joined {
+		relay.log = memorylog.New(relay.log.Salt())
+		n.start(relay.Self)
+	}
+	for range 90 * time.Second / sweepInterval {
+		n.run(sweepInterval)
+		for _, relay := range joined {
+			relay.log.RetainLast(2)
+		}
+	}
+	n.assertTimeGaps(joined, false)
 }

@@ -89,7 +89,7 @@ const (
 	requestHorizon   = 2 * time.Second
 	// A backlogged node with fewer than slowBodyCount such bodies has slowRequestBudget and half of them
 	// instead, because the queue of its downlink may hold only a few.
-	slowBodyCount     = 80
+	slowBodyCount     = 200
 	slowRequestBudget = 8
 	// A link that misses a request is a last resort for a penalty that doubles.
 	minPenalty = 2 * time.Second

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/memorylog"
 	"treecast/internal/testutil/messagetest"
 )
@@ -156,4 +157,33 @@ func TestLossBeforeAStepBackGivesNoGapsAtLaterLinks(t *testing.T) {
 	if n.run(2 * rotationInterval); n.countEvents(counter.GapRecorded) != gapCount {
 		t.Errorf("running nodes have recorded %d further gaps", n.countEvents(counter.GapRecorded)-gapCount)
 	}
+}
+
+func TestExpiryClaimGivesAGapToALogThatLacksTheLastMessage(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	n.run(time.Minute)
+	chain := n.signChain(wire.MaxListingCount + 10)
+	for _, holder := range n.peers {
+		n.release(holder, chain[:len(chain)-1]...)
+		holder.log.RetainLast(len(chain) - 5*int(holder.Self%2))
+	}
+	n.now.Network = n.now.Network.Add(time.Second)
+	for _, holder := range n.peers[1:] {
+		n.release(holder, chain[len(chain)-1])
+	}
+	n.restartAt((hour + 30).Start())
+	n.run(time.Minute)
+	n.assertTimeGaps(n.peers[:1], true)
+}
+
+func TestEqualLogsGetNoGapAfterAStopThatOutlastsTheLifetime(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	n.run(time.Minute)
+	sent := n.signChain(1)
+	for _, holder := range n.peers {
+		n.release(holder, sent...)
+	}
+	n.restartAt((hour + 30).Start())
+	n.run(time.Minute)
+	n.assertTimeGaps(n.peers, false)
 }

@@ -103,12 +103,23 @@ func clearLostLogBits(claim clock.Network) clock.Network {
 	return claim
 }
 
+// selectMedianClaim takes the sorted claims of a batch of sampleCount probes. It leaves out those of lost logs
+// while they are too few to prove a loss, because they would extend the gap of a removal up to the present.
+func (vote *gapVote) selectMedianClaim(faultBound float64, claims []clock.Network, sampleCount int) clock.Network {
+	removals := slices.DeleteFunc(slices.Clone(claims), func(claim clock.Network) bool { return clearLostLogBits(claim) != claim })
+	lostCount := vote.counts.pastClaimCount - vote.counts.removalClaimCount + len(claims) - len(removals)
+	if len(removals) > 0 && float64(lostCount) < getDecisiveShare(faultBound)*float64(vote.counts.sampleCount+sampleCount) {
+		claims = removals
+	}
+	return clearLostLogBits(claims[(len(claims)-1)/2])
+}
+
 func (vote *gapVote) recordBatch(faultBound float64, batch claimBatch) {
 	claims := listClaims(batch.missedUntil, batch.from)
 	abstentionCount := len(batch.missedUntil) - len(listClaims(batch.missedUntil, wire.UnknownMissedUntil))
 	denialCount := len(batch.missedUntil) - abstentionCount - len(claims)
 	if len(claims) > 0 {
-		vote.claimedUntil = clearLostLogBits(claims[(len(claims)-1)/2])
+		vote.claimedUntil = vote.selectMedianClaim(faultBound, claims, batch.sampleCount)
 	}
 	vote.claimScore = max(vote.claimScore-probe.ComputeScore(faultBound, batch.sampleCount-len(claims), len(claims)), 0)
 	vote.isClaimProven = vote.isClaimProven || vote.claimScore >= claimProofScore

@@ -302,3 +302,38 @@ func TestOneLossOfAllLogsGivesEachNodeOneGap(t *testing.T) {
 		t.Errorf("20 nodes recorded %d gaps", n.countEvents(counter.GapRecorded))
 	}
 }
+
+func TestLogsThatAreErasedInTurnAfterARemovalClaimOnlyThatRemoval(t *testing.T) {
+	n := newNetworkOfSize(t, 10)
+	n.release(n.peers[1], n.signChain(1)...)
+	n.run(time.Minute)
+	for _, holder := range n.peers {
+		holder.log.RetainLast(0)
+	}
+	sent := n.signChain(1)
+	n.cutOff(n.peers[0])
+	n.release(n.peers[1], sent...)
+	n.run(time.Minute)
+	for _, erased := range n.peers[3:] {
+		n.eraseLog(erased)
+		n.run(20 * time.Second)
+	}
+	n.start(0)
+	n.run(time.Minute)
+	n.assertTimeGaps(n.peers[:1], false)
+}
+
+func TestClaimsOfLostLogsEndAGapOnlyIfTheyExceedTheFaultBound(t *testing.T) {
+	const removedUntil, lostUntil = 1 << 20, 2 << 20
+	for lostCount, expected := range map[int]clock.Network{35: removedUntil, 50: lostUntil} {
+		batch := claimBatch{relayCount: 100, sampleCount: 100, now: 2 * lostUntil, hasMajority: true, wasAbsent: true, ranks: make([]int, 30+lostCount)}
+		batch.missedUntil = append(slices.Repeat([]clock.Network{removedUntil}, 30), slices.Repeat([]clock.Network{lostUntil | wire.LostLogBits}, lostCount)...)
+		var vote gapVote
+		for !vote.isClaimProven {
+			vote.recordBatch(0.35, batch)
+		}
+		if vote.claimedUntil != expected {
+			t.Errorf("with %d lost logs in 100, the proven claim is %d; expected %d", lostCount, vote.claimedUntil, expected)
+		}
+	}
+}

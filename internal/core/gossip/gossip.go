@@ -115,6 +115,8 @@ type Gossip struct {
 	// saturationExpiresAt is when a catch-up stops counting as the result of saturation.
 	saturationExpiresAt clock.Local
 
+	// Before denialDueAt, the vote may rest on probes that precede a neighbor's claim.
+	denialDueAt clock.Local
 	// fetchedEnd is the end of the log after the latest catch-up that saturation did not cause.
 	fetchedEnd inbox.Position
 	// hasRewound: a recheck of this process has found entries that most neighbors lack.
@@ -234,7 +236,7 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 		gossip.handleHello(now, neighbor, frame.Hello)
 	}
 	if frame.Range != nil {
-		gossip.recordNeighborClaim(now.Network, neighbor, frame.Range.MissedUntil)
+		gossip.recordNeighborClaim(now, neighbor, frame.Range.MissedUntil)
 		neighbor.receiver.handleRange(frame.Range)
 	}
 	if frame.Postponement != nil && frame.Postponement.SkippedEnd > 0 {
@@ -294,6 +296,11 @@ func (gossip *Gossip) GetHopSuccess(own uint8) uint8 {
 	}
 	slices.Sort(values)
 	return values[len(values)/2]
+}
+
+// getNetworkTime converts now with the clock offset of the last sweep.
+func (gossip *Gossip) getNetworkTime(now clock.Local) clock.Network {
+	return gossip.networkStartedAt.Add(now.Sub(gossip.startedAt))
 }
 
 // getFrame returns the frame under construction for a link.

@@ -127,6 +127,13 @@ func (gossip *Gossip) HandleLinkDown(now clock.Local, id wire.LinkID) {
 	}
 }
 
+// RefuseFrame closes the link of a frame that the node cannot process.
+func (gossip *Gossip) RefuseFrame(id wire.LinkID) {
+	if neighbor := gossip.findLink(id); neighbor != nil {
+		gossip.closeLink(neighbor, counter.LinkReplaced)
+	}
+}
+
 // findOutboundLink returns the oldest link that this node has dialed to peer, or nil.
 func (gossip *Gossip) findOutboundLink(peer roster.Index) *link {
 	for _, neighbor := range gossip.links {

@@ -129,7 +129,7 @@ func (gossip *Gossip) getRequestWindow(neighbor *link) int {
 // pull requests missing messages that neighbor has offered, up to its window.
 func (gossip *Gossip) pull(now clock.Local, neighbor *link) {
 	p := &neighbor.puller
-	if len(p.requests) > 0 && p.requests[0].isTimedOut || gossip.isDiskBehind() {
+	if len(p.requests) > 0 && p.requests[0].isTimedOut || gossip.isDiskBehind() || gossip.Inbox.IsAppendTimeUnknown(gossip.getNetworkTime(now)) {
 		return
 	}
 	// A doubtful link gets a message only after the others have had their turn.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"treecast/internal/format/roster"
 )
 
 // Each colluder holds its frames and sends them together, in turn with the others.
@@ -60,5 +61,24 @@ func TestSilenceDoesNotAddToLateAcknowledgements(t *testing.T) {
 	colluders[0].tcpSide = 1
 	if n.run(2 * time.Second); !target.hasSpreadAll() {
 		t.Error("late evidence awaits a silent link")
+	}
+}
+
+// isolateWithNeighbors silences the links that lead from sender and its outbound neighbors to the other peers.
+func (n *network) isolateWithNeighbors(sender *peer) {
+	sender.tcpSide = 1
+	for _, neighbor := range sender.links {
+		if neighbor.isUniform {
+			n.peers[neighbor.peer].tcpSide = 1
+		}
+	}
+}
+
+func TestMinorityWithAllLinksOnItsSideLosesItsEvidenceBeforeTheFirstCheck(t *testing.T) {
+	n := newNetworkOfSize(t, 30)
+	n.run(5 * time.Second)
+	n.isolateWithNeighbors(n.peers[0])
+	if n.run(roster.ToDuration(n.members.Parameters.AcceptDelayMs)); !n.peers[0].IsEvidenceStale() {
+		t.Error("a message that was released at the cut could be accepted")
 	}
 }

@@ -22,8 +22,9 @@ const (
 	// A step adds half as many links as there are, and must raise the rate by minSpareGain within spareStepDuration.
 	spareStepDuration = 3 * time.Second
 	minSpareGain      = 1.2
-	// spareRetryDelay follows a step that was undone.
-	spareRetryDelay = 20 * time.Second
+	// spareRetryDelay follows a step that was undone. It doubles with each further one in a row, up to maxSpareRetryDelay.
+	spareRetryDelay    = 20 * time.Second
+	maxSpareRetryDelay = 4 * spareRetryDelay
 )
 
 // spareStep is the latest increase of the number of links.
@@ -32,6 +33,8 @@ type spareStep struct {
 	linkCount, maxLinkCount int
 	bodyCount               float64
 	endsAt                  clock.Local
+	// retryDelay followed the last step that was undone, and is 0 after a successful one.
+	retryDelay time.Duration
 }
 
 // updateLinkLimit returns the number of links up to which a backlogged node has spare ones.
@@ -42,10 +45,15 @@ func (gossip *Gossip) updateLinkLimit(now clock.Local) int {
 	case !gossip.isDownloading():
 		*step = spareStep{maxLinkCount: backloggedLinkTarget} // the neighbors offer too little
 	case step.linkCount > 0 && gossip.recentBodyCount <= minSpareGain*step.bodyCount:
-		*step = spareStep{maxLinkCount: min(step.linkCount, backloggedLinkTarget) - 1, endsAt: now.Add(spareRetryDelay)} // one less corrects for chance gains
+		step.retryDelay = min(max(2*step.retryDelay, spareRetryDelay), maxSpareRetryDelay)
+		step.maxLinkCount = min(step.linkCount, backloggedLinkTarget) - 1 // one less corrects for chance gains
+		step.linkCount, step.endsAt = 0, now.Add(step.retryDelay)
 	default:
 		count := len(gossip.links)
-		*step = spareStep{count, min(count+count/2, backloggedLinkTarget), gossip.recentBodyCount, now.Add(spareStepDuration)}
+		if step.linkCount > 0 {
+			step.retryDelay = 0
+		}
+		*step = spareStep{count, min(count+count/2, backloggedLinkTarget), gossip.recentBodyCount, now.Add(spareStepDuration), step.retryDelay}
 	}
 	return step.maxLinkCount
 }

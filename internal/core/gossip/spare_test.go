@@ -1,10 +1,12 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -82,5 +84,25 @@ func TestInboundLinksDoNotLimitALargerSample(t *testing.T) {
 	n.run(witnessTimeout)
 	if outboundCount, _ := sampler.CountLinks(); outboundCount != 13 {
 		t.Errorf("the sample has %d of 13 candidates", outboundCount)
+	}
+}
+
+func TestNodeWithAFullDownlinkRarelyTriesSpareLinksAndOpensFewRequests(t *testing.T) {
+	n := newNetwork(t)
+	target := newDialOnlyPeer(n)
+	n.runDialer(target, 0, time.Second)
+	const bodyRate = 45
+	target.progress.isBlocked = false
+	target.progress.isCatchingUp, target.recentBodyCount = true, bodyRate*requestHorizon.Seconds()
+	for _, neighbor := range target.links {
+		neighbor.puller.window, neighbor.puller.requests = wire.MaxRequestCount, slices.Repeat([]request{{want: &want{}}}, 8)
+	}
+	firstID := n.nextLinkID
+	n.runDialer(target, 2*catchUpLag, sweepInterval)
+	if window := target.getRequestWindow(target.links[0]); window > 1 {
+		t.Errorf("a link's window is %d with 56 requests open on the others; expected 1", window)
+	}
+	if n.runDialer(target, 2*catchUpLag, 4*time.Minute); n.nextLinkID-firstID > 25 {
+		t.Errorf("%d links were opened in 4 minutes; expected at most 25", n.nextLinkID-firstID)
 	}
 }

@@ -18,6 +18,10 @@ import (
 // neighbor can hold that back.
 const confirmTimeout = 5 * time.Second
 
+// denialDelay follows a neighbor's first claim, before a denial counts. A batch of probes is counted up to
+// 1.5 s after it was sent, and later ones need half a second to undo its denial.
+const denialDelay = 3 * time.Second
+
 // gapCheck is the evidence about one absence of this node.
 type gapCheck struct {
 	// catchingUpAt is the last time at which the node was catching up, or got a new claim. No gap ends later.
@@ -54,7 +58,11 @@ func (gossip *Gossip) IsConfirmingCatchUp(now clock.Local) bool {
 // NeedsGapClaims reports whether the node waits for replies to its probes, for a vote or for readiness.
 func (gossip *Gossip) NeedsGapClaims(now clock.Local) bool {
 	check := &gossip.gapCheck
-	return check.catchingUpAt != 0 && !check.isClaimProven && (!check.isDenied || !gossip.progress.isCatchingUp && now < check.confirmDueAt)
+	return check.catchingUpAt != 0 && !check.isClaimProven && (!gossip.isGapDenied(now) || !gossip.progress.isCatchingUp && now < check.confirmDueAt)
+}
+
+func (gossip *Gossip) isGapDenied(now clock.Local) bool {
+	return gossip.gapCheck.isDenied && now >= gossip.denialDueAt
 }
 
 // getGapStart returns the time up to which the log is complete or has recorded a gap.
@@ -113,7 +121,7 @@ func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Netwo
 	wasProven := check.isClaimProven
 	check.recordBatch(gossip.Roster.Parameters.FaultBound, claimBatch{
 		missedUntil: missedUntil, sampleCount: sampleCount, from: gossip.getGapStart(),
-		now: gossip.networkStartedAt.Add(now.Sub(gossip.startedAt)), hasMajority: gossip.environment.HasMajority,
+		now: gossip.getNetworkTime(now), hasMajority: gossip.environment.HasMajority,
 		wasAbsent: check.wasAbsent, hasLostLog: gossip.getLostUntil() != 0, ranks: ranks, relayCount: gossip.Roster.RelayCount(),
 	})
 	if check.isClaimProven && !wasProven {
@@ -126,17 +134,20 @@ func (gossip *Gossip) RecordGapClaims(now clock.Local, missedUntil []clock.Netwo
 
 // recordNeighborClaim must run before the receiver takes missedUntil. Retention can overtake a
 // node that is too little behind to be catching up, or whose vote has ended.
-func (gossip *Gossip) recordNeighborClaim(now clock.Network, neighbor *link, missedUntil clock.Network) {
+func (gossip *Gossip) recordNeighborClaim(now clock.Instant, neighbor *link, missedUntil clock.Network) {
 	r, completeUntil := &neighbor.receiver, gossip.progress.completeUntil
 	if r.hasRange {
 		completeUntil = r.completeUntil
 	} else if completeUntil.Sub(gossip.getGapStart()) > catchUpLag {
 		completeUntil = 0 // failed reads or another link dispute it
-	} else if missedUntil > now.Add(time.Second) {
+	} else if missedUntil > now.Network.Add(time.Second) {
 		return // it is from before network time stepped back, and every new link would repeat it
 	}
-	if neighbor.isUniform && missedUntil > max(r.missedUntil, completeUntil, gossip.getGapStart()) && !gossip.gapCheck.isUndecided {
-		gossip.gapCheck.hasNewClaim = true
+	if neighbor.isUniform && missedUntil > max(r.missedUntil, completeUntil, gossip.getGapStart()) {
+		gossip.gapCheck.hasNewClaim = gossip.gapCheck.hasNewClaim || !gossip.gapCheck.isUndecided
+		if r.missedUntil <= gossip.getGapStart() { // a liar could raise its claim for ever
+			gossip.denialDueAt = now.Local.Add(denialDelay)
+		}
 	}
 }
 
@@ -190,11 +201,11 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		until = min(until+(second-until%second)%second, check.catchingUpAt)
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: until})
 	}
-	if check.isUndecided && check.isDenied && !check.isClaimProven && !check.isForNewClaim && witnessedUntil > from {
+	if check.isUndecided && gossip.isGapDenied(now.Local) && !check.isClaimProven && !check.isForNewClaim && witnessedUntil > from {
 		// These neighbors may lack what other relays retain, which the comparisons of new links find.
 		gossip.dialer.outage.endedAt = now.Local
 	}
-	check.isUndecided = isExpiryUndecided || isCheckPending || check.witnessesDueAt != 0 || !check.isDenied && !check.isClaimProven
+	check.isUndecided = isExpiryUndecided || isCheckPending || check.witnessesDueAt != 0 || !gossip.isGapDenied(now.Local) && !check.isClaimProven
 	gossip.hasCheckedLog = gossip.hasCheckedLog || !check.isUndecided && !gossip.progress.isCatchingUp
 	return check.isUndecided
 }
@@ -205,7 +216,7 @@ func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
 	if stored.RefusedFrom != 0 { // no review can recover that interval any more
 		gap.From, gossip.reviewer.claimScore = min(gap.From, gossip.getReviewGapStart()), 0
 	}
-	if gossip.getLostUntil() != 0 {
+	if gossip.getLostUntil() != 0 && gap.Until >= gossip.networkStartedAt { // an earlier end proves only a removal
 		gossip.provenLostUntil = gossip.Log.LostUntil()
 	}
 	gossip.Log.AppendGap(gap, now)

@@ -140,3 +140,23 @@ func TestGapCoversWhatWasRemovedAfterItsProof(t *testing.T) {
 		t.Error("the log has neither the second message nor a gap that covers it")
 	}
 }
+
+func TestProbesFromBeforeARemovalDoNotRefuteIt(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	n.run(time.Minute)
+	n.missRemovedMessage(1)
+	for _, probed := range n.peers[1:] {
+		probed.falseMissedUntil = 2 // a denial that was sent before the removal
+	}
+	// No new link repeats the claims.
+	for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += stepDuration {
+		n.peers[0].gapCheck.isForNewClaim = true
+		if n.run(stepDuration); elapsed == 1500*time.Millisecond {
+			for _, probed := range n.peers[1:] {
+				probed.falseMissedUntil = 0
+			}
+		}
+	}
+	n.run(30 * time.Second)
+	n.assertTimeGaps(n.peers[:1], true)
+}

@@ -17,6 +17,8 @@ const (
 	jumpTimeout   = 6 * time.Hour
 )
 
+const maxBackdating = time.Minute
+
 // steadyClock continues from the last proven time at the rate of the monotonic clock.
 type steadyClock struct {
 	now clock.Instant // zero before the first update
@@ -50,11 +52,23 @@ func (inbox *Inbox) DiscardCompleteUntil(remaining clock.Network) {
 	inbox.log.SetProgress(progress)
 }
 
+// limitDoubtfulTime returns now if a majority has it, and otherwise at most the steady or the local time.
+func (inbox *Inbox) limitDoubtfulTime(now clock.Network) clock.Network {
+	if inbox.isTimeDoubtful {
+		return max(inbox.steady.limit(now), min(now, clock.Network(inbox.steady.now.Local)))
+	}
+	return now
+}
+
+// IsAppendTimeUnknown reports whether a new entry would be dated over maxBackdating before now. Either time
+// can be the right one, and retention would take the difference for the entry's age.
+func (inbox *Inbox) IsAppendTimeUnknown(now clock.Network) bool {
+	return now.Sub(inbox.limitDoubtfulTime(now)) > maxBackdating
+}
+
 // takeAppendTime returns the time with which to date the next entry.
 func (inbox *Inbox) takeAppendTime(now clock.Network) clock.Network {
-	if inbox.isTimeDoubtful {
-		now = max(inbox.steady.limit(now), min(now, clock.Network(inbox.steady.now.Local)))
-	}
+	now = inbox.limitDoubtfulTime(now)
 	// After network time has stepped back, an entry dated before CompleteUntil would be
 	// left out of the history of a node that was complete until then as well.
 	if inbox.minAppendTime = max(inbox.minAppendTime, inbox.log.Progress().CompleteUntil); now >= inbox.minAppendTime {

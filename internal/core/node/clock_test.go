@@ -107,3 +107,17 @@ func TestStoppedLocalClockIsNoticedSoon(t *testing.T) {
 	}
 	core.answerProbes(5*time.Second, 60*time.Hour)
 }
+
+func TestFrameAfterALossOfSynchronizationClosesItsLink(t *testing.T) {
+	core := newProbingNode(t)
+	core.answerProbes(10*time.Second, 0)
+	core.HandleLinkUp(core.now, 1, 1, false)
+	if closes := core.TakeActions().Closes; len(closes) > 0 {
+		t.Fatalf("a synchronized node has closed the links %v", closes)
+	}
+	core.HandleWallClockStep(core.now, 5*time.Hour)
+	core.HandleFrame(core.now, 1, &wire.Frame{Hello: &wire.Hello{}})
+	if closes := core.TakeActions().Closes; len(closes) != 1 {
+		t.Errorf("the closed links are %v; expected that of the frame", closes)
+	}
+}

@@ -39,7 +39,7 @@ func TestOnlyTheOperatorsOfferOfACriticalFieldRequiresAnUpgrade(t *testing.T) {
 		node.gossip.Tick(node.now, gossip.Environment{IsClockSynchronized: true})
 		node.HandleLinkUp(now, 1, 1, false)
 		offer := &wire.RosterOffer{Serial: header.Serial, Certificate: certificate}
-		node.HandleFrame(now, 1, &wire.Frame{Hello: &wire.Hello{}, RosterOffer: offer})
+		node.gossip.HandleFrame(node.now, 1, &wire.Frame{Hello: &wire.Hello{}, RosterOffer: offer})
 		warnings, isClosed := node.GetStatus(now).Warnings, len(node.TakeActions().Closes) > 0
 		hasWarning := slices.ContainsFunc(warnings, func(warning Warning) bool { return warning.Code == "upgrade_required" })
 		if hasWarning == isForged || isClosed != isForged {

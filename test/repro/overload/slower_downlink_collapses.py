@@ -13,6 +13,7 @@ from harness import log, require, run_script
 TIPS_PER_SECOND = 15
 DOWNLINK_KBIT_PER_SECOND = 800
 OUTAGE_SECONDS = 30
+CHANNEL_COUNT = 10_000
 OBSERVATION_SECONDS = 130
 
 
@@ -21,7 +22,7 @@ def send_tips(senders):
     for index in range(TIPS_PER_SECOND * 220):
         due_time += 1 / TIPS_PER_SECOND
         time.sleep(max(due_time - time.monotonic(), 0))
-        senders[index % len(senders)].submit(os.urandom(4096), channel=f"story{index}", public="true")
+        senders[index % len(senders)].submit(os.urandom(4096), channel=f"story{index % CHANNEL_COUNT}", public="true")
 
 
 def run_scenario(network, is_control):
@@ -48,4 +49,5 @@ def run_scenario(network, is_control):
         f"and has closed {counters['links_closed_unresponsive']} links as unresponsive")
 
 
-run_script(run_scenario)
+if __name__ == "__main__":
+    run_script(run_scenario)
