@@ -93,14 +93,19 @@ const KeptRoleReason = "it did not relay before, and joined without --relay auto
 // RelayRefusalPrefix starts the reason of a Refusal that RelayOffer.IsRequired has caused.
 const RelayRefusalPrefix = "this desk cannot relay: "
 
+// UsedInvitationPrefix starts the reason of a Refusal for an invitation that another key has redeemed.
+const UsedInvitationPrefix = "the invitation was already used. "
+
 // Refusal is the service's final answer to a request, sent with status 403.
 type Refusal struct {
 	Reason string `json:"reason"`
+	// SerialInForce is set only if a check-in is refused. The relays are known to use that roster, or a later one.
+	SerialInForce uint64 `json:"serial_in_force,omitempty"`
 }
 
 func (refusal *Refusal) Error() string { return refusal.Reason }
 
 // NewRefusal formats a Refusal.
 func NewRefusal(format string, arguments ...any) error {
-	return &Refusal{fmt.Sprintf(format, arguments...)}
+	return &Refusal{Reason: fmt.Sprintf(format, arguments...)}
 }

@@ -22,6 +22,7 @@ var (
 	errRelayBarred  = errors.New("the operator does not admit it as a relay")
 	errKeptRole     = errors.New(enrollment.KeptRoleReason)
 	errAddressTaken = errors.New("another relay has the address")
+	errKeyRefused   = enrollment.NewRefusal("the operator has revoked or replaced this desk's key; ask for a new invitation")
 )
 
 // join redeems an invitation for a desk at source. The registry is not held during
@@ -42,6 +43,8 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 		reason = errors.New("it joined with --relay no")
 	case desk.IsRelayBarred:
 		reason = errRelayBarred
+	case offer.IsDefault && desk.IsRoleUnknown:
+		reason = errors.New("the operator's restored records do not show whether it has relayed; to relay, join with --relay yes")
 	case offer.IsDefault && desk.Entry != nil && !desk.Entry.Address.IsValid():
 		reason = errKeptRole
 	case !isReachableLike(source, directory):
@@ -104,7 +107,7 @@ func (registry *registry) checkJoin(request enrollment.JoinRequest) (*Desk, erro
 	case desk.hasUnconfirmedInvitation(time.Now()):
 		return nil, enrollment.NewRefusal(unconfirmedInvitationReason)
 	case desk.IsRedeemed:
-		return nil, enrollment.NewRefusal("the invitation was already used. If this desk used it, run \"treecast node\"; otherwise tell the operator at once")
+		return nil, enrollment.NewRefusal(enrollment.UsedInvitationPrefix + "If this desk used it, run \"treecast node\"; otherwise tell the operator at once")
 	case !time.Now().Before(desk.InvitationExpiry):
 		return nil, enrollment.NewRefusal("the invitation expired at %s; ask the operator for a new one", desk.InvitationExpiry.Format(time.DateTime+" MST"))
 	case isLowOrder(request.Keys.Transport) || isLowOrder(request.Keys.Onion):
@@ -164,7 +167,7 @@ func (operator *Operator) checkIn(identity keys.IdentityPublic) (desk *Desk, err
 			desk != nil && desk.isMember() && desk.Entry.Keys.Identity == identity {
 			return nil
 		}
-		return enrollment.NewRefusal("the operator has revoked or replaced this desk's key; ask for a new invitation")
+		return errKeyRefused
 	}
 	if err := operator.view(findDesk); err != nil || !hasJoined || desk.IsInvitationUnconfirmed {
 		return desk, err

@@ -171,6 +171,7 @@ func (registry *registry) markRestored() error {
 		return err
 	}
 	registry.IsRestored, registry.IsAlone = true, false
+	registry.RestoredRevision, registry.NeedsSerialGap = registry.Revision, registry.Serial != 0
 	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {
 		// Revoke cancels invitations, so this one is later, and the desk may be a member by now.

@@ -58,6 +58,10 @@ type Desk struct {
 	SerialBeforeEntry uint64 `json:"serial_before_entry,omitempty"`
 	// RelayCountBeforeEntry is Network.RelayCount at that time.
 	RelayCountBeforeEntry int `json:"relay_count_before_entry,omitempty"`
+	// WasRelayBeforeEntry: the desk was a relay at that time, with another key.
+	WasRelayBeforeEntry bool `json:"relay_before_entry,omitempty"`
+	// IsRoleUnknown: Entry is from a roster that revokes the desk, so its missing address says nothing.
+	IsRoleUnknown bool `json:"role_unknown,omitempty"`
 	// IsNewlyRevoked: the revocation is neither published nor from a backup, so it applies to any later key.
 	IsNewlyRevoked bool `json:"newly_revoked,omitempty"`
 	// IsRecovered: the desk got Index from a roster that the registry did not sign.
@@ -187,6 +191,7 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 		desk.Index = roster.Index(registry.MemberCount)
 		registry.MemberCount++
 	}
+	desk.WasRelayBeforeEntry, desk.IsRoleUnknown = desk.IsRelay(), false
 	desk.Entry, desk.Joined, desk.SerialBeforeEntry = &entry, nil, registry.Serial
 	desk.RelayCountBeforeEntry = registry.RelayCount
 	desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = false, false, false

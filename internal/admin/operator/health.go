@@ -5,13 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"treecast/client"
 	"treecast/internal/host/desk"
+	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
 )
 
@@ -20,6 +23,8 @@ const (
 	// smoothingSampleCount is the time constant of the fault share, in samples. One
 	// sample rests on a few dozen probes, and alone would raise false alarms.
 	smoothingSampleCount = 60
+	// From minSmoothingSampleCount samples until then, the fault share is their mean.
+	minSmoothingSampleCount = 10
 	// warmUpSampleCount samples after the directory node's start are skipped, because
 	// its own averages start from zero.
 	warmUpSampleCount = 15
@@ -96,9 +101,17 @@ func (monitor *healthMonitor) recordStatus(status client.Status) {
 		health.ReachableShare, health.ExcludedShare, health.HopSuccess = status.ReachableShare, status.ExcludedShare, status.HopSuccess
 		health.BroadcastRate, health.AdmissionProbability = status.BroadcastRate, status.AdmissionProbability
 		if monitor.sampleCount++; monitor.sampleCount > warmUpSampleCount {
-			health.FaultShare += (estimateFaultShare(status) - health.FaultShare) / smoothingSampleCount
+			health.FaultShare = addFaultSample(health.FaultShare, estimateFaultShare(status), monitor.sampleCount-warmUpSampleCount)
 		}
 	})
+}
+
+// addFaultSample returns the average after the sample with the number sampleCount, which starts at 1.
+func addFaultSample(average, sample float64, sampleCount int) float64 {
+	if sampleCount <= minSmoothingSampleCount {
+		return average + sample/minSmoothingSampleCount
+	}
+	return average + (sample-average)/float64(min(sampleCount, smoothingSampleCount))
 }
 
 // estimateFaultShare counts the relays that are offline, those that are excluded for
@@ -185,15 +198,33 @@ func (operator *Operator) FetchHealth() (health Health, err error) {
 	if err != nil {
 		return health, err
 	}
-	return fetchHealth(network.Addresses)
+	return operator.fetchHealth(network.Addresses)
 }
 
-func fetchHealth(addresses Addresses) (health Health, err error) {
+func (operator *Operator) fetchHealth(addresses Addresses) (health Health, err error) {
 	httpClient := http.Client{Timeout: healthTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := httpClient.Get("http://" + addresses.GetMetricsAddress().String() + "/status")
 	if err != nil {
 		return health, fmt.Errorf("\"treecast operator serve\" is not running; the network works without it, but desks cannot join and changes wait: %w", errors.Unwrap(err))
 	}
 	defer response.Body.Close()
+	// A service takes the lock before it listens, so this order cannot fail its start.
+	if operator.isServeLockFree() {
+		return health, fmt.Errorf("the service at %s does not use the state directory %s; pass its directory as --state-dir, "+
+			"or restart it if you have replaced that directory", addresses.GetMetricsAddress(), operator.path)
+	}
 	return health, json.NewDecoder(response.Body).Decode(&health)
+}
+
+// isServeLockFree does not create the file, whose absence marks a backup of an earlier release.
+func (operator *Operator) isServeLockFree() bool {
+	path := operator.getPath(serveLockFileName)
+	if _, err := os.Stat(path); err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	lock, err := store.LockFile(path)
+	if err == nil {
+		_ = lock.Close()
+	}
+	return err == nil
 }

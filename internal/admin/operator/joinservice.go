@@ -116,21 +116,25 @@ func (server *server) testRelay(ctx context.Context, address netip.AddrPort, tok
 
 func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic) ([]byte, error) {
 	caller, err := server.operator.checkIn(identity)
-	if err != nil {
+	if errors.Is(err, errKeyRefused) {
+		contact := server.monitor.getContact()
+		return nil, &enrollment.Refusal{Reason: err.Error(), SerialInForce: min(contact.serialInForce, contact.spreadSerial)}
+	} else if err != nil {
 		return nil, err
 	}
 	state := server.state.Load()
 	response := enrollment.CheckInResponse{
 		IsListed:     isListed(state.newest, caller, identity) && server.isKnownToRelays(state, caller),
 		NetworkTime:  server.monitor.getContact().getNetworkTime(),
-		RetryAfterMs: max(chooseActivationDelay(server.ActivationDelay, state.network.MemberCount)/checkInsPerDelay, minCheckInDelay).Milliseconds(),
+		RetryAfterMs: server.getCheckInDelay(state).Milliseconds(),
 	}
 	switch {
 	case response.IsListed:
 		response.Serial = state.newest.Serial
 		contact := server.monitor.getContact()
 		response.HasSpread = state.isAlone || contact.spreadSerial >= response.Serial
-		response.IsUnsent = !response.HasSpread && contact.spreadSerial != 0 && contact.neighborSerial < response.Serial
+		response.IsUnsent = !response.HasSpread && contact.spreadSerial != 0 && contact.neighborSerial < response.Serial &&
+			!isHalfOfRelays(server.countWaitingRelays(state, contact, caller), caller)
 	case isListed(state.newest, caller, identity):
 		response.Reason = "a roster lists this desk, and has yet to reach the relays; if this lasts, tell the operator"
 	case caller.IsInvitationUnconfirmed && caller.Joined != nil && caller.Joined.Keys.Identity == identity:
@@ -187,7 +191,28 @@ func (server *server) isKnownToRelays(state *publication, caller *Desk) bool {
 	if contact.serialInForce == state.newest.Serial {
 		reachableCount = max(reachableCount, contact.reachableShare*float64(state.newest.RelayCount()))
 	}
-	return contact.neighborSerial > caller.SerialBeforeEntry && 2*reachableCount > float64(caller.RelayCountBeforeEntry)
+	waitingCount := server.countWaitingRelays(state, contact, caller)
+	return isHalfOfRelays(waitingCount, caller) ||
+		contact.neighborSerial > caller.SerialBeforeEntry && 2*(reachableCount+float64(waitingCount)) > float64(caller.RelayCountBeforeEntry)
+}
+
+// countWaitingRelays returns the number of relays of the caller's earlier roster that wait for
+// their new keys' roster. It records the caller as one, or returns 0 if it is none.
+func (server *server) countWaitingRelays(state *publication, contact contact, caller *Desk) int {
+	if !caller.WasRelayBeforeEntry || contact.spreadSerial > caller.SerialBeforeEntry {
+		return 0
+	}
+	return server.waitingRelays.recordCheckIn(caller, server.getCheckInDelay(state)+requestReadTimeout, contact.serialInForce)
+}
+
+// isHalfOfRelays reports whether waitingCount relays and the directory node are a majority of the caller's
+// earlier roster. That node may then have no neighbor until they get the roster.
+func isHalfOfRelays(waitingCount int, caller *Desk) bool {
+	return caller.RelayCountBeforeEntry > 0 && 2*waitingCount >= caller.RelayCountBeforeEntry
+}
+
+func (server *server) getCheckInDelay(state *publication) time.Duration {
+	return max(chooseActivationDelay(server.ActivationDelay, state.network.MemberCount)/checkInsPerDelay, minCheckInDelay)
 }
 
 func isListed(newest *roster.Roster, caller *Desk, identity keys.IdentityPublic) bool {

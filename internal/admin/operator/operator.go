@@ -233,7 +233,8 @@ func (operator *Operator) RotateSigningKey(operatorKeyFile string) error {
 			return fmt.Errorf("%s holds the operator key of another network", operatorKeyFile)
 		}
 		generation := max(network.Delegation.MaxSerial, network.Serial)/serialsPerSigningKey + 1
-		if network.FirstSkippedSerial != 0 {
+		isRangeAdopted := network.IsRangeShared && network.Serial <= network.Delegation.MaxSerial
+		if network.FirstSkippedSerial != 0 && !isRangeAdopted {
 			network.HeldGenerations = append(network.HeldGenerations, network.MinSerial/serialsPerSigningKey)
 		}
 		if network.IsRestored {

@@ -94,6 +94,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		return nil, err
 	}
 	var readmission Readmission
+	isIsolated := operator.isIsolated.Load()
 	err = operator.update(func(registry *registry) error {
 		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
@@ -108,13 +109,18 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if err := registry.checkCanSign(relayCount); err != nil {
 			return err
 		}
+		if !registry.IsRestored && !isIsolated {
+			if err := registry.markRevocationsPublished(desks); err != nil {
+				return err
+			}
+		}
 		if newest != nil {
 			if err := registry.applyOffers(offers.TakeBatch(newest, time.Now()), members); err != nil {
 				return err
 			}
 		}
 		// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
-		header := roster.Header{Serial: max(registry.Serial+1, registry.MinSerial), Seed: drawSeed()}
+		header := roster.Header{Serial: registry.allocateSerial(isIsolated), Seed: drawSeed()}
 		// A new signing key skips serials, which the network may have used since the roster of the recovery.
 		if readmission = registry.Readmission; readmission.Serial == 0 {
 			registry.Readmission.ReplacedSerials = roster.SerialRange{}
@@ -144,11 +150,6 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if err != nil {
 			return err
 		}
-		if registry.NeedsRoster && !registry.IsRestored && !operator.isIsolated.Load() {
-			if err := registry.markRevocationsPublished(); err != nil {
-				return err
-			}
-		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
 		registry.RelayCount = relayCount
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
@@ -172,13 +173,12 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 }
 
 // markRevocationsPublished clears IsNewlyRevoked, so that a snapshot does not apply it to a later key.
-// The registry must be known to be current.
-func (registry *registry) markRevocationsPublished() error {
-	desks, err := registry.listDesks()
+// The registry must be known to be current. It takes all desks, and sets NeedsRoster, without which publish would store nothing.
+func (registry *registry) markRevocationsPublished(desks []*Desk) (err error) {
 	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {
 		if err == nil && desk.IsNewlyRevoked && (desk.Entry != nil || !hasUnnamedMembers) {
-			desk.IsNewlyRevoked = false
+			desk.IsNewlyRevoked, registry.NeedsRoster = false, true
 			err = registry.putDesk(desk)
 		}
 	}

@@ -28,6 +28,9 @@ type publication struct {
 	aloneSince time.Time
 	// hasReachedNetwork is that of the contact on which obstacle rests.
 	hasReachedNetwork bool
+	// unspreadCount is the number of rosters that were signed since the contact had spreadSerial.
+	unspreadCount int
+	spreadSerial  uint64
 	// revision is the latest of the registry that newest is known to match. No change
 	// that newest lacks is older than matchedAt.
 	revision  uint64
@@ -98,7 +101,7 @@ func (server *server) pollRegistry() {
 	}
 	state.isAlone = state.isAlone && (!contact.isInNetwork || contact.provenAt.Before(state.aloneSince)) && !state.network.IsRestored
 	if err == nil {
-		err = server.checkMayPublish(&state, contact)
+		err = cmp.Or(server.checkMayPublish(&state, contact), state.checkRostersSpread(contact))
 	}
 	now := contact.getNetworkTime()
 	hasWork := state.revision != state.network.Revision || state.failure != nil ||
@@ -138,6 +141,7 @@ func (server *server) publishChanges(state *publication, now time.Time) error {
 	if state.revision = state.network.Revision; err == nil {
 		state.newest, state.revision, state.network.Serial = signed, state.revision+1, signed.Serial
 		state.network.Revision, state.network.RosterDigest = state.revision, digestRoster(signed)
+		state.unspreadCount++
 		server.Logger.Info("roster published", "serial", signed.Serial, "member_count", signed.ActiveCount(), "activation_round", signed.ActivationRound)
 		select {
 		case server.rosterFileChanges <- struct{}{}:

@@ -34,6 +34,8 @@ type Recovery struct {
 	// UnconfirmedNames are the desks that an undone roster revokes, or lists with another key. The
 	// operator may have made that change, so they are shut out until Readmit or Rotate.
 	UnconfirmedNames []string
+	// RevokedNames are the active members of an adopted roster whose revocation the registry keeps.
+	RevokedNames []string
 	// LacksRelays: no roster can be signed until more desks relay.
 	LacksRelays bool
 	// NeedsSigningKey: the network has retired the registry's signing key.
@@ -149,6 +151,10 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		}
 		registry.IsRangeShared = newest.Serial >= registry.MinSerial && newest.GetSigningKey() != registry.Delegation.Key
 		recovery.NeedsSigningKey = registry.Serial >= registry.Delegation.MaxSerial || registry.IsRangeShared
+		if recovery.IsAdopted && registry.IsRangeShared {
+			// The network may have later rosters of that key, which a second Recover must adopt too.
+			registry.FirstSkippedSerial = cmp.Or(registry.FirstSkippedSerial, newest.Serial)
+		}
 		if recovery.IsDirectoryShutOut, err = operator.readmitDirectory(registry, newest); recovery.IsDirectoryShutOut {
 			registry.Readmission = Readmission{Serial: recovery.Serial, IsAdopted: recovery.IsAdopted}
 		}
@@ -237,7 +243,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		}
 		recovery.AddedCount++
 	}
-	if registry.NeedsRoster = true; newest.Serial >= registry.Serial {
+	if registry.NeedsRoster, registry.NeedsSerialGap = true, true; newest.Serial >= registry.Serial {
 		registry.Serial, registry.RosterDigest, registry.RelayCount = newest.Serial, digestRoster(newest), newest.RelayCount()
 	}
 	desks, err := registry.listDesks()
@@ -246,9 +252,9 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 	}
 	for _, desk := range desks {
 		joined := desk.Joined
-		// Invitations may have been used or cancelled since. Those of a registry that is marked
-		// as restored are newer than the roster, unless they are unconfirmed.
-		if !registry.IsRestored || desk.IsInvitationUnconfirmed {
+		// Invitations may have been used or cancelled since. Only those that were issued
+		// after the registry was marked as restored are newer than the roster.
+		if !registry.IsRestored || desk.IsInvitationUnconfirmed || desk.InvitationRevision <= registry.RestoredRevision {
 			desk.cancelInvitations()
 		}
 		switch {
@@ -257,7 +263,9 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 			if joined != nil && joined.Keys.Identity == newest.Member(desk.Index).Keys.Identity {
 				desk.IsRevoked, desk.IsNewlyRevoked = false, false // Revoke cancels a join, so this one is later.
 			}
-			err = registry.adoptEntry(desk, newest.Member(desk.Index))
+			if err = registry.adoptEntry(desk, newest.Member(desk.Index)); desk.IsRevoked && newest.IsActive(desk.Index) {
+				recovery.RevokedNames = append(recovery.RevokedNames, desk.Name)
+			}
 		case desk.undoEntry(newest.Member(desk.Index)):
 			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
 		}
@@ -288,20 +296,26 @@ func (registry *registry) addRecoveredDesk(newest *roster.Roster, index roster.I
 		identity = drawSeed() // A revoked entry keeps no key of the roster, which could be a real desk's.
 	}
 	added.Index, added.Entry, added.IsRecovered = index, &Entry{Keys: enrollment.MemberKeys{Identity: identity}}, true
+	added.IsRoleUnknown = true
 	return registry.putDesk(added)
 }
 
 // adoptEntry gives desk the entry that the network has at its index.
 func (registry *registry) adoptEntry(desk *Desk, member roster.Member) error {
-	// A revocation that was not published yet stays.
+	// A revocation that was not published yet stays. If member is active and the desk unconfirmed, Readmit has followed.
 	hasSameKey := desk.Entry.Keys.Identity == member.Keys.Identity
-	desk.IsRevoked = member.IsRevoked || desk.IsNewlyRevoked || desk.IsRevoked && hasSameKey
+	desk.IsRevoked = member.IsRevoked || desk.IsNewlyRevoked || desk.IsRevoked && hasSameKey && !desk.IsUnconfirmed
 	desk.IsUnconfirmed = desk.IsUnconfirmed && desk.IsRevoked && hasSameKey
-	desk.Entry = &Entry{enrollment.MemberKeys(member.Keys), member.Address}
+	// A revoked entry has no address, so it does not show whether the desk has relayed.
+	desk.IsRoleUnknown = member.IsRevoked && (desk.IsRoleUnknown || !hasSameKey)
+	listed, earlierAddress := Entry{enrollment.MemberKeys(member.Keys), member.Address}, desk.Entry.Address
+	if desk.Entry = new(listed); member.IsRevoked && hasSameKey {
+		desk.Entry.Address = earlierAddress
+	}
 	if member.IsRelay && member.Domain != desk.getDomain() {
 		desk.AdoptedDomain = &member.Domain
 	}
-	return registry.claimEntry(desk, *desk.Entry)
+	return registry.claimEntry(desk, listed)
 }
 
 // undoEntry keeps the desk's own keys. If the network has revoked or replaced them, it shuts the

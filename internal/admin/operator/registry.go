@@ -66,8 +66,12 @@ type Network struct {
 
 	// IsRestored: the registry may lack later changes, and Recover has not run since.
 	IsRestored bool `json:"restored,omitempty"`
-	// FirstSkippedSerial starts the serials that a rotation has skipped while IsRestored,
-	// or is 0. A key that is newer than the backup may have signed them.
+	// RestoredRevision is the Revision at which the registry was last found to be a backup or a copy.
+	RestoredRevision uint64 `json:"restored_revision,omitempty"`
+	// NeedsSerialGap: another copy of the registry may have used the serials after Serial.
+	NeedsSerialGap bool `json:"needs_serial_gap,omitempty"`
+	// FirstSkippedSerial starts the serials that a rotation has skipped while IsRestored, or that Recover
+	// has adopted from another key, or is 0. A key that is newer than the backup may have signed them.
 	FirstSkippedSerial uint64 `json:"first_skipped_serial,omitempty"`
 	// HeldGenerations are the ranges above FirstSkippedSerial whose keys this registry has held and retired.
 	HeldGenerations []uint64 `json:"held_generations,omitempty"`

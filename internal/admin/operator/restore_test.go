@@ -71,6 +71,7 @@ func TestRecoveryTellsRostersOfOneSerialApart(t *testing.T) {
 	checkNoError(t, f.Revoke([]string{"0"}))
 	f.publishRoster()
 	snapshot.joinAndCheckIn(snapshot.rotate("1"))
+	snapshot.isIsolated.Store(true) // The network would have named its roster.
 	snapshot.publishRoster()
 	if snapshot.recoverFrom(f); snapshot.publishRoster().IsActive(1) {
 		t.Error("the revoked member is active")

@@ -42,7 +42,7 @@ func (operator *Operator) CheckPublisher(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	first, err := fetchHealth(network.Addresses)
+	first, err := operator.fetchHealth(network.Addresses)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (operator *Operator) CheckPublisher(ctx context.Context) error {
 		return errors.New("the running service is of an earlier release, and does not report that; restart it")
 	}
 	for {
-		health, err := fetchHealth(network.Addresses)
+		health, err := operator.fetchHealth(network.Addresses)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"treecast/internal/host/store"
 )
 
 func TestRevocationNeedsFreshEvidenceFromTheNetwork(t *testing.T) {
@@ -26,6 +28,10 @@ func TestRevocationNeedsFreshEvidenceFromTheNetwork(t *testing.T) {
 		address, state := netip.MustParseAddrPort(service.Listener.Addr().String()), New(t.TempDir())
 		_, err := state.Create(Addresses{Directory: netip.AddrPortFrom(address.Addr(), address.Port()-metricsPortOffset)})
 		checkNoError(t, err)
+		checkError(t, state.CheckPublisher(t.Context()), "does not use the state directory")
+		lock, err := store.LockFile(state.getPath(serveLockFileName))
+		checkNoError(t, err)
+		t.Cleanup(func() { _ = lock.Close() })
 		timeout := time.Second
 		if isSuccessExpected {
 			timeout = contactTimeout

@@ -52,6 +52,7 @@ type server struct {
 	startedAt        time.Time
 	startRevision    uint64
 	offers           rotation.Queue
+	waitingRelays    waitingRelays
 	state            atomic.Pointer[publication]
 	certificate      atomic.Pointer[serviceCertificate]
 	relayTestPermits chan struct{}

@@ -61,6 +61,7 @@ func (operator *Operator) mayBeSnapshot(network Network) bool {
 func (registry *registry) markSnapshot() error {
 	registry.isSnapshot, registry.ServiceBootID, registry.IsAlone = true, "", false
 	registry.IsRestored = registry.IsRestored || registry.Serial == 0
+	registry.RestoredRevision, registry.NeedsSerialGap = registry.Revision, registry.Serial != 0
 	if !registry.transaction.Writable() {
 		return nil
 	}

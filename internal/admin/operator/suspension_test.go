@@ -26,8 +26,8 @@ func TestSuspendedDeskCanWithdrawItsOfferToRelay(t *testing.T) {
 	checkError(t, f.tryJoin(request), "has yet to confirm")
 	request.Relay = nil
 	f.joinAndCheckIn(request)
-	if _, err := f.tryPublish(); !errors.Is(err, errUnchanged) {
-		t.Fatalf("the error is %v; expected that the desk stays suspended", err)
+	if count := f.publishRoster().MemberCount(); count != 5 {
+		t.Fatalf("the roster has %d members; expected that the desk stays suspended", count)
 	}
 	_, err := f.ConfirmInvitations()
 	checkNoError(t, err)

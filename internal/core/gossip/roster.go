@@ -185,6 +185,7 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 func (gossip *Gossip) pullRoster(now clock.Local) {
 	d, best := &gossip.download, gossip.selectRosterSource(now)
 	defer func() { gossip.Rosters.SetMissingUnused(gossip.isOwnRosterNewest()) }() // each RecordCertificate resets it
+	gossip.Rosters.SetConflicting(gossip.findConflictingRoster())
 	switch {
 	case d.isStoring:
 		return
@@ -221,6 +222,23 @@ func (gossip *Gossip) isOwnRosterNewest() bool {
 	}
 	return gossip.countLinks(maySupply) == 0 &&
 		gossip.countLinks(func(l *link) bool { return l.isUniform && l.roster.peerSerial == serial }) >= max(gossip.dialer.getQuorum(), 1)
+}
+
+// findConflictingRoster returns nil unless a quorum of outbound neighbors offers newer rosters that this node
+// must refuse. Its own roster is then one of a lost host, which the restored registry never saw.
+func (gossip *Gossip) findConflictingRoster() (first *roster.Certificate) {
+	newest, count := gossip.Rosters.GetNewest(), 0
+	for _, neighbor := range gossip.links {
+		if offer := neighbor.roster.offer; neighbor.isOutbound && offer != nil && offer.Serial > newest.Serial && newest.CheckUpdate(offer) != nil {
+			if count++; first == nil || offer.GetActivation() < first.GetActivation() {
+				first = offer
+			}
+		}
+	}
+	if count < gossip.dialer.getQuorum() {
+		return nil
+	}
+	return first
 }
 
 func (gossip *Gossip) isRosterSource(now clock.Local, neighbor *link) bool {

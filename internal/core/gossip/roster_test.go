@@ -51,3 +51,27 @@ func TestRosterThatOneLinkOffersAndNeverSuppliesIsNotInForce(t *testing.T) {
 		}
 	}
 }
+
+func TestShorterRosterOfMostNeighborsMakesTheNodeStale(t *testing.T) {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	target := n.peers[0]
+	shorter := rostertest.SignUpdate(t, other.Operator, other.Roster, func(_ *roster.Header, members []roster.Member) []roster.Member {
+		return members[:peerCount-1]
+	})
+	n.run(2 * redialDelay)
+	target.Rosters = roster.NewHistory(other.Roster, 0)
+	outboundCount := 0
+	for _, neighbor := range slices.Clone(target.links) {
+		if neighbor.roster.offer = shorter.Certificate(); neighbor.isOutbound {
+			outboundCount++
+		}
+		n.run(sweepInterval)
+		expected, isStale := outboundCount >= target.dialer.getQuorum(), target.Rosters.IsStale(shorter.GetActivation())
+		if refusal := target.Rosters.GetRefusal(); isStale != expected || (refusal != nil) != expected {
+			t.Errorf("with %d outbound offers, IsStale is %t and the refusal is %v", outboundCount, isStale, refusal)
+		}
+	}
+	if !target.Rosters.IsStale(shorter.GetActivation()) {
+		t.Error("the node is not stale, although all neighbors offer the roster")
+	}
+}

@@ -65,6 +65,9 @@ type Core interface {
 	// HandleRosterChunkStored reports the result of Actions.RosterChunk. If the chunk
 	// completed a roster, the driver first passes that to HandleRoster.
 	HandleRosterChunkStored(now clock.Local, isValid bool)
+	// HandleKeyRefusal reports that the operator's service refuses this node's key, and that the
+	// relays use the roster with serialInForce. The node counts as revoked until it has that roster or a later one.
+	HandleKeyRefusal(now clock.Local, serialInForce uint64)
 
 	// GetStatus describes the node's health.
 	GetStatus(now clock.Local) Status

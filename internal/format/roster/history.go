@@ -23,6 +23,10 @@ type History struct {
 	refusedSerial uint64
 	// unsupported is the newest known roster that only a later release can use, or nil.
 	unsupported *Certificate
+	// conflicting is a newer roster that most neighbors hold, and that CheckUpdate refuses, or nil.
+	conflicting *Certificate
+	// keyRefusalSerial was in force when the operator's service refused this member's key, or is 0.
+	keyRefusalSerial uint64
 }
 
 // NewHistory returns the History of member self with initial in force.
@@ -127,9 +131,21 @@ func (history *History) SetMissingUnused(isUnused bool) {
 	history.isMissingUnused = isUnused && history.refused == nil && history.GetUpgradeError() == nil
 }
 
+// SetConflicting records a newer roster that most neighbors hold and that CheckUpdate refuses, or nil for none.
+// A later one does not postpone the staleness.
+func (history *History) SetConflicting(certificate *Certificate) {
+	if certificate == nil || history.conflicting == nil || certificate.GetActivation() < history.conflicting.GetActivation() {
+		history.conflicting = certificate
+	}
+}
+
+// SetKeyRefusal records the serial that was in force when the operator's service refused this member's key.
+func (history *History) SetKeyRefusal(serial uint64) { history.keyRefusalSerial = serial }
+
 // IsStale reports whether the rest of the network uses another roster at now.
 func (history *History) IsStale(now clock.Network) bool {
-	return now < history.current.GetActivation() || history.missing != nil && !history.isMissingUnused && now >= history.missing.GetActivation()
+	return now < history.current.GetActivation() || history.missing != nil && !history.isMissingUnused && now >= history.missing.GetActivation() ||
+		history.conflicting != nil && now >= history.conflicting.GetActivation()
 }
 
 // IsPreviousInForce reports whether the rest of the network uses the previous roster at now,
@@ -140,9 +156,11 @@ func (history *History) IsPreviousInForce(now clock.Network) bool {
 		previous.GetActivation() <= now && now < current.GetActivation()
 }
 
-// IsRevoked reports whether a roster that revokes this member is in force at now.
+// IsRevoked reports whether a roster that revokes this member is in force at now. The
+// service's refusal counts only while this member lacks that roster, and so cannot check it.
 func (history *History) IsRevoked(now clock.Network) bool {
-	return history.refused != nil && !history.refused.IsActive(history.self) && now >= history.refused.GetActivation()
+	return history.keyRefusalSerial > max(history.GetNewest().Serial, history.refusedSerial) ||
+		history.refused != nil && !history.refused.IsActive(history.self) && now >= history.refused.GetActivation()
 }
 
 // GetUpgradeError returns why this build cannot use a roster that is newer than those held, or nil.
@@ -154,4 +172,9 @@ func (history *History) GetUpgradeError() error {
 }
 
 // GetRefusal returns why this member cannot use the newest roster that it has seen, or nil.
-func (history *History) GetRefusal() error { return history.refusal }
+func (history *History) GetRefusal() error {
+	if history.refusal == nil && history.conflicting != nil {
+		return history.GetNewest().CheckUpdate(history.conflicting)
+	}
+	return history.refusal
+}

@@ -15,6 +15,8 @@ var (
 	ErrUpdatePending = errors.New("an earlier roster update is still pending")
 	// ErrMemberChanged: the update is valid, but this process cannot be its member.
 	ErrMemberChanged = errors.New("this node's entry has changed")
+	// ErrFewerMembers: the update is valid apart from its number of entries.
+	ErrFewerMembers = errors.New("a member is revoked and never removed")
 )
 
 // GetActivation returns the start of ActivationRound. Unlike round numbers, it is
@@ -34,11 +36,11 @@ func (roster *Roster) CheckUpdate(next *Certificate) error {
 		return fmt.Errorf("the update was recovered from roster %d, and would undo roster %d; "+
 			"the operator must run recover again with this node's rosters", next.UnknownSerials.Start-1, roster.Serial)
 	}
-	if next.memberCount < roster.MemberCount() {
-		return fmt.Errorf("the update has %d members; expected at least %d, because a member is revoked and never removed",
-			next.memberCount, roster.MemberCount())
+	err := CheckParameterChange(roster.Parameters, next.Parameters)
+	if err == nil && next.memberCount < roster.MemberCount() {
+		err = fmt.Errorf("the update has %d members; expected at least %d, because %w", next.memberCount, roster.MemberCount(), ErrFewerMembers)
 	}
-	return CheckParameterChange(roster.Parameters, next.Parameters)
+	return err
 }
 
 // CheckParameterChange returns an error if from and to differ in a fixed parameter.

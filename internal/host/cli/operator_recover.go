@@ -124,6 +124,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	printNames("These desks are shut out as unconfirmed, because the roster revokes them or lists another key.\n"+
 		"    If you did that, run \"treecast operator revoke\" or \"rotate\" again. If the thief did,\n"+
 		"    \"treecast operator readmit\" restores their earlier keys:", recovery.UnconfirmedNames)
+	printNames("The roster lists these desks, but this state has revoked them, so the next roster shuts them out.\n"+
+		"    If one has returned since its revocation, run \"treecast operator rotate\" for it again:", recovery.RevokedNames)
 	printNames("These members joined and were revoked since the backup. Before you import a list, name each with\n"+
 		"    \"treecast operator identify\", or revoke it if it is in no list:", recovery.UnnamedRevocations)
 	if recovery.UnnamedCount > 0 {

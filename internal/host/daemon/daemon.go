@@ -38,6 +38,8 @@ type Options struct {
 	ObserveStatus func(ctx context.Context, getStatus func() node.Status)
 	// RosterFileChanges, if not nil, makes the node read roster_file before its next poll.
 	RosterFileChanges <-chan struct{}
+	// KeyRefusals, if not nil, carries the arguments of node.Core.HandleKeyRefusal.
+	KeyRefusals <-chan uint64
 	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
 	// in the product; the lab uses it to observe or change a node from outside.
 	WrapCore func(core node.Core, nodeConfig node.Config) node.Core
@@ -138,7 +140,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.logger.Info("node started", "member", member.self, "member_count", member.roster.ActiveCount(),
 		"is_relay", member.roster.Member(member.self).IsRelay, "api_url", config.APIURL())
 	defer daemon.logger.Info("node stopped")
-	daemon.observeStatus = options.ObserveStatus
+	daemon.observeStatus, daemon.keyRefusals = options.ObserveStatus, options.KeyRefusals
 	return daemon.serve(ctx)
 }
 
@@ -161,6 +163,7 @@ type daemon struct {
 	editWarnings     func([]node.Warning) []node.Warning
 
 	observeStatus func(ctx context.Context, getStatus func() node.Status)
+	keyRefusals   <-chan uint64
 }
 
 // serve runs all goroutines until ctx ends or one fails, and returns that failure.
@@ -190,6 +193,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopRotator := startWorker(func(ctx context.Context) { daemon.rotator.run(ctx, daemon.driver.getRosterAndTime) })
 	stopDiagnoser := startWorker(daemon.diagnoser.Run)
 	stopObserver := startWorker(daemon.runObserver)
+	stopKeyRefusals := startWorker(daemon.passKeyRefusals)
 	stopOutboxWriter := startWorker(daemon.outboxWriter.run)
 	handler := api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog)
 	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiAddresses.FilterChallenges(handler), daemon.logger, fail)
@@ -210,6 +214,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopRotator()
 	stopDiagnoser()
 	stopObserver()
+	stopKeyRefusals()
 	stopOutboxWriter()
 	daemon.transport.Close()
 	stopAPIServer()
@@ -224,6 +229,17 @@ func (daemon *daemon) runObserver(ctx context.Context) {
 		_, status := daemon.driver.getRosterAndStatus()
 		return status
 	})
+}
+
+func (daemon *daemon) passKeyRefusals(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case serial := <-daemon.keyRefusals:
+			daemon.driver.runEvent(func(now clock.Local) { daemon.driver.core.HandleKeyRefusal(now, serial) })
+		}
+	}
 }
 
 // startWorker runs work on a goroutine. stop ends its context and waits for it.

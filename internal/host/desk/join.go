@@ -154,9 +154,16 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	}
 	response, err := requestJoin(ctx, invitation, member, options)
 	refusal, isRefused := errors.AsType[*enrollment.Refusal](err)
+	if isRefused && strings.HasPrefix(refusal.Reason, enrollment.UsedInvitationPrefix) {
+		// The second release had one draft for all invitations. A used invitation accepts only the key that has used it.
+		earlierDraftFile := resolved.KeyFile + draftInfix
+		if repeated, repeatErr := repeatJoin(ctx, invitation, earlierDraftFile, options); repeatErr == nil {
+			response, draftFile, err, isRefused = repeated, earlierDraftFile, nil, false
+		}
+	}
 	if isRefused && options.Relay == RelayNo {
 		// Until its node has run, a desk may repeat its join with the pending key, and so withdraw its offer to relay.
-		if repeated, repeatErr := repeatJoin(ctx, invitation, resolved, options); repeatErr == nil {
+		if repeated, repeatErr := repeatJoin(ctx, invitation, GetPendingKeyFile(resolved), options); repeatErr == nil {
 			settings.JoinRelay = string(RelayNo)
 			return JoinResult{repeated, isRejoin}, errors.Join(SaveSettings(options.ConfigFile, settings), os.Remove(draftFile))
 		}
@@ -232,10 +239,10 @@ func findListedMember(settings config.Node, rosters []*roster.Roster) (listed ro
 func repeatJoin(
 	ctx context.Context,
 	invitation enrollment.Invitation,
-	settings config.Node,
+	keyFile string,
 	options JoinOptions,
 ) (enrollment.JoinResponse, error) {
-	member, err := config.ReadMemberKey(GetPendingKeyFile(settings))
+	member, err := config.ReadMemberKey(keyFile)
 	if err != nil {
 		return enrollment.JoinResponse{}, err
 	}

@@ -29,26 +29,42 @@ const (
 	maxFetchDelay       = time.Minute
 )
 
+// checkInHandlers receive the results of fetchMissingRosters that roster_file cannot carry.
+type checkInHandlers struct {
+	// handleKeyRefusal takes the argument of node.Core.HandleKeyRefusal.
+	handleKeyRefusal func(serialInForce uint64)
+	// handleShorterRoster takes the network's roster if it has fewer entries than the node's.
+	handleShorterRoster func(*shorterRosterError)
+}
+
 // fetchMissingRosters asks the operator's service for the newest roster while gossip cannot bring it:
-// the node knows no relay's present key, or its neighbors withhold the entries. It also asks once after
-// the start, because relays with an old roster can be a majority of it. The calls never depend on the outbox.
-func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus func() node.Status, logger *slog.Logger) {
-	var fetchAt time.Time
-	hasAnswer := false
-	for delay := minFetchDelay; wait.Sleep(ctx, pollInterval) == nil; {
+// the node knows no relay's present key, or its neighbors withhold the entries. It also asks from the start until the
+// service accepts the key, because relays with an old roster can be a majority of it. The calls never depend on the outbox.
+func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus func() node.Status, logger *slog.Logger, handlers checkInHandlers) {
+	// In a small network, the first call precedes the node's readiness.
+	fetchAt := time.Now().Add(rand.N(1+time.Duration(getStatus().MemberCount)*fetchDelayPerMember) - pollInterval)
+	isAccepted := false
+	for delay := minFetchDelay; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
 		switch status := getStatus(); {
-		case hasAnswer && !status.MayBeCutOff() && !hasWarning(status, "roster_stale"):
+		case isAccepted && !status.MayBeCutOff() && !hasWarning(status, "roster_stale"):
 			fetchAt, delay = time.Time{}, minFetchDelay
 		case fetchAt.IsZero():
 			fetchAt = time.Now().Add(delay + rand.N(max(delay, time.Duration(status.MemberCount)*fetchDelayPerMember)))
+			delay = min(2*delay, maxFetchDelay)
 		case time.Now().After(fetchAt):
+			fetchAt = time.Time{}
 			err := fetchRosterAsMember(ctx, settings, status.KnownRosterSerial)
-			if _, isRefused := errors.AsType[*enrollment.Refusal](err); err == nil || isRefused {
-				hasAnswer = true
-			} else {
+			if refusal, isRefused := errors.AsType[*enrollment.Refusal](err); isRefused {
+				if isAccepted = false; refusal.SerialInForce != 0 {
+					handlers.handleKeyRefusal(refusal.SerialInForce)
+				}
+			} else if shorter, isShorter := errors.AsType[*shorterRosterError](err); isShorter && shorter.isConfirmedBy(status) {
+				handlers.handleShorterRoster(shorter)
+			} else if err != nil {
 				logger.Debug("cannot get the roster from the operator's service", "error", err)
+			} else {
+				isAccepted = true
 			}
-			fetchAt, delay = time.Time{}, min(2*delay, maxFetchDelay)
 		}
 	}
 }
@@ -80,7 +96,9 @@ func fetchNewerRoster(ctx context.Context, settings config.Node, service *enroll
 	if err != nil || stored != nil && newest.Serial <= stored.Serial {
 		return err
 	}
-	if err := checkConflict(stored, newest); err != nil {
+	if err := checkConflict(stored, newest); errors.Is(err, roster.ErrFewerMembers) {
+		return &shorterRosterError{err, newest, stored.Serial}
+	} else if err != nil {
 		return fmt.Errorf("the join service's roster is refused: %w", err)
 	}
 	return advanceRosterFile(settings, newest)

@@ -105,6 +105,6 @@ func TestStaleNodeFetchesTheRosterFromTheService(t *testing.T) {
 	settings, next := startRosterService(t)
 	status := node.Status{OutboundLinkCount: 3, KnownRosterSerial: next.Serial, Warnings: []node.Warning{{Code: "roster_stale"}}}
 	checkRosterFileIsReplaced(t, settings, next, func(ctx context.Context) {
-		fetchMissingRosters(ctx, settings, func() node.Status { return status }, slog.New(slog.DiscardHandler))
+		fetchMissingRosters(ctx, settings, func() node.Status { return status }, slog.New(slog.DiscardHandler), checkInHandlers{})
 	})
 }

@@ -40,8 +40,9 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 			if err := confirmKey(ctx, settings, getStatus, confirmationTimeout); err != nil {
 				cancel(err)
 			}
-		}), watcher)
+		}), watcher, cancel)
 		cancel(nil)
+		shorter, isShorter := errors.AsType[*shorterRosterError](context.Cause(runCtx))
 		switch isListed := <-isInForce; {
 		case err != nil || ctx.Err() != nil:
 			return err
@@ -51,6 +52,11 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 			}
 			confirmationTimeout = minConfirmationTimeout
 			options.Logger.Info("the new key is in force")
+		case isShorter:
+			options.Logger.Warn("reopening with the network's roster, because the operator's records lack this node's", "serial", shorter.newest.Serial)
+			if err := shorter.storeRoster(settings); err != nil {
+				options.Logger.Warn("cannot store the network's roster", "error", err)
+			}
 		case errors.Is(context.Cause(runCtx), errKeyUnconfirmed):
 			runWithPreviousKey(ctx, settings, options, confirmationTimeout)
 			if confirmationTimeout = min(2*confirmationTimeout, maxConfirmationTimeout); ctx.Err() != nil {
@@ -76,7 +82,8 @@ func addObserver(options daemon.Options, observe func(context.Context, func() no
 	return options
 }
 
-func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon.Options, watcher *keyWatcher) error {
+// runWithCurrentKey calls cancel, which ends ctx, with a *shorterRosterError if the node has to reopen.
+func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon.Options, watcher *keyWatcher, cancel context.CancelCauseFunc) error {
 	if options.EditWarnings = watcher.editWarnings; settings.JoinAddress != "" {
 		options.SendOffer = func(ctx context.Context, offer rotation.Offer) error {
 			service, err := newServiceClient(settings, settings.KeyFile)
@@ -86,8 +93,18 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 			return service.SendOffer(ctx, offer)
 		}
 		options.IsKeyRefused = func(ctx context.Context) bool { return isKeyRefused(ctx, settings) }
+		keyRefusals := make(chan uint64)
+		options.KeyRefusals = keyRefusals
 		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
-			fetchMissingRosters(ctx, settings, getStatus, watcher.logger)
+			fetchMissingRosters(ctx, settings, getStatus, watcher.logger, checkInHandlers{
+				handleKeyRefusal: func(serialInForce uint64) {
+					select {
+					case keyRefusals <- serialInForce:
+					case <-ctx.Done():
+					}
+				},
+				handleShorterRoster: func(shorter *shorterRosterError) { cancel(shorter) },
+			})
 		})
 		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
 			keepRosterFileCurrent(ctx, settings, getStatus, watcher.logger)

@@ -33,7 +33,7 @@ type keyWatcher struct {
 	logger     *slog.Logger
 	// progress says what the key waits for. It is nil while no key is pending.
 	progress atomic.Pointer[string]
-	// isRefused: the operator refused the pending key at the latest check-in.
+	// isRefused: the operator refused the pending key at the latest check-in that got an answer.
 	isRefused atomic.Bool
 
 	// key is the pending key. listing is nil until a roster lists it, or a key that it has superseded.
@@ -86,6 +86,7 @@ func (watcher *keyWatcher) findListing(ctx context.Context) error {
 	}
 	if public := member.Public(); public != watcher.key {
 		watcher.key, watcher.listing, watcher.nextCheckIn = public, nil, time.Time{}
+		watcher.isRefused.Store(false)
 	}
 	hasClockJumped := watcher.clock.takeJump()
 	if time.Now().Before(watcher.nextCheckIn) && !hasClockJumped {
@@ -120,8 +121,9 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 		return err
 	}
 	response, err := service.CheckIn(ctx)
-	_, isRefused := errors.AsType[*enrollment.Refusal](err)
-	watcher.isRefused.Store(isRefused)
+	if _, isRefused := errors.AsType[*enrollment.Refusal](err); err == nil || isRefused {
+		watcher.isRefused.Store(isRefused)
+	}
 	if err != nil {
 		return err
 	}

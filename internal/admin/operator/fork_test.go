@@ -1,0 +1,106 @@
+package operator
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+)
+
+func TestRestoredRegistrySkipsAllSerialsOfACutOffHost(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		standbys := map[string]*fixture{"backup": f.restoreBackup(), "snapshot": f.takeSnapshot()}
+		primary, status := f.createServer(), newLinkedStatus(true, 1)
+		status.NeighborRosterSerial = 1
+		primary.monitor.recordStatus(status)
+		requestRoster := func() *roster.Roster {
+			checkNoError(t, f.update(func(registry *registry) error {
+				registry.NeedsRoster = true
+				return nil
+			}))
+			time.Sleep(2 * smallNetworkActivationDelay)
+			primary.pollRegistry()
+			return primary.state.Load().newest
+		}
+		for range maxUnspreadRosterCount {
+			requestRoster()
+		}
+		lost := requestRoster()
+		if obstacle := primary.state.Load().obstacle; lost.Serial != 1+maxUnspreadRosterCount || !errors.Is(obstacle, errRostersUnspread) {
+			t.Errorf("the cut-off host has signed roster %d, and its obstacle is %v", lost.Serial, obstacle)
+		}
+		for name, standby := range standbys {
+			checkNoError(t, standby.Revoke([]string{"0"}))
+			if serial := standby.publishRoster().Serial; serial <= lost.Serial {
+				t.Errorf("the %s revokes in roster %d; expected a serial above %d", name, serial, lost.Serial)
+			}
+		}
+		status = newLinkedStatus(true, lost.Serial)
+		status.NeighborRosterSerial = lost.Serial
+		if primary.monitor.recordStatus(status); requestRoster() == lost {
+			t.Error("the service publishes nothing after its rosters have spread")
+		}
+	})
+}
+
+func TestRelaysThatWaitForTheirNewKeysCountAsReachable(t *testing.T) {
+	// The earlier roster has 5 relays.
+	for name, test := range map[string]struct {
+		linkCount, waitingCount int
+		serialInForce           uint64
+		checkInAge              time.Duration
+		isReleaseExpected       bool
+	}{
+		"majority with a link":   {1, 1, 2, 0, true},
+		"majority without links": {0, 3, 2, 0, true},
+		"minority":               {0, 2, 2, 0, false},
+		"old keys are in force":  {1, 1, 1, 0, false},
+		"expired check-ins":      {0, 3, 2, time.Minute, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeTime(t, func(t *testing.T, f *fixture) {
+				for index := range test.waitingCount {
+					f.joinAndCheckIn(f.rotate(fmt.Sprint(index)))
+				}
+				newest, service, status := f.publishRoster(), f.createServer(), newLinkedStatus(true, 2)
+				status.NeighborRosterSerial = 1
+				service.monitor.recordStatus(status)
+				status.IsReady, status.OutboundLinkCount, status.RosterSerial = false, test.linkCount, test.serialInForce
+				status.NeighborRosterSerial = uint64(2 * test.linkCount)
+				service.monitor.recordStatus(status)
+				isReleased := false
+				for index := range roster.Index(test.waitingCount) {
+					time.Sleep(test.checkInAge)
+					response := requestCheckIn(t, service, newest.Member(1+index).Keys.Identity)
+					isReleased = response.IsListed && !response.IsUnsent
+				}
+				if isReleased != test.isReleaseExpected {
+					t.Errorf("the last caller gets the roster: %t", isReleased)
+				}
+			})
+		})
+	}
+}
+
+func requestCheckIn(t *testing.T, service *server, identity keys.IdentityPublic) (response enrollment.CheckInResponse) {
+	encoded, err := service.serveCheckIn(nil, identity)
+	checkNoError(t, errors.Join(err, json.Unmarshal(encoded, &response)))
+	return response
+}
+
+func TestRefusedCheckInNamesOnlyARosterThatTheRelaysUse(t *testing.T) {
+	service, status := newFixture(t).createServer(), newLinkedStatus(true, 2)
+	status.RosterSerial = 2
+	for _, status.NeighborRosterSerial = range []uint64{1, 2} {
+		service.monitor.recordStatus(status)
+		_, err := service.serveCheckIn(nil, drawSeed())
+		if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); !isRefusal || refusal.SerialInForce != status.NeighborRosterSerial {
+			t.Errorf("the error is %#v; expected a refusal with serial %d", err, status.NeighborRosterSerial)
+		}
+	}
+}
