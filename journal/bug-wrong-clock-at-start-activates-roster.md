@@ -4,8 +4,10 @@ An independent attempt to break [the fix for unconfirmed steps](bug-unconfirmed-
 
 **Cause.** Without network time, the host's clock decided after 5 s, in case the older roster's relays are gone.
 
-**Fix.** It decides only if the rosters differ in over a tenth of their relays. The stored progress could not serve as a lower bound instead, because it can be days old.
+**Failed attempt.** Letting it decide only if the rosters' relays differ. A node without peers then never activated an update, which a test of the daemon showed.
 
-**Tests.** `TestLocalClockActivatesOnlyARosterWithOtherRelays` and `core/wrong_clock_at_start_activates_roster`.
+**Fix.** Such an activation stays unconfirmed until network time agrees. Meanwhile no onion key is erased, and if network time disagrees, the node restarts from the older roster at once.
 
-**Limit.** With such an update, a node that gets no reply cannot tell a wrong clock from absent relays. It then recovers by its restart, as before.
+**Tests.** `TestActivationByTheLocalClockIsConfirmedOrUndonePromptly` and `core/wrong_clock_at_start_activates_roster`.
+
+**Cost.** A relay that starts without a network keeps its old onion key until it has one.

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
@@ -45,29 +44,26 @@ func TestUnconfirmedStepActivatesNoRosterEarly(t *testing.T) {
 	}
 }
 
-func TestLocalClockActivatesOnlyARosterWithOtherRelays(t *testing.T) {
-	for movedCount, isActivationExpected := range map[int]bool{0: false, 4: true} {
+func TestActivationByTheLocalClockIsConfirmedOrUndonePromptly(t *testing.T) {
+	for offset, isRestartExpected := range map[time.Duration]bool{0: false, -time.Hour: true} {
 		core := newProbingNode(t)
-		first := core.network.Roster
-		next := rostertest.SignUpdate(t, core.network.Operator, first, func(header *roster.Header, members []roster.Member) []roster.Member {
-			header.ActivationRound = schedule.New(first).GetRound(clock.Network(core.now))
-			for index := 1; index <= movedCount; index++ {
-				members[index].Address = netip.AddrPortFrom(members[index].Address.Addr(), members[index].Address.Port()+100)
-			}
+		next := rostertest.SignUpdate(t, core.network.Operator, core.network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+			header.ActivationRound = schedule.NewTimetable(header.Parameters).GetRound(clock.Network(core.now))
 			return members
 		})
 		if err := core.HandleRoster(core.now, next, onion.NewHPKECipher(next, core.network.Keys[0].Onion)); err != nil {
 			t.Fatal(err)
 		}
-		for end := core.now.Add(time.Minute); core.now < end; core.now = core.now.Add(100 * time.Millisecond) {
+		for end := core.now.Add(7 * time.Second); core.now < end; core.now = core.now.Add(100 * time.Millisecond) {
 			core.Tick(core.now)
 			core.TakeActions()
 		}
-		if isActive := core.GetStatus(core.now).RosterSerial == next.Serial; isActive != isActivationExpected {
-			t.Errorf("with %d moved relays and no reply, isActive is %t", movedCount, isActive)
+		if status := core.GetStatus(core.now); status.RosterSerial != next.Serial || !status.IsActivationUnconfirmed {
+			t.Errorf("without replies, the serial is %d and IsActivationUnconfirmed is %t", status.RosterSerial, status.IsActivationUnconfirmed)
 		}
-		if core.runProbes(time.Minute, 0); core.GetStatus(core.now).RosterSerial != next.Serial {
-			t.Errorf("with %d moved relays, network time has not activated the roster", movedCount)
+		core.runProbes(20*time.Second, offset)
+		if isUnconfirmed := core.GetStatus(core.now).IsActivationUnconfirmed; core.needsRestart != isRestartExpected || isUnconfirmed != isRestartExpected {
+			t.Errorf("with an offset of %v, NeedsRestart is %t and IsActivationUnconfirmed is %t", offset, core.needsRestart, isUnconfirmed)
 		}
 	}
 }

@@ -118,6 +118,8 @@ type Status struct {
 	// MemberCount excludes revoked members. It and RosterSerial describe the roster in force.
 	MemberCount  int
 	RosterSerial uint64
+	// IsActivationUnconfirmed: only the host's clock says that this roster is in force.
+	IsActivationUnconfirmed bool
 	// KnownRosterSerial also counts a roster that is pending, or of which the node has only the certificate.
 	KnownRosterSerial uint64
 	// NeighborRosterSerial is the highest serial that at least half of the outbound neighbors claim to hold.

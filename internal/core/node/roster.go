@@ -13,22 +13,9 @@ import (
 )
 
 // localActivationDelay is how long a starting node waits for network time before
-// its own clock decides whether a pending roster with other relays is in force. Those of the
+// its own clock decides whether the pending roster is in force. The relays of the
 // older roster may all be gone.
 const localActivationDelay = 5 * time.Second
-
-// hasOtherRelays reports whether two rosters differ in over a tenth of their relays. Otherwise most relays
-// of current run whenever next is within the fault bound, and so provide network time.
-func hasOtherRelays(current, next *roster.Roster) bool {
-	commonCount := 0
-	for rank := range current.RelayCount() {
-		from, to := current.Member(current.Relay(rank)), next.Member(current.Relay(rank))
-		if to.IsRelay && to.Address == from.Address && to.Keys.IsSameMember(from.Keys) {
-			commonCount++
-		}
-	}
-	return 10*commonCount < 9*max(current.RelayCount(), next.RelayCount())
-}
 
 // maxReactivationWait is how long a node waits for network time to reach the activation of
 // its roster again, instead of restarting.
@@ -59,7 +46,6 @@ func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCiphe
 		return err
 	}
 	node.counters.Increment(counter.RosterInstalled)
-	node.needsLocalActivation = node.synchronizedAt == clock.Instant{} && hasOtherRelays(node.roster, next)
 	node.relay.AddRoster(instant.Network, next, headerCipher)
 	node.gossip.HandleRosterAdded()
 	node.activateRoster()
@@ -78,10 +64,11 @@ func (node *Node) activateRoster() {
 	switch {
 	case node.clock.IsSynchronized():
 		node.synchronizedAt = node.now
+		node.isActivationUnconfirmed = node.isActivationUnconfirmed && now < node.roster.GetActivation()
 	case node.synchronizedAt != clock.Instant{}:
 		// An activation cannot be undone, so an unconfirmed step does not count.
 		now = min(now, node.synchronizedAt.Network.Add(node.now.Local.Sub(node.synchronizedAt.Local)))
-	case !node.needsLocalActivation || node.now.Local.Sub(node.startedAt) < localActivationDelay:
+	case node.now.Local.Sub(node.startedAt) < localActivationDelay:
 		return
 	}
 	next := node.rosters.Activate(now)
@@ -89,6 +76,7 @@ func (node *Node) activateRoster() {
 		return
 	}
 	node.roster, node.activatedRoster = next, next
+	node.isActivationUnconfirmed = node.synchronizedAt == clock.Instant{}
 	node.outbox.SetRoster(next)
 	node.prober.SetRoster(next)
 	node.availability.SetRoster(next)
@@ -114,8 +102,9 @@ func (node *Node) updateMonitor() {
 
 // needsRestart reports whether network time has settled before the activation of the roster in
 // force. No part of a running node can return to an older roster, whose onion key it has erased.
+// An activation by the host's clock alone needs no settled time to be undone.
 func (node *Node) needsRestart() bool {
-	return node.clock.IsSettled() && node.prober.HasMajority() &&
+	return (node.clock.IsSettled() || node.isActivationUnconfirmed && node.clock.IsSynchronized()) && node.prober.HasMajority() &&
 		node.rosters.IsPreviousInForce(node.now.Network.Add(maxReactivationWait))
 }
 

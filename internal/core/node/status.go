@@ -42,6 +42,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,
 	}
+	status.IsActivationUnconfirmed = node.isActivationUnconfirmed
 	status.KnownRosterSerial = node.rosters.GetKnownSerial()
 	status.NeighborRosterSerial = node.gossip.GetNeighborRosterSerial()
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()

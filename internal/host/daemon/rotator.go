@@ -67,8 +67,14 @@ func (rotator *keyRotator) getWarnings() []node.Warning {
 	return rotator.warnings
 }
 
+// getRosterAndTime returns a networkTime of 0 while the roster's activation is unconfirmed.
 func (driver *driver) getRosterAndTime() (members *roster.Roster, networkTime clock.Network) {
-	driver.runEvent(func(now clock.Local) { members, networkTime = driver.roster, driver.core.GetStatus(now).Time.Network })
+	driver.runEvent(func(now clock.Local) {
+		members = driver.roster
+		if status := driver.core.GetStatus(now); !status.IsActivationUnconfirmed {
+			networkTime = status.Time.Network
+		}
+	})
 	return members, networkTime
 }
 
