@@ -48,6 +48,9 @@ func (outbox *Outbox) ListChannels() []ChannelSummary {
 	for _, channel := range outbox.writer.storedChannels {
 		if channel.Name != "" {
 			summary := ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel)}
+			if summary.Remaining == 0 && !outbox.isExhausted(channel) {
+				summary.Remaining = 1 // the roster may be outdated until the channel is checked
+			}
 			summaries = append(summaries, summary)
 		}
 	}

@@ -95,7 +95,7 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 		if predecessor.Sequence+1 != waiting.Receipt.Sequence {
 			predecessor = waiting.Message.PredecessorReference() // the one between them has failed
 		}
-		channel := Channel{Tag: tag, Last: predecessor, FailedSequence: outbox.findFailedSequence(tag, predecessor.Sequence)}
+		channel := Channel{Tag: tag, Last: predecessor, FailedSequence: outbox.findFailedSequence(waiting.Message)}
 		renewed, err := waiting.Message.Renew(outbox.Roster.NetworkID(), waiting.Renewal.Key, predecessor, outbox.drawFinalSequence(now, channel), hour)
 		if err != nil {
 			waiting.IsWithheld = true // its stored key is wrong
@@ -123,8 +123,13 @@ func (outbox *Outbox) mayBeRenewedAfterGap(stored Record) bool {
 		outbox.Log.Progress().MissedUntil > firstHour.Start().Add(-maxPostdating)
 }
 
-// findFailedSequence returns sequence if that broadcast of tag has failed, and otherwise 0.
-func (outbox *Outbox) findFailedSequence(tag message.Tag, sequence uint32) uint32 {
+// findFailedSequence returns the sequence of successor's predecessor if that may have failed, and otherwise 0.
+// Its receipt and its channel can both be erased, so one that successor does not state as final counts too.
+func (outbox *Outbox) findFailedSequence(successor *message.Message) uint32 {
+	tag, sequence := successor.Tag(), successor.Sequence()-1
+	if index := findTag(outbox.channels, tag); successor.FinalSequence() < sequence || index >= 0 && outbox.channels[index].FailedSequence == sequence {
+		return sequence
+	}
 	for _, e := range outbox.entries {
 		if e.Receipt.Tag == tag && e.Receipt.Sequence == sequence && e.Receipt.State == StateFailed {
 			return sequence

@@ -270,3 +270,34 @@ func TestBroadcastThatHasLeftAndExpiredDuringAnOutageIsNotRepeated(t *testing.T)
 	f.runUntil(f.round + 1)
 	f.assertState(sent, outbox.StateFailed)
 }
+
+func TestRenewalDoesNotStateAFailedPredecessorAsFinalAfterItsReceiptIsErased(t *testing.T) {
+	for name, failPredecessor := range map[string]func(f *fixture){
+		"it expires before the submission, and the channel is closed": func(f *fixture) {
+			f.submit("a")
+			for _, hourCount := range []int{40, 70} {
+				f.round = hourCount * roundsPerHour
+				f.runUntil(f.round + acceptRound)
+			}
+			f.submit("a")
+			f.closeChannel("a")
+		},
+		"it expires after the submission": func(f *fixture) {
+			f.failInTimeGap("a")
+			f.round = 23 * roundsPerHour
+			f.runUntil(f.round + 1)
+			f.submit("a")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSizedRenewingFixture(t, 4)
+			failPredecessor(f)
+			successor := f.stored.Records[len(f.stored.Records)-1].Message
+			outages["partition"](f, f.round+3*roundsPerHour)
+			sent := f.runUntilSent(successor)
+			if sent[0].Hour() == successor.Hour() || sent[0].FinalSequence() != 0 {
+				t.Errorf("hour %d left as %d with FinalSequence %d; expected a later hour and 0", successor.Hour(), sent[0].Hour(), sent[0].FinalSequence())
+			}
+		})
+	}
+}

@@ -304,6 +304,9 @@ func TestOutdatedLengthLimitAtStartEndsNoChannel(t *testing.T) {
 	first, present := f.deliver(false), f.Roster
 	f.restartWithLengthLimit(1)
 	f.assertBusy(nextInChannel)
+	if listed := f.ListChannels(); listed[0].Remaining == 0 {
+		t.Errorf("the channels are %+v; expected one that is not exhausted", listed)
+	}
 	f.SetRoster(present)
 	f.catchUp()
 	f.assertContinuesAfter(first)
