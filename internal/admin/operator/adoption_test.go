@@ -3,9 +3,12 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"treecast/internal/format/roster"
 )
 
 func TestRecoveryCancelsConfirmedInvitationsOfAnEarlySnapshot(t *testing.T) {
@@ -92,5 +95,33 @@ func TestSecondRecoveryAdoptsLaterRostersOfTheAdoptedKey(t *testing.T) {
 				t.Error("the operator's own roster is undone")
 			}
 		})
+	}
+}
+
+func TestImportReplacesAnAdoptedFailureDomain(t *testing.T) {
+	importDomain := func(f *fixture, domain string) roster.Domain {
+		_, err := f.InviteList([]Invitee{{Name: "0", Domain: domain}}, time.Hour, false)
+		checkNoError(t, err)
+		return f.publishRoster().Member(1).Domain
+	}
+	f := newFixture(t)
+	expected, restored := importDomain(f, "A"), f.restoreBackup()
+	importDomain(f, "B")
+	if restored.recoverFrom(f); importDomain(restored, "A") != expected {
+		t.Error("the roster keeps the adopted domain")
+	}
+}
+
+func TestUndoListsNoErasedDirectoryKey(t *testing.T) {
+	f := newFixture(t)
+	f.promoteDirectoryKey()
+	backup := f.restoreBackup()
+	checkNoError(t, f.RotateDirectoryKey())
+	expected := f.publishRoster().Member(directoryIndex).Keys
+	f.promoteDirectoryKey()
+	checkNoError(t, errors.Join(os.Rename(backup.getPath(registryFileName), f.getPath(registryFileName)), f.RotateSigningKey(f.GetOperatorKeyFile())))
+	_, err := f.Recover(true)
+	if checkNoError(t, err); f.publishRoster().Member(directoryIndex).Keys != expected {
+		t.Error("the roster lists a directory key that the host lacks")
 	}
 }

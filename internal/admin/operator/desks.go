@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -189,7 +190,9 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 			return enrollment.NewRefusal("the network is full, with %d members", roster.MaxMemberCount)
 		}
 		desk.Index = roster.Index(registry.MemberCount)
-		registry.MemberCount++
+		if registry.MemberCount++; registry.Serial != 0 {
+			registry.FirstUnspreadIndex = cmp.Or(registry.FirstUnspreadIndex, desk.Index)
+		}
 	}
 	desk.WasRelayBeforeEntry, desk.IsRoleUnknown = desk.IsRelay(), false
 	desk.Entry, desk.Joined, desk.SerialBeforeEntry = &entry, nil, registry.Serial

@@ -1,6 +1,11 @@
 package operator
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+
+	"treecast/internal/format/roster"
+)
 
 // A host that is cut off keeps signing rosters, which may reach no member or only a few. A restored registry must
 // not reuse their serials, because members compare only serials, and such a roster would then undo later revocations.
@@ -34,4 +39,21 @@ func (state *publication) checkRostersSpread(contact contact) error {
 		return errRostersUnspread
 	}
 	return nil
+}
+
+// releaseContestedIndexes gives a placeholder each index that another copy of the registry may have assigned to
+// another desk, and returns their number. The name's desk may merely have a new key, which only Identify can tell.
+func (registry *registry) releaseContestedIndexes(newest *roster.Roster) (count int, err error) {
+	desks, err := registry.listDesks()
+	for _, desk := range desks {
+		index := desk.Index
+		isUnspread := desk.Entry != nil && registry.FirstUnspreadIndex != 0 && index >= registry.FirstUnspreadIndex && !desk.IsRecovered
+		mayFollowGap := newest.Serial > desk.SerialBeforeEntry+restorationSerialGap-maxUnspreadRosterCount
+		if err == nil && isUnspread && mayFollowGap && newest.Contains(index) && newest.Member(index).Keys.Identity != desk.Entry.Keys.Identity {
+			desk.Entry, desk.Index, desk.AdoptedDomain = nil, 0, nil
+			err = errors.Join(registry.putDesk(desk), registry.addRecoveredDesk(newest, index, true))
+			count++
+		}
+	}
+	return count, err
 }

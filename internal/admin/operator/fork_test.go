@@ -104,3 +104,22 @@ func TestRefusedCheckInNamesOnlyARosterThatTheRelaysUse(t *testing.T) {
 		}
 	}
 }
+
+func TestFailbackGivesNoNameToAnotherDesksKey(t *testing.T) {
+	f := newFixture(t)
+	f.admit("spread")
+	f.spreadSerial.Store(f.publishRoster().Serial)
+	standby := f.restoreBackup()
+	f.admit("South")
+	f.publishRoster()
+	standby.joinAndCheckIn(standby.rotate("spread"))
+	standby.admit("North")
+	standby.publishRoster()
+	if recovery := f.recoverFrom(standby); recovery.UnnamedCount != 1 {
+		t.Errorf("UnnamedCount is %d; expected 1", recovery.UnnamedCount)
+	}
+	_, err := f.Identify(6, "North")
+	if checkNoError(t, errors.Join(err, f.Revoke([]string{"South"}))); f.publishRoster().ActiveCount() != 7 {
+		t.Error("the revocation of a desk that is no member has shut another out")
+	}
+}

@@ -30,14 +30,15 @@ type Invitee struct {
 func (invitee Invitee) applyTo(desk *Desk) bool {
 	before := *desk
 	desk.Email, desk.Domain = cmp.Or(invitee.Email, desk.Email), cmp.Or(invitee.Domain, desk.Domain)
-	if desk.Domain != before.Domain {
+	if invitee.Domain != "" {
 		desk.AdoptedDomain = nil
 	}
 	desk.IsRelayBarred = invitee.IsRelayBarred || desk.IsRelayBarred && !invitee.IsRelayAllowed
 	if desk.IsRelayBarred && desk.Joined != nil {
 		desk.Joined.Address = netip.AddrPort{}
 	}
-	return desk.Email != before.Email || desk.Domain != before.Domain || desk.IsRelayBarred != before.IsRelayBarred
+	return desk.Email != before.Email || desk.Domain != before.Domain || desk.IsRelayBarred != before.IsRelayBarred ||
+		before.AdoptedDomain != nil && desk.getDomain() != *before.AdoptedDomain
 }
 
 func (invitee *Invitee) normalize() error {

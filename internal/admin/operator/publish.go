@@ -115,6 +115,9 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			}
 		}
 		if newest != nil {
+			if newest.Serial <= operator.spreadSerial.Load() && registry.FirstUnspreadIndex != 0 {
+				registry.FirstUnspreadIndex = roster.Index(newest.MemberCount())
+			}
 			if err := registry.applyOffers(offers.TakeBatch(newest, time.Now()), members); err != nil {
 				return err
 			}

@@ -133,6 +133,7 @@ func (state *publication) countActiveMembers() int {
 
 func (server *server) publishChanges(state *publication, now time.Time) error {
 	server.operator.isIsolated.Store(!state.hasReachedNetwork)
+	server.operator.spreadSerial.Store(state.spreadSerial)
 	signed, err := server.operator.publish(now.Add(-server.computeDelayReduction(state)), server.ActivationDelay, &server.offers)
 	if err != nil && !errors.Is(err, errUnchanged) {
 		return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
@@ -237,6 +238,12 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 // mergeMembers gives each index of newest a desk, and moves the registry to its serial.
 func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (Recovery, error) {
 	recovery := Recovery{Serial: newest.Serial, IsAdopted: isAdopted}
+	if isAdopted {
+		var err error
+		if recovery.AddedCount, err = registry.releaseContestedIndexes(newest); err != nil {
+			return recovery, err
+		}
+	}
 	for ; registry.MemberCount < newest.MemberCount(); registry.MemberCount++ {
 		if err := registry.addRecoveredDesk(newest, roster.Index(registry.MemberCount), recovery.IsAdopted); err != nil {
 			return recovery, err
@@ -337,10 +344,19 @@ func (desk *Desk) undoEntry(member roster.Member) (isShutOut bool) {
 // that this host has. isShutOut: newest does not.
 func (operator *Operator) readmitDirectory(registry *registry, newest *roster.Roster) (isShutOut bool, err error) {
 	settings, err := config.Load(operator.GetNodeConfigFile())
-	if err != nil || hasListedKey(settings, newest) {
+	if err != nil {
 		return false, err
 	}
-	return true, operator.replaceDirectoryKey(registry)
+	if !hasListedKey(settings, newest) {
+		return true, operator.replaceDirectoryKey(registry)
+	}
+	// An undo keeps the registry's key, which this host has erased if only the registry was restored.
+	directory, err := registry.getDesk(directoryName)
+	if err != nil || hasMemberKey(settings, keys.MemberPublic(directory.Entry.Keys)) {
+		return false, err
+	}
+	directory.Entry.Keys = enrollment.MemberKeys(newest.Member(directoryIndex).Keys)
+	return false, errors.Join(registry.claimEntry(directory, *directory.Entry), registry.putDesk(directory))
 }
 
 // isAwaitingReadmission reports whether readmitDirectory has created a key that newest lacks.
@@ -355,10 +371,14 @@ func (operator *Operator) isAwaitingReadmission(newest *roster.Roster) bool {
 // hasListedKey reports whether newest lists the directory node as a relay with a key that this host has.
 func hasListedKey(settings config.Node, newest *roster.Roster) bool {
 	listed := newest.Member(directoryIndex)
+	return listed.IsRelay && hasMemberKey(settings, listed.Keys)
+}
+
+func hasMemberKey(settings config.Node, public keys.MemberPublic) bool {
 	// In this order, a key that stops being pending meanwhile is found.
 	for _, keyFile := range []string{desk.GetPendingKeyFile(settings), settings.KeyFile} {
 		member, err := config.ReadMemberKey(keyFile)
-		if err == nil && listed.IsRelay && member.Public().IsSameMember(listed.Keys) {
+		if err == nil && member.Public().IsSameMember(public) {
 			return true
 		}
 	}

@@ -87,6 +87,8 @@ type Network struct {
 
 	// MemberCount is the number of roster indexes that are assigned.
 	MemberCount int `json:"member_count"`
+	// FirstUnspreadIndex starts the indexes that the relays are not known to have, or is 0 until one is assigned after the first roster.
+	FirstUnspreadIndex roster.Index `json:"first_unspread_index,omitempty"`
 	// Overrides are the parameters that do not follow the defaults.
 	Overrides []Override `json:"overrides"`
 	// CheckedOverrides is digestOverrides at the last time that they passed checkAnonymity.

@@ -63,9 +63,13 @@ func TestNodeWithALostHostsLongerRosterTakesTheNetworks(t *testing.T) {
 	requireNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(lost))
 	newest := signVariant(t, signer, base, func(header *roster.Header) { header.Serial++ })
 	settings.JoinAddress = startFixedService(t, signer, enrollment.CheckInResponse{IsListed: true, Serial: newest.Serial, HasSpread: true}, newest)
-	status := node.Status{NeighborRosterSerial: newest.Serial, Warnings: []node.Warning{{Code: "roster_stale"}}}
+	status := node.Status{NeighborRosterSerial: newest.Serial, Warnings: []node.Warning{{Code: "roster_stale"}, {Code: "roster_refused"}}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	requireNoError(t, advanceRosterFile(settings, newest))
+	if waitForShorterRosterFile(ctx, settings, func() node.Status { return status }) == nil {
+		t.Error("a node without a join service ignores its roster_file")
+	}
 	fetchMissingRosters(ctx, settings, func() node.Status { return status }, slog.New(slog.DiscardHandler),
 		checkInHandlers{handleShorterRoster: func(shorter *shorterRosterError) {
 			if status.NeighborRosterSerial = lost.Serial; shorter.isConfirmedBy(status) {

@@ -109,6 +109,12 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
 			keepRosterFileCurrent(ctx, settings, getStatus, watcher.logger)
 		})
+	} else {
+		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
+			if shorter := waitForShorterRosterFile(ctx, settings, getStatus); shorter != nil {
+				cancel(shorter)
+			}
+		})
 	}
 	// The pending key may end the error, as when it moves the relay to a free port. So may time.
 	for loggedError := ""; ctx.Err() == nil; {

@@ -1,10 +1,14 @@
 package desk
 
 import (
+	"context"
+	"errors"
+
 	"treecast/internal/core/node"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
+	"treecast/internal/host/wait"
 )
 
 // The operator's host can be lost after a roster with new members has reached only a few nodes. All rosters of the
@@ -30,4 +34,26 @@ func (shorter *shorterRosterError) storeRoster(settings config.Node) error {
 		return err
 	}
 	return directory.RemoveOthers(shorter.newest.Serial)
+}
+
+// waitForShorterRosterFile serves a node without a join service, such as the directory node after
+// "recover --roster". It returns nil if ctx ends first.
+func waitForShorterRosterFile(ctx context.Context, settings config.Node, getStatus func() node.Status) *shorterRosterError {
+	for wait.Sleep(ctx, pollInterval) == nil {
+		status := getStatus()
+		if !hasWarning(status, "roster_stale") || !hasWarning(status, "roster_refused") {
+			continue
+		}
+		stored := findNewestRoster(mapStoredRosters(settings))
+		present, err := store.MapRoster(settings.RosterFile, settings.OperatorKey)
+		if err == nil {
+			err = checkConflict(stored, present)
+		}
+		if errors.Is(err, roster.ErrFewerMembers) {
+			if shorter := (&shorterRosterError{err, present, stored.Serial}); shorter.isConfirmedBy(status) {
+				return shorter
+			}
+		}
+	}
+	return nil
 }

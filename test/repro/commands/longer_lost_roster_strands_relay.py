@@ -7,33 +7,10 @@ The relay returns, and then a desk is revoked. In the control, the lost roster c
 
 import os
 import signal
-import subprocess
 import time
 
 from harness import list_warning_codes, log, require, run_test, wait_until
-from partition import SERVICE_GROUP_ID, use_service_group
-
-
-def edit_site_firewall(action):
-    """Separates the service and the relay at port 8000, which share a group, from the other desks."""
-    other_ports = ",".join(str(port) for port in range(8002, 8016, 2))
-    rules = ["-p udp -m multiport --sports 7410,8000 -m multiport ! --dports 7410,8000",
-             "-p udp -m multiport ! --sports 7410,8000 -m multiport --dports 7410,8000",
-             f"-p tcp -m owner --gid-owner {SERVICE_GROUP_ID} -m multiport --dports {other_ports}",
-             f"-p tcp -m owner --gid-owner {os.getgid()} -m multiport --dports 7410,7411,8000"]
-    if action == "mark":
-        rules = [f"-A OUTPUT {rule} -j CONNMARK --set-mark 1" for rule in rules]
-    else:
-        rules = [f"{action} INPUT -m connmark --mark 1 -j DROP"]
-    for rule in rules:
-        subprocess.run(["iptables", "-w", *rule.split()], check=True)
-
-
-def start_at_site(desk):
-    group_id = os.getgid()
-    os.setgid(SERVICE_GROUP_ID)
-    desk.start()
-    os.setgid(group_id)
+from partition import edit_site_firewall, start_at_site, use_service_group
 
 
 def test(network, is_control):

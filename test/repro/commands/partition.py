@@ -28,3 +28,25 @@ def edit_service_firewall(action):
     rules += [f"INPUT -p {protocol} --dport 7410:7411 -j DROP" for protocol in ("tcp", "udp")]
     for rule in rules:
         subprocess.run(["iptables", "-w", action, *rule.split()], check=True)
+
+
+def edit_site_firewall(action):
+    """Separates the service and the relay at port 8000, which share a group, from the other desks."""
+    other_ports = ",".join(str(port) for port in range(8002, 8016, 2))
+    rules = ["-p udp -m multiport --sports 7410,8000 -m multiport ! --dports 7410,8000",
+             "-p udp -m multiport ! --sports 7410,8000 -m multiport --dports 7410,8000",
+             f"-p tcp -m owner --gid-owner {SERVICE_GROUP_ID} -m multiport --dports {other_ports}",
+             f"-p tcp -m owner --gid-owner {os.getgid()} -m multiport --dports 7410,7411,8000"]
+    if action == "mark":
+        rules = [f"-A OUTPUT {rule} -j CONNMARK --set-mark 1" for rule in rules]
+    else:
+        rules = [f"{action} INPUT -m connmark --mark 1 -j DROP"]
+    for rule in rules:
+        subprocess.run(["iptables", "-w", *rule.split()], check=True)
+
+
+def start_at_site(desk):
+    group_id = os.getgid()
+    os.setgid(SERVICE_GROUP_ID)
+    desk.start()
+    os.setgid(group_id)
