@@ -10,7 +10,7 @@ import (
 // hour alone. The first that arrives is delivered, and stands for all the others.
 
 // graceDivisor divides the lifetime into the hours by which a renewal can follow the expiry of the first version.
-const graceDivisor = 6
+const graceDivisor = 3
 
 // LoggedVersion is the result of Log.FindVersion. Its other fields are 0 unless IsLogged.
 type LoggedVersion struct {

@@ -67,7 +67,7 @@ func TestBrieflyWrongNetworkTimeForgetsNoLiveHour(t *testing.T) {
 	core := newProbingNode(t)
 	core.log.SetProgress(inbox.Progress{CompleteUntil: trueHour.Start()})
 	core.answerProbes(5*time.Minute, 0)
-	if expected := trueHour - 2*lifetimeHours - lifetimeHours/6; core.log.FirstIndexedHour() != expected {
+	if expected := trueHour - 2*lifetimeHours - lifetimeHours/3; core.log.FirstIndexedHour() != expected {
 		t.Fatalf("the first indexed hour is %d; expected %d", core.log.FirstIndexedHour(), expected)
 	}
 	core.answerProbes(20*time.Second, 365*24*time.Hour)

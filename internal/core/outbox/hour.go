@@ -20,7 +20,7 @@ const (
 	// maxDeferral trades the delay of a late broadcast against the number of desks that
 	// have returned meanwhile. It is exceeded only if those would be under minReturnCount.
 	maxDeferral    = time.Hour
-	minReturnCount = 36
+	minReturnCount = 72
 	// hourlyReturnShare assumes that 8% of the members are honest and down, for 8 hours on average.
 	hourlyReturnShare = 0.01
 	// maxTickInterval is exceeded only if the process was paused or its host suspended.
@@ -29,7 +29,7 @@ const (
 
 // DeferralReason describes the state in which Outbox.HasDeferred is true.
 const DeferralReason = "a broadcast has waited through an outage of this node or has had many attempts, and is deferred " +
-	"by up to an hour, or 4 in a network of under 3,600 members, so that its arrival does not reveal its sender; keep the node running"
+	"by up to an hour, or 8 in a network of under 7,200 members, so that its arrival does not reveal its sender; keep the node running"
 
 // drawHour returns the hour to sign at now.
 func (outbox *Outbox) drawHour(now clock.Network) message.Hour {

@@ -13,7 +13,7 @@ import (
 )
 
 // maxDeferralRounds is that among 1,000 members.
-const maxDeferralRounds = 36*roundsPerHour/10 + treeRounds + 2*retryRounds
+const maxDeferralRounds = 72*roundsPerHour/10 + treeRounds + 2*retryRounds
 
 func newRenewingFixture(t *testing.T) *fixture {
 	return newSizedRenewingFixture(t, roster.MinAnonymousMemberCount)

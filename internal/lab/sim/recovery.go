@@ -38,13 +38,13 @@ func (simulation *simulation) listUnrecovered() []string {
 }
 
 // getMaxDeferral returns the longest time for which a node may announce that it defers a
-// broadcast: an hour, or 3,600 hours divided by the members if that is more.
+// broadcast: an hour, or 7,200 hours divided by the members if that is more.
 func (simulation *simulation) getMaxDeferral() time.Duration {
 	memberCount := simulation.plan.PeerCount
 	if memberCount < roster.MinAnonymousMemberCount {
 		memberCount = simulation.plan.GetLargeNetworkSize()
 	}
-	return max(time.Hour, 3600*time.Hour/time.Duration(memberCount))
+	return max(time.Hour, 7200*time.Hour/time.Duration(memberCount))
 }
 
 // findLastRestart returns the end of the latest kill of a sender, which the plan cannot time.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Among 1,000 members, tips that never left their desks wait through an outage of 8 hours.
 
-Only 12 relays and 48 senders run. Each tip is deferred by up to 3.6 hours of real time, so the script waits for
-the first 2, which takes 9 minutes on average. None may fail, and none may show its first hour.
+Only 12 relays and 48 senders run. Each tip is deferred by up to 7.2 hours of real time, so the script waits for
+the first 2, which takes 18 minutes on average. None may fail, and none may show its first hour.
 --control has an outage of 1 minute.
 """
 import glob
