@@ -8,9 +8,9 @@ import (
 	"treecast/internal/format/roster"
 )
 
-// An application may submit a channel's next broadcast when the last is accepted, so a
-// check that colluding neighbors make fail shows in the channel's timing. A broadcast that
-// can have an anonymous successor is therefore accepted from its second check on, and the
+// An application may submit its next broadcast when the last is accepted, so a check that
+// colluding neighbors make fail shows in the timing of a channel or of a series of single tips.
+// An anonymous broadcast is therefore accepted from its second check on, and the
 // neighbors' evidence may date from any moment since the check before. Gossip replaces
 // neighbors that deny it sooner than that (journal/acceptance-timing.md).
 
@@ -31,7 +31,7 @@ func (outbox *Outbox) getCheckInterval(pending *entry) time.Duration {
 
 // hidesFirstCheck is false in a network that is too small to hide a sender anyway.
 func (outbox *Outbox) hidesFirstCheck(pending *entry) bool {
-	return pending.Receipt.Remaining > 0 && outbox.Roster.IsLarge()
+	return !pending.IsUnlimited && outbox.Roster.IsLarge()
 }
 
 // updateEvidence reports whether the neighbors' evidence would suffice for a check at now.

@@ -26,7 +26,8 @@ func TestOneFailedCheckDoesNotShowInAChannelsAcceptance(t *testing.T) {
 		"second check denied": {anonymous, acceptRound + 2, secondRound, false, secondRound},
 		"both checks denied":  {anonymous, acceptRound, secondRound, false, thirdRound},
 		"partition":           {anonymous, secondRound, secondRound, true, thirdRound},
-		"one-shot":            {outbox.Submission{Payload: tip}, 0, 0, false, acceptRound},
+		"one-shot":            {outbox.Submission{Payload: tip}, 0, 0, false, secondRound},
+		"one-shot denied":     {outbox.Submission{Payload: tip}, 1, secondRound - 1, false, secondRound},
 		"unlimited":           {outbox.Submission{Payload: tip, Channel: "a", IsUnlimited: true}, 0, 0, false, acceptRound},
 	} {
 		f := newAnonymousFixture(t)
@@ -138,5 +139,46 @@ func TestAcceptanceAwaitsTheDetectionOfHangingDisks(t *testing.T) {
 		if round := f.finalRounds[sent.ID()]; round != expectedRound {
 			t.Errorf("with %d unacknowledged entries, the acceptance was in round %d; expected %d", unacknowledgedCount, round, expectedRound)
 		}
+	}
+}
+
+func TestOneNeighborCannotDelayTheAcceptanceOfASingleTip(t *testing.T) {
+	var rounds [2]int
+	for unacknowledgedCount := range rounds {
+		f := newAnonymousFixture(t)
+		sent := f.submit("")
+		f.runUntil(burstSize + treeRounds)
+		f.receive(sent)
+		f.confirmSpread()
+		conditions := ready
+		conditions.UnacknowledgedCount = inbox.Position(unacknowledgedCount)
+		f.SetConditions(conditions)
+		f.runUntil(acceptRound + 20)
+		f.assertState(sent, outbox.StateAccepted)
+		rounds[unacknowledgedCount] = f.finalRounds[sent.ID()]
+	}
+	if rounds[0] != rounds[1] {
+		t.Errorf("a withheld acknowledgement moves the acceptance from round %d to %d", rounds[0], rounds[1])
+	}
+}
+
+func TestTipsThatAwaitTheirSecondCheckPutNoLaterTipIntoAWindow(t *testing.T) {
+	f := newAnonymousFixture(t)
+	f.Roster.Parameters.MergeLayer = 1
+	sent := f.submitMany(outbox.Submission{Payload: tip}, 2)
+	f.runUntil(2 * burstSize)
+	f.receive(sent[0])
+	f.receive(sent[1])
+	for range 10 {
+		f.receive(f.signForeignMessage())
+	}
+	f.confirmSpread()
+	f.runUntil(acceptRound + burstSize + 1)
+	f.assertState(sent[0], outbox.StatePending)
+	f.submit("")
+	offer := f.buildOffer()
+	offer.MergedReleaseAt = offer.ReleaseAt
+	if content := f.TakeAttempt(offer); content.Message == nil || content.IsMerged {
+		t.Errorf("the tree has %+v; expected a message without a window", content)
 	}
 }

@@ -36,7 +36,7 @@ func (e *entry) isInAnonymousChannel() bool {
 const (
 	// maxUnmergedCount bounds the linkable one-shot broadcasts that travel without a window.
 	maxUnmergedCount = 2
-	// A final one is linkable if the log has grown by at most maxLinkDistance entries since its submission.
+	// A delivered one is linkable if the log has grown by at most maxLinkDistance entries since its submission.
 	maxLinkDistance = 8
 )
 
@@ -48,7 +48,8 @@ func (outbox *Outbox) addEntry(added *entry) {
 	if added.isOneShot() {
 		earlierCount := 0
 		for _, earlier := range outbox.entries {
-			if earlier.isOneShot() && (!earlier.isFinal() || added.logEndAtSubmission-earlier.logEndAtSubmission <= maxLinkDistance) {
+			isDelivered := earlier.isFinal() || earlier.wasChecked && earlier.hasReturned // it may await its second check
+			if earlier.isOneShot() && (!isDelivered || added.logEndAtSubmission-earlier.logEndAtSubmission <= maxLinkDistance) {
 				earlierCount++
 			}
 		}
