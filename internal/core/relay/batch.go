@@ -111,6 +111,9 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		}
 		return counter.CellDroppedReplay
 	}
+	if relay.replays.isReplay(peeled.HeaderID) {
+		return counter.CellDroppedReplay
+	}
 	for _, child := range peeled.Children {
 		next := child.Packet.Cell
 		if !generation.schedule.HasDelayedEdge(next.Round, layer+1, int(next.Delay), relay.Self, child.To) {
@@ -128,6 +131,7 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		}
 	}
 	target.headerIDs[peeled.HeaderID] = struct{}{}
+	relay.replays.addHeader(peeled.HeaderID)
 	target.cells = append(target.cells, mixed)
 	return counter.CellAccepted
 }

@@ -67,6 +67,7 @@ type Relay struct {
 	delayed       []delayedCells
 	lanes         []lane // one for each tree of a round
 	fill          fillEstimator
+	replays       replayHistory
 	// order was checked against orderGeneration.
 	order           *wire.PathOrder
 	orderGeneration *generation
@@ -89,6 +90,7 @@ func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
 		relay.nextEmitRound, relay.nextOpenRound, relay.batches = 0, 0, nil
 		relay.delayed = nil
 		relay.lanes = nil
+		relay.replays.recordBackwardStep()
 	}
 	if relay.Availability.GetActive(now.Network).Absence().Contains(relay.Self) {
 		isMeasuring = false // senders are avoiding this node
