@@ -208,6 +208,9 @@ func (recorder *Recorder) RecordChannelGap(tag message.Tag, sequence uint32) {
 	recorder.gapCount++
 }
 
+// RecordBlockedGap records an entry which says that a channel is blocked. It excuses no missing delivery.
+func (recorder *Recorder) RecordBlockedGap() { recorder.gapCount++ }
+
 func (recorder *Recorder) hasLogged(number int) bool {
 	return recorder.isLogged != nil && recorder.isLogged[number/64]&(1<<(number%64)) != 0
 }

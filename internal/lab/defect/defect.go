@@ -31,6 +31,7 @@ var wrappers = map[string]Wrapper{
 	"duplicate":      newLogWriter(duplicateMessage),
 	"corrupt":        newLogWriter(corruptMessage),
 	"reorder":        newLogWriter(deliverUnordered),
+	"false-blocked":  newLogWriter(reportBlockedChannel),
 	"deliver-late":   func(core node.Core, _ node.Config) node.Core { return &lateReceiver{Core: core} },
 	"skip-catch-up":  func(core node.Core, _ node.Config) node.Core { return historySkipper{core} },
 }

@@ -30,9 +30,10 @@ const network = `
 	`
 
 const (
-	killAccepted = `fault = [{kind = "kill_sender", when = "accepted", share = 0.2, disk = "empty", duration_s = 1}]`
-	killPending  = `fault = [{kind = "kill_sender", when = "pending", share = 0.3, duration_s = 1}]`
-	longOutage   = `fault = [{kind = "crash", at_s = 0, duration_s = 25, share = 0.05}]`
+	killAccepted    = `fault = [{kind = "kill_sender", when = "accepted", share = 0.2, disk = "empty", duration_s = 1}]`
+	killPending     = `fault = [{kind = "kill_sender", when = "pending", share = 0.3, duration_s = 1}]`
+	requireRecovery = `require_recovery = true`
+	longOutage      = `fault = [{kind = "crash", at_s = 0, duration_s = 25, share = 0.05}]`
 )
 
 // expectations lists, for each defect, the fault that exposes it and the
@@ -44,6 +45,7 @@ var expectations = map[string]struct {
 	"accept-early":   {killAccepted, []string{"P1 never reached 99%"}},
 	"deliver-late":   {"", []string{"P1 after more than 30 s"}},
 	"skip-catch-up":  {longOutage, []string{"P1 neither caught up nor showed a gap"}},
+	"false-blocked":  {requireRecovery, []string{"P1 gaps although"}},
 	"duplicate":      {"", []string{"P2 repeated deliveries"}},
 	"corrupt":        {"", []string{"P2 bytes that nobody submitted"}},
 	"misnumber":      {"", []string{"P2 another ID, tag or sequence", "P3 contradicts the order of storage"}},
@@ -96,7 +98,7 @@ func TestEachDefectFailsItsChecks(t *testing.T) {
 }
 
 func TestSameScenariosPassWithoutADefect(t *testing.T) {
-	for _, fault := range []string{"", killAccepted, killPending, longOutage} {
+	for _, fault := range []string{"", killAccepted, killPending, longOutage, requireRecovery} {
 		if report := simulate(t, fault, nil); len(report.Violations) > 0 || report.Accepted == 0 {
 			t.Errorf("with %q, expected accepted broadcasts and no violation:\n%s", fault, report.FormatSummary())
 		}

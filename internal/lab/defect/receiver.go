@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -65,6 +66,14 @@ func corruptMessage(config node.Config, body *message.Message) []*message.Messag
 // deliverUnordered delivers a message without waiting for its predecessor.
 func deliverUnordered(_ node.Config, body *message.Message) []*message.Message {
 	return []*message.Message{body}
+}
+
+// reportBlockedChannel appends a needless gap for the channel of each successor.
+func reportBlockedChannel(config node.Config, body *message.Message) []*message.Message {
+	if now := config.Log.Progress().CompleteUntil; body.HasPredecessor() {
+		config.Log.AppendGap(inbox.Gap{Tag: body.Tag(), From: now.Add(-time.Hour), Until: now}, now)
+	}
+	return nil
 }
 
 // lateReceiver ignores its neighbors for lateReceiverDelay after the first frame.

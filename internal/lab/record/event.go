@@ -60,6 +60,8 @@ const (
 	KindChannelGap Kind = "channel_gap"
 	// KindTimeGap uses Peer, Cursor, From and Until.
 	KindTimeGap Kind = "time_gap"
+	// KindBlockedGap uses Peer and Cursor.
+	KindBlockedGap Kind = "blocked_gap"
 	// KindRetentionGap uses Peer and Cursor.
 	KindRetentionGap Kind = "retention_gap"
 )

@@ -154,6 +154,8 @@ func (replay *replayer) applyPeerEvent(event Event) error {
 		return err
 	case KindTimeGap:
 		recorder.RecordTimeGap(event.From, event.Until)
+	case KindBlockedGap:
+		recorder.RecordBlockedGap()
 	case KindRetentionGap:
 		recorder.RecordRetentionGap(event.At)
 	default:

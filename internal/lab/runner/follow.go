@@ -45,7 +45,7 @@ func (run *runner) recordGap(target *peer, entry client.Entry) error {
 	case client.GapRetention:
 		event.Kind = record.KindRetentionGap
 	case client.GapBlocked:
-		return nil // it excuses no missing delivery
+		event.Kind = record.KindBlockedGap
 	default:
 		return fmt.Errorf("unexpected gap kind %q", entry.Gap.Kind)
 	}

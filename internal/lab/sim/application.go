@@ -205,7 +205,8 @@ func (peer *peer) recordGap(gap inbox.Gap) {
 		return
 	}
 	if gap.HasTag() {
-		return // the gap of a blocked channel excuses no missing delivery
+		peer.recorder.RecordBlockedGap()
+		return
 	}
 	peer.recorder.RecordTimeGap(peer.getEarliestTrueTime(gap.From), peer.getLatestTrueTime(gap.Until))
 }
