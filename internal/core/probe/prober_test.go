@@ -91,6 +91,21 @@ func TestProofExpiresInAnEvenSplitAndTheProbeRateFallsWithTheMajority(t *testing
 	}
 }
 
+func TestProofForAnEarlierRosterConfirmsNothingAfterTheChange(t *testing.T) {
+	f := newFixture(t)
+	f.run(10*time.Second, f.reply)
+	changedAt := f.now
+	f.SetRoster(rostertest.NewNetwork(t, 200, func(*roster.Parameters, []roster.Member) {}).Roster)
+	f.run(maxProofAge, func(to roster.Index, nonce uint64) {
+		if to < 100 {
+			f.reply(to, nonce)
+		}
+	})
+	if f.HasRecentProof(f.now) || f.GetProvenAt() >= changedAt {
+		t.Errorf("with half of the new roster, a majority is proven %v after the change", f.GetProvenAt().Sub(changedAt))
+	}
+}
+
 func TestLostProbeIsRepeated(t *testing.T) {
 	f := newFixture(t)
 	f.run(30*time.Second, func(to roster.Index, nonce uint64) {
