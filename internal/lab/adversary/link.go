@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
@@ -24,6 +25,8 @@ type Link struct {
 	acknowledgements []acknowledgement
 	heldRuns         []wire.Run
 	heldFrames       []wire.AddressedFrame
+	flushedAt        clock.Network
+	markedRound      uint64
 	// A historyFaker starts once the core's history is announced, and tracks the neighbor's requests.
 	isHistoryAnnounced bool
 	unservedRequests   []wire.Request

@@ -31,10 +31,16 @@ const (
 	methodFakeCongestion
 	// methodFakeRefusal makes a neighbor demand announcements as evidence, and withholds those.
 	methodFakeRefusal
+	// methodBatchFrames makes the silences of several neighbors overlap, without a timeout of any link.
+	methodBatchFrames
+	// methodFreezeAcknowledgements acknowledges nothing new until the marks end, which also covers the later checks.
+	methodFreezeAcknowledgements
 
 	// defaultPostponeMethods cause no timeout, which would cost a colluder its link.
 	defaultPostponeMethods = methodWithholdProgress | methodFakeHistory
 	linkMethods            = ^(methodIgnoreProbes | methodDropFirstLayer)
+	// continuousMethods also act in the rounds without a Status.
+	continuousMethods = methodBatchFrames | methodFreezeAcknowledgements
 )
 
 // Each method starts its lead before a marked check, and ends checkMargin after it.
@@ -45,6 +51,12 @@ const (
 	readinessLead  = time.Second
 	breakLead      = 400 * time.Millisecond
 	checkMargin    = 150 * time.Millisecond
+)
+
+// Under methodBatchFrames, each colluder sends once per batchInterval, in one of batchPhaseCount phases.
+const (
+	batchInterval   = 4280 * time.Millisecond
+	batchPhaseCount = 16
 )
 
 // postponer makes the acceptance checks of marked peers fail. If a channel continues
@@ -158,10 +170,14 @@ func (behavior *postponer) RewriteActions(local clock.Local, actions *node.Actio
 	if behavior.methods&methodFakeHistory != 0 {
 		behavior.fakeHistory(now, actions)
 	}
-	if behavior.methods&methodSilenceLinks != 0 {
+	if behavior.methods&(methodSilenceLinks|methodBatchFrames) != 0 {
 		behavior.holdFrames(now, actions)
 	}
 	for _, link := range colluder.links {
+		if round := behavior.getCheckedRound(now); behavior.methods&continuousMethods != 0 && !link.IsOutbound && round != link.markedRound {
+			link.markedRound = round
+			behavior.recordMark(now, link.Peer, true)
+		}
 		if !link.IsOutbound && behavior.isActive(now, link.Peer, methodBreakLinks, breakLead) && !slices.Contains(actions.Closes, link.ID) {
 			behavior.recordMark(now, link.Peer, true)
 			actions.Closes = append(actions.Closes, link.ID)
@@ -181,6 +197,9 @@ func (behavior *postponer) rewriteStatus(now clock.Network, link *Link, status w
 
 	// The onset is the release of the attempts that the marked check is for.
 	onset, isActive := behavior.findOnset(now, link.Peer, methodWithholdAcknowledgements, behavior.acceptDelay)
+	if behavior.methods&methodFreezeAcknowledgements != 0 && behavior.isMarked(link.Peer, behavior.getCheckedRound(now)) {
+		onset, isActive = 0, true
+	}
 	link.acknowledgements = append(link.acknowledgements, acknowledgement{now, status.Settled})
 	for len(link.acknowledgements) > 1 && (!isActive || link.acknowledgements[1].sentAt <= onset) {
 		link.acknowledgements = link.acknowledgements[1:]
@@ -222,8 +241,16 @@ func (behavior *postponer) holdFrames(now clock.Network, actions *node.Actions) 
 	}
 	actions.Frames = nil
 	for _, link := range behavior.colluder.links {
-		if len(link.heldFrames) > 0 && (link.IsOutbound || !behavior.isActive(now, link.Peer, methodSilenceLinks, progressLead)) {
-			actions.Frames, link.heldFrames = append(actions.Frames, link.heldFrames...), nil
+		if len(link.heldFrames) > 0 && (link.IsOutbound || !behavior.isSilenced(now, link)) {
+			actions.Frames, link.heldFrames, link.flushedAt = append(actions.Frames, link.heldFrames...), nil, now
 		}
 	}
+}
+
+func (behavior *postponer) isSilenced(now clock.Network, link *Link) bool {
+	if behavior.methods&methodBatchFrames == 0 || !behavior.isMarked(link.Peer, behavior.getCheckedRound(now)) {
+		return behavior.isActive(now, link.Peer, methodSilenceLinks, progressLead)
+	}
+	phase := batchInterval / batchPhaseCount * time.Duration(behavior.colluder.Node.Self%batchPhaseCount)
+	return now.Sub(link.flushedAt) <= now.Add(phase).Sub(0)%batchInterval
 }

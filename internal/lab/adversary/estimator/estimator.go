@@ -73,6 +73,7 @@ var definitions = []definition{
 	{name: "silent_end", evidence: append([]evidenceKind{evidenceSilence, evidenceSilentEnd}, countingEvidence...)},
 	{name: "busiest_sender", evidence: []evidenceKind{evidenceBusiest}},
 	{name: "mixed_retries", evidence: []evidenceKind{evidenceMixedRetries, evidenceAllAttempts, evidenceUptime}},
+	{name: "mark_ends", evidence: append([]evidenceKind{evidenceMarkEnds}, countingEvidence...)},
 }
 
 // Result holds one estimator's guesses.
@@ -108,6 +109,7 @@ type analysis struct {
 	burstSpan uint64
 	timer
 	postponement
+	markEndModel
 	windowModel
 	downtime
 	silenceModel
@@ -145,6 +147,7 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 	}
 	channels, starts := splitChannels(broadcasts)
 	a.assignTicks(channels)
+	a.fitMarkEndModel(channels)
 	priors := a.learnPriors(channels)
 	runParallel(len(channels), func(index int) {
 		a.guessChannel(channels[index], priors[index%foldCount], func(estimator, offset int, guess Guess, total scores) {

@@ -61,6 +61,7 @@ const (
 	evidenceSilentEnd
 	evidenceBusiest
 	evidenceMixedRetries
+	evidenceMarkEnds
 	evidenceKindCount
 )
 
@@ -94,6 +95,7 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceSilentEnd:       (*analysis).addSilentEnd,
 	evidenceBusiest:         (*analysis).addBusiest,
 	evidenceMixedRetries:    (*analysis).addMixedRetries,
+	evidenceMarkEnds:        (*analysis).addMarkEnds,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -68,6 +69,7 @@ func TestPositiveControls(t *testing.T) {
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
 		{"stopping-desks", "silent_end", "root_copies"},
+		{"stopped-acceptance", "mark_ends", "late_acceptance"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -83,6 +85,33 @@ func TestPositiveControls(t *testing.T) {
 				t.Errorf("%s is not significantly above 5%%, or not above %s", test.estimator, test.simpler)
 			}
 		})
+	}
+}
+
+// One run of this control has about 75 channels, which are too few for significance.
+func TestShortLateAcceptanceControlOverPooledSeeds(t *testing.T) {
+	t.Parallel()
+	var shares [12]map[string]checker.NamedShare
+	t.Run("seeds", func(t *testing.T) {
+		for index := range shares {
+			t.Run(strconv.Itoa(index+1), func(t *testing.T) {
+				t.Parallel()
+				_, report, _ := simulate(t, "late-acceptance", 1, func(edited *scenario.Scenario) { edited.Seed = uint64(index + 1) })
+				shares[index] = report.NamedShareDetails.ByEstimator
+			})
+		}
+	})
+	poolShares := func(name string) checker.NamedShare {
+		const channelLength = 8
+		namedCount, sampleCount := 0, 0
+		for _, run := range shares {
+			namedCount, sampleCount = namedCount+run[name].NamedCount, sampleCount+run[name].SampleCount
+		}
+		return checker.NewNamedShare(name, namedCount, sampleCount, float64(sampleCount)/channelLength)
+	}
+	named, simpler := poolShares("late_acceptance"), poolShares("combined")
+	if t.Logf("%s, %s", named, simpler); named.Low <= checker.MaxNamedShare || named.Share <= simpler.Share {
+		t.Error("late_acceptance is not significantly above 5%, or not above combined")
 	}
 }
 
