@@ -7,5 +7,4 @@ Six relays that joined four had the same effect.
 
 **Fix.** The desk now [compares the removed keys with its log](bug-complete-log-gets-gap-and-loses-channel.md), and that entry has the tests. The claim itself is unchanged.
 
-The same claim could make a returning desk report a delivered tip as failed. Those listings now bound the entries that count as removed, if every neighbor's claim is cleared (`TestClaimsOfRefilledLogsDoNotCoverWhatTheyRetain`).
-That does not help once a refilled relay has recorded a gap of its own up to the false claim: the desk then gets that gap too, and its tip fails as unconfirmed.
+It can still [make a returning desk report a delivered tip as failed](bug-refilled-logs-fail-delivered-tip.md).
