@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -74,9 +75,17 @@ type storedNameDigest struct {
 	Salt, Hash [16]byte
 }
 
-// storedRecord is the fixed-size part of an outbox.Record. The message follows it, and
-// from version 2 on the time of submission, from version 3 on a storedRecordFlags, and from version 4 on a storedRenewal
-// and a storedExposure, and from version 5 on a storedLogLosses.
+// storedRecordTail is stored without its trailing zeros from version 5 on, so that the records of an
+// upgraded file still fit the reserve. Earlier versions have some of its fields, in another order.
+type storedRecordTail struct {
+	Flags         storedRecordFlags
+	SubmittedAt   clock.Network
+	Exposure      storedExposure
+	Renewal       storedRenewal
+	EarlierLosses storedLogLosses
+}
+
+// storedRecord is the fixed-size part of an outbox.Record. The message and a storedRecordTail follow it.
 type storedRecord struct {
 	ID, Tag   [32]byte
 	Sequence  uint32
@@ -136,9 +145,9 @@ func appendChannel(output []byte, channel outbox.Channel) []byte {
 	return append(appendValue(output, storedChannelProgress{channel.CurrentUntil, channel.FailedSequence}), byte(last.Form))
 }
 
+// getRecordsSize counts whole tails, so that only a record or a message raises the result.
 func getRecordsSize(records []outbox.Record) int {
-	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + binary.Size(clock.Network(0)) +
-		binary.Size(storedRecordFlags{}) + binary.Size(storedRenewal{}) + binary.Size(storedExposure{}) + binary.Size(storedLogLosses{}))
+	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + 1 + binary.Size(storedRecordTail{}))
 	for _, stored := range records {
 		size += len(getMessageBytes(stored))
 	}
@@ -152,12 +161,13 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	output = append(append(output, receipt.ID[:]...), receipt.Tag[:]...)
 	output = byteOrder.AppendUint64(byteOrder.AppendUint32(output, receipt.Sequence), uint64(receipt.Remaining))
 	output = appendList(appendSealedReceipt(append(output, byte(receipt.State)), stored.Sealed), encoded)
-	output = byteOrder.AppendUint64(output, uint64(stored.SubmittedAt))
-	output = appendValue(appendValue(output, stored.IsPublic), stored.IsUnlimited)
-	output = byteOrder.AppendUint32(append(output, stored.Renewal.Key[:]...), uint32(stored.Renewal.FirstHour))
-	output = appendValue(appendValue(appendValue(output, stored.Renewal.IsUnsent), stored.IsChannelClosed), stored.IsWithheld)
-	output = byteOrder.AppendUint64(appendValue(output, stored.ArrivalCount), uint64(stored.EarlierLosses.MissedUntil))
-	return byteOrder.AppendUint64(output, uint64(stored.EarlierLosses.RemovedUntil))
+	tail := make([]byte, 0, binary.Size(storedRecordTail{}))
+	tail = byteOrder.AppendUint64(appendValue(appendValue(tail, stored.IsPublic), stored.IsUnlimited), uint64(stored.SubmittedAt))
+	tail = appendValue(appendValue(appendValue(tail, stored.IsChannelClosed), stored.IsWithheld), stored.ArrivalCount)
+	tail = byteOrder.AppendUint32(append(tail, stored.Renewal.Key[:]...), uint32(stored.Renewal.FirstHour))
+	tail = byteOrder.AppendUint64(appendValue(tail, stored.Renewal.IsUnsent), uint64(stored.EarlierLosses.MissedUntil))
+	tail = bytes.TrimRight(byteOrder.AppendUint64(tail, uint64(stored.EarlierLosses.RemovedUntil)), "\x00")
+	return append(append(output, byte(len(tail))), tail...)
 }
 
 func appendSealedReceipt(output []byte, sealed outbox.SealedReceipt) []byte {
@@ -251,23 +261,46 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 	if encoded := decodeList[byte](input); encoded != nil {
 		decoded.Message, input.err = message.ParseTrusted(network, encoded)
 	}
-	if version >= 2 {
-		decoded.SubmittedAt = decodeValue[clock.Network](input)
-	}
-	if version >= 3 {
-		flags := decodeValue[storedRecordFlags](input)
-		decoded.IsPublic, decoded.IsUnlimited = flags.IsPublic, flags.IsUnlimited
-	}
-	if version >= 4 {
-		decoded.Renewal = outbox.Renewal(decodeValue[storedRenewal](input))
-		exposure := decodeValue[storedExposure](input)
-		decoded.IsChannelClosed, decoded.IsWithheld, decoded.ArrivalCount = exposure.IsChannelClosed, exposure.IsWithheld, exposure.ArrivalCount
-	}
 	if version >= 5 {
-		decoded.EarlierLosses = outbox.LogLosses(decodeValue[storedLogLosses](input))
+		decodeRecordTail(input, &decoded)
+	} else {
+		decodeEarlierRecordFields(input, version, &decoded)
 	}
 	if decoded.Receipt.State > outbox.StateRefused {
 		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)
 	}
 	return decoded
+}
+
+// decodeRecordTail reads the size and the bytes of a storedRecordTail, and restores its trailing zeros.
+func decodeRecordTail(input *decoder, decoded *outbox.Record) {
+	padded, size := make([]byte, binary.Size(storedRecordTail{})), int(decodeValue[uint8](input))
+	if size > len(padded) {
+		input.err = fmt.Errorf("a record's tail has %d bytes; expected at most %d", size, len(padded))
+		return
+	}
+	for index := range size {
+		padded[index] = decodeValue[byte](input)
+	}
+	decodeValue[storedRecordTail](&decoder{remaining: padded}).copyTo(decoded)
+}
+
+func decodeEarlierRecordFields(input *decoder, version uint32, decoded *outbox.Record) {
+	var tail storedRecordTail
+	if version >= 2 {
+		tail.SubmittedAt = decodeValue[clock.Network](input)
+	}
+	if version >= 3 {
+		tail.Flags = decodeValue[storedRecordFlags](input)
+	}
+	if version >= 4 {
+		tail.Renewal, tail.Exposure = decodeValue[storedRenewal](input), decodeValue[storedExposure](input)
+	}
+	tail.copyTo(decoded)
+}
+
+func (tail storedRecordTail) copyTo(record *outbox.Record) {
+	record.IsPublic, record.IsUnlimited, record.SubmittedAt = tail.Flags.IsPublic, tail.Flags.IsUnlimited, tail.SubmittedAt
+	record.IsChannelClosed, record.IsWithheld, record.ArrivalCount = tail.Exposure.IsChannelClosed, tail.Exposure.IsWithheld, tail.Exposure.ArrivalCount
+	record.Renewal, record.EarlierLosses = outbox.Renewal(tail.Renewal), outbox.LogLosses(tail.EarlierLosses)
 }

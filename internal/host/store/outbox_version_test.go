@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os"
 	"reflect"
 	"testing"
@@ -99,4 +100,13 @@ func TestOutboxOfALaterVersionIsRefused(t *testing.T) {
 	data[fileHeaderSize-1]++
 	_, _, err := decodeOutbox(testNetwork, data)
 	requireError(t, err, ErrUnknownVersion)
+}
+
+// The reserve for an erasure has little room for growth, so an upgrade must add nothing per final record.
+func TestFinalRecordIsNoLargerThanInVersion2(t *testing.T) {
+	record := outbox.Record{Receipt: outbox.Receipt{State: outbox.StateAccepted}, IsPublic: true, IsUnlimited: true}
+	version2Size := binary.Size(storedRecord{}) + listCountSize + binary.Size(record.SubmittedAt)
+	if size := len(appendOutboxRecord(nil, record)); size > version2Size {
+		t.Errorf("the record has %d bytes; expected at most %d", size, version2Size)
+	}
 }

@@ -1,0 +1,11 @@
+# After an upgrade on a full disk, the outbox did not fit its reserve
+
+An independent test found this regression of [version 5](bug-earlier-gap-fails-tips-after-step.md). A desk with 400 records could erase nothing.
+
+**Cause.** Each record grew by 16 bytes, although those are zero in a final one.
+
+**Fix.** A record's last fields are stored without their trailing zeros, so a final one is smaller than in version 2.
+
+**What remains.** The second release reserves no space, so a desk whose disk has filled under it can erase nothing until it has room.
+
+**Tests.** `TestFinalRecordIsNoLargerThanInVersion2` and `clients/upgrade_exceeds_erasure_reserve`, whose earlier program must write version 4.
