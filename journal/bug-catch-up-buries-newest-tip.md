@@ -15,7 +15,7 @@ bury a tip any deeper. A channel's successor of a live tip is not marked. The lo
 
 **Rejected.** Sorting by the signed hour changes none of the runs, whose tips had one hour. Neighbors' delivery times need a wire change, and can be false.
 
-**Limits.** A tip has no exact time, so the history keeps its order of arrival. A restart divides a catch-up into two. A crash can lose the marks of the last
+**Limits.** A tip has no exact time, so the history keeps its order of arrival. A restart or [an outage](bug-interrupted-catch-up-buries-tips.md) divides a catch-up into two. A crash can lose the marks of the last
 30 s, and those entries keep the order of delivery, as do all beyond 65,536 runs. An open page shows that order until the catch-up ends.
 
 **Test.** `TestInboxListsTheNewestTipFirstAfterACatchUp`, `TestCatchUpMarksItsHistoryAndNoRecentMessage`,

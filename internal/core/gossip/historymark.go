@@ -3,6 +3,7 @@ package gossip
 import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/recent"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -11,14 +12,28 @@ const liveChannelCapacity = 8192
 
 // historyMarker tells the log which messages a catch-up has fetched behind newer ones. It has no effect on delivery.
 type historyMarker struct {
-	// catchUpStart is the log's end when the node was last not catching up.
+	// catchUpStart is the log's end when the node was last caught up or disconnected.
 	catchUpStart inbox.Position
+	// connectedAt is when it last had a majority, or got its first link, which delivers before that.
+	connectedAt clock.Local
 	// firstLiveSequences keeps a channel's successors of a live message from counting as history.
 	firstLiveSequences recent.Map[message.Tag, uint32]
 }
 
 func newHistoryMarker(log inbox.Log) historyMarker {
-	return historyMarker{log.End(), recent.Map[message.Tag, uint32]{Capacity: liveChannelCapacity}}
+	return historyMarker{catchUpStart: log.End(), firstLiveSequences: recent.Map[message.Tag, uint32]{Capacity: liveChannelCapacity}}
+}
+
+// updateHistoryMarker starts a new catch-up at each outage, whose messages are newer than the live ones before it.
+func (gossip *Gossip) updateHistoryMarker(now clock.Local) {
+	connectedAt := gossip.historyMarker.connectedAt
+	if len(gossip.links) == 0 || now.Sub(connectedAt) > silenceTimeout || !gossip.progress.isCatchingUp {
+		gossip.historyMarker = newHistoryMarker(gossip.Log)
+	}
+	if gossip.environment.HasMajority || len(gossip.links) == 0 {
+		connectedAt = now
+	}
+	gossip.historyMarker.connectedAt = connectedAt
 }
 
 // markHistory precedes the addition of received to the inbox.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -36,6 +37,29 @@ func TestCatchUpMarksItsHistoryAndNoRecentMessage(t *testing.T) {
 	for _, delivered := range recent {
 		if _, isMarked := log.catchUpStarts[delivered.Fingerprint()]; isMarked {
 			t.Errorf("the recent message %d is marked as history", delivered.Sequence())
+		}
+	}
+}
+
+func TestOutageDuringACatchUpStartsAnother(t *testing.T) {
+	for name, interrupt := range map[string]func(*network){
+		"suspension": func(n *network) {
+			n.now = clock.Instant{Local: n.now.Local.Add(time.Minute), Network: n.now.Network.Add(time.Minute)}
+		},
+		"partition": func(n *network) { n.cutOff(n.peers[0]) },
+	} {
+		n, _, _ := newLongAbsence(t)
+		n.run(historyMargin)
+		n.start(0)
+		n.run(3 * time.Second)
+		returned, end := n.peers[0], n.peers[0].log.End()
+		if start := returned.historyMarker.catchUpStart; start >= end {
+			t.Fatalf("the catch-up starts at %d; expected a position before %d", start, end)
+		}
+		interrupt(n)
+		n.run(time.Second)
+		if start := returned.historyMarker.catchUpStart; start < end {
+			t.Errorf("after a %s, the catch-up starts at %d; expected at least %d", name, start, end)
 		}
 	}
 }

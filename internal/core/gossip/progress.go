@@ -156,9 +156,7 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p.lag = now.Network.Sub(p.completeUntil)
 	p.hasPromptLinks = now.Network.Sub(selectRank(gossip.links, min(minCurrentLinkCount, quorum), (*link).getCompleteUntil)) < promptLag
 	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
-	if !p.isCatchingUp {
-		gossip.historyMarker = newHistoryMarker(gossip.Log)
-	}
+	gossip.updateHistoryMarker(now.Local)
 
 	taken := checkpoint{takenAt: now.Local}
 	taken.completeUntil = min(limit, gossip.findHistoryLimit(now), gossip.findReadLimit(now.Network), selectRank(gossip.links, quorum, func(l *link) clock.Network {
