@@ -16,4 +16,4 @@ crash, to before stamps that were already issued.
 `test/repro/history/step_with_restart_defeats_stamp.py`.
 
 **Cost.** Version 5 of the outbox. After a crash, the time of its last write stays on disk for up to 3 minutes of uptime. An unstored
-submission ends as unknown if its stamp is from a process that never wrote the outbox.
+submission ends as unknown if its stamp is from a process that never wrote the outbox, or is over 31 restarts old.

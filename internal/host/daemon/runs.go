@@ -3,12 +3,13 @@ package daemon
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"treecast/internal/core/outbox"
 )
 
-// maxStoredRunCount bounds the runs that a crash loop accumulates in the outbox.
-const maxStoredRunCount = 256
+// storedRunCount is constant, because an outbox that grows at a start cannot be written on a full disk.
+const storedRunCount = 32
 
 var runID, runStartUptime = rand.Uint64() | 1, readUptime()
 
@@ -20,16 +21,17 @@ func listEarlierRuns(stored []outbox.Run) []outbox.Run {
 	return slices.DeleteFunc(slices.Clone(stored), func(run outbox.Run) bool { return run.ID == runID })
 }
 
-// listRecentRuns returns Snapshot.Runs.
+// listRecentRuns returns Snapshot.Runs, whose unused first elements are zero.
 func listRecentRuns(earlier []outbox.Run, current outbox.Run) []outbox.Run {
-	runs, totalUptime := []outbox.Run{current}, current.Uptime
-	for _, run := range slices.Backward(earlier) {
-		if totalUptime >= outbox.AcceptedReceiptLifetime || len(runs) == maxStoredRunCount {
+	runs, index := make([]outbox.Run, storedRunCount), storedRunCount-1
+	var totalUptime time.Duration
+	for _, run := range slices.Backward(append(slices.Clip(earlier), current)) {
+		if totalUptime >= outbox.AcceptedReceiptLifetime || index < 0 {
 			break
 		}
-		runs, totalUptime = append(runs, run), totalUptime+run.Uptime
+		runs[index] = run
+		index, totalUptime = index-1, totalUptime+run.Uptime
 	}
-	slices.Reverse(runs)
 	return runs
 }
 

@@ -12,11 +12,18 @@ import (
 
 func TestOutboxKeepsOnlyTheRunsOfAReceiptsLifetime(t *testing.T) {
 	runs := []outbox.Run{{ID: 1, Uptime: time.Second}, {ID: 2, Uptime: time.Minute}, {ID: 3, Uptime: time.Minute}}
-	if recent := listRecentRuns(runs[:2], runs[2]); !slices.Equal(recent, runs[1:]) {
-		t.Errorf("got %v; expected %v", recent, runs[1:])
+	expected := slices.Concat(make([]outbox.Run, storedRunCount-2), runs[1:])
+	if recent := listRecentRuns(runs[:2], runs[2]); !slices.Equal(recent, expected) {
+		t.Errorf("got %v; expected %v", recent, expected)
 	}
-	if count := len(listRecentRuns(make([]outbox.Run, maxStoredRunCount), runs[0])); count != maxStoredRunCount {
-		t.Errorf("got %d runs; expected %d", count, maxStoredRunCount)
+}
+
+func TestRestartsAddNoRunsToTheOutbox(t *testing.T) {
+	var runs []outbox.Run
+	for id := range uint64(2 * storedRunCount) {
+		if runs = listRecentRuns(runs, outbox.Run{ID: id}); len(runs) != storedRunCount || runs[len(runs)-1].ID != id {
+			t.Fatalf("got %v; expected %d runs, the last with ID %d", runs, storedRunCount, id)
+		}
 	}
 }
 
