@@ -41,6 +41,8 @@ type Inbox struct {
 	orphans       orphanSet
 	channelGaps   map[message.Tag]Gap
 	recentGaps    recent.Map[message.Tag, Gap]
+	// renewedHours has the hours of the latest messages in FormRenewed that this process has delivered.
+	renewedHours recent.Map[message.ShortID, message.Hour]
 	// fullHour is the first live hour at which channelGaps last had no room, and no expired gap.
 	fullHour  message.Hour
 	sweptHour message.Hour
@@ -58,7 +60,8 @@ func New(log Log, parameters roster.Parameters, counters *counter.Set) *Inbox {
 	return &Inbox{
 		log: log, salt: log.Salt(), lifetimeHours: message.Hour(parameters.MessageLifetimeHours),
 		counters: counters, orphans: newOrphanSet(), channelGaps: indexChannelGaps(log.ReadChannelGaps()),
-		recentGaps: recent.Map[message.Tag, Gap]{Capacity: recentGapCapacity},
+		recentGaps:   recent.Map[message.Tag, Gap]{Capacity: recentGapCapacity},
+		renewedHours: recent.Map[message.ShortID, message.Hour]{Capacity: renewedHourCapacity},
 	}
 }
 
@@ -267,6 +270,9 @@ func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
 		inbox.log.AppendMessage(queue[0], inbox.takeAppendTime(now))
 		inbox.counters.Increment(counter.MessageDelivered)
 		key := inbox.GetKey(queue[0].Fingerprint())
+		if queue[0].Form() == message.FormRenewed {
+			inbox.renewedHours.Set(key.Short, key.Hour)
+		}
 		if queue[0].IsRenewable() {
 			queue = inbox.dropOtherVersions(queue, key.Short)
 		}

@@ -12,6 +12,9 @@ import (
 // graceDivisor divides the lifetime into the hours by which a renewal can follow the expiry of the first version.
 const graceDivisor = 3
 
+// renewedHourCapacity covers 23 hours at 200 messages a second, of which one in 256 has FormRenewed.
+const renewedHourCapacity = 1 << 16
+
 // LoggedVersion is the result of Log.FindVersion. Its other fields are 0 unless IsLogged.
 type LoggedVersion struct {
 	IsLogged bool
@@ -39,7 +42,11 @@ func (inbox *Inbox) findVersion(fingerprint message.Fingerprint, isRenewable boo
 // FindMessage is Log.Find for any version of sought. Only the few in FormRenewed need the keys of earlier hours.
 func (inbox *Inbox) FindMessage(sought *message.Message) (LoggedVersion, error) {
 	if sought.Form() == message.FormOriginal {
-		return inbox.findVersion(sought.Fingerprint(), true, sought.Hour()+1)
+		firstHour := sought.Hour() + 1
+		if hour, exists := inbox.renewedHours.Get(inbox.GetKey(sought.Fingerprint()).Short); exists {
+			firstHour = min(firstHour, hour) // a dishonest sender can renew a message for an earlier hour
+		}
+		return inbox.findVersion(sought.Fingerprint(), true, firstHour)
 	}
 	return inbox.findVersion(sought.Fingerprint(), sought.IsRenewable(), 0)
 }
