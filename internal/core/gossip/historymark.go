@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"slices"
+
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/recent"
 	"treecast/internal/format/clock"
@@ -12,8 +14,9 @@ const liveChannelCapacity = 8192
 
 // historyMarker tells the log which messages a catch-up has fetched behind newer ones. It has no effect on delivery.
 type historyMarker struct {
-	// catchUpStart is the log's end when the node was last caught up or disconnected.
+	// catchUpStart is the log's end at startedAt, when the node was last caught up or disconnected.
 	catchUpStart inbox.Position
+	startedAt    clock.Local
 	// connectedAt is when it last had a majority, or got its first link, which delivers before that.
 	connectedAt clock.Local
 	// firstLiveSequences keeps a channel's successors of a live message from counting as history.
@@ -25,10 +28,12 @@ func newHistoryMarker(log inbox.Log) historyMarker {
 }
 
 // updateHistoryMarker starts a new catch-up at each outage, whose messages are newer than the live ones before it.
+// It precedes the update of isCatchingUp.
 func (gossip *Gossip) updateHistoryMarker(now clock.Local) {
 	connectedAt := gossip.historyMarker.connectedAt
 	if len(gossip.links) == 0 || now.Sub(connectedAt) > silenceTimeout || !gossip.progress.isCatchingUp {
 		gossip.historyMarker = newHistoryMarker(gossip.Log)
+		gossip.historyMarker.startedAt = now
 	}
 	if gossip.environment.HasMajority || len(gossip.links) == 0 {
 		connectedAt = now
@@ -43,6 +48,8 @@ func (gossip *Gossip) markHistory(received *message.Message, isLive bool) {
 		return
 	}
 	marker := &gossip.historyMarker
+	// A link from before the outage can still have messages of that time.
+	isLive = isLive && len(gossip.links) > 0 && !slices.ContainsFunc(gossip.links, func(l *link) bool { return l.openedAt < marker.startedAt })
 	switch first, exists := marker.firstLiveSequences.Get(received.Tag()); {
 	case exists && received.Sequence() >= first:
 	case isLive:

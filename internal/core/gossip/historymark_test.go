@@ -63,3 +63,15 @@ func TestOutageDuringACatchUpStartsAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestBodyFromBeforeASuspensionIsMarkedAsHistory(t *testing.T) {
+	n := newNetwork(t)
+	resumed, buffered := n.peers[0], n.signChain(1)[0]
+	log := markedLog{resumed.log, map[message.Fingerprint]inbox.Position{}}
+	resumed.Log = log
+	resumed.updateProgress(clock.Instant{Local: n.now.Local.Add(time.Minute), Network: n.now.Network.Add(time.Minute)})
+	resumed.markHistory(buffered, true)
+	if _, isMarked := log.catchUpStarts[buffered.Fingerprint()]; !isMarked {
+		t.Error("a body on a link from before the suspension counts as newer than the history")
+	}
+}

@@ -155,8 +155,8 @@ func (gossip *Gossip) updateProgress(now clock.Instant) {
 	p.completeUntil = min(max(p.completeUntil, completeUntil), now.Network)
 	p.lag = now.Network.Sub(p.completeUntil)
 	p.hasPromptLinks = now.Network.Sub(selectRank(gossip.links, min(minCurrentLinkCount, quorum), (*link).getCompleteUntil)) < promptLag
-	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
 	gossip.updateHistoryMarker(now.Local)
+	p.isCatchingUp = p.lag > catchUpLag || p.isCatchingUp && gossip.IsBacklogged()
 
 	taken := checkpoint{takenAt: now.Local}
 	taken.completeUntil = min(limit, gossip.findHistoryLimit(now), gossip.findReadLimit(now.Network), selectRank(gossip.links, quorum, func(l *link) clock.Network {
