@@ -10,4 +10,4 @@
 
 **Test.** `TestDraftOfAnotherInvitationIsNotReused`.
 
-**Cost.** A join whose answer was lost just before the upgrade needs a new invitation.
+**Cost.** A join whose answer was lost just before the upgrade [needed a new invitation at first](bug-draft-lost-in-upgrade.md).
