@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"treecast/internal/core/inbox"
@@ -9,14 +10,26 @@ import (
 // A copy of a running node's directory can have a manifest that is later than its other files. The messages
 // that it lacks are delivered again, so a cursor that has passed them belongs to another history.
 
-// splitEpochsAtMissingRecords starts an epoch at the first entry of each short segment whose key is lost.
-// It skips a segment that it cannot read, which the next start examines again.
-func (log *diskLog) splitEpochsAtMissingRecords() {
+// splitEpochsAtLostKeys rejects such cursors only once, because every start derives the same epochs.
+func (log *diskLog) splitEpochsAtLostKeys() {
+	epochs := log.listEpochsOfLostKeys()
+	slices.SortFunc(epochs, func(a, b epoch) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.ID, b.ID)) })
+	for _, added := range slices.CompactFunc(epochs, func(a, b epoch) bool { return a.First == b.First }) {
+		log.root.epochs = replaceEpochsFrom(log.root.epochs, added)
+	}
+}
+
+// listEpochsOfLostKeys returns an epoch for each missing key file of removed records, and for each short
+// segment with a lost key. It skips a segment that it cannot read, which the next start examines again.
+func (log *diskLog) listEpochsOfLostKeys() (epochs []epoch) {
 	firstUnindexed := log.root.IndexedEnd
 	for _, files := range log.keyFiles {
 		for _, opened := range files {
 			if !opened.isIntact() {
 				firstUnindexed = min(firstUnindexed, opened.First)
+			}
+			if opened.isDeleted.Load() && opened.isDamaged.Load() && opened.First < log.root.Start {
+				epochs = append(epochs, epoch{opened.ID, opened.First})
 			}
 		}
 	}
@@ -24,14 +37,14 @@ func (log *diskLog) splitEpochsAtMissingRecords() {
 		if listed.getEnd() <= firstUnindexed || !log.isSegmentShort(listed) {
 			continue
 		}
-		first := max(listed.First, firstUnindexed)
-		entries, err := log.readIndex(listed, first, int(listed.getEnd()-first))
-		if index := slices.IndexFunc(entries, isLost); index >= 0 && err == nil {
-			position := first + inbox.Position(index)
-			// Every start derives the same ID, so that cursors are rejected only once.
-			log.root.epochs = replaceEpochsFrom(log.root.epochs, epoch{uint64(listed.Seed)<<32 ^ uint64(position), position})
+		entries, err := log.readIndex(listed, listed.First, int(listed.Count))
+		if err == nil && slices.ContainsFunc(entries[max(listed.First, firstUnindexed)-listed.First:], isLost) {
+			// The position must not depend on firstUnindexed, which changes between starts.
+			position := listed.First + inbox.Position(slices.IndexFunc(entries, isLost))
+			epochs = append(epochs, epoch{uint64(listed.Seed)<<32 ^ uint64(position), position})
 		}
 	}
+	return epochs
 }
 
 func (log *diskLog) isSegmentShort(listed segment) bool {

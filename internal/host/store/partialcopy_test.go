@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"treecast/internal/format/clock"
 )
 
 func TestCopyWithALaterManifestRejectsCursorsIntoItsMissingRecords(t *testing.T) {
@@ -13,24 +15,32 @@ func TestCopyWithALaterManifestRejectsCursorsIntoItsMissingRecords(t *testing.T)
 	}
 }
 
+func (disk *faultyDisk) commitMessages() (endCursor string) {
+	appendMessages(disk.Log(), 5, 10)
+	advanceTime(time.Second)
+	return disk.EndCursor()
+}
+
 func checkCursorsOfPartialCopy(t *testing.T, disk *faultyDisk) {
-	appendAndSync := func() (endCursor string) {
-		appendMessages(disk.Log(), 5, 10)
-		advanceTime(time.Second)
-		return disk.EndCursor()
-	}
-	copiedCursor, copies := appendAndSync(), map[string][]byte{}
+	copiedCursor, copies := disk.commitMessages(), map[string][]byte{}
 	for _, path := range append(disk.files.findPaths(segmentSuffix), disk.files.findPaths(indexSuffix)...) {
 		data, err := readFile(disk.files, path)
 		requireNoError(t, err)
 		copies[path] = data
 	}
-	lostCursor := appendAndSync()
+	lostCursor := disk.commitMessages()
+	disk.commitMessages() // these follow the key file
 	requireNoError(t, disk.Close())
 	for path, data := range copies {
 		disk.files.modifyFile(path, func([]byte) []byte { return data })
 	}
-	for _, path := range disk.files.findPaths(keyFileSuffix) {
+	disk.requireSplitWithoutKeyFiles(copiedCursor, lostCursor)
+}
+
+// requireSplitWithoutKeyFiles opens the closed store, and requires that lostCursor alone is rejected, also after restarts.
+func (disk *faultyDisk) requireSplitWithoutKeyFiles(copiedCursor, lostCursor string) {
+	t := disk.t
+	for _, path := range append(disk.files.findPaths(keyFileSuffix), disk.files.findPaths(keyMirrorSuffix)...) {
 		requireNoError(t, disk.files.remove(path))
 	}
 	disk.Store = openStore(t, testDirectory, disk.options)
@@ -43,7 +53,22 @@ func checkCursorsOfPartialCopy(t *testing.T, disk *faultyDisk) {
 			_, err := disk.log.resolveCursor(valid)
 			requireNoError(t, err)
 		}
+		advanceTime(time.Minute) // for the repair of the key files
 		disk.reopenStore()
-		validCursors = append(validCursors, appendAndSync())
+		validCursors = append(validCursors, disk.commitMessages())
 	}
+}
+
+func TestCopyWithoutTheKeysOfRemovedRecordsRejectsCursorsPastThem(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		initialCursor := disk.EndCursor()
+		disk.Log().AppendMessage(newMessage(0, 1, 10), 1)
+		disk.Log().AppendMessage(newMessage(1, 2, 10), 2)
+		advanceTime(time.Second)
+		lostCursor := disk.EndCursor()
+		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		advanceTime(time.Minute)
+		requireNoError(t, disk.Close())
+		disk.requireSplitWithoutKeyFiles(initialCursor, lostCursor)
+	})
 }

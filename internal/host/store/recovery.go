@@ -67,7 +67,7 @@ func (log *diskLog) load() error {
 		}
 		log.keyFiles[info.Hour] = append(log.keyFiles[info.Hour], opened)
 	}
-	log.splitEpochsAtMissingRecords()
+	log.splitEpochsAtLostKeys()
 	log.root.epochs = appendEpoch(log.root.epochs, end)
 	var gapPositions []inbox.Position
 	err := log.visitSummaries(log.root.IndexedEnd, end, func(position inbox.Position, entry indexEntry) {
