@@ -22,15 +22,26 @@ func TestListenerOnAStoppedTunnelsPortGetsNoToken(t *testing.T) {
 	knownbug.ExpectFailure(t, "stopped-tunnel-reveals-token", violation)
 }
 
-// The restored outbox is from 30 s before the stamp, and so lacks the key of the first request.
-func TestRepeatAfterARecentMachineSnapshotIsNotStored(t *testing.T) {
+// checkRepeatAfterRestart returns an error if a restarted node stores a repeat whose stamp is 20 s old by the wall clock.
+// writeAge is the stamp's age at the write of the outbox that the node has found.
+func checkRepeatAfterRestart(t *testing.T, writeAge time.Duration) error {
 	backend := &keylessBackend{fakeBackend{status: Status{Run: outbox.Run{ID: 1, Uptime: time.Hour}}}}
 	desk := &fixture{handler: NewHandler(testToken, t.TempDir(), backend, emptyLog{})}
 	stamp := desk.fetchStampText(t)
-	backend.status.Run, backend.status.EarlierRuns = outbox.Run{ID: 2}, []outbox.Run{{ID: 1, Uptime: time.Hour - 30*time.Second}}
-	var violation error
+	backend.status.Run.Uptime += maxStoreAge + time.Second
+	checkError(t, desk.submitWithWallAge(stamp, maxStoreAge+time.Second), http.StatusConflict, client.CodeSubmissionExpired)
+	backend.status.Run, backend.status.EarlierRuns = outbox.Run{ID: 2}, []outbox.Run{{ID: 1, Uptime: time.Hour + writeAge}}
 	if desk.submitWithWallAge(stamp, 20*time.Second).Code == http.StatusAccepted {
-		violation = errors.New("the repeat was stored as a new broadcast")
+		return errors.New("the repeat was stored as a new broadcast")
 	}
-	knownbug.ExpectFailure(t, "send-duplicates-after-restore", violation)
+	return nil
+}
+
+// The restored outbox precedes the stamp, and so would lack the key of a first request.
+func TestRepeatAfterARecentMachineSnapshotIsNotStored(t *testing.T) {
+	knownbug.ExpectFailure(t, "send-duplicates-after-restore", checkRepeatAfterRestart(t, -30*time.Second))
+}
+
+func TestExpiredStampStaysExpiredAfterACrashAndAClockStep(t *testing.T) {
+	knownbug.ExpectFailure(t, "expired-stamp-is-stored-after-step", checkRepeatAfterRestart(t, 30*time.Second))
 }
