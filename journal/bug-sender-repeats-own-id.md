@@ -6,7 +6,7 @@ Such a sender could always deliver one text, tag and sequence twice under two ID
 **Cause.** The ID of a renewable message bounds none of its hours. A sender can sign a version whose hour is before the original's, which the original's lookup omits, or one for a time at which the key has been dropped.
 
 **Partial fix.** A node remembers the hours of at least the last 65,536 renewed messages that it has delivered, and an original's lookup includes that hour. This needs no disk read for an honest message.
-A repeat now takes a restart of the reader's node, that many other renewed messages, or a wait until the key is dropped. The test is `TestOriginalIsRejectedAfterABackdatedVersion`. It has not run on real processes, because it takes a modified sender.
+A repeat now takes a restart of the reader's node, that many other renewed messages, or a wait until the key is dropped. The test is `TestOriginalIsRejectedAfterABackdatedVersion`. On real processes it passed one run of [a sender that lowered hours by mistake](bug-renewal-lowers-hour-and-duplicates-tip.md).
 
 | Option for the rest | Result |
 |---|---|

@@ -86,12 +86,17 @@ func (outbox *Outbox) needsRenewal(e *entry) bool {
 // renewChannel renews first and all its successors, for one hour. They are sent only once that is
 // stored, because a later successor must not refer to an earlier version.
 func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
-	tag, hour := first.Receipt.Tag, min(outbox.drawHour(now), outbox.getLastHour(first))
-	predecessor := first.Message.PredecessorReference()
+	tag, hour := first.Receipt.Tag, outbox.drawHour(now)
+	var pending []*entry
 	for _, waiting := range outbox.entries[slices.Index(outbox.entries, first):] {
-		if waiting.Receipt.Tag != tag || waiting.isFinal() {
-			continue
+		if waiting.Receipt.Tag == tag && !waiting.isFinal() {
+			pending, hour = append(pending, waiting), max(hour, waiting.Message.Hour())
 		}
+	}
+	hour = min(hour, outbox.getLastHour(first))
+	predecessor := first.Message.PredecessorReference()
+	for _, waiting := range pending {
+		hour = max(hour, waiting.Message.Hour()) // the lookup of an original omits earlier hours
 		if predecessor.Sequence+1 != waiting.Receipt.Sequence {
 			predecessor = waiting.Message.PredecessorReference() // the one between them has failed
 		}

@@ -301,3 +301,17 @@ func TestRenewalDoesNotStateAFailedPredecessorAsFinalAfterItsReceiptIsErased(t *
 		})
 	}
 }
+
+func TestRenewalLowersNoHour(t *testing.T) {
+	f := newSizedRenewingFixture(t, 4)
+	for range 40 {
+		f.round = 0
+		f.restore(outbox.Snapshot{})
+		first := f.submit("a")
+		f.round = 3 * roundsPerHour / 2
+		second := f.submit("a")
+		if sent := f.runUntilSent(first, second); sent[1].Hour() < second.Hour() || sent[0].Hour() != sent[1].Hour() {
+			t.Fatalf("hours %d and %d are renewed as %d and %d; expected one that is no lower", first.Hour(), second.Hour(), sent[0].Hour(), sent[1].Hour())
+		}
+	}
+}

@@ -213,3 +213,16 @@ func TestRepeatsOfADeclinedSuccessorDoNotDelayTheResend(t *testing.T) {
 	f.runUntil(f.round + acceptRound)
 	f.assertSent(successor, failed)
 }
+
+// A sender that has missed the announcement of its orphan never sees it come back.
+func TestFailedPredecessorIsResentOnceASeriesOfItsSuccessorHasNotComeBack(t *testing.T) {
+	f := newFixture(t)
+	failed := f.removeBeforeSpread(nextInChannel, 1)[0]
+	f.runUntil(100)
+	clear(f.attemptRounds)
+	f.submit("a")
+	f.runUntil(f.round + 3*(burstSize+treeRounds+retryRounds))
+	f.assertAttempts(failed)
+	f.runUntil(f.round + 120)
+	f.assertSent(failed)
+}
