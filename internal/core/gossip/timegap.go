@@ -166,7 +166,7 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		isFirst := !gossip.hasCheckedLog && gossip.expiryCheck.storedCompleteUntil == 0 && gossip.Log.LostUntil() == 0
 		if check.catchingUpAt = now.Network; now.Local >= gossip.saturationExpiresAt {
 			if gossip.fetchedEnd = gossip.Log.End(); !isFirst {
-				check.confirmDueAt = now.Local.Add(confirmTimeout)
+				check.confirmDueAt = max(check.confirmDueAt, now.Local.Add(confirmTimeout))
 			}
 		}
 	} else if from >= check.catchingUpAt {
@@ -200,6 +200,9 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		const second = clock.Network(time.Second)
 		until = min(until+(second-until%second)%second, check.catchingUpAt)
 		gossip.recordTimeGap(now.Network, inbox.Gap{From: from, Until: until})
+		if now.Local < check.confirmDueAt { // no progress is stored before witnessesDueAt
+			check.confirmDueAt = max(check.confirmDueAt, check.witnessesDueAt.Add(confirmTimeout))
+		}
 	}
 	if check.isUndecided && gossip.isGapDenied(now.Local) && !check.isClaimProven && !check.isForNewClaim && witnessedUntil > from {
 		// These neighbors may lack what other relays retain, which the comparisons of new links find.

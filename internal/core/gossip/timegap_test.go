@@ -160,3 +160,13 @@ func TestProbesFromBeforeARemovalDoNotRefuteIt(t *testing.T) {
 	n.run(30 * time.Second)
 	n.assertTimeGaps(n.peers[:1], true)
 }
+
+func TestNodeWithANewGapIsReadyOnlyOnceItsCatchUpIsStored(t *testing.T) {
+	n := newNetwork(t)
+	n.run(confirmTimeout)
+	n.missRemovedMessage(1)
+	for n.peers[0].IsCatchingUp() || n.peers[0].IsConfirmingCatchUp(n.now.Local) {
+		n.run(stepDuration)
+	}
+	n.assertTimeGaps(n.peers[:1], true)
+}
