@@ -12,4 +12,5 @@ its serial may follow a [gap](bug-equal-serial-undoes-revocation.md), the index 
 
 **Test.** `TestFailbackGivesNoNameToAnotherDesksKey`, and `test/repro/commands/failback_misnames_member.py`.
 
-**Cost.** A desk that joined in a backup's last roster, and replaced its key since, needs `identify` if the serial has risen by over 100.
+**Cost.** A desk whose roster had not spread at the backup, and that has replaced its key since, needs `identify` if the serial has risen by
+over 100.

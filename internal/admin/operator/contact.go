@@ -83,6 +83,13 @@ func (monitor *contactMonitor) getContact() contact {
 	return monitor.contact
 }
 
+// discardPastContact follows a recovery, because another host may have published since this one was cut off.
+func (monitor *contactMonitor) discardPastContact() {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.contact.hasReachedNetwork = monitor.contact.isInNetwork
+}
+
 // observeStatus implements daemon.Options.ObserveStatus.
 func (monitor *contactMonitor) observeStatus(ctx context.Context, getStatus func() node.Status) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, contactSampleInterval) {

@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"treecast/internal/format/roster"
 )
@@ -11,10 +12,7 @@ import (
 // not reuse their serials, because members compare only serials, and such a roster would then undo later revocations.
 // So a service signs a bounded number of rosters that do not spread, and a restored registry skips more serials than that.
 
-const (
-	maxUnspreadRosterCount = 100
-	restorationSerialGap   = 2 * maxUnspreadRosterCount
-)
+const maxUnspreadRosterCount = roster.RestorationSerialGap / 2
 
 var errRostersUnspread = fmt.Errorf("none of the last %d rosters has reached a majority of the relays; "+
 	"check this host's connection, and see --no-network in \"treecast operator recover --help\"", maxUnspreadRosterCount)
@@ -24,7 +22,7 @@ var errRostersUnspread = fmt.Errorf("none of the last %d rosters has reached a m
 func (network *Network) allocateSerial(isIsolated bool) uint64 {
 	serial := network.Serial + 1
 	if network.NeedsSerialGap && !isIsolated {
-		serial, network.NeedsSerialGap = min(serial+restorationSerialGap, network.Delegation.MaxSerial), false
+		serial, network.NeedsSerialGap = min(serial+roster.RestorationSerialGap, network.Delegation.MaxSerial), false
 		network.NeedsRoster = true // A gap that waited until this host is cut off would exceed maxUnspreadRosterCount.
 	}
 	return max(serial, network.MinSerial)
@@ -41,19 +39,67 @@ func (state *publication) checkRostersSpread(contact contact) error {
 	return nil
 }
 
-// releaseContestedIndexes gives a placeholder each index that another copy of the registry may have assigned to
-// another desk, and returns their number. The name's desk may merely have a new key, which only Identify can tell.
-func (registry *registry) releaseContestedIndexes(newest *roster.Roster) (count int, err error) {
+// recordSpreadIndexes advances FirstUnspreadIndex if the relays have the newest roster.
+func (server *server) recordSpreadIndexes(state *publication) {
+	newest, first := state.newest, state.network.FirstUnspreadIndex
+	if newest == nil || newest.Serial != state.spreadSerial || first == 0 || !newest.Contains(first) {
+		return
+	}
+	if err := server.operator.update(func(registry *registry) error {
+		registry.FirstUnspreadIndex = roster.Index(newest.MemberCount())
+		registry.JoinCount++
+		return nil
+	}); err != nil {
+		server.Logger.Warn("cannot record that the roster has spread", "error", err)
+	}
+}
+
+// listContestedDesks returns the desks whose index another copy of the registry has assigned to another
+// desk in newest, or may have. In that case the desk may merely have a new key, which only Identify can tell.
+func (registry *registry) listContestedDesks(newest *roster.Roster) ([]*Desk, error) {
 	desks, err := registry.listDesks()
+	desks = slices.DeleteFunc(desks, func(desk *Desk) bool { return desk.Entry == nil })
+	isContested := map[roster.Index]bool{}
 	for _, desk := range desks {
-		index := desk.Index
-		isUnspread := desk.Entry != nil && registry.FirstUnspreadIndex != 0 && index >= registry.FirstUnspreadIndex && !desk.IsRecovered
-		mayFollowGap := newest.Serial > desk.SerialBeforeEntry+restorationSerialGap-maxUnspreadRosterCount
-		if err == nil && isUnspread && mayFollowGap && newest.Contains(index) && newest.Member(index).Keys.Identity != desk.Entry.Keys.Identity {
-			desk.Entry, desk.Index, desk.AdoptedDomain = nil, 0, nil
-			err = errors.Join(registry.putDesk(desk), registry.addRecoveredDesk(newest, index, true))
-			count++
+		if newest.Contains(desk.Index) && newest.Member(desk.Index).Keys.Identity == desk.Entry.Keys.Identity {
+			continue // FindMember takes linear time.
+		}
+		isUnspread := registry.FirstUnspreadIndex != 0 && desk.Index >= registry.FirstUnspreadIndex && !desk.IsRecovered
+		mayFollowGap := newest.Serial > desk.SerialBeforeEntry+roster.RestorationSerialGap-maxUnspreadRosterCount
+		switch index, isListed := newest.FindMember(desk.Entry.Keys.Identity); {
+		case isListed && index != desk.Index:
+			isContested[desk.Index], isContested[index] = true, true
+		case !isListed && isUnspread && mayFollowGap && newest.Contains(desk.Index):
+			isContested[desk.Index] = true
 		}
 	}
-	return count, err
+	return slices.DeleteFunc(desks, func(desk *Desk) bool { return !isContested[desk.Index] }), err
+}
+
+// releaseContestedIndexes assigns those indexes anew by their keys in newest, and returns the names that remain without one.
+func (registry *registry) releaseContestedIndexes(newest *roster.Roster) (names []string, err error) {
+	contested, err := registry.listContestedDesks(newest)
+	for _, desk := range contested {
+		released := *desk
+		released.Entry, released.Index, released.AdoptedDomain = nil, 0, nil
+		err = errors.Join(err, registry.putDesk(&released))
+	}
+	for _, desk := range contested {
+		if !newest.Contains(desk.Index) {
+			err = errors.Join(err, registry.putSpareEntry(desk.Index, newest.Serial))
+			continue
+		}
+		err = errors.Join(err, registry.addRecoveredDesk(newest, desk.Index, true))
+		if _, isListed := newest.FindMember(desk.Entry.Keys.Identity); isListed {
+			continue
+		}
+		names = append(names, desk.Name)
+		// The placeholder may be that desk, so its unpublished revocation applies.
+		placeholder, findErr := registry.findDesk(fmt.Sprintf(placeholderFormat, desk.Index, newest.Serial))
+		if err = errors.Join(err, findErr); placeholder != nil && desk.IsNewlyRevoked {
+			placeholder.IsRevoked, placeholder.IsNewlyRevoked = true, true
+			err = errors.Join(err, registry.putDesk(placeholder))
+		}
+	}
+	return names, err
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,7 +109,11 @@ func TestRefusedCheckInNamesOnlyARosterThatTheRelaysUse(t *testing.T) {
 func TestFailbackGivesNoNameToAnotherDesksKey(t *testing.T) {
 	f := newFixture(t)
 	f.admit("spread")
-	f.spreadSerial.Store(f.publishRoster().Serial)
+	status := newLinkedStatus(true, f.publishRoster().Serial)
+	status.NeighborRosterSerial = status.KnownRosterSerial
+	service := f.createServer()
+	service.monitor.recordStatus(status)
+	service.pollRegistry()
 	standby := f.restoreBackup()
 	f.admit("South")
 	f.publishRoster()
@@ -122,4 +127,51 @@ func TestFailbackGivesNoNameToAnotherDesksKey(t *testing.T) {
 	if checkNoError(t, errors.Join(err, f.Revoke([]string{"South"}))); f.publishRoster().ActiveCount() != 7 {
 		t.Error("the revocation of a desk that is no member has shut another out")
 	}
+}
+
+func TestFailbackMovesADeskToTheIndexOfItsKey(t *testing.T) {
+	f := newFixture(t)
+	south := f.newRequest(f.invite("South", time.Hour))
+	standby := f.takeSnapshot()
+	f.admit("North")
+	f.joinAndCheckIn(south)
+	_, err := standby.ConfirmInvitations()
+	checkNoError(t, err)
+	standby.joinAndCheckIn(south)
+	standby.publishRoster()
+	if names := f.recoverFrom(standby).ReleasedNames; !slices.Equal(names, []string{"North"}) {
+		t.Errorf("ReleasedNames is %q; expected North", names)
+	}
+	if checkNoError(t, New(f.path).Revoke([]string{"South"})); f.publishRoster().ActiveCount() != 5 {
+		t.Error("the revoked desk is still a member")
+	}
+}
+
+func TestUnpublishedRevocationAppliesToAContestedIndex(t *testing.T) {
+	f := newFixture(t)
+	f.admit("North")
+	restored, moved := f.restoreBackup(), f.takeSnapshot()
+	moved.joinAndCheckIn(moved.rotate("North"))
+	moved.publishRoster()
+	checkNoError(t, restored.Revoke([]string{"North"}))
+	if restored.recoverFrom(moved); restored.publishRoster().IsActive(5) {
+		t.Error("the revoked desk is a member under a placeholder")
+	}
+}
+
+func TestRecoveryOfACutOffServiceWaitsForNewContact(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		standby, service := f.restoreBackup(), f.createServer()
+		service.monitor.recordStatus(newLinkedStatus(true, 1))
+		service.monitor.recordStatus(newLinkedStatus(false, 1))
+		serial := standby.publishRoster().Serial
+		time.Sleep(time.Minute)
+		f.recoverFrom(standby)
+		for _, isReady := range []bool{false, true} {
+			service.monitor.recordStatus(newLinkedStatus(isReady, serial))
+			if service.pollRegistry(); f.HasRoster(serial+1) != isReady {
+				t.Errorf("isReady is %t, and the newest serial is %d", isReady, service.state.Load().newest.Serial)
+			}
+		}
+	})
 }

@@ -77,8 +77,8 @@ type Operator struct {
 	verdicts     verdictCache
 	// isIsolated: the service publishes without having reached the network, which may have later rosters.
 	isIsolated atomic.Bool
-	// spreadSerial is that of the service's contact at its last attempt to publish.
-	spreadSerial atomic.Uint64
+	// examinedRevision is the one for which the service has set isIsolated, or 0.
+	examinedRevision atomic.Uint64
 	// loadedNetwork is the record that this process has read or committed last, or nil.
 	loadedNetwork atomic.Pointer[Network]
 	// skippedRoster passes from ImportRoster to Recover. It is among the UnknownSerials of the newest roster, or nil.

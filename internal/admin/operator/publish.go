@@ -94,7 +94,6 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		return nil, err
 	}
 	var readmission Readmission
-	isIsolated := operator.isIsolated.Load()
 	err = operator.update(func(registry *registry) error {
 		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
@@ -109,15 +108,14 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if err := registry.checkCanSign(relayCount); err != nil {
 			return err
 		}
+		examinedRevision := operator.examinedRevision.Load()
+		isIsolated := operator.isIsolated.Load() || examinedRevision != 0 && examinedRevision <= registry.RestoredRevision
 		if !registry.IsRestored && !isIsolated {
 			if err := registry.markRevocationsPublished(desks); err != nil {
 				return err
 			}
 		}
 		if newest != nil {
-			if newest.Serial <= operator.spreadSerial.Load() && registry.FirstUnspreadIndex != 0 {
-				registry.FirstUnspreadIndex = roster.Index(newest.MemberCount())
-			}
 			if err := registry.applyOffers(offers.TakeBatch(newest, time.Now()), members); err != nil {
 				return err
 			}

@@ -89,6 +89,10 @@ func (server *server) pollRegistry() {
 	} else {
 		state.failure, state.failedAt = nil, time.Time{}
 	}
+	if state.network.RestoredRevision != previous.network.RestoredRevision && state.network.Serial != 0 {
+		state.isFirstRun = false
+		server.monitor.discardPastContact()
+	}
 	contact := server.monitor.getContact()
 	state.hasReachedNetwork = contact.hasReachedNetwork
 	// The confirmation moves to memory, so that no later copy of the registry has it.
@@ -102,6 +106,9 @@ func (server *server) pollRegistry() {
 	state.isAlone = state.isAlone && (!contact.isInNetwork || contact.provenAt.Before(state.aloneSince)) && !state.network.IsRestored
 	if err == nil {
 		err = cmp.Or(server.checkMayPublish(&state, contact), state.checkRostersSpread(contact))
+	}
+	if state.spreadSerial != previous.spreadSerial {
+		server.recordSpreadIndexes(&state)
 	}
 	now := contact.getNetworkTime()
 	hasWork := state.revision != state.network.Revision || state.failure != nil ||
@@ -133,7 +140,7 @@ func (state *publication) countActiveMembers() int {
 
 func (server *server) publishChanges(state *publication, now time.Time) error {
 	server.operator.isIsolated.Store(!state.hasReachedNetwork)
-	server.operator.spreadSerial.Store(state.spreadSerial)
+	server.operator.examinedRevision.Store(state.network.Revision)
 	signed, err := server.operator.publish(now.Add(-server.computeDelayReduction(state)), server.ActivationDelay, &server.offers)
 	if err != nil && !errors.Is(err, errUnchanged) {
 		return err

@@ -37,6 +37,8 @@ type Recovery struct {
 	UnconfirmedNames []string
 	// RevokedNames are the active members of an adopted roster whose revocation the registry keeps.
 	RevokedNames []string
+	// ReleasedNames are the desks that have lost their index, because the roster may list another desk there.
+	ReleasedNames []string
 	// LacksRelays: no roster can be signed until more desks relay.
 	LacksRelays bool
 	// NeedsSigningKey: the network has retired the registry's signing key.
@@ -192,15 +194,18 @@ const minSpareCount = 16
 // entries than theirs, to which a thief can add until the recovery reaches them.
 func (registry *registry) addSpareEntries(count int, serial uint64) error {
 	for end := min(registry.MemberCount+count, roster.MaxMemberCount); registry.MemberCount < end; registry.MemberCount++ {
-		index := roster.Index(registry.MemberCount)
-		if err := registry.putDesk(&Desk{
-			Name: fmt.Sprintf(placeholderFormat, index, serial), Index: index, IsRevoked: true, IsRecovered: true,
-			Entry: &Entry{Keys: enrollment.MemberKeys{Identity: drawSeed()}},
-		}); err != nil {
+		if err := registry.putSpareEntry(roster.Index(registry.MemberCount), serial); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (registry *registry) putSpareEntry(index roster.Index, serial uint64) error {
+	return registry.putDesk(&Desk{
+		Name: fmt.Sprintf(placeholderFormat, index, serial), Index: index, IsRevoked: true, IsRecovered: true,
+		Entry: &Entry{Keys: enrollment.MemberKeys{Identity: drawSeed()}},
+	})
 }
 
 // NoNetworkLifetime is the time after ConfirmNoNetwork within which the service has to run.
@@ -240,7 +245,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 	recovery := Recovery{Serial: newest.Serial, IsAdopted: isAdopted}
 	if isAdopted {
 		var err error
-		if recovery.AddedCount, err = registry.releaseContestedIndexes(newest); err != nil {
+		if recovery.ReleasedNames, err = registry.releaseContestedIndexes(newest); err != nil {
 			return recovery, err
 		}
 	}
@@ -280,6 +285,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 			return recovery, err
 		}
 	}
+	registry.RestoredRevision = registry.Revision
 	registry.recordUnconfirmedInvitations(desks)
 	recovery.UnnamedCount, recovery.UnnamedRevocations = CountUnnamedMembers(desks), listUnnamedRevocations(desks)
 	_, relayCount := countMembers(registry.convertDesks(desks))

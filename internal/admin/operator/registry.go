@@ -36,7 +36,7 @@ type Network struct {
 	Version int `json:"version"`
 	// Revision counts the changes of the registry.
 	Revision uint64 `json:"revision"`
-	// JoinCount counts the revisions that only stored a join, which changes no roster.
+	// JoinCount counts the revisions that only stored a join or FirstUnspreadIndex, which changes no roster.
 	JoinCount uint64              `json:"join_count,omitempty"`
 	Addresses Addresses           `json:"addresses"`
 	Operator  keys.OperatorPublic `json:"operator"`
@@ -66,7 +66,7 @@ type Network struct {
 
 	// IsRestored: the registry may lack later changes, and Recover has not run since.
 	IsRestored bool `json:"restored,omitempty"`
-	// RestoredRevision is the Revision at which the registry was last found to be a backup or a copy.
+	// RestoredRevision is the Revision at which the registry was last recovered, or found to be a backup or a copy.
 	RestoredRevision uint64 `json:"restored_revision,omitempty"`
 	// NeedsSerialGap: another copy of the registry may have used the serials after Serial.
 	NeedsSerialGap bool `json:"needs_serial_gap,omitempty"`

@@ -25,6 +25,8 @@ type History struct {
 	unsupported *Certificate
 	// conflicting is a newer roster that most neighbors hold, and that CheckUpdate refuses, or nil.
 	conflicting *Certificate
+	// maxInapplicableSerial is the highest serial among the certificates that CheckUpdate has refused.
+	maxInapplicableSerial uint64
 	// keyRefusalSerial was in force when the operator's service refused this member's key, or is 0.
 	keyRefusalSerial uint64
 }
@@ -40,9 +42,9 @@ func (history *History) GetNewest() *Roster {
 	return history.current
 }
 
-// GetKnownSerial returns the highest serial of a roster that is held, or that is missing and takes effect next.
+// GetKnownSerial returns the highest serial of a roster that is held or refused, or that is missing and takes effect next.
 func (history *History) GetKnownSerial() uint64 {
-	serial := max(history.GetNewest().Serial, history.refusedSerial)
+	serial := max(history.GetNewest().Serial, history.refusedSerial, history.maxInapplicableSerial)
 	if history.missing != nil {
 		serial = max(serial, history.missing.Serial)
 	}
@@ -75,6 +77,7 @@ func (history *History) RecordCertificate(next *Certificate) bool {
 		history.unsupported = next
 	}
 	if history.GetNewest().CheckUpdate(next) != nil {
+		history.maxInapplicableSerial = max(history.maxInapplicableSerial, next.Serial)
 		return false
 	}
 	if history.missing == nil || next.GetActivation() < history.missing.GetActivation() {
@@ -149,10 +152,11 @@ func (history *History) IsStale(now clock.Network) bool {
 }
 
 // IsPreviousInForce reports whether the rest of the network uses the previous roster at now,
-// and a new process would start from it. With a skipped serial, the network may use that one.
+// and a new process would start from it. If this member has missed a serial, the network may use that one.
 func (history *History) IsPreviousInForce(now clock.Network) bool {
 	previous, current := history.previous, history.current
-	return previous != nil && history.pending == nil && previous.Serial+1 == current.Serial &&
+	return previous != nil && history.pending == nil &&
+		(previous.Serial+1 == current.Serial || previous.Serial+1+RestorationSerialGap == current.Serial) &&
 		previous.GetActivation() <= now && now < current.GetActivation()
 }
 

@@ -4,6 +4,9 @@ import "treecast/internal/format/extension"
 
 const unknownSerialsTag extension.Tag = 0x0100
 
+// RestorationSerialGap is the number of serials that the operator skips after a restoration of its state.
+const RestorationSerialGap = 200
+
 // SerialRange has the serials from Start to End, without End.
 type SerialRange struct{ Start, End uint64 }
 

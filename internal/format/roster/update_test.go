@@ -74,6 +74,15 @@ func TestHistoryRefusesUnsafeUpdatesWithTheReason(t *testing.T) {
 	}
 }
 
+func TestCertificateOfAShorterRosterRaisesTheKnownSerial(t *testing.T) {
+	network := rostertest.NewNetwork(t, 8, nil)
+	shorter := rostertest.SignUpdate(t, network.Operator, network.Roster, func(_ *roster.Header, members []roster.Member) []roster.Member { return members[:7] })
+	history := roster.NewHistory(network.Roster, 0)
+	if history.RecordCertificate(shorter.Certificate()); history.GetKnownSerial() != shorter.Serial {
+		t.Errorf("the known serial is %d; expected %d", history.GetKnownSerial(), shorter.Serial)
+	}
+}
+
 func TestHistoryHoldsOnePendingRoster(t *testing.T) {
 	network := rostertest.NewNetwork(t, 8, nil)
 	sign := func(serial, round uint64) *roster.Roster {
@@ -153,6 +162,9 @@ func TestPreviousRosterIsInForceOnlyInItsRoundsAndWithoutASkippedSerial(t *testi
 	}
 	if activateSerial(5); history.IsPreviousInForce(getRoundStart(499)) {
 		t.Error("roster 3 counts as in force, although roster 4 may be")
+	}
+	if activateSerial(6 + roster.RestorationSerialGap); !history.IsPreviousInForce(getRoundStart(500)) {
+		t.Error("roster 5 does not count as in force before the roster of a restoration")
 	}
 }
 

@@ -126,6 +126,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 		"    \"treecast operator readmit\" restores their earlier keys:", recovery.UnconfirmedNames)
 	printNames("The roster lists these desks, but this state has revoked them, so the next roster shuts them out.\n"+
 		"    If one has returned since its revocation, run \"treecast operator rotate\" for it again:", recovery.RevokedNames)
+	printNames("The roster has another key at the index of these desks, which may be another desk's.\n"+
+		"    Name each with \"treecast operator identify\" if it is a member, and otherwise invite it again:", recovery.ReleasedNames)
 	printNames("These members joined and were revoked since the backup. Before you import a list, name each with\n"+
 		"    \"treecast operator identify\", or revoke it if it is in no list:", recovery.UnnamedRevocations)
 	if recovery.UnnamedCount > 0 {

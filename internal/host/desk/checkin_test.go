@@ -66,6 +66,12 @@ func TestNodeWithALostHostsLongerRosterTakesTheNetworks(t *testing.T) {
 	status := node.Status{NeighborRosterSerial: newest.Serial, Warnings: []node.Warning{{Code: "roster_stale"}, {Code: "roster_refused"}}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	_, err = CreateKey(GetPendingKeyFile(settings))
+	requireNoError(t, err)
+	runCtx, cancelRun := context.WithCancelCause(ctx)
+	if err := (&keyWatcher{cancelRun: cancelRun}).checkIn(ctx, settings); runCtx.Err() == nil {
+		t.Errorf("a node with a pending key does not reopen; the error is %v", err)
+	}
 	requireNoError(t, advanceRosterFile(settings, newest))
 	if waitForShorterRosterFile(ctx, settings, func() node.Status { return status }) == nil {
 		t.Error("a node without a join service ignores its roster_file")

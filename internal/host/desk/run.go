@@ -29,8 +29,8 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 		if err := discardRefusedRosterFile(settings, options.Logger); err != nil {
 			return err
 		}
-		watcher := &keyWatcher{configFile: configFile, settings: settings, logger: options.Logger}
 		runCtx, cancel := context.WithCancelCause(ctx)
+		watcher := &keyWatcher{configFile: configFile, settings: settings, logger: options.Logger, cancelRun: cancel}
 		isInForce := make(chan bool, 1)
 		go func() {
 			isInForce <- watcher.waitUntilInForce(runCtx)
@@ -40,7 +40,7 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 			if err := confirmKey(ctx, settings, getStatus, confirmationTimeout); err != nil {
 				cancel(err)
 			}
-		}), watcher, cancel)
+		}), watcher)
 		cancel(nil)
 		shorter, isShorter := errors.AsType[*shorterRosterError](context.Cause(runCtx))
 		switch isListed := <-isInForce; {
@@ -82,8 +82,8 @@ func addObserver(options daemon.Options, observe func(context.Context, func() no
 	return options
 }
 
-// runWithCurrentKey calls cancel, which ends ctx, with a *shorterRosterError if the node has to reopen.
-func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon.Options, watcher *keyWatcher, cancel context.CancelCauseFunc) error {
+// runWithCurrentKey calls watcher.cancelRun, which ends ctx, with a *shorterRosterError if the node has to reopen.
+func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon.Options, watcher *keyWatcher) error {
 	if options.EditWarnings = watcher.editWarnings; settings.JoinAddress != "" {
 		options.SendOffer = func(ctx context.Context, offer rotation.Offer) error {
 			service, err := newServiceClient(settings, settings.KeyFile)
@@ -103,7 +103,7 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 					case <-ctx.Done():
 					}
 				},
-				handleShorterRoster: func(shorter *shorterRosterError) { cancel(shorter) },
+				handleShorterRoster: func(shorter *shorterRosterError) { watcher.cancelRun(shorter) },
 			})
 		})
 		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
@@ -112,7 +112,7 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 	} else {
 		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
 			if shorter := waitForShorterRosterFile(ctx, settings, getStatus); shorter != nil {
-				cancel(shorter)
+				watcher.cancelRun(shorter)
 			}
 		})
 	}

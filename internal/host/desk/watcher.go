@@ -31,6 +31,8 @@ type keyWatcher struct {
 	configFile string
 	settings   config.Node
 	logger     *slog.Logger
+	// cancelRun ends the node's run with a cause.
+	cancelRun context.CancelCauseFunc
 	// progress says what the key waits for. It is nil while no key is pending.
 	progress atomic.Pointer[string]
 	// isRefused: the operator refused the pending key at the latest check-in that got an answer.
@@ -135,7 +137,11 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 	if response.IsUnsent {
 		return errors.New("the newest roster has yet to reach the relays; if this lasts, tell the operator")
 	}
-	return fetchNewerRoster(ctx, settings, service, response.Serial)
+	err = fetchNewerRoster(ctx, settings, service, response.Serial)
+	if shorter, isShorter := errors.AsType[*shorterRosterError](err); isShorter {
+		watcher.cancelRun(shorter) // No neighbor can confirm it, because that roster shuts the old key out.
+	}
+	return err
 }
 
 // findStoredListing returns the new key that takes effect first, or nil. It ignores a

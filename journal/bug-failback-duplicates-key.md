@@ -1,0 +1,13 @@
+# `recover` after a failback left the registry unusable
+
+**Found by** an independent test of the fixes.
+
+**Symptom.** All later commands reported it as damaged.
+
+**Cause.** Two hosts had given one key different indexes, and the adoption kept both.
+
+**Fix.** A desk moves to the index at which the roster has its key. A revoked entry fills an index beyond the roster.
+
+**Test.** `TestFailbackMovesADeskToTheIndexOfItsKey`, and `test/repro/commands/failback_duplicates_key.py`.
+
+**Cost.** That entry stays in `list`.
