@@ -186,6 +186,9 @@ func (log *diskLog) publishBatch(updated segment, batch []logEntry) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.root.segments[len(log.root.segments)-1], log.commitStartTime = updated, time.Now()
+	if log.commitErr != nil {
+		log.lateSyncTimes[updated.First] = log.retentionTime
+	}
 	log.root.channelGaps = appendChannelGaps(log.root.channelGaps, batch)
 	for _, entry := range batch {
 		log.unsyncedSize -= entry.getMemorySize()

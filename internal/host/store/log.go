@@ -78,6 +78,8 @@ type diskLog struct {
 	tailSize, unsyncedSize int
 	lastAppendTime         clock.Network
 	retentionTime          clock.Network
+	// lateSyncTimes has, by segment, the retentionTime of its last write after a failed commit. Its age counts from then.
+	lateSyncTimes map[inbox.Position]clock.Network
 	// recentKeys holds every key from root.IndexedEnd on, and some earlier ones.
 	recentKeys map[message.Key]inbox.Position
 	// recentHours has the hours of recentKeys.

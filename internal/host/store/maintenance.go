@@ -72,7 +72,8 @@ func (log *diskLog) SetRetentionTime(now clock.Network) {
 }
 
 func (log *diskLog) isExpiredLocked(listed segment) bool {
-	return log.options.RetentionAge > 0 && listed.Count > 0 && log.retentionTime.Sub(listed.LastAppendTime) >= log.options.RetentionAge
+	return log.options.RetentionAge > 0 && listed.Count > 0 &&
+		log.retentionTime.Sub(max(listed.LastAppendTime, log.lateSyncTimes[listed.First])) >= log.options.RetentionAge
 }
 
 // maintain carries on after an error, since a later step may free the space that
@@ -145,6 +146,7 @@ func (log *diskLog) removeSegmentsBefore(start inbox.Position) {
 	for len(segments) > 0 && segments[0].Count > 0 && segments[0].getEnd() <= min(start, log.root.IndexedEnd) {
 		log.removed.segments = append(log.removed.segments, removedSegment{segments[0], log.root.RemovedUntil})
 		log.root.Start, log.root.RemovedUntil = segments[0].getEnd(), segments[0].LastAppendTime
+		delete(log.lateSyncTimes, segments[0].First)
 		segments, log.hasGarbage = segments[1:], true
 	}
 	log.root.segments = segments

@@ -52,12 +52,29 @@ func TestBacklogThatExceedsTheDiskIsCommittedInParts(t *testing.T) {
 		advanceTime(time.Second)
 		messages = append(messages, appendMessages(store.Log(), 600, 4096)...)
 		advanceTime(time.Second)
-		store.Log().SetRetentionTime(clock.Network(2 * time.Hour))
-		advanceTime(time.Minute)
+		for index := range time.Duration(3) {
+			store.Log().SetRetentionTime(clock.Network((2 + index) * time.Hour))
+			advanceTime(time.Minute)
+		}
 		if syncedEnd := store.Log().SyncedEnd(); int(syncedEnd) != len(messages) {
 			t.Errorf("%d of %d entries are synced", syncedEnd, len(messages))
 		}
 		requireKeys(t, store.Log(), messages)
 		requireNoError(t, store.Close())
+	})
+}
+
+func TestBacklogOfAFullDiskIsRetainedFromItsCommitOn(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		disk.files.setFault(func(operation, string) error { return syscall.ENOSPC })
+		appendMessages(disk.Log(), 3, 10)
+		advanceTime(time.Minute)
+		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		disk.files.setFault(nil)
+		advanceTime(time.Minute)
+		requireEqual(t, "Start after the commit", disk.Log().Start(), 0)
+		disk.Log().SetRetentionTime(clock.Network(3 * time.Hour))
+		advanceTime(time.Minute)
+		requireEqual(t, "Start an hour later", disk.Log().Start(), 3)
 	})
 }

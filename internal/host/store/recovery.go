@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -19,10 +20,11 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		files:     &retryingFileSystem{fileSystem: files, probePath: filepath.Join(directory, manifestName)},
 		directory: directory, options: options,
 		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
-		stopped:     make(chan struct{}),
-		recentKeys:  map[message.Key]inbox.Position{},
-		recentHours: map[message.Hour]bool{},
-		keyFiles:    map[message.Hour][]*keyFile{},
+		stopped:       make(chan struct{}),
+		recentKeys:    map[message.Key]inbox.Position{},
+		lateSyncTimes: map[inbox.Position]clock.Network{},
+		recentHours:   map[message.Hour]bool{},
+		keyFiles:      map[message.Hour][]*keyFile{},
 	}
 	err := log.load()
 	if err == nil {
