@@ -6,8 +6,9 @@
 
 **Cause.** The check-in after a start discarded the service's refusal, and came only after 5 to 10 s.
 
-**Fix.** A refusal names a roster that the relays use, and a node that lacks it counts as revoked until it gets one that is as new. A node
-that has that roster ignores the refusal, so a replaced key works until the activation. The first check-in waits only for its random time.
+**Fix.** A refusal names a roster that the relays use, and a node that lacks it counts as revoked until it gets one that is as new, or the
+service lists its key. A node that has that roster ignores the refusal, so a replaced key works until the activation. The first check-in
+waits only for its random time.
 
 **Test.** `TestReadyNodeReportsTheServicesRefusal`, `TestRefusedCheckInNamesOnlyARosterThatTheRelaysUse`,
 `TestKeyRefusalRevokesOnlyANodeThatLacksTheRosterInForce`, and `test/repro/commands/revoked_majority_accepts_tips.py`.

@@ -66,7 +66,8 @@ type Core interface {
 	// completed a roster, the driver first passes that to HandleRoster.
 	HandleRosterChunkStored(now clock.Local, isValid bool)
 	// HandleKeyRefusal reports that the operator's service refuses this node's key, and that the
-	// relays use the roster with serialInForce. The node counts as revoked until it has that roster or a later one.
+	// relays use the roster with serialInForce. The node counts as revoked until it has that roster or a later one,
+	// or until a call with 0.
 	HandleKeyRefusal(now clock.Local, serialInForce uint64)
 
 	// GetStatus describes the node's health.

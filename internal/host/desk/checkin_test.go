@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
 	"treecast/internal/host/store"
 )
 
@@ -49,6 +51,26 @@ func TestReadyNodeReportsTheServicesRefusal(t *testing.T) {
 		}})
 	if reportedSerial != 7 {
 		t.Errorf("the reported serial is %d; expected 7", reportedSerial)
+	}
+}
+
+func TestAcceptedCheckInEndsTheRefusal(t *testing.T) {
+	t.Parallel()
+	settings, signer, _ := newMemberSettings(t)
+	acceptedSeed := [keys.Size]byte{1}
+	settings.JoinAddress = startRefusingService(t, signer, enrollment.Refusal{SerialInForce: 7}, keys.NewMemberPrivate(acceptedSeed).Public().Identity)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var serials []uint64
+	fetchMissingRosters(ctx, settings, func() node.Status { return node.Status{IsReady: true, OutboundLinkCount: 2} }, slog.New(slog.DiscardHandler),
+		checkInHandlers{handleKeyRefusal: func(serial uint64) {
+			requireNoError(t, os.WriteFile(settings.KeyFile, config.FormatMemberKey(acceptedSeed), 0o600))
+			if serials = append(serials, serial); serial == 0 {
+				cancel()
+			}
+		}})
+	if !slices.Equal(serials, []uint64{7, 0}) {
+		t.Errorf("the reported serials are %d; expected 7 and 0", serials)
 	}
 }
 

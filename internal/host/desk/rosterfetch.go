@@ -43,7 +43,7 @@ type checkInHandlers struct {
 func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus func() node.Status, logger *slog.Logger, handlers checkInHandlers) {
 	// In a small network, the first call precedes the node's readiness.
 	fetchAt := time.Now().Add(rand.N(1+time.Duration(getStatus().MemberCount)*fetchDelayPerMember) - pollInterval)
-	isAccepted := false
+	isAccepted, hasReportedRefusal := false, false
 	for delay := minFetchDelay; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
 		switch status := getStatus(); {
 		case isAccepted && !status.MayBeCutOff() && !hasWarning(status, "roster_stale"):
@@ -56,14 +56,16 @@ func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus fu
 			err := fetchRosterAsMember(ctx, settings, status.KnownRosterSerial)
 			if refusal, isRefused := errors.AsType[*enrollment.Refusal](err); isRefused {
 				if isAccepted = false; refusal.SerialInForce != 0 {
+					hasReportedRefusal = true
 					handlers.handleKeyRefusal(refusal.SerialInForce)
 				}
 			} else if shorter, isShorter := errors.AsType[*shorterRosterError](err); isShorter && shorter.isConfirmedBy(status) {
 				handlers.handleShorterRoster(shorter)
 			} else if err != nil {
 				logger.Debug("cannot get the roster from the operator's service", "error", err)
-			} else {
-				isAccepted = true
+			} else if isAccepted = true; hasReportedRefusal {
+				hasReportedRefusal = false
+				handlers.handleKeyRefusal(0) // A thief's service may have named a serial that no roster reaches.
 			}
 		}
 	}
@@ -75,6 +77,9 @@ func fetchRosterAsMember(ctx context.Context, settings config.Node, knownSerial 
 		return err
 	}
 	response, err := service.CheckIn(ctx)
+	if err == nil && response.Reason != "" {
+		return errors.New(response.Reason)
+	}
 	if err != nil || !response.IsListed || response.Serial == 0 {
 		return err
 	}
