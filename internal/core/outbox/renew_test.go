@@ -315,3 +315,13 @@ func TestRenewalLowersNoHour(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeWithoutTreesRenewsNothingBeforeItsDeferral(t *testing.T) {
+	f := newRenewingFixture(t)
+	f.submit("")
+	outages["restart"](f, 8*roundsPerHour)
+	outages["no trees"](f, f.round+1)
+	if f.runUntil(f.round + 1); !f.HasDeferred() {
+		t.Error("the broadcast is not deferred")
+	}
+}
