@@ -4,7 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/messagetest"
 )
 
 func TestCopyWithALaterManifestRejectsCursorsIntoItsMissingRecords(t *testing.T) {
@@ -37,13 +41,17 @@ func checkCursorsOfPartialCopy(t *testing.T, disk *faultyDisk) {
 	disk.requireSplitWithoutKeyFiles(copiedCursor, lostCursor)
 }
 
+func (disk *faultyDisk) openWithoutKeyFiles() {
+	for _, path := range append(disk.files.findPaths(keyFileSuffix), disk.files.findPaths(keyMirrorSuffix)...) {
+		requireNoError(disk.t, disk.files.remove(path))
+	}
+	disk.Store = openStore(disk.t, testDirectory, disk.options)
+}
+
 // requireSplitWithoutKeyFiles opens the closed store, and requires that lostCursor alone is rejected, also after restarts.
 func (disk *faultyDisk) requireSplitWithoutKeyFiles(copiedCursor, lostCursor string) {
 	t := disk.t
-	for _, path := range append(disk.files.findPaths(keyFileSuffix), disk.files.findPaths(keyMirrorSuffix)...) {
-		requireNoError(t, disk.files.remove(path))
-	}
-	disk.Store = openStore(t, testDirectory, disk.options)
+	disk.openWithoutKeyFiles()
 
 	validCursors := []string{copiedCursor, disk.EndCursor()}
 	for range 3 {
@@ -70,5 +78,27 @@ func TestCopyWithoutTheKeysOfRemovedRecordsRejectsCursorsPastThem(t *testing.T) 
 		advanceTime(time.Minute)
 		requireNoError(t, disk.Close())
 		disk.requireSplitWithoutKeyFiles(initialCursor, lostCursor)
+	})
+}
+
+func TestLostKeysAdmitNoPredecessorOfARetainedMessage(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		now := clock.Instant{Network: clock.Network(2 * time.Hour)}
+		chain := messagetest.NewChannel(testNetwork, "a").SignMany(1, 3)
+		disk.Log().AppendMessage(chain[0], 1)
+		advanceTime(time.Hour)
+		disk.Log().AppendMessage(chain[1], now.Network)
+		disk.Log().SetRetentionTime(now.Network)
+		advanceTime(time.Minute)
+		requireNoError(t, disk.Close())
+		disk.openWithoutKeyFiles()
+		advanceTime(time.Minute)
+		disk.reopenStore()
+
+		var parameters roster.Parameters
+		parameters.MessageLifetimeHours = 24
+		restored := inbox.New(disk.Log(), parameters, &counter.Set{})
+		requireEqual(t, "result for the removed message", restored.Add(now, chain[0]), inbox.ResultRejected)
+		requireEqual(t, "result for a new message", restored.Add(now, chain[2]), inbox.ResultDelivered)
 	})
 }

@@ -69,7 +69,7 @@ func (log *diskLog) load() error {
 		}
 		log.keyFiles[info.Hour] = append(log.keyFiles[info.Hour], opened)
 	}
-	log.splitEpochsAtLostKeys()
+	hasLostKeys := log.splitEpochsAtLostKeys()
 	log.root.epochs = appendEpoch(log.root.epochs, end)
 	var gapPositions []inbox.Position
 	err := log.visitSummaries(log.root.IndexedEnd, end, func(position inbox.Position, entry indexEntry) {
@@ -88,6 +88,11 @@ func (log *diskLog) load() error {
 			return err
 		}
 		log.root.channelGaps = appendChannelGaps(log.root.channelGaps, entries)
+	}
+	if hasLostKeys {
+		if err := log.excludeForgottenPredecessors(); err != nil {
+			return err
+		}
 	}
 	log.root.channelGaps = inbox.LimitChannelGaps(log.dropForgottenGapsLocked(log.root.channelGaps))
 	if err := log.loadRemovedSegments(); err != nil {
