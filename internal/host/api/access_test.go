@@ -91,7 +91,9 @@ func TestLoginCodesAndSessions(t *testing.T) {
 func FuzzGetAccessLevel(f *testing.F) {
 	auth := newAuthenticator(testToken, f.TempDir())
 	existing := session{1 << 40, "id"}
-	auth.sessions.addSession(existing)
+	if err := auth.sessions.addSession(existing).waitForResult(); err != nil {
+		f.Fatal(err)
+	}
 	f.Add(newAuthenticator("another token", f.TempDir()).signSession(existing))
 	f.Fuzz(func(t *testing.T, token string) {
 		if level, _ := auth.getAccessLevel(token); token != testToken && level != accessPublic {
