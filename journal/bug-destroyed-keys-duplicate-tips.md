@@ -3,6 +3,7 @@
 The documents listed it as a limit. An independent audit of the fixes found that it had been narrowed, but was neither fixed nor a known issue.
 
 **Cause.** After retention has removed a record, only its key file and that file's [mirror](bug-unopenable-key-file-prevents-start.md) say that it was delivered.
+A disk can destroy both, and a [copy of a running desk](bug-live-backup-repeats-tips.md) can lack them. In the second case, earlier cursors are rejected.
 
 **Why no fix is possible.** Without both, a desk that delivered the tip has the same disk as one that missed it. Refusing every tip of that hour would lose those that it has not delivered, which is worse.
 The node logs an error that names the file.

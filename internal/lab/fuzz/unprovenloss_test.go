@@ -20,17 +20,15 @@ var laterUnprovenLossSchedule string
 //go:embed open/mixed-claims-extend-gap.toml
 var mixedClaimsSchedule string
 
-// findViolation returns the summary of the first of 16 seeds, beyond toleratedCount, with which it contains description.
-func findViolation(t *testing.T, schedule, description string, toleratedCount int) error {
+// findViolation returns the summary of the first of 16 seeds with which it contains description.
+func findViolation(t *testing.T, schedule, description string) error {
 	for seed := 1; seed <= 16; seed++ {
 		report, err := Check(t.Context(), regexp.MustCompile(`(?m)^seed = \d+$`).ReplaceAllString(schedule, fmt.Sprintf("seed = %d", seed)))
 		if err != nil {
 			t.Fatal(err)
 		}
 		if summary := report.FormatSummary(); strings.Contains(summary, description) {
-			if toleratedCount--; toleratedCount < 0 {
-				return errors.New(summary)
-			}
+			return errors.New(summary)
 		}
 	}
 	return nil
@@ -40,14 +38,14 @@ func findViolation(t *testing.T, schedule, description string, toleratedCount in
 func TestLossOfFewHoldersGivesAGap(t *testing.T) {
 	t.Parallel()
 	const description = "neither caught up nor showed a gap"
-	violation := errors.Join(findViolation(t, unprovenLossSchedule, description, 0), findViolation(t, laterUnprovenLossSchedule, description, 0))
+	violation := errors.Join(findViolation(t, unprovenLossSchedule, description), findViolation(t, laterUnprovenLossSchedule, description))
 	knownbug.ExpectFailure(t, "too-few-holders-to-prove-a-loss", violation)
 }
 
 // About 1 seed in 60 still shows that open bug, whose expected failure is in the package gossip.
 func TestFewLostLogsRarelyExtendTheGapOfARemoval(t *testing.T) {
 	t.Parallel()
-	if violation := findViolation(t, mixedClaimsSchedule, "broadcasts that failed although", 2); violation != nil {
+	if violation := findViolation(t, mixedClaimsSchedule, "broadcasts that failed although"); violation != nil {
 		t.Error(violation)
 	}
 }

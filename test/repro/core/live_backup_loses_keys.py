@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P2, S12, A4: a desk restored from a backup that ran during a removal by retention delivers the removed tips again.
+"""A4: after a backup that ran during a removal by retention is restored, a stored cursor gives the removed tips again.
 
 `tar --sort=name` archives data_dir into a pipe that is read slowly. The reader's cursor must give only new tips, or be rejected.
 The desk's retention_age is shorter than that of the others. With --control, tar finishes before the removal.
