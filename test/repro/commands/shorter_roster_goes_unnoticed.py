@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O2: a returning primary does not notice the standby's rosters if they are shorter, and undoes their revocation.
+"""O2: a returning primary does not notice the standby's pending roster if that is shorter, and undoes its revocation.
 
 The cut-off primary lists a desk and changes a parameter. The standby revokes a desk. The primary then starts from a
 copy of its state directory, which counts like a power failure. In the control, the cut-off primary lists no desk.
@@ -8,6 +8,7 @@ copy of its state directory, which counts like a power failure. In the control, 
 import os
 import shutil
 import subprocess
+import time
 
 from harness import list_warning_codes, log, require, run_test, wait_until
 from partition import edit_service_firewall, use_service_group
@@ -39,17 +40,19 @@ def test(network, is_control):
     edit_service_firewall("-D")
 
     network.state_directory = backup_directory
+    network.activation_delay = None  # 20 s, or 15 minutes from 1,000 members on
+    network.run_operator("revoke", desk.name, check=False)
     network.start_service()
     network.run_operator("recover")
-    network.run_operator("revoke", desk.name)
-    network.wait_until_settled(relays)
-    require(lambda: desk.send_tip("while revoked")[0] == 403, 30, "the revocation is in force")
-    log(f"the revocation is in roster {relays[0].get_serial()}")
+    log(network.run_operator("revoke", desk.name).stdout)
+    log(f"the revocation is in roster {network.get_health()['published_serial']}")
     network.stop_service()
 
     network.state_directory = shutil.copytree(primary_directory, os.path.join(network.root, "moved"))
     network.start_service()
-    wait_until(desk.is_ready, 75)
+    require(lambda: relays[0].get_serial() > serial, 60, "the standby's roster takes effect")
+    time.sleep(30)
+    wait_until(desk.is_ready, 30)
     log(network.run_operator("status", check=False).stdout)
     status = desk.send_tip("after the failback", 60)[0]
     return status != 403, (f"the revoked desk's tip got {status}; members have roster {relays[0].get_serial()}, "
