@@ -10,6 +10,9 @@ P4 once colluders know of a desk with over 5%. They can learn it from the protoc
 rounds in which they dropped its cell. With the merging tree, `busiest_sender` found the busiest of 64 peers, which sent
 19%, after 6,300 tips in 2 of 3 runs of `scenarios/anonymity/busy-senders.toml`.
 
+**Proof that no fix exists.** P4 lets colluders know the busy senders. Let one desk submit all tips of some period, as at night. A guess that ignores every observation
+is then right for all that are delivered, under any protocol. So P4 holds only if the network delivers none of them. In general it must refuse all but one of that desk's tips for every 19 of the others'.
+
 **Fix.** None. Windows for all single tips would slow the learning and more than double their latency. They would not
 end it, because a desk sends nothing while it is down, and rare traces also sample the senders. Only refusing the tips
 of a busy desk would keep the 5%, and a lost tip is worse.

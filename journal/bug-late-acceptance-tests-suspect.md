@@ -18,7 +18,10 @@ These colluders mark at random; none that aims at one channel is scripted. Hidin
 
 Asking further relays for evidence only while a tip is pending was rejected on paper, because those relays would see who is sending.
 
-Single tips have no second check. Since the fixes for [silent links](bug-tcp-drop-minority-loses-tips.md) and [hanging disks](bug-hanging-syncs-lose-accepted-tip.md), one neighbor can delay their acceptance by up to 7 s,
-where it took four. By reading, that tests a suspect for a series of linkable single tips that each await the last. It was not measured.
+**Proof that the leak cannot be 0.** Take any time H after the release. With some probability, all relays from which the node has asked for evidence by then collude.
+They can answer as they would if the tip had reached nobody else, and P1 forbids an acceptance in that case. So for every H, they can sometimes move the acceptance beyond H.
+Only asking more relays than the fault bound, for every tip of the network, avoids that. A design can merely keep the probability below P4's 5%, as [the present one does](../docs/results.md#delayed-acceptances).
+
+[One neighbor sufficed for single tips](bug-one-neighbor-names-series.md), which is fixed.
 
 A client that submits on a timer, or without waiting, is not affected. `TestLongDenialShowsInAChannelsAcceptance` shows the leak.

@@ -7,7 +7,7 @@ that has just returned are right for it. With the outbox's delays and a model of
 
 | Option | Result |
 |---|---|
-| Defer after every restart | The long deferral gives 3.3% in the same test, but would delay a tip by up to 3.6 hours for a restart of seconds. Not applied |
+| Defer after every restart | The long deferral keeps P4 in the same test, but would delay a tip by up to 7.2 hours for a restart of seconds. Not applied |
 | Defer by a minute | 92%, calculated |
 
 Expected failure: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage`.

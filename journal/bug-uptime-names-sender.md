@@ -19,4 +19,9 @@ A desk that starts to send needs an equally long wait before its submission, whi
 
 Relays that hold a tip for hours before its release were rejected on paper. The desk could not learn that they had dropped it, and P1 allows only 30 s after an acceptance.
 
+**Proof that no bounded delay fixes it.** Let a desk run only from its submission to its acceptance, for a time T. By P1, the tip appears between its start and 30 s after its stop.
+Colluders see both, because a desk that proves a majority contacts some of them. If desks with that habit start at a rate λ, a guess among those whose run fits
+is right with probability (1 − e^−k)/k, where k = λ(T + 30 s). P4 needs a k of 20. The users set λ, so every T fails for some network. Other desks could
+imitate such a run only by falling silent for hours around it, which breaks P1 for their readers.
+
 `TestTimeOfAcceptanceFollowsFromTheRelease` shows the leak.
