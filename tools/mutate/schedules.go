@@ -27,5 +27,5 @@ func (tester *tester) findDriftedSchedules(ctx context.Context, change mutation,
 	drifted := slices.DeleteFunc(slices.Clone(change.Schedules), func(name string) bool {
 		return slices.Contains(failedTests, scheduleTest+"/"+name+".toml")
 	})
-	return drifted, tester.checkUnmutated(ctx, schedulePackage)
+	return drifted, tester.checkUnmutated(ctx, schedulePackage, filter)
 }

@@ -29,7 +29,7 @@ var expectedFailureRemoval = mutation{Package: "internal/testutil/knownbug", Pat
 type tester struct {
 	moduleDirectory  string
 	fallbackPackages []string
-	// passingPackages have passed without a mutation.
+	// passingPackages have passed without a mutation. A key is the path followed by the test flag.
 	passingPackages map[string]bool
 }
 
@@ -47,7 +47,7 @@ func (tester *tester) findFailingTests(ctx context.Context, change mutation) (fa
 				return err
 			}
 			if len(failedTests) > 0 {
-				return tester.checkUnmutated(ctx, packagePath)
+				return tester.checkUnmutated(ctx, packagePath, "-failfast")
 			}
 		}
 		return nil
@@ -80,15 +80,15 @@ func (tester *tester) runWithOverlay(changes []mutation, run func(overlayPath st
 	return run(overlayPath)
 }
 
-func (tester *tester) checkUnmutated(ctx context.Context, packagePath string) error {
-	if tester.passingPackages[packagePath] {
+func (tester *tester) checkUnmutated(ctx context.Context, packagePath, testFlag string) error {
+	if tester.passingPackages[packagePath+testFlag] {
 		return nil
 	}
-	failedTests, err := tester.runTests(ctx, packagePath, "", "-failfast")
+	failedTests, err := tester.runTests(ctx, packagePath, "", testFlag)
 	if len(failedTests) > 0 {
 		return fmt.Errorf("%q fail in %s without any mutation", failedTests, packagePath)
 	}
-	tester.passingPackages[packagePath] = err == nil
+	tester.passingPackages[packagePath+testFlag] = err == nil
 	return err
 }
 
