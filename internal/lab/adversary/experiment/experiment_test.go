@@ -69,7 +69,7 @@ func TestPositiveControls(t *testing.T) {
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
 		{"stopping-desks", "silent_end", "root_copies"},
-		{"stopped-acceptance", "mark_ends", "late_acceptance"},
+		{"stopped-acceptance", "mark_ends", "root_copies"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
