@@ -17,9 +17,12 @@ So the check is not part of CI, where it would fail for unrelated changes.
 |---|---|
 | `gap-clock-spread`, `gap-time-lag`, `previous-order`, `report-delay`, `failing-lookups`, `repeated-rewind`. Each got a deterministic test that fails under it | `gap-in-network-time`, `gap-after-network-time-stopped`, `order-overtakes-a-probe`, both `acceptance-reported-*`, `acceptance-while-reads-fail`, `retention-ends-the-vetoes`, `flood-taken-by-two-nodes` |
 | `resend-priority`, `unrefuted-claim`, `expiry-gaps`, `roster-restart`, `wall-clock-step`, `short-freeze`, `minority-time`, `outage-polling`, `declined-offers`, `flood-doubt`. A unit test fails under each | `resends-take-every-tree`, `lost-logs-block-the-gap-vote`, `few-neighbors-hold-expired-messages`, `time-steps-back-before-roster`, `many-hosts-frozen-together`, `wall-clock-confirmed-late`, `most-hosts-frozen-briefly`, `minority-time-a-day-ahead`, `restart-adopts-a-time-a-day-ahead`, `survivors-a-day-ahead`, `links-from-a-short-outage`, `predecessor-at-inbound-neighbor`, `forgers-after-most-disks-are-erased`, `forged-orphan-after-time-gap`, three `channel-denied-*`, `channel-of-the-surviving-disks` |
-| `claim-proof`, `time-gaps`, `watermark`, `majority-proof`, `time-proof`, `backward-step`, `retry-series`. Another schedule fails under each | `liars-among-few-answers`, `retention-of-idle-logs`, `two-holders-in-a-flood`, `returning-peers-deny-a-loss`, `large-minority`, `submission-right-after-a-long-freeze`, `network-time-steps-back`, `time-passes-a-moment-from-before-a-step`, `honest-relay-framed-among-five`, `honest-relays-excluded-among-seven`, `single-attempt-bursts`, `bursts-lost-in-a-long-suspend`, both `windows-*` |
-| `own-removal`, `network-removal`, `starvation-timeout`, `failing-sync`. Their other tests were not run again | `accepted-long-after-retention`, `retry-returns-after-retention`, both `sender-*`, `forgers-exceed-the-capacity`, `most-disks-full-before-a-rollback` |
+| `claim-proof`, `time-gaps`, `watermark`, `majority-proof`, `time-proof`, `backward-step`, `retry-series`. A unit test fails under each but `backward-step`, under which 7 other schedules do | `liars-among-few-answers`, `retention-of-idle-logs`, `two-holders-in-a-flood`, `returning-peers-deny-a-loss`, `large-minority`, `submission-right-after-a-long-freeze`, `network-time-steps-back`, `time-passes-a-moment-from-before-a-step`, `honest-relay-framed-among-five`, `honest-relays-excluded-among-seven`, `single-attempt-bursts`, `bursts-lost-in-a-long-suspend`, both `windows-*` |
+| `own-removal`, `network-removal`, `starvation-timeout`, `failing-sync`. A unit test fails under each | `accepted-long-after-retention`, `retry-returns-after-retention`, both `sender-*`, `forgers-exceed-the-capacity`, `most-disks-full-before-a-rollback` |
 
-The other 20 were not checked. Nine of them, the `schedule-*` files, name no fix.
+All 27 of those mutations were run again at commit 4d81d95 or later, and none survived.
+
+The other 20 schedules were not run under a mutation. The fixes of four now have one, `queue-rounds`, `unused-roster` or `renewal`, which a unit test catches.
+Nine, the `schedule-*` files, name no fix, and seven have no mutation of their own.
 
 **Test.** `TestScheduleThatPassesUnderItsMutationHasDrifted`.

@@ -7,10 +7,10 @@ Among 1,000 simulated peers, `mark_ends` named 15.6% (11.2 to 21.3) of 199 serie
 
 **Cause.** A single tip was accepted at its first check, which one missing acknowledgement delayed by up to 7 s, and one silent link by 4 s.
 
-**Fix.** From 1,000 members on, every anonymous tip is accepted from its second check on, as a channel's tips were. Both waits have ended by then.
+**Fix.** From 1,000 members on, every anonymous tip is accepted from its second check on, as a channel's tips were. Both waits have ended by then, and the same attack names 0.7% (up to 2.1) of such channels.
 A tip that only awaits that check does not count as queued, or busy desks would send more of their tips in windows.
 
-**Wrong guess.** Four earlier runs named at most 1.5%. Their colluders withheld the wrong thing or for too short a time, and the estimator's likelihoods were not normalized.
+**Wrong guess.** Earlier runs named at most 1.5%. Their colluders withheld the wrong thing or for too short a time, and the estimator's likelihoods were not normalized.
 
 **Tests.** `TestOneNeighborCannotDelayTheAcceptanceOfASingleTip` and `TestTipsThatAwaitTheirSecondCheckPutNoLaterTipIntoAWindow`. It was not shown on real processes.
 

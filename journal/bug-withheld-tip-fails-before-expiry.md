@@ -27,13 +27,17 @@ On real processes, `core/withheld_tip_fails_before_expiry` has 1,000 members, of
 `treecast-lab leaks scenarios/leaks.toml` reports 0.003 bits each for uptime and for a cell at a colluding first hop, both known. The code before the fix showed only the first. That scenario has no long outage.
 `long-outage.toml` says nothing about P4 for waiting tips, because only 4% of its tips wait.
 
+**The deferral was then doubled,** to 72 returning desks. By calculation, 36 leave 3.3 to 3.6% before any evidence from trees, which would take thousands of samples to tell from 5%.
+`returning-desks.toml` also lets a desk stop again during its deferral, which is rare among 1,000 members, so `returning-once.toml` has one tip per desk.
+With both changes, [1.8% of 882 tips were named](../docs/results.md#tips-that-wait-through-an-outage). The shorter deferral was not measured in the new scenario.
+
 **Cost.**
 
 - A new message format, the roster parameter `renewable_messages` and version 4 of the outbox. A first message has 16 more bytes.
-- The tip waits for up to 3.6 hours among 1,000 members, and [can expire unsent](bug-deferred-tip-expires-unsent.md) at a desk that runs for less.
+- The tip waits for up to 7.2 hours among 1,000 members, and [can expire unsent](bug-deferred-tip-expires-unsent.md) at a desk that runs for less.
 - An unreadable key file of any hour holds up renewed tips and queries.
 - One new tip in 256 travels in a window, and every node verifies a signature and searches all its keys for it.
-- Keys stay for 4 more hours, and all have a filter: one byte each in memory, or 38 MB after 53 hours at 200 tips a second.
+- Keys stay for 8 more hours, and all have a filter: one byte each in memory, or 41 MB after 57 hours at 200 tips a second.
 - One more write of the outbox per tip. A pending tip's key is on the disk, also if its channel is closed.
 - [A dishonest sender can have its own message delivered twice under one ID](bug-sender-repeats-own-id.md). During a flood each version needs a token.
 
