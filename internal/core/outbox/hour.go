@@ -62,12 +62,15 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 		if waiting.Message == nil || waiting.IsUnlimited {
 			continue
 		}
-		if now.Local >= waiting.deferredUntil && outbox.hasPassedHour(waiting) && !outbox.isExpiring(now.Network, waiting) {
+		// The deferral for maxArrivalCount is too short to hide a return.
+		isDrawDue := now.Local >= waiting.deferredUntil || waiting.ArrivalCount >= maxArrivalCount && now.Local >= waiting.outageDeferredUntil
+		if isDrawDue && outbox.hasPassedHour(waiting) && !outbox.isExpiring(now.Network, waiting) {
 			// Half of the first version's remaining lifetime is left for the bursts. After its expiry, the
 			// deferral can outlast the broadcast, because a lower limit would show when the node has returned.
 			expiry := outbox.getFirstExpiry(waiting)
 			limit := max(expiry.Sub(now.Network)-expiryMargin, 0)/2 + outbox.getExpiry(waiting).Sub(expiry)
-			waiting.deferredUntil = now.Local.Add(time.Duration(share * float64(min(ComputeDeferralSpread(outbox.Roster), limit))))
+			waiting.deferredUntil = max(now.Local, waiting.deferredUntil).Add(time.Duration(share * float64(min(ComputeDeferralSpread(outbox.Roster), limit))))
+			waiting.outageDeferredUntil = waiting.deferredUntil
 		}
 		// A successor shows its predecessor's hour.
 		waiting.deferredUntil = max(waiting.deferredUntil, channelDeferrals[waiting.Receipt.Tag])

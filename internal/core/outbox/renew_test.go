@@ -325,3 +325,21 @@ func TestNodeWithoutTreesRenewsNothingBeforeItsDeferral(t *testing.T) {
 		t.Error("the broadcast is not deferred")
 	}
 }
+
+func TestManyArrivalsDoNotShortenTheDeferralAfterAnOutage(t *testing.T) {
+	const sampleCount = 20
+	f, earlyCount := newRenewingFixture(t), 0
+	for range sampleCount {
+		f.round = 0
+		f.restore(outbox.Snapshot{})
+		f.submit("")
+		f.stored.Records[0].ArrivalCount = 120
+		outages["restart"](f, 8*roundsPerHour)
+		clear(f.attemptRounds)
+		f.runUntil(f.round + roundsPerHour)
+		earlyCount += len(f.attemptRounds)
+	}
+	if earlyCount > sampleCount/3 {
+		t.Errorf("%d of %d broadcasts left within an hour; expected under a seventh", earlyCount, sampleCount)
+	}
+}
