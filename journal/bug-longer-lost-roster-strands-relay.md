@@ -13,4 +13,4 @@ trust a count that a retired key may have signed.
 **Test.** `TestShorterRosterOfMostNeighborsMakesTheNodeStale`, `TestNodeWithALostHostsLongerRosterTakesTheNetworks`, and
 `test/repro/commands/longer_lost_roster_strands_relay.py`.
 
-**Cost.** The node reopens once. Until it has reached the service, it sends nothing, but still serves the members of its own roster.
+**Cost.** The node reopens once. Until it has reached the service, it sends nothing, and [serves nobody](bug-stale-relay-serves-revoked-desk.md).

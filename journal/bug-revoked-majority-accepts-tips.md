@@ -14,4 +14,4 @@ waits only for its random time.
 `TestKeyRefusalRevokesOnlyANodeThatLacksTheRosterInForce`, and `test/repro/commands/revoked_majority_accepts_tips.py`.
 
 **Cost.** A refused node keeps checking in, every one or two minutes. A revoked majority that starts while the service is unreachable still
-accepts tips: it sees the same as a valid majority whose operator is down.
+[accepts tips](bug-revoked-majority-without-service.md).

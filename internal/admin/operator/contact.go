@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,7 +148,7 @@ func (state *publication) checkRegistryIsCurrent(contact contact) error {
 
 // checkMayPublish is checkRegistryIsCurrent, with the exceptions that a recovery needs.
 func (server *server) checkMayPublish(state *publication, contact contact) error {
-	err := state.checkRegistryIsCurrent(contact)
+	err := cmp.Or(state.checkRegistryIsCurrent(contact), state.checkMayUseNewKey(contact))
 	switch {
 	case err == nil || state.network.IsRestored:
 	case errors.Is(err, errNoContact):

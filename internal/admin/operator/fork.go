@@ -30,11 +30,20 @@ func (network *Network) allocateSerial(isIsolated bool) uint64 {
 
 // checkRostersSpread enforces maxUnspreadRosterCount.
 func (state *publication) checkRostersSpread(contact contact) error {
-	if contact.spreadSerial > state.spreadSerial || state.isAlone {
+	if contact.spreadSerial > state.spreadSerial {
 		state.spreadSerial, state.unspreadCount = contact.spreadSerial, 0
 	}
 	if state.unspreadCount >= maxUnspreadRosterCount {
 		return errRostersUnspread
+	}
+	return nil
+}
+
+// checkMayUseNewKey holds back the first roster of a new signing key while the directory node lacks a majority.
+// That roster's serial exceeds any gap, so it would replace all rosters of a standby.
+func (state *publication) checkMayUseNewKey(contact contact) error {
+	if state.newest != nil && state.newest.Serial < state.network.MinSerial && !contact.isInNetwork && !state.isAlone {
+		return errNoContact
 	}
 	return nil
 }

@@ -19,19 +19,10 @@ func TestRestoredRegistrySkipsAllSerialsOfACutOffHost(t *testing.T) {
 		primary, status := f.createServer(), newLinkedStatus(true, 1)
 		status.NeighborRosterSerial = 1
 		primary.monitor.recordStatus(status)
-		requestRoster := func() *roster.Roster {
-			checkNoError(t, f.update(func(registry *registry) error {
-				registry.NeedsRoster = true
-				return nil
-			}))
-			time.Sleep(2 * smallNetworkActivationDelay)
-			primary.pollRegistry()
-			return primary.state.Load().newest
-		}
 		for range maxUnspreadRosterCount {
-			requestRoster()
+			f.requestRoster(primary)
 		}
-		lost := requestRoster()
+		lost := f.requestRoster(primary)
 		if obstacle := primary.state.Load().obstacle; lost.Serial != 1+maxUnspreadRosterCount || !errors.Is(obstacle, errRostersUnspread) {
 			t.Errorf("the cut-off host has signed roster %d, and its obstacle is %v", lost.Serial, obstacle)
 		}
@@ -43,7 +34,7 @@ func TestRestoredRegistrySkipsAllSerialsOfACutOffHost(t *testing.T) {
 		}
 		status = newLinkedStatus(true, lost.Serial)
 		status.NeighborRosterSerial = lost.Serial
-		if primary.monitor.recordStatus(status); requestRoster() == lost {
+		if primary.monitor.recordStatus(status); f.requestRoster(primary) == lost {
 			t.Error("the service publishes nothing after its rosters have spread")
 		}
 	})
@@ -171,6 +162,54 @@ func TestRecoveryOfACutOffServiceWaitsForNewContact(t *testing.T) {
 			service.monitor.recordStatus(newLinkedStatus(isReady, serial))
 			if service.pollRegistry(); f.HasRoster(serial+1) != isReady {
 				t.Errorf("isReady is %t, and the newest serial is %d", isReady, service.state.Load().newest.Serial)
+			}
+		}
+	})
+}
+
+// createPartitionedServer returns a service that has had a majority, and has lost it.
+func (f *fixture) createPartitionedServer() *server {
+	service := f.createServer()
+	service.monitor.recordStatus(newLinkedStatus(true, 1))
+	service.monitor.recordStatus(newLinkedStatus(false, 1))
+	return service
+}
+
+// requestRoster gives service the reason and the time for one roster, and returns its newest.
+func (f *fixture) requestRoster(service *server) *roster.Roster {
+	checkNoError(f.t, f.update(func(registry *registry) error {
+		registry.NeedsRoster = true
+		return nil
+	}))
+	time.Sleep(2 * smallNetworkActivationDelay)
+	service.pollRegistry()
+	return service.state.Load().newest
+}
+
+func TestNewSigningKeyWaitsForAMajority(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		service := f.createPartitionedServer()
+		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+		if serial := f.requestRoster(service).Serial; serial != 1 || !errors.Is(service.state.Load().obstacle, errNoContact) {
+			t.Errorf("the partitioned service has roster %d, and its obstacle is %v", serial, service.state.Load().obstacle)
+		}
+		service.monitor.recordStatus(newLinkedStatus(true, 1))
+		if serial := f.requestRoster(service).Serial; serial != serialsPerSigningKey {
+			t.Errorf("the serial is %d with a majority; expected %d", serial, serialsPerSigningKey)
+		}
+	})
+}
+
+func TestEachNoNetworkConfirmationPermitsABoundedRosterCount(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		service := f.createPartitionedServer()
+		for _, expected := range []uint64{1 + maxUnspreadRosterCount, 1 + 2*maxUnspreadRosterCount} {
+			checkNoError(t, f.ConfirmNoNetwork())
+			for range maxUnspreadRosterCount {
+				f.requestRoster(service)
+			}
+			if serial := f.requestRoster(service).Serial; serial != expected {
+				t.Fatalf("the newest serial is %d; expected %d", serial, expected)
 			}
 		}
 	})

@@ -29,3 +29,15 @@ func TestImageOfAStoppedServiceRevivesNoInvitation(t *testing.T) {
 		})
 	}
 }
+
+func TestRotationAfterAFalseNoNetworkConfirmationUndoesNoRevocation(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		standby, service := f.restoreBackup(), f.createPartitionedServer()
+		checkNoError(t, errors.Join(f.ConfirmNoNetwork(), f.RotateSigningKey(f.GetOperatorKeyFile()), standby.Revoke([]string{"0"})))
+		var violation error
+		if lost := f.requestRoster(service); lost.IsActive(1) && standby.publishRoster().CheckUpdate(lost.Certificate()) == nil {
+			violation = errors.New("the partitioned host's roster replaces the standby's revocation")
+		}
+		knownbug.ExpectFailure(t, "no-network-fork-undoes-revocation", violation)
+	})
+}

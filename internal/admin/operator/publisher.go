@@ -28,7 +28,7 @@ type publication struct {
 	aloneSince time.Time
 	// hasReachedNetwork is that of the contact on which obstacle rests.
 	hasReachedNetwork bool
-	// unspreadCount is the number of rosters that were signed since the contact had spreadSerial.
+	// unspreadCount is the number of rosters that were signed since the contact had spreadSerial, and since aloneSince.
 	unspreadCount int
 	spreadSerial  uint64
 	// revision is the latest of the registry that newest is known to match. No change
@@ -102,6 +102,9 @@ func (server *server) pollRegistry() {
 			state.isAlone, registry.IsAlone = registry.IsAlone && time.Now().Before(registry.AloneExpiry), false
 			return nil
 		})
+		if state.isAlone {
+			state.unspreadCount = 0
+		}
 	}
 	state.isAlone = state.isAlone && (!contact.isInNetwork || contact.provenAt.Before(state.aloneSince)) && !state.network.IsRestored
 	if err == nil {

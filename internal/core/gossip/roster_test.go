@@ -1,12 +1,14 @@
 package gossip
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -55,9 +57,7 @@ func TestRosterThatOneLinkOffersAndNeverSuppliesIsNotInForce(t *testing.T) {
 func TestShorterRosterOfMostNeighborsMakesTheNodeStale(t *testing.T) {
 	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
 	target := n.peers[0]
-	shorter := rostertest.SignUpdate(t, other.Operator, other.Roster, func(_ *roster.Header, members []roster.Member) []roster.Member {
-		return members[:peerCount-1]
-	})
+	shorter := signShorterRoster(t, other)
 	n.run(2 * redialDelay)
 	target.Rosters = roster.NewHistory(other.Roster, 0)
 	outboundCount := 0
@@ -74,4 +74,47 @@ func TestShorterRosterOfMostNeighborsMakesTheNodeStale(t *testing.T) {
 	if !target.Rosters.IsStale(shorter.GetActivation()) {
 		t.Error("the node is not stale, although all neighbors offer the roster")
 	}
+}
+
+// newConflictingNetwork returns a network in which all neighbors of peer 0 offer it a shorter roster.
+func newConflictingNetwork(t *testing.T) *network {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	n.run(2 * redialDelay)
+	n.setRosterOffers(n.peers[0], signShorterRoster(t, other).Certificate())
+	return n
+}
+
+func signShorterRoster(t *testing.T, signer rostertest.Network) *roster.Roster {
+	return rostertest.SignUpdate(t, signer.Operator, signer.Roster, func(_ *roster.Header, members []roster.Member) []roster.Member {
+		return members[:peerCount-1]
+	})
+}
+
+func (n *network) setRosterOffers(target *peer, offer *roster.Certificate) {
+	for _, neighbor := range target.links {
+		neighbor.roster.offer = offer
+	}
+	n.run(time.Second)
+}
+
+func TestNodeServesNoMessageWhileAConflictingRosterIsInForce(t *testing.T) {
+	n := newConflictingNetwork(t)
+	chain := n.signChain(1)
+	n.release(n.peers[0], chain...)
+	n.run(time.Second)
+	n.assertLogs(n.peers[1:])
+	n.setRosterOffers(n.peers[0], nil)
+	n.assertLogs(n.peers, chain...)
+}
+
+func TestRestartedNodeServesNoMessageWhileAConflictingRosterIsInForce(t *testing.T) {
+	n := newConflictingNetwork(t)
+	n.release(n.peers[0], n.signChain(1)...)
+	n.peers[0].tcpSide, n.peers[1].tcpSide = 1, 1
+	n.start(0)
+	var violation error
+	if n.run(2 * redialDelay); n.peers[1].log.End() > 0 {
+		violation = errors.New("peer 1 got the message before a quorum had offered the roster again")
+	}
+	knownbug.ExpectFailure(t, "restarted-relay-serves-revoked-desk", violation)
 }

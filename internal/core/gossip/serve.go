@@ -105,6 +105,9 @@ func (gossip *Gossip) serveAll(now clock.Local) {
 // serve answers up to maxCount requests and returns their number. History always
 // waits for the uplink's budget; live traffic does so only while cells are due.
 func (gossip *Gossip) serve(now clock.Local, neighbor *link, maxCount int) int {
+	if gossip.Rosters.IsConflictingInForce(gossip.getNetworkTime(now)) {
+		return 0 // That roster may revoke neighbor, and this node cannot download it.
+	}
 	s, count := &neighbor.server, 0
 	for ; count < min(len(s.requests), maxCount); count++ {
 		next := s.requests[count]
