@@ -85,6 +85,8 @@ type CheckInResponse struct {
 	HasSpread bool   `json:"spread,omitempty"`
 	// IsUnsent: the network runs, and the directory node's neighbors lack that roster. It could be lost with the operator's host.
 	IsUnsent bool `json:"unsent,omitempty"`
+	// IsRestored: the registry awaits its recovery, and may lack the key's revocation.
+	IsRestored bool `json:"restored,omitempty"`
 }
 
 // KeptRoleReason is the NonRelayReason of a desk that has kept its role.

@@ -127,6 +127,7 @@ func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic
 		IsListed:     isListed(state.newest, caller, identity) && server.isKnownToRelays(state, caller),
 		NetworkTime:  server.monitor.getContact().getNetworkTime(),
 		RetryAfterMs: server.getCheckInDelay(state).Milliseconds(),
+		IsRestored:   state.network.IsRestored,
 	}
 	switch {
 	case response.IsListed:

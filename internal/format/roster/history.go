@@ -165,10 +165,14 @@ func (history *History) IsPreviousInForce(now clock.Network) bool {
 		previous.GetActivation() <= now && now < current.GetActivation()
 }
 
-// IsRevoked reports whether a roster that revokes this member is in force at now. The
-// service's refusal counts only while this member lacks that roster, and so cannot check it.
+// IsKeyRefused reports whether the service's refusal counts: this member lacks its roster, and so cannot check it.
+func (history *History) IsKeyRefused() bool {
+	return history.keyRefusalSerial > max(history.GetNewest().Serial, history.refusedSerial)
+}
+
+// IsRevoked reports whether a roster that revokes this member is in force at now.
 func (history *History) IsRevoked(now clock.Network) bool {
-	return history.keyRefusalSerial > max(history.GetNewest().Serial, history.refusedSerial) ||
+	return history.IsKeyRefused() ||
 		history.refused != nil && !history.refused.IsActive(history.self) && now >= history.refused.GetActivation()
 }
 

@@ -139,3 +139,13 @@ func TestDraftOfTheSecondReleaseOnlyCompletesItsOwnJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredRegistryDoesNotAcceptAKey(t *testing.T) {
+	settings, signer, held := newMemberSettings(t)
+	for _, isRestored := range []bool{true, false} {
+		settings.JoinAddress = startFixedService(t, signer, enrollment.CheckInResponse{IsListed: true, Serial: held.Serial, IsRestored: isRestored}, held)
+		if err := fetchRosterAsMember(t.Context(), settings, held.Serial); (err != nil) != isRestored {
+			t.Errorf("IsRestored is %t, and the error is %v", isRestored, err)
+		}
+	}
+}

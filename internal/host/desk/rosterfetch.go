@@ -87,7 +87,10 @@ func fetchRosterAsMember(ctx context.Context, settings config.Node, knownSerial 
 		// The service withholds that roster from its new relays, so they would count as offline.
 		return errors.New("the newest roster has not reached the relays")
 	}
-	return fetchNewerRoster(ctx, settings, service, response.Serial)
+	if err = fetchNewerRoster(ctx, settings, service, response.Serial); err == nil && response.IsRestored {
+		return errors.New("the service's registry is restored, and may lack this key's revocation")
+	}
+	return err
 }
 
 // fetchNewerRoster writes the service's roster to roster_file, unless the node has that one or a

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """O2: after one `recover --no-network`, a partitioned host signs more rosters than the standby skips.
 
-The site's relay brings the last one back. In the control, the host signs 3 rosters. A run takes up to 14 minutes.
+The site's relay brings the last one back. In the control, the host signs 3 rosters. A run takes 10 to 20 minutes.
 """
 
 from failover import Failover
