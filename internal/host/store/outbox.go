@@ -75,7 +75,7 @@ type storedNameDigest struct {
 	Salt, Hash [16]byte
 }
 
-// storedRecordTail is stored without its trailing zeros from version 5 on, so that the records of an
+// storedRecordTail may lack trailing zeros from version 5 on, so that the records of an
 // upgraded file still fit the reserve. Earlier versions have some of its fields, in another order.
 type storedRecordTail struct {
 	Flags         storedRecordFlags
@@ -166,7 +166,15 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	tail = appendValue(appendValue(appendValue(tail, stored.IsChannelClosed), stored.IsWithheld), stored.ArrivalCount)
 	tail = byteOrder.AppendUint32(append(tail, stored.Renewal.Key[:]...), uint32(stored.Renewal.FirstHour))
 	tail = byteOrder.AppendUint64(appendValue(tail, stored.Renewal.IsUnsent), uint64(stored.EarlierLosses.MissedUntil))
-	tail = bytes.TrimRight(byteOrder.AppendUint64(tail, uint64(stored.EarlierLosses.RemovedUntil)), "\x00")
+	tail = byteOrder.AppendUint64(tail, uint64(stored.EarlierLosses.RemovedUntil))
+	// The fields that can change are always stored, because a full disk has no room for a record to grow.
+	minSize := len(tail) - binary.Size(storedLogLosses{})
+	if stored.Receipt.State != outbox.StatePending && stored.Message == nil {
+		minSize = 0
+	} else if stored.Renewal == (outbox.Renewal{}) {
+		minSize -= binary.Size(storedRenewal{})
+	}
+	tail = tail[:max(minSize, len(bytes.TrimRight(tail, "\x00")))]
 	return append(append(output, byte(len(tail))), tail...)
 }
 

@@ -110,3 +110,13 @@ func TestFinalRecordIsNoLargerThanInVersion2(t *testing.T) {
 		t.Errorf("the record has %d bytes; expected at most %d", size, version2Size)
 	}
 }
+
+func TestChangesOfAPendingRecordKeepItsSize(t *testing.T) {
+	for _, key := range []message.ChannelKey{{}, {1}} {
+		stored := outbox.Record{SubmittedAt: 1, Renewal: outbox.Renewal{Key: key}}
+		changed := stored
+		changed.IsChannelClosed, changed.IsWithheld, changed.ArrivalCount = true, true, 0.1
+		changed.Renewal.IsUnsent = key != message.ChannelKey{}
+		requireEqual(t, "record size", len(appendOutboxRecord(nil, changed)), len(appendOutboxRecord(nil, stored)))
+	}
+}
