@@ -113,7 +113,7 @@ func TestFinalRecordIsNoLargerThanInVersion2(t *testing.T) {
 
 func TestChangesOfAPendingRecordKeepItsSize(t *testing.T) {
 	for _, key := range []message.ChannelKey{{}, {1}} {
-		stored := outbox.Record{SubmittedAt: 1, Renewal: outbox.Renewal{Key: key}}
+		stored := outbox.Record{Receipt: outbox.Receipt{State: outbox.StatePending}, SubmittedAt: 1, Renewal: outbox.Renewal{Key: key}}
 		changed := stored
 		changed.IsChannelClosed, changed.IsWithheld, changed.ArrivalCount = true, true, 0.1
 		changed.Renewal.IsUnsent = key != message.ChannelKey{}
