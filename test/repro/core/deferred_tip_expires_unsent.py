@@ -2,7 +2,7 @@
 """Among 1,000 members, deferred tips fail unsent at a restart after their first version has expired.
 
 The set-up is that of withheld_tip_fails_before_expiry. The desks return after 24 hours, and restart an hour later.
---control omits that restart.
+--control omits that restart. test/repro/run needs REPRO_TIMEOUT_S=4500.
 """
 from clocks import HOUR
 from harness import run_script

@@ -104,10 +104,10 @@ def run_scenario(network, is_control):
     require(wait_until(lambda: sender.get_state(second_id) == "failed", 20), "part 2 did not fail")
     suspend_sender(41)
     suspend_sender(55)
-    suspend_sender(69)  # Part 2 was renewed for hour 14, whose keys last until hour 67.
+    suspend_sender(73)  # Part 2 was renewed for hour 14, whose keys last until hour 71.
     if not is_control:
         third_id = sender.store_broadcast(b"part 3", channel="story")
-    suspend_sender(71, SETTLE_SECONDS)
+    suspend_sender(75, SETTLE_SECONDS)
     time.sleep(10)  # A burst that began before the suspension still carries the first version.
     network.heal_partition()
     if is_control:

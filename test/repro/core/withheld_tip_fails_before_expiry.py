@@ -3,7 +3,7 @@
 
 Only 12 relays and 48 senders run. Each tip is deferred by up to 7.2 hours of real time, so the script waits for
 the first 2, which takes 18 minutes on average. None may fail, and none may show its first hour.
---control has an outage of 1 minute.
+--control has an outage of 1 minute. test/repro/run needs REPRO_TIMEOUT_S=4500.
 """
 import glob
 import os
@@ -15,7 +15,8 @@ from clocks import HOUR, compute_offset, restart_with_offset
 from harness import list_ids, log, map_in_parallel, require, run_script, stop_nodes, wait_until
 
 MEMBER_COUNT, RELAY_COUNT, SENDER_COUNT = 1000, 12, 48
-TIMEOUT_S = int(os.environ.get("DEFERRAL_TIMEOUT_S", 500))
+# All 48 deferrals exceed an hour in 0.08% of the runs. A longer timeout would admit a signed hour of 2 after the return.
+TIMEOUT_S = int(os.environ.get("DEFERRAL_TIMEOUT_S", HOUR))
 
 
 def add_idle_members(network):
@@ -75,14 +76,19 @@ def run_outages(network, durations):
     return_hour = int(time.time() + offset) // HOUR
     log(f"{len(tips)} tips have waited through the outage")
 
-    def list_tips(state):
-        return [tip for tip in tips if tip[0].get_state(tip[1]) == state]
+    accepted, failed = set(), set()
 
-    wait_until(lambda: list_tips("failed") or len(list_tips("accepted")) >= 2, TIMEOUT_S, 10)
-    if failed := list_tips("failed"):
+    def record_final_states():
+        """Accumulate the states, because a desk erases a receipt 2 minutes after its acceptance."""
+        states = {tip: tip[0].get_state(tip[1]) for tip in tips}
+        accepted.update(tip for tip in tips if states[tip] == "accepted")
+        failed.update(tip for tip in tips if states[tip] == "failed")
+        return failed or len(accepted) >= 2
+
+    wait_until(record_final_states, TIMEOUT_S, 10)
+    if failed:
         return True, f"{len(failed)} of {len(tips)} unsent tips failed"
-    accepted = list_tips("accepted")
-    require(accepted, f"no deferral has ended within {TIMEOUT_S} s; raise DEFERRAL_TIMEOUT_S")
+    require(accepted, f"no tip was accepted within {TIMEOUT_S} s; the first relay has {len(list_ids(relays[0].read_entries()))} tips")
     counts = {list_ids(relay.read_entries()).count(tip[1]) for relay in relays for tip in accepted}
     hours = {read_signed_hour(relays[0], tip[2]) - return_hour for tip in accepted}
     return counts != {1} or not hours <= {0, 1}, (
