@@ -3,6 +3,7 @@
 
 The senders' cells are dropped until they warn broadcast_deferred. They are then down for 8 hours. With the documented
 deferral, 0.8% of them may send within OBSERVATION_S of their return. --control begins the outage after the first attempts.
+test/repro/run needs REPRO_TIMEOUT_S=1800.
 """
 import math
 import time
