@@ -1,4 +1,4 @@
-# A new Go client with an outdated URL gave its token to a forwarding listener
+# Partly open: a new Go client with an outdated URL gave its token to a forwarding listener
 
 **Found.** By the author of [the earlier fix](bug-proof-names-no-address.md), by reading. After `api_address` had changed, another user
 of the host could listen on the previous address and forward to the new one. A program that started with the previous URL sent it the token
@@ -11,7 +11,8 @@ which the proof covers. The node gives no proof for a previous address.
 
 **Rejected.** Requiring the URL's address in the proof breaks tunnels. TLS under the token passes no HTTP proxy, and the listener could pose as one.
 
-**Limits.** The node knows no address from before this release, and a program must be rebuilt. The port of a tunnel that is down was
+**Limits.** Earlier releases recorded no address, so the bug stays open for one that the node had left before the upgrade.
+The first test ends with that case, as an expected failure. A program must be rebuilt. The port of a tunnel that is down was
 never the node's, and is [another bug](bug-stopped-tunnel-reveals-token.md).
 
 **Test.** `TestNewClientWithAnOutdatedURLRevealsNoToken`, `TestOnlyPreviousAddressesAndPortsAreRefused`, and

@@ -206,20 +206,53 @@ func TestEntryJustBeforeAWriteEndsNoChannelOnceItIsRemoved(t *testing.T) {
 	f.assertContinuesAfter(last)
 }
 
+// measureCrashCharge returns the OutageBits of a new channel after a crash in crashRound and an outage of outageRounds.
+func (f *fixture) measureCrashCharge(crashRound, outageRounds int) float32 {
+	f.round = 0
+	f.restore(outbox.Snapshot{})
+	f.receive(f.submit("a"))
+	f.runUntil(crashRound)
+	f.round += outageRounds - 1
+	f.restartSlowly()
+	f.runUntil(f.round + 21)
+	f.submit("a")
+	return f.stored.Channels[0].OutageBits
+}
+
 func TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint(t *testing.T) {
 	f := newAnonymousFixture(t)
 	for outageRounds, isChargeExpected := range map[int]bool{10: false, 15: true} {
 		for crashRound := 10; crashRound < 20; crashRound++ {
-			f.round = 0
-			f.restore(outbox.Snapshot{})
-			f.receive(f.submit("a"))
-			f.runUntil(crashRound)
-			f.round += outageRounds - 1
-			f.restartSlowly()
-			f.runUntil(f.round + 21)
-			if f.submit("a"); (f.stored.Channels[0].OutageBits != 0) != isChargeExpected {
-				t.Errorf("a crash in round %d with an outage of %d s cost %v bits", crashRound, outageRounds, f.stored.Channels[0].OutageBits)
+			if bits := f.measureCrashCharge(crashRound, outageRounds); (bits != 0) != isChargeExpected {
+				t.Errorf("a crash in round %d with an outage of %d s cost %v bits", crashRound, outageRounds, bits)
 			}
 		}
 	}
+}
+
+func TestCrashWithAnOutageOf14SecondsIsNotCharged(t *testing.T) {
+	f := newAnonymousFixture(t)
+	var violation error
+	for crashRound := 10; crashRound < 20; crashRound++ {
+		if bits := f.measureCrashCharge(crashRound, 14); bits != 0 {
+			violation = fmt.Errorf("a crash in round %d with an outage of 14 s cost %v bits", crashRound, bits)
+		}
+	}
+	knownbug.ExpectFailure(t, "crash-restart-ends-channel", violation)
+}
+
+func TestSecondRestartDuringTheSearchIsNoOutage(t *testing.T) {
+	f := newAnonymousFixture(t)
+	f.receive(f.submit("a"))
+	f.runUntil(11)
+	for _, uptimeRounds := range []int{15, 21} {
+		f.round++
+		f.restartSlowly()
+		f.runUntil(f.round + uptimeRounds)
+	}
+	var violation error
+	if f.submit("a"); f.stored.Channels[0].OutageBits != 0 {
+		violation = fmt.Errorf("two restarts of 2 s cost %v bits", f.stored.Channels[0].OutageBits)
+	}
+	knownbug.ExpectFailure(t, "crash-restart-ends-channel", violation)
 }
