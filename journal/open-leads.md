@@ -8,39 +8,46 @@ Measured:
 
 - One outbound liar keeps the vote running: 55 probes/s instead of 14.
 - If all wall clocks step by 30 s, all nodes are ready again after 10 to 14 s, against 3 to 4 s on 5e65a64.
-- Once, at 4 nodes: after strict mode and a stop of all nodes, with a retention of 60 s, nodes that had missed nothing recorded a time gap. By reading, `finishReview` does that.
-- Once: a joining desk with slow syncs reported `ready` 6 s before readers got any entry.
-- With 30 tips a second in 220 channels, a desk whose link carries 1.6 times that still lacked 432 and 679 of about 1,350 tips after 130 s.
 - With `fault_bound=0.4` and 5 of 13 relays killed, acceptance took 7 to 34 s.
 - Nine members that send up to 27,000 bitmap deltas a second take a node to 70% of a core. No tip was late.
+- 8 of 20 relays with outages longer than retention had a time gap although they ended with every accepted tip. So had 7 of 9 complete nodes after a stop of 30 hours. Neither was traced.
+- With a week's retention, new and erased desks got an expiry gap that reaches the last full hour.
+- `checking_channels` once lasted 17 s after a gap, and a start with a wrong clock took 11 s.
 
 From reading:
 
 - The comparison's cursors are in memory, so each restart lists the whole log from each of 32 candidates.
 - Colluders can start the dial test every 10 s, and the vote at will, so their error probabilities add up.
-- Four colluders among eight outbound links cause an expiry gap, which is 6% of the nodes at 20%. A forger can add a `blocked` gap for each of its own tags.
-- `admitRecovery` charges each request, supplied or not, so invented keys may use up the headroom of honest recoveries.
-- `provenUntil` is fixed at the proof, which comes early in a TCP outage. With few confirmed claims, the gap may end too early.
-- `recordRemovalClaims` takes the false claims of refilled logs too, which can fail a returning desk's delivered tip.
-- `handleAncestors` looks up unrequested keys without a limit. On a slow disk, one member may keep a quiet relay from answering probes.
 - `getInboundLinkLimit` assumes 8 links per member. With the temporary link, they fit only while 56% of the relays run.
-- `handleBodies` records no failure when a request that needs a token gets no body.
-- One link that offers a roster and never supplies it keeps a desk busy while no other node has that roster.
+- `Gossip.Release` ignores `IsAppendTimeUnknown`, so a leaf with a slow clock may backdate a tip. With a new log, such a desk fetches nothing without a majority for 6 hours.
+- `failedSerial` is per link. In a small network, a liar that closes each link may keep a withheld roster in force.
+- A new link lists from `MissedUntil` rounded down by 5 s, so one that is replaced before the progress is stored may add a false gap.
+- A sender whose retention exceeds the network's may accept a removed tip after a long pause, because the proof of the removal takes 5 to 10 s. One run seemed to show it.
 
 ## Renewed tips
 
 From reading:
 
-- A renewed tip that has failed can be resent for a successor with its passed hour. A cut downlink sets `IsUnsent` for a tip that has left.
 - `FindFingerprint` searches all hours, so one old key file that is unreadable with its mirror should block all queries and renewed messages.
-- `handleRuns` looks up only the announced hour, so a desk with the renewed version may get a needless gap when neighbors announce the expired one.
-- After a backward step, a new gap that does not raise `MissedUntil` is ignored by the outbox.
+- After a backward step, no new gap is recorded while `MissedUntil` is ahead of network time.
+- A renewed tip that has left fails at a restart after its first version's expiry, if the node is ready while `NoTreeReason` is set.
+- 25 to 64 deferred tips fill the queue, so the desk answers busy for hours, and suggests a retry after 2 s.
+- At a backlogged node, a channel whose deferral has ended takes a successor before the renewal, which would show the passed hour.
+- `awaitsSkips` may fail a renewed successor that has left once and then spreads.
 
 ## The outbox
 
-- A sender's restart 1 s after it has stored a feed's next tip delays the resend of the failed one by 95 s. The wait was not traced.
-- An open feed keeps failed tips until a successor is accepted, without a hard bound.
-- Version 2 does not link pending tips to an ended channel. After the upgrade, closing it answers `pending_count: 0`, and an ended feed's tips take the anonymous queue once.
+- A predecessor that fails 10 minutes before its expiry seems to block its channel until then: 11 tips were pending for 4 minutes in one run.
+- Once, a tip of a desk that had been revoked and had returned was pending after 200 s, among 1,000 members.
+
+From reading:
+
+- An open feed keeps up to 512 failed tips per retention period, until they expire or a successor is accepted.
+- A feed's tip that is an orphan at its own sender counts as returned, and is not released again if the links were down.
+- An acceptance whose write hangs is reported when the write ends, without new evidence.
+- A series of single tips now has a period that is 7 s longer, but `maxLinkDistance` is still 8 entries.
+- The checkpoint every 3 s may show in a desk's acknowledgements that it has an anonymous channel.
+- With a capped copy count, `GetChannelLimit` takes 180 µs, and each write calls it for every open channel.
 
 ## The store and admission
 
@@ -49,33 +56,36 @@ From reading:
 - Raising `max_broadcast_rate` does not end a strict mode, which can last 16 minutes.
 - A transient `EIO` in `exchangeWithReserve` frees the erasure's reserve, and a restart forgets the feeds' limit.
 - The reserve frees one inode, where retention needs two.
+- On a nearly full disk, a client that submits without a pause may make most closures and acceptances share a failing write.
+- The erasure's reserve is not synced, and loses its margin after an exchange with a competing writer. A new outage record may then not fit.
+- A copy of a running desk can have a half-written key file, which rejects no cursor. The watermark may not notice the records that such a copy lacks.
+- One obsolete file that cannot be deleted keeps a desk busy, and prevents its start.
 
 ## Relays and anonymity
 
 - With 45% inbound UDP loss at the directory, up to 2 of 16 relays were excluded in a single run.
-- The lab's estimators named 0.5% in a run of [two neighbors that stop acceptances](bug-two-neighbors-stop-acceptance.md), where an independent one named 87 of 199 channels. It is in `test/repro/core/_batching_simulation`, and not adopted yet.
-- Fewer than 4 colluding neighbors can set `hasLostHalf`, by reading.
-- The prober keeps its proof of a majority across a change of the roster, by reading.
-- Colluders can lower the estimate of the batch size from which a tag's arrivals are counted.
+- `forced-retries` among 1,000 peers has little margin: 3.4% and 2.9%, against 2.0% and 2.4% on earlier code and seeds. The cause was not traced.
+- Fewer than 4 colluding neighbors can set `hasLostHalf` together with honest losses, and parents that fill their edge limit shorten the replay history, by reading.
+- Colluders can lower the count of a tag's arrivals to its floor, at which a run named 2.0% (3.5).
 
 ## The operator's tools
 
 - With 3 of 7 relays down, a revocation stalled in 1 of 2 runs, until `recover --no-network`.
-- A restored backup cannot connect if all relays have new keys, and a slow join moves about 100 MB.
 - With 11 relays, the 1,000th member lowers `max_channel_length` from 3 to 1, which ends all open channels.
-- `mapStoredRosters` takes 112 ms per call with three rosters of 50,000 members.
+- Three repaired relays were still excluded after 60 s, in one run.
+- By reading: `rotate NAME` for a desk that is still a placeholder leaves its old key valid, and a `rotate directory` that fails after writing its key leaves `key_pending`.
+  `checkNotLowered` sees only the present command. A standby publishes at its start, so after a drill the primary needs `recover`.
 
-## The lab
+## The clients and the web inbox
 
-- `late-acceptance.toml` is too small for a test of significance with one seed. A review asked to pool fixed seeds.
-- Neither driver counts `blocked` gaps, so a needless one goes unnoticed.
+From reading:
 
-## The web inbox
-
-- A name can stay in the hidden field "New channel", by reading.
+- A node without a join service uses other `.nonce`, `.sessions` and `.addresses` files while it runs with its previous key. `RecordAddress` is not repeated after a failure.
+- If `inbox/history` cannot be saved, a restart changes the order under an open search. Gap entries move above the history that they belong to, and a reordered search can return `limit` + 1 entries.
+- `tail` at a joining node exits with 75.
 
 ## Not run
 
-No independent test has tried to break the fixes of inbound-limit-starves-desks, sequence-reused-after-growth, immediate-restart-ends-channel and new-channel-charged-for-earlier-outage, which need larger networks.
+No independent test has run the fix of new-channel-charged-for-earlier-outage.
 
-Link delay and power losses; spare links among over 80 nodes; a new token key during a flood; a suspended host; Safari; and the web inbox among 1,000 members.
+Link delay; spare links among over 80 nodes; a new token key during a flood; XFS and Btrfs; the systemd units; Safari; and the web inbox among 1,000 members.
