@@ -10,10 +10,15 @@ That was incomplete, and its script had passed by chance: it later failed in 6 o
 So while any outbound neighbor has not acknowledged a tip, the sender now waits until 10 s after its return. The script then passed 10 of 10 runs. A shorter timeout was rejected, because
 [slow disks](bug-slow-syncs-count-as-failure.md) would count as down.
 
-**Open.** If half of the disks begin to hang together, 1 sender in 256 has no such neighbor, and can still accept for 9 s. The tip is lost only if all other relays then lose their logs, far beyond the fault bound.
-A build in which every sender waited those 10 s raised the median time to acceptance from 7.6 to 14.8 s, in `peak.toml` with 200 peers. It was not kept. `TestAcceptanceAwaitsHangingDisksOutsideTheNeighbors` is expected to fail.
+That left the senders without such a neighbor, 1 in 256 if half of the disks hang. Now every sender waits, unless its outbound neighbors have all acknowledged the tip and are at least half of the relays.
+For an anonymous tip the 10 s start no earlier than `retry_delay_ms` after its release, so that the acceptance does not show when it returned.
 
-**Test.** `TestBlockedCommitCountsAsFailing`, `TestAcceptanceAwaitsTheDetectionOfHangingDisks` and the schedule `acceptance-while-reads-fail`.
+**Open.** From 1,000 members on, an anonymous tip waits for its second check instead, 11 s after its last release. If colluding leaves hold back all its copies for 1 to 3 s, that is up to 2 s too early.
+The tip is lost only if half of the disks begin to hang just then and all other relays lose their logs, far beyond the fault bound. A wait that counts from the return would show that time.
+Left to try: 9 s between the checks instead of 7, which needs new measurements of channels' anonymity. `TestSecondCheckAwaitsHangingDisksAfterALateReturn` is expected to fail.
 
-**Cost.** A relay with a very slow disk counts as down meanwhile. One neighbor can delay an acceptance by up to 7 s, but not that of a tip with an anonymous successor among 1,000 members or more.
-In `peak.toml` with 1,000 peers, the p99 of acceptance rose from 20.3 to 20.8 s.
+**Test.** `TestBlockedCommitCountsAsFailing`, `TestAcceptanceAwaitsTheDetectionOfHangingDisks`, `TestEntryIsUnacknowledgedWhileTheNeighborsAreUnderHalfOfTheRelays`, `TestWaitForHangingDisksDoesNotShowTheTimeOfReturn`,
+`core/hanging_syncs_outside_the_neighbors` and the schedule `acceptance-while-reads-fail`.
+
+**Cost.** A relay with a very slow disk counts as down meanwhile. Among 200 peers, the median time to acceptance rose from 7.6 to 16.3 s in `peak.toml`, and its p99 from 4.2 to 11.5 s in `feed.toml`. Delivery is as fast as before.
+Among 16 relays or fewer, one neighbor can cause that delay. The adversary's model of the acceptance time follows the wait, and the faults of `few-neighbors-repeat-a-proven-claim` come 9 s later, because it would accept nothing.

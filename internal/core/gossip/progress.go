@@ -80,8 +80,12 @@ func (gossip *Gossip) GetLag() time.Duration {
 func (neighbor *link) getCompleteUntil() clock.Network { return neighbor.receiver.completeUntil }
 
 // CountUnacknowledged returns the number of latest log entries that some uniform neighbor has not acknowledged.
+// That is the whole log if those neighbors are under half of the relays, because all others may be unable to sync.
 func (gossip *Gossip) CountUnacknowledged() inbox.Position {
 	end := gossip.Log.End()
+	if 2*gossip.countLinks((*link).isEvidence) < gossip.Roster.RelayCount() {
+		return end
+	}
 	heldEnd := end
 	for _, neighbor := range gossip.links {
 		if neighbor.isEvidence() {

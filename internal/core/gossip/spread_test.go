@@ -196,3 +196,16 @@ func TestIdleLinkAnnouncesAtOnceAndThenWaitsForTheInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestEntryIsUnacknowledgedWhileTheNeighborsAreUnderHalfOfTheRelays(t *testing.T) {
+	for relayCount, expectedCount := range map[int]int{16: 0, 20: 1} {
+		n := newNetworkOfSize(t, relayCount)
+		sent := n.signChain(1)
+		n.release(n.peers[0], sent...)
+		n.run(3 * time.Second)
+		n.assertLogs(n.peers, sent...)
+		if count := int(n.peers[0].CountUnacknowledged()); count != expectedCount {
+			t.Errorf("with %d relays, %d entries are unacknowledged; expected %d", relayCount, count, expectedCount)
+		}
+	}
+}

@@ -47,13 +47,17 @@ func (outbox *Outbox) updateEvidence(now clock.Local, pending *entry, doubt floo
 	return pending.wasChecked && now < pending.evidenceExpiresAt
 }
 
-// hangDetectionDelay is the 5 s for which a relay with a hanging disk still answers probes, the 4 s
+// HangDetectionDelay is the 5 s for which a relay with a hanging disk still answers probes, the 4 s
 // for which their proof then lasts, and 1 s for gossip.
-const hangDetectionDelay = 10 * time.Second
+const HangDetectionDelay = 10 * time.Second
 
-// mayDisksHang reports whether a neighbor's missing acknowledgement may mean that most relays cannot store
+// mayDisksHang reports whether missing acknowledgements may mean that most relays cannot store
 // the message at position. A second check is late enough anyway, and no single neighbor may delay it.
 func (outbox *Outbox) mayDisksHang(now clock.Local, pending *entry, position inbox.Position) bool {
-	return !outbox.hidesFirstCheck(pending) && now.Sub(pending.loggedAt) < hangDetectionDelay &&
+	returnedAt := pending.loggedAt
+	if !pending.IsPublic {
+		returnedAt = max(returnedAt, pending.returnDueAt)
+	}
+	return !outbox.hidesFirstCheck(pending) && now.Sub(returnedAt) < HangDetectionDelay &&
 		position+outbox.conditions.UnacknowledgedCount >= outbox.Log.End()
 }

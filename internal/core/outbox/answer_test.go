@@ -125,7 +125,7 @@ func TestTimeOfAcceptanceFollowsFromTheRelease(t *testing.T) {
 }
 
 func TestAcceptanceAwaitsTheDetectionOfHangingDisks(t *testing.T) {
-	for unacknowledgedCount, expectedRound := range []int{acceptRound, acceptRound + 4} {
+	for unacknowledgedCount, expectedRound := range []int{acceptRound, acceptRound + 8} {
 		f := newFixture(t)
 		sent := f.submit("")
 		f.runUntil(burstSize + treeRounds)

@@ -1,23 +1,49 @@
 package outbox_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/roster"
 	"treecast/internal/testutil/knownbug"
 )
 
-// All neighbors have acknowledged, and the relays whose disks have just begun to hang still answer probes.
-func TestAcceptanceAwaitsHangingDisksOutsideTheNeighbors(t *testing.T) {
-	f := newFixture(t)
+func TestWaitForHangingDisksDoesNotShowTheTimeOfReturn(t *testing.T) {
+	const retryRound = burstSize + treeRounds + retryRounds
+	const expectedRound = retryRound + 11 // the first check that is 10 s later
+	for returnRound := 1; returnRound < retryRound; returnRound++ {
+		f := newFixture(t)
+		sent := f.submit("")
+		f.runUntil(returnRound)
+		f.receive(sent)
+		f.confirmSpread()
+		conditions := ready
+		conditions.UnacknowledgedCount = 1
+		f.SetConditions(conditions)
+		f.runUntil(40)
+		if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] != expectedRound {
+			t.Errorf("returned in round %d and accepted in round %d; expected %d", returnRound, f.finalRounds[sent.ID()], expectedRound)
+		}
+	}
+}
+
+func TestSecondCheckAwaitsHangingDisksAfterALateReturn(t *testing.T) {
+	const returnRound = burstSize + treeRounds + 2
+	f, defaults := newAnonymousFixture(t), roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	f.Roster.Parameters.RetryDelayMs, f.Roster.Parameters.AcceptDelayMs = defaults.RetryDelayMs, defaults.AcceptDelayMs
 	sent := f.submit("")
-	f.runUntil(burstSize + treeRounds)
+	f.runUntil(returnRound)
 	f.receive(sent)
 	f.confirmSpread()
-	f.runUntil(acceptRound + 1)
+	conditions := ready
+	conditions.UnacknowledgedCount = 1
+	f.SetConditions(conditions)
+	f.runUntil(40)
+	f.assertState(sent, outbox.StateAccepted)
 	var violation error
-	if _, isFinal := f.finalRounds[sent.ID()]; isFinal {
-		violation = errors.New("the broadcast was accepted before hanging disks could have left the proof of a majority")
+	if delay := f.finalRounds[sent.ID()] - returnRound; delay < 10 {
+		violation = fmt.Errorf("the broadcast was accepted %d s after its return; expected at least 10 s", delay)
 	}
 	knownbug.ExpectFailure(t, "hanging-syncs-lose-accepted-tip", violation)
 }

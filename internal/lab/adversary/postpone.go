@@ -86,7 +86,7 @@ func newPostponer(colluder *Colluder) Behavior {
 	timetable, acceptDelay := schedule.NewTimetable(parameters), roster.ToDuration(parameters.AcceptDelayMs)
 	return &postponer{
 		colluder: colluder, methods: cmp.Or(postponeMethod(settings.Count), defaultPostponeMethods), timetable: timetable,
-		acceptDelay: acceptDelay, checkDelay: timetable.TreeDuration() + acceptDelay,
+		acceptDelay: acceptDelay, checkDelay: timetable.TreeDuration() + observation.ComputeCheckDelay(colluder.Node.Roster),
 		markRoundCount: uint64(max(settings.Delay.Duration()/timetable.RoundDuration(), 1)),
 	}
 }

@@ -75,10 +75,12 @@ func TestOnlyAnInterruptedWriteExcusesAReportInAMinority(t *testing.T) {
 		[[fault]]
 		kind = "partition"
 		share = 0.3
-		at_s = 10
 		duration_s = 30
 		`
-	const restart = `[[fault]]
+	// Without a restart, the cut must follow the first acceptances.
+	const lateCut = `at_s = 19`
+	const restart = `at_s = 10
+		[[fault]]
 		kind = "restart_all"
 		at_s = 9
 		duration_s = 11`
@@ -87,9 +89,9 @@ func TestOnlyAnInterruptedWriteExcusesAReportInAMinority(t *testing.T) {
 		wrap       func(node.Core) node.Core
 		isViolated bool
 	}{
-		"correct":                {"", func(core node.Core) node.Core { return core }, false},
+		"correct":                {lateCut, func(core node.Core) node.Core { return core }, false},
 		"correct with a restart": {restart, func(core node.Core) node.Core { return core }, false},
-		"reports late":           {"", func(core node.Core) node.Core { return &lateReporter{Core: core} }, true},
+		"reports late":           {lateCut, func(core node.Core) node.Core { return &lateReporter{Core: core} }, true},
 		"writes early":           {restart, func(core node.Core) node.Core { return earlyWriter{core} }, true},
 		"accepts at a restart":   {restart, func(core node.Core) node.Core { return restartAcceptor{core} }, true},
 	} {
