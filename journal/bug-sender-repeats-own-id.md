@@ -8,6 +8,9 @@ Such a sender could always deliver one text, tag and sequence twice under two ID
 **Partial fix.** A node remembers the hours of at least the last 65,536 renewed messages that it has delivered, and an original's lookup includes that hour. This needs no disk read for an honest message.
 A repeat now takes a restart of the reader's node, that many other renewed messages, or a wait until the key is dropped. The test is `TestOriginalIsRejectedAfterABackdatedVersion`. On real processes it passed one run of [a sender that lowered hours by mistake](bug-renewal-lowers-hour-and-duplicates-tip.md).
 
+An independent test bypassed that with a successor, whose ID does not commit to its hour: its originals for 10 ascending hours were all delivered. A node now also remembers the hours of as many successors in that form,
+in a separate map, so that they displace no renewed message. The tests are `TestSuccessorIsDeliveredAsAnOriginalOfOneHourOnly` and `peers/original_successor_repeats_id`.
+
 | Option for the rest | Result |
 |---|---|
 | Search all keys for every message | Measured on a store with 53 hours of keys: 2.1 disk reads per message instead of none, and 60 until the filters are built after a start. That is 400 reads a second at the peak rate, and a repeat after 28 hours would still succeed |

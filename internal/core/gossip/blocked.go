@@ -44,7 +44,7 @@ func (gossip *Gossip) reportBlockedChannel(now clock.Instant, tag message.Tag, h
 	gossip.blockedChannels.Set(tag, now.Local)
 	// A message can be released an hour before its own begins.
 	from := min(hour.Start().Add(-time.Hour), now.Network)
-	gossip.Log.AppendGap(inbox.Gap{Tag: tag, From: from, Until: now.Network}, now.Network)
+	gossip.Inbox.AppendGap(inbox.Gap{Tag: tag, From: from, Until: now.Network}, now.Network)
 	gossip.Counters.Increment(counter.GapRecorded)
 }
 

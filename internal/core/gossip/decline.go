@@ -121,7 +121,7 @@ func (gossip *Gossip) reportDeclines(now clock.Instant) {
 		return
 	}
 	from := min(gossip.getGapStart(), now.Network.Add(report.firstAt.Sub(now.Local)-historyMargin))
-	gossip.Log.AppendGap(inbox.Gap{From: from, Until: now.Network}, now.Network)
+	gossip.Inbox.AppendGap(inbox.Gap{From: from, Until: now.Network}, now.Network)
 	gossip.Counters.Increment(counter.GapRecorded)
 	*report = declineReport{reportedAt: now.Local}
 }

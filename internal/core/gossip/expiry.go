@@ -102,7 +102,7 @@ func (gossip *Gossip) reportExpiries(now clock.Instant) (isUndecided bool) {
 	}
 	if expiredUntil > max(from, check.reportedUntil) && now.Network > from {
 		check.reportedUntil = expiredUntil
-		gossip.Log.AppendGap(inbox.Gap{From: from, Until: min(expiredUntil, now.Network)}, now.Network)
+		gossip.Inbox.AppendGap(inbox.Gap{From: from, Until: min(expiredUntil, now.Network)}, now.Network)
 		gossip.Counters.Increment(counter.GapRecorded)
 	}
 	if selectRank(gossip.links, minExpiryWitnessCount, getExpiredUntil) <= max(from, check.reportedUntil) {
@@ -138,7 +138,7 @@ func (gossip *Gossip) recordListedExpiry(now clock.Network, cursor *comparisonCu
 	if witnessCount >= gossip.dialer.getQuorum() && 2*witnessCount > len(listCandidates(gossip.Roster, gossip.Self)) {
 		expiry := gossip.Inbox.GetExpiry(key.Hour)
 		gossip.expiryCheck.reportedUntil = expiry
-		gossip.Log.AppendGap(inbox.Gap{From: key.Hour.Start().Add(-time.Hour), Until: expiry}, now)
+		gossip.Inbox.AppendGap(inbox.Gap{From: key.Hour.Start().Add(-time.Hour), Until: expiry}, now)
 		gossip.Counters.Increment(counter.GapRecorded)
 	}
 }

@@ -117,6 +117,8 @@ type Gossip struct {
 
 	// Before denialDueAt, the vote may rest on probes that precede a neighbor's claim.
 	denialDueAt clock.Local
+	// delayedGapStarts has the result of getGapStart when each peer last moved denialDueAt.
+	delayedGapStarts map[roster.Index]clock.Network
 	// fetchedEnd is the end of the log after the latest catch-up that saturation did not cause.
 	fetchedEnd inbox.Position
 	// hasRewound: a recheck of this process has found entries that most neighbors lack.
@@ -149,7 +151,7 @@ func New(config Config, now clock.Local) *Gossip {
 		refusedHolders: recent.Map[message.Key, holderSet]{Capacity: refusedCapacity},
 		wants:          map[message.Key]*want{}, tracedKeys: map[message.Key]message.Fingerprint{},
 		repairsByKey: map[message.Key]*repair{}, comparisonCursors: map[roster.Index]*comparisonCursor{},
-		postponedAt:     map[wire.TagPrefix]clock.Local{},
+		postponedAt: map[wire.TagPrefix]clock.Local{}, delayedGapStarts: map[roster.Index]clock.Network{},
 		searchedOrphans: map[*inbox.Orphan]*searchedOrphan{},
 		blockedChannels: recent.Map[message.Tag, clock.Local]{Capacity: blockedChannelCapacity},
 	}
@@ -265,7 +267,7 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 // Release adds a message that this node received as the leaf of a relay tree, and
 // that ScreenReleases has passed.
 func (gossip *Gossip) Release(now clock.Instant, released *message.Message) {
-	if !gossip.isDiskBehind() {
+	if !gossip.isDiskBehind() && !gossip.Inbox.IsAppendTimeUnknown(now.Network) {
 		gossip.receive(now, released, true)
 	}
 }

@@ -273,6 +273,8 @@ func (gossip *Gossip) decideRepair(now clock.Instant, started *repair) bool {
 		gossip.dialer.sampleUntil = now.Local.Add(2 * repairRetryInterval) // colluders may be half of the regular links
 	}
 	switch {
+	case gossip.Inbox.IsAppendTimeUnknown(now.Network): // pull fetches no ancestor, and a skip would misdate the orphans
+		return age >= repairTimeout
 	case (isComplete || age >= slowAnswerTimeout && !started.isOffered && started.deliveredCount >= gossip.dialer.getQuorum()) &&
 		gossip.maySkip(now.Network, started):
 		isSkipped, err := gossip.Inbox.SkipMessage(now.Network, started.key)

@@ -175,3 +175,20 @@ func TestOrphanThatHalfOfTheNeighborsDeliveredIsDeclinedAfterATimeout(t *testing
 		t.Error("the orphan still blocks peer 0")
 	}
 }
+
+func TestWithheldOfferDoesNotPostponeASkipThatAQuorumSupports(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	first, second := n.signPair(1)
+	for _, holder := range n.peers[1:] {
+		holder.log.AppendMessage(first, n.now.Network.Add(-time.Hour))
+		holder.log.Sync()
+	}
+	for _, holder := range n.peers[1:8] {
+		holder.log.RetainLast(0)
+	}
+	n.peers[8].editFrame = func(frame *wire.Frame) { frame.Bodies = nil }
+	n.addTimeGap(n.peers[:1])
+	n.release(n.peers[1], second)
+	n.run(repairDelay + repairTimeout + 2*time.Second)
+	n.assertLogs(n.peers[:1], nil, second)
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
 	"treecast/internal/testutil/knownbug"
 )
 
@@ -42,4 +44,18 @@ func TestDishonestSenderCannotHaveAnIDDeliveredTwice(t *testing.T) {
 			knownbug.ExpectFailure(t, "sender-repeats-own-id", violation)
 		})
 	}
+}
+
+func TestSuccessorIsDeliveredAsAnOriginalOfOneHourOnly(t *testing.T) {
+	f, key := newFixture(), message.ChannelKey{1}
+	signOriginal := func(predecessor message.Reference, signedHour message.Hour) *message.Message {
+		signed, err := message.Draft{Predecessor: predecessor, Hour: signedHour, Form: message.FormOriginal, Payload: []byte("tip")}.Sign(keys.NetworkID{}, key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return signed
+	}
+	first := signOriginal(message.Reference{}, hour-1)
+	f.assertAdd(t, inbox.ResultDelivered, first, signOriginal(first.Reference(), hour-1))
+	f.assertAdd(t, inbox.ResultRejected, signOriginal(first.Reference(), hour))
 }

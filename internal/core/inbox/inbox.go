@@ -43,6 +43,8 @@ type Inbox struct {
 	recentGaps    recent.Map[message.Tag, Gap]
 	// renewedHours has the hours of the latest messages in FormRenewed that this process has delivered.
 	renewedHours recent.Map[message.ShortID, message.Hour]
+	// successorHours is the same for successors in FormOriginal, whose ID does not commit to their hour.
+	successorHours recent.Map[message.ShortID, message.Hour]
 	// fullHour is the first live hour at which channelGaps last had no room, and no expired gap.
 	fullHour  message.Hour
 	sweptHour message.Hour
@@ -60,8 +62,9 @@ func New(log Log, parameters roster.Parameters, counters *counter.Set) *Inbox {
 	return &Inbox{
 		log: log, salt: log.Salt(), lifetimeHours: message.Hour(parameters.MessageLifetimeHours),
 		counters: counters, orphans: newOrphanSet(), channelGaps: indexChannelGaps(log.ReadChannelGaps()),
-		recentGaps:   recent.Map[message.Tag, Gap]{Capacity: recentGapCapacity},
-		renewedHours: recent.Map[message.ShortID, message.Hour]{Capacity: renewedHourCapacity},
+		recentGaps:     recent.Map[message.Tag, Gap]{Capacity: recentGapCapacity},
+		renewedHours:   recent.Map[message.ShortID, message.Hour]{Capacity: renewedHourCapacity},
+		successorHours: recent.Map[message.ShortID, message.Hour]{Capacity: renewedHourCapacity},
 	}
 }
 
@@ -256,7 +259,7 @@ func (inbox *Inbox) recordChannelGap(now clock.Network, gap Gap) {
 	if gap.Sequence > inbox.channelGaps[gap.Tag].Sequence && len(inbox.channelGaps) < MaxChannelGapCount {
 		inbox.channelGaps[gap.Tag] = gap
 	}
-	inbox.log.AppendGap(gap, now)
+	inbox.AppendGap(gap, now)
 	inbox.counters.Increment(counter.GapRecorded)
 }
 
@@ -272,6 +275,8 @@ func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
 		key := inbox.GetKey(queue[0].Fingerprint())
 		if queue[0].Form() == message.FormRenewed {
 			inbox.renewedHours.Set(key.Short, key.Hour)
+		} else if queue[0].IsRenewable() && queue[0].HasPredecessor() {
+			inbox.successorHours.Set(key.Short, key.Hour)
 		}
 		if queue[0].IsRenewable() {
 			queue = inbox.dropOtherVersions(queue, key.Short)

@@ -66,6 +66,11 @@ func (inbox *Inbox) IsAppendTimeUnknown(now clock.Network) bool {
 	return now.Sub(inbox.limitDoubtfulTime(now)) > maxBackdating
 }
 
+// AppendGap adds gap to the log. A doubtful now is limited, because no later entry can have an earlier append time.
+func (inbox *Inbox) AppendGap(gap Gap, now clock.Network) {
+	inbox.log.AppendGap(gap, inbox.limitDoubtfulTime(now))
+}
+
 // takeAppendTime returns the time with which to date the next entry.
 func (inbox *Inbox) takeAppendTime(now clock.Network) clock.Network {
 	now = inbox.limitDoubtfulTime(now)

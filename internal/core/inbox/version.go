@@ -42,9 +42,12 @@ func (inbox *Inbox) findVersion(fingerprint message.Fingerprint, isRenewable boo
 // FindMessage is Log.Find for any version of sought. Only the few in FormRenewed need the keys of earlier hours.
 func (inbox *Inbox) FindMessage(sought *message.Message) (LoggedVersion, error) {
 	if sought.Form() == message.FormOriginal {
-		firstHour := sought.Hour() + 1
-		if hour, exists := inbox.renewedHours.Get(inbox.GetKey(sought.Fingerprint()).Short); exists {
+		firstHour, short := sought.Hour()+1, inbox.GetKey(sought.Fingerprint()).Short
+		if hour, exists := inbox.renewedHours.Get(short); exists {
 			firstHour = min(firstHour, hour) // a dishonest sender can renew a message for an earlier hour
+		}
+		if hour, exists := inbox.successorHours.Get(short); exists {
+			firstHour = min(firstHour, hour)
 		}
 		return inbox.findVersion(sought.Fingerprint(), true, firstHour)
 	}
