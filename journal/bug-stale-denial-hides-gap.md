@@ -4,7 +4,7 @@ An independent test of the core found it.
 
 **Cause.** Probes that were sent before the removal were counted after it, and refuted the claims that the desk's new links had made meanwhile.
 
-**Fix.** A denial counts only from 3 s after a neighbor's first claim, by when later probes have undone it. A link cannot repeat that delay until the stored progress has passed its claim.
+**Fix.** A denial counts only from 3 s after a neighbor's first claim, by when later probes have undone it. [A peer cannot repeat that delay](bug-reconnecting-liar-blocks-channels.md) until the stored progress has advanced.
 
 **Test.** `TestProbesFromBeforeARemovalDoNotRefuteIt` and `core/stale_denial_hides_gap`.
 

@@ -25,6 +25,9 @@ const (
 	minDecidedCount  = 2
 )
 
+// removalListingTimeout follows the catch-up and the proof. Later pages renew no deadline, because a liar's never end.
+const removalListingTimeout = 2 * undecidedTimeout
+
 // claimCheck compares the entries that one neighbor has removed with this node's log.
 type claimCheck struct {
 	// from is the start of the possible gap, for which the other fields hold.
@@ -112,10 +115,10 @@ func (gossip *Gossip) advanceClaimCheck(now clock.Local, neighbor *link) {
 	}
 	keyCount := len(c.keys)
 	c.isConfirmed = gossip.skipLoggedKeys(c) && !gossip.mayBeSupplied(c.keys[0])
-	if len(c.keys) < keyCount {
+	isUndecided, sinceProof := len(c.keys) == 0 && c.isLastPage && c.isUndecided, now.Sub(gossip.gapCheck.provenAt)
+	if len(c.keys) < keyCount && min(sinceProof, gossip.getNetworkTime(now).Sub(gossip.gapCheck.catchingUpAt)) < removalListingTimeout {
 		c.deadline = now.Add(witnessTimeout)
 	}
-	isUndecided, sinceProof := len(c.keys) == 0 && c.isLastPage && c.isUndecided, now.Sub(gossip.gapCheck.provenAt)
 	switch {
 	case isUndecided && !gossip.gapCheck.hasClearedClaims && sinceProof >= 2*undecidedTimeout:
 		c.isConfirmed = true

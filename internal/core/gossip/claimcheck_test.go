@@ -154,3 +154,19 @@ func TestRelaysThatJoinAndFillTheirLogsGiveEachOtherNoGap(t *testing.T) {
 	}
 	n.assertTimeGaps(joined, false)
 }
+
+func TestEndlessListingConfirmsItsClaim(t *testing.T) {
+	n := newNetworkOfSize(t, 9)
+	n.run(time.Minute)
+	n.missRemovedMessage(1)
+	n.peers[1].editFrame = func(frame *wire.Frame) {
+		if page := frame.Listing; page != nil && page.Removal != nil {
+			page.Keys, page.Removal = make([]message.Key, wire.MaxListingCount), &wire.RemovalReport{}
+		}
+		if frame.Range != nil {
+			frame.Range.MissedUntil = n.now.Network
+		}
+	}
+	n.run(70 * time.Second)
+	n.assertTimeGaps(n.peers[:1], true)
+}

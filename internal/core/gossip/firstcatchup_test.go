@@ -3,6 +3,8 @@ package gossip
 import (
 	"testing"
 	"time"
+
+	"treecast/internal/lab/memorylog"
 )
 
 // A member that has never stored its progress is ready before it has.
@@ -43,5 +45,19 @@ func TestFirstCatchUpEndsOnlyOnceItsEntriesAreSynced(t *testing.T) {
 		if isCatchingUp := joined.IsCatchingUp() || joined.IsConfirmingCatchUp(n.now.Local); isCatchingUp != isDiskStalled {
 			t.Errorf("catching up is %t with %d of %d entries synced", isCatchingUp, joined.log.SyncedEnd(), joined.log.End())
 		}
+	}
+}
+
+func TestNewMemberWithAGapIsReadyOnlyOnceItsProgressIsStored(t *testing.T) {
+	n := newNetwork(t)
+	n.missRemovedMessage(1)
+	joined := n.peers[0]
+	joined.log = memorylog.New(joined.log.Salt())
+	n.start(0)
+	for joined.IsCatchingUp() || joined.IsConfirmingCatchUp(n.now.Local) {
+		n.run(stepDuration)
+	}
+	if progress := joined.log.Progress(); progress.MissedUntil == 0 || progress.CompleteUntil <= progress.MissedUntil {
+		t.Errorf("progress is %+v at readiness; expected a gap, and CompleteUntil after it", progress)
 	}
 }

@@ -145,8 +145,10 @@ func (gossip *Gossip) recordNeighborClaim(now clock.Instant, neighbor *link, mis
 	}
 	if neighbor.isUniform && missedUntil > max(r.missedUntil, completeUntil, gossip.getGapStart()) {
 		gossip.gapCheck.hasNewClaim = gossip.gapCheck.hasNewClaim || !gossip.gapCheck.isUndecided
-		if r.missedUntil <= gossip.getGapStart() { // a liar could raise its claim for ever
-			gossip.denialDueAt = now.Local.Add(denialDelay)
+		// A liar could raise its claim for ever, or repeat it on new links.
+		from := gossip.getGapStart()
+		if delayedFrom, wasDelayed := gossip.delayedGapStarts[neighbor.peer]; r.missedUntil <= from && (!wasDelayed || delayedFrom != from) {
+			gossip.denialDueAt, gossip.delayedGapStarts[neighbor.peer] = now.Local.Add(denialDelay), from
 		}
 	}
 }
@@ -162,8 +164,8 @@ func (gossip *Gossip) checkTimeGap(now clock.Instant) (isUndecided bool) {
 		gossip.progress.revokeCheckpoints(from)
 	}
 	if gossip.progress.isCatchingUp {
-		// The wait keeps two absences apart, and a member's first catch-up ends none.
-		isFirst := !gossip.hasCheckedLog && gossip.expiryCheck.storedCompleteUntil == 0 && gossip.Log.LostUntil() == 0
+		// The wait keeps two absences apart, and a member's first catch-up ends none unless a neighbor has a claim.
+		isFirst := !gossip.hasCheckedLog && gossip.expiryCheck.storedCompleteUntil == 0 && gossip.Log.LostUntil() == 0 && gossip.denialDueAt == 0
 		if check.catchingUpAt = now.Network; now.Local >= gossip.saturationExpiresAt {
 			if gossip.fetchedEnd = gossip.Log.End(); !isFirst {
 				check.confirmDueAt = max(check.confirmDueAt, now.Local.Add(confirmTimeout))
@@ -222,7 +224,7 @@ func (gossip *Gossip) recordTimeGap(now clock.Network, gap inbox.Gap) {
 	if gossip.getLostUntil() != 0 && gap.Until >= gossip.networkStartedAt { // an earlier end proves only a removal
 		gossip.provenLostUntil = gossip.Log.LostUntil()
 	}
-	gossip.Log.AppendGap(gap, now)
+	gossip.Inbox.AppendGap(gap, now)
 	gossip.Counters.Increment(counter.GapRecorded)
 	stored.MissedUntil = gap.Until
 	gossip.Log.SetProgress(stored)

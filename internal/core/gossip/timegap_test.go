@@ -170,3 +170,50 @@ func TestNodeWithANewGapIsReadyOnlyOnceItsCatchUpIsStored(t *testing.T) {
 	}
 	n.assertTimeGaps(n.peers[:1], true)
 }
+
+func TestProofFromBeforeAClockCorrectionIsExtended(t *testing.T) {
+	n := newNetwork(t)
+	n.run(time.Minute)
+	returned := n.peers[0]
+	n.cutOff(returned)
+	n.run(time.Minute)
+	removedAt := n.now.Network
+	n.release(n.peers[1], n.signChain(1)...)
+	n.run(time.Minute)
+	for _, holder := range n.peers[1:] {
+		holder.log.RetainLast(0)
+	}
+	n.start(0)
+	returned.Tick(clock.Instant{Local: n.now.Local, Network: n.now.Network.Add(-24 * time.Hour)}, Environment{})
+	for range 100 {
+		n.probeAll(returned)
+	}
+	if check := returned.gapCheck; !check.isClaimProven || check.provenUntil > returned.getGapStart() {
+		t.Fatalf("the evidence is %+v; expected a proof that the slow clock limits", check)
+	}
+	if n.run(time.Minute); !returned.hasGapAt(removedAt) {
+		t.Error("no gap covers the removed message")
+	}
+}
+
+func TestReconnectingLiarDelaysADenialOnlyOnce(t *testing.T) {
+	n := newNetwork(t)
+	restarted, liar := n.peers[0], n.peers[1]
+	n.run(time.Minute)
+	liar.editFrame = func(frame *wire.Frame) {
+		if frame.Range != nil {
+			frame.Range.MissedUntil = n.now.Network
+		}
+	}
+	n.start(0)
+	restartedAt := n.now.Network
+	for range 30 * time.Second / stepDuration {
+		n.run(stepDuration)
+		if restarted.countLinks(func(l *link) bool { return l.peer == liar.Self && l.isEvidence() }) > 0 {
+			n.closeLinks(liar)
+		}
+	}
+	if completeUntil := restarted.log.Progress().CompleteUntil; completeUntil <= restartedAt {
+		t.Errorf("after 30 s, CompleteUntil is %v before the restart", restartedAt.Sub(completeUntil))
+	}
+}
