@@ -21,4 +21,4 @@ Left to try: 9 s between the checks instead of 7, which needs new measurements o
 `core/hanging_syncs_outside_the_neighbors` and the schedule `acceptance-while-reads-fail`.
 
 **Cost.** A relay with a very slow disk counts as down meanwhile. Among 200 peers, the median time to acceptance rose from 7.6 to 16.3 s in `peak.toml`, and its p99 from 4.2 to 11.5 s in `feed.toml`. Delivery is as fast as before.
-Among 16 relays or fewer, one neighbor can cause that delay. The adversary's model of the acceptance time follows the wait, and the faults of `few-neighbors-repeat-a-proven-claim` come 9 s later, because it would accept nothing.
+Among 16 relays or fewer, one neighbor can cause that delay. The adversary's model of the acceptance time follows the wait, and the faults of `few-neighbors-repeat-a-proven-claim` come 9 s later and roll back 9 s more, because it would accept nothing.
