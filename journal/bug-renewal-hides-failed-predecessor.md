@@ -7,3 +7,4 @@ An independent test of [renewal](bug-withheld-tip-fails-before-expiry.md) found 
 **Fix.** It also takes the channel's failed sequence, and never newly states an expired predecessor as final. That needs no stored field.
 
 **Tests.** `TestRenewalDoesNotStateAFailedPredecessorAsFinalAfterItsReceiptIsErased` and `core/renewal_hides_failed_predecessor`.
+The script's last two hours must follow the end of the predecessor's keys. When those came to last 4 hours longer, it passed without the fix until it was moved too.
