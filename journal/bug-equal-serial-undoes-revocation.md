@@ -14,5 +14,5 @@ later ones. Serials from the clock were rejected: the cut-off host's would rise 
 **Test.** `TestRestoredRegistrySkipsAllSerialsOfACutOffHost`, and `test/repro/commands/equal_serial_undoes_revocation.py`.
 
 **Cost.** Each restoration, move or power failure causes a roster. A lost roster whose holders are away is replaced without a warning, so
-its revocations must be repeated. The gap alone does not cover a cut-off host on which the operator has run
+its revocations must be repeated; `revoke` has exited with 1 for them, because they had not spread. The gap alone does not cover a cut-off host on which the operator has run
 [`rotate-signing-key`](bug-partitioned-rotation-undoes-revocation.md) or [`recover --no-network`](bug-no-network-exceeds-serial-gap.md).

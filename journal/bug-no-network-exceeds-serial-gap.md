@@ -1,6 +1,6 @@
 # After `recover --no-network`, a host could sign more rosters than its standby skips
 
-**Found by** a review of the [gap of serials](bug-equal-serial-undoes-revocation.md).
+**Found by** a review of the [gap of serials](bug-equal-serial-undoes-revocation.md), and then shown on real processes.
 
 **Symptom.** A partitioned host that signs over 200 rosters outranks the standby, so a relay that returns with the last one undoes a revocation.
 

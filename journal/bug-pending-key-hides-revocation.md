@@ -10,4 +10,4 @@
 
 **Test.** `TestRefusalOfThePendingKeyOutlastsAnOutageOfTheService`, and `test/repro/commands/pending_key_hides_revocation.py`.
 
-**Cost.** The flag is in memory, so after a restart the desk answers 429 until the service has refused the pending key again.
+**Cost.** The flag is in memory, so [after a restart](bug-restart-forgets-refused-pending-key.md) the desk answers 429 until the service has refused the pending key again.

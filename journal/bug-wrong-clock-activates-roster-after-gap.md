@@ -12,5 +12,5 @@ serials](bug-equal-serial-undoes-revocation.md) looked like that.
 **Test.** `TestPreviousRosterIsInForceOnlyInItsRoundsAndWithoutASkippedSerial`, and
 `test/repro/commands/wrong_clock_activates_roster_after_gap.py`.
 
-**Cost.** A node that has missed exactly 200 rosters can return to the wrong one. By reading, the first roster of a new signing key still
-has the symptom.
+**Cost.** A node that has missed exactly 200 rosters can return to the wrong one. The first roster of a new signing key
+[still has the symptom](bug-wrong-clock-activates-rotated-roster.md).

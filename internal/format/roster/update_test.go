@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -166,6 +167,23 @@ func TestPreviousRosterIsInForceOnlyInItsRoundsAndWithoutASkippedSerial(t *testi
 	if activateSerial(6 + roster.RestorationSerialGap); !history.IsPreviousInForce(getRoundStart(500)) {
 		t.Error("roster 5 does not count as in force before the roster of a restoration")
 	}
+}
+
+func TestPreviousRosterIsInForceBeforeTheFirstOfANewSigningKey(t *testing.T) {
+	network := rostertest.NewNetwork(t, 4, nil)
+	history := roster.NewHistory(network.Roster, 0)
+	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.Serial, header.ActivationRound = 1_000_000, 100
+		return members
+	})
+	if err := history.Add(next); err != nil || history.Activate(next.GetActivation()) != next {
+		t.Fatalf("roster %d is not in force (error: %v)", next.Serial, err)
+	}
+	var violation error
+	if !history.IsPreviousInForce(getRoundStart(99)) {
+		violation = errors.New("the node does not return to the previous roster")
+	}
+	knownbug.ExpectFailure(t, "wrong-clock-activates-rotated-roster", violation)
 }
 
 func FuzzParseCertificate(f *testing.F) {

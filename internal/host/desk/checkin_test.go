@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -20,6 +21,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
+	"treecast/internal/testutil/knownbug"
 )
 
 // startRefusingService returns the address of a join service that refuses every caller but accepted.
@@ -123,6 +125,12 @@ func TestRefusalOfThePendingKeyOutlastsAnOutageOfTheService(t *testing.T) {
 			t.Errorf("isRefused is false after the error %v", err)
 		}
 	}
+	var restarted keyWatcher
+	var violation error
+	if _ = restarted.checkIn(cancelled, settings); !restarted.isRefused.Load() {
+		violation = errors.New("a restart during the outage clears isRefused")
+	}
+	knownbug.ExpectFailure(t, "restart-forgets-refused-pending-key", violation)
 }
 
 func TestDraftOfTheSecondReleaseOnlyCompletesItsOwnJoin(t *testing.T) {

@@ -3,11 +3,13 @@
 
 A desk starts with its clock an hour ahead, 7 s before its network is up. It is then busy for the whole activation delay.
 In the control, the service's state directory is not copied, so the pending roster has the next serial.
+With --rotate, the signing key is replaced instead.
 """
 
 import os
 import shutil
 import subprocess
+import sys
 import time
 
 from harness import require, run_test, wait_until
@@ -25,7 +27,9 @@ def test(network, is_control):
     desk, other_desk = network.desks[:2]
     serial = desk.get_serial()
     network.stop_service()
-    if not is_control:
+    if "--rotate" in sys.argv:
+        network.run_operator("rotate-signing-key", "--operator-key", network.operator_key_file)
+    elif not is_control:
         network.state_directory = shutil.copytree(network.state_directory, os.path.join(network.root, "moved"))
     network.activation_delay = "15m"  # the default from 1,000 members on
     network.run_operator("set", "max_broadcast_rate=400")  # any roster
