@@ -17,6 +17,7 @@ bury a tip any deeper. A channel's successor of a live tip is not marked. The lo
 
 **Limits.** A tip has no exact time, so the history keeps its order of arrival. A restart or [an outage](bug-interrupted-catch-up-buries-tips.md) divides a catch-up into two. A crash can lose the marks of the last
 30 s, and those entries keep the order of delivery, as do all beyond 65,536 runs. An open page shows that order until the catch-up ends.
+[Two desks that return together](bug-site-outage-buries-newest-tip.md) can still show the bug.
 
 **Test.** `TestInboxListsTheNewestTipFirstAfterACatchUp`, `TestCatchUpMarksItsHistoryAndNoRecentMessage`,
 `TestReorderedSearchVisitsEachEntryOnceAndHistoryLast`, and `test/repro/clients/catch_up_buries_newest_tip.py`.

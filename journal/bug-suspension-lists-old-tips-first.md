@@ -5,7 +5,7 @@ suspension of 24 s were above their own successors, at 5 of 6 desks.
 
 **Cause.** Tips from just before the catch-up, and those that waited in the sockets, counted as its live ones.
 
-**Fix.** A catch-up starts at the tick that notices it, and nothing counts as live while a link from before that remains.
+**Fix.** A catch-up starts at the tick that notices it, and no offer of a link from before that counts as live.
 
 **Test.** `TestBodyFromBeforeASuspensionIsMarkedAsHistory`, and `test/repro/clients/suspension_lists_old_tips_first.py`.
 

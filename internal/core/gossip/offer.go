@@ -52,6 +52,8 @@ type want struct {
 	isCounted bool
 	// failures has one element for each peer that was asked for the message and has not supplied it.
 	failures []supplyFailure
+	// liveSource is the link of recordLiveOffer, or 0.
+	liveSource wire.LinkID
 }
 
 // offer is one neighbor's announcement of a want.
@@ -118,6 +120,8 @@ type receiver struct {
 	// of the expired messages that it has announced and this node lacks.
 	missedUntil, expiredUntil clock.Network
 	isPeerCaughtUp            bool
+	// hasPeerLagged: some Status of this link lacked IsCaughtUp.
+	hasPeerLagged bool
 	// historyBodyAt is when the neighbor last supplied a new message while it had history left.
 	historyBodyAt clock.Local
 	// pendingLookupCount lookups of handleAncestors have returned an error in this sweep.
@@ -148,7 +152,7 @@ func (r *receiver) handleRange(streamRange *wire.Range) {
 }
 
 func (r *receiver) addMark(until clock.Network, isPeerCaughtUp bool) {
-	r.isPeerCaughtUp = isPeerCaughtUp
+	r.isPeerCaughtUp, r.hasPeerLagged = isPeerCaughtUp, r.hasPeerLagged || !isPeerCaughtUp
 	added := mark{until: until, history: r.queues[wire.StreamHistory].next, isPeerCaughtUp: isPeerCaughtUp}
 	if added.history >= r.historyEnd {
 		added.live = r.queues[wire.StreamLive].next
@@ -198,6 +202,7 @@ func (gossip *Gossip) handleRuns(now clock.Instant, neighbor *link, runs []wire.
 				continue
 			}
 			gossip.addOffer(now.Local, queue, run.First+uint64(offset), key, holder)
+			gossip.recordLiveOffer(neighbor, run.Stream, key)
 		}
 		if len(queue.getOffers()) > getWindow(run.Stream, neighbor.isOutbound) {
 			return errors.New("announcements exceed the stream window")
