@@ -19,7 +19,8 @@ From reading:
 - The comparison's cursors are in memory, so each restart lists the whole log from each of 32 candidates.
 - Colluders can start the dial test every 10 s, and the vote at will, so their error probabilities add up.
 - `getInboundLinkLimit` assumes 8 links per member. With the temporary link, they fit only while 56% of the relays run.
-- `Gossip.Release` ignores `IsAppendTimeUnknown`, so a leaf with a slow clock may backdate a tip. With a new log, such a desk fetches nothing without a majority for 6 hours.
+- With a new log, a desk with a slow clock fetches nothing without a majority for 6 hours.
+- The wait for hanging disks does not restart for a tip that was logged before an outage.
 - `failedSerial` is per link. In a small network, a liar that closes each link may keep a withheld roster in force.
 - A new link lists from `MissedUntil` rounded down by 5 s, so one that is replaced before the progress is stored may add a false gap.
 - A sender whose retention exceeds the network's may accept a removed tip after a long pause, because the proof of the removal takes 5 to 10 s. One run seemed to show it.
@@ -60,21 +61,26 @@ From reading:
 - The erasure's reserve is not synced, and loses its margin after an exchange with a competing writer. A new outage record may then not fit.
 - A copy of a running desk can have a half-written key file, which rejects no cursor. The watermark may not notice the records that such a copy lacks.
 - One obsolete file that cannot be deleted keeps a desk busy, and prevents its start.
+- While keys are lost, each start reads the whole log, and fails on a read error. Entries that waited for a hanging sync still age from their append.
 
 ## Relays and anonymity
 
-- With 45% inbound UDP loss at the directory, up to 2 of 16 relays were excluded in a single run.
 - `forced-retries` among 1,000 peers has little margin: 3.4% and 2.9%, against 2.0% and 2.4% on earlier code and seeds. The cause was not traced.
 - Fewer than 4 colluding neighbors can set `hasLostHalf` together with honest losses, and parents that fill their edge limit shorten the replay history, by reading.
 - Colluders can lower the count of a tag's arrivals to its floor, at which a run named 2.0% (3.5).
 
 ## The operator's tools
 
-- With 3 of 7 relays down, a revocation stalled in 1 of 2 runs, until `recover --no-network`.
 - With 11 relays, the 1,000th member lowers `max_channel_length` from 3 to 1, which ends all open channels.
 - Three repaired relays were still excluded after 60 s, in one run.
+- Once, with swapped indexes and a new key at the standby, `list` showed a name as revoked while its placeholder stayed a member. `revoke` had exited with 1.
 - By reading: `rotate NAME` for a desk that is still a placeholder leaves its old key valid, and a `rotate directory` that fails after writing its key leaves `key_pending`.
   `checkNotLowered` sees only the present command. A standby publishes at its start, so after a drill the primary needs `recover`.
+
+## The lab
+
+- `crash_time` ignores the second check of large networks, by reading.
+- Eight more kept schedules pass under their mutation, among them `evidence-from-before-a-rollback` and `time-gap-among-returning-peers`. Only schedules catch the mutation `backward-step`.
 
 ## The clients and the web inbox
 
