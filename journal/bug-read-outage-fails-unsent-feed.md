@@ -9,3 +9,6 @@ for spread once they were readable again. That combination means "delivered and 
 With that change alone nothing failed, but 133 tips were still pending after 130 s, because trees carry one per second. Now that gossip distrusts such acknowledgements too, all 250 are accepted.
 
 **Test.** `TestAcknowledgementOfAnUnreadableEntryNeitherFailsNorAcceptsIt`. The fix costs nothing.
+
+**Open.** In 4 of 22 later runs, every node had all 250 tips, but the sender reported 8 to 16 as failed. By reading, an unreadable tip still fails after its 4 last bursts, each of which carries 8.
+No fix was tried; one must still end a tip whose record is damaged for good. `core/read_outage_fails_unsent_feed` is an expected failure.

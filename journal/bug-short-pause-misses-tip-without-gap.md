@@ -6,6 +6,6 @@ An independent test of the receiving side found it, with a retention of 4 s and 
 
 **Fix.** A neighbor's claim beyond what its link has completed starts [the vote on a gap](bug-returning-relays-deny-gap.md), and revokes the pending checkpoints once.
 
-**Test.** `TestRemovalDuringAShortAbsenceGivesAGap`.
+**Test.** `TestRemovalDuringAShortAbsenceGivesAGap`, and `receiver/short_pause_misses_tip_without_gap`. That script awaits a delivery, because a silent neighbor now delays the acceptance beyond the pause.
 
 **Cost.** A lying neighbor can keep a node at 64 probes a second.

@@ -9,9 +9,12 @@ Each `bug-NAME.md` has the cost of its own fix. These are the totals in `treecas
 | 1,000 | 38d80b3, before a rebase | 3.9 s | **17.4 s** | 23.8 s | 20.8 s | 2 | 2.37 |
 | 10,000 | 5e65a64 | 3.8 s | 4.8 s | 10.2 s | 8.3 s | 7 of 5,290 | 1.40 |
 | 10,000 | 73f69b1 | 4.1 s | **10.5 s** | 40.0 s | 13.6 s | 12 | 1.40 |
+| 50,000 | 9d56c6e, before a refactoring that led to 5e65a64 | 4.0 s | 4.8 s | | 8.4 s | 0.3% | 1.24 |
+| 50,000 | 14fb591 | 4.3 s | **9.7 s** | 22.1 s | 19.4 s | 42 of 12,136 | 1.27 |
 
 The median has the longer first slot for [distant desks](bug-distant-desk-never-sends.md). The tail comes from [queued single tips](bug-queued-tips-add-up.md), which now travel in windows because together
-they named their sender.
+they named their sender. The [second check](bug-one-neighbor-names-series.md) adds 7 s to the last row's acceptance, and the later [wait for hanging disks](bug-hanging-syncs-lose-accepted-tip.md) about 9 s
+to that of feeds and of smaller networks.
 
 The simulation of 1,000 peers took 127 to 148 s of CPU time instead of 114 to 119 s, in three alternating runs each on 32 idle cores.
 

@@ -21,9 +21,10 @@ From reading:
 - `getInboundLinkLimit` assumes 8 links per member. With the temporary link, they fit only while 56% of the relays run.
 - With a new log, a desk with a slow clock fetches nothing without a majority for 6 hours.
 - The wait for hanging disks does not restart for a tip that was logged before an outage.
+- A listing's deadline ends after 40 s, so a long honest one on a slow link could confirm a needless gap.
 - `failedSerial` is per link. In a small network, a liar that closes each link may keep a withheld roster in force.
 - A new link lists from `MissedUntil` rounded down by 5 s, so one that is replaced before the progress is stored may add a false gap.
-- A sender whose retention exceeds the network's may accept a removed tip after a long pause, because the proof of the removal takes 5 to 10 s. One run seemed to show it.
+- A sender whose retention exceeds the network's may accept a removed tip after a long pause, because the proof of the removal takes 5 to 10 s. Two runs seemed to show it, one of them without a pause.
 
 ## Renewed tips
 
@@ -40,6 +41,7 @@ From reading:
 
 - A predecessor that fails 10 minutes before its expiry seems to block its channel until then: 11 tips were pending for 4 minutes in one run.
 - Once, a tip of a desk that had been revoked and had returned was pending after 200 s, among 1,000 members.
+- With 6 of 20 relays frozen, a feed had 125 of 600 tips refused, in 1 of 6 runs.
 
 From reading:
 
