@@ -18,10 +18,11 @@ to that of feeds and of smaller networks.
 
 The simulation of 1,000 peers took 127 to 148 s of CPU time instead of 114 to 119 s, in three alternating runs each on 32 idle cores.
 
-`scenarios/hosts/main-job.toml` ran on 1,000 real processes on one machine with 32 cores, once at each of two lower rates. Nothing was lost, late, repeated or reordered, and there was no gap.
-Both verdicts are inconclusive: the first sample is too small for P4, and the second run refused over 1%. Higher rates were not tried.
+`scenarios/hosts/main-job.toml` ran on 1,000 real processes on one machine with 32 cores, once at each of these rates. Nothing was lost, late, repeated or reordered, and there was no gap.
+The verdicts are inconclusive: the first sample is too small for P4, and the other runs refused over 1%. Higher rates were not tried.
 
 | Commit | Submissions per second | Submitted | Refused | Submit to 99%, p50 | p99 | Acceptance, p99 |
 |---|---|---|---|---|---|---|
 | 826fc36 | 10 | 1,779 | 15 | 4.0 s | 19.2 s | 30.3 s |
 | 72c005f | 60 | 10,218 | 113 | 4.0 s | 18.9 s | 30.0 s |
+| ed365ce | 120 | 20,816 | 323 | 8.3 s | 19.2 s | 39.9 s |
