@@ -90,3 +90,9 @@ func TestTwoNeighborsCannotRuleOutAPredecessorThatIsRenewedLater(t *testing.T) {
 		t.Error("the renewed messages were not delivered")
 	}
 }
+
+// runPastRenewals advances network time, without a restart, until every version of the messages of hour has expired.
+func (n *network) runPastRenewals() {
+	n.now.Network = n.peers[0].Inbox.GetExpiry(hour + n.peers[0].Inbox.GetRenewalSpan())
+	n.run(time.Minute)
+}

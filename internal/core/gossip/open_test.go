@@ -38,10 +38,11 @@ func TestMinorityWithAllLinksOnItsSideHasNoEvidence(t *testing.T) {
 }
 
 // The two holders are honest, and have removed the first message.
-func TestBlockedRenewableMessageIsDeliveredBeforeItExpires(t *testing.T) {
+func TestBlockedRenewableMessageIsDeliveredDespiteARestartAfterItsExpiry(t *testing.T) {
 	n, originals, _ := newBlockedRenewableChannel(t)
+	n.runPastExpiry()
 	var violation error
-	if n.runPastExpiry(); n.peers[1].countLogged(originals) == 0 {
+	if n.runPastRenewals(); n.peers[1].countLogged(originals) == 0 {
 		n.assertBlockedChannel(n.peers[:7], originals[1])
 		violation = errors.New("a message that two neighbors retain has expired undelivered")
 	}

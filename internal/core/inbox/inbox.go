@@ -4,7 +4,6 @@ package inbox
 
 import (
 	"slices"
-	"time"
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/recent"
@@ -54,7 +53,9 @@ type Inbox struct {
 	retentionClock clock.Instant
 	steady         steadyClock
 	// minAppendTime is at least every CompleteUntil that this process has discarded.
-	minAppendTime clock.Network
+	minAppendTime  clock.Network
+	expiredOrphans expiredOrphanSet
+	timeGaps       timeGapBounds
 }
 
 // New returns an Inbox that appends to log.
@@ -62,6 +63,7 @@ func New(log Log, parameters roster.Parameters, counters *counter.Set) *Inbox {
 	return &Inbox{
 		log: log, salt: log.Salt(), lifetimeHours: message.Hour(parameters.MessageLifetimeHours),
 		counters: counters, orphans: newOrphanSet(), channelGaps: indexChannelGaps(log.ReadChannelGaps()),
+		expiredOrphans: expiredOrphanSet{byTag: map[message.Tag][]*message.Message{}},
 		recentGaps:     recent.Map[message.Tag, Gap]{Capacity: recentGapCapacity},
 		renewedHours:   recent.Map[message.ShortID, message.Hour]{Capacity: renewedHourCapacity},
 		successorHours: recent.Map[message.ShortID, message.Hour]{Capacity: renewedHourCapacity},
@@ -132,7 +134,10 @@ func (inbox *Inbox) addMessage(now clock.Instant, added *message.Message, isVouc
 	switch result := inbox.checkIndexedGaps(added); result {
 	case ResultDelivered:
 	case ResultOrphaned:
-		return inbox.addOrphan(now.Local, key, added)
+		if result = inbox.addOrphan(now.Local, key, added); result == ResultOrphaned {
+			inbox.GetOrphan(key).isSuperseded = true
+		}
+		return result
 	default:
 		return result
 	}
@@ -213,6 +218,7 @@ func (inbox *Inbox) SetTimeTrusted(now clock.Network, isTrusted bool) {
 
 // releaseOrphans adds again the orphans whose predecessors have expired.
 func (inbox *Inbox) releaseOrphans(now clock.Network) {
+	inbox.keepExpiredOrphans(now)
 	for _, held := range slices.Clone(inbox.orphans.byAge) {
 		if !inbox.HasOrphan(held.key) || !inbox.IsExpired(now, held.Predecessor.Hour) {
 			continue
@@ -221,6 +227,7 @@ func (inbox *Inbox) releaseOrphans(now clock.Network) {
 			inbox.Add(clock.Instant{Local: held.AddedAt, Network: now}, body)
 		}
 	}
+	inbox.releaseExpiredOrphans(now)
 }
 
 // isDeliverable reports whether a message is unexpired and not behind a gap.
@@ -245,10 +252,15 @@ func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Mes
 	if inbox.isTimeDoubtful || !inbox.IsExpired(now, predecessor.Hour) {
 		return false, nil
 	}
+	// successor rules out all earlier messages, so the expired orphans among them need not wait.
+	isEarlier := func(kept *message.Message) bool { return kept.Sequence() < successor.Sequence() }
+	if isPredecessor(inbox.deliverExpiredOrphans(now, successor.Tag(), isEarlier), successor) {
+		return true, nil
+	}
 	// The index no longer shows whether an older predecessor was delivered. It is taken to be,
 	// unless it may lie in a time gap or its sender does not state that it is final.
 	if predecessor.Hour >= inbox.log.FirstIndexedHour() || successor.FinalSequence()+1 < successor.Sequence() ||
-		predecessor.Hour.Start().Add(-time.Hour) < inbox.log.Progress().MissedUntil {
+		inbox.mayHaveMissedHour(predecessor.Hour) {
 		inbox.recordChannelGap(now, Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: predecessor.Hour})
 	}
 	return true, nil
@@ -259,6 +271,7 @@ func (inbox *Inbox) recordChannelGap(now clock.Network, gap Gap) {
 	if gap.Sequence > inbox.channelGaps[gap.Tag].Sequence && len(inbox.channelGaps) < MaxChannelGapCount {
 		inbox.channelGaps[gap.Tag] = gap
 	}
+	inbox.supersedeOrphans(gap)
 	inbox.AppendGap(gap, now)
 	inbox.counters.Increment(counter.GapRecorded)
 }
@@ -270,17 +283,24 @@ func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
 			inbox.counters.Increment(counter.MessageRejected)
 			continue
 		}
-		inbox.log.AppendMessage(queue[0], inbox.takeAppendTime(now))
-		inbox.counters.Increment(counter.MessageDelivered)
-		key := inbox.GetKey(queue[0].Fingerprint())
-		if queue[0].Form() == message.FormRenewed {
-			inbox.renewedHours.Set(key.Short, key.Hour)
-		} else if queue[0].IsRenewable() && queue[0].HasPredecessor() {
-			inbox.successorHours.Set(key.Short, key.Hour)
-		}
+		key := inbox.appendMessage(now, queue[0])
 		if queue[0].IsRenewable() {
 			queue = inbox.dropOtherVersions(queue, key.Short)
 		}
 		queue = append(queue, inbox.orphans.takeSuccessors(key)...)
 	}
+}
+
+// appendMessage adds delivered to the log and returns its key.
+func (inbox *Inbox) appendMessage(now clock.Network, delivered *message.Message) message.Key {
+	inbox.log.AppendMessage(delivered, inbox.takeAppendTime(now))
+	inbox.counters.Increment(counter.MessageDelivered)
+	key := inbox.GetKey(delivered.Fingerprint())
+	if delivered.Form() == message.FormRenewed {
+		inbox.renewedHours.Set(key.Short, key.Hour)
+	} else if delivered.IsRenewable() && delivered.HasPredecessor() {
+		inbox.successorHours.Set(key.Short, key.Hour)
+	}
+	inbox.expiredOrphans.removeThrough(delivered.Tag(), delivered.Sequence())
+	return key
 }

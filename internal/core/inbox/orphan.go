@@ -37,6 +37,8 @@ type Orphan struct {
 	body                *message.Message
 	key, predecessorKey message.Key
 	isRenewable         bool
+	// isSuperseded: the orphan may be at or before a channel gap.
+	isSuperseded bool
 }
 
 // HasBody reports whether the orphan can be delivered without another download.

@@ -68,6 +68,9 @@ func (inbox *Inbox) IsAppendTimeUnknown(now clock.Network) bool {
 
 // AppendGap adds gap to the log. A doubtful now is limited, because no later entry can have an earlier append time.
 func (inbox *Inbox) AppendGap(gap Gap, now clock.Network) {
+	if !gap.IsChannelGap() {
+		inbox.extendTimeGapBounds(gap)
+	}
 	inbox.log.AppendGap(gap, inbox.limitDoubtfulTime(now))
 }
 

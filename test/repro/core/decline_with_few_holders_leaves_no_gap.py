@@ -21,8 +21,8 @@ def restart_nodes(network, nodes, retention_age):
     network.start_nodes(nodes)
 
 
-def run_scenario(network, is_control):
-    nodes = network.generate_devnet(14)
+def block_second_tip(network, nodes, is_control):
+    """Return the relays with new logs, their gap counts before the second tip, and its ID."""
     sender = nodes[1]
     others = [node for node in nodes if node is not sender]
     erased_nodes = nodes[-2 if is_control else -7:]
@@ -54,6 +54,11 @@ def run_scenario(network, is_control):
     gap_counts = [len(list_gaps(node.read_entries(), GAP_KINDS)) for node in erased_nodes]
     sender.start()
     require(wait_until(lambda: sender.get_state(second_id) == "accepted", 120), "part 2 was not accepted")
+    return erased_nodes, gap_counts, second_id
+
+
+def run_scenario(network, is_control):
+    erased_nodes, gap_counts, second_id = block_second_tip(network, network.generate_devnet(14), is_control)
 
     def list_outcomes():
         logs = [node.read_entries() for node in erased_nodes]
@@ -64,4 +69,5 @@ def run_scenario(network, is_control):
     return not all(list_outcomes()), f"part 2 is accepted, and the relays with a time gap got {list_outcomes()}"
 
 
-run_script(run_scenario)
+if __name__ == "__main__":
+    run_script(run_scenario)
