@@ -188,6 +188,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.updateExpiryClaim(now.Network)
 		gossip.updateProgress(now)
 		gossip.recordCatchUp()
+		gossip.advanceRemovedListings(now.Local)
 		gossip.updateSaturation(now)
 		gossip.updateStallAllowance()
 		gossip.resampleIfDenied(now)

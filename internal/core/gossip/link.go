@@ -47,6 +47,7 @@ type link struct {
 	bitmaps         availability.Stream
 	comparison      comparison
 	claimCheck      claimCheck
+	removedListing  removedListing
 	channelSearches channelSearches
 	// queries are unanswered, and unsentQueries await room in that window. Both are oldest first.
 	queries, unsentQueries []query

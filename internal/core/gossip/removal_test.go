@@ -66,6 +66,14 @@ func TestRemovalCoversWhatACatchUpLoggedLater(t *testing.T) {
 
 // A relay that refills a full log removes its oldest entry at once, and so claims the time of the refill.
 func TestClaimsOfRefilledLogsDoNotCoverWhatTheyRetain(t *testing.T) {
+	checkRemovedEndAfterRefills(t, 0)
+}
+
+func TestGapsOfRefilledLogsDoNotCoverWhatTheyRetain(t *testing.T) { checkRemovedEndAfterRefills(t, 3) }
+
+// checkRemovedEndAfterRefills gives gapCount of the refilled logs a time gap.
+func checkRemovedEndAfterRefills(t *testing.T, gapCount int) {
+	t.Helper()
 	for retainedCount, expectedEnd := range map[int]inbox.Position{2: 1, 0: 3} {
 		n := newNetwork(t)
 		chain := n.signChain(3)
@@ -83,6 +91,7 @@ func TestClaimsOfRefilledLogsDoNotCoverWhatTheyRetain(t *testing.T) {
 		for _, refilled := range n.peers[2:] {
 			refilled.log.RetainLast(retainedCount)
 		}
+		n.addTimeGap(n.peers[2 : 2+gapCount])
 		n.start(0)
 		n.run(30 * time.Second)
 		if end := n.peers[0].GetRemovedEnd(); end != expectedEnd {

@@ -236,6 +236,10 @@ func (gossip *Gossip) handleListing(now clock.Instant, neighbor *link, page *wir
 		return errors.New("a listing was not requested")
 	}
 	neighbor.isListingRequested = false
+	if neighbor.removedListing.isRequested {
+		neighbor.removedListing.handlePage(page)
+		return nil
+	}
 	if neighbor.claimCheck.isRequested {
 		neighbor.claimCheck.handlePage(page)
 		return nil
