@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"treecast/client"
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/bootid"
 )
 
 const (
@@ -40,10 +42,15 @@ type stampClocks struct {
 	runID, uptimeMilliseconds uint64
 	// networkMilliseconds is 0 until the node has synchronized its clock.
 	networkMilliseconds uint64
+	// bootChecksum is that of the host's boot ID, or 0 if the host has none.
+	bootChecksum uint64
 }
+
+var getBootID = bootid.GetID
 
 func readClocks(status Status) stampClocks {
 	clocks := stampClocks{runID: status.Run.ID, uptimeMilliseconds: uint64(status.Run.Uptime.Milliseconds())}
+	clocks.bootChecksum = uint64(crc32.ChecksumIEEE([]byte(getBootID())))
 	if !slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "clock_unsynchronized" }) {
 		clocks.networkMilliseconds = uint64(status.Time.Network.Sub(0).Milliseconds())
 	}
@@ -54,6 +61,9 @@ func (stamp idempotencyStamp) String() string {
 	text := fmt.Sprintf("%d.%s.%d", stamp.issuedAt.UnixMilli(), stamp.endCursor, stamp.generation)
 	if clocks := stamp.clocks; clocks != (stampClocks{}) {
 		text += fmt.Sprintf(".%d.%d.%d", clocks.runID, clocks.uptimeMilliseconds, clocks.networkMilliseconds)
+	}
+	if stamp.clocks.bootChecksum != 0 {
+		text += fmt.Sprintf(".%d", stamp.clocks.bootChecksum)
 	}
 	return text
 }
@@ -92,14 +102,15 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 		return nil, nil
 	}
 	// A missing or malformed field fails the comparison.
-	var fields [6]string
+	var fields [7]string
 	copy(fields[:], strings.SplitN(values[0], ".", len(fields)))
 	parseField := func(index, bitSize int) uint64 {
 		value, _ := strconv.ParseUint(fields[index], 10, bitSize)
 		return value
 	}
 	stamp := &idempotencyStamp{
-		time.UnixMilli(int64(parseField(0, 48))), fields[1], parseField(2, 64), stampClocks{parseField(3, 64), parseField(4, 43), parseField(5, 43)},
+		time.UnixMilli(int64(parseField(0, 48))), fields[1], parseField(2, 64),
+		stampClocks{parseField(3, 64), parseField(4, 43), parseField(5, 43), parseField(6, 32)},
 	}
 	if len(values) > 1 || stamp.String() != values[0] || header.Get("Idempotency-Key") == "" {
 		return nil, newError(client.CodeInvalidRequest,
@@ -111,6 +122,10 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 // hasKeysSince reports whether the node still has every idempotency key that it has stored since stamp.
 func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp, status Status) bool {
 	if stamp.endCursor != "" && stamp.generation != handler.log.OutboxGeneration() {
+		return false
+	}
+	// A host that has booted since the stamp may have done so from an image of its disks.
+	if issued := stamp.clocks.bootChecksum; issued != 0 && issued != readClocks(status).bootChecksum {
 		return false
 	}
 	return handler.checkCursor(ctx, stamp.endCursor) == nil && time.Since(stamp.issuedAt) > -clockTolerance &&

@@ -111,3 +111,18 @@ func TestClockStepWithARestartMakesNoStampYounger(t *testing.T) {
 		}
 	}
 }
+
+func TestStampOfAnotherBootStoresNothing(t *testing.T) {
+	defer func(original func() string) { getBootID = original }(getBootID)
+	for bootID, expectedCode := range map[string]int{"first": 202, "second": 410} {
+		backend := &keylessBackend{fakeBackend{status: Status{Run: outbox.Run{ID: 1, Uptime: time.Hour}}}}
+		desk := &fixture{handler: NewHandler(testToken, t.TempDir(), backend, emptyLog{})}
+		getBootID = func() string { return "first" }
+		stamp := desk.fetchStampText(t)
+		getBootID = func() string { return bootID }
+		backend.status.Run, backend.status.EarlierRuns = outbox.Run{ID: 2}, []outbox.Run{{ID: 1, Uptime: time.Hour - 30*time.Second}}
+		if response := desk.submitWithWallAge(stamp, 20*time.Second); response.Code != expectedCode {
+			t.Errorf("in the %s boot, the response is %d %s; expected %d", bootID, response.Code, response.Body, expectedCode)
+		}
+	}
+}
