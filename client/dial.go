@@ -36,7 +36,9 @@ func (client *Client) dialNode(ctx context.Context, network, address string) (ne
 		nextAddress, err := client.checkAddress(address, connection.RemoteAddr(), proof.address)
 		// If the node started after the dial, the port's previous holder may be relaying its proof.
 		if err == nil && nextAddress == address && proof.uptime >= time.Since(dialTime) {
-			return connection, nil
+			if err = checkListenerOwner(connection, proof); err == nil {
+				return connection, nil
+			}
 		}
 		_ = connection.Close()
 		if err == nil && nextAddress == address {
@@ -76,6 +78,8 @@ type nodeProof struct {
 	address netip.AddrPort
 	// isConnectionClosed: a proxy allows no further request on the response's connection.
 	isConnectionClosed bool
+	// isNodeOwner reports whether the node runs on this host as userID.
+	isNodeOwner func(userID uint32) bool
 }
 
 // dialWithProof returns a connection to address, and a proof that was requested from address after the dial.
@@ -145,6 +149,9 @@ func (client *Client) requestProof(connection net.Conn) (nodeProof, error) {
 	}
 	_, err = io.Copy(io.Discard, response.Body)
 	address := nodeproof.VerifyAddress(client.token, nonce, response.Header.Get(nodeproof.AddressHeader))
+	isNodeOwner := func(userID uint32) bool {
+		return nodeproof.VerifyOwner(client.token, nonce, response.Header.Get(nodeproof.OwnerHeader), userID)
+	}
 	// A stopping node closes its connections too, and has the uptime 0.
-	return nodeProof{uptime, address, response.Close && uptime > 0}, err
+	return nodeProof{uptime, address, response.Close && uptime > 0, isNodeOwner}, err
 }

@@ -11,7 +11,8 @@ which the proof covers. The node gives no proof for a previous address.
 
 **Rejected.** Requiring the URL's address in the proof breaks tunnels. TLS under the token passes no HTTP proxy, and the listener could pose as one.
 
-**Limits.** Earlier releases recorded no address, so the bug stays open for one that the node had left before the upgrade.
+**Limits.** Earlier releases recorded no address, so the bug stays open for one that the node had left before the upgrade,
+unless the client can [check the listener's owner](bug-stopped-tunnel-reveals-token.md), as on Linux.
 The first test ends with that case, as an expected failure. A program must be rebuilt. The port of a tunnel that is down was
 never the node's, and is [another bug](bug-stopped-tunnel-reveals-token.md).
 

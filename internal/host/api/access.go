@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -129,6 +130,7 @@ func (auth *authenticator) addProof(header http.Header, request *http.Request) {
 		uptime = 0 // A node that is stopping may no longer have its address.
 	}
 	header.Set(nodeproof.ProofHeader, nodeproof.Sign(key, nonce, uptime))
+	header.Set(nodeproof.OwnerHeader, nodeproof.SignOwner(key, nonce, uint32(os.Geteuid())))
 	if address, isTCP := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); isTCP {
 		header.Set(nodeproof.AddressHeader, nodeproof.SignAddress(key, nonce, address.AddrPort()))
 	}

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"treecast/internal/host/bootid"
 )
 
 // The header of a request that holds a nonce, and those of its response.
@@ -18,6 +20,7 @@ const (
 	ChallengeHeader = "Treecast-Challenge"
 	ProofHeader     = "Treecast-Proof"
 	AddressHeader   = "Treecast-Address"
+	OwnerHeader     = "Treecast-Owner"
 )
 
 // NewNonce returns the nonce of a client that has connected to dialed. The proof covers the
@@ -61,4 +64,16 @@ func VerifyAddress(token, nonce, proof string) netip.AddrPort {
 		return netip.AddrPort{}
 	}
 	return address
+}
+
+// SignOwner returns the proof of a node that runs as userID. It is valid only on this host, since user IDs are local.
+func SignOwner(token, nonce string, userID uint32) string {
+	mac := hmac.New(sha256.New, []byte(token))
+	mac.Write(fmt.Appendf(nil, "treecast node owner %d %q %s", userID, bootid.GetID(), nonce))
+	return fmt.Sprintf("%x", mac.Sum(nil))
+}
+
+// VerifyOwner reports whether SignOwner made proof for token, nonce and userID.
+func VerifyOwner(token, nonce, proof string, userID uint32) bool {
+	return hmac.Equal([]byte(proof), []byte(SignOwner(token, nonce, userID)))
 }

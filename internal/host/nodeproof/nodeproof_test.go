@@ -30,3 +30,10 @@ func FuzzVerifyAddress(f *testing.F) {
 		}
 	})
 }
+
+func TestOwnerProofIsValidOnlyForItsUserAndNonce(t *testing.T) {
+	proof := SignOwner("token", "nonce", 1000)
+	if !VerifyOwner("token", "nonce", proof, 1000) || VerifyOwner("token", "nonce", proof, 1001) || VerifyOwner("token", "other", proof, 1000) {
+		t.Error("VerifyOwner does not accept exactly the signed user ID and nonce")
+	}
+}
