@@ -6,6 +6,7 @@ import (
 	"treecast/internal/core/counter"
 	"treecast/internal/core/gossip"
 	"treecast/internal/core/outbox"
+	"treecast/internal/core/relay"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -98,6 +99,8 @@ type Actions struct {
 	// OutboxWrite, if not nil, replaces the stored snapshot. At most one write is
 	// outstanding; the driver reports its result with HandleOutboxWritten.
 	OutboxWrite *outbox.Snapshot
+	// MixedHeaders are to be stored for the Config of the next process. The driver may retain the slice.
+	MixedHeaders []relay.HeaderPrefix
 	// Receipts are the broadcasts whose state has changed.
 	Receipts []outbox.Receipt
 	// Closures are the results of CloseChannel.

@@ -157,6 +157,7 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 		if now.Network < closed.slot.End {
 			return false
 		}
+		relay.replays.recordClosedBatch(closed)
 		duties := closed.generation.schedule
 		if limit := int(limitFactor*duties.GetMeanBatchSize(closed.layer)) + limitSlack; len(closed.cells) > limit {
 			relay.Counters.Increment(counter.BatchFlooded)

@@ -45,7 +45,9 @@ func (relay *Relay) AddRoster(now clock.Network, members *roster.Roster, headerC
 // other numbers, so the trees that are under way are lost, and their senders retry.
 func (relay *Relay) startSuccessor(now clock.Network) {
 	if relay.successor != nil && now >= relay.successor.Roster.GetActivation() {
+		replays := relay.replays
 		*relay = *New(*relay.successor)
+		relay.replays = replays
 	}
 }
 

@@ -10,13 +10,12 @@ import (
 )
 
 // countForwardsAcrossStep hands a cell to the relay before and after a proven step back by 2 minutes.
-func countForwardsAcrossStep(t *testing.T, isRestarted bool) int {
+func countForwardsAcrossStep(t *testing.T, beforeStep func(*fixture)) int {
 	f := newFixture(t)
 	cell, stepTime := f.buildCell(round, 1, nil), f.Schedule.GetRoundStart(round+120)
 	f.handle(1, cell)
-	if f.runUntil(stepTime); isRestarted {
-		f.restart()
-	}
+	f.runUntil(stepTime)
+	beforeStep(f)
 	f.clockError = f.Schedule.GetRoundStart(round).Sub(stepTime)
 	f.runUntil(stepTime)
 	f.handle(1, cell)
@@ -28,14 +27,25 @@ func countForwardsAcrossStep(t *testing.T, isRestarted bool) int {
 }
 
 func TestRelayForwardsNoReplayAfterAMajorityStepsBack(t *testing.T) {
-	if count := countForwardsAcrossStep(t, false); count != 1 {
+	if count := countForwardsAcrossStep(t, func(*fixture) {}); count != 1 {
 		t.Errorf("the cell was forwarded %d times", count)
 	}
 }
 
 func TestRestartedRelayForwardsNoReplayAfterAMajorityStepsBack(t *testing.T) {
+	count := countForwardsAcrossStep(t, func(f *fixture) {
+		stored := f.TakeMixedHeaders()
+		f.restart()
+		f.RestoreMixedHeaders(stored)
+	})
+	if count != 1 {
+		t.Errorf("the cell was forwarded %d times", count)
+	}
+}
+
+func TestRelayThatLostItsHistoryForwardsNoReplayAfterAMajorityStepsBack(t *testing.T) {
 	var violation error
-	if count := countForwardsAcrossStep(t, true); count != 1 {
+	if count := countForwardsAcrossStep(t, (*fixture).restart); count != 1 {
 		violation = fmt.Errorf("the cell was forwarded %d times", count)
 	}
 	knownbug.ExpectFailure(t, "majority-step-allows-replays", violation)

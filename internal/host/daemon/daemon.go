@@ -113,6 +113,8 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return err
 	}
 	nodeConfig.TokenScheme = &issuingScheme{Scheme: &rsatoken.Scheme{Transport: member.keys.Transport, Logger: daemon.logger}}
+	daemon.headerFile = &headerFile{path: config.KeyFile + headerFileSuffix, logger: daemon.logger}
+	nodeConfig.MixedHeaders = daemon.headerFile.readHeaders()
 	local := newLocalClock(readUptime)
 	var core node.Core = node.New(nodeConfig, local.readTime())
 	if options.WrapCore != nil {
@@ -152,6 +154,7 @@ type daemon struct {
 	driver           *driver
 	updater          *rosterUpdater
 	outboxWriter     *outboxWriter
+	headerFile       *headerFile
 	earlierRuns      []outbox.Run
 	rotator          *keyRotator
 	diagnoser        *diagnosis.Diagnoser
@@ -195,6 +198,8 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopObserver := startWorker(daemon.runObserver)
 	stopKeyRefusals := startWorker(daemon.passKeyRefusals)
 	stopOutboxWriter := startWorker(daemon.outboxWriter.run)
+	stopHeaderWriter := startWorker(func(ctx context.Context) { daemon.headerFile.writeQueued(ctx, daemon.driver.mixedHeaders) })
+	defer stopHeaderWriter() // after the erasure, which must not wait for it
 	handler := api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog)
 	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiAddresses.FilterChallenges(handler), daemon.logger, fail)
 

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/gossip"
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
+	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -47,6 +48,8 @@ type driver struct {
 	// These never block, because the core has at most one of each outstanding.
 	outboxWrites chan *outbox.Snapshot
 	rosterChunks chan *gossip.RosterChunk
+	// mixedHeaders drops a batch if it is full, because the disk hangs.
+	mixedHeaders chan []relay.HeaderPrefix
 	// requestRestart ends the daemon's present run. It may be called more than once.
 	requestRestart func()
 
@@ -70,6 +73,7 @@ func newDriver(core node.Core, network network, local localClock) *driver {
 		clock:        local,
 		outboxWrites: make(chan *outbox.Snapshot, 1),
 		rosterChunks: make(chan *gossip.RosterChunk, 1),
+		mixedHeaders: make(chan []relay.HeaderPrefix, headerQueueCapacity),
 		core:         core,
 		watchers:     receiptWatchers{},
 
@@ -104,6 +108,12 @@ func (driver *driver) applyActions() {
 	}
 	if actions.RosterChunk != nil {
 		driver.rosterChunks <- actions.RosterChunk
+	}
+	if len(actions.MixedHeaders) > 0 {
+		select {
+		case driver.mixedHeaders <- actions.MixedHeaders:
+		default:
+		}
 	}
 	for _, packet := range actions.Packets {
 		driver.network.SendPacket(packet.To, packet.Packet)

@@ -7,13 +7,14 @@ Only those 2 run a changed program. The last 2 keep running, and must drop the r
 import json
 import os
 import re
+import signal
 import subprocess
 import time
 from collections import Counter
 from urllib.request import ProxyHandler, Request, build_opener
 
 from clocks import restart_with_offset, start_with_offset
-from harness import require, run_script
+from harness import require, run_script, stop_nodes
 
 STEP_S = 100
 REPLAY_CODE = """
@@ -58,7 +59,7 @@ def count_replays(colluders):
     return replay_count
 
 
-def run_scenario(network, is_control):
+def run_scenario(network, is_control, kills_survivors=False):
     network.generate_devnet(20)
     restarted, survivors, colluders = network.nodes[:16], network.nodes[16:18], network.nodes[18:]
     honest_program, network.program = network.program, build_colluder(network.directory)
@@ -67,6 +68,9 @@ def run_scenario(network, is_control):
     network.program = honest_program
     restart_with_offset(restarted + survivors, 3600)
     time.sleep(STEP_S + 10)
+    if kills_survivors:
+        stop_nodes(survivors, signal.SIGKILL)
+        restarted += survivors
     restart_with_offset(restarted, 3600 if is_control else 3600 - STEP_S)
     time.sleep(30)
     network.wait_until_ready(network.nodes)
@@ -74,9 +78,10 @@ def run_scenario(network, is_control):
     time.sleep(20)
     survivors[0].broadcast(b"a tip in a repeated round")
     replay_count, drop_counts = count_replays(colluders) - earlier_replay_count, count_dropped_cells(survivors) - earlier_drop_counts
-    summary = f"{replay_count} cells were replayed to running relays, which dropped {dict(drop_counts)}"
+    summary = f"{replay_count} cells were replayed to {'restarted' if kills_survivors else 'running'} relays, which dropped {dict(drop_counts)}"
     require(replay_count > 100 and (is_control or drop_counts.total() - drop_counts["replay"] < replay_count / 2), summary)
     return drop_counts.total() < 0.9 * replay_count, summary
 
 
-run_script(run_scenario)
+if __name__ == "__main__":
+    run_script(run_scenario)
