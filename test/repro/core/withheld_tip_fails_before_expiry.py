@@ -41,8 +41,8 @@ def read_signed_hour(node, payload):
     return None
 
 
-def run_outages(network, durations):
-    """Store the tips, and restart all nodes after each of the durations, in seconds."""
+def store_unsent_tips(network):
+    """Return the relays, the clock offset, and (sender, ID, payload) for each unsent tip. The senders are stopped."""
     network.start_operator("--activation-delay", "5s")
     service = network.processes[-1]
     relays = [network.join_desk(True) for _ in range(RELAY_COUNT)]
@@ -70,6 +70,12 @@ def run_outages(network, durations):
     time.sleep(15)
     tips = [tip for tip in tips if tip[1] not in list_ids(relays[0].read_entries())]
     require(len(tips) > SENDER_COUNT // 2, f"only {len(tips)} tips are unsent")
+    return relays, offset, tips
+
+
+def run_outages(network, durations):
+    """Store the tips, and restart all nodes after each of the durations, in seconds."""
+    relays, offset, tips = store_unsent_tips(network)
     for duration in durations:
         offset += duration
         restart_with_offset(network.nodes, offset)
