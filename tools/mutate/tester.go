@@ -94,7 +94,7 @@ func (tester *tester) checkUnmutated(ctx context.Context, packagePath, testFlag 
 
 // runTests returns the failed tests of a package. overlayPath is empty for the unchanged source.
 func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath, testFlag string) ([]string, error) {
-	command := exec.CommandContext(ctx, "go", "test", "-vet=off", testFlag, "-timeout=5m",
+	command := exec.CommandContext(ctx, "go", "test", "-vet=off", testFlag, "-timeout=20m",
 		"-overlay="+overlayPath, "./"+packagePath)
 	command.Dir = tester.moduleDirectory
 	output, err := command.CombinedOutput()
