@@ -22,6 +22,9 @@ So the check is not part of CI, where it would fail for unrelated changes.
 
 All 27 of those mutations were run again at commit 4d81d95 or later, and none survived.
 
+At commit 7c4aec3, a test failed under 61 of all 62 mutations. `exclusion-reset` timed out on a loaded machine, but its schedule failed under `-schedules`.
+[Three listed schedules](../docs/fault-testing.md#mutations) had drifted again, and have no new seed.
+
 The other 20 schedules were not run under a mutation. The fixes of four now have one, `queue-rounds`, `unused-roster` or `renewal`, which a unit test catches.
 Nine, the `schedule-*` files, name no fix, and seven have no mutation of their own.
 

@@ -8,9 +8,13 @@ and colluders cannot cause it. Running relays did not follow a step of all their
 **Fixed for running relays.** A relay keeps 8 bytes of each of its last 524,288 cells, and drops those cells after the step. One such relay on its path stops a replay.
 In `core/majority_step_allows_replays`, 16 of 20 real relays restart. Two that kept running dropped none of 122 replayed cells as such before the fix. With it, they dropped 344 for 123, because restarted relays pass on more.
 
-**Cost.** Up to 4 MB per relay, and twice that after a step.
+**Fixed for restarted relays.** A relay also appends those bytes to a [file](../docs/disk-format.md#mixed-cells) after each batch, and reads it at its start.
+In `core/restarted_relay_forwards_replays`, two killed relays dropped none of 162 replayed cells as such before the fix. With it, they dropped 167 of 167 and 172 of 172.
 
-**Still open** at the relays that have restarted, and for cells that are over about 10 hours old. If 9 in 10 have restarted, 43% of the paths with 8 honest relays have no other.
-Never reusing a round would stop all tips for as long as the step. A history on disk was not built: it would tell whoever seizes a relay which cells it has mixed, and needs a write before every batch.
+**Cost.** Up to 4 MB of memory per relay, and twice that after a step or a restart. Up to 8 MiB of disk, and one write per batch. The file tells whoever seizes a relay which cells it has received.
 
-**Tests.** `TestRelayForwardsNoReplayAfterAMajorityStepsBack`. `TestRestartedRelayForwardsNoReplayAfterAMajorityStepsBack` is an expected failure.
+**Still open** for cells that the file lacks: those before a power failure that the kernel had not written, those since a snapshot of the machine or while the disk failed, and those that are over about 10 hours old.
+Never reusing a round would stop all tips for as long as the step. A sync before every batch would stop relaying on a slow disk, and was not built.
+
+**Tests.** `TestRelayForwardsNoReplayAfterAMajorityStepsBack` and `TestRestartedRelayForwardsNoReplayAfterAMajorityStepsBack`.
+`TestRelayThatLostItsHistoryForwardsNoReplayAfterAMajorityStepsBack` is an expected failure.
