@@ -8,7 +8,10 @@ for spread once they were readable again. That combination means "delivered and 
 **Fix.** Being unreadable is no lasting verdict. Such a message is in doubt, as after a flood: it is repeated, and accepted when a quorum says that it holds it.
 With that change alone nothing failed, but 133 tips were still pending after 130 s, because trees carry one per second. Now that gossip distrusts such acknowledgements too, all 250 are accepted.
 
-**Test.** `TestAcknowledgementOfAnUnreadableEntryNeitherFailsNorAcceptsIt`. The fix costs nothing.
+That was incomplete: in 4 of 22 later runs, every node had all 250 tips, but the sender reported 8 to 16 as failed. A tip that was still unreadable after its 4 last bursts, or when a successor had spread, failed.
+It now stays in doubt. It is accepted if a quorum holds it at present, and fails only after 20 minutes without one. The script then passed 20 of 20 runs.
 
-**Open.** In 4 of 22 later runs, every node had all 250 tips, but the sender reported 8 to 16 as failed. By reading, an unreadable tip still fails after its 4 last bursts, each of which carries 8.
-No fix was tried; one must still end a tip whose record is damaged for good. `core/read_outage_fails_unsent_feed` is an expected failure.
+**Tests.** `TestAcknowledgementOfAnUnreadableEntryNeitherFailsNorAcceptsIt`, `TestReadOutageThatOutlastsTheLastBurstsFailsNoBroadcast`, `TestDamagedEntryThatAQuorumHoldsIsAcceptedAfterItsLastBursts`,
+`TestDamagedEntryWithoutAQuorumFailsAfterTheEvidenceTimeout` and `core/read_outage_fails_unsent_feed`.
+
+**Cost.** A tip whose record is damaged for good, and that no quorum holds, can be repeated for those 20 minutes, and delays the acceptance of its successors as long.

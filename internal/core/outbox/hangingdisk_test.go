@@ -47,3 +47,22 @@ func TestSecondCheckAwaitsHangingDisksAfterALateReturn(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "hanging-syncs-lose-accepted-tip", violation)
 }
+
+func TestWaitForHangingDisksDoesNotFillTheQueueOfFeeds(t *testing.T) {
+	f := newFixture(t)
+	conditions := ready
+	conditions.UnacknowledgedCount = 256
+	f.SetConditions(conditions)
+	f.fillQueue(inFeed)
+	f.store()
+	for _, released := range f.TakeReleases(f.getTime()) {
+		f.receive(released)
+	}
+	f.runUntil(1)
+	f.assertBusy(inFeed)
+	f.confirmSpread()
+	f.runUntil(acceptRounds + 1)
+	if pendingCount, count := f.CountPending(), f.fillQueue(inFeed); pendingCount != 256 || count != 256 {
+		t.Errorf("the feed took %d submissions beside %d pending ones; expected 256 and 256", count, pendingCount)
+	}
+}

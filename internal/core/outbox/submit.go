@@ -132,18 +132,18 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 
 // isQueueFull counts public and other broadcasts apart, so that a refusal of one kind shows nothing of the other.
 func (outbox *Outbox) isQueueFull(isPublic bool) bool {
-	pendingCount, attemptCount, unconfirmableCount := 0, 0, 0
+	pendingCount, attemptCount, exemptCount := 0, 0, 0
 	for _, queued := range outbox.entries {
 		if !queued.isFinal() && queued.IsPublic == isPublic {
 			pendingCount++
-			if attemptCount += outbox.getBurstSize(queued); queued.wasUnconfirmable {
-				unconfirmableCount++
+			if attemptCount += outbox.getBurstSize(queued); queued.wasUnconfirmable || queued.awaitsHangDetection {
+				exemptCount++
 			}
 		}
 	}
 	if isPublic {
-		// The last bursts of the unconfirmable ones can take many minutes.
-		return pendingCount-min(unconfirmableCount, maxPublicPendingCount) >= maxPublicPendingCount
+		// The last bursts of the unconfirmable ones can take many minutes, and those that await HangDetectionDelay have spread.
+		return pendingCount-min(exemptCount, maxPublicPendingCount) >= maxPublicPendingCount
 	}
 	treeCount := int(outbox.Roster.Parameters.TreesPerRound)
 	return pendingCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||
