@@ -116,7 +116,8 @@ func (server *server) pollRegistry() {
 	now := contact.getNetworkTime()
 	hasWork := state.revision != state.network.Revision || state.failure != nil ||
 		server.offers.IsDue(state.newest, time.Now()) || isPostdated(state.newest, now, server.ActivationDelay)
-	if err == nil && hasWork && !state.isPending(now, server.ActivationDelay) && time.Since(state.failedAt) > publishRetryInterval {
+	isPostponed := state.isPending(now, server.ActivationDelay) || state.isAwaitingFirstContact(now)
+	if err == nil && hasWork && !isPostponed && time.Since(state.failedAt) > publishRetryInterval {
 		if state.failure = server.publishChanges(&state, now); state.failure != nil {
 			state.failedAt = time.Now()
 			_ = server.readRegistry(&state) // The attempt's own revision must not end the pause.
