@@ -99,3 +99,17 @@ func checkRemovedEndAfterRefills(t *testing.T, gapCount int) {
 		}
 	}
 }
+
+func TestRemovalIsSuspectedUntilItIsProven(t *testing.T) {
+	n := newNetwork(t)
+	prober := n.peers[0]
+	n.run(10 * time.Second)
+	n.release(prober, n.signChain(1)...)
+	n.run(10 * time.Second)
+	for _, expectedEnd := range []inbox.Position{1, 0} {
+		if end := prober.FindSuspectedEnd(n.now.Network.Add(-time.Second)); end != expectedEnd {
+			t.Errorf("FindSuspectedEnd is %d; expected %d", end, expectedEnd)
+		}
+		n.sampleRemovalClaims(prober, n.now.Network.Add(-time.Second), 1, 20)
+	}
+}

@@ -146,3 +146,21 @@ func TestRemovalAfterABackwardStepEndsARestoredChannel(t *testing.T) {
 	f.catchUp()
 	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
 }
+
+func TestAcceptanceWaitsWhileARemovalIsSuspected(t *testing.T) {
+	f := newFixture(t)
+	suspected, retained := f.submit(""), f.submit("")
+	f.runUntil(2 * burstSize)
+	f.receive(suspected)
+	f.receive(retained)
+	f.confirmSpread()
+	conditions := ready
+	conditions.SuspectedEnd, conditions.SuspectedUntil = 1, f.getTime().Network
+	f.SetConditions(conditions)
+	f.runUntil(40)
+	f.assertState(suspected, outbox.StatePending)
+	f.assertState(retained, outbox.StateAccepted)
+	f.SetConditions(ready)
+	f.runUntil(70)
+	f.assertState(suspected, outbox.StateAccepted)
+}

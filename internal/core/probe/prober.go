@@ -73,6 +73,7 @@ type Prober struct {
 	// hasMinoritySamples: the clock may follow a minority, in which liars or wrong
 	// clocks can prevail.
 	hasMinoritySamples bool
+	recentClaims       recentClaims
 }
 
 type batch struct {
@@ -202,6 +203,7 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		if index < 0 || now.Sub(sentAt) >= timeout {
 			continue
 		}
+		prober.recentClaims.add(reply.MissedUntil)
 		answered := open.unanswered[index]
 		open.unanswered = slices.Delete(open.unanswered, index, index+1)
 		if open.countAnswer(answered, isSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network), reply.MissedUntil); answered.isSurveyed {
