@@ -113,3 +113,16 @@ func TestRemovalIsSuspectedUntilItIsProven(t *testing.T) {
 		n.sampleRemovalClaims(prober, n.now.Network.Add(-time.Second), 1, 20)
 	}
 }
+
+func TestRemovalCoversAMessageThatThisNodeLoggedAfterTheOthers(t *testing.T) {
+	n := newNetwork(t)
+	n.run(10 * time.Second)
+	removedUntil := n.now.Network
+	n.run(time.Second)
+	n.release(n.peers[0], n.signChain(1)...)
+	n.run(10 * time.Second)
+	n.sampleRemovalClaims(n.peers[0], removedUntil, 1, 20)
+	if end := n.peers[0].GetRemovedEnd(); end != 1 {
+		t.Errorf("GetRemovedEnd is %d; expected 1", end)
+	}
+}
