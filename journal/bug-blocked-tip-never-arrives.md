@@ -10,8 +10,11 @@ Readers get the gap, but not the tip, if it is renewable or the node is down in 
 **What that shows.** Both tests give the node the same frames until the tip expires, and delivering it by then rules out the predecessor, by P3. So no receiver can deliver a renewable tip *before its expiry* without losing one in the other case.
 That says nothing about a later delivery, which only the receiver's own rule excludes, or about a node that is down in the last 5 minutes.
 
-**Left to try.** The receiver has the body. It could keep it until no renewal of the predecessor can arrive, which is 32 hours after the tip's expiry, and deliver it then.
-It would have to store the body, which also covers the node that was down, and keep the keys of that hour for longer, for P2. This was not built.
-A sender could instead fail a predecessor at its first expiry, which loses the tips that renewal saves.
+**Partly fixed.** A running node keeps the body of such an expired orphan (`expiredorphan.go`). It delivers it after a channel gap once no renewal can arrive, which is 32 hours after the expiry,
+or just before a successor that rules out the predecessor anyway. A renewed version replaces it. In `core/blocked_tip_never_arrives` the relay got the tip in 3 of 3 runs, and did not in the one run before the change.
 
-**Test.** `TestBlockedRenewableMessageIsDeliveredBeforeItExpires` is expected to fail. No test covers the node that is down.
+**Cost.** Up to 2 MiB of memory. A forger can fill that, and its own orphans are then delivered late at nodes with a time gap.
+
+**What remains.** The body is only in memory, so a node that is down at the expiry, or restarts in the next 32 hours, never delivers it. Storing it was not built.
+
+**Test.** `TestExpiredOrphansAreDeliveredOnceNoRenewalCanArrive` and the others in its file. `TestBlockedRenewableMessageIsDeliveredDespiteARestartAfterItsExpiry` is expected to fail.

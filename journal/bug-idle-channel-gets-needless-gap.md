@@ -7,6 +7,7 @@ The second release's documents listed it as a limit.
 **Why no fix is possible with bounded storage.** Any channel can continue at any time. A node with a time gap must therefore know, of every channel that it has ever seen, whether it has the latest tip. At the peak rate
 that is 17 million new channels a day. With less state, two nodes have the same disk although only one has the tip, and a missing gap at one is worse than a needless gap at the other.
 
-Storing each time gap's start would spare channels whose last tip had expired by then. That is not built.
+**Partly fixed.** A time gap that began after the last possible version of the predecessor had expired no longer counts (`TestIdleChannelGetsAGapOnlyIfATimeGapCanCoverItsMessage`).
+The log stores only the end of its time gaps, so that holds until the next restart. It was not run on real processes.
 
 Expected failure: `TestIdleChannelGetsNoGapForADeliveredMessage`. A single liar's gap after a long absence, listed with it, [is fixed](bug-late-tip-expires-without-gap.md).
