@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -21,7 +20,6 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
-	"treecast/internal/testutil/knownbug"
 )
 
 // startRefusingService returns the address of a join service that refuses every caller but accepted.
@@ -126,11 +124,9 @@ func TestRefusalOfThePendingKeyOutlastsAnOutageOfTheService(t *testing.T) {
 		}
 	}
 	var restarted keyWatcher
-	var violation error
 	if _ = restarted.checkIn(cancelled, settings); !restarted.isRefused.Load() {
-		violation = errors.New("a restart during the outage clears isRefused")
+		t.Error("a restart during the outage clears isRefused")
 	}
-	knownbug.ExpectFailure(t, "restart-forgets-refused-pending-key", violation)
 }
 
 func TestDraftOfTheSecondReleaseOnlyCompletesItsOwnJoin(t *testing.T) {

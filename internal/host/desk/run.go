@@ -124,7 +124,7 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 			return err
 		case !isPresent(settings.KeyFile):
 			return serveWaitingAPI(ctx, settings, watcher)
-		case watcher.isRefused.Load():
+		case watcher.isRefusalConfirmed.Load():
 			return err
 		case err.Error() != loggedError:
 			loggedError = err.Error()

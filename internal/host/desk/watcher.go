@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,9 @@ const (
 	maxPollInterval = 5 * time.Minute
 )
 
+// refusalSuffix names the file beside key_file that holds the identity of a refused pending key.
+const refusalSuffix = ".refused"
+
 // keyWatcher follows the pending key until a roster that lists it is in force.
 type keyWatcher struct {
 	configFile string
@@ -35,8 +39,10 @@ type keyWatcher struct {
 	cancelRun context.CancelCauseFunc
 	// progress says what the key waits for. It is nil while no key is pending.
 	progress atomic.Pointer[string]
-	// isRefused: the operator refused the pending key at the latest check-in that got an answer.
+	// isRefused: the operator refused the pending key at the latest check-in that got an answer, even before a restart.
 	isRefused atomic.Bool
+	// isRefusalConfirmed: that answer came in this run. The operator may have withdrawn an older refusal.
+	isRefusalConfirmed atomic.Bool
 
 	// key is the pending key. listing is nil until a roster lists it, or a key that it has superseded.
 	key         keys.MemberPublic
@@ -89,6 +95,7 @@ func (watcher *keyWatcher) findListing(ctx context.Context) error {
 	if public := member.Public(); public != watcher.key {
 		watcher.key, watcher.listing, watcher.nextCheckIn = public, nil, time.Time{}
 		watcher.isRefused.Store(false)
+		watcher.isRefusalConfirmed.Store(false)
 	}
 	hasClockJumped := watcher.clock.takeJump()
 	if time.Now().Before(watcher.nextCheckIn) && !hasClockJumped {
@@ -122,9 +129,22 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 	if err != nil {
 		return err
 	}
+	refusalFile := settings.KeyFile + refusalSuffix
+	stored, _ := os.ReadFile(refusalFile)
+	isStored := slices.Equal(stored, watcher.key.Identity[:])
+	if isStored {
+		watcher.isRefused.Store(true)
+	}
 	response, err := service.CheckIn(ctx)
 	if _, isRefused := errors.AsType[*enrollment.Refusal](err); err == nil || isRefused {
+		// The next answer repeats a failed change of refusalFile.
+		if !isRefused {
+			_ = os.Remove(refusalFile)
+		} else if !isStored {
+			_ = store.WriteFileAtomically(refusalFile, watcher.key.Identity[:], config.SecretFileMode)
+		}
 		watcher.isRefused.Store(isRefused)
+		watcher.isRefusalConfirmed.Store(isRefused)
 	}
 	if err != nil {
 		return err
