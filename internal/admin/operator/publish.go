@@ -136,6 +136,9 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			if isCurrent && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
 				return errUnchanged
 			}
+			if newest.Serial < registry.MinSerial && readmission.Serial == 0 {
+				header.PreviousSerial = newest.Serial
+			}
 			activation := now.Add(chooseActivationDelay(activationDelay, activeCount))
 			header.ActivationRound = uint64(activation.UnixMilli())/uint64(header.Parameters.RoundMs) + 1
 		}

@@ -185,7 +185,10 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 func (gossip *Gossip) pullRoster(now clock.Local) {
 	d, best := &gossip.download, gossip.selectRosterSource(now)
 	defer func() { gossip.Rosters.SetMissingUnused(gossip.isOwnRosterNewest()) }() // each RecordCertificate resets it
-	gossip.Rosters.SetConflicting(gossip.findConflictingRoster())
+	// Without a quorum for either roster, the last result stands.
+	if conflicting := gossip.findConflictingRoster(); conflicting != nil || gossip.hasQuorumForOwnRoster() {
+		gossip.Rosters.SetConflicting(conflicting)
+	}
 	switch {
 	case d.isStoring:
 		return
@@ -229,7 +232,7 @@ func (gossip *Gossip) isOwnRosterNewest() bool {
 func (gossip *Gossip) findConflictingRoster() (first *roster.Certificate) {
 	newest, count := gossip.Rosters.GetNewest(), 0
 	for _, neighbor := range gossip.links {
-		if offer := neighbor.roster.offer; neighbor.isOutbound && offer != nil && offer.Serial > newest.Serial && newest.CheckUpdate(offer) != nil {
+		if offer := neighbor.roster.offer; neighbor.isOutbound && offer != nil && newest.ConflictsWith(offer) {
 			if count++; first == nil || offer.GetActivation() < first.GetActivation() {
 				first = offer
 			}
@@ -239,6 +242,15 @@ func (gossip *Gossip) findConflictingRoster() (first *roster.Certificate) {
 		return nil
 	}
 	return first
+}
+
+// hasQuorumForOwnRoster reports whether a quorum of outbound neighbors has named a serial, and has no newer roster.
+func (gossip *Gossip) hasQuorumForOwnRoster() bool {
+	serial := gossip.Rosters.GetNewest().Serial
+	return gossip.countLinks(func(l *link) bool {
+		state := &l.roster
+		return l.isOutbound && state.peerSerial != 0 && state.peerSerial <= serial && (state.offer == nil || state.offer.Serial <= serial)
+	}) >= gossip.dialer.getQuorum()
 }
 
 func (gossip *Gossip) isRosterSource(now clock.Local, neighbor *link) bool {

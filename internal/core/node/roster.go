@@ -109,3 +109,13 @@ func (node *Node) needsRestart() bool {
 }
 
 func (node *Node) hasStaleRoster() bool { return node.rosters.IsStale(node.now.Network) }
+
+// GetConflictingRoster returns the certificate of the network's roster if this node must refuse it, and otherwise nil.
+func (node *Node) GetConflictingRoster() *roster.Certificate { return node.rosters.GetConflicting() }
+
+// RestoreConflictingRoster takes the result of GetConflictingRoster from before a restart.
+func (node *Node) RestoreConflictingRoster(certificate *roster.Certificate) {
+	if certificate != nil && node.rosters.GetNewest().ConflictsWith(certificate) {
+		node.rosters.SetConflicting(certificate)
+	}
+}

@@ -109,6 +109,9 @@ func (history *History) Add(next *Roster) error {
 		return err
 	}
 	history.pending = next
+	if history.conflicting != nil && !next.ConflictsWith(history.conflicting) {
+		history.conflicting = nil
+	}
 	if history.missing.Serial <= next.Serial {
 		history.missing = nil
 	}
@@ -142,6 +145,9 @@ func (history *History) SetConflicting(certificate *Certificate) {
 	}
 }
 
+// GetConflicting returns the certificate of SetConflicting, or nil.
+func (history *History) GetConflicting() *Certificate { return history.conflicting }
+
 // SetKeyRefusal records the serial that was in force when the operator's service refused this member's key.
 func (history *History) SetKeyRefusal(serial uint64) { history.keyRefusalSerial = serial }
 
@@ -161,7 +167,7 @@ func (history *History) IsConflictingInForce(now clock.Network) bool {
 func (history *History) IsPreviousInForce(now clock.Network) bool {
 	previous, current := history.previous, history.current
 	return previous != nil && history.pending == nil &&
-		(previous.Serial+1 == current.Serial || previous.Serial+1+RestorationSerialGap == current.Serial) &&
+		(previous.Serial+1 == current.Serial || previous.Serial+1+RestorationSerialGap == current.Serial || previous.Serial == current.PreviousSerial) &&
 		previous.GetActivation() <= now && now < current.GetActivation()
 }
 

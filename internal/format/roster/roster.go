@@ -51,6 +51,8 @@ type Header struct {
 	TokenKey   TokenKey
 	// UnknownSerials may belong to rosters whose changes the signer lacks. This roster replaces none of them.
 	UnknownSerials SerialRange
+	// PreviousSerial is the serial before the first roster of a new signing key. It is 0 in other rosters, and after a recovery.
+	PreviousSerial uint64
 	// UnknownFields are the extension fields that this build skips.
 	UnknownFields []extension.Field
 }

@@ -2,7 +2,10 @@ package roster
 
 import "treecast/internal/format/extension"
 
-const unknownSerialsTag extension.Tag = 0x0100
+const (
+	unknownSerialsTag extension.Tag = 0x0100
+	previousSerialTag extension.Tag = 0x0101
+)
 
 // RestorationSerialGap is the number of serials that the operator skips after a restoration of its state.
 const RestorationSerialGap = 200
@@ -17,5 +20,6 @@ func (serials SerialRange) Contains(serial uint64) bool {
 
 // listFields binds all known extension fields.
 func (header *Header) listFields() []parameterField {
-	return append(header.Parameters.listParameterFields(), bindParameter(unknownSerialsTag, &header.UnknownSerials, SerialRange{}))
+	return append(header.Parameters.listParameterFields(), bindParameter(unknownSerialsTag, &header.UnknownSerials, SerialRange{}),
+		bindParameter(previousSerialTag, &header.PreviousSerial, 0))
 }

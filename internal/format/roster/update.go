@@ -43,6 +43,11 @@ func (roster *Roster) CheckUpdate(next *Certificate) error {
 	return err
 }
 
+// ConflictsWith reports whether next is newer than roster, and CheckUpdate refuses it.
+func (roster *Roster) ConflictsWith(next *Certificate) bool {
+	return next.Serial > roster.Serial && roster.CheckUpdate(next) != nil
+}
+
 // CheckParameterChange returns an error if from and to differ in a fixed parameter.
 func CheckParameterChange(from, to Parameters) error {
 	for _, fixed := range []struct {

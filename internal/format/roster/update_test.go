@@ -10,7 +10,6 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -173,17 +172,15 @@ func TestPreviousRosterIsInForceBeforeTheFirstOfANewSigningKey(t *testing.T) {
 	network := rostertest.NewNetwork(t, 4, nil)
 	history := roster.NewHistory(network.Roster, 0)
 	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
-		header.Serial, header.ActivationRound = 1_000_000, 100
+		header.Serial, header.ActivationRound, header.PreviousSerial = 1_000_000, 100, network.Roster.Serial
 		return members
 	})
 	if err := history.Add(next); err != nil || history.Activate(next.GetActivation()) != next {
 		t.Fatalf("roster %d is not in force (error: %v)", next.Serial, err)
 	}
-	var violation error
 	if !history.IsPreviousInForce(getRoundStart(99)) {
-		violation = errors.New("the node does not return to the previous roster")
+		t.Error("the node does not return to the previous roster")
 	}
-	knownbug.ExpectFailure(t, "wrong-clock-activates-rotated-roster", violation)
 }
 
 func FuzzParseCertificate(f *testing.F) {

@@ -90,6 +90,7 @@ func (member *membership) newRosterUpdater(driver *driver, rotator *keyRotator, 
 	}
 	updater.storedUpdates = member.updates
 	updater.passStoredUpdates()
+	updater.restoreConflict()
 	return updater
 }
 

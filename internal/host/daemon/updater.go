@@ -43,6 +43,8 @@ type rosterUpdater struct {
 
 	// storedUpdates were on the disk at the start, and have yet to be passed to the core.
 	storedUpdates []*roster.Roster
+	// storedConflict is the certificate in the data directory, or nil.
+	storedConflict *roster.Certificate
 	// draft is nil unless a download is in progress.
 	draft     *bytes.Buffer
 	assembler *roster.Assembler
@@ -63,6 +65,7 @@ func (updater *rosterUpdater) run(ctx context.Context) {
 	updater.writes = make(chan rosterWrite, maxUnwrittenRosterCount)
 	var writer sync.WaitGroup
 	writer.Go(updater.runWrites)
+	writer.Go(func() { updater.runConflictWrites(ctx) })
 	defer writer.Wait()
 	defer close(updater.writes)
 	for {

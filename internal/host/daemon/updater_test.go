@@ -214,3 +214,29 @@ func TestRosterIsAppliedWhileItCannotBeStored(t *testing.T) {
 		return err
 	})
 }
+
+func TestConflictingRosterSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	network := startUpdatedNetwork(ctx, t, 5)
+	conflicting := rostertest.SignUpdate(t, network.operator, network.first, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.UnknownSerials = roster.SerialRange{Start: network.first.Serial, End: header.Serial}
+		return members
+	})
+	for index := 1; index < len(network.nodes); index++ {
+		network.nodes[index].stop()
+		network.overwriteRoster(t, index, conflicting.Bytes())
+		network.nodes[index] = startNode(t, network.configs[index], Options{})
+	}
+	waitUntil(ctx, t, "the stored certificate", func() error {
+		_, err := os.Stat(filepath.Join(network.configs[0].DataDir, "rosters", "conflicting.certificate"))
+		return err
+	})
+	for _, running := range network.nodes {
+		running.stop()
+	}
+	startNode(t, network.configs[0], Options{}).waitForStatus(ctx, t, "the refusal", func(status client.Status) bool {
+		return hasWarning(status, "roster_refused", "would undo")
+	})
+}

@@ -15,6 +15,7 @@ import (
 const (
 	rosterDirectoryName = "rosters"
 	rosterSuffix        = ".roster"
+	conflictFileName    = "conflicting.certificate"
 )
 
 // MapRoster reads and verifies the roster at path. The result is a copy in memory, because a
@@ -83,4 +84,26 @@ func (directory RosterDirectory) WriteRoster(written *roster.Roster) error {
 		return err
 	}
 	return WriteFileAtomically(filepath.Join(directory.path, formatRosterName(written.Serial)), written.Bytes(), fileMode)
+}
+
+// ReadConflict returns the certificate of WriteConflict, or nil if there is no valid one.
+func (directory RosterDirectory) ReadConflict() *roster.Certificate {
+	encoded, err := os.ReadFile(filepath.Join(directory.path, conflictFileName))
+	if err != nil {
+		return nil
+	}
+	certificate, _ := roster.ParseCertificate(encoded, directory.operator) // Neighbors offer it again.
+	return certificate
+}
+
+// WriteConflict durably stores the certificate of a roster that the node must refuse. nil removes it.
+func (directory RosterDirectory) WriteConflict(certificate *roster.Certificate) error {
+	path := filepath.Join(directory.path, conflictFileName)
+	if certificate == nil {
+		return os.RemoveAll(path)
+	}
+	if err := CreateDirectory(directory.path); err != nil {
+		return err
+	}
+	return WriteFileAtomically(path, certificate.Bytes(), fileMode)
 }
