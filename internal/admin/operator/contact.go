@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,9 +46,10 @@ type contact struct {
 	// spreadSerial is the highest serial that half of the node's outbound neighbors have held, while a majority answered.
 	spreadSerial uint64
 	// These are from the latest status.
-	neighborSerial uint64
-	linkCount      int
-	serialInForce  uint64
+	neighborSerial   uint64
+	linkCount        int
+	serialInForce    uint64
+	hasRefusedRoster bool
 	// reachableShare rises from 0 to the mean for the roster with serialInForce.
 	reachableShare float64
 	// answeredProbeCount adds up the node's counter over its restarts, while it has a proven majority.
@@ -107,6 +109,7 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	defer monitor.mutex.Unlock()
 	contact := &monitor.contact
 	contact.knownSerial = max(contact.knownSerial, status.KnownRosterSerial)
+	contact.hasRefusedRoster = slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "roster_refused" })
 	contact.neighborSerial = min(status.NeighborRosterSerial, status.KnownRosterSerial)
 	if contact.linkCount = status.OutboundLinkCount; contact.serialInForce != status.RosterSerial {
 		contact.serialInForce, contact.reachableShare = status.RosterSerial, 0
@@ -156,6 +159,8 @@ func (server *server) checkMayPublish(state *publication, contact contact) error
 		if state.network.Readmission.Serial != 0 || state.newest != nil && server.operator.isAwaitingReadmission(state.newest) {
 			return nil
 		}
+	case contact.hasRefusedRoster && state.network.Readmission.Serial == 0:
+		// The node never downloads a roster that conflicts with its own, so publish cannot see it.
 	case contact.knownSerial < state.network.MinSerial && contact.hasLastingLink():
 		// A thief of the retired key may withhold the entries. publish refuses if the node has them.
 		return nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"treecast/internal/admin/enrollment"
+	"treecast/internal/core/node"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 )
@@ -211,6 +212,18 @@ func TestEachNoNetworkConfirmationPermitsABoundedRosterCount(t *testing.T) {
 			if serial := f.requestRoster(service).Serial; serial != expected {
 				t.Fatalf("the newest serial is %d; expected %d", serial, expected)
 			}
+		}
+	})
+}
+
+func TestNewSigningKeyDoesNotReplaceARosterThatTheNodeRefuses(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		service, status := f.createServer(), newLinkedStatus(false, 2+roster.RestorationSerialGap)
+		status.Warnings = append(status.Warnings, node.Warning{Code: "roster_refused"})
+		service.monitor.recordStatus(status)
+		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+		if serial := f.requestRoster(service).Serial; serial != 1 || !errors.Is(service.state.Load().obstacle, errUnknownRoster) {
+			t.Errorf("the service has roster %d, and its obstacle is %v", serial, service.state.Load().obstacle)
 		}
 	})
 }
