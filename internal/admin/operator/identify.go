@@ -136,6 +136,21 @@ func (operator *Operator) checkRevocationIsComplete(network Network, revoked, de
 	return nil
 }
 
+// checkKeyIsKnown returns an error if desk may be a member under a placeholder, whose key a rotation would leave valid.
+// For a revoked desk, checkRevocationIsComplete has reported that.
+func (registry *registry) checkKeyIsKnown(desk *Desk) error {
+	if desk.Entry != nil || desk.IsRevoked {
+		return nil
+	}
+	desks, err := registry.listDesks()
+	if unnamed := listUnnamedMembers(desks); len(unnamed) > 0 {
+		return fmt.Errorf("the desk %q may have a key that would stay valid: %d that joined since the backup have no name, such as %q. "+
+			"Name each with \"treecast operator identify INDEX NAME\". If the desk has never joined, use \"treecast operator invite --renew\"",
+			desk.Name, len(unnamed), unnamed[0].Name)
+	}
+	return err
+}
+
 // Readmit lists unconfirmed desks again, with the keys that the registry has: those with
 // names, or all if names is empty. It returns their number.
 func (operator *Operator) Readmit(names []string) (count int, err error) {

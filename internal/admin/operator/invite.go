@@ -156,6 +156,9 @@ func (operator *Operator) reinvite(invitee Invitee, lifetime time.Duration) (res
 		if result.Desk, err = registry.getDesk(invitee.Name); err != nil {
 			return err
 		}
+		if err := registry.checkKeyIsKnown(result.Desk); err != nil {
+			return err
+		}
 		invitee.applyTo(result.Desk)
 		result.Invitation, result.IsUnconfirmed, result.IsUnprinted = registry.drawInvitation(), false, false
 		return registry.storeInvitations([]Issued{result}, time.Now(), lifetime)

@@ -77,3 +77,20 @@ func TestIdentifyAppliesNoRevocationFromBeforeTheMembership(t *testing.T) {
 		})
 	}
 }
+
+func TestRotateRefusesANameThatMayBelongToAPlaceholder(t *testing.T) {
+	f := newFixture(t)
+	request := f.newRequest(f.invite("North", time.Hour))
+	restored := f.restoreBackup()
+	f.joinAndCheckIn(request)
+	f.publishRoster()
+	restored.recoverFrom(f)
+	_, err := restored.Rotate("North", time.Hour)
+	checkError(t, err, "would stay valid")
+	_, err = restored.Identify(5, "North")
+	checkNoError(t, err)
+	request = restored.rotate("North")
+	if restored.joinAndCheckIn(request); restored.publishRoster().Member(5).Keys.Identity != request.Keys.Identity {
+		t.Error("the old key is still listed")
+	}
+}
