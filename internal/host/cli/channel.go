@@ -71,9 +71,14 @@ func (command *channelCloseCommand) Run() error {
 	} else if err != nil {
 		return err
 	}
-	fmt.Println("closed; the key and the name are erased")
-	if closure.PendingCount > 0 {
-		fmt.Printf("%d pending: each stays on this node's disk until it has been sent\n", closure.PendingCount)
-	}
+	fmt.Println(describeClosure(closure))
 	return nil
+}
+
+// describeClosure claims the key's erasure only without pending broadcasts, because a renewable one has that key.
+func describeClosure(closure client.ChannelClosure) string {
+	if closure.PendingCount == 0 {
+		return "closed; the key and the name are erased"
+	}
+	return fmt.Sprintf("closed; the name is erased\n%d pending: each stays on this node's disk until it has been sent, and may hold the key", closure.PendingCount)
 }

@@ -149,7 +149,7 @@ async function sendDraft() {
 async function reportClosure(closure) {
   const setState = addOutcome();
   setState('closing', 'Treecast has not confirmed it yet. Keep this page open.');
-  await closure.then(() => setState('closed', 'Its key is erased.'), (error) => setState(error.state, `${error.message}.`));
+  await closure.then(() => setState('closed', 'Its key is erased once none of its tips is pending.'), (error) => setState(error.state, `${error.message}.`));
 }
 
 export function startComposer() {
