@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"treecast/internal/core/relay"
+	"treecast/internal/host/store"
 )
 
 const (
@@ -73,5 +74,5 @@ func (file *headerFile) appendHeaders(prefixes []relay.HeaderPrefix) error {
 	if err = errors.Join(err, output.Close()); err != nil || info.Size()+int64(len(content)) < maxHeaderFileSize {
 		return err
 	}
-	return os.Rename(file.path, file.path+previousFileSuffix)
+	return store.RenameFile(file.path, file.path+previousFileSuffix)
 }
