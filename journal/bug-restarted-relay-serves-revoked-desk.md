@@ -1,6 +1,6 @@
 # A relay with a lost host's longer roster serves a revoked desk at each restart
 
-**Open. Found by** a test of [the previous fix](bug-stale-relay-serves-revoked-desk.md).
+**Found by** a test of [the previous fix](bug-stale-relay-serves-revoked-desk.md).
 
 **Symptom.** The relay was restarted five times while the join service was unreachable, and a revoked desk fetched a later tip from its log, in 2 of 2 runs.
 A relay of an earlier release serves such a desk all the time.
@@ -10,7 +10,8 @@ A node that loses that quorum forgets the conflict too.
 
 **Failed attempt.** A build served nothing for its first 8 s unless a quorum of outbound neighbors had named their rosters. It passed the script in 3 of 3 runs.
 It failed three tests of gossip, among them `TestInboundNeighborsAreNoEvidence`, because every starting node without that quorum then withholds tips.
-It also leaves the leak at a relay that lacks the quorum for longer. Storing the conflicting certificate would close it, and needs a new file in `data_dir`; that was not tried.
+It also leaves the leak at a relay that lacks the quorum for longer.
 
-**Test.** `TestRestartedNodeServesNoMessageWhileAConflictingRosterIsInForce` is expected to fail, and so is
-`test/repro/commands/stale_relay_serves_revoked_desk.py` with `--restart`.
+**Fix.** The node stores the conflicting certificate, and keeps it until a quorum of neighbors has its own roster.
+
+**Test.** `TestConflictingRosterSurvivesARestart`. No independent test has run this fix, and no result on real processes is recorded.

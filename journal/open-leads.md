@@ -24,7 +24,7 @@ From reading:
 - A listing's deadline ends after 40 s, so a long honest one on a slow link could confirm a needless gap.
 - `failedSerial` is per link. In a small network, a liar that closes each link may keep a withheld roster in force.
 - A new link lists from `MissedUntil` rounded down by 5 s, so one that is replaced before the progress is stored may add a false gap.
-- A sender whose retention exceeds the network's may accept a removed tip after a long pause, because the proof of the removal takes 5 to 10 s. Two runs seemed to show it, one of them without a pause.
+- A fork's expired orphan may be delivered after later tips of the other branch.
 
 ## Renewed tips
 
@@ -76,13 +76,13 @@ From reading:
 - With 11 relays, the 1,000th member lowers `max_channel_length` from 3 to 1, which ends all open channels.
 - Three repaired relays were still excluded after 60 s, in one run.
 - Once, with swapped indexes and a new key at the standby, `list` showed a name as revoked while its placeholder stayed a member. `revoke` had exited with 1.
-- By reading: `rotate NAME` for a desk that is still a placeholder leaves its old key valid, and a `rotate directory` that fails after writing its key leaves `key_pending`.
+- By reading: a new signing key may still undo a standby's revocation if the host reaches only 1 or 2 relays, and a `rotate directory` that fails after writing its key leaves `key_pending`.
   `checkNotLowered` sees only the present command. A standby publishes at its start, so after a drill the primary needs `recover`.
 
 ## The lab
 
 - `crash_time` ignores the second check of large networks, by reading.
-- Eight more kept schedules pass under their mutation, among them `evidence-from-before-a-rollback` and `time-gap-among-returning-peers`. Only schedules catch the mutation `backward-step`.
+- Three kept schedules [pass under their mutation](../docs/fault-testing.md).
 
 ## The clients and the web inbox
 
@@ -94,6 +94,6 @@ From reading:
 
 ## Not run
 
-No independent test has run the fix of new-channel-charged-for-earlier-outage.
+No independent test has run the fix of new-channel-charged-for-earlier-outage, or those after 7c4aec3 other than that of removed-tip-is-accepted.
 
 Link delay; spare links among over 80 nodes; a new token key during a flood; XFS and Btrfs; the systemd units; Safari; and the web inbox among 1,000 members.
