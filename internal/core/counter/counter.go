@@ -25,20 +25,18 @@ const (
 	MessageDuplicate
 	MessageRejected
 	OfferRefused
-	ReviewCompleted
-	ReviewFailed
-	MessageRecovered
 	ReleaseRefused
 	TokenInvalid
 	TokenBatchIssued
-	OrphanEvicted
 	OrphanBodyDropped
 	GapRecorded
+	PoolEntryDropped
+	CheckpointReceived
+	CheckpointInvalid
 	RequestTimedOut
 	LinkOpened
 	LinkRefused
 	LinkReplaced
-	QuorumDenied
 	LinkClosedUnresponsive
 	LinkClosedProtocolError
 	ProbeSent
@@ -68,22 +66,20 @@ var descriptions = [EventCount][2]string{
 	ReleaseShed:             {"releases_shed", "Messages that this leaf withheld from gossip under overload."},
 	MessageDelivered:        {"messages_delivered", "Messages appended to the inbox log."},
 	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},
-	MessageRejected:         {"messages_rejected", "Messages that were invalid, expired or behind a channel gap."},
-	OfferRefused:            {"offers_refused", "Announcements declined in strict mode because the message has no token."},
-	ReviewCompleted:         {"reviews_completed", "Comparisons of the log with a sample of relays after a refusal."},
-	ReviewFailed:            {"reviews_failed", "Such comparisons that too few relays finished, and that are repeated."},
-	MessageRecovered:        {"messages_recovered", "Messages pulled because such a comparison showed them missing."},
-	ReleaseRefused:          {"releases_refused", "Messages without a valid token that this leaf dropped in strict mode."},
-	TokenInvalid:            {"tokens_invalid", "Bodies pulled in strict mode whose token was invalid or already spent."},
+	MessageRejected:         {"messages_rejected", "Messages that the pool refused for their hour or token, or because it was full."},
+	OfferRefused:            {"offers_refused", "Announcements declined in token mode because the message has no token."},
+	ReleaseRefused:          {"releases_refused", "Messages without a valid token that this leaf dropped in token mode."},
+	TokenInvalid:            {"tokens_invalid", "Bodies pulled in token mode whose token was invalid or already spent."},
 	TokenBatchIssued:        {"token_batches_issued", "Replies with signed tokens that this directory has sent."},
-	OrphanEvicted:           {"orphans_evicted", "Messages dropped from memory while awaiting their predecessor."},
 	OrphanBodyDropped:       {"orphan_bodies_dropped", "Messages awaiting their predecessor that must be downloaded again once it has arrived."},
+	PoolEntryDropped:        {"pool_entries_dropped", "Messages that left the pool without being listed."},
+	CheckpointReceived:      {"checkpoints_received", "Checkpoints that became this node's newest."},
+	CheckpointInvalid:       {"checkpoints_invalid", "Checkpoints that no quorum of this node's epoch has signed."},
 	GapRecorded:             {"gaps_recorded", "Gaps appended to the inbox log."},
 	RequestTimedOut:         {"requests_timed_out", "Body requests repeated to another neighbor after a timeout."},
 	LinkOpened:              {"links_opened", "Gossip links established."},
 	LinkRefused:             {"links_refused", "Links refused at the link limit or before the clock was synchronized."},
 	LinkReplaced:            {"links_replaced", "Links closed to make way for a fresh one."},
-	QuorumDenied:            {"quorums_denied", "Times that all outbound links were replaced because too many of them lagged."},
 	LinkClosedUnresponsive:  {"links_closed_unresponsive", "Links closed because the neighbor was silent or stalled."},
 	LinkClosedProtocolError: {"links_closed_protocol_error", "Links closed because the neighbor broke the protocol."},
 	ProbeSent:               {"probes_sent", "Reachability probes sent."},

@@ -1,73 +1,93 @@
-// Package inbox decides which messages are delivered, and in which order: each
-// at most once, only before it expires, and after its predecessor.
+// Package inbox decides which messages a node forwards and delivers, and in which order.
+//
+// A message without a verdict is in the pool (pool.go), and may be delivered early (early.go). Every
+// other message is delivered by its position in the chain (slot.go, schedule.go), unless that falls below
+// the floor first (gap.go). These invariants hold:
+//
+//   - Each logged message has a done position or an early key, or lies after the stored Progress.LogEnd.
+//   - A message is logged only after its predecessor is, or after a gap over the predecessor is durable.
+//   - An early delivery has an hour from the bar on, so no gap covers it and no key of it can be lost.
+//
+// Nothing here can tell which messages are the node's own.
 package inbox
 
 import (
-	"slices"
+	"time"
 
 	"treecast/internal/core/counter"
-	"treecast/internal/core/recent"
+	"treecast/internal/core/follower"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
+
+// sweepInterval is the period of the work that visits the whole pool.
+const sweepInterval = time.Second
+
+// graceDivisor divides the lifetime into the hours by which a renewal can follow the expiry of the first version.
+const graceDivisor = 3
 
 // Result is what became of a message that was added.
 type Result uint8
 
 // The values of Result.
 const (
-	// ResultDelivered: the message is in the log.
-	ResultDelivered Result = iota
-	// ResultOrphaned: the message is in memory until its predecessor is delivered.
-	ResultOrphaned
-	// ResultDuplicate: the message was already in the log or in memory.
+	// ResultAdded: the message is new, and is now in the log or in memory.
+	ResultAdded Result = iota
+	// ResultDuplicate: the node already had the message.
 	ResultDuplicate
-	// ResultRejected: the message can never be delivered.
-	ResultRejected
-	// ResultDeferred: the message was dropped, but may be added again later.
-	ResultDeferred
-	// ResultUndecided: the message was dropped, because a read of the log returned an error.
-	ResultUndecided
+	// ResultRefused: the message was dropped. It is fetched again if it is listed.
+	ResultRefused
 )
+
+// Config connects an Inbox to the rest of its node.
+type Config struct {
+	// Roster is the one in force.
+	Roster   *roster.Roster
+	Self     roster.Index
+	Log      Log
+	Counters *counter.Set
+}
 
 // Inbox orders messages into a Log.
 type Inbox struct {
-	log           Log
-	salt          message.Salt
-	lifetimeHours message.Hour
-	counters      *counter.Set
-	orphans       orphanSet
-	channelGaps   map[message.Tag]Gap
-	recentGaps    recent.Map[message.Tag, Gap]
-	// renewedHours has the hours of the latest messages in FormRenewed that this process has delivered.
-	renewedHours recent.Map[message.ShortID, message.Hour]
-	// successorHours is the same for successors in FormOriginal, whose ID does not commit to their hour.
-	successorHours recent.Map[message.ShortID, message.Hour]
-	// fullHour is the first live hour at which channelGaps last had no room, and no expired gap.
-	fullHour  message.Hour
-	sweptHour message.Hour
-	// isTimeDoubtful is the opposite of the last value passed to SetTimeTrusted.
-	isTimeDoubtful bool
-	// retentionClock pairs the last value passed to Log.SetRetentionTime with its local time.
-	retentionClock clock.Instant
-	steady         steadyClock
-	// minAppendTime is at least every CompleteUntil that this process has discarded.
-	minAppendTime  clock.Network
-	expiredOrphans expiredOrphanSet
-	timeGaps       timeGapBounds
+	Config
+	// Chain changes only through HandleCheckpoint and HandleEpoch.
+	Chain *follower.Follower
+
+	salt message.Salt
+	// now is the time of the latest event. isTimeProven says that a majority has its network time.
+	now          clock.Instant
+	isTimeProven bool
+	nextSweepAt  clock.Local
+
+	pool      pool
+	earlyKeys earlyKeySet
+	slots     slotTable
+	// done, gaps, completeUntil, barHour and migrated are as in Progress.
+	done, gaps    chain.RangeSet
+	completeUntil clock.Network
+	barHour       message.Hour
+	migrated      Migrated
+	nextGapAt     clock.Local
+
+	history     historyOrder
+	retention   retentionMarks
+	replication replication
+	persistence persistence
+	epochChange epochChange
 }
 
-// New returns an Inbox that appends to log.
-func New(log Log, parameters roster.Parameters, counters *counter.Set) *Inbox {
-	return &Inbox{
-		log: log, salt: log.Salt(), lifetimeHours: message.Hour(parameters.MessageLifetimeHours),
-		counters: counters, orphans: newOrphanSet(), channelGaps: indexChannelGaps(log.ReadChannelGaps()),
-		expiredOrphans: expiredOrphanSet{byTag: map[message.Tag][]*message.Message{}},
-		recentGaps:     recent.Map[message.Tag, Gap]{Capacity: recentGapCapacity},
-		renewedHours:   recent.Map[message.ShortID, message.Hour]{Capacity: renewedHourCapacity},
-		successorHours: recent.Map[message.ShortID, message.Hour]{Capacity: renewedHourCapacity},
+// New returns an Inbox that resumes from the log's stored Progress.
+func New(config Config) *Inbox {
+	stored := config.Log.StoredProgress()
+	inbox := &Inbox{
+		Config: config, Chain: follower.New(config.Roster.NetworkID(), config.Log, stored.Epoch, stored.Head),
+		salt: config.Log.Salt(), pool: newPool(), earlyKeys: newEarlyKeySet(), slots: newSlotTable(),
 	}
+	inbox.restoreProgress(stored)
+	return inbox
 }
 
 // GetKey returns this node's key for a fingerprint.
@@ -75,232 +95,107 @@ func (inbox *Inbox) GetKey(fingerprint message.Fingerprint) message.Key {
 	return fingerprint.Key(inbox.salt)
 }
 
-// GetExpiry returns when the messages of hour expire.
-func (inbox *Inbox) GetExpiry(hour message.Hour) clock.Network {
-	return (hour + 1 + inbox.lifetimeHours).Start()
+func (inbox *Inbox) getShortID(id message.ID) message.ShortID {
+	return inbox.GetKey(message.NewFingerprint(0, id)).Short
 }
 
-// IsExpired reports whether the messages of hour can no longer be delivered. An
-// hour whose keys are forgotten stays expired even if the clock steps back.
-func (inbox *Inbox) IsExpired(now clock.Network, hour message.Hour) bool {
-	return hour < max(inbox.GetFirstLiveHour(now), inbox.log.FirstIndexedHour())
+// GetRenewalSpan returns the most by which the hours of two released versions of a message may differ.
+func (inbox *Inbox) GetRenewalSpan() message.Hour {
+	lifetime := message.Hour(inbox.Roster.Parameters.MessageLifetimeHours)
+	return lifetime + lifetime/graceDivisor
 }
 
-// GetFirstLiveHour returns the first hour whose messages have not reached their expiry.
-func (inbox *Inbox) GetFirstLiveHour(now clock.Network) message.Hour {
-	return max(message.GetHour(now), inbox.lifetimeHours) - inbox.lifetimeHours
+// Tick repeats the work that awaited the log, and applies the passing of time. Call it several times a second.
+func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
+	inbox.now, inbox.isTimeProven = now, isTimeProven
+	if !inbox.restoreTail() || !inbox.finishEpochChange() {
+		return
+	}
+	inbox.applyTokenMode()
+	inbox.advanceSlots()
+	inbox.recordGap()
+	inbox.updateCompleteHeight()
+	if now.Local >= inbox.nextSweepAt {
+		inbox.nextSweepAt = now.Local.Add(sweepInterval)
+		inbox.deliverOverdue()
+		inbox.applyRetention(inbox.sweepPool())
+		inbox.saveProgressIfDue()
+	}
 }
 
-// Add delivers added, and the orphans that it unblocks, or holds it as an orphan.
+// Add takes a message from a neighbor or a relay tree. Its signature and token must have been verified.
 func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
-	return inbox.addMessage(now, added, false)
-}
-
-// AddVouched is Add for a message that a quorum of neighbors has delivered. Its hour may be up to a
-// lifetime ahead, as after network time has stepped back.
-func (inbox *Inbox) AddVouched(now clock.Instant, added *message.Message) Result {
-	return inbox.addMessage(now, added, true)
-}
-
-// isPremature reports whether a message's hour is too far ahead. A successor has at least the hour of its predecessor.
-func (inbox *Inbox) isPremature(now clock.Network, added *message.Message, isVouched bool) bool {
-	switch lastHour := message.GetHour(now) + 1; {
-	case added.Hour() <= lastHour, isVouched && added.Hour() <= lastHour+inbox.lifetimeHours:
-		return false
-	case !added.HasPredecessor() || added.PredecessorFingerprint().Hour != added.Hour():
-		return true
+	if inbox.now = now; inbox.IsRestoring() {
+		return ResultRefused
 	}
-	found, _ := inbox.findPredecessor(added)
-	return !found.IsLogged
-}
-
-func (inbox *Inbox) addMessage(now clock.Instant, added *message.Message, isVouched bool) Result {
 	key := inbox.GetKey(added.Fingerprint())
-	switch found, err := inbox.FindMessage(added); {
-	case found.IsLogged && found.Hour != key.Hour:
-		return ResultRejected // unlike a duplicate, it counts as load
-	case found.IsLogged || inbox.HasOrphan(key):
+	if listed := inbox.slots.byShort[key.Short]; listed != nil {
+		return inbox.fillSlot(listed, added)
+	}
+	return inbox.addToPool(key, added)
+}
+
+// AddListed is Add for a message that a checkpoint has listed. It never enters the pool.
+func (inbox *Inbox) AddListed(now clock.Instant, added *message.Message) Result {
+	if inbox.slots.byShort[inbox.getShortID(added.ID())] == nil {
 		return ResultDuplicate
+	}
+	return inbox.Add(now, added)
+}
+
+// HandleCheckpoint verifies a checkpoint of any height, and applies its verdicts.
+func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkpoint) error {
+	if inbox.now = now; inbox.IsRestoring() || inbox.epochChange.next != nil {
+		return nil
+	}
+	previousEnd := inbox.Chain.Head().Listed.End
+	isHead, err := inbox.Chain.AddCheckpoint(now, checkpoint)
+	switch {
 	case err != nil:
-		return ResultUndecided
-	}
-	if inbox.isPremature(now.Network, added, isVouched) {
-		return ResultDeferred // this node's clock may be the wrong one
-	}
-	if !inbox.isDeliverable(now.Network, added.Hour(), added.Tag(), added.Sequence()) {
-		inbox.counters.Increment(counter.MessageRejected)
-		return ResultRejected
-	}
-	switch result := inbox.checkIndexedGaps(added); result {
-	case ResultDelivered:
-	case ResultOrphaned:
-		if result = inbox.addOrphan(now.Local, key, added); result == ResultOrphaned {
-			inbox.GetOrphan(key).isSuperseded = true
-		}
-		return result
+		inbox.Counters.Increment(counter.CheckpointInvalid)
+		return err
+	case inbox.Chain.HasConflict():
+	case isHead:
+		inbox.Counters.Increment(counter.CheckpointReceived)
+		inbox.recordHead(checkpoint, previousEnd)
+		inbox.openPositions(checkpoint, checkpoint.Listed, PriorityUrgent, maxUrgentCount)
+		inbox.applyVerdictsToPool(checkpoint)
+		inbox.findPredecessors()
+		inbox.updateCompleteHeight()
 	default:
-		return result
+		inbox.openPositions(checkpoint, checkpoint.Listed, PriorityHistory, 0)
+		inbox.advanceSlots()
 	}
-	switch isResolved, err := inbox.resolvePredecessor(now.Network, added); {
-	case err != nil:
-		return ResultUndecided
-	case !isResolved:
-		return inbox.addOrphan(now.Local, key, added)
-	}
-	inbox.deliver(now.Network, []*message.Message{added})
-	return ResultDelivered
+	return nil
 }
 
-// SkipMessage gives up on a message that orphans are waiting for: it records a
-// gap and delivers the orphans. It returns false if it cannot rule out a delivery out of order.
-func (inbox *Inbox) SkipMessage(now clock.Network, key message.Key) (bool, error) {
-	hasRoom, successors := inbox.reserveChannelGap(now), inbox.orphans.byPredecessor[key.Short]
-	if !hasRoom && key.Hour >= inbox.getIndexedGapEnd() {
-		return false, nil
+// FindLogged returns where the log has any version of the message with this fingerprint and form.
+func (inbox *Inbox) FindLogged(fingerprint message.Fingerprint, form message.Form) (LoggedVersion, error) {
+	key := inbox.GetKey(fingerprint)
+	switch position, isLogged, err := inbox.Log.Find(key); {
+	case isLogged:
+		return LoggedVersion{true, key.Hour, position}, nil
+	case err != nil || form == message.FormFixed:
+		return LoggedVersion{}, err
+	case form == message.FormOriginal:
+		return inbox.Log.FindVersion(key.Short, key.Hour+1)
 	}
-	for _, held := range successors {
-		if gapEnd, err := inbox.findIndexedGap(held.Tag, key.Hour); gapEnd > 0 || err != nil {
-			return false, err
-		}
-	}
-	for _, held := range successors {
-		if gap := (Gap{Tag: held.Tag, Sequence: held.sequence - 1, Hour: key.Hour}); gap.Sequence > inbox.getChannelGap(gap.Tag).Sequence {
-			if !hasRoom {
-				gap.From = indexedGapMark
-				inbox.recentGaps.Set(gap.Tag, gap)
-			} else if held.isRenewable {
-				gap.Hour += inbox.GetRenewalSpan() // the gap must outlast every version
-			}
-			inbox.recordChannelGap(now, gap)
-		}
-	}
-	inbox.deliver(now, inbox.orphans.takeSuccessors(key))
-	// Orphans behind the new gap can never be delivered, and would await a repair for ever.
-	for _, held := range slices.Clone(inbox.orphans.byAge) {
-		if !inbox.isDeliverable(now, held.Fingerprint.Hour, held.Tag, held.sequence) {
-			inbox.orphans.remove(held)
-		}
-	}
-	return true, nil
+	return inbox.Log.FindVersion(key.Short, 0)
 }
 
-// Expire applies a change of the hour. Call it only while network time is trusted.
-func (inbox *Inbox) Expire(now clock.Network) {
-	// Keys outlive their messages by another lifetime, so that a successor can tell
-	// an expired predecessor that was delivered from one that was not, and until all later versions have expired.
-	span := inbox.GetRenewalSpan()
-	firstIndexedHour := max(inbox.GetFirstLiveHour(inbox.steady.limit(now)), span) - span
-	if firstIndexedHour > inbox.log.FirstIndexedHour() {
-		inbox.log.ForgetHoursBefore(firstIndexedHour)
-		inbox.dropChannelGapsBefore(firstIndexedHour)
+// getAppendTime returns the time with which to date an entry. No later entry can have an
+// earlier one, so a time that only a minority has counts at most up to the host's clock.
+func (inbox *Inbox) getAppendTime() clock.Network {
+	if inbox.isTimeProven {
+		return inbox.now.Network
 	}
-	inbox.sweepOrphans(now)
+	return min(inbox.now.Network, clock.Network(inbox.now.Local))
 }
 
-// sweepOrphans runs releaseOrphans once per hour.
-func (inbox *Inbox) sweepOrphans(now clock.Network) {
-	if firstLiveHour := inbox.GetFirstLiveHour(now); firstLiveHour != inbox.sweptHour {
-		inbox.sweptHour = firstLiveHour
-		inbox.releaseOrphans(now)
-	}
-}
-
-// SetTimeTrusted says whether a majority stands behind network time. A minority's
-// time may be far ahead, and a predecessor skipped as expired would then arrive later.
-func (inbox *Inbox) SetTimeTrusted(now clock.Network, isTrusted bool) {
-	wasDoubtful := inbox.isTimeDoubtful
-	if inbox.isTimeDoubtful = !isTrusted; isTrusted && wasDoubtful {
-		inbox.releaseOrphans(now)
-	} else if isTrusted {
-		inbox.sweepOrphans(now) // Expire waits for a settled clock, which takes minutes after a start
-	}
-}
-
-// releaseOrphans adds again the orphans whose predecessors have expired.
-func (inbox *Inbox) releaseOrphans(now clock.Network) {
-	inbox.keepExpiredOrphans(now)
-	for _, held := range slices.Clone(inbox.orphans.byAge) {
-		if !inbox.HasOrphan(held.key) || !inbox.IsExpired(now, held.Predecessor.Hour) {
-			continue
-		}
-		if body := inbox.orphans.takeBody(held); body != nil {
-			inbox.Add(clock.Instant{Local: held.AddedAt, Network: now}, body)
-		}
-	}
-	inbox.releaseExpiredOrphans(now)
-}
-
-// isDeliverable reports whether a message is unexpired and not behind a gap.
-func (inbox *Inbox) isDeliverable(now clock.Network, hour message.Hour, tag message.Tag, sequence uint32) bool {
-	return !inbox.IsExpired(now, hour) && sequence > inbox.getChannelGap(tag).Sequence
-}
-
-// resolvePredecessor reports whether successor need not wait. It records a gap
-// for a predecessor that expired without being delivered.
-func (inbox *Inbox) resolvePredecessor(now clock.Network, successor *message.Message) (bool, error) {
-	if !successor.HasPredecessor() {
-		return true, nil
-	}
-	predecessor := successor.PredecessorFingerprint()
-	// Nodes differ in which expired gaps they keep, so those must not resolve an unexpired predecessor.
-	if gap := inbox.getChannelGap(successor.Tag()); successor.Sequence()-1 == gap.Sequence && predecessor.Hour <= gap.Hour {
-		return true, nil
-	}
-	if found, err := inbox.findPredecessor(successor); found.IsLogged || err != nil {
-		return found.IsLogged, err
-	}
-	if inbox.isTimeDoubtful || !inbox.IsExpired(now, predecessor.Hour) {
-		return false, nil
-	}
-	// successor rules out all earlier messages, so the expired orphans among them need not wait.
-	isEarlier := func(kept *message.Message) bool { return kept.Sequence() < successor.Sequence() }
-	if isPredecessor(inbox.deliverExpiredOrphans(now, successor.Tag(), isEarlier), successor) {
-		return true, nil
-	}
-	// The index no longer shows whether an older predecessor was delivered. It is taken to be,
-	// unless it may lie in a time gap or its sender does not state that it is final.
-	if predecessor.Hour >= inbox.log.FirstIndexedHour() || successor.FinalSequence()+1 < successor.Sequence() ||
-		inbox.mayHaveMissedHour(predecessor.Hour) {
-		inbox.recordChannelGap(now, Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: predecessor.Hour})
-	}
-	return true, nil
-}
-
-func (inbox *Inbox) recordChannelGap(now clock.Network, gap Gap) {
-	// The gap of an expired predecessor must hold too, because network time can step back.
-	if gap.Sequence > inbox.channelGaps[gap.Tag].Sequence && len(inbox.channelGaps) < MaxChannelGapCount {
-		inbox.channelGaps[gap.Tag] = gap
-	}
-	inbox.supersedeOrphans(gap)
-	inbox.AppendGap(gap, now)
-	inbox.counters.Increment(counter.GapRecorded)
-}
-
-// deliver appends messages whose predecessors are resolved, and their orphans.
-func (inbox *Inbox) deliver(now clock.Network, queue []*message.Message) {
-	for ; len(queue) > 0; queue = queue[1:] {
-		if !inbox.isDeliverable(now, queue[0].Hour(), queue[0].Tag(), queue[0].Sequence()) {
-			inbox.counters.Increment(counter.MessageRejected)
-			continue
-		}
-		key := inbox.appendMessage(now, queue[0])
-		if queue[0].IsRenewable() {
-			queue = inbox.dropOtherVersions(queue, key.Short)
-		}
-		queue = append(queue, inbox.orphans.takeSuccessors(key)...)
-	}
-}
-
-// appendMessage adds delivered to the log and returns its key.
-func (inbox *Inbox) appendMessage(now clock.Network, delivered *message.Message) message.Key {
-	inbox.log.AppendMessage(delivered, inbox.takeAppendTime(now))
-	inbox.counters.Increment(counter.MessageDelivered)
-	key := inbox.GetKey(delivered.Fingerprint())
-	if delivered.Form() == message.FormRenewed {
-		inbox.renewedHours.Set(key.Short, key.Hour)
-	} else if delivered.IsRenewable() && delivered.HasPredecessor() {
-		inbox.successorHours.Set(key.Short, key.Hour)
-	}
-	inbox.expiredOrphans.removeThrough(delivered.Tag(), delivered.Sequence())
-	return key
+// deliver moves an entry's body to the log.
+func (inbox *Inbox) deliver(entry *Entry) {
+	entry.position, entry.isDelivered = inbox.Log.End(), true
+	inbox.Log.AppendMessage(entry.body, inbox.getAppendTime())
+	entry.body = nil
+	inbox.Counters.Increment(counter.MessageDelivered)
 }

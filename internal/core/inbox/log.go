@@ -1,25 +1,26 @@
 package inbox
 
 import (
+	"treecast/internal/core/follower"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
-// Position numbers the entries of one node's log, starting at 0. An entry is a
-// message or a gap.
+// Position numbers the entries of one node's log, starting at 0. An entry is a message or a
+// gap. The order differs from that of chain.Position, and from node to node.
 type Position uint64
 
 // Gap is a log entry that stands for messages that this node cannot obtain.
 type Gap struct {
 	// Tag, Sequence and Hour name the last missing message of one channel. That
 	// message and all earlier ones of the channel are never delivered afterwards.
-	// Sequence is 0 in a time gap, and a Tag then limits it to one blocked channel.
+	// Sequence is 0 in a time gap. Only earlier releases wrote time gaps with a Tag.
 	Tag      message.Tag
 	Sequence uint32
 	Hour     message.Hour
-	// From and Until delimit a time gap: messages that the network delivered in
-	// this interval may be missing. From is 0 if the node started with no log.
-	// In a channel gap, From is 0 or indexedGapMark.
+	// From and Until delimit a time gap: messages that were listed in this interval
+	// may be missing. From is 0 if the node started with no log.
 	From, Until clock.Network
 }
 
@@ -29,36 +30,53 @@ func (gap Gap) IsChannelGap() bool { return gap.Sequence > 0 }
 // HasTag reports whether the gap concerns only the channel with its Tag.
 func (gap Gap) HasTag() bool { return gap.Tag != message.Tag{} }
 
-// Progress records how far the log is known to agree with the network. A stale
-// value is safe: it only causes more announcements after a restart.
-type Progress struct {
-	// CompleteUntil: the log has every message that neighbors logged earlier,
-	// apart from the time gaps that it records.
-	CompleteUntil clock.Network
-	// MissedUntil is the end of the latest time gap.
-	MissedUntil clock.Network
-	// SpreadEnd: enough neighbors hold every entry before this position. It moves
-	// back when they turn out to have lost some.
-	SpreadEnd Position
-	// FloodEnd: neighbors in strict mode may have acknowledged entries before this
-	// position without taking them.
-	FloodEnd Position
-	// RefusedFrom, unless it is 0, limits CompleteUntil: strict mode has refused messages
-	// that neighbors logged from this time on, and the network may hold some of them.
-	RefusedFrom clock.Network
+// EarlyKey is a message that the node has delivered, and has not matched to a chain.Position.
+type EarlyKey struct {
+	Fingerprint message.Fingerprint
+	Position    Position
+	// IsPooled: the node still offers the message.
+	IsPooled bool
 }
 
-// Spread is how many neighbors have announced a log entry themselves.
-type Spread uint8
+// RetentionMark says that the log's entries from Position on must stay until the floor reaches End.
+type RetentionMark struct {
+	End      chain.Position
+	Position Position
+}
 
-// The values of Spread, in ascending order.
-const (
-	SpreadFew Spread = iota
-	// SpreadCorroborated: enough for a node in strict mode to take it without a token.
-	SpreadCorroborated
-	// SpreadQuorum: enough for acceptance.
-	SpreadQuorum
-)
+// Progress relates the log's entries before LogEnd to the chain. A restarted node takes the later
+// entries for early deliveries, so a stale value is safe. It is immutable once it has been handed over.
+type Progress struct {
+	LogEnd Position
+	// Epoch and Head are the newest that the node knows. Each may be nil.
+	Epoch *chain.Epoch
+	Head  *chain.Checkpoint
+	// Done has the positions that are delivered or in a gap, and Gaps the latter.
+	Done, Gaps chain.RangeSet
+	// CompleteUntil is the time of a checkpoint up to which all positions are done.
+	CompleteUntil clock.Network
+	// BarHour: a message of an earlier hour may lie in a gap.
+	BarHour message.Hour
+	// EarlyKeys has at most MaxEarlyKeyCount elements.
+	EarlyKeys      []EarlyKey
+	RetentionMarks []RetentionMark
+	// Migrated is zero unless a release without checkpoints has written to the log.
+	Migrated Migrated
+}
+
+// MaxEarlyKeyCount bounds Progress.EarlyKeys.
+const MaxEarlyKeyCount = 5 << 16
+
+// Migrated is the state in which a release without checkpoints left the log.
+type Migrated struct {
+	// LogEnd is the end of the entries that it wrote.
+	LogEnd Position
+	// The log had every message that the network delivered before CompleteUntil, apart from
+	// its time gaps, of which the latest ends at MissedUntil.
+	CompleteUntil, MissedUntil clock.Network
+	// ChannelGaps are the messages that it had skipped.
+	ChannelGaps []Gap
+}
 
 // Log is the delivery log as the core sees it. The driver implements it, as
 // storage is injected into a Raft core. No method waits for a sync: appends are
@@ -70,6 +88,8 @@ const (
 // Permanent damage is not an error: such an entry reads like a gap. Unsynced entries
 // never cause an error.
 type Log interface {
+	follower.Store
+
 	// Salt is chosen at random when the log is created and never changes.
 	Salt() message.Salt
 	// Start is the first position that retention has not removed.
@@ -81,33 +101,20 @@ type Log interface {
 	SyncedEnd() Position
 	// IsSyncFailing reports whether the latest sync has failed, as on a full disk. A slow one has not.
 	IsSyncFailing() bool
-	// RemovedUntil is the append time of the newest entry that retention has
-	// removed, or 0 if it has removed none.
-	RemovedUntil() clock.Network
-	// ListRemoved returns the removed entries from append time from and position first on, which are
-	// fewer than maxCount only at Start. It returns nil if the log no longer knows one of them.
-	ListRemoved(from clock.Network, first Position, maxCount int) (*RemovedPage, error)
-	// LostUntil is that of the node's Watermark when the log was opened.
-	LostUntil() clock.Network
-	// SetRetentionTime sets the only time against which retention measures the age of
-	// append times. Before the first call, it removes nothing for its age.
-	SetRetentionTime(now clock.Network)
+	// SetRetention sets the only time against which retention measures the age of append times.
+	// Whatever its limits, retention removes nothing before the first call, nothing from keptFrom
+	// on, and nothing from StoredProgress().LogEnd on.
+	SetRetention(now clock.Network, keptFrom Position)
 
-	// AppendMessage and AppendGap add an entry. An appendTime earlier than the
-	// previous entry's is raised to 1 ns after that, so that the Watermark still advances.
+	// AppendMessage and AppendGap add an entry. An appendTime earlier than the previous entry's is raised to that.
 	AppendMessage(appended *message.Message, appendTime clock.Network)
 	AppendGap(gap Gap, appendTime clock.Network)
 
-	// Find returns the position of the message with this key under Salt, even if
-	// retention has removed the entry. It has no false negatives for hours from
-	// FirstIndexedHour on. It finds an indexed gap by Gap.GetFingerprint.
+	// Find returns the position of the message with this key under Salt, even if retention has
+	// removed the entry. It has no false negatives for hours from FirstIndexedHour on.
 	Find(key message.Key) (position Position, isLogged bool, err error)
 	// FindVersion is Find for the keys with short in all hours from firstHour on.
 	FindVersion(short message.ShortID, firstHour message.Hour) (LoggedVersion, error)
-	// FindFirstAfter returns the first position, at least Start, whose append time
-	// is at least appendTime, or End if there is none. With an error, it returns a
-	// lower bound of that position.
-	FindFirstAfter(appendTime clock.Network) (Position, error)
 	// ReadMessage returns nil if position is a gap, removed, damaged or past End.
 	ReadMessage(position Position) (*message.Message, error)
 	// ReadFingerprints fills fingerprints from position first on and returns the
@@ -115,18 +122,30 @@ type Log interface {
 	// and removed or damaged entries yield the zero Fingerprint.
 	ReadFingerprints(first Position, fingerprints []message.Fingerprint) (int, error)
 
-	// FirstIndexedHour is the highest value ever passed to ForgetHoursBefore.
+	// FirstIndexedHour is the first hour from which the log has the keys of all that it has delivered.
+	// It never falls. The log raises it past an hour before it answers a lookup without keys
+	// that it has lost, and still finds the other keys of that hour.
 	FirstIndexedHour() message.Hour
-	// ForgetHoursBefore lets the log drop the keys and channel gaps of earlier
-	// hours. The new FirstIndexedHour is durable before anything is dropped.
+	// ForgetHoursBefore raises FirstIndexedHour, and lets the log drop the keys of earlier hours once that is durable.
 	ForgetHoursBefore(hour message.Hour)
-	// ReadChannelGaps returns the unindexed channel gaps with an Hour from FirstIndexedHour
-	// on, even if retention has removed their entries, as far as LimitChannelGaps keeps
-	// them. It is called at start-up.
-	ReadChannelGaps() []Gap
 
-	// Progress returns the last value passed to SetProgress. After a restart it
-	// returns an earlier or equal one, never one set after an entry that was lost.
-	Progress() Progress
-	SetProgress(progress Progress)
+	// SetProgress stores progress within 30 s, at once if isUrgent, and at a clean stop. It
+	// becomes durable only after the entries before its LogEnd and all earlier checkpoints.
+	SetProgress(progress *Progress, isUrgent bool)
+	// StoredProgress returns the latest durable value, which is the zero Progress in a new log.
+	StoredProgress() *Progress
+}
+
+// LoggedVersion is the result of Log.FindVersion. Its other fields are 0 unless IsLogged.
+type LoggedVersion struct {
+	IsLogged bool
+	Hour     message.Hour
+	Position Position
+}
+
+// HistoryLog is a Log whose readers can list a catch-up's history apart from the live messages between it.
+type HistoryLog interface {
+	// MarkHistory says that the message with fingerprint, once it is appended,
+	// is older than the unmarked entries from catchUpStart on.
+	MarkHistory(fingerprint message.Fingerprint, catchUpStart Position)
 }

@@ -1,20 +1,73 @@
 package inbox
 
-import "treecast/internal/format/clock"
+import (
+	"slices"
+	"sort"
+)
 
-// AdvanceRetention sets the time against which the log measures the age of its entries.
-// A removal cannot be undone, so that time jumps ahead only to a network time that
-// isProven, or while there is nothing to remove. Otherwise it follows the monotonic clock
-// from the last time for which the neighbors vouched, and never passes network time.
-func (inbox *Inbox) AdvanceRetention(now clock.Instant, isProven bool) {
-	inbox.steady.update(now, isProven, inbox.log.Progress().CompleteUntil)
-	previous := inbox.retentionClock
-	if previous == (clock.Instant{}) {
-		previous = clock.Instant{Local: now.Local, Network: inbox.log.Progress().CompleteUntil}
+// Beyond maxMarkCount marks, they are merged into about coarseMarkCount. A relay then keeps that fraction of the history too long.
+const (
+	maxMarkCount    = 256
+	coarseMarkCount = 64
+)
+
+// retentionMarks ascend in both End and Position.
+type retentionMarks []RetentionMark
+
+func (marks *retentionMarks) add(added RetentionMark) {
+	existing := *marks
+	end := len(existing)
+	if end > 0 && existing[end-1].End >= added.End {
+		end = sort.Search(end, func(index int) bool { return existing[index].End >= added.End })
+		if existing[end].Position <= added.Position {
+			return
+		}
+		if existing[end].End == added.End {
+			end++
+		}
 	}
-	if !isProven && inbox.log.Start() < inbox.log.End() {
-		now.Network = min(now.Network, previous.Network.Add(now.Local.Sub(previous.Local)))
+	first := end
+	for first > 0 && existing[first-1].Position >= added.Position {
+		first--
 	}
-	inbox.retentionClock = now
-	inbox.log.SetRetentionTime(now.Network)
+	if *marks = slices.Replace(existing, first, end, added); len(*marks) > maxMarkCount {
+		marks.merge()
+	}
+}
+
+func (marks *retentionMarks) merge() {
+	existing := *marks
+	step, merged := (existing[len(existing)-1].Position-existing[0].Position)/coarseMarkCount, existing[:1]
+	for _, mark := range existing[1:] {
+		if last := &merged[len(merged)-1]; mark.Position-last.Position <= step {
+			last.End = mark.End
+		} else {
+			merged = append(merged, mark)
+		}
+	}
+	*marks = merged
+}
+
+func (inbox *Inbox) isRelay() bool {
+	_, isRelay := inbox.Roster.RelayRank(inbox.Self)
+	return isRelay
+}
+
+// applyRetention lets the log drop what the chain no longer needs. Ages count in chain time, so
+// no wrong clock of this host or of a minority removes anything. The pool needs the entries from pooledFrom on.
+func (inbox *Inbox) applyRetention(pooledFrom Position) {
+	head, keptFrom := inbox.Chain.Head(), pooledFrom
+	inbox.retention = slices.DeleteFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End <= head.Floor })
+	if len(inbox.retention) > 0 && inbox.isRelay() {
+		keptFrom = min(keptFrom, inbox.retention[0].Position)
+	}
+	inbox.Log.SetRetention(head.Time, keptFrom)
+	// After a restart, the checkpoints match the log's tail to the positions that the stored Progress lacks.
+	inbox.Chain.DropBefore(min(head.Floor, inbox.Log.StoredProgress().Done.FindMissing(0).First))
+	span := inbox.GetRenewalSpan()
+	if hour := max(head.FirstOpenHour, span) - span; hour > inbox.persistence.forgottenHour {
+		inbox.persistence.forgottenHour = hour
+		inbox.Log.ForgetHoursBefore(hour)
+		inbox.earlyKeys.deleteFunc(func(key EarlyKey) bool { return key.Fingerprint.Hour < hour })
+	}
 }

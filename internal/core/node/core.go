@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
@@ -71,6 +72,9 @@ type Core interface {
 	// or until a call with 0.
 	HandleKeyRefusal(now clock.Local, serialInForce uint64)
 
+	// HandleEpoch adds a verified epoch of this network, and ignores one that is not the highest. Gossip spreads it.
+	HandleEpoch(now clock.Local, epoch *chain.Epoch)
+
 	// GetStatus describes the node's health.
 	GetStatus(now clock.Local) Status
 
@@ -111,11 +115,13 @@ type Actions struct {
 
 // Status is a node's health.
 type Status struct {
-	// IsReady: the clock is synchronized, a majority is reachable, the roster is
-	// current and the log has caught up. Otherwise submissions are refused as busy.
-	IsReady      bool
+	// IsReady: the clock is synchronized, a majority is reachable, and the roster and
+	// the chain's head are current. Otherwise submissions are refused as busy.
+	IsReady bool
+	// IsCatchingUp: the node lacks messages that the network has had for a while. It can be ready nevertheless.
 	IsCatchingUp bool
 	Warnings     []Warning
+	Chain        ChainStatus
 
 	Self    roster.Index
 	IsRelay bool
@@ -154,9 +160,24 @@ type Status struct {
 	Counters             counter.Set
 
 	// IsMajorityUnproven: recent probes do not rule out a minority partition, whether or not the node is ready.
+	// Only the operator's node repeats that proof.
 	IsMajorityUnproven bool
 	// ProofAge is the age of the oldest probe in the latest proof of a majority.
 	ProofAge time.Duration
+}
+
+// ChainStatus is a node's view of the checkpoints.
+type ChainStatus struct {
+	// Epoch is nil until the operator has appointed directories.
+	Epoch *chain.Epoch
+	Head  chain.Header
+	// IsFresh: new checkpoints arrive. Otherwise broadcasts are delivered, but stay pending.
+	IsFresh bool
+	// MissingCount listed messages are neither delivered here nor in a gap.
+	MissingCount uint64
+	// PooledCount messages await a verdict, the oldest since OldestPooledAge.
+	PooledCount     int
+	OldestPooledAge time.Duration
 }
 
 // Warning is a health problem, with a stable code and an explanation for users.

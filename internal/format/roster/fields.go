@@ -19,6 +19,8 @@ import (
 func (parameters *Parameters) listParameterFields() []parameterField {
 	return []parameterField{
 		parameters.bindChannelLength(),
+		bindParameter(0x10, &parameters.HistoryMiB, defaultHistoryMiB),
+		bindParameter(0x11, &parameters.HistoryS, defaultHistoryS),
 		bindParameter(extension.Critical|1, &parameters.MergeLayer, 0),
 		bindParameter(extension.Critical|2, &parameters.ThinningLayer, 0),
 		bindParameter(extension.Critical|3, &parameters.QuietSkipCount, 0),

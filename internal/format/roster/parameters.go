@@ -15,6 +15,12 @@ const MinAnonymousMemberCount = 1000
 // cell carries a header for each of them.
 const maxSubtreeRelayCount = 400
 
+// The default history fits into a node's default retention, which is 4 GiB and 24 hours.
+const (
+	defaultHistoryMiB = 3584
+	defaultHistoryS   = 24 * 3600
+)
+
 // Parameters are the settings that all members must share. The operator signs
 // them as part of the roster.
 type Parameters struct {
@@ -48,6 +54,10 @@ type Parameters struct {
 	// RenewableMessages, if 1, makes anonymous messages renewable, so that one that has waited through
 	// an outage does not show that by its hour. The second release cannot read them.
 	RenewableMessages uint32 `toml:"renewable_messages" json:"renewable_messages"`
+	// HistoryMiB and HistoryS set the floor. Every relay keeps the listed messages until they exceed
+	// either limit, and a desk that is away for longer gets a gap. A message counts as its size plus 128 bytes.
+	HistoryMiB uint32 `toml:"history_mib" json:"history_mib"`
+	HistoryS   uint32 `toml:"history_s" json:"history_s"`
 	Scalars
 }
 
@@ -115,7 +125,7 @@ type Scalars struct {
 func NewDefaultParameters(memberCount int) Parameters {
 	// No tree hides a sender among few members, so this one favors delivery, with or without a directory.
 	parameters := Parameters{
-		Fanout: shape.Fanout{3, 1, 1, 1, 1, 2},
+		Fanout: shape.Fanout{3, 1, 1, 1, 1, 2}, HistoryMiB: defaultHistoryMiB, HistoryS: defaultHistoryS,
 		Scalars: Scalars{
 			TreesPerRound:         1,
 			BatchSize:             128,
@@ -184,6 +194,8 @@ func (parameters Parameters) Validate() error {
 		{"slot_ms", parameters.SlotMs, 20, 60_000},
 		{"first_slot_ms", parameters.FirstSlotMs, 0, 60_000},
 		{"renewable_messages", parameters.RenewableMessages, 0, 1},
+		{"history_mib", parameters.HistoryMiB, 1, 1 << 20},
+		{"history_s", parameters.HistoryS, 1, 168 * 3600},
 		{"branch_slot_ms", parameters.BranchSlotMs, 0, 60_000},
 		{"guard_ms", parameters.GuardMs, 1, parameters.SlotMs - 1},
 		{"parity_fragments", parameters.ParityFragments, 0, 8},
@@ -210,6 +222,11 @@ func (parameters Parameters) Validate() error {
 // GetFirstSlot returns the time from the start of a round until which first hops take its cells.
 func (parameters Parameters) GetFirstSlot() time.Duration {
 	return ToDuration(max(parameters.FirstSlotMs, parameters.SlotMs))
+}
+
+// GetHistoryDuration returns HistoryS, but at most the lifetime, after which relays drop the keys by which they find a message.
+func (parameters Parameters) GetHistoryDuration() time.Duration {
+	return min(time.Duration(parameters.HistoryS)*time.Second, time.Duration(parameters.MessageLifetimeHours)*time.Hour)
 }
 
 // ToDuration converts one of the millisecond parameters.

@@ -7,15 +7,12 @@ import (
 	"fmt"
 	"math"
 
-	"treecast/internal/format/clock"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/extension"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
-
-// maxPosition keeps arithmetic on a neighbor's positions from overflowing.
-const maxPosition = 1 << 62
 
 var errTruncated = errors.New("truncated")
 
@@ -60,49 +57,81 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	frame := &Frame{}
 	parts := reader.readVarint("parts", allParts)
 	if parts&hasHello != 0 {
-		frame.Hello = &Hello{Salt: message.Salt(reader.readFixed()), CompleteUntil: reader.readTime(), IsQuiet: reader.readByte("quiet flag", 1) == 1}
-	}
-	if parts&hasRange != 0 {
-		frame.Range = &Range{First: reader.readPositions(), MissedUntil: reader.readTime()}
+		frame.Hello = &Hello{Salt: message.Salt(reader.readFixed())}
 	}
 	if parts&hasStatus != 0 {
 		frame.Status = &Status{
-			Settled:        reader.readPositions(),
-			AnnouncedUntil: reader.readTime(),
-			HopSuccess:     reader.readByte("hop success", math.MaxUint8),
-			IsCaughtUp:     reader.readByte("caught-up flag", 1) == 1,
-			RosterSerial:   reader.readRosterSerial(),
+			SettledCount: reader.readVarint("settled count", math.MaxInt64),
+			Epoch:        chain.EpochNumber(reader.readVarint("epoch", math.MaxUint32)),
+			Height:       reader.readHeight(),
+			Held:         [...]chain.Range{reader.readRange(), reader.readRange()},
+			HopSuccess:   reader.readByte(),
+			RosterSerial: reader.readRosterSerial(),
 		}
 	}
-	shortIDLimit := uint64(MaxAnnouncedCount)
-	var previous *Run
-	var last Run
-	frame.Runs = readList(reader, parts&hasRuns, "run count", MaxAnnouncedCount, func() Run {
-		run := reader.readRunStart(previous)
-		if count := reader.readVarint("short ID count", shortIDLimit); count > 0 {
-			shortIDLimit -= count
-			run.ShortIDs = make([]message.ShortID, count)
-		}
-		for index := range run.ShortIDs {
-			run.ShortIDs[index] = message.ShortID(reader.readFixed())
-		}
-		last, previous = run, &last
-		return run
+	var hour message.Hour
+	frame.Offers = readList(reader, parts&hasOffers, "offer count", OfferWindow, func() Offer {
+		packed := reader.readVarint("packed hour", math.MaxUint32<<1|1)
+		hour ^= message.Hour(packed >> 1)
+		return Offer{Hour: hour, HasToken: packed&1 == 1, Short: message.ShortID(reader.readFixed())}
 	})
-	frame.Requests = readList(reader, parts&hasRequests, "request count", MaxRequestCount, func() Request {
-		flags := reader.readByte("request flags", 2*byte(StreamCount)-1)
-		return Request{Stream: Stream(flags >> 1), IsTokenRequired: flags&1 == 1, Position: reader.readPosition()}
-	})
+	frame.Requests = readList(reader, parts&hasRequests, "request count", MaxRequestCount, reader.readRequest)
 	frame.Bodies = readList(reader, parts&hasBodies, "body count", MaxRequestCount, func() *message.Message {
 		return reader.readBody(network)
 	})
-	frame.Queries = readList(reader, parts&hasQueries, "query count", MaxQueryCount, reader.readFingerprint)
-	frame.Answers = readList(reader, parts&hasAnswers, "answer count", MaxQueryCount, func() Answer {
-		return Answer{Presence: Presence(reader.readByte("presence", byte(PresenceLogged))), Position: reader.readPosition()}
-	})
-	if parts&hasBitmap != 0 {
-		frame.Bitmap = bytes.Clone(reader.readBytes(reader.readCount("bitmap size", MaxBitmapSize)))
+	reader.readChainParts(frame, parts)
+	frame.Bitmap = reader.readOptionalBytes(parts&hasBitmap, "bitmap size", MaxBitmapSize)
+	reader.readRosterParts(frame, parts)
+	if parts&hasFields != 0 {
+		frame.UnknownFields = reader.readFields()
 	}
+	return frame
+}
+
+func (reader *frameReader) readRequest() Request {
+	packed := reader.readVarint("request", math.MaxInt64)
+	if packed&1 == 0 {
+		return Request{OfferNumber: packed >> 1}
+	}
+	hour := message.Hour(reader.checkLimit("hour", packed>>1, math.MaxUint32))
+	request := Request{Fingerprint: message.Fingerprint{Hour: hour, High: reader.readFixed(), Low: reader.readFixed()}}
+	if request.IsForOffer() {
+		reader.fail(errors.New("a request has the zero fingerprint"))
+	}
+	return request
+}
+
+func (reader *frameReader) readChainParts(frame *Frame, parts uint64) {
+	if parts&hasHeadRequest != 0 {
+		frame.HeadRequest = new(reader.readHeight())
+	}
+	if parts&hasHeads != 0 {
+		frame.Heads = reader.readCheckpointReply()
+	}
+	if parts&hasListRequest != 0 {
+		frame.ListRequest = new(reader.readRange())
+	}
+	if parts&hasLists != 0 {
+		frame.Lists = reader.readCheckpointReply()
+	}
+	frame.Epoch = reader.readOptionalBytes(parts&hasEpoch, "epoch size", chain.MaxEpochSize)
+	frame.DirectoryMessage = reader.readOptionalBytes(parts&hasDirectoryMessage, "directory message size", MaxDirectoryMessageSize)
+}
+
+func (reader *frameReader) readCheckpointReply() *CheckpointReply {
+	reply := &CheckpointReply{}
+	for range reader.readVarint("checkpoint count", MaxCheckpointCount) {
+		checkpoint, err := chain.ParseCheckpoint(reader.readBytes(reader.readCount("checkpoint size", chain.MaxCheckpointSize)))
+		if err != nil {
+			reader.fail(err)
+			return nil
+		}
+		reply.Checkpoints = append(reply.Checkpoints, checkpoint)
+	}
+	return reply
+}
+
+func (reader *frameReader) readRosterParts(frame *Frame, parts uint64) {
 	if parts&hasRosterOffer != 0 {
 		frame.RosterOffer = &RosterOffer{Serial: reader.readRosterSerial(), Certificate: reader.readSizedBytes("certificate size", MaxCertificateSize)}
 	}
@@ -113,42 +142,6 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		frame.RosterChunk = &RosterChunk{Serial: reader.readRosterSerial(), Chunk: roster.Chunk{
 			First: reader.readMemberIndex(), End: reader.readMemberIndex(), Records: reader.readSizedBytes("chunk size", roster.MaxChunkSize),
 		}}
-	}
-	if parts&hasDeclinedEnd != 0 {
-		if frame.DeclinedEnd = reader.readPosition(); frame.DeclinedEnd == 0 && reader.err == nil {
-			reader.err = errors.New("declined end is 0; expected the part to be absent")
-		}
-	}
-	if parts&hasListingRequest != 0 {
-		frame.ListingRequest = &ListingRequest{From: reader.readTime(), First: reader.readPosition()}
-	}
-	if parts&hasListing != 0 {
-		frame.Listing = reader.readListing()
-	}
-	reader.readCatchUpParts(frame, parts)
-	if parts&hasFields != 0 {
-		if err := frame.setFields(reader.readFields()); err != nil {
-			reader.fail(err)
-		}
-	}
-	return frame
-}
-
-func (reader *frameReader) readFingerprint() message.Fingerprint {
-	return message.Fingerprint{Hour: reader.readHour(), High: reader.readFixed(), Low: reader.readFixed()}
-}
-
-func (reader *frameReader) readCatchUpParts(frame *Frame, parts uint64) {
-	frame.AncestorQueries = readList(reader, parts&hasAncestorQueries, "ancestor query count", MaxQueryCount,
-		reader.readFingerprint)
-	frame.Ancestors = readList(reader, parts&hasAncestors, "ancestor count", MaxAncestorCount, func() LogEntry {
-		position := reader.readPosition()
-		return LogEntry{position, message.Key{Hour: reader.readHour(), Short: message.ShortID(reader.readFixed())}}
-	})
-	if parts&hasHistoryEnd != 0 {
-		if frame.HistoryEnd = reader.readPosition(); frame.HistoryEnd == 0 {
-			reader.fail(errors.New("history end is 0 in a part that is marked present"))
-		}
 	}
 }
 
@@ -161,34 +154,6 @@ func (reader *frameReader) readFields() []extension.Field {
 		reader.fail(err)
 	}
 	return fields
-}
-
-func (reader *frameReader) readListing() *Listing {
-	listing := &Listing{First: reader.readVarint("position", maxPosition-MaxListingCount)}
-	var hour message.Hour
-	for range reader.readVarint("listed key count", MaxListingCount) {
-		hour ^= reader.readHour()
-		listing.Keys = append(listing.Keys, message.Key{Hour: hour, Short: message.ShortID(reader.readFixed())})
-	}
-	return listing
-}
-
-// readRunStart reads a run up to its count. previous is nil for the first run.
-func (reader *frameReader) readRunStart(previous *Run) Run {
-	form := reader.readVarint("run form", uint64(StreamCount)+maxPosition)
-	if form >= uint64(StreamCount) {
-		if previous == nil {
-			reader.fail(errors.New("the first run continues no other"))
-			return Run{}
-		}
-		first := reader.checkLimit("position", previous.getEnd()+form-uint64(StreamCount), maxPosition)
-		return Run{Stream: previous.Stream, First: first, Hour: previous.Hour}
-	}
-	run := Run{Stream: Stream(form), First: reader.readPosition(), Hour: reader.readHour()}
-	if previous.isContinuedBy(&run) {
-		reader.fail(errors.New("a run that continues the previous one is not encoded by its distance"))
-	}
-	return run
 }
 
 func (reader *frameReader) readRosterSerial() uint64 {
@@ -237,26 +202,26 @@ func (reader *frameReader) readBody(network keys.NetworkID) *message.Message {
 	return body
 }
 
-func (reader *frameReader) readPositions() (positions [StreamCount]uint64) {
-	for stream := range positions {
-		positions[stream] = reader.readPosition()
+func (reader *frameReader) readOptionalBytes(partBit uint64, name string, maxSize uint64) []byte {
+	if partBit == 0 {
+		return nil
 	}
-	return positions
+	return bytes.Clone(reader.readBytes(reader.readCount(name, maxSize)))
 }
 
-func (reader *frameReader) readPosition() uint64 { return reader.readVarint("position", maxPosition) }
-
-func (reader *frameReader) readHour() message.Hour {
-	return message.Hour(reader.readVarint("hour", math.MaxUint32))
+func (reader *frameReader) readRange() chain.Range {
+	first := reader.readVarint("position", chain.MaxPosition)
+	count := reader.readVarint("position count", chain.MaxPosition-first)
+	return chain.Range{First: chain.Position(first), End: chain.Position(first + count)}
 }
 
-func (reader *frameReader) readTime() clock.Network {
-	return clock.Network(reader.checkLimit("time", reader.readFixed(), math.MaxInt64))
+func (reader *frameReader) readHeight() chain.Height {
+	return chain.Height(reader.readVarint("height", chain.MaxPosition))
 }
 
-func (reader *frameReader) readByte(name string, maxValue byte) byte {
+func (reader *frameReader) readByte() byte {
 	if encoded := reader.readBytes(1); encoded != nil {
-		return byte(reader.checkLimit(name, uint64(encoded[0]), uint64(maxValue)))
+		return encoded[0]
 	}
 	return 0
 }

@@ -4,30 +4,27 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/extension"
-	"treecast/internal/format/message"
 )
 
 // A frame starts with a varint that has one bit for each part that is present.
 const (
 	hasHello = 1 << iota
-	hasRange
 	hasStatus
-	hasRuns
+	hasOffers
 	hasRequests
 	hasBodies
-	hasQueries
-	hasAnswers
+	hasHeadRequest
+	hasHeads
+	hasListRequest
+	hasLists
+	hasEpoch
+	hasDirectoryMessage
 	hasBitmap
 	hasRosterOffer
 	hasRosterRequest
 	hasRosterChunk
-	hasDeclinedEnd
-	hasListingRequest
-	hasListing
-	hasAncestorQueries
-	hasAncestors
-	hasHistoryEnd
 	hasFields
 	allParts = 1<<iota - 1
 )
@@ -54,58 +51,58 @@ type frameWriter struct {
 }
 
 func (writer *frameWriter) writeFrame(frame *Frame) {
-	fields := extension.Append(nil, frame.listFields())
 	var parts uint64
 	for bit, isPresent := range [...]bool{
-		frame.Hello != nil, frame.Range != nil, frame.Status != nil, len(frame.Runs) > 0,
-		len(frame.Requests) > 0, len(frame.Bodies) > 0, len(frame.Queries) > 0, len(frame.Answers) > 0,
-		len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil, frame.RosterChunk != nil,
-		frame.DeclinedEnd > 0, frame.ListingRequest != nil, frame.Listing != nil,
-		len(frame.AncestorQueries) > 0, len(frame.Ancestors) > 0, frame.HistoryEnd != 0,
-		len(fields) > 0,
+		frame.Hello != nil, frame.Status != nil, len(frame.Offers) > 0, len(frame.Requests) > 0, len(frame.Bodies) > 0,
+		frame.HeadRequest != nil, frame.Heads != nil, frame.ListRequest != nil, frame.Lists != nil, len(frame.Epoch) > 0,
+		len(frame.DirectoryMessage) > 0, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil,
+		frame.RosterChunk != nil, len(frame.UnknownFields) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
 		}
 	}
 	writer.writeVarint(parts)
-	if hello := frame.Hello; hello != nil {
-		writer.writeFixed(uint64(hello.Salt))
-		writer.writeFixed(uint64(hello.CompleteUntil))
-		writer.writeBool(hello.IsQuiet)
-	}
-	if streamRange := frame.Range; streamRange != nil {
-		writer.writePositions(streamRange.First)
-		writer.writeFixed(uint64(streamRange.MissedUntil))
+	if frame.Hello != nil {
+		writer.writeFixed(uint64(frame.Hello.Salt))
 	}
 	if status := frame.Status; status != nil {
-		writer.writePositions(status.Settled)
-		writer.writeFixed(uint64(status.AnnouncedUntil))
+		writer.writeVarint(status.SettledCount)
+		writer.writeVarint(uint64(status.Epoch))
+		writer.writeVarint(uint64(status.Height))
+		writer.writeRange(status.Held[0])
+		writer.writeRange(status.Held[1])
 		writer.writeByte(status.HopSuccess)
-		writer.writeBool(status.IsCaughtUp)
 		writer.writeVarint(status.RosterSerial)
 	}
-	writer.writeCount(len(frame.Runs))
-	var previous *Run
-	for index := range frame.Runs {
-		run := &frame.Runs[index]
-		if previous.isContinuedBy(run) {
-			writer.writeVarint(uint64(StreamCount) + run.First - previous.getEnd())
-		} else {
-			writer.writeVarint(uint64(run.Stream))
-			writer.writeVarint(run.First)
-			writer.writeVarint(uint64(run.Hour))
+	writer.writeMessageParts(frame)
+	writer.writeChainParts(frame)
+	writer.writeOptionalBytes(frame.Bitmap)
+	writer.writeRosterParts(frame)
+	writer.writeOptionalBytes(extension.Append(nil, frame.UnknownFields))
+}
+
+func (writer *frameWriter) writeMessageParts(frame *Frame) {
+	writer.writeCount(len(frame.Offers))
+	var previous Offer
+	for _, offer := range frame.Offers {
+		packed := uint64(offer.Hour^previous.Hour) << 1
+		if offer.HasToken {
+			packed |= 1
 		}
-		previous = run
-		writer.writeVarint(uint64(len(run.ShortIDs)))
-		for _, short := range run.ShortIDs {
-			writer.writeFixed(uint64(short))
-		}
+		writer.writeVarint(packed)
+		writer.writeFixed(uint64(offer.Short))
+		previous = offer
 	}
 	writer.writeCount(len(frame.Requests))
 	for _, request := range frame.Requests {
-		writer.writeByte(request.packFlags())
-		writer.writeVarint(request.Position)
+		if request.IsForOffer() {
+			writer.writeVarint(request.OfferNumber << 1)
+			continue
+		}
+		writer.writeVarint(uint64(request.Fingerprint.Hour)<<1 | 1)
+		writer.writeFixed(request.Fingerprint.High)
+		writer.writeFixed(request.Fingerprint.Low)
 	}
 	writer.writeCount(len(frame.Bodies))
 	for _, body := range frame.Bodies {
@@ -116,59 +113,26 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeVarint(uint64(len(encoded)))
 		writer.writeBytes(encoded)
 	}
-	writer.writeFingerprints(frame.Queries)
-	writer.writeCount(len(frame.Answers))
-	for _, answer := range frame.Answers {
-		writer.writeByte(byte(answer.Presence))
-		writer.writeVarint(answer.Position)
-	}
-	writer.writeCount(len(frame.Bitmap))
-	writer.writeBytes(frame.Bitmap)
-	writer.writeRosterParts(frame)
-	if frame.DeclinedEnd > 0 {
-		writer.writeVarint(frame.DeclinedEnd)
-	}
-	writer.writeListingParts(frame)
-	writer.writeCatchUpParts(frame)
-	writer.writeCount(len(fields))
-	writer.writeBytes(fields)
 }
 
-func (writer *frameWriter) writeFingerprints(fingerprints []message.Fingerprint) {
-	writer.writeCount(len(fingerprints))
-	for _, fingerprint := range fingerprints {
-		writer.writeVarint(uint64(fingerprint.Hour))
-		writer.writeFixed(fingerprint.High)
-		writer.writeFixed(fingerprint.Low)
+func (writer *frameWriter) writeChainParts(frame *Frame) {
+	if frame.HeadRequest != nil {
+		writer.writeVarint(uint64(*frame.HeadRequest))
 	}
+	writer.writeCheckpointReply(frame.Heads)
+	if frame.ListRequest != nil {
+		writer.writeRange(*frame.ListRequest)
+	}
+	writer.writeCheckpointReply(frame.Lists)
+	writer.writeOptionalBytes(frame.Epoch)
+	writer.writeOptionalBytes(frame.DirectoryMessage)
 }
 
-func (writer *frameWriter) writeCatchUpParts(frame *Frame) {
-	writer.writeFingerprints(frame.AncestorQueries)
-	writer.writeCount(len(frame.Ancestors))
-	for _, entry := range frame.Ancestors {
-		writer.writeVarint(entry.Position)
-		writer.writeVarint(uint64(entry.Key.Hour))
-		writer.writeFixed(uint64(entry.Key.Short))
-	}
-	if frame.HistoryEnd != 0 {
-		writer.writeVarint(frame.HistoryEnd)
-	}
-}
-
-func (writer *frameWriter) writeListingParts(frame *Frame) {
-	if request := frame.ListingRequest; request != nil {
-		writer.writeFixed(uint64(request.From))
-		writer.writeVarint(request.First)
-	}
-	if listing := frame.Listing; listing != nil {
-		writer.writeVarint(listing.First)
-		writer.writeVarint(uint64(len(listing.Keys)))
-		var previous message.Hour
-		for _, key := range listing.Keys {
-			writer.writeVarint(uint64(key.Hour ^ previous))
-			writer.writeFixed(uint64(key.Short))
-			previous = key.Hour
+func (writer *frameWriter) writeCheckpointReply(reply *CheckpointReply) {
+	if reply != nil {
+		writer.writeVarint(uint64(len(reply.Checkpoints)))
+		for _, checkpoint := range reply.Checkpoints {
+			writer.writeOptionalBytes(checkpoint.Bytes())
 		}
 	}
 }
@@ -200,18 +164,15 @@ func (writer *frameWriter) writeCount(count int) {
 	}
 }
 
-func (writer *frameWriter) writePositions(positions [StreamCount]uint64) {
-	for _, position := range positions {
-		writer.writeVarint(position)
-	}
+// writeOptionalBytes writes a size and value, or nothing for an absent part.
+func (writer *frameWriter) writeOptionalBytes(value []byte) {
+	writer.writeCount(len(value))
+	writer.writeBytes(value)
 }
 
-func (writer *frameWriter) writeBool(value bool) {
-	if value {
-		writer.writeByte(1)
-	} else {
-		writer.writeByte(0)
-	}
+func (writer *frameWriter) writeRange(span chain.Range) {
+	writer.writeVarint(uint64(span.First))
+	writer.writeVarint(span.Count())
 }
 
 func (writer *frameWriter) writeByte(value byte) {
@@ -236,13 +197,6 @@ func (writer *frameWriter) writeVarint(value uint64) {
 	if writer.size += getVarintSize(value); !writer.isCounting {
 		writer.encoded = binary.AppendUvarint(writer.encoded, value)
 	}
-}
-
-func (request Request) packFlags() byte {
-	if request.IsTokenRequired {
-		return byte(request.Stream)<<1 | 1
-	}
-	return byte(request.Stream) << 1
 }
 
 func getVarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }

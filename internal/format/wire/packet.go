@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
@@ -43,22 +44,15 @@ type Cell struct {
 // Probe asks a relay for a ProbeReply.
 type Probe struct{ Nonce uint64 }
 
-// ProbeReply proves that its sender is reachable, and reports its clocks and how far
-// back its log goes.
+// ProbeReply proves that its sender is reachable, and reports its clocks and what it has synced.
 type ProbeReply struct {
 	Nonce uint64
 	Time  clock.Instant
-	// MissedUntil is as in Range, or UnknownMissedUntil.
-	MissedUntil clock.Network
-	Flood       FloodReport
+	// The relay has synced every message of Epoch up to SyncedHeight that was not replicated already.
+	Epoch        chain.EpochNumber
+	SyncedHeight chain.Height
+	Flood        FloodReport
 }
-
-// UnknownMissedUntil says that the relay does not know yet what its log lacks.
-const UnknownMissedUntil clock.Network = -1
-
-// LostLogBits are all set in ProbeReply.MissedUntil while the relay refills a log that it has lost. The
-// times of a release without that rule rarely have this pattern.
-const LostLogBits clock.Network = 1<<16 - 1
 
 const (
 	kindCell byte = iota + 1
@@ -72,7 +66,7 @@ const (
 
 	cellPrefixSize = 1 + 8 + 1 + 1
 	// A probe is padded to the size of its reply, so a replayed one amplifies nothing.
-	probeSize = 1 + 4*8 + 1
+	probeSize = 1 + 3*8 + 4 + 8 + 1
 )
 
 // Size returns the length of the packet's encoding.
@@ -109,7 +103,7 @@ func AppendPacket(encoded []byte, packet Packet) []byte {
 	case packet.Probe != nil:
 		return appendProbe(encoded, kindProbe, ProbeReply{Nonce: packet.Probe.Nonce})
 	default:
-		return appendProbe(encoded, kindProbeReply, packTokenWait(*packet.ProbeReply))
+		return appendProbe(encoded, kindProbeReply, *packet.ProbeReply)
 	}
 }
 
@@ -117,7 +111,8 @@ func appendProbe(encoded []byte, kind byte, fields ProbeReply) []byte {
 	encoded = binary.BigEndian.AppendUint64(append(encoded, kind), fields.Nonce)
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Local))
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(fields.Time.Network))
-	return append(binary.BigEndian.AppendUint64(encoded, uint64(fields.MissedUntil)), byte(fields.Flood))
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(fields.Epoch))
+	return append(binary.BigEndian.AppendUint64(encoded, uint64(fields.SyncedHeight)), byte(fields.Flood))
 }
 
 // ParsePacket is the inverse of AppendPacket. A Cell refers to encoded, which
@@ -140,9 +135,10 @@ func ParsePacket(encoded []byte) (Packet, error) {
 		fields := ProbeReply{Nonce: binary.BigEndian.Uint64(encoded[1:]), Time: clock.Instant{
 			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
 			Network: clock.Network(binary.BigEndian.Uint64(encoded[17:])),
-		}, MissedUntil: clock.Network(binary.BigEndian.Uint64(encoded[25:])), Flood: FloodReport(encoded[33])}
-		if encoded[0] == kindProbeReply && fields.Flood <= allReports {
-			return Packet{ProbeReply: unpackTokenWait(fields)}, nil
+		}, Flood: FloodReport(encoded[37])}
+		fields.Epoch, fields.SyncedHeight = chain.EpochNumber(binary.BigEndian.Uint32(encoded[25:])), chain.Height(binary.BigEndian.Uint64(encoded[29:]))
+		if encoded[0] == kindProbeReply {
+			return Packet{ProbeReply: &fields}, nil
 		}
 		if encoded[0] == kindProbe && fields == (ProbeReply{Nonce: fields.Nonce}) {
 			return Packet{Probe: &Probe{Nonce: fields.Nonce}}, nil

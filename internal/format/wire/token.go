@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"time"
 
-	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -31,16 +30,12 @@ type FloodReport uint8
 
 // The flags of a FloodReport.
 const (
-	// ReportStrict: the relay is in strict mode, about to enter it, or has just left it.
-	ReportStrict FloodReport = 1 << iota
 	// ReportIssued: the issuer has given the relay tokens, spent or not.
-	ReportIssued
-	// ReportEnforced: as ReportStrict, but the grace period has ended.
-	ReportEnforced
+	ReportIssued FloodReport = 1 << iota
 	// ReportSaturated: the relay cannot download new messages as fast as its neighbors announce them.
 	ReportSaturated
 	// The bits from tokenWaitShift on hold the bit length of the relay's wait for tokens in minutes.
-	tokenWaitShift = iota
+	tokenWaitShift = 4
 	allReports     = 1<<tokenWaitShift - 1
 )
 
@@ -53,29 +48,6 @@ func (report FloodReport) WithTokenWait(wait time.Duration) FloodReport {
 // GetTokenWait returns the argument of WithTokenWait, rounded down to 0 or to a power of two of minutes.
 func (report FloodReport) GetTokenWait() time.Duration {
 	return time.Duration(1<<(report>>tokenWaitShift)>>1) * time.Minute
-}
-
-// Earlier releases drop a probe reply with unknown flags. So a wait travels in the lowest 16 bits of the
-// reply's local time, after tokenWaitMarker. That moves the time by under 66 µs, and a time has the
-// marker by chance once in 4,096 replies.
-const (
-	tokenWaitMarker = 0xa5d0
-	tokenWaitMask   = 0x000f
-)
-
-func packTokenWait(fields ProbeReply) ProbeReply {
-	if bitLength := fields.Flood >> tokenWaitShift; bitLength != 0 {
-		fields.Time.Local = fields.Time.Local&^math.MaxUint16 | tokenWaitMarker | clock.Local(bitLength)
-	}
-	fields.Flood &= allReports
-	return fields
-}
-
-func unpackTokenWait(fields ProbeReply) *ProbeReply {
-	if fields.Time.Local&math.MaxUint16&^tokenWaitMask == tokenWaitMarker {
-		fields.Flood |= FloodReport(fields.Time.Local&tokenWaitMask) << tokenWaitShift
-	}
-	return &fields
 }
 
 func appendTokenBatch(encoded []byte, batch *TokenBatch) []byte {

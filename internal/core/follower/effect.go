@@ -1,0 +1,67 @@
+package follower
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+)
+
+const (
+	// EffectDelay is the time from a checkpoint's Time to its effects on senders. It exceeds the
+	// time in which checkpoints arrive, so that all nodes act at one moment, wherever they are.
+	EffectDelay = 2 * time.Second
+	// StaleTimeout without a new head means that the directories have stopped, or cannot be reached. They
+	// sign a checkpoint at least every 2 s.
+	StaleTimeout = 6 * time.Second
+	// tokenModeLifetime ends token mode when the directories stop, because nobody issues tokens then.
+	tokenModeLifetime = time.Minute
+)
+
+// Acceptance describes the first checkpoint here whose replicated height covers a position.
+type Acceptance struct {
+	// At is EffectDelay after that checkpoint's Time.
+	At clock.Network
+	// Margin is how long before At it arrived. It is negative if it came late, and zero if
+	// this process did not see the checkpoint before it, so that other nodes may have an earlier At.
+	Margin time.Duration
+}
+
+// FindAcceptance returns when the message at position counts as accepted, or false while that is not decided.
+func (follower *Follower) FindAcceptance(position chain.Position) (Acceptance, bool) {
+	if follower.hasConflict || position >= follower.head.ReplicatedEnd || len(follower.recent) == 0 {
+		return Acceptance{}, false
+	}
+	index := slices.IndexFunc(follower.recent, func(known arrival) bool { return position < known.ReplicatedEnd })
+	first := follower.recent[index]
+	acceptance := Acceptance{At: first.Time.Add(EffectDelay)}
+	if index > 0 && follower.recent[index-1].Height+1 == first.Height {
+		acceptance.Margin = acceptance.At.Sub(first.arrivedAt.Network)
+	}
+	return acceptance, true
+}
+
+// IsFresh reports whether this process has received a new head within StaleTimeout.
+func (follower *Follower) IsFresh(now clock.Local) bool {
+	return len(follower.recent) > 0 && now.Sub(follower.recent[len(follower.recent)-1].arrivedAt.Local) < StaleTimeout
+}
+
+// GetEffective returns the header of the newest checkpoint that has taken effect, or else the oldest in memory.
+func (follower *Follower) GetEffective(now clock.Instant) *chain.Header {
+	for index, known := range slices.Backward(follower.recent) {
+		// A checkpoint's Time never falls, so it can be far ahead after network time has stepped back.
+		if index == 0 || now.Network >= known.Time.Add(EffectDelay) || now.Local >= known.arrivedAt.Local.Add(2*EffectDelay) {
+			return &known.Header
+		}
+	}
+	return follower.head
+}
+
+// GetTokenMode returns the mode in effect.
+func (follower *Follower) GetTokenMode(now clock.Instant) chain.TokenMode {
+	if len(follower.recent) == 0 || now.Network.Sub(follower.head.Time) > tokenModeLifetime {
+		return chain.TokensOff
+	}
+	return follower.GetEffective(now).TokenMode
+}

@@ -1,0 +1,112 @@
+// Package follower is a node's copy of the chain: the newest epoch and checkpoint, the checkpoints
+// above the floor (stored.go), and the moments at which they take effect (effect.go).
+//
+// Everything in it has been verified. Nothing here can tell which messages are the node's own.
+package follower
+
+import (
+	"slices"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+)
+
+// recentCapacity checkpoints stay in memory. They include every height that is not replicated yet.
+const recentCapacity = 2 * chain.MaxUnreplicatedCount
+
+// Follower verifies and keeps checkpoints.
+type Follower struct {
+	network keys.NetworkID
+	store   Store
+	epoch   *chain.Epoch
+	head    *chain.Header
+	// recent has the latest heads of this epoch, oldest first. Heights may be missing between them.
+	recent []arrival
+	// stored has the positions whose checkpoint is in store.
+	stored      chain.RangeSet
+	hasConflict bool
+}
+
+type arrival struct {
+	*chain.Checkpoint
+	// arrivedAt is zero for the head from which the process started.
+	arrivedAt clock.Instant
+}
+
+// New returns a Follower that resumes from a stored epoch and head. Each may be nil.
+func New(network keys.NetworkID, store Store, epoch *chain.Epoch, head *chain.Checkpoint) *Follower {
+	follower := &Follower{network: network, store: store, epoch: epoch, head: &chain.Header{}, stored: store.ListCheckpointRanges()}
+	if head != nil {
+		follower.head, follower.recent = &head.Header, []arrival{{Checkpoint: head}}
+	} else if epoch != nil {
+		follower.head = &epoch.Base
+	}
+	return follower
+}
+
+// Epoch returns the newest epoch, or nil before the first.
+func (follower *Follower) Epoch() *chain.Epoch { return follower.epoch }
+
+// Head returns the newest checkpoint's header. Before an epoch's first, that is its base, and without an epoch it is zero.
+func (follower *Follower) Head() *chain.Header { return follower.head }
+
+// GetHeadCheckpoint returns the newest checkpoint of this epoch, or nil.
+func (follower *Follower) GetHeadCheckpoint() *chain.Checkpoint {
+	if len(follower.recent) == 0 {
+		return nil
+	}
+	return follower.recent[len(follower.recent)-1].Checkpoint
+}
+
+// HasConflict reports whether this epoch's directories have signed two different chains.
+func (follower *Follower) HasConflict() bool { return follower.hasConflict }
+
+// SetEpoch moves to a verified epoch with a higher number, and forgets the checkpoints that it voids.
+func (follower *Follower) SetEpoch(next *chain.Epoch) {
+	if follower.epoch != nil {
+		follower.stored.Remove(chain.Range{First: next.GetValidEnd(follower.epoch.Number()), End: chain.MaxPosition})
+	}
+	follower.epoch, follower.head, follower.recent, follower.hasConflict = next, &next.Base, nil, false
+}
+
+// AddCheckpoint verifies and keeps a checkpoint of any height, and reports whether it is the new head.
+func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoint) (isHead bool, err error) {
+	if err := follower.epoch.VerifyCheckpoint(follower.network, added); err != nil {
+		return false, err
+	}
+	if follower.isConflicting(added) {
+		follower.hasConflict = true
+	}
+	if follower.hasConflict {
+		return false, nil // Positions are ambiguous until the next epoch.
+	}
+	isHead = added.Epoch == follower.epoch.Number() && added.Height > follower.head.Height
+	if isHead {
+		if len(follower.recent) == recentCapacity {
+			follower.recent = slices.Delete(follower.recent, 0, 1)
+		}
+		follower.head, follower.recent = &added.Header, append(follower.recent, arrival{added, now})
+	}
+	follower.storeCheckpoint(added)
+	return isHead, nil
+}
+
+func (follower *Follower) isConflicting(added *chain.Checkpoint) bool {
+	return slices.ContainsFunc(follower.recent, func(known arrival) bool {
+		return known.Epoch == added.Epoch &&
+			(known.Height == added.Height && known.Hash() != added.Hash() || known.Height+1 == added.Height && known.Hash() != added.Previous)
+	})
+}
+
+// ListRecent returns the checkpoints of this epoch above a height that are still in memory, oldest first.
+func (follower *Follower) ListRecent(after chain.Height) (checkpoints []*chain.Checkpoint) {
+	first := len(follower.recent)
+	for first > 0 && follower.recent[first-1].Height > after {
+		first--
+	}
+	for _, known := range follower.recent[first:] {
+		checkpoints = append(checkpoints, known.Checkpoint)
+	}
+	return checkpoints
+}

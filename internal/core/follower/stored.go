@@ -1,0 +1,69 @@
+package follower
+
+import (
+	"slices"
+
+	"treecast/internal/format/chain"
+)
+
+// Store keeps the checkpoints that list at least one message. The driver implements it, and no
+// method waits for the disk. A checkpoint that it loses is fetched again.
+type Store interface {
+	// PutCheckpoint adds a checkpoint, in any order. It replaces those whose positions overlap with it.
+	PutCheckpoint(checkpoint *chain.Checkpoint)
+	// ReadCheckpoint returns the checkpoint that lists position, or nil if that is absent or
+	// damaged. An error means that the answer is unknown for now.
+	ReadCheckpoint(position chain.Position) (*chain.Checkpoint, error)
+	// ListCheckpointRanges returns the positions of all stored checkpoints. It is called at start-up, and the caller owns the result.
+	ListCheckpointRanges() chain.RangeSet
+	// DropCheckpointsBefore lets the store delete the checkpoints that end at or before floor.
+	DropCheckpointsBefore(floor chain.Position)
+}
+
+func (follower *Follower) storeCheckpoint(added *chain.Checkpoint) {
+	if follower.stored.FindMissing(added.Listed.First).First < added.Listed.End {
+		follower.store.PutCheckpoint(added)
+		follower.stored.Add(added.Listed)
+	}
+}
+
+// DropBefore forgets the checkpoints before a position that is at most the floor.
+func (follower *Follower) DropBefore(end chain.Position) {
+	if len(follower.stored) > 0 && follower.stored[0].First < end {
+		follower.store.DropCheckpointsBefore(end)
+		follower.stored.Remove(chain.Range{End: end})
+	}
+}
+
+// ReadCheckpoint returns the checkpoint that lists position, or nil if this node lacks it. The node fetches
+// every checkpoint from the floor on, whoever reads it. An error means that the answer is unknown for now.
+func (follower *Follower) ReadCheckpoint(position chain.Position) (*chain.Checkpoint, error) {
+	for _, known := range slices.Backward(follower.recent) {
+		if known.Listed.Contains(position) {
+			return known.Checkpoint, nil
+		}
+	}
+	checkpoint, err := follower.store.ReadCheckpoint(position)
+	if checkpoint == nil || !follower.epoch.Contains(&checkpoint.Header) {
+		return nil, err
+	}
+	return checkpoint, nil
+}
+
+// LoadCheckpoint is ReadCheckpoint, and has the checkpoint fetched again if the store has lost it. Neighbors
+// can observe that, so the outbox must not call it.
+func (follower *Follower) LoadCheckpoint(position chain.Position) (*chain.Checkpoint, error) {
+	if !follower.stored.Contains(position) {
+		return nil, nil
+	}
+	checkpoint, err := follower.ReadCheckpoint(position)
+	if checkpoint == nil && err == nil {
+		follower.stored.Remove(chain.Range{First: position, End: position + 1})
+	}
+	return checkpoint, err
+}
+
+// FindUnstored returns the first run of positions from first on, between the floor and the head, whose checkpoints this node lacks.
+func (follower *Follower) FindUnstored(first chain.Position) chain.Range {
+	return follower.stored.FindMissing(max(first, follower.head.Floor)).Intersect(chain.Range{End: follower.head.Listed.End})
+}

@@ -1,0 +1,87 @@
+package inbox
+
+import (
+	"slices"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// epochChange is a new epoch whose void positions the inbox is still undoing.
+type epochChange struct {
+	next *chain.Epoch
+	// remaining has the void positions that are not yet early keys again.
+	remaining chain.Range
+}
+
+// HandleEpoch moves to a verified epoch of this network, unless the node has that one or a higher one.
+// The messages whose listings it voids return to the pool, so that the new directories list them again.
+func (inbox *Inbox) HandleEpoch(now clock.Instant, next *chain.Epoch) {
+	current, head := inbox.Chain.Epoch().Number(), inbox.Chain.Head()
+	if next.Number() <= max(current, inbox.epochChange.next.Number()) {
+		return
+	}
+	inbox.now = now
+	inbox.epochChange = epochChange{next, chain.Range{First: max(next.GetValidEnd(current), head.Floor), End: head.Listed.End}}
+	if inbox.restoreTail() {
+		inbox.finishEpochChange()
+	}
+}
+
+// finishEpochChange reports whether no change is left in progress.
+func (inbox *Inbox) finishEpochChange() bool {
+	change := &inbox.epochChange
+	if change.next == nil {
+		return true
+	}
+	for ; !change.remaining.IsEmpty(); change.remaining.First++ {
+		if inbox.undoDelivery(change.remaining.First) != nil {
+			return false
+		}
+	}
+	void := chain.Range{First: change.next.GetValidEnd(inbox.Chain.Epoch().Number()), End: chain.MaxPosition}
+	bodies := inbox.closeVoidSlots(void)
+	inbox.done.Remove(void)
+	inbox.gaps.Remove(void)
+	if index := slices.IndexFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End >= void.First }); index >= 0 {
+		inbox.retention[index].End, inbox.retention = void.First, inbox.retention[:index+1]
+	}
+	inbox.Chain.SetEpoch(change.next)
+	inbox.completeUntil, inbox.history.end = min(inbox.completeUntil, change.next.Base.Time), change.next.Base.Listed.End
+	inbox.replication, *change = replication{logEnd: inbox.Log.End()}, epochChange{}
+	for _, body := range bodies {
+		inbox.addToPool(inbox.GetKey(body.Fingerprint()), body)
+	}
+	inbox.saveProgress(true)
+	return true
+}
+
+// undoDelivery makes the message at a void position an early delivery, if the log has it.
+func (inbox *Inbox) undoDelivery(position chain.Position) error {
+	if !inbox.done.Contains(position) {
+		return nil
+	}
+	checkpoint, err := inbox.Chain.ReadCheckpoint(position)
+	if checkpoint == nil {
+		return err
+	}
+	listing := checkpoint.GetListing(position)
+	found, err := inbox.FindLogged(listing.Fingerprint(), message.FormRenewed)
+	if found.IsLogged {
+		inbox.restoreEarlyKey(EarlyKey{message.NewFingerprint(found.Hour, listing.ID), found.Position, true})
+	}
+	return err
+}
+
+// closeVoidSlots returns the bodies that those slots held.
+func (inbox *Inbox) closeVoidSlots(void chain.Range) (bodies []*message.Message) {
+	for _, s := range inbox.listSlotsWithin(void) {
+		if s.state == slotHeld {
+			bodies = append(bodies, s.entry.body)
+		}
+		inbox.closeSlot(s)
+	}
+	inbox.slots.unopened, inbox.slots.historyCursor = slices.DeleteFunc(inbox.slots.unopened, void.Contains), 0
+	return bodies
+}

@@ -1,0 +1,72 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
+)
+
+const (
+	// gapInterval is the least time between two time gaps. The floor passes a desk that cannot keep up at every checkpoint.
+	gapInterval = 10 * time.Second
+	// maxGapRangeCount bounds Progress.Gaps. The oldest ranges merge, which can only cause a needless channel gap.
+	maxGapRangeCount = 4096
+)
+
+// recordGap gives up the positions below the floor that are not done.
+func (inbox *Inbox) recordGap() {
+	head := inbox.Chain.Head()
+	if inbox.done.FindMissing(0).First >= head.Floor || inbox.slots.historyCursor < head.Floor || inbox.now.Local < inbox.nextGapAt {
+		return
+	}
+	belowFloor := chain.Range{End: head.Floor}
+	for missing := inbox.done.FindMissing(0); missing.First < head.Floor; missing = inbox.done.FindMissing(missing.End) {
+		inbox.gaps.Add(missing.Intersect(belowFloor))
+	}
+	if excessCount := len(inbox.gaps) - maxGapRangeCount; excessCount > 0 {
+		inbox.gaps.Add(chain.Range{First: inbox.gaps[0].First, End: inbox.gaps[excessCount].End})
+	}
+	inbox.done.Add(belowFloor)
+	inbox.barHour, inbox.nextGapAt = max(inbox.barHour, head.BarHour), inbox.now.Local.Add(gapInterval)
+	inbox.appendGap(Gap{From: min(inbox.completeUntil, head.FloorTime), Until: head.FloorTime})
+	inbox.completeUntil = max(inbox.completeUntil, head.FloorTime)
+	for _, s := range inbox.listSlotsWithin(belowFloor) {
+		inbox.closeSlot(s)
+	}
+	inbox.slots.waiting = slices.DeleteFunc(inbox.slots.waiting, func(s *slot) bool { return s.state == slotHeld })
+	inbox.slots.waiting = append(inbox.slots.waiting, inbox.slots.held...)
+	inbox.saveProgress(true)
+}
+
+// listSlotsWithin returns the open slots of span in a new slice.
+func (inbox *Inbox) listSlotsWithin(span chain.Range) (within []*slot) {
+	for priority := range PriorityCount {
+		for _, s := range inbox.listSlots(priority) {
+			if s.state != slotClosed && s.priority == priority && span.Contains(s.position) {
+				within = append(within, s)
+			}
+		}
+	}
+	return within
+}
+
+// skipPredecessor tells readers that the predecessor of successor lies in a gap, unless it was delivered
+// early. It returns false while the gap is not durable, because a restart could then deliver the predecessor after all.
+func (inbox *Inbox) skipPredecessor(position chain.Position, successor *message.Message) bool {
+	if !inbox.Log.StoredProgress().Done.Contains(position) {
+		return false
+	}
+	found, err := inbox.findLoggedPredecessor(successor)
+	if err == nil && !found.IsLogged {
+		inbox.appendGap(Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour})
+	}
+	return err == nil
+}
+
+func (inbox *Inbox) appendGap(gap Gap) {
+	inbox.Log.AppendGap(gap, inbox.getAppendTime())
+	inbox.Counters.Increment(counter.GapRecorded)
+}

@@ -1,0 +1,251 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/core/recent"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// Bounds of the pool. Entries without a token may fill half of each.
+const (
+	// maxPooledCount holds 10 minutes of 200 messages a second in that half.
+	maxPooledCount = 1 << 18
+	// maxBufferedCount bounds the pooled bodies in memory.
+	maxBufferedCount = 1 << 13
+)
+
+const (
+	// offerLifetime is how long a listed entry stays in the queue, so that every link that keeps up offers it.
+	offerLifetime = 2 * time.Second
+	// belowBarLifetime bounds the stay of a message that may be a replay, which gets no verdict.
+	belowBarLifetime = time.Minute
+	// maxPooledHeadCount bounds the stay of any other while the chain advances, because it holds back retention.
+	maxPooledHeadCount = chain.HourClosingDelay
+	// refusalLifetime is how long the offers of a dropped message are ignored. It outlasts those that
+	// were in flight, and ends before the sender's repeat.
+	refusalLifetime = 5 * time.Second
+	refusalCapacity = 1 << 13
+)
+
+// pool holds the messages that have no verdict. It never evicts one for another.
+type pool struct {
+	// queue has the pooled entries, and others that are recent or not swept yet, in ascending order of Serial.
+	queue         []*Entry
+	lastSerial    uint64
+	byShort       map[message.ShortID]*Entry
+	byToken       map[chain.TokenPrefix]*Entry
+	bufferedCount int
+	// headCount is the number of heads that this process has applied.
+	headCount         uint32
+	refusedAt         recent.Map[message.Key, clock.Local]
+	areTokensEnforced bool
+}
+
+func newPool() pool {
+	return pool{
+		byShort: map[message.ShortID]*Entry{}, byToken: map[chain.TokenPrefix]*Entry{},
+		refusedAt: recent.Map[message.Key, clock.Local]{Capacity: refusalCapacity},
+	}
+}
+
+func hasRoom(count, maxCount int, hasToken bool) bool {
+	return count < maxCount/2 || hasToken && count < maxCount
+}
+
+// Need says why a node would download an offered message.
+type Need uint8
+
+// The values of Need.
+const (
+	NeedNone Need = iota
+	// NeedUnlisted: the pool would take it.
+	NeedUnlisted
+	// NeedListed: it has a position.
+	NeedListed
+)
+
+// RateOffer returns whether the node needs the message with key.
+func (inbox *Inbox) RateOffer(key message.Key, hasToken bool) Need {
+	if inbox.pool.byShort[key.Short] != nil {
+		return NeedNone
+	}
+	if listed := inbox.slots.byShort[key.Short]; listed != nil {
+		if inbox.canFill(listed) {
+			return NeedListed
+		}
+		return NeedNone
+	}
+	if refusedAt, exists := inbox.pool.refusedAt.Get(key); !inbox.isAdmissible(key.Hour, hasToken) || exists && inbox.now.Local.Sub(refusedAt) < refusalLifetime {
+		return NeedNone
+	}
+	// Without an answer from the log, forwarding matters more than a second download.
+	if _, isLogged, _ := inbox.Log.Find(key); isLogged && !inbox.earlyKeys.contains(key.Short) {
+		return NeedNone
+	}
+	return NeedUnlisted
+}
+
+// FindPooled returns the pooled entry of any version of a message, or nil.
+func (inbox *Inbox) FindPooled(short message.ShortID) *Entry { return inbox.pool.byShort[short] }
+
+// IsPooled reports whether any version of a message awaits its verdict at this node.
+func (inbox *Inbox) IsPooled(id message.ID) bool {
+	return inbox.FindPooled(inbox.getShortID(id)) != nil
+}
+
+// CountPooled returns the number of messages that await a verdict.
+func (inbox *Inbox) CountPooled() int { return len(inbox.pool.byShort) }
+
+// HasPoolRoom reports whether the pool can take one more message.
+func (inbox *Inbox) HasPoolRoom(hasToken bool) bool {
+	return hasRoom(inbox.CountPooled(), maxPooledCount, hasToken)
+}
+
+// GetOldestPooledAge returns how long the oldest message in the pool has awaited its verdict, or 0.
+func (inbox *Inbox) GetOldestPooledAge(now clock.Local) time.Duration {
+	if index := slices.IndexFunc(inbox.pool.queue, (*Entry).IsPooled); index >= 0 {
+		return now.Sub(inbox.pool.queue[index].AddedAt)
+	}
+	return 0
+}
+
+// GetTokenMode returns the mode that the roster and the chain put in effect.
+func (inbox *Inbox) GetTokenMode(now clock.Instant) chain.TokenMode {
+	switch {
+	case !inbox.Roster.HasTokens():
+		return chain.TokensOff
+	case inbox.Roster.Parameters.TokenThresholdPercent == 0:
+		return chain.TokensEnforced
+	}
+	return inbox.Chain.GetTokenMode(now)
+}
+
+// applyTokenMode drops the entries without a token when enforcement begins.
+func (inbox *Inbox) applyTokenMode() {
+	wereEnforced := inbox.pool.areTokensEnforced
+	inbox.pool.areTokensEnforced = inbox.GetTokenMode(inbox.now) == chain.TokensEnforced
+	if inbox.pool.areTokensEnforced && !wereEnforced {
+		for _, entry := range inbox.pool.queue {
+			if entry.IsPooled() && entry.Token == 0 {
+				inbox.dropPooled(entry)
+			}
+		}
+	}
+}
+
+func (inbox *Inbox) isAdmissible(hour message.Hour, hasToken bool) bool {
+	return hour >= inbox.Chain.Head().FirstOpenHour && hour <= message.GetHour(inbox.now.Network)+1 && (hasToken || !inbox.pool.areTokensEnforced)
+}
+
+func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
+	if inbox.pool.byShort[key.Short] != nil {
+		return ResultDuplicate
+	}
+	if !inbox.isAdmissible(key.Hour, added.HasToken()) || !inbox.HasPoolRoom(added.HasToken()) {
+		inbox.Counters.Increment(counter.MessageRejected)
+		return ResultRefused
+	}
+	isDeliverable := false
+	if !inbox.earlyKeys.contains(key.Short) {
+		found, err := inbox.FindLogged(added.Fingerprint(), added.Form())
+		if found.IsLogged {
+			inbox.pool.refusedAt.Set(key, inbox.now.Local) // RateOffer does not find another version.
+			return ResultDuplicate
+		}
+		isDeliverable = err == nil && isOriginalFirst(added) && inbox.isAboveBar(added)
+	}
+	if !isDeliverable && !hasRoom(inbox.pool.bufferedCount, maxBufferedCount, added.HasToken()) {
+		inbox.pool.refusedAt.Set(key, inbox.now.Local)
+		inbox.Counters.Increment(counter.MessageRejected)
+		return ResultRefused
+	}
+	entry := inbox.newEntry(added, entryPooled)
+	if early, exists := inbox.earlyKeys.take(key.Short); exists {
+		entry.position, entry.isDelivered = early.Position, true // The log may lack this version's token or hour.
+	} else if isDeliverable {
+		inbox.deliver(entry)
+	}
+	inbox.insertPooled(entry)
+	return ResultAdded
+}
+
+func (inbox *Inbox) insertPooled(entry *Entry) {
+	p := &inbox.pool
+	inbox.enqueueEntry(entry)
+	p.byShort[inbox.GetKey(entry.Fingerprint).Short] = entry
+	if entry.Token != 0 {
+		p.byToken[entry.Token] = entry
+	}
+	if entry.body != nil {
+		p.bufferedCount++
+	}
+}
+
+func (inbox *Inbox) removePooled(entry *Entry, next entryState) {
+	p := &inbox.pool
+	entry.state = next
+	delete(p.byShort, inbox.GetKey(entry.Fingerprint).Short)
+	if entry.Token != 0 {
+		delete(p.byToken, entry.Token)
+	}
+	if entry.body != nil {
+		p.bufferedCount--
+	}
+}
+
+// dropPooled removes an entry without a listing. If it was delivered, its early key stays.
+func (inbox *Inbox) dropPooled(entry *Entry) {
+	inbox.removePooled(entry, entryDropped)
+	inbox.Counters.Increment(counter.PoolEntryDropped)
+	if entry.body = nil; entry.isDelivered {
+		inbox.earlyKeys.add(inbox.GetKey(entry.Fingerprint).Short, EarlyKey{Fingerprint: entry.Fingerprint, Position: entry.position})
+	}
+}
+
+// applyVerdictsToPool drops what a new head has set aside, and what carries a token that it has spent.
+func (inbox *Inbox) applyVerdictsToPool(head *chain.Checkpoint) {
+	p := &inbox.pool
+	p.headCount++
+	for _, rejection := range head.Rejections {
+		key := inbox.GetKey(message.NewFingerprint(rejection.Hour, rejection.ID))
+		entry := p.byShort[key.Short]
+		if other := p.byToken[rejection.Token]; other != nil && other != entry {
+			inbox.dropPooled(other)
+		}
+		// Directories that omit a predecessor must not stop the delivery of its channel.
+		if entry != nil && rejection.Reason == chain.ReasonOrphan && p.byShort[entry.predecessor] != nil {
+			continue
+		}
+		if p.refusedAt.Set(key, inbox.now.Local); entry != nil && entry.Fingerprint.Hour == rejection.Hour {
+			inbox.dropPooled(entry)
+		}
+	}
+	for index := 0; index < len(head.Listings) && len(p.byToken) > 0; index++ {
+		if other := p.byToken[head.Listings[index].Token]; other != nil {
+			inbox.dropPooled(other)
+		}
+	}
+}
+
+// sweepPool drops the entries whose stay has ended, and returns the first log position that the others need.
+func (inbox *Inbox) sweepPool() Position {
+	p, keptFrom := &inbox.pool, inbox.Log.End()
+	barHour, firstOpenHour := inbox.getBarHour(), inbox.Chain.Head().FirstOpenHour
+	p.queue = slices.DeleteFunc(p.queue, func(entry *Entry) bool {
+		age, hour := inbox.now.Local.Sub(entry.AddedAt), entry.Fingerprint.Hour
+		switch {
+		case !entry.IsPooled():
+		case hour < firstOpenHour, hour < barHour && age > belowBarLifetime, p.headCount-entry.addedHeadCount > maxPooledHeadCount:
+			inbox.dropPooled(entry)
+		case entry.isDelivered:
+			keptFrom = min(keptFrom, entry.position)
+		}
+		return entry.state == entryDropped || entry.state == entryListed && age > offerLifetime
+	})
+	return keptFrom
+}

@@ -1,0 +1,90 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// saveInterval is the period of Log.SetProgress. It bounds only the work of a restart.
+const saveInterval = 5 * time.Second
+
+// persistence is the state of saving and restoring Progress.
+type persistence struct {
+	// unrestoredKeys, and the log's entries from tailCursor to tailEnd, have yet to become early keys.
+	unrestoredKeys      []EarlyKey
+	tailCursor, tailEnd Position
+	nextSaveAt          clock.Local
+	// forgottenHour is the last value passed to Log.ForgetHoursBefore.
+	forgottenHour message.Hour
+}
+
+func (inbox *Inbox) restoreProgress(stored *Progress) {
+	inbox.done, inbox.gaps, inbox.retention = slices.Clone(stored.Done), slices.Clone(stored.Gaps), slices.Clone(stored.RetentionMarks)
+	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated
+	logEnd := inbox.Log.End()
+	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}
+	inbox.history = historyOrder{end: inbox.Chain.Head().Listed.End, catchUpStart: logEnd, liveLogEnd: logEnd}
+	inbox.replication.logEnd = logEnd
+}
+
+// IsRestoring reports whether the inbox still reads what an earlier process has delivered. It takes nothing meanwhile.
+func (inbox *Inbox) IsRestoring() bool {
+	return len(inbox.persistence.unrestoredKeys) > 0 || inbox.persistence.tailCursor < inbox.persistence.tailEnd
+}
+
+// restoreTail takes the entries after the stored Progress for early deliveries, and reports whether it has finished.
+func (inbox *Inbox) restoreTail() bool {
+	state := &inbox.persistence
+	for _, key := range state.unrestoredKeys {
+		inbox.restoreEarlyKey(key)
+	}
+	state.unrestoredKeys = nil
+	for state.tailCursor < state.tailEnd {
+		fingerprints := make([]message.Fingerprint, min(state.tailEnd-state.tailCursor, 256))
+		count, err := inbox.Log.ReadFingerprints(state.tailCursor, fingerprints)
+		for _, fingerprint := range fingerprints[:count] {
+			if fingerprint != (message.Fingerprint{}) {
+				inbox.restoreEarlyKey(EarlyKey{fingerprint, state.tailCursor, true})
+			}
+			state.tailCursor++
+		}
+		if err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (inbox *Inbox) restoreEarlyKey(key EarlyKey) {
+	switch short := inbox.GetKey(key.Fingerprint).Short; {
+	case inbox.pool.byShort[short] != nil:
+	case key.IsPooled && inbox.HasPoolRoom(true):
+		inbox.insertPooled(&Entry{Fingerprint: key.Fingerprint, position: key.Position, isDelivered: true})
+	default:
+		inbox.earlyKeys.add(short, EarlyKey{Fingerprint: key.Fingerprint, Position: key.Position})
+	}
+}
+
+func (inbox *Inbox) saveProgressIfDue() {
+	if inbox.now.Local >= inbox.persistence.nextSaveAt {
+		inbox.saveProgress(false)
+	}
+}
+
+func (inbox *Inbox) saveProgress(isUrgent bool) {
+	inbox.persistence.nextSaveAt = inbox.now.Local.Add(saveInterval)
+	earlyKeys := slices.Clone(inbox.earlyKeys.list())
+	for _, entry := range inbox.pool.queue {
+		if entry.IsPooled() && entry.isDelivered {
+			earlyKeys = append(earlyKeys, EarlyKey{entry.Fingerprint, entry.position, true})
+		}
+	}
+	inbox.Log.SetProgress(&Progress{
+		LogEnd: inbox.Log.End(), Epoch: inbox.Chain.Epoch(), Head: inbox.Chain.GetHeadCheckpoint(),
+		Done: slices.Clone(inbox.done), Gaps: slices.Clone(inbox.gaps), CompleteUntil: inbox.completeUntil, BarHour: inbox.barHour,
+		EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention), Migrated: inbox.migrated,
+	}, isUrgent)
+}

@@ -1,0 +1,67 @@
+package inbox
+
+import (
+	"treecast/internal/format/chain"
+)
+
+// replication is what the node tells the directories' polls.
+type replication struct {
+	// logEnd covers every delivered message whose position was not replicated yet when it became done.
+	logEnd Position
+	// unsynced has the heights that are complete, but not yet durable, in ascending order.
+	unsynced                     []completeHeight
+	completeHeight, syncedHeight chain.Height
+}
+
+type completeHeight struct {
+	height chain.Height
+	logEnd Position
+}
+
+// updateCompleteHeight finds the newest checkpoint of which the node has all that is not replicated yet. Earlier
+// history does not count, so that relays which catch up do not stop acceptance.
+func (inbox *Inbox) updateCompleteHeight() {
+	state, head := &inbox.replication, inbox.Chain.Head()
+	if inbox.done.FindMissing(0).First >= head.Listed.End {
+		inbox.completeUntil = max(inbox.completeUntil, head.Time)
+	} else if inbox.done.FindMissing(0).First >= head.ReplicatedEnd {
+		inbox.completeUntil = max(inbox.completeUntil, head.ReplicatedTime)
+	}
+	if state.completeHeight == head.Height {
+		return
+	}
+	height, completeEnd := state.completeHeight, inbox.done.FindMissing(head.ReplicatedEnd).First
+	for _, checkpoint := range inbox.Chain.ListRecent(height) {
+		if checkpoint.Listed.End <= completeEnd {
+			height = checkpoint.Height
+		}
+	}
+	if height > state.completeHeight {
+		// The bound applies while the disk hangs. Replacing the last element only delays its height.
+		state.unsynced = append(state.unsynced[:min(len(state.unsynced), chain.MaxUnreplicatedCount)], completeHeight{height, state.logEnd})
+		state.completeHeight = height
+	}
+}
+
+// GetSyncedHeight returns wire.ProbeReply.SyncedHeight.
+func (inbox *Inbox) GetSyncedHeight() chain.Height {
+	state := &inbox.replication
+	inbox.updateCompleteHeight()
+	for len(state.unsynced) > 0 && state.unsynced[0].logEnd <= inbox.Log.SyncedEnd() {
+		state.syncedHeight, state.unsynced = state.unsynced[0].height, state.unsynced[1:]
+	}
+	return state.syncedHeight
+}
+
+// GetHeldRanges returns wire.Status.Held. A node that is not a relay may have removed any message, so it names only the newest.
+func (inbox *Inbox) GetHeldRanges() (held [2]chain.Range) {
+	head := inbox.Chain.Head()
+	held[1] = chain.Range{First: head.ReplicatedEnd, End: inbox.done.FindMissing(head.ReplicatedEnd).First}
+	if inbox.isRelay() {
+		held[0] = chain.Range{First: head.Floor, End: inbox.done.FindMissing(head.Floor).First}
+	}
+	if held[0].End >= held[1].End {
+		held[1] = chain.Range{}
+	}
+	return held
+}

@@ -1,0 +1,215 @@
+package inbox
+
+import (
+	"cmp"
+	"slices"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// maxHeldCount bounds the listed bodies that wait in memory for their predecessor.
+const maxHeldCount = 2048
+
+// slotState is the stage of a slot.
+type slotState uint8
+
+const (
+	// slotUnchecked: the log has not yet said whether it has the message.
+	slotUnchecked slotState = iota
+	slotMissing
+	// slotHeld: the body is in memory.
+	slotHeld
+	// slotClosed: the position is done or void.
+	slotClosed
+)
+
+// slot is a position that the node is working on. Slots are a bounded cache: a position
+// that is not done and has none gets one when the history reaches it.
+type slot struct {
+	position chain.Position
+	listing  chain.Listing
+	// entry is set in slotHeld.
+	entry    *Entry
+	openedAt clock.Local
+	state    slotState
+	priority Priority
+}
+
+func (s *slot) getPredecessor() (chain.Position, bool) {
+	return s.position - s.listing.PredecessorDistance, s.listing.PredecessorDistance > 0 && s.listing.PredecessorDistance <= s.position
+}
+
+func compareSlotPosition(s *slot, position chain.Position) int {
+	return cmp.Compare(s.position, position)
+}
+
+type slotTable struct {
+	byShort    map[message.ShortID]*slot
+	byPosition map[chain.Position]*slot
+	// byPredecessor has one slot per key, because the chain lists one successor of a message.
+	byPredecessor map[chain.Position]*slot
+	queues        [PriorityCount]slotQueue
+	// held has the slots in slotHeld, in ascending order of position.
+	held []*slot
+	// waiting are the slots that await the log.
+	waiting []*slot
+	// unopened are the predecessors of urgent slots whose checkpoint is not at hand.
+	unopened []chain.Position
+	// historyCursor: every earlier position from the floor on is done or has a slot.
+	historyCursor chain.Position
+}
+
+func newSlotTable() slotTable {
+	return slotTable{byShort: map[message.ShortID]*slot{}, byPosition: map[chain.Position]*slot{}, byPredecessor: map[chain.Position]*slot{}}
+}
+
+// openPositions matches the positions of span to the messages that the node has. It gives the
+// others a slot with priority while fewer than maxCount have that priority.
+func (inbox *Inbox) openPositions(checkpoint *chain.Checkpoint, span chain.Range, priority Priority, maxCount int) {
+	for position := span.First; position < span.End; position++ {
+		listing := checkpoint.GetListing(position)
+		short := inbox.getShortID(listing.ID)
+		entry := inbox.pool.byShort[short]
+		if entry != nil {
+			inbox.removePooled(entry, entryListed)
+		}
+		switch early, hasEarlyKey := inbox.earlyKeys.take(short); {
+		case inbox.done.Contains(position) || inbox.slots.byPosition[position] != nil:
+		case hasEarlyKey:
+			inbox.advanceChannel(inbox.markDone(position, early.Position))
+		case entry != nil && entry.isDelivered:
+			entry.body = nil
+			inbox.advanceChannel(inbox.markDone(position, entry.position))
+		case entry != nil || inbox.slots.queues[priority].count < maxCount:
+			inbox.openSlot(&slot{position: position, listing: *listing, openedAt: inbox.now.Local, priority: priority}, entry)
+		}
+	}
+}
+
+// openSlot adds a slot, with the body of entry if that is not nil.
+func (inbox *Inbox) openSlot(opened *slot, entry *Entry) {
+	table := &inbox.slots
+	table.byShort[inbox.getShortID(opened.listing.ID)], table.byPosition[opened.position] = opened, opened
+	if predecessor, exists := opened.getPredecessor(); exists && !inbox.done.Contains(predecessor) {
+		table.byPredecessor[predecessor] = opened
+	}
+	inbox.enqueueSlot(opened)
+	inbox.advanceChannel(opened)
+	if entry == nil {
+		return
+	}
+	if inbox.canFill(opened) && entry.body.ID() == opened.listing.ID {
+		inbox.holdBody(opened, entry)
+	} else {
+		entry.body, entry.state = nil, entryDropped
+	}
+}
+
+// canFill reports whether a slot lacks its body and would keep it. Lower positions go first, so the
+// end of a long channel cannot keep its start out of memory.
+func (inbox *Inbox) canFill(s *slot) bool {
+	held := inbox.slots.held
+	return s.state == slotMissing && (len(held) < maxHeldCount || s.position < held[len(held)-1].position || !inbox.awaitsPredecessor(s))
+}
+
+func (inbox *Inbox) awaitsPredecessor(s *slot) bool {
+	predecessor, exists := s.getPredecessor()
+	return exists && !inbox.done.Contains(predecessor)
+}
+
+func (inbox *Inbox) fillSlot(s *slot, body *message.Message) Result {
+	if s.state == slotHeld {
+		return ResultDuplicate
+	}
+	if !inbox.canFill(s) || body.ID() != s.listing.ID {
+		return ResultRefused
+	}
+	entry := inbox.newEntry(body, entryListed)
+	if !inbox.history.contains(s.position) {
+		inbox.enqueueEntry(entry)
+	}
+	inbox.holdBody(s, entry)
+	return ResultAdded
+}
+
+func (inbox *Inbox) holdBody(s *slot, entry *Entry) {
+	table := &inbox.slots
+	index, _ := slices.BinarySearchFunc(table.held, s.position, compareSlotPosition)
+	s.state, s.entry, table.held = slotHeld, entry, slices.Insert(table.held, index, s)
+	if inbox.advanceChannel(s); len(table.held) > maxHeldCount {
+		inbox.Counters.Increment(counter.OrphanBodyDropped)
+		inbox.releaseBody(table.held[maxHeldCount])
+	}
+}
+
+// releaseBody moves a slot from slotHeld to slotMissing.
+func (inbox *Inbox) releaseBody(s *slot) {
+	if !s.entry.isDelivered {
+		s.entry.body, s.entry.state = nil, entryDropped
+	}
+	index, _ := slices.BinarySearchFunc(inbox.slots.held, s.position, compareSlotPosition)
+	s.state, s.entry, inbox.slots.held = slotMissing, nil, slices.Delete(inbox.slots.held, index, index+1)
+}
+
+func (inbox *Inbox) closeSlot(s *slot) {
+	table := &inbox.slots
+	if s.state == slotHeld {
+		inbox.releaseBody(s)
+	}
+	s.state = slotClosed
+	table.queues[s.priority].count--
+	delete(table.byShort, inbox.getShortID(s.listing.ID))
+	delete(table.byPosition, s.position)
+	if predecessor, exists := s.getPredecessor(); exists {
+		delete(table.byPredecessor, predecessor)
+	}
+}
+
+// markDone records that the log has the message of position, and returns the slot that awaited it, or nil.
+func (inbox *Inbox) markDone(position chain.Position, logged Position) *slot {
+	inbox.done.Add(chain.Range{First: position, End: position + 1})
+	inbox.retention.add(RetentionMark{position + 1, logged})
+	if position >= inbox.Chain.Head().ReplicatedEnd {
+		inbox.replication.logEnd = max(inbox.replication.logEnd, logged+1)
+	}
+	return inbox.slots.byPredecessor[position]
+}
+
+// advanceChannel finishes s, which may be nil, and its successors, as far as that is possible now.
+func (inbox *Inbox) advanceChannel(s *slot) {
+	for s != nil {
+		logged, isDone, isWaiting := inbox.advanceSlot(s)
+		if isWaiting {
+			inbox.slots.waiting = append(inbox.slots.waiting, s)
+		}
+		if !isDone {
+			return
+		}
+		inbox.closeSlot(s)
+		s = inbox.markDone(s.position, logged)
+	}
+}
+
+// advanceSlot returns where the log has the slot's message, if it has by now, or whether the slot awaits the log.
+func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting bool) {
+	if s.state == slotUnchecked {
+		// The log's keys cover what the early keys do not: an earlier release's entries, and overflow.
+		found, err := inbox.FindLogged(s.listing.Fingerprint(), s.listing.Form)
+		if err == nil {
+			s.state = slotMissing
+		}
+		return found.Position, found.IsLogged, err != nil
+	}
+	if s.state != slotHeld || inbox.awaitsPredecessor(s) {
+		return 0, false, false
+	}
+	if predecessor, exists := s.getPredecessor(); exists && inbox.gaps.Contains(predecessor) && !inbox.skipPredecessor(predecessor, s.entry.body) {
+		return 0, false, true
+	}
+	inbox.markHistory(s)
+	inbox.deliver(s.entry)
+	return s.entry.position, true, false
+}

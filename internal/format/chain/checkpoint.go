@@ -1,0 +1,158 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+)
+
+// Limits on one Checkpoint.
+const (
+	// MaxVerdictCount bounds the listings and rejections together.
+	MaxVerdictCount   = 2048
+	MaxCheckpointSize = 112 << 10
+)
+
+// TokenPrefix is the start of a token's key, or 0 for a message without a token. A verdict spends the token.
+type TokenPrefix uint64
+
+// GetTokenPrefix returns the TokenPrefix of a message.
+func GetTokenPrefix(carrier *message.Message) TokenPrefix {
+	if !carrier.HasToken() {
+		return 0
+	}
+	key := carrier.Token().Key
+	return TokenPrefix(binary.BigEndian.Uint64(key[:]) | 1)
+}
+
+// Listing is the verdict that gives a message its position.
+type Listing struct {
+	ID message.ID
+	// Hour and Form are those of the version that the directories received. Any version fills the position.
+	Hour message.Hour
+	Form message.Form
+	// PredecessorDistance is this position minus the predecessor's, or 0 if the message awaits none.
+	PredecessorDistance Position
+	Token               TokenPrefix
+}
+
+// Fingerprint returns the fingerprint of the listed version.
+func (listing *Listing) Fingerprint() message.Fingerprint {
+	return message.NewFingerprint(listing.Hour, listing.ID)
+}
+
+// ExtendIndexHash returns Header.IndexHash after one more listing.
+func ExtendIndexHash(previous Hash, id message.ID, predecessorDistance Position) Hash {
+	input := append(append(make([]byte, 0, 72), previous[:]...), id[:]...)
+	return sha256.Sum256(binary.BigEndian.AppendUint64(input, uint64(predecessorDistance)))
+}
+
+// Reason says why a message was set aside.
+type Reason uint8
+
+// The values of Reason.
+const (
+	// ReasonOrphan: its predecessor is not listed. It is listed too if that happens within OrphanLifetime.
+	ReasonOrphan Reason = iota + 1
+	// ReasonSequenceTaken: its predecessor has another successor. It is never listed.
+	ReasonSequenceTaken
+	// ReasonHour: its hour is closed, or over one hour ahead of the checkpoint's time.
+	ReasonHour
+)
+
+// Rejection is the verdict that sets a message aside.
+type Rejection struct {
+	ID     message.ID
+	Hour   message.Hour
+	Reason Reason
+	Token  TokenPrefix
+}
+
+// Signature is one directory's signature of a header.
+type Signature struct {
+	// Signer is an index into Term.Directories.
+	Signer uint8
+	Value  [ed25519.SignatureSize]byte
+}
+
+// Checkpoint is a header with its verdicts and signatures. It is immutable and safe for concurrent use.
+type Checkpoint struct {
+	Header
+	// Listings are those of the positions in Listed.
+	Listings   []Listing
+	Rejections []Rejection
+	// Signatures are in ascending order of Signer.
+	Signatures []Signature
+
+	hash    Hash
+	encoded []byte
+	// verifiedEpoch is the hash of the last Epoch under which the signatures were valid.
+	verifiedEpoch atomic.Pointer[Hash]
+}
+
+// NewCheckpoint returns an unsigned checkpoint. It sets Listed.End and VerdictHash.
+func NewCheckpoint(header Header, listings []Listing, rejections []Rejection) *Checkpoint {
+	header.Listed.End = header.Listed.First + Position(len(listings))
+	header.VerdictHash = sha256.Sum256(appendList(appendList(nil, listings), rejections))
+	return (&Checkpoint{Header: header, Listings: listings, Rejections: rejections}).WithSignatures(nil)
+}
+
+// WithSignatures returns the same checkpoint with signatures, in any order, in place of its own.
+func (checkpoint *Checkpoint) WithSignatures(signatures []Signature) *Checkpoint {
+	signed := &Checkpoint{
+		Header: checkpoint.Header, Listings: checkpoint.Listings, Rejections: checkpoint.Rejections, hash: checkpoint.ComputeHash(),
+		Signatures: slices.SortedFunc(slices.Values(signatures), func(a, b Signature) int { return int(a.Signer) - int(b.Signer) }),
+	}
+	signed.encoded = appendList(appendList(appendList(appendFixed(nil, &signed.Header), signed.Listings), signed.Rejections), signed.Signatures)
+	return signed
+}
+
+// ParseCheckpoint is the inverse of Checkpoint.Bytes, and copies encoded. Epoch.VerifyCheckpoint checks the signatures.
+func ParseCheckpoint(encoded []byte) (*Checkpoint, error) {
+	checkpoint, reader := &Checkpoint{}, &decoder{remaining: encoded}
+	reader.readFixed(&checkpoint.Header)
+	verdicts := reader.remaining
+	checkpoint.Listings = readList[Listing](reader, MaxVerdictCount)
+	checkpoint.Rejections = readList[Rejection](reader, MaxVerdictCount-len(checkpoint.Listings))
+	verdicts = verdicts[:len(verdicts)-len(reader.remaining)]
+	checkpoint.Signatures = readList[Signature](reader, MaxDirectoryCount)
+	if err := reader.finish(); err != nil {
+		return nil, fmt.Errorf("malformed checkpoint: %w", err)
+	}
+	if err := checkpoint.Validate(); err != nil {
+		return nil, err
+	}
+	if checkpoint.VerdictHash != sha256.Sum256(verdicts) || checkpoint.Listed.Count() != uint64(len(checkpoint.Listings)) {
+		return nil, errors.New("checkpoint's verdicts do not match its header")
+	}
+	checkpoint.hash, checkpoint.encoded = checkpoint.ComputeHash(), bytes.Clone(encoded)
+	return checkpoint, nil
+}
+
+// Hash returns the hash of the header.
+func (checkpoint *Checkpoint) Hash() Hash { return checkpoint.hash }
+
+// Bytes returns the encoding. The caller must not modify it.
+func (checkpoint *Checkpoint) Bytes() []byte { return checkpoint.encoded }
+
+// GetListing returns the listing of a position in Listed.
+func (checkpoint *Checkpoint) GetListing(position Position) *Listing {
+	return &checkpoint.Listings[position-checkpoint.Listed.First]
+}
+
+// Sign returns the signature of the directory with the index signer.
+func (checkpoint *Checkpoint) Sign(network keys.NetworkID, signer int, key ed25519.PrivateKey) Signature {
+	return Signature{uint8(signer), [ed25519.SignatureSize]byte(ed25519.Sign(key, getSignatureInput(network, checkpoint.hash)))}
+}
+
+func getSignatureInput(network keys.NetworkID, hash Hash) []byte {
+	return slices.Concat([]byte("treecast checkpoint"), network[:], hash[:])
+}

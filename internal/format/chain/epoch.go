@@ -1,0 +1,205 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+)
+
+// Limits on an Epoch.
+const (
+	MaxDirectoryCount = 6
+	MaxEpochSize      = 64 << 10
+)
+
+var epochMagic = [8]byte{'T', 'C', 'E', 'P', 'O', 'C', 'H', 1}
+
+// DirectoryKey verifies one directory's signatures. Its private part exists only in that directory's database.
+type DirectoryKey [ed25519.PublicKeySize]byte
+
+// verifyOptions selects ZIP-215, under which all nodes agree on every signature.
+var verifyOptions = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// Verify reports whether the key has signed input.
+func (key DirectoryKey) Verify(input, signature []byte) bool {
+	return ed25519.VerifyWithOptions(key[:], input, signature, verifyOptions)
+}
+
+// Directory is a relay that signs checkpoints.
+type Directory struct {
+	Member roster.Index
+	Key    DirectoryKey
+}
+
+// Term is the part of the chain that one epoch has listed.
+type Term struct {
+	// First is the Listed.End of that epoch's base.
+	First Position
+	// Directories is empty in an earlier term that lies below the floor.
+	Directories []Directory
+}
+
+// GetQuorum returns the number of signatures that a checkpoint needs. Any two quorums
+// of 4 or 6 directories share two of them, so one may be corrupt.
+func (term Term) GetQuorum() int { return len(term.Directories)/2 + 1 }
+
+// VerifySignature reports whether a directory of the term has signed the header with this hash.
+func (term Term) VerifySignature(network keys.NetworkID, hash Hash, signature Signature) bool {
+	return int(signature.Signer) < len(term.Directories) &&
+		term.Directories[signature.Signer].Key.Verify(getSignatureInput(network, hash), signature.Value[:])
+}
+
+// IndexSource says where an epoch's directories get the index of the earlier listings.
+type IndexSource uint8
+
+// The values of IndexSource.
+const (
+	// IndexInherited: from a directory of the previous epoch. It must match the base's IndexHash.
+	IndexInherited IndexSource = iota
+	// IndexFromFloor: all copies are lost, and they rebuild it from the checkpoints above the base's floor.
+	// The hours before the base's BarHour are closed, and the channels that end below the floor cannot continue.
+	IndexFromFloor
+)
+
+// Epoch is the operator's appointment of the directories. It is immutable and safe for concurrent use.
+type Epoch struct {
+	// Base is the last checkpoint of the earlier epochs that stays valid. Their later ones are void.
+	Base        Header
+	IndexSource IndexSource
+	// Terms has one element for each epoch up to this one.
+	Terms []Term
+
+	hash    Hash
+	encoded []byte
+}
+
+// SignEpoch returns the epoch after previous. For the first, previous is nil and base lists nothing.
+func SignEpoch(operator keys.OperatorPrivate, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
+	encoded := appendFixed(nil, epochMagic, &base, source, previous.Number()+1)
+	for index := range previous.Number() {
+		term := previous.Terms[index]
+		// The last term's directories hold the index. Retired keys must not verify anything else for ever.
+		if previous.GetValidEnd(index+1) <= base.Floor {
+			term.Directories = nil
+		}
+		encoded = appendList(appendFixed(encoded, term.First), term.Directories)
+	}
+	encoded = appendList(appendFixed(encoded, base.Listed.End), directories)
+	return ParseEpoch(append(encoded, operator.Sign(sha256.Sum256(encoded))...), operator.Public())
+}
+
+// ParseEpoch is the inverse of Epoch.Bytes. It verifies the operator's signature, and copies encoded.
+func ParseEpoch(encoded []byte, operator keys.OperatorPublic) (*Epoch, error) {
+	epoch, err := ParseTrustedEpoch(encoded)
+	if err == nil && !operator.Verify(epoch.hash, encoded[len(encoded)-ed25519.SignatureSize:]) {
+		return nil, errors.New("the epoch is not signed by this network's operator key")
+	}
+	return epoch, err
+}
+
+// ParseTrustedEpoch is ParseEpoch for checksummed bytes that this node verified before it stored them.
+func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
+	if len(encoded) > MaxEpochSize || !bytes.HasPrefix(encoded, epochMagic[:]) {
+		return nil, fmt.Errorf("not an epoch of version 1 with at most %d bytes", MaxEpochSize)
+	}
+	epoch, reader := &Epoch{}, &decoder{remaining: encoded[len(epochMagic):]}
+	var number EpochNumber
+	reader.readFixed(&epoch.Base)
+	reader.readFixed(&epoch.IndexSource)
+	for reader.readFixed(&number); reader.err == nil && epoch.Number() < number; {
+		var term Term
+		reader.readFixed(&term.First)
+		term.Directories = readList[Directory](reader, MaxDirectoryCount)
+		epoch.Terms = append(epoch.Terms, term)
+	}
+	reader.readFixed(new([ed25519.SignatureSize]byte))
+	if err := reader.finish(); err != nil {
+		return nil, fmt.Errorf("malformed epoch: %w", err)
+	}
+	if err := epoch.validate(); err != nil {
+		return nil, err
+	}
+	epoch.hash, epoch.encoded = sha256.Sum256(encoded[:len(encoded)-ed25519.SignatureSize]), bytes.Clone(encoded)
+	return epoch, nil
+}
+
+func (epoch *Epoch) validate() error {
+	if epoch.Base.Epoch >= epoch.Number() || epoch.GetTerm().First != epoch.Base.Listed.End || epoch.IndexSource > IndexFromFloor {
+		return fmt.Errorf("epoch %d does not follow its base of epoch %d, or has the unknown index source %d", epoch.Number(), epoch.Base.Epoch, epoch.IndexSource)
+	}
+	if validEnd := epoch.GetValidEnd(epoch.Base.Epoch); epoch.Base.Listed.End > validEnd {
+		return fmt.Errorf("the base lists up to position %d, but its epoch %d is void from %d on", epoch.Base.Listed.End, epoch.Base.Epoch, validEnd)
+	}
+	directories := epoch.GetTerm().Directories
+	if !slices.Contains([]int{1, 4, 6}, len(directories)) {
+		return fmt.Errorf("epoch has %d directories; expected 4 or 6, which tolerate a corrupt one, or 1", len(directories))
+	}
+	for index, directory := range directories {
+		if slices.ContainsFunc(directories[:index], func(other Directory) bool { return other.Member == directory.Member || other.Key == directory.Key }) {
+			return fmt.Errorf("epoch names member %d or its key twice", directory.Member)
+		}
+	}
+	return epoch.Base.Validate()
+}
+
+// Bytes returns the signed encoding. The caller must not modify it.
+func (epoch *Epoch) Bytes() []byte { return epoch.encoded }
+
+// Number returns 0 for a nil Epoch.
+func (epoch *Epoch) Number() EpochNumber {
+	if epoch == nil {
+		return 0
+	}
+	return EpochNumber(len(epoch.Terms))
+}
+
+// GetTerm returns the epoch's own term.
+func (epoch *Epoch) GetTerm() Term { return epoch.Terms[len(epoch.Terms)-1] }
+
+// GetValidEnd returns the position from which the listings of the epoch with this number are void.
+func (epoch *Epoch) GetValidEnd(number EpochNumber) Position {
+	if number > epoch.Number() {
+		return 0
+	}
+	end := Position(MaxPosition)
+	for _, later := range epoch.Terms[number:] {
+		end = min(end, later.First)
+	}
+	return end
+}
+
+// Contains reports whether a header of this or an earlier epoch is not void.
+func (epoch *Epoch) Contains(header *Header) bool {
+	return header.Epoch > 0 && header.Epoch <= epoch.Number() && header.Listed.End <= epoch.GetValidEnd(header.Epoch)
+}
+
+// VerifyCheckpoint checks that the epoch contains checkpoint, and that a quorum has signed it.
+func (epoch *Epoch) VerifyCheckpoint(network keys.NetworkID, checkpoint *Checkpoint) error {
+	if !epoch.Contains(&checkpoint.Header) {
+		return fmt.Errorf("checkpoint %d of epoch %d is not part of epoch %d", checkpoint.Height, checkpoint.Epoch, epoch.Number())
+	}
+	if verified := checkpoint.verifiedEpoch.Load(); verified != nil && *verified == epoch.hash {
+		return nil
+	}
+	term := epoch.Terms[checkpoint.Epoch-1]
+	if len(checkpoint.Signatures) != term.GetQuorum() {
+		return fmt.Errorf("checkpoint %d has %d signatures; expected %d", checkpoint.Height, len(checkpoint.Signatures), term.GetQuorum())
+	}
+	for index, signature := range checkpoint.Signatures {
+		if index > 0 && signature.Signer <= checkpoint.Signatures[index-1].Signer || !term.VerifySignature(network, checkpoint.hash, signature) {
+			return fmt.Errorf("checkpoint %d has an invalid or repeated signature of directory %d", checkpoint.Height, signature.Signer)
+		}
+	}
+	if err := checkpoint.Validate(); err != nil {
+		return err
+	}
+	checkpoint.verifiedEpoch.Store(&epoch.hash)
+	return nil
+}

@@ -1,0 +1,159 @@
+// Package chain defines what the directories sign: a hash chain of checkpoints that gives each
+// message a position, and the operator's epochs, which name the directories.
+package chain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+// Position numbers the listed messages of a network, starting at 0.
+type Position uint64
+
+// MaxPosition keeps arithmetic on positions and heights from overflowing.
+const MaxPosition = 1 << 62
+
+// Height numbers the checkpoints. The first of an epoch follows that epoch's base.
+type Height uint64
+
+// EpochNumber numbers the epochs, starting at 1.
+type EpochNumber uint32
+
+// Hash is a SHA-256 digest.
+type Hash [sha256.Size]byte
+
+// Protocol constants, in heights.
+const (
+	// MaxUnreplicatedCount bounds Height - ReplicatedHeight, so directories in a minority partition stop.
+	MaxUnreplicatedCount = 32
+	// OrphanLifetime is how long the directories keep a message that they have set aside with ReasonOrphan.
+	OrphanLifetime = 128
+	// HourClosingDelay is how long an hour stays open after Time has passed its expiry, so that an
+	// outage of the directories expires nothing.
+	HourClosingDelay = 6000
+)
+
+// TokenMode says whether messages need rate-limit tokens.
+type TokenMode uint8
+
+// The values of TokenMode, in ascending order of strictness.
+const (
+	// TokensOff: messages need no token.
+	TokensOff TokenMode = iota
+	// TokensAnnounced: senders attach tokens, and nodes still take the messages that were already in trees.
+	TokensAnnounced
+	// TokensEnforced: pools hold only messages with a token.
+	TokensEnforced
+)
+
+// Header is a checkpoint without its verdicts. Its fields are encoded in this order.
+type Header struct {
+	Epoch  EpochNumber
+	Height Height
+	// Previous is the hash of the header at Height - 1.
+	Previous Hash
+	// Time is the second-highest of the directories' clocks.
+	Time clock.Network
+	// Listed has the positions that this checkpoint lists.
+	Listed Range
+	// VerdictHash covers the encoded listings and rejections.
+	VerdictHash Hash
+
+	// Most relays have synced each message up to ReplicatedHeight, whose Listed.End is
+	// ReplicatedEnd and whose Time is ReplicatedTime.
+	ReplicatedHeight Height
+	ReplicatedEnd    Position
+	ReplicatedTime   clock.Network
+
+	// Relays keep every message from Floor on. Those before it were listed until FloorTime,
+	// and have hours before BarHour.
+	Floor     Position
+	FloorTime clock.Network
+	BarHour   message.Hour
+
+	// FirstOpenHour is the earliest hour of a message that a later checkpoint can list.
+	FirstOpenHour message.Hour
+	// The directories' index has the listings from IndexStart to Listed.End. IndexHash is
+	// the result of ExtendIndexHash over them, starting from zero.
+	IndexStart Position
+	IndexHash  Hash
+
+	TokenMode TokenMode
+	// Monitor is the directory that signs availability bitmaps and issues tokens.
+	Monitor roster.Index
+}
+
+// ComputeHash returns the hash of the header's encoding.
+func (header *Header) ComputeHash() Hash { return sha256.Sum256(appendFixed(nil, header)) }
+
+// Validate checks the relations that hold within every header.
+func (header *Header) Validate() error {
+	listed := header.Listed
+	switch {
+	case listed.End > MaxPosition || listed.First > listed.End || header.ReplicatedEnd > listed.End ||
+		header.Floor > header.ReplicatedEnd || header.IndexStart > listed.End:
+		return fmt.Errorf("checkpoint has floor %d, replicated end %d and index start %d, and lists %d to %d",
+			header.Floor, header.ReplicatedEnd, header.IndexStart, listed.First, listed.End)
+	case header.Height > MaxPosition || header.ReplicatedHeight > header.Height || header.Height > header.ReplicatedHeight+MaxUnreplicatedCount:
+		return fmt.Errorf("checkpoint has height %d; expected at most %d above its replicated height %d",
+			header.Height, MaxUnreplicatedCount, header.ReplicatedHeight)
+	case header.TokenMode > TokensEnforced:
+		return fmt.Errorf("checkpoint has token mode %d; expected at most %d", header.TokenMode, TokensEnforced)
+	}
+	return nil
+}
+
+// appendFixed appends the big-endian encoding of values, which have fixed sizes.
+func appendFixed(encoded []byte, values ...any) []byte {
+	for _, value := range values {
+		var err error
+		if encoded, err = binary.Append(encoded, binary.BigEndian, value); err != nil {
+			panic(fmt.Sprintf("chain: encoding %T: %v", value, err))
+		}
+	}
+	return encoded
+}
+
+// decoder is the inverse of appendFixed. It keeps its first error, and reads nothing from then on.
+type decoder struct {
+	remaining []byte
+	err       error
+}
+
+func (reader *decoder) readFixed(value any) {
+	if reader.err == nil {
+		var size int
+		size, reader.err = binary.Decode(reader.remaining, binary.BigEndian, value)
+		reader.remaining = reader.remaining[size:]
+	}
+}
+
+// finish returns the first error, or one for unread bytes.
+func (reader *decoder) finish() error {
+	if reader.err == nil && len(reader.remaining) > 0 {
+		return fmt.Errorf("%d trailing bytes", len(reader.remaining))
+	}
+	return reader.err
+}
+
+func appendList[Item any](encoded []byte, items []Item) []byte {
+	return appendFixed(encoded, uint16(len(items)), items)
+}
+
+func readList[Item any](reader *decoder, maxCount int) []Item {
+	var count uint16
+	if reader.readFixed(&count); int(count) > maxCount {
+		reader.err = fmt.Errorf("list has %d items; the limit is %d", count, maxCount)
+	}
+	if reader.err != nil || count == 0 {
+		return nil
+	}
+	items := make([]Item, count)
+	reader.readFixed(items)
+	return items
+}
