@@ -110,7 +110,7 @@ func (identity Identity) Parse() (message.ID, message.Tag, error) {
 type Host struct {
 	Index int `json:"index"`
 	Count int `json:"count"`
-	// HasDirectoryHost: host 0 runs the directory and no other peer.
+	// HasDirectoryHost: host 0 runs the monitoring directory and no other peer.
 	HasDirectoryHost bool `json:"has_directory_host,omitzero"`
 }
 
@@ -120,7 +120,7 @@ func (host Host) FindIndex(peer scenario.Peer) int {
 	switch {
 	case !host.HasDirectoryHost || host.Count == 1:
 		return int(peer.Host) % host.Count
-	case peer.IsDirectory:
+	case peer.IsMonitor:
 		return 0
 	}
 	return 1 + int(peer.Host)%(host.Count-1)

@@ -42,6 +42,8 @@ type timeline struct {
 	hostLostUntil map[roster.Domain]time.Duration
 	// stoppedUntil holds, by peer, the end of the latest fault that has stopped it.
 	stoppedUntil []time.Duration
+	// directories are those of the latest planned epoch.
+	directories []roster.Index
 }
 
 // expandEvents fills plan.Events. Churn ends with the workload at loadDuration.
@@ -50,6 +52,7 @@ func (plan *Plan) expandEvents(loadDuration time.Duration) availability {
 		plan: plan, random: rand.New(plan.newSource("events", 0)), outages: make(availability, plan.PeerCount),
 		offline:       plan.selectPeers(func(peer roster.Index) bool { return plan.Peers[peer].IsInitiallyOffline }),
 		hostLostUntil: map[roster.Domain]time.Duration{}, stoppedUntil: make([]time.Duration, plan.PeerCount),
+		directories: plan.Directories,
 	}
 	for _, peer := range line.offline {
 		line.outages[peer] = []outage{{-forever, forever}}
@@ -84,7 +87,7 @@ func (line *timeline) addChurn(at time.Duration) {
 	}
 	for range maxSampleAttemptCount {
 		stopping := roster.Index(line.random.IntN(line.plan.PeerCount))
-		if !line.isHonestAndRunning(stopping, at) || line.plan.Peers[stopping].IsDirectory {
+		if !line.isHonestAndRunning(stopping, at) || slices.Contains(line.directories, stopping) {
 			continue
 		}
 		line.offline[slot] = stopping
@@ -105,6 +108,9 @@ func (line *timeline) addFault(fault Fault) {
 	switch fault.Kind {
 	case FaultKillSender:
 		return // expandWorkload attaches it to submissions
+	case FaultDirectoryReplacement:
+		line.addReplacement(fault)
+		return
 	case FaultCrash, FaultHostLoss, FaultRestartAll, FaultDirectoryLoss:
 		begin.Kind, undo.Kind, undo.Disk = EventCrash, EventStart, fault.Disk
 	case FaultPause:
@@ -149,13 +155,16 @@ func (line *timeline) addFault(fault Fault) {
 // that another fault has stopped for a while.
 func (line *timeline) recordShortfall(fault Fault, selectedCount int) {
 	plan, at := line.plan, fault.At.Duration()
+	isForDirectories := fault.Kind == FaultDirectoryLoss || fault.Share == 0 && fault.DirectoryCount > 0
 	missedCount := len(plan.selectPeers(func(peer roster.Index) bool {
-		isTarget := (fault.Kind != FaultDirectoryLoss || plan.Peers[peer].IsDirectory) &&
+		isTarget := (!isForDirectories || slices.Contains(line.directories, peer)) &&
 			(fault.Kind != FaultHostLoss || at < line.hostLostUntil[plan.Peers[peer].Host])
 		return isTarget && at < line.stoppedUntil[peer] && line.stoppedUntil[peer] != forever
 	}))
 	if fault.Share > 0 {
 		missedCount = min(missedCount, plan.countShare(fault.Share)-selectedCount)
+	} else if isForDirectories {
+		missedCount = min(missedCount, max(fault.Count, fault.DirectoryCount)-selectedCount)
 	}
 	switch name := fmt.Sprintf("fault %s at %v s", fault.Kind, fault.At); {
 	case selectedCount == 0:
@@ -182,9 +191,7 @@ func (line *timeline) addRosterIssue(activationAt time.Duration, stalePeers []ro
 func (line *timeline) selectAffectedPeers(fault Fault, until time.Duration) []roster.Index {
 	plan, at := line.plan, fault.At.Duration()
 	if fault.Kind == FaultDirectoryLoss {
-		return plan.selectPeers(func(peer roster.Index) bool {
-			return plan.Peers[peer].IsDirectory && line.outages.isAvailable(peer, at)
-		})
+		return slices.Sorted(slices.Values(line.selectDirectories(at, fault.Count)))
 	}
 	if fault.Kind == FaultHostLoss || fault.Kind == FaultRestartAll {
 		hosts := line.random.Perm(int(plan.Peers[plan.PeerCount-1].Host) + 1)
@@ -203,6 +210,10 @@ func (line *timeline) selectAffectedPeers(fault Fault, until time.Duration) []ro
 		return fault.Kind == FaultPartition || line.isHonestAndRunning(peer, at)
 	})
 	shuffle(line.random, candidates)
-	count := min(max(1, plan.countShare(fault.Share)), len(candidates))
-	return slices.Sorted(slices.Values(candidates[:count]))
+	selected := line.selectDirectories(at, fault.DirectoryCount)
+	if fault.Share > 0 {
+		selected = append(selected, candidates[:min(max(1, plan.countShare(fault.Share)), len(candidates))]...)
+	}
+	slices.Sort(selected)
+	return slices.Compact(selected)
 }

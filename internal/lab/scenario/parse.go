@@ -62,6 +62,7 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 		return nil, fmt.Errorf("the peer count is %d; expected %d to %d", peerCount, MinPeerCount, roster.MaxMemberCount)
 	}
 	scenario.scaleTo(peerCount)
+	scenario.deriveHistory(firstPass.Parameters)
 	if overrides.Seed != nil {
 		scenario.Seed = *overrides.Seed
 	}
@@ -112,6 +113,7 @@ func (scenario *Scenario) fillListDefaults(document []byte) error {
 		setDefault(entry, "until_s", &fault.Until, maxSeconds)
 		setDefault(entry, "when", &fault.When, KillWhenAccepted)
 		setDefault(entry, "hosts", &fault.HostCount, 1)
+		setDefault(entry, "count", &fault.Count, 1)
 		setDefault(entry, "disk", &fault.Disk, DiskKept)
 		setDefault(entry, "rollback_s", &fault.Rollback, 5)
 		setDefault(entry, "direction", &fault.Direction, DirectionBoth)

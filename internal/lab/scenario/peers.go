@@ -52,14 +52,7 @@ func (plan *Plan) expandPeers() error {
 		}
 		plan.Peers[index] = peer
 	}
-	canServe := func(peer Peer) bool { return peer.IsRelay() && !peer.IsAdversary && !peer.IsInitiallyOffline }
-	if index := slices.IndexFunc(plan.Peers, canServe); index >= 0 && !plan.HasNoDirectory {
-		directory := &plan.Peers[index]
-		if directory.IsDirectory = true; directory.UplinkBitsPerSecond > 0 {
-			directory.UplinkBitsPerSecond += directoryBitsPerPeer * int64(plan.PeerCount)
-		}
-	}
-	return nil
+	return plan.appointDirectories()
 }
 
 // rankLast returns a permutation with the order of ranks, except that the selected indexes follow all others.
@@ -77,9 +70,6 @@ func rankLast(ranks []int, isSelected func(index int) bool) []int {
 	}
 	return reordered
 }
-
-// directoryBitsPerPeer is the directory's further upload per second, for its orders.
-const directoryBitsPerPeer = 2000
 
 // selectPeers returns, in ascending order, the peers for which isSelected holds.
 func (plan *Plan) selectPeers(isSelected func(roster.Index) bool) []roster.Index {

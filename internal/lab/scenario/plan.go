@@ -19,6 +19,8 @@ type Plan struct {
 	*Scenario
 	// Peers is indexed by roster.Index.
 	Peers []Peer
+	// Directories are those of epoch 1, in its order: the first honest relays that are online, on different hosts if possible.
+	Directories []roster.Index
 	// Submissions is sorted by At and indexed by Number.
 	Submissions []Submission
 	// ChannelCount bounds Submission.Channel.
@@ -37,8 +39,10 @@ type Plan struct {
 // Peer holds the attributes of one peer.
 type Peer struct {
 	Host roster.Domain
-	// IsDirectory marks the honest relay that signs availability bitmaps.
-	IsDirectory        bool
+	// IsDirectory: the peer is in Plan.Directories.
+	IsDirectory bool
+	// IsMonitor is the roster's IsDirectory. It marks the first directory, unless the scenario has no_directory.
+	IsMonitor          bool
 	IsAdversary        bool
 	IsInitiallyOffline bool
 	IsSlow             bool
@@ -123,6 +127,8 @@ type Event struct {
 	Direction Direction
 	// ActivationAt applies to EventIssueRoster.
 	ActivationAt time.Duration
+	// Directories applies to EventIssueEpoch, which has no Peers.
+	Directories []roster.Index
 }
 
 // EventKind is the kind of an Event.
@@ -156,6 +162,8 @@ const (
 	// EventStaleRoster keeps the peers from downloading rosters until EventRefreshRoster.
 	EventStaleRoster   EventKind = "stale_roster"
 	EventRefreshRoster EventKind = "refresh_roster"
+	// EventIssueEpoch has the operator sign the next epoch.
+	EventIssueEpoch EventKind = "issue_epoch"
 )
 
 // Expand makes the scenario's random choices. Equal scenarios give equal plans.

@@ -31,7 +31,7 @@ type Scenario struct {
 	// HasLargeNetworkRules: simulated nodes act as in a network of GetLargeNetworkSize members.
 	HasLargeNetworkRules bool `toml:"large_network_rules"`
 	LargeNetworkSize     *int `toml:"large_network_size"`
-	// HasNoDirectory: no peer signs availability bitmaps.
+	// HasNoDirectory: no peer signs availability bitmaps. The directories still sign checkpoints.
 	HasNoDirectory bool              `toml:"no_directory"`
 	Parameters     roster.Parameters `toml:"parameters"`
 	Network        Network           `toml:"network"`
@@ -186,6 +186,10 @@ type Fault struct {
 	Rollback  Seconds   `toml:"rollback_s"`
 	Step      Seconds   `toml:"step_s"`
 	Direction Direction `toml:"direction"`
+	// Count is the number of directories of FaultDirectoryLoss and FaultDirectoryReplacement.
+	Count int `toml:"count"`
+	// DirectoryCount directories are affected in addition to Share.
+	DirectoryCount int `toml:"directories"`
 }
 
 // FaultKind is the kind of a Fault.
@@ -205,6 +209,8 @@ const (
 	FaultPartition     FaultKind = "partition"
 	FaultDirectoryLoss FaultKind = "directory_loss"
 	FaultStaleRoster   FaultKind = "stale_roster"
+
+	FaultDirectoryReplacement FaultKind = "directory_replacement"
 )
 
 // Disk is the state in which a starting peer finds its disk.

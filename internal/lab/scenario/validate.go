@@ -32,14 +32,16 @@ var faultKeys = map[FaultKind][]string{
 	FaultKillSender:    {"share", "disk", "until_s", "when"},
 	FaultHostLoss:      {"hosts", "disk", "rollback_s"},
 	FaultRestartAll:    {"disk", "rollback_s"},
-	FaultDirectoryLoss: {},
-	FaultPause:         {"share"},
-	FaultSuspend:       {"share"},
-	FaultClockStep:     {"share", "step_s"},
-	FaultFullDisk:      {"share"},
-	FaultReadError:     {"share"},
-	FaultPartition:     {"share", "direction"},
+	FaultDirectoryLoss: {"count", "disk", "rollback_s"},
+	FaultPause:         {"share", "directories"},
+	FaultSuspend:       {"share", "directories"},
+	FaultClockStep:     {"share", "directories", "step_s"},
+	FaultFullDisk:      {"share", "directories"},
+	FaultReadError:     {"share", "directories"},
+	FaultPartition:     {"share", "directories", "direction"},
 	FaultStaleRoster:   {"share"},
+
+	FaultDirectoryReplacement: {"count"},
 }
 
 // validator collects every problem of one document.
@@ -149,18 +151,22 @@ func (v *validator) checkFault(prefix string, fault Fault) {
 	if !isKnown {
 		return
 	}
-	for _, key := range []string{"share", "until_s", "when", "hosts", "disk", "rollback_s", "step_s", "direction"} {
+	for _, key := range []string{"share", "until_s", "when", "hosts", "disk", "rollback_s", "step_s", "direction", "count", "directories"} {
 		_, isSet := v.lines[prefix+key]
 		v.require(!isSet || slices.Contains(keys, key), prefix+key, "does not apply to kind %q", fault.Kind)
 	}
 	checkNumber(v, prefix+"at_s", fault.At, 0, maxSeconds)
 	checkNumber(v, prefix+"duration_s", fault.Duration, 0, maxSeconds)
 	if slices.Contains(keys, "share") {
-		v.require(fault.Share > 0 && fault.Share <= 1, prefix+"share", "is %v; expected more than 0 and at most 1", fault.Share)
+		v.require((fault.Share > 0 || fault.Share == 0 && fault.DirectoryCount > 0) && fault.Share <= 1, prefix+"share",
+			"is %v; expected more than 0 and at most 1", fault.Share)
 	}
 	checkNumber(v, prefix+"until_s", fault.Until, fault.At, maxSeconds)
 	checkChoice(v, prefix+"when", fault.When, KillWhenAccepted, KillWhenPending, KillWhenSubmitted)
 	checkNumber(v, prefix+"hosts", fault.HostCount, 1, roster.MaxMemberCount)
+	checkNumber(v, prefix+"count", fault.Count, 1, roster.MaxMemberCount)
+	checkNumber(v, prefix+"directories", fault.DirectoryCount, 0, roster.MaxMemberCount)
+	v.require(fault.Kind != FaultDirectoryReplacement || fault.Duration == 0, prefix+"duration_s", "does not apply to kind %q", fault.Kind)
 	checkChoice(v, prefix+"disk", fault.Disk, DiskKept, DiskTorn, DiskRolledBack, DiskEmpty)
 	checkNumber(v, prefix+"rollback_s", fault.Rollback, 0, maxSeconds)
 	checkNumber(v, prefix+"step_s", fault.Step, -maxSeconds, maxSeconds)

@@ -81,7 +81,7 @@ func recordObservations(ctx context.Context, plan *scenario.Plan, options sim.Op
 	if wrapCore := options.WrapCore; plan.Adversary.Share > 0 || plan.Control != (scenario.Control{}) {
 		options.WrapCore = func(core node.Core, config node.Config) node.Core {
 			core = collector.WrapCore(wrapCore(controller.WrapCore(core, config), config), config)
-			if plan.Peers[config.Self].IsDirectory {
+			if plan.Peers[config.Self].IsMonitor {
 				return &poolSampler{Core: core, plan: plan, self: config.Self, samples: &pools}
 			}
 			return core
