@@ -4,10 +4,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 )
 
-// Catalog numbers the messages of many logs, so that a log entry is 4 bytes that
+// Catalog numbers the messages and checkpoints of many logs, so that a log entry is 4 bytes that
 // the garbage collector need not scan. It never forgets a message. The zero value
 // is empty, and it is safe for concurrent use.
 type Catalog struct {
@@ -15,6 +16,9 @@ type Catalog struct {
 	// mutex serializes additions. Readers load entries without it.
 	mutex   sync.Mutex
 	entries atomic.Pointer[[]catalogEntry]
+
+	checkpointNumbers sync.Map // chain.Hash to int
+	checkpoints       atomic.Pointer[[]*chain.Checkpoint]
 }
 
 // catalogEntry repeats the fingerprint, so that a lookup does not load the message.
@@ -29,6 +33,7 @@ const gapNumber = 0
 // NewLog returns an empty log whose messages the catalog holds.
 func (catalog *Catalog) NewLog(salt message.Salt) *Log {
 	catalog.entries.CompareAndSwap(nil, &[]catalogEntry{gapNumber: {}})
+	catalog.checkpoints.CompareAndSwap(nil, new([]*chain.Checkpoint))
 	return &Log{catalog: catalog, salt: salt, index: newKeyIndex(0)}
 }
 

@@ -11,9 +11,12 @@ import (
 // State identifies the contents of a Log at one moment. A crash or rollback
 // invalidates the States that were taken after the one that it returns to.
 type State struct {
-	start, end       inbox.Position
-	firstIndexedHour message.Hour
-	progress         inbox.Progress
+	start, end    inbox.Position
+	forgottenHour message.Hour
+	keyLoss       keyLoss
+	// progress and checkpoints are immutable, and nil in a new log.
+	progress    *inbox.Progress
+	checkpoints *[]checkpointRun
 }
 
 // GetState returns the current State, including entries that are not synced.
@@ -22,13 +25,13 @@ func (log *Log) GetState() State { return log.current }
 // GetSyncedState returns the durable State.
 func (log *Log) GetSyncedState() State { return log.synced }
 
-// Sync makes everything durable.
+// Sync makes everything durable, except for a Progress that is not due.
 func (log *Log) Sync() { log.SyncTo(log.current) }
 
 // SyncTo completes a sync that began when GetState returned state. Syncs must
 // complete in the order in which they began.
 func (log *Log) SyncTo(state State) {
-	state.start = log.Start()
+	state.start, state.keyLoss = log.Start(), log.current.keyLoss
 	log.synced = state
 	log.isSyncFailing = false
 }
@@ -51,8 +54,8 @@ func (log *Log) Crash(keptCount int) {
 // State is an empty log with the same salt; an empty disk is a New log.
 func (log *Log) RollBack(state State) {
 	losesEntries := state.end < log.End()
-	log.current, log.synced, log.retentionTime = state, state, 0
-	log.isSyncFailing = false
+	log.current, log.synced, log.retentionTime, log.keptFrom = state, state, 0, 0
+	log.progress, log.skippedCount, log.isSyncFailing = state.progress, 0, false
 	if losesEntries {
 		log.gaps = log.gaps[:log.countGapsBefore(state.end)]
 		timeCount := log.countTimesBefore(state.end)
@@ -66,11 +69,13 @@ func (log *Log) RetainLast(entryCount int) {
 	log.removeBefore(log.End() - min(inbox.Position(entryCount), log.End()))
 }
 
-// SetRetentionTime implements inbox.Log.
-func (log *Log) SetRetentionTime(now clock.Network) { log.retentionTime = now }
+// SetRetention implements inbox.Log. The methods named Retain obey it and the stored Progress.
+func (log *Log) SetRetention(now clock.Network, keptFrom inbox.Position) {
+	log.retentionTime, log.keptFrom = now, keptFrom
+}
 
 // RetainAge removes the synced entries that are older than maxAge at the time
-// last passed to SetRetentionTime.
+// last passed to SetRetention.
 func (log *Log) RetainAge(maxAge time.Duration) { log.RetainSince(log.retentionTime.Add(-maxAge)) }
 
 // RetainSince removes the synced entries whose append time is before appendTime.
@@ -79,20 +84,6 @@ func (log *Log) RetainSince(appendTime clock.Network) {
 }
 
 func (log *Log) removeBefore(position inbox.Position) {
-	start := max(log.Start(), min(position, log.SyncedEnd()))
+	start := max(log.Start(), min(position, log.SyncedEnd(), log.keptFrom, log.StoredProgress().LogEnd))
 	log.current.start, log.synced.start = start, start
 }
-
-// GetLoggedUntil returns the append time of the newest synced entry, or 0 if there is none.
-func (log *Log) GetLoggedUntil() clock.Network {
-	if log.SyncedEnd() == 0 {
-		return 0
-	}
-	return log.appendTimes[log.countTimesBefore(log.SyncedEnd())-1]
-}
-
-// LostUntil implements inbox.Log.
-func (log *Log) LostUntil() clock.Network { return log.lostUntil }
-
-// SetLostUntil sets the result of LostUntil.
-func (log *Log) SetLostUntil(lostUntil clock.Network) { log.lostUntil = lostUntil }

@@ -79,21 +79,16 @@ func (log *Log) FindVersion(short message.ShortID, firstHour message.Hour) (inbo
 
 // GetPosition is Find without injected errors.
 func (log *Log) GetPosition(key message.Key) (inbox.Position, bool) {
-	if key.Hour < log.synced.firstIndexedHour {
+	if key.Hour < log.synced.forgottenHour {
 		return 0, false
 	}
 	index := &log.index
 	slotIndex, hashBits := index.splitHash(key)
 	for ; index.slots[slotIndex] != 0; slotIndex = index.getNextSlot(slotIndex) {
 		if slot := index.slots[slotIndex]; slot&^index.mask == hashBits {
-			if position := inbox.Position(slot&index.mask - 1); log.getEntry(position).fingerprint.Key(log.salt) == key {
+			if position := inbox.Position(slot&index.mask - 1); position >= log.current.keyLoss.end && log.getEntry(position).fingerprint.Key(log.salt) == key {
 				return position, true
 			}
-		}
-	}
-	if position, exists := log.gapPositions[key]; exists {
-		if index := log.countGapsBefore(position); index < len(log.gaps) && log.gaps[index].gap.GetFingerprint().Key(log.salt) == key {
-			return position, true
 		}
 	}
 	return 0, false
@@ -107,4 +102,19 @@ func (log *Log) rebuildIndex() {
 			log.index.insert(log.getEntry(inbox.Position(position)).fingerprint.Key(log.salt), inbox.Position(position))
 		}
 	}
+}
+
+// keyLoss says that the keys of the positions before end are lost. Their hours precede endHour.
+type keyLoss struct {
+	end     inbox.Position
+	endHour message.Hour
+}
+
+// LoseRemovedKeys has the effect of deleting all key files: only the retained entries keep their keys.
+func (log *Log) LoseRemovedKeys() {
+	loss := keyLoss{end: log.Start()}
+	for position := range loss.end {
+		loss.endHour = max(loss.endHour, log.getEntry(position).fingerprint.Hour+1)
+	}
+	log.current.keyLoss, log.synced.keyLoss = loss, loss
 }

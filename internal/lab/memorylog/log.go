@@ -1,5 +1,5 @@
-// Package memorylog implements inbox.Log in memory, for the simulator and for
-// tests. Syncs, retention and crashes happen only when the caller asks for them.
+// Package memorylog implements inbox.Log and directory.Storage in memory, for the simulator and
+// for tests. Syncs, retention and crashes happen only when the caller asks for them.
 //
 // Logs share a Catalog, so an entry costs about 13 bytes. Retention only
 // hides entries, which lets a log be rolled back to any earlier State.
@@ -27,14 +27,14 @@ type Log struct {
 	index   keyIndex
 	// numbers holds each entry's number in catalog.
 	numbers []uint32
-	// gapPositions has those of the indexed gaps, including any that a crash has lost.
-	gapPositions map[message.Key]inbox.Position
 	// appendTimes are distinct and ascending. Each applies from the position at
 	// the same index of timePositions on.
 	appendTimes   []clock.Network
 	timePositions []uint32
 
-	lostUntil     clock.Network
+	// progress is the last value passed to SetProgress, and skippedCount the calls since current.progress was set.
+	progress      *inbox.Progress
+	skippedCount  int
 	isSyncFailing bool
 
 	current State
@@ -42,6 +42,7 @@ type Log struct {
 	gaps    []positionedGap // ascending by position
 
 	retentionTime clock.Network
+	keptFrom      inbox.Position
 	// readFault, if not nil, reports whether the next read fails.
 	readFault func() bool
 }
@@ -72,14 +73,6 @@ func (log *Log) End() inbox.Position { return log.current.end }
 // SyncedEnd implements inbox.Log.
 func (log *Log) SyncedEnd() inbox.Position { return log.synced.end }
 
-// RemovedUntil implements inbox.Log.
-func (log *Log) RemovedUntil() clock.Network {
-	if log.Start() == 0 {
-		return 0
-	}
-	return log.appendTimes[log.countTimesBefore(log.Start())-1]
-}
-
 // AppendMessage implements inbox.Log.
 func (log *Log) AppendMessage(appended *message.Message, appendTime clock.Network) {
 	position := log.End()
@@ -89,12 +82,6 @@ func (log *Log) AppendMessage(appended *message.Message, appendTime clock.Networ
 
 // AppendGap implements inbox.Log.
 func (log *Log) AppendGap(gap inbox.Gap, appendTime clock.Network) {
-	if gap.IsIndexed() {
-		if log.gapPositions == nil {
-			log.gapPositions = map[message.Key]inbox.Position{}
-		}
-		log.gapPositions[gap.GetFingerprint().Key(log.salt)] = log.End()
-	}
 	log.gaps = append(log.gaps, positionedGap{log.End(), gap})
 	log.appendEntry(gapNumber, appendTime)
 }
@@ -104,9 +91,6 @@ func (log *Log) appendEntry(number uint32, appendTime clock.Network) {
 	if position >= log.index.getCapacity() {
 		log.rebuildIndex()
 	}
-	if position > 0 && appendTime < log.appendTimes[len(log.appendTimes)-1] {
-		appendTime = log.appendTimes[len(log.appendTimes)-1] + 1
-	}
 	if position == 0 || appendTime > log.appendTimes[len(log.appendTimes)-1] {
 		log.appendTimes, log.timePositions = append(log.appendTimes, appendTime), append(log.timePositions, uint32(position))
 	}
@@ -114,16 +98,7 @@ func (log *Log) appendEntry(number uint32, appendTime clock.Network) {
 	log.current.end++
 }
 
-// FindFirstAfter implements inbox.Log.
-func (log *Log) FindFirstAfter(appendTime clock.Network) (inbox.Position, error) {
-	position := log.GetFirstAfter(appendTime)
-	if position < log.SyncedEnd() && log.isReadFailing() {
-		return log.Start(), ErrInjected
-	}
-	return position, nil
-}
-
-// GetFirstAfter is FindFirstAfter without injected errors.
+// GetFirstAfter returns the first retained position whose append time is at least appendTime, or End.
 func (log *Log) GetFirstAfter(appendTime clock.Network) inbox.Position {
 	index, _ := slices.BinarySearch(log.appendTimes, appendTime)
 	if index == len(log.appendTimes) {
@@ -173,30 +148,15 @@ func (log *Log) ReadFingerprints(first inbox.Position, fingerprints []message.Fi
 }
 
 // FirstIndexedHour implements inbox.Log.
-func (log *Log) FirstIndexedHour() message.Hour { return log.current.firstIndexedHour }
+func (log *Log) FirstIndexedHour() message.Hour {
+	return max(log.current.forgottenHour, log.current.keyLoss.endHour)
+}
 
 // ForgetHoursBefore implements inbox.Log. Find stops reporting the keys of
 // earlier hours after the next sync.
 func (log *Log) ForgetHoursBefore(hour message.Hour) {
-	log.current.firstIndexedHour = max(log.current.firstIndexedHour, hour)
+	log.current.forgottenHour = max(log.current.forgottenHour, hour)
 }
-
-// ReadChannelGaps implements inbox.Log.
-func (log *Log) ReadChannelGaps() []inbox.Gap {
-	var channelGaps []inbox.Gap
-	for _, entry := range log.gaps {
-		if entry.gap.IsChannelGap() && !entry.gap.IsIndexed() && entry.gap.Hour >= log.FirstIndexedHour() {
-			channelGaps = append(channelGaps, entry.gap)
-		}
-	}
-	return inbox.LimitChannelGaps(channelGaps)
-}
-
-// Progress implements inbox.Log.
-func (log *Log) Progress() inbox.Progress { return log.current.progress }
-
-// SetProgress implements inbox.Log.
-func (log *Log) SetProgress(progress inbox.Progress) { log.current.progress = progress }
 
 func (log *Log) getEntry(position inbox.Position) *catalogEntry {
 	return &log.catalog.getEntries()[log.numbers[position]]
