@@ -13,7 +13,8 @@ import (
 // than the probability of so many failures falls (journal/retry-backoff.md).
 
 const (
-	// A series has at least lastBurstCount and at most maxSeriesBurstCount bursts.
+	// A series has at least minSeriesBurstCount and at most maxSeriesBurstCount bursts.
+	minSeriesBurstCount = 4
 	maxSeriesBurstCount = 64
 	maxRetryDelay       = 5 * time.Minute
 	maxDoublingCount    = 16
@@ -35,7 +36,7 @@ func computeSeriesShare(parameters roster.Parameters, attemptCount int, isMerged
 		mergeProbability := 1 - math.Pow(stemFailure, float64(parameters.GetMinCopyCount()))
 		failure = 1 - mergeProbability*parameters.Fanout[stemLength:].PathProbability(hopSuccess)
 	}
-	return min(max(math.Log(failure)/math.Log(TargetBurstFailure), 1.0/maxSeriesBurstCount), 1.0/lastBurstCount)
+	return min(max(math.Log(failure)/math.Log(TargetBurstFailure), 1.0/maxSeriesBurstCount), 1.0/minSeriesBurstCount)
 }
 
 // computeRetryDelay returns the delay after bursts that amount to seriesCount series.
@@ -48,7 +49,7 @@ func computeRetryDelay(parameters roster.Parameters, seriesCount float64) time.D
 // countArrivals follows an attempt of sent. Each tree that reaches the leaves can be traced, even if they
 // shed or refuse its message. So beyond maxArrivalCount, a tag has one burst per maxDeferral.
 func (outbox *Outbox) countArrivals(sent *entry) {
-	if sent.IsUnlimited || !outbox.Roster.IsLarge() {
+	if !outbox.isAnonymous(sent) {
 		return
 	}
 	count := outbox.conditions.ArrivalProbability
@@ -60,7 +61,9 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 			continue
 		}
 		if linked.ArrivalCount += count; linked.ArrivalCount >= maxArrivalCount {
-			linked.deferredUntil, linked.isBurstDue = outbox.tickedAt.Add(maxDeferral), false
+			if linked.deferredUntil = outbox.tickedAt.Add(maxDeferral); linked.phase == phaseDue {
+				linked.phase = phaseWaiting
+			}
 		}
 	}
 	// The first burst needs no write of its own, because RecordEmission causes one.

@@ -42,20 +42,16 @@ const (
 
 func (e *entry) isOneShot() bool { return !e.IsUnlimited && !e.isInAnonymousChannel() }
 
-// addEntry appends added to the entries, and sets its isLinkable.
-func (outbox *Outbox) addEntry(added *entry) {
-	added.logEndAtSubmission = outbox.Log.End()
-	if added.isOneShot() {
-		earlierCount := 0
-		for _, earlier := range outbox.entries {
-			isDelivered := earlier.isFinal() || earlier.wasChecked && earlier.hasReturned // it may await its second check
-			if earlier.isOneShot() && (!isDelivered || added.logEndAtSubmission-earlier.logEndAtSubmission <= maxLinkDistance) {
-				earlierCount++
-			}
+// countLinkable returns the one-shot broadcasts that one submitted now would closely follow.
+func (outbox *Outbox) countLinkable() (count int) {
+	logEnd := outbox.Inbox.Log.End()
+	for _, earlier := range outbox.entries {
+		isDelivered := earlier.isFinal() || earlier.phase == phaseReturned
+		if earlier.isOneShot() && (!isDelivered || logEnd-earlier.logEndAtSubmission <= maxLinkDistance) {
+			count++
 		}
-		added.isLinkable = earlierCount >= maxUnmergedCount || added.ArrivalCount >= maxUnmergedArrivalCount
 	}
-	outbox.entries = append(outbox.entries, added)
+	return count
 }
 
 // needsMerge includes a renewed message, whose sender hides only among the desks that have just returned.

@@ -7,6 +7,58 @@ import (
 	"treecast/internal/format/message"
 )
 
+// endCause says why a channel has no key.
+type endCause uint8
+
+const (
+	endBeforeStart endCause = iota
+	endFull
+	endLast
+	endBudget
+	endOutage
+	endFailure
+	endRestored
+	endUnlisted
+)
+
+func (cause endCause) newError() error {
+	return fmt.Errorf("%w: %s; open another channel", ErrChannelExhausted, [...]string{
+		endBeforeStart: "it ended before this node's last start",
+		endFull:        "it is full, because more broadcasts than the network's max_channel_length would endanger its sender",
+		endLast:        "one of its broadcasts was submitted as the last",
+		endBudget:      "retries, outages or late directories have spent its anonymity budget, so more broadcasts would endanger its sender",
+		endOutage:      "this node has been down since the channel's last broadcast, and another one would show that",
+		endFailure:     "one of its broadcasts has failed",
+		endRestored:    "this node was restored from a backup, which may lack the channel's latest broadcasts",
+		endUnlisted:    "the network's directories have no record of its last broadcast",
+	}[cause])
+}
+
+// eraseKey ends the channel, unless it has ended already.
+func (channel *Channel) eraseKey(cause endCause) {
+	if channel.hasKey() {
+		channel.Key, channel.endCause = message.ChannelKey{}, cause
+	}
+}
+
+// getEndCause applies to an exhausted channel.
+func (outbox *Outbox) getEndCause(channel Channel) endCause {
+	switch {
+	case !channel.hasKey():
+		return channel.endCause
+	case outbox.isUnindexed(channel):
+		return endUnlisted
+	case channel.Last.Sequence >= outbox.Roster.GetChannelLimit():
+		return endFull
+	}
+	return endBudget
+}
+
+// isUnindexed reports whether the directories have lost the listing that the channel's next broadcast would follow.
+func (outbox *Outbox) isUnindexed(channel Channel) bool {
+	return channel.Listed.Sequence > 0 && channel.Listed.Sequence == channel.Last.Sequence && channel.Listed.Position < outbox.Inbox.Chain.Head().IndexStart
+}
+
 func (channel Channel) hasKey() bool { return channel.Key != message.ChannelKey{} }
 
 func (channel Channel) hasName(name string) bool {
@@ -55,8 +107,7 @@ func (outbox *Outbox) checkChannel(submission Submission, channel Channel, exist
 	case exists && submission.IsNewChannel:
 		return fmt.Errorf("%w: the name %q is in use; choose another", ErrChannelExists, submission.Channel)
 	case exists && outbox.isExhausted(channel):
-		return fmt.Errorf("%w: more broadcasts would endanger its sender, or this node was restored from a backup or has "+
-			"missed messages that may belong to it; open another channel", ErrChannelExhausted)
+		return outbox.getEndCause(channel).newError()
 	case exists && channel.IsPublic != submission.IsPublic:
 		return fmt.Errorf("%w: public is %t; expected %t, with which the channel %q was opened",
 			ErrInvalidSubmission, submission.IsPublic, channel.IsPublic, submission.Channel)
@@ -100,8 +151,8 @@ func (outbox *Outbox) amendChannel(tag message.Tag, change func(*Channel)) {
 	}
 }
 
-func (outbox *Outbox) endChannel(tag message.Tag) {
-	outbox.amendChannel(tag, func(channel *Channel) { channel.Key = message.ChannelKey{} })
+func (outbox *Outbox) endChannel(tag message.Tag, cause endCause) {
+	outbox.amendChannel(tag, func(channel *Channel) { channel.eraseKey(cause) })
 }
 
 // eraseExhaustedChannels drops the key of each exhausted channel, and its tag once none
@@ -113,7 +164,8 @@ func (outbox *Outbox) eraseExhaustedChannels() {
 		if !outbox.isExhausted(*channel) {
 			continue
 		}
-		channel.Key, channel.Last = message.ChannelKey{}, message.Reference{Sequence: channel.Last.Sequence}
+		channel.eraseKey(outbox.getEndCause(*channel))
+		channel.Listed, channel.Last = ChannelListing{}, message.Reference{Sequence: channel.Last.Sequence}
 		channel.NameDigest = outbox.getNameDigest(*channel)
 		if !recordedTags[channel.Tag] {
 			channel.Tag = message.Tag{}
@@ -135,7 +187,7 @@ func (outbox *Outbox) listDurableChannels() []Channel {
 	for index, channel := range durable {
 		switch {
 		case channel.hasKey():
-			durable[index].CurrentUntil = outbox.getCurrentUntil(channel)
+			durable[index].chargedSplitAt = 0
 		case recordedTags[channel.Tag]:
 			durable[index] = Channel{NameDigest: channel.NameDigest, Tag: channel.Tag}
 		default:
@@ -153,16 +205,12 @@ func (outbox *Outbox) isExhausted(channel Channel) bool {
 
 func (outbox *Outbox) countRemaining(channel Channel) int {
 	switch {
-	case !channel.hasKey():
+	case !channel.hasKey(), outbox.isUnindexed(channel):
 		return 0
 	case channel.IsUnlimited:
 		return UnlimitedRemaining
 	}
 	return outbox.countAffordable(channel, int(channel.Last.Sequence))
-}
-
-func (outbox *Outbox) hasOpenChannel() bool {
-	return slices.ContainsFunc(outbox.channels, Channel.hasKey)
 }
 
 func (outbox *Outbox) findChannel(name string) int {

@@ -61,10 +61,10 @@ func (outbox *Outbox) RecordSplit(share float64) {
 }
 
 // chargeUnreviewedAttempts stands in for the charges of an earlier process's last attempts. It takes
-// their rounds to have been split like those of the search.
+// their rounds to have been split like those of the channels' check.
 func (outbox *Outbox) chargeUnreviewedAttempts() {
 	if outbox.meanSplitShare >= minSplitShare {
-		for tag := range outbox.restoration.pendingTags {
+		for tag := range outbox.check.pendingTags {
 			outbox.ChargeSplit(tag, outbox.meanSplitShare)
 		}
 	}
@@ -75,7 +75,7 @@ func (outbox *Outbox) chargeUnreviewedAttempts() {
 func (outbox *Outbox) checkSplits(channel Channel) error {
 	attemptCount := 0
 	for _, queued := range outbox.entries {
-		if !queued.isFinal() && queued.Receipt.Tag == channel.Tag {
+		if !queued.isFinal() && queued.phase != phaseReturned && queued.Receipt.Tag == channel.Tag {
 			attemptCount += outbox.getBurstSize(queued)
 		}
 	}

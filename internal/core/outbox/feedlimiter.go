@@ -35,7 +35,7 @@ type feedLimiter struct {
 
 func (limiter *feedLimiter) advanceRound(conditions Conditions, round time.Duration) {
 	switch {
-	case conditions.AreTokensRequired:
+	case conditions.areTokensRequired():
 		if limiter.rate == 0 {
 			limiter.rate = initialFeedRate
 		} else if !limiter.isPaused {
@@ -51,7 +51,7 @@ func (limiter *feedLimiter) advanceRound(conditions Conditions, round time.Durat
 			limiter.rate = max(limiter.rate*math.Exp(feedGainPerSecond*round.Seconds()*headroom), minFeedRate)
 		}
 	}
-	limiter.isPaused = conditions.AreTokensRequired
+	limiter.isPaused = conditions.areTokensRequired()
 }
 
 // admitSubmission reports whether the rate allows another submission, and counts it.

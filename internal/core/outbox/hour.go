@@ -36,49 +36,62 @@ func (outbox *Outbox) drawHour(now clock.Network) message.Hour {
 	return message.GetHour(now.Add(time.Duration(outbox.random.Int64N(int64(maxPostdating)))))
 }
 
+// selectHour is drawHour for a new message. It ignores a seed whose time no repeat can have, as after a step of the clock.
+func (outbox *Outbox) selectHour(now clock.Network, seed *Seed) message.Hour {
+	if seed == nil || now.Sub(seed.Time).Abs() > AcceptedReceiptLifetime {
+		return outbox.drawHour(now)
+	}
+	return message.GetHour(seed.Time.Add(time.Duration(seed.PostdatingDraw % uint64(maxPostdating))))
+}
+
 // deferStaleBroadcasts acts when the node is ready again after a start, a pause or any other outage.
 func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
-	isReady := outbox.conditions.NotReadyReason == "" && outbox.conditions.NoTreeReason == ""
+	isReady := outbox.conditions.isReady() && outbox.conditions.NoTreeReason == ""
 	hasResumed := isReady && (!outbox.wasReady || now.Local.Sub(outbox.tickedAt) > maxTickInterval)
 	outbox.wasReady, outbox.tickedAt = isReady, now.Local
-	if !outbox.Roster.IsLarge() {
-		return
+	if hasResumed {
+		outbox.resumedAt = now.Local
+		outbox.drawDeferrals(now)
 	}
 	for _, sent := range outbox.entries {
-		if !isReady || hasResumed {
-			outbox.extendExpiry(outbox.getTrustedTime(now.Local), sent, hasResumed)
-		}
-		if !isReady && sent.attemptsLeft > 0 && !sent.IsUnlimited && sent.Message.Hour() < message.GetHour(now.Network) {
-			sent.attemptsLeft = 0 // a node that wakes from a suspension emits trees before it is ready
+		if !isReady && sent.phase == phaseSending && outbox.isAnonymous(sent) && sent.Message.Hour() < message.GetHour(now.Network) {
+			sent.suspendBursts() // a node that wakes from a suspension emits trees before it is ready
 		}
 	}
-	if !hasResumed {
-		return
-	}
-	// All broadcasts share one draw: the first of several would come sooner after the return.
+}
+
+// drawDeferrals uses one draw for all broadcasts, because the first of several would come sooner after the return.
+func (outbox *Outbox) drawDeferrals(now clock.Instant) {
 	share := outbox.random.Float64()
 	channelDeferrals := map[message.Tag]clock.Local{}
 	for _, waiting := range outbox.entries {
-		if waiting.Message == nil || waiting.IsUnlimited {
+		if waiting.isFinal() || !outbox.isAnonymous(waiting) {
 			continue
 		}
 		// The deferral for maxArrivalCount is too short to hide a return.
 		isDrawDue := now.Local >= waiting.deferredUntil || waiting.ArrivalCount >= maxArrivalCount && now.Local >= waiting.outageDeferredUntil
-		if isDrawDue && outbox.hasPassedHour(waiting) && !outbox.isExpiring(now.Network, waiting) {
-			// Half of the first version's remaining lifetime is left for the bursts. After its expiry, the
-			// deferral can outlast the broadcast, because a lower limit would show when the node has returned.
-			expiry := outbox.getFirstExpiry(waiting)
-			limit := max(expiry.Sub(now.Network)-expiryMargin, 0)/2 + outbox.getExpiry(waiting).Sub(expiry)
-			waiting.deferredUntil = max(now.Local, waiting.deferredUntil).Add(time.Duration(share * float64(min(ComputeDeferralSpread(outbox.Roster), limit))))
+		if isDrawDue && outbox.hasPassedHour(waiting) && outbox.canSend(waiting) {
+			spread := outbox.getDeferralSpread(now.Network, waiting)
+			waiting.deferredUntil = max(now.Local, waiting.deferredUntil).Add(time.Duration(share * float64(spread)))
 			waiting.outageDeferredUntil = waiting.deferredUntil
 		}
 		// A successor shows its predecessor's hour.
 		waiting.deferredUntil = max(waiting.deferredUntil, channelDeferrals[waiting.Receipt.Tag])
 		if waiting.deferredUntil > now.Local {
-			waiting.attemptsLeft, waiting.isBurstDue = 0, false
+			waiting.suspendBursts()
 			channelDeferrals[waiting.Receipt.Tag] = waiting.deferredUntil
 		}
 	}
+}
+
+// getDeferralSpread leaves half of its remaining lifetime to the bursts of a message that cannot be renewed. The
+// deferral of another can outlast its last hour, because a lower limit would show when the node has returned.
+func (outbox *Outbox) getDeferralSpread(now clock.Network, waiting *entry) time.Duration {
+	spread := ComputeDeferralSpread(outbox.Roster)
+	if waiting.Message.IsRenewable() {
+		return spread
+	}
+	return min(spread, max(outbox.getExpiry(waiting.Message.Hour()).Sub(now)-expiryMargin, 0)/2)
 }
 
 // ComputeDeferralSpread returns the longest deferral after an outage.
@@ -94,15 +107,9 @@ func (outbox *Outbox) hasPassedHour(e *entry) bool {
 	return e.Message.Hour() < message.GetHour(outbox.readyAt.Network)
 }
 
-// isLateRepeat reports whether pending may have left before its hour passed. If the log cannot show what became
-// of it, it has probably been delivered, and a repeat would show that its desk went down just after that.
-func (outbox *Outbox) isLateRepeat(pending *entry) bool {
-	return outbox.Roster.IsLarge() && !pending.IsUnlimited && !pending.Renewal.IsUnsent && outbox.hasPassedHour(pending)
-}
-
 // isDeferred is false for a message that needs no burst.
 func (outbox *Outbox) isDeferred(waiting *entry) bool {
-	return !waiting.isFinal() && outbox.tickedAt < waiting.deferredUntil && !waiting.needsNoBurst
+	return outbox.tickedAt < waiting.deferredUntil && waiting.phase != phaseReturned
 }
 
 // HasDeferred reports whether a pending broadcast is deferred.

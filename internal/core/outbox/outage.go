@@ -2,8 +2,6 @@ package outbox
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -19,7 +17,7 @@ import (
 const (
 	// missedTickBits: an eighth of the honest members are down at any time.
 	missedTickBits = 3
-	// minOutageDuration exceeds outageCheckpointInterval, by which a crash can overstate an outage.
+	// minOutageDuration exceeds an ordinary restart.
 	minOutageDuration = 15 * time.Second
 	// A submission within retryWindow after an outage of minRetriedOutage has probably waited for its end.
 	retryWindow      = 30 * time.Second
@@ -38,31 +36,70 @@ type Outage struct {
 
 func (outage Outage) getDuration() time.Duration { return outage.Until.Sub(outage.From) }
 
-// recordOutage keeps the longest maxOutageCount outages, and the latest short ones. The part
-// exemptDuration of an outage does not count toward minOutageDuration.
+// uptime is the record of when the node was ready.
+type uptime struct {
+	// currentUntil is Snapshot.CurrentUntil.
+	currentUntil clock.Network
+	// outages are the longest maxOutageCount, and shortOutages the latest of those below minOutageDuration.
+	outages, shortOutages []Outage
+	// restart is the outage that this process has ended. Its Until is 0 until the node is ready.
+	restart Outage
+	// crashMargin is how long after restart.From the earlier process may still have been ready.
+	crashMargin time.Duration
+}
+
+func newUptime(snapshot Snapshot) uptime {
+	resumed := uptime{currentUntil: snapshot.CurrentUntil, outages: slices.Clone(snapshot.Outages), shortOutages: slices.Clone(snapshot.ShortOutages)}
+	if !snapshot.IsFromCleanStop {
+		resumed.crashMargin = uptimeWriteInterval
+	}
+	return resumed
+}
+
+// recordUptime ends an outage at now. It does nothing while now may be wrong.
+func (outbox *Outbox) recordUptime(now clock.Network) {
+	u := &outbox.uptime
+	if !outbox.conditions.isReady() {
+		return
+	}
+	if outage := (Outage{u.currentUntil, now}); u.restart.Until == 0 {
+		u.restart = outage
+		outbox.recordOutage(outage, u.crashMargin)
+	} else {
+		outbox.recordOutage(outage, 0)
+	}
+	u.currentUntil = now
+}
+
+// recordOutage does not count the part exemptDuration of an outage toward minOutageDuration.
 func (outbox *Outbox) recordOutage(outage Outage, exemptDuration time.Duration) {
+	u := &outbox.uptime
 	if outage.From == 0 || outage.getDuration() <= timerTolerance || !outbox.Roster.IsLarge() {
 		return
 	}
 	if outage.getDuration()-exemptDuration < minOutageDuration {
-		outbox.shortOutages = append(outbox.shortOutages[max(len(outbox.shortOutages)+1-maxOutageCount, 0):], outage)
+		u.shortOutages = append(u.shortOutages[max(len(u.shortOutages)+1-maxOutageCount, 0):], outage)
 		return
 	}
-	outbox.outages = append(outbox.listDurableOutages(), outage)
-	if len(outbox.outages) > maxOutageCount {
-		shortest := slices.MinFunc(outbox.outages, func(a, b Outage) int { return cmp.Compare(a.getDuration(), b.getDuration()) })
-		outbox.outages = slices.DeleteFunc(outbox.outages, func(candidate Outage) bool { return candidate == shortest })
+	u.outages = append(outbox.selectDurableOutages(u.outages), outage)
+	if len(u.outages) > maxOutageCount {
+		shortest := slices.MinFunc(u.outages, func(a, b Outage) int { return cmp.Compare(a.getDuration(), b.getDuration()) })
+		u.deleteOutage(shortest)
 	}
 }
 
-// recordRestartOutages records the time for which the stored channels have been unavailable, at the end
-// of the search. The wait for restoration.settledAt does not count toward minOutageDuration.
-func (outbox *Outbox) recordRestartOutages(now clock.Network) {
-	r := &outbox.restoration
-	waitDuration := max(r.settledAt.Sub(r.firstReadyAt), 0)
-	for _, from := range slices.Compact(slices.Sorted(maps.Values(r.currentUntil))) {
-		outbox.recordOutage(Outage{from, now}, waitDuration)
-	}
+func (u *uptime) deleteOutage(deleted Outage) {
+	isDeleted := func(candidate Outage) bool { return candidate == deleted }
+	u.outages, u.shortOutages = slices.DeleteFunc(u.outages, isDeleted), slices.DeleteFunc(u.shortOutages, isDeleted)
+}
+
+// extendRestartOutage adds the check of the stored channels, which ends at now, to the outage
+// of the restart. The fixed wait for channelCheck.settledAt does not count toward minOutageDuration.
+func (outbox *Outbox) extendRestartOutage(now clock.Instant) {
+	u := &outbox.uptime
+	waitDuration := max(outbox.check.settledAt.Sub(now.ToLocal(u.restart.Until)), 0)
+	u.deleteOutage(u.restart)
+	outbox.recordOutage(Outage{u.restart.From, now.Network}, u.crashMargin+waitDuration)
 }
 
 // appliesTo is false for a channel whose last submission is not before the outage. A channel that
@@ -71,9 +108,9 @@ func (outage Outage) appliesTo(channel Channel) bool {
 	return channel.SubmittedAt != 0 && channel.SubmittedAt <= outage.From.Add(deadlineTolerance)
 }
 
-// listDurableOutages omits those that precede the latest submission of every open anonymous channel.
-func (outbox *Outbox) listDurableOutages() []Outage {
-	return slices.DeleteFunc(slices.Clone(outbox.outages), func(outage Outage) bool {
+// selectDurableOutages omits those that precede the latest submission of every open anonymous channel.
+func (outbox *Outbox) selectDurableOutages(outages []Outage) []Outage {
+	return slices.DeleteFunc(slices.Clone(outages), func(outage Outage) bool {
 		return !slices.ContainsFunc(outbox.channels, func(channel Channel) bool {
 			return channel.hasKey() && outage.appliesTo(channel)
 		})
@@ -89,9 +126,8 @@ func (outbox *Outbox) chargeOutages(now clock.Network, channel Channel) (Channel
 	if channel.SubmittedAt != 0 && now > channel.SubmittedAt {
 		channel.OutageBits += float32(outbox.computeOutageBits(now, channel))
 		if outbox.countRemaining(channel) == 0 {
-			outbox.endChannel(channel.Tag)
-			return Channel{}, fmt.Errorf("%w: this node has been down since the channel's last broadcast, "+
-				"and another one would show that; open another channel", ErrChannelExhausted)
+			outbox.endChannel(channel.Tag, endOutage)
+			return Channel{}, endOutage.newError()
 		}
 		if interval := now.Sub(channel.SubmittedAt); channel.MinInterval == 0 || interval < channel.MinInterval {
 			channel.MinInterval = interval
@@ -105,9 +141,9 @@ func (outbox *Outbox) chargeOutages(now clock.Network, channel Channel) (Channel
 func (outbox *Outbox) computeOutageBits(now clock.Network, channel Channel) (bits float64) {
 	bits = missedTickBits * float64(outbox.countShortOutagesAtTicks(now, channel))
 	for tickCount := 1; tickCount <= maxMissedTickCount; tickCount++ {
-		bits = max(bits, missedTickBits*float64(countCoveringOutages(outbox.outages, channel, now, tickCount)))
+		bits = max(bits, missedTickBits*float64(countCoveringOutages(outbox.uptime.outages, channel, now, tickCount)))
 	}
-	for _, outage := range outbox.outages {
+	for _, outage := range outbox.uptime.outages {
 		if !outage.appliesTo(channel) {
 			continue
 		}
@@ -149,7 +185,7 @@ func countCoveringOutages(outages []Outage, channel Channel, until clock.Network
 // countShortOutagesAtTicks is countCoveringOutages for the short outages, if now is a later tick of a timer
 // with the channel's MinInterval. A submission that has waited for the end of an outage is no tick.
 func (outbox *Outbox) countShortOutagesAtTicks(now clock.Network, channel Channel) int {
-	interval, period, outages := now.Sub(channel.SubmittedAt), channel.MinInterval, outbox.shortOutages
+	interval, period, outages := now.Sub(channel.SubmittedAt), channel.MinInterval, outbox.uptime.shortOutages
 	if period < minOutageDuration || (interval-interval.Round(period)).Abs() > timerTolerance ||
 		len(outages) == 0 || now.Sub(outages[len(outages)-1].Until) <= busyRetryDelay+timerTolerance {
 		return 0

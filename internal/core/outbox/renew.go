@@ -1,7 +1,7 @@
 package outbox
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,74 +16,80 @@ import (
 // wait. Each such message costs every node a search of all its keys, and its sender the time of a window.
 const coverPeriod = 256
 
+// expiryMargin is the least lifetime with which a renewable message leaves, so that it reaches every node in time.
+const expiryMargin = 10 * time.Minute
+
 // Renewal is what the renewal of a message needs.
 type Renewal struct {
 	Key message.ChannelKey
-	// FirstHour is the hour of the first version.
+	// FirstHour is the hour of the first version that may have left.
 	FirstHour message.Hour
 	// IsUnsent: no cell with the message has left, as far as this node knows.
 	IsUnsent bool
 }
 
 // signSubmission returns the next message of channel.
-func (outbox *Outbox) signSubmission(now clock.Network, channel Channel, isLast bool, payload []byte) (*message.Message, Renewal, error) {
+func (outbox *Outbox) signSubmission(now clock.Network, channel Channel, isLast bool, submission Submission) (*message.Message, Renewal, error) {
 	last := channel.Last
 	draft := message.Draft{
-		Predecessor: last, FinalSequence: outbox.drawFinalSequence(now, channel), Hour: outbox.drawHour(now), IsLast: isLast, Payload: payload,
+		Predecessor: last, Form: message.FormOriginal,
+		Hour: outbox.selectHour(now, submission.Seed), IsLast: isLast, Payload: submission.Payload,
 	}
 	switch {
-	case last.Form == message.FormFixed && (channel.IsUnlimited || !outbox.Roster.HasRenewableMessages()):
-	case last.Form != message.FormFixed && draft.FinalSequence < last.Sequence && last.Hour >= message.GetHour(now):
-		// A successor must not outlast the version that it refers to while that may yet be renewed:
-		// nodes would skip the predecessor as expired. It also looks like one that was renewed with it.
-		draft.Hour, draft.Form = last.Hour, last.Form
+	case !outbox.hidesPassedHour(channel.IsUnlimited):
+	case last.Hour >= message.GetHour(now) && outbox.findPending(channel.Tag) != nil:
+		// It looks like a successor that was renewed together with its predecessor.
+		draft.Hour, draft.Form = last.Hour, max(last.Form, message.FormOriginal)
 	case outbox.random.IntN(coverPeriod) == 0:
 		draft.Form = message.FormRenewed
-	default:
-		draft.Form = message.FormOriginal
 	}
 	signed, err := draft.Sign(outbox.Roster.NetworkID(), channel.Key)
-	if err != nil || !signed.IsRenewable() {
-		return signed, Renewal{}, err
+	if err != nil {
+		return nil, Renewal{}, err
 	}
 	return signed, Renewal{Key: channel.Key, FirstHour: signed.Hour(), IsUnsent: true}, nil
 }
 
-// getLastHour returns the latest hour for which pending can be renewed.
+// hidesPassedHour reports whether a message is renewed as soon as its hour has passed. Any other is renewed only near its expiry.
+func (outbox *Outbox) hidesPassedHour(isUnlimited bool) bool {
+	return !isUnlimited && outbox.Roster.HasRenewableMessages()
+}
+
+func (outbox *Outbox) getLifetime() message.Hour {
+	return message.Hour(outbox.Roster.Parameters.MessageLifetimeHours)
+}
+
+func (outbox *Outbox) getExpiry(hour message.Hour) clock.Network {
+	return (hour + 1 + outbox.getLifetime()).Start()
+}
+
+// getLastHour returns the latest hour for which pending can be renewed. Nodes keep a key only that long,
+// which does not bind a message that has never left.
 func (outbox *Outbox) getLastHour(pending *entry) message.Hour {
+	switch {
+	case pending.Renewal.IsUnsent:
+		return math.MaxUint32
+	case pending.ArrivalCount >= maxArrivalCount:
+		return pending.Renewal.FirstHour + outbox.getLifetime()
+	}
 	return pending.Renewal.FirstHour + outbox.Inbox.GetRenewalSpan()
 }
 
-// getFirstExpiry returns the expiry of the first version, or of the stored one if e cannot be renewed.
-func (outbox *Outbox) getFirstExpiry(e *entry) clock.Network {
-	return outbox.Inbox.GetExpiry(cmp.Or(e.Renewal.FirstHour, e.Message.Hour()))
+// needsRenewal reports whether the present version of pending must not leave any more.
+func (outbox *Outbox) needsRenewal(pending *entry) bool {
+	isExpiring := outbox.readyAt.Network.Add(expiryMargin) >= outbox.getExpiry(pending.Message.Hour())
+	return pending.Message.IsRenewable() && (isExpiring || outbox.hidesPassedHour(pending.IsUnlimited) && outbox.hasPassedHour(pending))
 }
 
-// getExpiry is getFirstExpiry, except that an outage extends it for as long as e can be renewed.
-func (outbox *Outbox) getExpiry(e *entry) clock.Network {
-	if e.isExpiryExtended && e.Renewal.FirstHour != 0 {
-		return outbox.getLastHour(e).Start().Add(time.Hour)
+// canSend reports whether pending has a version that may leave, or can get one.
+func (outbox *Outbox) canSend(pending *entry) bool {
+	if outbox.needsRenewal(pending) {
+		return !pending.IsWithheld && message.GetHour(outbox.readyAt.Network) <= outbox.getLastHour(pending)
 	}
-	return outbox.getFirstExpiry(e)
+	return !pending.IsWithheld && pending.Message.Hour() >= outbox.Inbox.Chain.Head().FirstOpenHour
 }
 
-// extendExpiry runs during an outage, and with hasResumed at its end. It omits a message whose version may
-// have been delivered and has expired meanwhile, because the log cannot show that delivery.
-func (outbox *Outbox) extendExpiry(now clock.Network, waiting *entry, hasResumed bool) {
-	if firstHour := waiting.Renewal.FirstHour; firstHour == 0 || firstHour >= message.GetHour(now) {
-		return
-	}
-	if waiting.Renewal.IsUnsent || hasResumed && now.Add(expiryMargin) < outbox.Inbox.GetExpiry(waiting.Message.Hour()) {
-		waiting.isExpiryExtended = true
-	}
-}
-
-// needsRenewal reports whether another burst of e would show a passed hour that is not public.
-func (outbox *Outbox) needsRenewal(e *entry) bool {
-	return !e.isFinal() && !e.hasReturned && e.Message.IsRenewable() && outbox.hasPassedHour(e)
-}
-
-// renewChannel renews first and all its successors, for one hour. They are sent only once that is
+// renewChannel renews first and its successors, for one hour. They are sent only once that is
 // stored, because a later successor must not refer to an earlier version.
 func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 	tag, hour := first.Receipt.Tag, outbox.drawHour(now)
@@ -97,19 +103,19 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 	predecessor := first.Message.PredecessorReference()
 	for _, waiting := range pending {
 		hour = max(hour, waiting.Message.Hour()) // the lookup of an original omits earlier hours
-		if predecessor.Sequence+1 != waiting.Receipt.Sequence {
-			predecessor = waiting.Message.PredecessorReference() // the one between them has failed
+		if hour > outbox.getLastHour(waiting) || predecessor.Sequence+1 != waiting.Receipt.Sequence {
+			return
 		}
-		channel := Channel{Tag: tag, Last: predecessor, FailedSequence: outbox.findFailedSequence(waiting.Message)}
-		renewed, err := waiting.Message.Renew(outbox.Roster.NetworkID(), waiting.Renewal.Key, predecessor, outbox.drawFinalSequence(now, channel), hour)
+		renewed, err := waiting.Message.Renew(outbox.Roster.NetworkID(), waiting.Renewal.Key, predecessor, 0, hour)
 		if err != nil {
 			waiting.IsWithheld = true // its stored key is wrong
 			return
 		}
-		waiting.Message, waiting.withToken, waiting.hasTokenBurst, waiting.attemptsLeft = renewed, nil, false, 0
+		if waiting.Message, waiting.withToken, waiting.hasTokenBurst = renewed, nil, false; waiting.phase == phaseSending {
+			waiting.suspendBursts()
+		}
 		if waiting.Renewal.IsUnsent {
-			// No gap of the log hides an earlier delivery, so the message can be accepted if it comes back.
-			waiting.SubmittedAt, waiting.wasInGap, waiting.wasUnconfirmable = now, false, false
+			waiting.SubmittedAt, waiting.Renewal.FirstHour = now, hour
 		}
 		waiting.isRenewalUnstored, outbox.writer.isDirty, predecessor = true, true, renewed.Reference()
 		outbox.amendChannel(tag, func(channel *Channel) {
@@ -118,29 +124,6 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 			}
 		})
 	}
-}
-
-// mayBeRenewedAfterGap reports whether renewChannel has reset the SubmittedAt of stored, and a time gap may follow the first one.
-// That gap hides a delivery if Renewal.IsUnsent was wrong, as after a cut of the downlink alone.
-func (outbox *Outbox) mayBeRenewedAfterGap(stored Record) bool {
-	firstHour := stored.Renewal.FirstHour
-	return firstHour != 0 && message.GetHour(stored.SubmittedAt) > firstHour &&
-		outbox.Log.Progress().MissedUntil > firstHour.Start().Add(-maxPostdating)
-}
-
-// findFailedSequence returns the sequence of successor's predecessor if that may have failed, and otherwise 0.
-// Its receipt and its channel can both be erased, so one that successor does not state as final counts too.
-func (outbox *Outbox) findFailedSequence(successor *message.Message) uint32 {
-	tag, sequence := successor.Tag(), successor.Sequence()-1
-	if index := findTag(outbox.channels, tag); successor.FinalSequence() < sequence || index >= 0 && outbox.channels[index].FailedSequence == sequence {
-		return sequence
-	}
-	for _, e := range outbox.entries {
-		if e.Receipt.Tag == tag && e.Receipt.Sequence == sequence && e.Receipt.State == StateFailed {
-			return sequence
-		}
-	}
-	return 0
 }
 
 // confirmRenewals follows the write of stored.
@@ -154,15 +137,21 @@ func (outbox *Outbox) confirmRenewals(stored *Snapshot) {
 // RecordEmission notes that a cell with sent has left, and with the successors that share its window.
 func (outbox *Outbox) RecordEmission(now clock.Local, sent *message.Message) {
 	for _, e := range outbox.entries {
-		if e.Renewal.IsUnsent && e.Receipt.Tag == sent.Tag() && (e.Receipt.ID == sent.ID() || e.windowID == sent.ID()) {
-			e.Renewal.IsUnsent, e.firstSentAt, outbox.writer.isDirty = false, now, true
+		if e.Receipt.ID == sent.ID() || e.windowID == sent.ID() {
+			outbox.markSent(now, e)
 		}
+	}
+}
+
+func (outbox *Outbox) markSent(now clock.Local, sent *entry) {
+	if sent.Renewal.IsUnsent {
+		sent.Renewal.IsUnsent, sent.firstSentAt, outbox.writer.isDirty = false, now, true
 	}
 }
 
 // reviewEmissions takes the cells of pending not to have left if the node has been cut off since before the first.
 func (outbox *Outbox) reviewEmissions(pending *entry) {
-	if outbox.conditions.NotReadyReason != "" && outbox.conditions.LastReplyAt < pending.firstSentAt {
+	if !outbox.conditions.isReady() && outbox.conditions.LastReplyAt < pending.firstSentAt {
 		pending.Renewal.IsUnsent, pending.firstSentAt, outbox.writer.isDirty = true, 0, true
 	}
 }

@@ -63,7 +63,7 @@ func (c receiptCipher) sealReceipt(random io.Reader, receipt Receipt) SealedRece
 	return sealed
 }
 
-func (c receiptCipher) openReceipt(sealed SealedReceipt, state State) (Receipt, error) {
+func (c receiptCipher) openReceipt(sealed SealedReceipt, current Receipt) (Receipt, error) {
 	plaintext, err := c.aead.Open(nil, sealed.Nonce[:], sealed.Ciphertext[:], c.associatedData)
 	if err != nil {
 		plaintext, err = c.aead.Open(nil, sealed.Nonce[:], sealed.Ciphertext[:], c.associatedData[c.flagsSize:])
@@ -73,18 +73,18 @@ func (c receiptCipher) openReceipt(sealed SealedReceipt, state State) (Receipt, 
 	}
 	var opened receiptPlaintext
 	_, err = binary.Decode(plaintext, binary.BigEndian, &opened)
-	return Receipt{opened.ID, opened.Tag, opened.Sequence, int(opened.Remaining), state}, err
+	return Receipt{opened.ID, opened.Tag, opened.Sequence, int(opened.Remaining), current.State, current.HasSpread}, err
 }
 
 // findSealedReceipt returns the receipt with this label and its broadcast's state.
-func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, state State, exists bool) {
+func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, current Receipt, exists bool) {
 	if index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.Sealed.Label == label }); index >= 0 {
-		return outbox.entries[index].Sealed, outbox.entries[index].getReportedState(), true
+		return outbox.entries[index].Sealed, outbox.entries[index].getReportedReceipt(), true
 	}
 	if index := slices.IndexFunc(outbox.restoredSealed, func(s SealedReceipt) bool { return s.Label == label }); index >= 0 {
-		return outbox.restoredSealed[index], StateAccepted, true
+		return outbox.restoredSealed[index], Receipt{State: StateAccepted}, true
 	}
-	return SealedReceipt{}, 0, false
+	return SealedReceipt{}, Receipt{}, false
 }
 
 // Conceal returns the snapshot to store in place of this one. Of each accepted

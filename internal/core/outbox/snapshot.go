@@ -4,17 +4,28 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 )
 
-// writeRetryDelay is the pause after a failed write that no submission waits for.
-const writeRetryDelay = time.Second
+const (
+	// writeRetryDelay is the pause after a failed write that no submission waits for.
+	writeRetryDelay = time.Second
+	// scanWriteInterval bounds the part of the chain that a start has to search again.
+	scanWriteInterval = 10 * time.Second
+	// uptimeWriteInterval applies while a channel can be charged for an outage, whose start a crash blurs by this much.
+	uptimeWriteInterval = time.Second
+)
 
 // writer tracks the one snapshot write that may be outstanding.
 type writer struct {
 	isDirty     bool
 	retryAt     clock.Local
 	outstanding *Snapshot
+	// takenAt and scannedEnd are those of the latest write.
+	takenAt    clock.Local
+	scannedEnd chain.Position
 	// A failed write returns the channels to storedChannels. A successful one replaces
 	// those with outstandingChannels.
 	storedChannels, outstandingChannels []Channel
@@ -31,9 +42,19 @@ type writer struct {
 // RequestWrite makes a write due, even during writeRetryDelay.
 func (outbox *Outbox) RequestWrite() { outbox.writer.isDirty, outbox.writer.retryAt = true, 0 }
 
+// requestPeriodicWrite keeps the stored time and positions recent.
+func (outbox *Outbox) requestPeriodicWrite(now clock.Local) {
+	w := &outbox.writer
+	age := now.Sub(w.takenAt) + deadlineTolerance
+	if age < uptimeWriteInterval || !outbox.conditions.isReady() || outbox.isIdle() {
+		return
+	}
+	isChargeable := outbox.Roster.IsLarge() && slices.ContainsFunc(outbox.channels, func(channel Channel) bool { return channel.hasKey() && !channel.IsUnlimited })
+	w.isDirty = w.isDirty || isChargeable || age >= scanWriteInterval && w.scannedEnd != outbox.scanner.channelsScannedEnd
+}
+
 // TakeWrite returns the snapshot to store, or nil if none is due. Call it after every event.
 func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
-	outbox.scanNewEntries(now)
 	w := &outbox.writer
 	if !w.isDirty || w.outstanding != nil || now < w.retryAt && !slices.ContainsFunc(outbox.entries, (*entry).isStoring) {
 		return nil
@@ -41,11 +62,13 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	outbox.eraseExhaustedChannels()
 	w.outstandingChannels, w.outstandingNames = slices.Clone(outbox.channels), outbox.exhaustedNames
 	w.outstandingClosures, w.closures = w.closures, nil
-	currentUntil, checkedLosses := outbox.takeCheckpoint(now)
+	w.takenAt, w.scannedEnd = now, outbox.scanner.channelsScannedEnd
 	w.outstanding = &Snapshot{
-		Channels: outbox.listDurableChannels(), CurrentUntil: currentUntil, CheckedLosses: checkedLosses,
-		Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed,
-		Outages: outbox.listDurableOutages(), ExhaustedNames: outbox.exhaustedNames,
+		Channels: outbox.listDurableChannels(), Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed, ExhaustedNames: outbox.exhaustedNames,
+		Outages: outbox.selectDurableOutages(outbox.uptime.outages), ShortOutages: outbox.selectDurableOutages(outbox.uptime.shortOutages),
+	}
+	if !outbox.isIdle() { // Otherwise these would show when the last broadcast was accepted.
+		w.outstanding.CurrentUntil, w.outstanding.Epoch, w.outstanding.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, w.scannedEnd
 	}
 	for _, included := range outbox.entries {
 		if included.isStoring() {
@@ -83,8 +106,7 @@ func (outbox *Outbox) listDurableRecords() []Record {
 
 // HandleWritten ends the outstanding write. If it failed, every broadcast that is
 // not durable is refused, including later ones, which may be its successors,
-// and every closure that is not durable is undone. So is every such acceptance, whose
-// evidence would be stale by the time of its report.
+// and every closure that is not durable is undone.
 func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	w := &outbox.writer
 	if w.outstanding == nil {
@@ -98,16 +120,13 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
 		for _, stored := range w.outstandingFinal {
-			stored.isOutcomeUnstored, stored.beforeAcceptance = false, nil
+			stored.isOutcomeUnstored = false
 			stored.forgetAt = now.Add(getReceiptLifetime(stored.Receipt.State))
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
 	} else {
 		outbox.channels, outbox.exhaustedNames = slices.Clone(w.storedChannels), w.storedNames
-		outbox.entries = slices.DeleteFunc(outbox.entries, func(candidate *entry) bool {
-			if candidate.beforeAcceptance != nil {
-				*candidate = *candidate.beforeAcceptance
-			}
+		outbox.deleteEntries(func(candidate *entry) bool {
 			if !candidate.isStoring() {
 				return false
 			}
@@ -128,4 +147,13 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	w.outstandingChannels = nil
 }
 
-func (e *entry) isStoring() bool { return e.Receipt.State == StateStoring }
+// listPendingTags returns the tags of the broadcasts that are not final.
+func (outbox *Outbox) listPendingTags() map[message.Tag]bool {
+	tags := map[message.Tag]bool{}
+	for _, candidate := range outbox.entries {
+		if !candidate.isFinal() {
+			tags[candidate.Receipt.Tag] = true
+		}
+	}
+	return tags
+}

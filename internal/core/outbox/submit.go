@@ -18,8 +18,8 @@ const (
 	maxPublicPendingCount = 256
 	// maxQueuedRoundCount bounds the time to send them. It allows 50 bursts of 3 attempts.
 	maxQueuedRoundCount = 150
-	// A successor always says that a broadcast is final once it has been so for maxFinalAge.
-	maxFinalAge = 30 * time.Second
+	// maxReturnedCount more of each kind may have returned. That is 13 minutes of a feed while the directories are down.
+	maxReturnedCount = 1 << 14
 	// busyRetryDelay is suggested when the cause of busy has no known end.
 	busyRetryDelay = 2 * time.Second
 )
@@ -33,8 +33,8 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	var sealer receiptCipher
 	if submission.IdempotencyKey != "" {
 		sealer = newReceiptCipher(submission)
-		if sealed, state, exists := outbox.findSealedReceipt(sealer.label); exists {
-			return sealer.openReceipt(sealed, state)
+		if sealed, current, exists := outbox.findSealedReceipt(sealer.label); exists {
+			return sealer.openReceipt(sealed, current)
 		}
 	}
 	if submission.IsLookup {
@@ -47,35 +47,49 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity(channel)); err != nil {
 		return Receipt{}, err
 	}
-	outbox.setCurrentUntil(now)
+	if submission.Seed != nil && channel.Last.Sequence == 0 {
+		channel.Key = submission.Seed.Key
+	}
+	outbox.recordUptime(now)
 	if channel, err = outbox.chargeOutages(now, channel); err != nil {
 		return Receipt{}, err
 	}
+	record, err := outbox.buildRecord(now, channel, submission)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if submission.IdempotencyKey != "" {
+		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
+	}
+	outbox.addEntry(&entry{Record: record, transmission: transmission{phase: phaseDue, admissionProbability: outbox.conditions.AdmissionProbability}})
+	outbox.writer.isDirty = true
+	return record.Receipt, nil
+}
+
+// buildRecord signs the next message of channel, and stages the channel's new state.
+func (outbox *Outbox) buildRecord(now clock.Network, channel Channel, submission Submission) (Record, error) {
 	// An end by the budget is not marked, because its sequence would show the node's outages and retries.
 	isAtLimit := !channel.IsUnlimited && channel.Last.Sequence+1 == outbox.Roster.GetChannelLimit()
-	signed, renewal, err := outbox.signSubmission(now, channel, submission.IsLast || channel.Name != "" && isAtLimit, submission.Payload)
+	signed, renewal, err := outbox.signSubmission(now, channel, submission.IsLast || channel.Name != "" && isAtLimit, submission)
 	if err != nil {
-		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
+		return Record{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
 	record := Record{
-		Message: signed, SubmittedAt: now, EarlierLosses: outbox.getLogLosses(),
+		Message: signed, SubmittedAt: now, Search: Search{Position: outbox.getSearchStart()},
 		IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal,
 	}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
-		if signed.IsLast() {
-			channel.Key = message.ChannelKey{}
+		if isAtLimit {
+			channel.eraseKey(endFull)
+		} else if submission.IsLast {
+			channel.eraseKey(endLast)
 		}
 		record.Receipt.Remaining = outbox.countRemaining(channel)
 		outbox.saveChannel(channel)
 	}
-	if submission.IdempotencyKey != "" {
-		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
-	}
-	outbox.addEntry(&entry{Record: record, isBurstDue: true, admissionProbability: outbox.conditions.AdmissionProbability})
-	outbox.writer.isDirty = true
-	return record.Receipt, nil
+	return record, nil
 }
 
 func (submission Submission) validate() error {
@@ -91,6 +105,12 @@ func (submission Submission) validate() error {
 		return fmt.Errorf("%w: the channel name is %q; expected UTF-8 text other than \".\" and \"..\"", ErrInvalidSubmission, submission.Channel)
 	case len(submission.IdempotencyKey) > MaxIdempotencyKeySize:
 		return fmt.Errorf("%w: the idempotency key has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.IdempotencyKey), MaxIdempotencyKeySize)
+	}
+	return submission.validateChannelOptions()
+}
+
+func (submission Submission) validateChannelOptions() error {
+	switch {
 	case submission.IsUnlimited && submission.Channel == "":
 		return fmt.Errorf("%w: unlimited applies only to a named channel", ErrInvalidSubmission)
 	case (submission.IsPublic || submission.IsLast) && submission.Channel == "":
@@ -105,64 +125,45 @@ func (submission Submission) validate() error {
 
 // checkCapacity returns a *BusyError if a new broadcast could not be sent in time.
 func (outbox *Outbox) checkCapacity(channel Channel) error {
-	conditions := outbox.conditions
-	if conditions.NotReadyReason != "" {
-		return &BusyError{conditions.NotReadyReason, busyRetryDelay}
+	var reason string
+	switch conditions, needsToken := outbox.conditions, outbox.conditions.areTokensRequired(); {
+	case !conditions.isReady():
+		reason = conditions.NotReadyReason
+	case conditions.NoTreeReason != "" && !channel.IsPublic:
+		reason = conditions.NoTreeReason
+	case outbox.isQueueFull(channel.IsPublic):
+		reason = "too many of this node's broadcasts are pending"
+	case !outbox.Inbox.HasPoolRoom(needsToken):
+		reason = "too many of the network's broadcasts await the directories"
+	case needsToken && channel.IsPublic:
+		reason = "the network is rationing broadcasts, and public channels pause meanwhile"
+	case needsToken && !outbox.hasSpareToken():
+		reason = "the network is rationing broadcasts, and this node has no rate-limit token left"
+	case outbox.random.Float64() >= max(conditions.AdmissionProbability, conditions.SubmissionProbability):
+		reason = "the network is at its maximum broadcast rate"
+	case channel.IsPublic && !outbox.feedLimiter.admitSubmission():
+		reason = "the network was rationing broadcasts, and public channels resume at a limited rate"
+	default:
+		return nil
 	}
-	if conditions.NoTreeReason != "" && !channel.IsPublic {
-		return &BusyError{conditions.NoTreeReason, busyRetryDelay}
-	}
-	if outbox.isQueueFull(channel.IsPublic) {
-		return &BusyError{"too many of this node's broadcasts are pending", busyRetryDelay}
-	}
-	if conditions.AreTokensRequired && channel.IsPublic {
-		return &BusyError{"the network is rationing broadcasts, and public channels pause meanwhile", busyRetryDelay}
-	}
-	if conditions.AreTokensRequired && !outbox.hasSpareToken() {
-		return &BusyError{"the network is rationing broadcasts, and this node has no rate-limit token left", busyRetryDelay}
-	}
-	if outbox.random.Float64() >= max(conditions.AdmissionProbability, conditions.SubmissionProbability) {
-		return &BusyError{"the network is at its maximum broadcast rate", busyRetryDelay}
-	}
-	if channel.IsPublic && !outbox.feedLimiter.admitSubmission() {
-		return &BusyError{"the network was rationing broadcasts, and public channels resume at a limited rate", busyRetryDelay}
-	}
-	return nil
+	return &BusyError{reason, busyRetryDelay}
 }
 
 // isQueueFull counts public and other broadcasts apart, so that a refusal of one kind shows nothing of the other.
 func (outbox *Outbox) isQueueFull(isPublic bool) bool {
-	pendingCount, attemptCount, exemptCount := 0, 0, 0
+	queuedCount, attemptCount, returnedCount := 0, 0, 0
 	for _, queued := range outbox.entries {
-		if !queued.isFinal() && queued.IsPublic == isPublic {
-			pendingCount++
-			if attemptCount += outbox.getBurstSize(queued); queued.wasUnconfirmable || queued.awaitsHangDetection {
-				exemptCount++
-			}
+		switch {
+		case queued.isFinal() || queued.IsPublic != isPublic:
+		case queued.phase == phaseReturned && returnedCount < maxReturnedCount:
+			returnedCount++
+		default:
+			queuedCount, attemptCount = queuedCount+1, attemptCount+outbox.getBurstSize(queued)
 		}
 	}
 	if isPublic {
-		// The last bursts of the unconfirmable ones can take many minutes, and those that await HangDetectionDelay have spread.
-		return pendingCount-min(exemptCount, maxPublicPendingCount) >= maxPublicPendingCount
+		return queuedCount >= maxPublicPendingCount
 	}
 	treeCount := int(outbox.Roster.Parameters.TreesPerRound)
-	return pendingCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||
-		attemptCount >= treeCount*maxQueuedRoundCount
-}
-
-// drawFinalSequence returns a sequence up to which all broadcasts of channel have been final for
-// a random time. Colluding neighbors can delay an acceptance, which an exact value would show.
-// It omits a last broadcast that has failed and expired, so that nodes record a gap for it.
-func (outbox *Outbox) drawFinalSequence(now clock.Network, channel Channel) uint32 {
-	latest := outbox.tickedAt.Add(-time.Duration(outbox.random.Int64N(int64(maxFinalAge))))
-	for _, earlier := range outbox.entries {
-		finishedAt := earlier.forgetAt.Add(-getReceiptLifetime(earlier.Receipt.State))
-		if earlier.Receipt.Tag == channel.Tag && earlier.Receipt.Sequence <= channel.Last.Sequence && (!earlier.isFinal() || finishedAt > latest) {
-			return earlier.Receipt.Sequence - 1
-		}
-	}
-	if channel.FailedSequence != 0 && channel.FailedSequence == channel.Last.Sequence && outbox.Inbox.IsExpired(now, channel.Last.Hour) {
-		return channel.Last.Sequence - 1
-	}
-	return channel.Last.Sequence
+	return queuedCount >= min(treeCount*maxPendingPerTree, maxPendingCount) || attemptCount >= treeCount*maxQueuedRoundCount
 }

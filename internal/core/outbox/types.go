@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
@@ -44,6 +45,18 @@ type Submission struct {
 	IsLookup bool
 	// ExpectedTag, if not zero, refuses the submission with ErrChannelChanged unless Channel has this tag.
 	ExpectedTag message.Tag
+	// Seed, if not nil, replaces the random draws on which the message's ID depends.
+	Seed *Seed
+}
+
+// Seed is the same in all requests of one submission. A repeat whose first request a rollback
+// of the disk has erased thus gets the same ID, which inboxes deliver once.
+type Seed struct {
+	// Key signs the broadcast, unless its channel exists.
+	Key message.ChannelKey
+	// The signed hour is that of Time, postdated by an amount that the uniform PostdatingDraw selects.
+	Time           clock.Network
+	PostdatingDraw uint64
 }
 
 // State is the stage of a stored broadcast.
@@ -57,8 +70,8 @@ const (
 	StatePending
 	// StateAccepted: the network no longer needs the sender.
 	StateAccepted
-	// StateFailed: the message expired, or this node can no longer learn whether it
-	// has spread. Other nodes may have delivered it.
+	// StateFailed: the chain cannot list the message any more, or this node cannot
+	// learn whether it has. Other nodes may have delivered it.
 	StateFailed
 	// StateRefused: the outbox write failed. The message is never sent.
 	StateRefused
@@ -80,6 +93,8 @@ type Receipt struct {
 	// Remaining is the number of broadcasts that the channel allows after this one.
 	Remaining int
 	State     State
+	// HasSpread: the broadcast is pending, and gossip had carried it at the latest decision. It is never stored.
+	HasSpread bool
 }
 
 // Errors of a refused Submission, which is not stored and never sent. Returned
@@ -109,18 +124,20 @@ func (err *BusyError) Error() string { return fmt.Sprintf("busy: %s", err.Reason
 // stored snapshot atomically, so that no erased record remains in any file.
 type Snapshot struct {
 	Channels []Channel
-	// CurrentUntil: the channels had no other broadcasts until this time. It is 0 if no
-	// channel is open and nothing is pending, and in the first file version.
+	// CurrentUntil is when the node was last ready. It is 0 in the first file version. Like
+	// Epoch and ScannedEnd, it is also 0 if no channel is open and nothing is pending.
 	CurrentUntil clock.Network
-	// CheckedLosses are those of the log at CurrentUntil, and zero if that is.
-	CheckedLosses LogLosses
+	// Epoch is the one to which all positions refer.
+	Epoch chain.EpochNumber
+	// ScannedEnd: no earlier position lists a broadcast of an open channel that the snapshot lacks.
+	ScannedEnd chain.Position
 	// Records are in submission order.
 	Records []Record
 	// Sealed are the receipts of accepted broadcasts that have no Record, newest
 	// first and mixed with padding.
 	Sealed []SealedReceipt
-	// Outages are those that an open anonymous channel may yet be charged for, oldest first.
-	Outages []Outage
+	// Outages and ShortOutages are those that an open anonymous channel may yet be charged for, oldest first.
+	Outages, ShortOutages []Outage
 	// ExhaustedNames are those of exhausted channels for which Channels has no room.
 	ExhaustedNames []NameDigest
 	// IsRestored is set by the driver if a later snapshot may have been stored.
@@ -129,12 +146,6 @@ type Snapshot struct {
 	IsFromCleanStop bool
 	// Runs is set by the driver. It covers the last AcceptedReceiptLifetime of uptime, oldest first.
 	Runs []Run
-}
-
-// LogLosses identifies a log's latest time gap and removal. Network time can step back, so only a
-// change of these values shows that a loss has followed an event.
-type LogLosses struct {
-	MissedUntil, RemovedUntil clock.Network
 }
 
 // Run is one process of the node. In a Snapshot, Uptime is that at the process's last write.
@@ -156,36 +167,64 @@ type Channel struct {
 	Last     message.Reference
 	// Exposure sums schedule.Sampler.GetExposure over the attempts of an anonymous channel.
 	Exposure float32
-	// OutageBits is what the node's outages have revealed of an anonymous channel's sender.
+	// OutageBits is what outages and late checkpoints have revealed of an anonymous channel's sender.
 	OutageBits float32
 	// SubmittedAt is the time of Last, and MinInterval the least time between two
 	// submissions. Each is 0 while it is unknown.
 	SubmittedAt clock.Network
 	MinInterval time.Duration
-	// CurrentUntil replaces Snapshot.CurrentUntil for this channel if it is later.
-	CurrentUntil clock.Network
-	// FailedSequence is that of the latest failed broadcast, or 0.
-	FailedSequence uint32
+	// Listed is zero until the chain is known to list one of its broadcasts.
+	Listed ChannelListing
+
+	// These are not stored. endCause would narrow down which channel an erased one was.
+	endCause       endCause
+	chargedSplitAt clock.Network
+}
+
+// ChannelListing is the position of a channel's latest listed broadcast.
+type ChannelListing struct {
+	Sequence uint32
+	Position chain.Position
+}
+
+// SearchResult is what the chain has shown of a pending broadcast.
+type SearchResult uint8
+
+// The values of SearchResult, which are stored.
+const (
+	// SearchOpen: no position before Search.Position lists it.
+	SearchOpen SearchResult = iota
+	// SearchListed: Search.Position lists it.
+	SearchListed
+	// SearchGapBeforeSending is SearchOpen, except for unreadable positions from while Renewal.IsUnsent held.
+	SearchGapBeforeSending
+	// SearchGapAfterSending is SearchOpen, except for unreadable positions that may well list it.
+	SearchGapAfterSending
+)
+
+// Search is the progress of the search for a broadcast's listing.
+type Search struct {
+	Result   SearchResult
+	Position chain.Position
 }
 
 // Record is the durable state of one broadcast.
 type Record struct {
 	// Receipt.State is pending, accepted or failed.
 	Receipt Receipt
-	// Message is nil unless the broadcast is pending, or has failed and a successor
-	// in its channel may need it.
+	// Message is nil unless the broadcast is pending.
 	Message *message.Message
 	// SubmittedAt is 0 unless the broadcast is pending, and in the first file version.
 	SubmittedAt clock.Network
-	// EarlierLosses are those of the log at the submission, and zero unless the broadcast is pending.
-	EarlierLosses LogLosses
+	// Search is zero unless the broadcast is pending.
+	Search Search
 	// Sealed is zero if the submission had no idempotency key.
 	Sealed SealedReceipt
 	// IsPublic and IsUnlimited are those of the channel, which the broadcast can outlast.
 	IsPublic, IsUnlimited bool
 	// Renewal is zero unless the broadcast is pending and its Message is renewable.
 	Renewal Renewal
-	// IsWithheld: no further burst starts (withhold.go).
+	// IsWithheld: another burst would probably name the sender. It fails unless an earlier one has arrived.
 	IsWithheld bool
 	// ArrivalCount is the expected number of its tag's trees that have reached a leaf while it had its Message.
 	ArrivalCount float64

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
@@ -16,7 +17,7 @@ import (
 // The stored types fix the file's layout, whatever becomes of the types of package outbox.
 
 // storedChannel is the fixed-size part of an outbox.Channel. The name follows it, and from
-// version 2 on a storedNameDigest and a storedChannelUse, from version 3 on a storedChannelProgress,
+// version 2 on a storedNameDigest and a storedChannelUse, from version 3 on a storedChannelListing,
 // and from version 4 on the form of its last message.
 type storedChannel struct {
 	Key, Tag     [32]byte
@@ -34,9 +35,10 @@ type storedChannelUse struct {
 	SubmittedAt, MinInterval int64
 }
 
-type storedChannelProgress struct {
-	CurrentUntil   clock.Network
-	FailedSequence uint32
+// storedChannelListing replaces 12 bytes that versions 3 to 5 used otherwise.
+type storedChannelListing struct {
+	Sequence uint32
+	Position chain.Position
 }
 
 type storedRecordFlags struct{ IsPublic, IsUnlimited bool }
@@ -52,7 +54,8 @@ type storedRenewal struct {
 	IsUnsent  bool
 }
 
-// storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun and a storedLogLosses follow it.
+// storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun follows it.
+// Version 5 ends with a storedLogLosses, and version 6 with a storedScan and the list of short outages.
 type storedOutboxTrailer struct {
 	IsRestored, IsFromCleanStop bool
 	Nonces                      outboxNonces
@@ -63,8 +66,17 @@ type storedRun struct {
 	Uptime time.Duration
 }
 
-type storedLogLosses struct {
-	MissedUntil, RemovedUntil clock.Network
+// storedLogLosses is ignored.
+type storedLogLosses [16]byte
+
+type storedScan struct {
+	Epoch      chain.EpochNumber
+	ScannedEnd chain.Position
+}
+
+type storedSearch struct {
+	Result   outbox.SearchResult
+	Position chain.Position
 }
 
 type storedOutage struct {
@@ -78,11 +90,12 @@ type storedNameDigest struct {
 // storedRecordTail may lack trailing zeros from version 5 on, so that the records of an
 // upgraded file still fit the reserve. Earlier versions have some of its fields, in another order.
 type storedRecordTail struct {
-	Flags         storedRecordFlags
-	SubmittedAt   clock.Network
-	Exposure      storedExposure
-	Renewal       storedRenewal
-	EarlierLosses storedLogLosses
+	Flags       storedRecordFlags
+	SubmittedAt clock.Network
+	Exposure    storedExposure
+	Renewal     storedRenewal
+	// Version 5 has a storedLogLosses instead of Search.
+	Search storedSearch
 }
 
 // storedRecord is the fixed-size part of an outbox.Record. The message and a storedRecordTail follow it.
@@ -115,10 +128,7 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot, nonces outb
 		body = appendSealedReceipt(body, sealed)
 	}
 	body = byteOrder.AppendUint64(body, uint64(snapshot.CurrentUntil))
-	body = byteOrder.AppendUint32(body, uint32(len(snapshot.Outages)))
-	for _, outage := range snapshot.Outages {
-		body = appendValue(body, storedOutage(outage))
-	}
+	body = appendOutages(body, snapshot.Outages)
 	body = byteOrder.AppendUint32(body, uint32(len(snapshot.ExhaustedNames)))
 	for _, digest := range snapshot.ExhaustedNames {
 		body = append(append(body, digest.Salt[:]...), digest.Hash[:]...)
@@ -128,8 +138,23 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot, nonces outb
 	for _, run := range snapshot.Runs {
 		body = appendValue(body, storedRun(run))
 	}
-	body = appendValue(body, storedLogLosses(snapshot.CheckedLosses))
+	body = appendOutages(appendValue(body, storedScan{snapshot.Epoch, snapshot.ScannedEnd}), snapshot.ShortOutages)
 	return encodeDocument(outboxMagic, network, body)
+}
+
+func appendOutages(output []byte, outages []outbox.Outage) []byte {
+	output = byteOrder.AppendUint32(output, uint32(len(outages)))
+	for _, outage := range outages {
+		output = appendValue(output, storedOutage(outage))
+	}
+	return output
+}
+
+func decodeOutages(input *decoder) (outages []outbox.Outage) {
+	for _, outage := range decodeList[storedOutage](input) {
+		outages = append(outages, outbox.Outage(outage))
+	}
+	return outages
 }
 
 func appendChannel(output []byte, channel outbox.Channel) []byte {
@@ -142,7 +167,7 @@ func appendChannel(output []byte, channel outbox.Channel) []byte {
 	output = appendValue(output, storedChannelUse{
 		channel.IsPublic, channel.OutageBits, int64(channel.SubmittedAt), int64(channel.MinInterval),
 	})
-	return append(appendValue(output, storedChannelProgress{channel.CurrentUntil, channel.FailedSequence}), byte(last.Form))
+	return append(appendValue(output, storedChannelListing(channel.Listed)), byte(last.Form))
 }
 
 // getRecordsSize counts whole tails, so that only a record or a message raises the result.
@@ -165,16 +190,11 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	tail = byteOrder.AppendUint64(appendValue(appendValue(tail, stored.IsPublic), stored.IsUnlimited), uint64(stored.SubmittedAt))
 	tail = appendValue(appendValue(appendValue(tail, stored.IsChannelClosed), stored.IsWithheld), stored.ArrivalCount)
 	tail = byteOrder.AppendUint32(append(tail, stored.Renewal.Key[:]...), uint32(stored.Renewal.FirstHour))
-	tail = byteOrder.AppendUint64(appendValue(tail, stored.Renewal.IsUnsent), uint64(stored.EarlierLosses.MissedUntil))
-	tail = byteOrder.AppendUint64(tail, uint64(stored.EarlierLosses.RemovedUntil))
-	// The fields that can change are always stored, because a full disk has no room for a record to grow.
-	minSize := len(tail) - binary.Size(storedLogLosses{})
-	if stored.Receipt.State != outbox.StatePending && stored.Message == nil {
-		minSize = 0
-	} else if stored.Renewal == (outbox.Renewal{}) {
-		minSize -= binary.Size(storedRenewal{})
+	tail = byteOrder.AppendUint64(append(appendValue(tail, stored.Renewal.IsUnsent), byte(stored.Search.Result)), uint64(stored.Search.Position))
+	// The fields of a pending record can change, and a full disk has no room for it to grow.
+	if stored.Receipt.State != outbox.StatePending {
+		tail = bytes.TrimRight(tail, "\x00")
 	}
-	tail = tail[:max(minSize, len(bytes.TrimRight(tail, "\x00")))]
 	return append(append(output, byte(len(tail))), tail...)
 }
 
@@ -208,9 +228,7 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxN
 	}
 	if version >= 2 {
 		snapshot.CurrentUntil = decodeValue[clock.Network](input)
-		for _, outage := range decodeList[storedOutage](input) {
-			snapshot.Outages = append(snapshot.Outages, outbox.Outage(outage))
-		}
+		snapshot.Outages = decodeOutages(input)
 	}
 	var trailer storedOutboxTrailer
 	if version >= 3 {
@@ -224,7 +242,12 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxN
 		for _, run := range decodeList[storedRun](input) {
 			snapshot.Runs = append(snapshot.Runs, outbox.Run(run))
 		}
-		snapshot.CheckedLosses = outbox.LogLosses(decodeValue[storedLogLosses](input))
+	}
+	if version == 5 {
+		decodeValue[storedLogLosses](input)
+	} else if version >= 6 {
+		scan := decodeValue[storedScan](input)
+		snapshot.Epoch, snapshot.ScannedEnd, snapshot.ShortOutages = scan.Epoch, scan.ScannedEnd, decodeOutages(input)
 	}
 	if err := input.finish(); err != nil {
 		return outbox.Snapshot{}, outboxNonces{}, err
@@ -251,8 +274,9 @@ func decodeChannel(input *decoder, version uint32) outbox.Channel {
 		channel.MinInterval = time.Duration(use.MinInterval)
 	}
 	if version >= 3 {
-		progress := decodeValue[storedChannelProgress](input)
-		channel.CurrentUntil, channel.FailedSequence = progress.CurrentUntil, progress.FailedSequence
+		if listed := decodeValue[storedChannelListing](input); version >= 6 {
+			channel.Listed = outbox.ChannelListing(listed)
+		}
 	}
 	if version >= 4 {
 		channel.Last.Form = decodeValue[message.Form](input)
@@ -270,25 +294,36 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 		decoded.Message, input.err = message.ParseTrusted(network, encoded)
 	}
 	if version >= 5 {
-		decodeRecordTail(input, &decoded)
+		decodeRecordTail(input, version, &decoded)
 	} else {
 		decodeEarlierRecordFields(input, version, &decoded)
 	}
 	if decoded.Receipt.State > outbox.StateRefused {
 		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)
 	}
+	if decoded.Search.Result > outbox.SearchGapAfterSending {
+		input.err = fmt.Errorf("a record has the unknown search result %d", decoded.Search.Result)
+	}
 	return decoded
 }
 
 // decodeRecordTail reads the size and the bytes of a storedRecordTail, and restores its trailing zeros.
-func decodeRecordTail(input *decoder, decoded *outbox.Record) {
-	padded, size := make([]byte, binary.Size(storedRecordTail{})), int(decodeValue[uint8](input))
+func decodeRecordTail(input *decoder, version uint32, decoded *outbox.Record) {
+	maxSize := binary.Size(storedRecordTail{})
+	searchOffset := maxSize - binary.Size(storedSearch{})
+	if version == 5 {
+		maxSize = searchOffset + len(storedLogLosses{})
+	}
+	padded, size := make([]byte, maxSize), int(decodeValue[uint8](input))
 	if size > len(padded) {
 		input.err = fmt.Errorf("a record's tail has %d bytes; expected at most %d", size, len(padded))
 		return
 	}
 	for index := range size {
 		padded[index] = decodeValue[byte](input)
+	}
+	if version == 5 {
+		clear(padded[searchOffset:])
 	}
 	decodeValue[storedRecordTail](&decoder{remaining: padded}).copyTo(decoded)
 }
@@ -310,5 +345,5 @@ func decodeEarlierRecordFields(input *decoder, version uint32, decoded *outbox.R
 func (tail storedRecordTail) copyTo(record *outbox.Record) {
 	record.IsPublic, record.IsUnlimited, record.SubmittedAt = tail.Flags.IsPublic, tail.Flags.IsUnlimited, tail.SubmittedAt
 	record.IsChannelClosed, record.IsWithheld, record.ArrivalCount = tail.Exposure.IsChannelClosed, tail.Exposure.IsWithheld, tail.Exposure.ArrivalCount
-	record.Renewal, record.EarlierLosses = outbox.Renewal(tail.Renewal), outbox.LogLosses(tail.EarlierLosses)
+	record.Renewal, record.Search = outbox.Renewal(tail.Renewal), outbox.Search(tail.Search)
 }

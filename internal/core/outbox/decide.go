@@ -1,0 +1,133 @@
+package outbox
+
+import (
+	"time"
+
+	"treecast/internal/core/follower"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+const (
+	// deadlineTolerance lets a deadline that falls on the start of a round apply to
+	// that round, although the clock's offset has moved since it was set.
+	deadlineTolerance = 100 * time.Millisecond
+	// maxRepeatCount bounds the trees that the directories can draw from a sender. A repeat ends
+	// when the message returns again, or after one series of bursts.
+	maxRepeatCount = 2
+	// repeatDelay after a rejection's checkpoint, all nodes take offers of the message again.
+	repeatDelay = follower.EffectDelay + 5*time.Second
+)
+
+// Tick reads the chain and makes the decisions that are due. Call it before the trees
+// of a round are built, and several times a second.
+func (outbox *Outbox) Tick(now clock.Instant) {
+	if outbox.conditions.isReady() {
+		outbox.readyAt = now
+	}
+	outbox.deferStaleBroadcasts(now)
+	outbox.recordUptime(now.Network)
+	outbox.followChain(now)
+	outbox.advanceChannelCheck(now)
+	outbox.requestPeriodicWrite(now.Local)
+	predecessors := map[message.Tag]*entry{}
+	for _, pending := range outbox.entries {
+		if pending.Receipt.State != StatePending {
+			continue
+		}
+		if outbox.advanceBroadcast(now, pending, predecessors[pending.Receipt.Tag]); !pending.isFinal() {
+			predecessors[pending.Receipt.Tag] = pending
+		}
+	}
+	outbox.forgetReceipts(now.Local)
+}
+
+// advanceBroadcast takes the nearest earlier broadcast of the channel that is pending, or nil, as predecessor.
+func (outbox *Outbox) advanceBroadcast(now clock.Instant, pending, predecessor *entry) {
+	outbox.reviewEmissions(pending)
+	if outbox.isAcceptanceDue(now, pending) && pending.phase != phaseSending && predecessor == nil {
+		outbox.acceptBroadcast(pending)
+		return
+	}
+	if !outbox.conditions.IsBeyondFaultBound {
+		pending.decideAt = min(pending.decideAt, pending.recoveredDecideAt)
+	}
+	if pending.phase != phaseSending && now.Local.Add(deadlineTolerance) >= pending.decideAt {
+		outbox.decidePhase(now, pending, predecessor)
+	}
+	// Until wasReady, the passed hour must stay, because deferStaleBroadcasts has yet to see it.
+	if pending.phase == phaseDue && outbox.wasReady && outbox.needsRenewal(pending) && outbox.canSend(pending) {
+		outbox.renewChannel(now.Network, pending)
+	}
+}
+
+// decidePhase is the decision at pending.decideAt.
+func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry) {
+	if outbox.observeReturn(pending) != nil {
+		return // A failed read is no evidence, so a later Tick decides.
+	}
+	pending.decideAt, pending.recoveredDecideAt = now.Local.Add(roster.ToDuration(outbox.Roster.Parameters.RetryDelayMs)), clock.Never
+	if pending.phase == phaseReturned || !outbox.conditions.isReady() || !outbox.isScanned(pending.Search.Position) {
+		return
+	}
+	if outbox.failIfUnlistable(pending, predecessor) {
+		return
+	}
+	switch {
+	case now.Local < pending.deferredUntil || !outbox.canSend(pending):
+		pending.suspendBursts()
+	case outbox.conditions.IsBacklogged: // The message may be among those that the node has yet to download.
+	case pending.phase != phaseDropped:
+		pending.phase = phaseDue
+	case outbox.isRepeatDue(now, pending, predecessor):
+		pending.phase, pending.repeatCount, pending.rejection = phaseDue, pending.repeatCount+1, rejection{}
+		pending.seriesCount, pending.recoveredSeriesCount = 0, 0
+	}
+}
+
+// suspendBursts leaves the next burst to a later decision.
+func (e *entry) suspendBursts() {
+	if e.phase == phaseDue || e.phase == phaseSending {
+		e.phase = phaseWaiting
+	}
+}
+
+// observeReturn moves pending to phaseReturned or phaseDropped if the inbox or the chain shows that.
+func (outbox *Outbox) observeReturn(pending *entry) error {
+	switch {
+	case pending.Search.Result == SearchListed:
+		pending.phase = phaseReturned
+	case outbox.Inbox.IsPooled(pending.Receipt.ID):
+		if pending.phase = phaseReturned; pending.Search.Result == SearchGapBeforeSending {
+			pending.Search.Result = SearchOpen // Nodes forward no message that they know to be listed.
+		}
+	case pending.phase == phaseReturned, pending.rejection.reason != 0, pending.repeatCount > 0 && pending.recoveredSeriesCount >= 1:
+		pending.phase = phaseDropped
+	case pending.phase != phaseDropped && pending.repeatCount == 0:
+		found, err := outbox.Inbox.FindLogged(pending.Message.Fingerprint(), pending.Message.Form())
+		if found.IsLogged {
+			pending.phase = phaseDropped
+			outbox.rescanBefore(pending.Search.Position)
+		}
+		return err
+	}
+	return nil
+}
+
+// isRepeatDue reports whether a broadcast in phaseDropped is sent again now.
+func (outbox *Outbox) isRepeatDue(now clock.Instant, dropped, predecessor *entry) bool {
+	switch {
+	case dropped.repeatCount >= maxRepeatCount && !dropped.IsPublic, now.Network.Sub(dropped.rejection.time).Abs() < repeatDelay:
+		return false
+	case predecessor == nil:
+		return true
+	case predecessor.phase == phaseDropped:
+		return false
+	case predecessor.repeatCount > dropped.repeatCount:
+		return true
+	}
+	// The directories list an orphan with its predecessor, if they run.
+	return predecessor.phase == phaseReturned && (dropped.rejection.reason != chain.ReasonOrphan || !outbox.Inbox.Chain.IsFresh(now.Local))
+}

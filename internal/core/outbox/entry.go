@@ -1,0 +1,118 @@
+package outbox
+
+import (
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// phase is the stage of a pending broadcast. Apart from a burst's own progress, it changes only at
+// entry.decideAt, because neighbors know when a message has reached this node.
+type phase uint8
+
+const (
+	// phaseWaiting: a burst, a restart or a deferral awaits the next decision.
+	phaseWaiting phase = iota
+	// phaseDue: the next suitable tree starts a burst.
+	phaseDue
+	// phaseSending: a burst has attempts left. It is never cancelled.
+	phaseSending
+	// phaseReturned: the message is pooled or listed, and needs no more trees.
+	phaseReturned
+	// phaseDropped: the message has returned, but has left the pool without a listing.
+	phaseDropped
+)
+
+// entry is one broadcast: its durable Record and what this process knows beyond that.
+type entry struct {
+	Record
+	// transmission is zero once the broadcast is final.
+	transmission
+	// logEndAtSubmission is the end of the log when the entry was added.
+	logEndAtSubmission inbox.Position
+	// isOutcomeUnstored: the entry is final, but would be pending after a restart.
+	isOutcomeUnstored bool
+	// closureID is that of the closure of its channel in this process, or 0.
+	closureID ClosureID
+	// forgetAt is when a final entry is erased.
+	forgetAt clock.Local
+}
+
+// transmission is the volatile state of a pending broadcast.
+type transmission struct {
+	phase    phase
+	decideAt clock.Local
+	// acceptAt is 0 until a checkpoint says that the listing is replicated.
+	acceptAt clock.Local
+
+	attemptsLeft, burstCount int
+	// burstStartedAt is 0 before this process's first burst.
+	burstStartedAt clock.Local
+	// repeatCount is the number of times that the broadcast has gone from phaseDropped to phaseDue.
+	repeatCount int
+	// rejection is zero unless a checkpoint has set the message aside since the latest repeat.
+	rejection rejection
+	// The bursts amount to seriesCount series (backoff.go). recoveredSeriesCount and recoveredDecideAt
+	// omit those that began beyond the fault bound, and apply once the network is within the bound.
+	seriesCount, recoveredSeriesCount float64
+	recoveredDecideAt                 clock.Local
+	// admissionProbability applied to the submission. It is 0 after a restart.
+	admissionProbability float64
+
+	// deferredUntil: no burst starts earlier. outageDeferredUntil is its latest value that an outage has caused.
+	deferredUntil, outageDeferredUntil clock.Local
+	// isRenewalUnstored: a restart would resume from an earlier version of Message.
+	isRenewalUnstored bool
+	// firstSentAt is when this process cleared Renewal.IsUnsent, or 0.
+	firstSentAt clock.Local
+
+	// sharers are the successors in the cells of the latest burst.
+	sharers []*entry
+	// windowID is that of the latest message whose window it has shared.
+	windowID message.ID
+	// splitBits is what its channel's attempts in split rounds have revealed while it was queued.
+	splitBits float64
+	// isLinkable: it is a one-shot broadcast that closely follows maxUnmergedCount others.
+	isLinkable bool
+
+	// withToken is the message with its token, if it has one.
+	withToken *message.Message
+	// hasTokenBurst: the latest burst carries withToken.
+	hasTokenBurst bool
+}
+
+// rejection is a chain.Rejection with the height and time of its checkpoint.
+type rejection struct {
+	reason chain.Reason
+	height chain.Height
+	time   clock.Network
+}
+
+func (e *entry) isStoring() bool { return e.Receipt.State == StateStoring }
+
+func (e *entry) isFinal() bool { return e.Receipt.State > StatePending }
+
+// getReportedState hides an outcome until it is stored, so that no client sees it change.
+func (e *entry) getReportedState() State {
+	if e.isOutcomeUnstored {
+		return StatePending
+	}
+	return e.Receipt.State
+}
+
+// getReportedReceipt returns the receipt as clients may see it.
+func (e *entry) getReportedReceipt() Receipt {
+	receipt := e.Receipt
+	receipt.State = e.getReportedState()
+	receipt.HasSpread = receipt.State == StatePending && (e.phase == phaseReturned || e.Receipt.State == StateAccepted)
+	return receipt
+}
+
+// getContent returns the message as the latest burst carries it.
+func (e *entry) getContent() *message.Message {
+	if e.hasTokenBurst {
+		return e.withToken
+	}
+	return e.Message
+}

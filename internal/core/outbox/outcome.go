@@ -1,0 +1,100 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/core/follower"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// gapSeriesCount series without a return show that Renewal.IsUnsent was wrong, and that the network has the message.
+const gapSeriesCount = 2
+
+// WithholdingReason describes the state in which Outbox.HasWithheld is true.
+const WithholdingReason = "a broadcast has failed because sending it any further would have revealed its sender; " +
+	"if it is not in the inbox, submit it again later"
+
+// isAcceptanceDue reports whether the listing of pending is replicated, and that has taken effect.
+func (outbox *Outbox) isAcceptanceDue(now clock.Instant, pending *entry) bool {
+	if pending.Search.Result != SearchListed || !outbox.hasCurrentEpoch() {
+		return false
+	}
+	acceptance, isReplicated := outbox.Inbox.Chain.FindAcceptance(pending.Search.Position)
+	if isReplicated && pending.acceptAt == 0 {
+		// A checkpoint's time can be far ahead after network time has stepped back.
+		delay := min(acceptance.At.Sub(now.Network), 2*follower.EffectDelay)
+		if outbox.isAnonymous(pending) {
+			delay = outbox.concealArrival(pending, acceptance, delay)
+		}
+		pending.acceptAt = now.Local.Add(delay)
+	}
+	return isReplicated && now.Local >= pending.acceptAt
+}
+
+func (outbox *Outbox) acceptBroadcast(accepted *entry) {
+	outbox.updateRemaining(&accepted.Receipt)
+	outbox.finishBroadcast(accepted, StateAccepted)
+}
+
+// failIfUnlistable fails pending, and reports that, if this node will never see a listing of it.
+// The message must be neither pooled nor listed up to the head.
+func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
+	head, result, rejected := outbox.Inbox.Chain.Head(), pending.Search.Result, pending.rejection
+	// The chain lacks a predecessor that is final here, even after a repeat, and has discarded the orphan.
+	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && pending.repeatCount > 0 && head.Height > rejected.height+chain.OrphanLifetime
+	switch {
+	case result == SearchGapAfterSending, result == SearchGapBeforeSending && pending.recoveredSeriesCount >= gapSeriesCount:
+		// It is probably listed, so its successors go on.
+		outbox.endChannel(pending.Receipt.Tag, endFailure)
+		outbox.finishBroadcast(pending, StateFailed)
+	case rejected.reason == chain.ReasonSequenceTaken:
+		outbox.handleFork(pending.Receipt.Tag, pending.Receipt.Sequence)
+	case pending.IsWithheld, isOrphaned, pending.Message.Hour() < head.FirstOpenHour && !outbox.canSend(pending):
+		outbox.failChannel(pending.Receipt.Tag, pending.Receipt.Sequence)
+	}
+	return pending.isFinal()
+}
+
+// failChannel ends the channel with tag, and fails its broadcasts from firstSequence on, which cannot be listed.
+func (outbox *Outbox) failChannel(tag message.Tag, firstSequence uint32) {
+	outbox.endChannel(tag, endFailure)
+	for _, failed := range outbox.entries {
+		switch {
+		case failed.Receipt.Tag != tag || failed.Receipt.Sequence < firstSequence || failed.isFinal():
+		case failed.isStoring():
+			failed.IsWithheld = true // It fails at its first decision.
+		default:
+			outbox.finishBroadcast(failed, StateFailed)
+		}
+	}
+}
+
+// finishBroadcast erases the message and leaves only its receipt.
+func (outbox *Outbox) finishBroadcast(finished *entry, state State) {
+	finished.Receipt.State, finished.isOutcomeUnstored, finished.transmission = state, true, transmission{}
+	finished.Message, finished.SubmittedAt, finished.Renewal, finished.Search, finished.ArrivalCount = nil, 0, Renewal{}, Search{}, 0
+	outbox.RequestWrite()
+}
+
+// forgetReceipts erases the receipts whose lifetime has ended.
+func (outbox *Outbox) forgetReceipts(now clock.Local) {
+	outbox.deleteEntries(func(e *entry) bool { return e.getReportedState() > StatePending && now >= e.forgetAt })
+	if len(outbox.restoredSealed) > 0 && now >= outbox.forgetSealedAt {
+		outbox.restoredSealed, outbox.writer.isDirty = nil, true
+	}
+}
+
+func getReceiptLifetime(state State) time.Duration {
+	if state == StateFailed {
+		return FailedReceiptLifetime
+	}
+	return AcceptedReceiptLifetime
+}
+
+// HasWithheld reports whether a withheld broadcast has failed, and still has its receipt.
+func (outbox *Outbox) HasWithheld() bool {
+	return slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.IsWithheld && e.Receipt.State == StateFailed })
+}

@@ -1,0 +1,199 @@
+package outbox
+
+import (
+	"slices"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+const (
+	// maxScanCount is the number of stored checkpoints that one Tick reads.
+	maxScanCount = 64
+	// rescanCount exceeds the positions that are listed within AcceptedReceiptLifetime, the age of the oldest Seed.
+	rescanCount = 1 << 16
+)
+
+// scanner is the search of the chain for the outbox's messages. It reads only what the node has fetched anyway.
+type scanner struct {
+	// epoch is the one to which all positions in the outbox refer.
+	epoch chain.EpochNumber
+	// head is the newest checkpoint whose rejections have been read.
+	head chain.Header
+	// scanned has the positions that need no further search. Those that the node still fetches are holes in it.
+	scanned chain.RangeSet
+	// channelsScannedEnd is Snapshot.ScannedEnd.
+	channelsScannedEnd chain.Position
+}
+
+func newScanner(snapshot Snapshot) scanner {
+	first := chain.Position(chain.MaxPosition)
+	if slices.ContainsFunc(snapshot.Channels, Channel.hasKey) {
+		first = snapshot.ScannedEnd
+	}
+	for _, record := range snapshot.Records {
+		if record.Receipt.State == StatePending && record.Search.Result != SearchListed {
+			first = min(first, record.Search.Position)
+		}
+	}
+	resumed := scanner{epoch: snapshot.Epoch, channelsScannedEnd: snapshot.ScannedEnd}
+	if first < chain.MaxPosition {
+		resumed.scanned.Add(chain.Range{End: first})
+	}
+	return resumed
+}
+
+// hasCurrentEpoch is false while the log lacks the outbox's epoch, as after a crash.
+func (outbox *Outbox) hasCurrentEpoch() bool {
+	return outbox.scanner.epoch == outbox.Inbox.Chain.Epoch().Number()
+}
+
+// isScanned reports whether all positions from first to the head have been searched.
+func (outbox *Outbox) isScanned(first chain.Position) bool {
+	return outbox.hasCurrentEpoch() && outbox.scanner.scanned.FindMissing(first).First >= outbox.Inbox.Chain.Head().Listed.End
+}
+
+// getSearchStart returns Search.Position for a message that is signed now.
+func (outbox *Outbox) getSearchStart() chain.Position {
+	head := outbox.Inbox.Chain.Head()
+	if outbox.hasCurrentEpoch() {
+		return head.Listed.End
+	}
+	return head.Floor
+}
+
+// followChain applies the checkpoints that the node has received since the last call.
+func (outbox *Outbox) followChain(now clock.Instant) {
+	s, followed := &outbox.scanner, outbox.Inbox.Chain
+	if epoch := followed.Epoch(); epoch.Number() > s.epoch {
+		outbox.voidPositions(epoch.GetValidEnd(s.epoch))
+		s.epoch, s.head = epoch.Number(), chain.Header{}
+	}
+	if !outbox.hasCurrentEpoch() {
+		return
+	}
+	if head := followed.Head(); outbox.isIdle() {
+		s.scanned, s.head = append(s.scanned[:0], chain.Range{End: head.Listed.End}), *head
+	}
+	for _, head := range followed.ListRecent(s.head.Height) {
+		outbox.scanListings(head)
+		outbox.scanRejections(head)
+		outbox.reviewTokenMode(now, &s.head, &head.Header)
+		s.head = head.Header
+	}
+	outbox.advanceSearches()
+	outbox.scanStoredCheckpoints()
+	outbox.chargeTokenSplit(now.Local)
+}
+
+// voidPositions forgets what an earlier epoch has listed from validEnd on.
+func (outbox *Outbox) voidPositions(validEnd chain.Position) {
+	s := &outbox.scanner
+	s.scanned.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})
+	s.channelsScannedEnd = min(s.channelsScannedEnd, validEnd)
+	for _, pending := range outbox.entries {
+		pending.acceptAt, pending.rejection = 0, rejection{}
+		if search := &pending.Search; search.Position >= validEnd {
+			if search.Position = validEnd; search.Result == SearchListed {
+				search.Result = SearchOpen
+			}
+		}
+	}
+	for _, channel := range outbox.channels {
+		if channel.Listed.Sequence > 0 && channel.Listed.Position >= validEnd {
+			outbox.amendChannel(channel.Tag, func(voided *Channel) { voided.Listed = ChannelListing{} })
+		}
+	}
+	outbox.unlocated = outbox.listUnlocated()
+}
+
+// advanceSearches moves the stored positions past what has been scanned.
+func (outbox *Outbox) advanceSearches() {
+	s := &outbox.scanner
+	s.channelsScannedEnd = s.scanned.FindMissing(s.channelsScannedEnd).First
+	for _, pending := range outbox.entries {
+		if !pending.isFinal() && pending.Search.Result != SearchListed {
+			pending.Search.Position = s.scanned.FindMissing(pending.Search.Position).First
+		}
+	}
+}
+
+// rescanBefore searches again for a message that a rolled-back disk may have signed before, from the same Seed.
+func (outbox *Outbox) rescanBefore(end chain.Position) {
+	outbox.scanner.scanned.Remove(chain.Range{First: max(end-min(end, rescanCount), outbox.Inbox.Chain.Head().Floor), End: end})
+}
+
+// scanStoredCheckpoints searches the holes whose checkpoints have arrived. A failed read is repeated at the next call.
+func (outbox *Outbox) scanStoredCheckpoints() {
+	followed, next := outbox.Inbox.Chain, chain.Position(0)
+	for range maxScanCount {
+		hole := outbox.scanner.scanned.FindMissing(next).Intersect(chain.Range{End: followed.Head().Listed.End})
+		if hole.IsEmpty() {
+			return
+		}
+		if unstored := followed.FindUnstored(hole.First); unstored.Contains(hole.First) {
+			next = unstored.End
+			continue
+		}
+		switch checkpoint, err := followed.ReadCheckpoint(hole.First); {
+		case err != nil:
+			return
+		case checkpoint != nil:
+			outbox.scanListings(checkpoint)
+		default: // It lies below the floor or is damaged. A request for it would expose this node.
+			outbox.recordGap(hole.Intersect(chain.Range{End: max(followed.Head().Floor, hole.First+1)}))
+		}
+	}
+}
+
+// recordGap gives up the search of positions whose checkpoints this node cannot read.
+func (outbox *Outbox) recordGap(gap chain.Range) {
+	outbox.scanner.scanned.Add(gap)
+	outbox.check.hasGap = outbox.check.hasGap || outbox.scanner.channelsScannedEnd < gap.End
+	for _, pending := range outbox.entries {
+		switch search := &pending.Search; {
+		case pending.isFinal() || search.Result == SearchListed || search.Position >= gap.End:
+		case pending.Renewal.IsUnsent:
+			search.Result = SearchGapBeforeSending
+		default:
+			search.Result = SearchGapAfterSending
+		}
+	}
+}
+
+func (outbox *Outbox) scanListings(checkpoint *chain.Checkpoint) {
+	outbox.scanner.scanned.Add(checkpoint.Listed)
+	for index, listing := range checkpoint.Listings {
+		position := checkpoint.Listed.First + chain.Position(index)
+		if own := outbox.entriesByID[listing.ID]; own != nil && !own.isFinal() {
+			own.Search = Search{SearchListed, position}
+			outbox.recordChannelListing(own.Receipt.Tag, ChannelListing{own.Receipt.Sequence, position}, checkpoint)
+		} else if accepted, exists := outbox.unlocated[listing.ID]; exists {
+			delete(outbox.unlocated, listing.ID)
+			outbox.recordChannelListing(accepted.Tag, ChannelListing{accepted.Sequence, position}, checkpoint)
+		}
+	}
+	outbox.detectForks(checkpoint)
+}
+
+// recordChannelListing advances Channel.Listed. Later checkpoints are then searched again, for its successor.
+func (outbox *Outbox) recordChannelListing(tag message.Tag, listed ChannelListing, checkpoint *chain.Checkpoint) {
+	outbox.amendChannel(tag, func(channel *Channel) {
+		if channel.hasKey() && listed.Sequence > channel.Listed.Sequence {
+			channel.Listed = listed
+			if outbox.check.storedTags[tag] {
+				outbox.scanner.scanned.Remove(chain.Range{First: checkpoint.Listed.End, End: chain.MaxPosition})
+			}
+		}
+	})
+}
+
+func (outbox *Outbox) scanRejections(head *chain.Checkpoint) {
+	for _, rejected := range head.Rejections {
+		// Anyone can replay an earlier version once its hour has closed.
+		if own := outbox.entriesByID[rejected.ID]; own != nil && !own.isFinal() && rejected.Hour == own.Message.Hour() {
+			own.rejection = rejection{rejected.Reason, head.Height, head.Time}
+		}
+	}
+}
