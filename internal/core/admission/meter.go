@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -96,6 +97,9 @@ type Meter struct {
 	backlog       backlog
 	signature     signature
 	sheddingCheck sheddingCheck
+	// epoch and height are those of the latest checkpoint that has been counted.
+	epoch  chain.EpochNumber
+	height chain.Height
 }
 
 // signature counts recent broadcasts, and how many were in the best half, quarter

@@ -28,8 +28,6 @@ const (
 	// synchronized and a majority is found.
 	startupSurveySize = 24
 	startupDuration   = 20 * time.Second
-	// claimBatchSize decides on a time gap in about a second if the relays agree.
-	claimBatchSize = 32
 	// maxTimeDifference is how far a reply's time may be from this node's and still count for
 	// the proof. Nodes that differ by more may disagree on which messages have expired.
 	maxTimeDifference = time.Minute
@@ -45,17 +43,8 @@ type Config struct {
 	Clock    *clock.Estimator
 	Output   *wire.Output
 	Counters *counter.Set
-	// GetFloodReport fills this node's replies, and RecordFloodReport takes those of others.
-	GetFloodReport    func() wire.FloodReport
+	// RecordFloodReport takes that of each reply to a survey.
 	RecordFloodReport func(wire.FloodReport)
-	// RecordBatch takes the MissedUntil of each reply to a survey of sampleCount probes.
-	RecordBatch func(now clock.Local, missedUntil []clock.Network, sampleCount int)
-	// RecordClaims is like RecordBatch, for a whole batch. ranks has the rank of each replying relay.
-	// While NeedsClaims, that has at least claimBatchSize probes.
-	RecordClaims func(now clock.Local, missedUntil []clock.Network, ranks []int, sampleCount int)
-	NeedsClaims  func(now clock.Local) bool
-	// GetOwnClaim returns the MissedUntil for a probe of this node itself.
-	GetOwnClaim func() clock.Network
 }
 
 // Prober sends and answers probes.
@@ -73,7 +62,6 @@ type Prober struct {
 	// hasMinoritySamples: the clock may follow a minority, in which liars or wrong
 	// clocks can prevail.
 	hasMinoritySamples bool
-	recentClaims       recentClaims
 }
 
 type batch struct {
@@ -82,26 +70,20 @@ type batch struct {
 	repeatedAt clock.Local
 	unanswered []target
 	survey     tally
-	// missedUntil has the value of each reply to the survey, and claims that of every reply.
-	missedUntil, claims []clock.Network
-	claimRanks          []int
 }
 
 type target struct {
 	nonce      uint64 // even
 	peer       roster.Index
 	isSurveyed bool
-	rank       int
 }
 
-func (open *batch) countAnswer(answered target, hasSameTime bool, missedUntil clock.Network) {
-	open.claims, open.claimRanks = append(open.claims, missedUntil), append(open.claimRanks, answered.rank)
+func (open *batch) countAnswer(answered target, hasSameTime bool) {
 	if hasSameTime {
 		open.answeredCount++
 	}
 	if answered.isSurveyed {
 		open.survey.answeredCount++
-		open.missedUntil = append(open.missedUntil, missedUntil)
 	}
 }
 
@@ -124,6 +106,17 @@ func (prober *Prober) GetProvenAt() clock.Local { return prober.proof.provenAt }
 // HasRecentProof reports whether the probes of the last maxProofAge prove a majority.
 func (prober *Prober) HasRecentProof(now clock.Local) bool {
 	return now.Sub(prober.proof.provenAt) <= maxProofAge
+}
+
+// needsProof is true for ever at the roster's directory, whose operator's service must not act in a minority.
+func (prober *Prober) needsProof() bool {
+	directory, exists := prober.Roster.Directory()
+	return !prober.IsTimeProven() || exists && directory == prober.Self
+}
+
+// IsMajorityUnproven reports whether the node lacks a proof that it needs.
+func (prober *Prober) IsMajorityUnproven(now clock.Local) bool {
+	return prober.needsProof() && !prober.HasRecentProof(now)
 }
 
 // IsTimeProven reports whether the probes have proven, at some moment, that a majority has
@@ -169,30 +162,21 @@ func (prober *Prober) sampleBatch(now clock.Local) *batch {
 	if now.Sub(prober.startedAt) < startupDuration && (!prober.HasMajority() || !prober.Clock.IsSynchronized()) {
 		next.survey.size = startupSurveySize
 	}
-	if next.size = next.survey.size; prober.HasMajority() {
+	if next.size = next.survey.size; prober.HasMajority() && prober.needsProof() {
 		next.size = max(next.size, prober.proof.getNextBatchSize())
-		if prober.NeedsClaims(now) {
-			next.size = max(next.size, claimBatchSize)
-		}
 	}
-	next.unanswered, next.claims = make([]target, 0, next.size), make([]clock.Network, 0, next.size)
+	next.unanswered = make([]target, 0, next.size)
 	for index := range next.size {
-		rank := prober.Random.IntN(prober.Roster.RelayCount())
-		peer := prober.Roster.Relay(rank)
+		peer := prober.Roster.Relay(prober.Random.IntN(prober.Roster.RelayCount()))
 		// The sample includes this node, which is on its own side of any partition.
-		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size, rank}); peer == prober.Self {
-			next.countAnswer(sampled, true, prober.GetOwnClaim())
+		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size}); peer == prober.Self {
+			next.countAnswer(sampled, true)
 		} else {
 			next.unanswered = append(next.unanswered, sampled)
 			prober.Counters.Increment(counter.ProbeSent)
 		}
 	}
 	return next
-}
-
-// HandleProbe answers a probe. missedUntil is how far back this node's log goes.
-func (prober *Prober) HandleProbe(now clock.Instant, from roster.Index, probe *wire.Probe, missedUntil clock.Network) {
-	prober.Output.SendPacket(from, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Time: now, MissedUntil: missedUntil, Flood: prober.GetFloodReport()}})
 }
 
 // HandleReply records a reply to an open probe and ignores any other.
@@ -203,10 +187,9 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		if index < 0 || now.Sub(sentAt) >= timeout {
 			continue
 		}
-		prober.recentClaims.add(reply.MissedUntil)
 		answered := open.unanswered[index]
 		open.unanswered = slices.Delete(open.unanswered, index, index+1)
-		if open.countAnswer(answered, isSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network), reply.MissedUntil); answered.isSurveyed {
+		if open.countAnswer(answered, isSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network)); answered.isSurveyed {
 			prober.Clock.AddSample(sentAt, now, reply.Time)
 			prober.RecordFloodReport(reply.Flood)
 			prober.recordRoundTrip(now.Sub(sentAt))
@@ -238,8 +221,6 @@ func (prober *Prober) closeBatches(now clock.Local) {
 		}
 		survey := oldest.survey
 		prober.majority.record(ComputeScore(prober.Roster.Parameters.FaultBound, survey.answeredCount, survey.size-survey.answeredCount))
-		prober.RecordBatch(now, oldest.missedUntil, survey.size)
-		prober.RecordClaims(now, oldest.claims, oldest.claimRanks, oldest.size)
 		if prober.majority.score == 0 {
 			prober.hasMinoritySamples = true
 		} else if prober.hasMinoritySamples && prober.HasMajority() {

@@ -38,6 +38,7 @@ type Wallet struct {
 	// polledAt is the time of the latest TakeRequest, and stockedAt its value when a batch last entered stock.
 	polledAt, stockedAt clock.Local
 	reports             reportWindow
+	issued              issuedTest
 
 	// firstRequestAt is 0 until it has been drawn.
 	firstRequestAt clock.Local

@@ -73,9 +73,9 @@ func computeTag(network keys.NetworkID, publicKey []byte, origin [originSize]byt
 	return sha256.Sum256(append(append(append(input, network[:]...), publicKey...), origin[:]...))
 }
 
-// computeID binds a reference to its network and tag. A predecessor's ID is
 // computed this way too, so it always has its successor's tag and sequence - 1.
-func (reference Reference) computeID(network keys.NetworkID, tag Tag) ID {
+// ComputeID returns the ID of the message that reference names in the channel with tag.
+func (reference Reference) ComputeID(network keys.NetworkID, tag Tag) ID {
 	input := append(make([]byte, 0, 128), "treecast message"...)
 	input = append(append(input, network[:]...), tag[:]...)
 	input = binary.BigEndian.AppendUint32(input, reference.Sequence)
@@ -211,7 +211,7 @@ func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
 		if predecessor.Form > FormRenewed {
 			return nil, fmt.Errorf("message has a predecessor of form %d; expected at most %d", predecessor.Form, FormRenewed)
 		}
-		message.predecessorID = predecessor.computeID(network, message.Tag())
+		message.predecessorID = predecessor.ComputeID(network, message.Tag())
 	}
 	if message.IsRenewable() {
 		message.reference.Digest = message.computeRenewableDigest()
@@ -222,7 +222,7 @@ func ParseTrusted(network keys.NetworkID, whole []byte) (*Message, error) {
 		message.reference.Origin = [originSize]byte(message.reference.Digest[:])
 		message.tag = computeTag(network, message.PublicKey(), message.reference.Origin)
 	}
-	message.id = message.reference.computeID(network, message.Tag())
+	message.id = message.reference.ComputeID(network, message.Tag())
 	return message, nil
 }
 

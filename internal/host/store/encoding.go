@@ -19,7 +19,7 @@ func getFormatVersion(magic string) uint32 {
 		return 2
 	}
 	if magic == outboxMagic {
-		return 5
+		return 6
 	}
 	return 1
 }
