@@ -1,26 +1,9 @@
 package gossip
 
-import (
-	"time"
+import "time"
 
-	"treecast/internal/format/wire"
-)
-
-// Protocol constants. A neighbor that exceeds them is disconnected.
-const (
-	// streamWindow is how far a stream may run ahead of the receiver's Settled.
-	streamWindow = 1024
-	// catchUpWindow replaces it for the history stream toward the side that dialed. All
-	// links announce the same history, so catch-up moves one window per half second.
-	catchUpWindow = 4 * streamWindow
-	// maxFrameAnnouncedCount is the positions that one frame announces over all
-	// streams. Each may need a run of its own, and each stream one more to skip.
-	maxFrameAnnouncedCount = wire.MaxAnnouncedCount - 2*int(wire.StreamCount)
-	// creditPerAnnouncement is how often a neighbor may request one announced body.
-	creditPerAnnouncement = 2
-	// keepaliveInterval is the longest time between two Status parts.
-	keepaliveInterval = time.Second
-)
+// keepaliveInterval is the longest time between two Status parts.
+const keepaliveInterval = time.Second
 
 // Local choices: links.
 const (
@@ -32,11 +15,8 @@ const (
 	// maxGuestLinkCount of those may come from members that do not have this node as
 	// a candidate. An honest member with an outdated roster needs one to update it.
 	maxGuestLinkCount = 4
-	// A link that is closed after lossTimeout of silence counts as lost in an outage.
-	lossTimeout = 2500 * time.Millisecond
 	// helloTimeout, silenceTimeout and stallTimeout close a link that has not
-	// answered Hello, has sent nothing, or has left requests or announcements
-	// unanswered.
+	// answered Hello, has sent nothing, or has left a request unanswered.
 	helloTimeout   = 3 * time.Second
 	silenceTimeout = 8 * time.Second
 	stallTimeout   = 10 * time.Second
@@ -46,10 +26,12 @@ const (
 	// dials anyway. Links dialed without one must be replaced later.
 	minorityDialDelay = 5 * time.Second
 	// The oldest outbound link is replaced every rotationInterval, or every
-	// stalledRotationInterval while the neighbors give no evidence. Age decides,
+	// stalledRotationInterval while the neighbors do not supply what the node needs. Age decides,
 	// because a neighbor can fake any other merit.
 	rotationInterval        = 2 * time.Minute
 	stalledRotationInterval = 5 * time.Second
+	// Each pooled message adds rotationDelayPerEntry to that, because a new link offers the whole pool.
+	rotationDelayPerEntry = time.Millisecond
 	// A node that has been backlogged for spareDialDelay dials spare links until it
 	// has backloggedLinkTarget links in all. At 5% loss and 160 ms, a CUBIC connection
 	// carries about 0.4 Mbit/s. Once the node has kept up for spareCloseDelay, it
@@ -67,9 +49,6 @@ const (
 	// (journal/gossip-latency.md). Links are checked every announceTickInterval.
 	announceInterval     = 400 * time.Millisecond
 	announceTickInterval = 50 * time.Millisecond
-	// acknowledgeDelay is how long after a Status the acceptor's acknowledgement waits
-	// for a frame that it can share.
-	acknowledgeDelay = 500 * time.Millisecond
 	// sweepInterval is the period of timeouts, dialing and progress.
 	sweepInterval = 250 * time.Millisecond
 	// serveRetryInterval is the period of serving while bodies wait for the uplink.
@@ -94,34 +73,12 @@ const (
 	// A link that misses a request is a last resort for a penalty that doubles.
 	minPenalty = 2 * time.Second
 	maxPenalty = time.Minute
-	// deferralDelay is the time before a deferred message is requested again.
-	deferralDelay = 5 * time.Second
-	// A history stream requests nothing past maxHistoryOrphanCount orphans. Its window is larger than
-	// the inbox's orphan set, so the end of a long channel would otherwise keep evicting its start.
-	maxHistoryOrphanCount = 256
+	// wantLifetime is how long the failures of a download are remembered. It exceeds the time for which they bar a peer.
+	wantLifetime = 4 * maxRequestTimeout
+	// A node counts as downloading while minDownloadLinkCount links have open requests.
+	minDownloadLinkCount = 3
+	// A node is backlogged once it has lacked a message for backlogLag.
+	backlogLag = 4 * time.Second
 	// maxUnsyncedCount stops pulling while the disk is behind, which bounds memory.
 	maxUnsyncedCount = 2048
-)
-
-// Local choices: progress and repair.
-const (
-	// Lag is the age of the newest moment up to which this node has everything that
-	// a quorum of neighbors had. Gossip is backlogged beyond backlogLag, and the
-	// node is catching up from catchUpLag until it is back within backlogLag.
-	backlogLag = 4 * time.Second
-	catchUpLag = 10 * time.Second
-	// historyMargin is how long before CompleteUntil a new link starts announcing.
-	// It covers messages that were still spreading at that time.
-	historyMargin = 30 * time.Second
-	// witnessTimeout is how long the proof of a time gap awaits the claims of the neighbors.
-	witnessTimeout = 10 * time.Second
-	// historyActiveDuration is how long a link counts as supplying history.
-	historyActiveDuration = time.Second
-	// An orphan that a neighbor has delivered starts a repair after repairDelay.
-	repairDelay   = 2 * time.Second
-	repairTimeout = 4 * time.Second
-	// The offers of one link can have maxRepairCount repairs at a time, or maxCorroboratedRepairCount
-	// for orphans that several uniform neighbors have delivered.
-	maxRepairCount             = 8
-	maxCorroboratedRepairCount = 128
 )

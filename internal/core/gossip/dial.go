@@ -16,13 +16,7 @@ type dialer struct {
 	rotatedAt clock.Local
 	// spareDialAt and spareCloseAt are the earliest times to dial and to close a spare link.
 	spareDialAt, spareCloseAt clock.Local
-	// resampleAt is the earliest time for resampleIfDenied. resampledAt is when it last closed the links.
-	resampleAt, resampledAt clock.Local
-	outage                  outage
-	// Until sampleUntil, a repair or reportExpiries needs spare links as a larger sample.
-	sampleUntil     clock.Local
-	spareStep       spareStep
-	temporaryDialAt clock.Local
+	spareStep                 spareStep
 }
 
 type dial struct {
@@ -31,11 +25,6 @@ type dial struct {
 	isInProgress bool
 	hadMajority  bool
 	isSpare      bool
-	isQuiet      bool
-	isTemporary  bool
-	// isSample: only the outcome matters, for a dialTest.
-	isSample  bool
-	hasFailed bool
 }
 
 func newDialer(config Config, now clock.Local) dialer {
@@ -48,25 +37,17 @@ func getOutboundTarget(members *roster.Roster, self roster.Index) int {
 	return min(outboundLinkTarget, len(listCandidates(members, self)))
 }
 
-// getQuorum returns the number of uniform links that count as evidence: more than
-// half of the target.
+// getQuorum returns the number of links that is more than half of the target.
 func (d *dialer) getQuorum() int { return d.target/2 + 1 }
 
-// getWitnessCount returns the number of uniform links whose claims of a loss count together.
-func (d *dialer) getWitnessCount() int { return max(d.getQuorum()-1, 1) }
-
 // finishDial ends a dial and returns it. An unknown one has no flags of its start.
-func (gossip *Gossip) finishDial(peer roster.Index, hasFailed bool) dial {
-	finished, d := dial{peer: peer, hasFailed: hasFailed}, &gossip.dialer
-	if started := d.findDial(peer); started != nil {
-		started.isInProgress, started.hasFailed = false, hasFailed
-		finished = *started
+func (d *dialer) finishDial(peer roster.Index) dial {
+	started := d.findDial(peer)
+	if started == nil {
+		return dial{}
 	}
-	if finished.isSample || finished.isTemporary { // it must not delay a regular dial
-		d.dials = slices.DeleteFunc(d.dials, func(started dial) bool { return started.peer == peer })
-	}
-	gossip.recordDialOutcome(finished)
-	return finished
+	started.isInProgress = false
+	return *started
 }
 
 func (d *dialer) findDial(peer roster.Index) *dial {
@@ -80,7 +61,7 @@ func (d *dialer) hasDialed(peer roster.Index) bool { return d.findDial(peer) != 
 
 func (d *dialer) countDialsInProgress(isSpare bool) (count int) {
 	for _, started := range d.dials {
-		if started.isInProgress && !started.isSample && started.isSpare == isSpare {
+		if started.isInProgress && started.isSpare == isSpare {
 			count++
 		}
 	}
@@ -94,13 +75,13 @@ func (gossip *Gossip) startDial(started dial) {
 }
 
 // HandleDialFailure ends a dial that gave no link.
-func (gossip *Gossip) HandleDialFailure(peer roster.Index) { gossip.finishDial(peer, true) }
+func (gossip *Gossip) HandleDialFailure(peer roster.Index) { gossip.dialer.finishDial(peer) }
 
 // dialNeighbors rotates one link if that is due, and dials random candidates
 // for the missing ones.
 func (gossip *Gossip) dialNeighbors(now clock.Local) {
 	d, environment := &gossip.dialer, gossip.environment
-	if !environment.IsClockSynchronized || !environment.HasMajority && now.Sub(gossip.startedAt) < minorityDialDelay {
+	if !environment.CanLink || !environment.HasMajority && now.Sub(gossip.startedAt) < minorityDialDelay {
 		return
 	}
 	gossip.rotateLink(now)
@@ -108,51 +89,46 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 		return !started.isInProgress && now.Sub(started.startedAt) >= redialDelay
 	})
 	gossip.adjustSpareLinks(now)
-	gossip.replaceTemporaryLink(now)
-	gossip.pollAbsentPeers(now)
-	missingCount := d.target - gossip.countLinks((*link).isRegular) - d.countDialsInProgress(false) + d.countOverdueDials(now)
+	gossip.dialDirectoryPeers(now)
+	missingCount := gossip.getLinkTarget() - gossip.countLinks((*link).isRegular) - d.countDialsInProgress(false)
 	if missingCount <= 0 {
 		return
 	}
-	for _, peer := range gossip.shuffleCandidates() {
-		if missingCount == 0 || d.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isRegular() && l.peer == peer }) {
-			continue
-		}
-		// Skipping the peers of spare links would bias the sample toward those that withhold.
-		if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && l.peer == peer }); index >= 0 {
-			gossip.closeLink(gossip.links[index], counter.LinkReplaced)
-		}
-		gossip.startDial(dial{peer: peer, startedAt: now, hadMajority: environment.HasMajority})
-		missingCount--
-	}
-}
-
-func (gossip *Gossip) shuffleCandidates() []roster.Index {
 	candidates := listCandidates(gossip.Roster, gossip.Self)
 	gossip.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	return candidates
+	for _, peer := range candidates {
+		if missingCount > 0 && !d.hasDialed(peer) && !gossip.hasRegularLink(peer) {
+			gossip.dialRegular(now, peer)
+			missingCount--
+		}
+	}
 }
 
+func (gossip *Gossip) hasRegularLink(peer roster.Index) bool {
+	return slices.ContainsFunc(gossip.links, func(l *link) bool { return l.isRegular() && l.peer == peer })
+}
+
+// dialRegular replaces a spare link to peer. Skipping such peers would bias the sample toward those that withhold.
+func (gossip *Gossip) dialRegular(now clock.Local, peer roster.Index) {
+	if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && l.peer == peer }); index >= 0 {
+		gossip.closeLink(gossip.links[index], counter.LinkReplaced)
+	}
+	gossip.startDial(dial{peer: peer, startedAt: now, hadMajority: gossip.environment.HasMajority})
+}
+
+// rotateLink closes the oldest regular link when that is due. Fast rotation ends an eclipse by colluders, and
+// joins the overlays after a partition that only TCP had.
 func (gossip *Gossip) rotateLink(now clock.Local) {
 	d, interval := &gossip.dialer, rotationInterval
-	if gossip.progress.isBlocked {
-		interval = stalledRotationInterval
+	if !gossip.Inbox.Chain.IsFresh(now) || !gossip.IsCurrent(now) || gossip.isBacklogged && !gossip.isDownloading() {
+		interval = min(stalledRotationInterval+time.Duration(gossip.Inbox.CountPooled())*rotationDelayPerEntry, rotationInterval)
 	}
-	if gossip.countLinks((*link).isRegular) < d.target || d.target == 0 {
+	if now.Sub(d.rotatedAt) < interval || gossip.countLinks((*link).isRegular) < d.target {
 		return
 	}
-	// Closing a link confirms a claim that is being checked, so that link gets the usual lifetime.
-	index := slices.IndexFunc(gossip.links, func(l *link) bool {
-		return l.isRegular() && (now >= l.claimCheck.deadline || now.Sub(l.openedAt) > outboundLinkTarget*rotationInterval)
-	})
-	if index < 0 {
-		return
-	}
-	oldest := gossip.links[index]
-	// After an outage, each replacement waits until the last one has answered.
-	isBiased := oldest.openedAt < d.outage.endedAt && gossip.countLinks((*link).isEvidence) == d.target
-	if isBiased || now.Sub(d.rotatedAt) >= interval && now.Sub(oldest.openedAt) > stallTimeout {
+	index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isRegular() && !gossip.isDirectoryPeer(l.peer) })
+	if index >= 0 && now.Sub(gossip.links[index].openedAt) > stallTimeout {
 		d.rotatedAt = now
-		gossip.closeLink(oldest, counter.LinkReplaced)
+		gossip.closeLink(gossip.links[index], counter.LinkReplaced)
 	}
 }

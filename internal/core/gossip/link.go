@@ -1,11 +1,11 @@
 package gossip
 
 import (
+	"math/bits"
 	"slices"
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/counter"
-	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -17,87 +17,70 @@ type link struct {
 	peer       roster.Index
 	isOutbound bool
 	// isUniform: this node dialed the link and has had a majority ever since, so
-	// the peer is a uniform sample of the relays. Only such links are evidence.
+	// the peer is a uniform sample of the relays.
 	isUniform bool
-	holderBit holderSet
-	// unqueriedEnd: queryHolders has considered the log entries from here on.
-	unqueriedEnd inbox.Position
-	// isSpare: this node dialed the link because it was backlogged, or for a review. It is never uniform.
+	// holderBit identifies an outbound link in a set of links, and is 0 for an inbound one.
+	holderBit uint64
+	// isSpare: this node dialed the link because it was backlogged. It is never uniform.
 	isSpare bool
-	// isTemporary: it is the spare link of replaceTemporaryLink.
-	isTemporary bool
-	// isQuiet: the link serves the dialer's review, and neither side announces.
-	isQuiet            bool
-	isListingRequested bool
 	// isGuest: this node is not among the candidates of the peer that dialed it.
-	isGuest    bool
-	openedAt   clock.Local
-	heardAt    clock.Local
-	hopSuccess uint8
-	pending    *wire.Frame
-	// unawaitedUntil is silentLinkCooldown after the link's last long silence.
-	unawaitedUntil clock.Local
+	isGuest  bool
+	openedAt clock.Local
+	heardAt  clock.Local
+	pending  *wire.Frame
+	// status is the neighbor's latest, if hasStatus.
+	status    wire.Status
+	hasStatus bool
 
-	announcer       announcer
-	receiver        receiver
-	puller          puller
-	server          server
-	audit           audit
-	roster          rosterLink
-	bitmaps         availability.Stream
-	comparison      comparison
-	claimCheck      claimCheck
-	removedListing  removedListing
-	channelSearches channelSearches
-	// queries are unanswered, and unsentQueries await room in that window. Both are oldest first.
-	queries, unsentQueries []query
-	// repairCount unfinished repairs were started for this link's offers.
-	repairCount int
+	announcer announcer
+	receiver  receiver
+	puller    puller
+	server    server
+	heads     headLink
+	lists     listLink
+	audit     audit
+	roster    rosterLink
+	bitmaps   availability.Stream
 }
 
-// audit compares what an outbound neighbor announces with what this node logs.
+// audit compares what an outbound neighbor offers with what this node takes.
 type audit struct {
-	dueAt          clock.Local
-	announcedCount uint64
-	// The log grew from startEnd to checkedEnd between the start of the audit and
-	// one stallTimeout ago.
-	startEnd, checkedEnd inbox.Position
+	dueAt clock.Local
+	// The inbox's last serial grew from startSerial to checkedSerial between the start of the audit
+	// and one stallTimeout ago. The neighbor had made startCount offers at that start.
+	startSerial, checkedSerial, startCount uint64
 }
 
 // HandleLinkUp adds a link and greets the neighbor.
 func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.Index, isOutbound bool) {
 	added := &link{id: id, peer: peer, isOutbound: isOutbound, openedAt: now, heardAt: now}
-	added.puller.window, added.server.liveAllowance = initialInboundWindow, wire.MaxRequestCount
+	added.puller.window = initialInboundWindow
+	added.server = server{liveAllowance: wire.MaxRequestCount, firstFloor: gossip.Inbox.Chain.Head().Floor}
 	if isOutbound {
-		finished := gossip.finishDial(peer, false)
-		if finished.isSample {
-			gossip.Output.Closes = append(gossip.Output.Closes, id)
-			return
-		}
-		if !finished.isSpare && gossip.dialer.resampledAt != 0 && gossip.countLinks((*link).isRegular) >= gossip.dialer.target {
-			finished = dial{isSpare: true} // its substitute was faster
-		}
-		added.isUniform, added.isSpare, added.isQuiet = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare, finished.isQuiet
-		added.isTemporary = finished.isTemporary
-		added.puller.window, added.holderBit, added.unqueriedEnd = initialOutboundWindow, gossip.assignHolderBit(), gossip.Log.End()
+		finished := gossip.dialer.finishDial(peer)
+		added.isUniform, added.isSpare = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare
+		added.puller.window, added.holderBit = initialOutboundWindow, gossip.findFreeHolderBit()
 	} else {
-		added.isGuest = !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)
+		added.isGuest = !gossip.isDirectoryPeer(peer) && !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)
 		gossip.closeDisplacedLinks(added)
 	}
-	if _, inboundCount := gossip.CountLinks(); !gossip.environment.IsClockSynchronized || !isOutbound && inboundCount >= gossip.getInboundLinkLimit() {
+	_, inboundCount := gossip.CountLinks()
+	if !gossip.environment.CanLink || !isOutbound && inboundCount >= gossip.getInboundLinkLimit() && !gossip.isDirectoryPeer(peer) {
 		gossip.Counters.Increment(counter.LinkRefused)
 		gossip.Output.Closes = append(gossip.Output.Closes, id)
 		return
 	}
 	gossip.links = append(gossip.links, added)
 	gossip.Counters.Increment(counter.LinkOpened)
-	added.receiver.historyFrom = gossip.getCompleteUntil()
-	gossip.getFrame(added).Hello = &wire.Hello{
-		Salt:          gossip.Log.Salt(),
-		CompleteUntil: max(added.receiver.historyFrom.Add(-historyMargin), 0),
-		IsQuiet:       added.isQuiet,
+	gossip.getFrame(added).Hello = &wire.Hello{Salt: gossip.Inbox.Log.Salt()}
+}
+
+func (gossip *Gossip) findFreeHolderBit() uint64 {
+	var usedBits uint64
+	for _, neighbor := range gossip.links {
+		usedBits |= neighbor.holderBit
 	}
-	gossip.sendPostponedTags(added)
+	return 1 << bits.TrailingZeros64(^usedBits)
 }
 
 // getInboundLinkLimit returns at least twice a relay's share of all members' outbound links, so
@@ -121,9 +104,8 @@ func (gossip *Gossip) closeDisplacedLinks(added *link) {
 }
 
 // HandleLinkDown removes a link that the transport has lost.
-func (gossip *Gossip) HandleLinkDown(now clock.Local, id wire.LinkID) {
+func (gossip *Gossip) HandleLinkDown(id wire.LinkID) {
 	if neighbor := gossip.findLink(id); neighbor != nil {
-		gossip.recordLinkLoss(now, neighbor)
 		gossip.removeLink(neighbor)
 	}
 }
@@ -133,16 +115,6 @@ func (gossip *Gossip) RefuseFrame(id wire.LinkID) {
 	if neighbor := gossip.findLink(id); neighbor != nil {
 		gossip.closeLink(neighbor, counter.LinkReplaced)
 	}
-}
-
-// findOutboundLink returns the oldest link that this node has dialed to peer, or nil.
-func (gossip *Gossip) findOutboundLink(peer roster.Index) *link {
-	for _, neighbor := range gossip.links {
-		if neighbor.isOutbound && neighbor.peer == peer {
-			return neighbor
-		}
-	}
-	return nil
 }
 
 // CountLinks returns the number of links in each direction.
@@ -173,67 +145,52 @@ func (gossip *Gossip) closeLink(neighbor *link, reason counter.Event) {
 func (gossip *Gossip) removeLink(neighbor *link) {
 	gossip.links = slices.DeleteFunc(gossip.links, func(other *link) bool { return other == neighbor })
 	neighbor.pending = nil
-	if c := &neighbor.claimCheck; c.isConfirmed || len(c.keys) > 0 {
-		gossip.gapCheck.closedLinkClaim = max(gossip.gapCheck.closedLinkClaim, gossip.getOpenClaim(neighbor))
-	}
 	for _, sent := range neighbor.puller.requests {
-		sent.want.recordFailure(gossip.nextSweepAt.Add(-sweepInterval), neighbor.peer) // it may dial again at once
-		sent.want.abandonRequest(neighbor)
+		sent.want.recordFailure(gossip.nextSweepAt.Add(-sweepInterval), neighbor) // it may dial again at once
+		sent.want.holderBits &^= neighbor.holderBit
+		gossip.releaseWant(sent.want)
 	}
-	for queue := range neighbor.receiver.queues {
-		for _, queued := range neighbor.receiver.queues[queue].getOffers() {
-			gossip.dropOffer(queued.want)
-		}
+	for _, queued := range neighbor.receiver.offers {
+		queued.want.holderBits &^= neighbor.holderBit
+		gossip.releaseWant(queued.want)
 	}
 }
 
 // auditLinks closes the links that are dead, useless or no longer a uniform sample.
-func (gossip *Gossip) auditLinks(now clock.Instant) {
+func (gossip *Gossip) auditLinks(now clock.Local) {
 	for _, neighbor := range slices.Clone(gossip.links) {
 		neighbor.isUniform = neighbor.isUniform && gossip.environment.HasMajority
 		switch {
-		case neighbor.isUnresponsive(now.Local) || neighbor.isOutbound && !neighbor.isQuiet && gossip.isWithholding(now.Local, neighbor):
-			if now.Local.Sub(neighbor.heardAt) > lossTimeout {
-				gossip.recordLinkLoss(now.Local, neighbor)
-			}
+		case neighbor.isUnresponsive(now) || neighbor.isOutbound && !gossip.isDirectoryPeer(neighbor.peer) && gossip.isWithholding(now, neighbor):
 			gossip.closeLink(neighbor, counter.LinkClosedUnresponsive)
-		case neighbor.isOutbound && neighbor.isQuiet && gossip.reviewer.current == nil:
-			gossip.closeLink(neighbor, counter.LinkReplaced)
-		case !gossip.environment.IsClockSynchronized,
-			neighbor.isRegular() && !neighbor.isUniform && gossip.environment.HasMajority:
+		case !gossip.environment.CanLink, neighbor.isRegular() && !neighbor.isUniform && gossip.environment.HasMajority:
 			// After a partition, this is what joins the two overlays again.
 			gossip.closeLink(neighbor, counter.LinkReplaced)
 		}
 	}
 }
 
-func (neighbor *link) isEvidence() bool { return neighbor.isUniform && neighbor.receiver.hasRange }
-
 func (neighbor *link) isUnresponsive(now clock.Local) bool {
 	requests := neighbor.puller.requests
-	return !neighbor.receiver.hasRange && now.Sub(neighbor.openedAt) > helloTimeout ||
+	return !neighbor.hasStatus && now.Sub(neighbor.openedAt) > helloTimeout ||
 		now.Sub(neighbor.heardAt) > silenceTimeout ||
 		len(requests) > 0 && now.Sub(requests[0].sentAt) > stallTimeout ||
-		len(neighbor.queries) > 0 && now.Sub(neighbor.queries[0].sentAt) > stallTimeout
+		neighbor.heads.requestedAt != 0 && now.Sub(neighbor.heads.requestedAt) > stallTimeout ||
+		!neighbor.lists.requested.IsEmpty() && now.Sub(neighbor.lists.requestedAt) > stallTimeout
 }
 
-// isWithholding reports whether a neighbor has stopped acknowledging, or announces
-// less than half of what this node logs. An honest one announces all of it.
+// isWithholding reports whether a neighbor offers less than half of what this node takes. An
+// honest one offers all of it, unless this node's own backlog fills the window.
 func (gossip *Gossip) isWithholding(now clock.Local, neighbor *link) bool {
-	if !neighbor.announcer.hasUnsettled() {
-		neighbor.announcer.settledAt = now
-	} else if now.Sub(neighbor.announcer.settledAt) > stallTimeout {
-		return true
-	}
-	state := &neighbor.audit
-	if state.dueAt == 0 || gossip.progress.isCatchingUp || now < neighbor.claimCheck.deadline {
-		*state = audit{dueAt: now.Add(stallTimeout), startEnd: gossip.Log.End(), checkedEnd: gossip.Log.End()}
+	state, serial := &neighbor.audit, gossip.Inbox.GetLastSerial()
+	if state.dueAt == 0 || neighbor.receiver.receivedCount-neighbor.receiver.countSettled() > wire.OfferWindow/2 {
+		*state = audit{now.Add(stallTimeout), serial, serial, neighbor.receiver.countSettled()}
 	}
 	if now < state.dueAt {
 		return false
 	}
-	loggedCount := uint64(state.checkedEnd - state.startEnd)
-	state.dueAt, state.checkedEnd = now.Add(stallTimeout), gossip.Log.End()
-	// A few of the logged messages were announced before the audit started.
-	return 2*state.announcedCount+4 < loggedCount
+	takenCount := state.checkedSerial - state.startSerial
+	state.dueAt, state.checkedSerial = now.Add(stallTimeout), serial
+	// A few of those messages were offered before the audit started.
+	return 2*(neighbor.receiver.receivedCount-state.startCount)+4 < takenCount
 }

@@ -74,7 +74,6 @@ func (d *rosterDownload) isSlow(now clock.Local) bool {
 // SetRoster changes the roster from which neighbors are sampled.
 func (gossip *Gossip) SetRoster(members *roster.Roster) {
 	gossip.Roster, gossip.dialer.target = members, getOutboundTarget(members, gossip.Self)
-	gossip.dropObsoleteCursors()
 }
 
 // HandleRosterAdded offers a new roster of the History to the neighbors.
@@ -157,7 +156,7 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 		return
 	}
 	if !gossip.Uplink.HasSpare(now) {
-		gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
+		gossip.scheduleServeRetry(now)
 		return
 	}
 	state.request = nil

@@ -12,8 +12,7 @@ import (
 // Spare links are further outbound links of a node that stays backlogged. Packet
 // loss limits each TCP connection by itself, so a node's download rate is then
 // proportional to its number of links. Without spare links, a member that accepts
-// no inbound link falls minutes behind while the relays, with twice as many, keep
-// up and accept. They supply messages, and are never evidence.
+// no inbound link falls minutes behind while the relays, with twice as many, keep up.
 //
 // If the downlink is the limit, further connections only add loss until they all time out. So a node
 // that is downloading adds them in steps, and undoes a step that does not raise its rate.
@@ -59,7 +58,7 @@ func (gossip *Gossip) updateLinkLimit(now clock.Local) int {
 }
 
 func (gossip *Gossip) closeSpareLink() {
-	if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare && !l.isQuiet && !l.isTemporary }); index >= 0 {
+	if index := slices.IndexFunc(gossip.links, func(l *link) bool { return l.isSpare }); index >= 0 {
 		gossip.closeLink(gossip.links[index], counter.LinkReplaced)
 	}
 }
@@ -67,7 +66,7 @@ func (gossip *Gossip) closeSpareLink() {
 // adjustSpareLinks dials or closes at most one spare link.
 func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	d := &gossip.dialer
-	if !gossip.IsBacklogged() && now >= d.sampleUntil || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
+	if !gossip.IsBacklogged() || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
 		d.spareDialAt = now.Add(spareDialDelay)
 		if now >= d.spareCloseAt {
 			d.spareCloseAt = now.Add(spareCloseInterval)
@@ -82,34 +81,22 @@ func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	if now < d.spareDialAt {
 		return
 	}
-	if now < d.sampleUntil && (!gossip.IsBacklogged() || !gossip.isDownloading()) {
-		// Inbound links are no sample, so they do not count here.
-		if outboundCount, _ := gossip.CountLinks(); outboundCount+d.countDialsInProgress(true) < candidateCount {
-			gossip.dialCandidate(dial{startedAt: now, isSpare: true}, func(l *link) bool { return l.isOutbound })
-		}
-		return
-	}
 	maxLinkCount := gossip.updateLinkLimit(now)
 	if len(gossip.links) > maxLinkCount && maxLinkCount < backloggedLinkTarget-1 {
 		gossip.closeSpareLink()
 	}
 	if len(gossip.links)+d.countDialsInProgress(true) < maxLinkCount {
-		gossip.dialUnlinkedCandidate(dial{startedAt: now, isSpare: true})
+		gossip.dialSpareLink(now)
 	}
 }
 
-func (gossip *Gossip) dialUnlinkedCandidate(started dial) {
-	gossip.dialCandidate(started, func(*link) bool { return true })
-}
-
-// dialCandidate chooses the peer of started at random, but not that of a link that isExcluded.
-func (gossip *Gossip) dialCandidate(started dial, isExcluded func(*link) bool) {
+// dialSpareLink dials a random candidate that has no link with this node.
+func (gossip *Gossip) dialSpareLink(now clock.Local) {
 	candidates := slices.DeleteFunc(listCandidates(gossip.Roster, gossip.Self), func(peer roster.Index) bool {
-		return gossip.dialer.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.peer == peer && isExcluded(l) })
+		return gossip.dialer.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.peer == peer })
 	})
 	if len(candidates) > 0 {
-		started.peer = candidates[gossip.Random.IntN(len(candidates))]
-		gossip.startDial(started)
+		gossip.startDial(dial{peer: candidates[gossip.Random.IntN(len(candidates))], startedAt: now, isSpare: true})
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 // recordGap gives up the positions below the floor that are not done.
 func (inbox *Inbox) recordGap() {
 	head := inbox.Chain.Head()
-	if inbox.done.FindMissing(0).First >= head.Floor || inbox.slots.historyCursor < head.Floor || inbox.now.Local < inbox.nextGapAt {
+	if inbox.GetCompleteEnd() >= head.Floor || inbox.slots.historyCursor < head.Floor || inbox.now.Local < inbox.nextGapAt {
 		return
 	}
 	belowFloor := chain.Range{End: head.Floor}

@@ -33,7 +33,7 @@ func (inbox *Inbox) recordHead(head *chain.Checkpoint, previousEnd chain.Positio
 
 // IsFetchingHistory reports whether the node lacks messages that were listed while it was away.
 func (inbox *Inbox) IsFetchingHistory() bool {
-	return inbox.history.contains(inbox.done.FindMissing(0).First)
+	return inbox.history.contains(inbox.GetCompleteEnd())
 }
 
 // markHistory precedes the delivery of a slot's message.

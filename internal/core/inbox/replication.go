@@ -22,9 +22,9 @@ type completeHeight struct {
 // history does not count, so that relays which catch up do not stop acceptance.
 func (inbox *Inbox) updateCompleteHeight() {
 	state, head := &inbox.replication, inbox.Chain.Head()
-	if inbox.done.FindMissing(0).First >= head.Listed.End {
+	if inbox.GetCompleteEnd() >= head.Listed.End {
 		inbox.completeUntil = max(inbox.completeUntil, head.Time)
-	} else if inbox.done.FindMissing(0).First >= head.ReplicatedEnd {
+	} else if inbox.GetCompleteEnd() >= head.ReplicatedEnd {
 		inbox.completeUntil = max(inbox.completeUntil, head.ReplicatedTime)
 	}
 	if state.completeHeight == head.Height {
@@ -53,15 +53,19 @@ func (inbox *Inbox) GetSyncedHeight() chain.Height {
 	return state.syncedHeight
 }
 
-// GetHeldRanges returns wire.Status.Held. A node that is not a relay may have removed any message, so it names only the newest.
+// GetHeldRanges returns wire.Status.Held. A node that is not a relay may have removed any message that is replicated.
 func (inbox *Inbox) GetHeldRanges() (held [2]chain.Range) {
 	head := inbox.Chain.Head()
-	held[1] = chain.Range{First: head.ReplicatedEnd, End: inbox.done.FindMissing(head.ReplicatedEnd).First}
+	kept := chain.Range{First: head.ReplicatedEnd, End: head.Listed.End}
 	if inbox.isRelay() {
-		held[0] = chain.Range{First: head.Floor, End: inbox.done.FindMissing(head.Floor).First}
+		kept.First = head.Floor
 	}
-	if held[0].End >= held[1].End {
-		held[1] = chain.Range{}
+	held[0] = inbox.done.FindRun(kept.First).Intersect(kept)
+	if newest := inbox.done.FindRun(head.ReplicatedEnd).Intersect(kept); newest != held[0] {
+		held[1] = newest
 	}
 	return held
 }
+
+// GetCompleteEnd returns the first position that is neither delivered nor in a gap.
+func (inbox *Inbox) GetCompleteEnd() chain.Position { return inbox.done.FindMissing(0).First }

@@ -68,6 +68,9 @@ func (inbox *Inbox) listSlots(priority Priority) []*slot {
 	return queue.slots
 }
 
+// HasMissing reports whether ListMissing can yield anything.
+func (inbox *Inbox) HasMissing() bool { return len(inbox.slots.byPosition) > len(inbox.slots.held) }
+
 // ListMissing yields the listed messages of one priority within span that the node would
 // download now, in ascending order of position. The caller must not change the inbox meanwhile.
 func (inbox *Inbox) ListMissing(priority Priority, span chain.Range) iter.Seq[message.Fingerprint] {

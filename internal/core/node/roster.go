@@ -26,12 +26,12 @@ const maxReactivationWait = time.Minute
 // in the log cannot outlast a restart.
 func getEarliestTime(config Config) clock.Network {
 	activation := config.Roster.GetActivation()
-	return min(activation, config.Log.Progress().CompleteUntil)
+	return min(activation, config.Log.StoredProgress().CompleteUntil)
 }
 
 // HandleRoster implements Core.
 func (node *Node) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
-	node.clock.RaiseInitialTime(now, getEarliestTime(Config{Roster: next, Log: node.gossip.Log}))
+	node.clock.RaiseInitialTime(now, getEarliestTime(Config{Roster: next, Log: node.inbox.Log}))
 	instant := node.advanceTime(now)
 	if next.Equal(node.rosters.GetNewest()) {
 		return nil
@@ -77,6 +77,7 @@ func (node *Node) activateRoster() {
 	}
 	node.roster, node.activatedRoster = next, next
 	node.isActivationUnconfirmed = node.synchronizedAt == clock.Instant{}
+	node.inbox.Roster = next
 	node.outbox.SetRoster(next)
 	node.prober.SetRoster(next)
 	node.availability.SetRoster(next)

@@ -13,6 +13,13 @@ import (
 // maxQuietClockOffset is the clock error beyond which the user is told.
 const maxQuietClockOffset = time.Minute
 
+// maxCatchUpWait is how long a node that has connected waits for its history before it is ready. A client
+// that awaits readiness then reads a complete log after a short absence, and a slow desk can still send.
+const maxCatchUpWait = 5 * time.Second
+
+// maxQuietPoolAge is the wait for a verdict beyond which the user is told. It exceeds the stay of a replay in the pool.
+const maxQuietPoolAge = 90 * time.Second
+
 // WarningCheckingChannels is the code of the only warning that delays IsReady on account of the outbox.
 const WarningCheckingChannels = "checking_channels"
 
@@ -68,12 +75,11 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	if err := node.rosters.GetUpgradeError(); err != nil {
 		warn(true, "upgrade_required", fmt.Sprintf("this node cannot use the operator's newest roster; upgrade Treecast on this host (%v)", err))
 	}
-	warn(status.IsReady && !node.prober.HasRecentProof(now), "majority_unproven",
-		"too few relays answer to rule out a partition; broadcasts stay pending until more do")
-	warn(status.IsReady && node.gossip.IsBacklogged(), "backlogged",
-		"this node is behind its neighbors; broadcasts stay pending until it has caught up")
-	warn(status.IsReady && node.gossip.IsStalled(), "neighbors_unresponsive",
-		"too few neighbors confirm what they receive; broadcasts stay pending while they are replaced")
+	status.Chain = node.getChainStatus(now)
+	if !hasObstacle {
+		status.Warnings = append(status.Warnings, node.listChainWarnings(&status)...)
+	}
+	status.Warnings = append(status.Warnings, node.listDirectoryWarnings()...)
 	warn(status.AdmissionProbability < 1, "network_overloaded",
 		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
 	warn(node.limiter.AreTokensRequired(), "tokens_required",
@@ -88,6 +94,34 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
 	return status
+}
+
+func (node *Node) getChainStatus(now clock.Local) ChainStatus {
+	follower := node.inbox.Chain
+	return ChainStatus{
+		Epoch: follower.Epoch(), Head: *follower.Head(), IsFresh: follower.IsFresh(now), MissingCount: node.inbox.CountMissing(),
+		PooledCount: node.inbox.CountPooled(), OldestPooledAge: node.inbox.GetOldestPooledAge(now),
+	}
+}
+
+// listChainWarnings says what delays acceptance or delivery at a node that is ready.
+func (node *Node) listChainWarnings(status *Status) (warnings []Warning) {
+	const consequence = "; tips are still delivered, but stay pending"
+	switch chain := &status.Chain; {
+	case chain.Epoch == nil:
+		warnings = append(warnings, Warning{"no_checkpoints", "the operator has not appointed the directories yet" + consequence})
+	case node.inbox.Chain.HasConflict():
+		warnings = append(warnings, Warning{"checkpoint_conflict", "the directories have signed conflicting checkpoints" + consequence + " until the operator replaces them"})
+	case !chain.IsFresh && node.now.Local.Sub(node.catchUp.startedAt) > maxCatchUpWait:
+		warnings = append(warnings, Warning{"no_checkpoints", "no new checkpoints arrive from the directories" + consequence})
+	case chain.OldestPooledAge > maxQuietPoolAge:
+		warnings = append(warnings, Warning{"verdict_overdue",
+			fmt.Sprintf("the directories have not listed a tip that arrived %v ago; if many nodes say so, the operator should replace them", chain.OldestPooledAge.Round(time.Second))})
+	}
+	if status.IsCatchingUp {
+		warnings = append(warnings, Warning{"backlogged", fmt.Sprintf("this node still has to download %d listed tips; it can send meanwhile", status.Chain.MissingCount)})
+	}
+	return warnings
 }
 
 // SetWallTime makes Time.Local the host's present wall time, and warns if that is far
@@ -118,19 +152,18 @@ func (node *Node) findObstacle() (Warning, bool) {
 		return warningClockUnsynchronized, true
 	case node.hasStaleRoster():
 		return warningRosterStale, true
-	case !node.prober.HasMajority() || node.gossip.AreMostDialsFailing():
+	case !node.prober.HasMajority():
 		return warningNoMajority, true
 	case !node.isTimeTrusted():
 		return warningClockUnsynchronized, true
-	case node.isCatchingUp() && !node.meter.HasBacklog():
-		// A backlog makes all nodes fall behind. If all refused, the uplinks would idle after it.
+	case !node.gossip.IsCurrent(node.now.Local), node.catchUp.isPending && node.now.Local.Sub(node.catchUp.startedAt) < maxCatchUpWait:
 		return warningCatchingUp, true
 	}
 	return Warning{}, false
 }
 
 func (node *Node) isCatchingUp() bool {
-	return node.gossip.IsCatchingUp() || node.gossip.IsConfirmingCatchUp(node.now.Local)
+	return !node.gossip.IsCurrent(node.now.Local) || node.gossip.IsBacklogged() || node.catchUp.isPending
 }
 
 func (node *Node) isBeyondFaultBound() bool {

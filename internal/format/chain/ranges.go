@@ -39,6 +39,14 @@ func (set RangeSet) Contains(position Position) bool {
 	return index < len(set) && set[index].First <= position
 }
 
+// FindRun returns the range of the set that contains position or ends at it, or else the zero Range.
+func (set RangeSet) FindRun(position Position) Range {
+	if index := set.findRange(max(position, 1) - 1); index < len(set) && set[index].First <= position {
+		return set[index]
+	}
+	return Range{}
+}
+
 // FindMissing returns the first run of positions from first on that are not in the set. It ends at MaxPosition at the latest.
 func (set RangeSet) FindMissing(first Position) Range {
 	index := set.findRange(first)

@@ -1,0 +1,173 @@
+package gossip
+
+import (
+	"errors"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// A head is requested from a further neighbor after a third of the request timeout, because its delay must stay
+	// within follower.EffectDelay. The slow neighbor then holds up no other for headDistrustDuration.
+	headTimeoutDivisor   = 3
+	headDistrustDuration = time.Minute
+	// maxReplySize ends a reply of checkpoints. One more of the largest size still fits into a frame.
+	maxReplySize = 64 << 10
+	// A node is current while most outbound neighbors are at most maxHeadLag heights ahead, and for currentLifetime afterwards.
+	maxHeadLag      = chain.MaxUnreplicatedCount
+	currentLifetime = stallTimeout
+)
+
+// headState is the node's side of following the chain.
+type headState struct {
+	// announced is the head of the last announceNewHead.
+	announced *chain.Header
+	// retryAt is when an open request stops holding up the next one.
+	retryAt      clock.Local
+	currentUntil clock.Local
+}
+
+// headLink is the state of the exchange of epochs and heads on one link.
+type headLink struct {
+	// requestedAt is 0 unless a request is unanswered.
+	requestedAt, distrustedUntil clock.Local
+	// firstHeight is that of the neighbor's first Status of its epoch.
+	firstHeight chain.Height
+	sentEpoch   chain.EpochNumber
+	// The neighbor gets each height of servedEpoch once.
+	servedEpoch  chain.EpochNumber
+	servedHeight chain.Height
+}
+
+func (gossip *Gossip) isOnSameEpoch(neighbor *link) bool {
+	return neighbor.hasStatus && neighbor.status.Epoch == gossip.Inbox.Chain.Epoch().Number()
+}
+
+// IsCurrent reports whether the node has recently had the head of most of its outbound neighbors.
+func (gossip *Gossip) IsCurrent(now clock.Local) bool { return now < gossip.heads.currentUntil }
+
+func (gossip *Gossip) updateCurrent(now clock.Local) {
+	epoch, height := gossip.Inbox.Chain.Epoch().Number(), gossip.Inbox.Chain.Head().Height
+	isMatched := func(l *link) bool {
+		return l.isRegular() && l.hasStatus && now.Sub(l.heardAt) < helloTimeout && (l.status.Epoch < epoch || gossip.Inbox.Chain.HasConflict() ||
+			l.status.Epoch == epoch && l.heads.firstHeight <= height && l.status.Height <= height+maxHeadLag)
+	}
+	if gossip.countLinks(isMatched) >= gossip.dialer.getQuorum() {
+		gossip.heads.currentUntil = now.Add(currentLifetime)
+	}
+}
+
+// announceNewHead tells the neighbors that lack a new head or epoch at once.
+func (gossip *Gossip) announceNewHead(now clock.Local) {
+	head := gossip.Inbox.Chain.Head()
+	if head == gossip.heads.announced {
+		return
+	}
+	gossip.heads.announced = head
+	for _, neighbor := range gossip.links {
+		if gossip.sendEpoch(neighbor); neighbor.announcer.hasHello && (!gossip.isOnSameEpoch(neighbor) || neighbor.status.Height < head.Height) {
+			gossip.announce(now, neighbor)
+		}
+	}
+}
+
+func (gossip *Gossip) sendEpoch(neighbor *link) {
+	if epoch := gossip.Inbox.Chain.Epoch(); neighbor.hasStatus && epoch.Number() > max(neighbor.status.Epoch, neighbor.heads.sentEpoch) {
+		neighbor.heads.sentEpoch, gossip.getFrame(neighbor).Epoch = epoch.Number(), epoch.Bytes()
+	}
+}
+
+// exchangeHeads processes the parts of a frame that concern the epoch and the newest checkpoints.
+func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wire.Frame) error {
+	state := &neighbor.heads
+	if frame.Epoch != nil {
+		epoch, err := chain.ParseEpoch(frame.Epoch, gossip.Roster.Operator())
+		if err != nil {
+			return err
+		}
+		gossip.Inbox.HandleEpoch(now, epoch)
+	}
+	if frame.HeadRequest != nil {
+		gossip.serveHeads(now.Local, neighbor, *frame.HeadRequest)
+	}
+	if frame.Heads != nil {
+		if state.requestedAt == 0 {
+			return errors.New("heads answer no request")
+		}
+		previousHeight := gossip.Inbox.Chain.Head().Height
+		isValid := gossip.receiveCheckpoints(now, frame.Heads)
+		height := gossip.Inbox.Chain.Head().Height
+		isUseless := !isValid || height == previousHeight && neighbor.status.Height > height+1
+		if isUseless {
+			neighbor.status.Height = min(neighbor.status.Height, height) // Only its next Status causes another request.
+		}
+		if isUseless || now.Local.Sub(state.requestedAt) > gossip.getRequestTimeout()/headTimeoutDivisor {
+			state.distrustedUntil = now.Local.Add(headDistrustDuration)
+		}
+		state.requestedAt = 0
+	}
+	if frame.Status != nil || frame.Heads != nil || frame.Epoch != nil {
+		gossip.sendEpoch(neighbor)
+		gossip.pullHead(now.Local)
+	}
+	return nil
+}
+
+// receiveCheckpoints reports whether a reply has checkpoints, and all are valid. An invalid one breaks
+// no rule, because either side's epoch may have changed since the request.
+func (gossip *Gossip) receiveCheckpoints(now clock.Instant, reply *wire.CheckpointReply) bool {
+	for _, checkpoint := range reply.Checkpoints {
+		if gossip.Inbox.HandleCheckpoint(now, checkpoint) != nil {
+			return false
+		}
+	}
+	return len(reply.Checkpoints) > 0
+}
+
+func (gossip *Gossip) serveHeads(now clock.Local, neighbor *link, after chain.Height) {
+	state, reply, size := &neighbor.heads, &wire.CheckpointReply{}, 0
+	if epoch := gossip.Inbox.Chain.Epoch().Number(); epoch != state.servedEpoch {
+		state.servedEpoch, state.servedHeight = epoch, 0
+	}
+	for _, checkpoint := range gossip.Inbox.Chain.ListRecent(max(after, state.servedHeight)) {
+		if size >= maxReplySize || len(reply.Checkpoints) == wire.MaxCheckpointCount {
+			break
+		}
+		reply.Checkpoints, state.servedHeight, size = append(reply.Checkpoints, checkpoint), checkpoint.Height, size+len(checkpoint.Bytes())
+	}
+	gossip.Uplink.Spend(now, size)
+	gossip.sendAlone(neighbor, &wire.Frame{Heads: reply})
+}
+
+// pullHead requests the newer checkpoints from one neighbor, unless a request that may still be answered in time is open.
+func (gossip *Gossip) pullHead(now clock.Local) {
+	gossip.heads.retryAt = clock.Never
+	height, timeout := gossip.Inbox.Chain.Head().Height, gossip.getRequestTimeout()
+	var source *link
+	var trustedAt, distrustedAt clock.Local // from when a source of each kind may be asked
+	for _, neighbor := range gossip.links {
+		switch state := &neighbor.heads; {
+		case state.requestedAt != 0 && now >= state.distrustedUntil:
+			trustedAt = max(trustedAt, state.requestedAt.Add(timeout/headTimeoutDivisor))
+		case state.requestedAt != 0:
+			distrustedAt = max(distrustedAt, state.requestedAt.Add(timeout))
+		case neighbor.status.Height > height && gossip.isOnSameEpoch(neighbor) && (source == nil || state.distrustedUntil < source.heads.distrustedUntil):
+			source = neighbor
+		}
+	}
+	if source == nil || gossip.Inbox.Chain.HasConflict() {
+		return
+	}
+	dueAt := trustedAt
+	if now < source.heads.distrustedUntil {
+		dueAt = max(trustedAt, distrustedAt)
+	}
+	if now < dueAt {
+		gossip.heads.retryAt = dueAt
+		return
+	}
+	source.heads.requestedAt, gossip.getFrame(source).HeadRequest = now, &height
+}

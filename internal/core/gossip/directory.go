@@ -1,0 +1,42 @@
+package gossip
+
+import (
+	"slices"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// SetDirectoryPeers names the other directories while this node is one. It keeps a link to each beside
+// its sampled ones, and takes directory messages only from them. The caller must not modify peers afterwards.
+func (gossip *Gossip) SetDirectoryPeers(peers []roster.Index) { gossip.directoryPeers = peers }
+
+func (gossip *Gossip) isDirectoryPeer(peer roster.Index) bool {
+	return slices.Contains(gossip.directoryPeers, peer)
+}
+
+// SendToDirectory sends payload on the newest link to peer, and returns false if there is none.
+// An older link may be one that the peer has lost in a restart.
+func (gossip *Gossip) SendToDirectory(peer roster.Index, payload []byte) bool {
+	for _, neighbor := range slices.Backward(gossip.links) {
+		if neighbor.peer == peer && neighbor.announcer.hasHello {
+			gossip.sendAlone(neighbor, &wire.Frame{DirectoryMessage: payload})
+			return true
+		}
+	}
+	return false
+}
+
+func (gossip *Gossip) dialDirectoryPeers(now clock.Local) {
+	for _, peer := range gossip.directoryPeers {
+		if _, isRelay := gossip.Roster.RelayRank(peer); isRelay && !gossip.dialer.hasDialed(peer) && !gossip.hasRegularLink(peer) {
+			gossip.dialRegular(now, peer)
+		}
+	}
+}
+
+// getLinkTarget returns the number of regular links to keep, those to directory peers included.
+func (gossip *Gossip) getLinkTarget() int {
+	return max(gossip.dialer.target, min(gossip.dialer.target+len(gossip.directoryPeers), gossip.Roster.RelayCount()-1))
+}

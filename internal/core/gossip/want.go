@@ -1,0 +1,93 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+// want is the state of one missing message's download, which all links share.
+type want struct {
+	short message.ShortID
+	// referenceCount counts its queued offers and open requests.
+	referenceCount int
+	// holderBits has the link.holderBit of each link that has offered it.
+	holderBits uint64
+	// requestedFrom is nil unless a request is open and has not timed out.
+	requestedFrom *link
+	// changedAt is when it was created, or last lost its request. hedgeAt is 0 before the first request.
+	changedAt, hedgeAt clock.Local
+	failures           []supplyFailure
+	hasTimedOut        bool
+	isDone             bool
+}
+
+// supplyFailure is the last time at which a peer was asked for a want and did not supply it.
+type supplyFailure struct {
+	peer     roster.Index
+	failedAt clock.Local
+}
+
+func (gossip *Gossip) getWant(now clock.Local, short message.ShortID) *want {
+	wanted := gossip.wants[short]
+	if wanted == nil {
+		wanted = &want{short: short, changedAt: now}
+		gossip.wants[short] = wanted
+	}
+	return wanted
+}
+
+// releaseWant drops a reference. A want with failures stays until expireRequests removes it.
+func (gossip *Gossip) releaseWant(wanted *want) {
+	if wanted.referenceCount--; wanted.referenceCount == 0 && len(wanted.failures) == 0 {
+		gossip.finishWant(wanted)
+	}
+}
+
+func (gossip *Gossip) finishWant(wanted *want) {
+	if !wanted.isDone {
+		wanted.isDone = true
+		delete(gossip.wants, wanted.short)
+	}
+}
+
+// mayRequest reports whether it is neighbor's turn to be asked for a want. isIdle says that the link
+// had no open request. None is idle while the downlink is full, when duplicates would do harm.
+func (gossip *Gossip) mayRequest(now clock.Local, neighbor *link, wanted *want, isIdle bool) bool {
+	if wanted.requestedFrom != nil {
+		// Colluders could otherwise hold a message in turns, each for a timeout that they have stretched.
+		return now >= wanted.hedgeAt && isIdle && neighbor.isOutbound && wanted.requestedFrom != neighbor
+	}
+	lastResortAge := 2 * gossip.getRequestTimeout()
+	isDoubtful := now < neighbor.puller.penaltyUntil || !neighbor.isOutbound && !neighbor.puller.hasSupplied && wanted.hasTimedOut
+	return (!isDoubtful || now.Sub(wanted.changedAt) >= lastResortAge) && !wanted.isBarred(neighbor.peer, now.Add(-lastResortAge))
+}
+
+func (wanted *want) recordRequest(now clock.Local, neighbor *link) {
+	wanted.referenceCount++
+	wanted.hedgeAt = max(cmp.Or(wanted.hedgeAt, now.Add(maxRequestTimeout)), now.Add(minRequestTimeout))
+	wanted.requestedFrom = cmp.Or(wanted.requestedFrom, neighbor)
+}
+
+// recordFailure lets another link request a want that neighbor has not supplied.
+func (wanted *want) recordFailure(now clock.Local, neighbor *link) {
+	wanted.failures = slices.DeleteFunc(wanted.failures, func(failure supplyFailure) bool {
+		return failure.peer == neighbor.peer || now.Sub(failure.failedAt) > wantLifetime
+	})
+	wanted.failures = append(wanted.failures, supplyFailure{neighbor.peer, now})
+	if wanted.requestedFrom == neighbor {
+		wanted.requestedFrom, wanted.hasTimedOut, wanted.changedAt = nil, true, now
+	}
+}
+
+// isBarred reports whether peer has failed, and it or another one has done so after since. Peers
+// that have not failed then have the first choice, however many others take turns in failing.
+func (wanted *want) isBarred(peer roster.Index, since clock.Local) bool {
+	index := slices.IndexFunc(wanted.failures, func(failure supplyFailure) bool { return failure.peer == peer })
+	// Among those that have failed, the one that did so longest ago is first.
+	return index >= 0 && wanted.failures[len(wanted.failures)-1].failedAt.Add(time.Duration(index)*sweepInterval) > since
+}

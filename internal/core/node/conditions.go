@@ -1,0 +1,108 @@
+package node
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"treecast/internal/core/admission"
+	"treecast/internal/core/availability"
+	"treecast/internal/core/counter"
+	"treecast/internal/core/outbox"
+	"treecast/internal/core/probe"
+	"treecast/internal/core/relay"
+	"treecast/internal/core/schedule"
+	"treecast/internal/core/token"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/csprng"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// defaultHopSuccess is assumed until some neighbor has measured a batch.
+const defaultHopSuccess = 0.99
+
+// createSender creates the outbox, and the parts that measure the network for it.
+func (node *Node) createSender(config Config, duties *schedule.Schedule, newGenerator func() *csprng.Generator) {
+	now := node.now.Local
+	node.meter = admission.NewMeter(config.Roster, duties.TreeDuration())
+	node.limiter = admission.NewLimiter(config.Roster)
+	node.prober = probe.New(probe.Config{
+		Roster: config.Roster, Self: config.Self, Random: rand.New(newGenerator()),
+		Clock: &node.clock, Output: &node.output, Counters: &node.counters,
+		GetFloodReport: node.getFloodReport, RecordFloodReport: node.recordFloodReport,
+	}, now)
+	node.wallet = token.NewWallet(config.TokenScheme, config.Roster, newGenerator(), config.TokenStock)
+	node.issuer = token.NewIssuer(config.TokenScheme, config.Roster, config.UploadMbitPerSecond)
+	node.outbox = outbox.New(outbox.Config{
+		Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator(), Wallet: node.wallet,
+	}, config.Outbox, now, now.Add(duties.GetMaxReleaseDelay()))
+}
+
+func (node *Node) answerProbe(from roster.Index, probe *wire.Probe) {
+	node.prober.HandleProbe(node.clock.GetReportedInstant(node.now.Local), from, probe, node.inbox.Chain.Epoch().Number(), node.inbox.GetSyncedHeight())
+}
+
+// updateConditions passes the public state of the network to the outbox.
+func (node *Node) updateConditions(now clock.Local) {
+	if node.gossip.IsCatchingUp() {
+		node.meter.DiscardSamples()
+	}
+	node.meter.Update(now, node.gossip.GetLag())
+	node.limiter.RecordDeliveryRate(now, node.meter.GetRate())
+	if hopSuccess := node.measureHopSuccess(node.now.Network, node.availability.GetActive(node.now.Network)); hopSuccess != node.hopSuccess || node.burstSize == 0 {
+		node.hopSuccess = hopSuccess
+		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(hopSuccess))
+	}
+	conditions := outbox.Conditions{
+		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
+		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale(), IsMajorityUnproven: !node.prober.HasRecentProof(now),
+		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensEnforced: node.limiter.AreTokensEnforced(), AreTokensCommon: node.limiter.AreTokensCommon(),
+	}
+	conditions.FloorProbability, conditions.IsBeyondFaultBound = node.meter.GetFloor(), node.isBeyondFaultBound()
+	conditions.ArrivalProbability, conditions.LastReplyAt = node.arrivalProbability, node.lastReplyAt
+	conditions.UnacknowledgedCount = node.gossip.CountUnacknowledged()
+	conditions.ThresholdLoad = node.limiter.ComputeThresholdLoad(node.meter.GetRate())
+	conditions.RemovedEnd, conditions.RemovedUntil = node.gossip.GetRemovedEnd(), node.gossip.GetRemovedUntil()
+	conditions.SuspectedUntil = node.prober.GetMedianClaim(node.now.Network)
+	conditions.SuspectedEnd = node.gossip.FindSuspectedEnd(conditions.SuspectedUntil)
+	if obstacle, exists := node.findObstacle(); exists {
+		conditions.NotReadyReason = obstacle.Message
+	}
+	if node.prober.IsTooDistant() {
+		conditions.NoTreeReason = tooDistantReason
+	}
+	node.outbox.SetConditions(conditions)
+}
+
+// measureHopSuccess prefers the directory's probes to the batch sizes that the
+// neighbors report, which also fall when members emit no cover.
+func (node *Node) measureHopSuccess(now clock.Network, bitmap *availability.Bitmap) uint8 {
+	if bitmap.IsCurrent(now) {
+		return bitmap.HopSuccess()
+	}
+	return node.gossip.GetHopSuccess(node.getOwnHopSuccess())
+}
+
+func (node *Node) getOwnHopSuccess() uint8 {
+	if hopSuccess, exists := node.relay.GetHopSuccess(); exists {
+		return uint8(max(math.Round(hopSuccess*math.MaxUint8), 1))
+	}
+	return 0
+}
+
+func decodeHopSuccess(hopSuccess uint8) float64 {
+	if hopSuccess == 0 {
+		return defaultHopSuccess
+	}
+	return float64(hopSuccess) / math.MaxUint8
+}
+
+func (node *Node) release(release relay.Release) {
+	screened := node.gossip.ScreenReleases(node.now, release.Messages)
+	selected := node.meter.SelectReleases(release.Round, screened, release.CellCount, node.burstSize)
+	node.counters[counter.ReleaseRefused] += uint64(len(release.Messages) - len(screened))
+	node.counters[counter.ReleaseShed] += uint64(len(screened) - len(selected))
+	for _, released := range selected {
+		node.gossip.Release(node.now, released)
+	}
+}
