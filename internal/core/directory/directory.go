@@ -1,0 +1,255 @@
+// Package directory makes a relay one of the few that sign checkpoints (docs/checkpoints.md).
+//
+// Pooled messages (propose.go) and signed reports (poll.go, seal.go) enter a raft log (consensus.go, election.go,
+// raftlog.go, snapshot.go). The sequencer turns that log into checkpoints (sequencer.go, verdict.go, report.go,
+// floor.go, index.go), which a quorum signs (sign.go). These invariants hold:
+//
+//   - A checkpoint is a function of the epoch and the committed log alone.
+//   - A directory signs only after its bodies and the commit index are durable, and so once per height.
+//   - State from a peer, whether a snapshot or the index, is used only if it matches a signed hash.
+//   - An entry is deleted only after most relays and this node's inbox have stored what it lists.
+package directory
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// The intervals of Tick: while the storage or the sequencer has work, while messages await acceptance, and otherwise.
+const (
+	busyTickInterval   = 5 * time.Millisecond
+	activeTickInterval = 25 * time.Millisecond
+	idleTickInterval   = 250 * time.Millisecond
+)
+
+// messageKind starts a message between directories. The number of the sender's epoch follows it.
+type messageKind uint8
+
+const (
+	kindRaft messageKind = iota + 1
+	kindReport
+	kindProposal
+	kindProposalAck
+	kindSignature
+	kindSnapshotRequest
+	kindSnapshotPart
+	kindIndexRequest
+	kindIndexChunk
+)
+
+// Config connects a Directory to the rest of its node.
+type Config struct {
+	// Inbox also gives the roster in force, this node's index and the epoch.
+	Inbox *inbox.Inbox
+	// Storage may be nil.
+	Storage Storage
+	Random  *rand.Rand
+	// Output takes the probes of the poll, and GetFloodReport answers those of this node itself.
+	Output         *wire.Output
+	GetFloodReport func() wire.FloodReport
+	// SetPeers names the members to keep links with. Send returns false if peer has none.
+	SetPeers func(peers []roster.Index)
+	Send     func(peer roster.Index, payload []byte) bool
+}
+
+// Directory is idle unless the node's epoch names it with the key of its Storage.
+type Directory struct {
+	Config
+	network keys.NetworkID
+	// now is the time of the latest event.
+	now           clock.Instant
+	isTimeTrusted bool
+	tickedAt      clock.Local
+
+	// key, db and index are nil until the storage has a key.
+	key   ed25519.PrivateKey
+	db    *database
+	index *listingIndex
+	epoch *chain.Epoch
+	peers []roster.Index
+	// group is nil unless this node is a working directory of epoch.
+	group    *group
+	reopenAt clock.Local
+	problem  error
+}
+
+// Status describes a node's work as a directory.
+type Status struct {
+	// IsAppointed: the epoch names this member. IsLeader: it leads the raft group.
+	IsAppointed, IsLeader bool
+	// WasRolledBack: this process has found that its disk had lost synced entries, and has fetched them again.
+	WasRolledBack bool
+	// Problem is why an appointed directory does not sign, or nil.
+	Problem error
+}
+
+var (
+	errKeyLost      = errors.New("this node lacks the key with which the epoch names it, as after the loss of its disk; appoint the directories again in a new epoch")
+	errIndexMissing = errors.New("this directory is fetching the index of the listed messages; if no directory has it any more, sign a new epoch that rebuilds it")
+)
+
+// New returns a Directory that reads its storage at the first Tick.
+func New(config Config) *Directory {
+	return &Directory{Config: config, network: config.Inbox.Roster.NetworkID()}
+}
+
+// Tick runs everything that is due. Call it several times a second, and no later than NextTick.
+func (directory *Directory) Tick(now clock.Instant, isTimeTrusted bool) {
+	directory.now, directory.isTimeTrusted = now, isTimeTrusted
+	if !directory.openDatabase() {
+		return
+	}
+	directory.followEpoch()
+	g := directory.group
+	if g == nil || now.Local < directory.NextTick() {
+		return
+	}
+	directory.tickedAt, directory.problem = now.Local, g.runTimers()
+	if g.failure != nil {
+		directory.group, directory.problem, directory.reopenAt = nil, g.failure, now.Local.Add(requestTimeout)
+		if errors.Is(g.failure, errDiverged) {
+			directory.reopenAt = math.MaxInt64
+		}
+	}
+}
+
+// NextTick returns when Tick is next due.
+func (directory *Directory) NextTick() clock.Local {
+	g, interval := directory.group, idleTickInterval
+	switch {
+	case g == nil:
+		return math.MaxInt64
+	case directory.problem != nil:
+	case !g.db.isSynced() || len(g.delayed) > 0 || g.hasIndex() && g.appliedIndex < g.committedIndex:
+		interval = busyTickInterval
+	case !g.hasIndex() || g.election.leader != noSigner && (g.hasUnreplicatedMessages() || g.proposer.cursor < g.Inbox.GetLastSerial()):
+		interval = activeTickInterval
+	}
+	return min(directory.tickedAt.Add(interval), g.getElectionDeadline())
+}
+
+// openDatabase reports whether the node has a database.
+func (directory *Directory) openDatabase() bool {
+	if directory.db != nil || directory.Storage == nil || directory.Storage.GetKey() == nil {
+		return directory.db != nil
+	}
+	value, err := directory.Storage.Get([]byte{prefixIndexRange})
+	if directory.problem = err; err != nil {
+		return false
+	}
+	count := directory.Storage.CountSynced()
+	directory.key = directory.Storage.GetKey()
+	directory.db = &database{storage: directory.Storage, writtenCount: count, syncedCount: count, overlay: map[string]unsyncedValue{}}
+	directory.index = &listingIndex{db: directory.db}
+	decodeFixed(value, &directory.index.stored)
+	return true
+}
+
+func findSigner(directories []chain.Directory, member roster.Index) int {
+	return slices.IndexFunc(directories, func(other chain.Directory) bool { return other.Member == member })
+}
+
+// findOwnSigner returns the index at which term names this node with its key, or noSigner.
+func (directory *Directory) findOwnSigner(term chain.Term) int {
+	return slices.Index(term.Directories, chain.Directory{Member: directory.Inbox.Self, Key: chain.DirectoryKey(directory.key[ed25519.SeedSize:])})
+}
+
+// followEpoch opens the group of the inbox's epoch.
+func (directory *Directory) followEpoch() {
+	epoch := directory.Inbox.Chain.Epoch()
+	if epoch == nil {
+		return
+	}
+	if epoch != directory.epoch {
+		directory.epoch, directory.group, directory.problem, directory.reopenAt = epoch, nil, nil, 0
+	}
+	signer := directory.findOwnSigner(epoch.GetTerm())
+	if directory.updatePeers(signer != noSigner); directory.group != nil {
+		return
+	}
+	if directory.db.updateSyncedCount(); signer != noSigner && directory.db.isSynced() && directory.now.Local >= directory.reopenAt {
+		directory.reopenAt = directory.now.Local.Add(requestTimeout)
+		if directory.group, directory.problem = openGroup(directory, signer); directory.problem != nil {
+			directory.group = nil
+		}
+	}
+}
+
+// updatePeers links the epoch's directories with each other. Until their first
+// checkpoint, it also links them with the earlier ones, which have the index.
+func (directory *Directory) updatePeers(isAppointed bool) {
+	epoch := directory.epoch
+	terms := epoch.Terms[max(directory.Inbox.Chain.Head().Epoch, 1)-1:]
+	if !slices.ContainsFunc(terms, func(term chain.Term) bool { return directory.findOwnSigner(term) != noSigner }) {
+		terms = nil
+	} else if !isAppointed {
+		terms = terms[len(terms)-1:]
+	}
+	peers := make([]roster.Index, 0, 2*chain.MaxDirectoryCount)
+	for _, term := range terms {
+		for _, other := range term.Directories {
+			if other.Member != directory.Inbox.Self && !slices.Contains(peers, other.Member) {
+				peers = append(peers, other.Member)
+			}
+		}
+	}
+	if !slices.Equal(peers, directory.peers) {
+		directory.peers = slices.Clone(peers)
+		directory.SetPeers(directory.peers)
+	}
+}
+
+func (directory *Directory) encodeMessage(kind messageKind, values ...any) []byte {
+	return appendFixed(appendFixed(make([]byte, 0, 64), uint8(kind), uint32(directory.epoch.Number())), values...)
+}
+
+// HandleMessage processes a wire.Frame.DirectoryMessage, and does not retain payload. It ignores an invalid one.
+func (directory *Directory) HandleMessage(now clock.Instant, from roster.Index, payload []byte) {
+	var kind messageKind
+	var number chain.EpochNumber
+	reader := decoder{remaining: payload}
+	reader.readFixed((*uint8)(&kind), (*uint32)(&number))
+	if !slices.Contains(directory.peers, from) || number != directory.epoch.Number() || directory.epoch != directory.Inbox.Chain.Epoch() {
+		return
+	}
+	directory.now = now
+	switch g := directory.group; {
+	case kind == kindIndexRequest:
+		directory.handleIndexRequest(from, reader.remaining)
+	case g == nil || g.failure != nil:
+	case kind == kindIndexChunk:
+		g.handleIndexChunk(reader.remaining)
+	case findSigner(g.directories, from) != noSigner:
+		g.handleMessage(findSigner(g.directories, from), kind, reader.remaining)
+	}
+}
+
+// GetStatus describes the directory as of the latest Tick.
+func (directory *Directory) GetStatus() Status {
+	epoch := directory.Inbox.Chain.Epoch()
+	if epoch == nil || findSigner(epoch.GetTerm().Directories, directory.Inbox.Self) == noSigner {
+		return Status{}
+	}
+	status := Status{IsAppointed: true, Problem: directory.problem}
+	switch g := directory.group; {
+	case status.Problem != nil || directory.now == clock.Instant{}:
+	case directory.key == nil || directory.findOwnSigner(epoch.GetTerm()) == noSigner:
+		status.Problem = errKeyLost
+	case g != nil && !g.hasIndex():
+		status.Problem = errIndexMissing
+	case g != nil:
+		status.IsLeader, status.WasRolledBack = g.isLeader(), g.hasLostEntries
+	}
+	return status
+}

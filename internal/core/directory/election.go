@@ -1,0 +1,129 @@
+package directory
+
+import (
+	"time"
+
+	"treecast/internal/format/clock"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// leaseTimeout without a heartbeat lets a follower vote for another directory.
+	leaseTimeout = 350 * time.Millisecond
+	// The directory after the last leader campaigns after electionTimeout, and each further one electionStagger
+	// later. A split vote would cost another timeout, and with one of four down every vote is needed.
+	electionTimeout = 450 * time.Millisecond
+	electionStagger = 150 * time.Millisecond
+	// maxBackoffCount bounds the doublings of a timeout, which let slow disks and hosts finish an election.
+	maxBackoffCount = 4
+	// quorumTimeout without a quorum's responses ends a leader's term.
+	quorumTimeout = 2 * time.Second
+	// omissionTimeout is the age of its own latest report in the chain at which a follower suspects the leader.
+	omissionTimeout = 5 * time.Second
+	// suspicionDuration is how long it then ignores that leader. If a quorum does, that suffices for an election.
+	suspicionDuration = 3 * time.Second
+)
+
+// election replaces raft's own timer, which draws from crypto/rand. Only a leader's node is ticked.
+type election struct {
+	term uint64
+	// leader is noSigner while none is known, and lastLeader is the latest other value.
+	leader, lastLeader int
+	// failedCount is the number of terms since a leader was known.
+	failedCount                         int
+	leaseEndAt, campaignAt, heartbeatAt clock.Local
+	// excusedAt is the latest time at which the leader could not be expected to include this directory's report.
+	excusedAt clock.Local
+	// suspicionCount is the number of suspicions since this directory's report was last included.
+	suspicionCount int
+	suspect        int
+	suspectedUntil clock.Local
+}
+
+func (g *group) isLeader() bool { return g.election.leader == g.signer }
+
+func (g *group) resetElectionTimer() {
+	timer, count := &g.election, len(g.directories)
+	rank := (g.signer - timer.lastLeader - 1 + count) % count
+	timeout := electionTimeout + time.Duration(rank)*electionStagger + time.Duration(g.Random.Int64N(int64(electionStagger/3)))
+	timer.campaignAt = g.now.Local.Add(timeout << min(max(timer.failedCount-1, 0), maxBackoffCount))
+}
+
+func (g *group) recordLeaderContact() {
+	g.election.leaseEndAt = g.now.Local.Add(leaseTimeout)
+	g.resetElectionTimer()
+}
+
+// observeLeader follows a change of raft's term or leader.
+func (g *group) observeLeader() {
+	timer, status := &g.election, g.node.BasicStatus()
+	if status.GetTerm() != timer.term {
+		timer.term, timer.leader, timer.excusedAt = status.GetTerm(), noSigner, g.now.Local
+		timer.failedCount++
+		g.resetElectionTimer()
+		g.proposer = proposer{}
+	}
+	leader := getSigner(status.Lead)
+	if leader == timer.leader {
+		return
+	}
+	if timer.leader = leader; leader != noSigner {
+		timer.lastLeader, timer.failedCount = leader, 0
+		g.recordLeaderContact()
+	}
+	g.leadership = newLeadership(len(g.sequencer.arrivals))
+}
+
+func (g *group) tickElection() {
+	timer, now := &g.election, g.now.Local
+	switch {
+	case g.isLeader():
+		if now >= timer.heartbeatAt {
+			timer.heartbeatAt = now.Add(heartbeatInterval)
+			g.callRaft(func() error { g.node.Tick(); return nil })
+		}
+	case now >= timer.campaignAt:
+		if g.resetElectionTimer(); g.canReport() && g.db.isSynced() {
+			g.callRaft(g.node.Campaign)
+		}
+	case timer.leader != noSigner && now >= timer.leaseEndAt:
+		g.callRaft(g.node.ForgetLeader)
+	}
+	g.checkReportAge()
+}
+
+func (g *group) getElectionDeadline() clock.Local {
+	switch timer := &g.election; timer.leader {
+	case g.signer:
+		return timer.heartbeatAt
+	case noSigner:
+		return timer.campaignAt
+	default:
+		return min(timer.leaseEndAt, timer.campaignAt)
+	}
+}
+
+// checkReportAge suspects a leader that sends heartbeats, but seals nothing or omits this directory's reports.
+func (g *group) checkReportAge() {
+	timer, current := &g.election, g.sequencer.state
+	switch {
+	case g.now.Network.Sub(current.reporters[g.signer].Report.Clock) < omissionTimeout:
+		timer.suspicionCount = 0
+	case timer.leader == noSigner || g.isLeader() || !g.canReport() || current.header.Height+1 < g.Inbox.Chain.Head().Height,
+		isHalted(&current.header) && g.poll.provenHeight <= current.header.ReplicatedHeight:
+		timer.excusedAt = g.now.Local
+	case g.now.Local.Sub(timer.excusedAt) >= omissionTimeout<<min(timer.suspicionCount, maxBackoffCount):
+		g.suspectLeader()
+	}
+}
+
+func (g *group) suspectLeader() {
+	timer := &g.election
+	timer.suspect, timer.suspectedUntil, timer.excusedAt = timer.leader, g.now.Local.Add(suspicionDuration), g.now.Local
+	timer.suspicionCount++
+	g.proposer = proposer{}
+}
+
+func (g *group) isSuspected(signer int) bool {
+	return signer == g.election.suspect && g.now.Local < g.election.suspectedUntil
+}

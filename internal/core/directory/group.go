@@ -1,0 +1,141 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+
+	"go.etcd.io/raft/v3"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// maxApplySize bounds the entries that one event applies, so that cells are not delayed.
+const maxApplySize = 4 * maxBatchSize
+
+// group is a directory's part in the raft group of one epoch.
+type group struct {
+	*Directory
+	directories []chain.Directory
+	// signer is this node's index into directories.
+	signer int
+	// failure, if not nil, has stopped the group.
+	failure error
+	// hasLostEntries: the leader has committed entries that this directory had acknowledged, and lacks.
+	hasLostEntries bool
+
+	node    *raft.RawNode
+	log     *raftLog
+	delayed []delayedMessages
+	// The entries up to committedIndex are committed, and durable here.
+	committedIndex, appliedIndex uint64
+	election                     election
+	leadership                   leadership
+
+	sequencer    sequencer
+	transfer     *indexTransfer
+	isRebuilding bool
+	download     *snapshotDownload
+	compaction   compaction
+	// compactedEnd is the Listed.End of the log's snapshot.
+	compactedEnd chain.Position
+
+	proposer   proposer
+	signing    signing
+	poll       poll
+	reports    [chain.MaxDirectoryCount]receivedReport
+	reportedAt clock.Local
+}
+
+func openGroup(directory *Directory, signer int) (*group, error) {
+	log, err := loadRaftLog(directory.db, directory.epoch)
+	if err != nil {
+		return nil, err
+	}
+	g := &group{Directory: directory, directories: directory.epoch.GetTerm().Directories, signer: signer, log: log}
+	if len(log.snapshotData) == 0 {
+		g.restoreSequencer(newState(g.epoch), nil)
+	} else if restored, certified := parseState(g.network, g.epoch, log.snapshotData); restored != nil {
+		g.restoreSequencer(restored, certified)
+	} else {
+		return nil, fmt.Errorf("%w: its snapshot at raft index %d is invalid", errDamaged, log.snapshotIndex)
+	}
+	// The first directory is normally the monitor, so it campaigns last.
+	g.election = election{leader: noSigner, lastLeader: 0}
+	g.resetElectionTimer()
+	g.node, err = newRawNode(signer, log)
+	return g, err
+}
+
+func (g *group) sendTo(signer int, payload []byte) bool {
+	return g.Send(g.directories[signer].Member, payload)
+}
+
+func (g *group) hasAppliedAll() bool { return g.appliedIndex == g.node.BasicStatus().GetCommit() }
+
+func (g *group) hasUnreplicatedMessages() bool {
+	header := &g.sequencer.state.header
+	return header.ReplicatedEnd < header.Listed.End || len(g.proposer.tracked) > 0
+}
+
+// runTimers does all that is due, and returns a failure of the storage, which the next call may not have.
+func (g *group) runTimers() error {
+	g.callRaft(func() error { return nil })
+	err := errors.Join(g.prepareIndex(), g.applyCommitted())
+	if g.publishDrafts(); g.failure != nil {
+		return err
+	}
+	g.tickElection()
+	g.tickPoll()
+	g.proposePooled()
+	g.sendReportIfDue()
+	g.sealIfDue()
+	return errors.Join(err, g.compactLog())
+}
+
+func (g *group) applyCommitted() error {
+	if !g.hasIndex() || g.failure != nil || g.appliedIndex >= g.committedIndex {
+		return nil
+	}
+	entries, err := g.log.Entries(g.appliedIndex+1, g.committedIndex+1, maxApplySize)
+	for _, entry := range entries[:min(len(entries), chain.MaxUnreplicatedCount)] {
+		checkpoint, bodies, err := g.sequencer.applyEntry(entry.GetData())
+		if err != nil {
+			return err
+		}
+		if g.appliedIndex++; checkpoint == nil {
+			continue
+		}
+		g.signing.drafts = append(g.signing.drafts, &draft{Checkpoint: checkpoint, bodies: bodies, writtenCount: g.db.writtenCount})
+		g.signing.ownHashes[checkpoint.Height%heightWindow] = heightHash{checkpoint.Height, checkpoint.Hash()}
+		maps.DeleteFunc(g.leadership.appended, func(_ message.ID, raftIndex uint64) bool { return raftIndex < g.appliedIndex })
+		g.recordVerdicts(checkpoint)
+		g.planCompaction()
+	}
+	return err
+}
+
+func (g *group) handleMessage(sender int, kind messageKind, encoded []byte) {
+	switch kind {
+	case kindRaft:
+		g.handleRaftMessage(sender, encoded)
+	case kindReport:
+		g.handleReport(sender, encoded)
+	case kindProposal:
+		g.handleProposal(sender, encoded)
+	case kindProposalAck:
+		if sender == g.election.leader {
+			g.proposer.nextForwardAt = g.now.Local
+		}
+	case kindSignature:
+		g.handleSignature(sender, encoded)
+		g.publishDrafts()
+	case kindSnapshotRequest:
+		g.handleSnapshotRequest(sender, encoded)
+	case kindSnapshotPart:
+		g.handleSnapshotPart(sender, encoded)
+	default:
+	}
+}

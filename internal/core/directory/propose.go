@@ -1,0 +1,173 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+const (
+	// forwardDelay is how long a follower leaves a message to the leader, which normally has it by gossip too.
+	forwardDelay = time.Second
+	// repeatDelay is the time between two proposals of a message that stays pooled.
+	repeatDelay = time.Second
+	// predecessorTimeout is how long a successor awaits its predecessor before it is proposed as an orphan.
+	predecessorTimeout = 2 * time.Second
+	// maxOmissionCount proposals of one message without a verdict make a follower suspect the leader.
+	maxOmissionCount = 4
+	// maxTrackedCount bounds proposer.tracked. The rest of the pool waits for its turn.
+	maxTrackedCount = 3 * chain.MaxVerdictCount
+	// maxReadCount bounds the messages that one event reads, so that cells are not delayed.
+	maxReadCount = 512
+)
+
+// proposer offers the messages of this node's pool to the log, oldest first. It restarts with each term.
+type proposer struct {
+	// cursor is the last inbox.Entry.Serial that was added to tracked.
+	cursor  uint64
+	tracked []*proposal
+	// nextForwardAt is in the future while the leader has not acknowledged a proposal.
+	nextForwardAt clock.Local
+	// spareCount is the number of checkpoints that had room for more verdicts.
+	spareCount int
+}
+
+type proposal struct {
+	entry *inbox.Entry
+	// body is nil until the message is due.
+	body             *message.Message
+	trackedAt, dueAt clock.Local
+	isFinished       bool
+	// attemptCount counts a repeat only if proposer.spareCount has changed, so that a backlog is no omission.
+	attemptCount, spareCount int
+}
+
+func (g *group) trackPool() {
+	p := &g.proposer
+	p.tracked = slices.DeleteFunc(p.tracked, func(tracked *proposal) bool { return tracked.isFinished || !tracked.entry.IsPooled() })
+	dueAt := g.now.Local
+	if !g.isLeader() {
+		dueAt = dueAt.Add(forwardDelay)
+	}
+	for _, entry := range g.Inbox.ListEntries(p.cursor) {
+		if len(p.tracked) == maxTrackedCount {
+			return
+		}
+		if p.cursor = entry.Serial; entry.IsPooled() {
+			p.tracked = append(p.tracked, &proposal{entry: entry, trackedAt: g.now.Local, dueAt: dueAt, spareCount: -1})
+		}
+	}
+	p.cursor = g.Inbox.GetLastSerial()
+}
+
+func (g *group) proposePooled() {
+	if g.election.leader == noSigner || !g.hasIndex() {
+		return
+	}
+	g.trackPool()
+	if g.isLeader() {
+		g.appendBodies(g.selectBodies(g.countAppendable(), maxLogSize))
+		return
+	}
+	if g.now.Local < g.proposer.nextForwardAt || g.appliedIndex < g.committedIndex {
+		return
+	}
+	if bodies := g.selectBodies(maxReadCount, maxBatchSize); len(bodies) > 0 {
+		encoded := g.encodeMessage(kindProposal)
+		for _, body := range bodies {
+			encoded = appendList(encoded, body.Bytes())
+		}
+		g.proposer.nextForwardAt = g.now.Local.Add(requestTimeout)
+		g.sendTo(g.election.leader, encoded)
+	}
+	if slices.ContainsFunc(g.proposer.tracked, func(tracked *proposal) bool { return tracked.attemptCount > maxOmissionCount }) {
+		g.suspectLeader()
+	}
+}
+
+// listDue returns the proposals that are due and whose bodies are at hand, predecessors first.
+func (g *group) listDue() (due []*proposal) {
+	readCount := 0
+	for _, tracked := range g.proposer.tracked {
+		if g.now.Local < tracked.dueAt {
+			continue
+		}
+		if tracked.body == nil && readCount < maxReadCount {
+			var err error
+			tracked.body, err = g.Inbox.ReadEntry(tracked.entry)
+			tracked.isFinished = tracked.body == nil && err == nil
+			readCount++
+		}
+		if tracked.body != nil {
+			due = append(due, tracked)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *proposal) int { return cmp.Compare(a.body.Sequence(), b.body.Sequence()) })
+	return due
+}
+
+// selectBodies returns the messages to propose now, and schedules their repeats.
+func (g *group) selectBodies(maxCount, maxSize int) (bodies []*message.Message) {
+	if maxCount == 0 {
+		return nil
+	}
+	isSelected := map[message.ID]bool{}
+	for _, due := range g.listDue() {
+		if len(bodies) == maxCount || maxSize <= 0 {
+			break
+		}
+		body := due.body
+		if body.HasPredecessor() && g.now.Local.Sub(due.trackedAt) < predecessorTimeout {
+			if id := body.PredecessorID(); !isSelected[id] && g.leadership.appended[id] == 0 && !g.isListed(id) {
+				continue
+			}
+		}
+		if due.isFinished = g.isListed(body.ID()); due.isFinished {
+			continue
+		}
+		if due.dueAt = g.now.Local.Add(repeatDelay); due.spareCount != g.proposer.spareCount {
+			due.attemptCount, due.spareCount = due.attemptCount+1, g.proposer.spareCount
+		}
+		isSelected[body.ID()], bodies, maxSize = true, append(bodies, body), maxSize-len(body.Bytes())
+	}
+	return bodies
+}
+
+// isListed is false if the index cannot be read. The sequencer ignores a listed message.
+func (g *group) isListed(id message.ID) bool {
+	_, isListed, _ := g.index.findPosition(id, getIndexSpan(&g.sequencer.state.header))
+	return isListed
+}
+
+// recordVerdicts delays the repeats of the messages that a checkpoint has set aside. Some stay
+// pooled, although the leader has not omitted them, and each further verdict counts as load.
+func (g *group) recordVerdicts(checkpoint *chain.Checkpoint) {
+	if len(checkpoint.Listings)+len(checkpoint.Rejections) < maxReadCount && g.log.size < maxLogSize/2 {
+		g.proposer.spareCount++
+	}
+	isRejected := map[message.Fingerprint]bool{}
+	for _, rejection := range checkpoint.Rejections {
+		isRejected[message.NewFingerprint(rejection.Hour, rejection.ID)] = true
+	}
+	for _, tracked := range g.proposer.tracked {
+		if isRejected[tracked.entry.Fingerprint] {
+			tracked.attemptCount, tracked.dueAt = 0, g.now.Local.Add(omissionTimeout)
+		}
+	}
+}
+
+func (g *group) handleProposal(sender int, encoded []byte) {
+	// Without an acknowledgement the follower pauses, so it sends little of a backlog that the leader has too.
+	if maxCount := min(g.countAppendable(), maxReadCount); maxCount > 0 {
+		previousCount := g.leadership.unsealedCount
+		g.appendBodies(slices.DeleteFunc(parseBodies(g.network, encoded, maxCount), func(body *message.Message) bool { return g.isListed(body.ID()) }))
+		if g.leadership.unsealedCount > previousCount {
+			g.sendTo(sender, g.encodeMessage(kindProposalAck))
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package directory
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"treecast/internal/format/chain"
+)
+
+const (
+	// maxLogSize is the size of the raft log from which a leader appends no more bodies. A follower takes twice as much.
+	maxLogSize = 256 << 20
+	// entryOverhead is added to the size of each entry.
+	entryOverhead = 256
+)
+
+// groupRecord names the epoch to which the stored raft state belongs.
+type groupRecord struct {
+	Epoch chain.EpochNumber
+	Hash  chain.Hash
+}
+
+// raftLog is raft's log in memory, and its copy in the database.
+type raftLog struct {
+	*raft.MemoryStorage
+	db         *database
+	voterCount int
+	// The entries follow snapshotIndex and end at lastIndex. snapshotData is empty for the state from which the epoch starts.
+	snapshotIndex, lastIndex uint64
+	snapshotData             []byte
+	size                     int
+}
+
+// loadRaftLog returns the log of epoch, and deletes that of an earlier one. All writes must be synced.
+func loadRaftLog(db *database, epoch *chain.Epoch) (*raftLog, error) {
+	groupValue, groupErr := db.readValue([]byte{prefixGroup})
+	snapshotValue, snapshotErr := db.readValue([]byte{prefixSnapshot})
+	hardStateValue, hardStateErr := db.readValue([]byte{prefixHardState})
+	entries, entriesErr := readEntries(db)
+	if err := errors.Join(groupErr, snapshotErr, hardStateErr, entriesErr); err != nil {
+		return nil, err
+	}
+	var stored groupRecord
+	switch expected := (groupRecord{epoch.Number(), sha256.Sum256(epoch.Bytes())}); {
+	case hardStateValue != nil && !decodeFixed(groupValue, &stored):
+		return nil, fmt.Errorf("%w: its raft state names no epoch", errDamaged)
+	case stored.Epoch < expected.Epoch:
+		snapshotValue, hardStateValue = appendFixed(nil, []uint64{1, 1}), appendFixed(nil, []uint64{1, raft.None, 1})
+		batch := []Change{{[]byte{prefixGroup}, appendFixed(nil, expected)}, {[]byte{prefixSnapshot}, snapshotValue}, {[]byte{prefixHardState}, hardStateValue}}
+		for _, entry := range entries {
+			batch = append(batch, Change{Key: getNumberKey(prefixEntry, entry.GetIndex())})
+		}
+		db.writeBatch(batch)
+		entries = nil
+	case stored != expected:
+		return nil, fmt.Errorf("the directory's database belongs to an epoch %d that differs from this node's epoch %d", stored.Epoch, expected.Epoch)
+	}
+	log := &raftLog{MemoryStorage: raft.NewMemoryStorage(), db: db, voterCount: len(epoch.GetTerm().Directories)}
+	return log, log.restoreState(snapshotValue, hardStateValue, entries)
+}
+
+func readEntries(db *database) (entries []*raftpb.Entry, err error) {
+	err = db.storage.Scan([]byte{prefixEntry}, func(key, value []byte) bool {
+		var index, term uint64
+		reader := decoder{remaining: value}
+		if reader.readFixed(&term); key[0] != prefixEntry || reader.hasFailed || !decodeFixed(key[1:], &index) {
+			return false
+		}
+		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: bytes.Clone(reader.remaining)})
+		return true
+	})
+	return entries, err
+}
+
+func (log *raftLog) restoreState(snapshotValue, hardStateValue []byte, entries []*raftpb.Entry) error {
+	var snapshotTerm, term, vote, commit uint64
+	reader := decoder{remaining: snapshotValue}
+	reader.readFixed(&log.snapshotIndex, &snapshotTerm)
+	log.snapshotData, log.lastIndex, log.size = reader.remaining, log.snapshotIndex+uint64(len(entries)), sumEntrySizes(entries)
+	if reader.hasFailed || !decodeFixed(hardStateValue, &term, &vote, &commit) || commit > log.lastIndex ||
+		len(entries) > 0 && (entries[0].GetIndex() != log.snapshotIndex+1 || entries[len(entries)-1].GetIndex() != log.lastIndex) {
+		return fmt.Errorf("%w: its raft log has %d entries after index %d, and the commit index %d", errDamaged, len(entries), log.snapshotIndex, commit)
+	}
+	return errors.Join(log.ApplySnapshot(log.newSnapshot(log.snapshotIndex, snapshotTerm)), log.Append(entries),
+		log.SetHardState(&raftpb.HardState{Term: &term, Vote: &vote, Commit: new(max(commit, log.snapshotIndex))}))
+}
+
+// newSnapshot returns a snapshot without data, which travels outside of raft. The voters never change within an epoch.
+func (log *raftLog) newSnapshot(index, term uint64) *raftpb.Snapshot {
+	configuration := &raftpb.ConfState{}
+	for signer := range log.voterCount {
+		configuration.Voters = append(configuration.Voters, getRaftID(signer))
+	}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: configuration, Index: &index, Term: &term}}
+}
+
+func sumEntrySizes(entries []*raftpb.Entry) (size int) {
+	for _, entry := range entries {
+		size += len(entry.GetData()) + entryOverhead
+	}
+	return size
+}
+
+// listEntries returns the entries from first to last, which must follow snapshotIndex.
+func (log *raftLog) listEntries(first, last uint64) []*raftpb.Entry {
+	if first > last {
+		return nil
+	}
+	entries, _ := log.Entries(first, last+1, math.MaxUint64)
+	return entries
+}
+
+// deleteEntries returns the changes that delete the entries from first to last.
+func (log *raftLog) deleteEntries(first, last uint64) (batch []Change) {
+	log.size -= sumEntrySizes(log.listEntries(first, last))
+	for index := first; index <= last; index++ {
+		batch = append(batch, Change{Key: getNumberKey(prefixEntry, index)})
+	}
+	return batch
+}
+
+func (log *raftLog) setSnapshot(snapshot *raftpb.Snapshot, data []byte) Change {
+	log.snapshotIndex, log.snapshotData = snapshot.GetMetadata().GetIndex(), data
+	return Change{[]byte{prefixSnapshot}, appendFixed(nil, log.snapshotIndex, snapshot.GetMetadata().GetTerm(), data)}
+}
+
+// storeAppend carries out a raftpb.MsgStorageAppend in one batch.
+func (log *raftLog) storeAppend(request *raftpb.Message) (err error) {
+	var batch []Change
+	if snapshot := request.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
+		batch = log.deleteEntries(log.snapshotIndex+1, log.lastIndex)
+		batch = append(batch, log.setSnapshot(snapshot, snapshot.GetData()))
+		log.lastIndex, err = log.snapshotIndex, log.ApplySnapshot(log.newSnapshot(log.snapshotIndex, snapshot.GetMetadata().GetTerm()))
+	}
+	if entries := request.GetEntries(); len(entries) > 0 {
+		first, last := entries[0].GetIndex(), entries[len(entries)-1].GetIndex()
+		log.size += sumEntrySizes(entries) - sumEntrySizes(log.listEntries(first, min(last, log.lastIndex)))
+		batch = append(batch, log.deleteEntries(last+1, log.lastIndex)...)
+		for _, entry := range entries {
+			batch = append(batch, Change{getNumberKey(prefixEntry, entry.GetIndex()), appendFixed(nil, entry.GetTerm(), entry.GetData())})
+		}
+		log.lastIndex, err = last, errors.Join(err, log.Append(entries))
+	}
+	if request.GetTerm() != 0 {
+		batch = append(batch, Change{[]byte{prefixHardState}, appendFixed(nil, request.GetTerm(), request.GetVote(), request.GetCommit())})
+	}
+	log.db.writeBatch(batch)
+	return err
+}
+
+// compactTo replaces the entries up to index with a snapshot.
+func (log *raftLog) compactTo(index uint64, data []byte) error {
+	snapshot, err := log.CreateSnapshot(index, nil, nil)
+	if err != nil {
+		return err
+	}
+	batch := log.deleteEntries(log.snapshotIndex+1, index)
+	log.db.writeBatch(append(batch, log.setSnapshot(snapshot, data)))
+	return log.Compact(index)
+}

@@ -1,0 +1,166 @@
+package directory
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+// A directory is live until it has had no new report for both liveTimeout and liveHeightCount
+// checkpoints. The second condition keeps the monitor in place when Time jumps after an outage.
+const (
+	liveTimeout     = 3 * time.Second
+	liveHeightCount = 2
+)
+
+// parameters are the roster's values that the sequencer needs. It adopts those that a quorum reports.
+type parameters struct {
+	HistorySize     uint64
+	HistoryDuration time.Duration
+	LifetimeHours   message.Hour
+	// ThresholdRate is 0 if the chain does not decide the token mode.
+	ThresholdRate       uint32
+	HasPreferredMonitor bool
+	PreferredMonitor    roster.Index
+}
+
+func getParameters(members *roster.Roster) parameters {
+	values := members.Parameters
+	result := parameters{
+		HistorySize: uint64(values.HistoryMiB) << 20, HistoryDuration: values.GetHistoryDuration(), LifetimeHours: message.Hour(values.MessageLifetimeHours),
+	}
+	if members.HasTokens() && values.TokenThresholdPercent > 0 {
+		result.ThresholdRate = uint32(max(uint64(values.MaxBroadcastRate)*uint64(values.TokenThresholdPercent)/100, 1))
+	}
+	result.PreferredMonitor, result.HasPreferredMonitor = members.Directory()
+	return result
+}
+
+// report is one directory's view of the network.
+type report struct {
+	// AppliedHeight and then Clock order a directory's reports, so that a leader cannot replay one.
+	AppliedHeight chain.Height
+	Clock         clock.Network
+	ProvenHeight  chain.Height
+	IsSaturated   bool
+	Parameters    parameters
+}
+
+func (newer *report) isAfter(older *report) bool {
+	return newer.AppliedHeight > older.AppliedHeight || newer.AppliedHeight == older.AppliedHeight && newer.Clock > older.Clock
+}
+
+type signedReport struct {
+	Signer    uint8
+	Report    report
+	Signature [ed25519.SignatureSize]byte
+}
+
+func (signed *signedReport) getSignatureInput(network keys.NetworkID, epoch *chain.Epoch) []byte {
+	return appendFixed([]byte("treecast directory report"), network[:], uint32(epoch.Number()), &signed.Report)
+}
+
+func (signed *signedReport) isAuthentic(network keys.NetworkID, epoch *chain.Epoch) bool {
+	directories := epoch.GetTerm().Directories
+	return int(signed.Signer) < len(directories) && directories[signed.Signer].Key.Verify(signed.getSignatureInput(network, epoch), signed.Signature[:])
+}
+
+// reporter is a directory's latest report in the log, and the first checkpoint that has used it.
+type reporter struct {
+	Report     report
+	SeenHeight chain.Height
+	SeenAt     clock.Network
+}
+
+func (known *reporter) isRecent(header *chain.Header) bool {
+	return header.Height < known.SeenHeight+liveHeightCount || header.Time.Sub(known.SeenAt) < liveTimeout
+}
+
+// reporterSet is indexed like chain.Term.Directories.
+type reporterSet []reporter
+
+// getSecondHighest returns a value that at least one honest directory has reached. A single directory is trusted.
+func getSecondHighest[Value ~int64 | ~uint64](reporters reporterSet, getValue func(*reporter) Value) Value {
+	values := make([]Value, len(reporters))
+	for index := range reporters {
+		values[index] = getValue(&reporters[index])
+	}
+	slices.Sort(values)
+	return values[max(len(values)-2, 0)]
+}
+
+// addReport takes an authentic report for the checkpoint after height.
+func (reporters reporterSet) addReport(signed *signedReport, height chain.Height) {
+	if known := &reporters[signed.Signer]; signed.Report.isAfter(&known.Report) && signed.Report.AppliedHeight <= height {
+		known.Report, known.SeenHeight = signed.Report, height+1
+	}
+}
+
+func (reporters reporterSet) getProvenHeight() chain.Height {
+	return getSecondHighest(reporters, func(known *reporter) chain.Height { return known.Report.ProvenHeight })
+}
+
+// getClock ignores the directories that were not live at previous, so that the last report of one cannot second a liar.
+func (reporters reporterSet) getClock(previous *chain.Header) clock.Network {
+	return getSecondHighest(reporters, func(known *reporter) clock.Network {
+		if !known.isRecent(previous) {
+			return 0
+		}
+		return known.Report.Clock
+	})
+}
+
+func (reporters reporterSet) isSaturated(header *chain.Header) bool {
+	return getSecondHighest(reporters, func(known *reporter) int64 {
+		if known.isRecent(header) && known.Report.IsSaturated {
+			return 1
+		}
+		return 0
+	}) > 0
+}
+
+// findParameters returns the parameters that quorum directories report, or else current.
+func (reporters reporterSet) findParameters(quorum int, current parameters) parameters {
+	counts := map[parameters]int{}
+	for _, known := range reporters {
+		if counts[known.Report.Parameters]++; counts[known.Report.Parameters] == quorum {
+			return known.Report.Parameters
+		}
+	}
+	return current
+}
+
+// updateLiveness sets header.LiveDirectories and header.Monitor.
+func (reporters reporterSet) updateLiveness(header *chain.Header, directories []chain.Directory, agreed parameters) {
+	header.LiveDirectories = 0
+	monitor, monitorPriority := header.Monitor, 0
+	for index, directory := range directories {
+		known, priority := &reporters[index], 0
+		if known.SeenHeight == header.Height {
+			known.SeenAt = header.Time
+		}
+		if !known.isRecent(header) {
+			continue
+		}
+		// At the start of an epoch, a directory without a report can remain the monitor, but is not shown as live.
+		if known.Report != (report{}) {
+			header.LiveDirectories |= 1 << index
+			priority = 1
+		}
+		if agreed.HasPreferredMonitor && directory.Member == agreed.PreferredMonitor {
+			priority = 3
+		} else if directory.Member == header.Monitor {
+			priority = 2
+		}
+		if priority > monitorPriority {
+			monitor, monitorPriority = directory.Member, priority
+		}
+	}
+	header.Monitor = monitor
+}

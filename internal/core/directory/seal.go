@@ -1,0 +1,127 @@
+package directory
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+const (
+	minSealInterval = 250 * time.Millisecond
+	// maxSealInterval leaves a margin to the 2 s within which nodes expect a checkpoint.
+	maxSealInterval = 1750 * time.Millisecond
+	// Reports are frequent while messages await acceptance, because that counts from a checkpoint's Time.
+	activeReportInterval = 125 * time.Millisecond
+	idleReportInterval   = 500 * time.Millisecond
+	// A leader seals only with a quorum of reports that have arrived within maxReportAge. A stale Time would reject current hours.
+	maxReportAge = 2 * idleReportInterval
+)
+
+// receivedReport is a directory's latest authentic report to this one.
+type receivedReport struct {
+	signedReport
+	expiresAt clock.Local
+}
+
+// leadership is the state of a leader within one term.
+type leadership struct {
+	// appended has the raft index of each message that is in the log, and has no verdict yet.
+	appended      map[message.ID]uint64
+	unsealedCount int
+	// sealIndex is the raft index of the latest seal. The next one waits until it is applied.
+	sealIndex uint64
+	sealedAt  clock.Local
+}
+
+func newLeadership(unsealedCount int) leadership {
+	return leadership{appended: map[message.ID]uint64{}, unsealedCount: unsealedCount}
+}
+
+func (g *group) canReport() bool { return g.isTimeTrusted && g.hasIndex() }
+
+func (g *group) sendReportIfDue() {
+	interval := idleReportInterval
+	if g.hasUnreplicatedMessages() {
+		interval = activeReportInterval
+	}
+	if g.election.leader != noSigner && (g.now.Local.Sub(g.reportedAt) >= interval || g.poll.provenHeight > g.reports[g.signer].Report.ProvenHeight) {
+		g.sendReport(g.election.leader)
+	}
+}
+
+func (g *group) sendReport(receiver int) {
+	if !g.canReport() {
+		return
+	}
+	signed := signedReport{
+		Signer: uint8(g.signer),
+		Report: report{g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil, getParameters(g.Inbox.Roster)},
+	}
+	copy(signed.Signature[:], ed25519.Sign(g.key, signed.getSignatureInput(g.network, g.epoch)))
+	g.reports[g.signer], g.reportedAt = receivedReport{signed, g.now.Local.Add(maxReportAge)}, g.now.Local
+	if receiver != g.signer {
+		g.sendTo(receiver, g.encodeMessage(kindReport, &signed))
+	}
+}
+
+func (g *group) handleReport(sender int, encoded []byte) {
+	var signed signedReport
+	if decodeFixed(encoded, &signed) && int(signed.Signer) == sender && signed.isAuthentic(g.network, g.epoch) {
+		g.reports[sender] = receivedReport{signed, g.now.Local.Add(maxReportAge)}
+	}
+}
+
+// countAppendable returns how many more messages the leader can append before its next seal.
+func (g *group) countAppendable() int {
+	if !g.isLeader() || g.log.size >= maxLogSize {
+		return 0
+	}
+	return max(g.sequencer.getArrivalLimit()-g.leadership.unsealedCount, 0)
+}
+
+// appendBodies appends those of bodies that are not in the log already, as far as the next checkpoint has room.
+func (g *group) appendBodies(bodies []*message.Message) {
+	data := []byte{entryBodies}
+	for index, body := range bodies {
+		if _, isAppended := g.leadership.appended[body.ID()]; !isAppended && g.countAppendable() > 0 {
+			data, g.leadership.appended[body.ID()] = appendList(data, body.Bytes()), g.log.lastIndex+1
+			g.leadership.unsealedCount++
+		}
+		if len(data) >= maxBatchSize || index == len(bodies)-1 && len(data) > 1 {
+			g.callRaft(func() error { return g.node.Propose(data) })
+			data = []byte{entryBodies}
+		}
+	}
+}
+
+// sealIfDue ends a checkpoint. It appends no seal that the sequencer would ignore, so the log of a halted chain does not grow.
+func (g *group) sealIfDue() {
+	lead := &g.leadership
+	elapsed := g.now.Local.Sub(lead.sealedAt)
+	if !g.isLeader() || !g.hasIndex() || elapsed < minSealInterval || g.appliedIndex < max(lead.sealIndex, g.committedIndex) {
+		return
+	}
+	var reports []signedReport
+	for _, received := range g.reports {
+		if g.now.Local < received.expiresAt {
+			reports = append(reports, received.signedReport)
+		}
+	}
+	isDue := lead.unsealedCount > 0 || elapsed >= maxSealInterval
+	if len(reports) < g.epoch.GetTerm().GetQuorum() || !isDue && !g.hasUnreplicatedMessages() {
+		return
+	}
+	next := g.sequencer.startCheckpoint(reports)
+	if next == nil || !isDue && next.header.ReplicatedEnd == g.sequencer.state.header.ReplicatedEnd {
+		return
+	}
+	// While replication lags, the remaining heights are spent slowly, so that nodes keep receiving checkpoints.
+	if next.header.Height-next.header.ReplicatedHeight > chain.MaxUnreplicatedCount*3/4 && elapsed < maxSealInterval {
+		return
+	}
+	lead.sealIndex, lead.sealedAt, lead.unsealedCount = g.log.lastIndex+1, g.now.Local, 0
+	g.callRaft(func() error { return g.node.Propose(appendList([]byte{entrySeal}, reports)) })
+}

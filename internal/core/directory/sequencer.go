@@ -1,0 +1,107 @@
+package directory
+
+import (
+	"treecast/internal/format/chain"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+)
+
+// The first byte of an entry of the raft log.
+const (
+	// entryBodies precedes messages, each as a byte list.
+	entryBodies byte = iota + 1
+	// entrySeal precedes a list of signedReport, and ends a checkpoint.
+	entrySeal
+)
+
+// sequencer computes checkpoints as a pure function of the epoch and the committed log. It ignores invalid inputs.
+type sequencer struct {
+	network keys.NetworkID
+	epoch   *chain.Epoch
+	index   *listingIndex
+	state   *state
+	// arrivals are the messages since the last checkpoint.
+	arrivals []*message.Message
+}
+
+// getArrivalLimit leaves room in the next checkpoint for a verdict on every orphan.
+func (seq *sequencer) getArrivalLimit() int { return chain.MaxVerdictCount - len(seq.state.orphans) }
+
+// applyEntry returns the unsigned checkpoint that an entry ends, if any, and the messages that it lists. An error changes nothing.
+func (seq *sequencer) applyEntry(data []byte) (*chain.Checkpoint, []*message.Message, error) {
+	switch {
+	case len(data) == 0:
+	case data[0] == entryBodies:
+		seq.arrivals = append(seq.arrivals, parseBodies(seq.network, data[1:], seq.getArrivalLimit()-len(seq.arrivals))...)
+	case data[0] == entrySeal:
+		reader := &decoder{remaining: data[1:]}
+		if reports := readList[signedReport](reader); reader.isComplete() && len(reports) <= chain.MaxDirectoryCount {
+			if next := seq.startCheckpoint(seq.selectAuthentic(reports)); next != nil {
+				return seq.finishCheckpoint(next)
+			}
+		}
+	}
+	return nil, nil, nil
+}
+
+func (seq *sequencer) selectAuthentic(reports []signedReport) (authentic []signedReport) {
+	for _, signed := range reports {
+		if signed.isAuthentic(seq.network, seq.epoch) {
+			authentic = append(authentic, signed)
+		}
+	}
+	return authentic
+}
+
+// startCheckpoint returns a copy of the state with all that follows from reports, or nil if they permit no checkpoint.
+func (seq *sequencer) startCheckpoint(reports []signedReport) *state {
+	previous, next := &seq.state.header, seq.state.clone()
+	for index := range reports {
+		next.reporters.addReport(&reports[index], previous.Height)
+	}
+	next.parameters = next.reporters.findParameters(seq.epoch.GetTerm().GetQuorum(), next.parameters)
+	next.advanceReplicated(next.reporters.getProvenHeight())
+	header := &next.header
+	if next.parameters == (parameters{}) || isHalted(header) {
+		return nil
+	}
+	if header.Previous = previous.ComputeHash(); previous.Epoch != seq.epoch.Number() {
+		header.Previous = seq.epoch.Base.ComputeHash() // newState may have changed its copy.
+	}
+	header.Epoch, header.Height, header.Listed.First = seq.epoch.Number(), previous.Height+1, previous.Listed.End
+	header.Time = max(previous.Time, next.reporters.getClock(previous))
+	return next
+}
+
+// isHalted reports whether the next checkpoint needs a higher replicated height.
+func isHalted(header *chain.Header) bool {
+	return header.Height >= header.ReplicatedHeight+chain.MaxUnreplicatedCount
+}
+
+func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*message.Message, error) {
+	header := &next.header
+	verdicts := verdictBuilder{network: seq.network, index: seq.index, header: header}
+	if err := verdicts.judgeAll(next.orphans, seq.arrivals); err != nil {
+		return nil, nil, err
+	}
+	if len(verdicts.listings) > 0 {
+		chunk := indexChunk{first: header.Listed.First, previousHash: header.IndexHash}
+		chunk.addListings(verdicts.listings)
+		header.Listed.End, header.IndexHash = chunk.getEnd(), chunk.computeHash()
+		seq.index.writeChunk(chunk, getIndexSpan(header))
+	}
+	added := segment{Height: header.Height, End: header.Listed.End, FirstTime: header.Time, Time: header.Time}
+	for _, body := range verdicts.bodies {
+		added.Size, added.BarHour = added.Size+uint64(len(body.Bytes()))+listingOverhead, max(added.BarHour, body.Hour()+1)
+	}
+	next.unreplicated, next.orphans = append(next.unreplicated, added), verdicts.orphans
+	next.advanceFloor()
+	next.closeHours()
+	next.reporters.updateLiveness(header, seq.epoch.GetTerm().Directories, next.parameters)
+	verdictCount := len(verdicts.listings) + len(verdicts.rejections)
+	header.TokenMode = next.flood.Update(header.Time, verdictCount, int(next.parameters.ThresholdRate), next.reporters.isSaturated(header))
+	header.StateHash = next.computeHash()
+	checkpoint := chain.NewCheckpoint(*header, verdicts.listings, verdicts.rejections)
+	next.header, seq.state, seq.arrivals = checkpoint.Header, next, nil
+	return checkpoint, verdicts.bodies, nil
+}

@@ -1,0 +1,92 @@
+package directory
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"treecast/internal/core/admission"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+)
+
+// state is what the sequencer carries from one checkpoint to the next, apart from the index.
+// header.StateHash covers the other fields. It is immutable once it has a checkpoint.
+type state struct {
+	header     chain.Header
+	parameters parameters
+	flood      admission.FloodMeter
+	reporters  reporterSet
+	// unreplicated has one segment for each height above the replicated one, and history those from the floor to there.
+	unreplicated, history []segment
+	closings              []hourClosing
+	orphans               []orphan
+}
+
+// newState returns the state from which an epoch starts.
+func newState(epoch *chain.Epoch) *state {
+	base := epoch.Base
+	initial := &state{header: base, reporters: make(reporterSet, len(epoch.GetTerm().Directories))}
+	for index := range initial.reporters {
+		initial.reporters[index].SeenHeight = base.Height + 1
+	}
+	initial.inheritHistory()
+	if epoch.IndexSource == chain.IndexFromFloor {
+		initial.header.IndexStart, initial.header.IndexHash, initial.header.FirstOpenHour = base.Floor, chain.Hash{}, max(base.FirstOpenHour, base.BarHour)
+	}
+	return initial
+}
+
+func (s *state) clone() *state {
+	return &state{
+		s.header, s.parameters, s.flood, slices.Clone(s.reporters),
+		slices.Clone(s.unreplicated), slices.Clone(s.history), slices.Clone(s.closings), slices.Clone(s.orphans),
+	}
+}
+
+func (s *state) appendTables(encoded []byte) []byte {
+	encoded = appendList(appendFixed(encoded, &s.parameters, &s.flood), s.reporters)
+	return appendList(appendList(appendList(encoded, s.unreplicated), s.history), s.closings)
+}
+
+func (s *state) computeHash() chain.Hash {
+	encoded := s.appendTables(nil)
+	for _, kept := range s.orphans {
+		encoded = appendFixed(encoded, uint64(kept.height), kept.bodyHash[:])
+	}
+	return sha256.Sum256(encoded)
+}
+
+// encodeState returns the data of a snapshot. certified is the checkpoint of s, with a quorum of signatures.
+func encodeState(s *state, certified *chain.Checkpoint) []byte {
+	encoded := s.appendTables(appendList(nil, certified.Bytes()))
+	for _, kept := range s.orphans {
+		encoded = appendList(appendFixed(encoded, kept.height), kept.body.Bytes())
+	}
+	return encoded
+}
+
+// parseState is the inverse of encodeState. It returns nil unless a quorum of epoch has signed the state.
+func parseState(network keys.NetworkID, epoch *chain.Epoch, encoded []byte) (*state, *chain.Checkpoint) {
+	reader := &decoder{remaining: encoded}
+	certified, err := chain.ParseCheckpoint(reader.readBytes())
+	if err != nil || certified.Epoch != epoch.Number() || epoch.VerifyCheckpoint(network, certified) != nil {
+		return nil, nil
+	}
+	s := &state{header: certified.Header}
+	reader.readFixed(&s.parameters, &s.flood)
+	s.reporters, s.unreplicated, s.history = readList[reporter](reader), readList[segment](reader), readList[segment](reader)
+	for s.closings = readList[hourClosing](reader); reader.hasMore(); {
+		var height chain.Height
+		reader.readFixed(&height)
+		body, err := message.ParseTrusted(network, reader.readBytes())
+		if err != nil {
+			return nil, nil
+		}
+		s.orphans = append(s.orphans, newOrphan(body, height))
+	}
+	if !reader.isComplete() || s.computeHash() != certified.StateHash {
+		return nil, nil
+	}
+	return s, certified
+}

@@ -1,0 +1,123 @@
+package directory
+
+import (
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+)
+
+// requestTimeout is how long a request to a peer may be unanswered. One of each kind is outstanding, which bounds the bytes in flight.
+const requestTimeout = time.Second
+
+// indexTransfer fetches the index from its end to its start, so that each chunk is verified against a signed hash before it is stored.
+type indexTransfer struct {
+	target chain.Range
+	// missing is the start of target that is not verified yet, and missingHash its hash.
+	missing     chain.Range
+	missingHash chain.Hash
+	// sourceIndex selects the peer to ask. It advances unless that peer has answered.
+	sourceIndex   int
+	nextRequestAt clock.Local
+}
+
+func newIndexTransfer(header *chain.Header) *indexTransfer {
+	return &indexTransfer{target: getIndexSpan(header), missing: getIndexSpan(header), missingHash: header.IndexHash}
+}
+
+// hasIndex reports whether the index matches the sequencer's state. Until then the directory only stores entries and votes.
+func (g *group) hasIndex() bool { return g.transfer == nil && !g.isRebuilding }
+
+func (g *group) prepareIndex() error {
+	if g.transfer != nil {
+		if err := g.advanceTransfer(); err != nil || g.transfer != nil {
+			return err
+		}
+	}
+	if g.isRebuilding {
+		return g.rebuildIndex()
+	}
+	return nil
+}
+
+func (g *group) advanceTransfer() error {
+	transfer := g.transfer
+	if g.now.Local < transfer.nextRequestAt || len(g.db.overlay) > 8*indexChunkLength {
+		return nil
+	}
+	isComplete, err := g.index.matchesHash(transfer.missing, transfer.missingHash)
+	switch {
+	case err != nil:
+		return err
+	case isComplete:
+		if g.transfer = nil; transfer.missing != transfer.target {
+			g.index.writeChunk(indexChunk{}, transfer.target)
+		}
+		return nil
+	}
+	transfer.nextRequestAt = g.now.Local.Add(heartbeatInterval)
+	for range g.peers {
+		transfer.sourceIndex++
+		if g.Send(g.peers[transfer.sourceIndex%len(g.peers)], g.encodeMessage(kindIndexRequest, transfer.missing)) {
+			transfer.nextRequestAt = g.now.Local.Add(requestTimeout)
+			break
+		}
+	}
+	return nil
+}
+
+func (directory *Directory) handleIndexRequest(from roster.Index, encoded []byte) {
+	var span chain.Range
+	if !decodeFixed(encoded, &span) || span.IsEmpty() || !directory.index.coversSpan(span) {
+		return
+	}
+	if chunk, err := directory.index.readLastChunk(span); err == nil {
+		directory.Send(from, appendList(directory.encodeMessage(kindIndexChunk, chunk.previousHash), chunk.records))
+	}
+}
+
+func (g *group) handleIndexChunk(encoded []byte) {
+	transfer := g.transfer
+	if transfer == nil || transfer.missing.IsEmpty() {
+		return
+	}
+	reader, chunk := &decoder{remaining: encoded}, indexChunk{first: getLastChunkStart(transfer.missing)}
+	reader.readFixed(&chunk.previousHash)
+	chunk.records = readList[indexRecord](reader)
+	if !reader.isComplete() || chunk.getEnd() != transfer.missing.End || chunk.computeHash() != transfer.missingHash {
+		return
+	}
+	g.index.writeChunk(chunk, g.index.stored.Intersect(chain.Range{End: chunk.first}))
+	transfer.missing.End, transfer.missingHash, transfer.nextRequestAt = chunk.first, chunk.previousHash, g.now.Local
+	transfer.sourceIndex += len(g.peers) - 1
+}
+
+// rebuildIndex implements chain.IndexFromFloor, one chunk per call.
+func (g *group) rebuildIndex() error {
+	header := &g.sequencer.state.header
+	span := getIndexSpan(header)
+	if g.index.coversSpan(span) {
+		chunk, err := g.index.readLastChunk(span)
+		header.IndexHash, g.isRebuilding = chunk.computeHash(), err != nil
+		return err
+	}
+	if head := g.Inbox.Chain.Head(); head.Epoch == g.epoch.Number() {
+		// The floor may have passed those checkpoints, but a quorum has the index by now.
+		g.transfer = newIndexTransfer(head)
+		return nil
+	}
+	chunk := indexChunk{first: g.index.stored.End, previousHash: header.IndexHash}
+	for chunk.getEnd() < span.End && len(chunk.records) < indexChunkLength && g.db.isSynced() {
+		checkpoint, _ := g.Inbox.Chain.LoadCheckpoint(chunk.getEnd())
+		if checkpoint == nil {
+			break
+		}
+		chunk.addListings(checkpoint.Listings[chunk.getEnd()-checkpoint.Listed.First:])
+	}
+	if len(chunk.records) > 0 {
+		header.IndexHash = chunk.computeHash()
+		g.index.writeChunk(chunk, chain.Range{First: span.First, End: chunk.getEnd()})
+	}
+	return nil
+}
