@@ -86,8 +86,10 @@ type Directory struct {
 
 // Status describes a node's work as a directory.
 type Status struct {
-	// IsAppointed: the epoch names this member. IsLeader: it leads the raft group.
-	IsAppointed, IsLeader bool
+	// IsAppointed: the epoch names this member. IsSigning: it has its key, log and index. IsLeader: it leads the raft group.
+	IsAppointed, IsSigning, IsLeader bool
+	// Index has the positions whose index this node can give to a later epoch, appointed or not.
+	Index chain.Range
 	// WasRolledBack: this process has found that its disk had lost synced entries, and has fetched them again.
 	WasRolledBack bool
 	// Problem is why an appointed directory does not sign, or nil.
@@ -236,12 +238,15 @@ func (directory *Directory) HandleMessage(now clock.Instant, from roster.Index, 
 }
 
 // GetStatus describes the directory as of the latest Tick.
-func (directory *Directory) GetStatus() Status {
+func (directory *Directory) GetStatus() (status Status) {
+	if directory.index != nil {
+		status.Index = directory.index.stored
+	}
 	epoch := directory.Inbox.Chain.Epoch()
 	if epoch == nil || findSigner(epoch.GetTerm().Directories, directory.Inbox.Self) == noSigner {
-		return Status{}
+		return status
 	}
-	status := Status{IsAppointed: true, Problem: directory.problem}
+	status.IsAppointed, status.Problem = true, directory.problem
 	switch g := directory.group; {
 	case status.Problem != nil || directory.now == clock.Instant{}:
 	case directory.key == nil || directory.findOwnSigner(epoch.GetTerm()) == noSigner:
@@ -249,7 +254,7 @@ func (directory *Directory) GetStatus() Status {
 	case g != nil && !g.hasIndex():
 		status.Problem = errIndexMissing
 	case g != nil:
-		status.IsLeader, status.WasRolledBack = g.isLeader(), g.hasLostEntries
+		status.IsSigning, status.IsLeader, status.WasRolledBack = true, g.isLeader(), g.hasLostEntries
 	}
 	return status
 }

@@ -36,6 +36,9 @@ func (inbox *Inbox) updateCompleteHeight() {
 			height = checkpoint.Height
 		}
 	}
+	if head.Listed.End <= completeEnd {
+		height = head.Height // An epoch's base has no checkpoint here, and a halted one must be proven first.
+	}
 	if height > state.completeHeight {
 		// The bound applies while the disk hangs. Replacing the last element only delays its height.
 		state.unsynced = append(state.unsynced[:min(len(state.unsynced), chain.MaxUnreplicatedCount)], completeHeight{height, state.logEnd})

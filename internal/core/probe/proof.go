@@ -61,17 +61,17 @@ func (proof *majorityProof) findProof(end int) {
 	probeCount, answeredCount := 0, 0
 	for index, batch := range slices.Backward(proof.unproven[:end]) {
 		probeCount, answeredCount = probeCount+batch.size, answeredCount+batch.answeredCount
-		if isMajorityProven(probeCount, answeredCount) {
+		if IsMajorityProven(probeCount, answeredCount) {
 			proof.provenAt, proof.unproven = batch.sentAt, slices.Delete(proof.unproven, 0, index+1)
 			return
 		}
 	}
 }
 
-// isMajorityProven tests the likelihood ratio of "the reachable share is uniform between
+// IsMajorityProven tests the likelihood ratio of "the reachable share is uniform between
 // 1/2 and 1" against "it is 1/2". The beta function also integrates over the shares below
 // 1/2, which add less than 1 to a ratio of 10^6.
-func isMajorityProven(probeCount, answeredCount int) bool {
+func IsMajorityProven(probeCount, answeredCount int) bool {
 	if 2*answeredCount <= probeCount {
 		return false
 	}

@@ -100,7 +100,7 @@ func TestFalseProofProbabilityIsAtMostOneInAMillion(t *testing.T) {
 			if answeredCount > 0 {
 				probability += probabilityByAnsweredCount[answeredCount-1] / 2
 			}
-			if isMajorityProven(probeCount, answeredCount) {
+			if IsMajorityProven(probeCount, answeredCount) {
 				provenProbability, probability = provenProbability+probability, 0
 			}
 			probabilityByAnsweredCount[answeredCount] = probability

@@ -86,6 +86,10 @@ type Header struct {
 	TokenMode TokenMode
 	// Monitor is the directory that signs availability bitmaps and issues tokens.
 	Monitor roster.Index
+	// LiveDirectories has bit i set if the directory at index i of Term.Directories has reported within the last few seconds.
+	LiveDirectories uint8
+	// StateHash covers the rest of the directories' replicated state, so that one that lags can verify a snapshot.
+	StateHash Hash
 }
 
 // ComputeHash returns the hash of the header's encoding.
