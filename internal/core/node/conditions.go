@@ -25,46 +25,40 @@ const defaultHopSuccess = 0.99
 func (node *Node) createSender(config Config, duties *schedule.Schedule, newGenerator func() *csprng.Generator) {
 	now := node.now.Local
 	node.meter = admission.NewMeter(config.Roster, duties.TreeDuration())
-	node.limiter = admission.NewLimiter(config.Roster)
+	node.wallet = token.NewWallet(config.TokenScheme, config.Roster, newGenerator(), config.TokenStock)
 	node.prober = probe.New(probe.Config{
 		Roster: config.Roster, Self: config.Self, Random: rand.New(newGenerator()),
-		Clock: &node.clock, Output: &node.output, Counters: &node.counters,
-		GetFloodReport: node.getFloodReport, RecordFloodReport: node.recordFloodReport,
+		Clock: &node.clock, Output: &node.output, Counters: &node.counters, RecordFloodReport: node.wallet.RecordReport,
 	}, now)
-	node.wallet = token.NewWallet(config.TokenScheme, config.Roster, newGenerator(), config.TokenStock)
 	node.issuer = token.NewIssuer(config.TokenScheme, config.Roster, config.UploadMbitPerSecond)
 	node.outbox = outbox.New(outbox.Config{
-		Roster: config.Roster, Inbox: node.inbox, Log: config.Log, Random: newGenerator(), Wallet: node.wallet,
+		Roster: config.Roster, Inbox: node.inbox, Random: newGenerator(), Wallet: node.wallet,
 	}, config.Outbox, now, now.Add(duties.GetMaxReleaseDelay()))
 }
 
 func (node *Node) answerProbe(from roster.Index, probe *wire.Probe) {
-	node.prober.HandleProbe(node.clock.GetReportedInstant(node.now.Local), from, probe, node.inbox.Chain.Epoch().Number(), node.inbox.GetSyncedHeight())
+	node.output.SendPacket(from, wire.Packet{ProbeReply: &wire.ProbeReply{
+		Nonce: probe.Nonce, Time: node.clock.GetReportedInstant(node.now.Local),
+		Epoch: node.inbox.Chain.Epoch().Number(), SyncedHeight: node.inbox.GetSyncedHeight(), Flood: node.getFloodReport(),
+	}})
 }
 
 // updateConditions passes the public state of the network to the outbox.
 func (node *Node) updateConditions(now clock.Local) {
-	if node.gossip.IsCatchingUp() {
-		node.meter.DiscardSamples()
-	}
-	node.meter.Update(now, node.gossip.GetLag())
-	node.limiter.RecordDeliveryRate(now, node.meter.GetRate())
+	node.meter.FollowChain(node.now, node.inbox.Chain)
 	if hopSuccess := node.measureHopSuccess(node.now.Network, node.availability.GetActive(node.now.Network)); hopSuccess != node.hopSuccess || node.burstSize == 0 {
 		node.hopSuccess = hopSuccess
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(hopSuccess))
 	}
 	conditions := outbox.Conditions{
-		IsBacklogged: node.gossip.IsBacklogged(), BurstSize: node.burstSize, AdmissionProbability: node.meter.GetProbability(),
-		SubmissionProbability: node.meter.GetSubmissionProbability(), IsEvidenceStale: node.gossip.IsEvidenceStale(), IsMajorityUnproven: !node.prober.HasRecentProof(now),
-		AreTokensRequired: node.limiter.AreTokensRequired(), AreTokensEnforced: node.limiter.AreTokensEnforced(), AreTokensCommon: node.limiter.AreTokensCommon(),
+		IsBacklogged: !node.gossip.IsCurrent(now) || node.gossip.IsBacklogged(), IsBeyondFaultBound: node.isBeyondFaultBound(),
+		BurstSize: node.burstSize, ArrivalProbability: node.arrivalProbability, LastReplyAt: node.lastReplyAt,
+		AdmissionProbability: node.meter.GetProbability(), SubmissionProbability: node.meter.GetSubmissionProbability(), FloorProbability: node.meter.GetFloor(),
+		TokenMode: node.inbox.GetTokenMode(node.now), AreTokensCommon: node.wallet.AreTokensCommon(),
 	}
-	conditions.FloorProbability, conditions.IsBeyondFaultBound = node.meter.GetFloor(), node.isBeyondFaultBound()
-	conditions.ArrivalProbability, conditions.LastReplyAt = node.arrivalProbability, node.lastReplyAt
-	conditions.UnacknowledgedCount = node.gossip.CountUnacknowledged()
-	conditions.ThresholdLoad = node.limiter.ComputeThresholdLoad(node.meter.GetRate())
-	conditions.RemovedEnd, conditions.RemovedUntil = node.gossip.GetRemovedEnd(), node.gossip.GetRemovedUntil()
-	conditions.SuspectedUntil = node.prober.GetMedianClaim(node.now.Network)
-	conditions.SuspectedEnd = node.gossip.FindSuspectedEnd(conditions.SuspectedUntil)
+	if parameters := &node.roster.Parameters; parameters.TokenThresholdPercent > 0 {
+		conditions.ThresholdLoad = 100 * node.meter.GetRate() / (float64(parameters.MaxBroadcastRate) * float64(parameters.TokenThresholdPercent))
+	}
 	if obstacle, exists := node.findObstacle(); exists {
 		conditions.NotReadyReason = obstacle.Message
 	}

@@ -44,7 +44,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(), TimeConfirmedAt: node.prober.GetTimeConfirmedAt(),
-		IsMajorityUnproven: !node.prober.IsTimeProven() || !node.prober.HasRecentProof(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
+		IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,
@@ -82,7 +82,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	status.Warnings = append(status.Warnings, node.listDirectoryWarnings()...)
 	warn(status.AdmissionProbability < 1, "network_overloaded",
 		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
-	warn(node.limiter.AreTokensRequired(), "tokens_required",
+	warn(node.areTokensRequired(), "tokens_required",
 		"the network is flooded or overloaded, and each member may send only its share of broadcasts")
 	warn(status.IsReady && node.isBeyondFaultBound(), "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))

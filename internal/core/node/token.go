@@ -2,6 +2,7 @@ package node
 
 import (
 	"treecast/internal/core/counter"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -9,7 +10,7 @@ import (
 
 // requestTokens sends the wallet's request, if one is due.
 func (node *Node) requestTokens(now clock.Local) {
-	request := node.wallet.TakeRequest(now, node.limiter.AreTokensRequired())
+	request := node.wallet.TakeRequest(now, node.areTokensRequired())
 	if directory, _ := node.roster.Directory(); request != nil {
 		node.sendTokenBatch(now, directory, request)
 	}
@@ -28,7 +29,7 @@ func (node *Node) handleTokenBatch(now clock.Local, from roster.Index, batch *wi
 	case batch.IsReply && from == directory:
 		node.wallet.HandleReply(batch)
 	case !batch.IsReply && node.self == directory:
-		if reply := node.issuer.HandleRequest(now, from, batch, node.limiter.AreTokensRequired()); reply != nil {
+		if reply := node.issuer.HandleRequest(now, from, batch, node.areTokensRequired()); reply != nil {
 			node.counters.Increment(counter.TokenBatchIssued)
 			node.sendTokenBatch(now, from, reply)
 		}
@@ -36,23 +37,23 @@ func (node *Node) handleTokenBatch(now clock.Local, from roster.Index, batch *wi
 }
 
 func (node *Node) getFloodReport() (report wire.FloodReport) {
-	report = node.limiter.GetReport(node.now.Local)
+	if node.gossip.IsSaturated() {
+		report |= wire.ReportSaturated
+	}
 	if node.wallet.HasReceived() {
 		report |= wire.ReportIssued
 	}
-	if node.limiter.AreTokensRequired() {
+	if node.areTokensRequired() {
 		report = report.WithTokenWait(node.wallet.GetWait())
 	}
 	return report
 }
 
-func (node *Node) recordFloodReport(report wire.FloodReport) {
-	node.limiter.RecordReport(report)
-	node.wallet.RecordReport(report)
+func (node *Node) areTokensRequired() bool {
+	return node.inbox.GetTokenMode(node.now) != chain.TokensOff
 }
 
 func (node *Node) setTokenRoster(next *roster.Roster) {
-	node.limiter.SetRoster(next)
 	node.wallet.SetRoster(next)
 	node.issuer.SetRoster(next)
 	node.gossip.Verifier.Roster = next

@@ -73,8 +73,8 @@ func computeTag(network keys.NetworkID, publicKey []byte, origin [originSize]byt
 	return sha256.Sum256(append(append(append(input, network[:]...), publicKey...), origin[:]...))
 }
 
+// ComputeID binds a reference to its network and tag. A predecessor's ID is
 // computed this way too, so it always has its successor's tag and sequence - 1.
-// ComputeID returns the ID of the message that reference names in the channel with tag.
 func (reference Reference) ComputeID(network keys.NetworkID, tag Tag) ID {
 	input := append(make([]byte, 0, 128), "treecast message"...)
 	input = append(append(input, network[:]...), tag[:]...)
