@@ -88,12 +88,12 @@ func (g *group) callRaft(operation func() error) {
 }
 
 func (g *group) releaseDelayed() {
-		for len(g.delayed) > 0 && g.delayed[0].writtenCount <= g.db.syncedCount {
-			for _, output := range g.delayed[0].messages {
-				g.routeRaftMessage(output)
-			}
-			g.delayed = g.delayed[1:]
+	for len(g.delayed) > 0 && g.delayed[0].writtenCount <= g.db.syncedCount {
+		for _, output := range g.delayed[0].messages {
+			g.routeRaftMessage(output)
 		}
+		g.delayed = g.delayed[1:]
+	}
 }
 
 func (g *group) stepRaft(input *raftpb.Message) {

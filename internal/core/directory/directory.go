@@ -13,7 +13,6 @@ package directory
 import (
 	"crypto/ed25519"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -121,7 +120,7 @@ func (directory *Directory) Tick(now clock.Instant, isTimeTrusted bool) {
 	if g.failure != nil {
 		directory.group, directory.problem, directory.reopenAt = nil, g.failure, now.Local.Add(requestTimeout)
 		if errors.Is(g.failure, errDiverged) {
-			directory.reopenAt = math.MaxInt64
+			directory.reopenAt = clock.Never
 		}
 	}
 }
@@ -131,7 +130,7 @@ func (directory *Directory) NextTick() clock.Local {
 	g, interval := directory.group, idleTickInterval
 	switch {
 	case g == nil:
-		return math.MaxInt64
+		return clock.Never
 	case directory.problem != nil:
 	case !g.db.isSynced() || len(g.delayed) > 0 || g.hasIndex() && g.appliedIndex < g.committedIndex:
 		interval = busyTickInterval

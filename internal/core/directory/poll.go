@@ -96,10 +96,10 @@ func (g *group) sendProbes(size int) {
 	}
 }
 
-// HandleProbeReply reports whether reply answers a probe of the directory's poll.
-func (directory *Directory) HandleProbeReply(from roster.Index, reply *wire.ProbeReply) bool {
+// HandleProbeReply records a reply to a probe of the poll, and ignores any other.
+func (directory *Directory) HandleProbeReply(from roster.Index, reply *wire.ProbeReply) {
 	if directory.group == nil {
-		return false
+		return
 	}
 	p := &directory.group.poll
 	for _, batch := range slices.Backward(p.batches) {
@@ -107,10 +107,9 @@ func (directory *Directory) HandleProbeReply(from roster.Index, reply *wire.Prob
 			if answer := &batch.answers[index]; reply.Epoch == directory.epoch.Number() {
 				answer.syncedHeight, answer.isSaturated, p.hasNewAnswers = reply.SyncedHeight, reply.Flood&wire.ReportSaturated != 0, true
 			}
-			return true
+			return
 		}
 	}
-	return false
 }
 
 // findProof returns the latest batch from which on the answers prove that isConfirming holds for most relays, or nil.

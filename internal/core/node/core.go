@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"treecast/internal/core/counter"
+	"treecast/internal/core/directory"
 	"treecast/internal/core/gossip"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
@@ -122,6 +123,7 @@ type Status struct {
 	IsCatchingUp bool
 	Warnings     []Warning
 	Chain        ChainStatus
+	Directory    directory.Status
 
 	Self    roster.Index
 	IsRelay bool

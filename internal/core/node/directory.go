@@ -1,24 +1,31 @@
 package node
 
 import (
+	"fmt"
 	"math/rand/v2"
 
+	"treecast/internal/core/directory"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
-	"treecast/internal/format/wire"
 )
 
-// directoryRole is the node's part in signing checkpoints.
-type directoryRole struct{}
+func (node *Node) createDirectory(config Config, random *rand.Rand) {
+	node.directory = directory.New(directory.Config{
+		Inbox: node.inbox, Storage: config.DirectoryStorage, Random: random, Output: &node.output, GetFloodReport: node.getFloodReport,
+		SetPeers: node.gossip.SetDirectoryPeers, Send: node.gossip.SendToDirectory,
+	})
+}
 
-func (node *Node) createDirectory(Config, *rand.Rand) {}
+func (node *Node) handleDirectoryMessage(now clock.Instant, from roster.Index, payload []byte) {
+	node.directory.HandleMessage(now, from, payload)
+}
 
-func (node *Node) tickDirectory() {}
-
-func (node *Node) getDirectoryTick() clock.Local { return clock.Never }
-
-func (node *Node) handleDirectoryMessage(clock.Instant, roster.Index, []byte) {}
-
-func (node *Node) handleDirectoryProbeReply(roster.Index, *wire.ProbeReply) {}
-
-func (node *Node) listDirectoryWarnings() []Warning { return nil }
+func listDirectoryWarnings(status directory.Status) []Warning {
+	switch {
+	case status.Problem != nil:
+		return []Warning{{"directory_stopped", fmt.Sprintf("this node is appointed a directory, but signs no checkpoints: %v", status.Problem)}}
+	case status.WasRolledBack:
+		return []Warning{{"directory_rolled_back", "this directory's database had lost synced data, and has caught up; two such losses at once can fork the chain, so never restore it from a backup or snapshot"}}
+	}
+	return nil
+}

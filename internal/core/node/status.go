@@ -79,7 +79,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	if !hasObstacle {
 		status.Warnings = append(status.Warnings, node.listChainWarnings(&status)...)
 	}
-	status.Warnings = append(status.Warnings, node.listDirectoryWarnings()...)
+	status.Directory = node.directory.GetStatus()
+	status.Warnings = append(status.Warnings, listDirectoryWarnings(status.Directory)...)
 	warn(status.AdmissionProbability < 1, "network_overloaded",
 		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
 	warn(node.areTokensRequired(), "tokens_required",
