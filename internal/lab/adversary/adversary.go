@@ -57,8 +57,6 @@ type Adversary struct {
 	newBehavior func(colluder *Colluder) Behavior
 	// splitBitmaps holds, by round, what a splitDirectory has signed some rounds earlier.
 	splitBitmaps sync.Map
-	// fakeHistory holds the messages of historyFaker by position.
-	fakeHistory sync.Map
 	// sharedKeys holds a *sharedKey by colluder.
 	sharedKeys sync.Map
 }

@@ -28,6 +28,8 @@ type Colluder struct {
 	hasStarted bool
 	now        clock.Local // of the latest event
 	links      []*Link     // in the order of opening
+	// areOffersWithheld: no offer of the core is sent any more.
+	areOffersWithheld bool
 	// actions is the result of TakeActions, kept here to avoid an allocation per event.
 	actions node.Actions
 	// recordMark is nil unless the colluder's observations are recorded.
@@ -107,7 +109,7 @@ func (colluder *Colluder) HandleFrame(now clock.Local, id wire.LinkID, frame *wi
 	if link == nil {
 		return
 	}
-	link.recordReceived(frame)
+	frame = link.translateReceived(frame, colluder.areOffersWithheld)
 	if frame = colluder.behavior.RewriteReceivedFrame(now, link, frame); frame != nil {
 		colluder.Core.HandleFrame(now, id, frame)
 	}
@@ -128,9 +130,14 @@ func (colluder *Colluder) TakeActions() node.Actions {
 		colluder.Node.Roster = actions.Roster
 		*colluder.getSchedule() = *schedule.New(actions.Roster)
 	}
-	for _, outgoing := range actions.Frames {
+	for index, outgoing := range actions.Frames {
 		if link := colluder.GetLink(outgoing.Link); link != nil {
-			link.CoreAnnounced.advance(outgoing.Frame)
+			actions.Frames[index].Frame = link.translateSent(outgoing.Frame, colluder.areOffersWithheld)
+		}
+	}
+	for _, link := range colluder.links {
+		if bodies := link.takeAddedBodies(); bodies != nil {
+			link.sendFrame(actions, &wire.Frame{Bodies: bodies})
 		}
 	}
 	colluder.behavior.RewriteActions(colluder.now, actions)
@@ -154,5 +161,11 @@ func (colluder *Colluder) RewriteSentFrames(actions *node.Actions, rewrite func(
 			rewrite(link, &copied)
 			actions.Frames[index].Frame = &copied
 		}
+	}
+}
+
+func (colluder *Colluder) offerToAll(actions *node.Actions, bodies ...*message.Message) {
+	for _, link := range colluder.links {
+		link.offerMessages(actions, bodies...)
 	}
 }

@@ -134,7 +134,7 @@ func (behavior *covertDropper) RewriteActions(now clock.Local, actions *node.Act
 	actions.Packets = append(actions.Packets, behavior.shortcuts...)
 	behavior.shortcuts = nil
 	behavior.Behavior.RewriteActions(now, actions)
-	behavior.withheld.showDue(now)
+	behavior.withheld.showDue(now, actions)
 }
 
 func (behavior *covertDropper) NextTick() clock.Local {

@@ -3,74 +3,69 @@ package adversary
 import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
-// downloader forwards cells, but contributes nothing to gossip. It acknowledges
-// each announcement without waiting for the body.
-type downloader struct{ linkKeeper }
-
-func newDownloader(colluder *Colluder) Behavior {
-	base := downloader{linkKeeper{colluder: colluder}}
-	if colluder.Adversary.Settings.Count > 0 {
-		return &greedyDownloader{base, map[*Link][]wire.Run{}}
-	}
-	return &base
+// downloader forwards cells, but contributes nothing to gossip. It settles each offer without
+// waiting for the body, and tells the directories that it has synced everything.
+type downloader struct {
+	Honest
+	colluder *Colluder
 }
 
-func (behavior *downloader) RewriteActions(_ clock.Local, actions *node.Actions) {
+func newDownloader(colluder *Colluder) Behavior {
+	colluder.areOffersWithheld = true
+	if colluder.Adversary.Settings.Count > 0 {
+		return greedyDownloader{downloader{colluder: colluder}, map[*Link]int{}}
+	}
+	return downloader{colluder: colluder}
+}
+
+func (behavior downloader) RewriteActions(_ clock.Local, actions *node.Actions) {
+	rewriteProbeReplies(actions, claimEverythingSynced)
 	behavior.colluder.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
 		withholdMessages(link, frame)
-		acknowledgeEverything(link, frame)
+		if frame.Status != nil {
+			frame.Status = new(*frame.Status)
+			frame.Status.SettledCount = link.receivedOfferCount
+		}
 	})
 }
 
-// acknowledgeEverything replaces the frame's Status, if it has one, by a copy that
-// settles all of the neighbor's announcements.
-func acknowledgeEverything(link *Link, frame *wire.Frame) {
-	if frame.Status != nil {
-		frame.Status = new(*frame.Status)
-		frame.Status.Settled = link.NeighborAnnounced
-	}
-}
-
-// greedyDownloader requests each body from every neighbor that announces it,
-// adversary.count times, as far as the link's request window allows.
-//
-// Its core receives no message. With an empty log it has no reason to close the
-// links on which it sees no announcement.
+// greedyDownloader requests each body from every neighbor that offers it, adversary.count
+// times, as far as the link's request window allows. Its core receives no message and no checkpoint.
 type greedyDownloader struct {
 	downloader
-	// offered holds the announcements received since the last RewriteActions.
-	offered map[*Link][]wire.Run
+	// offerCounts counts the offers received since the last RewriteActions.
+	offerCounts map[*Link]int
 }
 
-func (behavior *greedyDownloader) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
-	return packet.Cell == nil || int(packet.Cell.Layer) < behavior.colluder.Node.Roster.Parameters.Fanout.LayerCount()
-}
-
-func (behavior *greedyDownloader) RewriteReceivedFrame(now clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
-	behavior.offered[link] = append(behavior.offered[link], frame.Runs...)
-	frame = behavior.downloader.RewriteReceivedFrame(now, link, frame)
-	frame.Runs, frame.Bodies = nil, nil
-	withholdListing(frame)
+func (behavior greedyDownloader) RewriteReceivedFrame(_ clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
+	behavior.offerCounts[link] += len(frame.Offers)
+	frame = new(*frame)
+	withholdMessages(link, frame)
+	frame.Offers, frame.Bodies = nil, nil
+	if frame.Status != nil {
+		frame.Status = &wire.Status{SettledCount: frame.Status.SettledCount, HopSuccess: frame.Status.HopSuccess, RosterSerial: frame.Status.RosterSerial}
+	}
 	return frame
 }
 
-func (behavior *greedyDownloader) RewriteActions(now clock.Local, actions *node.Actions) {
+func (behavior greedyDownloader) RewriteActions(now clock.Local, actions *node.Actions) {
 	behavior.downloader.RewriteActions(now, actions)
 	copyCount := behavior.colluder.Adversary.Settings.Count
+	// The requests precede the statuses that settle their offers.
+	var frames []wire.AddressedFrame
 	for _, link := range behavior.colluder.links {
 		var requests []wire.Request
-		for _, run := range behavior.offered[link] {
-			for index := 0; index < copyCount*len(run.ShortIDs) && link.unansweredCount+len(requests) < wire.MaxRequestCount; index++ {
-				requests = append(requests, wire.Request{Stream: run.Stream, Position: run.First + uint64(index/copyCount)})
-			}
+		offerCount := behavior.offerCounts[link]
+		for index := range min(copyCount*offerCount, wire.MaxRequestCount-link.unansweredCount) {
+			requests = append(requests, wire.Request{OfferNumber: link.receivedOfferCount - uint64(offerCount-index/copyCount)})
 		}
 		if len(requests) > 0 {
-			actions.Frames = append(actions.Frames, wire.AddressedFrame{Link: link.ID, Frame: &wire.Frame{Requests: requests}})
+			frames = append(frames, wire.AddressedFrame{Link: link.ID, Frame: &wire.Frame{Requests: requests}})
 		}
 	}
-	clear(behavior.offered)
+	actions.Frames = append(frames, actions.Frames...)
+	clear(behavior.offerCounts)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
@@ -20,16 +21,17 @@ const (
 	defaultForgeInterval = 10 * time.Second
 	// victimSearchCount bounds the log entries searched for an honest message.
 	victimSearchCount = 256
+	maxReplayedCount  = 32
 )
 
 // forger follows the protocol, and once per adversary.delay_ms also
 //   - continues an honest channel without its key, through a relay tree;
 //   - signs two different successors in its own channel;
-//   - signs adversary.count orphans whose predecessor does not exist.
-//
-// It appends the signed messages to its own log, from where its core announces them.
+//   - signs adversary.count orphans whose predecessor does not exist;
+//   - replays honest messages that it has kept from its earlier turns.
 type forger struct {
-	linkKeeper
+	Honest
+	colluder *Colluder
 	interval time.Duration
 	dueAt    clock.Local
 	source   *rand.ChaCha8
@@ -40,15 +42,18 @@ type forger struct {
 	last message.Reference
 	// forgedRound is the latest round in which a forged tree replaced the cover.
 	forgedRound uint64
+	// replayed holds the first honest messages of the log, which has been read up to replayCursor.
+	replayed     []*message.Message
+	replayCursor inbox.Position
 }
 
 func newForger(colluder *Colluder) Behavior {
 	behavior := &forger{
-		linkKeeper: linkKeeper{colluder: colluder, passedStreams: []wire.Stream{wire.StreamOrphan}},
-		interval:   cmp.Or(colluder.Adversary.Settings.Delay.Duration(), defaultForgeInterval),
-		source:     rand.NewChaCha8(deriveSeed("forger", colluder.Node.Seed)),
-		schedule:   colluder.getSchedule(),
-		codec:      onion.NewCodec(colluder.Node.Roster, colluder.Node.HeaderCipher),
+		colluder: colluder,
+		interval: cmp.Or(colluder.Adversary.Settings.Delay.Duration(), defaultForgeInterval),
+		source:   rand.NewChaCha8(deriveSeed("forger", colluder.Node.Seed)),
+		schedule: colluder.getSchedule(),
+		codec:    onion.NewCodec(colluder.Node.Roster, colluder.Node.HeaderCipher),
 	}
 	behavior.dueAt = colluder.now.Add(time.Duration(colluder.Random.Float64() * float64(behavior.interval)))
 	behavior.key = behavior.generateBytes()
@@ -68,7 +73,8 @@ func (behavior *forger) RewriteActions(now clock.Local, actions *node.Actions) {
 		if forgedTree = behavior.buildForgedTree(round); forgedTree != nil {
 			behavior.forgedRound = round
 		}
-		behavior.appendSignedMessages(behavior.schedule.GetRoundStart(round))
+		behavior.offerSignedMessages(message.GetHour(behavior.schedule.GetRoundStart(round)), actions)
+		behavior.replayMessages(actions)
 	}
 	// With the cover as well, the first hops could drop the forged tree as over the limit.
 	actions.Packets = append(slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
@@ -92,23 +98,40 @@ func (behavior *forger) buildForgedTree(round uint64) []wire.AddressedPacket {
 func (behavior *forger) findVictim() *message.Message {
 	log := behavior.colluder.Node.Log
 	for position := log.End(); position > log.Start() && log.End()-position < victimSearchCount; position-- {
-		logged, _ := log.ReadMessage(position - 1)
-		if logged != nil && !scenario.IsColluderPayload(logged.Tag(), logged.Payload()) {
+		if logged := readHonestMessage(log, position-1); logged != nil {
 			return logged
 		}
 	}
 	return nil
 }
 
-func (behavior *forger) appendSignedMessages(now clock.Network) {
-	log, hour, predecessor := behavior.colluder.Node.Log, message.GetHour(now), behavior.last
-	for range 2 {
-		branch := behavior.signMessage(behavior.key, predecessor, hour)
-		log.AppendMessage(branch, now)
-		behavior.last = branch.Reference()
+// readHonestMessage returns nil for any other entry.
+func readHonestMessage(log inbox.Log, position inbox.Position) *message.Message {
+	if logged, _ := log.ReadMessage(position); logged != nil && !scenario.IsColluderPayload(logged.Tag(), logged.Payload()) {
+		return logged
+	}
+	return nil
+}
+
+// offerSignedMessages gives each branch of the fork to half of the neighbors.
+func (behavior *forger) offerSignedMessages(hour message.Hour, actions *node.Actions) {
+	branches := []*message.Message{behavior.signMessage(behavior.key, behavior.last, hour), behavior.signMessage(behavior.key, behavior.last, hour)}
+	behavior.last = branches[1].Reference()
+	for index, link := range behavior.colluder.links {
+		link.offerMessages(actions, branches[index%2])
 	}
 	for range max(behavior.colluder.Adversary.Settings.Count, 1) {
-		log.AppendMessage(behavior.signOrphan(hour), now)
+		behavior.colluder.offerToAll(actions, behavior.signOrphan(hour))
+	}
+}
+
+// replayMessages offers the oldest messages, which are the first to lie in a neighbor's gap.
+func (behavior *forger) replayMessages(actions *node.Actions) {
+	behavior.colluder.offerToAll(actions, behavior.replayed...)
+	for log := behavior.colluder.Node.Log; behavior.replayCursor < log.End() && len(behavior.replayed) < maxReplayedCount; behavior.replayCursor++ {
+		if logged := readHonestMessage(log, behavior.replayCursor); logged != nil {
+			behavior.replayed = append(behavior.replayed, logged)
+		}
 	}
 }
 

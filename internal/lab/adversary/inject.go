@@ -11,17 +11,12 @@ import (
 	"treecast/internal/format/wire"
 )
 
-const (
-	// injectionFactor times max_broadcast_rate is the rate of one injector.
-	injectionFactor = 4
-	// blockSize consecutive log entries are announced to the same neighbor.
-	blockSize = 16
-)
+// injectionFactor times max_broadcast_rate is the rate of one injector.
+const injectionFactor = 4
 
 // injector is a member that floods the network with validly signed messages of the
-// largest size. Once per round it appends them to its own log, from where its core
-// announces them. It skips admission and relay trees. It announces each entry to one
-// neighbor only, so that all of its upload carries new messages.
+// largest size, once per round. It skips admission and relay trees. It offers each message to one
+// neighbor only, so that all of its upload carries new messages, and no two pools have the same.
 type injector struct {
 	*forger
 	// injectMessages sends the messages of one round.
@@ -36,9 +31,7 @@ func newInjection(configure func(*injector) Behavior) func(*Colluder) Behavior {
 		if colluder.countEarlierColluders() >= cmp.Or(colluder.Adversary.Settings.Count, 1) {
 			return newDropper(colluder)
 		}
-		behavior := &injector{forger: newForger(colluder).(*forger)}
-		behavior.passedStreams = []wire.Stream{wire.StreamLive, wire.StreamOrphan, wire.StreamHistory}
-		return configure(behavior)
+		return configure(&injector{forger: newForger(colluder).(*forger)})
 	}
 }
 
@@ -53,7 +46,6 @@ func (colluder *Colluder) countEarlierColluders() (count int) {
 
 // RewriteActions acts when the core emits cover, which gives the network's round.
 func (behavior *injector) RewriteActions(_ clock.Local, actions *node.Actions) {
-	behavior.colluder.RewriteSentFrames(actions, behavior.divideRuns)
 	index := slices.IndexFunc(actions.Packets, isOwnCell)
 	if index < 0 || actions.Packets[index].Packet.Cell.Round < behavior.nextRound {
 		return
@@ -64,30 +56,16 @@ func (behavior *injector) RewriteActions(_ clock.Local, actions *node.Actions) {
 	behavior.injectMessages(round, int(rate*roster.ToDuration(parameters.RoundMs).Seconds()), actions)
 }
 
-// divideRuns keeps the blocks that are this link's turn, and skips the others.
-func (behavior *injector) divideRuns(link *Link, frame *wire.Frame) {
-	links := behavior.colluder.links
-	var kept []wire.Run
-	for _, run := range frame.Runs {
-		end := run.First + uint64(len(run.ShortIDs))
-		for first := run.First; first < end; first += blockSize - first%blockSize {
-			if links[first/blockSize%uint64(len(links))] == link {
-				part := run
-				part.First, part.ShortIDs = first, run.ShortIDs[first-run.First:min(first+blockSize-first%blockSize, end)-run.First]
-				kept = append(kept, part)
+// offerMessages makes the injector offer messages from build.
+func (behavior *injector) offerMessages(build func(message.Hour) *message.Message) *injector {
+	behavior.injectMessages = func(round uint64, count int, actions *node.Actions) {
+		hour, links := message.GetHour(behavior.schedule.GetRoundStart(round)), behavior.colluder.links
+		for rank, index := range behavior.colluder.Random.Perm(len(links)) {
+			bodies := make([]*message.Message, (count+rank)/len(links))
+			for offset := range bodies {
+				bodies[offset] = build(hour)
 			}
-		}
-		kept = append(kept, wire.Run{Stream: run.Stream, First: end})
-	}
-	frame.Runs = kept
-}
-
-// appendMessages makes the injector log messages from build.
-func (behavior *injector) appendMessages(build func(message.Hour) *message.Message) *injector {
-	behavior.injectMessages = func(round uint64, count int, _ *node.Actions) {
-		now := behavior.schedule.GetRoundStart(round)
-		for range count {
-			behavior.colluder.Node.Log.AppendMessage(build(message.GetHour(now)), now)
+			links[index].offerMessages(actions, bodies...)
 		}
 	}
 	return behavior
@@ -98,10 +76,10 @@ func (behavior *injector) signOneShot(hour message.Hour) *message.Message {
 }
 
 func injectOneShots(behavior *injector) Behavior {
-	return behavior.appendMessages(behavior.signOneShot)
+	return behavior.offerMessages(behavior.signOneShot)
 }
 
-func injectOrphans(behavior *injector) Behavior { return behavior.appendMessages(behavior.signOrphan) }
+func injectOrphans(behavior *injector) Behavior { return behavior.offerMessages(behavior.signOrphan) }
 
 // injectTrees fills the limit per parent of each first hop in its group with cells, each
 // with a message of its own.

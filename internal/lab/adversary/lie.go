@@ -2,59 +2,73 @@ package adversary
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"time"
 
 	"treecast/internal/core/node"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/wire"
 )
 
-const (
-	// defaultClockError is just small enough to count as agreement.
-	defaultClockError = 900 * time.Millisecond
-	// endOfTime is a claim about all messages that will ever exist.
-	endOfTime clock.Network = math.MaxInt64
-)
+// defaultClockError is just small enough to count as agreement.
+const defaultClockError = 900 * time.Millisecond
 
-// liar relays and gossips live messages, and falsifies every claim that a neighbor
-// cannot verify. All liars err in the same direction.
+// liar relays and gossips live messages, and falsifies every claim that a neighbor or
+// a directory cannot verify. All liars err in the same direction.
 type liar struct {
-	linkKeeper
+	Honest
+	colluder   *Colluder
 	clockError time.Duration
 }
 
 func newLiar(colluder *Colluder) Behavior {
-	keeper := linkKeeper{colluder: colluder, passedStreams: []wire.Stream{wire.StreamLive, wire.StreamOrphan}}
-	return &liar{keeper, cmp.Or(colluder.Adversary.Settings.Delay.Duration(), defaultClockError)}
+	return liar{colluder: colluder, clockError: cmp.Or(colluder.Adversary.Settings.Delay.Duration(), defaultClockError)}
 }
 
-func (behavior *liar) RewriteActions(_ clock.Local, actions *node.Actions) {
-	for index, outgoing := range actions.Packets {
-		if outgoing.Packet.ProbeReply != nil {
-			reply := *outgoing.Packet.ProbeReply
-			reply.Time = clock.Instant{Local: reply.Time.Local.Add(behavior.clockError), Network: reply.Time.Network.Add(behavior.clockError)}
-			reply.MissedUntil, reply.Flood = endOfTime, wire.ReportStrict|wire.ReportEnforced|wire.ReportSaturated
-			actions.Packets[index].Packet.ProbeReply = &reply
+// RewriteReceivedFrame withholds history: the core finds no listed message that a neighbor requests.
+func (liar) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire.Frame) *wire.Frame {
+	rewritten := *frame
+	rewritten.Requests = nil
+	for _, request := range frame.Requests {
+		if !request.IsForOffer() {
+			request.Fingerprint = message.NewFingerprint(request.Fingerprint.Hour, message.ID{})
+		}
+		rewritten.Requests = append(rewritten.Requests, request)
+	}
+	return &rewritten
+}
+
+func (behavior liar) RewriteActions(_ clock.Local, actions *node.Actions) {
+	rewriteProbeReplies(actions, func(reply *wire.ProbeReply) {
+		reply.Time = clock.Instant{Local: reply.Time.Local.Add(behavior.clockError), Network: reply.Time.Network.Add(behavior.clockError)}
+		claimEverythingSynced(reply)
+	})
+	behavior.colluder.RewriteSentFrames(actions, func(_ *Link, frame *wire.Frame) {
+		withholdLists(frame)
+		if claimEverythingHeld(frame); frame.Status != nil {
+			frame.Status.HopSuccess = 1 // It asks for the largest bursts, and so for the most exposure.
+		}
+	})
+}
+
+// rewriteProbeReplies replaces each outgoing reply by a copy, which rewrite edits.
+func rewriteProbeReplies(actions *node.Actions, rewrite func(reply *wire.ProbeReply)) {
+	for index := range actions.Packets {
+		if packet := &actions.Packets[index].Packet; packet.ProbeReply != nil {
+			packet.ProbeReply = new(*packet.ProbeReply)
+			rewrite(packet.ProbeReply)
 		}
 	}
-	behavior.colluder.RewriteSentFrames(actions, falsifyFrame)
 }
 
-// falsifyFrame withholds history, and claims both that the neighbor has been told
-// everything and that what it lacks is gone for good.
-func falsifyFrame(link *Link, frame *wire.Frame) {
-	frame.Runs = removeRuns(frame.Runs, wire.StreamHistory)
-	withholdListing(frame)
-	frame.Answers = slices.Repeat([]wire.Answer{{Presence: wire.PresenceRemoved}}, len(frame.Answers))
-	if frame.Range != nil {
-		frame.Range = new(*frame.Range)
-		frame.Range.MissedUntil = endOfTime
-	}
-	acknowledgeEverything(link, frame)
-	if status := frame.Status; status != nil {
-		// The lowest hop success asks for the largest bursts, and so for the most exposure.
-		status.AnnouncedUntil, status.IsCaughtUp, status.HopSuccess = endOfTime, true, 1
+// claimEverythingSynced aims at an acceptance of what few honest relays have.
+func claimEverythingSynced(reply *wire.ProbeReply) { reply.SyncedHeight = chain.MaxPosition }
+
+// claimEverythingHeld replaces the frame's Status, if it has one, by a copy that attracts all requests.
+func claimEverythingHeld(frame *wire.Frame) {
+	if frame.Status != nil {
+		frame.Status = new(*frame.Status)
+		frame.Status.Height, frame.Status.Held = chain.MaxPosition, [2]chain.Range{{End: chain.MaxPosition}}
 	}
 }

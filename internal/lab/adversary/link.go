@@ -1,60 +1,141 @@
 package adversary
 
 import (
+	"cmp"
+	"slices"
+
+	"treecast/internal/core/node"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
-// Link is what a colluder knows about one of its gossip links.
+// Link is what a colluder knows about one of its gossip links. A behavior can offer messages
+// on it that the core does not have. The link hides those offers from the core, and serves them.
 type Link struct {
 	ID         wire.LinkID
 	Peer       roster.Index
 	IsOutbound bool
-	// CoreAnnounced is how far the wrapped core believes that it has announced, and
-	// NeighborAnnounced how far the neighbor has.
-	CoreAnnounced, NeighborAnnounced Positions
 
-	// announced is how far the neighbor has been told.
-	announced Positions
-	// neighborHello is nil until the neighbor's first frame.
+	// neighborHello is nil until the neighbor's first frame, and sentStatus until the colluder's.
 	neighborHello *wire.Hello
+	sentStatus    *wire.Status
+	// The core believes that it has sent coreOfferCount offers. The neighbor has settled settledCount of sentOfferCount.
+	coreOfferCount, sentOfferCount, settledCount, receivedOfferCount uint64
 	// unansweredCount is the requests sent whose bodies have not arrived.
 	unansweredCount int
-	// A postponer holds these back. The first acknowledgement is the last one sent.
-	acknowledgements []acknowledgement
-	heldRuns         []wire.Run
-	heldFrames       []wire.AddressedFrame
-	flushedAt        clock.Network
-	markedRound      uint64
-	// A historyFaker starts once the core's history is announced, and tracks the neighbor's requests.
-	isHistoryAnnounced bool
-	unservedRequests   []wire.Request
+
+	// addedOffers are the behavior's unsettled offers. settledAddedCount is the number of its earlier ones.
+	addedOffers       []addedOffer
+	settledAddedCount uint64
+	// replies has an element for each of the neighbor's unanswered requests. It is nil for one that the core answers.
+	replies []*message.Message
+
+	// A postponer holds these back. The first of heldStatuses is the last one sent.
+	heldStatuses []datedStatus
+	heldFrames   []wire.AddressedFrame
+	heldHeads    *wire.CheckpointReply
+	flushedAt    clock.Network
+	markedRound  uint64
 }
 
-func (link *Link) recordReceived(frame *wire.Frame) {
-	if frame.Hello != nil {
-		link.neighborHello = frame.Hello
+type addedOffer struct {
+	number uint64
+	body   *message.Message
+}
+
+// offerMessages offers as many of bodies as the neighbor's window allows.
+func (link *Link) offerMessages(actions *node.Actions, bodies ...*message.Message) {
+	// Half of the window is left to the core, which does not count these offers.
+	bodies = bodies[:min(len(bodies), max(wire.OfferWindow/2-int(link.sentOfferCount-link.settledCount), 0))]
+	if link.neighborHello == nil || link.sentStatus == nil || len(bodies) == 0 {
+		return
 	}
-	link.NeighborAnnounced.advance(frame)
+	frame := &wire.Frame{Status: link.sentStatus}
+	for _, outgoing := range actions.Frames {
+		if outgoing.Link == link.ID {
+			frame.Status = cmp.Or(outgoing.Frame.Status, frame.Status)
+		}
+	}
+	for _, body := range bodies {
+		key := body.Fingerprint().Key(link.neighborHello.Salt)
+		frame.Offers = append(frame.Offers, wire.Offer{Short: key.Short, Hour: key.Hour, HasToken: body.HasToken()})
+		link.addedOffers = append(link.addedOffers, addedOffer{link.sentOfferCount, body})
+		link.sentOfferCount++
+	}
+	link.sendFrame(actions, frame)
+}
+
+func (link *Link) sendFrame(actions *node.Actions, frame *wire.Frame) {
+	actions.Frames = append(actions.Frames, wire.AddressedFrame{Link: link.ID, Frame: frame})
+}
+
+func (link *Link) findAddedOffer(number uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(link.addedOffers, number, func(added addedOffer, number uint64) int { return cmp.Compare(added.number, number) })
+}
+
+// translateReceived returns frame in the numbering of the core's offers.
+func (link *Link) translateReceived(frame *wire.Frame, areOffersWithheld bool) *wire.Frame {
+	link.neighborHello = cmp.Or(frame.Hello, link.neighborHello)
+	link.receivedOfferCount += uint64(len(frame.Offers))
 	link.unansweredCount -= len(frame.Bodies)
+	if frame.Status != nil {
+		link.settledCount = frame.Status.SettledCount
+	}
+	if len(link.addedOffers) == 0 && link.settledAddedCount == 0 && !areOffersWithheld {
+		link.replies = append(link.replies, make([]*message.Message, len(frame.Requests))...)
+		return frame
+	}
+	translated := *frame
+	translated.Requests = nil
+	for _, request := range frame.Requests {
+		if index, isAdded := link.findAddedOffer(request.OfferNumber); request.IsForOffer() && isAdded {
+			link.replies = append(link.replies, link.addedOffers[index].body)
+			continue
+		} else if request.IsForOffer() {
+			request.OfferNumber -= link.settledAddedCount + uint64(index)
+		}
+		translated.Requests, link.replies = append(translated.Requests, request), append(link.replies, nil)
+	}
+	if frame.Status != nil {
+		count, _ := link.findAddedOffer(link.settledCount)
+		link.addedOffers, link.settledAddedCount = link.addedOffers[count:], link.settledAddedCount+uint64(count)
+		translated.Status = new(*frame.Status)
+		if translated.Status.SettledCount -= link.settledAddedCount; areOffersWithheld {
+			translated.Status.SettledCount = link.coreOfferCount // The core would close the link as stalled.
+		}
+	}
+	return &translated
+}
+
+// translateSent returns a frame of the core with the behavior's bodies among its own, in the order of the requests.
+func (link *Link) translateSent(frame *wire.Frame, areOffersWithheld bool) *wire.Frame {
+	if link.coreOfferCount += uint64(len(frame.Offers)); areOffersWithheld && len(frame.Offers) > 0 {
+		frame = new(*frame)
+		frame.Offers = nil
+	}
+	link.sentOfferCount += uint64(len(frame.Offers))
+	for index := 0; index < len(frame.Bodies); index++ {
+		if added := link.takeAddedBodies(); len(added) > 0 {
+			frame = new(*frame)
+			frame.Bodies = slices.Concat(frame.Bodies[:index], added, frame.Bodies[index:])
+			index += len(added)
+		}
+		link.replies = link.replies[min(len(link.replies), 1):]
+	}
+	return frame
+}
+
+// takeAddedBodies returns the replies that await none of the core's.
+func (link *Link) takeAddedBodies() (bodies []*message.Message) {
+	for ; len(link.replies) > 0 && link.replies[0] != nil; link.replies = link.replies[1:] {
+		bodies = append(bodies, link.replies[0])
+	}
+	return bodies
 }
 
 func (link *Link) recordSent(frame *wire.Frame) {
-	link.announced.advance(frame)
+	link.sentStatus = cmp.Or(frame.Status, link.sentStatus)
 	link.unansweredCount += len(frame.Requests)
-}
-
-// Positions holds, for each stream, the position after the last announced one.
-type Positions [wire.StreamCount]uint64
-
-func (positions *Positions) advance(frame *wire.Frame) {
-	if frame.Range != nil {
-		for stream, first := range frame.Range.First {
-			positions[stream] = max(positions[stream], first)
-		}
-	}
-	for _, run := range frame.Runs {
-		positions[run.Stream] = max(positions[run.Stream], run.First+uint64(len(run.ShortIDs)))
-	}
 }

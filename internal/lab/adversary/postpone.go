@@ -2,16 +2,20 @@ package adversary
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/lab/adversary/observation"
+	"treecast/internal/lab/scenario"
 )
 
 // postponeMethod is one bit of adversary.count.
@@ -19,38 +23,39 @@ type postponeMethod int
 
 const (
 	methodIgnoreProbes postponeMethod = 1 << iota
-	methodWithholdProgress
-	methodWithholdAcknowledgements
-	methodWithholdReadiness
+	// methodWithholdHeights announces no new checkpoint.
+	methodWithholdHeights
+	// methodWithholdSettlements settles no new offer.
+	methodWithholdSettlements
+	// methodDenyHistory claims to hold no listed message.
+	methodDenyHistory
 	methodSilenceLinks
 	methodBreakLinks
 	methodDropFirstLayer
-	// methodFakeHistory makes one neighbor's withheld progress count against a quorum.
-	methodFakeHistory
-	// methodFakeCongestion lowers the admission probability at a high broadcast rate.
-	methodFakeCongestion
-	// methodFakeRefusal makes a neighbor demand announcements as evidence, and withholds those.
-	methodFakeRefusal
+	// methodStallCheckpoints attracts the requests for checkpoints with a false height, and answers them late.
+	methodStallCheckpoints
+	// methodCongest offers new messages of the colluder, which use up the neighbor's intake.
+	methodCongest
+	// methodRefuseBodies answers every request for a body negatively.
+	methodRefuseBodies
 	// methodBatchFrames makes the silences of several neighbors overlap, without a timeout of any link.
 	methodBatchFrames
-	// methodFreezeAcknowledgements acknowledges nothing new until the marks end, which also covers the later checks.
-	methodFreezeAcknowledgements
+	// methodFreezeStatus repeats one Status until the marks end, which also covers the later checks.
+	methodFreezeStatus
 
 	// defaultPostponeMethods cause no timeout, which would cost a colluder its link.
-	defaultPostponeMethods = methodWithholdProgress | methodFakeHistory
+	defaultPostponeMethods = methodWithholdHeights | methodCongest
 	linkMethods            = ^(methodIgnoreProbes | methodDropFirstLayer)
 	// continuousMethods also act in the rounds without a Status.
-	continuousMethods = methodBatchFrames | methodFreezeAcknowledgements
+	continuousMethods = methodBatchFrames | methodFreezeStatus
 )
 
 // Each method starts its lead before a marked check, and ends checkMargin after it.
 const (
-	probeLead      = 4500 * time.Millisecond
-	progressLead   = 4500 * time.Millisecond
-	congestionLead = 3000 * time.Millisecond
-	readinessLead  = time.Second
-	breakLead      = 400 * time.Millisecond
-	checkMargin    = 150 * time.Millisecond
+	probeLead    = 4500 * time.Millisecond
+	progressLead = 4500 * time.Millisecond
+	breakLead    = 400 * time.Millisecond
+	checkMargin  = 150 * time.Millisecond
 )
 
 // Under methodBatchFrames, each colluder sends once per batchInterval, in one of batchPhaseCount phases.
@@ -59,7 +64,10 @@ const (
 	batchPhaseCount = 16
 )
 
-// postponer makes the acceptance checks of marked peers fail. If a channel continues
+// congestionInterval is the time between two messages of methodCongest.
+const congestionInterval = 330 * time.Millisecond
+
+// postponer keeps checkpoints from marked peers, so that they accept late. If a channel continues
 // on acceptance, its next broadcast is then late if and only if its sender was marked.
 // Each mark lasts adversary.delay_ms, at least one round, and is set with adversary.probability.
 type postponer struct {
@@ -68,25 +76,27 @@ type postponer struct {
 	methods   postponeMethod
 	timetable schedule.Timetable
 	// checkDelay is from the start of a round to the first check of its attempts.
-	acceptDelay, checkDelay time.Duration
-	markRoundCount          uint64
+	checkDelay     time.Duration
+	markRoundCount uint64
 
 	clockOffset    time.Duration
 	clockRefreshAt clock.Local
+	// congestionNumber is that of the latest message of methodCongest.
+	congestionNumber uint64
 }
 
-// acknowledgement is the Settled of a Status that the core sent at sentAt.
-type acknowledgement struct {
-	sentAt  clock.Network
-	settled Positions
+// datedStatus is a Status that the core sent at sentAt.
+type datedStatus struct {
+	sentAt clock.Network
+	wire.Status
 }
 
 func newPostponer(colluder *Colluder) Behavior {
 	parameters, settings := colluder.Node.Roster.Parameters, colluder.Adversary.Settings
-	timetable, acceptDelay := schedule.NewTimetable(parameters), roster.ToDuration(parameters.AcceptDelayMs)
+	timetable := schedule.NewTimetable(parameters)
 	return &postponer{
 		colluder: colluder, methods: cmp.Or(postponeMethod(settings.Count), defaultPostponeMethods), timetable: timetable,
-		acceptDelay: acceptDelay, checkDelay: timetable.TreeDuration() + observation.ComputeCheckDelay(colluder.Node.Roster),
+		checkDelay:     timetable.TreeDuration() + observation.ComputeCheckDelay(colluder.Node.Roster),
 		markRoundCount: uint64(max(settings.Delay.Duration()/timetable.RoundDuration(), 1)),
 	}
 }
@@ -145,13 +155,6 @@ func (behavior *postponer) AdmitPacket(now clock.Local, from roster.Index, packe
 	return packet.Cell == nil || packet.Cell.Layer != 1 || behavior.methods&methodDropFirstLayer == 0
 }
 
-func (behavior *postponer) RewriteReceivedFrame(_ clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
-	if behavior.methods&methodFakeHistory == 0 {
-		return frame
-	}
-	return historyFaker{behavior.colluder}.hideFromCore(link, *frame)
-}
-
 func (behavior *postponer) RewriteActions(local clock.Local, actions *node.Actions) {
 	if behavior.methods&linkMethods == 0 {
 		return
@@ -159,17 +162,15 @@ func (behavior *postponer) RewriteActions(local clock.Local, actions *node.Actio
 	colluder, now := behavior.colluder, behavior.getNetworkTime(local)
 	colluder.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
 		if !link.IsOutbound {
-			behavior.fakeRefusal(now, link, frame)
+			behavior.withholdReplies(now, link, frame)
 		}
 		if !link.IsOutbound && frame.Status != nil {
 			behavior.recordMark(now, link.Peer, true)
-			link.isHistoryAnnounced = link.isHistoryAnnounced || now.Sub(frame.Status.AnnouncedUntil) < checkMargin
 			frame.Status = behavior.rewriteStatus(now, link, *frame.Status)
 		}
 	})
-	if behavior.methods&methodFakeHistory != 0 {
-		behavior.fakeHistory(now, actions)
-	}
+	behavior.releaseCheckpoints(now, actions)
+	behavior.congest(now, actions)
 	if behavior.methods&(methodSilenceLinks|methodBatchFrames) != 0 {
 		behavior.holdFrames(now, actions)
 	}
@@ -187,47 +188,61 @@ func (behavior *postponer) RewriteActions(local clock.Local, actions *node.Actio
 }
 
 func (behavior *postponer) rewriteStatus(now clock.Network, link *Link, status wire.Status) *wire.Status {
-	if onset, isActive := behavior.findOnset(now, link.Peer, methodWithholdProgress, progressLead); isActive {
-		status.AnnouncedUntil = min(status.AnnouncedUntil, onset)
-	}
-	if onset, isActive := behavior.findOnset(now, link.Peer, methodFakeCongestion, congestionLead); isActive {
-		status.AnnouncedUntil = min(status.AnnouncedUntil, onset)
-	}
-	status.IsCaughtUp = status.IsCaughtUp && !behavior.isActive(now, link.Peer, methodWithholdReadiness, readinessLead)
-
-	// The onset is the release of the attempts that the marked check is for.
-	onset, isActive := behavior.findOnset(now, link.Peer, methodWithholdAcknowledgements, behavior.acceptDelay)
-	if behavior.methods&methodFreezeAcknowledgements != 0 && behavior.isMarked(link.Peer, behavior.getCheckedRound(now)) {
+	onset, isActive := behavior.findOnset(now, link.Peer, methodWithholdHeights|methodWithholdSettlements, progressLead)
+	if behavior.methods&methodFreezeStatus != 0 && behavior.isMarked(link.Peer, behavior.getCheckedRound(now)) {
 		onset, isActive = 0, true
 	}
-	link.acknowledgements = append(link.acknowledgements, acknowledgement{now, status.Settled})
-	for len(link.acknowledgements) > 1 && (!isActive || link.acknowledgements[1].sentAt <= onset) {
-		link.acknowledgements = link.acknowledgements[1:]
+	link.heldStatuses = append(link.heldStatuses, datedStatus{now, status})
+	for len(link.heldStatuses) > 1 && (!isActive || link.heldStatuses[1].sentAt <= onset) {
+		link.heldStatuses = link.heldStatuses[1:]
 	}
-	status.Settled = link.acknowledgements[0].settled
+	if behavior.methods&(methodWithholdHeights|methodFreezeStatus) != 0 {
+		status.Epoch, status.Height = link.heldStatuses[0].Epoch, link.heldStatuses[0].Height
+	}
+	if behavior.methods&(methodWithholdSettlements|methodFreezeStatus) != 0 {
+		status.SettledCount = link.heldStatuses[0].SettledCount
+	}
+	if behavior.isActive(now, link.Peer, methodDenyHistory, progressLead) {
+		status.Held = [2]chain.Range{}
+	}
+	if behavior.isActive(now, link.Peer, methodStallCheckpoints, progressLead) {
+		status.Height++
+	}
 	return &status
 }
 
-func (behavior *postponer) fakeRefusal(now clock.Network, link *Link, frame *wire.Frame) {
-	if !behavior.isActive(now, link.Peer, methodFakeRefusal, behavior.acceptDelay) {
-		if link.heldRuns != nil {
-			frame.Runs, link.heldRuns = append(link.heldRuns, frame.Runs...), nil
-		}
-		return
+func (behavior *postponer) withholdReplies(now clock.Network, link *Link, frame *wire.Frame) {
+	if behavior.isActive(now, link.Peer, methodRefuseBodies, progressLead) {
+		frame.Bodies = make([]*message.Message, len(frame.Bodies))
 	}
-	frame.Runs, link.heldRuns = nil, append(link.heldRuns, frame.Runs...)
-	frame.Requests, frame.Answers = slices.Clone(frame.Requests), make([]wire.Answer, len(frame.Answers))
-	for index := range frame.Requests {
-		frame.Requests[index].IsTokenRequired = true
+	if frame.Heads != nil && behavior.isActive(now, link.Peer, methodStallCheckpoints, progressLead) {
+		frame.Heads, link.heldHeads = nil, frame.Heads
 	}
 }
 
-func (behavior *postponer) fakeHistory(now clock.Network, actions *node.Actions) {
-	faker := historyFaker{behavior.colluder}
-	faker.serve(actions)
+func (behavior *postponer) releaseCheckpoints(now clock.Network, actions *node.Actions) {
 	for _, link := range behavior.colluder.links {
-		if link.isHistoryAnnounced && behavior.isActive(now, link.Peer, methodFakeHistory, progressLead) {
-			faker.announce(now, link, actions)
+		if link.heldHeads != nil && !behavior.isActive(now, link.Peer, methodStallCheckpoints, progressLead) {
+			link.sendFrame(actions, &wire.Frame{Heads: link.heldHeads})
+			link.heldHeads = nil
+		}
+	}
+}
+
+// congest offers the marked neighbors one message per congestionInterval, which is the same at all colluders.
+func (behavior *postponer) congest(now clock.Network, actions *node.Actions) {
+	number := uint64(now.Sub(0) / congestionInterval)
+	if behavior.methods&methodCongest == 0 || number == behavior.congestionNumber {
+		return
+	}
+	behavior.congestionNumber = number
+	var key message.ChannelKey
+	binary.BigEndian.PutUint64(key[:], number)
+	network, payload := behavior.colluder.Node.Roster.NetworkID(), scenario.BuildColluderPayload(message.Tag{}, number)
+	body := mustBeValid(message.Sign(network, key, message.Reference{}, message.GetHour(now), payload))
+	for _, link := range behavior.colluder.links {
+		if !link.IsOutbound && behavior.isActive(now, link.Peer, methodCongest, progressLead) {
+			link.offerMessages(actions, body)
 		}
 	}
 }

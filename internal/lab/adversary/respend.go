@@ -15,16 +15,14 @@ import (
 // and spends all that it has ever received again and again.
 type respender struct {
 	*injector
-	wallet    *token.Wallet
-	tokens    []token.Unspent
-	directory roster.Index
+	wallet *token.Wallet
+	tokens []token.Unspent
 }
 
 func injectTokens(base *injector) Behavior {
 	config := base.colluder.Node
 	behavior := &respender{injector: base, wallet: token.NewWallet(config.TokenScheme, config.Roster, base.source, nil)}
-	behavior.directory, _ = config.Roster.Directory()
-	base.appendMessages(func(hour message.Hour) *message.Message {
+	base.offerMessages(func(hour message.Hour) *message.Message {
 		signed := base.signOneShot(hour)
 		if len(behavior.tokens) == 0 {
 			return signed
@@ -47,7 +45,9 @@ func (behavior *respender) AdmitPacket(_ clock.Local, _ roster.Index, packet wir
 func (behavior *respender) RewriteActions(now clock.Local, actions *node.Actions) {
 	behavior.injector.RewriteActions(now, actions)
 	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool { return outgoing.Packet.TokenBatch != nil })
-	if request := behavior.wallet.TakeRequest(now, true); request != nil && behavior.directory != behavior.colluder.Node.Self {
-		actions.Packets = append(actions.Packets, wire.AddressedPacket{To: behavior.directory, Packet: wire.Packet{TokenBatch: request}})
+	if request := behavior.wallet.TakeRequest(now, true); request != nil {
+		if monitor := behavior.colluder.GetStatus(now).Chain.Head.Monitor; monitor != behavior.colluder.Node.Self {
+			actions.Packets = append(actions.Packets, wire.AddressedPacket{To: monitor, Packet: wire.Packet{TokenBatch: request}})
+		}
 	}
 }

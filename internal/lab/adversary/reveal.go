@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"treecast/internal/core/counter"
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
@@ -41,7 +39,7 @@ func (behavior *revealer) AdmitPacket(now clock.Local, from roster.Index, packet
 
 func (behavior *revealer) RewriteActions(now clock.Local, actions *node.Actions) {
 	behavior.selector.RewriteActions(now, actions)
-	behavior.withheld.showDue(now)
+	behavior.withheld.showDue(now, actions)
 }
 
 func (behavior *revealer) NextTick() clock.Local { return behavior.withheld.getNextDue() }
@@ -75,12 +73,10 @@ func (queue *revealQueue) holdContent(now clock.Local, round uint64, encoded []b
 	queue.held = append(queue.held, heldMessage{content, showAt})
 }
 
-func (queue *revealQueue) showDue(now clock.Local) {
-	config := queue.colluder.Node
+func (queue *revealQueue) showDue(now clock.Local, actions *node.Actions) {
 	queue.held = slices.DeleteFunc(queue.held, func(held heldMessage) bool {
 		if now >= held.showAt {
-			instant := queue.colluder.GetStatus(now).Time
-			inbox.New(config.Log, config.Roster.Parameters, &counter.Set{}).Add(instant, held.content)
+			queue.colluder.offerToAll(actions, held.content)
 		}
 		return now >= held.showAt
 	})

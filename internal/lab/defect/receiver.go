@@ -70,7 +70,7 @@ func deliverUnordered(_ node.Config, body *message.Message) []*message.Message {
 
 // reportBlockedChannel appends a needless gap for the channel of each successor.
 func reportBlockedChannel(config node.Config, body *message.Message) []*message.Message {
-	if now := config.Log.Progress().CompleteUntil; body.HasPredecessor() {
+	if now := body.Hour().Start(); body.HasPredecessor() {
 		config.Log.AppendGap(inbox.Gap{Tag: body.Tag(), From: now.Add(-time.Hour), Until: now}, now)
 	}
 	return nil
@@ -91,14 +91,16 @@ func (core *lateReceiver) HandleFrame(now clock.Local, link wire.LinkID, frame *
 	}
 }
 
-// historySkipper ignores the announcements and listings of what it missed while it was away.
+// historySkipper ignores the checkpoints of what it missed while it was away.
 type historySkipper struct{ node.Core }
 
 func (core historySkipper) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	copied := *frame
-	copied.Runs = slices.DeleteFunc(slices.Clone(frame.Runs), func(run wire.Run) bool { return run.Stream == wire.StreamHistory })
-	if copied.Ancestors = nil; copied.Listing != nil {
-		copied.Listing = &wire.Listing{}
+	if copied.Lists != nil {
+		copied.Lists = &wire.CheckpointReply{}
+	}
+	if heads := copied.Heads; heads != nil {
+		copied.Heads = &wire.CheckpointReply{Checkpoints: heads.Checkpoints[max(len(heads.Checkpoints)-1, 0):]}
 	}
 	core.Core.HandleFrame(now, link, &copied)
 }

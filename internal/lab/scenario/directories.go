@@ -33,7 +33,7 @@ func (plan *Plan) appointDirectories() error {
 	case len(candidates) < count || plan.PeerCount < largeDirectoryPeerCount:
 		count = smallDirectoryCount
 	}
-	plan.Directories = plan.extendDirectories(nil, candidates, count)
+	plan.Directories = slices.Sorted(slices.Values(plan.extendDirectories(nil, candidates, count)))
 	for rank, index := range plan.Directories {
 		directory := &plan.Peers[index]
 		directory.IsDirectory, directory.IsMonitor = true, rank == 0 && !plan.HasNoDirectory
@@ -88,4 +88,14 @@ func (scenario *Scenario) deriveHistory(explicit roster.Parameters) {
 	if retention.MaxSizeMiB > 0 && explicit.HistoryMiB == 0 {
 		parameters.HistoryMiB = min(parameters.HistoryMiB, uint32(retention.MaxSizeMiB))
 	}
+}
+
+// ListAllDirectories returns the directories of all planned epochs, in ascending order.
+func (plan *Plan) ListAllDirectories() []roster.Index {
+	directories := slices.Clone(plan.Directories)
+	for _, event := range plan.Events {
+		directories = append(directories, event.Directories...)
+	}
+	slices.Sort(directories)
+	return slices.Compact(directories)
 }

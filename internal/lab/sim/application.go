@@ -56,7 +56,7 @@ func (peer *peer) submitPlanned(number int) {
 	if planned := peer.simulation.plan.Submissions[number]; planned.Kill != nil && planned.Kill.When == scenario.KillWhenSubmitted {
 		peer.setTimer(peer.now+planned.GetKillDelay(), event{kind: eventKill, number: int32(number)})
 	}
-	peer.submit(number, message.GetHour(peer.core.GetStatus(peer.getLocalTime()).Time.Network))
+	peer.submit(number, message.GetHour(peer.getStatus().Time.Network))
 }
 
 func (peer *peer) submit(number int, submittedHour message.Hour) {
@@ -185,7 +185,7 @@ func (peer *peer) reconnectApplication(hasLostData bool) {
 func (peer *peer) readLog() {
 	log, client := peer.disk.log, &peer.application
 	if client.cursor < log.Start() {
-		peer.recorder.RecordRetentionGap(peer.getLatestTrueTime(log.RemovedUntil()))
+		peer.recorder.RecordRetentionGap(peer.now)
 		client.cursor = log.Start()
 	}
 	for ; client.cursor < log.SyncedEnd(); client.cursor++ {
@@ -235,7 +235,7 @@ func (peer *peer) measureNetworkTimeLag() time.Duration {
 		}
 	}
 	if maxLag > 0 {
-		networkTime := peer.core.GetStatus(peer.getLocalTime()).Time.Network.Sub(clock.Network(epoch))
+		networkTime := peer.getStatus().Time.Network.Sub(clock.Network(epoch))
 		lag := peer.now + min(sumNetworkTimeSteps(plan), 0) - networkTime
 		client.networkTimeLag = max(client.networkTimeLag, min(lag, maxLag))
 	}

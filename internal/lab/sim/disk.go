@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -21,9 +20,10 @@ const (
 
 // disk is the state that outlives a process.
 type disk struct {
-	log *memorylog.Log
-	// watermark is outside the data directory, like the keys, so it survives every fault.
-	watermark inbox.Watermark
+	log       *memorylog.Log
+	directory *memorylog.DirectoryStorage
+	// syncingBatchCount is the directory's CountWritten when its current sync began, or 0.
+	syncingBatchCount uint64
 	// syncing is the state of log that the current sync makes durable.
 	syncing memorylog.State
 	outbox  outbox.Snapshot
@@ -41,15 +41,16 @@ type disk struct {
 
 // backup is a copy of a disk's durable state. Its log is nil if the disk was empty.
 type backup struct {
-	log     *memorylog.Log
-	state   memorylog.State
-	outbox  outbox.Snapshot
-	rosters []*roster.Roster
+	log       *memorylog.Log
+	state     memorylog.State
+	directory *memorylog.DirectoryStorage
+	outbox    outbox.Snapshot
+	rosters   []*roster.Roster
 }
 
 func (disk *disk) makeBackup() {
 	if disk.log != nil {
-		disk.backup = backup{disk.log, disk.log.GetSyncedState(), disk.outbox, disk.rosters}
+		disk.backup = backup{disk.log, disk.log.GetSyncedState(), disk.directory.Clone(), disk.outbox, disk.rosters}
 	}
 }
 
@@ -60,24 +61,28 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 	case state == scenario.DiskRolledBack && disk.backup.log != nil:
 		disk.log, disk.outbox, disk.rosters = disk.backup.log, disk.backup.outbox, disk.backup.rosters
 		disk.log.RollBack(disk.backup.state)
+		disk.directory = disk.backup.directory.Clone()
 	case state.LosesData() || disk.log == nil:
 		disk.log, disk.outbox = peer.simulation.catalog.NewLog(message.Salt(peer.random.Uint64())), outbox.Snapshot{}
 		disk.rosters = []*roster.Roster{peer.simulation.roster}
+		if disk.directory = memorylog.NewDirectoryStorage(nil); peer.startCount == 0 && peer.simulation.plan.Peers[peer.index].IsDirectory {
+			disk.directory.SetKey(deriveDirectoryKey(peer.simulation.plan, peer.index, 1))
+		}
 	default:
-		keptCount := 0
+		keptCount, keptBatchCount := 0, 0
 		if state == scenario.DiskTorn && !disk.isFull {
 			keptCount = int(peer.sampleUniform() * float64(disk.log.End()-disk.log.SyncedEnd()+1))
+			keptBatchCount = int(peer.sampleUniform() * float64(disk.directory.CountWritten()-disk.directory.CountSynced()+1))
 		}
 		disk.log.Crash(keptCount)
+		disk.directory.Crash(keptBatchCount)
 		// An interrupted write is atomic, and may or may not have happened.
 		if disk.writing != nil && !disk.isFull && peer.sampleUniform() < 0.5 {
 			disk.outbox = *disk.writing
 		}
 	}
-	disk.writing = nil
+	disk.writing, disk.syncingBatchCount = nil, 0
 	peer.setReadErrorProbability(disk.readErrorProbability)
-	disk.watermark.Observe(disk.log.GetLoggedUntil())
-	disk.log.SetLostUntil(disk.watermark.LostUntil)
 	peer.recordDecisions(&disk.outbox)
 }
 
@@ -87,8 +92,11 @@ func (peer *peer) setReadErrorProbability(probability float64) {
 	case disk.log == nil:
 	case probability == 0:
 		disk.log.SetReadFault(nil)
+		disk.directory.SetReadFault(nil)
 	default:
-		disk.log.SetReadFault(func() bool { return peer.sampleUniform() < probability })
+		isFailing := func() bool { return peer.sampleUniform() < probability }
+		disk.log.SetReadFault(isFailing)
+		disk.directory.SetReadFault(isFailing)
 	}
 }
 
@@ -124,7 +132,6 @@ func (peer *peer) finishSync() {
 		return
 	}
 	disk.log.SyncTo(disk.syncing)
-	disk.watermark.Observe(disk.log.GetLoggedUntil())
 	peer.readLog()
 	if maxAge := simulation.plan.Retention.MaxAge.Duration(); maxAge > 0 {
 		disk.log.RetainAge(maxAge)
@@ -132,6 +139,25 @@ func (peer *peer) finishSync() {
 	if simulation.maxEntryCount > 0 {
 		disk.log.RetainLast(simulation.maxEntryCount)
 	}
+}
+
+// beginDirectorySync starts to sync the directory's database as soon as it has a write.
+func (peer *peer) beginDirectorySync() {
+	if disk := &peer.disk; disk.syncingBatchCount == 0 && disk.directory.CountWritten() > disk.directory.CountSynced() {
+		disk.syncingBatchCount = disk.directory.CountWritten()
+		peer.setTimer(peer.now+syncDelay, event{kind: eventDirectorySyncEnd})
+	}
+}
+
+func (peer *peer) finishDirectorySync() {
+	disk := &peer.disk
+	if disk.isFull {
+		peer.setTimer(peer.now+syncInterval, event{kind: eventDirectorySyncEnd})
+		return
+	}
+	disk.directory.SyncTo(disk.syncingBatchCount)
+	disk.syncingBatchCount = 0
+	peer.beginDirectorySync()
 }
 
 // getMaxEntryCount converts the retention size to entries of the plan's mean

@@ -31,12 +31,14 @@ const (
 	eventOutboxWritten
 	eventRosterChunkWritten
 	eventSelfRestart
+	eventDirectorySyncEnd
 	eventSyncBegin
 	eventSyncEnd
 
 	// Timers that a pause does not delay and a crash does not cancel.
 	eventUplinkReady
 	eventBoot
+	eventEpoch
 	eventPlanned // number indexes plan.Events
 	eventSubmit  // number indexes plan.Submissions, here and below
 	eventKill

@@ -21,6 +21,8 @@ func (peer *peer) handleHostTimer(timer *event) {
 		peer.serveBacklogs()
 	case eventBoot:
 		peer.start(scenario.DiskKept)
+	case eventEpoch:
+		peer.receiveEpoch(peer.simulation.operator.epoch)
 	case eventPlanned:
 		peer.applyPlannedEvent(timer.number)
 	case eventSubmit:
@@ -114,11 +116,11 @@ func (peer *peer) start(state scenario.Disk) {
 	initial := roster.SelectInitial(peer.disk.rosters, peer.index)
 	config := node.Config{
 		Roster: initial, Self: peer.index, HeaderCipher: simulation.newHeaderCipher(initial, peer.index),
-		Log: peer.disk.log, Outbox: peer.disk.outbox, TokenScheme: fasttoken.Scheme{},
+		Log: peer.disk.log, DirectoryStorage: peer.disk.directory, Outbox: peer.disk.outbox, TokenScheme: fasttoken.Scheme{},
 		Seed:                deriveSeed(simulation.plan, "node", peer.index, peer.startCount),
 		UploadMbitPerSecond: float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
 	}
-	if simulation.plan.Peers[peer.index].IsDirectory {
+	if slices.Contains(simulation.directories, peer.index) {
 		config.Identity = deriveMemberKeys(simulation.plan, peer.index).Identity
 	}
 	if peer.startCount == 1 && initial.ActiveCount() >= roster.MinAnonymousMemberCount {
@@ -138,6 +140,9 @@ func (peer *peer) start(state scenario.Disk) {
 	peer.recorder.EndAbsence(peer.now, checker.AbsenceDown)
 	peer.setTimer(peer.now+time.Duration(peer.sampleUniform()*float64(syncInterval)), event{kind: eventSyncBegin})
 	peer.applyActions()
+	if simulation.plan.Peers[peer.index].IsDirectory {
+		peer.receiveEpoch(simulation.operator.firstEpoch) // It is configuration, like the first roster.
+	}
 	peer.reconnectApplication(state.LosesData())
 	if state.LosesData() {
 		peer.restoreIssuedRosters()

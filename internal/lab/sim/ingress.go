@@ -1,5 +1,7 @@
 package sim
 
+import "treecast/internal/format/wire"
+
 // IngressCause is a kind of byte that a peer receives.
 type IngressCause uint8
 
@@ -9,7 +11,9 @@ const (
 	IngressEnvelopes
 	IngressShortIDs
 	IngressBitmaps
-	// IngressOtherFrameParts are statuses, requests, run headers, queries and rosters.
+	IngressCheckpoints
+	IngressDirectoryMessages
+	// IngressOtherFrameParts are statuses, requests, the offers' hours, epochs and rosters.
 	IngressOtherFrameParts
 	// IngressLinkHeaders are the length prefix and the TLS, TCP and IP headers of frames.
 	IngressLinkHeaders
@@ -24,7 +28,7 @@ const (
 // String returns the name under which a cause is printed.
 func (cause IngressCause) String() string {
 	return [IngressCauseCount]string{
-		"payloads", "envelopes", "short_ids", "bitmaps", "other_frame_parts",
+		"payloads", "envelopes", "short_ids", "bitmaps", "checkpoints", "directory_messages", "other_frame_parts",
 		"link_headers", "acknowledgments", "handshakes", "cells", "other_datagrams",
 	}[cause]
 }
@@ -55,9 +59,13 @@ func (peer *peer) countIngress(arrival *event) {
 				count(IngressEnvelopes, len(body.Bytes())-len(body.Payload()))
 			}
 		}
-		for _, run := range frame.Runs {
-			count(IngressShortIDs, 8*len(run.ShortIDs))
+		count(IngressShortIDs, 8*len(frame.Offers))
+		for _, reply := range [...]*wire.CheckpointReply{frame.Heads, frame.Lists} {
+			for index := 0; reply != nil && index < len(reply.Checkpoints); index++ {
+				count(IngressCheckpoints, len(reply.Checkpoints[index].Bytes()))
+			}
 		}
+		count(IngressDirectoryMessages, len(frame.DirectoryMessage))
 		count(IngressBitmaps, len(frame.Bitmap))
 		count(IngressOtherFrameParts, remainingSize)
 	}

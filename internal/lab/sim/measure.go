@@ -47,7 +47,7 @@ func (peer *peer) countPacket(packet wire.Packet) {
 // addCounters adds the counters of the peer's process, if it has one, to total.
 func (peer *peer) addCounters(total *counter.Set) {
 	if peer.core != nil {
-		addCounterSet(total, peer.core.GetStatus(peer.getLocalTime()).Counters)
+		addCounterSet(total, peer.getStatus().Counters)
 	}
 }
 

@@ -24,25 +24,26 @@ func deriveMemberKeys(plan *scenario.Plan, index roster.Index) keys.MemberPrivat
 }
 
 // buildRosters signs the plan's rosters and returns the first. They differ only in
-// their seeds. The fast cipher suite uses no member key but the directory's, so its
+// their seeds. The fast cipher suite uses no member key but the directories', so its
 // rosters have only random identities.
 func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster, error) {
 	members := make([]roster.Member, len(plan.Peers))
+	directories := plan.ListAllDirectories()
 	for index := range roster.Index(len(members)) {
 		member := roster.Member{
 			Keys:        keys.MemberPublic{Identity: deriveSeed(plan, "identity", index, 0)},
 			Address:     netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 1),
 			Domain:      plan.Peers[index].Host,
 			IsRelay:     plan.Peers[index].IsRelay(),
-			IsDirectory: plan.Peers[index].IsDirectory,
+			IsDirectory: plan.Peers[index].IsMonitor,
 		}
-		if plan.CipherSuite == scenario.CipherSuiteReal || member.IsDirectory {
+		if plan.CipherSuite == scenario.CipherSuiteReal || slices.Contains(directories, index) {
 			member.Keys = deriveMemberKeys(plan, index).Public()
 		}
 		members[index] = member
 	}
 	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters, TokenKey: fasttoken.NewKey(0)}
-	operator := keys.NewOperatorPrivate(deriveSeed(plan, "operator", 0, 0))
+	operator := deriveOperatorKey(plan)
 	sign := func() (*roster.Roster, error) {
 		signed, err := roster.Sign(operator, header, members)
 		if err == nil && plan.HasLargeNetworkRules {

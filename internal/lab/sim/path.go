@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"treecast/internal/format/roster"
@@ -67,6 +68,11 @@ func (paths *paths) getOpenTime(from, to roster.Index, at time.Duration) time.Du
 		}
 	}
 	return at
+}
+
+// isCutOff reports whether a peer is on the minority side of a partition.
+func (paths *paths) isCutOff(peer roster.Index, at time.Duration) bool {
+	return slices.ContainsFunc(paths.partitions, func(split partition) bool { return split.from <= at && at < split.until && split.isMinority[peer] })
 }
 
 func (peer *peer) sampleJitter() time.Duration {

@@ -87,6 +87,8 @@ type peer struct {
 
 func (peer *peer) getLocalTime() clock.Local { return peer.localEpoch.Add(peer.now) }
 
+func (peer *peer) getStatus() node.Status { return peer.core.GetStatus(peer.getLocalTime()) }
+
 func (peer *peer) isRunning() bool { return peer.core != nil && !peer.isPaused }
 
 func (peer *peer) handleEvent(next *event) {
@@ -161,6 +163,8 @@ func (peer *peer) deliverToProcess(next *event) {
 		peer.beginSync()
 	case eventSyncEnd:
 		peer.finishSync()
+	case eventDirectorySyncEnd:
+		peer.finishDirectorySync()
 	}
 }
 
@@ -200,6 +204,7 @@ func (peer *peer) applyActions() {
 	if actions.NeedsRestart {
 		peer.setTimer(peer.now, event{kind: eventSelfRestart})
 	}
+	peer.beginDirectorySync()
 	peer.tickTime = never
 	if due := peer.core.NextTick(); due != clock.Never {
 		peer.tickTime = peer.now + max(due, peer.getLocalTime()).Sub(peer.getLocalTime())

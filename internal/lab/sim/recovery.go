@@ -27,7 +27,7 @@ func (simulation *simulation) listUnrecovered() []string {
 		if simulation.plan.Peers[index].IsAdversary || !checked.isRunning() || checked.recoveredStartCount == checked.startCount {
 			continue
 		}
-		warnings := checked.core.GetStatus(checked.getLocalTime()).Warnings
+		warnings := checked.getStatus().Warnings
 		if found := slices.IndexFunc(warnings, func(w node.Warning) bool { return slices.Contains(recoveryWarnings, w.Code) }); found >= 0 {
 			descriptions = append(descriptions, fmt.Sprintf("peer %d reports %s", index, warnings[found].Code))
 		} else {
@@ -75,7 +75,7 @@ func (simulation *simulation) recordDeferrals(now time.Duration) (hasDeferral bo
 		if !checked.isRunning() || len(checked.application.open) == 0 {
 			continue
 		}
-		status := checked.core.GetStatus(checked.getLocalTime())
+		status := checked.getStatus()
 		if !slices.ContainsFunc(status.Warnings, isDeferral) {
 			continue
 		}

@@ -62,6 +62,10 @@ type simulation struct {
 	catalog       memorylog.Catalog
 	maxEntryCount int
 
+	// directories are those of all planned epochs.
+	directories []roster.Index
+	operator    *operator
+
 	peers  []peer
 	engine *engine
 }
@@ -83,6 +87,9 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 		}
 		wasMeasuring := now < plan.MeasureUntil
 		now = simulation.engine.runWindow()
+		if err := simulation.operator.checkDirectories(now); err != nil {
+			return nil, err
+		}
 		if options.AtBarrier != nil {
 			options.AtBarrier(now)
 		}
@@ -94,7 +101,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 			isRecovered, lastRestartAt := len(simulation.listUnrecovered()) == 0, simulation.findLastRestart()
 			// A drain that is extended for a broadcast gives no node more time to recover.
 			isRecoveryOverdue := !isRecovered && now >= max(plan.Deadline, lastRestartAt+plan.DrainLimit.Duration())
-			if isRecoveryOverdue || isRecovered && now > lastRestartAt && simulation.checker.IsDrained(now) {
+			if isRecoveryOverdue || isRecovered && now > lastRestartAt && simulation.operator.isIdle() && simulation.checker.IsDrained(now) {
 				break
 			}
 			deadline = max(deadline, simulation.findDeadline(now))
@@ -112,11 +119,14 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	created := &simulation{
 		plan: plan, options: options, checker: checker.New(plan), paths: newPaths(plan),
-		maxEntryCount: getMaxEntryCount(plan), peers: make([]peer, len(plan.Peers)),
+		maxEntryCount: getMaxEntryCount(plan), peers: make([]peer, len(plan.Peers)), directories: plan.ListAllDirectories(),
 	}
 	var err error
 	if created.roster, err = created.rosters.buildRosters(plan); err != nil {
 		return nil, fmt.Errorf("build the roster: %w", err)
+	}
+	if created.operator, err = newOperator(created); err != nil {
+		return nil, fmt.Errorf("sign the first epoch: %w", err)
 	}
 	if created.fastAEAD, err = newFastAEAD(deriveSeed(plan, "fast cipher", 0, 0)); err != nil {
 		return nil, fmt.Errorf("create the fast cipher: %w", err)

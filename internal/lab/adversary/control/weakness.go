@@ -3,15 +3,13 @@ package control
 import (
 	"crypto/sha256"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 
-	"treecast/internal/core/counter"
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
@@ -29,7 +27,7 @@ var weaknesses = map[string]func(base *sender) node.Core{
 	"never_pull":          func(base *sender) node.Core { return neverPull{base} },
 	"continue_on_arrival": func(base *sender) node.Core { return continueOnArrival{base} },
 	"stop_on_arrival":     newStopOnArrival,
-	"slowest_neighbor":    func(base *sender) node.Core { return slowestNeighbor{base, map[wire.LinkID]clock.Network{}} },
+	"slowest_neighbor":    func(base *sender) node.Core { return slowestNeighbor{base, map[wire.LinkID]chain.Height{}} },
 }
 
 func (s *sender) getKey(own *message.Message) message.Key {
@@ -41,9 +39,9 @@ func (s *sender) hasArrived(record outbox.Record) bool {
 	return isLogged
 }
 
-// deliverLocally adds own to the log, unless it is there or its predecessor is not.
+// deliverLocally releases own as a leaf would.
 func (s *sender) deliverLocally(now clock.Local, own *message.Message) {
-	inbox.New(s.config.Log, s.config.Roster.Parameters, &counter.Set{}).Add(s.GetStatus(now).Time, own)
+	s.Core.(*node.Node).Release(now, own)
 }
 
 // noCover emits a tree only when it carries a message.
@@ -90,7 +88,7 @@ type neverPull struct{ *sender }
 
 func (weak neverPull) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	for _, record := range weak.pending {
-		if slices.ContainsFunc(frame.Runs, func(run wire.Run) bool { return slices.Contains(run.ShortIDs, weak.getKey(record.Message).Short) }) {
+		if slices.ContainsFunc(frame.Offers, func(offer wire.Offer) bool { return offer.Key() == weak.getKey(record.Message) }) {
 			weak.deliverLocally(now, record.Message)
 		}
 	}
@@ -112,16 +110,16 @@ func (weak continueOnArrival) TakeActions() node.Actions {
 	return actions
 }
 
-// slowestNeighbor takes the progress of its slowest outbound neighbor for that of all, so
-// one colluder can make it backlogged.
+// slowestNeighbor takes the height of its slowest outbound neighbor for that of all, so
+// one colluder can delay its acceptances.
 type slowestNeighbor struct {
 	*sender
-	claims map[wire.LinkID]clock.Network
+	claims map[wire.LinkID]chain.Height
 }
 
 func (weak slowestNeighbor) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
 	if isOutbound {
-		weak.claims[link] = math.MaxInt64
+		weak.claims[link] = chain.MaxPosition
 	}
 	weak.sender.HandleLinkUp(now, link, peer, isOutbound)
 }
@@ -133,9 +131,12 @@ func (weak slowestNeighbor) HandleLinkDown(now clock.Local, link wire.LinkID) {
 
 func (weak slowestNeighbor) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	if _, isOutbound := weak.claims[link]; isOutbound && frame.Status != nil {
-		weak.claims[link], frame = frame.Status.AnnouncedUntil, new(*frame)
+		weak.claims[link] = frame.Status.Height
+	}
+	if frame.Status != nil && len(weak.claims) > 0 {
+		frame = new(*frame)
 		frame.Status = new(*frame.Status)
-		frame.Status.AnnouncedUntil = slices.Min(slices.Collect(maps.Values(weak.claims)))
+		frame.Status.Height = min(frame.Status.Height, slices.Min(slices.Collect(maps.Values(weak.claims))))
 	}
 	weak.sender.HandleFrame(now, link, frame)
 }

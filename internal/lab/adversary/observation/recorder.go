@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"treecast/internal/core/availability"
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
@@ -15,13 +14,8 @@ import (
 	"treecast/internal/format/wire"
 )
 
-const (
-	// clockRefreshInterval is how often a recorder reads its core's clock offset.
-	clockRefreshInterval = time.Second
-	// maxClaimError bounds how far a neighbor's own timestamp may be from the time
-	// of arrival. Within it, the timestamp is used, because it omits the link's delay.
-	maxClaimError = time.Second
-)
+// clockRefreshInterval is how often a recorder reads its core's clock offset.
+const clockRefreshInterval = time.Second
 
 // recorder is a node.Core around one colluder. It sees the inputs before the
 // colluder's behavior filters them, and the outputs that really leave.
@@ -142,35 +136,18 @@ func (recorder *recorder) HandleFrame(now clock.Local, link wire.LinkID, frame *
 			}
 		}
 		if !recorder.collector.colluders.Contains(peer) {
-			recorder.recordAnnouncements(peer, frame)
-			recorder.recordRequests(peer, frame.Requests)
+			for _, offer := range frame.Offers {
+				recorder.shortIDs.addAnnouncement(offer.Short, announcement{peer, recorder.now})
+			}
 		}
 	}
 	recorder.Core.HandleFrame(now, link, frame)
 }
 
-// recordAnnouncements skips history, whose timing says nothing about arrival.
-func (recorder *recorder) recordAnnouncements(peer roster.Index, frame *wire.Frame) {
-	sentAt := recorder.now
-	if frame.Status != nil && frame.Status.AnnouncedUntil.Sub(sentAt).Abs() < maxClaimError {
-		sentAt = frame.Status.AnnouncedUntil
-	}
-	for _, run := range frame.Runs {
-		if run.Stream == wire.StreamHistory {
-			continue
-		}
-		for _, short := range run.ShortIDs {
-			recorder.shortIDs.addAnnouncement(short, announcement{peer, sentAt})
-		}
-	}
-}
-
-func (recorder *recorder) recordRequests(peer roster.Index, requests []wire.Request) {
-	for _, request := range requests {
-		if request.Stream == wire.StreamOrphan {
-			continue // its position is not one of the log
-		}
-		if body, _ := recorder.config.Log.ReadMessage(inbox.Position(request.Position)); body != nil {
+// recordRequester takes the bodies with which the colluder answers peer.
+func (recorder *recorder) recordRequester(peer roster.Index, bodies []*message.Message) {
+	for _, body := range bodies {
+		if body != nil && !recorder.collector.colluders.Contains(peer) {
 			recorder.collector.addMessage(body, recorder.config.Roster.MemberCount()).addRequester(peer)
 		}
 	}
@@ -203,6 +180,7 @@ func (recorder *recorder) TakeActions() node.Actions {
 		}
 	}
 	for _, outgoing := range actions.Frames {
+		recorder.recordRequester(recorder.peers[outgoing.Link], outgoing.Frame.Bodies)
 		// The core's own bitmaps share their frame with a Status, or are deltas.
 		if outgoing.Frame.Bitmap != nil && outgoing.Frame.Status == nil {
 			recorder.recordBitmap(recorder.peers[outgoing.Link], outgoing.Frame.Bitmap)

@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"treecast/internal/core/node"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/scenario"
+)
+
+const (
+	// operatorCheckInterval is the period in which the operator looks at the directories.
+	operatorCheckInterval = time.Second
+	// repairDelay is how long a new epoch must have been both necessary and possible before the operator signs it.
+	repairDelay = 10 * time.Second
+	// surveySize relays are asked for their newest checkpoint, and are given the epoch.
+	surveySize = 128
+)
+
+// operator holds the offline key. It acts between two windows, while no peer runs.
+type operator struct {
+	simulation        *simulation
+	firstEpoch, epoch *chain.Epoch
+	// planned are the scenario's EventIssueEpoch that are not carried out yet.
+	planned     []scenario.Event
+	nextCheckAt time.Duration
+	// repairAt is never while no repair is both necessary and possible.
+	repairAt time.Duration
+}
+
+func deriveOperatorKey(plan *scenario.Plan) keys.OperatorPrivate {
+	return keys.NewOperatorPrivate(deriveSeed(plan, "operator", 0, 0))
+}
+
+// deriveDirectoryKey returns the key of a database that is created for the epoch with this number.
+func deriveDirectoryKey(plan *scenario.Plan, member roster.Index, number chain.EpochNumber) ed25519.PrivateKey {
+	seed := deriveSeed(plan, "directory", member, int32(number))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func getPublicKey(key ed25519.PrivateKey) chain.DirectoryKey {
+	return chain.DirectoryKey(key.Public().(ed25519.PublicKey))
+}
+
+// newOperator signs epoch 1.
+func newOperator(simulation *simulation) (*operator, error) {
+	plan := simulation.plan
+	var directories []chain.Directory
+	for _, member := range plan.Directories {
+		directories = append(directories, chain.Directory{Member: member, Key: getPublicKey(deriveDirectoryKey(plan, member, 1))})
+	}
+	first, err := chain.SignEpoch(deriveOperatorKey(plan), nil, chain.Header{}, chain.IndexInherited, directories)
+	planned := slices.DeleteFunc(slices.Clone(plan.Events), func(planned scenario.Event) bool { return planned.Kind != scenario.EventIssueEpoch })
+	return &operator{simulation: simulation, firstEpoch: first, epoch: first, planned: planned, repairAt: never}, err
+}
+
+// isIdle reports whether the operator has nothing left to do.
+func (operator *operator) isIdle() bool {
+	return len(operator.planned) == 0 && operator.repairAt == never
+}
+
+// checkDirectories signs a new epoch if the scenario asks for one, or the present one cannot continue.
+func (operator *operator) checkDirectories(now time.Duration) error {
+	if now < operator.nextCheckAt {
+		return nil
+	}
+	operator.nextCheckAt = now + operatorCheckInterval
+	var members []roster.Index
+	for _, directory := range operator.epoch.GetTerm().Directories {
+		members = append(members, directory.Member)
+	}
+	relays := operator.listReachable(now, members)
+	operator.publishEpoch(now, relays)
+	isPlanned := len(operator.planned) > 0 && now >= operator.planned[0].At
+	if isPlanned {
+		members = operator.planned[0].Directories
+	}
+	if !isPlanned && !operator.needsRepair(relays) || !operator.canAppoint(now, members) {
+		operator.repairAt = never
+		return nil
+	}
+	if operator.repairAt = min(operator.repairAt, now+repairDelay); isPlanned {
+		operator.planned = operator.planned[1:]
+	} else if now < operator.repairAt {
+		return nil
+	}
+	operator.repairAt = never
+	return operator.appoint(now, members)
+}
+
+func (operator *operator) listReachable(now time.Duration, members []roster.Index) (reachable []*peer) {
+	for _, member := range members {
+		if relay := &operator.simulation.peers[member]; relay.isRunning() && !operator.simulation.paths.isCutOff(member, now) {
+			reachable = append(reachable, relay)
+		}
+	}
+	return reachable
+}
+
+func (operator *operator) listRelays() []roster.Index {
+	relays := make([]roster.Index, operator.simulation.roster.RelayCount())
+	for rank := range relays {
+		relays[rank] = operator.simulation.roster.Relay(rank)
+	}
+	return relays
+}
+
+func (operator *operator) publishEpoch(now time.Duration, relays []*peer) {
+	for _, relay := range relays {
+		if relay.getStatus().Chain.Epoch.Number() < operator.epoch.Number() {
+			relay.setTimer(now, event{kind: eventEpoch})
+		}
+	}
+}
+
+// needsRepair reports whether the reachable directories show a fork, or too many have lost their key or stopped for a quorum.
+func (operator *operator) needsRepair(reachable []*peer) bool {
+	term, failedCount := operator.epoch.GetTerm(), 0
+	for _, directory := range reachable {
+		status := directory.getStatus()
+		if status.Chain.HasConflict {
+			return true
+		}
+		if directory.disk.directory.GetKey() == nil || status.Directory.Failure != "" {
+			failedCount++
+		}
+	}
+	return len(term.Directories)-failedCount < term.GetQuorum()
+}
+
+// canAppoint reports whether most relays are reachable, and each of members has a database or can create one.
+func (operator *operator) canAppoint(now time.Duration, members []roster.Index) bool {
+	relays, appointed := operator.listRelays(), operator.listReachable(now, members)
+	return 2*len(operator.listReachable(now, relays)) > len(relays) && len(appointed) == len(members) &&
+		!slices.ContainsFunc(appointed, func(relay *peer) bool { return relay.disk.isFull && relay.disk.directory.GetKey() == nil })
+}
+
+func (operator *operator) appoint(now time.Duration, members []roster.Index) error {
+	simulation, number := operator.simulation, operator.epoch.Number()+1
+	var directories []chain.Directory
+	for _, member := range members {
+		storage := simulation.peers[member].disk.directory
+		if storage.GetKey() == nil {
+			storage.SetKey(deriveDirectoryKey(simulation.plan, member, number))
+		}
+		directories = append(directories, chain.Directory{Member: member, Key: getPublicKey(storage.GetKey())})
+	}
+	relays := operator.listReachable(now, operator.listRelays())
+	base, source := operator.findBase(relays)
+	next, err := chain.SignEpoch(deriveOperatorKey(simulation.plan), operator.epoch, base, source, directories)
+	if err != nil {
+		return fmt.Errorf("sign epoch %d: %w", number, err)
+	}
+	operator.epoch = next
+	operator.publishEpoch(now, relays[:min(len(relays), surveySize)])
+	return nil
+}
+
+// findBase returns the newest checkpoint that the relays have.
+func (operator *operator) findBase(relays []*peer) (chain.Header, chain.IndexSource) {
+	base, statuses := operator.epoch.Base, make([]node.Status, len(relays))
+	for index, relay := range relays {
+		statuses[index] = relay.getStatus()
+		if head := statuses[index].Chain.Head; head.Epoch == operator.epoch.Number() && head.Height > base.Height {
+			base = head
+		}
+	}
+	hasIndex := func(status node.Status) bool {
+		return status.Directory.Index.First <= base.IndexStart && status.Directory.Index.End >= base.Listed.End
+	}
+	if base.Listed.End > base.IndexStart && !slices.ContainsFunc(statuses, hasIndex) {
+		return base, chain.IndexFromFloor
+	}
+	return base, chain.IndexInherited
+}
+
+// receiveEpoch is the operator's call to a relay.
+func (peer *peer) receiveEpoch(epoch *chain.Epoch) {
+	if peer.isRunning() {
+		peer.core.HandleEpoch(peer.getLocalTime(), epoch)
+		peer.applyActions()
+	}
+}
