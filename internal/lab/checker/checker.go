@@ -5,8 +5,8 @@
 // node's clock. The report does not depend on the order of concurrent calls.
 //
 // Concurrency: each Recorder is used by one goroutine at a time, and so is each
-// submission number. Resolve is safe for concurrent use. IsDrained and
-// BuildReport must not overlap any other call.
+// submission number. Resolve is safe for concurrent use. IsDrained,
+// BuildReport and the methods of chain.go must not overlap any other call.
 package checker
 
 import (
@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/scenario"
@@ -45,10 +47,13 @@ type Checker struct {
 	plan       *scenario.Plan
 	recorders  []Recorder
 	broadcasts []broadcast
-	// resolveMutex guards broadcast.deliveredAs and tagIndexes.
+	chain      chainRecord
+	// resolveMutex guards broadcast.deliveredAs, tagIndexes and numbers.
 	resolveMutex sync.Mutex
 	// tagIndexes numbers the tags of channels. A channel has several if its sender lost its key.
 	tagIndexes map[message.Tag]int
+	// numbers has the submissions that have a receipt.
+	numbers map[message.ID]int
 }
 
 // outcome is the latest answer to a submission.
@@ -94,6 +99,7 @@ type broadcast struct {
 	// storedAt is the time of the first receipt, and receipt its content.
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
+	acceptedAtNetworkTime             clock.Network
 	// rejectedAt is the time of a refusal or a failure.
 	rejectedAt time.Duration
 	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.
@@ -126,7 +132,7 @@ func (record *broadcast) getAnswerTime() time.Duration {
 func New(plan *scenario.Plan) *Checker {
 	checker := &Checker{
 		plan: plan, recorders: make([]Recorder, len(plan.Peers)), broadcasts: make([]broadcast, len(plan.Submissions)),
-		tagIndexes: map[message.Tag]int{},
+		tagIndexes: map[message.Tag]int{}, numbers: map[message.ID]int{}, chain: chainRecord{isRecorded: map[chain.Hash]bool{}},
 	}
 	for index, peer := range plan.Peers {
 		checker.recorders[index] = Recorder{plan: plan, isHonest: !peer.IsAdversary}
@@ -165,6 +171,9 @@ func (checker *Checker) RecordReceipt(number int, at time.Duration, receipt outb
 	}
 	if !record.isStored() {
 		record.storedAt, record.receipt = at, identity{receipt.ID, receipt.Tag, receipt.Sequence}
+		checker.resolveMutex.Lock()
+		checker.numbers[receipt.ID] = number
+		checker.resolveMutex.Unlock()
 	}
 	switch receipt.State {
 	case outbox.StateStoring:

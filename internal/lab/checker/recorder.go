@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/lab/scenario"
 )
@@ -69,6 +70,7 @@ type Recorder struct {
 	// cutOffs are the intervals of AbsenceCutOff, and stops those of AbsenceDown and AbsencePaused.
 	cutOffs, stops []interval
 	logResets      []time.Duration
+	floorClaims    []floorClaim
 
 	// delays holds, by submission number, the ticks from the planned time of the
 	// submission to its first delivery in any log.
@@ -81,6 +83,9 @@ type Recorder struct {
 	timeGaps        []interval
 	channelGaps     []channelGap
 	hasRetentionGap bool
+	// delivered are positions of epoch.
+	delivered chain.RangeSet
+	epoch     chain.EpochNumber
 
 	inversions                                                       []inversion
 	deliveryCount, duplicateCount, corruptCount, skipCount, gapCount int

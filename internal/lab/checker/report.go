@@ -38,7 +38,7 @@ type Measurements struct {
 
 // Violation is one broken promise.
 type Violation struct {
-	// Promise is "P1" to "P5", or "health" for a Measurements.Failures entry.
+	// Promise is "P1" to "P5", "I1" to "I11" for an invariant of the chain, or "health" for a Measurements.Failures entry.
 	Promise string `json:"promise"`
 	Message string `json:"message"`
 }
@@ -124,6 +124,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts(reaches)
 	checker.checkAnswers(report, reaches, excesses)
 	checker.checkRecovery(report)
+	checker.checkInvariants(report, reaches)
 	report.ColluderUptimes, report.rootCellCount = checker.listColluderUptimes(measurements.End), measurements.MaxSenderCopies
 	report.CheckSenderCopies(plan.Parameters, measurements.MaxMergedCopies)
 	for _, failure := range measurements.Failures {

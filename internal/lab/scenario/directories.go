@@ -99,3 +99,8 @@ func (plan *Plan) ListAllDirectories() []roster.Index {
 	slices.Sort(directories)
 	return slices.Compact(directories)
 }
+
+// IsCorruptDirectory reports whether peer is the directory that has adversary.directory_behavior.
+func (plan *Plan) IsCorruptDirectory(peer roster.Index) bool {
+	return plan.Adversary.DirectoryBehavior != "" && peer == plan.Directories[0]
+}

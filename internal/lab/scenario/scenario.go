@@ -124,6 +124,8 @@ type Adversary struct {
 	// honest relays as offline.
 	HasCorruptDirectory  bool    `toml:"corrupt_directory"`
 	DirectoryVictimShare float64 `toml:"directory_victim_share"`
+	// DirectoryBehavior, if not empty, is how the first directory attacks the chain from Start on. The driver checks it.
+	DirectoryBehavior string `toml:"directory_behavior"`
 }
 
 // Control changes the honest peers of a simulation, to measure the adversary.

@@ -82,7 +82,7 @@ func classifyRefusal(err error) checker.Refusal {
 	return checker.RefusalInvalid
 }
 
-// handleReceipt records a state of an open submission. It does not call the core.
+// handleReceipt records a state of an open submission. It passes no event to the core.
 func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	client := &peer.application
 	index := slices.IndexFunc(client.open, func(open openSubmission) bool { return open.id == receipt.ID })
@@ -91,6 +91,11 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	}
 	open := client.open[index]
 	peer.simulation.checker.RecordReceipt(open.number, peer.now, receipt)
+	if receipt.State == outbox.StateAccepted {
+		status := peer.getStatus()
+		peer.observeCheckpoints(status.Chain.HeadCheckpoint)
+		peer.simulation.checker.RecordAcceptanceTime(open.number, status.Time.Network)
+	}
 	// Only a write that a crash or a pause interrupted dates an acceptance before its report.
 	if open.isDecided && !open.isReportOverdue && peer.runningSince > open.decidedAt {
 		peer.simulation.checker.RecordReportDelay(open.number, peer.now-open.decidedAt)
@@ -208,6 +213,8 @@ func (peer *peer) recordGap(gap inbox.Gap) {
 		peer.recorder.RecordBlockedGap()
 		return
 	}
+	peer.observeCheckpoints(peer.getStatus().Chain.HeadCheckpoint)
+	peer.recorder.RecordGapEnd(peer.now, gap.Until)
 	peer.recorder.RecordTimeGap(peer.getEarliestTrueTime(gap.From), peer.getLatestTrueTime(gap.Until))
 }
 

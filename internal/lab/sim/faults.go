@@ -120,7 +120,8 @@ func (peer *peer) start(state scenario.Disk) {
 		Seed:                deriveSeed(simulation.plan, "node", peer.index, peer.startCount),
 		UploadMbitPerSecond: float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
 	}
-	if slices.Contains(simulation.directories, peer.index) {
+	if peer.isDirectory {
+		config.Log = directoryLog{peer.disk.log, peer}
 		config.Identity = deriveMemberKeys(simulation.plan, peer.index).Identity
 	}
 	if peer.startCount == 1 && initial.ActiveCount() >= roster.MinAnonymousMemberCount {
@@ -141,7 +142,7 @@ func (peer *peer) start(state scenario.Disk) {
 	peer.setTimer(peer.now+time.Duration(peer.sampleUniform()*float64(syncInterval)), event{kind: eventSyncBegin})
 	peer.applyActions()
 	if simulation.plan.Peers[peer.index].IsDirectory {
-		peer.receiveEpoch(simulation.operator.firstEpoch) // It is configuration, like the first roster.
+		peer.receiveEpoch(simulation.operator.epochs[0]) // It is configuration, like the first roster.
 	}
 	peer.reconnectApplication(state.LosesData())
 	if state.LosesData() {

@@ -78,11 +78,13 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 			continue
 		}
 		honest := &simulation.peers[index]
+		honest.recordFinalState(measurements.End)
 		result.Traffic.add(honest.traffic)
 		addCounterSet(&result.Counters, honest.pastCounters)
 		honest.addCounters(&result.Counters)
 		measurements.Failures = append(measurements.Failures, honest.application.failures...)
 	}
+	simulation.recordCheckpoints()
 	measurements.MaxSenderCopies, measurements.MaxMergedCopies = simulation.countCopies()
 	for _, size := range result.Traffic.IngressBytes {
 		measurements.IngressBytes += size

@@ -24,8 +24,10 @@ const (
 
 // operator holds the offline key. It acts between two windows, while no peer runs.
 type operator struct {
-	simulation        *simulation
-	firstEpoch, epoch *chain.Epoch
+	simulation *simulation
+	// epoch is the last of epochs.
+	epoch  *chain.Epoch
+	epochs []*chain.Epoch
 	// planned are the scenario's EventIssueEpoch that are not carried out yet.
 	planned     []scenario.Event
 	nextCheckAt time.Duration
@@ -55,8 +57,9 @@ func newOperator(simulation *simulation) (*operator, error) {
 		directories = append(directories, chain.Directory{Member: member, Key: getPublicKey(deriveDirectoryKey(plan, member, 1))})
 	}
 	first, err := chain.SignEpoch(deriveOperatorKey(plan), nil, chain.Header{}, chain.IndexInherited, directories)
+	simulation.checker.RecordEpoch(-plan.WarmUp.Duration(), first)
 	planned := slices.DeleteFunc(slices.Clone(plan.Events), func(planned scenario.Event) bool { return planned.Kind != scenario.EventIssueEpoch })
-	return &operator{simulation: simulation, firstEpoch: first, epoch: first, planned: planned, repairAt: never}, err
+	return &operator{simulation: simulation, epochs: []*chain.Epoch{first}, epoch: first, planned: planned, repairAt: never}, err
 }
 
 // isIdle reports whether the operator has nothing left to do.
@@ -156,7 +159,8 @@ func (operator *operator) appoint(now time.Duration, members []roster.Index) err
 	if err != nil {
 		return fmt.Errorf("sign epoch %d: %w", number, err)
 	}
-	operator.epoch = next
+	operator.epoch, operator.epochs = next, append(operator.epochs, next)
+	simulation.checker.RecordEpoch(now, next)
 	operator.publishEpoch(now, relays[:min(len(relays), surveySize)])
 	return nil
 }

@@ -65,6 +65,9 @@ type peer struct {
 	disk        disk
 	application application
 	recorder    *checker.Recorder
+	// isDirectory: some planned epoch appoints the peer.
+	isDirectory         bool
+	observedCheckpoints []observedCheckpoint
 
 	// unreportedStep is how far the wall clock has moved against the process's time without its knowledge.
 	unreportedStep time.Duration
@@ -184,6 +187,7 @@ func (peer *peer) applyActions() {
 		peer.sendPacket(addressed.To, addressed.Packet)
 	}
 	for _, addressed := range actions.Frames {
+		peer.observeSentFrame(addressed.Frame)
 		peer.sendFrame(addressed.Link, addressed.Frame)
 	}
 	for _, id := range actions.Closes {

@@ -14,8 +14,8 @@ import (
 // recoveryWarnings are the warnings that must end once the faults have ended.
 var recoveryWarnings = []string{"clock_unsynchronized", "no_majority", "majority_unproven", "catching_up", "backlogged", "neighbors_unresponsive"}
 
-// listUnrecovered describes the running honest peers that have had one of
-// recoveryWarnings at every call. It is called during the drain, and returns nil
+// listUnrecovered describes the running honest peers that have had a
+// symptom at every call. It is called during the drain, and returns nil
 // unless the scenario has require_recovery.
 func (simulation *simulation) listUnrecovered() []string {
 	if !simulation.plan.RequiresRecovery {
@@ -27,14 +27,27 @@ func (simulation *simulation) listUnrecovered() []string {
 		if simulation.plan.Peers[index].IsAdversary || !checked.isRunning() || checked.recoveredStartCount == checked.startCount {
 			continue
 		}
-		warnings := checked.getStatus().Warnings
-		if found := slices.IndexFunc(warnings, func(w node.Warning) bool { return slices.Contains(recoveryWarnings, w.Code) }); found >= 0 {
-			descriptions = append(descriptions, fmt.Sprintf("peer %d reports %s", index, warnings[found].Code))
+		if symptom := checked.findSymptom(); symptom != "" {
+			descriptions = append(descriptions, fmt.Sprintf("peer %d %s", index, symptom))
 		} else {
 			checked.recoveredStartCount = checked.startCount
 		}
 	}
 	return descriptions
+}
+
+// findSymptom describes what the faults have left behind at a node, or returns "".
+func (peer *peer) findSymptom() string {
+	status := peer.getStatus()
+	switch found := slices.IndexFunc(status.Warnings, func(w node.Warning) bool { return slices.Contains(recoveryWarnings, w.Code) }); {
+	case found >= 0:
+		return "reports " + status.Warnings[found].Code
+	case !status.Chain.IsFresh:
+		return "receives no checkpoints"
+	case status.Chain.PooledCount > 0 && status.Chain.OldestPooledAge > peer.now-peer.simulation.plan.DrainStart:
+		return "keeps a message from before the drain in its pool"
+	}
+	return ""
 }
 
 // getMaxDeferral returns the longest time for which a node may announce that it defers a

@@ -87,6 +87,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 		}
 		wasMeasuring := now < plan.MeasureUntil
 		now = simulation.engine.runWindow()
+		simulation.recordCheckpoints()
 		if err := simulation.operator.checkDirectories(now); err != nil {
 			return nil, err
 		}
@@ -154,6 +155,7 @@ func (simulation *simulation) initializePeer(index roster.Index) {
 	created := &simulation.peers[index]
 	created.simulation, created.index, created.now, created.tickTime = simulation, index, start, never
 	created.recorder, created.clockOffset = simulation.checker.GetRecorder(index), planned.ClockOffset
+	created.isDirectory = slices.Contains(simulation.directories, index)
 	created.uplink = newUplink(planned.UplinkBitsPerSecond, start)
 	seed := deriveSeed(simulation.plan, "host", index, 0)
 	created.random.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))

@@ -1,0 +1,206 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/scenario"
+)
+
+// chainRecord is what the directories have signed. Only the simulator records it.
+type chainRecord struct {
+	epochs []signedEpoch
+	// checkpoints are valid under their own epoch, and in the order of their appearance.
+	checkpoints []signedCheckpoint
+	isRecorded  map[chain.Hash]bool
+	// unsynced and oversized are the violations of invariants 2 and 11, which only the driver can find.
+	unsynced, oversized finding
+}
+
+type signedEpoch struct {
+	*chain.Epoch
+	at time.Duration
+}
+
+type signedCheckpoint struct {
+	*chain.Checkpoint
+	at time.Duration
+}
+
+// RecordEpoch records the operator's next epoch.
+func (checker *Checker) RecordEpoch(at time.Duration, epoch *chain.Epoch) {
+	checker.chain.epochs = append(checker.chain.epochs, signedEpoch{epoch, at})
+}
+
+// RecordCheckpoint records a valid checkpoint, unless it is known. hasSynced
+// reports whether a signer's disk has the message of a submission.
+func (checker *Checker) RecordCheckpoint(at time.Duration, checkpoint *chain.Checkpoint, hasSynced func(signer roster.Index, listing *chain.Listing, number int) bool) {
+	record := &checker.chain
+	if record.isRecorded[checkpoint.Hash()] {
+		return
+	}
+	record.isRecorded[checkpoint.Hash()], record.checkpoints = true, append(record.checkpoints, signedCheckpoint{checkpoint, at})
+	// Writes become durable in order, so the last honest listing stands for all.
+	for index, listing := range slices.Backward(checkpoint.Listings) {
+		if number, isHonest := checker.numbers[listing.ID]; isHonest {
+			for _, signature := range checkpoint.Signatures {
+				signer := record.epochs[checkpoint.Epoch-1].GetTerm().Directories[signature.Signer].Member
+				if !checker.isFaultyDirectory(signer, interval{-forever, at}) && !hasSynced(signer, &checkpoint.Listings[index], number) {
+					record.unsynced.add(1, "peer %d lacks broadcast %d of height %d", signer, number, checkpoint.Height)
+				}
+			}
+			return
+		}
+	}
+}
+
+// RecordTableSize checks one of a node's tables against its bound.
+func (checker *Checker) RecordTableSize(peer roster.Index, name string, size, maxSize int) {
+	if size > maxSize {
+		checker.chain.oversized.add(1, "peer %d has %d %s; the bound is %d", peer, size, name, maxSize)
+	}
+}
+
+// isFaultyDirectory reports whether a directory is corrupt, or has lost synced data during span.
+func (checker *Checker) isFaultyDirectory(member roster.Index, span interval) bool {
+	return checker.plan.IsCorruptDirectory(member) || checker.recorders[member].hasResetLog(span)
+}
+
+// canFork reports whether some epoch had more directories that were corrupt or rolled back than its quorum tolerates.
+func (checker *Checker) canFork() bool {
+	for index, epoch := range checker.chain.epochs {
+		span, term, faultyCount := interval{epoch.at, forever}, epoch.GetTerm(), 0
+		if index+1 < len(checker.chain.epochs) {
+			span.until = checker.chain.epochs[index+1].at
+		}
+		for _, directory := range term.Directories {
+			isRollback := func(event scenario.Event) bool {
+				return event.Disk == scenario.DiskRolledBack && span.from <= event.At && event.At <= span.until && slices.Contains(event.Peers, directory.Member)
+			}
+			if checker.plan.IsCorruptDirectory(directory.Member) || slices.ContainsFunc(checker.plan.Events, isRollback) {
+				faultyCount++
+			}
+		}
+		if faultyCount >= 2*term.GetQuorum()-len(term.Directories) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkHeaders checks invariant 1, and reports whether the chain has forked.
+func (checker *Checker) checkHeaders(report *Report) (isForked bool) {
+	sorted := slices.SortedStableFunc(slices.Values(checker.chain.checkpoints), func(a, b signedCheckpoint) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height))
+	})
+	var forks, regressions finding
+	for index := 1; index < len(sorted); index++ {
+		switch earlier, later := sorted[index-1], sorted[index]; {
+		case earlier.Epoch != later.Epoch:
+		case earlier.Height == later.Height || earlier.Height+1 == later.Height && earlier.Hash() != later.Previous:
+			forks.add(1, "height %d of epoch %d", earlier.Height, earlier.Epoch)
+		case later.Time < earlier.Time || later.Floor < earlier.Floor || later.ReplicatedHeight < earlier.ReplicatedHeight || later.Listed.First < earlier.Listed.End:
+			regressions.add(1, "height %d of epoch %d", later.Height, later.Epoch)
+		}
+	}
+	if forks.count > 0 && checker.canFork() {
+		report.addOmission(true, "all", "the chain has forked at %s, with more faulty directories than a quorum tolerates", forks.example)
+		return true
+	}
+	report.addViolation("I1", "heights with two valid checkpoints", forks)
+	report.addViolation("I1", "checkpoints whose time, floor, replicated height or positions fall", regressions)
+	return false
+}
+
+// placement is where the chain has a submission.
+type placement struct {
+	// listedAt and replicatedAt are the first times, also in checkpoints that an epoch has voided, or forever.
+	listedAt, replicatedAt time.Duration
+	// replicatedBy is the checkpoint of replicatedAt.
+	replicatedBy *chain.Checkpoint
+	// isListed: a listing is not void.
+	isListed bool
+}
+
+// listingIndex is the chain as the last epoch has it.
+type listingIndex struct {
+	// placements is indexed by submission number.
+	placements []placement
+	ids        map[chain.Position]message.ID
+}
+
+// checkListings checks invariant 3.
+func (checker *Checker) checkListings(report *Report) listingIndex {
+	index := listingIndex{slices.Repeat([]placement{{listedAt: forever, replicatedAt: forever}}, len(checker.broadcasts)), map[chain.Position]message.ID{}}
+	lastEpoch := checker.chain.epochs[len(checker.chain.epochs)-1]
+	positions, successors := map[message.ID]chain.Position{}, map[chain.Position]chain.Position{}
+	var repeated, misplaced finding
+	for _, checkpoint := range checker.chain.checkpoints {
+		for position := checkpoint.Listed.First; position < checkpoint.Listed.End; position++ {
+			listing, isValid := checkpoint.GetListing(position), lastEpoch.Contains(&checkpoint.Header)
+			number, isHonest := checker.numbers[listing.ID]
+			if isHonest {
+				placed := &index.placements[number]
+				placed.listedAt, placed.isListed = min(placed.listedAt, checkpoint.at), placed.isListed || isValid
+			}
+			if !isValid {
+				continue
+			}
+			if other, exists := positions[listing.ID]; exists && other != position {
+				repeated.add(1, "positions %d and %d have one ID", other, position)
+			}
+			positions[listing.ID], index.ids[position] = position, listing.ID
+			predecessor := position - listing.PredecessorDistance
+			if other, exists := successors[predecessor]; listing.PredecessorDistance > 0 && exists && other != position {
+				repeated.add(1, "positions %d and %d have one predecessor", other, position)
+			} else if listing.PredecessorDistance > 0 {
+				successors[predecessor] = position
+			}
+			if predecessor > position || isHonest && !checker.isPredecessor(index.ids[predecessor], number) {
+				misplaced.add(1, "position %d", position)
+			}
+		}
+	}
+	report.addViolation("I3", "messages or sequences that are listed twice", repeated)
+	report.addViolation("I3", "listings that do not follow their predecessor", misplaced)
+	checker.findReplications(index.placements)
+	return index
+}
+
+// isPredecessor takes the submission's own ID if its listing names no predecessor.
+func (checker *Checker) isPredecessor(id message.ID, number int) bool {
+	successor := checker.broadcasts[number].receipt
+	other, hasReceipt := checker.numbers[id]
+	if !hasReceipt { // Its sender was killed before the answer.
+		return successor.sequence > 1
+	}
+	predecessor := checker.broadcasts[other].receipt
+	return predecessor.tag == successor.tag && predecessor.sequence == max(successor.sequence-1, 1)
+}
+
+// findReplications sets replicatedAt and replicatedBy.
+func (checker *Checker) findReplications(placements []placement) {
+	type listed struct {
+		checkpoint *chain.Checkpoint
+		number     int
+	}
+	var unreplicated []listed
+	for _, checkpoint := range checker.chain.checkpoints {
+		for _, listing := range checkpoint.Listings {
+			if number, isHonest := checker.numbers[listing.ID]; isHonest {
+				unreplicated = append(unreplicated, listed{checkpoint.Checkpoint, number})
+			}
+		}
+		unreplicated = slices.DeleteFunc(unreplicated, func(earlier listed) bool {
+			isCovered := earlier.checkpoint.Listed.End <= checkpoint.ReplicatedEnd && checker.chain.epochs[checkpoint.Epoch-1].Contains(&earlier.checkpoint.Header)
+			if placed := &placements[earlier.number]; isCovered && placed.replicatedBy == nil {
+				placed.replicatedAt, placed.replicatedBy = checkpoint.at, checkpoint.Checkpoint
+			}
+			return isCovered
+		})
+	}
+}

@@ -1,0 +1,148 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+)
+
+// These repeat constants of the protocol, so that a change to a node does not change its check.
+const (
+	// verdictTimeout is how long a successor without a position waits for its delivery.
+	verdictTimeout = 10 * time.Second
+	// effectDelay is the time from the checkpoint that replicates a broadcast to its acceptance.
+	effectDelay = 2 * time.Second
+)
+
+// floorClaim is a gap's statement, at a time, that the floor has reached a position and a network time.
+type floorClaim struct {
+	at        time.Duration
+	floor     chain.Position
+	floorTime clock.Network
+}
+
+// RecordGapEnd records the network time at which a time gap of the peer's log ends.
+func (recorder *Recorder) RecordGapEnd(at time.Duration, until clock.Network) {
+	recorder.floorClaims = append(recorder.floorClaims, floorClaim{at: at, floorTime: until})
+}
+
+// RecordProgress records the positions that the peer's disk finally has as done, and those of them that lie in gaps.
+func (recorder *Recorder) RecordProgress(at time.Duration, epoch chain.EpochNumber, done, gaps chain.RangeSet) {
+	recorder.epoch, recorder.delivered = epoch, slices.Clone(done)
+	for _, gap := range gaps {
+		recorder.delivered.Remove(gap)
+		recorder.floorClaims = append(recorder.floorClaims, floorClaim{at: at, floor: gap.End})
+	}
+}
+
+// RecordAcceptanceTime records the sender's network time when it reported an acceptance.
+func (checker *Checker) RecordAcceptanceTime(number int, networkTime clock.Network) {
+	checker.broadcasts[number].acceptedAtNetworkTime = networkTime
+}
+
+// checkInvariants checks the invariants of docs/simulator.md that the promises do not imply.
+func (checker *Checker) checkInvariants(report *Report, reaches []reach) {
+	if len(checker.chain.epochs) == 0 {
+		return
+	}
+	report.addViolation("I2", "signatures of directories that had not synced the listed messages", checker.chain.unsynced)
+	report.addViolation("I11", "tables beyond their bound", checker.chain.oversized)
+	if isForked := checker.checkHeaders(report); isForked {
+		return
+	}
+	index := checker.checkListings(report)
+	checker.checkReplication(report, index.placements)
+	checker.checkOutcomes(report, index.placements, reaches)
+	checker.checkProgress(report, index)
+}
+
+// checkReplication checks the first half of invariant 4.
+func (checker *Checker) checkReplication(report *Report, placements []placement) {
+	margins := make([]int, len(placements))
+	forEachInParallel((len(placements)+blockSize-1)/blockSize, func() func(int) {
+		return func(block int) {
+			for peer, planned := range checker.plan.Peers {
+				for number := block * blockSize; planned.IsRelay() && number < min((block+1)*blockSize, len(placements)); number++ {
+					delay := checker.recorders[peer].getDelay(number)
+					if margins[number]--; planned.IsAdversary || delay != neverDelivered && checker.toTime(number, delay) <= placements[number].replicatedAt {
+						margins[number] += 2
+					}
+				}
+			}
+		}
+	})
+	var found finding
+	for number, placed := range placements {
+		if placed.replicatedBy != nil && margins[number] < 0 {
+			found.add(1, "broadcast %d at %.1f s, with %d more relays lacking it than holding it", number, placed.replicatedAt.Seconds(), -margins[number])
+		}
+	}
+	report.addViolation("I4", "broadcasts that counted as replicated while most relays were honest and lacked them", found)
+}
+
+// checkOutcomes checks the second half of invariant 4, and invariants 6, 8 and 10.
+func (checker *Checker) checkOutcomes(report *Report, placements []placement, reaches []reach) {
+	var unreplicated, earlyDeliveries, failed, earlyAcceptances finding
+	for number, placed := range placements {
+		record := &checker.broadcasts[number]
+		switch isAccepted := record.outcome == outcomeAccepted; {
+		case isAccepted && placed.replicatedAt > record.acceptedAt:
+			unreplicated.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
+		case isAccepted && record.acceptedAtNetworkTime < placed.replicatedBy.Time.Add(effectDelay) && record.acceptedAt < placed.replicatedAt+effectDelay:
+			earlyAcceptances.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
+		case record.outcome == outcomeFailed && placed.isListed && len(checker.getSender(number).floorClaims) == 0:
+			failed.add(1, "broadcast %d, listed at %.1f s and failed at %.1f s", number, placed.listedAt.Seconds(), record.rejectedAt.Seconds())
+		}
+		if firstAt := reaches[number].firstAt; record.receipt.sequence > 1 && firstAt < min(placed.listedAt, record.submittedAt+verdictTimeout) {
+			earlyDeliveries.add(1, "broadcast %d at %.1f s", number, firstAt.Seconds())
+		}
+	}
+	report.addViolation("I4", "broadcasts accepted before a checkpoint had replicated them", unreplicated)
+	report.addViolation("I6", "successors delivered without a position and without the wait for a verdict", earlyDeliveries)
+	report.addViolation("I8", "failed broadcasts that are listed, although their sender had no gap", failed)
+	report.addViolation("I10", "broadcasts accepted before the moment that all nodes compute", earlyAcceptances)
+}
+
+// checkProgress checks invariant 7.
+func (checker *Checker) checkProgress(report *Report, index listingIndex) {
+	skipped, premature := make([]finding, len(checker.recorders)), finding{}
+	lastEpoch := checker.chain.epochs[len(checker.chain.epochs)-1]
+	positions := slices.Repeat([]chain.Position{chain.MaxPosition}, len(checker.broadcasts))
+	for position, id := range index.ids {
+		if number, isHonest := checker.numbers[id]; isHonest {
+			positions[number] = min(positions[number], position)
+		}
+	}
+	forEachInParallel(len(skipped), func() func(int) {
+		return func(peer int) {
+			recorder := &checker.recorders[peer]
+			validEnd := lastEpoch.GetValidEnd(recorder.epoch)
+			for number, position := range positions {
+				if !recorder.hasLogged(number) && position < validEnd && recorder.delivered.Contains(position) {
+					skipped[peer].add(1, "peer %d, position %d", peer, position)
+				}
+			}
+		}
+	})
+	var total finding
+	for peer, found := range skipped {
+		total.add(found.count, "%s", found.example)
+		for _, claim := range checker.recorders[peer].floorClaims {
+			if !checker.hasFloorReached(claim) {
+				premature.add(1, "peer %d at %.1f s", peer, claim.at.Seconds())
+			}
+		}
+	}
+	report.addViolation("I7", "positions that count as done, but are neither delivered nor in a gap", total)
+	report.addViolation("I7", "gaps above the floor", premature)
+}
+
+func (checker *Checker) hasFloorReached(claim floorClaim) bool {
+	covers := func(at time.Duration, header *chain.Header) bool {
+		return at <= claim.at && header.Floor >= claim.floor && header.FloorTime >= claim.floorTime
+	}
+	return slices.ContainsFunc(checker.chain.checkpoints, func(signed signedCheckpoint) bool { return covers(signed.at, &signed.Header) }) ||
+		slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool { return covers(signed.at, &signed.Base) })
+}

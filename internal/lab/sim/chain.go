@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/lab/memorylog"
+)
+
+// The bounds of invariant 11.
+const (
+	maxPooledCount = 1 << 18
+	// A directory's database may have maxDatabaseSize bytes, and maxIndexEntrySize more for each position.
+	maxDatabaseSize   = 256 << 20
+	maxIndexEntrySize = 256
+)
+
+// observedCheckpoint is a checkpoint that a directory has, and that the checker gets at the end of the window.
+type observedCheckpoint struct {
+	*chain.Checkpoint
+	at time.Duration
+}
+
+// directoryLog shows the checker each checkpoint with listings as soon as a directory has it.
+type directoryLog struct {
+	*memorylog.Log
+	peer *peer
+}
+
+func (log directoryLog) PutCheckpoint(checkpoint *chain.Checkpoint) {
+	log.peer.observeCheckpoints(checkpoint)
+	log.Log.PutCheckpoint(checkpoint)
+}
+
+// observeCheckpoints ignores all peers but the directories, where every checkpoint originates.
+func (peer *peer) observeCheckpoints(checkpoints ...*chain.Checkpoint) {
+	for _, checkpoint := range checkpoints {
+		if peer.isDirectory && checkpoint != nil {
+			peer.observedCheckpoints = append(peer.observedCheckpoints, observedCheckpoint{checkpoint, peer.now})
+		}
+	}
+}
+
+func (peer *peer) observeSentFrame(frame *wire.Frame) {
+	if frame.Heads != nil {
+		peer.observeCheckpoints(frame.Heads.Checkpoints...)
+	}
+}
+
+// recordCheckpoints passes the directories' valid checkpoints to the checker. It is called between two windows.
+func (simulation *simulation) recordCheckpoints() {
+	for _, index := range simulation.directories {
+		directory := &simulation.peers[index]
+		for _, observed := range directory.observedCheckpoints {
+			epochs := simulation.operator.epochs
+			if number := int(observed.Epoch); number >= 1 && number <= len(epochs) && epochs[number-1].VerifyCheckpoint(simulation.roster.NetworkID(), observed.Checkpoint) == nil {
+				simulation.checker.RecordCheckpoint(observed.at, observed.Checkpoint, simulation.hasSynced)
+			}
+		}
+		directory.observedCheckpoints = directory.observedCheckpoints[:0]
+	}
+}
+
+// hasSynced reports whether a directory's log or database durably has the message of a submission.
+func (simulation *simulation) hasSynced(directory roster.Index, listing *chain.Listing, number int) (isFound bool) {
+	holder := &simulation.peers[directory]
+	defer holder.setReadErrorProbability(holder.disk.readErrorProbability)
+	holder.setReadErrorProbability(0)
+	log := holder.disk.log
+	if position, isLogged, _ := log.Find(listing.Fingerprint().Key(log.Salt())); isLogged && position < log.SyncedEnd() {
+		return true
+	}
+	payload := simulation.plan.BuildPayload(number)
+	_ = holder.disk.directory.Scan(nil, func(_, value []byte) bool { // Reads do not fail now.
+		isFound = bytes.Contains(value, payload)
+		return !isFound
+	})
+	return isFound
+}
+
+// recordFinalState passes an honest peer's stored progress and the sizes of its tables to the checker.
+func (peer *peer) recordFinalState(end time.Duration) {
+	if peer.disk.log == nil || peer.disk.isErased {
+		return
+	}
+	progress, checker := peer.disk.log.StoredProgress(), peer.simulation.checker
+	peer.observeCheckpoints(progress.Head)
+	peer.recorder.RecordProgress(end, progress.Epoch.Number(), progress.Done, progress.Gaps)
+	checker.RecordTableSize(peer.index, "early keys", len(progress.EarlyKeys), inbox.MaxEarlyKeyCount)
+	if peer.core == nil {
+		return
+	}
+	status, size := peer.getStatus().Chain, 0
+	peer.setReadErrorProbability(0)
+	_ = peer.disk.directory.Scan(nil, func(key, value []byte) bool { // Reads do not fail now.
+		size += len(key) + len(value)
+		return true
+	})
+	checker.RecordTableSize(peer.index, "pooled messages", status.PooledCount, maxPooledCount)
+	checker.RecordTableSize(peer.index, "bytes in its directory's database", size, maxDatabaseSize+maxIndexEntrySize*int(status.Head.Listed.End))
+}
