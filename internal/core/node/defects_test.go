@@ -163,7 +163,7 @@ func gossipOwnMessages(add func(frame *wire.Frame, own *message.Message, salt me
 
 var (
 	announceOwnMessages = gossipOwnMessages(func(frame *wire.Frame, own *message.Message, salt message.Salt) {
-		frame.Runs = []wire.Run{{Hour: own.Hour(), ShortIDs: []message.ShortID{own.Fingerprint().Key(salt).Short}}}
+		frame.Offers = []wire.Offer{{Hour: own.Hour(), Short: own.Fingerprint().Key(salt).Short}}
 	})
 	pushOwnMessages = gossipOwnMessages(func(frame *wire.Frame, own *message.Message, _ message.Salt) {
 		frame.Bodies = []*message.Message{own}

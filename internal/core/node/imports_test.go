@@ -139,7 +139,7 @@ func TestSideEffectsAreFound(t *testing.T) {
 
 func TestOnlyTheNodeCanReadTheOutbox(t *testing.T) {
 	packages := collectPackages(t)
-	for _, name := range []string{"core/gossip", "core/relay", "core/probe", "core/outbox"} {
+	for _, name := range []string{"core/gossip", "core/relay", "core/probe", "core/follower", "core/inbox", "core/directory", "core/outbox"} {
 		if packages[name] == nil {
 			t.Errorf("package %s is not part of the core", name)
 		}

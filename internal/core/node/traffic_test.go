@@ -272,8 +272,8 @@ func checkSenderPullsFirst(captures []*capture) error {
 		for _, frame := range captured.frames {
 			for id, own := range unpulled {
 				hasBody := slices.ContainsFunc(frame.Frame.Bodies, func(body *message.Message) bool { return body != nil && body.ID() == id })
-				isAnnounced := slices.ContainsFunc(frame.Frame.Runs, func(run wire.Run) bool {
-					return slices.Contains(run.ShortIDs, own.Fingerprint().Key(salts[frame.Link]).Short)
+				isAnnounced := slices.ContainsFunc(frame.Frame.Offers, func(offer wire.Offer) bool {
+					return offer.Short == own.Fingerprint().Key(salts[frame.Link]).Short
 				})
 				if frame.isSent && (hasBody || isAnnounced) {
 					return fmt.Errorf("peer %d gossiped its own message %s before it had pulled it", peer, id)

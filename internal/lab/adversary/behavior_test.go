@@ -140,7 +140,7 @@ func TestColludersFollowTheProtocolUntilTheStart(t *testing.T) {
 		// A directory would exclude the colluders equally soon after either start.
 		plan := newPlan(t, fmt.Sprintf(`behavior = "tag", start_s = %d`, startSeconds))
 		for index := range plan.Peers {
-			plan.Peers[index].IsDirectory = false
+			plan.Peers[index].IsMonitor = false
 		}
 		return runSimulation(t, plan, 1, newSimulatedAdversary(t, plan).WrapCore).Counters[counter.CellDroppedInvalid]
 	}

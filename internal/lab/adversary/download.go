@@ -3,6 +3,8 @@ package adversary
 import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
@@ -16,7 +18,7 @@ type downloader struct {
 func newDownloader(colluder *Colluder) Behavior {
 	colluder.areOffersWithheld = true
 	if colluder.Adversary.Settings.Count > 0 {
-		return greedyDownloader{downloader{colluder: colluder}, map[*Link]int{}}
+		return &greedyDownloader{downloader: downloader{colluder: colluder}, offerCounts: map[*Link]int{}}
 	}
 	return downloader{colluder: colluder}
 }
@@ -32,16 +34,26 @@ func (behavior downloader) RewriteActions(_ clock.Local, actions *node.Actions) 
 	})
 }
 
-// greedyDownloader requests each body from every neighbor that offers it, adversary.count
-// times, as far as the link's request window allows. Its core receives no message and no checkpoint.
+// greedyDownloader requests each body from every neighbor that offers it, and adversary.count - 1
+// further ones by fingerprint, as far as the link's request window allows.
+//
+// Its core receives no message, so it has no reason to close the links on which it sees no offer.
 type greedyDownloader struct {
 	downloader
 	// offerCounts counts the offers received since the last RewriteActions.
 	offerCounts map[*Link]int
+	latest      message.Fingerprint
 }
 
-func (behavior greedyDownloader) RewriteReceivedFrame(_ clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
+func (behavior *greedyDownloader) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
+	return packet.Cell == nil || int(packet.Cell.Layer) < behavior.colluder.Node.Roster.Parameters.Fanout.LayerCount()
+}
+
+func (behavior *greedyDownloader) RewriteReceivedFrame(_ clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
 	behavior.offerCounts[link] += len(frame.Offers)
+	if len(frame.Bodies) > 0 && frame.Bodies[0] != nil {
+		behavior.latest = frame.Bodies[0].Fingerprint()
+	}
 	frame = new(*frame)
 	withholdMessages(link, frame)
 	frame.Offers, frame.Bodies = nil, nil
@@ -51,7 +63,7 @@ func (behavior greedyDownloader) RewriteReceivedFrame(_ clock.Local, link *Link,
 	return frame
 }
 
-func (behavior greedyDownloader) RewriteActions(now clock.Local, actions *node.Actions) {
+func (behavior *greedyDownloader) RewriteActions(now clock.Local, actions *node.Actions) {
 	behavior.downloader.RewriteActions(now, actions)
 	copyCount := behavior.colluder.Adversary.Settings.Count
 	// The requests precede the statuses that settle their offers.
@@ -60,7 +72,11 @@ func (behavior greedyDownloader) RewriteActions(now clock.Local, actions *node.A
 		var requests []wire.Request
 		offerCount := behavior.offerCounts[link]
 		for index := range min(copyCount*offerCount, wire.MaxRequestCount-link.unansweredCount) {
-			requests = append(requests, wire.Request{OfferNumber: link.receivedOfferCount - uint64(offerCount-index/copyCount)})
+			if index%copyCount == 0 {
+				requests = append(requests, wire.Request{OfferNumber: link.receivedOfferCount - uint64(offerCount-index/copyCount)})
+			} else if repeat := (wire.Request{Fingerprint: behavior.latest}); !repeat.IsForOffer() {
+				requests = append(requests, repeat)
+			}
 		}
 		if len(requests) > 0 {
 			frames = append(frames, wire.AddressedFrame{Link: link.ID, Frame: &wire.Frame{Requests: requests}})

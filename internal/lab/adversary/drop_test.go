@@ -26,7 +26,7 @@ func (counts *outputCounts) add(actions node.Actions) {
 		if outgoing.Frame.Status != nil {
 			counts.statuses++
 		}
-		counts.announcements += len(outgoing.Frame.Runs)
+		counts.announcements += len(outgoing.Frame.Offers)
 		if slices.ContainsFunc(outgoing.Frame.Bodies, func(body *message.Message) bool { return body != nil }) {
 			counts.bodies++
 		}

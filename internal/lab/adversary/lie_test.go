@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"treecast/internal/core/node"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
 // lieCounts counts the false claims that honest peers receive.
-type lieCounts struct{ clocks, ranges, statuses int }
+type lieCounts struct{ clocks, syncedHeights, ranges, heights int }
 
 type lieCounter struct {
 	node.Core
@@ -22,15 +23,18 @@ func (core lieCounter) HandlePacket(now clock.Local, from roster.Index, packet w
 	if reply := packet.ProbeReply; reply != nil && reply.Time.Local.Sub(now) > 30*time.Second {
 		core.counts.clocks++
 	}
+	if reply := packet.ProbeReply; reply != nil && reply.SyncedHeight == chain.MaxPosition {
+		core.counts.syncedHeights++
+	}
 	core.Core.HandlePacket(now, from, packet)
 }
 
 func (core lieCounter) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
-	if frame.Range != nil && frame.Range.MissedUntil == endOfTime {
+	if frame.Status != nil && frame.Status.Held[0].End == chain.MaxPosition {
 		core.counts.ranges++
 	}
-	if frame.Status != nil && frame.Status.AnnouncedUntil == endOfTime {
-		core.counts.statuses++
+	if frame.Status != nil && frame.Status.Height == chain.MaxPosition {
+		core.counts.heights++
 	}
 	core.Core.HandleFrame(now, link, frame)
 }

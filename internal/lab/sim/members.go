@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"

@@ -12,7 +12,7 @@ import (
 )
 
 // recoveryWarnings are the warnings that must end once the faults have ended.
-var recoveryWarnings = []string{"clock_unsynchronized", "no_majority", "majority_unproven", "catching_up", "backlogged", "neighbors_unresponsive"}
+var recoveryWarnings = []string{"clock_unsynchronized", "no_majority", "catching_up", "backlogged", "checkpoint_conflict"}
 
 // listUnrecovered describes the running honest peers that have had a
 // symptom at every call. It is called during the drain, and returns nil
