@@ -173,6 +173,10 @@ type ChainStatus struct {
 	// Epoch is nil until the operator has appointed directories.
 	Epoch *chain.Epoch
 	Head  chain.Header
+	// HeadCheckpoint is nil before the epoch's first checkpoint.
+	HeadCheckpoint *chain.Checkpoint
+	// HasConflict: the epoch's directories have signed two different chains.
+	HasConflict bool
 	// IsFresh: new checkpoints arrive. Otherwise broadcasts are delivered, but stay pending.
 	IsFresh bool
 	// MissingCount listed messages are neither delivered here nor in a gap.

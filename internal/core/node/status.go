@@ -101,6 +101,7 @@ func (node *Node) getChainStatus(now clock.Local) ChainStatus {
 	follower := node.inbox.Chain
 	return ChainStatus{
 		Epoch: follower.Epoch(), Head: *follower.Head(), IsFresh: follower.IsFresh(now), MissingCount: node.inbox.CountMissing(),
+		HeadCheckpoint: follower.GetHeadCheckpoint(), HasConflict: follower.HasConflict(),
 		PooledCount: node.inbox.CountPooled(), OldestPooledAge: node.inbox.GetOldestPooledAge(now),
 	}
 }

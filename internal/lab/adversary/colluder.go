@@ -7,6 +7,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/lab/adversary/observation"

@@ -8,7 +8,6 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
-	"treecast/internal/format/wire"
 )
 
 // injectionFactor times max_broadcast_rate is the rate of one injector.

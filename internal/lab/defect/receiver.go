@@ -2,7 +2,6 @@ package defect
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"treecast/internal/core/inbox"

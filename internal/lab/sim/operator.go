@@ -129,7 +129,7 @@ func (operator *operator) needsRepair(reachable []*peer) bool {
 		if status.Chain.HasConflict {
 			return true
 		}
-		if directory.disk.directory.GetKey() == nil || status.Directory.Failure != "" {
+		if directory.disk.directory.GetKey() == nil || status.Directory.Problem != nil && directory.readErrorCount == 0 {
 			failedCount++
 		}
 	}
