@@ -36,7 +36,7 @@ func TestOnlyTheOperatorsOfferOfACriticalFieldRequiresAnUpgrade(t *testing.T) {
 		cipher := onion.NewHPKECipher(network.Roster, network.Keys[0].Onion)
 		config := Config{Roster: network.Roster, HeaderCipher: cipher, Log: memorylog.New(0), UploadMbitPerSecond: 20}
 		node := New(config, now)
-		node.gossip.Tick(node.now, gossip.Environment{IsClockSynchronized: true})
+		node.gossip.Tick(node.now, gossip.Environment{CanLink: true})
 		node.HandleLinkUp(now, 1, 1, false)
 		offer := &wire.RosterOffer{Serial: header.Serial, Certificate: certificate}
 		node.gossip.HandleFrame(node.now, 1, &wire.Frame{Hello: &wire.Hello{}, RosterOffer: offer})

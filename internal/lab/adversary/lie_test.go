@@ -53,7 +53,7 @@ func TestPromisesHoldWhileColludersLie(t *testing.T) {
 		}
 		return lieCounter{core, &counts}
 	}))
-	if min(counts.clocks, counts.ranges, counts.statuses) == 0 {
+	if min(counts.clocks, counts.ranges, counts.heights, counts.syncedHeights) == 0 {
 		t.Errorf("honest peers received the lies %+v; expected some of each kind", counts)
 	}
 }

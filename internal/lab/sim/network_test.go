@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/host/datagram"
@@ -25,7 +24,7 @@ var (
 
 // newFrame returns a frame of about size bytes.
 func newFrame(size int) *wire.Frame {
-	return &wire.Frame{Runs: []wire.Run{{ShortIDs: make([]message.ShortID, size/8)}}}
+	return &wire.Frame{DirectoryMessage: make([]byte, size)}
 }
 
 func assertTimes(t *testing.T, core *scriptedCore, kind string, expected ...time.Duration) {
