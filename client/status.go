@@ -44,6 +44,9 @@ type Status struct {
 	AdmissionProbability float64 `json:"admission_probability"`
 	PendingCount         int     `json:"pending_count"`
 
+	// Chain is zero while the desk is joining.
+	Chain ChainStatus `json:"chain,omitzero"`
+
 	// EndCursor is the cursor after which only future deliveries follow.
 	EndCursor string `json:"end_cursor"`
 	// HistoryCursor is that of the last entry that a catch-up has delivered after a newer one, or empty.
@@ -103,4 +106,23 @@ func (status Status) FindWarning(code string) (warning Warning, exists bool) {
 // GetStatus returns the node's health.
 func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 	return getJSON[Status](ctx, client, "/v1/status", nil)
+}
+
+// ChainStatus is a node's view of the checkpoints that the directories sign.
+type ChainStatus struct {
+	// Epoch numbers the appointments of Directories, which are member indexes. It is 0 before the first.
+	Epoch       uint32   `json:"epoch"`
+	Directories []uint32 `json:"directories"`
+	// IsFresh: new checkpoints arrive. Otherwise broadcasts are delivered, but stay pending.
+	IsFresh bool `json:"is_fresh"`
+	// Height and Time are those of the newest checkpoint. Most relays have synced every message up to ReplicatedHeight.
+	Height           uint64    `json:"height"`
+	Time             time.Time `json:"time,omitzero"`
+	ReplicatedHeight uint64    `json:"replicated_height"`
+	// The checkpoints have listed ListedCount messages, of which the node has yet to fetch MissingCount.
+	ListedCount  uint64 `json:"listed_count"`
+	MissingCount uint64 `json:"missing_count"`
+	// PooledCount messages of any sender await a checkpoint at this node, the oldest for OldestPooledSeconds.
+	PooledCount         int     `json:"pooled_count"`
+	OldestPooledSeconds float64 `json:"oldest_pooled_seconds"`
 }

@@ -88,7 +88,7 @@ func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoi
 		}
 		follower.head, follower.recent = &added.Header, append(follower.recent, arrival{added, now})
 	}
-	follower.storeCheckpoint(added)
+	follower.storeCheckpoint(added, isHead)
 	return isHead, nil
 }
 

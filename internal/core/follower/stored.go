@@ -9,7 +9,7 @@ import (
 // Store keeps the checkpoints that list at least one message. The driver implements it, and no
 // method waits for the disk. A checkpoint that it loses is fetched again.
 type Store interface {
-	// PutCheckpoint adds a checkpoint, in any order. It replaces those whose positions overlap with it.
+	// PutCheckpoint adds a checkpoint, in any order. It replaces any other at its own positions.
 	PutCheckpoint(checkpoint *chain.Checkpoint)
 	// ReadCheckpoint returns the checkpoint that lists position, or nil if that is absent or
 	// damaged. An error means that the answer is unknown for now.
@@ -20,8 +20,9 @@ type Store interface {
 	DropCheckpointsBefore(floor chain.Position)
 }
 
-func (follower *Follower) storeCheckpoint(added *chain.Checkpoint) {
-	if follower.stored.FindMissing(added.Listed.First).First < added.Listed.End {
+func (follower *Follower) storeCheckpoint(added *chain.Checkpoint, isHead bool) {
+	// After a restart, stored also has the positions of void checkpoints.
+	if isHead && !added.Listed.IsEmpty() || follower.stored.FindMissing(added.Listed.First).First < added.Listed.End {
 		follower.store.PutCheckpoint(added)
 		follower.stored.Add(added.Listed)
 	}

@@ -76,6 +76,8 @@ type Migrated struct {
 	CompleteUntil, MissedUntil clock.Network
 	// ChannelGaps are the messages that it had skipped.
 	ChannelGaps []Gap
+	// IsMatched: each of its entries has a done position or an early key, as far as it needs one.
+	IsMatched bool
 }
 
 // Log is the delivery log as the core sees it. The driver implements it, as

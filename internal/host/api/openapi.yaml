@@ -320,6 +320,22 @@ components:
         broadcast_rate: {type: number}
         admission_probability: {type: number}
         pending_count: {type: integer}
+        chain:
+          type: object
+          description: The node's view of the checkpoints that the directories sign.
+          additionalProperties: false
+          required: [epoch, directories, is_fresh, height, replicated_height, listed_count, missing_count, pooled_count, oldest_pooled_seconds]
+          properties:
+            epoch: {type: integer, description: "The number of the newest appointment of directories, or 0."}
+            directories: {type: array, items: {type: integer}, description: Their member indexes.}
+            is_fresh: {type: boolean, description: "New checkpoints arrive. Otherwise broadcasts are delivered, but stay pending."}
+            height: {type: integer, description: That of the newest checkpoint.}
+            time: {type: string, format: date-time, description: That of the newest checkpoint.}
+            replicated_height: {type: integer, description: Most relays have synced every message up to this height.}
+            listed_count: {type: integer, description: The messages that the checkpoints have listed.}
+            missing_count: {type: integer, description: The listed messages that this node has yet to fetch.}
+            pooled_count: {type: integer, description: The messages of any sender that await a checkpoint at this node.}
+            oldest_pooled_seconds: {type: number}
         history_cursor: {type: string, description: "The last entry that reorder_until lists after an earlier one, if any."}
         end_cursor: {type: string, description: The cursor after which only future deliveries follow.}
         idempotency_stamp: {type: string, description: The opaque value of the Idempotency-Stamp header for a submission that starts now.}

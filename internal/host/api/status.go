@@ -23,6 +23,7 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 }
 
 func convertStatus(status Status) client.Status {
+	head := &status.Chain.Head
 	converted := client.Status{
 		IsReady:              status.IsReady && status.StoreError == nil,
 		IsCatchingUp:         status.IsCatchingUp,
@@ -44,7 +45,18 @@ func convertStatus(status Status) client.Status {
 		BroadcastRate:        status.BroadcastRate,
 		AdmissionProbability: status.AdmissionProbability,
 		PendingCount:         status.PendingCount,
-		Counters:             map[string]uint64{},
+		Chain: client.ChainStatus{
+			Epoch: uint32(status.Chain.Epoch.Number()), Directories: []uint32{}, IsFresh: status.Chain.IsFresh,
+			Height: uint64(head.Height), ReplicatedHeight: uint64(head.ReplicatedHeight), Time: convertTime(head.Time),
+			ListedCount: uint64(head.Listed.End), MissingCount: status.Chain.MissingCount,
+			PooledCount: status.Chain.PooledCount, OldestPooledSeconds: status.Chain.OldestPooledAge.Seconds(),
+		},
+		Counters: map[string]uint64{},
+	}
+	if epoch := status.Chain.Epoch; epoch != nil {
+		for _, directory := range epoch.GetTerm().Directories {
+			converted.Chain.Directories = append(converted.Chain.Directories, uint32(directory.Member))
+		}
 	}
 	if status.StoreError != nil {
 		converted.Warnings = append(converted.Warnings, client.Warning{

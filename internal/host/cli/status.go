@@ -93,9 +93,24 @@ func printStatus(status client.Status) {
 	}
 	fmt.Printf("Load:     %.1f broadcasts/s in the network; %.0f%% of submissions admitted\n",
 		status.BroadcastRate, 100*status.AdmissionProbability)
+	printChainStatus(status.Chain)
 	fmt.Printf("Outbox:   %d pending\n", status.PendingCount)
 	fmt.Printf("Clock:    network time is %+.3f s from this host's\n", status.ClockOffsetSeconds)
 	printWarnings(status.Warnings)
+}
+
+func printChainStatus(status client.ChainStatus) {
+	switch {
+	case status.Epoch == 0:
+		fmt.Println("Chain:    this node knows of no directories, so broadcasts stay pending")
+	case status.IsFresh:
+		fmt.Printf("Chain:    checkpoint %d of epoch %d; %d messages await the next\n", status.Height, status.Epoch, status.PooledCount)
+	default:
+		fmt.Printf("Chain:    no checkpoint has followed %d of epoch %d; %d messages await one\n", status.Height, status.Epoch, status.PooledCount)
+	}
+	if status.MissingCount > 0 {
+		fmt.Printf("Catch-up: %d listed messages remain to be fetched\n", status.MissingCount)
+	}
 }
 
 func printWarnings(warnings []client.Warning) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 
 	"treecast/internal/admin/rotation"
@@ -92,13 +93,14 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
-		WatermarkFile: config.KeyFile + ".watermark", OutboxNonceFile: config.KeyFile + ".nonce",
-		HiddenPayloads: getHiddenPayloads(config),
+		OutboxNonceFile: config.KeyFile + ".nonce",
+		HiddenPayloads:  getHiddenPayloads(config),
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, daemon.store.Close()) }()
+	_ = os.Remove(config.KeyFile + ".watermark") // Only earlier releases have written it.
 	daemon.transport.SetStorageCheck(daemon.store.Log().IsSyncFailing)
 
 	if daemon.apiLog = daemon.store; !config.ShowsCanaries {

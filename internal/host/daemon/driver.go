@@ -16,13 +16,16 @@ import (
 )
 
 const (
-	// Input waits in the sockets for at most activePollInterval while messages are
+	// Input waits in the sockets for at most activePollInterval while messages or checkpoints are
 	// spreading, which adds 1.5 times that to each hop of gossip. A longer interval
 	// saves wake-ups (journal/node-cost.md).
 	activePollInterval = 25 * time.Millisecond
-	// idlePollInterval applies from activeDuration after the last announcement or request.
+	// idlePollInterval applies from activeDuration after the last offer or request.
 	idlePollInterval = 50 * time.Millisecond
 	activeDuration   = 500 * time.Millisecond
+	// directoryPollInterval applies for activeDuration after this node has sent a directory message. A
+	// checkpoint takes five of them in sequence, and only the few directories pay for the wake-ups.
+	directoryPollInterval = 5 * time.Millisecond
 	// maxBackdating is how much earlier than the true time input may be dated. A relay
 	// that is delayed by less can still forward its batch within the next slot.
 	maxBackdating = 200 * time.Millisecond
@@ -56,8 +59,8 @@ type driver struct {
 	mutex sync.Mutex
 	core  node.Core
 	// roster is the one in force.
-	roster      *roster.Roster
-	activeUntil clock.Local
+	roster                            *roster.Roster
+	activeUntil, directoryActiveUntil clock.Local
 	// wallLead is how far the wall clock was ahead of local time at the last event.
 	wallLead time.Duration
 	// now is the time of the latest event.
@@ -120,6 +123,12 @@ func (driver *driver) applyActions() {
 	}
 	for _, frame := range actions.Frames {
 		driver.network.SendFrame(frame.Link, frame.Frame)
+		if len(frame.Frame.DirectoryMessage) > 0 {
+			driver.directoryActiveUntil = driver.now.Add(activeDuration)
+		}
+		if hasRequest(frame.Frame) {
+			driver.activeUntil = driver.now.Add(activeDuration)
+		}
 	}
 	for _, link := range actions.Closes {
 		driver.network.CloseLink(link)
@@ -165,7 +174,9 @@ func (driver *driver) poll() clock.Local {
 	}
 	driver.network.Flush()
 	interval := idlePollInterval
-	if start < driver.activeUntil {
+	if start < driver.directoryActiveUntil {
+		interval = directoryPollInterval
+	} else if start < driver.activeUntil {
 		interval = activePollInterval
 	}
 	return min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
@@ -197,11 +208,15 @@ func (driver *driver) HandleDialFailure(peer roster.Index) {
 
 // HandleFrame implements transport.Handler.
 func (driver *driver) HandleFrame(link wire.LinkID, frame *wire.Frame) {
-	if len(frame.Runs) > 0 || len(frame.Requests) > 0 {
+	if len(frame.Offers) > 0 || hasRequest(frame) {
 		driver.activeUntil = driver.now.Add(activeDuration)
 	}
 	driver.core.HandleFrame(driver.now, link, frame)
 	driver.applyActions()
+}
+
+func hasRequest(frame *wire.Frame) bool {
+	return len(frame.Requests) > 0 || frame.HeadRequest != nil || frame.ListRequest != nil
 }
 
 // HandleLinkDown implements transport.Handler.

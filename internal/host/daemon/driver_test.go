@@ -12,6 +12,7 @@ import (
 
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -123,11 +124,28 @@ func TestActionsAreAppliedInOrder(t *testing.T) {
 	var calls recordingNetwork
 	core := &scriptedCore{actions: node.Actions{
 		Dials: make([]roster.Index, 1), Closes: make([]wire.LinkID, 1),
-		Frames: make([]wire.AddressedFrame, 1), Packets: make([]wire.AddressedPacket, 1),
+		Frames: []wire.AddressedFrame{{Frame: &wire.Frame{}}}, Packets: make([]wire.AddressedPacket, 1),
 	}}
 	newDriver(core, &calls, newFakeClock()).runEvent(func(clock.Local) {})
 	if expected := []string{"packet", "frame", "close", "dial"}; !slices.Equal(calls, expected) {
 		t.Errorf("got %v; expected %v", calls, expected)
+	}
+}
+
+func TestPollIntervalFollowsTheFramesThatTheNodeSends(t *testing.T) {
+	for expected, frame := range map[time.Duration]*wire.Frame{
+		idlePollInterval: {Status: &wire.Status{}}, activePollInterval: {HeadRequest: new(chain.Height)}, directoryPollInterval: {DirectoryMessage: []byte{1}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			core := &scriptedCore{actions: node.Actions{Frames: []wire.AddressedFrame{{Frame: frame}}}}
+			driver := newDriver(core, &recordingNetwork{}, newFakeClock())
+			for _, expected := range []time.Duration{expected, idlePollInterval} {
+				if interval := driver.poll().Sub(driver.clock.readTime()); interval != expected {
+					t.Errorf("the poll interval is %v; expected %v", interval, expected)
+				}
+				time.Sleep(activeDuration)
+			}
+		})
 	}
 }
 

@@ -65,7 +65,7 @@ func (log *diskLog) commit() error {
 	defer log.writerMutex.Unlock()
 
 	log.mutex.Lock()
-	batch, progress, progressEnd := log.getUnsyncedLocked(), log.progress, log.progressEnd
+	batch := log.getUnsyncedLocked()
 	select {
 	case <-log.largeBatchSignal:
 	default:
@@ -73,13 +73,14 @@ func (log *diskLog) commit() error {
 	log.mutex.Unlock()
 
 	var err error
+	write := log.writeBatch
 	for maxCount := len(batch); len(batch) > 0 && err == nil; maxCount = min(maxCount, len(batch)) {
 		var count int
-		count, err = log.writeBatch(batch[:maxCount])
+		count, err = write(batch[:maxCount])
 		batch = batch[count:]
 		// Retention can free only what is synced, so a full disk gets as much as fits.
 		if isDiskFull(err) && log.writer != nil && log.writer.truncateUnsynced() == nil && maxCount > 1 {
-			maxCount, err = maxCount/2, nil
+			maxCount, write, err = maxCount/2, log.writeRemovableBatch, nil
 		}
 	}
 	if err != nil {
@@ -90,9 +91,6 @@ func (log *diskLog) commit() error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.commitStartTime = time.Time{}
-	if progressEnd <= log.root.getSyncedEnd() && log.progressEnd > log.root.getSyncedEnd() {
-		log.root.Progress = progress
-	}
 	if log.unsyncedSize > 0 {
 		log.commitSignal.send()
 	}
@@ -164,11 +162,23 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 	if err := log.writer.index.syncData(); err != nil {
 		return 0, err
 	}
-	updated.LastWriteTime = time.Now().UnixNano()
 	log.writer.segment = updated
 	log.publishBatch(updated, batch[:len(index)])
-	log.advanceWatermark(updated.LastAppendTime)
 	return len(index), nil
+}
+
+// writeRemovableBatch is writeBatch for a full disk. It ends the segment where a Progress ends, so
+// that retention can remove it even if no later entry fits.
+func (log *diskLog) writeRemovableBatch(batch []logEntry) (int, error) {
+	coveredCount := log.countCoveredEntries(len(batch))
+	if coveredCount == 0 {
+		return log.writeBatch(batch)
+	}
+	count, err := log.writeBatch(batch[:coveredCount])
+	if count == coveredCount {
+		log.sealSegment()
+	}
+	return count, err
 }
 
 func (log *diskLog) isSegmentFull(listed segment) bool {
@@ -189,11 +199,11 @@ func (log *diskLog) publishBatch(updated segment, batch []logEntry) {
 	if log.commitErr != nil {
 		log.lateSyncTimes[updated.First] = log.retentionTime
 	}
-	log.root.channelGaps = appendChannelGaps(log.root.channelGaps, batch)
 	for _, entry := range batch {
 		log.unsyncedSize -= entry.getMemorySize()
 	}
 	log.trimTailLocked()
+	log.updateStorableProgressLocked()
 	if log.syncNotification != nil {
 		close(log.syncNotification)
 		log.syncNotification = nil

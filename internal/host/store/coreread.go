@@ -3,10 +3,8 @@ package store
 import (
 	"errors"
 	"slices"
-	"sort"
 
 	"treecast/internal/core/inbox"
-	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -14,18 +12,14 @@ import (
 // what is not in memory comes from a readCache.
 
 // The entries of one read, and the least number of results that each cache holds.
-// Together the caches take at most about 4.5 MiB.
+// Together the caches take about 2 MiB, and at most 16 MiB.
 const (
-	summaryBlockCount    = 256
-	summaryCacheCapacity = 128
-	recordBlockCount     = 16
-	recordCacheCapacity  = 8
-	lookupCacheCapacity  = 1024
-	// maxBlocksPerListing is the summaries that one page of a listing needs in the cache at
-	// once: 8 for FindFirstAfter and 5 for ReadFingerprints, rounded up.
-	maxBlocksPerListing = 16
-	// maxTimeMarkCount covers 20 minutes at 200 messages a second.
-	maxTimeMarkCount = 1024
+	summaryBlockCount       = 256
+	summaryCacheCapacity    = 8
+	recordBlockCount        = 16
+	recordCacheCapacity     = 8
+	lookupCacheCapacity     = 1024
+	checkpointCacheCapacity = 32
 )
 
 // block is consecutive synced positions of one segment.
@@ -40,15 +34,10 @@ type lookup struct {
 	isLogged bool
 }
 
-// timeMark is the append time of the first entry of a block of summaries.
-type timeMark struct {
-	position   inbox.Position
-	appendTime clock.Network
-}
-
 func (log *diskLog) startReadCaches() {
 	log.lookups.start(log, lookupCacheCapacity, lookupCacheCapacity/2, log.searchKeyFiles)
-	log.summaries.start(log, summaryCacheCapacity, summaryCacheCapacity/maxBlocksPerListing, newBlockReader(log, log.readAvailableIndex))
+	log.summaries.start(log, summaryCacheCapacity, summaryCacheCapacity/2, newBlockReader(log, log.readAvailableIndex))
+	log.checkpoints.reads.start(log, checkpointCacheCapacity, checkpointCacheCapacity/2, log.readStoredCheckpoint)
 	log.records.start(log, recordCacheCapacity, recordCacheCapacity/2, newBlockReader(log, log.readRecords))
 }
 
@@ -140,47 +129,4 @@ func (log *diskLog) copyTailFingerprints(first inbox.Position, fingerprints []me
 		fingerprints[i] = entry.getFingerprint()
 	}
 	return count, true
-}
-
-func (log *diskLog) FindFirstAfter(appendTime clock.Network) (inbox.Position, error) {
-	log.mutex.Lock()
-	segments := log.root.segments
-	tailIndex := sort.Search(len(log.tail), func(i int) bool { return log.tail[i].appendTime >= appendTime })
-	segmentIndex := sort.Search(len(segments), func(i int) bool { return segments[i].LastAppendTime >= appendTime })
-	if tailIndex > 0 || segmentIndex == len(segments) || segments[segmentIndex].First >= log.tailFirst {
-		defer log.mutex.Unlock()
-		return log.tailFirst + inbox.Position(tailIndex), nil
-	}
-	listed := segments[segmentIndex]
-	low, high := listed.First, min(listed.getEnd(), log.tailFirst)
-	log.mutex.Unlock()
-
-	markIndex := sort.Search(len(log.timeMarks), func(i int) bool { return log.timeMarks[i].appendTime >= appendTime })
-	if markIndex > 0 {
-		low = max(low, log.timeMarks[markIndex-1].position)
-	}
-	if markIndex < len(log.timeMarks) {
-		high = min(high, log.timeMarks[markIndex].position)
-	}
-	for low < high {
-		middle := low + (high-low)/2
-		summaries, err := getFromBlock(&log.summaries, listed, middle, summaryBlockCount)
-		switch {
-		case err != nil:
-			return max(log.Start(), low), err
-		case summaries[0].kind == kindLost || summaries[0].appendTime >= appendTime:
-			high = middle // for a lost entry, a position that is too early only causes more announcements
-		default:
-			low = middle + 1
-		}
-	}
-	return max(log.Start(), low), nil
-}
-
-// addTimeMark lets FindFirstAfter narrow a recent time down to one block without a read.
-func (log *diskLog) addTimeMark(position inbox.Position, appendTime clock.Network) {
-	if position%summaryBlockCount == 0 {
-		kept := log.timeMarks[max(len(log.timeMarks)+1-maxTimeMarkCount, 0):]
-		log.timeMarks = append(kept, timeMark{position, appendTime})
-	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
-	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -55,15 +54,11 @@ func openColdLog(t *testing.T, files fileSystem) (*Store, []*message.Message) {
 	return store, messages
 }
 
-// readInEveryWay returns the errors of all four reads, and checks the other results.
+// readInEveryWay returns the errors of all three reads, and checks the other results.
 func readInEveryWay(t *testing.T, log inbox.Log, position inbox.Position, expected *message.Message) []error {
 	found, isLogged, findErr := log.Find(getKey(log, expected))
 	if findErr == nil && (!isLogged || found != position) {
 		t.Fatalf("Find returned %d, %t; expected position %d", found, isLogged, position)
-	}
-	first, timeErr := log.FindFirstAfter(clock.Network(position))
-	if first > position || timeErr == nil && first < position {
-		t.Fatalf("FindFirstAfter returned %d with error %v; expected position %d", first, timeErr, position)
 	}
 	stored, messageErr := log.ReadMessage(position)
 	if messageErr == nil {
@@ -74,7 +69,7 @@ func readInEveryWay(t *testing.T, log inbox.Log, position inbox.Position, expect
 	if fingerprintErr == nil {
 		requireEqual(t, "fingerprint", fingerprints[0], expected.Fingerprint())
 	}
-	return []error{findErr, timeErr, messageErr, fingerprintErr}
+	return []error{findErr, messageErr, fingerprintErr}
 }
 
 func TestTransientErrorIsNotAnAbsentMessage(t *testing.T) {

@@ -202,6 +202,7 @@ func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
 			options := Options{files: files, RetentionAge: time.Hour}
 			store := openStore(t, testDirectory, options)
 			messages := appendMessages(store.Log(), 3, 1)
+			store.Log().SetProgress(&inbox.Progress{LogEnd: 3}, true)
 			advanceTime(time.Second)
 			files.setFault(func(called operation, _ string) error {
 				// The rename that lists the key file in place of the segment is not synced.
@@ -215,7 +216,7 @@ func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
 				}
 				return nil
 			})
-			store.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+			allowRetention(store.Log(), clock.Network(2*time.Hour))
 			advanceTime(time.Hour)
 			killStore(t, store, files)
 			store = openStore(t, testDirectory, options)

@@ -15,7 +15,7 @@ import (
 // getFormatVersion returns the version in which this build writes the files with magic.
 // It reads all earlier versions too.
 func getFormatVersion(magic string) uint32 {
-	if magic == keyFileMagic {
+	if magic == keyFileMagic || magic == manifestMagic {
 		return 2
 	}
 	if magic == outboxMagic {

@@ -22,20 +22,23 @@ func FuzzDecodeDocument(f *testing.F) {
 	f.Add(document[:len(document)-checksumSize])
 	f.Fuzz(func(t *testing.T, content []byte) {
 		data := appendChecksum(slices.Clone(content), 0, 0)
-		if body, err := decodeDocument(manifestMagic, testNetwork, data); err == nil {
+		if body, err := decodeDocument(manifestMagic, testNetwork, data); err == nil && readFileVersion(data) == getFormatVersion(manifestMagic) {
 			requireEqual(t, "the encoding is equal", bytes.Equal(encodeDocument(manifestMagic, testNetwork, body), data), true)
 		}
 	})
 }
 
 func FuzzDecodeManifest(f *testing.F) {
-	root := manifest{epochs: []epoch{{ID: 1}}, segments: []segment{{Count: 2}}, keyFiles: []keyFileInfo{{ID: 3}}, channelGaps: []inbox.Gap{{Sequence: 1}}}
+	root := manifest{epochs: []epoch{{ID: 1}}, segments: []segment{{Count: 2}}, keyFiles: []keyFileInfo{{ID: 3}}, progress: newFullProgress()}
 	f.Add(getDocumentBody(f, manifestMagic, root.encode(testNetwork)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		data := encodeDocument(manifestMagic, testNetwork, body)
 		if decoded, err := decodeManifest(testNetwork, data); err == nil {
-			requireEqual(t, "the encoding is equal", bytes.Equal(decoded.encode(testNetwork), data), true)
+			again, err := decodeManifest(testNetwork, decoded.encode(testNetwork))
+			requireNoError(t, err)
+			requireEqual(t, "the manifests are equal", reflect.DeepEqual(again, decoded), true)
 		}
+		decodeManifestV1(&decoder{remaining: body})
 	})
 }
 

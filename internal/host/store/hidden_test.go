@@ -25,7 +25,7 @@ func TestRetentionGapCountsNoHiddenMessage(t *testing.T) {
 			advanceTime(time.Minute)
 			cursors = append(cursors, store.EndCursor())
 		}
-		store.Log().SetRetentionTime(clock.Network(1_000_000 * time.Hour))
+		allowRetention(store.Log(), clock.Network(1_000_000*time.Hour))
 		advanceTime(time.Minute)
 		for range 2 {
 			var missedCount uint64

@@ -97,10 +97,6 @@ type keyFile struct {
 	hasBadPage atomic.Bool
 	// isDeleted: path did not exist at the last attempt to open it.
 	isDeleted atomic.Bool
-	// dependsOnMirror asks maintenance to rewrite the file, although no key is lost.
-	dependsOnMirror atomic.Bool
-	// hasMirror is used only by maintenance.
-	hasMirror bool
 	// rebuilt caches the result of rebuildKeys.
 	rebuilt atomic.Pointer[[]keyEntry]
 }
@@ -159,12 +155,7 @@ func (opened *keyFile) readChecksummed(blockIndex int, buffer []byte) ([]byte, e
 	if content != nil {
 		return content, nil
 	}
-	content, mirrorErr := opened.readMirror(blockIndex, buffer)
-	if content != nil {
-		opened.dependsOnMirror.Store(true)
-		return content, nil
-	}
-	for _, err := range []error{mirrorErr, parityErr, readErr} {
+	for _, err := range []error{parityErr, readErr} {
 		if err != nil && !isDamage(err) {
 			opened.hasBadPage.CompareAndSwap(false, isBadPage(err))
 			return nil, err
@@ -185,7 +176,7 @@ func (opened *keyFile) needsRebuild(start inbox.Position) bool {
 	if opened.hasBadPage.Load() && !opened.isDeleted.Load() {
 		return opened.First >= start
 	}
-	return opened.isDamaged.Load() || opened.dependsOnMirror.Load() && opened.isIntact()
+	return opened.isDamaged.Load()
 }
 
 func (opened *keyFile) mayContain(short message.ShortID) bool {

@@ -43,9 +43,6 @@ func (log *diskLog) searchKeyFiles(key message.Key) (lookup, error) {
 // searchKeyFile falls back on the indexes if the file is not intact. lookupMutex must be held.
 func (log *diskLog) searchKeyFile(opened *keyFile, short message.ShortID) (lookup, error) {
 	found, readErr := opened.find(short, &log.lookupBuffer)
-	if opened.dependsOnMirror.Load() {
-		log.maintenanceSignal.send()
-	}
 	if found.isLogged || opened.isIntact() {
 		return found, readErr
 	}
@@ -54,7 +51,8 @@ func (log *diskLog) searchKeyFile(opened *keyFile, short message.ShortID) (looku
 	if i, isFound := slices.BinarySearchFunc(entries, keyEntry{short: short}, compareKeyEntries); isFound {
 		return lookup{entries[i].position, true}, nil
 	}
-	if err != nil || opened.First >= log.Start() {
+	// Only its key shows that an unmatched entry was delivered.
+	if err != nil || opened.First >= min(log.Start(), getUnmatchedEnd(log.StoredProgress())) {
 		return lookup{}, err
 	}
 	return lookup{}, readErr
@@ -67,8 +65,9 @@ func (log *diskLog) rebuildKeys(damaged *keyFile) ([]keyEntry, error) {
 		return *cached, nil
 	}
 	var entries []keyEntry
-	start := log.Start()
-	err := log.visitSummaries(max(start, damaged.First), damaged.End, func(position inbox.Position, entry indexEntry) {
+	hasLostEntry := false
+	err := log.visitSummaries(max(log.Start(), damaged.First), damaged.End, func(position inbox.Position, entry indexEntry) {
+		hasLostEntry = hasLostEntry || isLost(entry)
 		if entry.hasKey() && entry.fingerprint.Hour == damaged.Hour {
 			entries = append(entries, keyEntry{entry.fingerprint.Key(log.salt).Short, position})
 		}
@@ -77,15 +76,21 @@ func (log *diskLog) rebuildKeys(damaged *keyFile) ([]keyEntry, error) {
 		return nil, err
 	}
 	slices.SortFunc(entries, compareKeyEntries)
-	damaged.rebuilt.Store(&entries)
-	if !damaged.needsRebuild(start) {
-		log.options.Logger.Error("a key file is unreadable; messages that it may list are not delivered until it is readable or deleted", "file", damaged.getName())
-	} else if damaged.First < start && !damaged.isIntact() {
-		log.options.Logger.Error("a key file is damaged; messages that retention has removed may be delivered again", "file", damaged.getName())
+	if hasLostEntry || damaged.First < log.Start() {
+		log.markKeysLost(damaged.Hour)
+		log.options.Logger.Warn("a key file is damaged or unreadable; messages up to its hour are delivered only once a checkpoint lists them", "file", damaged.getName())
 	} else {
 		log.options.Logger.Warn("a key file is damaged; rebuilding it", "file", damaged.getName())
 	}
+	damaged.rebuilt.Store(&entries)
 	return entries, nil
+}
+
+// markKeysLost raises FirstIndexedHour past hour. No manifest replaces a damaged file without the new value.
+func (log *diskLog) markKeysLost(hour message.Hour) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.root.FirstIndexedHour = max(log.root.FirstIndexedHour, hour+1)
 }
 
 // flushKeys moves the keys of all synced entries into key files.
@@ -94,7 +99,7 @@ func (log *diskLog) flushKeys() error {
 	first, end := log.root.IndexedEnd, log.root.getSyncedEnd()
 	entriesByHour := map[message.Hour][]keyEntry{}
 	for key, position := range log.recentKeys {
-		if first <= position && position < end && key.Hour >= log.root.FirstIndexedHour {
+		if first <= position && position < end && key.Hour >= log.root.FirstKeptHour {
 			entriesByHour[key.Hour] = append(entriesByHour[key.Hour], keyEntry{key.Short, position})
 		}
 	}
@@ -205,15 +210,12 @@ func (log *diskLog) repairKeyFiles() error {
 }
 
 // dropForgottenHours unlists what ForgetHoursBefore allows to be dropped. The
-// manifest that omits it also has the new FirstIndexedHour.
+// manifest that omits it also has the new FirstKeptHour.
 func (log *diskLog) dropForgottenHours() {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if log.root.FirstIndexedHour != log.saved.FirstIndexedHour {
-		log.root.channelGaps = log.dropForgottenGapsLocked(log.root.channelGaps)
-	}
 	for hour, files := range log.keyFiles {
-		if hour < log.root.FirstIndexedHour {
+		if hour < log.root.FirstKeptHour {
 			log.retireKeyFilesLocked(files)
 			delete(log.keyFiles, hour)
 		}

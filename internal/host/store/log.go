@@ -15,19 +15,19 @@ import (
 
 // diskLog implements inbox.Log. Appends go to the tail in memory; the commit
 // goroutine moves them to segments, and the maintenance goroutine moves keys to
-// key files and applies retention.
+// key files, stores checkpoints and Progress, and applies retention.
 //
 // Locks are taken in the order of their declaration. Only mutex is needed to
 // append or to read the tail, and it is never held across I/O.
 type diskLog struct {
 	hidden    hiddenTable
 	history   historyTable
-	removed   removedIndexes
 	files     *retryingFileSystem
 	directory string
 	options   Options
 	salt      message.Salt
-	lostUntil clock.Network
+
+	checkpoints checkpointStore
 
 	commitSignal, largeBatchSignal, maintenanceSignal signal
 	stopped                                           chan struct{}
@@ -43,7 +43,6 @@ type diskLog struct {
 	summaries  readCache[block, []indexEntry]
 	records    readCache[block, []logEntry]
 	waitBudget waitBudget
-	timeMarks  []timeMark
 
 	// These belong to the maintenance goroutine.
 	reserveSize     int64
@@ -58,7 +57,6 @@ type diskLog struct {
 	// writer appends to the last segment. It is nil if that is sealed.
 	writer      *segmentWriter
 	writeBuffer []byte
-	watermark   watermarkFile
 
 	manifestMutex sync.Mutex
 
@@ -68,16 +66,18 @@ type diskLog struct {
 
 	mutex sync.Mutex
 	root  manifest
-	// saved is the durable manifest's header, written at saveTime.
+	// saved is the durable manifest's header.
 	saved    manifestHeader
-	saveTime time.Time
+	progress progressState
 	// tail holds every unsynced entry and the latest synced ones, from tailFirst
 	// on, which is at least root.Start.
 	tail                   []logEntry
 	tailFirst              inbox.Position
 	tailSize, unsyncedSize int
 	lastAppendTime         clock.Network
-	retentionTime          clock.Network
+	// retentionTime and keptFrom are the arguments of SetRetention.
+	retentionTime clock.Network
+	keptFrom      inbox.Position
 	// lateSyncTimes has, by segment, the retentionTime of its last write after a failed commit. Its age counts from then.
 	lateSyncTimes map[inbox.Position]clock.Network
 	// recentKeys holds every key from root.IndexedEnd on, and some earlier ones.
@@ -86,9 +86,6 @@ type diskLog struct {
 	recentHours map[message.Hour]bool
 	// keyFiles are those of root.keyFiles. The slices are replaced, never modified.
 	keyFiles map[message.Hour][]*keyFile
-	// progress was set when End was progressEnd.
-	progress    storedProgress
-	progressEnd inbox.Position
 	// syncNotification, if not nil, is closed when the synced end next advances.
 	syncNotification          chan struct{}
 	commitErr, maintenanceErr error
@@ -134,12 +131,6 @@ func (log *diskLog) SyncedEnd() inbox.Position {
 	return log.root.getSyncedEnd()
 }
 
-func (log *diskLog) RemovedUntil() clock.Network {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	return log.root.RemovedUntil
-}
-
 func (log *diskLog) AppendMessage(appended *message.Message, appendTime clock.Network) {
 	log.appendEntry(logEntry{message: appended, appendTime: appendTime})
 }
@@ -151,9 +142,7 @@ func (log *diskLog) AppendGap(gap inbox.Gap, appendTime clock.Network) {
 func (log *diskLog) appendEntry(entry logEntry) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if entry.appendTime < log.lastAppendTime {
-		entry.appendTime = log.lastAppendTime + 1
-	}
+	entry.appendTime = max(entry.appendTime, log.lastAppendTime)
 	log.lastAppendTime = entry.appendTime
 	if fingerprint := entry.getIndexedFingerprint(); fingerprint != (message.Fingerprint{}) {
 		key := fingerprint.Key(log.salt)
@@ -161,7 +150,6 @@ func (log *diskLog) appendEntry(entry logEntry) {
 		log.lookups.forget(key)
 	}
 	log.recordHistoryLocked(entry)
-	log.addTimeMark(log.getEndLocked(), entry.appendTime)
 	if log.unsyncedSize == 0 {
 		log.commitSignal.send()
 	}
@@ -257,62 +245,8 @@ func (log *diskLog) FirstIndexedHour() message.Hour {
 func (log *diskLog) ForgetHoursBefore(hour message.Hour) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if hour > log.root.FirstIndexedHour {
-		log.root.FirstIndexedHour = hour
+	if hour > log.root.FirstKeptHour {
+		log.root.FirstKeptHour, log.root.FirstIndexedHour = hour, max(log.root.FirstIndexedHour, hour)
 		log.maintenanceSignal.send()
 	}
-}
-
-func (log *diskLog) ReadChannelGaps() []inbox.Gap {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	gaps := appendChannelGaps(slices.Clone(log.root.channelGaps), log.getUnsyncedLocked())
-	return inbox.LimitChannelGaps(log.dropForgottenGapsLocked(gaps))
-}
-
-func (log *diskLog) dropForgottenGapsLocked(gaps []inbox.Gap) []inbox.Gap {
-	return slices.DeleteFunc(gaps, func(gap inbox.Gap) bool { return gap.Hour < log.root.FirstIndexedHour })
-}
-
-// limitChannelGaps bounds the manifest. Only the maintenance goroutine removes gaps,
-// so it can sort them without the lock. The slack spares most commits that work.
-func (log *diskLog) limitChannelGaps() {
-	const slackCount = inbox.MaxChannelGapCount / 8
-	log.mutex.Lock()
-	gaps := log.root.channelGaps
-	log.mutex.Unlock()
-	if len(gaps) <= inbox.MaxChannelGapCount+slackCount {
-		return
-	}
-	kept := inbox.LimitChannelGaps(gaps)
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	log.root.channelGaps = append(kept, log.root.channelGaps[len(gaps):]...)
-}
-
-func appendChannelGaps(gaps []inbox.Gap, entries []logEntry) []inbox.Gap {
-	for _, entry := range entries {
-		if entry.gap != nil && entry.gap.IsChannelGap() && !entry.gap.IsIndexed() {
-			gaps = append(gaps, *entry.gap)
-		}
-	}
-	return gaps
-}
-
-func (log *diskLog) Progress() inbox.Progress {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	return inbox.Progress(log.progress)
-}
-
-func (log *diskLog) SetProgress(progress inbox.Progress) {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	if storedProgress(progress) == log.progress {
-		return
-	}
-	if log.progress == log.saved.Progress || storedProgress(progress).isFarFrom(log.saved.Progress) {
-		log.maintenanceSignal.send()
-	}
-	log.progress, log.progressEnd = storedProgress(progress), log.getEndLocked()
 }

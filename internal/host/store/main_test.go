@@ -10,6 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
@@ -118,13 +119,19 @@ func findKey(t failer, log inbox.Log, key message.Key) (position inbox.Position,
 	return position, isLogged
 }
 
-func findFirstAfter(t failer, log inbox.Log, appendTime clock.Network) (position inbox.Position) {
+// allowRetention says that the core needs none of the present entries.
+func allowRetention(log inbox.Log, now clock.Network) {
+	log.SetProgress(&inbox.Progress{LogEnd: log.End(), Migrated: log.StoredProgress().Migrated}, false)
+	log.SetRetention(now, log.End())
+}
+
+func readCheckpoint(t failer, log inbox.Log, position chain.Position) (stored *chain.Checkpoint) {
 	t.Helper()
 	completeRead(t, func() (err error) {
-		position, err = log.FindFirstAfter(appendTime)
+		stored, err = log.ReadCheckpoint(position)
 		return err
 	})
-	return position
+	return stored
 }
 
 func readMessage(t failer, log inbox.Log, position inbox.Position) (stored *message.Message) {

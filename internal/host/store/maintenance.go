@@ -1,9 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -12,13 +12,8 @@ import (
 	"treecast/internal/format/clock"
 )
 
-const (
-	// retentionGranularity is the least number of segments into which
-	// RetentionSize and RetentionAge are divided.
-	retentionGranularity = 16
-	// progressInterval is the longest time for which a changed Progress is not saved.
-	progressInterval = 30 * time.Second
-)
+// retentionGranularity is the least number of segments into which RetentionSize and RetentionAge are divided.
+const retentionGranularity = 16
 
 // runMaintenance does all the writing that commits must not wait for.
 func (log *diskLog) runMaintenance() {
@@ -29,7 +24,7 @@ func (log *diskLog) runMaintenance() {
 		delay, interruption := retryInterval, signal(nil)
 		if err == nil {
 			log.saveHistory()
-			delay, interruption = log.getMaintenanceDelay(), log.maintenanceSignal
+			delay, interruption = log.getProgressDelay(), log.maintenanceSignal
 		}
 		select {
 		case <-log.stopped:
@@ -40,33 +35,11 @@ func (log *diskLog) runMaintenance() {
 	}
 }
 
-// getMaintenanceDelay returns the time until progress is due.
-func (log *diskLog) getMaintenanceDelay() time.Duration {
+func (log *diskLog) SetRetention(now clock.Network, keptFrom inbox.Position) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	return log.getProgressDelayLocked()
-}
-
-func (log *diskLog) getProgressDelayLocked() time.Duration {
-	if log.progress == log.saved.Progress {
-		return math.MaxInt64
-	}
-	if log.progress.isFarFrom(log.saved.Progress) {
-		return log.options.CommitInterval - time.Since(log.saveTime)
-	}
-	return progressInterval - time.Since(log.saveTime)
-}
-
-// isFarFrom reports whether a restart from saved would test for a gap over an absence that has been settled.
-func (progress storedProgress) isFarFrom(saved storedProgress) bool {
-	return progress.MissedUntil != saved.MissedUntil || progress.CompleteUntil.Sub(saved.CompleteUntil).Abs() > progressInterval
-}
-
-func (log *diskLog) SetRetentionTime(now clock.Network) {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	log.retentionTime = now
-	if len(log.root.segments) > 0 && log.isExpiredLocked(log.root.segments[0]) {
+	log.retentionTime, log.keptFrom = now, keptFrom
+	if log.getRetainedStartLocked(log.progress.getStorable()) > log.root.Start {
 		log.maintenanceSignal.send()
 	}
 }
@@ -80,10 +53,10 @@ func (log *diskLog) isExpiredLocked(listed segment) bool {
 // an earlier one lacked.
 func (log *diskLog) maintain() error {
 	log.dropForgottenHours()
-	log.limitChannelGaps()
+	chainErr := errors.Join(log.deleteDroppedCheckpoints(), cmp.Or(log.writeCheckpoints(), log.saveProgressIfDue()))
 
 	log.mutex.Lock()
-	retainedStart := log.getRetainedStartLocked()
+	retainedStart := log.getRetainedStartLocked(log.progress.stored)
 	unindexedCount := log.root.getSyncedEnd() - log.root.IndexedEnd
 	isFlushDue := retainedStart > log.root.IndexedEnd || unindexedCount >= inbox.Position(log.options.keyFlushCount)
 	log.mutex.Unlock()
@@ -98,33 +71,30 @@ func (log *diskLog) maintain() error {
 	}
 	log.closeRetiredKeyFiles()
 	log.updateKeyFilters()
-	log.mirrorKeyFiles(retainedStart)
 	log.removeSegmentsBefore(retainedStart)
 
 	log.mutex.Lock()
-	header := log.root.manifestHeader
-	header.Progress = log.saved.Progress
-	isSaveDue := log.hasGarbage || header != log.saved || log.getProgressDelayLocked() <= 0
+	isSaveDue := log.hasGarbage || log.root.manifestHeader != log.saved
 	log.mutex.Unlock()
 	if !isSaveDue {
-		return keyErr
+		return errors.Join(chainErr, keyErr)
 	}
 	if err := log.writeManifest(); err != nil {
-		return errors.Join(keyErr, err)
+		return errors.Join(chainErr, keyErr, err)
 	}
-	return errors.Join(keyErr, log.deleteGarbage())
+	return errors.Join(chainErr, keyErr, log.deleteGarbage())
 }
 
-// getRetainedStartLocked returns the first position that retention keeps. Only
-// age can remove the last segment.
-func (log *diskLog) getRetainedStartLocked() inbox.Position {
+// getRetainedStartLocked returns the first position that retention keeps once progress is
+// durable. Only age can remove the last segment.
+func (log *diskLog) getRetainedStartLocked(progress *inbox.Progress) inbox.Position {
 	var totalSize int64
 	for _, listed := range log.root.segments {
 		totalSize += listed.getDiskSize()
 	}
 	for i, listed := range log.root.segments {
 		isTooLarge := log.options.RetentionSize > 0 && totalSize > log.options.RetentionSize && i < len(log.root.segments)-1
-		if !isTooLarge && !log.isExpiredLocked(listed) {
+		if !isTooLarge && !log.isExpiredLocked(listed) || listed.getEnd() > min(log.keptFrom, progress.LogEnd) {
 			return listed.First
 		}
 		totalSize -= listed.getDiskSize()
@@ -143,8 +113,7 @@ func (log *diskLog) removeSegmentsBefore(start inbox.Position) {
 
 	log.mutex.Lock()
 	segments := log.root.segments
-	for len(segments) > 0 && segments[0].Count > 0 && segments[0].getEnd() <= min(start, log.root.IndexedEnd) {
-		log.removed.segments = append(log.removed.segments, removedSegment{segments[0], log.root.RemovedUntil})
+	for len(segments) > 0 && segments[0].Count > 0 && segments[0].getEnd() <= min(start, log.root.IndexedEnd, log.keptFrom) {
 		log.root.Start, log.root.RemovedUntil = segments[0].getEnd(), segments[0].LastAppendTime
 		delete(log.lateSyncTimes, segments[0].First)
 		segments, log.hasGarbage = segments[1:], true
@@ -169,13 +138,12 @@ func (log *diskLog) deleteGarbage() error {
 	segments, keyFiles := slices.Clone(log.root.segments), slices.Clone(log.root.keyFiles)
 	log.mutex.Unlock()
 
-	log.keepRemovedIndexes(names)
 	isListed := map[string]bool{}
 	for _, listed := range segments {
 		isListed[listed.getName(segmentSuffix)], isListed[listed.getName(indexSuffix)] = true, true
 	}
 	for _, info := range keyFiles {
-		isListed[info.getName()], isListed[info.getName()+keyMirrorSuffix] = true, true
+		isListed[info.getName()] = true
 	}
 	for _, name := range names {
 		if isLogFile(name) && !isListed[name] {
@@ -189,5 +157,5 @@ func (log *diskLog) deleteGarbage() error {
 }
 
 func isLogFile(name string) bool {
-	return slices.Contains([]string{segmentSuffix, indexSuffix, keyFileSuffix, keyMirrorSuffix}, filepath.Ext(name))
+	return slices.Contains([]string{segmentSuffix, indexSuffix, keyFileSuffix, keyMirrorSuffixV1, removedSuffixV1}, filepath.Ext(name))
 }

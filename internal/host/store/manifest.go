@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
@@ -23,8 +23,9 @@ type manifest struct {
 	segments []segment
 	// keyFiles are in order of creation.
 	keyFiles []keyFileInfo
-	// channelGaps are those of the synced entries, including removed ones.
-	channelGaps []inbox.Gap
+	// checkpointRanges has positions whose checkpoints were synced.
+	checkpointRanges chain.RangeSet
+	progress         *inbox.Progress
 }
 
 type manifestHeader struct {
@@ -32,10 +33,9 @@ type manifestHeader struct {
 	Start        inbox.Position
 	RemovedUntil clock.Network
 	// IndexedEnd: keyFiles hold the keys of all earlier positions.
-	IndexedEnd       inbox.Position
-	FirstIndexedHour message.Hour
-	// Progress was set when the log had only entries that are now synced.
-	Progress storedProgress
+	IndexedEnd inbox.Position
+	// FirstKeptHour is the highest value passed to ForgetHoursBefore. FirstIndexedHour is higher after a loss of keys.
+	FirstKeptHour, FirstIndexedHour message.Hour
 }
 
 func (root *manifest) getSyncedEnd() inbox.Position {
@@ -48,15 +48,15 @@ func (root *manifest) getSyncedEnd() inbox.Position {
 func (root *manifest) clone() manifest {
 	return manifest{
 		root.manifestHeader, slices.Clone(root.epochs), slices.Clone(root.segments),
-		slices.Clone(root.keyFiles), slices.Clone(root.channelGaps),
+		slices.Clone(root.keyFiles), root.checkpointRanges, root.progress,
 	}
 }
 
 func (root *manifest) encode(network keys.NetworkID) []byte {
 	body := appendValue(nil, root.manifestHeader)
 	body = appendList(appendList(body, root.epochs), root.segments)
-	body = appendGapList(appendList(body, root.keyFiles), root.channelGaps)
-	return encodeDocument(manifestMagic, network, body)
+	body = appendList(appendList(body, root.keyFiles), root.checkpointRanges)
+	return encodeDocument(manifestMagic, network, appendProgress(body, root.progress))
 }
 
 func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
@@ -65,9 +65,14 @@ func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
 		return manifest{}, err
 	}
 	input := &decoder{remaining: body}
-	root := manifest{
-		decodeValue[manifestHeader](input), decodeList[epoch](input), decodeList[segment](input),
-		decodeList[keyFileInfo](input), decodeGapList(input),
+	var root manifest
+	if readFileVersion(data) == 1 {
+		root = decodeManifestV1(input)
+	} else {
+		root = manifest{
+			decodeValue[manifestHeader](input), decodeList[epoch](input), decodeList[segment](input),
+			decodeList[keyFileInfo](input), decodeList[chain.Range](input), decodeProgress(input),
+		}
 	}
 	if err := input.finish(); err != nil {
 		return manifest{}, err
@@ -79,8 +84,9 @@ func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
 		}
 		end = listed.getEnd()
 	}
-	if len(root.epochs) == 0 || root.IndexedEnd < root.Start || root.IndexedEnd > end {
-		return manifest{}, fmt.Errorf("%w: %d epochs and indexed end %d for positions %d to %d", ErrCorrupt, len(root.epochs), root.IndexedEnd, root.Start, end)
+	if len(root.epochs) == 0 || root.IndexedEnd < root.Start || max(root.IndexedEnd, root.progress.LogEnd) > end {
+		return manifest{}, fmt.Errorf("%w: %d epochs, indexed end %d and progress up to %d for positions %d to %d",
+			ErrCorrupt, len(root.epochs), root.IndexedEnd, root.progress.LogEnd, root.Start, end)
 	}
 	return root, nil
 }
@@ -91,9 +97,6 @@ func (log *diskLog) writeManifest() error {
 	defer log.manifestMutex.Unlock()
 
 	log.mutex.Lock()
-	if log.progressEnd <= log.root.getSyncedEnd() {
-		log.root.Progress = log.progress
-	}
 	root := log.root.clone()
 	log.mutex.Unlock()
 
@@ -103,6 +106,6 @@ func (log *diskLog) writeManifest() error {
 
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	log.saved, log.saveTime = root.manifestHeader, time.Now()
+	log.saved, log.progress.stored = root.manifestHeader, root.progress
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sort"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
@@ -20,16 +20,17 @@ import (
 // logModel is what a log that never removes anything would contain.
 type logModel struct {
 	entries []logEntry
-	// progresses maps each value passed to SetProgress to End at that time.
-	progresses       map[inbox.Progress]inbox.Position
+	// progress is the last value passed to SetProgress. Its CompleteUntil is a serial number, and its
+	// Done has the positions of all earlier checkpoints. storedSerial is the highest that was durable.
 	progress         inbox.Progress
+	storedSerial     clock.Network
 	firstIndexedHour message.Hour
 	// cursors maps the cursors that must be honored to their positions.
 	cursors map[string]inbox.Position
 }
 
 func (model logModel) clone() logModel {
-	model.entries, model.progresses, model.cursors = slices.Clone(model.entries), maps.Clone(model.progresses), maps.Clone(model.cursors)
+	model.entries, model.cursors = slices.Clone(model.entries), maps.Clone(model.cursors)
 	return model
 }
 
@@ -42,7 +43,9 @@ type logMachine struct {
 	log     inbox.Log
 	salt    message.Salt
 
-	serial       int
+	serial int
+	// maxStart is the highest keptFrom so far.
+	maxStart     inbox.Position
 	lostMessages []*message.Message
 	// issuedCursors has every cursor with the last entry before it.
 	issuedCursors map[string]logEntry
@@ -55,7 +58,7 @@ func TestLogMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			machine := &logMachine{
-				logModel: logModel{progresses: map[inbox.Progress]inbox.Position{{}: 0}, cursors: map[string]inbox.Position{}},
+				logModel: logModel{cursors: map[string]inbox.Position{}},
 				files:    newMemoryFileSystem(), issuedCursors: map[string]logEntry{},
 				options: Options{
 					RetentionAge:  rapid.SampledFrom([]time.Duration{0, 10 * time.Second, time.Hour}).Draw(t, "age"),
@@ -93,7 +96,7 @@ func (machine *logMachine) appendEntries(t *rapid.T) {
 		appendTime := clock.Network(max(machine.serial-rapid.IntRange(0, 3).Draw(t, "clockStep"), 0))
 		entry := logEntry{appendTime: appendTime}
 		if count := len(machine.entries); count > 0 && appendTime < machine.entries[count-1].appendTime {
-			entry.appendTime = machine.entries[count-1].appendTime + 1
+			entry.appendTime = machine.entries[count-1].appendTime
 		}
 		if kind := rapid.IntRange(0, 9).Draw(t, "kind"); kind >= 8 {
 			entry.gap = &inbox.Gap{Sequence: uint32(kind - 8), Hour: hour, Until: clock.Network(machine.serial)}
@@ -113,14 +116,20 @@ func (machine *logMachine) wait(t *rapid.T) {
 }
 
 func (machine *logMachine) setRetentionTime(t *rapid.T) {
-	machine.log.SetRetentionTime(clock.Network(rapid.IntRange(0, machine.serial).Draw(t, "expiredTime")).Add(machine.options.RetentionAge))
+	keptFrom := machine.log.End() - inbox.Position(rapid.IntRange(0, len(machine.entries)).Draw(t, "keptCount"))
+	machine.maxStart = max(machine.maxStart, keptFrom)
+	machine.log.SetRetention(clock.Network(rapid.IntRange(0, machine.serial).Draw(t, "expiredTime")).Add(machine.options.RetentionAge), keptFrom)
 }
 
-func (machine *logMachine) setProgress(*rapid.T) {
+func (machine *logMachine) setProgress(t *rapid.T) {
 	machine.serial++
-	machine.progress = inbox.Progress{CompleteUntil: clock.Network(machine.serial)}
-	machine.progresses[machine.progress] = machine.log.End()
-	machine.log.SetProgress(machine.progress)
+	// One of these checkpoints spans two files.
+	checkpoint := newCheckpoint(1, positionsPerFile-4+3*chain.Position(rapid.IntRange(0, 20).Draw(t, "checkpointIndex")), 3)
+	machine.log.PutCheckpoint(checkpoint)
+	progress := inbox.Progress{LogEnd: machine.log.End(), CompleteUntil: clock.Network(machine.serial), Done: slices.Clone(machine.progress.Done)}
+	progress.Done.Add(checkpoint.Listed)
+	machine.progress = progress
+	machine.log.SetProgress(&progress, rapid.Bool().Draw(t, "isUrgent"))
 }
 
 func (machine *logMachine) forgetHours(t *rapid.T) {
@@ -132,6 +141,7 @@ func (machine *logMachine) forgetHours(t *rapid.T) {
 func (machine *logMachine) reopen(t *rapid.T) {
 	requireNoError(t, machine.store.Close())
 	machine.open(t)
+	requireEqual(t, "serial of the Progress after a clean stop", machine.log.StoredProgress().CompleteUntil, machine.progress.CompleteUntil)
 }
 
 // crash halts in the middle of some work, perhaps again during the recovery.
@@ -148,6 +158,7 @@ func (machine *logMachine) crash(t *rapid.T) {
 func (machine *logMachine) restart(t *rapid.T) {
 	killStore(t, machine.store, machine.files)
 	syncedEnd := machine.log.SyncedEnd()
+	machine.storedSerial = machine.log.StoredProgress().CompleteUntil
 	for {
 		if rapid.Bool().Draw(t, "losesPower") {
 			machine.files.losePower(rapid.Uint64().Draw(t, "powerLossSeed"))
@@ -182,11 +193,7 @@ func (machine *logMachine) acceptLoss(t *rapid.T, syncedEnd inbox.Position) {
 		}
 	}
 	machine.entries = machine.entries[:end]
-	maps.DeleteFunc(machine.progresses, func(_ inbox.Progress, setEnd inbox.Position) bool { return setEnd > end })
-	machine.progress = machine.log.Progress()
-	if _, isValid := machine.progresses[machine.progress]; !isValid {
-		t.Fatalf("Progress %v was set after an entry that was lost", machine.progress)
-	}
+	machine.progress = *machine.log.StoredProgress()
 	machine.firstIndexedHour = min(machine.firstIndexedHour, machine.log.FirstIndexedHour())
 }
 
@@ -238,6 +245,7 @@ func (machine *logMachine) check(t *rapid.T) {
 	advanceTime(0)
 	machine.checkLog(t)
 	machine.checkKeys(t)
+	machine.checkProgress(t)
 	machine.checkCursors(t)
 }
 
@@ -245,14 +253,10 @@ func (machine *logMachine) checkLog(t *rapid.T) {
 	log, start, end := machine.log, machine.log.Start(), inbox.Position(len(machine.entries))
 	requireEqual(t, "End", log.End(), end)
 	requireEqual(t, "Salt", log.Salt(), machine.salt)
-	requireEqual(t, "Progress", log.Progress(), machine.progress)
 	requireEqual(t, "FirstIndexedHour", log.FirstIndexedHour(), machine.firstIndexedHour)
-	var removedUntil clock.Network
 	if start > 0 {
-		removedUntil = machine.entries[start-1].appendTime
 		requireEqual(t, "retention is enabled", machine.options.RetentionAge > 0 || machine.options.RetentionSize > 0, true)
 	}
-	requireEqual(t, "RemovedUntil", log.RemovedUntil(), removedUntil)
 
 	first := inbox.Position(rapid.IntRange(0, int(end)).Draw(t, "first"))
 	fingerprints := make([]message.Fingerprint, rapid.IntRange(0, 50).Draw(t, "fingerprintCount"))
@@ -267,10 +271,20 @@ func (machine *logMachine) checkLog(t *rapid.T) {
 		requireSameMessage(t, readMessage(t, log, position), expected.message)
 	}
 	requireSameMessage(t, readMessage(t, log, end), nil)
+}
 
-	appendTime := clock.Network(rapid.IntRange(0, machine.serial+1).Draw(t, "appendTime"))
-	expected := sort.Search(int(end), func(i int) bool { return machine.entries[i].appendTime >= appendTime })
-	requireEqual(t, "FindFirstAfter", findFirstAfter(t, log, appendTime), max(start, inbox.Position(expected)))
+func (machine *logMachine) checkProgress(t *rapid.T) {
+	log, stored := machine.log, machine.log.StoredProgress()
+	if stored.LogEnd > log.SyncedEnd() || log.Start() > min(stored.LogEnd, machine.maxStart) || stored.CompleteUntil < machine.storedSerial {
+		t.Fatalf("the Progress is %+v for positions %d to %d, after serial %d and keptFrom %d", stored, log.Start(), log.SyncedEnd(), machine.storedSerial, machine.maxStart)
+	}
+	machine.storedSerial = stored.CompleteUntil
+	for _, span := range machine.progress.Done {
+		requireEqual(t, "count of stored positions", log.ListCheckpointRanges().CountWithin(span), span.Count())
+		for position := span.First; position < span.End; position += 2 {
+			requireEqual(t, "presence of a checkpoint", readCheckpoint(t, log, position) != nil, true)
+		}
+	}
 }
 
 func requireSameMessage(t failer, actual, expected *message.Message) {
@@ -281,11 +295,7 @@ func requireSameMessage(t failer, actual, expected *message.Message) {
 }
 
 func (machine *logMachine) checkKeys(t *rapid.T) {
-	var gaps []inbox.Gap
 	for position, entry := range machine.entries {
-		if entry.gap != nil && entry.gap.IsChannelGap() && entry.gap.Hour >= machine.firstIndexedHour {
-			gaps = append(gaps, *entry.gap)
-		}
 		if entry.message != nil && entry.message.Hour() >= machine.firstIndexedHour {
 			if found, isFound := findKey(t, machine.log, getKey(machine.log, entry.message)); !isFound || int(found) != position {
 				t.Fatalf("Find returned %d, %v; expected position %d", found, isFound, position)
@@ -296,9 +306,6 @@ func (machine *logMachine) checkKeys(t *rapid.T) {
 		if found, isFound := findKey(t, machine.log, getKey(machine.log, lost)); isFound {
 			t.Fatalf("Find returned position %d for a message that a crash lost", found)
 		}
-	}
-	if actual := machine.log.ReadChannelGaps(); !slices.Equal(actual, gaps) {
-		t.Fatalf("the channel gaps are %v; expected %v", actual, gaps)
 	}
 }
 

@@ -66,6 +66,12 @@ func (disk *faultyDisk) startFault(fault readFault) {
 	})
 }
 
+// markUnmatched makes the next entries count as those of an earlier release.
+func (disk *faultyDisk) markUnmatched() {
+	disk.Log().SetProgress(&inbox.Progress{Migrated: inbox.Migrated{LogEnd: 1 << 20}}, true)
+	advanceTime(time.Second)
+}
+
 func (disk *faultyDisk) reopenStore() {
 	disk.files.setFault(nil)
 	advanceTime(time.Minute)
@@ -123,13 +129,13 @@ func TestRecoveryTruncatesNothingThatItCannotRead(t *testing.T) {
 func TestUnreadableKeyFileLosesNoKey(t *testing.T) {
 	runWithEachReadFault(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk, fault readFault) {
 		messages := appendMessages(disk.Log(), 20, 10)
-		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		allowRetention(disk.Log(), clock.Network(2*time.Hour))
 		disk.reopenStore()
 		requireEqual(t, "start", disk.Log().Start(), 20)
 
 		disk.startFault(fault)
 		for range 60 {
-			if _, isLogged, err := disk.Log().Find(getKey(disk.Log(), messages[0])); err == nil && !isLogged {
+			if _, isLogged, err := disk.Log().Find(getKey(disk.Log(), messages[0])); err == nil && !isLogged && disk.Log().FirstIndexedHour() <= messages[0].Hour() {
 				t.Errorf("Find reports a delivered message as absent")
 				break
 			}
@@ -139,7 +145,7 @@ func TestUnreadableKeyFileLosesNoKey(t *testing.T) {
 
 		disk.startFault(fault)
 		messages = append(messages, appendMessages(disk.Log(), 20, 10)...)
-		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		allowRetention(disk.Log(), clock.Network(2*time.Hour))
 		advanceTime(time.Minute)
 		disk.reopenStore()
 		requireEqual(t, "start", disk.Log().Start(), 40)
@@ -169,7 +175,7 @@ func TestKeyFileWithBadPageIsRebuiltFromTheIndexes(t *testing.T) {
 // appendAndRemoveMessages returns messages whose keys are only in the key file at path.
 func (disk *faultyDisk) appendAndRemoveMessages(count int) (messages []*message.Message, path string) {
 	messages = appendMessages(disk.Log(), count, 10)
-	disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+	allowRetention(disk.Log(), clock.Network(2*time.Hour))
 	disk.reopenStore()
 	requireEqual(disk.t, "start", int(disk.Log().Start()), count)
 	return messages, disk.files.findPaths(keyFileSuffix)[0]
@@ -196,12 +202,12 @@ func TestParityRestoresOneBlockOfRemovedKeys(t *testing.T) {
 	}
 }
 
-func TestUnreadableKeyFileBlocksLookupsOnlyUntilItIsDeleted(t *testing.T) {
+func TestUnreadableKeyFileOfUnmatchedEntriesBlocksLookupsOnlyUntilItIsDeleted(t *testing.T) {
 	for _, failed := range []operation{operationOpen, operationReadAt} {
 		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+			disk.markUnmatched()
 			_, badPath := disk.appendAndRemoveMessages(20)
 			requireNoError(t, disk.Close())
-			requireNoError(t, disk.files.remove(badPath+keyMirrorSuffix))
 			disk.files.setFault(func(called operation, path string) error {
 				if called == failed && path == badPath && (failed == operationReadAt || disk.files.cached[path] != nil) {
 					return syscall.EIO
@@ -243,7 +249,7 @@ func TestKeyFileIsRepairedBeforeItsIndexesAreRemoved(t *testing.T) {
 			data[keyBlockSize] ^= 1
 			return data[:len(data)-keyBlockSize] // without the parity, as in version 1
 		})
-		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		allowRetention(disk.Log(), clock.Network(2*time.Hour))
 		disk.reopenStore()
 		requireEqual(t, "start", disk.Log().Start(), 20)
 		requireKeys(t, disk.Log(), messages)
@@ -299,17 +305,15 @@ func TestDamagedLastCommitIsNoTornTail(t *testing.T) {
 	}
 }
 
-func TestProgressOfACatchUpSurvivesAKill(t *testing.T) {
-	for _, progress := range []inbox.Progress{{CompleteUntil: clock.Network(time.Hour)}, {MissedUntil: 1}} {
-		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
-			disk.Log().SetProgress(inbox.Progress{CompleteUntil: 1})
-			advanceTime(time.Second)
-			appendMessages(disk.Log(), 3, 10)
-			disk.Log().SetProgress(progress)
-			advanceTime(2 * time.Second)
-			killStore(t, disk.Store, disk.files)
-			disk.reopenStore()
-			requireEqual(t, "Progress", disk.Log().Progress(), progress)
-		})
-	}
+func TestUnreadableKeyFileRaisesFirstIndexedHourBeforeItAnswers(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		messages, _ := disk.appendAndRemoveMessages(20)
+		disk.startFault(readFaults["bad pages"])
+		_, isLogged := findKey(t, disk.Log(), getKey(disk.Log(), messages[0]))
+		requireEqual(t, "isLogged", isLogged, false)
+		requireEqual(t, "FirstIndexedHour", disk.Log().FirstIndexedHour(), 2)
+		disk.reopenStore()
+		requireEqual(t, "FirstIndexedHour after a restart", disk.Log().FirstIndexedHour(), 2)
+		requireKeys(t, disk.Log(), messages)
+	})
 }

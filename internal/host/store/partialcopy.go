@@ -5,62 +5,30 @@ import (
 	"slices"
 
 	"treecast/internal/core/inbox"
-	"treecast/internal/format/message"
 )
 
-// A copy of a running node's directory can have a manifest that is later than its other files. The messages
-// that it lacks are delivered again, so a cursor that has passed them belongs to another history.
+// A copy of a running node's directory can lack files that its manifest lists. A message of which it has no key, and that
+// the Progress does not cover, is delivered again. So a cursor that has passed it belongs to another history.
 
 // splitEpochsAtLostKeys rejects such cursors only once, because every start derives the same epochs.
-func (log *diskLog) splitEpochsAtLostKeys() (hasLostKeys bool) {
+func (log *diskLog) splitEpochsAtLostKeys() {
 	epochs := log.listEpochsOfLostKeys()
 	slices.SortFunc(epochs, func(a, b epoch) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.ID, b.ID)) })
 	for _, added := range slices.CompactFunc(epochs, func(a, b epoch) bool { return a.First == b.First }) {
 		log.root.epochs = replaceEpochsFrom(log.root.epochs, added)
 	}
-	return len(epochs) > 0
 }
 
-// excludeForgottenPredecessors adds a channel gap, without an entry, before each retained message whose
-// predecessor has no key. A neighbor could otherwise supply that predecessor out of order.
-func (log *diskLog) excludeForgottenPredecessors() error {
-	lastSequences := map[message.Tag]uint32{}
-	for position := log.root.Start; position < log.root.getSyncedEnd(); {
-		entries, err := log.readEntries(position, maxSegmentEntryCount)
-		if err != nil {
-			return err
-		}
-		position += inbox.Position(len(entries))
-		for _, entry := range entries {
-			if successor := entry.message; successor != nil && successor.HasPredecessor() {
-				if lastSequences[successor.Tag()] != successor.Sequence()-1 {
-					log.excludeIfForgotten(successor)
-				}
-				lastSequences[successor.Tag()] = successor.Sequence()
-			}
-		}
-	}
-	return nil
-}
-
-func (log *diskLog) excludeIfForgotten(successor *message.Message) {
-	gap := inbox.Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.Hour()}
-	found, _ := log.searchKeyFiles(successor.PredecessorFingerprint().Key(log.salt)) // a needless gap only takes room
-	if !found.isLogged && len(log.root.channelGaps) < inbox.MaxChannelGapCount && !slices.Contains(log.root.channelGaps, gap) {
-		log.root.channelGaps = append(log.root.channelGaps, gap)
-	}
-}
-
-// listEpochsOfLostKeys returns an epoch for each missing key file of removed records, and for each short
-// segment with a lost key. It skips a segment that it cannot read, which the next start examines again.
+// listEpochsOfLostKeys returns an epoch for each missing key file of removed and unmatched records, and for each short
+// segment with such a message. It skips a segment that it cannot read, which the next start examines again.
 func (log *diskLog) listEpochsOfLostKeys() (epochs []epoch) {
-	firstUnindexed := log.root.IndexedEnd
+	firstUnindexed, unmatchedEnd := log.root.IndexedEnd, getUnmatchedEnd(log.root.progress)
 	for _, files := range log.keyFiles {
 		for _, opened := range files {
 			if !opened.isIntact() {
 				firstUnindexed = min(firstUnindexed, opened.First)
 			}
-			if opened.isDeleted.Load() && opened.isDamaged.Load() && opened.First < log.root.Start {
+			if opened.isDeleted.Load() && opened.isDamaged.Load() && opened.First < min(log.root.Start, unmatchedEnd) {
 				epochs = append(epochs, epoch{opened.ID, opened.First})
 			}
 		}
@@ -70,6 +38,11 @@ func (log *diskLog) listEpochsOfLostKeys() (epochs []epoch) {
 			continue
 		}
 		entries, err := log.readIndex(listed, listed.First, int(listed.Count))
+		for index := range entries {
+			if position := listed.First + inbox.Position(index); unmatchedEnd <= position && position < log.root.progress.LogEnd {
+				entries[index] = indexEntry{}
+			}
+		}
 		if err == nil && slices.ContainsFunc(entries[max(listed.First, firstUnindexed)-listed.First:], isLost) {
 			// The position must not depend on firstUnindexed, which changes between starts.
 			position := listed.First + inbox.Position(slices.IndexFunc(entries, isLost))

@@ -4,11 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/core/counter"
-	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/roster"
-	"treecast/internal/testutil/messagetest"
 )
 
 func TestCopyWithALaterManifestRejectsCursorsIntoItsMissingRecords(t *testing.T) {
@@ -42,7 +38,7 @@ func checkCursorsOfPartialCopy(t *testing.T, disk *faultyDisk) {
 }
 
 func (disk *faultyDisk) openWithoutKeyFiles() {
-	for _, path := range append(disk.files.findPaths(keyFileSuffix), disk.files.findPaths(keyMirrorSuffix)...) {
+	for _, path := range disk.files.findPaths(keyFileSuffix) {
 		requireNoError(disk.t, disk.files.remove(path))
 	}
 	disk.Store = openStore(disk.t, testDirectory, disk.options)
@@ -67,38 +63,17 @@ func (disk *faultyDisk) requireSplitWithoutKeyFiles(copiedCursor, lostCursor str
 	}
 }
 
-func TestCopyWithoutTheKeysOfRemovedRecordsRejectsCursorsPastThem(t *testing.T) {
+func TestCopyWithoutTheKeysOfUnmatchedRecordsRejectsCursorsPastThem(t *testing.T) {
 	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		disk.markUnmatched()
 		initialCursor := disk.EndCursor()
 		disk.Log().AppendMessage(newMessage(0, 1, 10), 1)
 		disk.Log().AppendMessage(newMessage(1, 2, 10), 2)
 		advanceTime(time.Second)
 		lostCursor := disk.EndCursor()
-		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		allowRetention(disk.Log(), clock.Network(2*time.Hour))
 		advanceTime(time.Minute)
 		requireNoError(t, disk.Close())
 		disk.requireSplitWithoutKeyFiles(initialCursor, lostCursor)
-	})
-}
-
-func TestLostKeysAdmitNoPredecessorOfARetainedMessage(t *testing.T) {
-	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
-		now := clock.Instant{Network: clock.Network(2 * time.Hour)}
-		chain := messagetest.NewChannel(testNetwork, "a").SignMany(1, 3)
-		disk.Log().AppendMessage(chain[0], 1)
-		advanceTime(time.Hour)
-		disk.Log().AppendMessage(chain[1], now.Network)
-		disk.Log().SetRetentionTime(now.Network)
-		advanceTime(time.Minute)
-		requireNoError(t, disk.Close())
-		disk.openWithoutKeyFiles()
-		advanceTime(time.Minute)
-		disk.reopenStore()
-
-		var parameters roster.Parameters
-		parameters.MessageLifetimeHours = 24
-		restored := inbox.New(disk.Log(), parameters, &counter.Set{})
-		requireEqual(t, "result for the removed message", restored.Add(now, chain[0]), inbox.ResultRejected)
-		requireEqual(t, "result for a new message", restored.Add(now, chain[2]), inbox.ResultDelivered)
 	})
 }

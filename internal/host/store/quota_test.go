@@ -50,10 +50,13 @@ func TestBacklogThatExceedsTheDiskIsCommittedInParts(t *testing.T) {
 		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: quotaFileSystem{newMemoryFileSystem(), 1 << 20}})
 		messages := appendMessages(store.Log(), 1, 4096)
 		advanceTime(time.Second)
-		messages = append(messages, appendMessages(store.Log(), 600, 4096)...)
+		for range 100 {
+			messages = append(messages, appendMessages(store.Log(), 6, 4096)...)
+			allowRetention(store.Log(), 0)
+		}
 		advanceTime(time.Second)
 		for index := range time.Duration(3) {
-			store.Log().SetRetentionTime(clock.Network((2 + index) * time.Hour))
+			allowRetention(store.Log(), clock.Network((2+index)*time.Hour))
 			advanceTime(time.Minute)
 		}
 		if syncedEnd := store.Log().SyncedEnd(); int(syncedEnd) != len(messages) {
@@ -69,11 +72,11 @@ func TestBacklogOfAFullDiskIsRetainedFromItsCommitOn(t *testing.T) {
 		disk.files.setFault(func(operation, string) error { return syscall.ENOSPC })
 		appendMessages(disk.Log(), 3, 10)
 		advanceTime(time.Minute)
-		disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+		allowRetention(disk.Log(), clock.Network(2*time.Hour))
 		disk.files.setFault(nil)
 		advanceTime(time.Minute)
 		requireEqual(t, "Start after the commit", disk.Log().Start(), 0)
-		disk.Log().SetRetentionTime(clock.Network(3 * time.Hour))
+		allowRetention(disk.Log(), clock.Network(3*time.Hour))
 		advanceTime(time.Minute)
 		requireEqual(t, "Start an hour later", disk.Log().Start(), 3)
 	})

@@ -52,10 +52,10 @@ func (entry logEntry) getFingerprint() message.Fingerprint {
 	return entry.message.Fingerprint()
 }
 
-// getIndexedFingerprint is getFingerprint, but includes indexed gaps.
+// getIndexedFingerprint is getFingerprint, but includes the indexed gaps of earlier releases.
 func (entry logEntry) getIndexedFingerprint() message.Fingerprint {
-	if entry.gap != nil {
-		return entry.gap.GetFingerprint()
+	if entry.gap != nil && isIndexedGap(*entry.gap) {
+		return message.NewFingerprint(entry.gap.Hour, message.ID(entry.gap.Tag))
 	}
 	return entry.getFingerprint()
 }

@@ -26,28 +26,23 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		recentHours:   map[message.Hour]bool{},
 		keyFiles:      map[message.Hour][]*keyFile{},
 	}
-	err := log.load()
-	if err == nil {
-		err = log.openWatermark()
-	}
-	if err != nil {
+	if err := log.load(); err != nil {
 		log.closeKeyFiles()
 		return nil, err
 	}
 	log.loadHistory()
 	log.startReadCaches()
-	log.removed.pages.start(log, removedPageCacheCapacity, removedPageCacheCapacity/2, log.readRemovedPage)
 	log.goroutines.Go(log.runCommits)
 	log.goroutines.Go(log.runMaintenance)
 	return log, nil
 }
 
 func (log *diskLog) load() error {
-	if err := log.loadManifest(); err != nil {
+	isVersion1, err := log.loadManifest()
+	if err != nil {
 		return err
 	}
-	log.salt, log.progress, log.lastAppendTime = log.root.Salt, log.root.Progress, log.root.RemovedUntil
-	log.saved, log.saveTime = log.root.manifestHeader, time.Now()
+	log.salt, log.lastAppendTime, log.saved = log.root.Salt, log.root.RemovedUntil, log.root.manifestHeader
 	listedEnd := log.root.getSyncedEnd()
 	if count := len(log.root.segments); count > 0 {
 		last := &log.root.segments[count-1]
@@ -69,56 +64,59 @@ func (log *diskLog) load() error {
 		}
 		log.keyFiles[info.Hour] = append(log.keyFiles[info.Hour], opened)
 	}
-	hasLostKeys := log.splitEpochsAtLostKeys()
-	log.root.epochs = appendEpoch(log.root.epochs, end)
-	var gapPositions []inbox.Position
-	err := log.visitSummaries(log.root.IndexedEnd, end, func(position inbox.Position, entry indexEntry) {
-		if entry.hasKey() {
-			log.recentKeys[entry.fingerprint.Key(log.salt)], log.recentHours[entry.fingerprint.Hour] = position, true
-		} else if entry.kind == kindGap && position >= listedEnd {
-			gapPositions = append(gapPositions, position)
+	if isVersion1 {
+		if err := log.migrateProgress(listedEnd); err != nil {
+			return err
 		}
-	})
-	if err != nil {
+	}
+	log.progress.stored, log.progress.saveTime = log.root.progress, time.Now()
+	log.splitEpochsAtLostKeys()
+	log.root.epochs = appendEpoch(log.root.epochs, end)
+	if err := log.loadRecentKeys(); err != nil {
 		return err
 	}
-	for _, position := range gapPositions {
-		entries, err := log.readEntries(position, 1)
-		if err != nil {
-			return err
-		}
-		log.root.channelGaps = appendChannelGaps(log.root.channelGaps, entries)
-	}
-	if hasLostKeys {
-		if err := log.excludeForgottenPredecessors(); err != nil {
-			return err
-		}
-	}
-	log.root.channelGaps = inbox.LimitChannelGaps(log.dropForgottenGapsLocked(log.root.channelGaps))
-	if err := log.loadRemovedSegments(); err != nil {
+	if err := log.loadCheckpointRanges(); err != nil {
 		return err
 	}
 	return log.deleteGarbage()
 }
 
+// loadRecentKeys reads the keys that no key file has, and raises FirstIndexedHour over those that are lost.
+func (log *diskLog) loadRecentKeys() error {
+	for _, listed := range log.root.segments {
+		err := log.visitSummaries(max(listed.First, log.root.IndexedEnd), listed.getEnd(), func(position inbox.Position, entry indexEntry) {
+			if entry.hasKey() {
+				log.recentKeys[entry.fingerprint.Key(log.salt)], log.recentHours[entry.fingerprint.Hour] = position, true
+			} else if isLost(entry) {
+				// A message's hour is at most one ahead of its append time.
+				log.markKeysLost(message.GetHour(listed.LastAppendTime) + 1)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // loadManifest reads the manifest, or creates one in a directory without a log.
-func (log *diskLog) loadManifest() error {
+func (log *diskLog) loadManifest() (isVersion1 bool, err error) {
 	path := log.getPath(manifestName)
 	data, err := readFile(log.files, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return log.createManifest()
+		return false, log.createManifest()
 	}
 	if err == nil {
 		log.root, err = decodeManifest(log.options.Network, data)
 	}
 	if errors.Is(err, ErrCorrupt) {
-		return fmt.Errorf("%s: %w; delete %s to start with an empty inbox", path, err, log.directory)
+		return false, fmt.Errorf("%s: %w; delete %s to start with an empty inbox", path, err, log.directory)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return false, fmt.Errorf("%s: %w", path, err)
 	}
 	// A killed process may have renamed the manifest without syncing the rename.
-	return log.files.syncDirectory(log.directory)
+	return readFileVersion(data) == 1, log.files.syncDirectory(log.directory)
 }
 
 func (log *diskLog) createManifest() error {
@@ -140,7 +138,7 @@ func (log *diskLog) createManifest() error {
 	if err := log.files.syncDirectory(filepath.Dir(dataDirectory)); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	log.root.Salt, log.root.epochs = message.Salt(generateRandomID()), appendEpoch(nil, 0)
+	log.root.Salt, log.root.epochs, log.root.progress = message.Salt(generateRandomID()), appendEpoch(nil, 0), &inbox.Progress{}
 	return log.writeManifest()
 }
 
@@ -187,7 +185,7 @@ func (log *diskLog) recoverSegment(last *segment) error {
 	}
 	log.markLostEntries(*last, entries)
 	if count > int(last.Count) {
-		last.Count, last.LastWriteTime = uint32(count), time.Now().UnixNano()
+		last.Count = uint32(count)
 		last.Size = max(last.Size, entries[count-1].getEndOffset())
 		last.LastAppendTime = max(last.LastAppendTime, entries[count-1].appendTime)
 	}
@@ -248,9 +246,8 @@ func (log *diskLog) close() error {
 	err := log.commit()
 	log.writerMutex.Lock()
 	log.sealSegment()
-	log.closeWatermark()
 	log.writerMutex.Unlock()
-	err = errors.Join(err, log.writeManifest())
+	err = errors.Join(err, log.stageProgress(), log.writeManifest())
 	log.closeKeyFiles()
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"treecast/internal/format/message"
@@ -24,9 +25,8 @@ func TestLogOfTheFirstReleaseDecodesAndEncodesToTheSameBytes(t *testing.T) {
 	}
 	root, err := decodeManifest(network, readLogFile(manifestName))
 	requireNoError(t, err)
-	requireEqual(t, "equality of the manifest", bytes.Equal(root.encode(network), readLogFile(manifestName)), true)
-	if progress := root.Progress; progress.MissedUntil == 0 || progress.MissedUntil >= progress.CompleteUntil || progress.SpreadEnd != 3 {
-		t.Errorf("the progress is %+v; expected a time gap before CompleteUntil, and SpreadEnd 3", progress)
+	if migrated := root.progress.Migrated; migrated.MissedUntil == 0 || migrated.MissedUntil >= migrated.CompleteUntil {
+		t.Errorf("the migrated state is %+v; expected a time gap before CompleteUntil", migrated)
 	}
 
 	listed := root.segments[0]
@@ -46,9 +46,23 @@ func TestLogOfTheFirstReleaseDecodesAndEncodesToTheSameBytes(t *testing.T) {
 
 	store, err := Open(settings.DataDir, Options{Network: network})
 	requireNoError(t, err)
+	endCursor, progress := store.EndCursor(), store.Log().StoredProgress()
+	requireNoError(t, store.Close())
+	requireEqual(t, "version of the new manifest", readFileVersion(readLogFile(manifestName)), 2)
+	obsoletePath := store.log.getPath("1.keys" + keyMirrorSuffixV1)
+	requireNoError(t, os.WriteFile(obsoletePath, nil, fileMode))
+
+	store, err = Open(settings.DataDir, Options{Network: network})
+	requireNoError(t, err)
 	defer func() { requireNoError(t, store.Close()) }()
+	_, err = os.Stat(obsoletePath)
+	requireError(t, err, os.ErrNotExist)
+	requireEqual(t, "EndCursor", store.EndCursor(), endCursor)
+	requireEqual(t, "equality of the Progress in both versions", reflect.DeepEqual(store.Log().StoredProgress(), progress), true)
 	log := store.Log()
-	requireEqual(t, "channel gap count", len(log.ReadChannelGaps()), 1)
+	requireEqual(t, "channel gap count", len(progress.Migrated.ChannelGaps), 1)
+	requireEqual(t, "LogEnd", progress.LogEnd, log.End())
+	requireEqual(t, "Migrated.LogEnd", progress.Migrated.LogEnd, log.End())
 	// Only the key file knows the channel's first message, which retention has removed.
 	second := readMessage(t, log, log.Start()+3)
 	requireEqual(t, "payload", string(second.Payload()), "second")

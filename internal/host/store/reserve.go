@@ -37,7 +37,7 @@ func (log *diskLog) maintainWithReserve() error {
 func (log *diskLog) isRemovalDue() bool {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	return log.getRetainedStartLocked() > log.saved.Start
+	return log.getRetainedStartLocked(log.progress.getStorable()) > log.saved.Start
 }
 
 // getRequiredReserveSize returns 0 without retention. An empty log has a reserve too, because one commit can fill the disk.
@@ -49,7 +49,7 @@ func (log *diskLog) getRequiredReserveSize() int64 {
 	}
 	size := int(log.root.getSyncedEnd()-log.root.IndexedEnd)*keyEntrySize +
 		len(log.recentHours)*keyFileOverhead + len(log.root.keyFiles)*binary.Size(keyFileInfo{}) +
-		len(log.root.channelGaps)*binary.Size(storedGap{}) + len(log.root.segments)*binary.Size(segment{})
+		estimateProgressSize(log.progress.getStorable()) + len(log.root.segments)*binary.Size(segment{})
 	// A damaged key file is rewritten before the removal, too.
 	rewriteSize := 0
 	for _, info := range log.root.keyFiles {

@@ -24,7 +24,7 @@ func (disk *faultyDisk) requireRetentionOnAFullDisk(messages []*message.Message)
 		}
 		return nil
 	})
-	disk.Log().SetRetentionTime(clock.Network(2 * time.Hour))
+	allowRetention(disk.Log(), clock.Network(2*time.Hour))
 	advanceTime(time.Minute)
 	requireNoError(t, disk.Err())
 	requireEqual(t, "segment count", len(disk.files.findPaths(segmentSuffix)), 0)

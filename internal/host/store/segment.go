@@ -33,9 +33,8 @@ type segment struct {
 	// Size is the offset after the last record.
 	Size           int64
 	LastAppendTime clock.Network
-	// LastWriteTime is the local wall clock in Unix nanoseconds. Only the retention
-	// of the first release reads it, after a downgrade.
-	LastWriteTime int64
+	// Version 1 of the manifest has a wall time here.
+	_ int64
 }
 
 func (listed segment) getEnd() inbox.Position { return listed.First + inbox.Position(listed.Count) }
@@ -70,12 +69,8 @@ func (log *diskLog) getPath(name string) string { return filepath.Join(log.direc
 // readRawIndex returns count entries from first on, invalid ones as kindUnknown.
 // It also returns them with an errBadPage.
 func (log *diskLog) readRawIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
-	return log.readIndexFile(listed.getName(indexSuffix), listed, first, count)
-}
-
-func (log *diskLog) readIndexFile(name string, listed segment, first inbox.Position, count int) ([]indexEntry, error) {
 	data := make([]byte, count*indexEntrySize)
-	err := readRange(log.files, log.getPath(name), listed.getIndexOffset(first), data)
+	err := readRange(log.files, log.getPath(listed.getName(indexSuffix)), listed.getIndexOffset(first), data)
 	if err != nil && !isBadPage(err) {
 		return nil, err
 	}
@@ -211,7 +206,7 @@ func (log *diskLog) markLostEntries(listed segment, entries []indexEntry) {
 		previous = entries[i]
 	}
 	if lostCount > 0 {
-		log.options.Logger.Error("inbox entries are damaged or unreadable in both the segment and its index; their messages may be delivered again",
+		log.options.Logger.Error("inbox entries are damaged or unreadable in both the segment and its index",
 			"file", listed.getName(segmentSuffix), "entry_count", lostCount)
 	}
 }

@@ -1,5 +1,6 @@
 // Package store keeps a node's durable state in one directory: the delivery log,
-// its key index and the outbox. docs/disk-format.md describes the files and what
+// its key index, the checkpoints, the outbox and a directory's database.
+// docs/disk-format.md describes the files and what
 // survives which failure.
 package store
 
@@ -51,18 +52,16 @@ type Options struct {
 	// Network is the only network for which the directory can be opened.
 	Network keys.NetworkID
 	// RetentionAge is how long an entry is kept after its append time, by the time passed to
-	// SetRetentionTime; it may be kept 1/16 longer. Zero means no limit.
+	// SetRetention; it may be kept 1/16 longer. Zero means no limit.
 	RetentionAge time.Duration
-	// RetentionSize bounds the bytes of entries. Key files come on top, with 32
-	// bytes per message. Zero means no limit.
+	// RetentionSize bounds the bytes of the entries that the core does not keep. Key files and
+	// checkpoints come on top. Zero means no limit.
 	RetentionSize int64
 	// CommitInterval is the least time between two syncs of the log at a normal
 	// load. A longer one saves syncs and delays delivery. The default is 250 ms.
 	CommitInterval time.Duration
-	// WatermarkFile, unless it is empty, is a file outside the directory by which the log
-	// notices that it was erased or restored from an older copy.
-	WatermarkFile string
-	// OutboxNonceFile does the same for the outbox; see outbox.Snapshot.IsRestored.
+	// OutboxNonceFile, unless it is empty, is a file outside the directory by which the outbox
+	// notices that it was erased or restored from an older copy; see outbox.Snapshot.IsRestored.
 	OutboxNonceFile string
 	// HiddenPayloads, unless it is nil, describes the messages that a GapRetention does not count.
 	HiddenPayloads *HiddenPayloads
@@ -97,6 +96,7 @@ type Store struct {
 	directory string
 	lock      io.Closer
 	log       *diskLog
+	database  directoryDatabase
 
 	// mutex serializes Close and the outbox's I/O.
 	mutex    sync.Mutex
@@ -113,6 +113,7 @@ func Open(directory string, options Options) (*Store, error) {
 	options.applyDefaults()
 	store := &Store{directory: directory}
 	if err := store.open(options); err != nil {
+		_ = store.database.close() // It has had no write.
 		if store.lock != nil {
 			closeQuietly(store.lock)
 		}
@@ -138,6 +139,10 @@ func (store *Store) open(options Options) (err error) {
 		return err
 	}
 	store.syncExistingFiles(options)
+	store.database.logger = options.Logger
+	if err := store.database.open(filepath.Join(store.directory, databaseName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	store.log, err = openLog(files, filepath.Join(store.directory, logDirectoryName), options)
 	return err
 }
@@ -172,7 +177,7 @@ func (store *Store) Log() inbox.Log { return store.log }
 func (store *Store) Err() error {
 	store.log.mutex.Lock()
 	defer store.log.mutex.Unlock()
-	return cmp.Or(store.log.getCommitErrorLocked(), store.log.maintenanceErr)
+	return cmp.Or(store.log.getCommitErrorLocked(), store.log.maintenanceErr, store.database.getWriteError())
 }
 
 // Close syncs everything and releases the directory. After an error, entries from
@@ -184,5 +189,5 @@ func (store *Store) Close() error {
 		return nil
 	}
 	store.isClosed = true
-	return errors.Join(store.log.close(), store.lock.Close())
+	return errors.Join(store.log.close(), store.database.close(), store.lock.Close())
 }

@@ -104,7 +104,7 @@ func TestSteadyLoadCostsOneCommitPerIntervalAndNoRead(t *testing.T) {
 		before := files.getCounts()
 		for range 1000 {
 			appended := appendMessages(log, 1, 4096)[0]
-			log.SetProgress(inbox.Progress{SpreadEnd: log.End()})
+			log.SetProgress(&inbox.Progress{LogEnd: log.End()}, false)
 			position, _ := findKey(t, log, getKey(log, appended))
 			requireSameMessage(t, readMessage(t, log, position), appended)
 			readFingerprints(t, log, position-min(position, 400), make([]message.Fingerprint, 400))
@@ -121,7 +121,7 @@ func TestSteadyLoadCostsOneCommitPerIntervalAndNoRead(t *testing.T) {
 
 		killStore(t, store, files)
 		store = openStore(t, testDirectory, Options{files: files})
-		requireEqual(t, "Progress", store.Log().Progress(), inbox.Progress{SpreadEnd: 1001})
+		requireEqual(t, "Progress", store.Log().StoredProgress().LogEnd, 1001)
 		requireNoError(t, store.Close())
 	})
 }
@@ -135,7 +135,7 @@ func TestRetentionByAgeOnQuietLog(t *testing.T) {
 		advanceClocks := func(duration time.Duration) {
 			advanceTime(duration)
 			now = now.Add(duration)
-			log.SetRetentionTime(now)
+			allowRetention(log, now)
 			synctest.Wait()
 		}
 		messages := appendMessages(log, 5, 100)
@@ -204,6 +204,7 @@ func TestConcurrentReadersNeitherSkipNorRepeat(t *testing.T) {
 	var messages []*message.Message
 	for len(messages) < entryCount {
 		messages = append(messages, appendMessages(store.Log(), 500, 100)...)
+		allowRetention(store.Log(), 0)
 		requireKeys(t, store.Log(), messages[:500])
 	}
 	readers.Wait()
@@ -220,6 +221,9 @@ func TestRetentionBySize(t *testing.T) {
 		files := newMemoryFileSystem()
 		store := openStore(t, testDirectory, Options{files: files, RetentionSize: retentionSize})
 		messages := appendMessages(store.Log(), 2000, 4096)
+		advanceTime(time.Second)
+		requireEqual(t, "Start before SetRetention", store.Log().Start(), 0)
+		allowRetention(store.Log(), 0)
 		advanceTime(time.Second)
 		size := 0
 		for path, node := range files.clone().cached {

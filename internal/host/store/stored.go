@@ -2,6 +2,7 @@ package store
 
 import (
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
@@ -10,12 +11,38 @@ import (
 // two directly, so a new field in the core does not compile until the format has a
 // version that holds it (docs/disk-format.md).
 
-// storedProgress is an inbox.Progress in the manifest.
+// storedProgress is an inbox.Progress in the manifest; see appendProgress.
 type storedProgress struct {
-	CompleteUntil, MissedUntil clock.Network
-	SpreadEnd, FloodEnd        inbox.Position
-	RefusedFrom                clock.Network
+	LogEnd         inbox.Position
+	Epoch          *chain.Epoch
+	Head           *chain.Checkpoint
+	Done, Gaps     chain.RangeSet
+	CompleteUntil  clock.Network
+	BarHour        message.Hour
+	EarlyKeys      []inbox.EarlyKey
+	RetentionMarks []inbox.RetentionMark
+	Migrated       inbox.Migrated
 }
+
+type storedMigrated struct {
+	LogEnd                     inbox.Position
+	CompleteUntil, MissedUntil clock.Network
+	ChannelGaps                []inbox.Gap
+	IsMatched                  bool
+}
+
+// These are encoded as they are.
+var (
+	_ = struct {
+		Fingerprint message.Fingerprint
+		Position    inbox.Position
+		IsPooled    bool
+	}(inbox.EarlyKey{})
+	_ = struct {
+		End      chain.Position
+		Position inbox.Position
+	}(inbox.RetentionMark{})
+)
 
 // storedGap is an inbox.Gap in the manifest or in a record.
 type storedGap struct {
@@ -25,17 +52,40 @@ type storedGap struct {
 	From, Until clock.Network
 }
 
-func appendGapList(output []byte, gaps []inbox.Gap) []byte {
-	stored := make([]storedGap, len(gaps))
-	for i, gap := range gaps {
-		stored[i] = storedGap(gap)
+func appendProgress(output []byte, progress *inbox.Progress) []byte {
+	stored, migrated := storedProgress(*progress), storedMigrated(progress.Migrated)
+	var epoch, head []byte
+	if stored.Epoch != nil {
+		epoch = stored.Epoch.Bytes()
 	}
-	return appendList(output, stored)
+	if stored.Head != nil {
+		head = stored.Head.Bytes()
+	}
+	output = appendList(appendList(appendValue(output, stored.LogEnd), epoch), head)
+	output = appendList(appendList(output, stored.Done), stored.Gaps)
+	output = appendValue(appendValue(output, stored.CompleteUntil), stored.BarHour)
+	output = appendList(appendList(output, stored.EarlyKeys), stored.RetentionMarks)
+	output = appendValue(appendValue(appendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
+	return appendValue(appendList(output, migrated.ChannelGaps), migrated.IsMatched)
 }
 
-func decodeGapList(input *decoder) (gaps []inbox.Gap) {
-	for _, stored := range decodeList[storedGap](input) {
-		gaps = append(gaps, inbox.Gap(stored))
+func decodeProgress(input *decoder) *inbox.Progress {
+	return (*inbox.Progress)(&storedProgress{
+		decodeValue[inbox.Position](input), decodeOptional(input, chain.ParseTrustedEpoch), decodeOptional(input, chain.ParseCheckpoint),
+		decodeList[chain.Range](input), decodeList[chain.Range](input),
+		decodeValue[clock.Network](input), decodeValue[message.Hour](input),
+		decodeList[inbox.EarlyKey](input), decodeList[inbox.RetentionMark](input),
+		inbox.Migrated(storedMigrated{
+			decodeValue[inbox.Position](input), decodeValue[clock.Network](input), decodeValue[clock.Network](input),
+			decodeList[inbox.Gap](input), decodeValue[bool](input),
+		}),
+	})
+}
+
+// decodeOptional parses a list of bytes, and returns nil for an empty one.
+func decodeOptional[Value any](input *decoder, parse func([]byte) (*Value, error)) (value *Value) {
+	if encoded := decodeList[byte](input); len(encoded) > 0 {
+		value, input.err = parse(encoded)
 	}
-	return gaps
+	return value
 }

@@ -193,7 +193,7 @@ func newFrame(t testing.TB, network rostertest.Network, number uint64, bodyCount
 	if err != nil {
 		t.Fatal(err)
 	}
-	frame := &wire.Frame{Requests: []wire.Request{{Position: number}}}
+	frame := &wire.Frame{Requests: []wire.Request{{OfferNumber: number}}}
 	for range bodyCount {
 		frame.Bodies = append(frame.Bodies, body)
 	}

@@ -55,8 +55,8 @@ func TestFramesOfOneFlushAreOneWriteAndSurviveAnySplit(t *testing.T) {
 			}
 		})
 		for number, bodyCount := range bodyCounts {
-			if frame := receiveEvent(t, pair.server.frames); len(frame.Bodies) != bodyCount || frame.Requests[0].Position != uint64(number) {
-				t.Fatalf("frame %d arrived as %d with %d bodies", number, frame.Requests[0].Position, len(frame.Bodies))
+			if frame := receiveEvent(t, pair.server.frames); len(frame.Bodies) != bodyCount || frame.Requests[0].OfferNumber != uint64(number) {
+				t.Fatalf("frame %d arrived as %d with %d bodies", number, frame.Requests[0].OfferNumber, len(frame.Bodies))
 			}
 		}
 		pair.client.runLocked(func() {
@@ -81,7 +81,7 @@ func TestForgedBodyClosesOnlyItsOwnLink(t *testing.T) {
 		forger.SendFrame(forgerLink, newFrame(t, pair.network, 3, 0))
 		pair.client.SendFrame(pair.clientLink, newFrame(t, pair.network, 1, 3))
 	})
-	if number := receiveEvent(t, pair.server.frames).Requests[0].Position; number != 1 {
+	if number := receiveEvent(t, pair.server.frames).Requests[0].OfferNumber; number != 1 {
 		t.Errorf("got frame %d; expected 1", number)
 	}
 	if link := receiveEvent(t, pair.server.downs); link != inbound || len(pair.server.frames) > 0 {
@@ -98,7 +98,7 @@ func sendUntilCounted(t *testing.T, pair linkedPair, counter Counter) (frameCoun
 		if frameCount == 10_000 {
 			t.Fatalf("%s did not rise", descriptions[counter][0])
 		}
-		pair.client.SendFrame(pair.clientLink, &wire.Frame{Requests: []wire.Request{{Position: frameCount}}, Bodies: bodies})
+		pair.client.SendFrame(pair.clientLink, &wire.Frame{Requests: []wire.Request{{OfferNumber: frameCount}}, Bodies: bodies})
 	}
 	return frameCount
 }
@@ -111,7 +111,7 @@ func TestBacklogKeepsOrder(t *testing.T) {
 		if number < extraCount {
 			pair.client.SendFrame(pair.clientLink, newFrame(t, pair.network, frameCount+number, 1))
 		}
-		if got := receiveEvent(t, pair.server.frames).Requests[0].Position; got != number {
+		if got := receiveEvent(t, pair.server.frames).Requests[0].OfferNumber; got != number {
 			t.Fatalf("got frame %d; expected %d", got, number)
 		}
 	}
@@ -240,7 +240,7 @@ func TestIdleConnectionsDoNotKeepMembersOut(t *testing.T) {
 	waitForCount(t, server, HandshakesDroppedOverLimit, idleCount+1-maxHandshakeCount)
 	waitForCount(t, server, HandshakesFailed, idleCount)
 	client.SendFrame(receiveEvent(t, client.ups).link, newFrame(t, network, 9, 0))
-	if number := receiveEvent(t, server.frames).Requests[0].Position; number != 9 {
+	if number := receiveEvent(t, server.frames).Requests[0].OfferNumber; number != 9 {
 		t.Errorf("got frame %d after the handshake timeout; expected 9", number)
 	}
 }

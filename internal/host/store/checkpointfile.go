@@ -1,0 +1,204 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+
+	"treecast/internal/format/chain"
+)
+
+const (
+	checkpointMagic      = "TCchkpt\n"
+	checkpointNameFormat = "%016x.checkpoints"
+	// positionsPerFile makes about 1,000 files of a day of 200 messages a second.
+	positionsPerFile = 1 << 14
+	// A locator is the offset and the size of the checkpoint that lists a position, or zero.
+	locatorSize = 4 + 4
+	// maxCheckpointFileSize keeps offsets within a locator. Only endless replacements can reach it.
+	maxCheckpointFileSize = 256 << 20
+)
+
+// syncState says what a file needs to become durable.
+type syncState uint8
+
+const (
+	fileSynced syncState = iota
+	fileUnsynced
+	// fileSyncFailed: it must be written again, because its pages may look clean and yet not be on the disk.
+	fileSyncFailed
+)
+
+// checkpointFile is the first position of a file. The file has a locator for each of its positions, and then
+// the checkpoints in the order of their arrival. A checkpoint that spans two files is in both.
+type checkpointFile chain.Position
+
+func findCheckpointFile(position chain.Position) checkpointFile {
+	return checkpointFile(position - position%positionsPerFile)
+}
+
+func (first checkpointFile) getName() string { return fmt.Sprintf(checkpointNameFormat, uint64(first)) }
+
+func (first checkpointFile) getPositions() chain.Range {
+	return chain.Range{First: chain.Position(first), End: chain.Position(first) + positionsPerFile}
+}
+
+func (first checkpointFile) getLocatorOffset(position chain.Position) int64 {
+	return int64(fileHeaderSize) + int64(position-chain.Position(first))*locatorSize
+}
+
+// loadCheckpointRanges finds the stored positions. It reads only the locators that the manifest does not cover.
+func (log *diskLog) loadCheckpointRanges() error {
+	state := &log.checkpoints
+	state.files = map[checkpointFile]syncState{}
+	names, err := log.files.listDirectory(log.directory)
+	for _, name := range names {
+		var first chain.Position
+		if _, err := fmt.Sscanf(name, checkpointNameFormat, &first); err != nil || first >= chain.MaxPosition || findCheckpointFile(first).getName() != name {
+			continue
+		}
+		found := checkpointFile(first)
+		span := found.getPositions()
+		state.files[found] = fileSynced
+		state.written.Add(span)
+		for missing := log.root.checkpointRanges.FindMissing(first); missing.First < span.End; missing = log.root.checkpointRanges.FindMissing(missing.End) {
+			log.loadLocators(found, missing.Intersect(span))
+		}
+	}
+	state.known = slices.Clone(state.written)
+	return err
+}
+
+// loadLocators leaves those positions of span in written that have a locator.
+func (log *diskLog) loadLocators(source checkpointFile, span chain.Range) {
+	locators := make([]byte, span.Count()*locatorSize)
+	// What cannot be read is zero, and is fetched again.
+	_ = readRange(log.files.fileSystem, log.getPath(source.getName()), source.getLocatorOffset(span.First), locators)
+	log.checkpoints.written.Remove(span)
+	for position := span.First; position < span.End; position, locators = position+1, locators[locatorSize:] {
+		if byteOrder.Uint64(locators) != 0 {
+			log.checkpoints.written.Add(chain.Range{First: position, End: position + 1})
+		}
+	}
+}
+
+// readStoredCheckpoint is ReadCheckpoint for a goroutine that may wait for the disk.
+func (log *diskLog) readStoredCheckpoint(query checkpointQuery) (*chain.Checkpoint, error) {
+	source := findCheckpointFile(query.position)
+	path := log.getPath(source.getName())
+	var locator [locatorSize]byte
+	if err := readRange(log.files, path, source.getLocatorOffset(query.position), locator[:]); err != nil && !isBadPage(err) {
+		return nil, err
+	}
+	data := make([]byte, min(byteOrder.Uint32(locator[4:]), chain.MaxCheckpointSize+checksumSize))
+	if err := readRange(log.files, path, int64(byteOrder.Uint32(locator[:])), data); err != nil && !isBadPage(err) {
+		return nil, err
+	}
+	encoded, _ := verifyChecksum(data, uint32(log.salt))
+	if checkpoint, err := chain.ParseCheckpoint(encoded); err == nil && checkpoint.Listed.Contains(query.position) {
+		return checkpoint, nil
+	}
+	return nil, nil
+}
+
+// writeCheckpoints moves the unwritten checkpoints to their files, without a sync. It leaves the reserve's space to retention.
+func (log *diskLog) writeCheckpoints() error {
+	state := &log.checkpoints
+	state.mutex.Lock()
+	batch := slices.Clone(state.unwritten)
+	state.mutex.Unlock()
+	if log.isUsingReserve {
+		return nil
+	}
+	for _, checkpoint := range batch {
+		for target := findCheckpointFile(checkpoint.Listed.First); chain.Position(target) < checkpoint.Listed.End; target += positionsPerFile {
+			if err := log.appendCheckpoint(target, checkpoint); err != nil {
+				return fmt.Errorf("write a checkpoint: %w", err)
+			}
+		}
+		state.written.Add(checkpoint.Listed)
+		state.mutex.Lock()
+		state.unwritten[0], state.unwritten = nil, state.unwritten[1:]
+		state.unwrittenSize -= len(checkpoint.Bytes())
+		state.mutex.Unlock()
+	}
+	return nil
+}
+
+func (log *diskLog) appendCheckpoint(target checkpointFile, checkpoint *chain.Checkpoint) error {
+	opened, err := log.files.openFile(log.getPath(target.getName()), os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(opened) // A lost checkpoint is fetched again.
+	log.checkpoints.files[target] = max(log.checkpoints.files[target], fileUnsynced)
+	offset, err := opened.getSize()
+	if firstOffset := target.getLocatorOffset(target.getPositions().End); err == nil && (offset < firstOffset || offset > maxCheckpointFileSize) {
+		if offset, err = firstOffset, opened.Truncate(0); err == nil {
+			_, err = opened.WriteAt(appendFileHeader(nil, checkpointMagic), 0)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	data := appendChecksum(slices.Clip(checkpoint.Bytes()), 0, uint32(log.salt))
+	if _, err := opened.WriteAt(data, offset); err != nil {
+		return err
+	}
+	locator, span := appendValue(nil, []uint32{uint32(offset), uint32(len(data))}), checkpoint.Listed.Intersect(target.getPositions())
+	_, err = opened.WriteAt(bytes.Repeat(locator, int(span.Count())), target.getLocatorOffset(span.First))
+	return err
+}
+
+// syncCheckpoints makes the checkpoints durable, and returns their positions.
+func (log *diskLog) syncCheckpoints() (chain.RangeSet, error) {
+	if err := log.writeCheckpoints(); err != nil {
+		return nil, err
+	}
+	state := &log.checkpoints
+	for target, previous := range state.files {
+		if previous == fileSynced {
+			continue
+		}
+		if err := log.syncCheckpointFile(target, previous); err != nil && !isDamage(err) {
+			state.files[target] = fileSyncFailed
+			return nil, fmt.Errorf("sync the checkpoints: %w", err)
+		}
+		state.files[target] = fileSynced
+	}
+	return slices.Clone(state.written), nil
+}
+
+func (log *diskLog) syncCheckpointFile(target checkpointFile, state syncState) error {
+	opened, err := log.files.openFile(log.getPath(target.getName()), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	if state == fileSyncFailed {
+		_, err = io.Copy(io.NewOffsetWriter(opened, 0), io.NewSectionReader(opened, 0, math.MaxInt64))
+	}
+	return errors.Join(err, opened.syncData(), opened.Close())
+}
+
+// deleteDroppedCheckpoints deletes the files below the floor. After a failure, the next floor deletes the rest.
+func (log *diskLog) deleteDroppedCheckpoints() error {
+	state := &log.checkpoints
+	state.mutex.Lock()
+	floor := state.floor
+	state.floor = 0
+	state.mutex.Unlock()
+	for target := range state.files {
+		if target.getPositions().End <= floor {
+			if err := removeIfExists(log.files, log.getPath(target.getName())); err != nil {
+				return fmt.Errorf("delete old checkpoints: %w", err)
+			}
+			delete(state.files, target)
+			state.written.Remove(target.getPositions())
+		}
+	}
+	return nil
+}

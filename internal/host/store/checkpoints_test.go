@@ -1,0 +1,108 @@
+package store
+
+import (
+	"fmt"
+	"reflect"
+	"syscall"
+	"testing"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
+)
+
+const checkpointSuffix = ".checkpoints"
+
+func newCheckpoint(epoch chain.EpochNumber, first chain.Position, count int) *chain.Checkpoint {
+	return chain.NewCheckpoint(chain.Header{Epoch: epoch, Listed: chain.Range{First: first}}, make([]chain.Listing, count), nil)
+}
+
+func newFullProgress() *inbox.Progress {
+	return &inbox.Progress{
+		LogEnd: 2, Head: newCheckpoint(1, 3, 4), Done: chain.RangeSet{{First: 5, End: 6}}, Gaps: chain.RangeSet{{First: 7, End: 8}},
+		CompleteUntil: 9, BarHour: 10, EarlyKeys: []inbox.EarlyKey{{Fingerprint: message.Fingerprint{Low: 11}, Position: 1, IsPooled: true}},
+		RetentionMarks: []inbox.RetentionMark{{End: 12, Position: 13}},
+		Migrated:       inbox.Migrated{LogEnd: 1, CompleteUntil: 14, MissedUntil: 15, ChannelGaps: []inbox.Gap{{Sequence: 16}}, IsMatched: true},
+	}
+}
+
+func TestUrgentProgressSurvivesAPowerLoss(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		appendMessages(disk.Log(), 2, 10)
+		disk.Log().SetProgress(&inbox.Progress{LogEnd: 2}, true)
+		disk.Log().SetProgress(newFullProgress(), false)
+		advanceTime(time.Second)
+		killStore(t, disk.Store, disk.files)
+		disk.files.losePower(1)
+		disk.reopenStore()
+		if stored := disk.Log().StoredProgress(); !reflect.DeepEqual(stored, newFullProgress()) {
+			t.Errorf("the Progress is %+v; expected %+v", stored, newFullProgress())
+		}
+	})
+}
+
+func TestCheckpointsAreReplacedKeptOverAKillAndDropped(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		syncCount := disk.files.getCounts()[operationSync]
+		for _, first := range []chain.Position{3 * positionsPerFile, positionsPerFile - 5, 0} {
+			disk.Log().PutCheckpoint(newCheckpoint(1, first, 10))
+		}
+		advanceTime(time.Second)
+		requireEqual(t, "epoch", readCheckpoint(t, disk.Log(), positionsPerFile).Epoch, 1)
+		disk.Log().PutCheckpoint(newCheckpoint(2, positionsPerFile-5, 20))
+		advanceTime(time.Second)
+		requireEqual(t, "epoch after the replacement", readCheckpoint(t, disk.Log(), positionsPerFile).Epoch, 2)
+		requireEqual(t, "sync count", disk.files.getCounts()[operationSync], syncCount)
+
+		killStore(t, disk.Store, disk.files)
+		disk.reopenStore()
+		requireEqual(t, "ranges", fmt.Sprint(disk.Log().ListCheckpointRanges()), "[{0 10} {16379 16399} {49152 49162}]")
+		disk.Log().DropCheckpointsBefore(positionsPerFile + 1)
+		advanceTime(time.Second)
+		requireEqual(t, "file count", len(disk.files.findPaths(checkpointSuffix)), 2)
+		requireEqual(t, "epoch at the floor", readCheckpoint(t, disk.Log(), positionsPerFile+1).Epoch, 2)
+	})
+}
+
+func TestFailingDiskBoundsTheCheckpointsInMemoryAndHidesNone(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		disk.files.failOperation(operationWrite, syscall.ENOSPC)
+		for index := range chain.Position(100) {
+			disk.Log().PutCheckpoint(newCheckpoint(1, index*2000, 2000))
+		}
+		requireEqual(t, "presence of the first checkpoint", readCheckpoint(t, disk.Log(), 0) != nil, true)
+		requireEqual(t, "checkpoint beyond the bound", readCheckpoint(t, disk.Log(), 99*2000), nil)
+		disk.startFault(readFaults["memory"])
+		advanceTime(2 * time.Second)
+		_, err := disk.Log().ReadCheckpoint(2000)
+		requireError(t, err, syscall.ENOMEM)
+		disk.files.setFault(nil)
+		requireEqual(t, "first position", readCheckpoint(t, disk.Log(), 2000).Listed.First, 2000)
+	})
+}
+
+// A damaged file yields the right checkpoint or none, and takes it again.
+func FuzzReadCheckpointFile(f *testing.F) {
+	f.Add(uint32(fileHeaderSize), []byte("damage"))
+	f.Add(uint32(positionsPerFile*locatorSize+100), []byte("damage"))
+	checkpoints := []*chain.Checkpoint{newCheckpoint(1, 0, 1), newCheckpoint(1, 1, 1)}
+	f.Fuzz(func(t *testing.T, offset uint32, damage []byte) {
+		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+			disk.Log().PutCheckpoint(checkpoints[0])
+			disk.Log().PutCheckpoint(checkpoints[1])
+			advanceTime(time.Second)
+			disk.files.modifyFile(disk.files.findPaths(checkpointSuffix)[0], func(data []byte) []byte {
+				copy(data[int(offset)%len(data):], damage)
+				return data
+			})
+			for _, expected := range checkpoints {
+				if readCheckpoint(t, disk.Log(), expected.Listed.First) == nil {
+					disk.Log().PutCheckpoint(expected)
+					advanceTime(time.Second)
+				}
+				requireEqual(t, "hash", readCheckpoint(t, disk.Log(), expected.Listed.First).Hash(), expected.Hash())
+			}
+		})
+	})
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"treecast/internal/core/directory"
+)
+
+func TestDirectoryDatabaseKeepsItsKeyAndItsBatchesInOrder(t *testing.T) {
+	dataDirectory := t.TempDir()
+	store := openStore(t, dataDirectory, Options{})
+	storage := store.Directory()
+	requireEqual(t, "key size without a database", len(storage.GetKey()), 0)
+	key, err := store.CreateDirectoryKey()
+	requireNoError(t, err)
+	storage.Write([]directory.Change{{Key: []byte("c"), Value: []byte("replaced")}, {Key: []byte("b"), Value: []byte("deleted")}})
+	storage.Write([]directory.Change{{Key: []byte("b")}, {Key: []byte("a"), Value: []byte{}}})
+	for storage.CountSynced() < 2 {
+		time.Sleep(time.Millisecond)
+	}
+	for name, isPresent := range map[string]bool{"a": true, "b": false, "c": true} {
+		value, err := storage.Get([]byte(name))
+		requireNoError(t, err)
+		requireEqual(t, "presence of "+name, value != nil, isPresent)
+	}
+	storage.Write([]directory.Change{{Key: []byte("c"), Value: []byte("last value")}})
+	requireNoError(t, store.Close())
+
+	store = openStore(t, dataDirectory, Options{})
+	sameKey, err := store.CreateDirectoryKey()
+	requireNoError(t, err)
+	requireEqual(t, "key after a restart", sameKey, key)
+	scanned := ""
+	requireNoError(t, store.Directory().Scan(nil, func(key, value []byte) bool {
+		scanned += string(key) + "=" + string(value) + ";"
+		return true
+	}))
+	requireEqual(t, "content", scanned, "a=;c=last value;")
+	requireNoError(t, store.Close())
+
+	path := filepath.Join(dataDirectory, databaseName)
+	data, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("last value"), []byte("lost value")), fileMode))
+	store = openStore(t, dataDirectory, Options{})
+	_, err = store.Directory().Get([]byte("c"))
+	requireError(t, err, ErrCorrupt)
+	requireNoError(t, store.Close())
+
+	requireNoError(t, os.Truncate(path, 0))
+	_, err = Open(dataDirectory, Options{Network: testNetwork})
+	requireError(t, err, ErrCorrupt)
+}

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"treecast/internal/core/inbox"
+)
+
+// progressInterval is the least time between two saves of a Progress that nothing awaits. It leaves
+// time for the syncs within the 30 s that inbox.Log allows.
+const progressInterval = 25 * time.Second
+
+// maxUnsyncedProgressCount versions divide the backlog of a full disk, so that retention can remove one part to make room for the next.
+const maxUnsyncedProgressCount = 32
+
+// progressVersion is the argument of the call of SetProgress with the number serial, from 1.
+type progressVersion struct {
+	value  *inbox.Progress
+	serial uint64
+}
+
+// progressState follows a Progress from unsynced through storable and the manifest to stored. diskLog.mutex guards it.
+type progressState struct {
+	// unsynced has the versions that await the sync of their entries, oldest first, and storable is the one before them.
+	unsynced []progressVersion
+	storable progressVersion
+	// stagedSerial is the version in the manifest, since saveTime.
+	lastSerial, urgentSerial, stagedSerial uint64
+	saveTime                               time.Time
+	stored                                 *inbox.Progress
+}
+
+func (state *progressState) getStorable() *inbox.Progress {
+	return cmp.Or(state.storable.value, state.stored)
+}
+
+func (log *diskLog) StoredProgress() *inbox.Progress {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.progress.stored
+}
+
+func (log *diskLog) SetProgress(progress *inbox.Progress, isUrgent bool) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	state := &log.progress
+	if state.lastSerial++; isUrgent {
+		state.urgentSerial = state.lastSerial
+	}
+	if state.unsynced = append(state.unsynced, progressVersion{progress, state.lastSerial}); len(state.unsynced) > maxUnsyncedProgressCount {
+		state.unsynced = deleteDensestVersion(state.unsynced)
+	}
+	log.updateStorableProgressLocked()
+}
+
+// deleteDensestVersion deletes the inner version that has the fewest entries between its neighbors.
+func deleteDensestVersion(versions []progressVersion) []progressVersion {
+	distances := make([]inbox.Position, len(versions)-2)
+	for index := range distances {
+		distances[index] = versions[index+2].value.LogEnd - versions[index].value.LogEnd
+	}
+	index := 1 + slices.Index(distances, slices.Min(distances))
+	return slices.Delete(versions, index, index+1)
+}
+
+func (log *diskLog) updateStorableProgressLocked() {
+	for state := &log.progress; len(state.unsynced) > 0 && state.unsynced[0].value.LogEnd <= log.root.getSyncedEnd(); {
+		state.storable = state.unsynced[0]
+		state.unsynced = slices.Delete(state.unsynced, 0, 1)
+		log.maintenanceSignal.send()
+	}
+}
+
+// countCoveredEntries returns the highest count of unsynced entries, up to maxCount, at which a Progress ends.
+func (log *diskLog) countCoveredEntries(maxCount int) (coveredCount int) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	for _, version := range log.progress.unsynced {
+		if count := int(version.value.LogEnd - log.root.getSyncedEnd()); count <= maxCount {
+			coveredCount = count
+		}
+	}
+	return coveredCount
+}
+
+// getProgressDelay returns the time until the storable Progress is due.
+func (log *diskLog) getProgressDelay() time.Duration {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	switch state := &log.progress; {
+	case state.getStorable() == state.stored:
+		return math.MaxInt64
+	case state.urgentSerial > state.stagedSerial, log.root.progress != state.stored,
+		log.getRetainedStartLocked(state.storable.value) > log.getRetainedStartLocked(state.stored):
+		return 0
+	default:
+		return progressInterval - time.Since(state.saveTime)
+	}
+}
+
+func (log *diskLog) saveProgressIfDue() error {
+	if log.getProgressDelay() > 0 {
+		return nil
+	}
+	if err := log.stageProgress(); err != nil {
+		return err
+	}
+	return log.writeManifest()
+}
+
+// stageProgress syncs the checkpoints, and then puts them and the storable Progress into the next manifest.
+func (log *diskLog) stageProgress() error {
+	log.mutex.Lock()
+	version := progressVersion{log.progress.getStorable(), log.progress.storable.serial}
+	log.mutex.Unlock()
+	ranges, err := log.syncCheckpoints()
+	if err != nil {
+		return err
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.root.progress, log.root.checkpointRanges = version.value, ranges
+	log.progress.stagedSerial, log.progress.saveTime = version.serial, time.Now()
+	return nil
+}
+
+// estimateProgressSize returns the encoded size of progress without its fixed fields.
+func estimateProgressSize(progress *inbox.Progress) int {
+	size := binary.Size(progress.Done) + binary.Size(progress.Gaps) + binary.Size(progress.EarlyKeys) +
+		binary.Size(progress.RetentionMarks) + binary.Size(progress.Migrated.ChannelGaps)
+	if progress.Epoch != nil {
+		size += len(progress.Epoch.Bytes())
+	}
+	if progress.Head != nil {
+		size += len(progress.Head.Bytes())
+	}
+	return size
+}
