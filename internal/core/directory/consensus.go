@@ -88,6 +88,7 @@ func (g *group) callRaft(operation func() error) {
 }
 
 func (g *group) releaseDelayed() {
+	g.db.updateSyncedCount()
 	for len(g.delayed) > 0 && g.delayed[0].writtenCount <= g.db.syncedCount {
 		for _, output := range g.delayed[0].messages {
 			g.routeRaftMessage(output)
