@@ -82,6 +82,9 @@ type Epoch struct {
 
 // SignEpoch returns the epoch after previous. For the first, previous is nil and base lists nothing.
 func SignEpoch(operator keys.OperatorPrivate, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
+	if previous != nil && base.Floor < previous.Base.Floor {
+		return nil, fmt.Errorf("the base has floor %d, but epoch %d has retired the keys of the positions before %d", base.Floor, previous.Number(), previous.Base.Floor)
+	}
 	encoded := appendFixed(nil, epochMagic, &base, source, previous.Number()+1)
 	for index := range previous.Number() {
 		term := previous.Terms[index]

@@ -1,0 +1,118 @@
+package gossip
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/rostertest"
+)
+
+func TestSlowNeighborLosesTheRosterDownload(t *testing.T) {
+	n, large := newNetwork(t), rostertest.NewNetwork(t, 100, nil)
+	target, next := n.peers[0], rostertest.SignUpdate(t, large.Operator, large.Roster, nil)
+	target.Rosters = roster.NewHistory(large.Roster, 0)
+	for _, neighbor := range target.links {
+		neighbor.roster.offer = next.Certificate()
+	}
+	n.run(sweepInterval)
+	slow := target.download.source
+	for first := range roster.Index(4) {
+		n.run(rosterChunkTimeout - time.Second)
+		if target.download.source != slow {
+			return
+		}
+		target.HandleFrame(n.now, slow.id, &wire.Frame{RosterChunk: &wire.RosterChunk{
+			Serial: next.Serial, Chunk: roster.Chunk{First: first, End: first + 1, Records: make([]byte, roster.MaxChunkSize)},
+		}})
+		target.HandleRosterChunkStored(n.now.Local, target.TakeRosterChunk() != nil)
+	}
+	t.Error("a neighbor that sends a chunk every 2 s still has the download")
+}
+
+func TestRosterThatOneLinkOffersAndNeverSuppliesIsNotInForce(t *testing.T) {
+	for _, isOutbound := range []bool{false, true} {
+		n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+		target, next := n.peers[0], rostertest.SignUpdate(t, other.Operator, other.Roster, nil)
+		n.run(2 * redialDelay)
+		target.Rosters = roster.NewHistory(other.Roster, 0)
+		withholder := target.links[slices.IndexFunc(target.links, func(l *link) bool { return l.isOutbound == isOutbound })]
+		withholder.roster.offer = next.Certificate()
+		if n.run(time.Second); isOutbound && !target.Rosters.IsStale(next.GetActivation()) {
+			t.Error("the node is not stale during its first download from an outbound neighbor")
+		}
+		n.run(rosterChunkTimeout)
+		for range 3 * rosterRetryDelay / sweepInterval {
+			if n.run(sweepInterval); target.Rosters.IsStale(next.GetActivation()) {
+				t.Fatalf("the node is stale after a failed download, and isOutbound is %t", isOutbound)
+			}
+		}
+	}
+}
+
+func TestShorterRosterOfMostNeighborsMakesTheNodeStale(t *testing.T) {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	target := n.peers[0]
+	shorter := signShorterRoster(t, other)
+	n.run(2 * redialDelay)
+	target.Rosters = roster.NewHistory(other.Roster, 0)
+	outboundCount := 0
+	for _, neighbor := range slices.Clone(target.links) {
+		if neighbor.roster.offer = shorter.Certificate(); neighbor.isOutbound {
+			outboundCount++
+		}
+		n.run(sweepInterval)
+		expected, isStale := outboundCount >= target.dialer.getQuorum(), target.Rosters.IsStale(shorter.GetActivation())
+		if refusal := target.Rosters.GetRefusal(); isStale != expected || (refusal != nil) != expected {
+			t.Errorf("with %d outbound offers, IsStale is %t and the refusal is %v", outboundCount, isStale, refusal)
+		}
+	}
+	if !target.Rosters.IsStale(shorter.GetActivation()) {
+		t.Error("the node is not stale, although all neighbors offer the roster")
+	}
+}
+
+// newConflictingNetwork returns a network in which all neighbors of peer 0 offer it a shorter roster.
+func newConflictingNetwork(t *testing.T) *network {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	n.run(2 * redialDelay)
+	n.setRosterOffers(n.peers[0], signShorterRoster(t, other).Certificate())
+	return n
+}
+
+func signShorterRoster(t *testing.T, signer rostertest.Network) *roster.Roster {
+	return rostertest.SignUpdate(t, signer.Operator, signer.Roster, func(_ *roster.Header, members []roster.Member) []roster.Member {
+		return members[:peerCount-1]
+	})
+}
+
+func (n *network) setRosterOffers(target *peer, offer *roster.Certificate) {
+	for _, neighbor := range target.links {
+		neighbor.roster.offer = offer
+	}
+	n.run(time.Second)
+}
+
+func TestNodeServesNoMessageWhileAConflictingRosterIsInForce(t *testing.T) {
+	n := newConflictingNetwork(t)
+	chain := n.signChain(1)
+	n.release(n.peers[0], chain...)
+	n.run(time.Second)
+	n.assertLogs(n.peers[1:])
+	n.setRosterOffers(n.peers[0], nil)
+	n.assertLogs(n.peers, chain...)
+}
+
+func TestRestartedNodeServesNoMessageWhileAConflictingRosterIsInForce(t *testing.T) {
+	n := newConflictingNetwork(t)
+	n.release(n.peers[0], n.signChain(1)...)
+	n.peers[0].tcpSide, n.peers[1].tcpSide = 1, 1
+	stored := n.peers[0].Rosters.GetConflicting()
+	n.start(0)
+	n.peers[0].Rosters.SetConflicting(stored)
+	if n.run(2 * redialDelay); n.peers[1].log.End() > 0 {
+		t.Error("peer 1 got the message before a quorum had offered the roster again")
+	}
+}
