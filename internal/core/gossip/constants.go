@@ -73,6 +73,8 @@ const (
 	// A link that misses a request is a last resort for a penalty that doubles.
 	minPenalty = 2 * time.Second
 	maxPenalty = time.Minute
+	// maxHistoryDelay is about the most by which history delays a new message on one link.
+	maxHistoryDelay = minRequestTimeout / 3
 	// wantLifetime is how long the failures of a download are remembered. It exceeds the time for which they bar a peer.
 	wantLifetime = 4 * maxRequestTimeout
 	// A node counts as downloading while minDownloadLinkCount links have open requests.

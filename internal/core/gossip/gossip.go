@@ -77,6 +77,8 @@ type Gossip struct {
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
 	nextServeAt    clock.Local
+	// isUplinkAwaited: since the last serveAll, an answer has waited for the uplink's budget.
+	isUplinkAwaited bool
 	// Until activeUntil, links may have offers to send. flushedSerial is the inbox's last serial at the last Flush.
 	activeUntil   clock.Local
 	flushedSerial uint64

@@ -54,7 +54,7 @@ type audit struct {
 // HandleLinkUp adds a link and greets the neighbor.
 func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.Index, isOutbound bool) {
 	added := &link{id: id, peer: peer, isOutbound: isOutbound, openedAt: now, heardAt: now}
-	added.puller.window = initialInboundWindow
+	added.puller = puller{window: initialInboundWindow, historyWindow: initialInboundWindow, minLatency: maxRequestTimeout}
 	added.server = server{liveAllowance: wire.MaxRequestCount, firstFloor: gossip.Inbox.Chain.Head().Floor}
 	if isOutbound {
 		finished := gossip.dialer.finishDial(peer)

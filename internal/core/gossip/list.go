@@ -56,8 +56,7 @@ func (gossip *Gossip) serveLists(now clock.Local, neighbor *link) {
 	if neighbor.lists.unanswered == nil {
 		return
 	}
-	if !gossip.Uplink.HasSpare(now) {
-		gossip.scheduleServeRetry(now)
+	if gossip.awaitUplink(now) {
 		return
 	}
 	reply, size := &wire.CheckpointReply{}, 0

@@ -18,11 +18,14 @@ const maxScannedCount = 1024
 
 // puller is the requesting side of a link.
 type puller struct {
-	requests     []request // unanswered, oldest first
-	window       int
-	hasSupplied  bool
-	penalty      time.Duration
-	penaltyUntil clock.Local
+	requests []request // unanswered, oldest first
+	window   int
+	// historyWindow bounds the open requests while history is added. minLatency is that of the fastest reply.
+	historyWindow int
+	minLatency    time.Duration
+	hasSupplied   bool
+	penalty       time.Duration
+	penaltyUntil  clock.Local
 }
 
 type request struct {
@@ -121,7 +124,7 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link, maxCount int) int {
 		gossip.pullOffers(now, neighbor, window)
 	}
 	if hasListed {
-		gossip.pullListed(now, neighbor, inbox.PriorityHistory, window-window/4) // room for live traffic
+		gossip.pullListed(now, neighbor, inbox.PriorityHistory, min(p.historyWindow, window-window/4)) // room for live traffic
 	}
 	return len(p.requests) - previousCount
 }
@@ -170,6 +173,12 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 		p.window = max(p.window/2, 1)
 	} else if now.Local >= p.penaltyUntil {
 		p.window = min(p.window+len(bodies), wire.MaxRequestCount)
+	}
+	// Bodies come in order, so history must not queue up ahead of new messages.
+	if p.minLatency = min(p.minLatency, latency); latency > p.minLatency+maxHistoryDelay {
+		p.historyWindow = max(p.historyWindow-(len(bodies)+1)/2, 1)
+	} else {
+		p.historyWindow = min(p.historyWindow+len(bodies), wire.MaxRequestCount)
 	}
 	// One slow neighbor must not stretch the timeout of all.
 	gossip.replyLatency += (min(latency, timeout) - gossip.replyLatency) / 32

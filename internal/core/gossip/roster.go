@@ -155,8 +155,7 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 	if request == nil {
 		return
 	}
-	if !gossip.Uplink.HasSpare(now) {
-		gossip.scheduleServeRetry(now)
+	if gossip.awaitUplink(now) {
 		return
 	}
 	state.request = nil

@@ -48,8 +48,8 @@ func (s *server) addLiveAllowance(count float64) {
 func (gossip *Gossip) renewAllowances(now clock.Instant) {
 	for _, neighbor := range gossip.links {
 		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
-		gossip.serve(now, neighbor, wire.MaxRequestCount)
 	}
+	gossip.serveAll(now)
 }
 
 func (gossip *Gossip) handleRequests(neighbor *link, requests []wire.Request) error {
@@ -77,6 +77,7 @@ func (gossip *Gossip) handleRequests(neighbor *link, requests []wire.Request) er
 
 // serveAll lets the links take turns until the requests or the uplink's budget run out.
 func (gossip *Gossip) serveAll(now clock.Instant) {
+	gossip.isUplinkAwaited = false
 	gossip.takeTurns(func(neighbor *link) bool {
 		gossip.serveLists(now.Local, neighbor)
 		gossip.serveRoster(now.Local, neighbor)
@@ -86,6 +87,14 @@ func (gossip *Gossip) serveAll(now clock.Instant) {
 
 func (gossip *Gossip) scheduleServeRetry(now clock.Local) {
 	gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
+}
+
+// awaitUplink reports whether an answer must wait for serveAll, because the budget is spent or others wait for it already.
+func (gossip *Gossip) awaitUplink(now clock.Local) bool {
+	if gossip.isUplinkAwaited = gossip.isUplinkAwaited || !gossip.Uplink.HasSpare(now); gossip.isUplinkAwaited {
+		gossip.scheduleServeRetry(now)
+	}
+	return gossip.isUplinkAwaited
 }
 
 // serve answers up to maxCount requests and returns their number. Those by fingerprint always
@@ -100,8 +109,7 @@ func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int
 		if next.entry != nil && s.liveAllowance < 1 {
 			break
 		}
-		if !gossip.Uplink.HasSpare(now.Local) && (next.entry == nil || gossip.Uplink.IsReserved(now.Local)) {
-			gossip.scheduleServeRetry(now.Local)
+		if (next.entry == nil || gossip.Uplink.IsReserved(now.Local) && !gossip.Uplink.HasSpare(now.Local)) && gossip.awaitUplink(now.Local) {
 			break
 		}
 		body, err := gossip.readBody(s, next)

@@ -14,7 +14,7 @@ func TestEachBodyAndCheckpointCrossesIntoAPeerOnce(t *testing.T) {
 	n := newNetworkOfSize(t, 20)
 	messages := n.signChain(300)
 	for index, released := range messages {
-		n.release(n.peers[0], released)
+		n.release(n.peers[index%len(n.peers)], released)
 		if index%10 == 0 {
 			n.run(100 * time.Millisecond)
 		}
@@ -22,7 +22,7 @@ func TestEachBodyAndCheckpointCrossesIntoAPeerOnce(t *testing.T) {
 	n.run(wantLifetime + 3*time.Second)
 	n.assertLogs(n.peers, messages...)
 	for _, checked := range n.peers[1:] {
-		if checked.bodyCount != len(messages) || checked.checkpointCount > len(n.signer.Checkpoints) || len(checked.wants) > 0 {
+		if checked.bodyCount != len(messages)-len(messages)/len(n.peers) || checked.checkpointCount > len(n.signer.Checkpoints) || len(checked.wants) > 0 {
 			t.Errorf("peer %d received %d bodies and %d checkpoints, and has %d wants", checked.Self, checked.bodyCount, checked.checkpointCount, len(checked.wants))
 		}
 	}
