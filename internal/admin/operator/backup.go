@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"treecast/internal/admin/appointment"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
@@ -23,7 +24,7 @@ const backupRevision = "backup\n"
 var ErrDirectoryKeyUnpublished = errors.New("no roster lists the directory node's new key yet, " +
 	"so the backup could not reach the network; repeat the command once the service has published one")
 
-// Backup copies the state, without the operator key and the directory node's log, to
+// Backup copies the state, without the operator key and its node's log and database, to
 // a new directory that can replace the operator's.
 func (operator *Operator) Backup(path string) error {
 	if _, err := os.Lstat(path); err == nil {
@@ -57,6 +58,12 @@ func (operator *Operator) readBackupFiles() (files []backupFile, err error) {
 		}
 		if newest != nil {
 			files = append(files, backupFile{rosterFileName, newest.Bytes()})
+		}
+		// It keeps a restored state from signing that epoch's number again.
+		if recorded, err := appointment.Record(operator.path).Read(registry.Operator); err != nil {
+			return err
+		} else if recorded != nil {
+			files = append(files, backupFile{appointment.RecordFileName, recorded.Bytes()})
 		}
 		var content bytes.Buffer
 		if _, err := registry.transaction.WriteTo(&content); err != nil {

@@ -71,6 +71,8 @@ type Health struct {
 	BroadcastRate        float64      `json:"broadcast_rate"`
 	AdmissionProbability float64      `json:"admission_probability"`
 	Canaries             CanaryReport `json:"canaries"`
+
+	Directories DirectoryHealth `json:"directory_set"`
 }
 
 // healthMonitor holds the part of Health that comes from the directory node.
@@ -176,6 +178,7 @@ func (server *server) describeHealth() Health {
 	if health.Canaries.Failure != "" {
 		warn("canary_failed", "the last canary broadcast failed: "+health.Canaries.Failure)
 	}
+	health.Warnings = append(health.Warnings, health.Directories.listWarnings()...)
 	return health
 }
 

@@ -41,5 +41,5 @@ func formatMetrics(health Health) (buffer []byte) {
 	} {
 		buffer = api.AppendMetric(buffer, metric.valueType, "treecast_operator_"+metric.name, metric.help, metric.value)
 	}
-	return buffer
+	return health.Directories.appendMetrics(buffer)
 }

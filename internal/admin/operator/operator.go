@@ -163,6 +163,9 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 		return Network{}, err
 	}
 	member, err := operator.createDirectoryNode(network)
+	if err == nil {
+		err = operator.createFirstEpoch(keys.NewOperatorPrivate(operatorSeed))
+	}
 	if err != nil {
 		return Network{}, err
 	}

@@ -112,10 +112,10 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	workers.Go(func() { server.sampleHealth(runCtx) })
 	workers.Go(func() { server.sendCanaries(runCtx) })
 	options.Logger.Info("operator service started", "join_address", addresses.Join, "metrics_address", addresses.GetMetricsAddress())
-	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), daemon.Options{
+	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), desk.AddObserver(daemon.Options{
 		Logger: options.Logger, SendOffer: server.addDirectoryOffer, ObserveStatus: server.monitor.observeStatus,
 		RosterFileChanges: server.rosterFileChanges,
-	})
+	}, server.surveyDirectories))
 	if nodeErr != nil && state.newest == nil && state.network.Serial != 0 {
 		nodeErr = fmt.Errorf("%w: %w", errRosterLost, nodeErr)
 	}

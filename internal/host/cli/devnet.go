@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
+	"treecast/internal/admin/appointment"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/devnet"
 )
@@ -22,6 +24,7 @@ const (
 type devnetCommand struct {
 	DataDir           string  `required:"" placeholder:"DIR" help:"Directory of the network. An existing network resumes."`
 	Nodes             *int    `placeholder:"N" help:"Number of nodes. Default: 16."`
+	Directories       *int    `placeholder:"N" help:"Number of directories, which are the nodes with the lowest indexes: 1, 4 or 6. Default: 4, and 6 from 16 nodes on."`
 	BasePort          *uint16 `placeholder:"P" help:"First of 2N loopback ports. Default: a free range."`
 	TreesPerRound     *uint32 `placeholder:"T" help:"Relay trees that each node emits per round, which limits its send rate. Default: 1."`
 	OnionKeyLifetimeS *uint32 `name:"onion-key-lifetime-s" placeholder:"S" help:"Seconds within which each relay replaces its onion key. Default: 3600."`
@@ -50,7 +53,10 @@ func (command *devnetCommand) Run() error {
 	defer cluster.StopAll()
 	defer stop() // before StopAll, whose exits HandleExit must not report
 
-	if err := startCluster(ctx, cluster); err != nil {
+	if err = startCluster(ctx, cluster); err == nil {
+		err = network.RepairDirectories(ctx)
+	}
+	if err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -63,15 +69,26 @@ func (command *devnetCommand) Run() error {
 	fmt.Printf("  treecast send --config %s hello\n", network.Nodes[0].ConfigFile)
 	fmt.Printf("  treecast tail --config %s --follow\n", network.Nodes[1].ConfigFile)
 	fmt.Printf("  treecast inbox --config %s\n", network.Nodes[1].ConfigFile)
+	var keeper sync.WaitGroup
+	defer keeper.Wait()
+	keeper.Go(func() {
+		network.KeepDirectories(ctx, func(err error) { fmt.Fprintf(os.Stderr, "A directory needs a new epoch: %v\n", err) })
+	})
 	network.RotateKeys(ctx, func(err error) { fmt.Fprintf(os.Stderr, "Relay keys are not rotated: %v\n", err) })
 	return nil
 }
 
 func (command *devnetCommand) openNetwork() (*devnet.Network, error) {
+	if command.Directories != nil {
+		if err := appointment.CheckCount(*command.Directories); err != nil {
+			return nil, fmt.Errorf("--directories: %w", err)
+		}
+	}
 	if !devnet.Exists(command.DataDir) {
 		return devnet.Generate(command.DataDir, devnet.Spec{
-			NodeCount: getValueOr(command.Nodes, defaultNodeCount),
-			BasePort:  int(getValueOr(command.BasePort, 0)),
+			NodeCount:      getValueOr(command.Nodes, defaultNodeCount),
+			DirectoryCount: getValueOr(command.Directories, 0),
+			BasePort:       int(getValueOr(command.BasePort, 0)),
 			EditRoster: func(parameters *roster.Parameters, _ []roster.Member) {
 				parameters.TreesPerRound = getValueOr(command.TreesPerRound, parameters.TreesPerRound)
 				parameters.OnionKeyLifetimeS = getValueOr(command.OnionKeyLifetimeS, defaultOnionKeyLifetimeS)
@@ -82,7 +99,14 @@ func (command *devnetCommand) openNetwork() (*devnet.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(
+	if network.Directories == nil {
+		var members []roster.Index
+		members, err = devnet.ChooseDirectories(network.Roster, getValueOr(command.Directories, 0))
+		network.SetDirectories(members)
+	} else {
+		err = checkResumeFlag("--directories", command.Directories, len(network.Directories))
+	}
+	err = errors.Join(err,
 		checkResumeFlag("--nodes", command.Nodes, len(network.Nodes)),
 		checkResumeFlag("--base-port", command.BasePort, network.GetPeerAddress(0).Port()),
 		checkResumeFlag("--trees-per-round", command.TreesPerRound, network.Roster.Parameters.TreesPerRound),

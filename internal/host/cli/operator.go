@@ -26,6 +26,7 @@ type operatorCommand struct {
 	Revoke           revokeCommand           `cmd:"" help:"Shut desks out, and cancel their invitations."`
 	Rotate           rotateCommand           `cmd:"" help:"Print an invitation with which a desk replaces its key or address, or returns after a revocation."`
 	RotateSigningKey rotateSigningKeyCommand `cmd:"" help:"Replace the key that signs rosters. It needs the operator key."`
+	Directories      directoriesCommand      `cmd:"" help:"Show or change the relays that sign checkpoints."`
 	Parameters       parametersCommand       `cmd:"" help:"List the network's parameters."`
 	Set              setCommand              `cmd:"" help:"Change parameters, unless that would break the anonymity promise."`
 	Status           operatorStatusCommand   `cmd:"" help:"Print the network's health."`
@@ -57,10 +58,11 @@ func (command *initCommand) Run(state *operator.Operator) error {
 		return err
 	}
 	fmt.Printf(`Created a network. Next:
-  1. Move %s to safe storage off this host. Only rotate-signing-key needs it.
+  1. Move %s to safe storage off this host. Only rotate-signing-key and changes of the directories need it.
   2. Let desks reach %s by TCP and UDP, and %s by TCP.
   3. Start "treecast operator serve", and leave it running.
   4. Invite desks with "treecast operator invite". The network starts once three of them relay.
+  5. Then name 4 or 6 relays with "treecast operator directories appoint". Until then, no tip is accepted while this host is down.
 `, state.GetOperatorKeyFile(), network.Addresses.Directory, network.Addresses.Join)
 	return nil
 }

@@ -174,8 +174,12 @@ func (command *revokeCommand) Run(state *operator.Operator) error {
 	if err := state.Revoke(command.Names); err != nil {
 		return err
 	}
+	quorumErr := checkDirectoryRevocation(state, command.Names)
 	if err := state.CheckRevocation(context.Background()); err != nil {
-		return fmt.Errorf("the revocation is stored, but may have no effect until a roster reaches the network: %w", err)
+		return errors.Join(fmt.Errorf("the revocation is stored, but may have no effect until a roster reaches the network: %w", err), quorumErr)
+	}
+	if quorumErr != nil {
+		return quorumErr
 	}
 	fmt.Println("Stored the revocation.", publicationNote)
 	return nil
@@ -207,5 +211,6 @@ func (command *rotateCommand) Run(state *operator.Operator) error {
 	if err != nil {
 		return err
 	}
+	warnOfDirectoryRotation(state, command.Name)
 	return printInvitation(os.Stdout, result)
 }

@@ -44,6 +44,9 @@ func printHealthFigures(health operator.Health) {
 	fmt.Printf("Changes:  %s\n", changes)
 	fmt.Printf("Faults:   about %.0f%% of relays are offline or drop cells; the bound is %.0f%%\n", 100*health.FaultShare, 100*health.FaultBound)
 	fmt.Printf("Load:     %.1f broadcasts/s; %.0f%% of submissions admitted\n", health.BroadcastRate, 100*health.AdmissionProbability)
+	if set := health.Directories; set.IsKnown && set.Epoch != 0 {
+		fmt.Printf("Chain:    height %d; %d of %d directories are live, and a checkpoint needs %d\n", set.Height, set.LiveCount, len(set.Directories), set.Quorum)
+	}
 	canaries := health.Canaries
 	fmt.Printf("Canaries: %d succeeded and %d failed", canaries.SucceededCount, canaries.FailedCount)
 	if canaries.SucceededCount > 0 {

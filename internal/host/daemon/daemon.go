@@ -132,6 +132,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.writeOutbox)
 	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
 	daemon.updater.fileChanges = options.RosterFileChanges
+	daemon.receiveEpochs(member)
 
 	daemon.diagnoser, err = diagnosis.New(diagnosis.Config{
 		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, Logger: daemon.logger,

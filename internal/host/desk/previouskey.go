@@ -86,7 +86,7 @@ func runWithPreviousKey(ctx context.Context, settings config.Node, options daemo
 	options.Logger.Warn("passing the roster on with the previous key", "reason", errKeyUnconfirmed)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err := daemon.Run(ctx, GetPreviousSettings(settings), addObserver(options, func(ctx context.Context, _ func() node.Status) {
+	err := daemon.Run(ctx, GetPreviousSettings(settings), AddObserver(options, func(ctx context.Context, _ func() node.Status) {
 		_ = wait.Sleep(ctx, duration)
 		cancel()
 	}))

@@ -36,7 +36,7 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 			isInForce <- watcher.waitUntilInForce(runCtx)
 			cancel(nil)
 		}()
-		err = runWithCurrentKey(runCtx, settings, addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
+		err = runWithCurrentKey(runCtx, settings, AddObserver(options, func(ctx context.Context, getStatus func() node.Status) {
 			if err := confirmKey(ctx, settings, getStatus, confirmationTimeout); err != nil {
 				cancel(err)
 			}
@@ -68,8 +68,8 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 	}
 }
 
-// addObserver returns options that run observe beside options.ObserveStatus.
-func addObserver(options daemon.Options, observe func(context.Context, func() node.Status)) daemon.Options {
+// AddObserver returns options that run observe beside options.ObserveStatus.
+func AddObserver(options daemon.Options, observe func(context.Context, func() node.Status)) daemon.Options {
 	other := options.ObserveStatus
 	options.ObserveStatus = func(ctx context.Context, getStatus func() node.Status) {
 		var observers sync.WaitGroup
@@ -95,7 +95,7 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 		options.IsKeyRefused = func(ctx context.Context) bool { return isKeyRefused(ctx, settings) }
 		keyRefusals := make(chan uint64)
 		options.KeyRefusals = keyRefusals
-		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
+		options = AddObserver(options, func(ctx context.Context, getStatus func() node.Status) {
 			fetchMissingRosters(ctx, settings, getStatus, watcher.logger, checkInHandlers{
 				handleKeyRefusal: func(serialInForce uint64) {
 					select {
@@ -106,11 +106,11 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 				handleShorterRoster: func(shorter *shorterRosterError) { watcher.cancelRun(shorter) },
 			})
 		})
-		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
+		options = AddObserver(options, func(ctx context.Context, getStatus func() node.Status) {
 			keepRosterFileCurrent(ctx, settings, getStatus, watcher.logger)
 		})
 	} else {
-		options = addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
+		options = AddObserver(options, func(ctx context.Context, getStatus func() node.Status) {
 			if shorter := waitForShorterRosterFile(ctx, settings, getStatus); shorter != nil {
 				watcher.cancelRun(shorter)
 			}

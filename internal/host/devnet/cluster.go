@@ -30,7 +30,7 @@ func NewNodeCommandFunc(executable string) CommandFunc {
 	return func(node Node) *exec.Cmd {
 		command := exec.Command(executable, "node", "--config", node.ConfigFile)
 		// A node selects one processor itself, but only after the Go runtime has
-		// allocated for every core. The directory adds processors when it signs.
+		// allocated for every core. A directory adds processors when it signs tokens.
 		if !node.IsDirectory {
 			command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
 		}

@@ -27,6 +27,7 @@ type ManifestNode struct {
 	APIToken    string `json:"api_token"`
 	PeerAddress string `json:"peer_address"`
 	LogFile     string `json:"log"`
+	IsDirectory bool   `json:"is_directory"`
 }
 
 // GetManifestPath returns the path of the network's manifest.
@@ -50,7 +51,7 @@ func (cluster *Cluster) WriteManifest() error {
 			Index: index, PID: cluster.getProcess(index).command.Process.Pid,
 			ConfigFile: node.ConfigFile, DataDir: node.Config.DataDir,
 			APIURL: node.Config.APIURL(), APIToken: node.Config.APIToken,
-			PeerAddress: cluster.GetPeerAddress(index).String(), LogFile: node.LogFile,
+			PeerAddress: cluster.GetPeerAddress(index).String(), LogFile: node.LogFile, IsDirectory: node.IsDirectory,
 		})
 	}
 	encoded, err := json.MarshalIndent(manifest, "", "  ")

@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"treecast/client"
+	"treecast/internal/admin/appointment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
@@ -49,10 +50,14 @@ type Spec struct {
 	// BasePort is the first of 2*NodeCount ports: node i has BasePort+2i for peers
 	// and BasePort+2i+1 for its API. If it is 0, Generate finds free ports.
 	BasePort int
+	// Directories are the members of the first epoch. If it is nil, ChooseDirectories selects DirectoryCount.
+	Directories    []roster.Index
+	DirectoryCount int
 	// EditRoster, if not nil, may change the default parameters and each member's
 	// address, domain and relay flag before the roster is signed.
 	EditRoster func(*roster.Parameters, []roster.Member)
-	// EditConfig, if not nil, may change a node's configuration before it is saved.
+	// EditConfig, if not nil, may change a node's configuration before it is saved. The longest
+	// retention then bounds history_s and history_mib.
 	EditConfig func(index int, node *config.Node)
 }
 
@@ -63,8 +68,11 @@ type Network struct {
 	Roster    *roster.Roster
 	// Nodes is in roster order.
 	Nodes []Node
+	// Directories are those of the latest epoch at Open or Generate. A network of an earlier release has none.
+	Directories []roster.Index
 
-	ports *reservation
+	ports            *reservation
+	appointmentMutex sync.Mutex
 }
 
 // Node locates one member's files and API.
@@ -74,7 +82,7 @@ type Node struct {
 	LogFile    string
 	Config     config.Node
 	Client     *client.Client
-	// IsDirectory is as in the roster.
+	// IsDirectory: the node is in Network.Directories.
 	IsDirectory bool
 }
 
@@ -90,7 +98,7 @@ func Generate(directory string, spec Spec) (*Network, error) {
 	if err := checkNodeCount(spec.NodeCount); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(getNodeDirectory(directory, 0), dataDirName)); err == nil || Exists(directory) {
+	if _, err := os.Stat(filepath.Join(getNodeDirectory(directory, 0), dataDirName, "inbox")); err == nil || Exists(directory) {
 		return nil, fmt.Errorf("%s already holds a roster or node data; a new network needs another directory", directory)
 	}
 	ports, err := reserveRange(spec.BasePort, spec.NodeCount)
@@ -169,7 +177,7 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 			Address: endpoints[index].peer,
 			Domain:  roster.Domain(index),
 			IsRelay: true,
-			// Node 0 doubles as the operator's directory.
+			// Node 0 doubles as the operator's node.
 			IsDirectory: index == 0,
 		}
 	}
@@ -178,6 +186,8 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 	if spec.EditRoster != nil {
 		spec.EditRoster(&parameters, members)
 	}
+	configs := buildConfigs(spec, endpoints, operator.Public())
+	limitHistory(&parameters, configs)
 	tokenKey, err := rsatoken.DeriveKey(drawSeed(), members)
 	if err != nil {
 		return err
@@ -186,22 +196,46 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 	if err != nil {
 		return err
 	}
+	if spec.Directories == nil {
+		if spec.Directories, err = ChooseDirectories(signed, spec.DirectoryCount); err != nil {
+			return err
+		}
+	}
 	for index, seed := range memberSeeds {
 		if !endpoints[index].api.IsValid() { // It runs on another host.
 			continue
 		}
-		settings := newNodeConfig(operator.Public(), endpoints[index].api)
-		if spec.EditConfig != nil {
-			spec.EditConfig(index, &settings)
-		}
-		if err := writeNode(getNodeDirectory(directory, index), settings, seed); err != nil {
+		if err := writeNode(getNodeDirectory(directory, index), configs[index], seed); err != nil {
 			return err
 		}
 	}
 	if err := config.WriteOperatorKey(filepath.Join(directory, operatorKeyFileName), operatorSeed); err != nil {
 		return err
 	}
+	if err := writeFirstEpoch(directory, operator, spec.Directories, endpoints, drawSeed); err != nil {
+		return err
+	}
 	return replaceFile(filepath.Join(directory, rosterFileName), signed.Bytes())
+}
+
+// buildConfigs includes the nodes of other hosts, so that all hosts derive the same roster.
+func buildConfigs(spec Spec, endpoints []endpoint, operator keys.OperatorPublic) []config.Node {
+	configs := make([]config.Node, spec.NodeCount)
+	for index := range configs {
+		if configs[index] = newNodeConfig(operator, endpoints[index].api); spec.EditConfig != nil {
+			spec.EditConfig(index, &configs[index])
+		}
+	}
+	return configs
+}
+
+// limitHistory lowers the history to the longest retention in configs, which a relay would otherwise exceed.
+func limitHistory(parameters *roster.Parameters, configs []config.Node) {
+	var seconds, mebibytes int64 = 1, 1
+	for _, settings := range configs {
+		seconds, mebibytes = max(seconds, int64(settings.RetentionAge.Seconds())), max(mebibytes, settings.RetentionBytes>>20)
+	}
+	parameters.HistoryS, parameters.HistoryMiB = uint32(min(int64(parameters.HistoryS), seconds)), uint32(min(int64(parameters.HistoryMiB), mebibytes))
 }
 
 // checkOperatorKeyIsReplaceable returns an error if directory holds an operator key that no earlier
@@ -284,8 +318,12 @@ func loadNetwork(directory string, isLocal func(index int) bool) (*Network, erro
 		if network.Nodes[index], err = loadNode(directory, index); err != nil {
 			return nil, err
 		}
-		network.Nodes[index].IsDirectory = network.Roster.Member(roster.Index(index)).IsDirectory
 	}
+	recorded, err := appointment.Record(directory).Read(first.Config.OperatorKey)
+	if err != nil {
+		return nil, err
+	}
+	network.SetDirectories(appointment.ListMembers(recorded))
 	return network, nil
 }
 

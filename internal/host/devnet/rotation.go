@@ -74,7 +74,7 @@ func (network *Network) publishOffers(queue *rotation.Queue, now time.Time) erro
 	header := newest.Header
 	header.Serial, header.Seed = header.Serial+1, drawRandomSeed()
 	header.ActivationRound = getRound(baseActivationDelay+time.Duration(len(members))*activationDelayPerNode) + 1
-	operator, err := config.ReadOperatorKey(filepath.Join(network.Directory, operatorKeyFileName))
+	operator, err := network.readOperatorKey()
 	if err != nil {
 		return err
 	}

@@ -114,10 +114,10 @@ func (transport *Transport) authenticatePeer(connection *net.TCPConn, role func(
 	stream := &stream{Conn: connection, counters: &transport.counters}
 	link := &link{stream: stream, session: role(stream, config), counters: &transport.counters, hasInput: true}
 	err := link.session.HandshakeContext(ctx)
-	if err == nil && link.session.ConnectionState().NegotiatedProtocol == checkProtocol {
+	if answerCall := transport.findCallHandler(link.session.ConnectionState().NegotiatedProtocol); err == nil && answerCall != nil {
 		defer connection.Close()
 		defer context.AfterFunc(transport.lifetime, func() { _ = connection.Close() })()
-		transport.answerCheck(link.session)
+		answerCall(link.session)
 		return nil
 	}
 	if err == nil {

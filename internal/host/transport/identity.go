@@ -53,7 +53,7 @@ func newLinkIdentity(config Config) (*linkIdentity, error) {
 	identity.config = &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		NextProtos:                  []string{identity.protocol, checkProtocol},
+		NextProtos:                  []string{identity.protocol, checkProtocol, operatorProtocol},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		ClientAuth:                  tls.RequireAnyClientCert,
@@ -61,7 +61,7 @@ func newLinkIdentity(config Config) (*linkIdentity, error) {
 		// peer holds the certificate's key.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol == checkProtocol {
+			if state.NegotiatedProtocol == checkProtocol || state.NegotiatedProtocol == operatorProtocol {
 				return nil
 			}
 			_, err := identity.identifyPeer(state)

@@ -8,6 +8,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/netip"
@@ -50,6 +51,8 @@ type Transport struct {
 	identity *linkIdentity
 	// isStorageFailing is nil before SetStorageCheck.
 	isStorageFailing atomic.Pointer[func() bool]
+	// handleOperator is nil before SetOperatorHandler.
+	handleOperator func(*tls.Conn)
 
 	// lifetime ends at Close.
 	lifetime   context.Context

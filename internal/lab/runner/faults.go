@@ -14,9 +14,21 @@ import (
 // applyEvents carries out the plan's events, each on all of its peers at once. After
 // a restart of the host, it begins with those that fell into the outage.
 func (run *runner) applyEvents(ctx context.Context) {
+	var lastAppointment chan struct{}
 	for _, event := range run.plan.Events[run.countAppliedEvents():] {
 		if !run.sleepUntil(ctx, event.At) {
 			return
+		}
+		if event.Kind == scenario.EventIssueEpoch && run.isOperatorHost() {
+			previous, done := lastAppointment, make(chan struct{})
+			lastAppointment = done
+			run.startRequiredTask(func() {
+				defer close(done)
+				if previous != nil {
+					<-previous
+				}
+				run.issueEpoch(ctx, event)
+			})
 		}
 		var group sync.WaitGroup
 		for _, index := range event.Peers {
@@ -25,6 +37,20 @@ func (run *runner) applyEvents(ctx context.Context) {
 			}
 		}
 		group.Wait()
+	}
+}
+
+// isOperatorHost selects the one host that signs epochs, so that no two share a number.
+func (run *runner) isOperatorHost() bool { return run.peerByIndex[run.plan.Directories[0]] != nil }
+
+// issueEpoch repeats the appointment while other faults prevent it, as an operator would.
+func (run *runner) issueEpoch(ctx context.Context, event scenario.Event) {
+	for ; ctx.Err() == nil; run.sleepUntil(ctx, run.now()+time.Second) {
+		err := run.cluster.AppointDirectories(ctx, event.Directories)
+		if err == nil {
+			return
+		}
+		run.printProgress("the directories are not replaced yet: %v", err)
 	}
 }
 

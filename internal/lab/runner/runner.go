@@ -194,6 +194,11 @@ func (run *runner) runLoad(parent context.Context) error {
 	for _, task := range []func(context.Context){run.applyEvents, run.dispatchSubmissions, run.measure} {
 		run.startRequiredTask(func() { task(ctx) })
 	}
+	if run.isOperatorHost() {
+		run.tasks.Go(func() {
+			run.cluster.KeepDirectories(ctx, func(err error) { run.printProgress("a directory needs a new epoch: %v", err) })
+		})
+	}
 	run.tasks.Go(func() { run.sampleHost(ctx) })
 	run.tasks.Go(func() { run.reportProgress(ctx) })
 	// Two polls in a row rule out the instant between an answer and a chained submission.

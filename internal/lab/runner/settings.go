@@ -50,12 +50,12 @@ func generateNetwork(plan *scenario.Plan, options Options, host record.Host) (*d
 // buildSpec translates the settings that the roster and the node configurations can express.
 func buildSpec(plan *scenario.Plan) devnet.Spec {
 	return devnet.Spec{
-		NodeCount: plan.PeerCount,
+		NodeCount: plan.PeerCount, Directories: plan.Directories,
 		EditRoster: func(parameters *roster.Parameters, members []roster.Member) {
 			*parameters = plan.Parameters
 			for index, planned := range plan.Peers {
 				members[index].Domain, members[index].IsRelay = planned.Host, planned.IsRelay()
-				members[index].IsDirectory = planned.IsDirectory
+				members[index].IsDirectory = planned.IsMonitor
 			}
 		},
 		EditConfig: func(index int, node *config.Node) {

@@ -1,0 +1,204 @@
+package appointment
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/wait"
+)
+
+const (
+	// sampleSize relays are asked for their newest checkpoint. Most relays have each accepted
+	// message, so the answers of most of the sample include it.
+	sampleSize   = 128
+	pollInterval = 200 * time.Millisecond
+)
+
+// Appointment is the operator's decision on the next set of directories.
+type Appointment struct {
+	Roster   *roster.Roster
+	Operator keys.OperatorPrivate
+	Record   Record
+	// ChooseMembers returns the next set, given the present one.
+	ChooseMembers func(present []roster.Index) ([]roster.Index, error)
+	// DescribeMember names a member in an error.
+	DescribeMember func(roster.Index) string
+	// RebuildsIndex selects chain.IndexFromFloor even if a directory claims to have the index.
+	RebuildsIndex bool
+}
+
+// CheckCount returns an error unless an epoch can have count directories.
+func CheckCount(count int) error {
+	if !slices.Contains([]int{1, 4, chain.MaxDirectoryCount}, count) {
+		return fmt.Errorf("the directory count is %d; expected 4 or 6, which tolerate a corrupt one, or 1", count)
+	}
+	return nil
+}
+
+// Publish signs the next epoch, gives it to the relays, and waits until its directories have signed a
+// checkpoint. It returns the epoch with an error too, once that has been signed.
+func (appointment Appointment) Publish(ctx context.Context) (*chain.Epoch, error) {
+	lock, err := appointment.Record.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	recorded, err := appointment.Record.Read(appointment.Operator.Public())
+	if err != nil {
+		return nil, err
+	}
+	caller := Caller{appointment.Roster, NewOfflineSigner(appointment.Operator)}
+	sample := caller.SampleRelays(sampleSize)
+	survey := caller.SurveyRelays(ctx, slices.Concat(sample, ListMembers(recorded)))
+	present := ListMembers(survey.Epoch)
+	if survey.Epoch == nil {
+		present = ListMembers(recorded)
+	}
+	if err := survey.checkMajority(sample); err != nil {
+		return nil, err
+	}
+	directories, err := appointment.collectKeys(ctx, survey, present)
+	if err != nil {
+		return nil, err
+	}
+	// The chain may have advanced during the timeouts above, and the epoch voids all after its base.
+	relays := survey.listAnswering(slices.Collect(maps.Keys(survey.errors)))
+	survey.callRelays(ctx, relays, Request{})
+	epoch, err := appointment.signEpoch(ctx, survey, recorded, directories)
+	if err == nil {
+		err = errors.Join(survey.checkMajority(sample), context.Cause(ctx))
+	}
+	if err == nil {
+		err = appointment.Record.write(epoch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return epoch, survey.waitUntilSigning(ctx, relays, epoch)
+}
+
+func (survey *Survey) checkMajority(sample []roster.Index) error {
+	if answerCount := len(survey.listAnswering(sample)); 2*answerCount <= len(sample) {
+		silent := sample[slices.IndexFunc(sample, func(relay roster.Index) bool { return survey.errors[relay] != nil })]
+		return fmt.Errorf("only %d of %d relays answer, so the newest checkpoint is unknown; most must run this release, and be reachable from here (member %d: %w)",
+			answerCount, len(sample), silent, survey.errors[silent])
+	}
+	return nil
+}
+
+// collectKeys lets a present directory that does not answer keep its key, as long as a quorum does answer.
+func (appointment Appointment) collectKeys(ctx context.Context, survey *Survey, present []roster.Index) ([]chain.Directory, error) {
+	members, err := appointment.ChooseMembers(slices.Clone(present))
+	if err != nil {
+		return nil, err
+	}
+	for index, member := range members {
+		if slices.Contains(members[:index], member) {
+			return nil, fmt.Errorf("%s would be a directory twice", appointment.DescribeMember(member))
+		}
+		if _, isRelay := appointment.Roster.RelayRank(member); !isRelay {
+			return nil, fmt.Errorf("%s cannot be a directory, because roster %d does not list it as a relay", appointment.DescribeMember(member), appointment.Roster.Serial)
+		}
+	}
+	if err := CheckCount(len(members)); err != nil {
+		return nil, err
+	}
+	survey.callRelays(ctx, members, Request{NeedsKey: true})
+	var term chain.Term
+	hasQuorum := 2*len(survey.listAnswering(members)) > len(members)
+	for _, member := range members {
+		directory := chain.Directory{Member: member, Key: survey.reports[member].Key}
+		if err := survey.errors[member]; err != nil {
+			index := slices.Index(ListMembers(survey.Epoch), member)
+			if index < 0 || !hasQuorum {
+				return nil, fmt.Errorf("cannot get the directory key of %s: %w", appointment.DescribeMember(member), err)
+			}
+			directory = survey.Epoch.GetTerm().Directories[index]
+		}
+		term.Directories = append(term.Directories, directory)
+	}
+	return term.Directories, nil
+}
+
+func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, recorded *chain.Epoch, directories []chain.Directory) (*chain.Epoch, error) {
+	base, err := survey.findBase(ctx)
+	if err != nil {
+		return nil, err
+	}
+	source := chain.IndexInherited
+	if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base)) {
+		source = chain.IndexFromFloor
+	}
+	return chain.SignEpoch(appointment.Operator, skipNumbers(survey.Epoch, recorded.Number(), base), base, source, directories)
+}
+
+// skipNumbers extends published, which may be nil, by empty terms up to lastUsed. An epoch that was
+// signed and has reached no relay thus keeps its number, and voids nothing.
+func skipNumbers(published *chain.Epoch, lastUsed chain.EpochNumber, base chain.Header) *chain.Epoch {
+	extended, empty := &chain.Epoch{}, chain.Term{First: base.Listed.End}
+	if published != nil {
+		extended.Terms, empty.Directories = slices.Clone(published.Terms), published.GetTerm().Directories
+	}
+	for extended.Number() < lastUsed {
+		extended.Terms = append(extended.Terms, empty)
+	}
+	return extended
+}
+
+// findBase returns the head or, after a conflict, a checkpoint on which all relays that have one agree.
+func (survey *Survey) findBase(ctx context.Context) (chain.Header, error) {
+	base, relays := survey.Head, survey.listAnswering(slices.Collect(maps.Keys(survey.errors)))
+	for isDisputed := survey.HasConflict; isDisputed; {
+		if base.ReplicatedEnd <= survey.Epoch.Base.Listed.End {
+			return survey.Epoch.Base, nil
+		}
+		position, earlier := min(base.ReplicatedEnd, max(base.Listed.First, 1))-1, survey.caller.newSurvey()
+		earlier.callRelays(ctx, relays, Request{Position: &position})
+		hashes := map[chain.Hash]bool{}
+		for _, report := range earlier.reports {
+			if checkpoint := survey.verifyCheckpoint(report); checkpoint != nil && checkpoint.Listed.Contains(position) {
+				base, hashes[checkpoint.Hash()] = checkpoint.Header, true
+			}
+		}
+		if len(hashes) == 0 {
+			return base, fmt.Errorf("the directories have signed two chains, and no relay has the checkpoint of position %d, which precedes the conflict", position)
+		}
+		isDisputed = len(hashes) > 1
+	}
+	return base, nil
+}
+
+// hasIndex asks again, because the directories' earlier answers can be older than base.
+func (survey *Survey) hasIndex(ctx context.Context, base chain.Header) bool {
+	later := survey.caller.newSurvey()
+	later.callRelays(ctx, survey.listAnswering(ListMembers(survey.Epoch)), Request{})
+	for _, report := range later.reports {
+		if report.Index.First <= base.IndexStart && report.Index.End >= base.Listed.End {
+			return true
+		}
+	}
+	return false
+}
+
+func (survey *Survey) waitUntilSigning(ctx context.Context, relays []roster.Index, epoch *chain.Epoch) error {
+	for {
+		survey.callRelays(ctx, relays, Request{Epoch: epoch.Bytes()})
+		switch {
+		case survey.Epoch.Number() >= epoch.Number() && !bytes.Equal(survey.Epoch.Bytes(), epoch.Bytes()):
+			return fmt.Errorf("another holder of the operator key has published epoch %d meanwhile; repeat the command on one host", survey.Epoch.Number())
+		case survey.Head.Epoch == epoch.Number():
+			return nil
+		case wait.Sleep(ctx, pollInterval) != nil:
+			return fmt.Errorf("epoch %d is published, but its directories have signed no checkpoint yet: %w", epoch.Number(), context.Cause(ctx))
+		}
+		relays = ListMembers(epoch)
+	}
+}

@@ -1,0 +1,136 @@
+// Package appointment changes the set of directories: the operator's call to a relay (call.go), what
+// the answers show (survey.go), and the signing and publication of an epoch (appoint.go).
+//
+// It needs neither the operator's service nor a running chain.
+package appointment
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/transport"
+)
+
+// These allow for base64, which a request applies twice.
+const (
+	maxRequestSize = 2 * chain.MaxEpochSize
+	maxReportSize  = 2 * (chain.MaxEpochSize + chain.MaxCheckpointSize)
+)
+
+// Request is the operator's part of a call. The zero value only asks for a Report.
+type Request struct {
+	// NeedsKey makes the relay create a directory's database unless it has one. It takes NewOfflineSigner.
+	NeedsKey bool `json:"needs_key,omitempty"`
+	// Epoch is an encoded epoch for the relay to adopt.
+	Epoch []byte `json:"epoch,omitempty"`
+	// Position, if not nil, selects the checkpoint that lists it in place of the newest.
+	Position *chain.Position `json:"position,omitempty"`
+}
+
+// Report is a relay's answer. Only Epoch and Checkpoint can be verified.
+type Report struct {
+	// Error is why the relay has refused or failed the request. The other fields are then empty.
+	Error       string `json:"error,omitempty"`
+	Epoch       []byte `json:"epoch,omitempty"`
+	Checkpoint  []byte `json:"checkpoint,omitempty"`
+	IsFresh     bool   `json:"fresh,omitempty"`
+	HasConflict bool   `json:"conflict,omitempty"`
+	// Key is zero if the relay has no directory's database.
+	Key       chain.DirectoryKey `json:"key,omitzero"`
+	IsSigning bool               `json:"signing,omitempty"`
+	IsLeader  bool               `json:"leader,omitempty"`
+	// Failure is why this directory has stopped until the next epoch, or empty.
+	Failure string `json:"failure,omitempty"`
+	// Index has the listings whose index the relay can give to the directories of the next epoch.
+	Index chain.Range `json:"index,omitzero"`
+}
+
+type signedRequest struct {
+	Request    []byte            `json:"request"`
+	Delegation roster.Delegation `json:"delegation"`
+	Signature  []byte            `json:"signature"`
+}
+
+// NewOfflineSigner returns a signer that shows possession of the operator key. It can sign no roster.
+func NewOfflineSigner(operator keys.OperatorPrivate) roster.Signer {
+	var seed [keys.Size]byte
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never fails.
+	return roster.NewSigner(operator, keys.NewSigningPrivate(seed), 0)
+}
+
+// computeDigest binds an encoded request to its TLS session, so that no relay can replay it to another.
+func computeDigest(session *tls.Conn, request []byte) ([sha256.Size]byte, error) {
+	const label = "treecast operator request"
+	state := session.ConnectionState()
+	binding, err := state.ExportKeyingMaterial(label, nil, sha256.Size)
+	return sha256.Sum256(slices.Concat([]byte(label), binding, request)), err
+}
+
+// Caller calls the relays of a roster in the operator's name.
+type Caller struct {
+	Roster *roster.Roster
+	Signer roster.Signer
+}
+
+// CallRelay returns the relay's report, or its Error.
+func (caller Caller) CallRelay(ctx context.Context, relay roster.Index, request Request) (report Report, err error) {
+	err = transport.CallRelay(ctx, caller.Roster, relay, func(session *tls.Conn) error {
+		encoded, _ := json.Marshal(request) // No field can fail.
+		digest, err := computeDigest(session, encoded)
+		if err == nil {
+			err = json.NewEncoder(session).Encode(signedRequest{encoded, caller.Signer.Delegation, caller.Signer.Key.Sign(digest)})
+		}
+		if err != nil {
+			return err
+		}
+		return json.NewDecoder(io.LimitReader(session, maxReportSize)).Decode(&report)
+	})
+	if err == nil && report.Error != "" {
+		err = fmt.Errorf("it answers %.300q", report.Error)
+	}
+	return report, err
+}
+
+// AnswerCall is the relay's side. It passes only an authorized request to handle.
+func AnswerCall(session *tls.Conn, members *roster.Roster, handle func(Request) (Report, error)) {
+	var report Report
+	request, err := readRequest(session, members)
+	if err == nil {
+		report, err = handle(request)
+	}
+	if err != nil {
+		report = Report{Error: err.Error()}
+	}
+	_ = json.NewEncoder(session).Encode(report) // It fails only if the caller has gone.
+}
+
+func readRequest(session *tls.Conn, members *roster.Roster) (request Request, err error) {
+	var signed signedRequest
+	if err := json.NewDecoder(io.LimitReader(session, maxRequestSize)).Decode(&signed); err != nil {
+		return request, err
+	}
+	delegation := signed.Delegation
+	digest, err := computeDigest(session, signed.Request)
+	if err != nil || delegation.Verify(members.Operator()) != nil || !delegation.Key.Verify(digest, signed.Signature) {
+		return request, errors.New("the request is not signed by this network's operator")
+	}
+	switch err := json.Unmarshal(signed.Request, &request); {
+	case err != nil || delegation.MaxSerial == 0:
+		return request, err
+	case delegation.MaxSerial < members.Serial:
+		return request, fmt.Errorf("roster %d has retired the request's signing key", members.Serial)
+	case request.NeedsKey:
+		return request, errors.New("only the operator key can appoint a directory")
+	}
+	return request, nil
+}

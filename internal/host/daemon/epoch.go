@@ -1,0 +1,84 @@
+package daemon
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"path/filepath"
+	"time"
+
+	"treecast/internal/admin/appointment"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+)
+
+// A stored checkpoint is read in the background, so the request polls for it.
+const (
+	checkpointReadInterval    = 20 * time.Millisecond
+	maxCheckpointReadAttempts = 100
+)
+
+// receiveEpochs passes a new network's first epoch to the core, and lets the operator's calls pass later ones.
+func (daemon *daemon) receiveEpochs(member *membership) {
+	first, err := appointment.Record(filepath.Dir(member.file)).ReadFirstEpoch(member.operator)
+	if err != nil {
+		daemon.logger.Warn("the first epoch is not applied", "error", err)
+	} else if first != nil {
+		daemon.driver.passEpoch(first)
+	}
+	daemon.transport.SetOperatorHandler(func(session *tls.Conn) {
+		members, _ := daemon.driver.getRosterAndTime()
+		appointment.AnswerCall(session, members, func(request appointment.Request) (appointment.Report, error) {
+			return daemon.answerOperator(request, member.operator)
+		})
+	})
+}
+
+func (driver *driver) passEpoch(epoch *chain.Epoch) {
+	driver.runEvent(func(now clock.Local) { driver.core.HandleEpoch(now, epoch) })
+}
+
+func (daemon *daemon) answerOperator(request appointment.Request, operator keys.OperatorPublic) (report appointment.Report, err error) {
+	if request.NeedsKey {
+		if _, err := daemon.store.CreateDirectoryKey(); err != nil {
+			return report, err
+		}
+	}
+	if request.Epoch != nil {
+		epoch, err := chain.ParseEpoch(request.Epoch, operator)
+		if err != nil {
+			return report, err
+		}
+		daemon.driver.passEpoch(epoch)
+	}
+	_, status := daemon.driver.getRosterAndStatus()
+	report = appointment.Report{
+		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict,
+		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Failure: status.Directory.Failure, Index: status.Directory.Index,
+	}
+	if key := daemon.store.Directory().GetKey(); key != nil {
+		report.Key = chain.DirectoryKey(key.Public().(ed25519.PublicKey))
+	}
+	if status.Chain.Epoch != nil {
+		report.Epoch = status.Chain.Epoch.Bytes()
+	}
+	checkpoint := status.Chain.HeadCheckpoint
+	if request.Position != nil {
+		checkpoint, err = daemon.readCheckpoint(*request.Position)
+	}
+	if checkpoint != nil {
+		report.Checkpoint = checkpoint.Bytes()
+	}
+	return report, err
+}
+
+func (daemon *daemon) readCheckpoint(position chain.Position) (checkpoint *chain.Checkpoint, err error) {
+	for range maxCheckpointReadAttempts {
+		daemon.driver.runEvent(func(clock.Local) { checkpoint, err = daemon.store.Log().ReadCheckpoint(position) })
+		if err == nil {
+			break
+		}
+		time.Sleep(checkpointReadInterval)
+	}
+	return checkpoint, err
+}
