@@ -14,6 +14,35 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The share of faulty relays is near the bound. Revoke relays that are gone, or admit more.
+      - alert: TreecastCheckpointsStopped
+        expr: treecast_operator_checkpoint_fresh == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No new checkpoint arrives, so tips are delivered but stay pending. "treecast operator directories" shows why.
+      - alert: TreecastCheckpointConflict
+        expr: treecast_operator_checkpoint_conflict == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The directories have signed two different chains. No tip is accepted until you appoint directories again.
+      - alert: TreecastDirectoryQuorumAtRisk
+        expr: treecast_operator_directories_live <= treecast_operator_directory_quorum and treecast_operator_directories >= 4
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Only {{ $value }} directories are live, so none may fail. Restart or replace the others.
+      - alert: TreecastTooFewDirectories
+        expr: treecast_operator_directories < 4
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Acceptance depends on one host. Run "treecast operator directories appoint" with 4 or 6 relays.
+      - alert: TreecastVerdictOverdue
+        expr: treecast_operator_oldest_pooled_seconds > 30 and treecast_operator_checkpoint_fresh == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A tip has had no verdict for {{ $value | humanizeDuration }}. The leading directory may be leaving it out.
       - alert: TreecastCanariesFailing
         expr: increase(treecast_operator_canaries_failed_total[5m]) > 0 and increase(treecast_operator_canaries_succeeded_total[5m]) == 0
         labels: {severity: critical}

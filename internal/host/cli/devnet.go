@@ -10,6 +10,7 @@ import (
 
 	"treecast/internal/admin/appointment"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
 )
 
@@ -22,12 +23,24 @@ const (
 )
 
 type devnetCommand struct {
-	DataDir           string  `required:"" placeholder:"DIR" help:"Directory of the network. An existing network resumes."`
-	Nodes             *int    `placeholder:"N" help:"Number of nodes. Default: 16."`
-	Directories       *int    `placeholder:"N" help:"Number of directories, which are the nodes with the lowest indexes: 1, 4 or 6. Default: 4, and 6 from 16 nodes on."`
-	BasePort          *uint16 `placeholder:"P" help:"First of 2N loopback ports. Default: a free range."`
-	TreesPerRound     *uint32 `placeholder:"T" help:"Relay trees that each node emits per round, which limits its send rate. Default: 1."`
-	OnionKeyLifetimeS *uint32 `name:"onion-key-lifetime-s" placeholder:"S" help:"Seconds within which each relay replaces its onion key. Default: 3600."`
+	DataDir           string         `required:"" placeholder:"DIR" help:"Directory of the network. An existing network resumes."`
+	Nodes             *int           `placeholder:"N" help:"Number of nodes. Default: 16."`
+	Directories       *int           `placeholder:"N" help:"Number of directories, which are the nodes with the lowest indexes: 1, 4 or 6. Default: 4, and 6 from 16 nodes on."`
+	BasePort          *uint16        `placeholder:"P" help:"First of 2N loopback ports. Default: a free range."`
+	TreesPerRound     *uint32        `placeholder:"T" help:"Relay trees that each node emits per round, which limits its send rate. Default: 1."`
+	OnionKeyLifetimeS *uint32        `name:"onion-key-lifetime-s" placeholder:"S" help:"Seconds within which each relay replaces its onion key. Default: 3600."`
+	RetentionAge      *time.Duration `placeholder:"DURATION" help:"Each node's retention_age, and the limit of the network's history_s. Default: 24h."`
+	RetentionSize     *byteSize      `placeholder:"SIZE" help:"Each node's retention_size, and the limit of the network's history_mib. Default: 4GiB."`
+}
+
+// byteSize is a flag's value such as 4GiB.
+type byteSize int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (size *byteSize) UnmarshalText(text []byte) error {
+	byteCount, err := config.ParseSize(string(text))
+	*size = byteSize(byteCount)
+	return err
 }
 
 func (command *devnetCommand) Run() error {
@@ -93,6 +106,10 @@ func (command *devnetCommand) openNetwork() (*devnet.Network, error) {
 				parameters.TreesPerRound = getValueOr(command.TreesPerRound, parameters.TreesPerRound)
 				parameters.OnionKeyLifetimeS = getValueOr(command.OnionKeyLifetimeS, defaultOnionKeyLifetimeS)
 			},
+			EditConfig: func(_ int, node *config.Node) {
+				node.RetentionAge = getValueOr(command.RetentionAge, node.RetentionAge)
+				node.RetentionBytes = int64(getValueOr(command.RetentionSize, byteSize(node.RetentionBytes)))
+			},
 		})
 	}
 	network, err := devnet.Open(command.DataDir)
@@ -111,6 +128,8 @@ func (command *devnetCommand) openNetwork() (*devnet.Network, error) {
 		checkResumeFlag("--base-port", command.BasePort, network.GetPeerAddress(0).Port()),
 		checkResumeFlag("--trees-per-round", command.TreesPerRound, network.Roster.Parameters.TreesPerRound),
 		checkResumeFlag("--onion-key-lifetime-s", command.OnionKeyLifetimeS, network.Roster.Parameters.OnionKeyLifetimeS),
+		checkResumeFlag("--retention-age", command.RetentionAge, network.Nodes[0].Config.RetentionAge),
+		checkResumeFlag("--retention-size", command.RetentionSize, byteSize(network.Nodes[0].Config.RetentionBytes)),
 	)
 	if err != nil {
 		network.Close()

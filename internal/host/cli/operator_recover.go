@@ -138,6 +138,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	fmt.Println(`  - Compare "treecast operator list" and "parameters" with your changes since the backup,`)
 	fmt.Println("    and repeat any that is missing.")
 	fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
+	fmt.Println(`  - No backup has a directory's database. If "treecast operator directories" shows your node as erased or stopped,`)
+	fmt.Println(`    run "treecast operator directories appoint".`)
 }
 
 func printNames(step string, names []string) {

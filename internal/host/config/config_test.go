@@ -148,12 +148,12 @@ func FuzzParseSize(f *testing.F) {
 	f.Add("4GiB")
 	f.Add("9223372036854775807")
 	f.Fuzz(func(t *testing.T, text string) {
-		size, err := parseSize(text)
+		size, err := ParseSize(text)
 		if err != nil {
 			return
 		}
-		if reparsed, err := parseSize(formatSize(size)); err != nil || reparsed != size {
-			t.Errorf("parseSize(%q) = %d, %v; expected %d", formatSize(size), reparsed, err, size)
+		if reparsed, err := ParseSize(formatSize(size)); err != nil || reparsed != size {
+			t.Errorf("ParseSize(%q) = %d, %v; expected %d", formatSize(size), reparsed, err, size)
 		}
 	})
 }

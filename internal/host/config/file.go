@@ -138,7 +138,7 @@ func (decoded document) toNode() (Node, error) {
 		parseSetting(&node.ListenAddress, "listen_address", decoded.ListenAddress, parseOptionalAddress, addressExample),
 		parseSetting(&node.APIAddress, "api_address", decoded.APIAddress, parseOptionalAddress, addressExample),
 		parseSetting(&node.RetentionAge, "retention_age", decoded.RetentionAge, time.ParseDuration, `a duration such as "24h"`),
-		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, parseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
+		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, ParseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
 		parseSetting(&node.LogLevel, "log_level", decoded.LogLevel, parseLogLevel, `"debug", "info", "warn" or "error"`),
 	)
 	return node, err

@@ -16,8 +16,8 @@ var sizeUnits = []struct {
 	{"TB", 1e12}, {"GB", 1e9}, {"MB", 1e6}, {"kB", 1e3},
 }
 
-// parseSize converts text such as "4GiB" or "500 mb" to a byte count.
-func parseSize(text string) (int64, error) {
+// ParseSize converts text such as "4GiB" or "500 mb" to a byte count.
+func ParseSize(text string) (int64, error) {
 	number, multiplier := strings.ToLower(strings.TrimSpace(text)), int64(1)
 	for _, unit := range sizeUnits {
 		if prefix, hasUnit := strings.CutSuffix(number, strings.ToLower(unit.name)); hasUnit {

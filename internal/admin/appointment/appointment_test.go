@@ -1,0 +1,246 @@
+package appointment
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/transport"
+	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/transporttest"
+)
+
+const relayCount = 7
+
+// fakeNetwork has real transports, behind which each relay holds an epoch and a list of checkpoints.
+type fakeNetwork struct {
+	rostertest.Network
+	t          *testing.T
+	record     Record
+	transports []*transport.Transport
+
+	mutex  sync.Mutex
+	relays [relayCount]fakeRelay
+}
+
+type fakeRelay struct {
+	report      Report
+	epoch       *chain.Epoch
+	checkpoints []*chain.Checkpoint
+}
+
+func getDirectoryKey(member roster.Index) (ed25519.PrivateKey, chain.DirectoryKey) {
+	private := ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), byte(member)))
+	return private, chain.DirectoryKey(private.Public().(ed25519.PublicKey))
+}
+
+func checkNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func checkErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the error is %v; expected one with %q", err, expected)
+	}
+}
+
+// startFakeNetwork returns a network in epoch 1, whose single directory is member 0.
+func startFakeNetwork(t *testing.T) *fakeNetwork {
+	addresses := transporttest.FindFreeAddresses(t, relayCount)
+	network := &fakeNetwork{t: t, record: Record(t.TempDir())}
+	network.Network = rostertest.NewNetwork(t, relayCount, func(_ *roster.Parameters, members []roster.Member) {
+		for index := range members {
+			members[index].Keys, members[index].Address = keys.NewMemberPrivate([keys.Size]byte{byte(index)}).Public(), addresses[index]
+		}
+	})
+	first := network.signEpoch(nil, chain.Header{})
+	for member := range roster.Index(relayCount) {
+		network.relays[member].epoch = first
+		listener, err := transport.Listen(t.Context(), transport.Config{Roster: network.Roster, Self: member, Keys: keys.NewMemberPrivate([keys.Size]byte{byte(member)})})
+		checkNoError(t, err)
+		listener.SetOperatorHandler(func(session *tls.Conn) {
+			AnswerCall(session, network.Roster, func(request Request) (Report, error) { return network.answerRequest(member, request) })
+		})
+		listener.Start()
+		t.Cleanup(listener.Close)
+		network.transports = append(network.transports, listener)
+	}
+	return network
+}
+
+// signEpoch records an epoch, and gives it to no relay.
+func (network *fakeNetwork) signEpoch(previous *chain.Epoch, base chain.Header) *chain.Epoch {
+	_, key := getDirectoryKey(0)
+	epoch, err := chain.SignEpoch(network.Operator, previous, base, chain.IndexInherited, []chain.Directory{{Key: key}})
+	checkNoError(network.t, err)
+	checkNoError(network.t, network.record.write(epoch))
+	return epoch
+}
+
+func (network *fakeNetwork) answerRequest(member roster.Index, request Request) (report Report, err error) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	relay := &network.relays[member]
+	if request.NeedsKey {
+		_, relay.report.Key = getDirectoryKey(member)
+	}
+	if request.Epoch != nil {
+		if relay.epoch, err = chain.ParseEpoch(request.Epoch, network.Operator.Public()); err != nil {
+			return report, err
+		}
+		relay.checkpoints = nil
+		network.appendCheckpoint(relay, 0)
+	}
+	report = relay.report
+	report.Epoch = relay.epoch.Bytes()
+	for _, checkpoint := range relay.checkpoints {
+		if request.Position == nil || checkpoint.Listed.Contains(*request.Position) {
+			report.Checkpoint = checkpoint.Bytes()
+		}
+	}
+	return report, nil
+}
+
+// appendCheckpoint lists one message of a branch, and calls the previous checkpoint replicated.
+func (network *fakeNetwork) appendCheckpoint(relay *fakeRelay, branch byte) {
+	previous := relay.epoch.Base
+	if count := len(relay.checkpoints); count > 0 {
+		previous = relay.checkpoints[count-1].Header
+	}
+	checkpoint := chain.NewCheckpoint(chain.Header{
+		Epoch: relay.epoch.Number(), Height: previous.Height + 1, Previous: previous.ComputeHash(),
+		Listed: chain.Range{First: previous.Listed.End}, ReplicatedHeight: previous.Height, ReplicatedEnd: previous.Listed.End,
+	}, []chain.Listing{{ID: message.ID{branch}}}, nil)
+	var signatures []chain.Signature
+	for signer, directory := range relay.epoch.GetTerm().Directories[:relay.epoch.GetTerm().GetQuorum()] {
+		private, _ := getDirectoryKey(directory.Member)
+		signatures = append(signatures, checkpoint.Sign(network.Roster.NetworkID(), signer, private))
+	}
+	relay.checkpoints = append(relay.checkpoints, checkpoint.WithSignatures(signatures))
+}
+
+// setChains gives each relay one checkpoint per letter, which names its branch, and member 0 an index.
+func (network *fakeNetwork) setChains(indexEnd chain.Position, chains ...string) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	network.relays[0].report.Index.End = indexEnd
+	for member, branches := range chains {
+		for _, branch := range []byte(branches) {
+			network.appendCheckpoint(&network.relays[member], branch)
+		}
+	}
+}
+
+func (network *fakeNetwork) publishEpoch(members ...roster.Index) (*chain.Epoch, error) {
+	ctx, cancel := context.WithTimeout(network.t.Context(), time.Minute)
+	defer cancel()
+	return Appointment{
+		Roster: network.Roster, Operator: network.Operator, Record: network.record,
+		ChooseMembers:  func([]roster.Index) ([]roster.Index, error) { return members, nil },
+		DescribeMember: func(member roster.Index) string { return fmt.Sprint("member ", member) },
+	}.Publish(ctx)
+}
+
+func TestEpochStartsFromTheNewestUndisputedCheckpoint(t *testing.T) {
+	for name, test := range map[string]struct {
+		indexEnd       chain.Position
+		chains         []string
+		expectedHeight chain.Height
+		expectedSource chain.IndexSource
+	}{
+		"one relay is ahead":      {3, []string{"aa", "a", "aaa", "aa"}, 3, chain.IndexInherited},
+		"the index is behind":     {2, []string{"aa", "a", "aaa", "aa"}, 3, chain.IndexFromFloor},
+		"nothing is listed":       {0, nil, 0, chain.IndexInherited},
+		"two branches":            {5, []string{"aaaaa", "aabbb", "aaaaa", "aabbbb"}, 2, chain.IndexInherited},
+		"two branches from start": {2, []string{"aa", "bb"}, 0, chain.IndexInherited},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startFakeNetwork(t)
+			network.setChains(test.indexEnd, test.chains...)
+			epoch, err := network.publishEpoch(1, 2, 3, 4)
+			checkNoError(t, err)
+			if epoch.Number() != 2 || epoch.Base.Height != test.expectedHeight || epoch.IndexSource != test.expectedSource {
+				t.Errorf("epoch %d has base %d and index source %d; expected 2, %d and %d",
+					epoch.Number(), epoch.Base.Height, epoch.IndexSource, test.expectedHeight, test.expectedSource)
+			}
+		})
+	}
+}
+
+func TestForgedCheckpointIsNoBase(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.relays[6].checkpoints = []*chain.Checkpoint{chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 9}, nil, nil).WithSignatures([]chain.Signature{{}})}
+	network.relays[6].report.HasConflict = true
+	network.setChains(2, "aa", "aa")
+	epoch, err := network.publishEpoch(1)
+	if checkNoError(t, err); epoch.Base.Height != 2 {
+		t.Errorf("the base has height %d; expected 2", epoch.Base.Height)
+	}
+}
+
+func TestUnpublishedEpochKeepsItsNumberAndVoidsNothing(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.signEpoch(network.relays[0].epoch, chain.Header{})
+	network.setChains(3, "aaa", "aaa")
+	epoch, err := network.publishEpoch(1)
+	if checkNoError(t, err); epoch.Number() != 3 || epoch.GetValidEnd(1) != 3 {
+		t.Errorf("epoch %d keeps %d positions of epoch 1; expected epoch 3 and 3 positions", epoch.Number(), epoch.GetValidEnd(1))
+	}
+}
+
+func TestNothingIsSignedWithoutAMajorityOrAKey(t *testing.T) {
+	network := startFakeNetwork(t)
+	for _, stopped := range network.transports[4:] {
+		stopped.Close()
+	}
+	_, err := network.publishEpoch(1, 2, 3, 4)
+	checkErrorText(t, err, "cannot get the directory key of member 4")
+	network.transports[3].Close()
+	_, err = network.publishEpoch(1)
+	checkErrorText(t, err, "only 3 of 7 relays answer")
+	if recorded, err := network.record.Read(network.Operator.Public()); recorded.Number() != 1 {
+		t.Errorf("epoch %d is recorded, with error %v; expected 1", recorded.Number(), err)
+	}
+}
+
+func TestOnlyTheOperatorKeyCreatesADatabase(t *testing.T) {
+	network := startFakeNetwork(t)
+	online := Caller{network.Roster, roster.NewSigner(network.Operator, keys.NewSigningPrivate([keys.Size]byte{1}), network.Roster.Serial)}
+	_, err := online.CallRelay(t.Context(), 1, Request{NeedsKey: true})
+	checkErrorText(t, err, "only the operator key")
+	_, err = Caller{network.Roster, NewOfflineSigner(keys.NewOperatorPrivate([keys.Size]byte{99}))}.CallRelay(t.Context(), 1, Request{})
+	checkErrorText(t, err, "not signed by this network's operator")
+
+	// Member 2 passes on a request that it has received.
+	signer, replayed := NewOfflineSigner(network.Operator), signedRequest{Request: []byte(`{"needs_key":true}`)}
+	var report Report
+	checkNoError(t, transport.CallRelay(t.Context(), network.Roster, 2, func(session *tls.Conn) error {
+		digest, err := computeDigest(session, replayed.Request)
+		replayed.Delegation, replayed.Signature = signer.Delegation, signer.Key.Sign(digest)
+		return err
+	}))
+	checkNoError(t, transport.CallRelay(t.Context(), network.Roster, 1, func(session *tls.Conn) error {
+		checkNoError(t, json.NewEncoder(session).Encode(replayed))
+		return json.NewDecoder(session).Decode(&report)
+	}))
+	if report.Error == "" {
+		t.Error("a replayed request was answered")
+	}
+	if report, err = online.CallRelay(t.Context(), 1, Request{}); err != nil || report.Key != (chain.DirectoryKey{}) {
+		t.Errorf("the report has the key %x and the error %v; expected neither", report.Key, err)
+	}
+}
