@@ -176,12 +176,21 @@ func (survey *Survey) findBase(ctx context.Context) (chain.Header, error) {
 	return base, nil
 }
 
-// hasIndex asks again, because the directories' earlier answers can be older than base.
+// hasIndex asks the directories from base's epoch on. Their earlier answers can be older than base.
 func (survey *Survey) hasIndex(ctx context.Context, base chain.Header) bool {
-	later := survey.caller.newSurvey()
-	later.callRelays(ctx, survey.listAnswering(ListMembers(survey.Epoch)), Request{})
-	for _, report := range later.reports {
-		if report.Index.First <= base.IndexStart && report.Index.End >= base.Listed.End {
+	for _, term := range slices.Backward(survey.Epoch.Terms[base.Epoch-1:]) {
+		var members []roster.Index
+		for _, directory := range term.Directories {
+			if survey.errors[directory.Member] == nil {
+				members = append(members, directory.Member)
+			}
+		}
+		later := survey.caller.newSurvey()
+		later.callRelays(ctx, members, Request{})
+		if slices.ContainsFunc(term.Directories, func(directory chain.Directory) bool {
+			report := later.reports[directory.Member]
+			return report.Key == directory.Key && report.Index.First == base.IndexStart && report.Index.End >= base.Listed.End
+		}) {
 			return true
 		}
 	}

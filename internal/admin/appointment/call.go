@@ -49,7 +49,7 @@ type Report struct {
 	Key       chain.DirectoryKey `json:"key,omitzero"`
 	IsSigning bool               `json:"signing,omitempty"`
 	IsLeader  bool               `json:"leader,omitempty"`
-	// Failure is why this directory has stopped until the next epoch, or empty.
+	// Failure is why this directory has stopped, or empty.
 	Failure string `json:"failure,omitempty"`
 	// Index has the listings whose index the relay can give to the directories of the next epoch.
 	Index chain.Range `json:"index,omitzero"`

@@ -22,10 +22,9 @@ const (
 	// StateStarting: it answers, but still lacks the epoch or the index.
 	StateStarting    State = "starting"
 	StateUnreachable State = "unreachable"
-	// These last until the next epoch.
-	StateErased   State = "erased"
-	StateStopped  State = "stopped"
-	StateUnlisted State = "unlisted" // revoked, or no longer a relay
+	StateErased      State = "erased"
+	StateStopped     State = "stopped"
+	StateUnlisted    State = "unlisted" // revoked, or no longer a relay
 )
 
 // Survey is what some relays know of the chain.
@@ -190,10 +189,10 @@ func (survey *Survey) ListDirectories() (statuses []DirectoryStatus) {
 	return statuses
 }
 
-// NeedsEpochAfter reports whether a directory of the latest epoch answers, but cannot sign under it.
+// NeedsEpochAfter reports whether a directory of the latest epoch has lost its key, or all of them lack that epoch.
 func (survey *Survey) NeedsEpochAfter(latest *chain.Epoch) bool {
 	return slices.ContainsFunc(latest.GetTerm().Directories, func(directory chain.Directory) bool {
 		report, hasAnswered := survey.reports[directory.Member]
-		return hasAnswered && (report.Key != directory.Key || report.Failure != "" && bytes.Equal(report.Epoch, latest.Bytes()))
+		return hasAnswered && report.Key != directory.Key
 	}) || survey.Epoch.Number() < latest.Number() && len(survey.reports) >= len(latest.GetTerm().Directories)
 }

@@ -96,8 +96,9 @@ type Status struct {
 }
 
 var (
-	errKeyLost      = errors.New("this node lacks the key with which the epoch names it, as after the loss of its disk; appoint the directories again in a new epoch")
-	errIndexMissing = errors.New("this directory is fetching the index of the listed messages; if no directory has it any more, sign a new epoch that rebuilds it")
+	errKeyLost = errors.New("this node lacks the key with which the epoch names it, as after the loss of its disk; appoint the directories again in a new epoch")
+	// ErrIndexMissing is the Problem of a directory that has just been appointed.
+	ErrIndexMissing = errors.New("this directory is fetching the index of the listed messages; if no directory has it any more, sign a new epoch that rebuilds it")
 )
 
 // New returns a Directory that reads its storage at the first Tick.
@@ -251,7 +252,7 @@ func (directory *Directory) GetStatus() (status Status) {
 	case directory.key == nil || directory.findOwnSigner(epoch.GetTerm()) == noSigner:
 		status.Problem = errKeyLost
 	case g != nil && !g.hasIndex():
-		status.Problem = errIndexMissing
+		status.Problem = ErrIndexMissing
 	case g != nil:
 		status.IsSigning, status.IsLeader, status.WasRolledBack = true, g.isLeader(), g.hasLostEntries
 	}

@@ -3,10 +3,12 @@ package daemon
 import (
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"path/filepath"
 	"time"
 
 	"treecast/internal/admin/appointment"
+	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
@@ -54,7 +56,10 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 	_, status := daemon.driver.getRosterAndStatus()
 	report = appointment.Report{
 		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict,
-		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Failure: status.Directory.Failure, Index: status.Directory.Index,
+		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index,
+	}
+	if problem := status.Directory.Problem; problem != nil && !errors.Is(problem, directory.ErrIndexMissing) {
+		report.Failure = problem.Error()
 	}
 	if key := daemon.store.Directory().GetKey(); key != nil {
 		report.Key = chain.DirectoryKey(key.Public().(ed25519.PublicKey))

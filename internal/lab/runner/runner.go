@@ -136,7 +136,7 @@ func (run *runner) addPeers(network *devnet.Network, host record.Host) {
 	newHonestCommand := devnet.NewNodeCommandFunc(run.options.Executable)
 	run.cluster = devnet.NewCluster(network, func(node devnet.Node) *exec.Cmd {
 		planned := plan.Peers[node.Index]
-		if (planned.IsAdversary || planned.IsDirectory && plan.Adversary.HasCorruptDirectory) && run.options.NewAdversaryCommand != nil {
+		if (planned.IsAdversary || planned.IsMonitor && plan.Adversary.HasCorruptDirectory) && run.options.NewAdversaryCommand != nil {
 			return run.options.NewAdversaryCommand(node)
 		}
 		return newHonestCommand(node)

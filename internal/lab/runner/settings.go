@@ -85,6 +85,7 @@ func ListNotApplied(plan *scenario.Plan, options Options) []string {
 		{"clock.far_off_share", plan.Clock.FarOffShare > 0},
 		{"adversary.behavior", plan.Adversary.Share > 0 && options.NewAdversaryCommand == nil},
 		{"adversary.corrupt_directory", plan.Adversary.HasCorruptDirectory && options.NewAdversaryCommand == nil},
+		{"adversary.directory_behavior", plan.Adversary.DirectoryBehavior != ""},
 		{"next_after_accept during the drain", options.Hosts != nil && len(options.Hosts.Addresses) > 1 &&
 			slices.ContainsFunc(plan.Submissions, func(planned scenario.Submission) bool { return planned.IsChained })},
 		{"fault clock_step", hasFault(scenario.FaultClockStep)},

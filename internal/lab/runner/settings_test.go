@@ -49,7 +49,7 @@ func TestHostsGenerateOneRosterAndOnlyTheirOwnNodes(t *testing.T) {
 				continue
 			}
 			expected := netip.AddrPortFrom(addresses[hostIndex], uint16(basePort+2*localCount))
-			if localCount++; network.GetPeerAddress(index) != expected || plan.Peers[index].IsDirectory != (hostIndex == 0) {
+			if localCount++; network.GetPeerAddress(index) != expected || plan.Peers[index].IsMonitor != (hostIndex == 0) {
 				t.Errorf("host %d runs node %d at %s; expected %s, and the directory on host 0", hostIndex, index, network.GetPeerAddress(index), expected)
 			}
 		}
@@ -75,8 +75,8 @@ func TestCorruptDirectoryRunsTheAdversaryCommand(t *testing.T) {
 	run := &runner{plan: plan, options: options, writer: &record.Writer{}}
 	run.addPeers(network, record.Host{Count: 1})
 	for index, planned := range plan.Peers {
-		if err := run.cluster.StartNode(index); err == nil || isWrapped[index] != planned.IsDirectory {
-			t.Errorf("node %d used the adversary's command: %t (error: %v); expected %t", index, isWrapped[index], err, planned.IsDirectory)
+		if err := run.cluster.StartNode(index); err == nil || isWrapped[index] != planned.IsMonitor {
+			t.Errorf("node %d used the adversary's command: %t (error: %v); expected %t", index, isWrapped[index], err, planned.IsMonitor)
 		}
 	}
 }
