@@ -130,7 +130,7 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		header.LogTerm, header.Index = output.GetSnapshot().GetMetadata().GetTerm(), output.GetSnapshot().GetMetadata().GetIndex()
 		g.node.ReportSnapshot(output.GetTo(), raft.SnapshotFailure)
 	case (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp) && !header.Reject:
-		g.resetElectionTimer()
+		g.postponeCampaign()
 		g.sendReport(receiver) // A new leader needs a quorum of them for its first checkpoint.
 	}
 	encoded := g.encodeMessage(kindRaft, &header)

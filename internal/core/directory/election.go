@@ -32,6 +32,8 @@ type election struct {
 	// failedCount is the number of terms since a leader was known.
 	failedCount                         int
 	leaseEndAt, campaignAt, heartbeatAt clock.Local
+	// isPostponed: a candidate has delayed campaignAt.
+	isPostponed bool
 	// excusedAt is the latest time at which the leader could not be expected to include this directory's report.
 	excusedAt clock.Local
 	// suspicionCount is the number of suspicions since this directory's report was last included.
@@ -47,6 +49,15 @@ func (g *group) resetElectionTimer() {
 	rank := (g.signer - timer.lastLeader - 1 + count) % count
 	timeout := electionTimeout + time.Duration(rank)*electionStagger + time.Duration(g.Random.Int64N(int64(electionStagger/3)))
 	timer.campaignAt = g.now.Local.Add(timeout << min(max(timer.failedCount-1, 0), maxBackoffCount))
+	timer.isPostponed = false
+}
+
+// postponeCampaign gives a candidate time to win. It does so once, because one that receives nothing campaigns for ever.
+func (g *group) postponeCampaign() {
+	if !g.election.isPostponed {
+		g.resetElectionTimer()
+		g.election.isPostponed = true
+	}
 }
 
 func (g *group) recordLeaderContact() {
@@ -76,18 +87,17 @@ func (g *group) observeLeader() {
 
 func (g *group) tickElection() {
 	timer, now := &g.election, g.now.Local
-	switch {
-	case g.isLeader():
-		if now >= timer.heartbeatAt {
-			timer.heartbeatAt = now.Add(heartbeatInterval)
-			g.callRaft(func() error { g.node.Tick(); return nil })
-		}
-	case now >= timer.campaignAt:
+	if g.isLeader() && now >= timer.heartbeatAt {
+		timer.heartbeatAt = now.Add(heartbeatInterval)
+		g.callRaft(func() error { g.node.Tick(); return nil })
+	}
+	if !g.isLeader() && timer.leader != noSigner && now >= timer.leaseEndAt {
+		g.callRaft(g.node.ForgetLeader)
+	}
+	if !g.isLeader() && now >= timer.campaignAt {
 		if g.resetElectionTimer(); g.canReport() && g.db.isSynced() {
 			g.callRaft(g.node.Campaign)
 		}
-	case timer.leader != noSigner && now >= timer.leaseEndAt:
-		g.callRaft(g.node.ForgetLeader)
 	}
 	g.checkReportAge()
 }

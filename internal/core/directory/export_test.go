@@ -1,0 +1,76 @@
+package directory
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
+)
+
+// The cluster tests are in another package, because memorylog imports this one.
+
+// TableSizes are the lengths of the tables that grow with the load.
+type TableSizes struct{ LogSize, EntryCount, DraftCount, TrackedCount, AppendedCount int }
+
+func (directory *Directory) GetTableSizes() TableSizes {
+	g := directory.group
+	return TableSizes{g.log.size, int(g.log.lastIndex - g.log.snapshotIndex), len(g.signing.drafts), len(g.proposer.tracked), len(g.leadership.appended)}
+}
+
+func (directory *Directory) GetTerm() uint64 { return directory.group.election.term }
+
+const prefixSize = 5
+
+func IsProposal(payload []byte) bool     { return messageKind(payload[0]) == kindProposal }
+func IsReport(payload []byte) bool       { return messageKind(payload[0]) == kindReport }
+func IsIndexChunk(payload []byte) bool   { return messageKind(payload[0]) == kindIndexChunk }
+func IsSnapshotPart(payload []byte) bool { return messageKind(payload[0]) == kindSnapshotPart }
+
+func ParseSignature(payload []byte) (height chain.Height, signature chain.Signature, isSignature bool) {
+	var sent heightSignature
+	isSignature = messageKind(payload[0]) == kindSignature && decodeFixed(payload[prefixSize:], &sent)
+	return sent.Height, sent.Signature, isSignature
+}
+
+// ForgeReport returns a report of this directory in which every value is false.
+func (directory *Directory) ForgeReport(payload []byte) []byte {
+	var signed signedReport
+	decodeFixed(payload[prefixSize:], &signed)
+	forged := &signed.Report
+	forged.Clock, forged.ProvenHeight, forged.IsSaturated = forged.Clock.Add(365*24*time.Hour), chain.MaxPosition, true
+	forged.Parameters = parameters{HistorySize: 1, LifetimeHours: 1, ThresholdRate: 1, HasPreferredMonitor: true, PreferredMonitor: directory.Inbox.Self}
+	copy(signed.Signature[:], ed25519.Sign(directory.key, signed.getSignatureInput(directory.network, directory.epoch)))
+	return directory.encodeMessage(kindReport, &signed)
+}
+
+// ForgeCommit returns the messages with which a corrupt directory commits body in a new term, and signs the result.
+func (directory *Directory) ForgeCommit(body *message.Message, termIncrement uint64) [][]byte {
+	g := directory.group
+	logTerm, _ := g.log.Term(g.appliedIndex)
+	term, fork := g.election.term+termIncrement, g.sequencer
+	encoded := g.encodeMessage(kindRaft, raftHeader{Type: uint8(raftpb.MsgApp), Term: term, LogTerm: logTerm, Index: g.appliedIndex, Commit: g.appliedIndex + 2})
+	var checkpoint *chain.Checkpoint
+	for _, data := range [][]byte{appendList([]byte{entryBodies}, body.Bytes()), appendList([]byte{entrySeal}, []signedReport{})} {
+		encoded = appendList(appendFixed(encoded, term), data)
+		checkpoint, _, _ = fork.applyEntry(data)
+	}
+	return [][]byte{encoded, g.encodeMessage(kindSignature, heightSignature{checkpoint.Height, checkpoint.Sign(g.network, g.signer, g.key)})}
+}
+
+// EncodeRaftMessage returns a raft message whose terms and indices differ from this directory's by offsets.
+func (directory *Directory) EncodeRaftMessage(typeIndex int, offsets [5]int, isRejection bool, entries [][]byte) []byte {
+	g := directory.group
+	term, index := g.election.term, g.log.lastIndex
+	header := raftHeader{
+		uint8(peerMessageTypes[typeIndex%len(peerMessageTypes)]), term + uint64(offsets[0]), term + uint64(offsets[1]),
+		index + uint64(offsets[2]), index + uint64(offsets[3]), index + uint64(offsets[4]), isRejection,
+	}
+	encoded := g.encodeMessage(kindRaft, header)
+	for _, data := range entries {
+		encoded = appendList(appendFixed(encoded, header.Term), data)
+	}
+	return encoded
+}
