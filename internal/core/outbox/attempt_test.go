@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
-	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 )
@@ -26,21 +24,6 @@ func TestBurstsRepeatAtFixedDeadlinesAndThenBackOff(t *testing.T) {
 		delay := rounds[burst*burstSize] - rounds[burst*burstSize-1] - treeRounds
 		if expected := retryRounds << ((burst - 1) / 7); delay != expected {
 			t.Errorf("the delay after burst %d is %d s; expected %d s", burst, delay, expected)
-		}
-	}
-}
-
-func TestTimeOfReturnShowsInNeitherAttemptsNorAcceptance(t *testing.T) {
-	for returnRound := 1; returnRound < burstSize+treeRounds+retryRounds; returnRound++ {
-		f := newFixture(t)
-		sent := f.submit("")
-		f.runUntil(returnRound)
-		f.receive(sent)
-		f.confirmSpread()
-		f.runUntil(40)
-		f.assertAttempts(sent, 1, 2)
-		if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] != acceptRound {
-			t.Errorf("returned in round %d and accepted in round %d; expected %d", returnRound, f.finalRounds[sent.ID()], acceptRound)
 		}
 	}
 }
@@ -67,38 +50,6 @@ func TestBurstStartsAtTheFloorOnceTheBroadcastHasWaitedTwoMinutes(t *testing.T) 
 	f.assertAttempts(sent, 121)
 }
 
-func TestAcceptanceNeedsEveryPieceOfEvidence(t *testing.T) {
-	for name, test := range map[string]struct {
-		isReturned, isSpread bool
-		conditions           outbox.Conditions
-	}{
-		"not returned": {false, true, ready},
-		"not spread":   {true, false, ready},
-		"not ready":    {true, true, outbox.Conditions{NotReadyReason: "cut off"}},
-		"backlogged":   {true, true, outbox.Conditions{IsBacklogged: true}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			sent := f.submit("")
-			f.runUntil(burstSize)
-			if test.isReturned {
-				f.receive(sent)
-			}
-			if test.isSpread {
-				f.confirmSpread()
-			}
-			f.SetConditions(test.conditions)
-			f.runUntil(60)
-			f.assertState(sent, outbox.StatePending)
-			f.receive(sent)
-			f.confirmSpread()
-			f.SetConditions(ready)
-			f.runUntil(120)
-			f.assertState(sent, outbox.StateAccepted)
-		})
-	}
-}
-
 func TestSuccessorIsNotResentAndNotAcceptedBeforeItsPredecessor(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.submit("a"), f.submit("a")
@@ -112,113 +63,6 @@ func TestSuccessorIsNotResentAndNotAcceptedBeforeItsPredecessor(t *testing.T) {
 	if f.assertState(second, outbox.StateAccepted); f.finalRounds[second.ID()] < f.finalRounds[first.ID()] {
 		t.Errorf("accepted in rounds %d and %d", f.finalRounds[first.ID()], f.finalRounds[second.ID()])
 	}
-}
-
-// Announcements skip what retention has removed, so SpreadEnd passes it unsent.
-func TestMessageThatRetentionRemovedBeforeItSpreadIsNotAccepted(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.runUntil(burstSize)
-	f.receive(sent)
-	f.SetConditions(outbox.Conditions{NotReadyReason: "cut off"})
-	f.runUntil(60)
-	f.log.RetainLast(0)
-	f.confirmSpread()
-	f.SetConditions(ready)
-	f.runUntil(120)
-	f.assertState(sent, outbox.StateFailed)
-}
-
-// failInTimeGap returns a message that fails because it may have spread while its sender was away.
-func (f *fixture) failInTimeGap(channel string) *message.Message {
-	f.t.Helper()
-	sent := f.submit(channel)
-	f.runUntil(burstSize)
-	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
-	f.runUntil(100)
-	f.assertState(sent, outbox.StateFailed)
-	return sent
-}
-
-func TestMessageInATimeGapFailsAfterFourMoreBursts(t *testing.T) {
-	f := newFixture(t)
-	f.assertAttempts(f.failInTimeGap(""), 1, 2, 9, 10, 17, 18, 25, 26, 33, 34)
-	if f.stored.Records[0].Message != nil {
-		t.Error("a failed message that can have no successor is still stored")
-	}
-}
-
-func TestMessageIsAcceptedOnlyIfItReturnedBeforeATimeGap(t *testing.T) {
-	f := newFixture(t)
-	before, after := f.submit(""), f.submit("")
-	f.runUntil(2 * burstSize)
-	f.receive(before)
-	progress := inbox.Progress{MissedUntil: f.getTime().Network}
-	f.log.SetProgress(progress)
-	f.runUntil(f.round + 1)
-	f.receive(after)
-	progress.SpreadEnd = f.log.End()
-	f.log.SetProgress(progress)
-	f.runUntil(40)
-	f.assertState(before, outbox.StateAccepted)
-	f.assertState(after, outbox.StateFailed)
-}
-
-func TestMessageThatReturnedAfterATimeGapFailsIfTheGapIsRecordedLater(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.runUntil(burstSize)
-	missedUntil := f.getTime().Network
-	f.runUntil(f.round + 1)
-	f.receive(sent)
-	f.runUntil(f.round + 1)
-	f.log.SetProgress(inbox.Progress{MissedUntil: missedUntil, SpreadEnd: f.log.End()})
-	f.runUntil(40)
-	f.assertState(sent, outbox.StateFailed)
-}
-
-func TestFailedMessageIsResentOnlyForABlockedSuccessor(t *testing.T) {
-	f := newFixture(t)
-	failed := f.failInTimeGap("a")
-	successor, attemptCount := f.submit("a"), len(f.attemptRounds[failed.ID()])
-	f.runUntil(100 + burstSize)
-	f.receive(successor)
-	if f.runUntil(100 + acceptRound - 1); len(f.attemptRounds[failed.ID()]) != attemptCount {
-		t.Error("the failed message was resent before its successor's first acceptance check")
-	}
-	if f.runUntil(100 + acceptRound + burstSize); len(f.attemptRounds[failed.ID()]) != attemptCount+burstSize {
-		t.Errorf("the failed message was sent in rounds %v; expected one more burst", f.attemptRounds[failed.ID()])
-	}
-	f.receive(failed)
-	f.confirmSpread()
-	f.runUntil(130)
-	f.assertState(successor, outbox.StateAccepted)
-}
-
-func TestMessageThatRetentionRemovedJustBeforeItsAcceptanceFails(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.runUntil(burstSize)
-	f.receive(sent)
-	f.confirmSpread()
-	f.runUntil(f.round + 1)
-	f.log.RetainLast(0)
-	f.runUntil(acceptRound)
-	f.assertState(sent, outbox.StateFailed)
-}
-
-func TestMessageThatRetentionRemovedLongBeforeItsAcceptanceFails(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.runUntil(burstSize)
-	f.receive(sent)
-	f.confirmSpread()
-	f.SetConditions(outbox.Conditions{IsBacklogged: true})
-	f.runUntil(f.round + 1)
-	f.log.RetainLast(0)
-	f.runUntil(60)
-	f.assertState(sent, outbox.StateFailed)
-	f.assertAttempts(sent, 1, 2)
 }
 
 func TestRestartWaitsForEarlierAttemptsAndForCatchUp(t *testing.T) {
@@ -259,7 +103,7 @@ func TestErasureIsRepeatedAfterAFailedWrite(t *testing.T) {
 	f.runUntil(burstSize)
 	f.receive(sent)
 	f.confirmSpread()
-	f.runUntil(acceptRound - 1)
+	f.runUntil(f.round + effectRounds - 1)
 	f.round++
 	f.Tick(f.getTime())
 	f.TakeWrite(f.getTime().Local)
@@ -267,22 +111,6 @@ func TestErasureIsRepeatedAfterAFailedWrite(t *testing.T) {
 	if f.runUntil(f.round + 2); f.stored.Records[0].Message != nil || f.finalRounds[sent.ID()] == 0 {
 		t.Error("the message is still stored, or its acceptance was not reported")
 	}
-}
-
-func TestExpiredBroadcastFailsAndDoesNotBlockItsSuccessor(t *testing.T) {
-	const hourRounds = 3600
-	f := newFixture(t)
-	expiring := f.submit("a")
-	f.runUntil(hourRounds)
-	successor := f.submit("a")
-	f.receive(successor)
-	f.runUntil(2*hourRounds - 1)
-	f.assertState(expiring, outbox.StateFailed)
-	f.assertState(successor, outbox.StatePending)
-	f.runUntil(2 * hourRounds)
-	f.confirmSpread()
-	f.runUntil(2*hourRounds + acceptRounds)
-	f.assertState(successor, outbox.StateAccepted)
 }
 
 func TestBurstSizeGrowsWithLossUpToItsCap(t *testing.T) {

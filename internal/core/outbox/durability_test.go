@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"testing"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 )
@@ -34,13 +33,6 @@ func TestAcceptanceIsReportedOnlyOnceItIsStored(t *testing.T) {
 	if receipts, repeated := f.TakeReceipts(), f.stage(submission); len(receipts) != 0 || repeated.State != outbox.StatePending || f.CountPending() != 1 {
 		t.Fatalf("the failed writes reported %+v, and a repeat gave %+v", receipts, repeated)
 	}
-	// The evidence from before the partition does not count once the disk works again.
-	partitioned := ready
-	partitioned.IsMajorityUnproven = true
-	f.SetConditions(partitioned)
-	f.runUntil(330)
-	f.assertState(sent, outbox.StatePending)
-	f.SetConditions(ready)
 	f.runUntil(340)
 	if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] == 0 {
 		t.Error("the acceptance was not reported")
@@ -59,7 +51,7 @@ func TestClosureErasesTheTagOfFinalBroadcastsAndKeepsTheirKeys(t *testing.T) {
 	f.runUntil(acceptRound)
 	f.submitMany(submissions[outbox.StateFailed], 1)
 	f.runUntil(f.round + 1)
-	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
+	f.skipHistory()
 	f.runUntil(100)
 	f.closeChannel("a")
 	f.store()
@@ -87,7 +79,8 @@ func TestBroadcastThatBecomesFinalAfterItsChannelsClosureKeepsNoTag(t *testing.T
 			f.receive(pending)
 			f.confirmSpread()
 		} else {
-			f.round = 3 * roundsPerHour
+			f.runUntil(decisionRound)
+			f.skipHistory()
 		}
 		f.runUntil(f.round + acceptRound)
 		f.assertState(pending, expected)
@@ -118,12 +111,12 @@ func TestTagOfAnExhaustedChannelGoesWithItsLastRecordOrItsClosure(t *testing.T) 
 
 func TestFailedClosureErasesNoRecord(t *testing.T) {
 	f := newFixture(t)
-	failed := f.failInTimeGap("a")
+	failed := f.failInGap("a")
 	f.closeChannel("a")
 	f.Tick(f.getTime())
 	f.failWrite()
 	f.runUntil(f.round + 2)
-	if len(f.stored.Records) != 1 || f.stored.Records[0].Message != failed {
+	if len(f.stored.Records) != 1 || f.stored.Records[0].Receipt.ID != failed.ID() {
 		t.Errorf("the stored records are %+v; expected the failed broadcast", f.stored.Records)
 	}
 }
@@ -214,5 +207,15 @@ func TestRefusedSubmissionsDoNotPostponeAnErasure(t *testing.T) {
 	}
 	if count := len(f.stored.Records); count != 0 {
 		t.Errorf("%d records are stored after AcceptedReceiptLifetime; expected 0", count)
+	}
+}
+
+func TestChannelListShowsNoChangeThatIsNotStored(t *testing.T) {
+	f := newFixture(t)
+	f.submit("a")
+	f.stage(nextInChannel)
+	f.stage(inFeed)
+	if listed := f.ListChannels(); len(listed) != 1 || listed[0].Sequence != 1 {
+		t.Errorf("the channels are %+v; expected one at sequence 1", listed)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
 )
 
 var inFeed = outbox.Submission{Payload: tip, Channel: "feed", IsPublic: true}
@@ -61,7 +62,7 @@ func TestFeedIsReleasedAgainAfterARestartAndAccepted(t *testing.T) {
 	}
 	f.receive(released[0])
 	f.confirmSpread()
-	f.runUntil(f.round + acceptRounds)
+	f.runUntil(f.round + acceptRound)
 	f.assertState(released[0], outbox.StateAccepted)
 }
 
@@ -78,7 +79,9 @@ func TestPublicFlagMustMatchTheChannel(t *testing.T) {
 // runFeedRounds runs roundCount rounds with these conditions, and then returns how many submissions the feed takes at once.
 func (f *fixture) runFeedRounds(roundCount int, areTokensRequired bool, thresholdLoad float64) int {
 	conditions := ready
-	conditions.AreTokensRequired, conditions.ThresholdLoad = areTokensRequired, thresholdLoad
+	if conditions.ThresholdLoad = thresholdLoad; areTokensRequired {
+		conditions.TokenMode = chain.TokensEnforced
+	}
 	f.SetConditions(conditions)
 	for range roundCount {
 		f.round++

@@ -3,11 +3,13 @@ package outbox
 import (
 	"testing"
 	"time"
+
+	"treecast/internal/format/chain"
 )
 
 func TestLimitOfABusyFeedEndsWithin25SecondsInACalmNetwork(t *testing.T) {
 	var limiter feedLimiter
-	limiter.advanceRound(Conditions{AreTokensRequired: true}, time.Second)
+	limiter.advanceRound(Conditions{TokenMode: chain.TokensEnforced}, time.Second)
 	for range 25 {
 		for range maxPublicPendingCount {
 			limiter.admitSubmission()

@@ -7,8 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/core/counter"
-	"treecast/internal/core/inbox"
+	"treecast/internal/core/follower"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
 	"treecast/internal/format/clock"
@@ -23,11 +22,12 @@ const (
 	startHour     = message.Hour(500_000)
 	treeRounds    = 3
 	retryRounds   = 4
-	acceptRounds  = 7
 	burstSize     = 2
 	channelLength = 3
-	// acceptRound is the first acceptance check of a burst that began in round 1.
-	acceptRound = burstSize + treeRounds + acceptRounds
+	effectRounds  = int(follower.EffectDelay / time.Second)
+	// decisionRound is that of a burst that began in round 1. By acceptRound, a checkpoint from then has taken effect.
+	decisionRound = burstSize + treeRounds + retryRounds
+	acceptRound   = decisionRound + effectRounds + 1
 )
 
 var ready = outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1}
@@ -40,9 +40,8 @@ type fixture struct {
 	round  int
 	stored outbox.Snapshot
 	// exposure is that of each attempt.
-	exposure float64
-	// spread is what the neighbors' announcements show of every log entry.
-	spread inbox.Spread
+	exposure  float64
+	directory directory
 	// attemptRounds and finalRounds record what an observer of the node could time.
 	attemptRounds map[message.ID][]int
 	finalRounds   map[message.ID]int
@@ -51,12 +50,14 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	members := rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
+	network := rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
 		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxChannelLength, parameters.MessageLifetimeHours = 1, 1000, channelLength, 1
-		parameters.RetryDelayMs, parameters.AcceptDelayMs = 1000*retryRounds, 1000*acceptRounds
-	}).Roster
-	f := &fixture{t: t, log: memorylog.New(1), attemptRounds: map[message.ID][]int{}, finalRounds: map[message.ID]int{}}
-	f.start(outbox.Config{Roster: members, Inbox: inbox.New(f.log, members.Parameters, &counter.Set{}), Log: f.log, Random: rand.NewChaCha8([32]byte{})})
+		parameters.RetryDelayMs, parameters.AcceptDelayMs = 1000*retryRounds, 1000*retryRounds
+	})
+	f := &fixture{t: t, attemptRounds: map[message.ID][]int{}, finalRounds: map[message.ID]int{}}
+	f.Outbox = &outbox.Outbox{Config: outbox.Config{Roster: network.Roster, Random: rand.NewChaCha8([32]byte{})}}
+	f.directory.operator = network.Operator
+	f.resetNetwork()
 	return f
 }
 
@@ -76,7 +77,6 @@ func newSizedFixture(t *testing.T, memberCount int) *fixture {
 
 func (f *fixture) start(config outbox.Config) {
 	now := f.getTime().Local
-	config.RateSpread = func(inbox.Position) inbox.Spread { return f.spread }
 	f.Outbox = outbox.New(config, f.stored, now, now.Add(treeRounds*time.Second))
 	f.SetConditions(ready)
 }
@@ -126,10 +126,11 @@ func (f *fixture) buildOffer() relay.Offer {
 func (f *fixture) runUntil(round int) {
 	for f.round < round {
 		f.round++
-		f.Inbox.Expire(f.getTime().Network)
+		f.Inbox.Tick(f.getTime(), true)
 		f.Tick(f.getTime())
 		if sent := f.TakeAttempt(f.buildOffer()).Message; sent != nil {
 			f.attemptRounds[sent.ID()] = append(f.attemptRounds[sent.ID()], f.round)
+			f.RecordEmission(f.getTime().Local, sent)
 			if f.sentVersions != nil {
 				f.sentVersions[sent.ID()] = sent
 			}
@@ -142,10 +143,18 @@ func (f *fixture) runUntil(round int) {
 func (f *fixture) receive(returned *message.Message) {
 	f.Inbox.Add(f.getTime(), returned)
 	f.log.Sync()
+	f.directory.pool = append(f.directory.pool, returned)
 }
 
-// confirmSpread is the neighbors' acknowledgement of the whole log.
-func (f *fixture) confirmSpread() { f.log.SetProgress(inbox.Progress{SpreadEnd: f.log.End()}) }
+func (f *fixture) submitMany(submission outbox.Submission, count int) (sent []*message.Message) {
+	f.t.Helper()
+	for range count {
+		f.stage(submission)
+		f.store()
+		sent = append(sent, f.stored.Records[len(f.stored.Records)-1].Message)
+	}
+	return sent
+}
 
 func (f *fixture) assertState(sent *message.Message, expected outbox.State) {
 	f.t.Helper()

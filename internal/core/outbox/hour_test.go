@@ -76,7 +76,7 @@ func (f *fixture) measureDeferral(sent ...*message.Message) []int {
 func newLongLivedFixture(t *testing.T) *fixture {
 	f := newSizedFixture(t, 40_000)
 	f.Roster.Parameters.MessageLifetimeHours = 24
-	f.restore(outbox.Snapshot{})
+	f.resetNetwork()
 	return f
 }
 
@@ -87,7 +87,7 @@ func TestReleaseOfAPassedHourDoesNotShowWhenTheNodeReturned(t *testing.T) {
 		var delays []int
 		for sample := range sampleCount {
 			f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
-			f.restore(outbox.Snapshot{})
+			f.resetNetwork()
 			sent := f.submit("")
 			interrupt(f, resumeRound)
 			delays = append(delays, f.measureDeferral(sent)...)
@@ -129,20 +129,18 @@ func TestDeferralLeavesTimeBeforeExpiry(t *testing.T) {
 	f.Roster.Parameters.MessageLifetimeHours = 1
 	for sample := range 10 {
 		f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
-		f.restore(outbox.Snapshot{})
-		sent := f.submit("")
-		outages["restart"](f, roundsPerHour) // it fails 50 minutes later
+		f.resetNetwork()
+		sent := f.storeFixedMessage()
+		outages["restart"](f, roundsPerHour)
 		if delay := f.measureDeferral(sent)[0]; delay > 25*60+retryRounds+treeRounds {
 			t.Errorf("the broadcast waited for %d rounds; expected at most half of its remaining 50 minutes", delay)
 		}
 	}
 }
 
-func TestExpiredBroadcastGetsNoAttemptAfterARestart(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	outages["restart"](f, 3*roundsPerHour)
-	f.runUntil(f.round + acceptRound)
-	f.assertState(sent, outbox.StateFailed)
-	f.assertAttempts(sent)
+// storeFixedMessage returns a pending broadcast of an earlier release, which cannot be renewed.
+func (f *fixture) storeFixedMessage() *message.Message {
+	fixed := f.signForeignMessage()
+	f.stored.Records = []outbox.Record{{Message: fixed, Receipt: outbox.Receipt{ID: fixed.ID(), Tag: fixed.Tag(), Sequence: 1, State: outbox.StatePending}}}
+	return fixed
 }

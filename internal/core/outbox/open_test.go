@@ -23,27 +23,11 @@ func TestEndOfTheRetriesDoesNotShowWhenTheDeskWentDown(t *testing.T) {
 
 func TestBroadcastOfAnEarlierReleaseShowsNoPassedHour(t *testing.T) {
 	f := newRenewingFixture(t)
-	f.Roster.Parameters.RenewableMessages = 0
-	waiting := f.submit("")
-	f.Roster.Parameters.RenewableMessages = 1
+	waiting := f.storeFixedMessage()
 	outages["restart"](f, 8*roundsPerHour)
 	var violation error
 	if sent := f.runUntilSent(waiting)[0]; sent.Hour() < message.GetHour(f.getTime().Network) {
 		violation = fmt.Errorf("it leaves with hour %d", sent.Hour())
 	}
 	knownbug.ExpectFailure(t, "outage-shows-in-attempts", violation)
-}
-
-func TestDeferredBroadcastLeavesADeskThatRunsForTenMinutes(t *testing.T) {
-	f := newRenewingFixture(t)
-	waiting := f.submit("")
-	outages["restart"](f, 8*roundsPerHour)
-	f.runUntil(f.round + 10*60)
-	outages["restart"](f, 32*roundsPerHour)
-	f.runUntil(f.round + maxDeferralRounds)
-	var violation error
-	if receipt, _ := f.GetReceipt(waiting.ID()); len(f.attemptRounds) == 0 {
-		violation = fmt.Errorf("it is %s without an attempt", receipt.State)
-	}
-	knownbug.ExpectFailure(t, "deferred-tip-expires-unsent", violation)
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -22,7 +22,7 @@ func newRenewingFixture(t *testing.T) *fixture {
 func newSizedRenewingFixture(t *testing.T, memberCount int) *fixture {
 	f := newSizedFixture(t, memberCount)
 	f.Roster.Parameters.MessageLifetimeHours, f.Roster.Parameters.RenewableMessages = 24, 1
-	f.restore(outbox.Snapshot{})
+	f.resetNetwork()
 	return f
 }
 
@@ -56,9 +56,7 @@ func (f *fixture) assertAcceptedOnReturn(returned ...*message.Message) {
 	for _, version := range returned {
 		f.receive(version)
 	}
-	progress := f.log.Progress()
-	progress.SpreadEnd = f.log.End()
-	f.log.SetProgress(progress)
+	f.confirmSpread()
 	f.runUntil(f.round + 3*acceptRound)
 	for _, version := range returned {
 		f.assertState(version, outbox.StateAccepted)
@@ -70,7 +68,7 @@ func TestBroadcastThatWaitsThroughAnOutageIsSentWithThePresentHour(t *testing.T)
 	for name, interrupt := range outages {
 		t.Log(name)
 		f.round, f.Random = 0, csprng.New([32]byte{})
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		waiting := []*message.Message{f.submit(""), f.submit("a"), f.submit("a")}
 		interrupt(f, 8*roundsPerHour)
 		f.catchUp()
@@ -94,7 +92,7 @@ func TestDeferralAmongFewMembersIsUniformEvenJustBeforeTheExpiry(t *testing.T) {
 	var delays []int
 	for sample := range sampleCount {
 		f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		waiting := f.submit("")
 		outages["restart"](f, 25*roundsPerHour-11*60)
 		sent := f.runUntilSent(waiting)
@@ -124,7 +122,7 @@ func TestRenewedVersionLeavesOnlyOnceItIsStored(t *testing.T) {
 func TestHourThatPassesAtAReadyNodeIsRenewedWithoutADeferral(t *testing.T) {
 	f := newRenewingFixture(t)
 	waiting, rationed := f.submit(""), ready
-	rationed.AreTokensRequired = true
+	rationed.TokenMode = chain.TokensEnforced
 	f.SetConditions(rationed)
 	f.runUntil(3 * roundsPerHour)
 	f.SetConditions(ready)
@@ -147,7 +145,7 @@ func TestAfterATimeGapOnlyABroadcastThatNeverLeftIsSent(t *testing.T) {
 	for _, name := range []string{"queued", "cut off", "left", "restored"} {
 		t.Log(name)
 		f.round = 0
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		waiting := f.submit("")
 		if name == "cut off" || name == "left" {
 			f.RecordEmission(f.getTime().Local, waiting)
@@ -160,7 +158,7 @@ func TestAfterATimeGapOnlyABroadcastThatNeverLeftIsSent(t *testing.T) {
 		}
 		f.stored.IsRestored = name == "restored"
 		outages["restart"](f, 8*roundsPerHour)
-		f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network.Add(-time.Hour)})
+		f.skipHistory()
 		if sent := f.runUntilSent(waiting); name == "left" || name == "restored" {
 			f.assertAttempts(waiting)
 			f.assertState(waiting, outbox.StateFailed)
@@ -191,33 +189,14 @@ func TestFewNewMessagesLookRenewedAndASuccessorFollowsAPendingPredecessor(t *tes
 	}
 }
 
-func TestFailedMessageIsResentWhileNodesAwaitItsRenewedVersion(t *testing.T) {
-	f := newRenewingFixture(t)
-	first := f.submit("a")
-	f.runUntil(12 * roundsPerHour)
-	f.submit("a")
-	f.runUntil(26 * roundsPerHour)
-	f.assertState(first, outbox.StateFailed)
-	second := f.stored.Records[1].Message
-	if f.receive(second); f.log.End() > 0 {
-		t.Fatal("the successor was delivered; expected it to await its predecessor")
-	}
-	f.sentVersions = map[message.ID]*message.Message{}
-	if f.runUntil(f.round + 10*60); f.sentVersions[first.ID()] == nil {
-		t.Fatal("the predecessor was not resent")
-	}
-	f.receive(f.sentVersions[first.ID()])
-	f.assertAcceptedOnReturn(second)
-}
-
-func TestBroadcastThatIsRenewedAfterAGapFailsAfterItsLastBurstsDespiteARestart(t *testing.T) {
+func TestBroadcastThatIsRenewedAfterAGapFailsAfterTwoSeriesDespiteARestart(t *testing.T) {
 	f := newRenewingFixture(t)
 	waiting := f.submit("")
 	outages["restart"](f, 8*roundsPerHour)
-	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network.Add(-time.Hour)})
+	f.skipHistory()
 	f.assertRenewed(f.runUntilSent(waiting)...)
 	f.restart()
-	f.runUntil(f.round + 100)
+	f.runUntil(f.round + 200)
 	f.assertState(waiting, outbox.StateFailed)
 }
 
@@ -231,7 +210,7 @@ func TestBroadcastIsSentIfAnOutageEndsAfterItsFirstVersionHasExpired(t *testing.
 	for name, interrupt := range outages {
 		t.Log(name)
 		f.round = 0
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		waiting := f.submit("")
 		interrupt(f, 27*roundsPerHour)
 		sent := f.runUntilSent(waiting)
@@ -249,11 +228,12 @@ func TestDeferralIsNotShortenedBeforeTheLastRenewableHourEnds(t *testing.T) {
 	f, sentCount := newRenewingFixtureWithShortDeferral(t), 0
 	for range sampleCount {
 		f.round = 0
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		waiting := f.submit("")
-		outages["restart"](f, int(f.Inbox.GetRenewalSpan()+1)*roundsPerHour-20*60)
-		f.runUntil(f.round + 10*60)
-		f.assertState(waiting, outbox.StateFailed)
+		f.runUntil(burstSize)
+		clear(f.attemptRounds)
+		outages["restart"](f, int(f.Inbox.GetRenewalSpan()+1)*roundsPerHour-10*60)
+		f.runUntil(f.round + roundsPerHour)
 		sentCount += min(len(f.attemptRounds[waiting.ID()]), 1)
 	}
 	if sentCount == 0 || sentCount > sampleCount/3 {
@@ -261,52 +241,11 @@ func TestDeferralIsNotShortenedBeforeTheLastRenewableHourEnds(t *testing.T) {
 	}
 }
 
-func TestBroadcastThatHasLeftAndExpiredDuringAnOutageIsNotRepeated(t *testing.T) {
-	f := newRenewingFixture(t)
-	sent := f.submit("")
-	f.RecordEmission(f.getTime().Local, sent)
-	f.store()
-	outages["restart"](f, 25*roundsPerHour)
-	f.runUntil(f.round + 1)
-	f.assertState(sent, outbox.StateFailed)
-}
-
-func TestRenewalDoesNotStateAFailedPredecessorAsFinalAfterItsReceiptIsErased(t *testing.T) {
-	for name, failPredecessor := range map[string]func(f *fixture){
-		"it expires before the submission, and the channel is closed": func(f *fixture) {
-			f.submit("a")
-			for _, hourCount := range []int{40, 70} {
-				f.round = hourCount * roundsPerHour
-				f.runUntil(f.round + acceptRound)
-			}
-			f.submit("a")
-			f.closeChannel("a")
-		},
-		"it expires after the submission": func(f *fixture) {
-			f.failInTimeGap("a")
-			f.round = 23 * roundsPerHour
-			f.runUntil(f.round + 1)
-			f.submit("a")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newSizedRenewingFixture(t, 4)
-			failPredecessor(f)
-			successor := f.stored.Records[len(f.stored.Records)-1].Message
-			outages["partition"](f, f.round+3*roundsPerHour)
-			sent := f.runUntilSent(successor)
-			if sent[0].Hour() == successor.Hour() || sent[0].FinalSequence() != 0 {
-				t.Errorf("hour %d left as %d with FinalSequence %d; expected a later hour and 0", successor.Hour(), sent[0].Hour(), sent[0].FinalSequence())
-			}
-		})
-	}
-}
-
 func TestRenewalLowersNoHour(t *testing.T) {
 	f := newSizedRenewingFixture(t, 4)
 	for range 40 {
 		f.round = 0
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		first := f.submit("a")
 		f.round = 3 * roundsPerHour / 2
 		second := f.submit("a")
@@ -331,7 +270,7 @@ func TestManyArrivalsDoNotShortenTheDeferralAfterAnOutage(t *testing.T) {
 	f, earlyCount := newRenewingFixture(t), 0
 	for range sampleCount {
 		f.round = 0
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		f.submit("")
 		f.stored.Records[0].ArrivalCount = 120
 		outages["restart"](f, 8*roundsPerHour)
@@ -341,5 +280,20 @@ func TestManyArrivalsDoNotShortenTheDeferralAfterAnOutage(t *testing.T) {
 	}
 	if earlyCount > sampleCount/3 {
 		t.Errorf("%d of %d broadcasts left within an hour; expected under a seventh", earlyCount, sampleCount)
+	}
+}
+
+func TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited(t *testing.T) {
+	for name, f := range map[string]*fixture{"small network": newFixture(t), "large network": newRenewingFixture(t)} {
+		t.Log(name)
+		waiting := append(f.submitMany(outbox.Submission{Payload: tip, Channel: "named", IsUnlimited: true}, 1), f.submit(""), f.submit("a"), f.submit("a"))
+		outages["restart"](f, 8*roundsPerHour)
+		f.runUntil(f.round + 2)
+		outages["restart"](f, 1000*roundsPerHour)
+		f.directory.header.FirstOpenHour = startHour + 990
+		f.skipHistory()
+		sent := f.runUntilSent(waiting...)
+		f.assertRenewed(sent...)
+		f.assertAcceptedOnReturn(sent...)
 	}
 }

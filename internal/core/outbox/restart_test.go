@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/knownbug"
@@ -22,43 +22,50 @@ func TestRestoredSnapshotEndsItsChannelsAndSendsItsPendingBroadcasts(t *testing.
 	f.restore(backup, first)
 	f.catchUp()
 	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
-	f.assertSent(pending)
+	f.assertAttempts(pending, f.round)
 	f.restart()
 	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
 }
 
-func TestMachineSnapshotReusesTheSequenceOfAWithheldBroadcast(t *testing.T) {
-	f := newFixture(t)
+// signSequenceTwice returns a broadcast that colluders have withheld, and one that a restored machine signs in its place.
+func (f *fixture) signSequenceTwice() (withheld, second *message.Message) {
 	first := f.deliver(true)
 	backup := f.stored
-	withheld := f.submit("a")
+	withheld = f.submitMany(outbox.Submission{Payload: []byte("other"), Channel: "a"}, 1)[0]
 	f.restore(backup, first)
 	f.catchUp()
+	return withheld, f.submit("a")
+}
+
+func TestBroadcastWhoseSequenceIsTakenFailsWithItsSuccessors(t *testing.T) {
+	for name, reveal := range map[string]func(f *fixture, withheld, second *message.Message){
+		"listing":   func(f *fixture, withheld, _ *message.Message) { f.publishCheckpoint(withheld) },
+		"rejection": func(f *fixture, _, second *message.Message) { f.rejectMessage(second, chain.ReasonSequenceTaken) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			withheld, second := f.signSequenceTwice()
+			successor := f.submit("a")
+			reveal(f, withheld, second)
+			f.runUntil(f.round + acceptRound)
+			f.assertState(second, outbox.StateFailed)
+			f.assertState(successor, outbox.StateFailed)
+			f.assertEnded("a", "restored")
+		})
+	}
+}
+
+func TestSequenceThatWasSignedTwiceIsDeliveredOnceWhileTheDirectoriesAreDown(t *testing.T) {
+	f := newFixture(t)
+	withheld, second := f.signSequenceTwice()
+	logEnd := f.log.End()
+	f.receive(second)
+	f.receive(withheld)
 	var violation error
-	if receipt, err := f.Submit(f.getTime().Network, nextInChannel); err == nil && receipt.Sequence == withheld.Sequence() {
-		violation = fmt.Errorf("sequence %d is signed twice", receipt.Sequence)
+	if f.runUntil(f.round + 30); f.log.End() > logEnd+1 {
+		violation = fmt.Errorf("sequence %d is delivered twice", second.Sequence())
 	}
 	knownbug.ExpectFailure(t, "machine-snapshot-reuses-sequence", violation)
-}
-
-func TestDamagedEntryInTheSearchEndsTheChannel(t *testing.T) {
-	f := newFixture(t)
-	f.deliver(true)
-	backup := f.stored
-	f.deliver(true)
-	f.stored, f.Log = backup, &damagedLog{f.log, []inbox.Position{1}}
-	f.restart()
-	f.catchUp()
-	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
-}
-
-func TestGapOfAnotherChannelInTheSearchEndsNoChannel(t *testing.T) {
-	f := newFixture(t)
-	last := f.deliver(true)
-	f.restart()
-	f.log.AppendGap(inbox.Gap{Tag: message.Tag{1}, Sequence: 1, Hour: startHour}, f.getTime().Network)
-	f.catchUp()
-	f.assertContinuesAfter(last)
 }
 
 func TestSearchWaitsForTheAttemptsOfARosterThatIsActivatedAfterTheStart(t *testing.T) {
@@ -74,31 +81,7 @@ func TestSearchWaitsForTheAttemptsOfARosterThatIsActivatedAfterTheStart(t *testi
 	f.assertBusy(nextInChannel)
 	f.receive(inFlight)
 	f.runUntil(f.round + 20)
-	f.assertContinuesAfter(inFlight)
-}
-
-func TestTimeGapAfterAStepBackEndsTheChannel(t *testing.T) {
-	f := newFixture(t)
-	f.deliver(true)
-	f.stored.CurrentUntil = f.stored.CurrentUntil.Add(time.Hour)
-	f.restart()
-	f.runUntil(f.round + 1)
-	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
-	f.catchUp()
-	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
-}
-
-func TestTimeGapEndsNoChannelThatWasOpenedAfterIt(t *testing.T) {
-	f := newFixture(t)
-	f.submit("old")
-	f.round = 1000
-	f.restart()
-	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network.Add(-time.Minute)})
-	first := f.submit("a")
-	f.restart()
-	f.catchUp()
-	f.assertRefused(outbox.Submission{Payload: tip, Channel: "old"}, outbox.ErrChannelExhausted)
-	f.assertContinuesAfter(first)
+	f.assertEnded("a", "restored")
 }
 
 // signForeignMessage returns a one-shot broadcast of another member.
@@ -113,29 +96,11 @@ func (f *fixture) signForeignMessage() *message.Message {
 	return signed
 }
 
-// Only unsynced entries can be read, as on a disk whose reads take arbitrarily long.
-func TestSearchReadsNoEntryOfTheCatchUpFromTheDisk(t *testing.T) {
-	f := newFixture(t)
-	last := f.deliver(true)
-	f.runUntil(100)
-	f.restart()
-	f.runUntil(101)
-	f.log.SetReadFault(func() bool { return true })
-	for range 1000 {
-		f.log.AppendMessage(f.signForeignMessage(), f.getTime().Network)
-		f.store()
-		f.log.Sync()
-	}
-	f.catchUp()
-	f.assertContinuesAfter(last)
-}
-
 // restartSlowly restarts with the release delay of a quiet network's windows.
 func (f *fixture) restartSlowly() {
 	now := f.getTime()
 	f.Outbox = outbox.New(f.Config, f.stored, now.Local, now.Local.Add(16*time.Second))
 	f.SetConditions(ready)
-	f.log.SetProgress(inbox.Progress{CompleteUntil: now.Network})
 }
 
 func TestWaitAfterAShortRestartIsNoOutage(t *testing.T) {
@@ -177,39 +142,10 @@ func TestEndedFeedStaysPublicAfterARestart(t *testing.T) {
 	}
 }
 
-func TestFailedPredecessorIsNotStatedAsFinalAfterItsReceiptIsErased(t *testing.T) {
-	f := newFixture(t)
-	f.submit("a")
-	for _, hourCount := range []int{4, 60} {
-		f.round = hourCount * roundsPerHour
-		f.runUntil(f.round + 2*acceptRound)
-	}
-	if len(f.stored.Records) != 0 {
-		t.Fatal("the failed receipt is still stored")
-	}
-	if finalSequence := f.submit("a").FinalSequence(); finalSequence != 0 {
-		t.Errorf("FinalSequence is %d; expected 0", finalSequence)
-	}
-}
-
-func TestEntryJustBeforeAWriteEndsNoChannelOnceItIsRemoved(t *testing.T) {
-	f := newFixture(t)
-	last := f.deliver(true)
-	f.runUntil(200)
-	f.receive(f.signForeignMessage())
-	f.RequestWrite()
-	f.store()
-	f.runUntil(300)
-	f.log.RetainLast(0)
-	f.restart()
-	f.catchUp()
-	f.assertContinuesAfter(last)
-}
-
 // measureCrashCharge returns the OutageBits of a new channel after a crash in crashRound and an outage of outageRounds.
 func (f *fixture) measureCrashCharge(crashRound, outageRounds int) float32 {
 	f.round = 0
-	f.restore(outbox.Snapshot{})
+	f.resetNetwork()
 	f.receive(f.submit("a"))
 	f.runUntil(crashRound)
 	f.round += outageRounds - 1
@@ -221,24 +157,13 @@ func (f *fixture) measureCrashCharge(crashRound, outageRounds int) float32 {
 
 func TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint(t *testing.T) {
 	f := newAnonymousFixture(t)
-	for outageRounds, isChargeExpected := range map[int]bool{10: false, 15: true} {
+	for outageRounds, isChargeExpected := range map[int]bool{10: false, 14: false, 15: true} {
 		for crashRound := 10; crashRound < 20; crashRound++ {
 			if bits := f.measureCrashCharge(crashRound, outageRounds); (bits != 0) != isChargeExpected {
 				t.Errorf("a crash in round %d with an outage of %d s cost %v bits", crashRound, outageRounds, bits)
 			}
 		}
 	}
-}
-
-func TestCrashWithAnOutageOf14SecondsIsNotCharged(t *testing.T) {
-	f := newAnonymousFixture(t)
-	var violation error
-	for crashRound := 10; crashRound < 20; crashRound++ {
-		if bits := f.measureCrashCharge(crashRound, 14); bits != 0 {
-			violation = fmt.Errorf("a crash in round %d with an outage of 14 s cost %v bits", crashRound, bits)
-		}
-	}
-	knownbug.ExpectFailure(t, "crash-restart-ends-channel", violation)
 }
 
 func TestSecondRestartDuringTheSearchIsNoOutage(t *testing.T) {
@@ -250,9 +175,7 @@ func TestSecondRestartDuringTheSearchIsNoOutage(t *testing.T) {
 		f.restartSlowly()
 		f.runUntil(f.round + uptimeRounds)
 	}
-	var violation error
 	if f.submit("a"); f.stored.Channels[0].OutageBits != 0 {
-		violation = fmt.Errorf("two restarts of 2 s cost %v bits", f.stored.Channels[0].OutageBits)
+		t.Errorf("two restarts of 2 s cost %v bits", f.stored.Channels[0].OutageBits)
 	}
-	knownbug.ExpectFailure(t, "crash-restart-ends-channel", violation)
 }

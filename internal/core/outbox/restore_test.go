@@ -3,12 +3,10 @@ package outbox_test
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
-	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/memorylog"
@@ -17,11 +15,9 @@ import (
 
 var nextInChannel = outbox.Submission{Payload: tip, Channel: "a"}
 
-// catchUp makes the log complete, and waits until earlier attempts would have come back.
+// catchUp fetches all checkpoints, and waits until earlier attempts would have come back.
 func (f *fixture) catchUp() {
-	progress := f.log.Progress()
-	progress.CompleteUntil = f.getTime().Network
-	f.log.SetProgress(progress)
+	f.fetchCheckpoints(f.directory.checkpoints...)
 	f.runUntil(f.round + treeRounds + retryRounds)
 }
 
@@ -43,7 +39,8 @@ func (f *fixture) deliver(isUnlimited bool) *message.Message {
 func (f *fixture) restore(backup outbox.Snapshot, logged ...*message.Message) {
 	config := f.Config
 	f.stored, f.log = backup, memorylog.New(2)
-	config.Log, config.Inbox = f.log, inbox.New(f.log, f.Roster.Parameters, &counter.Set{})
+	config.Inbox = inbox.New(inbox.Config{Roster: f.Roster, Log: f.log, Counters: &counter.Set{}})
+	config.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
 	f.start(config)
 	for _, earlier := range logged {
 		f.receive(earlier)
@@ -64,7 +61,7 @@ func (f *fixture) assertContinuesAfter(last *message.Message) {
 	}
 }
 
-func TestRestoredChannelContinuesAfterItsLastLoggedBroadcast(t *testing.T) {
+func TestUnknownSuccessorInTheChainEndsAllStoredChannels(t *testing.T) {
 	for name, prepare := range map[string]func(f *fixture, backup outbox.Snapshot, sent []*message.Message){
 		"catch-up brings the broadcasts": func(f *fixture, backup outbox.Snapshot, sent []*message.Message) {
 			f.restore(backup, sent...)
@@ -94,33 +91,25 @@ func TestRestoredChannelContinuesAfterItsLastLoggedBroadcast(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			first := f.deliver(true)
+			f.submit("other")
 			backup := f.stored
 			sent := []*message.Message{first, f.deliver(true), f.deliver(true)}
 			prepare(f, backup, sent)
 			f.assertBusy(nextInChannel)
 			f.catchUp()
-			f.assertContinuesAfter(sent[2])
+			f.assertEnded("a", "restored")
+			f.assertEnded("other", "restored")
 		})
 	}
 }
 
-func TestRestoredChannelKeepsItsLengthLimit(t *testing.T) {
-	f := newFixture(t)
-	first := f.deliver(false)
-	backup := f.stored
-	f.restore(backup, first, f.deliver(false), f.deliver(false))
-	f.catchUp()
-	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
-}
-
-func TestRestoredChannelIsBusyUntilTheLogIsComplete(t *testing.T) {
+func TestStoredChannelIsBusyUntilTheChainIsSearched(t *testing.T) {
 	f := newFixture(t)
 	f.deliver(true)
+	f.signCheckpoint(f.signForeignMessage())
 	f.restart()
+	f.publishCheckpoint()
 	f.runUntil(f.round + 60)
-	f.assertBusy(nextInChannel)
-	f.SetConditions(outbox.Conditions{IsBacklogged: true, BurstSize: burstSize, AdmissionProbability: 1})
-	f.catchUp()
 	f.assertBusy(nextInChannel)
 	f.submit("")
 	f.submit("new")
@@ -136,94 +125,18 @@ func TestRestoredChannelWaitsForAnAttemptInFlight(t *testing.T) {
 	backup := f.stored
 	inFlight := f.submit("a")
 	f.restore(backup, first)
-	f.log.SetProgress(inbox.Progress{CompleteUntil: f.getTime().Network})
+	f.fetchCheckpoints(f.directory.checkpoints...)
 	f.runUntil(f.round + treeRounds + retryRounds - 1)
 	f.assertBusy(nextInChannel)
 	f.receive(inFlight)
 	f.runUntil(f.round + 1)
-	f.assertContinuesAfter(inFlight)
-}
-
-func TestRestoredChannelEndsIfItsBroadcastsMayBeHidden(t *testing.T) {
-	for name, hide := range map[string]func(f *fixture, second, third *message.Message){
-		"time gap": func(f *fixture, _, _ *message.Message) {
-			f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network})
-		},
-		"retention before the search": func(f *fixture, second, _ *message.Message) {
-			f.receive(second)
-			f.log.RetainLast(0)
-		},
-		"retention during the search": func(f *fixture, second, _ *message.Message) {
-			f.Tick(f.getTime())
-			f.receive(second)
-			f.log.RetainLast(0)
-		},
-		"orphan": func(f *fixture, _, third *message.Message) { f.receive(third) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			first := f.deliver(true)
-			backup := f.stored
-			second, third := f.deliver(true), f.deliver(true)
-			f.restore(backup, first)
-			hide(f, second, third)
-			f.catchUp()
-			f.restart()
-			f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
-		})
-	}
-}
-
-func TestIdleChannelSurvivesRetentionGapsAndARestart(t *testing.T) {
-	f := newFixture(t)
-	last := f.deliver(true)
-	other := newFixture(t)
-	other.submit("")
-	f.runUntil(100)
-	f.receive(other.submit(""))
-	f.log.SetProgress(inbox.Progress{MissedUntil: f.getTime().Network.Add(-time.Second)})
-	f.runUntil(120)
-	f.log.RetainLast(0)
-	f.restart()
-	f.catchUp()
-	f.assertContinuesAfter(last)
-}
-
-func TestPendingBroadcastOfARestoredOutbox(t *testing.T) {
-	f := newFixture(t)
-	first := f.deliver(true)
-	olderBackup := f.stored
-	pending := f.submit("a")
-	backup := f.stored
-	successor := f.submit("a")
-
-	t.Run("is accepted without a new attempt if it was delivered", func(*testing.T) {
-		f.restore(backup, first, pending, successor)
-		f.confirmSpread()
-		f.catchUp()
-		f.runUntil(f.round + acceptRounds)
-		f.assertState(pending, outbox.StateAccepted)
-		f.assertAttempts(pending)
-		f.assertContinuesAfter(successor)
-	})
-	t.Run("fails without an attempt if another broadcast has its sequence", func(*testing.T) {
-		f.restore(olderBackup, first)
-		f.catchUp()
-		f.stage(outbox.Submission{Payload: []byte("other"), Channel: "a"})
-		f.store()
-		f.restore(backup, first, f.stored.Records[len(f.stored.Records)-1].Message)
-		f.catchUp()
-		f.assertState(pending, outbox.StateFailed)
-		f.assertAttempts(pending)
-		f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
-	})
+	f.assertEnded("a", "restored")
 }
 
 func TestSnapshotOfTheFirstFileVersionResumes(t *testing.T) {
 	f := newFixture(t)
 	last := f.deliver(true)
 	f.log.RetainLast(0)
-	f.log.SetProgress(inbox.Progress{CompleteUntil: f.getTime().Network, MissedUntil: 1})
 	f.stored.CurrentUntil = 0
 	f.stored.Channels = append(f.stored.Channels, outbox.Channel{Name: "old", Last: message.Reference{Sequence: 32}})
 	f.restart()
@@ -232,24 +145,6 @@ func TestSnapshotOfTheFirstFileVersionResumes(t *testing.T) {
 	f.assertRefused(outbox.Submission{Payload: tip, Channel: "old"}, outbox.ErrChannelExhausted)
 	f.catchUp()
 	f.assertContinuesAfter(last)
-}
-
-func TestEarlierTimeGapDoesNotFailABroadcastAfterARestart(t *testing.T) {
-	f := newFixture(t)
-	f.runUntil(100)
-	progress := inbox.Progress{MissedUntil: f.getTime().Network.Add(-time.Second)}
-	f.log.SetProgress(progress)
-	sent := f.submit("")
-	f.restart()
-	f.runUntil(f.round + 1)
-	f.receive(sent)
-	progress.SpreadEnd = f.log.End()
-	f.log.SetProgress(progress)
-	f.runUntil(f.round + acceptRound)
-	f.assertState(sent, outbox.StateAccepted)
-	if f.stored.CurrentUntil != 0 || f.stored.Records[0].SubmittedAt != clock.Network(0) {
-		t.Errorf("the snapshot %+v keeps a time of the accepted broadcast", f.stored)
-	}
 }
 
 func TestFailedReadsOnlyDelayAcceptance(t *testing.T) {
@@ -262,28 +157,11 @@ func TestFailedReadsOnlyDelayAcceptance(t *testing.T) {
 			})
 			sent := f.submit("a")
 			f.runUntil(burstSize)
-			f.log.AppendMessage(sent, f.getTime().Network)
-			f.log.Sync()
+			f.receive(sent)
 			f.confirmSpread()
 			f.runUntil(60)
 			f.assertState(sent, outbox.StateAccepted)
 			f.assertAttempts(sent, 1, 2)
-		}
-	}
-}
-
-func TestRestoredChannelStaysEndedByItsLastBroadcast(t *testing.T) {
-	for _, isUnlimited := range []bool{false, true} {
-		f := newFixture(t)
-		first := f.deliver(isUnlimited)
-		backup := f.stored
-		f.stage(outbox.Submission{Payload: tip, Channel: "a", IsLast: true})
-		f.store()
-		f.restore(backup, first, f.stored.Records[len(f.stored.Records)-1].Message)
-		f.catchUp()
-		if _, err := f.Submit(f.getTime().Network, nextInChannel); !errors.Is(err, outbox.ErrChannelExhausted) {
-			t.Errorf("isUnlimited %t: a submission after the last broadcast returned %v; expected %v",
-				isUnlimited, err, outbox.ErrChannelExhausted)
 		}
 	}
 }

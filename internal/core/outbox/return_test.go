@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/knownbug"
 )
@@ -21,7 +20,7 @@ func measureReturnGuess(t *testing.T, outageRounds int, rivalRate float64) (shar
 	var delays []int
 	for range delayCount {
 		f.round = 0
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		waiting := f.submit("")
 		outages["restart"](f, outageRounds)
 		f.assertRenewed(f.runUntilSent(waiting)...)

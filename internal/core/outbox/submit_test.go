@@ -162,16 +162,23 @@ func TestBusyNamesItsCauseAndUsesNoSequence(t *testing.T) {
 	}
 }
 
-func TestMessageStatesUpToWhereItsChannelIsFinal(t *testing.T) {
+// assertEnded requires a refusal of the channel that contains cause.
+func (f *fixture) assertEnded(channel, cause string) {
+	f.t.Helper()
+	_, err := f.Submit(f.getTime().Network, outbox.Submission{Payload: tip, Channel: channel})
+	if !errors.Is(err, outbox.ErrChannelExhausted) || !strings.Contains(err.Error(), cause) {
+		f.t.Fatalf("a submission in the channel %q returned %v; expected %v with %q", channel, err, outbox.ErrChannelExhausted, cause)
+	}
+}
+
+func TestRefusalNamesTheOneCauseOfAChannelsEnd(t *testing.T) {
 	f := newFixture(t)
-	first, second := f.submit("a"), f.submit("a")
-	f.runUntil(burstSize + treeRounds)
-	f.receive(first)
-	f.confirmSpread()
-	f.runUntil(acceptRound + acceptRounds)
-	f.assertState(first, outbox.StateAccepted)
-	f.runUntil(acceptRound + acceptRounds + 30)
-	if third := f.submit("a"); second.FinalSequence() != 0 || third.FinalSequence() != 1 {
-		t.Errorf("the final sequences are %d and %d; expected 0 and 1", second.FinalSequence(), third.FinalSequence())
+	f.failInGap("a")
+	f.submitMany(outbox.Submission{Payload: tip, Channel: "b"}, channelLength)
+	f.submitMany(outbox.Submission{Payload: tip, Channel: "c", IsLast: true}, 1)
+	f.ChargeSplit(f.submit("d").Tag(), 1)
+	f.store()
+	for channel, cause := range map[string]string{"a": "has failed", "b": "it is full", "c": "as the last", "d": "budget"} {
+		f.assertEnded(channel, cause)
 	}
 }

@@ -5,69 +5,19 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/token"
+	"treecast/internal/format/chain"
 	"treecast/internal/lab/fasttoken"
+	"treecast/internal/testutil/rostertest"
 )
 
 // startFlood gives the outbox tokenCount tokens, and requires them.
 func (f *fixture) startFlood(tokenCount int, areTokensCommon bool) {
 	f.Wallet = token.NewWallet(fasttoken.Scheme{}, f.Roster, rand.NewChaCha8([32]byte{}), fasttoken.NewStock(&f.Roster.TokenKey, [32]byte{}, tokenCount))
 	flooded := ready
-	flooded.AreTokensRequired, flooded.AreTokensEnforced, flooded.AreTokensCommon = true, true, areTokensCommon
+	flooded.TokenMode, flooded.AreTokensCommon = chain.TokensEnforced, areTokensCommon
 	f.SetConditions(flooded)
-}
-
-func (f *fixture) acknowledgeDuringFlood() {
-	f.log.SetProgress(inbox.Progress{SpreadEnd: f.log.End(), FloodEnd: f.log.End()})
-}
-
-func TestBurstThatMeetsAFloodIsRepeatedWithOneToken(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.runUntil(burstSize + treeRounds)
-	f.receive(sent)
-	f.startFlood(2, true)
-	f.acknowledgeDuringFlood()
-	f.runUntil(40)
-	f.assertState(sent, outbox.StatePending)
-	if count := len(f.attemptRounds[sent.ID()]); count < 3*burstSize || f.Wallet.CountTokens() != 1 {
-		t.Fatalf("%d attempts left %d tokens; expected several bursts with one token", count, f.Wallet.CountTokens())
-	}
-	f.spread = inbox.SpreadQuorum
-	f.runUntil(60)
-	f.assertState(sent, outbox.StateAccepted)
-}
-
-func TestMessageThatReturnedDuringTheGracePeriodNeedsNoToken(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.runUntil(burstSize + treeRounds)
-	f.receive(sent)
-	f.spread = inbox.SpreadQuorum
-	f.acknowledgeDuringFlood()
-	f.SetConditions(outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1, AreTokensRequired: true, IsBacklogged: true})
-	f.runUntil(acceptRound)
-	f.startFlood(0, true)
-	f.runUntil(acceptRound + acceptRounds)
-	f.assertState(sent, outbox.StateAccepted)
-	f.assertAttempts(sent, 1, 2)
-}
-
-func TestAcknowledgementsFromAFloodNeverSufficeAfterARestart(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.runUntil(burstSize + treeRounds)
-	f.receive(sent)
-	f.acknowledgeDuringFlood()
-	f.spread = inbox.SpreadCorroborated
-	f.restart()
-	f.runUntil(1190)
-	f.assertState(sent, outbox.StatePending)
-	f.assertAttempts(sent, 1, 2)
-	f.runUntil(1230)
-	f.assertState(sent, outbox.StateFailed)
 }
 
 func TestFloodAdmitsOneSubmissionPerToken(t *testing.T) {
@@ -83,21 +33,36 @@ func TestFloodAdmitsOneSubmissionPerToken(t *testing.T) {
 	}
 }
 
-func TestMessageThatReturnedInAMinorityIsRepeatedWithAToken(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.runUntil(burstSize + treeRounds)
-	f.receive(sent)
-	f.SetConditions(outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1, NotReadyReason: "no majority"})
-	f.runUntil(acceptRound + acceptRounds)
-	f.spread = inbox.SpreadCorroborated
-	f.acknowledgeDuringFlood()
-	f.startFlood(1, true)
-	f.runUntil(60)
-	if count := len(f.attemptRounds[sent.ID()]); count < 3*burstSize || f.Wallet.CountTokens() != 0 {
-		t.Errorf("%d attempts left %d tokens; expected repeated bursts with the token", count, f.Wallet.CountTokens())
+// enforceTokens makes the inbox drop its pool entries without a token.
+func (f *fixture) enforceTokens(tokenCount int) {
+	f.Inbox.Roster = rostertest.NewRosterWithTokens(f.t, 4, fasttoken.NewKey(1), nil)
+	f.directory.header.TokenMode = chain.TokensEnforced
+	f.publishCheckpoint()
+	f.runUntil(f.round + effectRounds)
+	f.startFlood(tokenCount, true)
+}
+
+func TestMessageThatTokenModeHasDroppedIsRepeatedOnceWithAToken(t *testing.T) {
+	for _, modeRound := range []int{burstSize + treeRounds, 30} {
+		f := newFixture(t)
+		sent := f.submitAndReturn("")
+		f.runUntil(modeRound)
+		f.enforceTokens(2)
+		repeated := f.runUntilSent(sent)[0]
+		f.receive(repeated)
+		f.runUntil(f.round + 50)
+		if count := len(f.attemptRounds[sent.ID()]); count != 2*burstSize || !repeated.HasToken() || f.Wallet.CountTokens() != 1 {
+			t.Fatalf("%d attempts left %d tokens; expected a second burst with one token", count, f.Wallet.CountTokens())
+		}
+		f.assertAcceptedOnReturn(repeated)
 	}
-	f.spread = inbox.SpreadQuorum
-	f.runUntil(80)
-	f.assertState(sent, outbox.StateAccepted)
+}
+
+func TestListedMessageNeedsNoToken(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitAndReturn("")
+	f.publishCheckpoint(sent)
+	f.enforceTokens(1)
+	f.runUntil(50)
+	f.assertAttempts(sent, 1, 2)
 }

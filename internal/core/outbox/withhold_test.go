@@ -76,7 +76,7 @@ func TestTreesThatReachTheLeavesAreBoundedOverALifetime(t *testing.T) {
 	for _, submission := range []outbox.Submission{{Payload: tip}, nextInChannel} {
 		f.round = 0
 		clear(f.attemptRounds)
-		f.restore(outbox.Snapshot{})
+		f.resetNetwork()
 		f.SetConditions(conditions)
 		sent := f.submitMany(submission, 3)
 		f.runUntil(24 * roundsPerHour)

@@ -12,8 +12,7 @@ const (
 	// proofScore is ln(10^6). By Ville's inequality, a node that reaches at most half of the
 	// relays attains it from a given batch on with probability at most 10^-6, whatever the batch sizes.
 	proofScore = 13.8
-	// maxProofAge is how long a node can still accept after a partition has begun. It
-	// leaves a second of the promised 5 s to the outbox's sync.
+	// maxProofAge is how long the operator's service can still act after a partition has begun.
 	maxProofAge = 4 * time.Second
 	// maxUnprovenBatchCount bounds the batches that one proof can span.
 	maxUnprovenBatchCount = 32
@@ -21,13 +20,15 @@ const (
 
 // proofBatchSizes is indexed by the number of batches sent since the first one of the latest
 // proof. They grow so that the next proof is complete within maxProofAge even if colluders
-// suddenly ignore this node. The last size applies once that has failed.
+// suddenly ignore this node. They then start again, because a router that limits bursts passes only small batches.
 var proofBatchSizes = [maxProofAge / batchInterval]int{8, 8, 8, 16, 32, 128, 256, 64}
 
 // majorityProof finds the latest time since which the probes alone prove a majority.
 type majorityProof struct {
 	provenAt clock.Local
 	unproven []*tally // sent after provenAt
+	// discardedCount is the number of earlier batches since provenAt.
+	discardedCount int
 }
 
 // tally counts the replies to one batch. A probe that is still open counts as unanswered,
@@ -38,12 +39,12 @@ type tally struct {
 }
 
 func (proof *majorityProof) getNextBatchSize() int {
-	return proofBatchSizes[min(len(proof.unproven), len(proofBatchSizes)-1)]
+	return proofBatchSizes[(len(proof.unproven)+proof.discardedCount)%len(proofBatchSizes)]
 }
 
 func (proof *majorityProof) addBatch(newest *tally) {
 	if len(proof.unproven) == maxUnprovenBatchCount {
-		proof.unproven = slices.Delete(proof.unproven, 0, 1)
+		proof.unproven, proof.discardedCount = slices.Delete(proof.unproven, 0, 1), proof.discardedCount+1
 	}
 	proof.unproven = append(proof.unproven, newest)
 }
@@ -62,7 +63,7 @@ func (proof *majorityProof) findProof(end int) {
 	for index, batch := range slices.Backward(proof.unproven[:end]) {
 		probeCount, answeredCount = probeCount+batch.size, answeredCount+batch.answeredCount
 		if IsMajorityProven(probeCount, answeredCount) {
-			proof.provenAt, proof.unproven = batch.sentAt, slices.Delete(proof.unproven, 0, index+1)
+			*proof = majorityProof{provenAt: batch.sentAt, unproven: slices.Delete(proof.unproven, 0, index+1)}
 			return
 		}
 	}

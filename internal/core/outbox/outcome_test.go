@@ -1,0 +1,311 @@
+package outbox_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
+)
+
+// submitAndReturn returns a broadcast that is in the pool after one burst.
+func (f *fixture) submitAndReturn(channel string) *message.Message {
+	sent := f.submit(channel)
+	f.runUntil(f.round + burstSize)
+	f.receive(sent)
+	return sent
+}
+
+// failInGap returns a broadcast that has failed because its listing may lie below the floor.
+func (f *fixture) failInGap(channel string) *message.Message {
+	f.t.Helper()
+	sent := f.submit(channel)
+	f.runUntil(f.round + burstSize)
+	f.skipHistory()
+	f.runUntil(f.round + 100)
+	f.assertState(sent, outbox.StateFailed)
+	return sent
+}
+
+func TestTimeOfReturnShowsInNeitherAttemptsNorReceiptNorAcceptance(t *testing.T) {
+	for returnRound := 1; returnRound < decisionRound; returnRound++ {
+		f := newFixture(t)
+		sent := f.submit("")
+		f.runUntil(returnRound)
+		f.receive(sent)
+		for _, round := range []int{decisionRound - 1, decisionRound} {
+			f.runUntil(round)
+			if receipt, _ := f.GetReceipt(sent.ID()); receipt.HasSpread != (round == decisionRound) {
+				t.Errorf("after a return in round %d, HasSpread is %t in round %d", returnRound, receipt.HasSpread, round)
+			}
+		}
+		f.confirmSpread()
+		f.runUntil(40)
+		f.assertAttempts(sent, 1, 2)
+		if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] != decisionRound+effectRounds {
+			t.Errorf("returned in round %d and accepted in round %d; expected %d", returnRound, f.finalRounds[sent.ID()], decisionRound+effectRounds)
+		}
+	}
+}
+
+// The neighbors withhold the body and delay the checkpoints.
+func TestNeighborsCannotMoveTheAcceptanceWithinTheEffectDelay(t *testing.T) {
+	for delayRounds := range effectRounds {
+		f := newAnonymousFixture(t)
+		sent := f.submit("a")
+		f.runUntil(burstSize + treeRounds)
+		f.signCheckpoint(sent)
+		f.signReplication()
+		f.runUntil(f.round + delayRounds)
+		f.catchUp()
+		f.assertAttempts(sent, 1, 2)
+		if round, bits := f.finalRounds[sent.ID()], f.stored.Channels[0].OutageBits; round != burstSize+treeRounds+effectRounds || bits != 0 {
+			t.Errorf("after a delay of %d s, the broadcast is accepted in round %d and costs %v bits", delayRounds, round, bits)
+		}
+	}
+}
+
+func TestLateCheckpointsEndAChannelUnlessTheNodeOrTheDirectoriesWereDown(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay        func(f *fixture)
+		expectedBits float32
+	}{
+		"late checkpoint":     {func(f *fixture) { f.signReplication(); f.runUntil(f.round + effectRounds) }, 1},
+		"restart":             {func(f *fixture) { f.signReplication(); outages["restart"](f, f.round+5) }, 0},
+		"partition":           {func(f *fixture) { f.signReplication(); outages["partition"](f, f.round+5) }, 0},
+		"stopped directories": {func(f *fixture) { f.runUntil(600); f.signReplication() }, 0},
+	} {
+		f := newAnonymousFixture(t)
+		sent := []*message.Message{f.submitAndReturn("a"), f.submitAndReturn("a")}
+		f.publishCheckpoint(sent...)
+		remaining := f.ListChannels()[0].Remaining
+		test.delay(f)
+		f.catchUp()
+		f.assertState(sent[1], outbox.StateAccepted)
+		if bits := f.stored.Channels[0].OutageBits; bits != test.expectedBits || (f.ListChannels()[0].Remaining < remaining) != (bits > 0) {
+			t.Errorf("%s: the channel is charged %v bits, and is %+v; expected %v bits", name, bits, f.ListChannels()[0], test.expectedBits)
+		}
+	}
+}
+
+func TestBurstThatMeetsALateChangeOfTokenModeIsCharged(t *testing.T) {
+	for delayRounds, expectedBits := range map[int]float32{0: 0, effectRounds: 1} {
+		f := newAnonymousFixture(t)
+		f.publishCheckpoint()
+		f.submitAndReturn("a")
+		f.directory.header.TokenMode = chain.TokensAnnounced
+		change, effectRound := f.signCheckpoint(), f.round+effectRounds
+		f.runUntil(f.round + delayRounds)
+		f.fetchCheckpoints(change)
+		f.runUntil(effectRound)
+		if f.submitAndReturn("a"); f.stored.Channels[0].OutageBits != expectedBits {
+			t.Errorf("a delay of %d s costs %v bits; expected %v", delayRounds, f.stored.Channels[0].OutageBits, expectedBits)
+		}
+	}
+}
+
+func TestOmittedBroadcastIsNeitherRetriedNorAccepted(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitAndReturn("")
+	for range 100 {
+		f.publishCheckpoint(f.signForeignMessage())
+		f.fetchCheckpoints(f.signReplication())
+		f.runUntil(f.round + 30)
+	}
+	f.publishCheckpoint(sent)
+	f.runUntil(f.round + 100)
+	f.assertState(sent, outbox.StatePending)
+	f.assertAcceptedOnReturn(sent)
+	f.assertAttempts(sent, 1, 2)
+}
+
+func TestDirectoriesCanCauseOnlyTwoRepeats(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitAndReturn("")
+	for seenCount := 0; f.round < 1000; f.runUntil(f.round + 1) {
+		if count := len(f.attemptRounds[sent.ID()]); count > seenCount {
+			seenCount = count
+			f.receive(sent)
+			f.rejectMessage(sent, chain.ReasonHour)
+		}
+	}
+	if f.assertState(sent, outbox.StatePending); len(f.attemptRounds[sent.ID()]) != 3*burstSize {
+		t.Errorf("attempts were sent in rounds %v; expected 3 bursts", f.attemptRounds[sent.ID()])
+	}
+	f.round, f.directory.header.FirstOpenHour = 3*roundsPerHour, startHour+1
+	f.publishCheckpoint()
+	f.runUntil(f.round + retryRounds)
+	f.assertState(sent, outbox.StateFailed)
+}
+
+func TestOrphanIsRepeatedOnlyIfItIsNotListedWithItsPredecessor(t *testing.T) {
+	for listedCount, expectedBurstCount := range map[int]int{1: 2, 2: 1} {
+		f := newFixture(t)
+		sent := f.submitMany(nextInChannel, 2)
+		f.runUntil(2 * burstSize)
+		f.rejectMessage(sent[1], chain.ReasonOrphan)
+		f.runUntil(100)
+		f.publishCheckpoint(sent[:listedCount]...)
+		f.fetchCheckpoints(f.signReplication())
+		if f.runUntil(108); len(f.attemptRounds[sent[1].ID()]) != expectedBurstCount*burstSize {
+			t.Errorf("the orphan was sent in rounds %v; expected %d bursts", f.attemptRounds[sent[1].ID()], expectedBurstCount)
+		}
+		f.assertAcceptedOnReturn(sent[1])
+	}
+}
+
+func TestBroadcastWhoseListingMayLieInAGapFailsWithoutARepeat(t *testing.T) {
+	f := newFixture(t)
+	if f.assertAttempts(f.failInGap("a"), 1, 2); f.stored.Records[0].Message != nil {
+		t.Error("the failed message is still stored")
+	}
+}
+
+func TestBroadcastFailsOnlyOnceTheChainHasClosedItsLastHour(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitMany(nextInChannel, 2)
+	f.runUntil(5 * roundsPerHour)
+	f.assertState(sent[0], outbox.StatePending)
+	f.directory.header.FirstOpenHour = f.stored.Records[0].Message.Hour() + 1
+	f.publishCheckpoint()
+	f.runUntil(f.round + retryRounds)
+	f.assertState(sent[0], outbox.StateFailed)
+	f.assertState(sent[1], outbox.StateFailed)
+	f.assertEnded("a", "has failed")
+}
+
+func TestAcceptanceNeedsNoBodyInAnyLog(t *testing.T) {
+	for name, removeBody := range map[string]func(f *fixture){
+		"retention":  func(f *fixture) { f.skipHistory() },
+		"erased log": func(f *fixture) { f.restore(f.stored); f.skipHistory() },
+	} {
+		t.Log(name)
+		f := newFixture(t)
+		sent := f.submit("")
+		f.runUntil(burstSize)
+		f.publishCheckpoint(sent)
+		f.runUntil(20)
+		removeBody(f)
+		f.runUntil(30)
+		if f.assertState(sent, outbox.StateAccepted); f.stored.CurrentUntil != 0 || f.stored.ScannedEnd != 0 || f.stored.Records[0].Search != (outbox.Search{}) {
+			t.Errorf("the snapshot %+v keeps a time or a position of the accepted broadcast", f.stored)
+		}
+	}
+}
+
+func TestHoleDelaysOnlyTheBroadcastsThatItMayList(t *testing.T) {
+	f := newFixture(t)
+	old := f.submit("")
+	f.runUntil(burstSize)
+	missed := f.signCheckpoint(old)
+	f.restart()
+	f.fetchCheckpoints(f.signReplication())
+	recent := f.submit("")
+	f.runUntil(f.round + decisionRound + 1)
+	f.assertAcceptedOnReturn(recent)
+	f.assertAttempts(recent, 3, 4, 11, 12)
+	f.assertState(old, outbox.StatePending)
+	f.fetchCheckpoints(missed)
+	f.runUntil(f.round + 1)
+	f.assertState(old, outbox.StateAccepted)
+	f.assertAttempts(old, 1, 2)
+}
+
+func TestNewEpochVoidsAListing(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixture(t)
+		sent := f.submitAndReturn("a")
+		f.publishCheckpoint(sent)
+		f.runUntil(20)
+		if f.signEpoch(chain.Header{}); isRestarted {
+			f.restore(f.stored, sent)
+		}
+		f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+		// These take the void position and its successor.
+		other := newFixture(t)
+		other.submit("")
+		f.publishCheckpoint(other.submitMany(nextInChannel, 2)...)
+		f.fetchCheckpoints(f.signReplication())
+		f.runUntil(60)
+		f.assertState(sent, outbox.StatePending)
+		f.assertAcceptedOnReturn(sent)
+		f.assertAttempts(sent, 1, 2)
+		f.assertContinuesAfter(sent)
+	}
+}
+
+func TestSeededRepeatOfAListedBroadcastIsAccepted(t *testing.T) {
+	f := newFixture(t)
+	seeded := outbox.Submission{Payload: tip, Seed: &outbox.Seed{Key: message.ChannelKey{1}, Time: f.getTime().Network}}
+	sent := f.submitMany(seeded, 1)[0]
+	f.assertAcceptedOnReturn(sent)
+	f.restore(outbox.Snapshot{}, sent)
+	f.catchUp()
+	f.submitMany(seeded, 1)
+	f.runUntil(f.round + acceptRound)
+	f.assertState(sent, outbox.StateAccepted)
+	f.assertAttempts(sent)
+}
+
+func TestChannelOutlastsAGapOnceTheDirectoriesRun(t *testing.T) {
+	f := newFixture(t)
+	last := f.deliver(true)
+	f.restart()
+	f.skipHistory()
+	f.runUntil(f.round + 60)
+	f.assertBusy(nextInChannel)
+	f.publishCheckpoint()
+	f.runUntil(f.round + 1)
+	f.assertContinuesAfter(last)
+}
+
+func TestUpgradedChannelContinuesOnlyIfItsLastAcceptedBroadcastWasImported(t *testing.T) {
+	for _, isImported := range []bool{false, true} {
+		f := newFixture(t)
+		accepted, pending, oneShot := f.deliver(true), f.submit("a"), f.submit("")
+		old := f.stored
+		old.Epoch, old.ScannedEnd, old.Channels[0].Listed = 0, 0, outbox.ChannelListing{}
+		old.Records[1].Search, old.Records[2].Search = outbox.Search{}, outbox.Search{}
+		f.resetNetwork()
+		if f.restore(old); isImported {
+			f.signCheckpoint(accepted)
+		}
+		f.signCheckpoint(oneShot)
+		f.catchUp()
+		f.fetchCheckpoints(f.signReplication())
+		f.runUntil(f.round + effectRounds)
+		f.assertState(oneShot, outbox.StateAccepted)
+		if f.assertAttempts(oneShot); isImported {
+			f.assertAcceptedOnReturn(pending)
+			f.assertContinuesAfter(pending)
+		} else {
+			f.assertState(pending, outbox.StateFailed)
+			f.assertEnded("a", "no record")
+		}
+	}
+}
+
+func TestFeedAndSuccessorsContinueForTenMinutesWithoutDirectories(t *testing.T) {
+	const roundCount, feedRate = 600, 20
+	f := newFixture(t)
+	f.sentVersions = map[message.ID]*message.Message{}
+	for f.round < roundCount {
+		for range feedRate {
+			f.stage(inFeed)
+		}
+		if f.round%burstSize == 0 {
+			f.stage(outbox.Submission{Payload: tip, Channel: "a", IsUnlimited: true})
+		}
+		f.store()
+		f.runUntil(f.round + 1)
+		for _, sent := range slices.AppendSeq(f.TakeReleases(f.getTime()), maps.Values(f.sentVersions)) {
+			f.receive(sent)
+		}
+		clear(f.sentVersions)
+	}
+	if f.runUntil(f.round + 12); f.log.End() != roundCount*feedRate+roundCount/burstSize {
+		t.Errorf("%d broadcasts were delivered; expected %d", f.log.End(), roundCount*feedRate+roundCount/burstSize)
+	}
+}
