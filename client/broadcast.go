@@ -44,6 +44,8 @@ type Receipt struct {
 	// Remaining is the number of broadcasts that the channel allows after this
 	// one, or nil for an unlimited channel.
 	Remaining *int `json:"remaining"`
+	// HasSpread: the broadcast is pending, but gossip already carries it to the other nodes.
+	HasSpread bool `json:"has_spread,omitzero"`
 
 	// submission is set in a pending receipt from StoreSubmission.
 	submission *Submission

@@ -43,6 +43,9 @@ type Entry struct {
 // IsPooled reports whether the message awaits a verdict.
 func (entry *Entry) IsPooled() bool { return entry.state == entryPooled }
 
+// GetPredecessor returns 0 for a first message, and for an entry from before a restart.
+func (entry *Entry) GetPredecessor() message.ShortID { return entry.predecessor }
+
 // IsOffered reports whether the node still offers the message.
 func (entry *Entry) IsOffered() bool { return entry.state != entryDropped }
 

@@ -108,7 +108,7 @@ func (outbox *Outbox) observeReturn(pending *entry) error {
 	case pending.phase != phaseDropped && pending.repeatCount == 0:
 		found, err := outbox.Inbox.FindLogged(pending.Message.Fingerprint(), pending.Message.Form())
 		if found.IsLogged {
-			pending.phase = phaseDropped
+			pending.phase, pending.repeatAt = phaseDropped, outbox.tickedAt+1 // The search has time until the next decision.
 			outbox.rescanBefore(pending.Search.Position)
 		}
 		return err
@@ -119,7 +119,7 @@ func (outbox *Outbox) observeReturn(pending *entry) error {
 // isRepeatDue reports whether a broadcast in phaseDropped is sent again now.
 func (outbox *Outbox) isRepeatDue(now clock.Instant, dropped, predecessor *entry) bool {
 	switch {
-	case dropped.repeatCount >= maxRepeatCount && !dropped.IsPublic, now.Network.Sub(dropped.rejection.time).Abs() < repeatDelay:
+	case dropped.repeatCount >= maxRepeatCount && !dropped.IsPublic, now.Local < dropped.repeatAt:
 		return false
 	case predecessor == nil:
 		return true

@@ -49,8 +49,9 @@ type transmission struct {
 	attemptsLeft, burstCount int
 	// burstStartedAt is 0 before this process's first burst.
 	burstStartedAt clock.Local
-	// repeatCount is the number of times that the broadcast has gone from phaseDropped to phaseDue.
+	// repeatCount is the number of times that the broadcast has gone from phaseDropped to phaseDue. It does not before repeatAt.
 	repeatCount int
+	repeatAt    clock.Local
 	// rejection is zero unless a checkpoint has set the message aside since the latest repeat.
 	rejection rejection
 	// The bursts amount to seriesCount series (backoff.go). recoveredSeriesCount and recoveredDecideAt
@@ -82,11 +83,10 @@ type transmission struct {
 	hasTokenBurst bool
 }
 
-// rejection is a chain.Rejection with the height and time of its checkpoint.
+// rejection is a chain.Rejection with the height of its checkpoint.
 type rejection struct {
 	reason chain.Reason
 	height chain.Height
-	time   clock.Network
 }
 
 func (e *entry) isStoring() bool { return e.Receipt.State == StateStoring }

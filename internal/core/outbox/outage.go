@@ -44,16 +44,10 @@ type uptime struct {
 	outages, shortOutages []Outage
 	// restart is the outage that this process has ended. Its Until is 0 until the node is ready.
 	restart Outage
-	// crashMargin is how long after restart.From the earlier process may still have been ready.
-	crashMargin time.Duration
 }
 
 func newUptime(snapshot Snapshot) uptime {
-	resumed := uptime{currentUntil: snapshot.CurrentUntil, outages: slices.Clone(snapshot.Outages), shortOutages: slices.Clone(snapshot.ShortOutages)}
-	if !snapshot.IsFromCleanStop {
-		resumed.crashMargin = uptimeWriteInterval
-	}
-	return resumed
+	return uptime{currentUntil: snapshot.CurrentUntil, outages: slices.Clone(snapshot.Outages), shortOutages: slices.Clone(snapshot.ShortOutages)}
 }
 
 // recordUptime ends an outage at now. It does nothing while now may be wrong.
@@ -62,12 +56,10 @@ func (outbox *Outbox) recordUptime(now clock.Network) {
 	if !outbox.conditions.isReady() {
 		return
 	}
-	if outage := (Outage{u.currentUntil, now}); u.restart.Until == 0 {
-		u.restart = outage
-		outbox.recordOutage(outage, u.crashMargin)
-	} else {
-		outbox.recordOutage(outage, 0)
+	if u.restart.Until == 0 {
+		u.restart = Outage{u.currentUntil, now}
 	}
+	outbox.recordOutage(Outage{u.currentUntil, now}, 0)
 	u.currentUntil = now
 }
 
@@ -99,7 +91,7 @@ func (outbox *Outbox) extendRestartOutage(now clock.Instant) {
 	u := &outbox.uptime
 	waitDuration := max(outbox.check.settledAt.Sub(now.ToLocal(u.restart.Until)), 0)
 	u.deleteOutage(u.restart)
-	outbox.recordOutage(Outage{u.restart.From, now.Network}, u.crashMargin+waitDuration)
+	outbox.recordOutage(Outage{u.restart.From, now.Network}, waitDuration)
 }
 
 // appliesTo is false for a channel whose last submission is not before the outage. A channel that

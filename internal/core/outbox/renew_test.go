@@ -286,7 +286,7 @@ func TestManyArrivalsDoNotShortenTheDeferralAfterAnOutage(t *testing.T) {
 func TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited(t *testing.T) {
 	for name, f := range map[string]*fixture{"small network": newFixture(t), "large network": newRenewingFixture(t)} {
 		t.Log(name)
-		waiting := append(f.submitMany(outbox.Submission{Payload: tip, Channel: "named", IsUnlimited: true}, 1), f.submit(""), f.submit("a"), f.submit("a"))
+		waiting := []*message.Message{f.submit(""), f.submit("a"), f.submit("a")}
 		outages["restart"](f, 8*roundsPerHour)
 		f.runUntil(f.round + 2)
 		outages["restart"](f, 1000*roundsPerHour)

@@ -102,6 +102,7 @@ func (outbox *Outbox) advanceChannelCheck(now clock.Instant) {
 			outbox.failChannel(accepted.Tag, accepted.Sequence+1)
 		}
 	}
+	outbox.detectPooledForks()
 	outbox.extendRestartOutage(now)
 	outbox.chargeUnreviewedAttempts()
 	check.isFinished, outbox.writer.isDirty = true, true
@@ -127,6 +128,20 @@ func (outbox *Outbox) detectForks(checkpoint *chain.Checkpoint) {
 	for _, channel := range outbox.channels {
 		if channel.Listed.Sequence > 0 && channel.hasKey() && hasSuccessor[channel.Listed.Position] {
 			outbox.handleFork(channel.Tag, channel.Listed.Sequence+1)
+		}
+	}
+}
+
+// detectPooledForks looks for a successor of a channel's last broadcast among the messages without a verdict.
+func (outbox *Outbox) detectPooledForks() {
+	hasSuccessor := map[message.ShortID]bool{}
+	for _, pooled := range outbox.Inbox.ListEntries(0) {
+		hasSuccessor[pooled.GetPredecessor()] = true
+	}
+	for _, channel := range outbox.channels {
+		last := message.NewFingerprint(channel.Last.Hour, channel.Last.ComputeID(outbox.Roster.NetworkID(), channel.Tag))
+		if channel.hasKey() && hasSuccessor[outbox.Inbox.GetKey(last).Short] {
+			outbox.handleFork(channel.Tag, channel.Last.Sequence+1)
 		}
 	}
 }

@@ -71,9 +71,9 @@ func TestUnknownSuccessorInTheChainEndsAllStoredChannels(t *testing.T) {
 			f.restart()
 		},
 		"a crash interrupts the search": func(f *fixture, backup outbox.Snapshot, sent []*message.Message) {
-			f.restore(backup, sent[:2]...)
+			f.restore(backup, sent[0])
+			f.publishCheckpoint()
 			f.runUntil(f.round + 30)
-			f.receive(sent[2])
 			f.restart()
 		},
 		"every second read fails": func(f *fixture, backup outbox.Snapshot, sent []*message.Message) {

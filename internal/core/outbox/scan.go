@@ -78,7 +78,7 @@ func (outbox *Outbox) followChain(now clock.Instant) {
 	}
 	for _, head := range followed.ListRecent(s.head.Height) {
 		outbox.scanListings(head)
-		outbox.scanRejections(head)
+		outbox.scanRejections(now, head)
 		outbox.reviewTokenMode(now, &s.head, &head.Header)
 		s.head = head.Header
 	}
@@ -189,11 +189,11 @@ func (outbox *Outbox) recordChannelListing(tag message.Tag, listed ChannelListin
 	})
 }
 
-func (outbox *Outbox) scanRejections(head *chain.Checkpoint) {
+func (outbox *Outbox) scanRejections(now clock.Instant, head *chain.Checkpoint) {
 	for _, rejected := range head.Rejections {
 		// Anyone can replay an earlier version once its hour has closed.
 		if own := outbox.entriesByID[rejected.ID]; own != nil && !own.isFinal() && rejected.Hour == own.Message.Hour() {
-			own.rejection = rejection{rejected.Reason, head.Height, head.Time}
+			own.rejection, own.repeatAt = rejection{rejected.Reason, head.Height}, min(now.ToLocal(head.Time), now.Local).Add(repeatDelay)
 		}
 	}
 }

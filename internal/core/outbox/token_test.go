@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/token"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/roster"
 	"treecast/internal/lab/fasttoken"
 	"treecast/internal/testutil/rostertest"
 )
@@ -35,7 +36,7 @@ func TestFloodAdmitsOneSubmissionPerToken(t *testing.T) {
 
 // enforceTokens makes the inbox drop its pool entries without a token.
 func (f *fixture) enforceTokens(tokenCount int) {
-	f.Inbox.Roster = rostertest.NewRosterWithTokens(f.t, 4, fasttoken.NewKey(1), nil)
+	f.Inbox.Roster = rostertest.NewRosterWithTokens(f.t, 4, fasttoken.NewKey(1), func(*roster.Parameters) {})
 	f.directory.header.TokenMode = chain.TokensEnforced
 	f.publishCheckpoint()
 	f.runUntil(f.round + effectRounds)

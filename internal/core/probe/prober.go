@@ -108,15 +108,15 @@ func (prober *Prober) HasRecentProof(now clock.Local) bool {
 	return now.Sub(prober.proof.provenAt) <= maxProofAge
 }
 
-// needsProof is true for ever at the roster's directory, whose operator's service must not act in a minority.
-func (prober *Prober) needsProof() bool {
+// isAlwaysProving is true at the roster's directory, whose operator's service must not act in a minority.
+func (prober *Prober) isAlwaysProving() bool {
 	directory, exists := prober.Roster.Directory()
-	return !prober.IsTimeProven() || exists && directory == prober.Self
+	return exists && directory == prober.Self
 }
 
 // IsMajorityUnproven reports whether the node lacks a proof that it needs.
 func (prober *Prober) IsMajorityUnproven(now clock.Local) bool {
-	return prober.needsProof() && !prober.HasRecentProof(now)
+	return !prober.IsTimeProven() || prober.isAlwaysProving() && !prober.HasRecentProof(now)
 }
 
 // IsTimeProven reports whether the probes have proven, at some moment, that a majority has
@@ -162,8 +162,12 @@ func (prober *Prober) sampleBatch(now clock.Local) *batch {
 	if now.Sub(prober.startedAt) < startupDuration && (!prober.HasMajority() || !prober.Clock.IsSynchronized()) {
 		next.survey.size = startupSurveySize
 	}
-	if next.size = next.survey.size; prober.HasMajority() && prober.needsProof() {
+	switch next.size = next.survey.size; {
+	case !prober.HasMajority():
+	case prober.isAlwaysProving():
 		next.size = max(next.size, prober.proof.getNextBatchSize())
+	case !prober.IsTimeProven():
+		next.size = max(next.size, prober.proof.getCyclicBatchSize())
 	}
 	next.unanswered = make([]target, 0, next.size)
 	for index := range next.size {

@@ -2,7 +2,6 @@ package probe
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,20 +12,20 @@ import (
 	"treecast/internal/testutil/rostertest"
 )
 
-// fixture is member 0 of a network of 100.
+// fixture is member 0 of a network of 100, and the roster's directory.
 type fixture struct {
 	*Prober
 	now clock.Local
 }
 
 func newFixture(t *testing.T) *fixture {
-	members := rostertest.NewNetwork(t, 100, func(parameters *roster.Parameters, _ []roster.Member) { parameters.FaultBound = faultBound }).Roster
+	members := rostertest.NewNetwork(t, 100, func(parameters *roster.Parameters, members []roster.Member) {
+		parameters.FaultBound, members[0].IsDirectory = faultBound, true
+	}).Roster
 	now := clock.Local(1000 * time.Hour)
 	return &fixture{New(Config{
-		GetFloodReport: func() wire.FloodReport { return 0 }, RecordFloodReport: func(wire.FloodReport) {},
-		RecordBatch: func(clock.Local, []clock.Network, int) {}, RecordClaims: func(clock.Local, []clock.Network, []int, int) {},
-		NeedsClaims: func(clock.Local) bool { return false }, GetOwnClaim: func() clock.Network { return 0 },
-		Roster: members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
+		RecordFloodReport: func(wire.FloodReport) {},
+		Roster:            members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
 	}, now), now}
 }
 
@@ -95,7 +94,7 @@ func TestProofForAnEarlierRosterConfirmsNothingAfterTheChange(t *testing.T) {
 	f := newFixture(t)
 	f.run(10*time.Second, f.reply)
 	changedAt := f.now
-	f.SetRoster(rostertest.NewNetwork(t, 200, func(*roster.Parameters, []roster.Member) {}).Roster)
+	f.SetRoster(rostertest.NewNetwork(t, 200, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true }).Roster)
 	f.run(maxProofAge, func(to roster.Index, nonce uint64) {
 		if to < 100 {
 			f.reply(to, nonce)
@@ -140,14 +139,6 @@ func TestOnlyTheProbedRelayCanAnswerAndOnlyOnceAndInTime(t *testing.T) {
 	}
 }
 
-func TestProbeIsAnsweredWithItsNonceAndBothClocks(t *testing.T) {
-	f, now := newFixture(t), clock.Instant{Local: 1, Network: 2}
-	f.HandleProbe(now, 9, &wire.Probe{Nonce: 5}, 3)
-	if sent := f.Output.Packets; len(sent) != 1 || sent[0].To != 9 || *sent[0].Packet.ProbeReply != (wire.ProbeReply{Nonce: 5, Time: now, MissedUntil: 3}) {
-		t.Errorf("sent %+v", sent)
-	}
-}
-
 func TestTimeFromAMinorityIsNotTrustedWithTheNextMajority(t *testing.T) {
 	f := newFixture(t)
 	f.run(time.Minute, func(to roster.Index, nonce uint64) {
@@ -166,32 +157,36 @@ func TestTimeFromAMinorityIsNotTrustedWithTheNextMajority(t *testing.T) {
 	}
 }
 
-func TestBatchReportsItsRepliesTogetherWithItsUnansweredProbes(t *testing.T) {
-	f, sentCount, claimCount, sampleCount := newFixture(t), 0, 0, 0
-	f.RecordBatch = func(_ clock.Local, missedUntil []clock.Network, batchSampleCount int) {
-		claimCount, sampleCount = claimCount+len(missedUntil), sampleCount+batchSampleCount
-		if slices.ContainsFunc(missedUntil, func(until clock.Network) bool { return until != 2 }) {
-			t.Errorf("missedUntil is %v; expected only the value 2", missedUntil)
+func TestDeskBehindABurstLimitProvesItsTimeAndThenSendsOnlyTheSurvey(t *testing.T) {
+	const burstLimit = 20
+	f := newFixture(t)
+	f.Self = 1
+	runBatches := func(batchCount int, reachableCount roster.Index) (probeCount int) {
+		for range batchCount {
+			passedCount := 0
+			probeCount += f.run(batchInterval, func(to roster.Index, nonce uint64) {
+				if passedCount++; passedCount <= burstLimit && to < reachableCount {
+					f.reply(to, nonce)
+				}
+			})
 		}
+		return probeCount
 	}
-	f.GetOwnClaim = func() clock.Network {
-		sentCount++
-		return 2
+	runBatches(2*int(startupDuration/batchInterval), 100)
+	f.proof = majorityProof{}
+	runBatches(8, 50)
+	if runBatches(20, 100); !f.IsTimeProven() {
+		t.Fatal("the time is not proven 10 s after an outage")
 	}
-	f.run(time.Minute, func(to roster.Index, nonce uint64) {
-		if to < 25 {
-			sentCount++
-			f.HandleReply(f.now, to, &wire.ProbeReply{Nonce: nonce, MissedUntil: 2})
-		}
-	})
-	if claimCount < sentCount-2*surveySize || claimCount > sentCount || sampleCount < 3*claimCount {
-		t.Errorf("25 of 100 relays sent %d replies; reported %d in %d samples", sentCount, claimCount, sampleCount)
+	runBatches(8, 50)
+	if probeCount := runBatches(20, 100); probeCount > 21*surveySize || f.IsMajorityUnproven(f.now) {
+		t.Errorf("%d probes in 20 batches, and IsMajorityUnproven is %t; expected only the surveys", probeCount, f.IsMajorityUnproven(f.now))
 	}
 }
 
 // One large batch can be a whole proof, so a proof can be as recent as the cut.
 func TestProofExpiresBeforeThePromisedFiveSeconds(t *testing.T) {
-	const maxAge = 4500 * time.Millisecond // the outbox's sync needs the rest
+	const maxAge = 4500 * time.Millisecond
 	f := newFixture(t)
 	cutAt := f.now
 	if f.run(batchInterval, f.reply); f.GetProvenAt() != cutAt || f.HasRecentProof(cutAt.Add(maxAge)) {

@@ -20,7 +20,7 @@ const (
 
 // proofBatchSizes is indexed by the number of batches sent since the first one of the latest
 // proof. They grow so that the next proof is complete within maxProofAge even if colluders
-// suddenly ignore this node. They then start again, because a router that limits bursts passes only small batches.
+// suddenly ignore this node. The last size applies once that has failed.
 var proofBatchSizes = [maxProofAge / batchInterval]int{8, 8, 8, 16, 32, 128, 256, 64}
 
 // majorityProof finds the latest time since which the probes alone prove a majority.
@@ -39,6 +39,11 @@ type tally struct {
 }
 
 func (proof *majorityProof) getNextBatchSize() int {
+	return proofBatchSizes[min(len(proof.unproven), len(proofBatchSizes)-1)]
+}
+
+// getCyclicBatchSize starts again after the last size, because a router that limits bursts passes only small batches.
+func (proof *majorityProof) getCyclicBatchSize() int {
 	return proofBatchSizes[(len(proof.unproven)+proof.discardedCount)%len(proofBatchSizes)]
 }
 

@@ -71,7 +71,6 @@ func TestProofStaysRecentWithinTheFaultBound(t *testing.T) {
 	}
 }
 
-// An expired proof delays acceptance, which would mark the sender of a channel.
 func TestColludersCannotExpireAProofAtAChosenTime(t *testing.T) {
 	const trialCount = 10_000
 	run, expiredCounts := newProofRun(), make([]int, 16)

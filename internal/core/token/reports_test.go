@@ -1,6 +1,7 @@
 package token_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/lab/fasttoken"
+	"treecast/internal/testutil/rostertest"
 )
 
 // runFlood returns how many tokens member 0 is issued and can spend in a flood of two hours,
@@ -28,7 +30,7 @@ func runFlood(t *testing.T, isServed func(index int, elapsed time.Duration) bool
 					}
 				}
 			}
-			wallets[0].RecordReport(wire.ReportStrict.WithTokenWait(wallet.GetWait()))
+			wallets[0].RecordReport(wire.ReportSaturated.WithTokenWait(wallet.GetWait()))
 		}
 		for ; wallets[0].CountTokens() > 0; spentCount++ {
 			wallets[0].TakeToken()
@@ -67,7 +69,7 @@ func TestFirstStockIsKeptWhileOthersReportAnOutage(t *testing.T) {
 	members := newRoster(t, 0)
 	wallet, issuer := newWallet(members), token.NewIssuer(fasttoken.Scheme{}, members, uploadMbitPerSecond)
 	for range 200 {
-		wallet.RecordReport(wire.ReportStrict.WithTokenWait(time.Hour))
+		wallet.RecordReport(wire.ReportSaturated.WithTokenWait(time.Hour))
 	}
 	for now := clock.Local(0); now < clock.Local(time.Minute); now = now.Add(tickInterval) {
 		if request := wallet.TakeRequest(now, true); request != nil {
@@ -78,5 +80,25 @@ func TestFirstStockIsKeptWhileOthersReportAnOutage(t *testing.T) {
 	}
 	if wallet.CountTokens() != token.StockSize {
 		t.Errorf("the wallet has %d tokens; expected %d", wallet.CountTokens(), token.StockSize)
+	}
+}
+
+func TestLiarsAtTheFaultBoundRarelyMakeTokensLookCommon(t *testing.T) {
+	const replyCount = 100_000
+	members := rostertest.NewRosterWithTokens(t, 4, fasttoken.NewKey(0), func(*roster.Parameters) {})
+	for issuedShare, expectedCount := range map[float64]int{0.35: 0, 0.9: replyCount} {
+		wallet, random, commonCount := token.NewWallet(fasttoken.Scheme{}, members, nil, nil), rand.New(rand.NewPCG(1, 1)), 0
+		for range replyCount {
+			var report wire.FloodReport
+			if random.Float64() < issuedShare {
+				report = wire.ReportIssued
+			}
+			if wallet.RecordReport(report); wallet.AreTokensCommon() {
+				commonCount++
+			}
+		}
+		if max(commonCount-expectedCount, expectedCount-commonCount) > replyCount/500 {
+			t.Errorf("with a share of %v, tokens were common after %d of %d replies", issuedShare, commonCount, replyCount)
+		}
 	}
 }

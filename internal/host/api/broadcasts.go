@@ -166,6 +166,7 @@ func (handler *handler) serveReceipt(writer http.ResponseWriter, request *http.R
 func convertReceipt(receipt outbox.Receipt) client.Receipt {
 	converted := client.Receipt{
 		ID: receipt.ID.String(), State: client.State(receipt.State.String()), Tag: receipt.Tag.String(), Sequence: receipt.Sequence,
+		HasSpread: receipt.HasSpread,
 	}
 	if receipt.Remaining != outbox.UnlimitedRemaining {
 		converted.Remaining = &receipt.Remaining

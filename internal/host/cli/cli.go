@@ -32,7 +32,7 @@ const (
 )
 
 // errStillPending ends a command that leaves a stored broadcast unfinished.
-var errStillPending = errors.New("the broadcast is not accepted yet; the node keeps sending it")
+var errStillPending = errors.New("the broadcast is not accepted yet")
 
 type commandLine struct {
 	Demo    demoCommand    `cmd:"" help:"Start a small local network, broadcast, kill a sender and show the deliveries."`

@@ -105,7 +105,10 @@ func (command *sendCommand) Run() error {
 	case client.StateAccepted:
 		return nil
 	case client.StatePending:
-		return errStillPending
+		if receipt.HasSpread {
+			return fmt.Errorf("%w; it has spread and only awaits the directories, so do not send it again", errStillPending)
+		}
+		return fmt.Errorf("%w; the node keeps sending it", errStillPending)
 	default:
 		return fmt.Errorf("%w: the node could not confirm it; some nodes may have delivered it", client.ErrOutcomeUnknown)
 	}

@@ -95,6 +95,14 @@ func (backend *backend) Submit(ctx context.Context, submission outbox.Submission
 				"and is sent again only if the desk rejoins before it expires", receipt.ID)
 		}
 	}
+	if receipt.State == outbox.StatePending {
+		// A closed backend leaves the receipt as it is.
+		_ = backend.callCore(func(clock.Local) error {
+			latest, _ := driver.core.GetReceipt(receipt.ID)
+			receipt.HasSpread = latest.HasSpread
+			return nil
+		})
+	}
 	backend.recordReport(receipt)
 	return receipt, nil
 }

@@ -19,6 +19,10 @@ const labelByState = {
   closing: 'Closing the channel', closed: 'Channel closed', open: 'Channel not closed',
 };
 
+const describePending = (receipt) => (receipt.has_spread
+  ? 'It has spread to the other desks and only awaits the network’s confirmation. Do not send it again.'
+  : 'Treecast keeps sending it, even if you close this page.');
+
 // The submission for which the form is locked.
 let lockingSubmission;
 // The texts of the submissions of which the node has not yet said whether it has stored them.
@@ -132,7 +136,7 @@ async function sendDraft() {
       destination.tag = receipt.tag;
       if (choice.isNew) selectOpenedChannel(choice.name, receipt);
       removeFromDraft(text);
-      setState('pending', 'Treecast keeps sending it, even if you close this page.');
+      setState('pending', describePending(receipt));
     }
   } catch (error) {
     return setState(...describeRefusal(error));
@@ -142,7 +146,7 @@ async function sendDraft() {
     unlockForm();
     refreshChannels();
   }
-  const state = await submission.waitUntilFinal(receipt);
+  const state = await submission.waitUntilFinal(receipt, (pending) => setState('pending', describePending(pending)));
   setState(state, explanationByFinalState[state]);
 }
 

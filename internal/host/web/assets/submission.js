@@ -65,8 +65,11 @@ export class Submission {
   }
 
   // Returns the state accepted, failed or unknown. After a restart, only the key finds a reported acceptance.
-  async waitUntilFinal(receipt) {
+  async waitUntilFinal(receipt, reportPending) {
+    let hasSpread = receipt.has_spread;
     while (receipt.state === 'pending') {
+      if (receipt.has_spread !== hasSpread) reportPending(receipt);
+      hasSpread = receipt.has_spread;
       await sleep(POLL_INTERVAL_MS);
       receipt = await fetchJSON('GET', `/v1/broadcasts/${receipt.id}`)
         .catch((error) => (error.code === 'not_found' ? this.sendRequest(true) : Promise.reject(error)))
