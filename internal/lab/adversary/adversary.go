@@ -28,6 +28,8 @@ type Config struct {
 	Settings scenario.Adversary
 	// IsColluder has one entry per roster member.
 	IsColluder []bool
+	// Directories is scenario.Plan.Directories.
+	Directories []roster.Index
 	// GetScenarioTime converts a colluder's clock to the time since the end of the
 	// warm-up. It is called concurrently for different colluders.
 	GetScenarioTime func(self roster.Index, now clock.Local) time.Duration
@@ -35,7 +37,7 @@ type Config struct {
 
 // NewConfig returns the part of a Config that plan determines.
 func NewConfig(plan *scenario.Plan) Config {
-	config := Config{Settings: plan.Adversary, IsColluder: make([]bool, len(plan.Peers))}
+	config := Config{Settings: plan.Adversary, IsColluder: make([]bool, len(plan.Peers)), Directories: plan.Directories}
 	for index, planned := range plan.Peers {
 		config.IsColluder[index] = planned.IsAdversary
 	}
@@ -68,11 +70,24 @@ func New(config Config) (*Adversary, error) {
 		return nil, fmt.Errorf("adversary.behavior is %q; it must be one of %s",
 			config.Settings.Behavior, strings.Join(ListBehaviors(), ", "))
 	}
+	if name := config.Settings.DirectoryBehavior; name != "" && directoryBehaviors[name] == nil {
+		return nil, fmt.Errorf("adversary.directory_behavior is %q; it must be one of %s", name, strings.Join(ListDirectoryBehaviors(), ", "))
+	}
 	return &Adversary{Config: config, newBehavior: newBehavior}, nil
 }
 
 // ListBehaviors returns the values of adversary.behavior in alphabetical order.
 func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
+
+// ListDirectoryBehaviors returns the values of adversary.directory_behavior in alphabetical order.
+func ListDirectoryBehaviors() []string { return slices.Sorted(maps.Keys(directoryBehaviors)) }
+
+func (adversary *Adversary) createBehavior(colluder *Colluder) Behavior {
+	if slices.Contains(adversary.Directories, colluder.Node.Self) {
+		return firstEpochOnly{directoryBehaviors[adversary.Settings.DirectoryBehavior](colluder), colluder}
+	}
+	return adversary.newBehavior(colluder)
+}
 
 // WrapCore returns a Colluder around the core of a colluding member, a wrapper
 // around that of a corrupt directory, and any other core unchanged except under split. It is safe for concurrent use.

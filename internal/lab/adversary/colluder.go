@@ -73,7 +73,7 @@ func (colluder *Colluder) isSelected() bool {
 func (colluder *Colluder) advanceTime(now clock.Local) {
 	colluder.now = now
 	if adversary := colluder.Adversary; !colluder.hasStarted && adversary.hasStarted(colluder.Node.Self, now) {
-		colluder.behavior, colluder.hasStarted = adversary.newBehavior(colluder), true
+		colluder.behavior, colluder.hasStarted = adversary.createBehavior(colluder), true
 	}
 }
 
@@ -169,4 +169,8 @@ func (colluder *Colluder) offerToAll(actions *node.Actions, bodies ...*message.M
 	for _, link := range colluder.links {
 		link.offerMessages(actions, bodies...)
 	}
+}
+
+func (colluder *Colluder) isLeafCell(packet wire.Packet) bool {
+	return packet.Cell != nil && int(packet.Cell.Layer) == colluder.Node.Roster.Parameters.Fanout.LayerCount()
 }

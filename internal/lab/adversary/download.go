@@ -46,7 +46,7 @@ type greedyDownloader struct {
 }
 
 func (behavior *greedyDownloader) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
-	return packet.Cell == nil || int(packet.Cell.Layer) < behavior.colluder.Node.Roster.Parameters.Fanout.LayerCount()
+	return !behavior.colluder.isLeafCell(packet)
 }
 
 func (behavior *greedyDownloader) RewriteReceivedFrame(_ clock.Local, link *Link, frame *wire.Frame) *wire.Frame {

@@ -26,8 +26,9 @@ const (
 
 // settingsFile is the part of a Config that is known before the processes start.
 type settingsFile struct {
-	Settings   scenario.Adversary `json:"settings"`
-	IsColluder []bool             `json:"is_colluder"`
+	Settings    scenario.Adversary `json:"settings"`
+	IsColluder  []bool             `json:"is_colluder"`
+	Directories []roster.Index     `json:"directories"`
 }
 
 // WriteConfig stores config in directory, for colluders that run as processes.
@@ -36,7 +37,7 @@ func WriteConfig(directory string, config Config) error {
 	if err := os.Remove(filepath.Join(directory, originFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return writeJSON(filepath.Join(directory, settingsFileName), settingsFile{config.Settings, config.IsColluder})
+	return writeJSON(filepath.Join(directory, settingsFileName), settingsFile{config.Settings, config.IsColluder, config.Directories})
 }
 
 // WriteOrigin tells the colluders of directory the wall time at which the warm-up
@@ -63,7 +64,7 @@ func ReadConfig(ctx context.Context, directory string, fail func(error)) (Config
 		}
 	}()
 	getScenarioTime := func(_ roster.Index, now clock.Local) time.Duration { return now.Sub(clock.Local(originNs.Load())) }
-	return Config{Settings: stored.Settings, IsColluder: stored.IsColluder, GetScenarioTime: getScenarioTime}, nil
+	return Config{Settings: stored.Settings, IsColluder: stored.IsColluder, Directories: stored.Directories, GetScenarioTime: getScenarioTime}, nil
 }
 
 func waitForOrigin(ctx context.Context, directory string) (origin time.Time, err error) {

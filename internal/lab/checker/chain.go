@@ -67,7 +67,7 @@ func (checker *Checker) RecordTableSize(peer roster.Index, name string, size, ma
 
 // isFaultyDirectory reports whether a directory is corrupt, or has lost synced data during span.
 func (checker *Checker) isFaultyDirectory(member roster.Index, span interval) bool {
-	return checker.plan.IsCorruptDirectory(member) || checker.recorders[member].hasResetLog(span)
+	return checker.plan.Peers[member].IsAdversary || checker.recorders[member].hasResetLog(span)
 }
 
 // canFork reports whether some epoch had more directories that were corrupt or rolled back than its quorum tolerates.
@@ -81,7 +81,7 @@ func (checker *Checker) canFork() bool {
 			isRollback := func(event scenario.Event) bool {
 				return event.Disk == scenario.DiskRolledBack && span.from <= event.At && event.At <= span.until && slices.Contains(event.Peers, directory.Member)
 			}
-			if checker.plan.IsCorruptDirectory(directory.Member) || slices.ContainsFunc(checker.plan.Events, isRollback) {
+			if checker.plan.Peers[directory.Member].IsAdversary || slices.ContainsFunc(checker.plan.Events, isRollback) {
 				faultyCount++
 			}
 		}

@@ -34,6 +34,7 @@ const (
 	killPending     = `fault = [{kind = "kill_sender", when = "pending", share = 0.3, duration_s = 1}]`
 	requireRecovery = `require_recovery = true`
 	longOutage      = `fault = [{kind = "crash", at_s = 0, duration_s = 25, share = 0.05}]`
+	fullDisks       = `fault = [{kind = "full_disk", at_s = 5, duration_s = 10, share = 1}]`
 )
 
 // expectations lists, for each defect, the fault that exposes it and the
@@ -42,20 +43,31 @@ var expectations = map[string]struct {
 	fault      string
 	violations []string
 }{
-	"accept-early":   {killAccepted, []string{"P1 never reached 99%"}},
+	"accept-early":   {killAccepted, []string{"P1 never reached 99%", "I4 before a checkpoint had replicated"}},
 	"deliver-late":   {"", []string{"P1 after more than 30 s"}},
 	"skip-catch-up":  {longOutage, []string{"P1 neither caught up nor showed a gap"}},
 	"false-blocked":  {requireRecovery, []string{"P1 gaps although"}},
 	"duplicate":      {"", []string{"P2 repeated deliveries"}},
 	"corrupt":        {"", []string{"P2 bytes that nobody submitted"}},
 	"misnumber":      {"", []string{"P2 another ID, tag or sequence", "P3 contradicts the order of storage"}},
-	"reorder":        {"", []string{"P3 after a later broadcast", "P3 skip a predecessor"}},
+	"reorder":        {"", []string{"P3 after a later broadcast", "P3 skip a predecessor", "I6 without a position"}},
 	"send-refused":   {"", []string{"P5 refused submissions that were delivered"}},
 	"swallow":        {"", []string{"P5 never answered"}},
 	"never-accept":   {"", []string{"P5 still pending"}},
 	"refuse-valid":   {"", []string{"P5 unexpected error"}},
 	"extra-copies":   {"", []string{"P5 copies for one attempt"}},
 	"forget-pending": {killPending, []string{"health no longer knows its pending broadcast"}},
+
+	"fork-chain":        {"", []string{"I1 two valid checkpoints"}},
+	"sign-unsynced":     {"", []string{"I2 had not synced"}},
+	"list-twice":        {"", []string{"I3 listed twice"}},
+	"skip-poll":         {fullDisks, []string{"I4 most relays were honest and lacked them"}},
+	"skip-positions":    {"", []string{"I7 neither delivered nor in a gap"}},
+	"false-gap":         {"", []string{"I7 above the floor"}},
+	"fail-listed":       {"", []string{"I8 failed broadcasts that are listed"}},
+	"accept-on-arrival": {"", []string{"I10 before the moment"}},
+	"grow-database":     {"", []string{"I11 database"}},
+	"keep-pooled":       {requireRecovery, []string{"health in its pool"}},
 }
 
 func simulate(t *testing.T, fault string, wrap Wrapper) *checker.Report {
@@ -65,6 +77,9 @@ func simulate(t *testing.T, fault string, wrap Wrapper) *checker.Report {
 	// together announce the history to each other as live messages.
 	for index := range plan.Events {
 		plan.Events[index].Peers = []roster.Index{memberInterval - 1}
+		if fault == fullDisks { // They spare the directories.
+			plan.Events[index].Peers = []roster.Index{6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+		}
 	}
 	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: wrap})
 	if err != nil {
@@ -98,7 +113,7 @@ func TestEachDefectFailsItsChecks(t *testing.T) {
 }
 
 func TestSameScenariosPassWithoutADefect(t *testing.T) {
-	for _, fault := range []string{"", killAccepted, killPending, longOutage, requireRecovery} {
+	for _, fault := range []string{"", killAccepted, killPending, longOutage, requireRecovery, fullDisks} {
 		if report := simulate(t, fault, nil); len(report.Violations) > 0 || report.Accepted == 0 {
 			t.Errorf("with %q, expected accepted broadcasts and no violation:\n%s", fault, report.FormatSummary())
 		}
@@ -121,7 +136,7 @@ func TestBriefExcessWaivesNoDeadline(t *testing.T) {
 }
 
 func TestUnknownDefectListsTheNames(t *testing.T) {
-	if _, err := New("unknown"); err == nil || !strings.Contains(err.Error(), "accept-early, corrupt") {
+	if _, err := New("unknown"); err == nil || !strings.Contains(err.Error(), "accept-early, accept-on-arrival") {
 		t.Errorf("New returned %v; expected an error that lists the defects", err)
 	}
 }

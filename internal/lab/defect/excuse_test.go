@@ -101,10 +101,5 @@ func TestDeferralWithinTheHourOfSubmissionExtendsNoLimit(t *testing.T) {
 }
 
 func TestRetentionExcusesNoFailureOfAYoungBroadcast(t *testing.T) {
-	failInsteadOfAccepting := newReceiptEditor(func(receipt *outbox.Receipt) {
-		if receipt.State == outbox.StateAccepted {
-			receipt.State = outbox.StateFailed
-		}
-	})
-	requireDetection(t, "require_recovery = true\nretention = {max_age_s = 60}"+network, failInsteadOfAccepting, "broadcasts that failed")
+	requireDetection(t, "require_recovery = true\nretention = {max_age_s = 60}"+network, newReceiptEditor(failInsteadOfAccepting), "broadcasts that failed")
 }

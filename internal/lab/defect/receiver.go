@@ -75,6 +75,12 @@ func reportBlockedChannel(config node.Config, body *message.Message) []*message.
 	return nil
 }
 
+// reportTimeGap appends a gap although the floor has not moved.
+func reportTimeGap(config node.Config, body *message.Message) []*message.Message {
+	config.Log.AppendGap(inbox.Gap{Until: body.Hour().Start()}, body.Hour().Start())
+	return nil
+}
+
 // lateReceiver ignores its neighbors for lateReceiverDelay after the first frame.
 type lateReceiver struct {
 	node.Core

@@ -42,6 +42,12 @@ func neverAccept(receipt *outbox.Receipt) {
 	}
 }
 
+func failInsteadOfAccepting(receipt *outbox.Receipt) {
+	if receipt.State == outbox.StateAccepted {
+		receipt.State = outbox.StateFailed
+	}
+}
+
 func reverseSequence(receipt *outbox.Receipt) { receipt.Sequence = math.MaxUint32 - receipt.Sequence }
 
 // receiptForgetter does not know its pending broadcasts when asked after a restart.

@@ -37,6 +37,8 @@ func (plan *Plan) appointDirectories() error {
 	for rank, index := range plan.Directories {
 		directory := &plan.Peers[index]
 		directory.IsDirectory, directory.IsMonitor = true, rank == 0 && !plan.HasNoDirectory
+		// The second directory wins the first election.
+		directory.IsAdversary = plan.Adversary.DirectoryBehavior != "" && rank == min(1, count-1)
 		if directory.UplinkBitsPerSecond > 0 {
 			directory.UplinkBitsPerSecond += directoryBitsPerPeer * int64(plan.PeerCount)
 		}
@@ -98,9 +100,4 @@ func (plan *Plan) ListAllDirectories() []roster.Index {
 	}
 	slices.Sort(directories)
 	return slices.Compact(directories)
-}
-
-// IsCorruptDirectory reports whether peer is the directory that has adversary.directory_behavior.
-func (plan *Plan) IsCorruptDirectory(peer roster.Index) bool {
-	return plan.Adversary.DirectoryBehavior != "" && peer == plan.Directories[0]
 }

@@ -18,7 +18,9 @@ const (
 	operatorCheckInterval = time.Second
 	// repairDelay is how long a new epoch must have been both necessary and possible before the operator signs it.
 	repairDelay = 10 * time.Second
-	// surveySize relays are asked for their newest checkpoint, and are given the epoch.
+	// maxVerdictDelay is the age of a pooled message at which the operator suspects a corrupt directory.
+	maxVerdictDelay = 30 * time.Second
+	// surveySize relays are given a new epoch.
 	surveySize = 128
 )
 
@@ -122,11 +124,13 @@ func (operator *operator) publishEpoch(now time.Duration, relays []*peer) {
 }
 
 // needsRepair reports whether the reachable directories show a fork, or too many have lost their key or stopped for a quorum.
+// A chain that merely stands still counts only under a corrupt directory, so that a new epoch hides no bug.
 func (operator *operator) needsRepair(reachable []*peer) bool {
 	term, failedCount := operator.epoch.GetTerm(), 0
+	hasCorruptDirectory := operator.epoch.Number() == 1 && operator.simulation.plan.Adversary.DirectoryBehavior != ""
 	for _, directory := range reachable {
 		status := directory.getStatus()
-		if status.Chain.HasConflict {
+		if status.Chain.HasConflict || hasCorruptDirectory && status.Chain.OldestPooledAge > maxVerdictDelay {
 			return true
 		}
 		if directory.disk.directory.GetKey() == nil || status.Directory.Problem != nil && directory.readErrorCount == 0 {

@@ -1,0 +1,156 @@
+package adversary
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/core/follower"
+	"treecast/internal/core/node"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// directoryBehaviors maps each value of adversary.directory_behavior to its constructor.
+var directoryBehaviors = map[string]func(directory *Colluder) Behavior{
+	"censor": func(directory *Colluder) Behavior { return censor{directory: directory} },
+	"fork":   func(directory *Colluder) Behavior { return &forker{directory: directory} },
+	"lie":    func(directory *Colluder) Behavior { return &pollForger{directory: directory} },
+	"clock": func(directory *Colluder) Behavior {
+		return &pollForger{directory: directory, clockError: 365 * 24 * time.Hour}
+	},
+	"delay": newSignatureDelayer,
+}
+
+// The first byte of a wire.Frame.DirectoryMessage, as in docs/checkpoints.md.
+const (
+	kindRaft      = 1
+	kindProposal  = 3
+	kindSignature = 5
+)
+
+func hasDirectoryMessage(frame *wire.Frame, kind byte) bool {
+	return len(frame.DirectoryMessage) > 0 && frame.DirectoryMessage[0] == kind
+}
+
+// firstEpochOnly ends a directory's behavior with the first epoch, for whose successor the operator cleans the host.
+type firstEpochOnly struct {
+	Behavior
+	directory *Colluder
+}
+
+func (behavior firstEpochOnly) RewriteActions(now clock.Local, actions *node.Actions) {
+	behavior.Behavior.RewriteActions(now, actions)
+	if behavior.directory.Node.Log.StoredProgress().Epoch.Number() > 1 {
+		behavior.directory.behavior = Honest{}
+	}
+}
+
+// censor signs checkpoints and sends heartbeats, but as the leader it lists no message.
+type censor struct {
+	Honest
+	directory *Colluder
+}
+
+func (behavior censor) AdmitPacket(_ clock.Local, _ roster.Index, packet wire.Packet) bool {
+	return !behavior.directory.isLeafCell(packet)
+}
+
+func (behavior censor) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire.Frame) *wire.Frame {
+	if frame = new(*frame); hasDirectoryMessage(frame, kindProposal) {
+		frame.DirectoryMessage = nil
+	}
+	frame.Offers = slices.Repeat([]wire.Offer{{Hour: ^message.Hour(0)}}, len(frame.Offers)) // No pool takes that hour.
+	return frame
+}
+
+// forker is a leader that sends two different logs under the same raft indexes: one half of the
+// directories gets zeros in place of the messages, and so computes other checkpoints.
+type forker struct {
+	Honest
+	directory *Colluder
+	latest    *message.Message
+}
+
+func (behavior *forker) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire.Frame) *wire.Frame {
+	behavior.latest = cmp.Or(cmp.Or(frame.Bodies...), behavior.latest)
+	return frame
+}
+
+func (behavior *forker) RewriteActions(_ clock.Local, actions *node.Actions) {
+	directories := behavior.directory.Adversary.Directories
+	behavior.directory.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
+		if behavior.latest == nil || !hasDirectoryMessage(frame, kindRaft) || !slices.Contains(directories[len(directories)/2:], link.Peer) {
+			return
+		}
+		encoded := behavior.latest.Bytes()
+		frame.DirectoryMessage = bytes.Replace(frame.DirectoryMessage, encoded, make([]byte, len(encoded)), 1)
+	})
+}
+
+// pollForger answers the directory's probes in the relays' names, so it reports every height as
+// replicated, wherever it is. Its network time is clockError ahead.
+type pollForger struct {
+	Honest
+	directory  *Colluder
+	clockError time.Duration
+	// clockOffset is network time minus local time. The forging starts once it is known.
+	clockOffset time.Duration
+	isForging   bool
+}
+
+func (behavior *pollForger) AdmitPacket(now clock.Local, _ roster.Index, packet wire.Packet) bool {
+	if packet.ProbeReply != nil && !behavior.isForging {
+		status := behavior.directory.GetStatus(now)
+		behavior.isForging, behavior.clockOffset = status.Chain.IsFresh, status.Time.Network.Sub(clock.Network(now))
+	}
+	return packet.ProbeReply == nil || !behavior.isForging
+}
+
+func (behavior *pollForger) RewriteActions(now clock.Local, actions *node.Actions) {
+	if !behavior.isForging {
+		return
+	}
+	reported := now.Add(behavior.clockOffset + behavior.clockError)
+	actions.Packets = slices.Clone(actions.Packets) // The core reuses the slice.
+	for _, outgoing := range actions.Packets {
+		if probe := outgoing.Packet.Probe; probe != nil {
+			behavior.directory.Core.HandlePacket(now, outgoing.To, wire.Packet{ProbeReply: &wire.ProbeReply{
+				Nonce: probe.Nonce, Time: clock.Instant{Local: reported, Network: clock.Network(reported)}, Epoch: 1, SyncedHeight: chain.MaxPosition,
+			}})
+		}
+	}
+}
+
+// signatureDelayer releases each signature after adversary.delay_ms, by default just before the checkpoint takes
+// effect, and serves no checkpoint. That matters while the other running directories are one short of a quorum.
+type signatureDelayer struct {
+	Honest
+	directory  *Colluder
+	signatures delayQueue[wire.AddressedFrame]
+}
+
+func newSignatureDelayer(directory *Colluder) Behavior {
+	behavior := &signatureDelayer{directory: directory}
+	behavior.signatures.delay = cmp.Or(directory.Adversary.Settings.Delay.Duration(), follower.EffectDelay-defaultRevealLead)
+	return behavior
+}
+
+func (behavior *signatureDelayer) RewriteActions(now clock.Local, actions *node.Actions) {
+	behavior.directory.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
+		if hasDirectoryMessage(frame, kindSignature) {
+			behavior.signatures.push(now, wire.AddressedFrame{Link: link.ID, Frame: &wire.Frame{DirectoryMessage: frame.DirectoryMessage}})
+			frame.DirectoryMessage = nil
+		}
+		if frame.Heads != nil {
+			frame.Heads = &wire.CheckpointReply{}
+		}
+	})
+	actions.Frames = behavior.signatures.appendDue(now, actions.Frames)
+}
+
+func (behavior *signatureDelayer) NextTick() clock.Local { return behavior.signatures.getNextDue() }
