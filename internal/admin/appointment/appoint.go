@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/wait"
@@ -33,6 +34,8 @@ type Appointment struct {
 	DescribeMember func(roster.Index) string
 	// RebuildsIndex selects chain.IndexFromFloor even if a directory claims to have the index.
 	RebuildsIndex bool
+	// DiscardsHistory selects chain.Header.WithoutHistory.
+	DiscardsHistory bool
 }
 
 // CheckCount returns an error unless an epoch can have count directories.
@@ -134,8 +137,10 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 		return nil, err
 	}
 	source := chain.IndexInherited
-	if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base)) {
-		source = chain.IndexFromFloor
+	if appointment.DiscardsHistory {
+		base, source = base.WithoutHistory(clock.Network(time.Now().UnixNano())), chain.IndexFromFloor
+	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base)) {
+		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
 	return chain.SignEpoch(appointment.Operator, skipNumbers(survey.Epoch, recorded.Number(), base), base, source, directories)
 }

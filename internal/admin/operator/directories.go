@@ -120,8 +120,8 @@ type DirectoryChange struct {
 	// Names is the whole set. If it is empty, the present set is appointed again, with Successor in place of Replaced if that is not empty.
 	Names               []string
 	Replaced, Successor string
-	// RebuildsIndex is that of appointment.Appointment.
-	RebuildsIndex bool
+	// RebuildsIndex and DiscardsHistory are those of appointment.Appointment.
+	RebuildsIndex, DiscardsHistory bool
 }
 
 // AppointDirectories is appointment.Appointment.Publish for change.
@@ -154,7 +154,8 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	}
 	return appointment.Appointment{
 		Roster: caller.Roster, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
-		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
+		DiscardsHistory: change.DiscardsHistory,
+		DescribeMember:  func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
 		ChooseMembers: func(present []roster.Index) ([]roster.Index, error) {
 			next, err := change.applyTo(present, members)
 			if index := slices.IndexFunc(next, func(member roster.Index) bool { return revoked[member] }); index >= 0 {

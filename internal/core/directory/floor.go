@@ -87,7 +87,7 @@ func (s *state) advanceFloor() {
 		if laterSize -= oldest.Size; laterSize < s.parameters.HistorySize && header.ReplicatedTime.Sub(oldest.Time) <= s.parameters.HistoryDuration {
 			return
 		}
-		header.Floor, header.FloorTime, header.BarHour = oldest.End, oldest.Time, max(header.BarHour, oldest.BarHour)
+		header.Floor, header.FloorTime, header.BarHour = oldest.End, max(header.FloorTime, oldest.Time), max(header.BarHour, oldest.BarHour)
 	}
 }
 

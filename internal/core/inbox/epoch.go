@@ -48,6 +48,9 @@ func (inbox *Inbox) finishEpochChange() bool {
 		inbox.retention[index].End, inbox.retention = void.First, inbox.retention[:index+1]
 	}
 	inbox.Chain.SetEpoch(change.next)
+	if change.next.HasLostHistory() {
+		inbox.appendGap(Gap{From: min(inbox.completeUntil, change.next.Base.FloorTime), Until: change.next.Base.FloorTime})
+	}
 	inbox.completeUntil, inbox.history.end = min(inbox.completeUntil, change.next.Base.Time), change.next.Base.Listed.End
 	inbox.replication, *change = replication{logEnd: inbox.Log.End()}, epochChange{}
 	for _, body := range bodies {

@@ -64,9 +64,10 @@ func printDirectories(set operator.DirectorySet) {
 
 // AppointmentFlags are common to the commands that sign an epoch.
 type AppointmentFlags struct {
-	OperatorKey  string        `placeholder:"FILE" help:"The operator key. Default: operator.key in the state directory."`
-	Wait         time.Duration `default:"10m" placeholder:"DURATION" help:"How long to wait for the new directories' first checkpoint. Default: 10m."`
-	RebuildIndex bool          `help:"Do not take the index of earlier tips from the present directories, as when they claim to have it but do not hand it over. This ends old channels."`
+	OperatorKey    string        `placeholder:"FILE" help:"The operator key. Default: operator.key in the state directory."`
+	Wait           time.Duration `default:"10m" placeholder:"DURATION" help:"How long to wait for the new directories' first checkpoint. Default: 10m."`
+	RebuildIndex   bool          `help:"Do not take the index of earlier tips from the present directories, as when they claim to have it but do not hand it over. This ends old channels."`
+	DiscardHistory bool          `help:"Continue after most relays have lost their data. Desks offer the tips that they still have again, and every desk shows a gap."`
 }
 
 type appointDirectoriesCommand struct {
@@ -94,6 +95,7 @@ func (flags AppointmentFlags) applyChange(state *operator.Operator, change opera
 	ctx, cancel := context.WithTimeoutCause(ctx, flags.Wait, fmt.Errorf("--wait %s has passed; see \"treecast operator directories\"", flags.Wait))
 	defer cancel()
 	change.OperatorKeyFile, change.RebuildsIndex = cmp.Or(flags.OperatorKey, state.GetOperatorKeyFile()), flags.RebuildIndex
+	change.DiscardsHistory = flags.DiscardHistory
 	epoch, err := state.AppointDirectories(ctx, change)
 	if epoch != nil && epoch.IndexSource == chain.IndexFromFloor {
 		fmt.Println("No directory had the index of earlier tips, so the new ones rebuild it from the relays' history. Channels whose last tip is older than that history end.")

@@ -116,9 +116,12 @@ func (checker *Checker) checkMinorityAcceptance(report *Report) {
 	var found finding
 	for _, number := range checker.listAccepted() {
 		record := &checker.broadcasts[number]
-		decidedAt := record.acceptedAt - record.reportDelay
-		span := interval{max(record.submittedAt, decidedAt-PartitionDetectionLimit), decidedAt}
-		if checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span) {
+		isInMinority := func(decidedAt time.Duration) bool {
+			span := interval{max(record.submittedAt, decidedAt-PartitionDetectionLimit), decidedAt}
+			return checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span)
+		}
+		// A sender that was stopped may report what the chain had decided before the cut.
+		if isInMinority(record.acceptedAt-record.reportDelay) && (record.effectiveAt == 0 || isInMinority(record.effectiveAt)) {
 			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		}
 	}

@@ -100,6 +100,8 @@ type broadcast struct {
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
 	acceptedAtNetworkTime             clock.Network
+	// effectiveAt is when the chain made the broadcast accepted, or 0 if that is not recorded.
+	effectiveAt time.Duration
 	// rejectedAt is the time of a refusal or a failure.
 	rejectedAt time.Duration
 	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.

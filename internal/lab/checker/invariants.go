@@ -14,6 +14,8 @@ const (
 	verdictTimeout = 10 * time.Second
 	// effectDelay is the time from the checkpoint that replicates a broadcast to its acceptance.
 	effectDelay = 2 * time.Second
+	// clockTolerance bounds the correction of a node's network time during that delay.
+	clockTolerance = 100 * time.Millisecond
 )
 
 // floorClaim is a gap's statement, at a time, that the floor has reached a position and a network time.
@@ -53,6 +55,11 @@ func (checker *Checker) checkInvariants(report *Report, reaches []reach) {
 		return
 	}
 	index := checker.checkListings(report)
+	for number, placed := range index.placements {
+		if placed.replicatedBy != nil {
+			checker.broadcasts[number].effectiveAt = placed.replicatedAt + effectDelay
+		}
+	}
 	checker.checkReplication(report, index.placements)
 	checker.checkOutcomes(report, index.placements, reaches)
 	checker.checkProgress(report, index)
@@ -90,7 +97,7 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement, re
 		switch isAccepted := record.outcome == outcomeAccepted; {
 		case isAccepted && placed.replicatedAt > record.acceptedAt:
 			unreplicated.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
-		case isAccepted && record.acceptedAtNetworkTime < placed.replicatedBy.Time.Add(effectDelay) && record.acceptedAt < placed.replicatedAt+effectDelay:
+		case isAccepted && record.acceptedAtNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay:
 			earlyAcceptances.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		case record.outcome == outcomeFailed && placed.isListed && len(checker.getSender(number).floorClaims) == 0:
 			failed.add(1, "broadcast %d, listed at %.1f s and failed at %.1f s", number, placed.listedAt.Seconds(), record.rejectedAt.Seconds())
@@ -120,7 +127,7 @@ func (checker *Checker) checkProgress(report *Report, index listingIndex) {
 			recorder := &checker.recorders[peer]
 			validEnd := lastEpoch.GetValidEnd(recorder.epoch)
 			for number, position := range positions {
-				if !recorder.hasLogged(number) && position < validEnd && recorder.delivered.Contains(position) {
+				if !recorder.hasLogged(number) && position < validEnd && !recorder.hasRetentionGap && recorder.delivered.Contains(position) {
 					skipped[peer].add(1, "peer %d, position %d", peer, position)
 				}
 			}

@@ -118,13 +118,13 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	checker.checkDeadlines(report, reaches, excesses, measurements.End)
 	checker.checkCatchUp(report, excesses, measurements.End)
 	checker.checkLateCatchUp(report, excesses, measurements.End)
+	checker.checkInvariants(report, reaches)
 	checker.checkMinorityAcceptance(report)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
 	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts(reaches)
 	checker.checkAnswers(report, reaches, excesses)
 	checker.checkRecovery(report)
-	checker.checkInvariants(report, reaches)
 	report.ColluderUptimes, report.rootCellCount = checker.listColluderUptimes(measurements.End), measurements.MaxSenderCopies
 	report.CheckSenderCopies(plan.Parameters, measurements.MaxMergedCopies)
 	for _, failure := range measurements.Failures {

@@ -107,6 +107,11 @@ func (log *Log) GetFirstAfter(appendTime clock.Network) inbox.Position {
 	return max(inbox.Position(log.timePositions[index]), log.Start())
 }
 
+// GetRemovedUntil returns the append time of the last removed entry. Start must not be 0.
+func (log *Log) GetRemovedUntil() clock.Network {
+	return log.appendTimes[log.countTimesBefore(log.Start())-1]
+}
+
 // ReadMessage implements inbox.Log.
 func (log *Log) ReadMessage(position inbox.Position) (*message.Message, error) {
 	if position < log.SyncedEnd() && log.isReadFailing() {

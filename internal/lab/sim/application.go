@@ -190,7 +190,7 @@ func (peer *peer) reconnectApplication(hasLostData bool) {
 func (peer *peer) readLog() {
 	log, client := peer.disk.log, &peer.application
 	if client.cursor < log.Start() {
-		peer.recorder.RecordRetentionGap(peer.now)
+		peer.recorder.RecordRetentionGap(peer.getLatestTrueTime(log.GetRemovedUntil()))
 		client.cursor = log.Start()
 	}
 	for ; client.cursor < log.SyncedEnd(); client.cursor++ {

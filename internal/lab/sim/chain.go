@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"time"
 
 	"treecast/internal/core/inbox"
@@ -53,15 +55,18 @@ func (peer *peer) observeSentFrame(frame *wire.Frame) {
 
 // recordCheckpoints passes the directories' valid checkpoints to the checker. It is called between two windows.
 func (simulation *simulation) recordCheckpoints() {
+	var observations []observedCheckpoint
 	for _, index := range simulation.directories {
 		directory := &simulation.peers[index]
-		for _, observed := range directory.observedCheckpoints {
-			epochs := simulation.operator.epochs
-			if number := int(observed.Epoch); number >= 1 && number <= len(epochs) && epochs[number-1].VerifyCheckpoint(simulation.roster.NetworkID(), observed.Checkpoint) == nil {
-				simulation.checker.RecordCheckpoint(observed.at, observed.Checkpoint, simulation.hasSynced)
-			}
+		observations, directory.observedCheckpoints = append(observations, directory.observedCheckpoints...), directory.observedCheckpoints[:0]
+	}
+	slices.SortStableFunc(observations, func(a, b observedCheckpoint) int { return cmp.Compare(a.at, b.at) })
+	for _, observed := range observations {
+		epochs, number := simulation.operator.epochs, int(observed.Epoch)
+		if number >= 1 && number <= len(epochs) && epochs[number-1].VerifyCheckpoint(simulation.roster.NetworkID(), observed.Checkpoint) == nil {
+			simulation.checker.RecordCheckpoint(observed.at, observed.Checkpoint, simulation.hasSynced)
+			simulation.operator.recordCheckpoint(observed.Checkpoint)
 		}
-		directory.observedCheckpoints = directory.observedCheckpoints[:0]
 	}
 }
 

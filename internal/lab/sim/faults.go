@@ -146,6 +146,7 @@ func (peer *peer) start(state scenario.Disk) {
 	}
 	peer.reconnectApplication(state.LosesData())
 	if state.LosesData() {
+		peer.hasLostHistory = true
 		peer.restoreIssuedRosters()
 	}
 }

@@ -8,7 +8,9 @@ import (
 
 	"treecast/internal/core/node"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/scenario"
 )
@@ -35,6 +37,9 @@ type operator struct {
 	nextCheckAt time.Duration
 	// repairAt is never while no repair is both necessary and possible.
 	repairAt time.Duration
+	// checkpoints has the first one of each height of epoch. forkHeight is the lowest with a second one, or chain.MaxPosition.
+	checkpoints map[chain.Height]*chain.Checkpoint
+	forkHeight  chain.Height
 }
 
 func deriveOperatorKey(plan *scenario.Plan) keys.OperatorPrivate {
@@ -61,7 +66,10 @@ func newOperator(simulation *simulation) (*operator, error) {
 	first, err := chain.SignEpoch(deriveOperatorKey(plan), nil, chain.Header{}, chain.IndexInherited, directories)
 	simulation.checker.RecordEpoch(-plan.WarmUp.Duration(), first)
 	planned := slices.DeleteFunc(slices.Clone(plan.Events), func(planned scenario.Event) bool { return planned.Kind != scenario.EventIssueEpoch })
-	return &operator{simulation: simulation, epochs: []*chain.Epoch{first}, epoch: first, planned: planned, repairAt: never}, err
+	return &operator{
+		simulation: simulation, epochs: []*chain.Epoch{first}, epoch: first, planned: planned, repairAt: never,
+		checkpoints: map[chain.Height]*chain.Checkpoint{}, forkHeight: chain.MaxPosition,
+	}, err
 }
 
 // isIdle reports whether the operator has nothing left to do.
@@ -75,17 +83,14 @@ func (operator *operator) checkDirectories(now time.Duration) error {
 		return nil
 	}
 	operator.nextCheckAt = now + operatorCheckInterval
-	var members []roster.Index
-	for _, directory := range operator.epoch.GetTerm().Directories {
-		members = append(members, directory.Member)
-	}
+	members := operator.listDirectories()
 	relays := operator.listReachable(now, members)
 	operator.publishEpoch(now, relays)
 	isPlanned := len(operator.planned) > 0 && now >= operator.planned[0].At
 	if isPlanned {
 		members = operator.planned[0].Directories
 	}
-	if !isPlanned && !operator.needsRepair(relays) || !operator.canAppoint(now, members) {
+	if !isPlanned && !operator.needsRepair(relays) && !operator.hasConflict() && !operator.isHistoryLost() || !operator.canAppoint(now, members) {
 		operator.repairAt = never
 		return nil
 	}
@@ -107,6 +112,13 @@ func (operator *operator) listReachable(now time.Duration, members []roster.Inde
 	return reachable
 }
 
+func (operator *operator) listDirectories() (members []roster.Index) {
+	for _, directory := range operator.epoch.GetTerm().Directories {
+		members = append(members, directory.Member)
+	}
+	return members
+}
+
 func (operator *operator) listRelays() []roster.Index {
 	relays := make([]roster.Index, operator.simulation.roster.RelayCount())
 	for rank := range relays {
@@ -123,14 +135,14 @@ func (operator *operator) publishEpoch(now time.Duration, relays []*peer) {
 	}
 }
 
-// needsRepair reports whether the reachable directories show a fork, or too many have lost their key or stopped for a quorum.
+// needsRepair reports whether too many of the reachable directories have lost their key or stopped for a quorum.
 // A chain that merely stands still counts only under a corrupt directory, so that a new epoch hides no bug.
 func (operator *operator) needsRepair(reachable []*peer) bool {
 	term, failedCount := operator.epoch.GetTerm(), 0
 	hasCorruptDirectory := operator.epoch.Number() == 1 && operator.simulation.plan.Adversary.DirectoryBehavior != ""
 	for _, directory := range reachable {
 		status := directory.getStatus()
-		if status.Chain.HasConflict || hasCorruptDirectory && status.Chain.OldestPooledAge > maxVerdictDelay {
+		if hasCorruptDirectory && status.Chain.OldestPooledAge > maxVerdictDelay {
 			return true
 		}
 		if directory.disk.directory.GetKey() == nil || status.Directory.Problem != nil && directory.readErrorCount == 0 {
@@ -158,31 +170,86 @@ func (operator *operator) appoint(now time.Duration, members []roster.Index) err
 		directories = append(directories, chain.Directory{Member: member, Key: getPublicKey(storage.GetKey())})
 	}
 	relays := operator.listReachable(now, operator.listRelays())
-	base, source := operator.findBase(relays)
+	base, source := operator.findBase(now, relays)
+	if source == chain.IndexFromFloor {
+		// A scenario shortens the history to seconds, but not the hours. A real floor lies in an earlier hour, and closes no current one.
+		base.BarHour = min(base.BarHour, message.GetHour(operator.getNetworkTime(now)))
+	}
 	next, err := chain.SignEpoch(deriveOperatorKey(simulation.plan), operator.epoch, base, source, directories)
 	if err != nil {
 		return fmt.Errorf("sign epoch %d: %w", number, err)
 	}
 	operator.epoch, operator.epochs = next, append(operator.epochs, next)
+	operator.checkpoints, operator.forkHeight = map[chain.Height]*chain.Checkpoint{}, chain.MaxPosition
 	simulation.checker.RecordEpoch(now, next)
 	operator.publishEpoch(now, relays[:min(len(relays), surveySize)])
 	return nil
 }
 
-// findBase returns the newest checkpoint that the relays have.
-func (operator *operator) findBase(relays []*peer) (chain.Header, chain.IndexSource) {
+func (operator *operator) recordCheckpoint(checkpoint *chain.Checkpoint) {
+	switch known := operator.checkpoints[checkpoint.Height]; {
+	case checkpoint.Epoch != operator.epoch.Number():
+	case known == nil:
+		operator.checkpoints[checkpoint.Height] = checkpoint
+	case known.Hash() != checkpoint.Hash():
+		operator.forkHeight = min(operator.forkHeight, checkpoint.Height)
+	}
+}
+
+// hasConflict reports whether any node warns of a fork.
+func (operator *operator) hasConflict() bool {
+	for index := 0; operator.forkHeight < chain.MaxPosition && index < len(operator.simulation.peers); index++ {
+		if member := &operator.simulation.peers[index]; member.isRunning() && member.getStatus().Chain.HasConflict {
+			return true
+		}
+	}
+	return false
+}
+
+// isHistoryLost reports whether a quorum of the directories and half of the relays have lost data or collude.
+// A replicated message may then have no honest holder.
+func (operator *operator) isHistoryLost() bool {
+	countLost := func(members []roster.Index) (count int) {
+		for _, member := range members {
+			if operator.simulation.peers[member].hasLostHistory || operator.simulation.plan.Peers[member].IsAdversary {
+				count++
+			}
+		}
+		return count
+	}
+	return countLost(operator.listDirectories()) >= operator.epoch.GetTerm().GetQuorum() &&
+		2*countLost(operator.listRelays()) >= operator.simulation.roster.RelayCount()
+}
+
+func (operator *operator) getNetworkTime(now time.Duration) clock.Network {
+	return clock.Network(epoch).Add(now + sumNetworkTimeSteps(operator.simulation.plan))
+}
+
+// findBase starts from the newest checkpoint that the relays have, or from the last before a fork.
+func (operator *operator) findBase(now time.Duration, relays []*peer) (chain.Header, chain.IndexSource) {
 	base, statuses := operator.epoch.Base, make([]node.Status, len(relays))
+	height := base.Height
 	for index, relay := range relays {
-		statuses[index] = relay.getStatus()
-		if head := statuses[index].Chain.Head; head.Epoch == operator.epoch.Number() && head.Height > base.Height {
-			base = head
+		if statuses[index] = relay.getStatus(); statuses[index].Chain.Head.Epoch == operator.epoch.Number() {
+			height = max(height, statuses[index].Chain.Head.Height)
+		}
+	}
+	for _, checkpoint := range operator.checkpoints {
+		if checkpoint.Height > base.Height && checkpoint.Height <= height && checkpoint.Height < operator.forkHeight {
+			base = checkpoint.Header
 		}
 	}
 	hasIndex := func(status node.Status) bool {
-		return status.Directory.Index.First <= base.IndexStart && status.Directory.Index.End >= base.Listed.End
+		return status.Directory.IsAppointed && status.Directory.Index.First <= base.IndexStart && status.Directory.Index.End >= base.Listed.End
 	}
-	if base.Listed.End > base.IndexStart && !slices.ContainsFunc(statuses, hasIndex) {
-		return base, chain.IndexFromFloor
+	switch {
+	case operator.isHistoryLost():
+		for index := range operator.simulation.peers {
+			operator.simulation.peers[index].hasLostHistory = false
+		}
+		return base.WithoutHistory(operator.getNetworkTime(now)), chain.IndexFromFloor
+	case base.Listed.End > base.IndexStart && !slices.ContainsFunc(statuses, hasIndex):
+		return base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
 	return base, chain.IndexInherited
 }

@@ -66,7 +66,9 @@ type peer struct {
 	application application
 	recorder    *checker.Recorder
 	// isDirectory: some planned epoch appoints the peer.
-	isDirectory         bool
+	isDirectory bool
+	// hasLostHistory: the peer has lost data since the operator last discarded the history.
+	hasLostHistory      bool
 	observedCheckpoints []observedCheckpoint
 
 	// unreportedStep is how far the wall clock has moved against the process's time without its knowledge.
