@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"crypto/ed25519"
 	"time"
 
 	"treecast/internal/format/chain"
@@ -60,7 +59,7 @@ func (g *group) sendReport(receiver int) {
 		Signer: uint8(g.signer),
 		Report: report{g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil, getParameters(g.Inbox.Roster)},
 	}
-	copy(signed.Signature[:], ed25519.Sign(g.key, signed.getSignatureInput(g.network, g.epoch)))
+	signed.Signature = chain.Sign(g.key, signed.getSignatureInput(g.network, g.epoch))
 	g.reports[g.signer], g.reportedAt = receivedReport{signed, g.now.Local.Add(maxReportAge)}, g.now.Local
 	if receiver != g.signer {
 		g.sendTo(receiver, g.encodeMessage(kindReport, &signed))

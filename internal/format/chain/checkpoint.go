@@ -150,7 +150,7 @@ func (checkpoint *Checkpoint) GetListing(position Position) *Listing {
 
 // Sign returns the signature of the directory with the index signer.
 func (checkpoint *Checkpoint) Sign(network keys.NetworkID, signer int, key ed25519.PrivateKey) Signature {
-	return Signature{uint8(signer), [ed25519.SignatureSize]byte(ed25519.Sign(key, getSignatureInput(network, checkpoint.hash)))}
+	return Signature{uint8(signer), Sign(key, getSignatureInput(network, checkpoint.hash))}
 }
 
 func getSignatureInput(network keys.NetworkID, hash Hash) []byte {

@@ -21,17 +21,6 @@ const (
 
 var epochMagic = [8]byte{'T', 'C', 'E', 'P', 'O', 'C', 'H', 1}
 
-// DirectoryKey verifies one directory's signatures. Its private part exists only in that directory's database.
-type DirectoryKey [ed25519.PublicKeySize]byte
-
-// verifyOptions selects ZIP-215, under which all nodes agree on every signature.
-var verifyOptions = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
-
-// Verify reports whether the key has signed input.
-func (key DirectoryKey) Verify(input, signature []byte) bool {
-	return ed25519.VerifyWithOptions(key[:], input, signature, verifyOptions)
-}
-
 // Directory is a relay that signs checkpoints.
 type Directory struct {
 	Member roster.Index
