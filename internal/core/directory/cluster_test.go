@@ -60,9 +60,15 @@ type cluster struct {
 	head                 chain.Header
 	positions            map[message.ID]chain.Position
 	bodies               map[message.Fingerprint]*message.Message
-	signatures           map[[3]uint64]chain.Signature
+	signatures           map[signatureKey]chain.Signature
 	trace                hash.Hash
 	sentSize, probeCount int
+}
+
+type signatureKey struct {
+	epoch  chain.EpochNumber
+	height chain.Height
+	member roster.Index
 }
 
 type certification struct {
@@ -94,7 +100,7 @@ func newCluster(t testing.TB, config options) *cluster {
 	c := &cluster{
 		TB: t, random: rand.New(rand.NewPCG(config.seed, 0)), now: startTime, events: map[clock.Local][]func(){}, confirmingShare: 0.7,
 		checkpoints: map[chain.Height]certification{}, positions: map[message.ID]chain.Position{},
-		bodies: map[message.Fingerprint]*message.Message{}, signatures: map[[3]uint64]chain.Signature{}, trace: sha256.New(),
+		bodies: map[message.Fingerprint]*message.Message{}, signatures: map[signatureKey]chain.Signature{}, trace: sha256.New(),
 	}
 	c.Network = rostertest.NewNetwork(t, max(config.relayCount, 20), func(parameters *roster.Parameters, members []roster.Member) {
 		if members[0].IsDirectory = true; config.editParameters != nil {
@@ -183,13 +189,17 @@ func getDelay(a, b roster.Index) time.Duration {
 	return time.Duration(15+(a+b+a*b)*11%14*5) * time.Millisecond
 }
 
+func (c *cluster) recordSignature(epoch chain.EpochNumber, height chain.Height, member roster.Index, signature chain.Signature) {
+	key := signatureKey{epoch, height, member}
+	if earlier, exists := c.signatures[key]; exists && earlier != signature {
+		c.Fatalf("directory %d has signed two checkpoints of height %d", member, height)
+	}
+	c.signatures[key] = signature
+}
+
 func (c *cluster) sendMessage(from, to *host, payload []byte) bool {
 	if height, signature, isSignature := directory.ParseSignature(payload); isSignature {
-		key := [3]uint64{uint64(from.Inbox.Chain.Epoch().Number()), uint64(height), uint64(from.self)}
-		if earlier, exists := c.signatures[key]; exists && earlier != signature {
-			c.Fatalf("directory %d has signed two checkpoints of height %d", from.self, height)
-		}
-		c.signatures[key] = signature
+		c.recordSignature(from.Inbox.Chain.Epoch().Number(), height, from.self, signature)
 	}
 	if to.Directory == nil || from.isCutOff || to.isCutOff || !slices.Contains(to.peers, from.self) {
 		return false
@@ -315,6 +325,9 @@ func (c *cluster) recordCheckpoint(added *chain.Checkpoint) {
 		return
 	}
 	c.checkpoints[added.Height] = certification{added, c.now}
+	for _, signature := range added.Signatures {
+		c.recordSignature(added.Epoch, added.Height, c.epoch.GetTerm().Directories[signature.Signer].Member, signature)
+	}
 	if previous, exists := c.checkpoints[added.Height-1]; exists && (added.Previous != previous.Hash() || added.Listed.First != previous.Listed.End ||
 		added.Time < previous.Time || added.Floor < previous.Floor || added.ReplicatedHeight < previous.ReplicatedHeight) {
 		c.Fatalf("header %+v does not continue %+v", added.Header, previous.Header)
@@ -350,7 +363,7 @@ func (c *cluster) runUntil(timeout time.Duration, condition string, isReached fu
 		if c.now.Sub(start) > timeout {
 			for _, h := range c.hosts {
 				if h.Directory != nil {
-					c.Logf("host %d: %+v", h.self, h.GetStatus())
+					c.Logf("host %d: %+v, %+v, %d missing", h.self, h.GetStatus(), h.GetTableSizes(), h.Inbox.CountMissing())
 				}
 			}
 			c.Fatalf("expected %s within %v; the height is %d, of which %d is replicated", condition, timeout, c.head.Height, c.head.ReplicatedHeight)
@@ -385,7 +398,7 @@ func (c *cluster) awaitSignature(timeout time.Duration, h *host) {
 	c.Helper()
 	height := c.head.Height
 	c.runUntil(timeout, fmt.Sprint("a signature of directory ", h.self), func() bool {
-		signature, exists := c.signatures[[3]uint64{uint64(c.epoch.Number()), uint64(c.head.Height), uint64(h.self)}]
+		signature, exists := c.signatures[signatureKey{c.epoch.Number(), c.head.Height, h.self}]
 		return exists && c.head.Height > height && c.epoch.GetTerm().VerifySignature(c.Roster.NetworkID(), c.head.ComputeHash(), signature)
 	})
 }

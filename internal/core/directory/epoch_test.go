@@ -76,6 +76,7 @@ func TestIndexIsRebuiltFromTheFloor(t *testing.T) {
 	c.runFor(time.Second)
 	c.now = c.now.Add(time.Hour)
 	c.restartHost(c.hosts[0])
+	c.awaitProgress(3 * time.Second)
 	continued := c.signChannel(2, "continued")
 	c.poolAt(c.hosts, continued[0])
 	c.awaitReplicated(3*time.Second, append(c.runLoad(3*time.Second), continued[0])...)

@@ -17,6 +17,9 @@ type TableSizes struct{ LogSize, EntryCount, DraftCount, TrackedCount, AppendedC
 
 func (directory *Directory) GetTableSizes() TableSizes {
 	g := directory.group
+	if g == nil {
+		return TableSizes{}
+	}
 	return TableSizes{g.log.size, int(g.log.lastIndex - g.log.snapshotIndex), len(g.signing.drafts), len(g.proposer.tracked), len(g.leadership.appended)}
 }
 

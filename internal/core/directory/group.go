@@ -82,7 +82,6 @@ func (g *group) hasUnreplicatedMessages() bool {
 
 // runTimers does all that is due, and returns a failure of the storage, which the next call may not have.
 func (g *group) runTimers() error {
-	g.db.updateSyncedCount()
 	g.callRaft(func() error { return nil })
 	err := errors.Join(g.prepareIndex(), g.applyCommitted())
 	if g.publishDrafts(); g.failure != nil {

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"cmp"
+
 	"treecast/internal/format/chain"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
@@ -98,6 +100,9 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	next.advanceFloor()
 	next.closeHours()
 	next.reporters.updateLiveness(header, seq.epoch.GetTerm().Directories, next.parameters)
+	if next.flood.UpdatedAt == 0 {
+		next.flood.UpdatedAt = cmp.Or(seq.epoch.Base.Time, header.Time) // The time before a network's start is no outage, and earns no credit.
+	}
 	verdictCount := len(verdicts.listings) + len(verdicts.rejections)
 	header.TokenMode = next.flood.Update(header.Time, verdictCount, int(next.parameters.ThresholdRate), next.reporters.isSaturated(header))
 	header.StateHash = next.computeHash()
