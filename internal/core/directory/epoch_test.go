@@ -89,6 +89,12 @@ func TestIndexIsRebuiltFromTheFloor(t *testing.T) {
 	c.signEpoch(c.head, chain.IndexFromFloor, appointed)
 	c.poolAt(c.hosts, ended[1], continued[1])
 	c.awaitReplicated(5*time.Second, continued[1])
+	c.runFor(6 * time.Second)
+	for _, h := range appointed[:3] {
+		h.log.FlushProgress()
+		h.log.Sync()
+		c.restartHost(h)
+	}
 	c.runUntil(30*time.Second, "a floor past the base", func() bool { return c.head.Floor > c.epoch.Base.Listed.End })
 	if c.isReplicated(ended[1]) || c.head.IndexStart != 1 || c.head.FirstOpenHour != ended[0].Hour()+1 {
 		t.Errorf("the head is %+v; expected an index from position 1 on, and that message's hour closed", c.head)

@@ -200,6 +200,7 @@ func TestErasedLeaderStopsNothingButItself(t *testing.T) {
 	leader.storage, leader.log = memorylog.NewDirectoryStorage(nil), memorylog.New(1)
 	c.startHost(leader)
 	c.awaitRecovery(others, tip)
+	c.bodies[tip.Fingerprint()] = tip
 	c.awaitProblem(leader, "lacks the key")
 	leader.storage.SetKey(newKey("new"))
 	c.runFor(time.Second)

@@ -39,8 +39,6 @@ type group struct {
 	isRebuilding bool
 	download     *snapshotDownload
 	compaction   compaction
-	// compactedEnd is the Listed.End of the log's snapshot.
-	compactedEnd chain.Position
 
 	proposer   proposer
 	signing    signing
@@ -50,7 +48,7 @@ type group struct {
 }
 
 func openGroup(directory *Directory, signer int) (*group, error) {
-	log, err := loadRaftLog(directory.db, directory.epoch)
+	log, err := loadRaftLog(directory.db, directory.index, directory.epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +103,7 @@ func (g *group) applyCommitted() error {
 		if err != nil {
 			return err
 		}
+		g.compaction.appliedSize += len(entry.GetData()) + entryOverhead
 		if g.appliedIndex++; checkpoint == nil {
 			continue
 		}

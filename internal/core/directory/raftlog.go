@@ -37,8 +37,8 @@ type raftLog struct {
 	size                     int
 }
 
-// loadRaftLog returns the log of epoch, and deletes that of an earlier one. All writes must be synced.
-func loadRaftLog(db *database, epoch *chain.Epoch) (*raftLog, error) {
+// loadRaftLog returns the log of epoch, and discards the state of an earlier one. All writes must be synced.
+func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLog, error) {
 	groupValue, groupErr := db.readValue([]byte{prefixGroup})
 	snapshotValue, snapshotErr := db.readValue([]byte{prefixSnapshot})
 	hardStateValue, hardStateErr := db.readValue([]byte{prefixHardState})
@@ -51,6 +51,9 @@ func loadRaftLog(db *database, epoch *chain.Epoch) (*raftLog, error) {
 	case hardStateValue != nil && !decodeFixed(groupValue, &stored):
 		return nil, fmt.Errorf("%w: its raft state names no epoch", errDamaged)
 	case stored.Epoch < expected.Epoch:
+		if epoch.IndexSource == chain.IndexFromFloor {
+			index.writeChunk(indexChunk{}, chain.Range{First: epoch.Base.Floor, End: epoch.Base.Floor})
+		}
 		snapshotValue, hardStateValue = appendFixed(nil, []uint64{1, 1}), appendFixed(nil, []uint64{1, raft.None, 1})
 		batch := []Change{{[]byte{prefixGroup}, appendFixed(nil, expected)}, {[]byte{prefixSnapshot}, snapshotValue}, {[]byte{prefixHardState}, hardStateValue}}
 		for _, entry := range entries {

@@ -44,7 +44,7 @@ func getParameters(members *roster.Roster) parameters {
 
 // report is one directory's view of the network.
 type report struct {
-	// AppliedHeight and then Clock order a directory's reports, so that a leader cannot replay one.
+	// AppliedHeight orders a directory's reports even if its clock steps back, so that a leader cannot replay an old one.
 	AppliedHeight chain.Height
 	Clock         clock.Network
 	ProvenHeight  chain.Height
@@ -53,7 +53,8 @@ type report struct {
 }
 
 func (newer *report) isAfter(older *report) bool {
-	return newer.AppliedHeight > older.AppliedHeight || newer.AppliedHeight == older.AppliedHeight && newer.Clock > older.Clock
+	return newer.AppliedHeight > older.AppliedHeight ||
+		newer.AppliedHeight == older.AppliedHeight && (newer.Clock > older.Clock || newer.ProvenHeight > older.ProvenHeight)
 }
 
 type signedReport struct {
@@ -75,11 +76,21 @@ func (signed *signedReport) isAuthentic(network keys.NetworkID, epoch *chain.Epo
 type reporter struct {
 	Report     report
 	SeenHeight chain.Height
-	SeenAt     clock.Network
+	// SeenAt is a value of steadyClock.Now.
+	SeenAt clock.Network
 }
 
-func (known *reporter) isRecent(header *chain.Header) bool {
-	return header.Height < known.SeenHeight+liveHeightCount || header.Time.Sub(known.SeenAt) < liveTimeout
+// steadyClock measures durations. Header.Time cannot, because it stands still after network time has stepped back.
+type steadyClock struct{ Reported, Now clock.Network }
+
+func (steady *steadyClock) recordReport(reported clock.Network) {
+	if reported > 0 {
+		steady.Reported, steady.Now = reported, steady.Now.Add(max(reported.Sub(steady.Reported), 0))
+	}
+}
+
+func (s *state) isRecent(known *reporter) bool {
+	return s.header.Height < known.SeenHeight+liveHeightCount || s.steady.Now.Sub(known.SeenAt) < liveTimeout
 }
 
 // reporterSet is indexed like chain.Term.Directories.
@@ -106,19 +117,19 @@ func (reporters reporterSet) getProvenHeight() chain.Height {
 	return getSecondHighest(reporters, func(known *reporter) chain.Height { return known.Report.ProvenHeight })
 }
 
-// getClock ignores the directories that were not live at previous, so that the last report of one cannot second a liar.
-func (reporters reporterSet) getClock(previous *chain.Header) clock.Network {
-	return getSecondHighest(reporters, func(known *reporter) clock.Network {
-		if !known.isRecent(previous) {
+// getClock ignores the directories that are not live, so that the last report of one cannot second a liar.
+func (s *state) getClock() clock.Network {
+	return getSecondHighest(s.reporters, func(known *reporter) clock.Network {
+		if !s.isRecent(known) {
 			return 0
 		}
 		return known.Report.Clock
 	})
 }
 
-func (reporters reporterSet) isSaturated(header *chain.Header) bool {
-	return getSecondHighest(reporters, func(known *reporter) int64 {
-		if known.isRecent(header) && known.Report.IsSaturated {
+func (s *state) isSaturated() bool {
+	return getSecondHighest(s.reporters, func(known *reporter) int64 {
+		if s.isRecent(known) && known.Report.IsSaturated {
 			return 1
 		}
 		return 0
@@ -137,15 +148,16 @@ func (reporters reporterSet) findParameters(quorum int, current parameters) para
 }
 
 // updateLiveness sets header.LiveDirectories and header.Monitor.
-func (reporters reporterSet) updateLiveness(header *chain.Header, directories []chain.Directory, agreed parameters) {
+func (s *state) updateLiveness(directories []chain.Directory) {
+	header, agreed := &s.header, s.parameters
 	header.LiveDirectories = 0
 	monitor, monitorPriority := header.Monitor, 0
 	for index, directory := range directories {
-		known, priority := &reporters[index], 0
+		known, priority := &s.reporters[index], 0
 		if known.SeenHeight == header.Height {
 			known.SeenAt = header.Time
 		}
-		if !known.isRecent(header) {
+		if !s.isRecent(known) {
 			continue
 		}
 		// At the start of an epoch, a directory without a report can remain the monitor, but is not shown as live.

@@ -70,8 +70,9 @@ func (seq *sequencer) startCheckpoint(reports []signedReport) *state {
 	if header.Previous = previous.ComputeHash(); previous.Epoch != seq.epoch.Number() {
 		header.Previous = seq.epoch.Base.ComputeHash() // newState may have changed its copy.
 	}
+	next.steady.recordReport(next.getClock())
 	header.Epoch, header.Height, header.Listed.First = seq.epoch.Number(), previous.Height+1, previous.Listed.End
-	header.Time = max(previous.Time, next.reporters.getClock(previous))
+	header.Time = max(previous.Time, next.steady.Reported)
 	return next
 }
 
@@ -99,12 +100,12 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	next.unreplicated, next.orphans = append(next.unreplicated, added), verdicts.orphans
 	next.advanceFloor()
 	next.closeHours()
-	next.reporters.updateLiveness(header, seq.epoch.GetTerm().Directories, next.parameters)
+	next.updateLiveness(seq.epoch.GetTerm().Directories)
 	if next.flood.UpdatedAt == 0 {
 		next.flood.UpdatedAt = cmp.Or(seq.epoch.Base.Time, header.Time) // The time before a network's start is no outage, and earns no credit.
 	}
 	verdictCount := len(verdicts.listings) + len(verdicts.rejections)
-	header.TokenMode = next.flood.Update(header.Time, verdictCount, int(next.parameters.ThresholdRate), next.reporters.isSaturated(header))
+	header.TokenMode = next.flood.Update(next.steady.Now, verdictCount, int(next.parameters.ThresholdRate), next.isSaturated())
 	header.StateHash = next.computeHash()
 	checkpoint := chain.NewCheckpoint(*header, verdicts.listings, verdicts.rejections)
 	next.header, seq.state, seq.arrivals = checkpoint.Header, next, nil

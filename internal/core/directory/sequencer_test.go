@@ -241,7 +241,7 @@ func TestOutageExpiresNothingAndIsNoFlood(t *testing.T) {
 		t.Errorf("the backlog has caused the token mode %d", mode)
 	}
 	for range chain.HourClosingDelay - 2 {
-		f.applySeal()
+		f.sealAfter(time.Millisecond)
 	}
 	f.assertVerdicts(f.newChannel().SignMany(hour, 1), []chain.Position{0})
 	f.assertVerdicts(f.newChannel().SignMany(hour+1, 1), nil, chain.ReasonHour)
@@ -258,6 +258,19 @@ func TestFloodAndSaturationStartTokenMode(t *testing.T) {
 	f.template.IsSaturated = true
 	if mode := f.sealAfter(time.Second).TokenMode; mode != chain.TokensAnnounced {
 		t.Errorf("saturation gives the token mode %d", mode)
+	}
+}
+
+func TestStepBackOfAllClocksIsNoFloodAndHidesNoFailure(t *testing.T) {
+	f := newFixture(t, 4)
+	latest := f.sealAfter(time.Hour).Time
+	f.sealAfter(-time.Hour)
+	for range 10 {
+		f.applyData(encodeBodies(f.newChannel().SignMany(f.getHour(), 50)...))
+		f.applySeal(f.signReports(time.Second)[1:]...)
+	}
+	if header := f.state.header; header.Time != latest || header.TokenMode != chain.TokensOff || header.LiveDirectories != 0b1110 || header.Monitor != 1 {
+		t.Errorf("the header is %+v", header)
 	}
 }
 

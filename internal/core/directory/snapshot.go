@@ -1,6 +1,9 @@
 package directory
 
 import (
+	"slices"
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"treecast/internal/format/chain"
@@ -9,49 +12,74 @@ import (
 )
 
 const (
-	// The log is compacted once it has compactionEntryCount entries or compactionSize bytes.
-	compactionEntryCount = 256
-	compactionSize       = 8 << 20
+	// minCompactionSize is the least size of the entries between two snapshots.
+	minCompactionSize  = 128 << 10
+	urgentSaveInterval = time.Second
 	// maxSnapshotSize exceeds the result of encodeState.
 	maxSnapshotSize = maxOrphanCount*(message.MaxEncodedSize+16) + 2*chain.MaxCheckpointSize
 )
 
-// compaction is the next snapshot, or zero.
-type compaction struct {
+// snapshotCandidate is a state that can replace the entries up to raftIndex.
+type snapshotCandidate struct {
 	raftIndex uint64
 	state     *state
+	// certified is nil until the inbox has the state's checkpoint, which it may also skip.
 	certified *chain.Checkpoint
 }
 
-func (next *compaction) recordCertified(certified *chain.Checkpoint) {
-	if next.state != nil && next.state.header.Height == certified.Height {
-		next.certified = certified
+// compaction is the state of shortening the raft log.
+type compaction struct {
+	// candidates are in ascending order.
+	candidates []snapshotCandidate
+	// appliedSize is the size of the entries since the last candidate.
+	appliedSize int
+	// snapshotEnd is the Listed.End of the log's snapshot.
+	snapshotEnd chain.Position
+	nextSaveAt  clock.Local
+}
+
+func (c *compaction) recordCertified(certified *chain.Checkpoint) {
+	for index, candidate := range c.candidates {
+		if candidate.state.header.Height == certified.Height {
+			c.candidates[index].certified = certified
+		}
 	}
 }
 
 // planCompaction follows the entry that has ended a checkpoint.
 func (g *group) planCompaction() {
-	next := &g.compaction
-	// The inbox can skip a checkpoint, whose signatures then never arrive.
-	isObsolete := next.state == nil || next.certified == nil && next.state.header.Height < g.signing.matchedHeight
-	if isObsolete && (g.appliedIndex-g.log.snapshotIndex >= compactionEntryCount || g.log.size >= compactionSize) {
-		*next = compaction{raftIndex: g.appliedIndex, state: g.sequencer.state}
+	c, previousCount := &g.compaction, len(g.compaction.candidates)
+	c.candidates = slices.DeleteFunc(c.candidates, func(skipped snapshotCandidate) bool {
+		return skipped.certified == nil && skipped.state.header.Height < g.signing.matchedHeight
+	})
+	if len(c.candidates) < previousCount || c.appliedSize >= max(minCompactionSize, g.log.size/16) {
+		c.candidates, c.appliedSize = append(c.candidates, snapshotCandidate{raftIndex: g.appliedIndex, state: g.sequencer.state}), 0
 	}
 }
 
 // compactLog deletes entries once most relays, and this node's own inbox, have stored all that they list.
 func (g *group) compactLog() error {
-	next := g.compaction
-	if next.certified == nil || next.certified.Height > g.Inbox.Chain.Head().ReplicatedHeight {
+	c := &g.compaction
+	if len(c.candidates) == 0 {
 		return nil
 	}
-	stored := g.Inbox.Log.StoredProgress()
-	if stored.Head == nil || stored.Head.Epoch != g.epoch.Number() || stored.Head.Height < next.certified.Height ||
-		stored.Done.FindMissing(g.compactedEnd).First < next.certified.Listed.End {
+	replicatedHeight, stored := g.Inbox.Chain.Head().ReplicatedHeight, g.Inbox.Log.StoredProgress()
+	// A backlog fills the log long before the inbox stores its progress by itself.
+	if g.log.size >= maxLogSize/4 && c.candidates[0].state.header.Height <= replicatedHeight && g.now.Local >= c.nextSaveAt {
+		c.nextSaveAt = g.now.Local.Add(urgentSaveInterval)
+		g.Inbox.StoreProgress()
+	}
+	if stored.Head == nil || stored.Head.Epoch != g.epoch.Number() {
 		return nil
 	}
-	g.compaction, g.compactedEnd = compaction{}, next.certified.Listed.End
-	return g.log.compactTo(next.raftIndex, encodeState(next.state, next.certified))
+	maxHeight, maxEnd := min(replicatedHeight, stored.Head.Height), stored.Done.FindMissing(c.snapshotEnd).First
+	for index, candidate := range slices.Backward(c.candidates) {
+		if certified := candidate.certified; certified != nil && certified.Height <= maxHeight && certified.Listed.End <= maxEnd {
+			c.candidates, c.snapshotEnd = slices.Delete(c.candidates, 0, index+1), certified.Listed.End
+			return g.log.compactTo(candidate.raftIndex, encodeState(candidate.state, certified))
+		}
+	}
+	return nil
 }
 
 // snapshotDownload is the data of the snapshot that the leader offers, as far as it has arrived.
@@ -120,12 +148,11 @@ func (g *group) handleSnapshotPart(sender int, encoded []byte) {
 func (g *group) restoreSequencer(restored *state, certified *chain.Checkpoint) {
 	g.sequencer = sequencer{network: g.network, epoch: g.epoch, index: g.index, state: restored}
 	g.appliedIndex, g.committedIndex = g.log.snapshotIndex, g.log.snapshotIndex
-	g.compaction, g.compactedEnd = compaction{}, restored.header.Listed.End
+	g.compaction = compaction{snapshotEnd: restored.header.Listed.End}
 	g.transfer, g.isRebuilding = newIndexTransfer(&restored.header), false
 	if certified != nil {
 		g.signing.drafts = append(g.signing.drafts, &draft{Checkpoint: certified})
 	} else if g.epoch.IndexSource == chain.IndexFromFloor {
 		g.transfer, g.isRebuilding = nil, true
-		g.index.stored = chain.Range{First: restored.header.IndexStart, End: restored.header.IndexStart}
 	}
 }

@@ -16,6 +16,7 @@ type state struct {
 	header     chain.Header
 	parameters parameters
 	flood      admission.FloodMeter
+	steady     steadyClock
 	reporters  reporterSet
 	// unreplicated has one segment for each height above the replicated one, and history those from the floor to there.
 	unreplicated, history []segment
@@ -26,7 +27,7 @@ type state struct {
 // newState returns the state from which an epoch starts.
 func newState(epoch *chain.Epoch) *state {
 	base := epoch.Base
-	initial := &state{header: base, reporters: make(reporterSet, len(epoch.GetTerm().Directories))}
+	initial := &state{header: base, steady: steadyClock{base.Time, base.Time}, reporters: make(reporterSet, len(epoch.GetTerm().Directories))}
 	for index := range initial.reporters {
 		initial.reporters[index].SeenHeight = base.Height + 1
 	}
@@ -39,13 +40,13 @@ func newState(epoch *chain.Epoch) *state {
 
 func (s *state) clone() *state {
 	return &state{
-		s.header, s.parameters, s.flood, slices.Clone(s.reporters),
+		s.header, s.parameters, s.flood, s.steady, slices.Clone(s.reporters),
 		slices.Clone(s.unreplicated), slices.Clone(s.history), slices.Clone(s.closings), slices.Clone(s.orphans),
 	}
 }
 
 func (s *state) appendTables(encoded []byte) []byte {
-	encoded = appendList(appendFixed(encoded, &s.parameters, &s.flood), s.reporters)
+	encoded = appendList(appendFixed(encoded, &s.parameters, &s.flood, &s.steady), s.reporters)
 	return appendList(appendList(appendList(encoded, s.unreplicated), s.history), s.closings)
 }
 
@@ -74,7 +75,7 @@ func parseState(network keys.NetworkID, epoch *chain.Epoch, encoded []byte) (*st
 		return nil, nil
 	}
 	s := &state{header: certified.Header}
-	reader.readFixed(&s.parameters, &s.flood)
+	reader.readFixed(&s.parameters, &s.flood, &s.steady)
 	s.reporters, s.unreplicated, s.history = readList[reporter](reader), readList[segment](reader), readList[segment](reader)
 	for s.closings = readList[hourClosing](reader); reader.hasMore(); {
 		var height chain.Height

@@ -107,7 +107,7 @@ func (g *group) rebuildIndex() error {
 		g.transfer = newIndexTransfer(head)
 		return nil
 	}
-	chunk := indexChunk{first: g.index.stored.End, previousHash: header.IndexHash}
+	chunk := indexChunk{first: g.index.stored.End}
 	for chunk.getEnd() < span.End && len(chunk.records) < indexChunkLength && g.db.isSynced() {
 		checkpoint, _ := g.Inbox.Chain.LoadCheckpoint(chunk.getEnd())
 		if checkpoint == nil {
@@ -115,9 +115,13 @@ func (g *group) rebuildIndex() error {
 		}
 		chunk.addListings(checkpoint.Listings[chunk.getEnd()-checkpoint.Listed.First:])
 	}
-	if len(chunk.records) > 0 {
-		header.IndexHash = chunk.computeHash()
+	if len(chunk.records) == 0 {
+		return nil
+	}
+	previous, err := g.index.readLastChunk(g.index.stored)
+	if err == nil {
+		chunk.previousHash = previous.computeHash()
 		g.index.writeChunk(chunk, chain.Range{First: span.First, End: chunk.getEnd()})
 	}
-	return nil
+	return err
 }

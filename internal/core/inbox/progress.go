@@ -74,6 +74,13 @@ func (inbox *Inbox) saveProgressIfDue() {
 	}
 }
 
+// StoreProgress has the log store the present Progress at once.
+func (inbox *Inbox) StoreProgress() {
+	if !inbox.IsRestoring() && inbox.epochChange.next == nil {
+		inbox.saveProgress(true)
+	}
+}
+
 func (inbox *Inbox) saveProgress(isUrgent bool) {
 	inbox.persistence.nextSaveAt = inbox.now.Local.Add(saveInterval)
 	earlyKeys := slices.Clone(inbox.earlyKeys.list())
