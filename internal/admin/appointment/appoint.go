@@ -136,6 +136,13 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	if err != nil {
 		return nil, err
 	}
+	// Every network that this release has created has a first epoch from its start.
+	if base.Import.IsOpen = base.Import.IsOpen || survey.Epoch == nil && (recorded == nil || recorded.Base.Import.IsOpen); base.Import.IsOpen {
+		// The first directory imports its log. That of the operator's node is the one to trust.
+		if index := slices.IndexFunc(directories, func(directory chain.Directory) bool { return appointment.Roster.Member(directory.Member).IsDirectory }); index > 0 {
+			directories[0], directories[index] = directories[index], directories[0]
+		}
+	}
 	source := chain.IndexInherited
 	if appointment.DiscardsHistory {
 		base, source = base.WithoutHistory(clock.Network(time.Now().UnixNano())), chain.IndexFromFloor

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"treecast/internal/core/follower"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 )
 
@@ -16,7 +17,7 @@ func (meter *Meter) FollowChain(now clock.Instant, followed *follower.Follower) 
 		meter.epoch, meter.height = epoch, 0
 	}
 	for _, checkpoint := range followed.ListRecent(meter.height) {
-		for _, listing := range checkpoint.Listings {
+		for _, listing := range checkpoint.Listings[checkpoint.Listed.Intersect(chain.Range{End: checkpoint.Import.End}).Count():] {
 			meter.RecordBroadcast(listing.ID)
 		}
 		for _, rejection := range checkpoint.Rejections {

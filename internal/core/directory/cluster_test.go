@@ -36,6 +36,8 @@ type options struct {
 	// The first hostCount members run an inbox and a Directory, and the first directoryCount form epoch 1.
 	directoryCount, hostCount, relayCount int
 	editParameters                        func(*roster.Parameters)
+	// fillLogs, if not nil, runs before epoch 1, which then imports the first host's log.
+	fillLogs func(*cluster)
 }
 
 // cluster runs real inboxes and directories in simulated time. Gossip and the other relays are modelled.
@@ -115,7 +117,10 @@ func newCluster(t testing.TB, config options) *cluster {
 		c.hosts = append(c.hosts, added)
 		c.startHost(added)
 	}
-	c.signEpoch(chain.Header{}, chain.IndexInherited, c.hosts[:config.directoryCount])
+	if config.fillLogs != nil {
+		config.fillLogs(c)
+	}
+	c.signEpoch(chain.Header{Import: chain.Import{IsOpen: config.fillLogs != nil}}, chain.IndexInherited, c.hosts[:config.directoryCount])
 	c.awaitProgress(5 * time.Second)
 	return c
 }

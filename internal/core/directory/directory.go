@@ -45,6 +45,7 @@ const (
 	kindSnapshotPart
 	kindIndexRequest
 	kindIndexChunk
+	kindImport
 )
 
 // Config connects a Directory to the rest of its node.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 
 	"treecast/internal/format/chain"
@@ -27,6 +28,8 @@ type segment struct {
 	Size            uint64
 	// BarHour exceeds the hour of each listing.
 	BarHour message.Hour
+	// LoggedUntil is that of the last imported batch, or 0 after the import.
+	LoggedUntil clock.Network
 }
 
 // hourClosing says that the hours before FirstOpenHour close at Height.
@@ -87,7 +90,7 @@ func (s *state) advanceFloor() {
 		if laterSize -= oldest.Size; laterSize < s.parameters.HistorySize && header.ReplicatedTime.Sub(oldest.Time) <= s.parameters.HistoryDuration {
 			return
 		}
-		header.Floor, header.FloorTime, header.BarHour = oldest.End, max(header.FloorTime, oldest.Time), max(header.BarHour, oldest.BarHour)
+		header.Floor, header.FloorTime, header.BarHour = oldest.End, max(header.FloorTime, cmp.Or(oldest.LoggedUntil, oldest.Time)), max(header.BarHour, oldest.BarHour)
 	}
 }
 
@@ -96,6 +99,7 @@ func (s *state) closeHours() {
 	header := &s.header
 	if len(s.closings) > 0 && s.closings[0].Height <= header.Height {
 		header.FirstOpenHour, s.closings = s.closings[0].FirstOpenHour, s.closings[1:]
+		s.imported.forgetHoursBefore(header.FirstOpenHour)
 	}
 	scheduledHour := header.FirstOpenHour
 	if len(s.closings) > 0 {

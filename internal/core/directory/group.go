@@ -41,6 +41,7 @@ type group struct {
 	compaction   compaction
 
 	proposer   proposer
+	importer   *importer
 	signing    signing
 	poll       poll
 	reports    [chain.MaxDirectoryCount]receivedReport
@@ -75,7 +76,7 @@ func (g *group) hasAppliedAll() bool { return g.appliedIndex == g.node.BasicStat
 
 func (g *group) hasUnreplicatedMessages() bool {
 	header := &g.sequencer.state.header
-	return header.ReplicatedEnd < header.Listed.End || len(g.proposer.tracked) > 0
+	return header.ReplicatedEnd < header.Listed.End || len(g.proposer.tracked) > 0 || header.Import.IsOpen
 }
 
 // runTimers does all that is due, and returns a failure of the storage, which the next call may not have.
@@ -124,6 +125,8 @@ func (g *group) handleMessage(sender int, kind messageKind, encoded []byte) {
 		g.handleReport(sender, encoded)
 	case kindProposal:
 		g.handleProposal(sender, encoded)
+	case kindImport:
+		g.handleImport(sender, encoded)
 	case kindProposalAck:
 		if sender == g.election.leader {
 			g.proposer.nextForwardAt = g.now.Local

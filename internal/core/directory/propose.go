@@ -69,6 +69,9 @@ func (g *group) proposePooled() {
 	if g.election.leader == noSigner || !g.hasIndex() {
 		return
 	}
+	if g.proposeImport(); g.sequencer.state.header.Import.IsOpen {
+		return
+	}
 	g.trackPool()
 	if g.isLeader() {
 		g.appendBodies(g.selectBodies(g.countAppendable(), maxLogSize))

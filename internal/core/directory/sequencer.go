@@ -14,6 +14,8 @@ const (
 	entryBodies byte = iota + 1
 	// entrySeal precedes a list of signedReport, and ends a checkpoint.
 	entrySeal
+	// entryImport precedes the signature of a batch of the import, and that batch.
+	entryImport
 )
 
 // sequencer computes checkpoints as a pure function of the epoch and the committed log. It ignores invalid inputs.
@@ -24,6 +26,7 @@ type sequencer struct {
 	state   *state
 	// arrivals are the messages since the last checkpoint.
 	arrivals []*message.Message
+	imported pendingImport
 }
 
 // getArrivalLimit leaves room in the next checkpoint for a verdict on every orphan.
@@ -33,7 +36,9 @@ func (seq *sequencer) getArrivalLimit() int { return chain.MaxVerdictCount - len
 func (seq *sequencer) applyEntry(data []byte) (*chain.Checkpoint, []*message.Message, error) {
 	switch {
 	case len(data) == 0:
-	case data[0] == entryBodies:
+	case data[0] == entryImport:
+		seq.applyImport(data[1:])
+	case data[0] == entryBodies && !seq.state.header.Import.IsOpen:
 		seq.arrivals = append(seq.arrivals, parseBodies(seq.network, data[1:], seq.getArrivalLimit()-len(seq.arrivals))...)
 	case data[0] == entrySeal:
 		reader := &decoder{remaining: data[1:]}
@@ -81,10 +86,21 @@ func isHalted(header *chain.Header) bool {
 	return header.Height >= header.ReplicatedHeight+chain.MaxUnreplicatedCount
 }
 
+func (seq *sequencer) judgeArrivals(next *state) (*verdictBuilder, error) {
+	verdicts := &verdictBuilder{
+		network: seq.network, index: seq.index, header: &next.header, imported: &next.imported,
+		positions: map[message.ID]chain.Position{}, continued: map[chain.Position]bool{},
+	}
+	if next.header.Import.IsOpen {
+		return verdicts, seq.judgeImported(verdicts, next)
+	}
+	return verdicts, verdicts.judgeAll(next.orphans, seq.arrivals)
+}
+
 func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*message.Message, error) {
 	header := &next.header
-	verdicts := verdictBuilder{network: seq.network, index: seq.index, header: header}
-	if err := verdicts.judgeAll(next.orphans, seq.arrivals); err != nil {
+	verdicts, err := seq.judgeArrivals(next)
+	if err != nil {
 		return nil, nil, err
 	}
 	if len(verdicts.listings) > 0 {
@@ -93,21 +109,24 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 		header.Listed.End, header.IndexHash = chunk.getEnd(), chunk.computeHash()
 		seq.index.writeChunk(chunk, getIndexSpan(header))
 	}
-	added := segment{Height: header.Height, End: header.Listed.End, FirstTime: header.Time, Time: header.Time}
+	added := segment{Height: header.Height, End: header.Listed.End, FirstTime: header.Time, Time: header.Time, LoggedUntil: seq.imported.last.LoggedUntil}
 	for _, body := range verdicts.bodies {
 		added.Size, added.BarHour = added.Size+uint64(len(body.Bytes()))+listingOverhead, max(added.BarHour, body.Hour()+1)
 	}
 	next.unreplicated, next.orphans = append(next.unreplicated, added), verdicts.orphans
 	next.advanceFloor()
-	next.closeHours()
+	verdictCount := 0
+	if !seq.state.header.Import.IsOpen { // The import is no load, and none of its messages expires meanwhile.
+		next.closeHours()
+		verdictCount = len(verdicts.listings) + len(verdicts.rejections)
+	}
 	next.updateLiveness(seq.epoch.GetTerm().Directories)
 	if next.flood.UpdatedAt == 0 {
 		next.flood.UpdatedAt = cmp.Or(seq.epoch.Base.Time, header.Time) // The time before a network's start is no outage, and earns no credit.
 	}
-	verdictCount := len(verdicts.listings) + len(verdicts.rejections)
 	header.TokenMode = next.flood.Update(next.steady.Now, verdictCount, int(next.parameters.ThresholdRate), next.isSaturated())
 	header.StateHash = next.computeHash()
 	checkpoint := chain.NewCheckpoint(*header, verdicts.listings, verdicts.rejections)
-	next.header, seq.state, seq.arrivals = checkpoint.Header, next, nil
+	next.header, seq.state, seq.arrivals, seq.imported = checkpoint.Header, next, nil, pendingImport{}
 	return checkpoint, verdicts.bodies, nil
 }

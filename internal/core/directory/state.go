@@ -22,6 +22,7 @@ type state struct {
 	unreplicated, history []segment
 	closings              []hourClosing
 	orphans               []orphan
+	imported              importState
 }
 
 // newState returns the state from which an epoch starts.
@@ -42,11 +43,13 @@ func (s *state) clone() *state {
 	return &state{
 		s.header, s.parameters, s.flood, s.steady, slices.Clone(s.reporters),
 		slices.Clone(s.unreplicated), slices.Clone(s.history), slices.Clone(s.closings), slices.Clone(s.orphans),
+		importState{s.imported.cursor, slices.Clone(s.imported.cutChannels)},
 	}
 }
 
 func (s *state) appendTables(encoded []byte) []byte {
 	encoded = appendList(appendFixed(encoded, &s.parameters, &s.flood, &s.steady), s.reporters)
+	encoded = appendList(appendFixed(encoded, s.imported.cursor), s.imported.cutChannels)
 	return appendList(appendList(appendList(encoded, s.unreplicated), s.history), s.closings)
 }
 
@@ -76,7 +79,9 @@ func parseState(network keys.NetworkID, epoch *chain.Epoch, encoded []byte) (*st
 	}
 	s := &state{header: certified.Header}
 	reader.readFixed(&s.parameters, &s.flood, &s.steady)
-	s.reporters, s.unreplicated, s.history = readList[reporter](reader), readList[segment](reader), readList[segment](reader)
+	s.reporters = readList[reporter](reader)
+	reader.readFixed(&s.imported.cursor)
+	s.imported.cutChannels, s.unreplicated, s.history = readList[cutChannel](reader), readList[segment](reader), readList[segment](reader)
 	for s.closings = readList[hourClosing](reader); reader.hasMore(); {
 		var height chain.Height
 		reader.readFixed(&height)

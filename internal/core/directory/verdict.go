@@ -27,8 +27,9 @@ func newOrphan(body *message.Message, height chain.Height) orphan {
 
 // verdictBuilder computes the verdicts of one checkpoint.
 type verdictBuilder struct {
-	network keys.NetworkID
-	index   *listingIndex
+	network  keys.NetworkID
+	index    *listingIndex
+	imported *importState
 	// header is that of the new checkpoint, with an empty Listed.
 	header     *chain.Header
 	listings   []chain.Listing
@@ -43,7 +44,6 @@ type verdictBuilder struct {
 
 // judgeAll gives a verdict to each arrival that is not listed already, and to each orphan whose predecessor it lists.
 func (builder *verdictBuilder) judgeAll(orphans []orphan, arrivals []*message.Message) error {
-	builder.positions, builder.continued = map[message.ID]chain.Position{}, map[chain.Position]bool{}
 	height, hasArrived := builder.header.Height, map[message.Fingerprint]bool{}
 	var candidates []orphan
 	for _, body := range arrivals {
@@ -96,13 +96,17 @@ func (builder *verdictBuilder) judgeMessage(body *message.Message) error {
 		}
 		return err
 	}
+	builder.addListing(body, predecessor, body.HasPredecessor())
+	return nil
+}
+
+func (builder *verdictBuilder) addListing(body *message.Message, predecessor chain.Position, hasPredecessor bool) {
 	position := builder.header.Listed.First + chain.Position(len(builder.listings))
 	listing := chain.Listing{ID: body.ID(), Hour: body.Hour(), Form: body.Form(), Token: chain.GetTokenPrefix(body)}
-	if body.HasPredecessor() {
+	if hasPredecessor {
 		listing.PredecessorDistance, builder.continued[predecessor] = position-predecessor, true
 	}
 	builder.positions[body.ID()], builder.listings, builder.bodies = position, append(builder.listings, listing), append(builder.bodies, body)
-	return nil
 }
 
 // findRejectionReason returns why an unlisted message cannot be listed, or else 0 and its predecessor's position, if it has one.
@@ -111,15 +115,23 @@ func (builder *verdictBuilder) findRejectionReason(body *message.Message) (chain
 		return 0, chain.ReasonHour, nil
 	}
 	if !body.HasPredecessor() {
+		if builder.imported.isCut(body) {
+			return 0, chain.ReasonSequenceTaken, nil
+		}
 		return 0, 0, nil
 	}
 	predecessor, isListed, err := builder.findPosition(body.PredecessorID())
 	if !isListed {
 		return 0, chain.ReasonOrphan, err
 	}
-	isTaken, err := builder.index.hasSuccessor(predecessor, getIndexSpan(builder.header))
-	if isTaken || builder.continued[predecessor] {
+	isTaken, err := builder.hasSuccessor(predecessor)
+	if isTaken {
 		return 0, chain.ReasonSequenceTaken, err
 	}
 	return predecessor, 0, err
+}
+
+func (builder *verdictBuilder) hasSuccessor(predecessor chain.Position) (bool, error) {
+	isTaken, err := builder.index.hasSuccessor(predecessor, getIndexSpan(builder.header))
+	return isTaken || builder.continued[predecessor], err
 }

@@ -72,6 +72,9 @@ func (inbox *Inbox) getBarHour() message.Hour {
 // isAboveBar reports whether that holds for every version of candidate. Call it after the lookup, which can raise the bar.
 // It also excludes expired hours, so that the log has keys of few hours while the chain closes none.
 func (inbox *Inbox) isAboveBar(candidate *message.Message) bool {
+	if isSkipped, err := inbox.isBehindMigratedGap(candidate); isSkipped || err != nil {
+		return false
+	}
 	barHour := inbox.getBarHour()
 	if candidate.Form() == message.FormRenewed {
 		barHour += inbox.GetRenewalSpan()

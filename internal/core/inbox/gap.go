@@ -31,7 +31,9 @@ func (inbox *Inbox) recordGap() {
 	}
 	inbox.done.Add(belowFloor)
 	inbox.barHour, inbox.nextGapAt = max(inbox.barHour, head.BarHour), inbox.now.Local.Add(gapInterval)
-	inbox.appendGap(Gap{From: min(inbox.completeUntil, head.FloorTime), Until: head.FloorTime})
+	if !inbox.wasCompleteAt(head.FloorTime) {
+		inbox.appendGap(Gap{From: min(max(inbox.completeUntil, inbox.migrated.CompleteUntil), head.FloorTime), Until: head.FloorTime})
+	}
 	inbox.completeUntil = max(inbox.completeUntil, head.FloorTime)
 	for _, s := range inbox.listSlotsWithin(belowFloor) {
 		inbox.closeSlot(s)

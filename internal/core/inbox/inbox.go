@@ -71,6 +71,8 @@ type Inbox struct {
 	barHour       message.Hour
 	migrated      Migrated
 	nextGapAt     clock.Local
+	// skippedSequences has the highest sequence of each tag in migrated.ChannelGaps.
+	skippedSequences map[message.Tag]uint32
 
 	history     historyOrder
 	retention   retentionMarks
@@ -87,6 +89,7 @@ func New(config Config) *Inbox {
 		salt: config.Log.Salt(), pool: newPool(), earlyKeys: newEarlyKeySet(), slots: newSlotTable(),
 	}
 	inbox.restoreProgress(stored)
+	inbox.restoreMigration()
 	return inbox
 }
 
@@ -114,6 +117,7 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 	inbox.applyTokenMode()
 	inbox.advanceSlots()
 	inbox.recordGap()
+	inbox.finishMigration()
 	inbox.updateCompleteHeight()
 	if now.Local >= inbox.nextSweepAt {
 		inbox.nextSweepAt = now.Local.Add(sweepInterval)

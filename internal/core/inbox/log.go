@@ -60,7 +60,7 @@ type Progress struct {
 	// EarlyKeys has at most MaxEarlyKeyCount elements.
 	EarlyKeys      []EarlyKey
 	RetentionMarks []RetentionMark
-	// Migrated is zero unless a release without checkpoints has written to the log.
+	// Apart from IsMatched, Migrated is zero unless a release without checkpoints has written to the log.
 	Migrated Migrated
 }
 
@@ -76,7 +76,7 @@ type Migrated struct {
 	CompleteUntil, MissedUntil clock.Network
 	// ChannelGaps are the messages that it had skipped.
 	ChannelGaps []Gap
-	// IsMatched: each of its entries has a done position or an early key, as far as it needs one.
+	// IsMatched: all positions of chain.Import are done, and the node has acted on what that lacks.
 	IsMatched bool
 }
 
@@ -119,6 +119,8 @@ type Log interface {
 	FindVersion(short message.ShortID, firstHour message.Hour) (LoggedVersion, error)
 	// ReadMessage returns nil if position is a gap, removed, damaged or past End.
 	ReadMessage(position Position) (*message.Message, error)
+	// ReadAppendTime returns the append time of an entry before End, or an upper bound if it is removed or damaged.
+	ReadAppendTime(position Position) (clock.Network, error)
 	// ReadFingerprints fills fingerprints from position first on and returns the
 	// count, which is less than len(fingerprints) only at End or with an error. Gaps
 	// and removed or damaged entries yield the zero Fingerprint.

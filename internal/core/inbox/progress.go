@@ -47,7 +47,7 @@ func (inbox *Inbox) restoreTail() bool {
 		count, err := inbox.Log.ReadFingerprints(state.tailCursor, fingerprints)
 		for _, fingerprint := range fingerprints[:count] {
 			if fingerprint != (message.Fingerprint{}) {
-				inbox.restoreEarlyKey(EarlyKey{fingerprint, state.tailCursor, true})
+				inbox.restoreEarlyKey(EarlyKey{fingerprint, state.tailCursor, state.tailCursor >= inbox.migrated.LogEnd})
 			}
 			state.tailCursor++
 		}
@@ -62,6 +62,7 @@ func (inbox *Inbox) restoreEarlyKey(key EarlyKey) {
 	switch short := inbox.GetKey(key.Fingerprint).Short; {
 	case inbox.pool.byShort[short] != nil:
 	case key.IsPooled && inbox.HasPoolRoom(true):
+		inbox.earlyKeys.take(short)
 		inbox.insertPooled(&Entry{Fingerprint: key.Fingerprint, position: key.Position, isDelivered: true})
 	default:
 		inbox.earlyKeys.add(short, EarlyKey{Fingerprint: key.Fingerprint, Position: key.Position})

@@ -61,6 +61,9 @@ func (inbox *Inbox) applyRetention(pooledFrom Position) {
 	if len(inbox.retention) > 0 && inbox.isRelay() {
 		keptFrom = min(keptFrom, inbox.retention[0].Position)
 	}
+	if inbox.isMigrating() {
+		keptFrom = 0
+	}
 	inbox.Log.SetRetention(head.Time, keptFrom)
 	// After a restart, the checkpoints match the log's tail to the positions that the stored Progress lacks.
 	inbox.Chain.DropBefore(min(head.Floor, inbox.Log.StoredProgress().Done.FindMissing(0).First))
@@ -68,6 +71,7 @@ func (inbox *Inbox) applyRetention(pooledFrom Position) {
 	if hour := max(head.FirstOpenHour, span) - span; hour > inbox.persistence.forgottenHour {
 		inbox.persistence.forgottenHour = hour
 		inbox.Log.ForgetHoursBefore(hour)
+		inbox.forgetMigratedGapsBefore(hour)
 		inbox.earlyKeys.deleteFunc(func(key EarlyKey) bool { return key.Fingerprint.Hour < hour })
 	}
 }

@@ -206,10 +206,21 @@ func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting boo
 	if s.state != slotHeld || inbox.awaitsPredecessor(s) {
 		return 0, false, false
 	}
-	if predecessor, exists := s.getPredecessor(); exists && inbox.gaps.Contains(predecessor) && !inbox.skipPredecessor(predecessor, s.entry.body) {
+	if isSkipped, err := inbox.isBehindMigratedGap(s.entry.body); isSkipped || err != nil {
+		return inbox.migrated.LogEnd - 1, isSkipped, err != nil
+	}
+	if !inbox.skipAbsentPredecessor(s) {
 		return 0, false, true
 	}
 	inbox.markHistory(s)
 	inbox.deliver(s.entry)
 	return s.entry.position, true, false
+}
+
+// skipAbsentPredecessor reports whether the slot's message can follow what the log has of its channel, after a channel gap if it needs one.
+func (inbox *Inbox) skipAbsentPredecessor(s *slot) bool {
+	if predecessor, exists := s.getPredecessor(); exists && inbox.gaps.Contains(predecessor) {
+		return inbox.skipPredecessor(predecessor, s.entry.body)
+	}
+	return inbox.skipOmittedPredecessor(s.position, s.entry.body)
 }

@@ -111,7 +111,7 @@ func (outbox *Outbox) advanceChannelCheck(now clock.Instant) {
 // areVerdictsCurrent reports whether the directories run, and have no backlog such as an earlier release's log to list.
 func (outbox *Outbox) areVerdictsCurrent(now clock.Local) bool {
 	head := outbox.Inbox.Chain.Head()
-	return outbox.Inbox.Chain.IsFresh(now) && head.ReplicatedHeight > 0 && head.Listed.Count() < chain.MaxVerdictCount/8
+	return outbox.Inbox.Chain.IsFresh(now) && head.ReplicatedHeight > 0 && !head.Import.IsOpen && head.Listed.Count() < chain.MaxVerdictCount/8
 }
 
 // detectForks looks for an unknown successor of a channel's latest listed broadcast. A known one has advanced Channel.Listed.

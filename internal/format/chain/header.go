@@ -90,6 +90,17 @@ type Header struct {
 	LiveDirectories uint8
 	// StateHash covers the rest of the directories' replicated state, so that one that lags can verify a snapshot.
 	StateHash Hash
+	Import    Import
+}
+
+// Import describes the messages that a release without checkpoints has delivered. It is zero in a network that has never run one.
+type Import struct {
+	// IsOpen: the next checkpoint lists only such messages. The operator sets it in the first epoch's base.
+	IsOpen bool
+	// End follows their positions.
+	End Position
+	// From is the time until which messages were delivered that the import lacks, or 0.
+	From clock.Network
 }
 
 // ComputeHash returns the hash of the header's encoding.

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"treecast/client"
+	"treecast/internal/admin/appointment"
 	"treecast/internal/core/node"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
@@ -61,6 +62,13 @@ func writeNetwork(t *testing.T, memberCount int) []config.Node {
 		settings.DataDir = filepath.Join(directory, fmt.Sprintf("data%d", index))
 		settings.APIAddress, settings.APIToken = addresses[memberCount+index], strings.Repeat("t", config.MinAPITokenSize)
 	}
+	var directories []appointment.FirstDirectory
+	for index := range roster.Index(4) {
+		if index == 0 || memberCount > 4 {
+			directories = append(directories, appointment.FirstDirectory{Member: index, KeySeed: [keys.Size]byte{byte(index)}, DataDir: configs[index].DataDir})
+		}
+	}
+	requireNoError(t, appointment.Record(directory).CreateFirstEpoch(network.Operator, directories))
 	return configs
 }
 

@@ -181,7 +181,7 @@ func (log *diskLog) syncCheckpointFile(target checkpointFile, state syncState) e
 	if state == fileSyncFailed {
 		_, err = io.Copy(io.NewOffsetWriter(opened, 0), io.NewSectionReader(opened, 0, math.MaxInt64))
 	}
-	return errors.Join(err, opened.syncData(), opened.Close())
+	return errors.Join(err, opened.syncData(), opened.Close(), log.files.syncDirectory(log.directory))
 }
 
 // deleteDroppedCheckpoints deletes the files below the floor. After a failure, the next floor deletes the rest.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -75,18 +76,34 @@ func (log *diskLog) Find(key message.Key) (inbox.Position, bool, error) {
 }
 
 func (log *diskLog) ReadMessage(position inbox.Position) (*message.Message, error) {
+	entry, err := log.readEntry(position)
+	return entry.message, err
+}
+
+func (log *diskLog) ReadAppendTime(position inbox.Position) (clock.Network, error) {
+	if entry, err := log.readEntry(position); entry.getKind() != kindUnknown || err != nil {
+		return entry.appendTime, err
+	}
+	located := log.locateSpan(position, 1)
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return max(located.segment.LastAppendTime, log.root.RemovedUntil), nil
+}
+
+// readEntry returns the zero logEntry if position is removed, damaged or past End.
+func (log *diskLog) readEntry(position inbox.Position) (logEntry, error) {
 	located := log.locateSpan(position, 1)
 	switch {
 	case located.count == 0 || located.isRemoved:
-		return nil, nil
+		return logEntry{}, nil
 	case located.tail != nil:
-		return located.tail[0].message, nil
+		return located.tail[0], nil
 	}
 	entries, err := getFromBlock(&log.records, located.segment, position, recordBlockCount)
 	if err != nil {
-		return nil, err
+		return logEntry{}, err
 	}
-	return entries[0].message, nil
+	return entries[0], nil
 }
 
 func (log *diskLog) ReadFingerprints(first inbox.Position, fingerprints []message.Fingerprint) (int, error) {

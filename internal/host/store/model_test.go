@@ -125,7 +125,9 @@ func (machine *logMachine) setProgress(t *rapid.T) {
 	machine.serial++
 	// One of these checkpoints spans two files.
 	checkpoint := newCheckpoint(1, positionsPerFile-4+3*chain.Position(rapid.IntRange(0, 20).Draw(t, "checkpointIndex")), 3)
-	machine.log.PutCheckpoint(checkpoint)
+	if !machine.progress.Done.Contains(checkpoint.Listed.First) { // A crash in a replacement may lose both.
+		machine.log.PutCheckpoint(checkpoint)
+	}
 	progress := inbox.Progress{LogEnd: machine.log.End(), CompleteUntil: clock.Network(machine.serial), Done: slices.Clone(machine.progress.Done)}
 	progress.Done.Add(checkpoint.Listed)
 	machine.progress = progress

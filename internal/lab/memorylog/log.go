@@ -128,6 +128,14 @@ func (log *Log) GetMessage(position inbox.Position) *message.Message {
 	return log.getEntry(position).message
 }
 
+// ReadAppendTime implements inbox.Log.
+func (log *Log) ReadAppendTime(position inbox.Position) (clock.Network, error) {
+	if position < log.SyncedEnd() && log.isReadFailing() {
+		return 0, ErrInjected
+	}
+	return log.appendTimes[log.countTimesBefore(position+1)-1], nil
+}
+
 // ReadGap returns the gap at position, or false if that entry is not a retained gap.
 func (log *Log) ReadGap(position inbox.Position) (inbox.Gap, bool) {
 	index := log.countGapsBefore(position)

@@ -1,0 +1,123 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// After an upgrade from a release without checkpoints, the first positions are those of one directory's
+// earlier log (chain.Import). Slots match them to this node's earlier entries by the log's keys.
+
+const (
+	// spreadTime is the most by which the append times of one message differ among the nodes of such a release.
+	spreadTime = 30 * time.Second
+	// maxMigratedKeyCount of the latest earlier entries become early keys, so that those which the import lacks are known and can be pooled.
+	maxMigratedKeyCount = maxUnpooledKeyCount / 2
+	// fullGapTableCount is half the capacity of that release's table of channel gaps, because a full one loses those that expire.
+	fullGapTableCount = 1 << 14
+)
+
+// restoreMigration follows restoreProgress.
+func (inbox *Inbox) restoreMigration() {
+	migrated := &inbox.migrated
+	if migrated.MissedUntil != 0 {
+		inbox.barHour = max(inbox.barHour, getHourAfter(migrated.MissedUntil))
+	}
+	for _, gap := range migrated.ChannelGaps {
+		if inbox.skippedSequences == nil {
+			inbox.skippedSequences = map[message.Tag]uint32{}
+		}
+		inbox.skippedSequences[gap.Tag] = max(inbox.skippedSequences[gap.Tag], gap.Sequence)
+	}
+	if migrated.LogEnd > 0 && inbox.Chain.Epoch() == nil {
+		inbox.persistence.tailCursor = max(migrated.LogEnd, maxMigratedKeyCount) - maxMigratedKeyCount
+	}
+}
+
+// getHourAfter returns the first hour that no message can have which was logged until loggedUntil.
+func getHourAfter(loggedUntil clock.Network) message.Hour { return message.GetHour(loggedUntil) + 2 }
+
+// wasCompleteAt reports whether the earlier release had everything that another node had logged until loggedUntil.
+func (inbox *Inbox) wasCompleteAt(loggedUntil clock.Network) bool {
+	return loggedUntil.Add(spreadTime) <= inbox.migrated.CompleteUntil
+}
+
+// isMigrating reports whether the import may still need the earlier entries.
+func (inbox *Inbox) isMigrating() bool { return inbox.migrated.LogEnd > 0 && !inbox.migrated.IsMatched }
+
+// finishMigration acts once, when all imported positions are done. A node that has joined later gets the gap too.
+func (inbox *Inbox) finishMigration() {
+	head := inbox.Chain.Head()
+	if inbox.migrated.IsMatched || !inbox.isMigrating() && head.Import.From == 0 || head.Epoch == 0 || head.Import.IsOpen || inbox.GetCompleteEnd() < head.Import.End {
+		return
+	}
+	hasLaterGap := inbox.gaps.Contains(max(head.Import.End, 1) - 1)
+	if from := head.Import.From; from != 0 && !inbox.wasCompleteAt(from) && !hasLaterGap {
+		inbox.barHour = max(inbox.barHour, getHourAfter(from))
+		inbox.appendGap(Gap{From: max(min(inbox.migrated.CompleteUntil.Add(-spreadTime), from), 0), Until: from})
+	}
+	for _, key := range inbox.earlyKeys.list() {
+		// After a gap, an unmatched entry may be listed all the same.
+		if key.Position < inbox.migrated.LogEnd && len(inbox.gaps) == 0 && key.Fingerprint.Hour >= max(head.FirstOpenHour, message.GetHour(head.Import.From)) {
+			inbox.restoreEarlyKey(EarlyKey{key.Fingerprint, key.Position, true})
+		}
+	}
+	inbox.migrated.IsMatched = true
+	inbox.saveProgress(true)
+}
+
+// isBehindMigratedGap reports whether the earlier release has told readers that it will never deliver candidate.
+func (inbox *Inbox) isBehindMigratedGap(candidate *message.Message) (bool, error) {
+	if candidate.Sequence() <= inbox.skippedSequences[candidate.Tag()] {
+		return true, nil
+	}
+	if len(inbox.skippedSequences) < fullGapTableCount {
+		return false, nil
+	}
+	// When its table was full, it kept only a key for the gap's tag, and only in the hours of its time gaps.
+	var gapEnd Position
+	endHour := getHourAfter(inbox.migrated.MissedUntil)
+	for hour := max(candidate.Hour(), inbox.GetRenewalSpan()) - inbox.GetRenewalSpan(); hour < min(endHour, message.GetHour(inbox.now.Network)+2); hour++ {
+		position, isLogged, err := inbox.Log.Find(inbox.GetKey(message.NewFingerprint(hour, message.ID(candidate.Tag()))))
+		if err != nil {
+			return false, err
+		}
+		if isLogged {
+			gapEnd = max(gapEnd, position+1)
+		}
+	}
+	if gapEnd == 0 || !candidate.HasPredecessor() {
+		return gapEnd > 0, nil
+	}
+	found, err := inbox.findLoggedPredecessor(candidate)
+	return err == nil && found.Position < gapEnd, err
+}
+
+func (inbox *Inbox) forgetMigratedGapsBefore(hour message.Hour) {
+	inbox.migrated.ChannelGaps = slices.DeleteFunc(slices.Clone(inbox.migrated.ChannelGaps), func(gap Gap) bool { return gap.Hour < hour })
+}
+
+// skipOmittedPredecessor is skipPredecessor for an imported message, whose predecessor the import may
+// lack. It returns false until the bar is durable that keeps the channel's start from an early delivery.
+func (inbox *Inbox) skipOmittedPredecessor(position chain.Position, successor *message.Message) bool {
+	if position >= inbox.Chain.Head().Import.End || !successor.HasPredecessor() || successor.Sequence()-1 == inbox.skippedSequences[successor.Tag()] {
+		return true
+	}
+	if found, err := inbox.findLoggedPredecessor(successor); found.IsLogged || err != nil {
+		return found.IsLogged
+	}
+	hour := successor.PredecessorFingerprint().Hour
+	if inbox.barHour <= hour {
+		inbox.barHour = hour + 1
+		inbox.saveProgress(true)
+	}
+	if inbox.Log.StoredProgress().BarHour <= hour {
+		return false
+	}
+	inbox.appendGap(Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: hour})
+	return true
+}

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+)
+
+// upgradeDesk restarts the desk from a manifest of version 1 that precedes its last segment's entries, as after a kill.
+func (d *desk) upgradeDesk(completeUntil, missedUntil clock.Network) {
+	advanceTime(time.Second)
+	killStore(d.t, d.Store, d.files)
+	d.files.modifyFile(d.log.getPath(manifestName), func(data []byte) []byte {
+		root, err := decodeManifest(testNetwork, data)
+		requireNoError(d.t, err)
+		data = append(byteOrder.AppendUint32([]byte(manifestMagic), 1), testNetwork[:]...)
+		data = appendValue(data, manifestHeaderV1{Salt: root.Salt, CompleteUntil: completeUntil, MissedUntil: missedUntil})
+		return appendChecksum(appendList(appendList(appendList(appendList(data, root.epochs), root.segments), root.keyFiles), []inbox.Gap{}), 0, 0)
+	})
+	d.Store = openStore(d.t, testDirectory, d.options)
+	d.startInbox()
+}
+
+func TestUpgradedDeskDeliversNothingBehindItsChannelGaps(t *testing.T) {
+	for _, isIndexed := range []bool{false, true} {
+		runDesk(t, func(t *testing.T, d *desk) {
+			channel := signChannel("a1", "a2", "a3", "a4", "a5")
+			gap := inbox.Gap{Tag: channel[0].Tag(), Sequence: 3, Hour: deskHour}
+			for serial := uint64(0); isIndexed && serial < 20_000; serial++ {
+				other := inbox.Gap{Sequence: 1, Hour: deskHour}
+				byteOrder.PutUint64(other.Tag[:], serial)
+				d.Log().AppendGap(other, d.now.Network)
+				gap.From = 1
+			}
+			d.Log().AppendMessage(channel[0], d.now.Network)
+			d.Log().AppendGap(gap, d.now.Network)
+			d.Log().AppendMessage(channel[3], d.now.Network)
+			advanceTime(time.Second)
+			cursor := d.EndCursor()
+			d.upgradeDesk(d.now.Network, d.now.Network*gap.From)
+			d.addMessages(channel[:4]...)
+			d.requireEntries(cursor, "")
+			d.header.Import = chain.Import{End: 5}
+			d.listMessages(channel...)
+			d.requireEntries(cursor, "a5")
+			requireEqual(t, "missing count", d.inbox.CountMissing(), 0)
+			requireEqual(t, "IsMatched", d.Log().StoredProgress().Migrated.IsMatched, true)
+		})
+	}
+}
+
+func TestEarlierTimeGapSetsTheBar(t *testing.T) {
+	runDesk(t, func(_ *testing.T, d *desk) {
+		d.upgradeDesk(d.now.Network, d.now.Network)
+		d.addMessages(signChannel("replay")...)
+		d.requireEntries("", "")
+	})
+}
+
+func TestFloorWithinTheImportGivesAGapOnlyToADeskThatWasAbsent(t *testing.T) {
+	for absence, expected := range map[time.Duration]string{0: "", 2 * time.Hour: "missed:0", 48 * time.Hour: "missed:0"} {
+		runDesk(t, func(_ *testing.T, d *desk) {
+			d.upgradeDesk(d.now.Network.Add(-absence), 0)
+			d.signCheckpoint(nil, signChannel("imported")...)
+			d.header.Floor, d.header.FloorTime = 1, d.now.Network.Add(-time.Hour)
+			d.header.Import = chain.Import{End: 1, From: d.now.Network.Add(-24 * time.Hour)}
+			d.listMessages()
+			d.requireEntries("", expected)
+		})
+	}
+}
