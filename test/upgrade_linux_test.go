@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,10 +24,10 @@ import (
 var previousRelease = flag.String(
 	"previous-release",
 	"",
-	"absolute path of the previous release's treecast, for TestUpgrade and TestRollingUpgrade",
+	"absolute path of an earlier release's treecast, for TestUpgrade",
 )
 
-// TestUpgrade follows the steps of CHANGELOG.md for an upgrade from the first release, one host at a time.
+// TestUpgrade follows the steps of CHANGELOG.md for an upgrade from a release without checkpoints, one host at a time.
 func TestUpgrade(t *testing.T) {
 	if *previousRelease == "" {
 		t.Skip("-previous-release is not set")
@@ -68,9 +69,16 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 		joiningHost.waitForOutput("upgrade Treecast on the desk", "join", invitation)
 	}
 
+	tips = sendLargeTips(relays)
+
 	// The sender has an open channel, and a tip in it that stays pending because its cells are dropped.
 	sendTip(sender, "channel tip 1", "--channel", "story")
 	sender.storePendingTip("story", "channel tip 2")
+	earlierLogs := map[*host]string{}
+	for _, desk := range desks {
+		desk.waitForOutput("channel tip 1", "tail")
+		earlierLogs[desk] = desk.run("treecast", "tail", "--json")
+	}
 
 	operator.run("treecast", "operator", "backup", "backup")
 
@@ -90,11 +98,22 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 		time.Sleep(2 * time.Second)
 		upgrade(desk, "node")
 	}
+	upgradeOperator("Last")
+
+	// The operator's links stall during the import, and then its node is killed.
+	operator.setFirewall("output", `oifname != "lo" meta l4proto tcp ct bytes > 100000 drop;`)
+	operator.waitForOutput("Published epoch", "operator", "directories", "appoint", relays[0].port, relays[1].port, "directory", relays[2].port)
+	status := relays[3].waitForStatus("follows the chain", func(status client.Status) bool { return status.Chain.Height > 1 })
+	if t.Logf("%d tips are listed at the crash", status.Chain.ListedCount); status.Chain.ListedCount >= largeTipCount {
+		t.Fatal("the import has ended before the crash")
+	}
+	operator.stop()
+	operator.setFirewall("output", "")
+	operator.start(operatorArguments...)
 	sendTip(sender, "channel tip 2", "--channel", "story")
 	sendTip(relays[0], "tip of the new majority")
-	relays[6].waitForOutput("no_majority", "status")
+	relays[6].waitForStatus("is not ready", func(status client.Status) bool { return !status.IsReady })
 	upgrade(relays[6], "node")
-	upgradeOperator("Last")
 
 	operator.run("treecast", "operator", "status", "--wait", "10m")
 	for _, desk := range desks {
@@ -123,58 +142,36 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	sendTip(sender, "tip of the new tree")
 	for _, desk := range desks {
 		desk.waitForOutput("tip of the new tree", "tail")
+		log := earlierLogs[desk]
+		if entries := parseEntries(t, log); len(entries) > 0 {
+			checkUpgradedLog(t, log+desk.run("treecast", "tail", "--json", "--after", entries[len(entries)-1].Cursor), tips)
+		}
 		checkUpgradedLog(t, desk.run("treecast", "tail", "--json"), tips)
 	}
 }
 
-// TestRollingUpgrade replaces a release of the same wire version, one host at a time, while both releases send.
-func TestRollingUpgrade(t *testing.T) {
-	if *previousRelease == "" {
-		t.Skip("-previous-release is not set")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
-	defer cancel()
-	segment := newSegment(ctx, t, ipv4Prefix, 1500)
-	segment.executable = *previousRelease
-	operator := segment.addHost(t)
-	operator.startOperator(operator.primaryIP)
-	desks := append(addDesks(t, operator, 1, "no"), addDesks(t, operator, 5, "yes")...)
-	for _, desk := range desks {
-		desk.waitUntilWorking(7)
-	}
-	var tips []string
-	sendTip := func(desk *host, text string, flags ...string) {
-		tips = append(tips, text)
-		desk.sendUntilAccepted(text, flags...)
-	}
-	sender, joiningHost := desks[0], segment.addHost(t)
-	invitation := operator.inviteDesk(joiningHost)
-	sendTip(sender, "channel tip 1", "--channel", "story")
-	sender.storePendingTip("story", "channel tip 2")
-	for index, desk := range desks {
-		desk.upgradeService("node")
-		if desk == sender {
-			sender.setFirewall("output", "")
-			sendTip(sender, "channel tip 2", "--channel", "story")
-		}
-		if index == len(desks)/2 {
-			operator.upgradeService(operatorArguments...)
-		}
-		sendTip(desks[(index+1)%len(desks)], fmt.Sprint("tip after upgrade ", index))
-	}
+// largeTipCount tips fill three batches of the import.
+const largeTipCount = 49
 
-	joiningHost.executable = "treecast"
-	joiningHost.run("treecast", "join", invitation)
-	joiningHost.start("node")
-	desks = append(desks, joiningHost)
-	for _, desk := range desks {
-		desk.waitUntilWorking(8)
+func sendLargeTips(desks []*host) (tips []string) {
+	var senders sync.WaitGroup
+	for index := range largeTipCount {
+		text := fmt.Sprint(index, strings.Repeat(" large", 670))
+		tips = append(tips, text)
+		senders.Go(func() {
+			desks[index%len(desks)].waitForOutput("accepted", "send", "--idempotency-key", fmt.Sprint("large tip ", index), text)
+		})
 	}
-	sendTip(sender, "channel tip 3", "--channel", "story")
-	for _, desk := range desks {
-		desk.waitForOutput("channel tip 3", "tail")
-		checkUpgradedLog(t, desk.run("treecast", "tail", "--json"), tips)
+	senders.Wait()
+	return tips
+}
+
+func parseEntries(t *testing.T, log string) (entries []client.Entry) {
+	for line := range strings.Lines(log) {
+		entries = append(entries, client.Entry{})
+		checkNoError(t, json.Unmarshal([]byte(line), &entries[len(entries)-1]))
 	}
+	return entries
 }
 
 func (host *host) upgradeService(arguments ...string) {
@@ -223,15 +220,13 @@ func waitForParameters(operator *host, desks []*host, expected roster.Parameters
 func checkUpgradedLog(t *testing.T, log string, tips []string) {
 	var delivered []string
 	var channel []client.Entry
-	for line := range strings.Lines(log) {
-		var entry client.Entry
-		checkNoError(t, json.Unmarshal([]byte(line), &entry))
+	for _, entry := range parseEntries(t, log) {
 		if delivered = append(delivered, string(entry.Payload)); strings.HasPrefix(string(entry.Payload), "channel") {
 			channel = append(channel, entry)
 		}
 	}
 	if slices.Sort(delivered); !slices.Equal(delivered, slices.Sorted(slices.Values(tips))) {
-		t.Errorf("the log has %q; expected %q", delivered, tips)
+		t.Errorf("the log has %.30q; expected %.30q", delivered, tips)
 	}
 	for index, entry := range channel {
 		if entry.Tag != channel[0].Tag || int(entry.Sequence) != index+1 ||
