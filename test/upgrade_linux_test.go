@@ -101,7 +101,7 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	upgradeOperator("Last")
 
 	// The operator's links stall during the import, and then its node is killed.
-	operator.setFirewall("output", `oifname != "lo" meta l4proto tcp ct bytes > 100000 drop;`)
+	operator.setFirewall("output", "meta l4proto tcp ct bytes > 100000 drop;")
 	operator.waitForOutput("Published epoch", "operator", "directories", "appoint", relays[0].port, relays[1].port, "directory", relays[2].port)
 	status := relays[3].waitForStatus("follows the chain", func(status client.Status) bool { return status.Chain.Height > 1 })
 	if t.Logf("%d tips are listed at the crash", status.Chain.ListedCount); status.Chain.ListedCount >= largeTipCount {

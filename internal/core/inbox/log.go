@@ -137,6 +137,7 @@ type Log interface {
 	// becomes durable only after the entries before its LogEnd and all earlier checkpoints.
 	SetProgress(progress *Progress, isUrgent bool)
 	// StoredProgress returns the latest durable value, which is the zero Progress in a new log.
+	// On a full disk, the log may have advanced its LogEnd by adding early keys.
 	StoredProgress() *Progress
 }
 

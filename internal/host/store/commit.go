@@ -73,20 +73,21 @@ func (log *diskLog) commit() error {
 	log.mutex.Unlock()
 
 	var err error
-	write := log.writeBatch
 	for maxCount := len(batch); len(batch) > 0 && err == nil; maxCount = min(maxCount, len(batch)) {
 		var count int
-		count, err = write(batch[:maxCount])
+		count, err = log.writeBatch(batch[:maxCount])
 		batch = batch[count:]
 		// Retention can free only what is synced, so a full disk gets as much as fits.
 		if isDiskFull(err) && log.writer != nil && log.writer.truncateUnsynced() == nil && maxCount > 1 {
-			maxCount, write, err = maxCount/2, log.writeRemovableBatch, nil
+			maxCount, err = maxCount/2, nil
 		}
 	}
 	if err != nil {
 		err = fmt.Errorf("write the inbox: %w", err)
 	}
-	log.setFailure(&log.commitErr, err)
+	if log.setFailure(&log.commitErr, err); isDiskFull(err) {
+		log.maintenanceSignal.send()
+	}
 
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
@@ -165,20 +166,6 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 	log.writer.segment = updated
 	log.publishBatch(updated, batch[:len(index)])
 	return len(index), nil
-}
-
-// writeRemovableBatch is writeBatch for a full disk. It ends the segment where a Progress ends, so
-// that retention can remove it even if no later entry fits.
-func (log *diskLog) writeRemovableBatch(batch []logEntry) (int, error) {
-	coveredCount := log.countCoveredEntries(len(batch))
-	if coveredCount == 0 {
-		return log.writeBatch(batch)
-	}
-	count, err := log.writeBatch(batch[:coveredCount])
-	if count == coveredCount {
-		log.sealSegment()
-	}
-	return count, err
 }
 
 func (log *diskLog) isSegmentFull(listed segment) bool {

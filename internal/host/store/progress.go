@@ -14,9 +14,6 @@ import (
 // time for the syncs within the 30 s that inbox.Log allows.
 const progressInterval = 25 * time.Second
 
-// maxUnsyncedProgressCount versions divide the backlog of a full disk, so that retention can remove one part to make room for the next.
-const maxUnsyncedProgressCount = 32
-
 // progressVersion is the argument of the call of SetProgress with the number serial, from 1.
 type progressVersion struct {
 	value  *inbox.Progress
@@ -25,7 +22,7 @@ type progressVersion struct {
 
 // progressState follows a Progress from unsynced through storable and the manifest to stored. diskLog.mutex guards it.
 type progressState struct {
-	// unsynced has the versions that await the sync of their entries, oldest first, and storable is the one before them.
+	// unsynced has the oldest and the newest version that await the sync of their entries, and storable is the one before them.
 	unsynced []progressVersion
 	storable progressVersion
 	// stagedSerial is the version in the manifest, since saveTime.
@@ -51,20 +48,8 @@ func (log *diskLog) SetProgress(progress *inbox.Progress, isUrgent bool) {
 	if state.lastSerial++; isUrgent {
 		state.urgentSerial = state.lastSerial
 	}
-	if state.unsynced = append(state.unsynced, progressVersion{progress, state.lastSerial}); len(state.unsynced) > maxUnsyncedProgressCount {
-		state.unsynced = deleteDensestVersion(state.unsynced)
-	}
+	state.unsynced = append(state.unsynced[:min(len(state.unsynced), 1)], progressVersion{progress, state.lastSerial})
 	log.updateStorableProgressLocked()
-}
-
-// deleteDensestVersion deletes the inner version that has the fewest entries between its neighbors.
-func deleteDensestVersion(versions []progressVersion) []progressVersion {
-	distances := make([]inbox.Position, len(versions)-2)
-	for index := range distances {
-		distances[index] = versions[index+2].value.LogEnd - versions[index].value.LogEnd
-	}
-	index := 1 + slices.Index(distances, slices.Min(distances))
-	return slices.Delete(versions, index, index+1)
 }
 
 func (log *diskLog) updateStorableProgressLocked() {
@@ -75,16 +60,28 @@ func (log *diskLog) updateStorableProgressLocked() {
 	}
 }
 
-// countCoveredEntries returns the highest count of unsynced entries, up to maxCount, at which a Progress ends.
-func (log *diskLog) countCoveredEntries(maxCount int) (coveredCount int) {
+// extendProgress lets retention free a full disk on which the entries of the next Progress do not fit. It
+// makes early keys of the synced entries after the storable one, exactly as a restarted inbox does.
+func (log *diskLog) extendProgress() error {
+	log.mutex.Lock()
+	previous, end, isBlocked := log.progress.getStorable(), log.root.getSyncedEnd(), isDiskFull(log.commitErr) && len(log.progress.unsynced) > 0
+	log.mutex.Unlock()
+	if !isBlocked || end == previous.LogEnd || len(previous.EarlyKeys)+int(end-previous.LogEnd) > inbox.MaxEarlyKeyCount {
+		return nil
+	}
+	extended := *previous
+	extended.LogEnd, extended.EarlyKeys = end, slices.Clone(previous.EarlyKeys)
+	err := log.visitSummaries(previous.LogEnd, end, func(position inbox.Position, entry indexEntry) {
+		if entry.kind == kindMessage {
+			extended.EarlyKeys = append(extended.EarlyKeys, inbox.EarlyKey{Fingerprint: entry.fingerprint, Position: position, IsPooled: true})
+		}
+	})
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	for _, version := range log.progress.unsynced {
-		if count := int(version.value.LogEnd - log.root.getSyncedEnd()); count <= maxCount {
-			coveredCount = count
-		}
+	if err == nil && log.progress.getStorable() == previous {
+		log.progress.storable.value = &extended
 	}
-	return coveredCount
+	return err
 }
 
 // getProgressDelay returns the time until the storable Progress is due.

@@ -50,14 +50,14 @@ func TestBacklogThatExceedsTheDiskIsCommittedInParts(t *testing.T) {
 		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: quotaFileSystem{newMemoryFileSystem(), 1 << 20}})
 		messages := appendMessages(store.Log(), 1, 4096)
 		advanceTime(time.Second)
-		for range 100 {
-			messages = append(messages, appendMessages(store.Log(), 6, 4096)...)
-			allowRetention(store.Log(), 0)
-		}
+		messages = append(messages, appendMessages(store.Log(), 600, 4096)...)
 		advanceTime(time.Second)
 		for index := range time.Duration(3) {
 			allowRetention(store.Log(), clock.Network((2+index)*time.Hour))
 			advanceTime(time.Minute)
+			if stored := store.Log().StoredProgress(); int(stored.LogEnd) < len(messages) {
+				requireEqual(t, "early key count", len(stored.EarlyKeys), int(stored.LogEnd))
+			}
 		}
 		if syncedEnd := store.Log().SyncedEnd(); int(syncedEnd) != len(messages) {
 			t.Errorf("%d of %d entries are synced", syncedEnd, len(messages))
