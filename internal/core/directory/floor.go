@@ -28,7 +28,7 @@ type segment struct {
 	Size            uint64
 	// BarHour exceeds the hour of each listing.
 	BarHour message.Hour
-	// LoggedUntil is that of the last imported batch, or 0 after the import.
+	// LoggedUntil is that of the last imported batch, or 0 after the import and in an inherited segment.
 	LoggedUntil clock.Network
 }
 
@@ -90,7 +90,10 @@ func (s *state) advanceFloor() {
 		if laterSize -= oldest.Size; laterSize < s.parameters.HistorySize && header.ReplicatedTime.Sub(oldest.Time) <= s.parameters.HistoryDuration {
 			return
 		}
-		header.Floor, header.FloorTime, header.BarHour = oldest.End, max(header.FloorTime, cmp.Or(oldest.LoggedUntil, oldest.Time)), max(header.BarHour, oldest.BarHour)
+		if oldest.End <= header.Import.End {
+			oldest.Time = cmp.Or(oldest.LoggedUntil, header.Import.Until)
+		}
+		header.Floor, header.FloorTime, header.BarHour = oldest.End, max(header.FloorTime, oldest.Time), max(header.BarHour, oldest.BarHour)
 	}
 }
 

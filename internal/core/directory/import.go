@@ -98,7 +98,10 @@ func (seq *sequencer) judgeImported(builder *verdictBuilder, next *state) error 
 			return err
 		}
 	}
-	header.Import = chain.Import{IsOpen: !last.IsLast, End: header.Listed.First + chain.Position(len(builder.listings)), From: max(header.Import.From, last.OmittedUntil)}
+	header.Import = chain.Import{
+		IsOpen: !last.IsLast, End: header.Listed.First + chain.Position(len(builder.listings)),
+		From: max(header.Import.From, last.OmittedUntil), Until: max(header.Import.Until, last.LoggedUntil),
+	}
 	next.imported.cursor = seq.getImportCursor()
 	return nil
 }

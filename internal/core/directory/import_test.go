@@ -98,7 +98,7 @@ func newImportingCluster(t *testing.T, seed uint64, tipCount int, historyMiB uin
 	return c, tips
 }
 
-func TestImportResumesAfterFaultsAndGivesALateDeskNoGap(t *testing.T) {
+func TestImportResumesAfterFaultsAndDatesTheFloorByTheEarlierLog(t *testing.T) {
 	for seed, applyFault := range []func(*cluster){
 		func(c *cluster) { c.restartHost(c.hosts[0]) },
 		func(c *cluster) { leader, _ := c.findLeader(); c.restartHost(leader) },

@@ -101,6 +101,8 @@ type Import struct {
 	End Position
 	// From is the time until which messages were delivered that the import lacks, or 0.
 	From clock.Network
+	// Until is the time until which the imported messages were delivered.
+	Until clock.Network
 }
 
 // ComputeHash returns the hash of the header's encoding.
