@@ -1,4 +1,6 @@
-# Open: a tip can be delivered twice once every copy of its key is destroyed
+# A tip could be delivered twice once every copy of its key was destroyed
+
+**Closed by checkpoints.** The manifest now has the delivered positions of the chain, and a lost key file only stops early delivery for its hours. The premise below was wrong: with a shared order, the two disks differ. `TestListedMessagesAreDeliveredOnceWithoutAnyCopyOfTheirKeys` replaces the expected failure. The rest describes the state before that.
 
 The documents listed it as a limit. An independent audit of the fixes found that it had been narrowed, but was neither fixed nor a known issue.
 

@@ -1,4 +1,6 @@
-# Open: a restored copy of a running desk can reject every cursor
+# A restored copy of a running desk could reject every cursor
+
+**Closed by checkpoints.** The copied manifest says by itself which positions were delivered, so only a missing entry that it does not cover rejects cursors. The test is `TestCopyWhoseManifestPrecedesARemovalKeepsItsCursors`. The rest describes the state before that.
 
 An independent attempt to break [the fix for such copies](bug-live-backup-repeats-tips.md) found this price of it.
 

@@ -1,5 +1,7 @@
 # When two desks caught up together, the inbox buried the newest tip
 
+**Closed by checkpoints.** A tip counts as history if its position was listed while the desk was away, whichever link brings it. The test is `TestNewestMessageIsFoundFirstWhicheverWayTheHistoryArrives`. The rest describes the state before that.
+
 **Partly fixed; open** for a desk that gets the tip from the other desk before it has a link to a caught-up node. No tip is lost.
 
 **Found.** By an independent test of [the inbox's order](bug-catch-up-buries-newest-tip.md). Two of 10 desks missed 4,800 tips and then
