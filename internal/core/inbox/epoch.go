@@ -47,10 +47,10 @@ func (inbox *Inbox) finishEpochChange() bool {
 	if index := slices.IndexFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End >= void.First }); index >= 0 {
 		inbox.retention[index].End, inbox.retention = void.First, inbox.retention[:index+1]
 	}
-	inbox.Chain.SetEpoch(change.next)
 	if change.next.HasLostHistory() {
-		inbox.appendGap(Gap{From: min(inbox.completeUntil, change.next.Base.FloorTime), Until: change.next.Base.FloorTime})
+		inbox.appendGap(Gap{Until: change.next.Base.FloorTime})
 	}
+	inbox.Chain.SetEpoch(change.next)
 	inbox.completeUntil, inbox.history.end = min(inbox.completeUntil, change.next.Base.Time), change.next.Base.Listed.End
 	inbox.replication, *change = replication{logEnd: inbox.Log.End()}, epochChange{}
 	for _, body := range bodies {

@@ -138,8 +138,10 @@ func (inbox *Inbox) applyTokenMode() {
 	}
 }
 
+// isAdmissible also takes the hours that only the chain's time has reached, because network time can step back.
 func (inbox *Inbox) isAdmissible(hour message.Hour, hasToken bool) bool {
-	return hour >= inbox.Chain.Head().FirstOpenHour && hour <= message.GetHour(inbox.now.Network)+1 && (hasToken || !inbox.pool.areTokensEnforced)
+	head := inbox.Chain.Head()
+	return hour >= head.FirstOpenHour && hour <= message.GetHour(max(inbox.now.Network, head.Time))+1 && (hasToken || !inbox.pool.areTokensEnforced)
 }
 
 func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {

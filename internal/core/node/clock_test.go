@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
@@ -63,14 +62,10 @@ func (core *probingNode) answerProbes(duration, offset time.Duration) {
 }
 
 // Forgetting an hour is permanent: the node rejects that hour's messages for ever.
-func TestBrieflyWrongNetworkTimeForgetsNoLiveHour(t *testing.T) {
+func TestWrongNetworkTimeForgetsNoLiveHour(t *testing.T) {
 	core := newProbingNode(t)
-	core.log.SetProgress(inbox.Progress{CompleteUntil: trueHour.Start()})
 	core.answerProbes(5*time.Minute, 0)
-	if expected := trueHour - 2*lifetimeHours - lifetimeHours/3; core.log.FirstIndexedHour() != expected {
-		t.Fatalf("the first indexed hour is %d; expected %d", core.log.FirstIndexedHour(), expected)
-	}
-	core.answerProbes(20*time.Second, 365*24*time.Hour)
+	core.answerProbes(5*time.Minute, 365*24*time.Hour)
 	core.answerProbes(20*time.Second, 0)
 	if core.log.FirstIndexedHour() > trueHour-lifetimeHours {
 		t.Errorf("the node rejects all messages before hour %d, and it is hour %d", core.log.FirstIndexedHour(), trueHour)

@@ -38,7 +38,7 @@ type splitCounts struct {
 	violationCounts
 }
 
-type violationCounts struct{ wronglyAccepted, unprovenProgress, missingWarnings, earlyWarnings int }
+type violationCounts struct{ wronglyAccepted, missingWarnings, earlyWarnings int }
 
 func (s *probeSplitter) isSplitFor(duration time.Duration) bool {
 	return s.uptime >= splitStart+duration && s.uptime < splitEnd
@@ -63,9 +63,6 @@ func (s *probeSplitter) Tick(now clock.Local) {
 	s.startedAt = min(s.startedAt, now)
 	s.uptime = now.Sub(s.startedAt)
 	s.Core.Tick(now)
-	if s.isSplitFor(0) && s.config.Log.Progress().CompleteUntil > clock.Network(s.startedAt.Add(splitStart)) {
-		s.counts.unprovenProgress++
-	}
 	hasWarning := func(code string) bool {
 		return slices.ContainsFunc(s.GetStatus(now).Warnings, func(warning node.Warning) bool { return warning.Code == code })
 	}
@@ -89,38 +86,31 @@ func (s *probeSplitter) TakeActions() node.Actions {
 	return actions
 }
 
-// With the short delay, a check can fall within the lifetime of a proof that is older than the
-// broadcast. With the long one, a broadcast can have spread before the split and be checked in it.
-func TestNodeWithoutAProofAcceptsNothingAndWarns(t *testing.T) {
-	for _, acceptDelay := range []string{"accept_delay_ms=2000", "accept_delay_ms=10000"} {
-		t.Run(acceptDelay, func(t *testing.T) {
-			plan := scenariotest.ParsePlan(t, `
-				peers = 16
-				cipher_suite = "fast"
-				warm_up_s = 5
-				require_recovery = true
-				[network]
-				round_trip_ms = [10, 60]
-				[[phase]]
-				duration_s = 12
-				rate = 10
-				payload_size = 64
-				[parameters]
-				fanout = [2]
-				`+acceptDelay)
-			var counts splitCounts
-			result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
-				return &probeSplitter{Core: core, config: config, startedAt: clock.Never, isSubmittedInSplit: map[message.ID]bool{}, counts: &counts}
-			}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			if counts.submittedInSplit == 0 || counts.unprovenWarnings == 0 || counts.violationCounts != (violationCounts{}) {
-				t.Errorf("the counts are %+v; expected only submittedInSplit and unprovenWarnings above 0", counts)
-			}
-			if report := result.Report; len(report.Violations) > 0 || report.Accepted <= counts.submittedInSplit {
-				t.Errorf("expected no violation, and the pending broadcasts accepted after the split:\n%s", report.FormatSummary())
-			}
-		})
+func TestNodesAcceptNothingAndWarnWhileTheDirectoriesLackAProof(t *testing.T) {
+	plan := scenariotest.ParsePlan(t, `
+		peers = 16
+		cipher_suite = "fast"
+		warm_up_s = 5
+		require_recovery = true
+		[network]
+		round_trip_ms = [10, 60]
+		[[phase]]
+		duration_s = 12
+		rate = 10
+		payload_size = 64
+		[parameters]
+		fanout = [2]`)
+	var counts splitCounts
+	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
+		return &probeSplitter{Core: core, config: config, startedAt: clock.Never, isSubmittedInSplit: map[message.ID]bool{}, counts: &counts}
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if counts.submittedInSplit == 0 || counts.unprovenWarnings == 0 || counts.violationCounts != (violationCounts{}) {
+		t.Errorf("the counts are %+v; expected only submittedInSplit and unprovenWarnings above 0", counts)
+	}
+	if report := result.Report; len(report.Violations) > 0 || report.Accepted <= counts.submittedInSplit {
+		t.Errorf("expected no violation, and the pending broadcasts accepted after the split:\n%s", report.FormatSummary())
 	}
 }

@@ -20,6 +20,9 @@ const maxCatchUpWait = 5 * time.Second
 // maxQuietPoolAge is the wait for a verdict beyond which the user is told. It exceeds the stay of a replay in the pool.
 const maxQuietPoolAge = 90 * time.Second
 
+// maxQuietReplicationLag exceeds two intervals between checkpoints, and the poll that follows them.
+const maxQuietReplicationLag = 5 * time.Second
+
 // WarningCheckingChannels is the code of the only warning that delays IsReady on account of the outbox.
 const WarningCheckingChannels = "checking_channels"
 
@@ -116,6 +119,8 @@ func (node *Node) listChainWarnings(status *Status) (warnings []Warning) {
 		warnings = append(warnings, Warning{"checkpoint_conflict", "the directories have signed conflicting checkpoints" + consequence + " until the operator replaces them"})
 	case !chain.IsFresh && node.now.Local.Sub(node.catchUp.startedAt) > maxCatchUpWait:
 		warnings = append(warnings, Warning{"no_checkpoints", "no new checkpoints arrive from the directories" + consequence})
+	case chain.Head.ReplicatedEnd < chain.Head.Listed.End && node.now.Network.Sub(chain.Head.ReplicatedTime) > maxQuietReplicationLag:
+		warnings = append(warnings, Warning{"majority_unproven", "too few relays confirm to the directories that they have stored the newest tips" + consequence})
 	case chain.OldestPooledAge > maxQuietPoolAge:
 		warnings = append(warnings, Warning{"verdict_overdue",
 			fmt.Sprintf("the directories have not listed a tip that arrived %v ago; if many nodes say so, the operator should replace them", chain.OldestPooledAge.Round(time.Second))})

@@ -5,29 +5,45 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/sim"
 	"treecast/internal/testutil/scenariotest"
 )
 
-// replyCounter counts a node's probe replies by whether its log's sync is failing.
-type replyCounter struct {
+// heightChecker compares the heights that a node reports as synced with its log.
+type heightChecker struct {
 	node.Core
-	log                     inbox.Log
-	replyCounts, callCounts map[bool]int
+	log inbox.Log
+	// listedEnds has the Listed.End of each height that the node has received.
+	listedEnds map[chain.Height]chain.Position
+	counts     *replyCounts
 }
 
-func (counter *replyCounter) TakeActions() node.Actions {
-	actions := counter.Core.TakeActions()
-	counter.callCounts[counter.log.IsSyncFailing()]++
+type replyCounts struct{ whileFailing, overstated int }
+
+func (checker heightChecker) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	for index := 0; frame.Heads != nil && index < len(frame.Heads.Checkpoints); index++ {
+		checker.listedEnds[frame.Heads.Checkpoints[index].Height] = frame.Heads.Checkpoints[index].Listed.End
+	}
+	checker.Core.HandleFrame(now, link, frame)
+}
+
+func (checker heightChecker) TakeActions() node.Actions {
+	actions := checker.Core.TakeActions()
 	for _, sent := range actions.Packets {
-		if sent.Packet.ProbeReply != nil {
-			counter.replyCounts[counter.log.IsSyncFailing()]++
+		if reply := sent.Packet.ProbeReply; reply != nil && checker.log.IsSyncFailing() {
+			checker.counts.whileFailing++
+			if uint64(checker.listedEnds[reply.SyncedHeight]) > uint64(checker.log.SyncedEnd()) {
+				checker.counts.overstated++
+			}
 		}
 	}
 	return actions
 }
 
-func TestRelayWithAFailingSyncAnswersNoProbes(t *testing.T) {
+func TestRelayWithAFailingSyncConfirmsNoUnsyncedMessage(t *testing.T) {
 	plan := scenariotest.ParsePlan(t, `
 		peers = 16
 		cipher_suite = "fast"
@@ -42,14 +58,11 @@ func TestRelayWithAFailingSyncAnswersNoProbes(t *testing.T) {
 		share = 0.2
 		[parameters]
 		fanout = [2]`)
-	replyCounts, callCounts := map[bool]int{}, map[bool]int{}
+	var counts replyCounts
 	_, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
-		return &replyCounter{core, config.Log, replyCounts, callCounts}
+		return heightChecker{core, config.Log, map[chain.Height]chain.Position{}, &counts}
 	}})
-	if err != nil || callCounts[true] == 0 {
-		t.Fatalf("Run returned %v, and a sync was failing at %d calls; expected nil and some", err, callCounts[true])
-	}
-	if replyCounts[true] > 0 || replyCounts[false] == 0 {
-		t.Errorf("relays sent %d replies with a failing sync and %d without; expected none and some", replyCounts[true], replyCounts[false])
+	if err != nil || counts.whileFailing == 0 || counts.overstated > 0 {
+		t.Errorf("Run returned %v, and the counts of replies are %+v; expected nil, some while failing, and none overstated", err, counts)
 	}
 }

@@ -15,7 +15,8 @@ func (header *Header) WithoutUnreplicated() Header {
 // above the floor, so whoever still has those messages offers them again, and every node records a gap until now.
 func (header *Header) WithoutHistory(now clock.Network) Header {
 	base := *header
-	base.ReplicatedEnd, base.ReplicatedTime, base.Time, base.FloorTime = base.Floor, 0, 0, max(now, base.FloorTime, base.Time)
+	// With the earliest Time, the epoch starts as after a long outage, so the new listings count as no flood.
+	base.ReplicatedEnd, base.ReplicatedTime, base.Time, base.FloorTime = base.Floor, 1, 1, max(now, base.FloorTime, base.Time)
 	return base.WithoutUnreplicated()
 }
 

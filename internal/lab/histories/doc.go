@@ -1,0 +1,2 @@
+// Package histories has only tests. Each simulates a sequence of events that breaks a simpler design of the chain.
+package histories
