@@ -105,7 +105,9 @@ func (directory *Directory) HandleProbeReply(from roster.Index, reply *wire.Prob
 	for _, batch := range slices.Backward(p.batches) {
 		if index := reply.Nonce - batch.firstNonce; index < uint64(len(batch.answers)) && p.members.Relay(batch.answers[index].rank) == from {
 			if answer := &batch.answers[index]; reply.Epoch == directory.epoch.Number() {
-				answer.syncedHeight, answer.isSaturated, p.hasNewAnswers = reply.SyncedHeight, reply.Flood&wire.ReportSaturated != 0, true
+				// A claim on later heights would outlast the start of a partition.
+				answer.syncedHeight = min(reply.SyncedHeight, directory.Inbox.Chain.Head().Height)
+				answer.isSaturated, p.hasNewAnswers = reply.Flood&wire.ReportSaturated != 0, true
 			}
 			return
 		}

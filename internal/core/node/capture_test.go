@@ -155,7 +155,7 @@ func (e experiment) run(t *testing.T) []*capture {
 			captures[config.Self] = &capture{codec: onion.NewCodec(config.Roster, config.HeaderCipher), ownMessages: messageSet{}}
 		}
 		captured := captures[config.Self]
-		captured.isDirectory = config.Roster.Member(config.Self).IsDirectory
+		captured.isDirectory = plan.Peers[config.Self].IsDirectory
 		if e.defect != nil {
 			core = e.defect(core, captured)
 		}

@@ -25,6 +25,8 @@ var purePackages = []string{
 	"crypto/aes", "crypto/cipher", "crypto/hkdf", "crypto/hmac", "crypto/sha256", "encoding/binary", "encoding/hex", "unicode/utf8",
 	"github.com/cloudflare/circl/dh/x25519", "github.com/cloudflare/circl/hpke",
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519",
+	// Raft draws an election timeout from crypto/rand, which the directories never let elapse.
+	"go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb",
 }
 
 // pureNames lists what the core may use of packages that also have I/O, a clock
@@ -35,6 +37,7 @@ var pureNames = map[string][]string{
 	"io":             {"Reader", "Writer"},
 	"math/rand/v2":   {"ChaCha8", "New", "Rand", "Source"}, // NewChaCha8 is not forward-secure; see csprng
 	"runtime":        {"KeepAlive"},
+	"sync/atomic":    {"Pointer"}, // caches of valid signatures
 	"time":           {"Duration", "Hour", "Microsecond", "Millisecond", "Minute", "Nanosecond", "Second"},
 }
 

@@ -127,8 +127,8 @@ func compareEmissions(captures, idle []*capture) error {
 }
 
 // compareProbes requires each peer to send the same probes at the same times, for as
-// long as the idle run lasted. It skips the directory, whose polls also use probes and
-// share a generator with its answers to heartbeats.
+// long as the idle run lasted. It skips the directories, whose polls follow the
+// broadcasts of all members.
 func compareProbes(captures, idle []*capture) error {
 	for peer, captured := range captures {
 		if captured.isDirectory {

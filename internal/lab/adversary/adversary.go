@@ -84,7 +84,7 @@ func ListDirectoryBehaviors() []string { return slices.Sorted(maps.Keys(director
 
 func (adversary *Adversary) createBehavior(colluder *Colluder) Behavior {
 	if slices.Contains(adversary.Directories, colluder.Node.Self) {
-		return firstEpochOnly{directoryBehaviors[adversary.Settings.DirectoryBehavior](colluder), colluder}
+		return &usurper{Behavior: directoryBehaviors[adversary.Settings.DirectoryBehavior](colluder), directory: colluder}
 	}
 	return adversary.newBehavior(colluder)
 }

@@ -3,8 +3,11 @@ package adversary
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"treecast/internal/core/follower"
 	"treecast/internal/core/node"
@@ -37,16 +40,31 @@ func hasDirectoryMessage(frame *wire.Frame, kind byte) bool {
 	return len(frame.DirectoryMessage) > 0 && frame.DirectoryMessage[0] == kind
 }
 
-// firstEpochOnly ends a directory's behavior with the first epoch, for whose successor the operator cleans the host.
-type firstEpochOnly struct {
+// usurper deposes each leader until the directory has been elected itself. It ends the directory's
+// behavior with the first epoch, for whose successor the operator cleans the host.
+type usurper struct {
 	Behavior
 	directory *Colluder
+	hasLed    bool
 }
 
-func (behavior firstEpochOnly) RewriteActions(now clock.Local, actions *node.Actions) {
+func (behavior *usurper) RewriteActions(now clock.Local, actions *node.Actions) {
 	behavior.Behavior.RewriteActions(now, actions)
+	if behavior.hasLed = behavior.hasLed || behavior.directory.GetStatus(now).Directory.IsLeader; !behavior.hasLed {
+		behavior.directory.RewriteSentFrames(actions, raiseTerm)
+	}
 	if behavior.directory.Node.Log.StoredProgress().Epoch.Number() > 1 {
 		behavior.directory.behavior = Honest{}
+	}
+}
+
+// raiseTerm answers a heartbeat with a later term, at which the leader steps down.
+func raiseTerm(_ *Link, frame *wire.Frame) {
+	const typeOffset, termOffset = 5, 6
+	if hasDirectoryMessage(frame, kindRaft) && raftpb.MessageType(frame.DirectoryMessage[typeOffset]) == raftpb.MsgHeartbeatResp {
+		frame.DirectoryMessage = bytes.Clone(frame.DirectoryMessage)
+		term := frame.DirectoryMessage[termOffset:]
+		binary.BigEndian.PutUint64(term, binary.BigEndian.Uint64(term)+1)
 	}
 }
 
@@ -84,7 +102,7 @@ func (behavior *forker) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire
 func (behavior *forker) RewriteActions(_ clock.Local, actions *node.Actions) {
 	directories := behavior.directory.Adversary.Directories
 	behavior.directory.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
-		if behavior.latest == nil || !hasDirectoryMessage(frame, kindRaft) || !slices.Contains(directories[len(directories)/2:], link.Peer) {
+		if behavior.latest == nil || !hasDirectoryMessage(frame, kindRaft) || !slices.Contains(directories[:len(directories)/2], link.Peer) {
 			return
 		}
 		encoded := behavior.latest.Bytes()

@@ -14,7 +14,7 @@ import (
 // chainRecord is what the directories have signed. Only the simulator records it.
 type chainRecord struct {
 	epochs []signedEpoch
-	// checkpoints are valid under their own epoch, and in the order of their appearance.
+	// checkpoints are valid under their own epoch.
 	checkpoints []signedCheckpoint
 	isRecorded  map[chain.Hash]bool
 	// unsynced and oversized are the violations of invariants 2 and 11, which only the driver can find.
@@ -92,11 +92,21 @@ func (checker *Checker) canFork() bool {
 	return false
 }
 
-// checkHeaders checks invariant 1, and reports whether the chain has forked.
-func (checker *Checker) checkHeaders(report *Report) (isForked bool) {
-	sorted := slices.SortedStableFunc(slices.Values(checker.chain.checkpoints), func(a, b signedCheckpoint) int {
+// sortCheckpoints orders them by epoch and height. The driver sees an empty one only when it is sent, so a later one may date it.
+func (record *chainRecord) sortCheckpoints() {
+	slices.SortStableFunc(record.checkpoints, func(a, b signedCheckpoint) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height))
 	})
+	for index := len(record.checkpoints) - 1; index > 0; index-- {
+		if earlier, later := &record.checkpoints[index-1], record.checkpoints[index]; earlier.Epoch == later.Epoch {
+			earlier.at = min(earlier.at, later.at)
+		}
+	}
+}
+
+// checkHeaders checks invariant 1, and reports whether the chain has forked.
+func (checker *Checker) checkHeaders(report *Report) (isForked bool) {
+	sorted := checker.chain.checkpoints
 	var forks, regressions finding
 	for index := 1; index < len(sorted); index++ {
 		switch earlier, later := sorted[index-1], sorted[index]; {

@@ -51,6 +51,7 @@ func (checker *Checker) checkInvariants(report *Report, reaches []reach) {
 	}
 	report.addViolation("I2", "signatures of directories that had not synced the listed messages", checker.chain.unsynced)
 	report.addViolation("I11", "tables beyond their bound", checker.chain.oversized)
+	checker.chain.sortCheckpoints()
 	if isForked := checker.checkHeaders(report); isForked {
 		return
 	}

@@ -24,6 +24,9 @@ func (g *generator) writeFaults() {
 	if g.wrongClockShare == 0 && !g.hasRetention && g.sampleChance(0.1) {
 		g.writeNetworkTimeStep()
 	}
+	if g.hasDirectoryFaults {
+		g.writeDirectoryFaults()
+	}
 	if g.hasLongSuspend {
 		g.writeLongSuspend()
 	}
@@ -63,8 +66,8 @@ func (g *generator) writeNetworkTimeStep() {
 	g.writeFault(scenario.FaultRestartAll)
 }
 
-func (g *generator) writeFault(kind scenario.FaultKind) {
-	at, duration := g.sampleUniform(0, 0.9*g.duration), g.sampleLogUniform(0.3, 30)
+func (g *generator) sampleInterval(kind scenario.FaultKind) (at, duration float64) {
+	at, duration = g.sampleUniform(0, 0.9*g.duration), g.sampleLogUniform(0.3, 30)
 	if g.sampleChance(0.35) {
 		duration = g.sampleUniform(30, 100) // beyond the deadline, the history margin and retention
 	}
@@ -72,6 +75,11 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 		at = max(at, g.partitionEnd+0.1)
 		g.partitionEnd = at + duration
 	}
+	return at, duration
+}
+
+func (g *generator) writeFault(kind scenario.FaultKind) {
+	at, duration := g.sampleInterval(kind)
 	share := choose(g, g.sampleUniform(0.01, 0.15), g.sampleUniform(0.1, 0.33), g.sampleUniform(0.3, 1))
 	if kind == scenario.FaultClockStep {
 		if share = g.sampleWrongClockShare(); share == 0 {
@@ -101,9 +109,12 @@ func (g *generator) writeFault(kind scenario.FaultKind) {
 		g.writeKey("step_s", choose(g, -1, 1)*choose(g, 3, 120, 3600, 86_400, 7*86_400))
 	case scenario.FaultPartition:
 		g.writeKey("share", min(share, 0.5))
-		g.writeKey("direction", string(choose(g,
-			scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionInbound, scenario.DirectionOutbound)))
+		g.writeDirection()
 	}
+}
+
+func (g *generator) writeDirection() {
+	g.writeKey("direction", string(choose(g, scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionInbound, scenario.DirectionOutbound)))
 }
 
 func (g *generator) writeFaultHeader(kind scenario.FaultKind, at, duration float64) {

@@ -41,10 +41,13 @@ func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 		"full_disk" "read_error" "stale_roster" "partition" "kept" "torn" "rolled_back" "empty" "both" "inbound" "outbound" "accepted" "pending"
 		duplication slow_share nat_share far_off_share mean_duration_s max_age_s max_broadcast_rate burst_share
 		unlimited next_after_accept "suspend" large_network_rules burst_window_s
-		merge_layer thinning_layer quiet_skip_count`)
+		merge_layer thinning_layer quiet_skip_count "directory_replacement" directories`)
 	features = append(features, "large_network_size = 2000", "large_network_size = 50000")
 	for _, behavior := range adversary.ListBehaviors() {
 		features = append(features, `behavior = "`+behavior+`"`)
+	}
+	for _, behavior := range adversary.ListDirectoryBehaviors() {
+		features = append(features, `directory_behavior = "`+behavior+`"`)
 	}
 	for _, feature := range features {
 		if !strings.Contains(documents.String(), feature) {

@@ -23,6 +23,8 @@ const (
 	drainLimit = 1200
 	// In every injectorSeedInterval-th schedule, a member floods the network.
 	injectorSeedInterval = 10
+	// Every directorySeedInterval-th has further faults of the directories, and may have a corrupt one.
+	directorySeedInterval = 3
 )
 
 // generator writes one scenario document. Each feature is absent from most
@@ -40,8 +42,9 @@ type generator struct {
 	// faultEnd is the latest end of any fault.
 	faultEnd float64
 	// wrongClockShare is the share of peers that already report a wrong time.
-	wrongClockShare float64
-	hasRetention    bool
+	wrongClockShare    float64
+	hasRetention       bool
+	hasDirectoryFaults bool
 	// hasInjector: one member floods a network that has tokens and a low capacity.
 	hasInjector bool
 	// hasLongSuspend excludes churn and killed senders, which would run alone throughout the outage.
@@ -53,7 +56,7 @@ type generator struct {
 func Generate(seed uint64) string {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for {
-		candidate := &generator{random: random, hasInjector: seed%injectorSeedInterval == 0}
+		candidate := &generator{random: random, hasInjector: seed%injectorSeedInterval == 0, hasDirectoryFaults: seed%directorySeedInterval == 0}
 		candidate.writeScenario(seed)
 		document := candidate.document.String()
 		// Shares are rounded to peers, so only the plan shows whether they fit.
@@ -158,6 +161,9 @@ func (g *generator) writeAdversary() {
 	g.writeKeyWithChance(0.3, "start_s", g.sampleUniform(0, g.duration))
 	g.writeKeyWithChance(0.3, "delay_ms", choose(g, 500, 2000, 8000))
 	g.writeKeyWithChance(0.3, "count", 1+g.random.IntN(3))
+	if g.hasDirectoryFaults {
+		g.writeKeyWithChance(0.6, "directory_behavior", choose(g, adversary.ListDirectoryBehaviors()...))
+	}
 	g.wrongClockShare += share
 }
 

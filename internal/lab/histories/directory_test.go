@@ -47,13 +47,11 @@ func TestOutageOfAllDirectoriesOnlyDelaysAcceptance(t *testing.T) {
 		fault = [{kind = "directory_loss", at_s = 0, duration_s = 120, count = 6}, {kind = "crash", at_s = 1, duration_s = 110, share = 0.05}]
 		phase = [{duration_s = 60, rate = 3, payload_size = 8, channel_share = 0.5, channel_length = 3, channel_spacing_s = 2, unlimited = true}]`)
 	mode := h.trackTokenMode(10)
-	h.addStep(110, func() {
-		if status := h.members[10].getStatus().Chain; status.PooledCount != len(h.plan.Submissions) || int(h.members[10].config.Log.End()) != status.PooledCount {
-			t.Errorf("a desk has pooled %d messages and delivered %d; expected %d", status.PooledCount, h.members[10].config.Log.End(), len(h.plan.Submissions))
-		}
-	})
-	if report := h.simulate(); report.Gaps > 0 || report.Accepted != report.Submitted || *mode != chain.TokensOff {
-		t.Errorf("the token mode was %d; expected 0, no gap and all accepted:\n%s", *mode, report.FormatSummary())
+	var deliveredCount int
+	h.addStep(110, func() { deliveredCount = int(h.members[10].config.Log.End()) })
+	if report := h.simulate(); report.Gaps > 0 || report.Accepted != report.Submitted || deliveredCount < report.Accepted-1 || *mode != chain.TokensOff {
+		t.Errorf("the token mode was %d, and a desk delivered %d messages meanwhile; expected 0, all but the crashed sender's, no gap and all accepted:\n%s",
+			*mode, deliveredCount, report.FormatSummary())
 	}
 }
 
@@ -98,7 +96,7 @@ func TestNewEpochLosesAndRepeatsNothing(t *testing.T) {
 func newCorruptHistory(t *testing.T, behavior, faults string) *history {
 	return newHistory(t, fmt.Sprintf(`
 		parameters = {fanout = [3]}
-		adversary = {directory_behavior = %q, start_s = 2}
+		adversary = {directory_behavior = %q}
 		fault = [%s]
 		phase = [{duration_s = 20, rate = 2, payload_size = 64}]`, behavior, faults))
 }
@@ -136,7 +134,7 @@ func TestLeaderWhoseClockJumpsByAYearDoesNotMoveTheChainsTime(t *testing.T) {
 	h := newCorruptHistory(t, "clock", "")
 	h.simulate()
 	status := h.members[10].getStatus()
-	leaderError, chainError := h.members[1].getStatus().Time.Network.Sub(status.Time.Network), status.Chain.Head.Time.Sub(status.Time.Network)
+	leaderError, chainError := h.members[5].getStatus().Time.Network.Sub(status.Time.Network), status.Chain.Head.Time.Sub(status.Time.Network)
 	if leaderError < 360*24*time.Hour || chainError.Abs() > 5*time.Second {
 		t.Errorf("the leader's time is off by %v, and the chain's by %v; expected a year, and at most 5 s", leaderError, chainError)
 	}
@@ -144,6 +142,5 @@ func TestLeaderWhoseClockJumpsByAYearDoesNotMoveTheChainsTime(t *testing.T) {
 
 func TestTimingOfTheDecidingSignatureOnlyDelaysAcceptance(t *testing.T) {
 	h := newCorruptHistory(t, "delay", `{kind = "directory_loss", at_s = 0, duration_s = 40, count = 2}`)
-	h.plan.Events[0].Peers[1] = 2 // The corrupt one stays up. Both events share the slice.
 	assertAcceptanceDelay(t, h.simulate(), 6, 20)
 }

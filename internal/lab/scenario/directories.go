@@ -37,8 +37,7 @@ func (plan *Plan) appointDirectories() error {
 	for rank, index := range plan.Directories {
 		directory := &plan.Peers[index]
 		directory.IsDirectory, directory.IsMonitor = true, rank == 0 && !plan.HasNoDirectory
-		// The second directory wins the first election.
-		directory.IsAdversary = plan.Adversary.DirectoryBehavior != "" && rank == min(1, count-1)
+		directory.IsAdversary = plan.Adversary.DirectoryBehavior != "" && rank == count-1
 		if directory.UplinkBitsPerSecond > 0 {
 			directory.UplinkBitsPerSecond += directoryBitsPerPeer * int64(plan.PeerCount)
 		}

@@ -124,7 +124,7 @@ type Adversary struct {
 	// honest relays as offline.
 	HasCorruptDirectory  bool    `toml:"corrupt_directory"`
 	DirectoryVictimShare float64 `toml:"directory_victim_share"`
-	// DirectoryBehavior, if not empty, makes the first leader of the directories one more colluder, with this behavior.
+	// DirectoryBehavior, if not empty, makes the last directory one more colluder, with this behavior.
 	DirectoryBehavior string `toml:"directory_behavior"`
 }
 
