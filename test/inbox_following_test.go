@@ -74,7 +74,8 @@ func TestInboxDeniesNoMutedTips(t *testing.T) {
 func TestInboxDeniesNoDeletedTips(t *testing.T) {
 	f := startReadingTest(t)
 	f.appendTips("deleted tip")
-	f.log.SetRetentionTime(clock.Network(time.Now().Add(100 * time.Hour).UnixNano()))
+	f.log.SetProgress(&inbox.Progress{LogEnd: f.log.End()}, true)
+	f.log.SetRetention(clock.Network(time.Now().Add(100*time.Hour).UnixNano()), f.log.End())
 	f.waitForTexts("body", "the tip's removal", func([]string) bool { return f.log.Start() == f.log.End() })
 	f.openPage()
 	f.waitForText(".gap", "no longer stores 1 older tip")

@@ -1,6 +1,7 @@
 package timing
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
@@ -103,8 +106,15 @@ func (large *largeNode) start(b *testing.B) (pid int, kill func()) {
 
 // fillLogs appends the same messageCount messages of the largest size to the log in
 // each directory, and returns their IDs. They are channels of channelLength, logged
-// at 200 per second until now.
-func fillLogs(b *testing.B, network keys.NetworkID, messageCount, channelLength int, dataDirectories ...string) map[string]bool {
+// at 200 per second until now, and listed in an epoch 2 whose directory is gone.
+func fillLogs(b *testing.B, operator keys.OperatorPrivate, messageCount, channelLength int, dataDirectories ...string) map[string]bool {
+	const listingsPerCheckpoint = 50
+	network, directoryKey := operator.Public().NetworkID(), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	epoch, err := chain.SignEpoch(operator, &chain.Epoch{Terms: make([]chain.Term, 1)}, chain.Header{}, chain.IndexInherited,
+		[]chain.Directory{{Key: chain.DirectoryKey(directoryKey.Public().(ed25519.PublicKey))}})
+	requireNoError(b, err)
+	head := &chain.Checkpoint{}
+	var listings []chain.Listing
 	var stores []*store.Store
 	for _, directory := range dataDirectories {
 		opened, err := store.Open(directory, store.Options{Network: network})
@@ -123,16 +133,26 @@ func fillLogs(b *testing.B, network keys.NetworkID, messageCount, channelLength 
 		signed, err := message.Sign(network, key, last, message.GetHour(loggedAt), payload)
 		requireNoError(b, err)
 		last, ids[signed.ID().String()] = signed.Reference(), true
+		listings = append(listings, chain.Listing{ID: signed.ID(), Hour: signed.Hour(), Form: signed.Form(), PredecessorDistance: chain.Position(min(index%channelLength, 1))})
+		if len(listings) == listingsPerCheckpoint || index == messageCount-1 {
+			head, listings = chain.NewCheckpoint(chain.Header{
+				Epoch: epoch.Number(), Height: head.Height + 1, Previous: head.ComputeHash(), Time: loggedAt, Listed: chain.Range{First: head.Listed.End},
+				ReplicatedHeight: head.Height, ReplicatedEnd: head.Listed.End, ReplicatedTime: head.Time,
+			}, listings, nil), nil
+			head = head.WithSignatures([]chain.Signature{head.Sign(network, 0, directoryKey)})
+		}
 		for _, opened := range stores {
 			log := opened.Log()
-			log.AppendMessage(signed, loggedAt)
+			if log.AppendMessage(signed, loggedAt); listings == nil {
+				log.PutCheckpoint(head)
+			}
 			waitUntil(b, "the disk", func() bool { return log.End()-log.SyncedEnd() < 4096 })
 		}
 	}
 	for _, opened := range stores {
-		progress := opened.Log().Progress()
-		progress.CompleteUntil, progress.SpreadEnd = end, opened.Log().End()
-		opened.Log().SetProgress(progress)
+		opened.Log().SetProgress(&inbox.Progress{
+			LogEnd: opened.Log().End(), Epoch: epoch, Head: head, Done: chain.RangeSet{{End: head.Listed.End}}, CompleteUntil: head.Time,
+		}, true)
 		requireNoError(b, opened.Close())
 	}
 	return ids

@@ -33,7 +33,7 @@ func evictFromPageCache(b *testing.B, directory string) {
 // served a message. The log is at the default retention size.
 func BenchmarkStartUp(b *testing.B) {
 	large := newLargeNode(b)
-	fillLogs(b, large.Roster.NetworkID(), config.DefaultRetentionBytes/(message.MaxPayloadSize+128), 1, large.settings.DataDir)
+	fillLogs(b, large.Operator, config.DefaultRetentionBytes/(message.MaxPayloadSize+128), 1, large.settings.DataDir)
 	for _, cache := range []string{"warm", "cold"} {
 		b.Run("cache="+cache, func(b *testing.B) {
 			for b.Loop() {
@@ -71,10 +71,13 @@ func BenchmarkCatchUp(b *testing.B) {
 			for _, node := range network.Nodes {
 				directories = append(directories, node.Config.DataDir)
 			}
-			ids := fillLogs(b, network.Roster.NetworkID(), messageCount, test.channelLength, directories...)
+			operator, err := config.ReadOperatorKey(filepath.Join(network.Directory, "operator.key"))
+			requireNoError(b, err)
+			ids := fillLogs(b, operator, messageCount, test.channelLength, directories...)
 			cluster, last := devnet.NewCluster(network, devnet.NewNodeCommandFunc(executable)), network.Nodes[nodeCount-1]
 			defer cluster.StopAll()
 			requireNoError(b, cluster.StartAll(b.Context()))
+			requireNoError(b, network.AppointDirectories(b.Context(), network.Directories))
 			for b.Loop() {
 				b.StopTimer()
 				cluster.KillNode(last.Index)
@@ -83,6 +86,10 @@ func BenchmarkCatchUp(b *testing.B) {
 				start := time.Now()
 				requireNoError(b, cluster.StartNode(last.Index))
 				requireNoError(b, cluster.WaitUntilReady(b.Context(), last.Index))
+				waitUntil(b, "the history", func() bool {
+					status, err := last.Client.GetStatus(b.Context())
+					return err == nil && status.Chain.MissingCount == 0
+				})
 				b.StopTimer()
 				b.ReportMetric(messageCount/time.Since(start).Seconds(), "messages/s")
 				entries, err := last.WaitForMessages(b.Context(), messageCount)

@@ -138,6 +138,7 @@ func (network *fakeNetwork) setChains(indexEnd chain.Position, chains ...string)
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	network.relays[0].report.Index.End = indexEnd
+	_, network.relays[0].report.Key = getDirectoryKey(0)
 	for member, branches := range chains {
 		for _, branch := range []byte(branches) {
 			network.appendCheckpoint(&network.relays[member], branch)

@@ -423,7 +423,7 @@ func TestAlarmFollowsLastingFaultsOnly(t *testing.T) {
 }
 
 func TestAlertRulesAndGuideNameRealMetrics(t *testing.T) {
-	metrics := string(formatMetrics(Health{}))
+	metrics := string(formatMetrics(Health{Directories: DirectoryHealth{IsKnown: true}}))
 	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operator.md"} {
 		text, err := os.ReadFile(path)
 		checkNoError(t, err)
