@@ -27,7 +27,7 @@ import (
 type secret struct {
 	name  string
 	value []byte
-	// isPublic: every member's inbox log holds it.
+	// isPublic: every member's inbox log holds it, as does every directory's database.
 	isPublic bool
 }
 
@@ -62,7 +62,7 @@ func findSecrets(t *testing.T, node devnet.Node, secrets []secret) []string {
 	found := map[string]bool{}
 	for path, content := range readNodeFiles(t, node) {
 		for _, candidate := range secrets {
-			isExempt := candidate.isPublic && strings.HasPrefix(path, "data/inbox/")
+			isExempt := candidate.isPublic && (strings.HasPrefix(path, "data/inbox/") || path == "data/directory.db")
 			if !isExempt && slices.ContainsFunc(listEncodings(candidate.value[:16]), func(encoded []byte) bool { return bytes.Contains(content, encoded) }) {
 				found[candidate.name] = true
 			}
@@ -90,7 +90,7 @@ func findChannelKey(t *testing.T, content []byte, network keys.NetworkID, payloa
 	hour := message.GetHour(clock.Network(time.Now().UnixNano()))
 	for ; len(content) >= ed25519.SeedSize; content = content[1:] {
 		for _, hour := range []message.Hour{hour + 1, hour, hour - 1} {
-			first, err := message.Sign(network, message.ChannelKey(content), message.Reference{}, hour, payload)
+			first, err := message.Draft{Hour: hour, Payload: payload, Form: message.FormOriginal}.Sign(network, message.ChannelKey(content))
 			if checkNoError(t, err); first.Tag().String() == tag {
 				return content[:ed25519.SeedSize]
 			}
