@@ -131,12 +131,13 @@ func TestFilesDoNotShowAcceptedTipsOrClosedChannels(t *testing.T) {
 	checkFound("while the channel is open", channelKey, "channel key", "channel name")
 	_, err := sender.Client.CloseChannel(ctx, inChannel.Channel)
 	checkNoError(t, err)
-	checkFound("after the channel is closed", channelKey)
+	checkFound("while the closed channel's tip may need a renewal", channelKey, "channel key")
 
 	secrets := slices.Concat(oneShotSecrets, channelSecrets, channelKey)
 	for _, receipt := range receipts {
 		waitUntilAccepted(ctx, t, sender, receipt)
 	}
+	checkFound("once the closed channel's tip is accepted", channelKey)
 	waitUntil(ctx, t, "the running sender's files hold no secret", func() bool { return len(findSecrets(t, sender, secrets)) == 0 })
 	checkEqualToIdleNode("while the nodes run")
 
