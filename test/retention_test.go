@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"treecast/client"
 	"treecast/internal/format/roster"
