@@ -67,7 +67,7 @@ var descriptions = [EventCount][2]string{
 	MessageDelivered:        {"messages_delivered", "Messages appended to the inbox log."},
 	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},
 	MessageRejected:         {"messages_rejected", "Messages that the pool refused for their hour or token, or because it was full."},
-	OfferRefused:            {"offers_refused", "Announcements declined in token mode because the message has no token."},
+	OfferRefused:            {"offers_refused", "Offers declined for a missing token, their hour or a recent verdict."},
 	ReleaseRefused:          {"releases_refused", "Messages without a valid token that this leaf dropped in token mode."},
 	TokenInvalid:            {"tokens_invalid", "Bodies pulled in token mode whose token was invalid or already spent."},
 	TokenBatchIssued:        {"token_batches_issued", "Replies with signed tokens that this directory has sent."},

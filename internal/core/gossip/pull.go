@@ -66,6 +66,7 @@ func (gossip *Gossip) expireRequests(now clock.Local) {
 			continue
 		}
 		p.penalize(now)
+		gossip.Counters[counter.RequestTimedOut] += uint64(len(p.requests))
 		for index := range p.requests { // Bodies come in order, so the later ones wait too.
 			p.requests[index].isTimedOut = true
 			p.requests[index].want.recordFailure(now, neighbor)

@@ -81,6 +81,7 @@ func (inbox *Inbox) RateOffer(key message.Key, hasToken bool) Need {
 		return NeedNone
 	}
 	if refusedAt, exists := inbox.pool.refusedAt.Get(key); !inbox.isAdmissible(key.Hour, hasToken) || exists && inbox.now.Local.Sub(refusedAt) < refusalLifetime {
+		inbox.Counters.Increment(counter.OfferRefused)
 		return NeedNone
 	}
 	// Without an answer from the log, forwarding matters more than a second download.

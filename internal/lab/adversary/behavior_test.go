@@ -149,7 +149,7 @@ func TestColludersFollowTheProtocolUntilTheStart(t *testing.T) {
 	}
 }
 
-func TestForksAreDeliveredInOrderAndJunkOrphansAreNot(t *testing.T) {
+func TestOneBranchOfAForkIsDeliveredAndJunkOrphansAreNot(t *testing.T) {
 	t.Parallel()
 	plan := newPlan(t, `behavior = "forge"`)
 	adversary := newSimulatedAdversary(t, plan)
@@ -160,7 +160,7 @@ func TestForksAreDeliveredInOrderAndJunkOrphansAreNot(t *testing.T) {
 		}
 		return adversary.WrapCore(core, config)
 	})
-	forkCount := 0
+	forkCount, branchCount := 0, 0
 	for peer, log := range honestLogs {
 		delivered, successorCounts := map[message.ID]bool{}, map[message.ID]int{}
 		for position := range log.End() {
@@ -171,14 +171,16 @@ func TestForksAreDeliveredInOrderAndJunkOrphansAreNot(t *testing.T) {
 			if delivered[logged.ID()] || logged.HasPredecessor() && !delivered[logged.PredecessorID()] {
 				t.Fatalf("peer %d delivered position %d twice or before its predecessor", peer, position)
 			}
-			delivered[logged.ID()] = true
+			if delivered[logged.ID()] = true; logged.HasPredecessor() && scenario.IsColluderPayload(logged.Tag(), logged.Payload()) {
+				branchCount++
+			}
 			if successorCounts[logged.PredecessorID()]++; logged.HasPredecessor() && successorCounts[logged.PredecessorID()] == 2 {
 				forkCount++
 			}
 		}
 	}
-	if forkCount == 0 {
-		t.Error("no honest peer delivered both branches of a fork")
+	if forkCount > 0 || branchCount == 0 {
+		t.Errorf("honest peers delivered %d branches, and both branches of %d forks; expected some and none", branchCount, forkCount)
 	}
 }
 

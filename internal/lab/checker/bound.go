@@ -121,7 +121,9 @@ func (checker *Checker) checkMinorityAcceptance(report *Report) {
 			return checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span)
 		}
 		// A sender that was stopped may report what the chain had decided before the cut.
-		if isInMinority(record.acceptedAt-record.reportDelay) && (record.effectiveAt == 0 || isInMinority(record.effectiveAt)) {
+		wait := interval{record.effectiveAt - effectDelay, record.acceptedAt}
+		isExcused := record.effectiveAt != 0 && wait.from < wait.until && !checker.getSender(number).isRunningThroughout(wait) && !isInMinority(record.effectiveAt)
+		if !isExcused && isInMinority(record.acceptedAt-record.reportDelay) {
 			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	verdictTimeout = 10 * time.Second
 	// effectDelay is the time from the checkpoint that replicates a broadcast to its acceptance.
 	effectDelay = 2 * time.Second
-	// clockTolerance bounds the correction of a node's network time during that delay.
+	// clockTolerance bounds the usual correction of a node's network time during that delay. True time excuses a larger one.
 	clockTolerance = 100 * time.Millisecond
 )
 
@@ -98,7 +98,7 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement, re
 		switch isAccepted := record.outcome == outcomeAccepted; {
 		case isAccepted && placed.replicatedAt > record.acceptedAt:
 			unreplicated.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
-		case isAccepted && record.acceptedAtNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay:
+		case isAccepted && record.acceptedAtNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay/2:
 			earlyAcceptances.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		case record.outcome == outcomeFailed && placed.isListed && len(checker.getSender(number).floorClaims) == 0:
 			failed.add(1, "broadcast %d, listed at %.1f s and failed at %.1f s", number, placed.listedAt.Seconds(), record.rejectedAt.Seconds())

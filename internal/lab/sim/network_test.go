@@ -62,7 +62,7 @@ func TestBytesIncludeProtocolOverhead(t *testing.T) {
 	datagramBytes := uint64(layout.DatagramCount() * (layout.DatagramSize + 28))
 	streamBytes := uint64(frame.Size() + 4 + 22 + 3*52) // two segments and one acknowledgment
 	ingressBytes := [IngressCauseCount]uint64{
-		IngressCells: datagramBytes, IngressShortIDs: 2000, IngressOtherFrameParts: uint64(frame.Size() - 2000),
+		IngressCells: datagramBytes, IngressDirectoryMessages: 2000, IngressOtherFrameParts: uint64(frame.Size() - 2000),
 		IngressLinkHeaders: 4 + 22 + 2*52, IngressAcknowledgments: 52,
 	}
 	if expected := (Traffic{datagramBytes, streamBytes, ingressBytes, 1, 1}); result.Traffic != expected {

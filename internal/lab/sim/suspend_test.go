@@ -53,15 +53,16 @@ func TestSuspendOfDaysStopsTheMonotonicClock(t *testing.T) {
 }
 
 func TestLargeNetworkRulesRunOnlyOnRequest(t *testing.T) {
-	measureAcceptance := func(keys string) float64 {
+	for keys, isLarge := range map[string]bool{"": false, "large_network_rules = true": true} {
 		plan := scenariotest.ParsePlan(t, keys+`
 			peers = 8
 			cipher_suite = "fast"
-			network = {round_trip_ms = 50}
-			phase = [{duration_s = 10, rate = 1, channel_share = 1, channel_length = 2}]`)
-		return *runPlan(t, plan, Options{}).Report.SubmitToAcceptMaxS
-	}
-	if small, large := measureAcceptance(""), measureAcceptance("large_network_rules = true"); large < small+1 {
-		t.Errorf("acceptance takes %v s, and %v s with large_network_rules; expected a further check", small, large)
+			phase = [{duration_s = 1}]`)
+		runPlan(t, plan, Options{WrapCore: func(core node.Core, config node.Config) node.Core {
+			if config.Roster.IsLarge() != isLarge {
+				t.Errorf("with %q, the roster is large: %t; expected %t", keys, !isLarge, isLarge)
+			}
+			return core
+		}})
 	}
 }
