@@ -176,6 +176,12 @@ func (g *group) handleRaftMessage(sender int, encoded []byte) {
 	switch {
 	case kind == raftpb.MsgAppResp && input.GetIndex() > g.log.lastIndex:
 		return
+	case kind == raftpb.MsgHeartbeatResp:
+		// Each makes raft repeat an unacknowledged batch, and a follower that was paused sends many at once.
+		if g.now.Local.Sub(g.heartbeatAnsweredAt[sender]) < heartbeatInterval/2 {
+			return
+		}
+		g.heartbeatAnsweredAt[sender] = g.now.Local
 	case kind == raftpb.MsgApp && g.log.size > 2*maxLogSize:
 		input.Entries = nil
 	case kind == raftpb.MsgHeartbeat && input.GetCommit() > g.log.lastIndex:

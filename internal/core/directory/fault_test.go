@@ -95,6 +95,12 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// In this schedule a follower answers 50 heartbeats at once. sendMessage checks the bound.
+func TestResumedFollowerGetsUnderOneMiBAtOnce(t *testing.T) {
+	t.Parallel()
+	runRandomFaults(t, 164)
+}
+
 func TestSeedReproducesEveryMessage(t *testing.T) {
 	t.Parallel()
 	if !bytes.Equal(runRandomFaults(t, 100).trace.Sum(nil), runRandomFaults(t, 100).trace.Sum(nil)) {

@@ -33,6 +33,7 @@ type group struct {
 	committedIndex, appliedIndex uint64
 	election                     election
 	leadership                   leadership
+	heartbeatAnsweredAt          [chain.MaxDirectoryCount]clock.Local
 
 	sequencer    sequencer
 	transfer     *indexTransfer
