@@ -36,6 +36,14 @@ func (outbox *Outbox) drawHour(now clock.Network) message.Hour {
 	return message.GetHour(now.Add(time.Duration(outbox.random.Int64N(int64(maxPostdating)))))
 }
 
+// selectHour is drawHour for a new message. It ignores a seed whose time no repeat can have, as after a step of the clock.
+func (outbox *Outbox) selectHour(now clock.Network, seed *Seed) message.Hour {
+	if seed == nil || now.Sub(seed.Time).Abs() > AcceptedReceiptLifetime {
+		return outbox.drawHour(now)
+	}
+	return message.GetHour(seed.Time.Add(time.Duration(seed.PostdatingDraw % uint64(maxPostdating))))
+}
+
 // deferStaleBroadcasts acts when the node is ready again after a start, a pause or any other outage.
 func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 	isReady := outbox.conditions.NotReadyReason == "" && outbox.conditions.NoTreeReason == ""

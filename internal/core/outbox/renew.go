@@ -26,10 +26,11 @@ type Renewal struct {
 }
 
 // signSubmission returns the next message of channel.
-func (outbox *Outbox) signSubmission(now clock.Network, channel Channel, isLast bool, payload []byte) (*message.Message, Renewal, error) {
+func (outbox *Outbox) signSubmission(now clock.Network, channel Channel, isLast bool, submission Submission) (*message.Message, Renewal, error) {
 	last := channel.Last
 	draft := message.Draft{
-		Predecessor: last, FinalSequence: outbox.drawFinalSequence(now, channel), Hour: outbox.drawHour(now), IsLast: isLast, Payload: payload,
+		Predecessor: last, FinalSequence: outbox.drawFinalSequence(now, channel),
+		Hour: outbox.selectHour(now, submission.Seed), IsLast: isLast, Payload: submission.Payload,
 	}
 	switch {
 	case last.Form == message.FormFixed && (channel.IsUnlimited || !outbox.Roster.HasRenewableMessages()):

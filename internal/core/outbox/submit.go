@@ -47,13 +47,16 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity(channel)); err != nil {
 		return Receipt{}, err
 	}
+	if submission.Seed != nil && channel.Last.Sequence == 0 {
+		channel.Key = submission.Seed.Key
+	}
 	outbox.setCurrentUntil(now)
 	if channel, err = outbox.chargeOutages(now, channel); err != nil {
 		return Receipt{}, err
 	}
 	// An end by the budget is not marked, because its sequence would show the node's outages and retries.
 	isAtLimit := !channel.IsUnlimited && channel.Last.Sequence+1 == outbox.Roster.GetChannelLimit()
-	signed, renewal, err := outbox.signSubmission(now, channel, submission.IsLast || channel.Name != "" && isAtLimit, submission.Payload)
+	signed, renewal, err := outbox.signSubmission(now, channel, submission.IsLast || channel.Name != "" && isAtLimit, submission)
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}

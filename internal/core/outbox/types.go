@@ -44,6 +44,18 @@ type Submission struct {
 	IsLookup bool
 	// ExpectedTag, if not zero, refuses the submission with ErrChannelChanged unless Channel has this tag.
 	ExpectedTag message.Tag
+	// Seed, if not nil, replaces the random draws on which the message's ID depends.
+	Seed *Seed
+}
+
+// Seed is the same in all requests of one submission. A repeat whose first request a rollback
+// of the disk has erased thus gets the same ID, which inboxes deliver once.
+type Seed struct {
+	// Key signs the broadcast, unless its channel exists.
+	Key message.ChannelKey
+	// The signed hour is that of Time, postdated by an amount that the uniform PostdatingDraw selects.
+	Time           clock.Network
+	PostdatingDraw uint64
 }
 
 // State is the stage of a stored broadcast.
