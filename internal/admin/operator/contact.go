@@ -24,6 +24,9 @@ const (
 	// catchUpTimeout is how long links must last to count as contact while the directory node has a
 	// majority, but is still catching up.
 	catchUpTimeout = 30 * time.Second
+	// outageTimeout is how long the directory node must lack its majority to count as cut off. It exceeds the
+	// time of a new proof, so that a stall or a roster's activation does not fail a command.
+	outageTimeout = 5 * time.Second
 	// shareSampleCount averages the node's reachable share over a minute, because chance peaks must release no roster.
 	shareSampleCount = float64(time.Minute / contactSampleInterval)
 )
@@ -57,6 +60,8 @@ type contact struct {
 	answeredProbeCount, probeCounter uint64
 	// linkedSince is the zero value while the node has no outbound link.
 	linkedSince time.Time
+	// contactDeadline is when the node counts as cut off, unless it has a link and a proven majority by then.
+	contactDeadline time.Time
 	// networkTime applied at sampledAt. isTimeProven: the node was ready then.
 	networkTime, sampledAt time.Time
 	isTimeProven           bool
@@ -64,6 +69,10 @@ type contact struct {
 
 func (contact contact) hasLastingLink() bool {
 	return !contact.linkedSince.IsZero() && time.Since(contact.linkedSince) >= catchUpTimeout
+}
+
+func (contact contact) isCutOff() bool {
+	return !contact.contactDeadline.IsZero() && time.Now().After(contact.contactDeadline)
 }
 
 // getNetworkTime does not follow steps of the host's clock once the node has run.
@@ -95,6 +104,9 @@ func (monitor *contactMonitor) discardPastContact() {
 
 // observeStatus implements daemon.Options.ObserveStatus.
 func (monitor *contactMonitor) observeStatus(ctx context.Context, getStatus func() node.Status) {
+	monitor.mutex.Lock()
+	monitor.contact.contactDeadline = time.Now().Add(catchUpTimeout)
+	monitor.mutex.Unlock()
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, contactSampleInterval) {
 		monitor.recordStatus(getStatus())
 	}
@@ -120,6 +132,9 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 		contact.provenAt = now.Add(-status.ProofAge)
 		contact.spreadSerial = max(contact.spreadSerial, contact.neighborSerial)
 		contact.answeredProbeCount += probeCounter - min(probeCounter, contact.probeCounter)
+		if status.OutboundLinkCount > 0 {
+			contact.contactDeadline = now.Add(outageTimeout)
+		}
 	}
 	contact.probeCounter = probeCounter
 	if status.OutboundLinkCount == 0 {

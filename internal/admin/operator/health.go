@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/core/node"
 	"treecast/internal/host/desk"
 	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
@@ -44,6 +45,8 @@ type Health struct {
 	Warnings   []client.Warning `json:"warnings"`
 	// IsConnected: the directory node has reached the network, and has a link that can carry a roster.
 	IsConnected bool `json:"connected"`
+	// IsCutOff: the directory node has no link or no proven majority, and that is not due to its start or to a brief loss.
+	IsCutOff bool `json:"cut_off"`
 	// HasSpread: the relays are known to have the roster that was published last.
 	HasSpread bool `json:"spread"`
 	// AnsweredProbeCount counts the answers of relays since the service started, apart from those without a proven majority.
@@ -72,6 +75,22 @@ type Health struct {
 	AdmissionProbability float64      `json:"admission_probability"`
 	Canaries             CanaryReport `json:"canaries"`
 }
+
+// findWarning returns the first warning that has one of codes.
+func (health Health) findWarning(codes ...string) (warning client.Warning, exists bool) {
+	index := slices.IndexFunc(health.Warnings, func(warning client.Warning) bool { return slices.Contains(codes, warning.Code) })
+	if index < 0 {
+		return warning, false
+	}
+	return health.Warnings[index], true
+}
+
+var (
+	// omittedWarningCodes do not describe the network. All but the first depend on the directory node's outbox.
+	omittedWarningCodes = []string{client.WarningJoining, node.WarningCheckingChannels, "broadcast_deferred", "broadcast_withheld"}
+	// outageWarningCodes are the diagnoses of a node that cannot reach the relays.
+	outageWarningCodes = []string{client.WarningNetworkUnreachable, client.WarningTCPBlocked, client.WarningUDPBlocked, client.WarningAddressChanged}
+)
 
 // healthMonitor holds the part of Health that comes from the directory node.
 type healthMonitor struct {
@@ -147,7 +166,9 @@ func (server *server) describeHealth() Health {
 		health.PublishedSerial, health.ActivationTime = newest.Serial, desk.GetActivationTime(newest.Header)
 		health.MemberCount, health.RelayCount, health.FaultBound = newest.ActiveCount(), newest.RelayCount(), newest.Parameters.FaultBound
 	}
-	health.Warnings = slices.DeleteFunc(append([]client.Warning{}, health.Warnings...), func(warning client.Warning) bool { return warning.Code == client.WarningJoining })
+	health.Warnings = slices.DeleteFunc(append([]client.Warning{}, health.Warnings...), func(warning client.Warning) bool { return slices.Contains(omittedWarningCodes, warning.Code) })
+	_, hasOutage := health.findWarning(outageWarningCodes...)
+	health.IsCutOff = contact.isCutOff() || hasOutage && !contact.isInNetwork
 	warn := func(code, message string) {
 		health.Warnings = append(health.Warnings, client.Warning{Code: code, Message: message})
 	}

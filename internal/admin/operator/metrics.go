@@ -1,7 +1,7 @@
 package operator
 
 import (
-	"slices"
+	"fmt"
 
 	"treecast/client"
 	"treecast/internal/host/api"
@@ -10,7 +10,8 @@ import (
 // formatMetrics returns health in the Prometheus text format.
 func formatMetrics(health Health) (buffer []byte) {
 	hasWarning := func(code string) float64 {
-		return api.ConvertBool(slices.ContainsFunc(health.Warnings, func(warning client.Warning) bool { return warning.Code == code }))
+		_, exists := health.findWarning(code)
+		return api.ConvertBool(exists)
 	}
 	canaries := health.Canaries
 	for _, metric := range []struct {
@@ -40,6 +41,20 @@ func formatMetrics(health Health) (buffer []byte) {
 		{api.TypeGauge, "canary_last_accept_seconds", "Time from the last successful canary's submission to its acceptance.", canaries.AcceptSeconds},
 	} {
 		buffer = api.AppendMetric(buffer, metric.valueType, "treecast_operator_"+metric.name, metric.help, metric.value)
+	}
+	return appendWarningMetric(buffer, health.Warnings)
+}
+
+// appendWarningMetric appends one sample for each distinct code, so a new warning needs no metric of its own.
+// deploy/alerts.yml alerts on every code that it does not exempt.
+func appendWarningMetric(buffer []byte, warnings []client.Warning) []byte {
+	const name = "treecast_operator_warning"
+	buffer = fmt.Appendf(buffer, "# HELP %[1]s 1 for each warning that the operator's status has now.\n# TYPE %[1]s %[2]s\n", name, api.TypeGauge)
+	isAppended := map[string]bool{}
+	for _, warning := range warnings {
+		if !isAppended[warning.Code] {
+			buffer, isAppended[warning.Code] = fmt.Appendf(buffer, "%s{code=%q} 1\n", name, warning.Code), true
+		}
 	}
 	return buffer
 }

@@ -428,7 +428,7 @@ func TestAlertRulesAndGuideNameRealMetrics(t *testing.T) {
 		text, err := os.ReadFile(path)
 		checkNoError(t, err)
 		for _, name := range regexp.MustCompile(`treecast_operator_\w+`).FindAllString(string(text), -1) {
-			if !strings.Contains(metrics, "\n"+name+" ") {
+			if !strings.Contains(metrics, "# TYPE "+name+" ") {
 				t.Errorf("%s names the metric %s, which does not exist", path, name)
 			}
 		}

@@ -3,10 +3,8 @@ package operator
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
-	"treecast/client"
 	"treecast/internal/host/wait"
 )
 
@@ -35,6 +33,7 @@ func (operator *Operator) CheckRevocation(ctx context.Context) error {
 }
 
 // CheckPublisher returns nil once the service has examined the stored changes, is connected and has no obstacle.
+// It does not wait for a service that is known to be cut off.
 func (operator *Operator) CheckPublisher(ctx context.Context) error {
 	network, err := operator.ReadNetwork()
 	if err != nil {
@@ -54,24 +53,30 @@ func (operator *Operator) CheckPublisher(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		isExamined := health.Revision >= network.Revision && health.IsConnected
 		// A link outlasts the start of an outage, so only an answer since this call proves a connection.
 		hasEvidence := health.HasSpread && (!health.HasUnpublishedChanges || health.AnsweredProbeCount > first.AnsweredProbeCount)
-		index := slices.IndexFunc(health.Warnings, func(warning client.Warning) bool {
-			return warning.Code == "roster_unknown" || warning.Code == "publication_blocked"
-		})
-		switch {
-		case index >= 0:
-			err = errors.New(health.Warnings[index].Message)
-		case !health.IsConnected:
-			err = errors.New("the directory node has no link to the network")
-		case !isExamined:
-			err = errors.New("the service has not read the change")
-		case !hasEvidence:
-			err = errors.New("the relays do not answer the directory node, or lack its newest roster")
-		}
-		if isExamined && (index >= 0 || hasEvidence) || wait.Sleep(ctx, contactSampleInterval) != nil {
+		if isFinal, err := health.findObstacle(network.Revision, hasEvidence); isFinal || wait.Sleep(ctx, contactSampleInterval) != nil {
 			return err
 		}
 	}
+}
+
+// findObstacle returns why the change with revision does not reach the network, or nil if it does.
+// Unless isFinal, the service may only need more time.
+func (health Health) findObstacle(revision uint64, hasEvidence bool) (isFinal bool, err error) {
+	blocker, isBlocked := health.findWarning("roster_unknown", "publication_blocked")
+	cause, hasCause := health.findWarning(outageWarningCodes...)
+	switch {
+	case health.Revision < revision:
+		return false, errors.New("the service has not read the change")
+	case isBlocked:
+		return health.IsConnected || health.IsCutOff, errors.New(blocker.Message)
+	case health.IsConnected && hasEvidence:
+		return true, nil
+	case hasCause:
+		return health.IsCutOff, errors.New("the directory node has no link to the network: " + cause.Message)
+	case !health.IsConnected:
+		return health.IsCutOff, errors.New("the directory node has no link to the network")
+	}
+	return health.IsCutOff, errors.New("the relays do not answer the directory node, or lack its newest roster")
 }

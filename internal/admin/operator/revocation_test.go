@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/client"
 	"treecast/internal/host/store"
 )
 
@@ -42,5 +43,29 @@ func TestRevocationNeedsFreshEvidenceFromTheNetwork(t *testing.T) {
 		}
 		cancel()
 		service.Close()
+	}
+}
+
+func TestRevocationDoesNotWaitForAServiceThatIsCutOff(t *testing.T) {
+	future, past := time.Now().Add(time.Hour), time.Now().Add(-time.Second)
+	for name, test := range map[string]struct {
+		contactDeadline time.Time
+		warningCode     string
+		obstacle        error
+		isFinalExpected bool
+	}{
+		"starting":             {future, "clock_unsynchronized", nil, false},
+		"starting and blocked": {future, "clock_unsynchronized", errNoContact, false},
+		"diagnosed at start":   {future, client.WarningNetworkUnreachable, nil, true},
+		"cut off":              {past, "no_majority", nil, true},
+		"cut off and blocked":  {past, "clock_unsynchronized", errNoContact, true},
+	} {
+		server := &server{operator: New(t.TempDir())}
+		server.state.Store(&publication{obstacle: test.obstacle})
+		server.monitor.contact.contactDeadline = test.contactDeadline
+		server.health.recordStatus(client.Status{Warnings: []client.Warning{{Code: test.warningCode}}})
+		if isFinal, err := server.describeHealth().findObstacle(0, false); err == nil || isFinal != test.isFinalExpected {
+			t.Errorf("%s: isFinal is %t and the error %v; expected %t and an error", name, isFinal, err, test.isFinalExpected)
+		}
 	}
 }
