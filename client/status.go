@@ -76,6 +76,8 @@ const (
 	WarningRelayStorageFailed = "relay_storage_failed"
 	// WarningAddressChanged: a relay's host no longer has its roster address.
 	WarningAddressChanged = "address_changed"
+	// WarningPortClosed: a relay works, but new peers cannot reach its roster address.
+	WarningPortClosed = "port_closed"
 	// WarningNotListed: relays say that their roster lacks the node's key.
 	WarningNotListed = "not_listed"
 	// WarningDuplicateDesk: another process runs with the same key.

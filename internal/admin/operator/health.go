@@ -15,6 +15,7 @@ import (
 	"treecast/client"
 	"treecast/internal/core/node"
 	"treecast/internal/host/desk"
+	"treecast/internal/host/diagnosis"
 	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
 )
@@ -33,7 +34,11 @@ const (
 	alarmShareOfBound = 0.8
 	// maxMembersPerRelay keeps cover traffic under a quarter of the slowest relay's upload.
 	maxMembersPerRelay = 4
-	healthTimeout      = 10 * time.Second
+	// minClosedPortShare of the relays cause a warning, so that a large network does not always have it.
+	// The warning lists up to maxListedAddressCount of them.
+	minClosedPortShare    = 0.05
+	maxListedAddressCount = 10
+	healthTimeout         = 10 * time.Second
 )
 
 // Health describes the network as its directory node sees it. Nothing in it depends
@@ -66,10 +71,11 @@ type Health struct {
 	// KnownSerial is the newest roster of which the directory node has heard.
 	KnownSerial uint64 `json:"known_serial"`
 
-	// FaultShare estimates the share of relays that are offline or drop cells.
+	// FaultShare estimates the share of relays that are offline, unreachable or drop cells.
 	FaultShare           float64      `json:"fault_share"`
 	ReachableShare       float64      `json:"reachable_share"`
 	ExcludedShare        float64      `json:"excluded_share"`
+	ClosedPortShare      float64      `json:"closed_port_share"`
 	HopSuccess           float64      `json:"hop_success"`
 	BroadcastRate        float64      `json:"broadcast_rate"`
 	AdmissionProbability float64      `json:"admission_probability"`
@@ -97,6 +103,7 @@ type healthMonitor struct {
 	mutex       sync.Mutex
 	health      Health
 	sampleCount int
+	portSurvey  diagnosis.PortSurvey
 }
 
 func (monitor *healthMonitor) editHealth(edit func(*Health)) {
@@ -110,17 +117,32 @@ func (monitor *healthMonitor) getHealth() (health Health) {
 	return health
 }
 
+func (monitor *healthMonitor) recordPortSurvey(survey diagnosis.PortSurvey) {
+	monitor.editHealth(func(health *Health) { monitor.portSurvey, health.ClosedPortShare = survey, survey.ClosedShare })
+}
+
+func describeClosedPorts(survey diagnosis.PortSurvey) client.Warning {
+	return client.Warning{Code: "relay_ports_closed", Message: fmt.Sprintf(
+		"about %.0f%% of relays are online, but desks cannot reach them, among them %s; \"treecast operator list\" has their names. "+
+			"Ask them to restore their port forwarding or firewall rule",
+		100*survey.ClosedShare, survey.ClosedAddresses[:min(len(survey.ClosedAddresses), maxListedAddressCount)])}
+}
+
 func (monitor *healthMonitor) recordStatus(status client.Status) {
 	monitor.editHealth(func(health *Health) {
 		health.IsReady, health.Warnings = status.IsReady, status.Warnings
 		if status.MemberCount == 0 {
 			return // The node has no roster, or is not running.
 		}
+		if monitor.portSurvey.ClosedShare >= minClosedPortShare {
+			health.Warnings = append(health.Warnings, describeClosedPorts(monitor.portSurvey))
+		}
 		health.HasStarted, health.SerialInForce = true, status.RosterSerial
 		health.ReachableShare, health.ExcludedShare, health.HopSuccess = status.ReachableShare, status.ExcludedShare, status.HopSuccess
 		health.BroadcastRate, health.AdmissionProbability = status.BroadcastRate, status.AdmissionProbability
 		if monitor.sampleCount++; monitor.sampleCount > warmUpSampleCount {
-			health.FaultShare = addFaultSample(health.FaultShare, estimateFaultShare(status), monitor.sampleCount-warmUpSampleCount)
+			sample := estimateFaultShare(status, monitor.portSurvey.UndetectedShare)
+			health.FaultShare = addFaultSample(health.FaultShare, sample, monitor.sampleCount-warmUpSampleCount)
 		}
 	})
 }
@@ -134,13 +156,13 @@ func addFaultSample(average, sample float64, sampleCount int) float64 {
 }
 
 // estimateFaultShare counts the relays that are offline, those that are excluded for
-// dropping, and the losses among the rest. Without a bitmap, those losses include
+// dropping, the further closedShare that desks cannot reach, and the losses among the rest. Without a bitmap, those losses include
 // the offline relays.
-func estimateFaultShare(status client.Status) float64 {
+func estimateFaultShare(status client.Status, closedShare float64) float64 {
 	if !status.HasBitmap {
-		return 1 - min(status.ReachableShare, status.HopSuccess)
+		return 1 - min(max(status.ReachableShare-closedShare, 0), status.HopSuccess)
 	}
-	return 1 - max(status.ReachableShare-status.ExcludedShare, 0)*status.HopSuccess
+	return 1 - max(status.ReachableShare-status.ExcludedShare-closedShare, 0)*status.HopSuccess
 }
 
 func (health Health) isNearFaultBound() bool {

@@ -31,6 +31,7 @@ func formatMetrics(health Health) (buffer []byte) {
 		{api.TypeGauge, "fault_bound_near", "1 if the fault share is at least four fifths of its bound.", hasWarning("fault_bound_near")},
 		{api.TypeGauge, "reachable_ratio", "Share of recent probes that relays answered.", health.ReachableShare},
 		{api.TypeGauge, "excluded_ratio", "Share of relays that the directory leaves out of the pools.", health.ExcludedShare},
+		{api.TypeGauge, "closed_port_ratio", "Share of relays that are online, but that no new peer can reach.", health.ClosedPortShare},
 		{api.TypeGauge, "hop_success_ratio", "Estimated share of cells that survive one hop.", health.HopSuccess},
 		{api.TypeGauge, "broadcasts_per_second", "Recent broadcast rate of the whole network.", health.BroadcastRate},
 		{api.TypeGauge, "admission_ratio", "Share of submissions that is admitted at the current load.", health.AdmissionProbability},

@@ -32,6 +32,8 @@ type Options struct {
 	SendOffer func(context.Context, rotation.Offer) error
 	// IsKeyRefused is that of diagnosis.Config.
 	IsKeyRefused func(context.Context) bool
+	// RecordPortSurvey is that of diagnosis.Config.
+	RecordPortSurvey func(diagnosis.PortSurvey)
 	// EditWarnings, if not nil, returns the warnings to report in place of the core's.
 	EditWarnings func([]node.Warning) []node.Warning
 	// ObserveStatus, if not nil, runs on a goroutine at each start of the core. It must return when ctx ends.
@@ -133,7 +135,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 
 	daemon.diagnoser, err = diagnosis.New(diagnosis.Config{
 		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, Logger: daemon.logger,
-		GetState: daemon.driver.getRosterAndStatus, IsKeyRefused: options.IsKeyRefused,
+		GetState: daemon.driver.getRosterAndStatus, IsKeyRefused: options.IsKeyRefused, RecordPortSurvey: options.RecordPortSurvey,
 	})
 	if err != nil {
 		return err

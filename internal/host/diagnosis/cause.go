@@ -154,7 +154,11 @@ func newWarning(code, message string) *node.Warning {
 
 // isAgreed reports whether count relays are enough, and most of those that answered.
 func (observed evidence) isAgreed(count int) bool {
-	return count >= countWitnesses(len(observed.results)) && 2*count > observed.countResults(isAnswered)
+	return hasAgreement(count, observed.countResults(isAnswered), len(observed.results))
+}
+
+func hasAgreement(claimCount, answerCount, checkedCount int) bool {
+	return claimCount >= countWitnesses(checkedCount) && 2*claimCount > answerCount
 }
 
 func (observed evidence) countResults(matches func(transport.CheckResult) bool) (count int) {

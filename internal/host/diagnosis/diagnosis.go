@@ -1,5 +1,5 @@
 // Package diagnosis names the cause when a node cannot work: a blocked protocol, another wire
-// version, a changed address, or a second running copy of the desk.
+// version, a changed address, a closed port, or a second running copy of the desk.
 //
 // It checks a few relays on a timer that depends only on the node's connection, never on its
 // outbox or a status request. It only warns, and nothing in the protocol depends on it.
@@ -48,6 +48,8 @@ type Network interface {
 	ProbeDatagramSize(ctx context.Context, relays []roster.Index) (smallOnlyCount int)
 	MeasureRoundTrips(ctx context.Context, relays []roster.Index, timeout time.Duration) []time.Duration
 	TakeNewerNeighborCount() int
+	TestPort(ctx context.Context, relay roster.Index) transport.PortTestResult
+	RequestPortTest(ctx context.Context, tester roster.Index) (result transport.PortTestResult, isAnswered bool)
 }
 
 // Config connects a Diagnoser to its node.
@@ -59,7 +61,9 @@ type Config struct {
 	GetState func() (*roster.Roster, node.Status)
 	// IsKeyRefused, if not nil, reports whether the operator's service refuses the node's key.
 	IsKeyRefused func(context.Context) bool
-	Logger       *slog.Logger
+	// RecordPortSurvey, if not nil, makes the node test the ports of the other relays, and gets each result.
+	RecordPortSurvey func(PortSurvey)
+	Logger           *slog.Logger
 }
 
 // Diagnoser holds the latest diagnosis.
@@ -68,6 +72,8 @@ type Diagnoser struct {
 	copies *copyDetector
 	// cause is nil if the latest check found none.
 	cause atomic.Pointer[node.Warning]
+	// closedPort is nil unless other members cannot reach this relay.
+	closedPort atomic.Pointer[node.Warning]
 	// areLargeDatagramsLost: cells cannot leave, although the node may be ready.
 	areLargeDatagramsLost atomic.Bool
 	// wasKeyRefused is the result of IsKeyRefused at keyCheckedAt.
@@ -87,6 +93,12 @@ func deriveSecret(key keys.TransportPrivate, purpose string) [sha256.Size]byte {
 
 // Run checks until ctx ends.
 func (diagnoser *Diagnoser) Run(ctx context.Context) {
+	var portMonitors sync.WaitGroup
+	defer portMonitors.Wait()
+	portMonitors.Go(func() { diagnoser.monitorOwnPort(ctx) })
+	if diagnoser.RecordPortSurvey != nil {
+		portMonitors.Go(func() { diagnoser.monitorRelayPorts(ctx) })
+	}
 	var checkedAt time.Time
 	var loggedWarnings []node.Warning
 	for wait.Sleep(ctx, pollInterval) == nil {
@@ -119,6 +131,9 @@ func (diagnoser *Diagnoser) ListWarnings(status node.Status) []node.Warning {
 	}
 	if diagnoser.areLargeDatagramsLost.Load() {
 		return []node.Warning{warningMTU}
+	}
+	if closedPort := diagnoser.closedPort.Load(); closedPort != nil {
+		return []node.Warning{*closedPort}
 	}
 	return nil
 }
@@ -198,17 +213,19 @@ func (diagnoser *Diagnoser) probeDatagramSize(ctx context.Context, members *rost
 }
 
 // sampleRelays returns the same relays in every copy of a desk. No other member can predict them.
-func (diagnoser *Diagnoser) sampleRelays(members *roster.Roster) (relays []roster.Index) {
+func (diagnoser *Diagnoser) sampleRelays(members *roster.Roster) []roster.Index {
 	random := rand.New(rand.NewChaCha8(deriveSecret(diagnoser.Key, "treecast check sample")))
+	return diagnoser.drawRelays(members, confirmationSize, random.IntN)
+}
+
+// drawRelays returns up to count distinct relays other than this node.
+func (diagnoser *Diagnoser) drawRelays(members *roster.Roster, count int, drawRank func(relayCount int) int) (relays []roster.Index) {
 	otherCount := members.RelayCount()
 	if _, isRelay := members.RelayRank(diagnoser.Self); isRelay {
 		otherCount--
 	}
-	for len(relays) < min(confirmationSize, otherCount) {
-		if relay := members.Relay(
-			random.IntN(members.RelayCount()),
-		); relay != diagnoser.Self &&
-			!slices.Contains(relays, relay) {
+	for len(relays) < min(count, otherCount) {
+		if relay := members.Relay(drawRank(members.RelayCount())); relay != diagnoser.Self && !slices.Contains(relays, relay) {
 			relays = append(relays, relay)
 		}
 	}

@@ -108,6 +108,7 @@ func TestNoSampleOfLiarsBlamesTheNetworkOfANodeWithProbesAndLinks(t *testing.T) 
 
 // noteRelays keeps every note. If it lies, it returns each earlier one in turn.
 type noteRelays struct {
+	Network
 	mutex          sync.Mutex
 	notes          map[roster.Index][]transport.Note
 	isLying        bool

@@ -65,7 +65,7 @@ const (
 
 // CheckRequest holds the member's part of a check.
 type CheckRequest struct {
-	// ReplaceNote gets the note that the relay holds, which may be zero or forged.
+	// ReplaceNote gets the note that the relay holds, which may be zero or forged. If it is nil, the check ends before the note.
 	ReplaceNote func(Note) Note
 	// IsPadded adds an exchange of full-size packets.
 	IsPadded bool
@@ -87,26 +87,35 @@ type CheckResult struct {
 
 // CheckRelay runs a check. It may be called concurrently with any method, and waits for the network.
 func (transport *Transport) CheckRelay(ctx context.Context, relay roster.Index, request CheckRequest) CheckResult {
-	members := transport.identity.members.Load()
-	if _, isRelay := members.RelayRank(relay); !isRelay {
+	var result CheckResult
+	config := transport.identity.newCheckConfig(relay, checkProtocol, firstReleaseProtocol)
+	isConnected, err := transport.callRelay(ctx, relay, config, func(session *tls.Conn) (err error) {
+		_ = session.SetDeadline(time.Now().Add(checkTimeout))
+		result, err = runCheck(session, request)
+		return err
+	})
+	switch {
+	case !isConnected:
 		return CheckResult{}
-	}
-	connection, err := NewDialer(dialTimeout).DialContext(ctx, "tcp", members.Member(relay).Address.String())
-	if err != nil {
-		return CheckResult{}
-	}
-	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	_ = connection.SetDeadline(time.Now().Add(checkTimeout))
-	session := tls.Client(
-		&stream{Conn: connection, counters: &transport.counters},
-		transport.identity.newCheckConfig(relay),
-	)
-	result, err := runCheck(session, request)
-	if err != nil {
+	case err != nil:
 		return CheckResult{Stage: CheckConnected}
 	}
 	return result
+}
+
+// callRelay runs exchange on a new connection to relay, before its handshake.
+func (transport *Transport) callRelay(ctx context.Context, relay roster.Index, config *tls.Config, exchange func(*tls.Conn) error) (isConnected bool, err error) {
+	members := transport.identity.members.Load()
+	if _, isRelay := members.RelayRank(relay); !isRelay {
+		return false, errNotMember
+	}
+	connection, err := NewDialer(dialTimeout).DialContext(ctx, "tcp", members.Member(relay).Address.String())
+	if err != nil {
+		return false, err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	return true, exchange(tls.Client(&stream{Conn: connection, counters: &transport.counters}, config))
 }
 
 func runCheck(session *tls.Conn, request CheckRequest) (CheckResult, error) {
@@ -123,6 +132,9 @@ func runCheck(session *tls.Conn, request CheckRequest) (CheckResult, error) {
 	}
 	result.IsListed, result.ObservedIP = true, netip.AddrFrom16(report.ObservedIP).Unmap()
 	result.IsStorageFailing = report.Listing == listingPresentWithoutProbes
+	if request.ReplaceNote == nil {
+		return result, nil
+	}
 	note := request.ReplaceNote(report.Note)
 	if _, err := session.Write(note[:]); err != nil || !request.IsPadded {
 		return result, err

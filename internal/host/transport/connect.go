@@ -107,17 +107,17 @@ func (transport *Transport) acceptLink(connection *net.TCPConn) {
 }
 
 // authenticatePeer runs the handshake in the role tls.Client or tls.Server. On
-// failure, or after it has answered a check, it closes connection and returns nil.
+// failure, or after it has answered a check or port test, it closes connection and returns nil.
 func (transport *Transport) authenticatePeer(connection *net.TCPConn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *link {
 	ctx, cancel := context.WithTimeout(transport.lifetime, handshakeTimeout)
 	defer cancel()
 	stream := &stream{Conn: connection, counters: &transport.counters}
 	link := &link{stream: stream, session: role(stream, config), counters: &transport.counters, hasInput: true}
 	err := link.session.HandshakeContext(ctx)
-	if err == nil && link.session.ConnectionState().NegotiatedProtocol == checkProtocol {
+	if answer := transport.findAnswerer(link.session.ConnectionState().NegotiatedProtocol); err == nil && answer != nil {
 		defer connection.Close()
 		defer context.AfterFunc(transport.lifetime, func() { _ = connection.Close() })()
-		transport.answerCheck(link.session)
+		answer(link.session)
 		return nil
 	}
 	if err == nil {
@@ -135,6 +135,17 @@ func (transport *Transport) authenticatePeer(connection *net.TCPConn, role func(
 		return nil
 	}
 	return link
+}
+
+// findAnswerer returns nil for the protocol of a link.
+func (transport *Transport) findAnswerer(protocol string) func(*tls.Conn) {
+	switch protocol {
+	case checkProtocol:
+		return transport.answerCheck
+	case portTestProtocol:
+		return transport.answerPortTest
+	}
+	return nil
 }
 
 // handshakeSet holds the inbound connections in their handshake, oldest first.

@@ -26,7 +26,7 @@ type linkIdentity struct {
 	// networkName is the subject of every certificate in the network.
 	networkName string
 	protocol    string
-	// config accepts a link from any member, and a check from anyone.
+	// config accepts a link from any member, and the handshake of a check or port test from anyone.
 	config *tls.Config
 }
 
@@ -53,7 +53,7 @@ func newLinkIdentity(config Config) (*linkIdentity, error) {
 	identity.config = &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		NextProtos:                  []string{identity.protocol, checkProtocol},
+		NextProtos:                  []string{identity.protocol, checkProtocol, portTestProtocol},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		ClientAuth:                  tls.RequireAnyClientCert,
@@ -61,7 +61,7 @@ func newLinkIdentity(config Config) (*linkIdentity, error) {
 		// peer holds the certificate's key.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol == checkProtocol {
+			if state.NegotiatedProtocol == checkProtocol || state.NegotiatedProtocol == portTestProtocol {
 				return nil
 			}
 			_, err := identity.identifyPeer(state)
@@ -87,8 +87,8 @@ func (identity *linkIdentity) newClientConfig(expected roster.Index, protocols .
 
 // newCheckConfig omits the post-quantum key share, so that the handshake fits small packets.
 // A check carries nothing that must stay secret for years.
-func (identity *linkIdentity) newCheckConfig(expected roster.Index) *tls.Config {
-	config := identity.newClientConfig(expected, checkProtocol, firstReleaseProtocol)
+func (identity *linkIdentity) newCheckConfig(expected roster.Index, protocols ...string) *tls.Config {
+	config := identity.newClientConfig(expected, protocols...)
 	config.CurvePreferences = []tls.CurveID{tls.X25519}
 	return config
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,6 +56,9 @@ type packetSocket struct {
 	encoded  []byte
 	// sizeProbe is nil except during ProbeDatagramSize.
 	sizeProbe atomic.Pointer[sizeProbe]
+	// portProbes wait to be sent. portProbeAnswers maps the nonce of each unanswered one to a channel to close.
+	portProbes       chan portProbe
+	portProbeAnswers sync.Map
 	// returnAddresses is direct-mapped by member index.
 	returnAddresses [returnAddressCount]returnAddress
 }
@@ -74,7 +78,7 @@ func newPacketSocket(connection *net.UDPConn, config Config, counters *counters)
 			size /= 2
 		}
 	}
-	socket := &packetSocket{self: config.Self, isWildcard: isWildcard(connection), counters: counters}
+	socket := &packetSocket{self: config.Self, isWildcard: isWildcard(connection), counters: counters, portProbes: make(chan portProbe, maxPortTestCount)}
 	var err error
 	if socket.reader, socket.writer, err = splitDatagramSocket(connection); err != nil {
 		return nil, err
@@ -138,6 +142,7 @@ func (socket *packetSocket) findRoute(member roster.Index) datagram.Route {
 // receivePackets returns the longest time until its next call.
 func (socket *packetSocket) receivePackets(handler Handler) time.Duration {
 	socket.sendSizeProbe()
+	socket.sendPortProbes()
 	now := time.Now()
 	for range maxReadCount {
 		read, exists := socket.reader.readDatagrams()
@@ -190,6 +195,7 @@ func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, rece
 		socket.returnAddresses[from%returnAddressCount] = returnAddress{member: from, route: route}
 	}
 	socket.recordSizeReply(from, packet.ProbeReply)
+	socket.recordPortReply(packet.ProbeReply)
 	handler.HandlePacket(from, packet)
 }
 

@@ -57,6 +57,8 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	handshakes handshakeSet
 	notes      noteTable
+	// portTestCount counts the running port tests that other members have requested.
+	portTestCount atomic.Int32
 	// newerNeighbors were dialed, and sent an unknown critical field.
 	newerNeighbors peerSet
 	// outcomes carries the results of dials and inbound handshakes to Receive.
