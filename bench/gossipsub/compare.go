@@ -103,7 +103,7 @@ func (command *compareCommand) compareSystems(ctx context.Context, load workload
 	var variants []cost
 	for _, sendsIDontWant := range []bool{false, true} {
 		label := fmt.Sprintf("GossipSub %d B nodes=%d idontwant=%t", load.payloadSize, load.nodeCount, sendsIDontWant)
-		variant, err := command.measureRun(ctx, label, func(ctx context.Context) (cost, error) {
+		variant, err := command.measureRun(ctx, label, load, func(ctx context.Context) (cost, error) {
 			return runGossipSub(ctx, load, gossipSubSettings{sendsIDontWant, command.GossipSubEnv})
 		})
 		if err != nil {
@@ -124,11 +124,11 @@ func (command *compareCommand) measureTreecast(ctx context.Context, load workloa
 		traffic += " channels"
 	}
 	label := fmt.Sprintf("Treecast %s nodes=%d trees_per_round=%d", traffic, load.nodeCount, load.treesPerRound)
-	return command.measureRun(ctx, label, func(ctx context.Context) (cost, error) { return runTreecast(ctx, load, command.DataDir) })
+	return command.measureRun(ctx, label, load, func(ctx context.Context) (cost, error) { return runTreecast(ctx, load, command.DataDir) })
 }
 
-// measureRun prints the result of run, and fails if the machine was saturated meanwhile.
-func (command *compareCommand) measureRun(ctx context.Context, label string, run func(context.Context) (cost, error)) (cost, error) {
+// measureRun prints the result of run, and fails if the machine was saturated meanwhile or the run did not carry load.
+func (command *compareCommand) measureRun(ctx context.Context, label string, load workload, run func(context.Context) (cost, error)) (cost, error) {
 	monitorCtx, stopMonitor := context.WithCancel(ctx)
 	var monitor errgroup.Group
 	var busyPercent float64
@@ -145,6 +145,9 @@ func (command *compareCommand) measureRun(ctx context.Context, label string, run
 	if busyPercent > command.MaxBusyPercent {
 		return cost{}, fmt.Errorf("%s: the machine was saturated: %.0f%% busy, above --max-busy-percent %g; lower --nodes, --direct-nodes or --rate",
 			label, busyPercent, command.MaxBusyPercent)
+	}
+	if err := load.checkDeliveryRate(measured); err != nil {
+		return cost{}, fmt.Errorf("%s: %w", label, err)
 	}
 	return measured, nil
 }

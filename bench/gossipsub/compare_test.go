@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"treecast/internal/lab/checker"
 )
@@ -15,6 +17,33 @@ func TestSubtractCover(t *testing.T) {
 	}
 	_, err := loaded.subtractCover(cost{CPUPercent: 9})
 	requireError(t, err, "costs more than the loaded run")
+	_, err = loaded.subtractCover(cost{IngressMbitS: 7})
+	requireError(t, err, "ingress is 0.83 per payload byte")
+}
+
+func TestRunFailsUnlessItsIntervalHasTheOfferedDeliveries(t *testing.T) {
+	command := compareCommand{options{Duration: 10 * time.Second, MaxBusyPercent: 100}}
+	load := workload{rate: 200, duration: command.Duration}
+	for expectedError, measured := range map[string]cost{
+		"":                       {CPUPercent: 20.77, CPUUsPerDelivery: 1010},
+		"has 102.9 deliveries/s": {CPUPercent: 15.47, CPUUsPerDelivery: 1503},
+		"has 300.0 deliveries/s": {CPUPercent: 30, CPUUsPerDelivery: 1000},
+		"has 0.0 deliveries/s":   {CPUPercent: 1},
+	} {
+		_, err := command.measureRun(t.Context(), "mock", load, func(context.Context) (cost, error) { return measured, nil })
+		requireError(t, err, expectedError)
+	}
+}
+
+func TestMeasurementFollowsTheRampUp(t *testing.T) {
+	load := workload{nodeCount: 40, treesPerRound: 1, rate: 10, payloadSize: 200, rampUp: rampUpDuration, duration: 3 * time.Second, seed: 1}
+	plan, err := load.buildPlan()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if plan.MeasureFrom < load.rampUp || plan.MeasureUntil-plan.MeasureFrom != load.duration {
+		t.Errorf("the interval is from %v to %v; expected %v after the ramp-up", plan.MeasureFrom, plan.MeasureUntil, load.duration)
+	}
 }
 
 func TestCompareCostsPairsRunsOfOneRound(t *testing.T) {
@@ -43,7 +72,7 @@ func TestDefaultsFollowCoreCount(t *testing.T) {
 		nodeCount, treesPerRound, directNodeCount int
 		rate                                      float64
 	}
-	for coreCount, expected := range map[int]choice{2: {16, 9, 0, 62}, 8: {20, 22, 0, 200}, 32: {80, 6, 440, 200}, 200: {500, 1, 0, 200}} {
+	for coreCount, expected := range map[int]choice{2: {40, 2, 55, 25}, 8: {40, 6, 220, 100}, 32: {80, 6, 440, 200}, 200: {500, 1, 0, 200}} {
 		var resolved options
 		requireError(t, resolved.resolve(coreCount), "")
 		if actual := (choice{resolved.Nodes, resolved.buildWorkload(1).treesPerRound, *resolved.DirectNodes, resolved.Rate}); actual != expected {

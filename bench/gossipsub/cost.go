@@ -17,6 +17,14 @@ type cost struct {
 	MaxPSSMiB    float64 `json:"pss_max_mib,omitzero"`
 }
 
+// computeDeliveryRate returns the deliveries per node and second among which the costs were divided.
+func (run cost) computeDeliveryRate() float64 {
+	if run.CPUUsPerDelivery == 0 {
+		return 0
+	}
+	return 1e4 * run.CPUPercent / run.CPUUsPerDelivery
+}
+
 // combineCosts applies combine to each field's values.
 func combineCosts(costs []cost, combine func([]float64) float64) cost {
 	combineField := func(getField func(cost) float64) float64 { return combine(mapSlice(costs, getField)) }
@@ -52,17 +60,22 @@ func (run cost) subtractCover(extraCover cost) (cost, error) {
 	}
 	adjusted.CPUUsPerDelivery *= adjusted.CPUPercent / run.CPUPercent
 	adjusted.IngressPerPayload *= adjusted.IngressMbitS / run.IngressMbitS
+	// In a large network, a node receives every payload at least once.
+	if adjusted.IngressPerPayload < 1 {
+		return cost{}, fmt.Errorf("the adjusted ingress is %.2f per payload byte; expected at least 1. "+
+			"Among so few nodes, many payloads arrive in the cells that are subtracted as cover; raise --nodes", adjusted.IngressPerPayload)
+	}
 	return adjusted, nil
 }
 
 const (
-	costHeader = "CPU µs/delivery  ingress/payload  CPU %/node  in Mbit/s  out Mbit/s  PSS MiB"
-	costFormat = "%15s  %15s  %10s  %9s  %10s  %7s"
+	costHeader = "deliveries/s  CPU µs/delivery  ingress/payload  CPU %/node  in Mbit/s  out Mbit/s  PSS MiB"
+	costFormat = "%12s  %15s  %15s  %10s  %9s  %10s  %7s"
 )
 
 // formatRow returns the columns under costHeader.
 func (run cost) formatRow() string {
-	values := []float64{run.CPUUsPerDelivery, run.IngressPerPayload, run.CPUPercent, run.IngressMbitS, run.UploadMbitS, run.MaxPSSMiB}
+	values := []float64{run.computeDeliveryRate(), run.CPUUsPerDelivery, run.IngressPerPayload, run.CPUPercent, run.IngressMbitS, run.UploadMbitS, run.MaxPSSMiB}
 	return fmt.Sprintf(costFormat, mapSlice(values, func(value float64) any {
 		if value == 0 {
 			return "-"

@@ -43,7 +43,7 @@ func runGossipSub(ctx context.Context, load workload, settings gossipSubSettings
 	if err := sleepUntil(ctx, time.Now().Add(meshWarmUp)); err != nil {
 		return cost{}, err
 	}
-	measured, err := nodes.measureLoad(ctx, plan, load.payloadSize)
+	measured, err := nodes.measureLoad(ctx, plan, load)
 	if err != nil {
 		return cost{}, err
 	}
@@ -54,19 +54,26 @@ func runGossipSub(ctx context.Context, load workload, settings gossipSubSettings
 	return measured, nodes.forEach(func(node *nodeProcess) error { return node.drainAndCheck(ctx, expectedIDs) })
 }
 
-func (nodes cluster) measureLoad(ctx context.Context, plan *scenario.Plan, payloadSize int) (cost, error) {
-	first, err := nodes.sampleAll(ctx)
-	if err != nil {
-		return cost{}, err
-	}
+func (nodes cluster) measureLoad(ctx context.Context, plan *scenario.Plan, load workload) (cost, error) {
 	startTime := time.Now()
-	if err := nodes.publishAll(ctx, plan, startTime); err != nil {
+	var first []nodeSample
+	var firstTime time.Time
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return nodes.publishAll(groupCtx, plan, startTime) })
+	group.Go(func() (err error) {
+		if err := sleepUntil(groupCtx, startTime.Add(load.rampUp)); err != nil {
+			return err
+		}
+		firstTime = time.Now()
+		if first, err = nodes.sampleAll(groupCtx); err != nil {
+			return err
+		}
+		return sleepUntil(groupCtx, firstTime.Add(load.duration))
+	})
+	if err := group.Wait(); err != nil {
 		return cost{}, err
 	}
-	if err := sleepUntil(ctx, startTime.Add(plan.MeasureUntil-plan.MeasureFrom)); err != nil {
-		return cost{}, err
-	}
-	nodeSeconds := time.Since(startTime).Seconds() * float64(len(nodes))
+	nodeSeconds := time.Since(firstTime).Seconds() * float64(len(nodes))
 	last, err := nodes.sampleAll(ctx)
 	if err != nil {
 		return cost{}, err
@@ -93,7 +100,7 @@ func (nodes cluster) measureLoad(ctx context.Context, plan *scenario.Plan, paylo
 	}
 	return cost{
 		CPUUsPerDelivery:  1e6 * cpuSeconds / deliveryCount,
-		IngressPerPayload: receivedBytes / (deliveryCount * float64(payloadSize)),
+		IngressPerPayload: receivedBytes / (deliveryCount * float64(load.payloadSize)),
 		CPUPercent:        100 * cpuSeconds / nodeSeconds,
 		IngressMbitS:      8e-6 * receivedBytes / nodeSeconds,
 		UploadMbitS:       8e-6 * sentBytes / nodeSeconds,

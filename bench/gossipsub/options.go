@@ -16,20 +16,22 @@ const (
 	smallPayloadSize = 200
 	// deliveriesPerCore per second leave GossipSub's cores about half idle.
 	deliveriesPerCore = 500
-	// minDefaultNodeCount gives a node more peers than its mesh holds.
-	minDefaultNodeCount = 16
+	// minDefaultNodeCount keeps the leaves of a broadcast, which need not pull it, a small share of the nodes.
+	minDefaultNodeCount = 40
 	// treesPerSubmission covers the 3 trees of a channel's broadcast, with headroom for the sender's queue.
 	treesPerSubmission = 4
+	// rampUpDuration lets the deliveries reach the offered rate, although a window delays a broadcast by 5 s.
+	rampUpDuration = 10 * time.Second
 	// maxDirectNodeFactor bounds the direct run by default, as a multiple of --nodes.
 	maxDirectNodeFactor = 6
 )
 
 // options are the flags of compare. A zero value selects the default.
 type options struct {
-	Quick          bool          `help:"Take about three minutes: the defaults become 1 round of 10s, the largest size and no direct run."`
+	Quick          bool          `help:"Take about five minutes: the defaults become 1 round of 10s, the largest size and no direct run."`
 	JSON           bool          `name:"json" help:"Print the summary last, as one line of JSON."`
 	Rounds         int           `placeholder:"N" help:"Repetitions of every run (default: 3)."`
-	Nodes          int           `placeholder:"N" help:"Nodes of both systems (default: 2.5 per core at 200/s, at least 16)."`
+	Nodes          int           `placeholder:"N" help:"Nodes of both systems (default: 2.5 per core at 200/s, at least 40)."`
 	Rate           float64       `placeholder:"R" help:"Broadcasts per second (default: 200, or what the cores can carry)."`
 	Sizes          []int         `name:"size" placeholder:"BYTES" help:"Payload sizes. The first gives cpu_ratio and ingress_ratio (default: 4096,200)."`
 	Duration       time.Duration `placeholder:"21s" help:"Measurement interval of each run (default: 21s)."`
@@ -83,6 +85,6 @@ func (options *options) computeTreeCount() float64 {
 func (options *options) buildWorkload(seed int) workload {
 	return workload{
 		nodeCount: options.Nodes, treesPerRound: int(math.Ceil(options.computeTreeCount() / float64(options.Nodes))),
-		rate: options.Rate, payloadSize: options.Sizes[0], duration: options.Duration, seed: seed,
+		rate: options.Rate, payloadSize: options.Sizes[0], rampUp: rampUpDuration, duration: options.Duration, seed: seed,
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -17,8 +18,9 @@ type workload struct {
 	treesPerRound int
 	rate          float64
 	payloadSize   int
-	duration      time.Duration
-	seed          int
+	// The load lasts for rampUp and then for duration, which alone is measured.
+	rampUp, duration time.Duration
+	seed             int
 	// hasChannels puts every broadcast into a channel of channelLength.
 	hasChannels bool
 }
@@ -36,6 +38,7 @@ const (
 // network does not starve gossip. GossipSub has no limit.
 const scenarioFormat = `peers = %d
 seed = %d
+measure_after_s = %f
 
 [parameters]
 %s
@@ -58,8 +61,8 @@ func (load workload) formatScenario() []byte {
 	if load.hasChannels {
 		channelShare = 1
 	}
-	return fmt.Appendf(nil, scenarioFormat, load.nodeCount, load.seed, encoded, load.treesPerRound*config.DefaultUploadMbitsPerSecond,
-		load.duration.Seconds(), load.rate, load.payloadSize, channelShare, channelLength)
+	return fmt.Appendf(nil, scenarioFormat, load.nodeCount, load.seed, load.rampUp.Seconds(), encoded, load.treesPerRound*config.DefaultUploadMbitsPerSecond,
+		(load.rampUp + load.duration).Seconds(), load.rate, load.payloadSize, channelShare, channelLength)
 }
 
 func (load workload) buildPlan() (*scenario.Plan, error) {
@@ -68,4 +71,28 @@ func (load workload) buildPlan() (*scenario.Plan, error) {
 		return nil, err
 	}
 	return parsed.Expand()
+}
+
+// The deliveries of a measurement interval may differ from the offered load by rateTolerance
+// plus three standard deviations of the arrivals, and never by more than maxRateTolerance.
+const (
+	rateTolerance    = 0.05
+	maxRateTolerance = 0.3
+)
+
+// checkDeliveryRate returns an error unless measured describes the rate of load. Otherwise its fixed
+// costs would be divided among the wrong number of deliveries.
+func (load workload) checkDeliveryRate(measured cost) error {
+	if load.rate == 0 {
+		return nil
+	}
+	arrivalCount := load.rate * load.duration.Seconds()
+	if load.hasChannels {
+		arrivalCount /= channelLength
+	}
+	tolerance := min(rateTolerance+3/math.Sqrt(arrivalCount), maxRateTolerance)
+	if rate := measured.computeDeliveryRate(); math.Abs(rate/load.rate-1) > tolerance {
+		return fmt.Errorf("the measurement interval has %.1f deliveries/s per node; expected %g within %.0f%%", rate, load.rate, 100*tolerance)
+	}
+	return nil
 }

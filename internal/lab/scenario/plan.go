@@ -173,6 +173,9 @@ func (scenario *Scenario) Expand() (*Plan, error) {
 	}
 	plan.MeasureFrom = estimateReleaseDelay(scenario.Parameters)
 	plan.MeasureUntil = plan.MeasureFrom + loadDuration
+	if plan.MeasureFrom += scenario.MeasureAfter.Duration(); scenario.MeasureAfter > 0 && plan.MeasureFrom >= plan.MeasureUntil {
+		return nil, fmt.Errorf("measure_after_s is %v; expected less than the phases' %v", scenario.MeasureAfter, loadDuration.Seconds())
+	}
 	plan.DrainStart = plan.MeasureUntil
 	if count := len(plan.Submissions); count > 0 {
 		plan.DrainStart = max(plan.DrainStart, plan.Submissions[count-1].At)

@@ -23,6 +23,7 @@ type Scenario struct {
 	PeersPerHost int         `toml:"peers_per_host"`
 	Scale        Scale       `toml:"scale"`
 	WarmUp       Seconds     `toml:"warm_up_s"`
+	MeasureAfter Seconds     `toml:"measure_after_s"`
 	DrainLimit   Seconds     `toml:"drain_limit_s"`
 	// AllowsPending: a broadcast still pending at the drain limit is no violation.
 	AllowsPending bool `toml:"allow_pending"`

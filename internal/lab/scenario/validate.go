@@ -75,6 +75,7 @@ func (scenario *Scenario) validate(lines keyLines) error {
 	checkNumber(v, "peers_per_host", scenario.PeersPerHost, 1, max(1, scenario.PeerCount))
 	checkChoice(v, "scale", scenario.Scale, ScaleNone, ScaleRate, ScaleTreesPerRound)
 	checkNumber(v, "warm_up_s", scenario.WarmUp, 0, maxSeconds)
+	checkNumber(v, "measure_after_s", scenario.MeasureAfter, 0, maxSeconds)
 	checkNumber(v, "drain_limit_s", scenario.DrainLimit, 0, maxSeconds)
 	checkNumber(v, "large_network_size", scenario.GetLargeNetworkSize(), roster.MinAnonymousMemberCount, roster.MaxMemberCount)
 	v.require(scenario.LargeNetworkSize == nil || scenario.HasLargeNetworkRules, "large_network_size", "needs large_network_rules = true")
