@@ -12,6 +12,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"treecast/internal/format/keys"
 )
@@ -61,6 +62,14 @@ func (invitation Invitation) String() string {
 // ParseInvitation ignores the white space and quotation marks that mail adds, and any text
 // before the invitation. It never quotes text in an error, because text is secret.
 func ParseInvitation(text string) (Invitation, error) {
+	invitation, err := decodeInvitation(text)
+	if err != nil && len(text) <= MaxInvitationSize && (!utf8.ValidString(text) || strings.ContainsRune(text, 0)) {
+		return Invitation{}, errors.New("the invitation's text is not UTF-8; paste it, or save its file as UTF-8")
+	}
+	return invitation, err
+}
+
+func decodeInvitation(text string) (Invitation, error) {
 	if len(text) > MaxInvitationSize {
 		return Invitation{}, fmt.Errorf("the invitation has more than %d bytes", MaxInvitationSize)
 	}

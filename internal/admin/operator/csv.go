@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -72,6 +73,9 @@ func ParseInvitees(input io.Reader) (invitees []Invitee, ignoredHeaders []string
 	if !bytes.Contains(text, []byte("\n")) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n")) // "CSV (Macintosh)"
 	}
+	if err := checkEncoding(text); err != nil {
+		return nil, nil, err
+	}
 	rows, err := findTable(text)
 	if err != nil {
 		return nil, nil, err
@@ -81,8 +85,22 @@ func ParseInvitees(input io.Reader) (invitees []Invitee, ignoredHeaders []string
 			ignoredHeaders = append(ignoredHeaders, header)
 		}
 	}
-	invitees, err = rows.readInvitees()
+	list, err := rows.readList()
+	for _, row := range list {
+		invitees = append(invitees, row.Invitee)
+	}
 	return invitees, ignoredHeaders, err
+}
+
+// checkEncoding also refuses null bytes, which UTF-16 without a byte order mark and a workbook have.
+func checkEncoding(text []byte) error {
+	lineNumber := 0
+	for line := range bytes.Lines(text) {
+		if lineNumber++; !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+			return fmt.Errorf(`line %d is not UTF-8: %.100q; in a spreadsheet, save as "CSV UTF-8"`, lineNumber, bytes.TrimSpace(line))
+		}
+	}
+	return nil
 }
 
 // listCandidates returns a table for each of the first rows that has a name column with
@@ -213,20 +231,23 @@ func countFilled(fields []string) (count int) {
 	return count
 }
 
-func (rows *table) readInvitees() (invitees []Invitee, err error) {
-	lineByName := map[string]int{}
+func (rows *table) readList() (list []listRow, err error) {
+	lineByName, nextLine := map[string]int{}, 0
 	for {
 		fields, err := rows.Read()
 		switch {
-		case errors.Is(err, io.EOF) && len(invitees) == 0:
+		case errors.Is(err, io.EOF) && len(list) == 0:
 			return nil, errors.New("no desk follows the header row")
 		case errors.Is(err, io.EOF):
-			return invitees, nil
+			if err := checkForNotes(list); err != nil {
+				return nil, err
+			}
+			return list, nil
 		case err != nil:
 			return nil, err
 		case countFilled(fields) == 0 || isSameHeader(fields, rows.header):
 			continue
-		case len(invitees) == roster.MaxMemberCount:
+		case len(list) == roster.MaxMemberCount:
 			return nil, fmt.Errorf("the file has more than %d desks", roster.MaxMemberCount)
 		}
 		line, _ := rows.FieldPos(0)
@@ -238,7 +259,10 @@ func (rows *table) readInvitees() (invitees []Invitee, err error) {
 		if firstLine, exists := lineByName[name]; exists {
 			return nil, fmt.Errorf("line %d: the name %q is also on line %d; every desk needs its own", line, invitee.Name, firstLine)
 		}
-		invitees, lineByName[name] = append(invitees, invitee), line
+		row := rows.classifyRow(invitee, fields)
+		row.line, row.followsEmptyRow = line, line > nextLine
+		list, lineByName[name] = append(list, row), line
+		nextLine = line + 1 + strings.Count(strings.Join(fields, ""), "\n")
 	}
 }
 
@@ -246,7 +270,6 @@ func (rows *table) parseRow(fields []string) (Invitee, error) {
 	if len(fields) > len(rows.header) && countFilled(fields[len(rows.header):]) > 0 {
 		return Invitee{}, fmt.Errorf("the row has %d fields and the header %d; put a value that contains %q in quotation marks", len(fields), len(rows.header), rows.Comma)
 	}
-	// Every desk is a vote against the fault bound, so a footer must not become one.
 	if len(fields) == 1 && countFilled(rows.header) > 1 {
 		return Invitee{}, fmt.Errorf("the row %.100q has no separator %q; remove it if it is a note", fields[0], rows.Comma)
 	}

@@ -2,11 +2,15 @@ package operator
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"treecast/internal/admin/enrollment"
 )
 
 const cleanSheet = "name,email,domain,relay\n\"Radio Åbo, Öst\",abo@example.org,,no\nNorth,,Host 1,yes\n"
@@ -113,4 +117,51 @@ func TestVariantsOfTheHeaderAreRecognized(t *testing.T) {
 			t.Errorf("%.30q: got %+v and error %v", sheet, invitees, err)
 		}
 	}
+}
+
+func TestNoteDoesNotBecomeADesk(t *testing.T) {
+	const list = "name,email,relay\nNorth,a@example.org,yes\nSouth,b@example.org,no\n"
+	for sheet, expected := range map[string]string{
+		list + ",,\nUpdated in May,,\n":                    `line 5: "Updated in May"`,
+		list + "Updated in May,,\nAsk the editor,,\n":      `line 4: "Updated in May"`,
+		list + "Total,2,\n":                                `line 4: "Total"`,
+		list + "East,,\n\nUpdated,3 May 2027,\n":           `line 6: "Updated"`,
+		list + ",,\nNewspapers,,\nEast,c@example.org,\n":   `line 5: "Newspapers"`,
+		"name\nNorth\nSouth\n\nUpdated in May\n":           `line 5: "Updated in May"`,
+		"name;domain\nNorth;Host 1\nSouth;\n;\nTotal;2\n":  `line 5: "Total"`,
+		"name,city\nNorth,Oulu\nSouth,Turku\nTwo desks,\n": `line 4: "Two desks"`,
+	} {
+		if invitees, _, err := ParseInvitees(strings.NewReader(sheet)); err == nil || !strings.Contains(err.Error(), expected+" could be a note") {
+			t.Errorf("%q: got %+v and error %v; expected %s", sheet, invitees, err, expected)
+		}
+	}
+	for _, sheet := range []string{
+		list + ",,\nEast,c@example.org,\n", list + "East,,no\n", "name\nNorth\nSouth\nEast\n\n", "name\n\nNorth\n\nSouth\n\nEast\n",
+		"name,email\nEast,\nNorth,a@example.org\nSouth,\n", "name,relay\nNorth,no\nSouth,no\nEast,\n",
+		"name\nNorth\n\nSouth\nEast\n", "name,domain\nNorth,Host 1\nSouth,Host 1\nEast,\n", "name,phone\nNorth,1\nSouth,\"2\n3\"\nEast,4\n",
+	} {
+		if invitees, _, err := ParseInvitees(strings.NewReader(sheet)); err != nil || len(invitees) != 3 {
+			t.Errorf("%q: got %+v and error %v; expected 3 desks", sheet, invitees, err)
+		}
+	}
+}
+
+func TestTextInAnotherEncodingIsNamed(t *testing.T) {
+	for _, sheet := range []string{"name,relay\xa0\nNorth,no\n", "name\xa0\nNorth\n", "name,relay\nNorth,s\xed\n", "n\x00a\x00m\x00e\x00\n\x00"} {
+		_, _, err := ParseInvitees(strings.NewReader(sheet))
+		checkError(t, err, "is not UTF-8")
+	}
+	state := New(t.TempDir())
+	_, err := state.Create(Addresses{Directory: netip.MustParseAddrPort("127.0.0.1:7410")})
+	checkNoError(t, err)
+	// Case folding would turn the invalid byte into this name's replacement character.
+	_, err = state.Invite([]Invitee{{Name: "\ufffdbo"}}, time.Hour, false)
+	checkNoError(t, err)
+	checkError(t, state.Revoke([]string{"\xc5bo"}), "is not UTF-8")
+	_, err = state.Rotate("\xc5bo", time.Hour)
+	checkError(t, err, "is not UTF-8")
+	_, err = ParseOverride("batch_size=\xa020")
+	checkError(t, err, "is not UTF-8")
+	_, err = enrollment.ParseInvitation("\xff\xfet\x00r\x00")
+	checkError(t, err, "is not UTF-8")
 }

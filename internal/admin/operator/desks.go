@@ -165,6 +165,10 @@ func foldName(name string) string {
 
 func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
 
+func newEncodingError(field, text string) error {
+	return fmt.Errorf("the %s %.100q is not UTF-8; set the encoding of the terminal or script to UTF-8", field, text)
+}
+
 // checkField keeps text from controlling a terminal or a spreadsheet.
 func checkField(field, text string) error {
 	isHidden := func(character rune) bool {
@@ -172,7 +176,7 @@ func checkField(field, text string) error {
 	}
 	switch {
 	case !utf8.ValidString(text):
-		return fmt.Errorf("the %s %.100q is not UTF-8; in a spreadsheet, save as \"CSV UTF-8\"", field, text)
+		return newEncodingError(field, text)
 	case utf8.RuneCountInString(text) > maxFieldLength:
 		return fmt.Errorf("the %s %.20q... has more than %d characters", field, text, maxFieldLength)
 	case strings.ContainsFunc(text, isHidden):

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -35,6 +36,8 @@ func ParseOverride(text string) (Override, error) {
 	override := Override{strings.ReplaceAll(strings.TrimSpace(name), "-", "_"), strings.Trim(value, " []")}
 	known := formatParameters(roster.NewDefaultParameters(0))
 	switch {
+	case !utf8.ValidString(text):
+		return override, newEncodingError("argument", text)
 	case !hasValue:
 		return override, fmt.Errorf("%q is not NAME=VALUE", text)
 	case !slices.ContainsFunc(known, override.hasSameName):

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"time"
+	"unicode/utf8"
 
 	"go.etcd.io/bbolt"
 
@@ -218,6 +219,9 @@ func (operator *Operator) ReadNetwork() (network Network, err error) {
 
 // findDesk returns nil if no desk has this name.
 func (registry *registry) findDesk(name string) (*Desk, error) {
+	if !utf8.ValidString(name) {
+		return nil, newEncodingError("name", name)
+	}
 	key := normalizeName(name)
 	encoded := registry.transaction.Bucket(deskBucket).Get(key)
 	if encoded == nil {
