@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -33,6 +35,7 @@ type Client struct {
 	service    Service
 	tlsConfig  *tls.Config
 	httpClient *http.Client
+	lastPath   atomic.Pointer[[2]netip.Addr]
 }
 
 // NewClient returns a Client that accepts only the pinned service. It uses no

@@ -39,7 +39,18 @@ func (client *Client) dialService(ctx context.Context, network string) (*tls.Con
 	if err != nil {
 		return nil, err
 	}
+	client.lastPath.Store(&[2]netip.Addr{getIP(connection.LocalAddr()), getIP(connection.RemoteAddr())})
 	return connection.(*tls.Conn), nil
+}
+
+func getIP(address net.Addr) netip.Addr { return address.(*net.TCPAddr).AddrPort().Addr().Unmap() }
+
+// GetLastPath returns the ends of the latest connection to the service, or zero values before the first.
+func (client *Client) GetLastPath() (local, remote netip.Addr) {
+	if path := client.lastPath.Load(); path != nil {
+		return path[0], path[1]
+	}
+	return local, remote
 }
 
 type controlFunc = func(network, address string, raw syscall.RawConn) error
@@ -67,7 +78,7 @@ func (client *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	}
 	directory := getDirectoryIP(connection.ConnectionState())
 	if !directory.IsValid() ||
-		directory.Is4() == connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().Is4() {
+		directory.Is4() == getIP(connection.RemoteAddr()).Is4() {
 		return connection, nil
 	}
 	network, version := "tcp6", "IPv6"

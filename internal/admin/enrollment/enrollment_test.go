@@ -118,7 +118,7 @@ func TestRelayTestNeedsTheTokenAndBothProtocols(t *testing.T) {
 		address,
 		Secret{},
 	); err == nil ||
-		!strings.Contains(err.Error(), "did not complete") {
+		!strings.Contains(err.Error(), "forwarded to another host or program") {
 		t.Errorf("with a wrong token the error is %v; expected no upload", err)
 	}
 	// This socket keeps the responder from binding the port, and echoes at most 1,000 bytes.

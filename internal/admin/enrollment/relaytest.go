@@ -9,7 +9,10 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/host/datagram"
@@ -23,9 +26,11 @@ const (
 	// The service times the second of two blocks, which follows TCP's slow start.
 	uploadBlockSize = 4 << 20
 	uploadTimeout   = 8 * time.Second
-	dialTimeout     = 3 * time.Second
-	echoTimeout     = 500 * time.Millisecond
-	echoCount       = 4
+	// minUploadSize exceeds the banner or error page of another server. Even a link of 0.1 Mbit/s sends it within uploadTimeout.
+	minUploadSize = 64 << 10
+	dialTimeout   = 3 * time.Second
+	echoTimeout   = 500 * time.Millisecond
+	echoCount     = 4
 )
 
 // Responder is the desk's side of the relay test. It answers only the holder of
@@ -34,8 +39,9 @@ type Responder struct {
 	Token    Secret
 	listener *net.TCPListener
 	// stop ends the echo.
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+	stop       context.CancelFunc
+	workers    sync.WaitGroup
+	wasReached atomic.Bool
 }
 
 // StartResponder holds address until Close. It fails if the port is in use for TCP or UDP.
@@ -54,6 +60,9 @@ func StartResponder(ctx context.Context, address netip.AddrPort) (*Responder, er
 	responder.workers.Go(func() { responder.serveUploads(ctx) })
 	return responder, nil
 }
+
+// WasReached reports whether the service's TCP connection has arrived.
+func (responder *Responder) WasReached() bool { return responder.wasReached.Load() }
 
 // Close releases the port.
 func (responder *Responder) Close() {
@@ -96,6 +105,7 @@ func (responder *Responder) serveUploads(ctx context.Context) {
 		var received Secret
 		_ = connection.SetReadDeadline(time.Now().Add(dialTimeout))
 		if _, err := io.ReadFull(connection, received[:]); err == nil && received == responder.Token {
+			responder.wasReached.Store(true)
 			responder.startEcho(ctx, connection.LocalAddr().(*net.TCPAddr).AddrPort())
 			_ = connection.SetWriteDeadline(time.Now().Add(uploadTimeout))
 			_, _ = io.CopyN(connection, rand.Reader, 2*uploadBlockSize)
@@ -105,40 +115,64 @@ func (responder *Responder) serveUploads(ctx context.Context) {
 }
 
 // UploadError is a failure of MeasureRelay that a busy host at either end can cause too.
-type UploadError struct{ Reason string }
+type UploadError struct {
+	Reason string
+	// IsSilent: nothing arrived, as from another program that waits for a request of its own protocol.
+	IsSilent bool
+}
 
 func (err UploadError) Error() string { return err.Reason }
+
+// unreachableMarker is in every error of MeasureRelay that the forwarding of a port can cause, also in those of earlier releases.
+const unreachableMarker = " from outside"
+
+// IsUnreachableReason reports whether the service's reason for not admitting a relay is that its test got no answer.
+func IsUnreachableReason(reason string) bool { return strings.Contains(reason, unreachableMarker) }
+
+var errNoUpload = errors.New("no upload")
 
 // MeasureRelay is the service's side of the relay test. It returns the upload of
 // the Responder at address in Mbit/s, or why that cannot be a relay.
 func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (float64, error) {
 	connection, err := transport.NewDialer(dialTimeout).DialContext(ctx, "tcp", address.String())
 	if err != nil {
-		return 0, fmt.Errorf("%s does not accept TCP connections from outside", address)
+		return 0, fmt.Errorf("%s does not accept TCP connections"+unreachableMarker, address)
 	}
 	defer connection.Close()
 	rate, err := measureUpload(connection, token)
 	switch {
+	case errors.Is(err, errNoUpload):
+		reason := fmt.Sprintf("%s accepts TCP connections"+unreachableMarker+", but does not answer the upload test; "+
+			"that port is forwarded to another host or program, or the path drops large packets", address)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, UploadError{Reason: reason, IsSilent: true}
+		}
+		return 0, errors.New(reason)
 	case err != nil:
-		return 0, UploadError{fmt.Sprintf("%s did not complete the upload test; a relay needs %d Mbit/s", address, MinRelayMbitsPerSecond)}
+		return 0, UploadError{Reason: fmt.Sprintf("%s did not complete the upload test; a relay needs %d Mbit/s", address, MinRelayMbitsPerSecond)}
 	case rate < MinRelayMbitsPerSecond:
-		return 0, UploadError{fmt.Sprintf("the upload is %.1f Mbit/s; a relay needs %d", rate, MinRelayMbitsPerSecond)}
+		return 0, UploadError{Reason: fmt.Sprintf("the upload is %.1f Mbit/s; a relay needs %d", rate, MinRelayMbitsPerSecond)}
 	case isEchoing(address, token, datagram.MaxSize):
 		return rate, nil
 	case isEchoing(address, token, len(token)):
 		return 0, fmt.Errorf("the path to %s drops UDP datagrams of %d bytes", address, datagram.MaxSize)
 	}
-	return 0, fmt.Errorf("%s does not answer UDP datagrams from outside", address)
+	return 0, fmt.Errorf("%s does not answer UDP datagrams"+unreachableMarker, address)
 }
 
 func measureUpload(connection net.Conn, token Secret) (mbitsPerSecond float64, err error) {
 	_ = connection.SetDeadline(time.Now().Add(uploadTimeout))
-	_, err = connection.Write(token[:])
+	if _, err := connection.Write(token[:]); err != nil {
+		return 0, errNoUpload
+	}
 	// Each read empties the socket. After smaller reads on a busy host, the receive window stays small.
 	block := make([]byte, uploadBlockSize)
 	for blockIndex := 0; blockIndex < 2 && err == nil; blockIndex++ {
 		start := time.Now()
-		_, err = io.ReadFull(connection, block)
+		var size int
+		if size, err = io.ReadFull(connection, block); blockIndex == 0 && size < minUploadSize {
+			return 0, errors.Join(errNoUpload, err)
+		}
 		mbitsPerSecond = 8 * uploadBlockSize / 1e6 / max(time.Since(start), time.Millisecond).Seconds()
 	}
 	return mbitsPerSecond, err

@@ -23,10 +23,19 @@ func (server *server) addUploadRetries(testRelay relayTester) relayTester {
 		deadline := time.Now().Add(uploadRetryTimeout)
 		rate, err := testRelay(ctx, address, token)
 		for errors.As(err, new(enrollment.UploadError)) && time.Now().Before(deadline) && wait.Sleep(ctx, uploadRetryInterval) == nil {
-			if len(server.relayTestPermits) < cap(server.relayTestPermits) {
-				rate, err = testRelay(ctx, address, token)
+			if len(server.relayTestPermits) == cap(server.relayTestPermits) {
+				continue
+			}
+			wasSilent := isSilent(err)
+			if rate, err = testRelay(ctx, address, token); wasSilent && isSilent(err) {
+				break // Load does not explain two tests without an answer.
 			}
 		}
 		return rate, err
 	}
+}
+
+func isSilent(err error) bool {
+	uploadErr, _ := errors.AsType[enrollment.UploadError](err)
+	return uploadErr.IsSilent
 }

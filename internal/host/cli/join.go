@@ -16,12 +16,13 @@ type joinCommand struct {
 	ConfigFlag
 	Relay      *desk.RelayMode `enum:"auto,yes,no" help:"Whether to relay for others, which publishes this host's IP address to all members. auto: if the operator can reach this host and its upload suffices; yes: fail otherwise; no: never. Default: auto, or no for a member that does not relay."`
 	Address    netip.Addr      `placeholder:"IP" help:"The local address at which to relay, if this host has several."`
-	Port       uint16          `placeholder:"P" help:"The TCP and UDP port of a relay. The local API of a new desk takes the next one. Default: 7400."`
+	Port       uint16          `placeholder:"P" help:"The TCP and UDP port at which others reach a relay. The local API of a new desk takes the next one. Default: 7400."`
+	ListenPort uint16          `placeholder:"P" help:"The port of this host to which a router forwards --port. Default: the same, or else 7400."`
 	Invitation string          `arg:"" optional:"" help:"The operator's invitation. Default: standard input."`
 }
 
 func (command *joinCommand) Run() error {
-	options := desk.JoinOptions{ConfigFile: command.Config, Port: command.Port, Address: command.Address.Unmap()}
+	options := desk.JoinOptions{ConfigFile: command.Config, Port: command.Port, ListenPort: command.ListenPort, Address: command.Address.Unmap()}
 	if command.Relay != nil {
 		options.Relay = *command.Relay
 	} else {
@@ -50,6 +51,10 @@ func (command *joinCommand) Run() error {
 		}
 	} else {
 		fmt.Printf("This desk sends and reads, but does not relay for others: %s.\n", result.NonRelayReason)
+		if enrollment.IsUnreachableReason(result.NonRelayReason) && !result.IsRejoin {
+			fmt.Printf("To relay, open the port, and repeat the join with the same invitation "+
+				"before you start the node:\n  treecast join --relay yes%s\n", command.formatFlag())
+		}
 	}
 	if result.IsRejoin {
 		fmt.Println("A running node changes to the new key by itself, and keeps its messages. If none runs, start it:")

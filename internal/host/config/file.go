@@ -28,6 +28,7 @@ type document struct {
 	JoinRelay            string  `toml:"join_relay,omitempty"`
 	JoinPort             uint16  `toml:"join_port,omitempty"`
 	ListenAddress        string  `toml:"listen_address,omitempty"`
+	PortMappingGateway   string  `toml:"port_mapping_gateway,omitempty"`
 	APIAddress           string  `toml:"api_address"`
 	APIToken             string  `toml:"api_token"`
 	RetentionAge         string  `toml:"retention_age"`
@@ -119,6 +120,9 @@ func newDocument(node Node) document {
 	if node.ListenAddress.IsValid() {
 		encoded.ListenAddress = node.ListenAddress.String()
 	}
+	if node.PortMappingGateway.IsValid() {
+		encoded.PortMappingGateway = node.PortMappingGateway.String()
+	}
 	if node.APIAddress.IsValid() {
 		encoded.APIAddress = node.APIAddress.String()
 	}
@@ -136,6 +140,7 @@ func (decoded document) toNode() (Node, error) {
 	err := errors.Join(
 		parseSetting(&node.OperatorKey, "operator_key", decoded.OperatorKey, parseOperatorKey, "64 hexadecimal digits"),
 		parseSetting(&node.ListenAddress, "listen_address", decoded.ListenAddress, parseOptionalAddress, addressExample),
+		parseSetting(&node.PortMappingGateway, "port_mapping_gateway", decoded.PortMappingGateway, parseOptionalIP, `an IP address such as "192.168.1.1"`),
 		parseSetting(&node.APIAddress, "api_address", decoded.APIAddress, parseOptionalAddress, addressExample),
 		parseSetting(&node.RetentionAge, "retention_age", decoded.RetentionAge, time.ParseDuration, `a duration such as "24h"`),
 		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, parseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
@@ -158,6 +163,11 @@ func parseOperatorKey(text string) (keys.OperatorPublic, error) { return parseHe
 func parseOptionalAddress(text string) (address netip.AddrPort, err error) {
 	err = address.UnmarshalText([]byte(text))
 	return address, err
+}
+
+func parseOptionalIP(text string) (ip netip.Addr, err error) {
+	err = ip.UnmarshalText([]byte(text))
+	return ip, err
 }
 
 func parseLogLevel(text string) (level slog.Level, err error) {

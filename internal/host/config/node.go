@@ -47,13 +47,15 @@ type Node struct {
 	JoinAddress   string
 	JoinMinSerial uint64
 	// JoinRelay, "yes" or "no", and JoinPort record the last join as the defaults of the next.
-	// The node does not use them, and their zero values mean unknown.
+	// Their zero values mean unknown.
 	JoinRelay string
 	JoinPort  uint16
 	// ListenAddress is the TCP and UDP address for peers. The zero value selects
 	// the member's roster port, on its roster IP if that is loopback and otherwise
 	// on all interfaces. Set it when a NAT maps the roster address to another port.
 	ListenAddress netip.AddrPort
+	// PortMappingGateway, if valid, is the router that the node asks to forward JoinPort to it.
+	PortMappingGateway netip.Addr
 	// APIAddress is the address of the HTTP API. It must be loopback, because the
 	// API is not encrypted and a submission on the wire would name its sender.
 	APIAddress netip.AddrPort
@@ -117,6 +119,9 @@ func (node Node) Validate() error {
 		return fmt.Errorf("api_token must be at least %d visible ASCII characters, without spaces", MinAPITokenSize)
 	case node.JoinRelay != "" && node.JoinRelay != "yes" && node.JoinRelay != "no":
 		return fmt.Errorf(`join_relay is %q; expected "yes" or "no"`, node.JoinRelay)
+	case node.PortMappingGateway.IsValid() && (!node.PortMappingGateway.Is4() || !node.PortMappingGateway.IsPrivate() || node.JoinPort == 0):
+		return fmt.Errorf("port_mapping_gateway is %s and join_port is %d; expected a private IPv4 address and the relay's port",
+			node.PortMappingGateway, node.JoinPort)
 	case node.RetentionAge < MinRetentionAge:
 		return fmt.Errorf("retention_age is %s; expected at least %s", node.RetentionAge, MinRetentionAge)
 	case node.RetentionBytes < MinRetentionBytes:

@@ -57,15 +57,19 @@ type JoinOptions struct {
 	Relay      RelayMode
 	// Port is 0 for DefaultPort, or for the port of an earlier join.
 	Port uint16
+	// ListenPort is the port of this host to which a router forwards Port. If it is 0, that of listen_address applies, or else Port.
+	ListenPort uint16
 	// Address is the local IP to register for a relay. If it is invalid, a relay keeps
 	// its address while the host has it, and otherwise the system selects one.
 	Address netip.Addr
 
 	// isRelayDefault: the user has not set Relay, although keepRole may have.
 	isRelayDefault bool
-	// listenAddress is that of the configuration. listedPort is the port of the desk's roster entry, or 0.
+	// listenAddress and gateway start as those of the configuration, and become them if the desk relays.
 	listenAddress netip.AddrPort
-	listedPort    uint16
+	gateway       netip.Addr
+	// listedPort is the port of the desk's roster entry, or 0. The others are from the configuration.
+	listedPort, storedListenPort, apiPort uint16
 }
 
 // JoinResult describes a recorded join.
@@ -144,39 +148,18 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err != nil {
 		return JoinResult{}, err
 	}
-	options.isRelayDefault, options.listenAddress = options.Relay == RelayDefault, settings.ListenAddress
-	if isRejoin {
-		options.keepRole(resolved)
+	if err := options.applySettings(resolved, isRejoin); err != nil {
+		return JoinResult{}, err
 	}
-	options.Port = cmp.Or(options.Port, settings.APIAddress.Port()-1)
-	if options.Relay != RelayNo && options.Port == settings.APIAddress.Port() {
-		return JoinResult{}, fmt.Errorf("port is %d, which this desk's api_address has; choose another with --port", options.Port)
-	}
-	response, err := requestJoin(ctx, invitation, member, options)
-	refusal, isRefused := errors.AsType[*enrollment.Refusal](err)
-	if isRefused && strings.HasPrefix(refusal.Reason, enrollment.UsedInvitationPrefix) {
-		// The second release had one draft for all invitations. A used invitation accepts only the key that has used it.
-		earlierDraftFile := resolved.KeyFile + draftInfix
-		if repeated, repeatErr := repeatJoin(ctx, invitation, earlierDraftFile, options); repeatErr == nil {
-			response, draftFile, err, isRefused = repeated, earlierDraftFile, nil, false
-		}
-	}
-	if isRefused && options.Relay == RelayNo {
-		// Until its node has run, a desk may repeat its join with the pending key, and so withdraw its offer to relay.
-		if repeated, repeatErr := repeatJoin(ctx, invitation, GetPendingKeyFile(resolved), options); repeatErr == nil {
-			settings.JoinRelay = string(RelayNo)
-			return JoinResult{repeated, isRejoin}, errors.Join(SaveSettings(options.ConfigFile, settings), os.Remove(draftFile))
-		}
-	}
-	if isRefused && strings.HasPrefix(refusal.Reason, enrollment.RelayRefusalPrefix) {
-		return JoinResult{}, options.explainRelayError(err)
-	}
+	response, keyFile, err := options.redeemInvitation(ctx, invitation, member, resolved)
 	if err != nil {
 		return JoinResult{}, err
 	}
 	settings.JoinAddress, settings.JoinMinSerial = invitation.Address, invitation.MinSerial
-	if settings.JoinRelay = string(RelayNo); response.RelayAddress.IsValid() {
+	settings.JoinRelay, settings.PortMappingGateway = string(RelayNo), netip.Addr{}
+	if response.RelayAddress.IsValid() {
 		settings.JoinRelay, settings.JoinPort = string(RelayYes), response.RelayAddress.Port()
+		settings.ListenAddress, settings.PortMappingGateway = options.listenAddress, options.gateway
 	}
 	if measured := response.UploadMbitsPerSecond; measured > 0 && !isRejoin {
 		settings.UploadMbitsPerSecond = min(
@@ -187,10 +170,70 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err := SaveSettings(options.ConfigFile, settings); err != nil {
 		return JoinResult{}, err
 	}
+	if keyFile == GetPendingKeyFile(resolved) {
+		return JoinResult{response, isRejoin}, os.Remove(draftFile)
+	}
 	if options.isRelayDefault && options.Relay == RelayNo {
 		response.NonRelayReason = enrollment.KeptRoleReason
 	}
-	return JoinResult{response, isRejoin}, replacePendingKey(resolved, draftFile)
+	return JoinResult{response, isRejoin}, replacePendingKey(resolved, keyFile)
+}
+
+// applySettings fills the options that the user has not set, and checks the ports.
+func (options *JoinOptions) applySettings(settings config.Node, isRejoin bool) error {
+	options.isRelayDefault, options.apiPort = options.Relay == RelayDefault, settings.APIAddress.Port()
+	options.listenAddress, options.gateway = settings.ListenAddress, settings.PortMappingGateway
+	if options.storedListenPort = settings.ListenAddress.Port(); options.ListenPort != 0 {
+		options.listenAddress = netip.AddrPortFrom(cmp.Or(settings.ListenAddress.Addr(), netip.IPv4Unspecified()), options.ListenPort)
+	}
+	if isRejoin {
+		options.keepRole(settings)
+	}
+	options.Port = cmp.Or(options.Port, options.apiPort-1)
+	switch {
+	case options.Relay == RelayNo:
+	case options.Port == options.apiPort:
+		return fmt.Errorf("port is %d, which this desk's api_address has; choose another with --port", options.Port)
+	case options.ListenPort == options.apiPort:
+		return fmt.Errorf("--listen-port is %d, which this desk's api_address has; choose another", options.ListenPort)
+	}
+	return nil
+}
+
+// redeemInvitation presents draft, the key of this invitation's draft file, or else a key with which the
+// desk has used the invitation before. It returns the file of the key that the service has recorded.
+func (options *JoinOptions) redeemInvitation(
+	ctx context.Context, invitation enrollment.Invitation, draft keys.MemberPrivate, settings config.Node,
+) (response enrollment.JoinResponse, keyFile string, err error) {
+	keyFile = getDraftKeyFile(settings, invitation)
+	response, err = options.requestJoin(ctx, invitation, draft)
+	var earlierFiles []string
+	isUsed := hasRefusalPrefix(err, enrollment.UsedInvitationPrefix)
+	if isUsed {
+		// The second release had one draft for all invitations. A used invitation accepts only the key that has used it.
+		earlierFiles = append(earlierFiles, settings.KeyFile+draftInfix)
+	}
+	if hasRefusalPrefix(err, "") && options.Relay == RelayNo || isUsed && !options.isRelayDefault {
+		// Until its node has run, a desk may repeat its join with the pending key, and so change its role.
+		earlierFiles = append(earlierFiles, GetPendingKeyFile(settings))
+	}
+	for _, earlierFile := range earlierFiles {
+		repeated, repeatErr := options.repeatJoin(ctx, invitation, earlierFile)
+		isOtherKey := errors.Is(repeatErr, fs.ErrNotExist) || hasRefusalPrefix(repeatErr, "") && !hasRefusalPrefix(repeatErr, enrollment.RelayRefusalPrefix)
+		if !isOtherKey {
+			response, keyFile, err = repeated, earlierFile, repeatErr
+			break
+		}
+	}
+	if hasRefusalPrefix(err, enrollment.RelayRefusalPrefix) {
+		err = options.explainRelayError(err)
+	}
+	return response, keyFile, err
+}
+
+func hasRefusalPrefix(err error, prefix string) bool {
+	refusal, isRefused := errors.AsType[*enrollment.Refusal](err)
+	return isRefused && strings.HasPrefix(refusal.Reason, prefix)
 }
 
 // explainRelayError adds the settings that may have caused err.
@@ -236,17 +279,12 @@ func findListedMember(settings config.Node, rosters []*roster.Roster) (listed ro
 	return listed, serial
 }
 
-func repeatJoin(
-	ctx context.Context,
-	invitation enrollment.Invitation,
-	keyFile string,
-	options JoinOptions,
-) (enrollment.JoinResponse, error) {
+func (options *JoinOptions) repeatJoin(ctx context.Context, invitation enrollment.Invitation, keyFile string) (enrollment.JoinResponse, error) {
 	member, err := config.ReadMemberKey(keyFile)
 	if err != nil {
 		return enrollment.JoinResponse{}, err
 	}
-	return requestJoin(ctx, invitation, member, options)
+	return options.requestJoin(ctx, invitation, member)
 }
 
 func loadOrCreateSettings(
@@ -277,34 +315,4 @@ func loadOrCreateSettings(
 		)
 	}
 	return settings, false, listener.Close()
-}
-
-func requestJoin(
-	ctx context.Context,
-	invitation enrollment.Invitation,
-	member keys.MemberPrivate,
-	options JoinOptions,
-) (enrollment.JoinResponse, error) {
-	service, err := enrollment.NewClient(invitation.Service, member)
-	if err != nil {
-		return enrollment.JoinResponse{}, err
-	}
-	request := enrollment.JoinRequest{Secret: invitation.Secret, Keys: enrollment.MemberKeys(member.Public())}
-	service.Source = enrollment.Source{IP: options.Address, IsRelay: options.Relay != RelayNo}
-	if service.Source.IsRelay {
-		request.Relay = &enrollment.RelayOffer{IsRequired: options.Relay == RelayYes, IsDefault: options.isRelayDefault, ListedPort: options.listedPort}
-		var listenIP netip.Addr // all interfaces, unless the whole network is on loopback
-		if address, _ := netip.ParseAddrPort(invitation.Address); address.Addr().IsLoopback() {
-			listenIP = address.Addr()
-		}
-		// The test must reach the address that the node will bind.
-		if responder, err := enrollment.StartResponder(ctx, cmp.Or(options.listenAddress, netip.AddrPortFrom(listenIP, options.Port))); err == nil {
-			defer responder.Close()
-			request.Relay.Port, request.Relay.Token = options.Port, responder.Token
-		} else if options.Relay == RelayYes && options.listedPort != 0 && options.Port != options.listedPort {
-			// The service would keep listedPort.
-			return enrollment.JoinResponse{}, options.explainRelayError(fmt.Errorf("cannot test port %d: %w", options.Port, err))
-		}
-	}
-	return service.Join(ctx, request)
 }

@@ -1,8 +1,10 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"sync"
 
@@ -11,6 +13,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/host/config"
 	"treecast/internal/host/daemon"
+	"treecast/internal/host/portmap"
 )
 
 // Run runs the node of a configuration file until ctx ends or the node fails. When a
@@ -36,12 +39,14 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 			isInForce <- watcher.waitUntilInForce(runCtx)
 			cancel(nil)
 		}()
+		stopPortMapping := startPortMapping(ctx, settings, options.Logger)
 		err = runWithCurrentKey(runCtx, settings, addObserver(options, func(ctx context.Context, getStatus func() node.Status) {
 			if err := confirmKey(ctx, settings, getStatus, confirmationTimeout); err != nil {
 				cancel(err)
 			}
 		}), watcher)
 		cancel(nil)
+		stopPortMapping()
 		shorter, isShorter := errors.AsType[*shorterRosterError](context.Cause(runCtx))
 		switch isListed := <-isInForce; {
 		case err != nil || ctx.Err() != nil:
@@ -65,6 +70,20 @@ func Run(ctx context.Context, configFile string, options daemon.Options) error {
 		default:
 			return nil
 		}
+	}
+}
+
+// startPortMapping does nothing unless settings has a gateway. stop returns once the mapping is removed.
+func startPortMapping(ctx context.Context, settings config.Node, logger *slog.Logger) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var worker sync.WaitGroup
+	if gateway := settings.PortMappingGateway; gateway.IsValid() {
+		mapping := portmap.Mapping{Gateway: gateway, ExternalPort: settings.JoinPort, InternalPort: cmp.Or(settings.ListenAddress.Port(), settings.JoinPort)}
+		worker.Go(func() { mapping.Maintain(ctx, logger) })
+	}
+	return func() {
+		cancel()
+		worker.Wait()
 	}
 }
 

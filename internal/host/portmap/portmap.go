@@ -1,0 +1,121 @@
+// Package portmap has a router forward a relay's TCP and UDP port, by NAT-PMP or UPnP.
+//
+// Only a Mapping sends anything, and it needs a gateway. FindGateway finds none on a path over loopback
+// or within one link, so a network on one host never contacts a router.
+package portmap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/libp2p/go-netroute"
+
+	"treecast/internal/host/wait"
+)
+
+const (
+	// renewalInterval bounds how long a relay is unreachable after its router has restarted.
+	renewalInterval = 30 * time.Second
+	// leaseDuration bounds how long the port stays open after a crash.
+	leaseDuration = time.Hour
+	// requestTimeout covers three transmissions of a NAT-PMP request, and the second for which SSDP may delay an answer.
+	requestTimeout = 1500 * time.Millisecond
+)
+
+var protocols = []string{"TCP", "UDP"}
+
+// Mapping asks Gateway to forward ExternalPort to InternalPort of this host.
+type Mapping struct {
+	Gateway                    netip.Addr
+	ExternalPort, InternalPort uint16
+}
+
+// mapper applies a Mapping by one protocol. Its methods take one of protocols.
+type mapper interface {
+	addPort(ctx context.Context, protocol string) error
+	removePort(ctx context.Context, protocol string)
+}
+
+// FindGateway returns the next hop toward remote. It returns the zero value unless that and local are private IPv4 addresses.
+func FindGateway(local, remote netip.Addr) netip.Addr {
+	if !local.Is4() || !local.IsPrivate() {
+		return netip.Addr{}
+	}
+	routes, err := netroute.New()
+	if err != nil {
+		return netip.Addr{}
+	}
+	_, nextHop, _, err := routes.Route(remote.AsSlice())
+	if gateway, _ := netip.AddrFromSlice(nextHop.To4()); err == nil && gateway.IsPrivate() {
+		return gateway
+	}
+	return netip.Addr{}
+}
+
+// Add creates the mapping for both protocols or for neither. remove ends it before its lease does.
+func (mapping Mapping) Add(ctx context.Context) (remove func(), err error) {
+	router, err := mapping.findMapper(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return func() { removePorts(ctx, router, protocols) }, nil
+}
+
+// findMapper returns the first mapper that has added the mapping.
+func (mapping Mapping) findMapper(ctx context.Context) (mapper, error) {
+	natPMPErr := addPorts(ctx, natPMPMapper{mapping})
+	if natPMPErr == nil {
+		return natPMPMapper{mapping}, nil
+	}
+	services, upnpErr := discoverUPnP(ctx, mapping)
+	for _, service := range services {
+		if upnpErr = addPorts(ctx, service); upnpErr == nil {
+			return service, nil
+		}
+	}
+	return nil, fmt.Errorf("the router %s has not mapped port %d (NAT-PMP: %w; UPnP: %w)", mapping.Gateway, mapping.ExternalPort, natPMPErr, upnpErr)
+}
+
+var errNoAnswer = errors.New("no answer")
+
+func addPorts(ctx context.Context, router mapper) error {
+	for index, protocol := range protocols {
+		if err := router.addPort(ctx, protocol); err != nil {
+			removePorts(ctx, router, protocols[:index])
+			return err
+		}
+	}
+	return nil
+}
+
+func removePorts(ctx context.Context, router mapper, protocols []string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	for _, protocol := range protocols {
+		router.removePort(ctx, protocol)
+	}
+}
+
+// Maintain keeps the mapping until ctx ends, and then removes it.
+func (mapping Mapping) Maintain(ctx context.Context, logger *slog.Logger) {
+	var router mapper
+	for loggedError := ""; ctx.Err() == nil; _ = wait.Sleep(ctx, renewalInterval) {
+		if router != nil && addPorts(ctx, router) == nil {
+			continue
+		}
+		// A router that has restarted may serve UPnP at another URL.
+		if found, err := mapping.findMapper(ctx); err == nil {
+			router, loggedError = found, ""
+		} else if err.Error() != loggedError && ctx.Err() == nil {
+			loggedError = err.Error()
+			logger.Warn("cannot renew the port mapping", "error", err)
+		}
+	}
+	if router != nil {
+		removePorts(ctx, router, protocols)
+	}
+}

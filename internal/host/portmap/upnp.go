@@ -1,0 +1,120 @@
+package portmap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/huin/goupnp"
+	"github.com/huin/goupnp/httpu"
+	"github.com/huin/goupnp/soap"
+	"github.com/huin/goupnp/ssdp"
+)
+
+const (
+	// Devices of version 2 also answer a search for version 1.
+	gatewayDeviceType = "urn:schemas-upnp-org:device:InternetGatewayDevice:1"
+	// codeOnlyPermanentLeases is the error of a router that accepts no lease but 0.
+	codeOnlyPermanentLeases = 725
+	httpTimeout             = 5 * time.Second
+)
+
+// serviceTypes have the same actions for port mappings.
+var serviceTypes = []string{
+	"urn:schemas-upnp-org:service:WANIPConnection:2",
+	"urn:schemas-upnp-org:service:WANIPConnection:1",
+	"urn:schemas-upnp-org:service:WANPPPConnection:1",
+}
+
+// gatewayClient uses no proxy and follows no redirect, so that a request reaches only the host of its URL.
+var gatewayClient = http.Client{
+	Timeout: httpTimeout, Transport: &http.Transport{DisableKeepAlives: true},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+func init() { goupnp.HTTPClientDefault = &gatewayClient }
+
+// upnpMapper calls one connection service of the gateway.
+type upnpMapper struct {
+	Mapping
+	service *goupnp.Service
+	localIP string
+}
+
+// discoverUPnP returns at least one mapper or an error. Any host on the link can answer the search, so it
+// uses only URLs at the gateway's address.
+func discoverUPnP(ctx context.Context, mapping Mapping) (mappers []mapper, err error) {
+	route, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: mapping.Gateway.AsSlice(), Port: 1}) // It sends nothing.
+	if err != nil {
+		return nil, err
+	}
+	defer route.Close()
+	localIP := route.LocalAddr().(*net.UDPAddr).IP.String()
+	searcher, err := httpu.NewHTTPUClientAddr(localIP)
+	if err != nil {
+		return nil, err
+	}
+	defer searcher.Close()
+	searchCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	responses, _ := ssdp.RawSearch(searchCtx, searcher, gatewayDeviceType, 3) // It returns none after an error.
+	for _, response := range responses {
+		location, err := response.Location()
+		if err != nil || location.Hostname() != mapping.Gateway.String() {
+			continue
+		}
+		root, err := goupnp.DeviceByURLCtx(ctx, location)
+		if err != nil {
+			continue
+		}
+		for _, serviceType := range serviceTypes {
+			for _, service := range root.Device.FindService(serviceType) {
+				if service.ControlURL.URL.Hostname() == location.Hostname() {
+					mappers = append(mappers, upnpMapper{mapping, service, localIP})
+				}
+			}
+		}
+	}
+	if len(mappers) == 0 {
+		return nil, errNoAnswer
+	}
+	return mappers, nil
+}
+
+func (router upnpMapper) addPort(ctx context.Context, protocol string) error {
+	err := router.requestLease(ctx, protocol, leaseDuration)
+	if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault && fault.Detail.UPnPError.Errorcode == codeOnlyPermanentLeases {
+		err = router.requestLease(ctx, protocol, 0)
+	}
+	if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault {
+		return fmt.Errorf("error %d %.60q", fault.Detail.UPnPError.Errorcode, fault.Detail.UPnPError.ErrorDescription)
+	} else if err != nil {
+		return fmt.Errorf("%.200q", err.Error()) // It may quote the router.
+	}
+	return nil
+}
+
+func (router upnpMapper) requestLease(ctx context.Context, protocol string, lease time.Duration) error {
+	return router.performAction(ctx, "AddPortMapping", &struct {
+		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
+	}{
+		NewExternalPort: strconv.Itoa(int(router.ExternalPort)), NewProtocol: protocol,
+		NewInternalPort: strconv.Itoa(int(router.InternalPort)), NewInternalClient: router.localIP,
+		NewEnabled: "1", NewPortMappingDescription: "Treecast", NewLeaseDuration: strconv.Itoa(int(lease.Seconds())),
+	})
+}
+
+func (router upnpMapper) removePort(ctx context.Context, protocol string) {
+	_ = router.performAction(ctx, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{
+		NewExternalPort: strconv.Itoa(int(router.ExternalPort)), NewProtocol: protocol,
+	}) // The lease ends it otherwise.
+}
+
+func (router upnpMapper) performAction(ctx context.Context, action string, arguments any) error {
+	client := soap.SOAPClient{EndpointURL: router.service.ControlURL.URL, HTTPClient: gatewayClient}
+	return client.PerformActionCtx(ctx, router.service.ServiceType, action, arguments, nil)
+}
