@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
 
-	"treecast/internal/host/nodeproof"
+	"treecast/internal/testutil/apitest"
 )
 
 // scriptedResponse with status code 0 closes the connection without an answer.
@@ -37,9 +36,8 @@ var (
 func newScriptedClient(t *testing.T, responses []scriptedResponse) *Client {
 	var mutex sync.Mutex
 	var firstKey string
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := apitest.StartServer(t, "token", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/status" {
-			writer.Header().Set(nodeproof.ProofHeader, nodeproof.Sign("token", request.Header.Get(nodeproof.ChallengeHeader), time.Hour))
 			fmt.Fprint(writer, "{}")
 			return
 		}
@@ -59,7 +57,6 @@ func newScriptedClient(t *testing.T, responses []scriptedResponse) *Client {
 		writer.WriteHeader(response.statusCode)
 		fmt.Fprint(writer, response.body)
 	}))
-	t.Cleanup(server.Close)
 	return New(server.URL, "token")
 }
 

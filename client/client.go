@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
@@ -26,14 +25,12 @@ type Client struct {
 	baseURL    string
 	token      string
 	httpClient *http.Client
-	// nodeAddress is the address in the node's first proof. Behind a tunnel, it differs from that of baseURL.
-	nodeAddress atomic.Pointer[netip.AddrPort]
 }
 
 // New returns a client for the API at baseURL, such as "http://127.0.0.1:7401".
 // A third party that saw a submission would know its sender. So the client ignores proxy
-// settings and redirects, and uses a connection only once its other end has proved that
-// it knows token, which must be the node's api_token, or has a valid certificate for an https URL.
+// settings and redirects, and always uses TLS. For an http URL, the other end must know token,
+// which must be the node's api_token. For an https URL, it needs a valid certificate.
 func New(baseURL, token string) *Client {
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true}
 	client := &Client{

@@ -45,7 +45,9 @@ func TestFollowReconnectsAfterAStall(t *testing.T) {
 }
 
 func TestFollowReturnsErrorsThatNoRepeatCures(t *testing.T) {
-	otherService := httptest.NewServer(http.NotFoundHandler())
+	otherService := httptest.NewUnstartedServer(http.NotFoundHandler())
+	otherService.Config.ReadHeaderTimeout = time.Second // A TLS hello may contain no line feed.
+	otherService.Start()
 	defer otherService.Close()
 	node := newScriptedClient(t, []scriptedResponse{{400, `{"error":"invalid_request"}`}})
 	for name, client := range map[string]*Client{

@@ -2,7 +2,6 @@ package test
 
 import (
 	"flag"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +19,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/host/api"
 	"treecast/internal/host/store"
+	"treecast/internal/testutil/apitest"
 )
 
 var (
@@ -35,8 +35,7 @@ func TestInboxUnderLoad(t *testing.T) {
 	opened, err := store.Open(t.TempDir(), store.Options{RetentionSize: 256 << 20})
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, opened.Close()) })
-	server := httptest.NewServer(api.NewHandler(token, t.TempDir(), idleBackend{}, opened))
-	t.Cleanup(server.Close)
+	server := apitest.StartServer(t, token, api.NewHandler(token, t.TempDir(), idleBackend{}, opened))
 	link, err := client.New(server.URL, token).CreateInboxURL(ctx)
 	checkNoError(t, err)
 	tab := startBrowser(ctx, t)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"slices"
 	"strings"
@@ -26,6 +25,7 @@ import (
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
 	"treecast/internal/host/store"
+	"treecast/internal/testutil/apitest"
 	"treecast/internal/testutil/messagetest"
 )
 
@@ -57,8 +57,7 @@ func startLogServer(t *testing.T) readingFixture {
 	opened, err := store.Open(t.TempDir(), store.Options{RetentionAge: 24 * time.Hour})
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, opened.Close()) })
-	server := httptest.NewServer(api.NewHandler(token, t.TempDir(), idleBackend{}, opened))
-	t.Cleanup(server.Close)
+	server := apitest.StartServer(t, token, api.NewHandler(token, t.TempDir(), idleBackend{}, opened))
 	address := netip.MustParseAddrPort(server.Listener.Addr().String())
 	desk := devnet.Node{Config: config.Node{APIAddress: address, APIToken: token}, Client: client.New(server.URL, token)}
 	return readingFixture{log: opened.Log(), desk: desk, proxy: startAPIProxy(t, desk)}

@@ -20,6 +20,7 @@ import (
 	"treecast/client"
 	"treecast/internal/host/devnet"
 	"treecast/internal/host/envelope"
+	"treecast/internal/testutil/apitest"
 )
 
 // interceptor answers a request in place of node, or passes it on.
@@ -28,8 +29,8 @@ type interceptor func(writer http.ResponseWriter, request *http.Request, node ht
 // outerWriterKey gives an interceptor the http.ResponseWriter outside the envelope.
 type outerWriterKey struct{}
 
-// apiProxy is a tunnel to a node's API whose faults a test controls. It knows the sessions' tokens,
-// so that an interceptor gets the request inside an envelope.
+// apiProxy is a tunnel to a node's API whose faults a test controls. It knows the API's and the sessions' tokens,
+// so that an interceptor gets the request inside TLS or an envelope.
 type apiProxy struct {
 	url       string
 	intercept atomic.Pointer[interceptor]
@@ -47,13 +48,12 @@ func startAPIProxy(t *testing.T, node devnet.Node) *apiProxy {
 	forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	forwarder.ModifyResponse = proxy.recordSession
 	proxy.removeInterceptor()
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := apitest.StartServer(t, node.Config.APIToken, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
 		defer context.AfterFunc(t.Context(), cancel)()
 		proxy.serveRequest(writer, request.WithContext(context.WithValue(ctx, outerWriterKey{}, writer)), forwarder)
 	}))
-	t.Cleanup(server.Close)
 	proxy.url = server.URL
 	return proxy
 }

@@ -45,14 +45,11 @@ func TestStrictSendChecksTheNetworkOfANodeThatWaitedForItsKey(t *testing.T) {
 	desk := startCluster(ctx, t, 5).Nodes[1]
 	proxy := startAPIProxy(t, desk)
 	waiting := api.NewWaitingHandler(desk.Config.APIToken, t.TempDir(), true, func() []client.Warning { return []client.Warning{{Code: client.WarningJoining}} }, daemon.ReadRun)
-	proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
-		if request.Header.Get("Authorization") != "" {
-			node = waiting
-		}
+	proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 		if request.Method == http.MethodPost {
 			proxy.removeInterceptor()
 		}
-		node.ServeHTTP(writer, request)
+		waiting.ServeHTTP(writer, request)
 	})
 	replaceAPIAddress(t, desk.ConfigFile, desk.Config.APIAddress.String(), proxy.url)
 	output, err := exec.CommandContext(ctx, "treecast", "send", "--config", desk.ConfigFile, "--strict", "--idempotency-key", "key", "a tip").CombinedOutput()
@@ -72,11 +69,7 @@ func TestSendRepeatsItsFirstRequest(t *testing.T) {
 	ctx := startParallelTest(t)
 	desk := startCluster(ctx, t, 5).Nodes[1]
 	proxy := startAPIProxy(t, desk)
-	proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
-		if request.Header.Get("Authorization") == "" {
-			node.ServeHTTP(writer, request)
-			return
-		}
+	proxy.setInterceptor("", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		proxy.removeInterceptor()
 		http.Error(writer, `{"error":"unavailable","message":"the node is shutting down"}`, http.StatusServiceUnavailable)
 	})

@@ -9,17 +9,14 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"treecast/client"
-	"treecast/internal/host/nodeproof"
 )
 
 const (
@@ -66,9 +63,7 @@ func getBearerToken(request *http.Request) string {
 type authenticator struct {
 	apiToken    string
 	tokenDigest [sha256.Size]byte
-	// startTime follows the binding of the API's address.
-	startTime time.Time
-	sessions  *sessionTable
+	sessions    *sessionTable
 
 	mutex sync.Mutex
 	// expiryByCodeID holds the unused login codes.
@@ -77,7 +72,7 @@ type authenticator struct {
 
 func newAuthenticator(apiToken, sessionDirectory string) *authenticator {
 	return &authenticator{
-		apiToken: apiToken, tokenDigest: sha256.Sum256([]byte(apiToken)), startTime: time.Now(),
+		apiToken: apiToken, tokenDigest: sha256.Sum256([]byte(apiToken)),
 		sessions: newSessionTable(sessionDirectory), expiryByCodeID: map[string]time.Time{},
 	}
 }
@@ -117,23 +112,6 @@ func (auth *authenticator) signSession(signed session) string {
 	mac := hmac.New(sha256.New, auth.tokenDigest[:])
 	mac.Write([]byte("treecast session " + claims))
 	return claims + hex.EncodeToString(mac.Sum(nil))
-}
-
-// addProof answers the request's challenge, if it has one.
-func (auth *authenticator) addProof(header http.Header, request *http.Request) {
-	nonce := request.Header.Get(nodeproof.ChallengeHeader)
-	if nonce == "" {
-		return
-	}
-	key, uptime := auth.apiToken, time.Since(auth.startTime)
-	if request.Context().Err() != nil {
-		uptime = 0 // A node that is stopping may no longer have its address.
-	}
-	header.Set(nodeproof.ProofHeader, nodeproof.Sign(key, nonce, uptime))
-	header.Set(nodeproof.OwnerHeader, nodeproof.SignOwner(key, nonce, uint32(os.Geteuid())))
-	if address, isTCP := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); isTCP {
-		header.Set(nodeproof.AddressHeader, nodeproof.SignAddress(key, nonce, address.AddrPort()))
-	}
 }
 
 func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {

@@ -15,6 +15,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
+	"treecast/internal/testutil/apitest"
 )
 
 const (
@@ -64,7 +65,7 @@ func newFixture(t *testing.T, backend Backend) *fixture {
 		t.Fatal(err)
 	}
 	handler := NewHandler(testToken, t.TempDir(), backend, opened)
-	server := httptest.NewServer(handler)
+	server := apitest.StartServer(t, testToken, handler)
 	t.Cleanup(func() {
 		server.CloseClientConnections()
 		server.Close()

@@ -108,7 +108,6 @@ func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *htt
 	if err := checkRequestSource(request); err != nil {
 		return err
 	}
-	handler.auth.addProof(writer.Header(), request)
 	endpoint, exists := handler.findRoute(request.URL.Path)
 	if err := handler.auth.checkAccess(request, endpoint.access); err != nil {
 		return err

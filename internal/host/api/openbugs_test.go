@@ -11,17 +11,6 @@ import (
 	"treecast/internal/testutil/knownbug"
 )
 
-func TestListenerOnAStoppedTunnelsPortGetsNoToken(t *testing.T) {
-	listener := newForwarder(t, newFixture(t, &fakeBackend{}).server, "")
-	listener.Start()
-	_ = requestStatus(t, client.New(listener.URL, testToken))
-	var violation error
-	if listener.hasToken.Load() {
-		violation = errors.New("a listener that forwards to the node got the token")
-	}
-	knownbug.ExpectFailure(t, "stopped-tunnel-reveals-token", violation)
-}
-
 // checkRepeatAfterRestart returns an error if a restarted node stores a repeat whose stamp is 20 s old by the wall clock.
 // writeAge is the stamp's age at the write of the outbox that the node has found.
 func checkRepeatAfterRestart(t *testing.T, writeAge time.Duration) error {

@@ -10,6 +10,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/outbox"
+	"treecast/internal/testutil/apitest"
 )
 
 // keylessBackend has no idempotency key, and stores what it is allowed to.
@@ -60,8 +61,7 @@ func TestWaitingNodeDeniesNoStoredBroadcast(t *testing.T) {
 	checkError(t, oldDesk.sendRequest("GET", "/v1/broadcasts/01", ""), 503, client.CodeUnavailable)
 	checkError(t, oldDesk.sendRequest("POST", "/v1/broadcasts", "tip"), 429, client.CodeBusy)
 
-	server := httptest.NewServer(oldDesk.handler)
-	defer server.Close()
+	server := apitest.StartServer(t, testToken, oldDesk.handler)
 	_, err := client.New(server.URL, testToken).Broadcast(t.Context(), client.Submission{Payload: []byte("tip")})
 	if client.GetErrorCode(err) != client.CodeBusy || errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("Broadcast with a new key returned %v; expected only %s", err, client.CodeBusy)

@@ -87,10 +87,6 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return fmt.Errorf("bind the API address: %w", err)
 	}
 	defer func() { _ = daemon.apiListener.Close() }()
-	daemon.apiAddresses = api.NewAddressHistory(config.KeyFile, config.APIAddress)
-	if err := daemon.apiAddresses.RecordAddress(); err != nil {
-		daemon.logger.Warn("cannot record api_address", "error", err)
-	}
 
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
@@ -161,7 +157,6 @@ type daemon struct {
 	rotator          *keyRotator
 	diagnoser        *diagnosis.Diagnoser
 	apiListener      net.Listener
-	apiAddresses     api.AddressHistory
 	apiToken         string
 	sessionDirectory string
 	apiLog           api.LogReader
@@ -203,7 +198,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopHeaderWriter := startWorker(func(ctx context.Context) { daemon.headerFile.writeQueued(ctx, daemon.driver.mixedHeaders) })
 	defer stopHeaderWriter() // after the erasure, which must not wait for it
 	handler := api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog)
-	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiAddresses.FilterChallenges(handler), daemon.logger, fail)
+	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiToken, handler, daemon.logger, fail)
 
 	select {
 	case <-ctx.Done():

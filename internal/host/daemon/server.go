@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"treecast/internal/host/apitls"
 )
 
 const (
@@ -21,14 +23,14 @@ const (
 )
 
 func limitSendBuffer(connection net.Conn, state http.ConnState) {
-	if socket, isTCP := connection.(*net.TCPConn); isTCP && state == http.StateNew {
+	if socket, isTCP := connection.(*apitls.Conn).Conn.(*net.TCPConn); isTCP && state == http.StateNew {
 		_ = socket.SetWriteBuffer(sendBufferSize) // It fails only for a closed connection.
 	}
 }
 
 // startAPIServer serves handler on listener, and calls fail if that ends by
 // itself. stop ends every request's context and waits for the responses.
-func startAPIServer(listener net.Listener, handler http.Handler, logger *slog.Logger, fail func(error)) (stop func()) {
+func startAPIServer(listener net.Listener, token string, handler http.Handler, logger *slog.Logger, fail func(error)) (stop func()) {
 	requestCtx, cancelRequests := context.WithCancelCause(context.Background())
 	server := &http.Server{
 		Handler:           handler,
@@ -41,7 +43,7 @@ func startAPIServer(listener net.Listener, handler http.Handler, logger *slog.Lo
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(apitls.NewListener(listener, token)); !errors.Is(err, http.ErrServerClosed) {
 			fail(fmt.Errorf("serve the API: %w", err))
 		}
 	}()

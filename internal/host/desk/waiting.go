@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/host/api"
+	"treecast/internal/host/apitls"
 	"treecast/internal/host/config"
 	"treecast/internal/host/daemon"
 	"treecast/internal/host/transport"
@@ -21,11 +22,9 @@ func serveWaitingAPI(ctx context.Context, settings config.Node, watcher *keyWatc
 		return fmt.Errorf("bind the API address: %w", err)
 	}
 	hasOutbox := isPresent(settings.KeyFile) || isPresent(settings.DataDir)
-	addresses := api.NewAddressHistory(settings.KeyFile, settings.APIAddress)
-	_ = addresses.RecordAddress() // daemon.Run repeats it, and logs the error.
 	handler := api.NewWaitingHandler(settings.APIToken, settings.KeyFile+api.SessionDirectorySuffix, hasOutbox, watcher.listJoiningWarnings, daemon.ReadRun)
 	server := &http.Server{
-		Handler:           addresses.FilterChallenges(handler),
+		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -39,7 +38,7 @@ func serveWaitingAPI(ctx context.Context, settings config.Node, watcher *keyWatc
 		}
 	}()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	if err := server.Serve(listener); ctx.Err() == nil {
+	if err := server.Serve(apitls.NewListener(listener, settings.APIToken)); ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	return nil

@@ -15,8 +15,8 @@ import (
 
 	"treecast/client"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/apitls"
 	"treecast/internal/host/config"
-	"treecast/internal/host/nodeproof"
 )
 
 // fakeNodeVariable makes the test binary act as a node. Its value is the API address.
@@ -24,11 +24,13 @@ const fakeNodeVariable = "DEVNET_TEST_API_ADDRESS"
 
 func TestMain(m *testing.M) {
 	if address, isNode := os.LookupEnv(fakeNodeVariable); isNode {
-		fmt.Println("fake node failed:", http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			proof := nodeproof.Sign(os.Args[1], request.Header.Get(nodeproof.ChallengeHeader), time.Hour)
-			writer.Header().Set(nodeproof.ProofHeader, proof)
-			fmt.Fprint(writer, `{"ready":true}`)
-		})))
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			err = http.Serve(apitls.NewListener(listener, os.Args[1]), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				fmt.Fprint(writer, `{"ready":true}`)
+			}))
+		}
+		fmt.Println("fake node failed:", err)
 		os.Exit(1)
 	}
 	os.Exit(m.Run())
