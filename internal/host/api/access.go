@@ -61,7 +61,6 @@ func getBearerToken(request *http.Request) string {
 // A session token is "EXPIRY.ID.MAC". It is valid while sessions has its ID, and
 // until the API token changes.
 type authenticator struct {
-	apiToken    string
 	tokenDigest [sha256.Size]byte
 	sessions    *sessionTable
 
@@ -72,8 +71,8 @@ type authenticator struct {
 
 func newAuthenticator(apiToken, sessionDirectory string) *authenticator {
 	return &authenticator{
-		apiToken: apiToken, tokenDigest: sha256.Sum256([]byte(apiToken)),
-		sessions: newSessionTable(sessionDirectory), expiryByCodeID: map[string]time.Time{},
+		tokenDigest: sha256.Sum256([]byte(apiToken)),
+		sessions:    newSessionTable(sessionDirectory), expiryByCodeID: map[string]time.Time{},
 	}
 }
 

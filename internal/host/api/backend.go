@@ -31,6 +31,8 @@ type Backend interface {
 	ListChannels(ctx context.Context) ([]outbox.ChannelSummary, error)
 	// CloseChannel returns once the channel's erasure is durable.
 	CloseChannel(ctx context.Context, name string) (outbox.Closure, error)
+	// StoreUptime returns once every later process will find at least the present uptime in Status.EarlierRuns.
+	StoreUptime(ctx context.Context) error
 	// GetStatus describes the node's health.
 	GetStatus(ctx context.Context) (Status, error)
 }

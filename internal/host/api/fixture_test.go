@@ -29,6 +29,9 @@ type fakeBackend struct {
 	status   Status
 	channels []outbox.ChannelSummary
 	err      error
+	// storedRun is set by StoreUptime, which returns writeErr.
+	storedRun outbox.Run
+	writeErr  error
 
 	mutex       sync.Mutex
 	submissions []outbox.Submission
@@ -48,6 +51,11 @@ func (backend *fakeBackend) GetReceipt(_ context.Context, id message.ID) (outbox
 
 func (backend *fakeBackend) GetStatus(context.Context) (Status, error) {
 	return backend.status, backend.err
+}
+
+func (backend *fakeBackend) StoreUptime(context.Context) error {
+	backend.storedRun = backend.status.Run
+	return backend.writeErr
 }
 
 // fixture is the API over a fakeBackend and a real store.

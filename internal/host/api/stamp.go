@@ -1,8 +1,7 @@
 package api
 
 import (
-	"context"
-	"errors"
+	"crypto/rand"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -34,6 +33,12 @@ type idempotencyStamp struct {
 	// generation is the outbox's. A node that has not opened its data directory has neither this nor endCursor.
 	generation uint64
 	clocks     stampClocks
+	// salt is random, and only the client keeps it. It is empty in the stamp of an earlier release.
+	salt string
+}
+
+func newStamp(endCursor string, generation uint64, status Status) idempotencyStamp {
+	return idempotencyStamp{time.Now(), endCursor, generation, readClocks(status), rand.Text()}
 }
 
 // stampClocks are the readings that a step of the wall clock does not change.
@@ -59,11 +64,14 @@ func readClocks(status Status) stampClocks {
 
 func (stamp idempotencyStamp) String() string {
 	text := fmt.Sprintf("%d.%s.%d", stamp.issuedAt.UnixMilli(), stamp.endCursor, stamp.generation)
-	if clocks := stamp.clocks; clocks != (stampClocks{}) {
+	if clocks := stamp.clocks; clocks != (stampClocks{}) || stamp.salt != "" {
 		text += fmt.Sprintf(".%d.%d.%d", clocks.runID, clocks.uptimeMilliseconds, clocks.networkMilliseconds)
 	}
-	if stamp.clocks.bootChecksum != 0 {
+	if stamp.clocks.bootChecksum != 0 || stamp.salt != "" {
 		text += fmt.Sprintf(".%d", stamp.clocks.bootChecksum)
+	}
+	if stamp.salt != "" {
+		text += "." + stamp.salt
 	}
 	return text
 }
@@ -102,7 +110,7 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 		return nil, nil
 	}
 	// A missing or malformed field fails the comparison.
-	var fields [7]string
+	var fields [8]string
 	copy(fields[:], strings.SplitN(values[0], ".", len(fields)))
 	parseField := func(index, bitSize int) uint64 {
 		value, _ := strconv.ParseUint(fields[index], 10, bitSize)
@@ -110,59 +118,11 @@ func parseStamp(header http.Header) (*idempotencyStamp, error) {
 	}
 	stamp := &idempotencyStamp{
 		time.UnixMilli(int64(parseField(0, 48))), fields[1], parseField(2, 64),
-		stampClocks{parseField(3, 64), parseField(4, 43), parseField(5, 43), parseField(6, 32)},
+		stampClocks{parseField(3, 64), parseField(4, 43), parseField(5, 43), parseField(6, 32)}, fields[7],
 	}
 	if len(values) > 1 || stamp.String() != values[0] || header.Get("Idempotency-Key") == "" {
 		return nil, newError(client.CodeInvalidRequest,
 			"the Idempotency-Stamp header is %.100q; expected one idempotency_stamp of the status, and an Idempotency-Key", values[0])
 	}
 	return stamp, nil
-}
-
-// hasKeysSince reports whether the node still has every idempotency key that it has stored since stamp.
-func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp, status Status) bool {
-	if stamp.endCursor != "" && stamp.generation != handler.log.OutboxGeneration() {
-		return false
-	}
-	// A host that has booted since the stamp may have done so from an image of its disks.
-	if issued := stamp.clocks.bootChecksum; issued != 0 && issued != readClocks(status).bootChecksum {
-		return false
-	}
-	return handler.checkCursor(ctx, stamp.endCursor) == nil && time.Since(stamp.issuedAt) > -clockTolerance &&
-		stamp.measureAge(status) < outbox.AcceptedReceiptLifetime-clockTolerance
-}
-
-// submitOnce is Backend.Submit, except that it stores nothing if an earlier request with stamp may have done so.
-func (handler *handler) submitOnce(
-	ctx context.Context, submission outbox.Submission, stamp *idempotencyStamp, timeout time.Duration,
-) (outbox.Receipt, error) {
-	status, _ := handler.backend.GetStatus(ctx) // Submit has the same error.
-	var storeDeadline time.Time
-	// isAgeUnknown: an earlier run may have answered submission_expired before the wall clock stepped back.
-	var isAgeUnknown bool
-	if stamp != nil {
-		now := readClocks(status)
-		// The deadline has no monotonic reading, which would stand still while the host is suspended.
-		storeDeadline = time.Now().Round(0).Add(maxStoreAge - stamp.measureAge(status))
-		submission.IsLookup = submission.IsLookup || !handler.hasKeysSince(ctx, stamp, status)
-		isAgeUnknown = stamp.clocks.runID != now.runID && stamp.clocks.networkMilliseconds != 0 && now.networkMilliseconds == 0
-	}
-	isLookup := submission.IsLookup
-	submission.IsLookup = isLookup || isAgeUnknown || status.StoreError != nil
-	receipt, err := handler.backend.Submit(ctx, submission, storeDeadline, timeout)
-	if !errors.Is(err, outbox.ErrUnknownKey) {
-		return receipt, err
-	}
-	switch latest, err := handler.backend.GetStatus(ctx); {
-	case err != nil:
-		return receipt, err
-	case isLookup || stamp != nil && !handler.hasKeysSince(ctx, stamp, latest):
-		return receipt, newError(client.CodeOutcomeUnknown,
-			"this node has no record of the idempotency key; it erases a record %s after acceptance", outbox.AcceptedReceiptLifetime)
-	case isAgeUnknown:
-		return receipt, newError(client.CodeUnavailable, "this node has restarted, and cannot tell the stamp's age until it knows the network's time")
-	case status.StoreError != nil && (stamp == nil || time.Now().Before(storeDeadline)):
-		return receipt, &outbox.BusyError{Reason: "this node cannot write its log: " + status.StoreError.Error()}
-	}
-	return receipt, newError(client.CodeSubmissionExpired, "the node did not store the submission within %s, and never will", maxStoreAge)
 }

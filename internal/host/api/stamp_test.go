@@ -36,15 +36,15 @@ func TestOnlyARecentStampOfThisLogStores(t *testing.T) {
 		t.Errorf("the response to a new stamp is %d %s; expected 202", response.Code, response.Body)
 	}
 	formatStamp := func(age time.Duration) string {
-		return idempotencyStamp{time.Now().Add(-age), status.EndCursor, 0, stampClocks{}}.String()
+		return idempotencyStamp{time.Now().Add(-age), status.EndCursor, 0, stampClocks{}, ""}.String()
 	}
-	checkError(t, submit("", formatStamp(maxStoreAge+time.Second)), 409, client.CodeSubmissionExpired)
+	checkError(t, submit("", formatStamp(maxStoreAge+time.Second)), 410, client.CodeOutcomeUnknown)
 	checkError(t, submit("", formatStamp(outbox.AcceptedReceiptLifetime)), 410, client.CodeOutcomeUnknown)
 	checkError(t, submit("", formatStamp(-time.Hour)), 410, client.CodeOutcomeUnknown)
 	checkError(t, submit("?lookup=true", status.IdempotencyStamp), 410, client.CodeOutcomeUnknown)
-	lostLogStamp := idempotencyStamp{time.Now(), newFixture(t, &fakeBackend{}).store.EndCursor(), 0, stampClocks{}}
+	lostLogStamp := idempotencyStamp{time.Now(), newFixture(t, &fakeBackend{}).store.EndCursor(), 0, stampClocks{}, ""}
 	checkError(t, submit("", lostLogStamp.String()), 410, client.CodeOutcomeUnknown)
-	lostOutboxStamp := idempotencyStamp{time.Now(), status.EndCursor, 1, stampClocks{}}
+	lostOutboxStamp := idempotencyStamp{time.Now(), status.EndCursor, 1, stampClocks{}, ""}
 	checkError(t, submit("", lostOutboxStamp.String()), 410, client.CodeOutcomeUnknown)
 	checkError(t, submit("", "now"), 400, client.CodeInvalidRequest)
 	checkError(t, node.sendRequest("POST", "/v1/broadcasts?lookup=true", "tip"), 400, client.CodeInvalidRequest)

@@ -54,7 +54,8 @@ func TestBackwardStepOfTheWallClockMakesNoStampYounger(t *testing.T) {
 		{122 * time.Second, 32 * time.Second, true, false, 410},
 		{122 * time.Second, 32 * time.Second, true, true, 503},
 		{122 * time.Second, 92 * time.Second, true, true, 503},
-		{92 * time.Second, 32 * time.Second, true, false, 409},
+		{92 * time.Second, 32 * time.Second, true, false, 410},
+		{92 * time.Second, 32 * time.Second, false, false, 409},
 		{32 * time.Second, 2 * time.Second, true, false, 202},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -90,7 +91,7 @@ func TestClockStepWithARestartMakesNoStampYounger(t *testing.T) {
 		expectedCode int
 	}{
 		{[]outbox.Run{newRun(1, 3722)}, 410},
-		{[]outbox.Run{newRun(1, 3692)}, 409},
+		{[]outbox.Run{newRun(1, 3692)}, 410},
 		{[]outbox.Run{newRun(1, 3632)}, 202},
 		{[]outbox.Run{newRun(1, 3541), newRun(2, 1)}, 202},
 		{[]outbox.Run{newRun(1, 3541), newRun(2, 122)}, 410},

@@ -17,7 +17,7 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 	}
 	converted := convertStatus(status)
 	converted.HistoryCursor, converted.EndCursor = handler.log.HistoryCursor(), handler.log.EndCursor()
-	converted.IdempotencyStamp = idempotencyStamp{time.Now(), converted.EndCursor, handler.log.OutboxGeneration(), readClocks(status)}.String()
+	converted.IdempotencyStamp = newStamp(converted.EndCursor, handler.log.OutboxGeneration(), status).String()
 	writeJSON(writer, http.StatusOK, converted)
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"treecast/client"
 	"treecast/internal/core/outbox"
@@ -20,7 +19,7 @@ func NewWaitingHandler(token, sessionDirectory string, hasOutbox bool, getWarnin
 		status := client.Status{Warnings: getWarnings(), Counters: map[string]uint64{}}
 		switch {
 		case request.URL.Path == "/v1/status":
-			status.IdempotencyStamp = idempotencyStamp{issuedAt: time.Now(), clocks: readClocks(Status{Run: readRun()})}.String()
+			status.IdempotencyStamp = newStamp("", 0, Status{Run: readRun()}).String()
 			writeJSON(writer, http.StatusOK, status)
 			return nil
 		case hasOutbox && (request.Header.Get("Idempotency-Key") != "" || strings.HasPrefix(request.URL.Path, receiptPathPrefix)):

@@ -43,6 +43,8 @@ type backend struct {
 	editWarnings func([]node.Warning) []node.Warning
 	// earlierRuns is api.Status.EarlierRuns.
 	earlierRuns []outbox.Run
+	// rewriteOutbox is outboxWriter.requestRewrite.
+	rewriteOutbox func(context.Context) error
 	// fail stops the daemon with an error.
 	fail func(error)
 	// lastTurn is closed when the latest submission that waits in confirmTime has reached the core.

@@ -180,6 +180,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		listCauses:     daemon.diagnoser.ListWarnings,
 		editWarnings:   daemon.editWarnings,
 		earlierRuns:    daemon.earlierRuns,
+		rewriteOutbox:  daemon.outboxWriter.requestRewrite,
 	}
 
 	sleeper, err := newSleeper()

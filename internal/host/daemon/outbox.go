@@ -46,6 +46,8 @@ type outboxWriter struct {
 	retryAt time.Time
 	// reported wakes run after a change of reportedAt.
 	reported chan struct{}
+	// rewriteRequests carries the channels that await the result of a further write.
+	rewriteRequests chan chan<- error
 
 	mutex sync.Mutex
 	// reportedAt is when a client first saw the acceptance of a broadcast.
@@ -59,7 +61,7 @@ type outboxWriter struct {
 func newOutboxWriter(driver *driver, stored outbox.Snapshot, writeOutbox func(*outbox.Snapshot) error) *outboxWriter {
 	writer := &outboxWriter{
 		driver: driver, writeOutbox: writeOutbox, stored: &stored,
-		reported: make(chan struct{}, 1), reportedAt: map[message.ID]time.Time{},
+		reported: make(chan struct{}, 1), reportedAt: map[message.ID]time.Time{}, rewriteRequests: make(chan chan<- error),
 	}
 	if !stored.IsFromCleanStop {
 		// A client that has seen an acceptance before a crash does not ask again.
@@ -106,9 +108,27 @@ func (writer *outboxWriter) run(ctx context.Context) {
 			writer.rewrite()
 		case <-writer.startRewriteTimer():
 			writer.rewrite()
+		case result := <-writer.rewriteRequests:
+			writer.rewrite()
+			result <- writer.getError()
 		case <-writer.reported:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// requestRewrite returns the result of a write that begins after the call.
+func (writer *outboxWriter) requestRewrite(ctx context.Context) error {
+	result := make(chan error, 1)
+	select {
+	case writer.rewriteRequests <- result:
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -41,3 +42,6 @@ func (daemon *daemon) writeOutbox(snapshot *outbox.Snapshot) error {
 	withRuns.Runs = listRecentRuns(daemon.earlierRuns, ReadRun())
 	return daemon.store.WriteOutbox(&withRuns)
 }
+
+// StoreUptime implements api.Backend.
+func (backend *backend) StoreUptime(ctx context.Context) error { return backend.rewriteOutbox(ctx) }
