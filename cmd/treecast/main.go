@@ -3,9 +3,17 @@
 package main
 
 import (
+	"fmt"
 	"os"
 
 	"treecast/internal/host/cli"
 )
 
-func main() { os.Exit(cli.Run(os.Args[1:])) }
+func main() { os.Exit(runCommand(os.Args[1:])) }
+
+func runCommand(arguments []string) (exitCode int) {
+	if err := disableCoreDumps(); err != nil {
+		fmt.Fprintln(os.Stderr, "treecast: warning: cannot disable core dumps:", err)
+	}
+	return cli.Run(arguments)
+}

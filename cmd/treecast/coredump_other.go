@@ -1,0 +1,6 @@
+//go:build !linux
+
+package main
+
+// disableCoreDumps does nothing, because only Linux has the dumpable flag.
+func disableCoreDumps() error { return nil }
