@@ -69,7 +69,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log LogReader) 
 		{http.MethodGet, "/v1/channels", accessSession, nil, handler.serveChannelList},
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSession, nil, handler.serveChannelClosure},
 		{http.MethodGet, "/v1/messages", accessSession, []string{"after", "limit", "until", "gaps_only"}, handler.servePage},
-		{http.MethodGet, "/v1/messages/stream", accessSession, []string{"after"}, handler.serveStream},
+		{http.MethodGet, streamPath, accessSession, []string{"after"}, handler.serveStream},
 		{http.MethodGet, "/v1/messages/search", accessSession, []string{"text", "tag", "until", "reorder_until", "limit"}, handler.serveSearch},
 		{http.MethodGet, "/v1/status", accessSession, nil, handler.serveStatus},
 		{http.MethodGet, "/metrics", accessSession, nil, handler.serveMetrics},
@@ -123,7 +123,10 @@ func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *htt
 	if err != nil {
 		return newError(client.CodeInvalidRequest, "%v", err)
 	}
-	return endpoint.serve(writer, request, query)
+	if err = endpoint.serve(writer, request, query); err != nil && endpoint.path == streamPath {
+		return deferStream(writer, err)
+	}
+	return err
 }
 
 func serveOpenAPIDescription(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	writeChunkSize = 32 << 10
 	// keepAliveInterval is the longest silence on a stream.
 	keepAliveInterval = 15 * time.Second
+
+	streamPath = "/v1/messages/stream"
 )
 
 // LogReader reads the durable part of the delivery log. *store.Store implements it.
@@ -146,6 +149,19 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		}
 		entries, cursor, err = handler.waitForBatch(request.Context(), cursor)
 	}
+	return nil
+}
+
+// deferStream answers a temporary refusal of a stream with an empty stream, and returns any other err. By the HTML
+// standard, an EventSource reconnects after the end of a stream, but closes for good at any status other than 200.
+func deferStream(writer http.ResponseWriter, err error) error {
+	refusal := classifyError(err)
+	if refusal.Code != client.CodeBusy && refusal.Code != client.CodeUnavailable {
+		return err
+	}
+	writer.Header().Set("Content-Type", "text/event-stream")
+	// No empty line follows, at which some libraries dispatch an empty event or reset their last event ID.
+	writeBatch(writer, fmt.Appendf(nil, ": %s %q\n", refusal.Code, refusal.Message))
 	return nil
 }
 

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"treecast/client"
+	"treecast/internal/host/store"
+)
+
+type unreadableLog struct{ LogReader }
+
+func (unreadableLog) ReadEntries(string, int) ([]store.Entry, string, error) {
+	return nil, "", errors.New("the cause\ndata: x")
+}
+
+func TestOnlyALastingRefusalClosesAnEventSource(t *testing.T) {
+	newWaitingHandler := func(code string) http.Handler {
+		getWarnings := func() []client.Warning { return []client.Warning{{Code: code, Message: "the cause"}} }
+		return NewWaitingHandler(testToken, t.TempDir(), true, getWarnings, readZeroRun)
+	}
+	for _, handler := range []http.Handler{newWaitingHandler(client.WarningJoining), NewHandler(testToken, t.TempDir(), &fakeBackend{}, unreadableLog{})} {
+		desk := &fixture{handler: handler}
+		response := desk.sendRequest("GET", streamPath, "")
+		body := response.Body.String()
+		isOneComment := strings.HasPrefix(body, ":") && strings.Count(body, "\n") == 1
+		if response.Code != http.StatusOK || response.Header().Get("Content-Type") != "text/event-stream" || !isOneComment || !strings.Contains(body, "the cause") {
+			t.Errorf("the response is %d %q; expected a stream with one comment that names the cause", response.Code, body)
+		}
+		checkError(t, desk.sendRequest("GET", streamPath, "", "Authorization", ""), http.StatusUnauthorized, client.CodeUnauthorized)
+	}
+	revoked := &fixture{handler: newWaitingHandler(client.WarningRevoked)}
+	checkError(t, revoked.sendRequest("GET", streamPath, ""), http.StatusForbidden, client.CodeRevoked)
+}
