@@ -1,0 +1,54 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"treecast/client"
+)
+
+// The nonce file is rolled back in place too, so the node cannot notice the restoration.
+func TestRepeatAfterARollbackIsNoSecondTip(t *testing.T) {
+	ctx := startParallelTest(t)
+	cluster, expected := startCluster(ctx, t, 5), payloadSet{}
+	desk, imageDirectory := cluster.Nodes[1], t.TempDir()
+	expected.broadcastTips(ctx, t, desk, newTip("open", "an earlier tip"))
+	cluster.KillNode(1)
+	checkNoError(t, os.CopyFS(imageDirectory, os.DirFS(desk.Config.DataDir)))
+	contentByPath := map[string][]byte{}
+	for _, suffix := range []string{".nonce", ".watermark"} {
+		content, err := os.ReadFile(desk.Config.KeyFile + suffix)
+		checkNoError(t, err)
+		contentByPath[desk.Config.KeyFile+suffix] = content
+	}
+	restartNode(ctx, t, cluster, 1)
+
+	status, err := desk.Client.GetStatus(ctx)
+	checkNoError(t, err)
+	submissions := []client.Submission{newTip("", "a single tip"), newTip("new", "a first tip"), newTip("open", "a successor")}
+	for index, submission := range submissions {
+		submissions[index].IdempotencyKey, submissions[index].IdempotencyStamp = string(submission.Payload), status.IdempotencyStamp
+	}
+	receipts := expected.storeTips(ctx, t, desk, submissions...)
+	expected.checkDeliveries(ctx, t, cluster.Nodes)
+	cluster.KillNode(1)
+	checkNoError(t, errors.Join(os.RemoveAll(desk.Config.DataDir), os.CopyFS(desk.Config.DataDir, os.DirFS(imageDirectory))))
+	for path, content := range contentByPath {
+		checkNoError(t, os.WriteFile(path, content, 0o600))
+	}
+	restartNode(ctx, t, cluster, 1)
+
+	for index, submission := range submissions {
+		repeat, err := submitUntilAdmitted(ctx, desk, submission, 0)
+		t.Logf("the repeat of %q returned %+v and %v", submission.Payload, repeat, err)
+		switch {
+		case client.GetErrorCode(err) == client.CodeOutcomeUnknown:
+		case err != nil || repeat.ID != receipts[index].ID:
+			t.Errorf("the repeat of %q returned the ID %q and %v; expected %s, or an unknown outcome", submission.Payload, repeat.ID, err, receipts[index].ID)
+		default:
+			waitUntilAccepted(ctx, t, desk, repeat)
+		}
+	}
+	expected.checkDeliveries(ctx, t, cluster.Nodes)
+}
