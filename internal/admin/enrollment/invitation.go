@@ -74,6 +74,9 @@ func decodeInvitation(text string) (Invitation, error) {
 		return Invitation{}, fmt.Errorf("the invitation has more than %d bytes", MaxInvitationSize)
 	}
 	_, body, hasPrefix := strings.Cut(strings.TrimRight(strings.Join(strings.Fields(text), ""), "\"'>“”’»`."), invitationPrefix)
+	if !utf8.ValidString(body) || !hasPrefix && !utf8.ValidString(text) {
+		return Invitation{}, errors.New("the invitation is not UTF-8; paste it, or save it in that encoding")
+	}
 	if !hasPrefix {
 		return Invitation{}, fmt.Errorf("not an invitation: expected text that starts with %q", invitationPrefix)
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"text/tabwriter"
 	"time"
+	"unicode/utf8"
 
 	"treecast/client"
 )
@@ -68,6 +69,8 @@ func (command *channelCloseCommand) Run() error {
 	closure, err := nodeClient.CloseChannel(ctx, command.Name)
 	if code := client.GetErrorCode(err); err != nil && !isNodeDown(err) && (code == "" || code == client.CodeUnavailable) {
 		return fmt.Errorf("the channel may or may not be closed; repeat the command: %w", err)
+	} else if code == client.CodeNotFound && !utf8.ValidString(command.Name) {
+		return fmt.Errorf("the name %q is not UTF-8; pass it in that encoding: %w", command.Name, err)
 	} else if err != nil {
 		return err
 	}

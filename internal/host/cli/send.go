@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -30,7 +31,7 @@ type sendCommand struct {
 	Last           bool          `help:"End the channel with this broadcast, and tell its readers."`
 	IdempotencyKey *singleValue  `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
-	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, a file's name or a small network."`
+	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, text that is not UTF-8, a file's name or a small network."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
 }
@@ -134,6 +135,10 @@ func (command *sendCommand) storeSubmission(ctx context.Context, nodeClient *cli
 }
 
 func (command *sendCommand) listPayloadRisks(payload []byte) (risks []string) {
+	if !utf8.Valid(payload) {
+		risks = append(risks, "the payload is not UTF-8, so readers see some of its bytes as escapes and searches miss them; "+
+			"if it is text, save it as UTF-8")
+	}
 	if characters := invisible.FindCharacters(payload); len(characters) > 0 {
 		risks = append(risks, fmt.Sprintf("the payload has invisible characters, which can identify "+
 			"the copy of a document (%d in all, the first is %U); retype pasted text", len(characters), characters[0]))
@@ -144,7 +149,7 @@ func (command *sendCommand) listPayloadRisks(payload []byte) (risks []string) {
 	return risks
 }
 
-// reportRisks warns of what could reveal the sender or the source. With --strict that is an error.
+// reportRisks warns of what could reveal the sender or the source, or make the tip unreadable. With --strict that is an error.
 func (command *sendCommand) reportRisks(risks []string) error {
 	for _, risk := range risks {
 		printRisk(risk)
