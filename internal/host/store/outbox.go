@@ -195,14 +195,8 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxN
 	if err != nil {
 		return outbox.Snapshot{}, outboxNonces{}, err
 	}
-	var snapshot outbox.Snapshot
 	input, version := &decoder{remaining: body}, readFileVersion(data)
-	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
-		snapshot.Channels = append(snapshot.Channels, decodeChannel(input, version))
-	}
-	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
-		snapshot.Records = append(snapshot.Records, decodeOutboxRecord(network, input, version))
-	}
+	snapshot := decodeOutboxHead(network, input, version)
 	for _, sealed := range decodeList[storedSealedReceipt](input) {
 		snapshot.Sealed = append(snapshot.Sealed, outbox.SealedReceipt(sealed))
 	}
@@ -230,6 +224,16 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxN
 		return outbox.Snapshot{}, outboxNonces{}, err
 	}
 	return snapshot, trailer.Nonces, nil
+}
+
+func decodeOutboxHead(network keys.NetworkID, input *decoder, version uint32) (snapshot outbox.Snapshot) {
+	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
+		snapshot.Channels = append(snapshot.Channels, decodeChannel(input, version))
+	}
+	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
+		snapshot.Records = append(snapshot.Records, decodeOutboxRecord(network, input, version))
+	}
+	return snapshot
 }
 
 func decodeChannel(input *decoder, version uint32) outbox.Channel {

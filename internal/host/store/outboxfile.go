@@ -17,6 +17,8 @@ type outboxState struct {
 	nonces outboxNonces
 	// recordsSize is getRecordsSize of the stored snapshot.
 	recordsSize int
+	// hasMarker: the file with outboxMarkerSuffix may exist.
+	hasMarker bool
 	// generation is read without the mutex, which a slow write holds.
 	generation atomic.Uint64
 }
@@ -41,6 +43,10 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 		return outbox.Snapshot{}, err
 	}
 	snapshot, nonces, err := decodeOutbox(store.log.options.Network, data)
+	_, markerErr := getFileSize(store.log.files, path+outboxMarkerSuffix)
+	if store.outbox.hasMarker = markerErr == nil; store.outbox.hasMarker && errors.Is(err, ErrCorrupt) {
+		snapshot, err = recoverOutbox(store.log.options.Network, data)
+	}
 	if err != nil {
 		return outbox.Snapshot{}, fmt.Errorf("%s: %w", path, err)
 	}
@@ -63,12 +69,29 @@ func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
 	}
 	recordsSize := getRecordsSize(snapshot.Records)
 	err := store.renewOutboxNonce(func(nonces outboxNonces) error {
-		data := encodeOutbox(store.log.options.Network, snapshot, nonces)
-		return replaceWithReserve(store.log.files, filepath.Join(store.directory, outboxName), data, recordsSize > store.outbox.recordsSize)
+		return store.writeOutboxFile(snapshot, nonces, recordsSize > store.outbox.recordsSize)
 	})
 	if err != nil {
 		return fmt.Errorf("write the outbox: %w", err)
 	}
 	store.outbox.recordsSize = recordsSize
+	return nil
+}
+
+// writeOutboxFile replaces the file, or overwrites it if a full disk has left it without a reserve.
+func (store *Store) writeOutboxFile(snapshot *outbox.Snapshot, nonces outboxNonces, addsRecords bool) error {
+	files, network, path := store.log.files, store.log.options.Network, filepath.Join(store.directory, outboxName)
+	err := replaceWithReserve(files, path, encodeOutbox(network, snapshot, nonces), addsRecords)
+	if isDiskFull(err) && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) && !hasReserve(files, path) {
+		store.outbox.hasMarker = true
+		if overwriteErr := overwriteOutbox(files, path, network, *snapshot, nonces); overwriteErr != nil {
+			return fmt.Errorf("%w; in place: %w", err, overwriteErr)
+		}
+	} else if err != nil {
+		return err
+	}
+	if store.outbox.hasMarker {
+		store.outbox.hasMarker = removeIfExists(files, path+outboxMarkerSuffix) != nil
+	}
 	return nil
 }

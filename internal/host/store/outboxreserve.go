@@ -82,6 +82,12 @@ func overwriteWithZeros(files fileSystem, path string) error {
 	return writeAndSync(opened, make([]byte, size), 0)
 }
 
+// hasReserve reports whether the reserve is at least as large as the file at path.
+func hasReserve(files fileSystem, path string) bool {
+	storedSize, _ := getFileSize(files, path) // 0 after an error
+	return fitsReserve(files, path, storedSize)
+}
+
 // fitsReserve reports whether the reserve has room for size bytes, and would regain as much from the file at path.
 func fitsReserve(files fileSystem, path string, size int64) bool {
 	storedSize, _ := getFileSize(files, path) // 0 after an error

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	"treecast/internal/testutil/knownbug"
 )
 
 // alwaysFullFileSystem lets no file grow, as if another program took every freed block.
@@ -43,17 +41,6 @@ func TestErasuresNeedNoFreedBlock(t *testing.T) {
 			t.Errorf("%s holds %q", checked, content)
 		}
 	}
-}
-
-// The second release leaves an outbox without a reserve.
-func TestErasureAfterAnUpgradeNeedsNoFreeSpace(t *testing.T) {
-	path := filepath.Join(t.TempDir(), outboxName)
-	requireNoError(t, os.WriteFile(path, []byte("secret"), fileMode))
-	err := replaceWithReserve(alwaysFullFileSystem{}, path, []byte("erased"), false)
-	if !isDiskFull(err) {
-		requireNoError(t, err)
-	}
-	knownbug.ExpectFailure(t, "upgrade-exceeds-erasure-reserve", err)
 }
 
 func TestCrashDuringAnExchangeKeepsTheReserve(t *testing.T) {

@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"treecast/client"
@@ -14,7 +15,8 @@ func TestRepeatAfterARollbackIsNoSecondTip(t *testing.T) {
 	cluster, expected := startCluster(ctx, t, 5), payloadSet{}
 	desk, imageDirectory := cluster.Nodes[1], t.TempDir()
 	expected.broadcastTips(ctx, t, desk, newTip("open", "an earlier tip"))
-	cluster.KillNode(1)
+	status, err := desk.Client.GetStatus(ctx)
+	checkNoError(t, errors.Join(err, cluster.SignalNode(1, syscall.SIGSTOP)))
 	checkNoError(t, os.CopyFS(imageDirectory, os.DirFS(desk.Config.DataDir)))
 	contentByPath := map[string][]byte{}
 	for _, suffix := range []string{".nonce", ".watermark"} {
@@ -22,10 +24,8 @@ func TestRepeatAfterARollbackIsNoSecondTip(t *testing.T) {
 		checkNoError(t, err)
 		contentByPath[desk.Config.KeyFile+suffix] = content
 	}
-	restartNode(ctx, t, cluster, 1)
+	checkNoError(t, cluster.SignalNode(1, syscall.SIGCONT))
 
-	status, err := desk.Client.GetStatus(ctx)
-	checkNoError(t, err)
 	submissions := []client.Submission{newTip("", "a single tip"), newTip("new", "a first tip"), newTip("open", "a successor")}
 	for index, submission := range submissions {
 		submissions[index].IdempotencyKey, submissions[index].IdempotencyStamp = string(submission.Payload), status.IdempotencyStamp
@@ -41,11 +41,10 @@ func TestRepeatAfterARollbackIsNoSecondTip(t *testing.T) {
 
 	for index, submission := range submissions {
 		repeat, err := submitUntilAdmitted(ctx, desk, submission, 0)
-		t.Logf("the repeat of %q returned %+v and %v", submission.Payload, repeat, err)
 		switch {
-		case client.GetErrorCode(err) == client.CodeOutcomeUnknown:
+		case receipts[index].Sequence > 1 && client.GetErrorCode(err) == client.CodeOutcomeUnknown:
 		case err != nil || repeat.ID != receipts[index].ID:
-			t.Errorf("the repeat of %q returned the ID %q and %v; expected %s, or an unknown outcome", submission.Payload, repeat.ID, err, receipts[index].ID)
+			t.Errorf("the repeat of %q returned the ID %q and %v; expected %s", submission.Payload, repeat.ID, err, receipts[index].ID)
 		default:
 			waitUntilAccepted(ctx, t, desk, repeat)
 		}

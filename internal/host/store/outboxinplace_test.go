@@ -1,0 +1,112 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+	"treecast/internal/testutil/knownbug"
+)
+
+// newUpgradedDisk returns files whose outbox has no reserve, and the snapshot that erases its first channel and record.
+func newUpgradedDisk(t *testing.T) (*memoryFileSystem, outbox.Snapshot) {
+	pending, err := message.Sign(testNetwork, message.ChannelKey{1}, message.Reference{}, 1, bytes.Repeat([]byte("pending "), 512))
+	requireNoError(t, err)
+	snapshot := outbox.Snapshot{
+		Channels: []outbox.Channel{{Name: "secret name"}, {Name: "kept"}},
+		Records: []outbox.Record{
+			{Receipt: outbox.Receipt{ID: message.ID(bytes.Repeat([]byte("secret"), 6)), State: outbox.StateAccepted}},
+			{Receipt: outbox.Receipt{ID: pending.ID(), State: outbox.StatePending}, Message: pending},
+		},
+		Sealed: make([]outbox.SealedReceipt, 128),
+	}
+	files := newMemoryFileSystem()
+	store, _ := openOutbox(t, files)
+	requireNoError(t, store.Close())
+	requireNoError(t, replaceFile(files, testOutboxFile, encodeOutbox(testNetwork, &snapshot, outboxNonces{}), fileMode))
+	return files, outbox.Snapshot{Channels: snapshot.Channels[1:], Records: snapshot.Records[1:]}
+}
+
+// fillDisk lets no empty file get content, and fails every operation after the first successCount.
+func (files *memoryFileSystem) fillDisk(successCount int) {
+	files.setFault(func(called operation, path string) error {
+		if successCount--; successCount < 0 {
+			return errHalted
+		}
+		if called == operationWrite && len(files.cached[path].cached) == 0 {
+			return syscall.EDQUOT // With ENOSPC, half of the data would be written.
+		}
+		return nil
+	})
+}
+
+func TestErasureAfterAnUpgradeNeedsNoFreeSpace(t *testing.T) {
+	files, erased := newUpgradedDisk(t)
+	originalSize := len(files.cached[testOutboxFile].cached)
+	for range 3 {
+		store, stored := openOutbox(t, files)
+		requireEqual(t, "IsRestored", stored.IsRestored, false)
+		files.fillDisk(1000)
+		requireNoError(t, store.WriteOutbox(&erased))
+		killStore(t, store, files)
+		files.losePower(0)
+		for path, node := range files.durable {
+			if strings.Contains(string(node.durable), "secret") || path == testOutboxFile && len(node.durable) > originalSize {
+				t.Fatalf("%s has grown, or still has the erased name or ID", path)
+			}
+		}
+	}
+}
+
+func TestPowerFailuresDuringAnOverwriteLoseNoPendingTip(t *testing.T) {
+	const maxOperationCount = 70
+	original, erased := newUpgradedDisk(t)
+	recoveryCount := 0
+	for seed := range maxOperationCount * 10 {
+		files := original.clone()
+		store, _ := openOutbox(t, files)
+		for round := range 3 {
+			files.fillDisk(seed%maxOperationCount + round*(seed/maxOperationCount-5))
+			_ = store.WriteOutbox(&erased)
+			killStore(t, store, files)
+			files.losePower(uint64(seed + round))
+			var stored outbox.Snapshot
+			if store, stored = openOutbox(t, files); stored.IsRestored {
+				recoveryCount++
+			}
+			if !slices.ContainsFunc(stored.Records, func(record outbox.Record) bool {
+				return bytes.Equal(getMessageBytes(record), erased.Records[0].Message.Bytes())
+			}) {
+				t.Fatalf("seed %d, round %d: the pending tip is lost or altered", seed, round)
+			}
+		}
+		requireNoError(t, store.Close())
+	}
+	if recoveryCount == 0 {
+		t.Error("no power failure has interrupted an overwrite")
+	}
+}
+
+func TestErasureAfterAnUpgradeWithManyPendingTips(t *testing.T) {
+	files, erased := newUpgradedDisk(t)
+	erased.Records, erased.Sealed = slices.Repeat(erased.Records, 5), make([]outbox.SealedReceipt, 128)
+	requireNoError(t, replaceFile(files, testOutboxFile, encodeOutbox(testNetwork, &erased, outboxNonces{}), fileMode))
+	store, _ := openOutbox(t, files)
+	files.fillDisk(1000)
+	err := store.WriteOutbox(&outbox.Snapshot{Records: erased.Records})
+	killStore(t, store, files)
+	knownbug.ExpectFailure(t, "upgrade-exceeds-erasure-reserve", err)
+}
+
+func FuzzRecoverOutbox(f *testing.F) {
+	f.Add(encodeRescueDocument(testNetwork, newSnapshot(2)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if snapshot, err := recoverOutbox(testNetwork, data); err == nil && !snapshot.IsRestored {
+			t.Error("a recovered outbox is not marked as restored")
+		}
+	})
+}
