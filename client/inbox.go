@@ -15,13 +15,27 @@ type Credential struct {
 // CreateInboxURL returns a link that opens the node's web inbox once, within two
 // minutes. It does not contain the API token.
 func (client *Client) CreateInboxURL(ctx context.Context) (string, error) {
-	request, err := client.newRequest(ctx, http.MethodPost, "/v1/login-codes", nil, nil)
-	if err != nil {
-		return "", err
-	}
-	code, err := fetchJSON[Credential](client, request)
+	code, err := client.fetchCredential(ctx, "/v1/login-codes", client.token)
 	if err != nil {
 		return "", err
 	}
 	return client.baseURL + "/#login=" + code.Token, nil
+}
+
+// CreateInboxSession returns a session token for the web inbox.
+func (client *Client) CreateInboxSession(ctx context.Context) (Credential, error) {
+	code, err := client.fetchCredential(ctx, "/v1/login-codes", client.token)
+	if err != nil {
+		return Credential{}, err
+	}
+	return client.fetchCredential(ctx, "/v1/sessions", code.Token)
+}
+
+func (client *Client) fetchCredential(ctx context.Context, path, bearerToken string) (Credential, error) {
+	request, err := client.newRequest(ctx, http.MethodPost, path, nil, nil)
+	if err != nil {
+		return Credential{}, err
+	}
+	request.Header.Set("Authorization", "Bearer "+bearerToken)
+	return fetchJSON[Credential](client, request)
 }

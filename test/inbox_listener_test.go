@@ -91,7 +91,7 @@ func TestInboxBelievesNoRefusalThatIsNotEncrypted(t *testing.T) {
 	f.waitForText("#outcomes", "Outcome unknown.")
 }
 
-func TestInboxGivesNoSessionToAForgedPage(t *testing.T) {
+func TestInboxFromALinkGivesNoSessionToAForgedPage(t *testing.T) {
 	f := startReadingTest(t)
 	f.openPage()
 	f.proxy.setInterceptor("GET /", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {

@@ -36,7 +36,7 @@ type apiProxy struct {
 	intercept atomic.Pointer[interceptor]
 	// isOpaque makes an interceptor get the envelope itself, as any other listener does.
 	isOpaque atomic.Bool
-	// tokenBySession has the values of envelope.SessionHeader as keys.
+	// tokenBySession has the values of envelope.SessionParameter as keys.
 	tokenBySession sync.Map
 }
 
@@ -75,7 +75,7 @@ func (proxy *apiProxy) recordSession(response *http.Response) error {
 
 func (proxy *apiProxy) serveRequest(writer http.ResponseWriter, request *http.Request, node http.Handler) {
 	intercept := *proxy.intercept.Load()
-	token, isKnown := proxy.tokenBySession.Load(request.Header.Get(envelope.SessionHeader))
+	token, isKnown := proxy.tokenBySession.Load(request.URL.Query().Get(envelope.SessionParameter))
 	if !isKnown || proxy.isOpaque.Load() {
 		intercept(writer, request, node)
 		return

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/envelope"
 )
 
 const (
@@ -43,6 +44,9 @@ func checkRequestSource(request *http.Request) error {
 		return newError(client.CodeForbidden, "the Host header is %.100q; expected a loopback IP address or localhost", request.Host)
 	}
 	origin, site := request.Header.Get("Origin"), request.Header.Get("Sec-Fetch-Site")
+	if origin == opaqueOrigin && request.URL.Path == envelope.Path {
+		return nil // The envelope authenticates its sender.
+	}
 	if origin != "" && origin != "http://"+request.Host || site != "" && site != "same-origin" && site != "none" {
 		return newError(client.CodeForbidden, "the request comes from another web page; only the node's own page may use the API")
 	}

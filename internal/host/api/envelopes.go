@@ -10,9 +10,17 @@ import (
 	"treecast/internal/host/envelope"
 )
 
+// opaqueOrigin is the Origin header of a page from a file.
+const opaqueOrigin = "null"
+
 // serveEnvelope handles the enclosed request like any other with that session token.
-func (handler *handler) serveEnvelope(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
-	exchange, err := envelope.OpenRequest(request, handler.auth.signSession(parseSession(request.Header.Get(envelope.SessionHeader))))
+func (handler *handler) serveEnvelope(writer http.ResponseWriter, request *http.Request, query url.Values) error {
+	claimed := parseSession(query.Get(envelope.SessionParameter))
+	exchange, err := envelope.OpenRequest(request, handler.auth.signSession(claimed))
+	// Any site's sandboxed frame has opaqueOrigin too, and must not learn that a node runs here.
+	if err == nil || handler.auth.sessions.hasRecord(claimed.id) {
+		writer.Header().Set("Access-Control-Allow-Origin", opaqueOrigin)
+	}
 	if errors.Is(err, envelope.ErrWrongKey) {
 		return newError(client.CodeUnauthorized, "%v", err)
 	} else if err != nil {

@@ -76,7 +76,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log LogReader) 
 		{http.MethodGet, "/openapi.yaml", accessSession, nil, serveOpenAPIDescription},
 		{http.MethodPost, "/v1/login-codes", accessAPIToken, nil, handler.auth.serveLoginCode},
 		{http.MethodPost, "/v1/sessions", accessPublic, nil, handler.auth.serveSession},
-		{http.MethodPost, envelope.Path, accessPublic, nil, handler.serveEnvelope},
+		{http.MethodPost, envelope.Path, accessPublic, []string{envelope.SessionParameter}, handler.serveEnvelope},
 		{http.MethodGet, "/", accessPublic, nil, serveAsset},
 		{http.MethodGet, "/assets/{name}", accessPublic, nil, serveAsset},
 	}

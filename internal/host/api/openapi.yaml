@@ -115,7 +115,7 @@ paths:
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Takes priority over after.}
       responses:
         "200":
-          description: One event per entry. Its id is the cursor, and its data is the Entry as JSON.
+          description: One event per entry. Its id is the cursor, and its data is the Entry as JSON. A node that cannot serve its log for now ends the stream after a comment.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/messages/search:

@@ -174,6 +174,12 @@ func (table *sessionTable) getPath(stored sessionRecord) string {
 	return filepath.Join(table.directory, stored.getFileName())
 }
 
+func (table *sessionTable) hasRecord(id string) bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.findLocked(id) >= 0
+}
+
 func (table *sessionTable) isValid(claimed session) (bool, error) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

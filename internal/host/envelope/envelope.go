@@ -1,5 +1,5 @@
 // Package envelope carries the web inbox's requests and responses, encrypted under its session
-// token. A browser can reuse a connection to a program that had the node's port earlier.
+// token. A page cannot pin a TLS key, and its browser can reuse a connection to a program that had the node's port earlier.
 package envelope
 
 import (
@@ -18,8 +18,8 @@ import (
 const (
 	// Path is the endpoint of every envelope.
 	Path = "/v1/envelopes"
-	// SessionHeader holds the session token without its MAC.
-	SessionHeader = "Treecast-Session"
+	// SessionParameter holds the session token without its MAC. A header would need a CORS preflight.
+	SessionParameter = "session"
 
 	// requestSize is the size of every request's plaintext, so that a submission looks like a poll.
 	requestSize = 5120

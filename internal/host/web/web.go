@@ -1,4 +1,4 @@
-// Package web holds the inbox page, which a node serves to its desk's browser.
+// Package web holds the inbox page, which a desk's browser gets from a file or from its node.
 // The files in assets are served as they are written, and use only the HTTP API.
 package web
 
@@ -12,10 +12,11 @@ import (
 	"treecast/internal/host/invisible"
 )
 
-// ContentSecurityPolicy lets the page load from and connect to its node alone,
-// forbids every way to turn a string into markup or code, and forbids framing.
-const ContentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+// commonPolicy forbids every source that is not listed, and every way to turn a string into markup or code.
+const commonPolicy = "default-src 'none'; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+// ContentSecurityPolicy lets the served page load from and connect to its node alone, and forbids framing.
+const ContentSecurityPolicy = commonPolicy + "; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; frame-ancestors 'none'"
 
 // patternPath is the one module that has no file. It shares a pattern with "treecast send".
 const patternPath = "/assets/invisible.js"

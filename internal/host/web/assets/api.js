@@ -12,6 +12,10 @@ const POLL_LIMIT = 500;
 // A node that waits for its key answers every read with one of these, until it has joined.
 const WAITING_CODES = ['busy', 'revoked'];
 
+// A page that "treecast inbox" has written to a file has apiUrl and session. A served one has neither.
+const standalone = { ...document.getElementById('standalone')?.dataset };
+document.getElementById('standalone')?.remove();
+
 // The browser would list each request's address, with the IDs of sent tips and the names of channels.
 performance.setResourceTimingBufferSize(0);
 
@@ -53,9 +57,9 @@ export async function fetchJSON(method, path, { query = {}, headers, body, timeo
   const timer = setTimeout(() => controller.abort(new Error('Treecast did not answer')), timeoutMs);
   try {
     const target = `${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
-    const request = await sealRequest(sessionStorage.getItem(SESSION_KEY) ?? 'none', { method, target, headers, body });
+    const request = await sealRequest(standalone.session ?? sessionStorage.getItem(SESSION_KEY) ?? 'none', { method, target, headers, body });
     if (!request) throw new APIError({ error: 'invalid_request', message: 'the channel’s name or the search is too long' });
-    const response = await fetch(request.url, { ...request.options, signal, cache: 'no-store', redirect: 'manual' });
+    const response = await fetch((standalone.apiUrl ?? '') + request.url, { ...request.options, signal, cache: 'no-store', redirect: 'manual' });
     const sealed = await response.arrayBuffer();
     if (response.status >= 500) throw new Error('Treecast did not answer'); // A proxy reports a node that is down in this way.
     const opened = await request.openResponse(sealed);
@@ -104,7 +108,7 @@ export async function pollEntries(cursor, { query, signal, shouldContinue = () =
 // Exchanges the login code in the address, if there is one, for a session token.
 export async function logIn() {
   const loginCode = new URLSearchParams(location.hash.slice(1)).get('login');
-  if (!loginCode) return;
+  if (!loginCode || standalone.session) return;
   history.replaceState(null, '', '/');
   const response = await fetch('/v1/sessions', {
     method: 'POST', headers: { Authorization: `Bearer ${loginCode}` }, signal: AbortSignal.timeout(LOGIN_TIMEOUT_MS), cache: 'no-store',

@@ -28,8 +28,8 @@ export async function sealRequest(token, { method, target, headers, body = new U
   sealed.set(nonce);
   sealed.set(ciphertext, NONCE_SIZE);
   return {
-    url: '/v1/envelopes',
-    options: { method: 'POST', body: sealed, headers: { 'Treecast-Session': token.split('.', 2).join('.') } },
+    url: `/v1/envelopes?session=${token.split('.', 2).join('.')}`,
+    options: { method: 'POST', body: sealed },
     openResponse: (buffer) => openResponse(key, nonce, buffer),
   };
 }
