@@ -11,3 +11,5 @@ the port at the dial. A 403 is reported as `forbidden`.
 **Test.** `TestClientWorksThroughAProxyThatClosesEachConnection`, `TestClientReportsARefusedHost`.
 
 **Cost.** Three connections per request behind such a proxy.
+
+**Later.** [Pinned TLS](client-channel.md) replaced the proof and its tests.

@@ -12,3 +12,5 @@ with an outdated URL was [another bug](bug-outdated-url-reveals-token.md).
 **Test.** `TestListenerAtTheNodesPreviousAddressGetsNoToken`, `TestListenerAtAnotherAddressOfLocalhostGetsNoToken`.
 
 **Cost.** A running client behind a tunnel must be restarted when `api_address` changes.
+
+**Later.** [Pinned TLS](client-channel.md) replaced the proof and its tests.

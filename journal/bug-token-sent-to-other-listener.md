@@ -20,3 +20,5 @@ the impostor. A local user can test guesses of a weak token offline; `join` draw
 
 **Cost.** One round trip per connection. The commands cannot talk to a running node of an earlier release, and the Go client
 needs `api_token` itself, not a session token.
+
+**Later.** [Pinned TLS](client-channel.md) replaced the proof and its tests.

@@ -88,7 +88,7 @@ From reading:
 
 From reading:
 
-- A node without a join service uses other `.nonce`, `.sessions` and `.addresses` files while it runs with its previous key. `RecordAddress` is not repeated after a failure.
+- A node without a join service uses other `.nonce` and `.sessions` files while it runs with its previous key.
 - If `inbox/history` cannot be saved, a restart changes the order under an open search. Gap entries move above the history that they belong to, and a reordered search can return `limit` + 1 entries.
 - `tail` at a joining node exits with 75.
 

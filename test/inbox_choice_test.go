@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 )
 
 func TestInboxAsksForAChannelWhenATipIsAddedToAnotherDraft(t *testing.T) {
@@ -54,8 +53,7 @@ func TestInboxRepeatReopensNoClosedChannel(t *testing.T) {
 			}
 			var requestCount atomic.Int32
 			f.proxy.setInterceptor("POST /v1/broadcasts", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
-				switch count := requestCount.Add(1); {
-				case count == 1:
+				if requestCount.Add(1) == 1 {
 					if isStored {
 						node.ServeHTTP(httptest.NewRecorder(), request)
 					}
@@ -64,8 +62,6 @@ func TestInboxRepeatReopensNoClosedChannel(t *testing.T) {
 					}
 					dropRequest(writer, request, node)
 					return
-				case count > 2: // The stamp is aged, in place of a wait of a minute.
-					request.Header.Set("Idempotency-Stamp", fmt.Sprintf("%d..0", time.Now().Add(-61*time.Second).UnixMilli()))
 				}
 				node.ServeHTTP(writer, request)
 			})

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
@@ -198,8 +197,9 @@ func TestInboxReportsARefusedRepeatAsNotSent(t *testing.T) {
 			}
 			dropRequest(writer, request, node)
 			return
-		case count > 2: // The stamp is aged, in place of a wait of a minute.
-			request.Header.Set("Idempotency-Stamp", fmt.Sprintf("%d..0", time.Now().Add(-61*time.Second).UnixMilli()))
+		case count > 2: // This is the node's answer after a minute.
+			http.Error(writer, `{"error":"submission_expired"}`, http.StatusConflict)
+			return
 		}
 		node.ServeHTTP(writer, request)
 	})

@@ -15,7 +15,7 @@ import uuid
 
 import harness
 
-PAYLOAD = b"The vote is on Friday."
+PAYLOAD = b"The vote is on Friday." * 180  # The proxy recognizes the encrypted submission by its size.
 
 
 def run_check(environment):
@@ -30,7 +30,7 @@ def run_check(environment):
     os.kill(sender.pid, signal.SIGCONT)
 
     def is_forwarded(connection, _data=None):
-        if has_cut.is_set() or not connection.last_request.startswith(b"POST /v1/broadcasts"):
+        if has_cut.is_set() or connection.request_byte_count < len(PAYLOAD):
             return True
         has_cut.set()
         return False

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Another user listens at an address that the node has not recorded, and forwards to the node. It needs root.
+"""Another user listens at the port of a stopped tunnel, and forwards to the node. It needs root.
 
-With --control, the listener runs as a service's account, and must work.
+With --control, the listener runs as a service's account.
 """
 
 import os
@@ -31,10 +31,7 @@ def run_check(environment):
     parent_socket.send(b".")
     has_token = parent_socket.recv(1) == b"\1"
     os.waitpid(child_pid, 0)
-    if not has_token and "belongs to the user ID" not in result.stderr:
-        raise harness.SetupError(f"send failed for another reason: {result.stderr}")
-    is_bug = result.returncode != 0 if environment.is_control else has_token
-    return is_bug, f"the listener got the token: {has_token}; send exited with {result.returncode}: {result.stderr.splitlines()[-1:]}"
+    return has_token or result.returncode != 0, f"the listener got the token: {has_token}; send exited with {result.returncode}: {result.stderr.splitlines()[-1:]}"
 
 
 harness.run_script(run_check)

@@ -18,7 +18,7 @@ import time
 
 from harness import require, run_script, wait_until
 
-PAYLOAD = b"one submission"
+PAYLOAD = b"one submission" * 280  # The proxy recognizes the encrypted submission by its size.
 
 
 class Proxy:
@@ -35,7 +35,7 @@ class Proxy:
     def forward_connection(self, client):
         try:
             with client, socket.create_connection(("127.0.0.1", self.target_port)) as server:
-                drops_answer = False
+                drops_answer, request_byte_count = False, 0
                 while not self.is_down:
                     source = select.select([client, server], [], [])[0][0]
                     data = source.recv(65536)
@@ -44,7 +44,8 @@ class Proxy:
                     if source is server and drops_answer:
                         self.is_down = self.has_dropped = True
                         return
-                    drops_answer = drops_answer or data.startswith(b"POST /v1/broadcasts") and not self.has_dropped
+                    request_byte_count += len(data) if source is client else 0
+                    drops_answer = request_byte_count >= len(PAYLOAD) and not self.has_dropped
                     (server if source is client else client).sendall(data)
         except OSError:
             pass
