@@ -175,6 +175,8 @@ paths:
       operationId: exchangeEnvelope
       summary: Make an encrypted request for the web inbox
       description: Only the node's own page uses this endpoint, and its encoding can change.
+      parameters:
+        - {name: session, in: query, schema: {type: string}, description: The session token without its MAC.}
       security: []
       requestBody:
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
