@@ -10,6 +10,7 @@ Only the whole run's deliveries were checked. And among 20 nodes with 22 trees p
 | Before, 20 nodes at 200/s | 104 | 0.56 |
 | With 10 s of load before the interval, which was expected to suffice | 206 | 0.78 |
 | The same with 40 nodes at 100/s | 106 | 1.15 |
+| The same with 80 nodes at 200/s, on 32 cores | 205 | 1.12 |
 
 **Fix.** Both changes, through the scenario key `measure_after_s` and a higher default of `--nodes`. A run of either system fails if its interval lacks the offered rate,
 and so does an adjusted ingress below 1.

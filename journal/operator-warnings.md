@@ -17,4 +17,11 @@ The three warnings about the directory node's own outbox have left the operator'
 | A shorter timeout | Rejected. It still waits for nothing, and fails a slow start |
 | The service reports `cut_off`: no link or no proven majority for 5 s, or for 30 s after a start, or a diagnosed outage | Chosen |
 
+| `revoke` with three relays, one run each | Before | After |
+|---|---|---|
+| The relays were killed 15 s or more ago | 60 s | 0.1 s |
+| They were killed just now | 60 s | 4.9 s |
+| The service has just started without them | 60 s | 5.1 s |
+| It has just started with them, and `revoke` succeeds | 2.7 s | 2.8 s |
+
 **Tests.** `TestEveryWarningHasOneSampleAndAnAlert`, `TestRevocationDoesNotWaitForAServiceThatIsCutOff`.
