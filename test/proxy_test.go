@@ -20,6 +20,7 @@ import (
 	"treecast/client"
 	"treecast/internal/host/devnet"
 	"treecast/internal/host/envelope"
+	"treecast/internal/testutil/apitest"
 )
 
 // interceptor answers a request in place of node, or passes it on.
@@ -28,14 +29,14 @@ type interceptor func(writer http.ResponseWriter, request *http.Request, node ht
 // outerWriterKey gives an interceptor the http.ResponseWriter outside the envelope.
 type outerWriterKey struct{}
 
-// apiProxy is a tunnel to a node's API whose faults a test controls. It knows the sessions' tokens,
-// so that an interceptor gets the request inside an envelope.
+// apiProxy is a tunnel to a node's API whose faults a test controls. It knows the API's and the sessions' tokens,
+// so that an interceptor gets the request inside TLS or an envelope.
 type apiProxy struct {
 	url       string
 	intercept atomic.Pointer[interceptor]
 	// isOpaque makes an interceptor get the envelope itself, as any other listener does.
 	isOpaque atomic.Bool
-	// tokenBySession has the values of envelope.SessionHeader as keys.
+	// tokenBySession has the values of envelope.SessionParameter as keys.
 	tokenBySession sync.Map
 }
 
@@ -47,13 +48,12 @@ func startAPIProxy(t *testing.T, node devnet.Node) *apiProxy {
 	forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	forwarder.ModifyResponse = proxy.recordSession
 	proxy.removeInterceptor()
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := apitest.StartServer(t, node.Config.APIToken, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
 		defer context.AfterFunc(t.Context(), cancel)()
 		proxy.serveRequest(writer, request.WithContext(context.WithValue(ctx, outerWriterKey{}, writer)), forwarder)
 	}))
-	t.Cleanup(server.Close)
 	proxy.url = server.URL
 	return proxy
 }
@@ -75,7 +75,7 @@ func (proxy *apiProxy) recordSession(response *http.Response) error {
 
 func (proxy *apiProxy) serveRequest(writer http.ResponseWriter, request *http.Request, node http.Handler) {
 	intercept := *proxy.intercept.Load()
-	token, isKnown := proxy.tokenBySession.Load(request.Header.Get(envelope.SessionHeader))
+	token, isKnown := proxy.tokenBySession.Load(request.URL.Query().Get(envelope.SessionParameter))
 	if !isKnown || proxy.isOpaque.Load() {
 		intercept(writer, request, node)
 		return

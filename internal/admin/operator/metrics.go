@@ -1,7 +1,7 @@
 package operator
 
 import (
-	"slices"
+	"fmt"
 
 	"treecast/client"
 	"treecast/internal/host/api"
@@ -10,7 +10,8 @@ import (
 // formatMetrics returns health in the Prometheus text format.
 func formatMetrics(health Health) (buffer []byte) {
 	hasWarning := func(code string) float64 {
-		return api.ConvertBool(slices.ContainsFunc(health.Warnings, func(warning client.Warning) bool { return warning.Code == code }))
+		_, exists := health.findWarning(code)
+		return api.ConvertBool(exists)
 	}
 	canaries := health.Canaries
 	for _, metric := range []struct {
@@ -30,6 +31,7 @@ func formatMetrics(health Health) (buffer []byte) {
 		{api.TypeGauge, "fault_bound_near", "1 if the fault share is at least four fifths of its bound.", hasWarning("fault_bound_near")},
 		{api.TypeGauge, "reachable_ratio", "Share of recent probes that relays answered.", health.ReachableShare},
 		{api.TypeGauge, "excluded_ratio", "Share of relays that the directory leaves out of the pools.", health.ExcludedShare},
+		{api.TypeGauge, "closed_port_ratio", "Share of relays that are online, but that no new peer can reach.", health.ClosedPortShare},
 		{api.TypeGauge, "hop_success_ratio", "Estimated share of cells that survive one hop.", health.HopSuccess},
 		{api.TypeGauge, "broadcasts_per_second", "Recent broadcast rate of the whole network.", health.BroadcastRate},
 		{api.TypeGauge, "admission_ratio", "Share of submissions that is admitted at the current load.", health.AdmissionProbability},
@@ -41,5 +43,19 @@ func formatMetrics(health Health) (buffer []byte) {
 	} {
 		buffer = api.AppendMetric(buffer, metric.valueType, "treecast_operator_"+metric.name, metric.help, metric.value)
 	}
-	return health.Directories.appendMetrics(buffer)
+	return appendWarningMetric(health.Directories.appendMetrics(buffer), health.Warnings)
+}
+
+// appendWarningMetric appends one sample for each distinct code, so a new warning needs no metric of its own.
+// deploy/alerts.yml alerts on every code that it does not exempt.
+func appendWarningMetric(buffer []byte, warnings []client.Warning) []byte {
+	const name = "treecast_operator_warning"
+	buffer = fmt.Appendf(buffer, "# HELP %[1]s 1 for each warning that the operator's status has now.\n# TYPE %[1]s %[2]s\n", name, api.TypeGauge)
+	isAppended := map[string]bool{}
+	for _, warning := range warnings {
+		if !isAppended[warning.Code] {
+			buffer, isAppended[warning.Code] = fmt.Appendf(buffer, "%s{code=%q} 1\n", name, warning.Code), true
+		}
+	}
+	return buffer
 }

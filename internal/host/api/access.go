@@ -9,17 +9,15 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"treecast/client"
-	"treecast/internal/host/nodeproof"
+	"treecast/internal/host/envelope"
 )
 
 const (
@@ -46,6 +44,9 @@ func checkRequestSource(request *http.Request) error {
 		return newError(client.CodeForbidden, "the Host header is %.100q; expected a loopback IP address or localhost", request.Host)
 	}
 	origin, site := request.Header.Get("Origin"), request.Header.Get("Sec-Fetch-Site")
+	if origin == opaqueOrigin && request.URL.Path == envelope.Path {
+		return nil // The envelope authenticates its sender.
+	}
 	if origin != "" && origin != "http://"+request.Host || site != "" && site != "same-origin" && site != "none" {
 		return newError(client.CodeForbidden, "the request comes from another web page; only the node's own page may use the API")
 	}
@@ -64,11 +65,8 @@ func getBearerToken(request *http.Request) string {
 // A session token is "EXPIRY.ID.MAC". It is valid while sessions has its ID, and
 // until the API token changes.
 type authenticator struct {
-	apiToken    string
 	tokenDigest [sha256.Size]byte
-	// startTime follows the binding of the API's address.
-	startTime time.Time
-	sessions  *sessionTable
+	sessions    *sessionTable
 
 	mutex sync.Mutex
 	// expiryByCodeID holds the unused login codes.
@@ -77,8 +75,8 @@ type authenticator struct {
 
 func newAuthenticator(apiToken, sessionDirectory string) *authenticator {
 	return &authenticator{
-		apiToken: apiToken, tokenDigest: sha256.Sum256([]byte(apiToken)), startTime: time.Now(),
-		sessions: newSessionTable(sessionDirectory), expiryByCodeID: map[string]time.Time{},
+		tokenDigest: sha256.Sum256([]byte(apiToken)),
+		sessions:    newSessionTable(sessionDirectory), expiryByCodeID: map[string]time.Time{},
 	}
 }
 
@@ -117,23 +115,6 @@ func (auth *authenticator) signSession(signed session) string {
 	mac := hmac.New(sha256.New, auth.tokenDigest[:])
 	mac.Write([]byte("treecast session " + claims))
 	return claims + hex.EncodeToString(mac.Sum(nil))
-}
-
-// addProof answers the request's challenge, if it has one.
-func (auth *authenticator) addProof(header http.Header, request *http.Request) {
-	nonce := request.Header.Get(nodeproof.ChallengeHeader)
-	if nonce == "" {
-		return
-	}
-	key, uptime := auth.apiToken, time.Since(auth.startTime)
-	if request.Context().Err() != nil {
-		uptime = 0 // A node that is stopping may no longer have its address.
-	}
-	header.Set(nodeproof.ProofHeader, nodeproof.Sign(key, nonce, uptime))
-	header.Set(nodeproof.OwnerHeader, nodeproof.SignOwner(key, nonce, uint32(os.Geteuid())))
-	if address, isTCP := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); isTCP {
-		header.Set(nodeproof.AddressHeader, nodeproof.SignAddress(key, nonce, address.AddrPort()))
-	}
 }
 
 func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {

@@ -15,6 +15,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
+	"treecast/internal/testutil/apitest"
 )
 
 const (
@@ -28,6 +29,9 @@ type fakeBackend struct {
 	status   Status
 	channels []outbox.ChannelSummary
 	err      error
+	// storedRun is set by StoreUptime, which returns writeErr.
+	storedRun outbox.Run
+	writeErr  error
 
 	mutex       sync.Mutex
 	submissions []outbox.Submission
@@ -49,6 +53,11 @@ func (backend *fakeBackend) GetStatus(context.Context) (Status, error) {
 	return backend.status, backend.err
 }
 
+func (backend *fakeBackend) StoreUptime(context.Context) error {
+	backend.storedRun = backend.status.Run
+	return backend.writeErr
+}
+
 // fixture is the API over a fakeBackend and a real store.
 type fixture struct {
 	handler http.Handler
@@ -64,7 +73,7 @@ func newFixture(t *testing.T, backend Backend) *fixture {
 		t.Fatal(err)
 	}
 	handler := NewHandler(testToken, t.TempDir(), backend, opened)
-	server := httptest.NewServer(handler)
+	server := apitest.StartServer(t, testToken, handler)
 	t.Cleanup(func() {
 		server.CloseClientConnections()
 		server.Close()

@@ -33,6 +33,8 @@ type Options struct {
 	SendOffer func(context.Context, rotation.Offer) error
 	// IsKeyRefused is that of diagnosis.Config.
 	IsKeyRefused func(context.Context) bool
+	// RecordPortSurvey is that of diagnosis.Config.
+	RecordPortSurvey func(diagnosis.PortSurvey)
 	// EditWarnings, if not nil, returns the warnings to report in place of the core's.
 	EditWarnings func([]node.Warning) []node.Warning
 	// ObserveStatus, if not nil, runs on a goroutine at each start of the core. It must return when ctx ends.
@@ -86,10 +88,6 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return fmt.Errorf("bind the API address: %w", err)
 	}
 	defer func() { _ = daemon.apiListener.Close() }()
-	daemon.apiAddresses = api.NewAddressHistory(config.KeyFile, config.APIAddress)
-	if err := daemon.apiAddresses.RecordAddress(); err != nil {
-		daemon.logger.Warn("cannot record api_address", "error", err)
-	}
 
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
@@ -136,7 +134,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 
 	daemon.diagnoser, err = diagnosis.New(diagnosis.Config{
 		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, Logger: daemon.logger,
-		GetState: daemon.driver.getRosterAndStatus, IsKeyRefused: options.IsKeyRefused,
+		GetState: daemon.driver.getRosterAndStatus, IsKeyRefused: options.IsKeyRefused, RecordPortSurvey: options.RecordPortSurvey,
 	})
 	if err != nil {
 		return err
@@ -162,7 +160,6 @@ type daemon struct {
 	rotator          *keyRotator
 	diagnoser        *diagnosis.Diagnoser
 	apiListener      net.Listener
-	apiAddresses     api.AddressHistory
 	apiToken         string
 	sessionDirectory string
 	apiLog           api.LogReader
@@ -186,6 +183,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		listCauses:     daemon.diagnoser.ListWarnings,
 		editWarnings:   daemon.editWarnings,
 		earlierRuns:    daemon.earlierRuns,
+		rewriteOutbox:  daemon.outboxWriter.requestRewrite,
 	}
 
 	sleeper, err := newSleeper()
@@ -204,7 +202,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopHeaderWriter := startWorker(func(ctx context.Context) { daemon.headerFile.writeQueued(ctx, daemon.driver.mixedHeaders) })
 	defer stopHeaderWriter() // after the erasure, which must not wait for it
 	handler := api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog)
-	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiAddresses.FilterChallenges(handler), daemon.logger, fail)
+	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiToken, handler, daemon.logger, fail)
 
 	select {
 	case <-ctx.Done():

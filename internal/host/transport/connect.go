@@ -107,7 +107,7 @@ func (transport *Transport) acceptLink(connection *net.TCPConn) {
 }
 
 // authenticatePeer runs the handshake in the role tls.Client or tls.Server. On
-// failure, or after it has answered a check, it closes connection and returns nil.
+// failure, or after it has answered a check or port test, it closes connection and returns nil.
 func (transport *Transport) authenticatePeer(connection *net.TCPConn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *link {
 	ctx, cancel := context.WithTimeout(transport.lifetime, handshakeTimeout)
 	defer cancel()

@@ -27,6 +27,8 @@ func (transport *Transport) findCallHandler(protocol string) func(*tls.Conn) {
 	switch {
 	case protocol == checkProtocol:
 		return transport.answerCheck
+	case protocol == portTestProtocol:
+		return transport.answerPortTest
 	case protocol == operatorProtocol && transport.handleOperator != nil:
 		return func(session *tls.Conn) {
 			_ = session.SetDeadline(time.Now().Add(operatorCallTimeout))
