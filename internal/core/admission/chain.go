@@ -4,27 +4,45 @@ import (
 	"time"
 
 	"treecast/internal/core/follower"
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 )
 
 // usualReplicationLag is the part of the replicated height's lag that the directories' polls and reports cause.
-const usualReplicationLag = 2 * time.Second
+const usualReplicationLag = time.Second
 
-// FollowChain counts the verdicts of the new checkpoints, and updates the probability. Call it several times a second.
-func (meter *Meter) FollowChain(now clock.Instant, followed *follower.Follower) {
-	if epoch := followed.Epoch().Number(); epoch != meter.epoch {
-		meter.epoch, meter.height = epoch, 0
+// chainCursor is what the Meter has counted of the chain and the pool.
+type chainCursor struct {
+	epoch       chain.EpochNumber
+	height      chain.Height
+	pooledCount int
+	// isPoolCurrent: the node has been ready since its last head, so what enters its pool is new.
+	isPoolCurrent bool
+}
+
+// FollowChain counts the new verdicts, and updates the probability. Call it several times a second. The growth
+// of the pool counts too, so that stalled directories neither hide the load nor add to it with their backlog.
+// gossipLag is how long the neighbors' offers wait. It counts only as far as the replicated height lags too.
+func (meter *Meter) FollowChain(now clock.Instant, received *inbox.Inbox, gossipLag time.Duration, isReady bool) {
+	cursor, head := &meter.cursor, received.Chain.Head()
+	if epoch := received.Chain.Epoch().Number(); epoch != cursor.epoch {
+		cursor.epoch, cursor.height = epoch, 0
 	}
-	for _, checkpoint := range followed.ListRecent(meter.height) {
-		for _, listing := range checkpoint.Listings[checkpoint.Listed.Intersect(chain.Range{End: checkpoint.Import.End}).Count():] {
-			meter.RecordBroadcast(listing.ID)
-		}
-		for _, rejection := range checkpoint.Rejections {
-			meter.RecordBroadcast(rejection.ID)
-		}
-		meter.height = checkpoint.Height
+	count := received.CountPooled() - cursor.pooledCount
+	if cursor.isPoolCurrent = cursor.isPoolCurrent && isReady; !cursor.isPoolCurrent {
+		count = min(count, 0)
 	}
-	head := followed.Head()
-	meter.Update(now.Local, max(head.Time.Sub(head.ReplicatedTime)-usualReplicationLag, 0))
+	for _, checkpoint := range received.Chain.ListRecent(cursor.height) {
+		listings := checkpoint.Listings[checkpoint.Listed.Intersect(chain.Range{End: checkpoint.Import.End}).Count():]
+		for _, listing := range listings {
+			meter.signature.recordID(listing.ID)
+		}
+		count += len(listings) + len(checkpoint.Rejections)
+		cursor.height = checkpoint.Height
+		cursor.isPoolCurrent = cursor.isPoolCurrent || now.Network.Sub(checkpoint.Time) < follower.StaleTimeout
+	}
+	cursor.pooledCount = received.CountPooled()
+	meter.broadcastCount += uint64(max(count, 0))
+	meter.update(now.Local, min(gossipLag, max(now.Network.Sub(head.ReplicatedTime)-usualReplicationLag, 0)))
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"treecast/internal/format/chain"
@@ -12,9 +13,12 @@ const (
 	// least minBurstCount, ahead of that rate. The variance of an honest load stays below that.
 	burstDuration = 3 * time.Second
 	minBurstCount = 64
-	// A first token mode is enforced only after graceDuration. Until then the trees of an
-	// honest overload carry no tokens, and dropping them would idle the network.
-	graceDuration = 15 * time.Second
+	// A first token mode is enforced only after graceDuration, or graceBurstDuration's worth of excess. Until
+	// then the trees of an honest overload carry no tokens, and dropping them would idle the network.
+	graceDuration      = 15 * time.Second
+	graceBurstDuration = 25 * time.Second
+	// Tokens stay announced for tailDuration, so that a flood that returns at once drops no honest message.
+	tailDuration = 10 * time.Second
 	// Token mode hides the flood, so it can only end by a timeout. That doubles for a
 	// flood that returns within maxModeDuration.
 	minModeDuration = 20 * time.Second
@@ -38,7 +42,9 @@ type FloodMeter struct {
 	CreditUntil      clock.Network
 	GraceUntil       clock.Network
 	ModeUntil        clock.Network
-	// ModeDuration is 0 before the first flood.
+	// TimeoutAt is ModeUntil without holds.
+	TimeoutAt clock.Network
+	// ModeDuration is 0 if the next flood counts as a first one.
 	ModeDuration time.Duration
 }
 
@@ -48,35 +54,54 @@ func (meter *FloodMeter) Update(now clock.Network, verdictCount, thresholdRate i
 	if thresholdRate == 0 {
 		return chain.TokensOff
 	}
-	rate, elapsed := int64(thresholdRate), min(now.Sub(meter.UpdatedAt), 24*time.Hour)
-	meter.UpdatedAt = now
-	excess := meter.ExcessMilliCount + 1000*int64(verdictCount) - rate*elapsed.Milliseconds()
-	if now > meter.CreditUntil {
+	rate := int64(thresholdRate)
+	excess, tolerated := meter.measureExcess(now, verdictCount, rate), max(rate*burstDuration.Milliseconds(), 1000*minBurstCount)
+	if excess > tolerated || isSaturated {
+		meter.startMode(now)
+	}
+	// A backlog keeps the uplinks busy, so a grace period would only lengthen it, and the timeout starts after it.
+	if isSaturated || excess > tolerated+rate*graceBurstDuration.Milliseconds() {
+		meter.GraceUntil = min(meter.GraceUntil, now)
+	}
+	if isSaturated {
+		meter.TimeoutAt = now.Add(max(meter.ModeDuration, minModeDuration))
+		meter.ModeUntil = max(meter.ModeUntil, meter.TimeoutAt)
+	}
+	if meter.ExcessMilliCount = excess; now >= meter.GraceUntil {
+		meter.ExcessMilliCount = min(excess, tolerated)
+	}
+	switch {
+	case meter.ModeUntil == 0 || now >= meter.ModeUntil.Add(tailDuration):
+		return chain.TokensOff
+	case now < meter.GraceUntil || now >= meter.ModeUntil:
+		return chain.TokensAnnounced
+	}
+	return chain.TokensEnforced
+}
+
+// measureExcess returns the bucket's level with the verdicts of a checkpoint, and settles the credit.
+func (meter *FloodMeter) measureExcess(now clock.Network, verdictCount int, rate int64) int64 {
+	elapsed := min(now.Sub(cmp.Or(meter.UpdatedAt, now)), 24*time.Hour)
+	if meter.UpdatedAt = now; now > meter.CreditUntil {
 		meter.CreditMilliCount = 0
 	}
+	excess := meter.ExcessMilliCount + 1000*int64(verdictCount) - rate*elapsed.Milliseconds()
 	if excess > 0 && meter.CreditMilliCount > 0 || excess < 0 && elapsed > outageDuration {
 		spent := min(excess, meter.CreditMilliCount)
 		meter.CreditMilliCount, meter.CreditUntil = min(meter.CreditMilliCount-spent, 1000*maxCreditCount), now.Add(creditLifetime)
 		excess -= spent
 	}
-	tolerated := max(rate*burstDuration.Milliseconds(), 1000*minBurstCount)
-	if meter.ExcessMilliCount = min(max(excess, 0), tolerated); excess > tolerated || isSaturated {
-		meter.startMode(now)
-	}
-	switch {
-	case now >= meter.ModeUntil:
-		return chain.TokensOff
-	case now < meter.GraceUntil:
-		return chain.TokensAnnounced
-	}
-	return chain.TokensEnforced
+	return max(excess, 0)
 }
 
 // startMode starts token mode, or extends it to holdDuration from now.
 func (meter *FloodMeter) startMode(now clock.Network) {
 	switch {
 	case now < meter.ModeUntil:
-		meter.ModeUntil = max(meter.ModeUntil, now.Add(holdDuration))
+		if meter.ModeUntil = max(meter.ModeUntil, now.Add(holdDuration)); now >= meter.TimeoutAt {
+			meter.ModeDuration = 0 // A load with tokens has held it, which is an overload and no flood.
+		}
+		return
 	case meter.ModeDuration > 0 && now.Sub(meter.ModeUntil) <= maxModeDuration:
 		meter.ModeDuration = min(2*meter.ModeDuration, maxModeDuration)
 		meter.ModeUntil = now.Add(meter.ModeDuration)
@@ -84,4 +109,5 @@ func (meter *FloodMeter) startMode(now clock.Network) {
 		meter.ModeDuration, meter.GraceUntil = minModeDuration, now.Add(graceDuration)
 		meter.ModeUntil = meter.GraceUntil.Add(minModeDuration)
 	}
+	meter.TimeoutAt = meter.ModeUntil
 }

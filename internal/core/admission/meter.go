@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -97,9 +96,7 @@ type Meter struct {
 	backlog       backlog
 	signature     signature
 	sheddingCheck sheddingCheck
-	// epoch and height are those of the latest checkpoint that has been counted.
-	epoch  chain.EpochNumber
-	height chain.Height
+	cursor        chainCursor
 }
 
 // signature counts recent broadcasts, and how many were in the best half, quarter
@@ -168,38 +165,26 @@ func (meter *Meter) GetSubmissionProbability() float64 {
 // GetRate returns the network's recent broadcasts per second.
 func (meter *Meter) GetRate() float64 { return meter.rate }
 
-// HasBacklog reports whether the network's load explains why this node is behind.
-func (meter *Meter) HasBacklog() bool { return meter.backlog.remainingCount > 0 }
+func (meter *Meter) hasBacklog() bool { return meter.backlog.remainingCount > 0 }
 
-// RecordBroadcast takes the ID of each new live broadcast.
-func (meter *Meter) RecordBroadcast(id message.ID) {
-	meter.broadcastCount++
-	meter.signature.count++
+func (s *signature) recordID(id message.ID) {
+	s.count++
 	for index := range priorityCount {
 		for level := range min(bits.LeadingZeros8(id[2*index]), maxSheddingLevel) {
-			meter.signature.favoredCounts[level][index]++
+			s.favoredCounts[level][index]++
 		}
 	}
 }
 
-// DiscardSamples forgets the recent broadcasts, and keeps the probability. What a node
-// receives while it catches up says nothing about the network's load, unless that load
-// made it fall behind.
-func (meter *Meter) DiscardSamples() {
-	if !meter.HasBacklog() {
-		meter.samples, meter.signature = meter.samples[:0], signature{}
-	}
-}
-
-// Update derives the probability anew. Call it at least once a second. lag is how far
+// update derives the probability anew. Call it at least once a second. lag is how far
 // the node is behind its neighbors.
-func (meter *Meter) Update(now clock.Local, lag time.Duration) {
+func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	if !meter.isSampleDue(now) {
 		return
 	}
 	// Shedding keeps the rate moderate, so only its selection shows it to every node.
 	sheddingLevel := meter.signature.takeLevel(int(meter.capacity))
-	if !meter.sheddingCheck.verifyLevel(now, sheddingLevel, meter.rate/meter.capacity) && !meter.HasBacklog() {
+	if !meter.sheddingCheck.verifyLevel(now, sheddingLevel, meter.rate/meter.capacity) && !meter.hasBacklog() {
 		sheddingLevel = 0
 	}
 	broadcastCount := meter.broadcastCount
@@ -217,7 +202,7 @@ func (meter *Meter) Update(now clock.Local, lag time.Duration) {
 	case sheddingLevel >= flashCrowdLevel:
 		meter.handleFlashCrowd(floor)
 		probability = meter.GetProbability()
-	case isCongested || meter.HasBacklog():
+	case isCongested || meter.hasBacklog():
 		probability = max(meter.followBacklog(lag, isCongested), min(floor/meter.submissionFactor, meter.GetProbability()))
 	default:
 		probability = meter.followRate(math.Ldexp(meter.rate, sheddingLevel))
@@ -263,7 +248,7 @@ func (meter *Meter) sumAdmitted(lag time.Duration, updateCount int) (seconds flo
 // it returns the probability that turns the measured demand into the capacity.
 func (meter *Meter) followBacklog(lag time.Duration, isCongested bool) float64 {
 	b, presentSeconds := &meter.backlog, meter.GetProbability()*updateInterval.Seconds()
-	if meter.HasBacklog() {
+	if meter.hasBacklog() {
 		b.admittedSeconds, b.laterSeconds = b.admittedSeconds+presentSeconds, b.laterSeconds+presentSeconds
 		b.arrivedCount += float64(meter.broadcastCount - meter.samples[len(meter.samples)-2].broadcastCount)
 	} else {

@@ -127,23 +127,6 @@ func TestSaturatedUplinksDrainWithoutIdling(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNetworksLoadExplainsALag(t *testing.T) {
-	for lag, expected := range map[time.Duration]bool{12 * time.Second: true, 30 * time.Second: false} {
-		n := newNetwork(t)
-		n.offer(capacity, 20)
-		n.ownLag = 3 * time.Second
-		n.offer(capacity, 1)
-		n.ownLag = lag
-		for range 15 {
-			n.DiscardSamples()
-			n.offer(5*capacity, 1)
-		}
-		if n.HasBacklog() != expected {
-			t.Errorf("lag %v: HasBacklog is %t", lag, !expected)
-		}
-	}
-}
-
 func TestCongestionLowersAdmissionOnlyUnderLoad(t *testing.T) {
 	for demand, isLimited := range map[float64]bool{0.2 * capacity: false, 0.9 * capacity: true} {
 		n := newNetwork(t)
@@ -230,20 +213,6 @@ func TestCongestionAfterAFlashCrowdLowersSubmissionsToTheFloor(t *testing.T) {
 	n.ownLag = 3 * time.Second
 	if n.offer(capacity, 1); n.GetSubmissionProbability() > 1.01*capacity/treesPerSecond {
 		t.Errorf("%v of the submissions are admitted", n.GetSubmissionProbability())
-	}
-}
-
-func TestDiscardedBacklogIsNoOverload(t *testing.T) {
-	n := newNetwork(t)
-	n.offer(1, 10)
-	n.broadcastCount = 20 * capacity
-	n.inFlight = make([]float64, len(n.inFlight))
-	for range 3 {
-		n.DiscardSamples()
-		n.offer(1, 1)
-	}
-	if n.offer(1, 10); n.GetProbability() != 1 {
-		t.Errorf("the probability is %v after catching up; expected 1", n.GetProbability())
 	}
 }
 

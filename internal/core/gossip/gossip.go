@@ -71,7 +71,8 @@ type Gossip struct {
 	replyLatency time.Duration
 	// recentBodyCount is about the number of bodies received in the last requestHorizon.
 	recentBodyCount float64
-	// isBacklogged and isSaturated are as of the last sweep.
+	// lag, isBacklogged and isSaturated are as of the last sweep.
+	lag                       time.Duration
 	isBacklogged, isSaturated bool
 
 	nextSweepAt    clock.Local

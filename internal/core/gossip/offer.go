@@ -137,11 +137,31 @@ func (gossip *Gossip) renewIntake(now clock.Local) {
 
 // measureBacklog runs once per sweep.
 func (gossip *Gossip) measureBacklog(now clock.Local) {
+	gossip.lag = gossip.measureLag(now)
 	gossip.isSaturated = gossip.Inbox.HasPoolRoom(false) && gossip.countLinks(func(l *link) bool {
 		return l.isRegular() && l.getOfferAge(now) > backlogLag && len(l.puller.requests) > 0
 	}) >= gossip.dialer.getQuorum()
 	gossip.isBacklogged = gossip.isSaturated || gossip.Inbox.GetLag(now) > backlogLag || gossip.Inbox.IsFetchingHistory()
 }
+
+// measureLag returns the median, over the outbound links, of the wait of the oldest offer or request.
+func (gossip *Gossip) measureLag(now clock.Local) time.Duration {
+	ages := make([]time.Duration, 1, 2*outboundLinkTarget)
+	for _, neighbor := range gossip.links {
+		age := neighbor.getOfferAge(now)
+		if requests := neighbor.puller.requests; len(requests) > 0 {
+			age += now.Sub(requests[0].sentAt)
+		}
+		if neighbor.isRegular() {
+			ages = append(ages, age)
+		}
+	}
+	slices.Sort(ages)
+	return ages[len(ages)/2]
+}
+
+// GetLag returns how far the node is behind most of its outbound neighbors.
+func (gossip *Gossip) GetLag() time.Duration { return gossip.lag }
 
 // getOfferAge returns how long the link's oldest offer has waited, or 0.
 func (neighbor *link) getOfferAge(now clock.Local) time.Duration {

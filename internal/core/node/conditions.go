@@ -45,7 +45,7 @@ func (node *Node) answerProbe(from roster.Index, probe *wire.Probe) {
 
 // updateConditions passes the public state of the network to the outbox.
 func (node *Node) updateConditions(now clock.Local) {
-	node.meter.FollowChain(node.now, node.inbox.Chain)
+	node.meter.FollowChain(node.now, node.inbox, node.gossip.GetLag(), node.isReady())
 	if hopSuccess := node.measureHopSuccess(node.now.Network, node.availability.GetActive(node.now.Network)); hopSuccess != node.hopSuccess || node.burstSize == 0 {
 		node.hopSuccess = hopSuccess
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(hopSuccess))

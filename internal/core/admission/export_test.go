@@ -1,0 +1,15 @@
+package admission
+
+import (
+	"time"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+func (meter *Meter) RecordBroadcast(id message.ID) {
+	meter.broadcastCount++
+	meter.signature.recordID(id)
+}
+
+func (meter *Meter) Update(now clock.Local, lag time.Duration) { meter.update(now, lag) }
