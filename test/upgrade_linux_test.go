@@ -34,11 +34,23 @@ func TestUpgrade(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
-	subtests := map[string]func(*testing.T){}
+	subtests := map[string]func(*testing.T){"Devnet": func(t *testing.T) { checkDevnetUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500)) }}
 	for _, operatorOrder := range []string{"First", "Between", "Last"} {
 		subtests["Operator"+operatorOrder] = func(t *testing.T) { checkUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500), operatorOrder) }
 	}
 	runConcurrently(t, subtests)
+}
+
+func checkDevnetUpgrade(t *testing.T, segment *segment) {
+	segment.executable = *previousRelease
+	host, arguments := segment.addHost(t), []string{"devnet", "--data-dir", "devnet", "--nodes", "6"}
+	const configFlag = "--config=devnet/nodes/5/node.toml"
+	host.start(arguments...)
+	host.sendUntilAccepted("channel tip 1", "--channel", "story", configFlag)
+	host.upgradeService(arguments...)
+	host.sendUntilAccepted("channel tip 2", "--channel", "story", configFlag)
+	checkUpgradedLog(t, host.run("treecast", "tail", "--json", configFlag), []string{"channel tip 1", "channel tip 2"})
+	host.terminate()
 }
 
 func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"treecast/client"
+	corenode "treecast/internal/core/node"
 	"treecast/internal/host/wait"
 )
 
@@ -119,7 +122,9 @@ func checkReady(ctx context.Context, node Node) error {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := node.Client.GetStatus(ctx)
-	if err == nil && !status.IsReady {
+	// A network of an earlier release gets its first epoch only after this wait, and its channels await that epoch.
+	awaitsEpoch := status.Chain.Epoch == 0 && slices.ContainsFunc(status.Warnings, func(warning client.Warning) bool { return warning.Code == corenode.WarningCheckingChannels })
+	if err == nil && !status.IsReady && !awaitsEpoch {
 		err = fmt.Errorf("not ready, with warnings %v", status.Warnings)
 	}
 	return err

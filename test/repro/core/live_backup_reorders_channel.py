@@ -15,9 +15,11 @@ CHANNEL = {"channel": "feed", "public": "true"}
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(6)
+    nodes = network.generate_devnet(6, retention_age="90s")
     sender, desk = nodes[1], nodes[2]
-    desk.set_config(retention_age="90s")
+    for node in nodes:
+        if node is not desk:
+            node.set_config(retention_age="24h")
     network.start_nodes(nodes)
     ids = [sender.broadcast(os.urandom(4096), **CHANNEL) for _ in range(3)]
     require(wait_until(lambda: list_ids(desk.read_entries()) == ids, 30), "the tips were not delivered")
