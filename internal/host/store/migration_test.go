@@ -1,12 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/testutil/knownbug"
 )
 
 // upgradeDesk restarts the desk from a manifest of version 1 that precedes its last segment's entries, as after a kill.
@@ -71,4 +73,21 @@ func TestFloorWithinTheImportGivesAGapOnlyToADeskThatWasAbsent(t *testing.T) {
 			d.requireEntries("", expected)
 		})
 	}
+}
+
+func TestUpgradedDeskPoolsEveryEntryThatTheImportLacks(t *testing.T) {
+	const entryCount = 40_000
+	runDesk(t, func(t *testing.T, d *desk) {
+		for serial := range entryCount {
+			d.Log().AppendMessage(newMessage(serial, deskHour, 1), d.now.Network)
+		}
+		d.upgradeDesk(d.now.Network, 0)
+		d.listMessages()
+		var violation error
+		if pooledCount := d.inbox.CountPooled(); pooledCount < entryCount {
+			requireEqual(t, "pooled count", pooledCount, 1<<15)
+			violation = fmt.Errorf("the desk has pooled %d of %d entries", pooledCount, entryCount)
+		}
+		knownbug.ExpectFailure(t, "early-importer-misses-tips", violation)
+	})
 }
