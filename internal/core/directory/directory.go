@@ -55,6 +55,7 @@ type Config struct {
 	// Storage may be nil.
 	Storage Storage
 	Random  *rand.Rand
+	UploadMbitPerSecond float64
 	// Output takes the probes of the poll, and GetFloodReport answers those of this node itself.
 	Output         *wire.Output
 	GetFloodReport func() wire.FloodReport

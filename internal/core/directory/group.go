@@ -43,6 +43,7 @@ type group struct {
 
 	proposer   proposer
 	importer   *importer
+	backlog    backlogMeter
 	signing    signing
 	poll       poll
 	reports    [chain.MaxDirectoryCount]receivedReport
@@ -89,6 +90,7 @@ func (g *group) runTimers() error {
 	}
 	g.tickElection()
 	g.tickPoll()
+	g.measureBacklog()
 	g.proposePooled()
 	g.sendReportIfDue()
 	g.sealIfDue()
@@ -106,6 +108,7 @@ func (g *group) applyCommitted() error {
 			return err
 		}
 		g.compaction.appliedSize += len(entry.GetData()) + entryOverhead
+		g.backlog.recentSize += float64(len(entry.GetData()))
 		if g.appliedIndex++; checkpoint == nil {
 			continue
 		}

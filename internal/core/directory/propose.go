@@ -74,13 +74,13 @@ func (g *group) proposePooled() {
 	}
 	g.trackPool()
 	if g.isLeader() {
-		g.appendBodies(g.selectBodies(g.countAppendable(), maxLogSize))
+		g.appendBodies(g.selectBodies(g.countAppendable(), g.getAppendableSize()))
 		return
 	}
 	if g.now.Local < g.proposer.nextForwardAt || g.appliedIndex < g.committedIndex {
 		return
 	}
-	if bodies := g.selectBodies(maxReadCount, maxBatchSize); len(bodies) > 0 {
+	if bodies := g.selectBodies(maxReadCount, g.getBatchSize()); len(bodies) > 0 {
 		encoded := g.encodeMessage(kindProposal)
 		for _, body := range bodies {
 			encoded = appendList(encoded, body.Bytes())
@@ -116,7 +116,7 @@ func (g *group) listDue() (due []*proposal) {
 
 // selectBodies returns the messages to propose now, and schedules their repeats.
 func (g *group) selectBodies(maxCount, maxSize int) (bodies []*message.Message) {
-	if maxCount == 0 {
+	if maxCount == 0 || maxSize <= 0 {
 		return nil
 	}
 	isSelected := map[message.ID]bool{}
@@ -166,7 +166,7 @@ func (g *group) recordVerdicts(checkpoint *chain.Checkpoint) {
 
 func (g *group) handleProposal(sender int, encoded []byte) {
 	// Without an acknowledgement the follower pauses, so it sends little of a backlog that the leader has too.
-	if maxCount := min(g.countAppendable(), maxReadCount); maxCount > 0 {
+	if maxCount := min(g.countAppendable(), maxReadCount); maxCount > 0 && g.getAppendableSize() > -minWindowSize {
 		previousCount := g.leadership.unsealedCount
 		g.appendBodies(slices.DeleteFunc(parseBodies(g.network, encoded, maxCount), func(body *message.Message) bool { return g.isListed(body.ID()) }))
 		if g.leadership.unsealedCount > previousCount {

@@ -57,7 +57,7 @@ func (g *group) sendReport(receiver int) {
 	}
 	signed := signedReport{
 		Signer: uint8(g.signer),
-		Report: report{g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil, getParameters(g.Inbox.Roster)},
+		Report: report{g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil || g.backlog.isSaturated, getParameters(g.Inbox.Roster)},
 	}
 	signed.Signature = chain.Sign(g.key, signed.getSignatureInput(g.network, g.epoch))
 	g.reports[g.signer], g.reportedAt = receivedReport{signed, g.now.Local.Add(maxReportAge)}, g.now.Local
@@ -89,7 +89,7 @@ func (g *group) appendBodies(bodies []*message.Message) {
 			data, g.leadership.appended[body.ID()] = appendList(data, body.Bytes()), g.log.lastIndex+1
 			g.leadership.unsealedCount++
 		}
-		if len(data) >= maxBatchSize || index == len(bodies)-1 && len(data) > 1 {
+		if len(data) >= g.getBatchSize() || index == len(bodies)-1 && len(data) > 1 {
 			g.callRaft(func() error { return g.node.Propose(data) })
 			data = []byte{entryBodies}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
@@ -11,6 +12,17 @@ import (
 // SetDirectoryPeers names the other directories while this node is one. It keeps a link to each beside
 // its sampled ones, and takes directory messages only from them. The caller must not modify peers afterwards.
 func (gossip *Gossip) SetDirectoryPeers(peers []roster.Index) { gossip.directoryPeers = peers }
+
+func (gossip *Gossip) isDirectory() bool { return len(gossip.directoryPeers) > 0 }
+
+// getBodyCost returns the bytes of the uplink's budget that a body takes. A directory gives gossip
+// only half of its uplink, because a queue there would hold up the checkpoints.
+func (gossip *Gossip) getBodyCost(body *message.Message) int {
+	if gossip.isDirectory() {
+		return 2 * len(body.Bytes())
+	}
+	return len(body.Bytes())
+}
 
 func (gossip *Gossip) isDirectoryPeer(peer roster.Index) bool {
 	return slices.Contains(gossip.directoryPeers, peer)

@@ -98,7 +98,7 @@ func (gossip *Gossip) awaitUplink(now clock.Local) bool {
 }
 
 // serve answers up to maxCount requests and returns their number. Those by fingerprint always
-// wait for the uplink's budget; those for offers do so only while cells are due.
+// wait for the uplink's budget; those for offers do so only while cells are due, or at a directory.
 func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int {
 	s, count := &neighbor.server, 0
 	if len(s.requests) == 0 || gossip.Rosters.IsConflictingInForce(now.Network) {
@@ -109,7 +109,7 @@ func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int
 		if next.entry != nil && s.liveAllowance < 1 {
 			break
 		}
-		if (next.entry == nil || gossip.Uplink.IsReserved(now.Local) && !gossip.Uplink.HasSpare(now.Local)) && gossip.awaitUplink(now.Local) {
+		if (next.entry == nil || gossip.isDirectory() || gossip.Uplink.IsReserved(now.Local) && !gossip.Uplink.HasSpare(now.Local)) && gossip.awaitUplink(now.Local) {
 			break
 		}
 		body, err := gossip.readBody(s, next)
@@ -118,7 +118,7 @@ func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int
 			break
 		}
 		if body != nil {
-			gossip.Uplink.Spend(now.Local, len(body.Bytes()))
+			gossip.Uplink.Spend(now.Local, gossip.getBodyCost(body))
 			if next.entry != nil {
 				s.liveAllowance--
 			} else {

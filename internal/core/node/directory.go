@@ -12,8 +12,14 @@ import (
 func (node *Node) createDirectory(config Config, random *rand.Rand) {
 	node.directory = directory.New(directory.Config{
 		Inbox: node.inbox, Storage: config.DirectoryStorage, Random: random, Output: &node.output, GetFloodReport: node.getFloodReport,
-		SetPeers: node.gossip.SetDirectoryPeers, Send: node.gossip.SendToDirectory,
+		SetPeers: node.gossip.SetDirectoryPeers, Send: node.sendToDirectory, UploadMbitPerSecond: config.UploadMbitPerSecond,
 	})
+}
+
+// sendToDirectory charges the uplink's budget, so that gossip yields to the chain.
+func (node *Node) sendToDirectory(peer roster.Index, payload []byte) bool {
+	node.gossip.Uplink.Spend(node.now.Local, len(payload))
+	return node.gossip.SendToDirectory(peer, payload)
 }
 
 func (node *Node) handleDirectoryMessage(now clock.Instant, from roster.Index, payload []byte) {
