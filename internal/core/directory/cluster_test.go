@@ -146,8 +146,9 @@ func (c *cluster) signEpoch(base chain.Header, source chain.IndexSource, appoint
 func (c *cluster) startHost(h *host) {
 	h.peers, h.isSyncing = nil, false
 	h.Directory = directory.New(directory.Config{
-		Inbox:   inbox.New(inbox.Config{Roster: c.Roster, Self: h.self, Log: h.log, Counters: &counter.Set{}}),
-		Storage: h.storage, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Output: &wire.Output{},
+		UploadMbitPerSecond: 20,
+		Inbox:               inbox.New(inbox.Config{Roster: c.Roster, Self: h.self, Log: h.log, Counters: &counter.Set{}}),
+		Storage:             h.storage, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Output: &wire.Output{},
 		GetFloodReport: func() wire.FloodReport { return 0 },
 		SetPeers:       func(peers []roster.Index) { h.peers = peers },
 		Send:           func(peer roster.Index, payload []byte) bool { return c.sendMessage(h, c.hosts[peer], payload) },

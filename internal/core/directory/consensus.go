@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 )
 
 // With one message of each other kind, these keep under 1 MiB in flight to a peer.
@@ -40,6 +41,12 @@ type raftHeader struct {
 	// In a raftpb.MsgSnap, LogTerm and Index are those of the snapshot.
 	Term, LogTerm, Index, Commit, RejectHint uint64
 	Reject                                   bool
+}
+
+// sentAppend is the latest large append to one follower.
+type sentAppend struct {
+	raftHeader
+	expiresAt clock.Local
 }
 
 // delayedMessages may be delivered once writtenCount batches are durable.
@@ -129,6 +136,13 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		// Raft then repeats the offer after each heartbeat, until the follower has fetched the data.
 		header.LogTerm, header.Index = output.GetSnapshot().GetMetadata().GetTerm(), output.GetSnapshot().GetMetadata().GetIndex()
 		g.node.ReportSnapshot(output.GetTo(), raft.SnapshotFailure)
+	case kind == raftpb.MsgApp && sumEntrySizes(output.GetEntries()) > minWindowSize:
+		// Raft repeats an append after each heartbeat until it is answered. The copies of a large one would fill a thin uplink.
+		if last := &g.lastAppends[receiver]; last.Term == header.Term && last.Index == header.Index && g.now.Local < last.expiresAt {
+			return
+		} else {
+			*last = sentAppend{header, g.now.Local.Add(requestTimeout)}
+		}
 	case (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp) && !header.Reject:
 		g.postponeCampaign()
 		g.sendReport(receiver) // A new leader needs a quorum of them for its first checkpoint.
@@ -173,6 +187,9 @@ func (g *group) handleRaftMessage(sender int, encoded []byte) {
 		return
 	}
 	kind := input.GetType()
+	if kind == raftpb.MsgAppResp {
+		g.lastAppends[sender] = sentAppend{}
+	}
 	switch {
 	case kind == raftpb.MsgAppResp && input.GetIndex() > g.log.lastIndex:
 		return

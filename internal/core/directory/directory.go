@@ -53,8 +53,8 @@ type Config struct {
 	// Inbox also gives the roster in force, this node's index and the epoch.
 	Inbox *inbox.Inbox
 	// Storage may be nil.
-	Storage Storage
-	Random  *rand.Rand
+	Storage             Storage
+	Random              *rand.Rand
 	UploadMbitPerSecond float64
 	// Output takes the probes of the poll, and GetFloodReport answers those of this node itself.
 	Output         *wire.Output

@@ -26,9 +26,10 @@ type group struct {
 	// hasLostEntries: the leader has committed entries that this directory had acknowledged, and lacks.
 	hasLostEntries bool
 
-	node    *raft.RawNode
-	log     *raftLog
-	delayed []delayedMessages
+	node        *raft.RawNode
+	log         *raftLog
+	delayed     []delayedMessages
+	lastAppends [chain.MaxDirectoryCount]sentAppend
 	// The entries up to committedIndex are committed, and durable here.
 	committedIndex, appliedIndex uint64
 	election                     election

@@ -80,7 +80,7 @@ func (g *group) proposePooled() {
 	if g.now.Local < g.proposer.nextForwardAt || g.appliedIndex < g.committedIndex {
 		return
 	}
-	if bodies := g.selectBodies(maxReadCount, g.getBatchSize()); len(bodies) > 0 {
+	if bodies := g.selectBodies(maxReadCount, min(g.getWindowSize()/2, maxBatchSize)); len(bodies) > 0 {
 		encoded := g.encodeMessage(kindProposal)
 		for _, body := range bodies {
 			encoded = appendList(encoded, body.Bytes())

@@ -57,7 +57,7 @@ func (g *group) sendReport(receiver int) {
 	}
 	signed := signedReport{
 		Signer: uint8(g.signer),
-		Report: report{g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil || g.backlog.isSaturated, getParameters(g.Inbox.Roster)},
+		Report: report{g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil || g.backlog.isSaturated(), getParameters(g.Inbox.Roster)},
 	}
 	signed.Signature = chain.Sign(g.key, signed.getSignatureInput(g.network, g.epoch))
 	g.reports[g.signer], g.reportedAt = receivedReport{signed, g.now.Local.Add(maxReportAge)}, g.now.Local
