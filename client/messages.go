@@ -96,6 +96,11 @@ func (client *Client) fetchPage(ctx context.Context, path string, query url.Valu
 // call. It stops at the first error. With or without one, it returns the cursor after the
 // entries that it has handled. It fetches the next page while handle processes the current one.
 func (client *Client) ReadToEnd(ctx context.Context, after string, handle func(Entry) error) (endCursor string, err error) {
+	return client.ReadMatchesToEnd(ctx, after, Filter{}, handle)
+}
+
+// ReadMatchesToEnd is ReadToEnd for the entries that filter selects.
+func (client *Client) ReadMatchesToEnd(ctx context.Context, after string, filter Filter, handle func(Entry) error) (endCursor string, err error) {
 	var fetch sync.WaitGroup
 	defer fetch.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -107,10 +112,10 @@ func (client *Client) ReadToEnd(ctx context.Context, after string, handle func(E
 		return after, err
 	}
 	readPage := func(cursor string) (Page, error) {
-		return client.fetchPage(ctx, "/v1/messages", newQuery("after", cursor, "until", status.EndCursor), client.sendWithStallTimeout)
+		return client.fetchPage(ctx, "/v1/messages", filter.newQuery("after", cursor, "until", status.EndCursor), client.sendWithStallTimeout)
 	}
 	page, err := readPage(after)
-	for err == nil && len(page.Entries) > 0 {
+	for err == nil && (len(page.Entries) > 0 || filter != Filter{} && page.NextCursor != after) {
 		current := page
 		var fetchErr error
 		fetch.Go(func() { page, fetchErr = readPage(current.NextCursor) })
@@ -121,7 +126,7 @@ func (client *Client) ReadToEnd(ctx context.Context, after string, handle func(E
 			after = entry.Cursor
 		}
 		fetch.Wait()
-		err = fetchErr
+		after, err = current.NextCursor, fetchErr
 	}
 	if err != nil {
 		return after, err

@@ -3,14 +3,23 @@ package client
 import (
 	"context"
 	"iter"
+	"net/url"
 )
 
-// Filter selects messages. Its zero value selects all.
+// Filter selects the messages that meet all of its conditions, and the gaps that may hide
+// such messages. Its zero value selects all.
 type Filter struct {
-	// Text holds words that must all occur in the payload, in any letter case.
+	// Match is a query of words, "phrases", OR, NOT and parentheses. Letter case and accents are ignored.
+	Match string
+	// Text holds words that must all occur in the payload. No character is an operator.
 	Text string
-	// Tag, if not empty, is the only channel to search.
+	// Tag, if not empty, is the only channel to select.
 	Tag string
+}
+
+// newQuery returns the filter's parameters, and pairs as the function newQuery does.
+func (filter Filter) newQuery(pairs ...string) url.Values {
+	return newQuery(append(pairs, "match", filter.Match, "text", filter.Text, "tag", filter.Tag)...)
 }
 
 // Search yields the matching messages of the node's whole log, newest first, and
@@ -18,7 +27,7 @@ type Filter struct {
 func (client *Client) Search(ctx context.Context, filter Filter) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for until := ""; ; {
-			page, err := client.fetchPage(ctx, "/v1/messages/search", newQuery("text", filter.Text, "tag", filter.Tag, "until", until), client.sendRequest)
+			page, err := client.fetchPage(ctx, "/v1/messages/search", filter.newQuery("until", until), client.sendRequest)
 			if err != nil {
 				yield(Entry{}, err)
 				return

@@ -19,15 +19,32 @@ const streamBufferSize = 64 << 10
 // of ctx or of handle, that of a request that cannot succeed, or the node's refusal, such as
 // CodeUnknownCursor after the node has lost its disk.
 func (client *Client) Follow(ctx context.Context, after string, handle func(Entry) error) error {
-	return client.FollowEncoded(ctx, after, newDecodingHandler(handle))
+	return client.FollowMatches(ctx, after, Filter{}, handle, nil)
+}
+
+// FollowMatches is Follow for the entries that filter selects. While none matches, handleSkip, unless
+// it is nil, gets the cursor after the omitted entries every 15 s. A caller that stores its cursor should
+// store that one too, or it resumes with a GapRetention for entries that it did not need.
+func (client *Client) FollowMatches(ctx context.Context, after string, filter Filter, handle func(Entry) error, handleSkip func(cursor string) error) error {
+	return client.followStream(ctx, after, filter, eventHandler{newDecodingHandler(handle), handleSkip})
 }
 
 // FollowEncoded is Follow for a caller that decodes only some entries. handle gets
 // an entry's JSON, which is valid until it returns, and returns that entry's cursor.
 func (client *Client) FollowEncoded(ctx context.Context, after string, handle func(encoded []byte) (cursor string, err error)) error {
+	return client.followStream(ctx, after, Filter{}, eventHandler{handleData: handle})
+}
+
+// eventHandler receives a stream's events with data, and the IDs of those without.
+type eventHandler struct {
+	handleData func(encoded []byte) (cursor string, err error)
+	handleSkip func(cursor string) error
+}
+
+func (client *Client) followStream(ctx context.Context, after string, filter Filter, handler eventHandler) error {
 	for {
 		var err error
-		if after, err = client.followConnection(ctx, after, handle); err != nil {
+		if after, err = client.followConnection(ctx, after, filter, handler); err != nil {
 			return err
 		}
 		if err := waitForRetry(ctx); err != nil {
@@ -37,8 +54,8 @@ func (client *Client) FollowEncoded(ctx context.Context, after string, handle fu
 }
 
 // followConnection reads one stream, and returns its last cursor and nil if a reconnection can continue it.
-func (client *Client) followConnection(ctx context.Context, after string, handle func([]byte) (string, error)) (string, error) {
-	request, err := client.newRequest(ctx, http.MethodGet, "/v1/messages/stream", newQuery("after", after), nil)
+func (client *Client) followConnection(ctx context.Context, after string, filter Filter, handler eventHandler) (string, error) {
+	request, err := client.newRequest(ctx, http.MethodGet, "/v1/messages/stream", filter.newQuery("after", after), nil)
 	if err != nil {
 		return after, err
 	}
@@ -49,13 +66,14 @@ func (client *Client) followConnection(ctx context.Context, after string, handle
 		return after, err
 	}
 	defer body.Close()
-	return readEvents(body, after, handle)
+	return readEvents(body, after, handler)
 }
 
 // readEvents returns the last cursor and nil when the stream ends or breaks, and then
 // discards an incomplete line. The node writes each entry as one data line.
-func readEvents(stream io.Reader, cursor string, handle func([]byte) (string, error)) (string, error) {
+func readEvents(stream io.Reader, cursor string, handler eventHandler) (string, error) {
 	reader := bufio.NewReaderSize(stream, streamBufferSize)
+	var eventID []byte // of the previous line
 	for {
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -64,10 +82,20 @@ func readEvents(stream io.Reader, cursor string, handle func([]byte) (string, er
 		if err != nil {
 			return cursor, nil
 		}
-		if data, isData := bytes.CutPrefix(line[:len(line)-1], []byte("data: ")); isData {
-			if cursor, err = handle(data); err != nil {
-				return cursor, err
+		line = line[:len(line)-1]
+		if data, isData := bytes.CutPrefix(line, []byte("data: ")); isData {
+			cursor, err = handler.handleData(data)
+		} else if len(line) == 0 && len(eventID) > 0 {
+			if cursor = string(eventID); handler.handleSkip != nil {
+				err = handler.handleSkip(cursor)
 			}
+		}
+		if err != nil {
+			return cursor, err
+		}
+		eventID = eventID[:0]
+		if id, isID := bytes.CutPrefix(line, []byte("id: ")); isID {
+			eventID = append(eventID, id...)
 		}
 	}
 }

@@ -13,10 +13,10 @@ import (
 func TestReadEventsSkipsCommentsAndTruncatedLine(t *testing.T) {
 	stream := ": keep-alive\n\nid: a\ndata: {\"cursor\":\"a\"}\n\nid: b\ndata: {\"cursor\":\"b\"}\n\nid: c\ndata: {\"cursor\":"
 	var cursors []string
-	_, err := readEvents(strings.NewReader(stream), "", newDecodingHandler(func(entry Entry) error {
+	_, err := readEvents(strings.NewReader(stream), "", eventHandler{handleData: newDecodingHandler(func(entry Entry) error {
 		cursors = append(cursors, entry.Cursor)
 		return nil
-	}))
+	})})
 	if err != nil || !slices.Equal(cursors, []string{"a", "b"}) {
 		t.Errorf("read cursors %v with error %v; expected a and b", cursors, err)
 	}
@@ -24,7 +24,7 @@ func TestReadEventsSkipsCommentsAndTruncatedLine(t *testing.T) {
 
 func TestReadEventsRefusesMalformedLines(t *testing.T) {
 	for _, stream := range []string{"data: {\n", strings.Repeat("x", 2*streamBufferSize)} {
-		if _, err := readEvents(strings.NewReader(stream), "", newDecodingHandler(func(Entry) error { return nil })); err == nil {
+		if _, err := readEvents(strings.NewReader(stream), "", eventHandler{handleData: newDecodingHandler(func(Entry) error { return nil })}); err == nil {
 			t.Errorf("readEvents accepted %.20q", stream)
 		}
 	}

@@ -281,6 +281,22 @@ func (message *Message) Payload() []byte {
 	return signed[message.getPayloadOffset() : len(signed)-message.getSignatureSize()]
 }
 
+// FindPayload returns the Payload of an encoding that ParseTrusted accepts, without hashing it.
+// For other bytes it returns a part of them, or nil.
+func FindPayload(whole []byte) []byte {
+	message := Message{encoded: whole}
+	encoded := message.getSigned()
+	if len(encoded) < headerSize {
+		return nil
+	}
+	message.reference.Sequence = binary.BigEndian.Uint32(encoded[sequenceOffset:])
+	_, message.reference.Form = message.readHourField(hourOffset)
+	if start, end := message.getPayloadOffset(), len(encoded)-message.getSignatureSize(); start <= end {
+		return encoded[start:end]
+	}
+	return nil
+}
+
 // Bytes returns the encoding. The caller must not modify it.
 func (message *Message) Bytes() []byte { return message.encoded }
 

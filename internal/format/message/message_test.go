@@ -133,6 +133,9 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		parsed, err := message.ParseTrusted(network, encoded)
+		if payload := message.FindPayload(encoded); err == nil && !bytes.Equal(payload, parsed.Payload()) {
+			t.Errorf("FindPayload returned %x; expected %x", payload, parsed.Payload())
+		}
 		if _, verifyErr := message.Parse(network, encoded); err != nil {
 			if verifyErr == nil {
 				t.Errorf("Parse accepted what ParseTrusted rejected: %v", err)

@@ -39,11 +39,12 @@ var openAPIDescription []byte
 
 // handler never logs or counts requests, because that would mark a sender.
 type handler struct {
-	auth    *authenticator
-	backend Backend
-	log     LogReader
-	routes  []route
-	replays envelope.ReplayFilter
+	auth      *authenticator
+	backend   Backend
+	log       LogReader
+	routes    []route
+	replays   envelope.ReplayFilter
+	documents *documentCache
 }
 
 // route is one endpoint. serve returns an error only if it has written nothing.
@@ -62,15 +63,15 @@ func NewHandler(token, sessionDirectory string, backend Backend, log LogReader) 
 }
 
 func newHandler(token, sessionDirectory string, backend Backend, log LogReader) *handler {
-	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: backend, log: log}
+	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: backend, log: log, documents: newDocumentCache()}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSession, submissionParameterNames, handler.serveSubmission},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSession, nil, handler.serveReceipt},
 		{http.MethodGet, "/v1/channels", accessSession, nil, handler.serveChannelList},
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSession, nil, handler.serveChannelClosure},
-		{http.MethodGet, "/v1/messages", accessSession, []string{"after", "limit", "until", "gaps_only"}, handler.servePage},
-		{http.MethodGet, streamPath, accessSession, []string{"after"}, handler.serveStream},
-		{http.MethodGet, "/v1/messages/search", accessSession, []string{"text", "tag", "until", "reorder_until", "limit"}, handler.serveSearch},
+		{http.MethodGet, "/v1/messages", accessSession, appendFilterParameters("after", "limit", "until", "gaps_only"), handler.servePage},
+		{http.MethodGet, streamPath, accessSession, appendFilterParameters("after"), handler.serveStream},
+		{http.MethodGet, "/v1/messages/search", accessSession, appendFilterParameters("until", "reorder_until", "limit"), handler.serveSearch},
 		{http.MethodGet, "/v1/status", accessSession, nil, handler.serveStatus},
 		{http.MethodGet, "/metrics", accessSession, nil, handler.serveMetrics},
 		{http.MethodGet, "/openapi.yaml", accessSession, nil, serveOpenAPIDescription},

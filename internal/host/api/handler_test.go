@@ -80,7 +80,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"GET /v1/messages/search?tag=abcd", "", 400, "invalid_request"},
 		{"GET /v1/messages/search?tag=", "", 400, "invalid_request"},
 		{"GET /v1/messages/search?text=%ff", "", 400, "invalid_request"},
-		{"GET /v1/messages/search?text=" + strings.Repeat("a", maxSearchTextSize+1), "", 400, "invalid_request"},
+		{"GET /v1/messages/search?text=" + strings.Repeat("a", 1025), "", 400, "invalid_request"},
 		{"GET /v1/status?verbose=1", "", 400, "invalid_request"},
 	} {
 		t.Run(test.request, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -50,6 +51,10 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
+	filter, err := parseFilter(query)
+	if err != nil {
+		return err
+	}
 	until := query.Get("until")
 	if err := handler.checkCursor(request.Context(), until); err != nil {
 		return err
@@ -63,7 +68,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 	buffer := []byte(`{"messages":[`)
 	for entryCount, listedCount := 0, 0; len(entries) > 0; {
 		for _, entry := range entries {
-			if entry.Gap != nil || !isGapsOnly {
+			if (entry.Gap != nil || !isGapsOnly) && filter.matchesEntry(entry) {
 				buffer = encoder.appendListItem(buffer, entry, listedCount)
 				listedCount++
 			}
@@ -80,6 +85,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 		if !writeBatch(writer, buffer) {
 			return nil
 		}
+		runtime.Gosched() // A batch without a match makes no system call.
 		entries, cursor, buffer = nextEntries, nextCursor, buffer[:0]
 	}
 	buffer = append(append(buffer, "\n],\"next_cursor\":\""...), cursor...)
@@ -129,6 +135,10 @@ func parseLimit(query url.Values, defaultLimit, maxLimit int) (int, error) {
 // serveStream ends the stream on any later error, and when its session ends. The client's
 // reconnection then gets that error as a response.
 func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Request, query url.Values) error {
+	filter, err := parseFilter(query)
+	if err != nil {
+		return err
+	}
 	// A reconnecting client repeats its first URL, so the header has priority.
 	after := cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("after"))
 	entries, cursor, err := handler.log.ReadEntries(after, batchEntryCount)
@@ -142,12 +152,27 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	writer.Header().Set("Transfer-Encoding", "identity")
 	var buffer []byte
 	var encoder entryEncoder
+	var keepAliveTime time.Time
+	hasSkippedEntries := false // since the last event
 	for err == nil && handler.auth.checkAccess(request, accessSession) == nil {
-		buffer = encoder.appendEvents(buffer[:0], entries)
-		if !writeBatch(writer, buffer) || http.NewResponseController(writer).Flush() != nil {
-			break
+		if len(entries) > 0 {
+			lastCursor := entries[len(entries)-1].Cursor
+			entries = filter.keepMatches(entries, handler.documents)
+			hasSkippedEntries = len(entries) == 0 || entries[len(entries)-1].Cursor != lastCursor
 		}
-		entries, cursor, err = handler.waitForBatch(request.Context(), cursor)
+		if len(entries) > 0 || !time.Now().Before(keepAliveTime) {
+			if buffer = encoder.appendEvents(buffer[:0], entries); len(entries) == 0 && hasSkippedEntries {
+				// Without this ID, a reconnection would report the skipped entries as a gap once retention has removed them.
+				buffer, hasSkippedEntries = fmt.Appendf(buffer[:0], "id: %s\n\n", cursor), false
+			}
+			if !writeBatch(writer, buffer) || http.NewResponseController(writer).Flush() != nil {
+				break
+			}
+			keepAliveTime = time.Now().Add(keepAliveInterval)
+		} else {
+			runtime.Gosched() // A node has one processor, and its relay must not wait for a scan.
+		}
+		entries, cursor, err = handler.waitForBatch(request.Context(), cursor, keepAliveTime)
 	}
 	return nil
 }
@@ -165,9 +190,9 @@ func deferStream(writer http.ResponseWriter, err error) error {
 	return nil
 }
 
-// waitForBatch returns no entries if none arrive within keepAliveInterval.
-func (handler *handler) waitForBatch(ctx context.Context, after string) ([]store.Entry, string, error) {
-	waitCtx, cancel := context.WithTimeout(ctx, keepAliveInterval)
+// waitForBatch returns no entries if none arrive before deadline.
+func (handler *handler) waitForBatch(ctx context.Context, after string, deadline time.Time) ([]store.Entry, string, error) {
+	waitCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	if err := handler.log.WaitForEntries(waitCtx, after); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, "", err

@@ -93,9 +93,12 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}, description: "A page has at most 10,000 entries."}
         - {name: until, in: query, schema: {type: string}, description: "A cursor to treat as the end of the log, such as end_cursor of an earlier status."}
         - {name: gaps_only, in: query, schema: {type: boolean}, description: Omit the page's messages. The end of the log is then a next_cursor that equals after.}
+        - $ref: "#/components/parameters/Match"
+        - $ref: "#/components/parameters/Text"
+        - $ref: "#/components/parameters/Tag"
       responses:
         "200":
-          description: A page, which is empty at the end of the log.
+          description: A page, which is empty at the end of the log. With a filter, limit counts the omitted entries too, and the end is a next_cursor that equals after.
           content:
             application/json:
               schema:
@@ -112,10 +115,13 @@ paths:
       summary: Follow deliveries as server-sent events
       parameters:
         - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Match"
+        - $ref: "#/components/parameters/Text"
+        - $ref: "#/components/parameters/Tag"
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Takes priority over after.}
       responses:
         "200":
-          description: One event per entry. Its id is the cursor, and its data is the Entry as JSON. A node that cannot serve its log for now ends the stream after a comment.
+          description: One event per entry. Its id is the cursor, and its data is the Entry as JSON. An event without data has the cursor after entries that a filter has omitted. A node that cannot serve its log for now ends the stream after a comment.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/messages/search:
@@ -123,11 +129,12 @@ paths:
       operationId: searchLog
       summary: Search the retained log, newest first
       parameters:
-        - {name: text, in: query, schema: {type: string}, description: "Up to 16 words and 256 bytes. Each word must occur in the payload, in any letter case and normal form."}
-        - {name: tag, in: query, schema: {type: string, pattern: "^([0-9a-f]{32}){1,2}$"}, description: "The only channel to search: its tag, or the first half of it."}
         - {name: until, in: query, schema: {type: string}, description: The cursor of the newest entry to consider. By default the end of the log.}
         - {name: reorder_until, in: query, schema: {type: string}, description: "The end_cursor of a status, the same in each request of a search. Lists what a catch-up has fetched after the newer entries that arrived meanwhile."}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "A response has at most 1,000 entries."}
+        - $ref: "#/components/parameters/Match"
+        - $ref: "#/components/parameters/Text"
+        - $ref: "#/components/parameters/Tag"
       responses:
         "200":
           description: The matches among at most 65,536 entries, and the gaps that may hide further ones.
@@ -209,6 +216,9 @@ components:
     loginCode: {type: http, scheme: bearer, description: An unused login code.}
   parameters:
     After: {name: after, in: query, schema: {type: string}, description: The cursor to start after. By default the start of the log.}
+    Match: {name: match, in: query, schema: {type: string}, description: 'Only messages that match this query of words, "phrases", OR, NOT and parentheses. Up to 1,024 bytes and 64 terms.'}
+    Text: {name: text, in: query, schema: {type: string}, description: Only messages that contain each of these words. No character is an operator.}
+    Tag: {name: tag, in: query, schema: {type: string, pattern: "^([0-9a-f]{32}){1,2}$"}, description: "Only this channel: its tag, or the first half of it."}
   responses:
     Error:
       description: A refusal or failure. After unavailable, outcome_unknown or broadcast_failed, a submission may or may not be delivered.
@@ -249,6 +259,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Digest"}
         state: {type: string, enum: [pending, accepted, failed]}
+        has_spread: {type: boolean, description: "Present if gossip carries the pending broadcast, which then awaits only the directories."}
         tag: {$ref: "#/components/schemas/Digest"}
         sequence: {type: integer, minimum: 1}
         remaining: {$ref: "#/components/schemas/Remaining"}

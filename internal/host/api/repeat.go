@@ -97,7 +97,7 @@ func (handler *handler) checkLoggedSuccessors(ctx context.Context, payload []byt
 	isLogged := false
 	_, _, err := handler.log.SearchEntries(ctx, store.Search{
 		MaxEntryCount: maxScannedCount,
-		MayMatch:      func(record []byte) bool { return bytes.Contains(record, payload) },
+		MayMatch:      func(_ message.Tag, stored []byte) bool { return bytes.Equal(stored, payload) },
 		Visit: func(entry store.Entry) bool {
 			if store.CompareCursors(entry.Cursor, stamp.endCursor) <= 0 {
 				return false

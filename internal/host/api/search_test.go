@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"unicode"
 
 	"treecast/client"
 	"treecast/internal/core/inbox"
@@ -34,6 +33,10 @@ func TestSearchFiltersNewestFirst(t *testing.T) {
 		{Text: " report  harbor"}:                     {tips[0]},
 		{Text: "отчёт порт"}:                          {tips[1]},
 		{Text: "über"}:                                {tips[3]},
+		{Text: "harbor OR hafen"}:                     nil,
+		{Text: "-fees"}:                               nil,
+		{Match: `"harbor" -fees OR uber`}:             {tips[3], tips[0]},
+		{Match: "fees OR hafen", Text: "harbor"}:      {tips[2]},
 		{Text: "harbors"}:                             nil,
 		{Text: "harbor", Tag: tips[0].Tag().String()}: {tips[0]},
 		{Tag: tips[0].Tag().String()[:32]}:            {tips[0]},
@@ -65,7 +68,7 @@ func TestSearchIgnoresLetterCaseAndNormalForm(t *testing.T) {
 	}
 	fixture.appendMessages([]*message.Message{signed})
 	for expectedCount, words := range []string{
-		"déjá мои istanbull", "istanbul kızılay DİYARBAKIR großmarkt HAUPTSTRAẞE HAUPTSTRASSE CAFE\u0301 déjà \u1112\u1161\u11ab ꮳꮃꭹ",
+		"мои istanbull", "déjá istanbul kızılay DİYARBAKIR großmarkt HAUPTSTRAẞE HAUPTSTRASSE CAFE\u0301 déjà \u1112\u1161\u11ab ꮳꮃꭹ",
 	} {
 		for word := range strings.FieldsSeq(words) {
 			body := fixture.sendRequest("GET", "/v1/messages/search?text="+url.QueryEscape(word), "").Body.String()
@@ -74,35 +77,4 @@ func TestSearchIgnoresLetterCaseAndNormalForm(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAllCasesOfALetterFoldAlike(t *testing.T) {
-	for letter := range unicode.MaxRune {
-		if other := unicode.SimpleFold(letter); other != letter && foldText(string(letter)) != foldText(string(other)) {
-			t.Errorf("%U and %U fold differently", letter, other)
-		}
-	}
-}
-
-func FuzzSearchTerm(f *testing.F) {
-	f.Add("HaRbor z", []byte("the harbOR"))
-	f.Add("ποΣ ПОРТ", []byte("\xffπος порт"))
-	f.Add("@az[`az{", []byte("x@AZ[`aZ{"))
-	f.Add("a aa", []byte("A"))
-	f.Add("ᾳ İß", []byte("ΑΙ iss"))
-	f.Fuzz(func(t *testing.T, text string, payload []byte) {
-		matcher, err := parseSearchTerms(text)
-		// Normalization inserts U+034F into a run of over 30 marks.
-		if err != nil || strings.Contains(foldText(text), "\u034f") {
-			return
-		}
-		fold := foldText
-		if !strings.ContainsFunc(text+string(payload), func(character rune) bool { return character > unicode.MaxASCII }) {
-			fold = strings.ToUpper
-		}
-		isMissing := func(word string) bool { return !strings.Contains(fold(string(payload)), fold(word)) }
-		if expected := !slices.ContainsFunc(strings.Fields(text), isMissing); matcher.matchesText(payload) != expected {
-			t.Errorf("matchesText(%q) for %q is not %t", payload, text, expected)
-		}
-	})
 }

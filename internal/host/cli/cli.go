@@ -43,6 +43,7 @@ type commandLine struct {
 	Send    sendCommand    `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: pending or unknown; other: refused."`
 	Channel channelCommand `cmd:"" help:"List or close this node's channels."`
 	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
+	Search  searchCommand  `cmd:"" help:"Print the stored deliveries that match QUERY, newest first."`
 	Status  statusCommand  `cmd:"" help:"Print a node's health."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 

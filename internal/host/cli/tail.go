@@ -25,11 +25,32 @@ import (
 // tag that looks like another channel's.
 const tagDigitCount = 32
 
+// EntryFormatFlag is part of each command that prints entries.
+type EntryFormatFlag struct {
+	JSON bool `help:"Print one JSON object per line, with the exact payload in base64."`
+}
+
+// newPrinter returns a function that prints an entry to output, which the caller must flush.
+func (flag EntryFormatFlag) newPrinter() (printEntry func(client.Entry) error, output lineWriter) {
+	output = newLineWriter(os.Stdout)
+	encoder := json.NewEncoder(output)
+	info, err := os.Stdout.Stat()
+	isTerminal := err == nil && info.Mode()&os.ModeCharDevice != 0
+	return func(entry client.Entry) error {
+		if flag.JSON {
+			return encoder.Encode(entry)
+		}
+		_, err := output.Write([]byte(formatEntry(entry, isTerminal)))
+		return err
+	}, output
+}
+
 type tailCommand struct {
 	ConfigFlag
 	After  string `placeholder:"CURSOR" help:"Start after this cursor. Default: the start of the log."`
 	Follow bool   `short:"f" help:"Keep printing new deliveries, across restarts of the node."`
-	JSON   bool   `help:"Print one JSON object per line, with the exact payload in base64."`
+	Match  string `placeholder:"QUERY" help:"Print only the deliveries that match this query, as in search, and gaps."`
+	EntryFormatFlag
 }
 
 func (command *tailCommand) Run() error {
@@ -37,20 +58,11 @@ func (command *tailCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	output := newLineWriter(os.Stdout)
-	encoder := json.NewEncoder(output)
-	info, err := os.Stdout.Stat()
-	isTerminal := err == nil && info.Mode()&os.ModeCharDevice != 0
-	printEntry := func(entry client.Entry) error {
-		if command.JSON {
-			return encoder.Encode(entry)
-		}
-		_, err := output.Write([]byte(formatEntry(entry, isTerminal)))
-		return err
-	}
+	printEntry, output := command.newPrinter()
+	filter := client.Filter{Match: command.Match}
 	ctx := context.Background()
 	if !command.Follow {
-		_, err := nodeClient.ReadToEnd(ctx, command.After, printEntry)
+		_, err := nodeClient.ReadMatchesToEnd(ctx, command.After, filter, printEntry)
 		return cmp.Or(err, output.Flush())
 	}
 	// Follow would wait for a node that is not running at the start.
@@ -60,13 +72,13 @@ func (command *tailCommand) Run() error {
 		return err
 	}
 	// Paging needs no flush per entry. Follow continues after its error, or meets and reports it again.
-	cursor, _ := nodeClient.ReadToEnd(ctx, command.After, printEntry)
+	cursor, _ := nodeClient.ReadMatchesToEnd(ctx, command.After, filter, printEntry)
 	if err := output.Flush(); err != nil {
 		return err
 	}
-	return nodeClient.Follow(ctx, cursor, func(entry client.Entry) error {
+	return nodeClient.FollowMatches(ctx, cursor, filter, func(entry client.Entry) error {
 		return cmp.Or(printEntry(entry), output.Flush())
-	})
+	}, nil)
 }
 
 // formatEntry reports a channel's end only to a terminal, because scripts expect one line per entry.

@@ -104,10 +104,10 @@ func (log *diskLog) recordHiddenPositions(end inbox.Position) {
 	}
 	hidden.ranges = slices.Clone(hidden.ranges)
 	hasPrefix := func(record []byte) bool { return bytes.Contains(record, payloads.Prefix) }
-	var buffer []byte
+	var batch recordBatch
 	for position := max(hidden.End, log.Start()); position < end && err == nil; runtime.Gosched() {
 		count := min(end-position, searchBatchCount)
-		if log.canSkipRecords(position, int(count), hasPrefix, &buffer) {
+		if log.readRecordBatch(position, int(count), &batch) && !slices.ContainsFunc(batch.records, hasPrefix) {
 			position += count
 			continue
 		}

@@ -196,7 +196,7 @@ func TestNewestMessageIsFoundFirstWhicheverWayTheHistoryArrives(t *testing.T) {
 			d.requireEntries("", "before newest missed1 missed2")
 			var payloads []string
 			_, _, err := d.SearchEntries(t.Context(), Search{
-				ReorderUntil: d.EndCursor(), MaxEntryCount: 10, MayMatch: func([]byte) bool { return true },
+				ReorderUntil: d.EndCursor(), MaxEntryCount: 10, MayMatch: func(message.Tag, []byte) bool { return true },
 				Visit: func(entry Entry) bool {
 					payloads = append(payloads, string(entry.Message.Payload()))
 					return true

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
@@ -78,18 +79,23 @@ func (store *Store) ReadEntries(after string, limit int) (entries []Entry, nextC
 		} else if err != nil {
 			return nil, "", fmt.Errorf("read the inbox: %w", err)
 		}
+		entries = slices.Grow(entries, len(read))
 		for _, stored := range read {
+			entries = append(entries, log.convertEntry(position, stored))
 			position++
-			entry := Entry{Cursor: log.formatCursor(position), Message: stored.message, AppendTime: stored.appendTime}
-			if stored.gap != nil {
-				entry.Gap = &Gap{Reason: GapMissed, Missed: *stored.gap}
-			} else if stored.message == nil {
-				entry.Gap = &Gap{Reason: GapUnreadable, EntryCount: 1}
-			}
-			entries = append(entries, entry)
 		}
 	}
 	return entries, log.formatCursor(position), nil
+}
+
+func (log *diskLog) convertEntry(position inbox.Position, stored logEntry) Entry {
+	entry := Entry{Cursor: log.formatCursor(position + 1), Message: stored.message, AppendTime: stored.appendTime}
+	if stored.gap != nil {
+		entry.Gap = &Gap{Reason: GapMissed, Missed: *stored.gap}
+	} else if stored.message == nil {
+		entry.Gap = &Gap{Reason: GapUnreadable, EntryCount: 1}
+	}
+	return entry
 }
 
 // WaitForEntries blocks until ReadEntries(after, 1) would return an entry. It

@@ -102,22 +102,43 @@ func (stored record) appendTo(output []byte, seed uint32) []byte {
 	return appendChecksum(append(append(output, tag[:]...), body...), start, seed)
 }
 
-// decodeRecord returns the record at the start of data and its size, or size 0 if
-// there is no valid one. A decoded message refers to data.
-func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded record, size int) {
+// verifyRecord returns the size of the record at the start of data, or 0 if its header or checksum is invalid.
+func verifyRecord(data []byte, seed uint32) (size int) {
 	if len(data) < recordHeaderSize {
-		return record{}, 0
+		return 0
 	}
 	kind := entryKind(data[0])
 	size = recordHeaderSize + int(byteOrder.Uint16(data[1:])) + checksumSize
 	if (kind != kindMessage && kind != kindGap) || size > min(len(data), maxRecordSize) {
+		return 0
+	}
+	if _, isValid := verifyChecksum(data[:size], seed); !isValid {
+		return 0
+	}
+	return size
+}
+
+func getRecordPosition(encoded []byte) inbox.Position {
+	return inbox.Position(byteOrder.Uint64(encoded[3:]))
+}
+
+func getRecordTag(encoded []byte) message.Tag {
+	return message.Tag(encoded[recordHeaderSize-len(message.Tag{}):])
+}
+
+// getRecordPayload takes one whole record of kindMessage.
+func getRecordPayload(encoded []byte) []byte {
+	return message.FindPayload(encoded[recordHeaderSize : len(encoded)-checksumSize])
+}
+
+// decodeRecord returns the record at the start of data and its size, or size 0 if
+// there is no valid one. A decoded message refers to data.
+func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded record, size int) {
+	if size = verifyRecord(data, seed); size == 0 {
 		return record{}, 0
 	}
-	content, isValid := verifyChecksum(data[:size], seed)
-	if !isValid {
-		return record{}, 0
-	}
-	decoded.position = inbox.Position(byteOrder.Uint64(content[3:]))
+	kind, content := entryKind(data[0]), data[:size-checksumSize]
+	decoded.position = getRecordPosition(content)
 	decoded.syncedEnd = inbox.Position(byteOrder.Uint64(content[11:]))
 	decoded.appendTime = clock.Network(byteOrder.Uint64(content[19:]))
 	body := content[recordHeaderSize:]
@@ -129,7 +150,7 @@ func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded rec
 		_, err = binary.Decode(body, byteOrder, &gap)
 		decoded.gap = (*inbox.Gap)(&gap)
 	}
-	if err != nil || decoded.getKind() != kind || decoded.getTag() != message.Tag(content[recordHeaderSize-len(message.Tag{}):]) {
+	if err != nil || decoded.getKind() != kind || decoded.getTag() != getRecordTag(content) {
 		return record{}, 0
 	}
 	return decoded, size

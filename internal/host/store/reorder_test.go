@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
 )
 
 // appendCatchUps returns the positions that it has appended, oldest message first.
@@ -52,7 +53,7 @@ func TestReorderedSearchVisitsEachEntryOnceAndHistoryLast(t *testing.T) {
 			var removedCount uint64
 			search := Search{
 				ReorderUntil: store.log.formatCursor(end), MaxEntryCount: rapid.Uint64Range(1, 50).Draw(t, "maxEntryCount"),
-				MayMatch: func([]byte) bool { return true },
+				MayMatch: func(message.Tag, []byte) bool { return true },
 				Visit: func(entry Entry) bool {
 					if next, _ := decodeCursor(entry.Cursor); entry.Gap == nil {
 						visited = append(visited, next.position-1)

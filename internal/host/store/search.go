@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
 )
 
 // searchBatchCount is the number of entries that a search reads or skips at once.
@@ -21,9 +22,9 @@ type Search struct {
 	ReorderUntil string
 	// MaxEntryCount bounds the number of positions that are scanned.
 	MaxEntryCount uint64
-	// MayMatch receives bytes that contain a message's tag and payload. If it returns
-	// false, the scan may skip the message, which saves parsing and hashing it.
-	MayMatch func(record []byte) bool
+	// MayMatch lets the scan skip a message by returning false, which saves parsing and
+	// hashing it. payload is valid only during the call.
+	MayMatch func(tag message.Tag, payload []byte) bool
 	// Visit receives every gap and every message that is not skipped, and returns
 	// false to end the scan.
 	Visit func(Entry) bool
@@ -43,7 +44,7 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 			return "", 0, err
 		}
 	}
-	var buffer []byte
+	var batch recordBatch
 	isVisiting, stop := true, end-min(end, inbox.Position(search.MaxEntryCount))
 	for end > 0 {
 		start := log.Start()
@@ -61,8 +62,8 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 		// A node has one processor, and its relay must not wait for a search.
 		runtime.Gosched()
 		first := max(start, stop, end-min(end, searchBatchCount))
-		if log.canSkipRecords(first, int(end-first), search.MayMatch, &buffer) {
-			end = first
+		if log.readRecordBatch(first, int(end-first), &batch) {
+			end, isVisiting = log.searchRecordBatch(first, &batch, search)
 			continue
 		}
 		entries, _, err := store.ReadEntries(log.formatCursor(first), int(end-first))
@@ -79,32 +80,55 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 	return "", 0, nil
 }
 
-// canSkipRecords reports whether the count positions from first on are intact
-// messages in one segment that mayMatch rejects. It reads them into buffer.
-func (log *diskLog) canSkipRecords(first inbox.Position, count int, mayMatch func([]byte) bool, buffer *[]byte) bool {
+// recordBatch holds consecutive encoded messages. Each read reuses its memory.
+type recordBatch struct {
+	seed    uint32
+	data    []byte
+	records [][]byte
+}
+
+// readRecordBatch reads the count positions from first on, and reports whether they are intact messages of one segment.
+func (log *diskLog) readRecordBatch(first inbox.Position, count int, batch *recordBatch) bool {
 	located := log.locateSpan(first, count)
 	if located.isRemoved || located.tail != nil || located.count < count {
 		return false
 	}
 	listed := located.segment
-	index, err := log.readRawIndex(listed, first, count)
-	if err != nil || slices.ContainsFunc(index, func(entry indexEntry) bool { return entry.kind != kindMessage }) {
+	readData := func(suffix string, start, end int64) bool {
+		batch.data = slices.Grow(batch.data[:0], int(end-start))[:end-start]
+		return readRange(log.files, log.getPath(listed.getName(suffix)), start, batch.data) == nil
+	}
+	last := first + inbox.Position(count) - 1
+	if !readData(indexSuffix, listed.getIndexOffset(first), listed.getIndexOffset(last+1)) {
 		return false
 	}
-	size := 0
-	for _, entry := range index {
-		size += int(entry.size)
-	}
-	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	records := *buffer
-	if readRange(log.files, log.getPath(listed.getName(segmentSuffix)), int64(index[0].offset), records) != nil {
+	firstEntry := decodeIndexEntry((*[indexEntrySize]byte)(batch.data), listed.Seed+uint32(first))
+	lastEntry := decodeIndexEntry((*[indexEntrySize]byte)(batch.data[(count-1)*indexEntrySize:]), listed.Seed+uint32(last))
+	if firstEntry.kind != kindMessage || lastEntry.kind != kindMessage || lastEntry.offset < firstEntry.offset ||
+		!readData(segmentSuffix, int64(firstEntry.offset), lastEntry.getEndOffset()) {
 		return false
 	}
-	for _, entry := range index {
-		if content, isValid := verifyChecksum(records[:entry.size], listed.Seed); !isValid || mayMatch(content) {
+	batch.seed, batch.records = listed.Seed, batch.records[:0]
+	for position, rest := first, batch.data; position <= last; position++ {
+		size := verifyRecord(rest, listed.Seed)
+		if size == 0 || entryKind(rest[0]) != kindMessage || getRecordPosition(rest) != position {
 			return false
 		}
-		records = records[entry.size:]
+		batch.records, rest = append(batch.records, rest[:size]), rest[size:]
 	}
 	return true
+}
+
+// searchRecordBatch visits the candidates in batch, which starts at first. It returns the last position that it has scanned.
+func (log *diskLog) searchRecordBatch(first inbox.Position, batch *recordBatch, search Search) (end inbox.Position, isVisiting bool) {
+	for index, encoded := range slices.Backward(batch.records) {
+		if !search.MayMatch(getRecordTag(encoded), getRecordPayload(encoded)) {
+			continue
+		}
+		stored, _ := decodeRecord(log.options.Network, slices.Clone(encoded), batch.seed) // A failure gives an unreadable entry.
+		if position := first + inbox.Position(index); !search.Visit(log.convertEntry(position, stored.logEntry)) {
+			return position, false
+		}
+	}
+	return first, true
 }

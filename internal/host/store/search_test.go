@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/message"
 )
 
 // A search in steps of any size visits, in reverse, what ReadEntries returns.
@@ -26,7 +27,8 @@ func TestSearchEqualsReversedRead(t *testing.T) {
 				}
 				advanceTime(time.Minute)
 			}
-			tag := newMessage(rapid.IntRange(1, 1200).Draw(t, "serial"), 1, 10).Tag()
+			target := newMessage(rapid.IntRange(1, 1200).Draw(t, "serial"), 1, 10)
+			tag := target.Tag()
 			isOther := func(entry Entry) bool { return entry.Gap == nil && entry.Message.Tag() != tag }
 			expected, _, err := store.ReadEntries("", 2000)
 			requireNoError(t, err)
@@ -35,7 +37,9 @@ func TestSearchEqualsReversedRead(t *testing.T) {
 			var visited []Entry
 			search := Search{
 				MaxEntryCount: rapid.Uint64Range(20, 2000).Draw(t, "maxEntryCount"),
-				MayMatch:      func(record []byte) bool { return bytes.Contains(record, tag[:]) },
+				MayMatch: func(stored message.Tag, payload []byte) bool {
+					return stored == tag && bytes.Equal(payload, target.Payload())
+				},
 				Visit: func(entry Entry) bool {
 					visited = append(visited, entry)
 					return isOther(entry)

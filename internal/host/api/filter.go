@@ -1,0 +1,98 @@
+package api
+
+import (
+	"bytes"
+	"encoding/hex"
+	"net/url"
+	"slices"
+	"sync"
+
+	"treecast/client"
+	"treecast/internal/core/recent"
+	"treecast/internal/format/message"
+	"treecast/internal/host/query"
+	"treecast/internal/host/store"
+)
+
+// appendFilterParameters appends the names of the parameters that parseFilter reads.
+func appendFilterParameters(names ...string) []string { return append(names, "match", "text", "tag") }
+
+// entryFilter selects the entries of a page, a stream or a search.
+type entryFilter struct {
+	query query.Query
+	// tag is empty, a message.Tag, or the half of one that "treecast tail" prints.
+	tag []byte
+}
+
+func parseQueryText(text string, parse func(string) (query.Query, error)) (query.Query, error) {
+	parsed, err := parse(text)
+	if err != nil {
+		return parsed, newError(client.CodeInvalidRequest, "%v", err)
+	}
+	return parsed, nil
+}
+
+func parseFilter(parameters url.Values) (filter entryFilter, err error) {
+	expression, err := parseQueryText(parameters.Get("match"), query.Parse)
+	if err != nil {
+		return filter, err
+	}
+	words, err := parseQueryText(parameters.Get("text"), query.ParseWords)
+	if err != nil {
+		return filter, err
+	}
+	filter.query = query.MatchAll(expression, words)
+	const tagSize = len(message.Tag{})
+	filter.tag, err = hex.DecodeString(parameters.Get("tag"))
+	if parameters.Has("tag") && (err != nil || len(filter.tag) != tagSize && len(filter.tag) != tagSize/2) {
+		return filter, newError(client.CodeInvalidRequest, "tag is %.100q; expected %d hexadecimal digits, or the first %d",
+			parameters.Get("tag"), 2*tagSize, tagSize)
+	}
+	return filter, nil
+}
+
+func (filter *entryFilter) matchesMessage(tag message.Tag, payload []byte) bool {
+	return bytes.HasPrefix(tag[:], filter.tag) && filter.query.MatchesPayload(payload)
+}
+
+// matchesEntry is true for a gap that may stand for a matching message.
+func (filter *entryFilter) matchesEntry(entry store.Entry) bool {
+	if entry.Gap != nil {
+		return !entry.Gap.Missed.HasTag() || bytes.HasPrefix(entry.Gap.Missed.Tag[:], filter.tag)
+	}
+	return filter.matchesMessage(entry.Message.Tag(), entry.Message.Payload())
+}
+
+// keepMatches deletes the entries that matchesEntry rejects. It shares the work on their payloads through documents.
+func (filter *entryFilter) keepMatches(entries []store.Entry, documents *documentCache) []store.Entry {
+	return slices.DeleteFunc(entries, func(entry store.Entry) bool {
+		if entry.Gap != nil || filter.query.IsEmpty() || len(filter.tag) > 0 {
+			return !filter.matchesEntry(entry)
+		}
+		return !filter.query.MatchesDocument(documents.getDocument(entry.Message))
+	})
+}
+
+// documentCacheCapacity is the messages of five commits at the peak rate.
+const documentCacheCapacity = 256
+
+// documentCache prepares each new message once, however many streams filter it.
+type documentCache struct {
+	mutex     sync.Mutex
+	documents recent.Map[message.ID, *query.Document]
+}
+
+func newDocumentCache() *documentCache {
+	return &documentCache{documents: recent.Map[message.ID, *query.Document]{Capacity: documentCacheCapacity}}
+}
+
+func (cache *documentCache) getDocument(delivered *message.Message) *query.Document {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	document, isCached := cache.documents.Get(delivered.ID())
+	if !isCached {
+		document = query.NewDocument(delivered.Payload())
+		cache.documents.Set(delivered.ID(), document)
+	}
+	return document
+}

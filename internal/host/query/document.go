@@ -1,0 +1,44 @@
+package query
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// gramSize is the number of bytes of an n-gram in a Document's filter.
+const gramSize = 4
+
+// Document is a payload that is prepared for many queries. It is immutable.
+type Document struct {
+	folded []byte
+	// grams is a Bloom filter, with one hash function, of the n-grams of folded. Its length is a power of 2, or 0 if there is none.
+	grams []byte
+}
+
+// NewDocument costs about as much as ten searches for a word. Afterwards, most absent words are rejected without a search.
+func NewDocument(payload []byte) *Document {
+	const maxFilterSize = 4096
+	folded := foldText(payload)
+	document := &Document{folded, make([]byte, min(1<<bits.Len(uint(len(folded))), maxFilterSize))}
+	for ; len(folded) >= gramSize; folded = folded[1:] {
+		index, mask := document.locateGram(folded)
+		document.grams[index] |= mask
+	}
+	return document
+}
+
+// locateGram returns the filter's bit for the n-gram at the start of text.
+func (document *Document) locateGram(text []byte) (index int, mask byte) {
+	hash := binary.LittleEndian.Uint32(text) * 0x9e3779b1 >> 17
+	return int(hash>>3) & (len(document.grams) - 1), 1 << (hash & 7)
+}
+
+// mayContain is false only if word does not occur in the document.
+func (document *Document) mayContain(word []byte) bool {
+	for ; len(document.grams) > 0 && len(word) >= gramSize; word = word[1:] {
+		if index, mask := document.locateGram(word); document.grams[index]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}

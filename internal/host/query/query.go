@@ -1,0 +1,131 @@
+// Package query implements the language of searches, watches and stream filters. docs/api.md describes it.
+package query
+
+import (
+	"bytes"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Query selects payloads. It is immutable, and its zero value selects all.
+type Query struct {
+	operator operator
+	operands []Query
+	// words are folded. operatorSubstring has one, and operatorPhrase at least one.
+	words [][]byte
+}
+
+type operator uint8
+
+const (
+	operatorAnd operator = iota
+	operatorOr
+	operatorNot
+	operatorSubstring
+	operatorPhrase
+)
+
+func combineQueries(operator operator, operands []Query) Query {
+	if len(operands) == 1 {
+		return operands[0]
+	}
+	return Query{operator: operator, operands: operands}
+}
+
+// MatchAll returns the conjunction of queries.
+func MatchAll(queries ...Query) Query {
+	var operands []Query
+	for _, operand := range queries {
+		if !operand.IsEmpty() {
+			operands = append(operands, operand)
+		}
+	}
+	return combineQueries(operatorAnd, operands)
+}
+
+// MatchAny returns the disjunction of queries, which selects nothing if there are none.
+func MatchAny(queries ...Query) Query { return combineQueries(operatorOr, queries) }
+
+// IsEmpty reports whether the query has no condition.
+func (query *Query) IsEmpty() bool { return query.operator == operatorAnd && len(query.operands) == 0 }
+
+// MatchesPayload reports whether the query selects payload, which may be any bytes.
+func (query *Query) MatchesPayload(payload []byte) bool {
+	if query.IsEmpty() {
+		return true
+	}
+	folder := textFolderPool.Get().(*textFolder)
+	isMatch := query.MatchesDocument(&Document{folded: folder.foldText(payload)})
+	textFolderPool.Put(folder)
+	return isMatch
+}
+
+// MatchesDocument is MatchesPayload for the payload of document.
+func (query *Query) MatchesDocument(document *Document) bool {
+	for _, word := range query.words {
+		if !document.mayContain(word) {
+			return false
+		}
+	}
+	switch query.operator {
+	case operatorSubstring:
+		return bytes.Contains(document.folded, query.words[0])
+	case operatorPhrase:
+		return containsPhrase(document.folded, query.words)
+	case operatorNot:
+		return !query.operands[0].MatchesDocument(document)
+	default:
+		isDisjunction := query.operator == operatorOr
+		for index := range query.operands {
+			if query.operands[index].MatchesDocument(document) == isDisjunction {
+				return isDisjunction
+			}
+		}
+		return !isDisjunction
+	}
+}
+
+// containsPhrase reports whether text has words as whole words, in order, with only spaces and punctuation between them.
+func containsPhrase(text []byte, words [][]byte) bool {
+	for start := 0; ; start++ {
+		offset := bytes.Index(text[start:], words[0])
+		if offset < 0 {
+			return false
+		}
+		start += offset
+		end, isMatch := start, true
+		for index := 0; isMatch && index < len(words); index++ {
+			end, isMatch = matchNextWord(text, end, words[index])
+		}
+		if isMatch {
+			return true
+		}
+	}
+}
+
+// matchNextWord reports whether word is the first whole word of text from offset on, and returns its end.
+func matchNextWord(text []byte, offset int, word []byte) (end int, isMatch bool) {
+	for !bytes.HasPrefix(text[offset:], word) {
+		character, size := utf8.DecodeRune(text[offset:])
+		if size == 0 || isWordCharacter(character) {
+			return 0, false
+		}
+		offset += size
+	}
+	end = offset + len(word)
+	return end, isWordBoundary(text, offset) && isWordBoundary(text, end)
+}
+
+// unspacedScripts have no spaces between words, so a word may end after any of their characters.
+var unspacedScripts = []*unicode.RangeTable{unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar}
+
+func isWordCharacter(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsNumber(character) || unicode.IsMark(character)
+}
+
+func isWordBoundary(text []byte, offset int) bool {
+	continuesWord := func(character rune, _ int) bool {
+		return isWordCharacter(character) && (character < utf8.RuneSelf || !unicode.In(character, unspacedScripts...))
+	}
+	return !continuesWord(utf8.DecodeLastRune(text[:offset])) || !continuesWord(utf8.DecodeRune(text[offset:]))
+}
