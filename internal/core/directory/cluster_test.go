@@ -54,6 +54,7 @@ type cluster struct {
 	lossShare float64
 	// confirmingShare of the relays answer the poll with the height that gossip has given them.
 	confirmingShare float64
+	saturatedShare  float64
 	// filter, if not nil, returns the payload to deliver in place of a directory's message, or nil.
 	filter            func(from, to *host, payload []byte) []byte
 	allowsRaftFailure bool
@@ -86,9 +87,9 @@ type host struct {
 	peers                []roster.Index
 	inflightSizes        map[*host]int
 	// backlog has the events that have arrived while isPaused.
-	backlog                       []func()
-	isPaused, isCutOff, isSyncing bool
-	syncDelay, clockOffset        time.Duration
+	backlog                                     []func()
+	isPaused, isCutOff, isSyncing, isLogHanging bool
+	syncDelay, clockOffset                      time.Duration
 }
 
 func newKey(name string) ed25519.PrivateKey {
@@ -249,7 +250,10 @@ func (c *cluster) stepHost(h *host) {
 	isNodeTick := time.Duration(c.now)%(100*time.Millisecond) == 0
 	if isNodeTick {
 		h.Inbox.Tick(c.getInstant(h), true)
-		if h.log.Sync(); !h.isCutOff {
+		if !h.isLogHanging {
+			h.log.Sync()
+		}
+		if !h.isCutOff {
 			c.gossipTo(h)
 		}
 	}
@@ -280,6 +284,9 @@ func (c *cluster) answerProbe(h *host, relay roster.Index, nonce uint64) {
 	}
 	delay := getDelay(h.self, relay)
 	reply := &wire.ProbeReply{Nonce: nonce, Epoch: c.epoch.Number(), SyncedHeight: c.getGossipedHeight(c.now.Add(delay))}
+	if float64(relay) < c.saturatedShare*float64(c.Roster.RelayCount()) {
+		reply.Flood = wire.ReportSaturated
+	}
 	c.scheduleInput(h, 2*delay, func() { h.HandleProbeReply(relay, reply) })
 }
 

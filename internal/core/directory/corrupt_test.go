@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +62,37 @@ func TestCrashDoesNotLetACorruptLeaderReplaceACheckpoint(t *testing.T) {
 	c.runFor(200 * time.Millisecond)
 	c.injectMessages(corrupt, others, replacement...)
 	c.runFor(2 * time.Second) // sendMessage fails the test at a second signature of one height.
+}
+
+func TestRolledBackDirectorySignsNothingBelowItsHead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4})
+	c.runFor(500 * time.Millisecond)
+	corrupt, others := c.findLeader()
+	victim, backup, replacement := others[0], others[0].storage.Clone(), corrupt.ForgeCommit(c.signTip(), 1)
+	c.runLoad(7 * time.Second)
+	victim.log.FlushProgress()
+	victim.log.Sync()
+	c.crashHost(victim)
+	victim.storage, victim.isCutOff = backup, true
+	c.startHost(victim)
+	c.runFor(300 * time.Millisecond)
+	c.injectMessages(corrupt, others[:1], replacement...)
+	if c.runFor(time.Second); victim.GetStatus().Index.End != 1 { // recordSignature fails the test if it signs that.
+		t.Error("expected the victim to apply the replacement")
+	}
+}
+
+func TestLeaderCannotRewindAFollowerWithASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4})
+	leader, others := c.findLeader()
+	c.poolAt(c.hosts, c.signChannel(50, strings.Repeat("x", 4000))...)
+	c.runUntil(time.Minute, "a snapshot", leader.HasSnapshot)
+	c.awaitProgress(2 * time.Second)
+	c.runFor(500 * time.Millisecond)
+	c.injectMessages(leader, others[:1], leader.ForgeSnapshot()...)
+	c.awaitRecovery(c.hosts)
 }
 
 func (c *cluster) injectMessages(from *host, receivers []*host, payloads ...[]byte) {

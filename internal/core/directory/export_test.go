@@ -63,6 +63,18 @@ func (directory *Directory) ForgeCommit(body *message.Message, termIncrement uin
 	return [][]byte{encoded, g.encodeMessage(kindSignature, heightSignature{checkpoint.Height, checkpoint.Sign(g.network, g.signer, g.key)})}
 }
 
+// ForgeSnapshot returns the messages with which a leader offers its earlier state as that of a later entry.
+func (directory *Directory) ForgeSnapshot() [][]byte {
+	g := directory.group
+	term, index := g.election.term, g.log.lastIndex+1000
+	return [][]byte{
+		g.encodeMessage(kindRaft, raftHeader{Type: uint8(raftpb.MsgSnap), Term: term, LogTerm: term, Index: index}),
+		g.encodeMessage(kindSnapshotPart, snapshotCursor{RaftIndex: index}, g.log.snapshotData),
+	}
+}
+
+func (directory *Directory) HasSnapshot() bool { return len(directory.group.log.snapshotData) > 0 }
+
 // EncodeRaftMessage returns a raft message whose terms and indices differ from this directory's by offsets.
 func (directory *Directory) EncodeRaftMessage(typeIndex int, offsets [5]int, isRejection bool, entries [][]byte) []byte {
 	g := directory.group
