@@ -256,7 +256,7 @@ func TestFloodAndSaturationStartTokenMode(t *testing.T) {
 	}
 	f = newFixture(t, 4)
 	f.template.IsSaturated = true
-	if mode := f.sealAfter(time.Second).TokenMode; mode != chain.TokensAnnounced {
+	if mode := f.sealAfter(time.Second).TokenMode; mode != chain.TokensEnforced {
 		t.Errorf("saturation gives the token mode %d", mode)
 	}
 }

@@ -1,0 +1,38 @@
+# Directories on raft
+
+## Problem
+
+Raft trusts its peers, but one directory may be corrupt or rolled back. The design relied on even quorums and on computing each checkpoint from the log.
+That leaves out everything that reaches a directory beside the log. All figures are from the package's tests, in simulated time.
+
+## What the design had wrong or left out
+
+| The design | What goes wrong | Now |
+|---|---|---|
+| Raft's snapshots | A corrupt leader sends all followers one forged state, and they sign any time or replicated height | The header has a hash of the state, and a snapshot carries its signed checkpoint. One that is not newer is refused |
+| "Signs after syncing" the bodies | Raft need not sync its commit index. After a crash, a corrupt leader replaces the entry and the height is signed twice | The commit index is synced too, at the cost of a second sync per checkpoint |
+| Verify the transferred index against its hash | Records that are written before the check can overwrite good ones | The transfer runs backwards, so each chunk is verified first |
+| Stop if a heartbeat's commit index exceeds the log | One forged heartbeat would stop every directory for good | The follower raises the term, and catches up under the next leader |
+| Tick only the leader | With CheckQuorum, a follower's lease then never ends, and it grants no vote until it has campaigned itself | A timer calls ForgetLeader after 350 ms |
+| An epoch continues from its base | A halted base needs a proof first, and relays reported no height until the epoch's first checkpoint | Relays report the base's height |
+| Meter and liveness by the chain's time | That time never falls. After all clocks step back, any load is a flood and no directory times out | Both use the sum of the clock's forward steps |
+| Credit for an outage | The time before a network's first checkpoint earned credit for 262,144 verdicts | The meter starts at the base's time, or at the first checkpoint |
+| Always the sequential proof | It takes about 200 probes at 70%, and far more near 50%, however few relays exist | Up to 256 relays are counted exactly |
+
+## Options that lost, on paper
+
+- **Every directory proposes at once.** The leader would receive each body up to five more times. With followers waiting 1 s, none was forwarded in the normal case.
+- **Parameters from two matching reports.** A liar and one directory with an old roster could set them. A quorum costs nothing, because the chain needs one anyway.
+- **Interpolating the floor over an earlier epoch.** Without sizes and times it would drop tips early. Reading them from old checkpoints would make an epoch's start depend on every one of those.
+  The chosen bound costs up to one more history of disk.
+- **Raft's protobuf encoding.** It can express another sender, local messages and changes of the voters, each of which would need a check.
+
+## Our own errors
+
+- A directory that rebuilt the index discarded it at every start until its first snapshot. When all restarted, each waited for the others' copy.
+- A resumed follower answered dozens of heartbeats at once, and raft repeated a batch for each. That exceeded 1 MiB in flight in 3 of 300 random schedules. One answer per 50 ms counts now.
+- A backlog of 120,000 tips of 4 KiB took 98 s. We blamed the wait for the inbox's stored progress, but requesting that early gave only 84 s. The rest is the window of 640 KiB per round trip.
+
+## Checks of the tests
+
+We removed nine safety checks, one at a time. The tests missed three: the age of a snapshot, the conditions of compaction, and signing below the head. Each has a test now, which fails without it.
