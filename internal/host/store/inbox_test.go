@@ -207,3 +207,19 @@ func TestNewestMessageIsFoundFirstWhicheverWayTheHistoryArrives(t *testing.T) {
 		})
 	}
 }
+
+func TestHeadReplacesAVoidCheckpointAfterARestart(t *testing.T) {
+	runDesk(t, func(t *testing.T, d *desk) {
+		d.listMessages(signChannel("void")...)
+		first := d.inbox.Chain.Epoch()
+		second, err := chain.SignEpoch(d.network.Operator, first, chain.Header{}, chain.IndexInherited, first.GetTerm().Directories)
+		requireNoError(t, err)
+		d.inbox.HandleEpoch(d.now, second)
+		d.runFor(time.Second)
+		d.reopenStore()
+		d.startInbox()
+		d.header = chain.Header{Epoch: 2}
+		d.listMessages(signChannel("valid")...)
+		requireEqual(t, "epoch of the stored checkpoint", readCheckpoint(t, d.Log(), 0).Epoch, 2)
+	})
+}
