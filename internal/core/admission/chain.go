@@ -17,6 +17,7 @@ type chainCursor struct {
 	epoch       chain.EpochNumber
 	height      chain.Height
 	pooledCount int
+	serial      uint64
 	// isPoolCurrent: the node has been ready since its last head, so what enters its pool is new.
 	isPoolCurrent bool
 }
@@ -34,15 +35,14 @@ func (meter *Meter) FollowChain(now clock.Instant, received *inbox.Inbox, gossip
 		count = min(count, 0)
 	}
 	for _, checkpoint := range received.Chain.ListRecent(cursor.height) {
-		listings := checkpoint.Listings[checkpoint.Listed.Intersect(chain.Range{End: checkpoint.Import.End}).Count():]
-		for _, listing := range listings {
-			meter.signature.recordID(listing.ID)
-		}
-		count += len(listings) + len(checkpoint.Rejections)
+		count += int(checkpoint.Listed.Intersect(chain.Range{First: checkpoint.Import.End, End: chain.MaxPosition}).Count()) + len(checkpoint.Rejections)
 		cursor.height = checkpoint.Height
 		cursor.isPoolCurrent = cursor.isPoolCurrent || now.Network.Sub(checkpoint.Time) < follower.StaleTimeout
 	}
-	cursor.pooledCount = received.CountPooled()
+	for _, entry := range received.ListEntries(cursor.serial) {
+		meter.signature.recordFingerprint(entry.Fingerprint)
+	}
+	cursor.pooledCount, cursor.serial = received.CountPooled(), received.GetLastSerial()
 	meter.broadcastCount += uint64(max(count, 0))
 	meter.update(now.Local, min(gossipLag, max(now.Network.Sub(head.ReplicatedTime)-usualReplicationLag, 0)))
 }

@@ -9,7 +9,7 @@ import (
 
 func (meter *Meter) RecordBroadcast(id message.ID) {
 	meter.broadcastCount++
-	meter.signature.recordID(id)
+	meter.signature.recordFingerprint(message.NewFingerprint(0, id))
 }
 
 func (meter *Meter) Update(now clock.Local, lag time.Duration) { meter.update(now, lag) }

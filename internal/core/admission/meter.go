@@ -7,7 +7,6 @@
 package admission
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -54,8 +53,8 @@ const (
 	// priorityRoundCount is how long a message keeps its priority at the leaves, so
 	// that the attempts of one burst mostly share their fate.
 	priorityRoundCount = 16
-	// priorityCount is the 16-bit words of an ID, which serve as its priority in turn.
-	priorityCount = len(message.ID{}) / 2
+	// priorityCount is the 16-bit words of a fingerprint, which serve as its priority in turn.
+	priorityCount = 8
 	// Leaves have halved the load if signaturePercent of at least signatureCount broadcasts
 	// are in the better half of one priority. Chance does that with probability 4e-6. Each
 	// further halving, up to maxSheddingLevel, needs half as many, as far as a second
@@ -167,10 +166,15 @@ func (meter *Meter) GetRate() float64 { return meter.rate }
 
 func (meter *Meter) hasBacklog() bool { return meter.backlog.remainingCount > 0 }
 
-func (s *signature) recordID(id message.ID) {
+// getPriority returns one of a message's priorityCount ranks at the leaves. A lower one is better.
+func getPriority(fingerprint message.Fingerprint, index int) uint16 {
+	return uint16([...]uint64{fingerprint.High, fingerprint.Low}[index/4] >> (index % 4 * 16))
+}
+
+func (s *signature) recordFingerprint(fingerprint message.Fingerprint) {
 	s.count++
 	for index := range priorityCount {
-		for level := range min(bits.LeadingZeros8(id[2*index]), maxSheddingLevel) {
+		for level := range min(bits.LeadingZeros16(getPriority(fingerprint, index)), maxSheddingLevel) {
 			s.favoredCounts[level][index]++
 		}
 	}
@@ -329,8 +333,7 @@ func (meter *Meter) SelectReleases(round uint64, messages []*message.Message, ce
 		return messages
 	}
 	return slices.DeleteFunc(messages, func(candidate *message.Message) bool {
-		id := candidate.ID()
-		priority := binary.BigEndian.Uint16(id[2*(round/priorityRoundCount%uint64(priorityCount)):])
+		priority := getPriority(candidate.Fingerprint(), int(round/priorityRoundCount%priorityCount))
 		return float64(priority)/(1<<16) >= limit/attemptRate
 	})
 }

@@ -106,6 +106,8 @@ func (outbox *Outbox) checkChannel(submission Submission, channel Channel, exist
 	switch {
 	case exists && submission.IsNewChannel:
 		return fmt.Errorf("%w: the name %q is in use; choose another", ErrChannelExists, submission.Channel)
+	case channel.endCause == endRestored && outbox.mayRepeatLostRequest(submission):
+		return ErrUnknownKey
 	case exists && outbox.isExhausted(channel):
 		return outbox.getEndCause(channel).newError()
 	case exists && channel.IsPublic != submission.IsPublic:

@@ -79,12 +79,19 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 	case now.Local < pending.deferredUntil || !outbox.canSend(pending):
 		pending.suspendBursts()
 	case outbox.conditions.IsBacklogged: // The message may be among those that the node has yet to download.
+	case outbox.awaitsImport(pending):
 	case pending.phase != phaseDropped:
 		pending.phase = phaseDue
 	case outbox.isRepeatDue(now, pending, predecessor):
 		pending.phase, pending.repeatCount, pending.rejection = phaseDue, pending.repeatCount+1, rejection{}
 		pending.seriesCount, pending.recoveredSeriesCount = 0, 0
 	}
+}
+
+// awaitsImport reports whether an earlier release may have sent pending, whose log the chain has yet to list.
+func (outbox *Outbox) awaitsImport(pending *entry) bool {
+	followed := outbox.Inbox.Chain
+	return pending.burstCount == 0 && !pending.Renewal.IsUnsent && (followed.Epoch() == nil || followed.Head().Import.IsOpen)
 }
 
 // suspendBursts leaves the next burst to a later decision.

@@ -269,7 +269,13 @@ func TestUpgradedChannelContinuesOnlyIfItsLastAcceptedBroadcastWasImported(t *te
 		old.Epoch, old.ScannedEnd, old.Channels[0].Listed = 0, 0, outbox.ChannelListing{}
 		old.Records[1].Search, old.Records[2].Search = outbox.Search{}, outbox.Search{}
 		f.resetNetwork()
-		if f.restore(old); isImported {
+		f.restore(old)
+		f.directory.header.Import.IsOpen = true
+		for range 10 {
+			f.publishCheckpoint()
+			f.runUntil(f.round + 2)
+		}
+		if f.directory.header.Import.IsOpen = false; isImported {
 			f.signCheckpoint(accepted)
 		}
 		f.signCheckpoint(oneShot)

@@ -25,8 +25,8 @@ type channelCheck struct {
 	startedAt               clock.Local
 	// settledAt is when the last attempt of an earlier process has come back.
 	settledAt clock.Local
-	// hasGap: the search has skipped some positions.
-	hasGap bool
+	// hasGap: the search has skipped some positions. hasFork: it has found an unknown successor.
+	hasGap, hasFork bool
 }
 
 func (outbox *Outbox) beginChannelCheck(snapshot Snapshot, now, settledAt clock.Local) {
@@ -108,10 +108,10 @@ func (outbox *Outbox) advanceChannelCheck(now clock.Instant) {
 	check.isFinished, outbox.writer.isDirty = true, true
 }
 
-// areVerdictsCurrent reports whether the directories run, and have no backlog such as an earlier release's log to list.
+// areVerdictsCurrent reports whether the directories run, and have listed the log of an earlier release.
 func (outbox *Outbox) areVerdictsCurrent(now clock.Local) bool {
 	head := outbox.Inbox.Chain.Head()
-	return outbox.Inbox.Chain.IsFresh(now) && head.ReplicatedHeight > 0 && !head.Import.IsOpen && head.Listed.Count() < chain.MaxVerdictCount/8
+	return outbox.Inbox.Chain.IsFresh(now) && !head.Import.IsOpen && head.ReplicatedEnd >= head.Import.End
 }
 
 // detectForks looks for an unknown successor of a channel's latest listed broadcast. A known one has advanced Channel.Listed.
@@ -149,10 +149,16 @@ func (outbox *Outbox) detectPooledForks() {
 // handleFork follows the proof that a lost state of this node has signed sequence in the channel with tag.
 // That state had the other stored channels too, and colluders may withhold what it sent in them.
 func (outbox *Outbox) handleFork(tag message.Tag, sequence uint32) {
+	outbox.check.hasFork = true
 	for _, channel := range outbox.channels {
 		if channel.Tag == tag || outbox.check.storedTags[channel.Tag] {
 			outbox.endChannel(channel.Tag, endRestored)
 		}
 	}
 	outbox.failChannel(tag, sequence)
+}
+
+// mayRepeatLostRequest reports whether a lost state of this node may have stored submission.
+func (outbox *Outbox) mayRepeatLostRequest(submission Submission) bool {
+	return outbox.check.hasFork && submission.Seed != nil && outbox.readyAt.ToLocal(submission.Seed.Time) < outbox.check.startedAt
 }

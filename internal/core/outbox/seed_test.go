@@ -32,3 +32,16 @@ func TestSeedWithADistantTimeDoesNotSetTheHour(t *testing.T) {
 		}
 	}
 }
+
+func TestSeededRepeatInAChannelThatARollbackHasEndedHasAnUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	first := f.deliver(true)
+	backup, repeat := f.stored, nextInChannel
+	repeat.Seed = &outbox.Seed{Time: f.getTime().Network}
+	f.deliver(true)
+	f.restore(backup, first)
+	f.catchUp()
+	f.assertRefused(repeat, outbox.ErrUnknownKey)
+	repeat.Seed.Time = f.getTime().Network
+	f.assertRefused(repeat, outbox.ErrChannelExhausted)
+}

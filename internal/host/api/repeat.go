@@ -92,7 +92,7 @@ func (handler *handler) checkStamp(ctx context.Context, submission outbox.Submis
 }
 
 // checkLoggedSuccessors returns errNoRecord if a channel has continued with payload since stamp. A rolled-back
-// channel adopts that broadcast from the log, so a repeat would get the next sequence, and another ID.
+// channel ends at that broadcast, and its refusal would say that the submission is not stored.
 func (handler *handler) checkLoggedSuccessors(ctx context.Context, payload []byte, stamp *idempotencyStamp) error {
 	isLogged := false
 	_, _, err := handler.log.SearchEntries(ctx, store.Search{

@@ -62,7 +62,6 @@ func TestOutboxOfVersion2IsReadWhole(t *testing.T) {
 
 func newVersion3Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot := newVersion2Snapshot(t)
-	snapshot.Channels[0].CurrentUntil, snapshot.Channels[0].FailedSequence = 14, 15
 	snapshot.Records[0].IsUnlimited, snapshot.IsFromCleanStop = true, true
 	snapshot.ExhaustedNames = []outbox.NameDigest{{Salt: [16]byte{16}, Hash: [16]byte{17}}}
 	return snapshot
@@ -86,12 +85,23 @@ func TestOutboxOfVersion4IsReadWhole(t *testing.T) {
 	requireOutboxFile(t, "testdata/outbox-version-4", newVersion4Snapshot(t))
 }
 
-func TestOutboxOfVersion5HasFixedBytes(t *testing.T) {
+func newVersion5Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot := newVersion4Snapshot(t)
 	snapshot.Runs = []outbox.Run{{ID: 20, Uptime: 21}, {ID: 22, Uptime: 23}}
-	snapshot.CheckedLosses = outbox.LogLosses{MissedUntil: 24, RemovedUntil: 25}
-	snapshot.Records[0].EarlierLosses = outbox.LogLosses{MissedUntil: 26, RemovedUntil: 27}
-	expected := requireOutboxFile(t, "testdata/outbox-version-5", snapshot)
+	return snapshot
+}
+
+// The file has other values where version 6 has positions.
+func TestOutboxOfVersion5IsReadWithoutPositions(t *testing.T) {
+	requireOutboxFile(t, "testdata/outbox-version-5", newVersion5Snapshot(t))
+}
+
+func TestOutboxOfVersion6HasFixedBytes(t *testing.T) {
+	snapshot := newVersion5Snapshot(t)
+	snapshot.Epoch, snapshot.ScannedEnd, snapshot.ShortOutages = 24, 25, []outbox.Outage{{From: 26, Until: 27}}
+	snapshot.Channels[0].Listed = outbox.ChannelListing{Sequence: 28, Position: 29}
+	snapshot.Records[0].Search = outbox.Search{Result: outbox.SearchListed, Position: 30}
+	expected := requireOutboxFile(t, "testdata/outbox-version-6", snapshot)
 	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
 }
 
