@@ -268,6 +268,7 @@ func TestUpgradedChannelContinuesOnlyIfItsLastAcceptedBroadcastWasImported(t *te
 		old := f.stored
 		old.Epoch, old.ScannedEnd, old.Channels[0].Listed = 0, 0, outbox.ChannelListing{}
 		old.Records[1].Search, old.Records[2].Search = outbox.Search{}, outbox.Search{}
+		old.Records[2].Renewal.IsUnsent = false
 		f.resetNetwork()
 		f.restore(old)
 		f.directory.header.Import.IsOpen = true
