@@ -38,7 +38,7 @@ groups:
         annotations:
           summary: Acceptance depends on one host. Run "treecast operator directories appoint" with 4 or 6 relays.
       - alert: TreecastVerdictOverdue
-        expr: treecast_operator_oldest_pooled_seconds > 30 and treecast_operator_checkpoint_fresh == 1
+        expr: treecast_operator_oldest_pooled_seconds > 90 and treecast_operator_checkpoint_fresh == 1
         for: 1m
         labels: {severity: warning}
         annotations:

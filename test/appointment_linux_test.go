@@ -75,7 +75,7 @@ func TestOperatorAppointsAndReplacesDirectories(t *testing.T) {
 	desks[0].start()
 	network.waitForDirectories("directory live, A erased, B live, C live")
 	admin.checkRefusal("tips stay pending", "operator", "revoke", "B")
-	network.waitForWarning("checkpoints_stopped", true)
+	network.waitForWarning("no_checkpoints", true)
 	admin.checkRefusal("is revoked", listChangeArguments("appoint")...)
 
 	// Neither the chain nor the service runs.
@@ -108,4 +108,25 @@ func TestRestoredBackupOfTheSingleDirectoryContinuesTheChain(t *testing.T) {
 	}
 	waitUntilAccepted(network.ctx, t, desks[0].Node, pending[0])
 	expected.checkDeliveries(network.ctx, t, listNodes(append(desks, admin)))
+}
+
+func TestNetworkContinuesAfterMostRelaysHaveLostTheirData(t *testing.T) {
+	network, desks := startNetworkOfDesks(t, "A", "B", "C", "D")
+	admin, survivor, expected := network.operator, desks[3], payloadSet{}
+	expected.broadcastTips(network.ctx, t, survivor.Node, newTip("", "before the loss"))
+	erased := []*user{admin, desks[0], desks[1], desks[2]}
+	for _, member := range erased {
+		member.stop()
+		checkNoError(t, os.RemoveAll(member.Config.DataDir))
+	}
+	for _, member := range erased {
+		member.start()
+	}
+	network.waitUntilReady(5, erased...)
+	admin.run(listChangeArguments("appoint", "A", "B", "C", "D", "--discard-history")...)
+	expected.broadcastTips(network.ctx, t, desks[0].Node, newTip("", "after the loss"))
+	expected.checkDeliveries(network.ctx, t, listNodes(append(erased, survivor)))
+	for _, desk := range desks {
+		desk.waitForOutput("gap:", "tail")
+	}
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,8 +20,6 @@ const (
 	directorySurveyInterval = 2 * time.Second
 	// minSafeDirectoryCount is the least that tolerates the loss or corruption of one.
 	minSafeDirectoryCount = 4
-	// maxPooledAge is far above the time to a verdict, and below the minute after which a node drops a possible replay.
-	maxPooledAge = 30 * time.Second
 )
 
 // DirectoryHealth is the service's latest survey.
@@ -77,20 +76,19 @@ func (set DirectorySet) ListWarnings() (warnings []client.Warning) {
 		`the network has a single directory, and while that is down, %s; name 4 or 6 relays with %s NAME..."`, pending, appoint)
 	warn(len(failed) > 0 && set.LiveCount <= set.Quorum, "directory_quorum_at_risk",
 		"%d of %d directories are live, and acceptance needs %d: %s; restart or replace them", set.LiveCount, count, set.Quorum, strings.Join(failed, ", "))
-	warn(count > 0 && !set.IsFresh && !set.HasConflict, "checkpoints_stopped", `no new checkpoint arrives, so %s; see "treecast operator directories"`, pending)
+	warn(count > 0 && !set.IsFresh && !set.HasConflict, "no_checkpoints", `no new checkpoint arrives, so %s; see "treecast operator directories"`, pending)
 	warn(set.HasConflict, "checkpoint_conflict",
 		`the directories have signed two different chains, so %s; at least two are corrupt or were rolled back; replace them with %s NAME..."`, pending, appoint)
 	return warnings
 }
 
-func (health DirectoryHealth) listWarnings() []client.Warning {
+// mergeWarnings adds those of the set to the node's, in place of the node's wording for desks.
+func (health DirectoryHealth) mergeWarnings(warnings []client.Warning) []client.Warning {
 	if !health.IsKnown {
-		return nil
+		return warnings
 	}
-	warnings := health.ListWarnings()
-	if health.IsFresh && health.OldestPooledSeconds > maxPooledAge.Seconds() {
-		warnings = append(warnings, client.Warning{Code: "verdict_overdue", Message: fmt.Sprintf(
-			"a tip has awaited its verdict for %.0f s although checkpoints arrive; the leading directory may be leaving it out, so replace that if this lasts", health.OldestPooledSeconds)})
+	for _, added := range health.ListWarnings() {
+		warnings = append(slices.DeleteFunc(warnings, func(warning client.Warning) bool { return warning.Code == added.Code }), added)
 	}
 	return warnings
 }

@@ -221,7 +221,7 @@ func (server *server) describeHealth() Health {
 	if health.Canaries.Failure != "" {
 		warn("canary_failed", "the last canary broadcast failed: "+health.Canaries.Failure)
 	}
-	health.Warnings = append(health.Warnings, health.Directories.listWarnings()...)
+	health.Warnings = health.Directories.mergeWarnings(health.Warnings)
 	return health
 }
 

@@ -66,10 +66,7 @@ func (command *devnetCommand) Run() error {
 	defer cluster.StopAll()
 	defer stop() // before StopAll, whose exits HandleExit must not report
 
-	if err = startCluster(ctx, cluster); err == nil {
-		err = network.RepairDirectories(ctx)
-	}
-	if err != nil {
+	if err := startCluster(ctx, cluster); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}

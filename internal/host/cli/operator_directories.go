@@ -98,7 +98,7 @@ func (flags AppointmentFlags) applyChange(state *operator.Operator, change opera
 	change.DiscardsHistory = flags.DiscardHistory
 	epoch, err := state.AppointDirectories(ctx, change)
 	if epoch != nil && epoch.IndexSource == chain.IndexFromFloor {
-		fmt.Println("No directory had the index of earlier tips, so the new ones rebuild it from the relays' history. Channels whose last tip is older than that history end.")
+		fmt.Println("The directories rebuild the index of earlier tips from the relays' history. Channels whose last tip is older than that history end.")
 	}
 	if err != nil {
 		return err

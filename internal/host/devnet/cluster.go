@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"treecast/client"
-	corenode "treecast/internal/core/node"
 	"treecast/internal/host/wait"
 )
 
@@ -59,8 +57,8 @@ func NewCluster(network *Network, newCommand CommandFunc) *Cluster {
 	return &Cluster{Network: network, newCommand: newCommand, processes: make([]*process, len(network.Nodes))}
 }
 
-// StartAll starts every node and waits until each has been ready. The caller
-// must call StopAll even after an error.
+// StartAll starts every node, repairs the directories, and waits until each node has been ready.
+// The caller must call StopAll even after an error.
 func (cluster *Cluster) StartAll(ctx context.Context) error {
 	for index := range cluster.Nodes {
 		if err := context.Cause(ctx); err != nil {
@@ -70,8 +68,21 @@ func (cluster *Cluster) StartAll(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := cluster.waitForAll(ctx, func(client.Status) error { return nil }); err != nil {
+		return err
+	}
+	// A node with an open channel is not ready without an epoch.
+	if cluster.Directories != nil {
+		if err := cluster.RepairDirectories(ctx); err != nil {
+			return fmt.Errorf("appoint the directories: %w", err)
+		}
+	}
+	return cluster.waitForAll(ctx, checkReady)
+}
+
+func (cluster *Cluster) waitForAll(ctx context.Context, check func(client.Status) error) error {
 	for index := range cluster.Nodes {
-		if err := cluster.waitUntilReady(ctx, index, cluster.Nodes); err != nil {
+		if err := cluster.waitForStatus(ctx, index, cluster.Nodes, check); err != nil {
 			return err
 		}
 	}
@@ -101,14 +112,14 @@ func (cluster *Cluster) StartNode(index int) error {
 // WaitUntilReady polls a started node until it is ready. If the node exits or ctx
 // ends first, the error quotes the end of its log.
 func (cluster *Cluster) WaitUntilReady(ctx context.Context, index int) error {
-	return cluster.waitUntilReady(ctx, index, cluster.Nodes[index:index+1])
+	return cluster.waitForStatus(ctx, index, cluster.Nodes[index:index+1], checkReady)
 }
 
-// waitUntilReady fails as soon as one of the required nodes has exited.
-func (cluster *Cluster) waitUntilReady(ctx context.Context, index int, required []Node) error {
+// waitForStatus fails as soon as one of the required nodes has exited.
+func (cluster *Cluster) waitForStatus(ctx context.Context, index int, required []Node, check func(client.Status) error) error {
 	node := cluster.Nodes[index]
 	for {
-		statusErr := checkReady(ctx, node)
+		statusErr := checkStatus(ctx, node, check)
 		if err := cluster.checkRunning(required); err != nil || statusErr == nil {
 			return err
 		}
@@ -118,16 +129,21 @@ func (cluster *Cluster) waitUntilReady(ctx context.Context, index int, required 
 	}
 }
 
-func checkReady(ctx context.Context, node Node) error {
+func checkStatus(ctx context.Context, node Node, check func(client.Status) error) error {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := node.Client.GetStatus(ctx)
-	// A network of an earlier release gets its first epoch only after this wait, and its channels await that epoch.
-	awaitsEpoch := status.Chain.Epoch == 0 && slices.ContainsFunc(status.Warnings, func(warning client.Warning) bool { return warning.Code == corenode.WarningCheckingChannels })
-	if err == nil && !status.IsReady && !awaitsEpoch {
-		err = fmt.Errorf("not ready, with warnings %v", status.Warnings)
+	if err != nil {
+		return err
 	}
-	return err
+	return check(status)
+}
+
+func checkReady(status client.Status) error {
+	if !status.IsReady {
+		return fmt.Errorf("not ready, with warnings %v", status.Warnings)
+	}
+	return nil
 }
 
 func (cluster *Cluster) checkRunning(nodes []Node) error {
