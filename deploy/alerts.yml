@@ -31,18 +31,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Only {{ $value }} directories are live, so none may fail. Restart or replace the others.
-      - alert: TreecastTooFewDirectories
-        expr: treecast_operator_directories < 4
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: Acceptance depends on one host. Run "treecast operator directories appoint" with 4 or 6 relays.
-      - alert: TreecastVerdictOverdue
-        expr: treecast_operator_oldest_pooled_seconds > 90 and treecast_operator_checkpoint_fresh == 1
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: A tip has had no verdict for {{ $value | humanizeDuration }}. The leading directory may be leaving it out.
       - alert: TreecastCanariesFailing
         expr: increase(treecast_operator_canaries_failed_total[5m]) > 0 and increase(treecast_operator_canaries_succeeded_total[5m]) == 0
         labels: {severity: critical}
@@ -86,7 +74,7 @@ groups:
       # This rule covers every other warning, also those of later releases. It exempts the codes that
       # have a rule above, and network_too_small, which only more members can end.
       - alert: TreecastWarning
-        expr: treecast_operator_warning{code!~"fault_bound_exceeded|fault_bound_near|canary_failed|network_overloaded|roster_unknown|publication_blocked|directory_conflict|duplicate_desk|network_too_small"} == 1
+        expr: treecast_operator_warning{code!~"fault_bound_exceeded|fault_bound_near|canary_failed|network_overloaded|roster_unknown|publication_blocked|directory_conflict|duplicate_desk|no_checkpoints|checkpoint_conflict|directory_quorum_at_risk|network_too_small"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/admin/appointment"
+	"treecast/internal/format/chain"
 	"treecast/internal/lab/record"
 	"treecast/internal/lab/scenario"
 	"treecast/internal/testutil/scenariotest"
@@ -140,5 +142,33 @@ func TestRunFollowsBroadcastsThatSurviveARollback(t *testing.T) {
 	}
 	if report := merged.Report; len(report.Violations) > 0 || report.Pending >= 3 {
 		t.Errorf("expected final answers from the restored peers:\n%s", report.FormatSummary())
+	}
+}
+
+func TestRunAppointsDirectoriesAfterTheirFaults(t *testing.T) {
+	t.Parallel()
+	_, options := prepareRun(t)
+	// The two that remain are no quorum.
+	plan := scenariotest.ParsePlan(t, `
+		peers = 12
+		warm_up_s = 3
+		phase = [{duration_s = 10, rate = 4, payload_size = 8}]
+		fault = [
+			{kind = "directory_loss", at_s = 1, duration_s = 0.5, count = 2, disk = "empty"},
+			{kind = "directory_replacement", at_s = 9, count = 1},
+		]`)
+	if err := Run(t.Context(), plan, options); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := record.Merge(plan, options.RecordDirectory, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report := merged.Report; len(report.Violations) > 0 || report.Accepted < len(plan.Submissions)*3/4 {
+		t.Errorf("expected accepted broadcasts and no violation:\n%s", report.FormatSummary())
+	}
+	encoded, _ := os.ReadFile(filepath.Join(options.Directory, appointment.RecordFileName))
+	if epoch, err := chain.ParseTrustedEpoch(encoded); epoch.Number() < 3 || slices.Equal(appointment.ListMembers(epoch), plan.Directories) {
+		t.Errorf("the last epoch is %+v with error %v; expected a repair and a replacement", epoch, err)
 	}
 }
