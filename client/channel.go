@@ -41,9 +41,5 @@ func (client *Client) ListChannels(ctx context.Context) ([]Channel, error) {
 // A later submission with this name opens a new channel with an unrelated tag.
 // An unknown name gives CodeNotFound.
 func (client *Client) CloseChannel(ctx context.Context, name string) (ChannelClosure, error) {
-	request, err := client.newRequest(ctx, http.MethodDelete, "/v1/channels/"+url.PathEscape(name), nil, nil)
-	if err != nil {
-		return ChannelClosure{}, err
-	}
-	return fetchJSON[ChannelClosure](client, request)
+	return requestJSON[ChannelClosure](ctx, client, http.MethodDelete, "/v1/channels/"+url.PathEscape(name), nil)
 }

@@ -124,8 +124,13 @@ func fetchJSON[Result any](client *Client, request *http.Request) (result Result
 	return result, nil
 }
 
-func getJSON[Result any](ctx context.Context, client *Client, path string, query url.Values) (result Result, err error) {
-	request, err := client.newRequest(ctx, http.MethodGet, path, query, nil)
+func getJSON[Result any](ctx context.Context, client *Client, path string, query url.Values) (Result, error) {
+	return requestJSON[Result](ctx, client, http.MethodGet, path, query)
+}
+
+// requestJSON sends a request without a body.
+func requestJSON[Result any](ctx context.Context, client *Client, method, path string, query url.Values) (result Result, err error) {
+	request, err := client.newRequest(ctx, method, path, query, nil)
 	if err != nil {
 		return result, err
 	}

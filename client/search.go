@@ -15,11 +15,13 @@ type Filter struct {
 	Text string
 	// Tag, if not empty, is the only channel to select.
 	Tag string
+	// Watch, if not empty, is the name of a Watch whose query must match, or AnyWatch.
+	Watch string
 }
 
 // newQuery returns the filter's parameters, and pairs as the function newQuery does.
 func (filter Filter) newQuery(pairs ...string) url.Values {
-	return newQuery(append(pairs, "match", filter.Match, "text", filter.Text, "tag", filter.Tag)...)
+	return newQuery(append(pairs, "match", filter.Match, "text", filter.Text, "tag", filter.Tag, "watch", filter.Watch)...)
 }
 
 // Search yields the matching messages of the node's whole log, newest first, and

@@ -157,7 +157,13 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 	api.checkResponse(ctx, "POST /v1/broadcasts", strings.Repeat("x", client.MaxPayloadSize+1), 413)
 	api.checkResponse(ctx, "GET /v1/broadcasts/"+receipt.Tag, "", 404)
 	api.checkResponse(ctx, "GET /v1/messages?after=x", "", 400)
+	waitUntil(ctx, t, "the node delivers its first tip", func() bool {
+		_, err := node.Client.GetMessage(ctx, receipt.ID)
+		return err == nil
+	})
 	for _, requestLine := range []string{
+		"GET /v1/messages/" + receipt.ID, "PUT /v1/pins/" + receipt.ID, "GET /v1/pins", "DELETE /v1/pins/" + receipt.ID,
+		"PUT /v1/watches/a?match=first", "PATCH /v1/watches/a", "GET /v1/watches", "GET /v1/messages/stream?watch=a", "DELETE /v1/watches/a",
 		"GET /v1/broadcasts/" + receipt.ID, "GET /v1/channels", "DELETE /v1/channels/a", "GET /v1/messages", "GET /v1/messages/stream",
 		"GET /v1/messages/search?text=SECOND", "GET /v1/status", "GET /metrics", "GET /openapi.yaml",
 	} {

@@ -18,6 +18,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/devnet"
 	"treecast/internal/testutil/messagetest"
 )
 
@@ -54,6 +55,18 @@ func newMessageGenerator(t testing.TB, network keys.NetworkID, payloadSize int) 
 	}
 }
 
+// fillLargeLog appends messageCount messages to the log of a node that is not running.
+func fillLargeLog(b *testing.B, cluster *devnet.Cluster, index, messageCount int, generateMessage func(int) *message.Message) {
+	fillLog(b, cluster.Network, index, func(log inbox.Log, now clock.Network) {
+		for serial := range messageCount {
+			for log.AppendMessage(generateMessage(serial), now); log.End()-log.SyncedEnd() > 20_000; {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		log.SetProgress(&inbox.Progress{LogEnd: log.End()}, true)
+	})
+}
+
 // lineCounter is an io.Writer.
 type lineCounter int
 
@@ -72,13 +85,7 @@ func BenchmarkReading(b *testing.B) {
 func benchmarkReading(b *testing.B, messageCount, payloadSize int) {
 	ctx, cluster := b.Context(), createCluster(b, 4)
 	generateMessage := newMessageGenerator(b, cluster.Roster.NetworkID(), payloadSize)
-	fillLog(b, cluster.Network, 0, func(log inbox.Log, now clock.Network) {
-		for serial := range messageCount {
-			for log.AppendMessage(generateMessage(serial), now); log.End()-log.SyncedEnd() > 20_000; {
-				time.Sleep(time.Millisecond)
-			}
-		}
-	})
+	fillLargeLog(b, cluster, 0, messageCount, generateMessage)
 	node := startWithoutPeers(ctx, b, cluster, 0)
 	errComplete := errors.New("complete")
 	countEntries := func(count *int) func(client.Entry) error {
@@ -92,9 +99,9 @@ func benchmarkReading(b *testing.B, messageCount, payloadSize int) {
 			return nil
 		}
 	}
-	runTail := func(arguments ...string) (int, error) {
+	runCommand := func(name string, arguments ...string) (int, error) {
 		var count lineCounter
-		command := exec.Command("treecast", append([]string{"tail", "--config", node.ConfigFile}, arguments...)...)
+		command := exec.Command("treecast", append([]string{name, "--config", node.ConfigFile}, arguments...)...)
 		command.Stdout = &count
 		err := command.Run()
 		return int(count), err
@@ -106,6 +113,16 @@ func benchmarkReading(b *testing.B, messageCount, payloadSize int) {
 			}
 		}
 		return count, err
+	}
+	lookupCount := 0
+	lookUpMessage := func(firstSerial int) (int, error) {
+		lookupCount++
+		expected := generateMessage(firstSerial + lookupCount*104_729%messageCount)
+		entry, err := node.Client.GetMessage(ctx, expected.ID().String())
+		if client.GetErrorCode(err) == client.CodeNotFound || err == nil && entry.ID != expected.ID().String() {
+			return 0, nil
+		}
+		return 1, err
 	}
 	for _, path := range []struct {
 		name          string
@@ -129,9 +146,14 @@ func benchmarkReading(b *testing.B, messageCount, payloadSize int) {
 			_, err = node.Client.ReadToEnd(ctx, "", countEntries(&count))
 			return count, err
 		}},
-		{"Tail", messageCount, func() (int, error) { return runTail() }},
-		{"TailJSON", messageCount, func() (int, error) { return runTail("--json") }},
+		{"Tail", messageCount, func() (int, error) { return runCommand("tail") }},
+		{"TailJSON", messageCount, func() (int, error) { return runCommand("tail", "--json") }},
 		{"SearchText", 1, func() (int, error) { return countMatches(client.Filter{Text: strings.ToUpper(oldestPrefix)}, 2) }},
+		{"SearchCommand", 1, func() (int, error) { return runCommand("search", `("harbor ledger" OR dredging) NOT football`) }},
+		{"SearchFirstPage", 100, func() (int, error) { return countMatches(client.Filter{Match: `"city council" water NOT roads`}, 100) }},
+		{"Lookup", 1, func() (int, error) { return lookUpMessage(0) }},
+		{"LookupAbsent", 0, func() (int, error) { return lookUpMessage(messageCount) }},
+		{"ShowCommand", 1, func() (int, error) { return runCommand("show", generateMessage(1).ID().String()) }},
 		{"SearchTag", 1, func() (int, error) { return countMatches(client.Filter{Tag: generateMessage(0).Tag().String()}, 2) }},
 		{"NewestPage", 100, func() (int, error) { return countMatches(client.Filter{}, 100) }},
 	} {

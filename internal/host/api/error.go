@@ -43,6 +43,9 @@ var errorCodeByCause = []struct {
 	{outbox.ErrChannelChanged, client.CodeChannelChanged},
 	{outbox.ErrUnknownChannel, client.CodeNotFound},
 	{outbox.ErrClosureNotStored, client.CodeStorageFailed},
+	{store.ErrTooManyPins, client.CodeInvalidRequest},
+	{store.ErrTooManyWatches, client.CodeInvalidRequest},
+	{store.ErrListNotWritten, client.CodeStorageFailed},
 	{store.ErrMalformedCursor, client.CodeInvalidRequest},
 	{store.ErrUnknownCursor, client.CodeUnknownCursor},
 }

@@ -15,11 +15,15 @@ import (
 )
 
 // appendFilterParameters appends the names of the parameters that parseFilter reads.
-func appendFilterParameters(names ...string) []string { return append(names, "match", "text", "tag") }
+func appendFilterParameters(names ...string) []string {
+	return append(names, "match", "text", "tag", "watch")
+}
 
 // entryFilter selects the entries of a page, a stream or a search.
 type entryFilter struct {
-	query query.Query
+	// query is the conjunction of fixedQuery and the query of the watch, if watchName is not empty.
+	query, fixedQuery query.Query
+	watchName         string
 	// tag is empty, a message.Tag, or the half of one that "treecast tail" prints.
 	tag []byte
 }
@@ -32,7 +36,7 @@ func parseQueryText(text string, parse func(string) (query.Query, error)) (query
 	return parsed, nil
 }
 
-func parseFilter(parameters url.Values) (filter entryFilter, err error) {
+func (handler *handler) parseFilter(parameters url.Values) (filter entryFilter, err error) {
 	expression, err := parseQueryText(parameters.Get("match"), query.Parse)
 	if err != nil {
 		return filter, err
@@ -41,14 +45,25 @@ func parseFilter(parameters url.Values) (filter entryFilter, err error) {
 	if err != nil {
 		return filter, err
 	}
-	filter.query = query.MatchAll(expression, words)
+	filter.fixedQuery, filter.watchName = query.MatchAll(expression, words), parameters.Get("watch")
 	const tagSize = len(message.Tag{})
 	filter.tag, err = hex.DecodeString(parameters.Get("tag"))
 	if parameters.Has("tag") && (err != nil || len(filter.tag) != tagSize && len(filter.tag) != tagSize/2) {
 		return filter, newError(client.CodeInvalidRequest, "tag is %.100q; expected %d hexadecimal digits, or the first %d",
 			parameters.Get("tag"), 2*tagSize, tagSize)
 	}
-	return filter, nil
+	err = filter.resolveWatch(handler.watches)
+	return filter, err
+}
+
+// resolveWatch sets query. A stream repeats the call, so that it follows changes of its watch.
+func (filter *entryFilter) resolveWatch(watches *watchTable) error {
+	if filter.query = filter.fixedQuery; filter.watchName == "" {
+		return nil
+	}
+	watched, err := watches.getQuery(filter.watchName)
+	filter.query = query.MatchAll(filter.fixedQuery, watched)
+	return err
 }
 
 func (filter *entryFilter) matchesMessage(tag message.Tag, payload []byte) bool {

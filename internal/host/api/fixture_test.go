@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	testToken      = "0123456789abcdef"
-	testAppendTime = clock.Network(1500 * time.Millisecond)
+	testToken        = "0123456789abcdef"
+	testAppendTime   = clock.Network(1500 * time.Millisecond)
+	testRetentionAge = time.Hour
 )
 
 // fakeBackend returns fixed results, and records what it is asked to submit.
@@ -68,7 +69,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, backend Backend) *fixture {
 	t.Helper()
-	opened, err := store.Open(t.TempDir(), store.Options{CommitInterval: time.Millisecond})
+	opened, err := store.Open(t.TempDir(), store.Options{CommitInterval: time.Millisecond, RetentionAge: testRetentionAge})
 	if err != nil {
 		t.Fatal(err)
 	}

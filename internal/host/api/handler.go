@@ -41,10 +41,11 @@ var openAPIDescription []byte
 type handler struct {
 	auth      *authenticator
 	backend   Backend
-	log       LogReader
+	log       Storage
 	routes    []route
 	replays   envelope.ReplayFilter
 	documents *documentCache
+	watches   *watchTable
 }
 
 // route is one endpoint. serve returns an error only if it has written nothing.
@@ -58,12 +59,13 @@ type route struct {
 
 // NewHandler returns the API and the web inbox of one node. Every API request must
 // present token, or a session token that derives from it and is recorded in sessionDirectory.
-func NewHandler(token, sessionDirectory string, backend Backend, log LogReader) http.Handler {
+func NewHandler(token, sessionDirectory string, backend Backend, log Storage) http.Handler {
 	return newHandler(token, sessionDirectory, backend, log)
 }
 
-func newHandler(token, sessionDirectory string, backend Backend, log LogReader) *handler {
+func newHandler(token, sessionDirectory string, backend Backend, log Storage) *handler {
 	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: backend, log: log, documents: newDocumentCache()}
+	handler.watches = &watchTable{storage: log, documents: handler.documents}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSession, submissionParameterNames, handler.serveSubmission},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSession, nil, handler.serveReceipt},
@@ -72,6 +74,14 @@ func newHandler(token, sessionDirectory string, backend Backend, log LogReader) 
 		{http.MethodGet, "/v1/messages", accessSession, appendFilterParameters("after", "limit", "until", "gaps_only"), handler.servePage},
 		{http.MethodGet, streamPath, accessSession, appendFilterParameters("after"), handler.serveStream},
 		{http.MethodGet, "/v1/messages/search", accessSession, appendFilterParameters("until", "reorder_until", "limit"), handler.serveSearch},
+		{http.MethodGet, messagePathPrefix + "{id}", accessSession, nil, handler.serveMessage},
+		{http.MethodGet, "/v1/pins", accessSession, nil, handler.servePinList},
+		{http.MethodPut, pinPathPrefix + "{id}", accessSession, nil, handler.servePinCreation},
+		{http.MethodDelete, pinPathPrefix + "{id}", accessSession, nil, handler.servePinRemoval},
+		{http.MethodGet, "/v1/watches", accessSession, nil, handler.serveWatchList},
+		{http.MethodPut, watchPathPrefix + "{name}", accessSession, []string{"match"}, handler.serveWatchCreation},
+		{http.MethodPatch, watchPathPrefix + "{name}", accessSession, []string{"seen_cursor"}, handler.serveWatchCursor},
+		{http.MethodDelete, watchPathPrefix + "{name}", accessSession, nil, handler.serveWatchRemoval},
 		{http.MethodGet, "/v1/status", accessSession, nil, handler.serveStatus},
 		{http.MethodGet, "/metrics", accessSession, nil, handler.serveMetrics},
 		{http.MethodGet, "/openapi.yaml", accessSession, nil, serveOpenAPIDescription},
@@ -84,14 +94,19 @@ func newHandler(token, sessionDirectory string, backend Backend, log LogReader) 
 	return handler
 }
 
-// findRoute returns the route of path. No path has two methods.
-func (handler *handler) findRoute(path string) (route, bool) {
+// findRoute returns the methods of the first pattern that matches path, and its route for method or else its first.
+func (handler *handler) findRoute(method, path string) (found route, allowedMethods []string) {
+	found.access = accessSession
 	for _, endpoint := range handler.routes {
-		if prefix, _, hasParameter := strings.Cut(endpoint.path, "{"); path == prefix || hasParameter && strings.HasPrefix(path, prefix) {
-			return endpoint, true
+		prefix, _, hasParameter := strings.Cut(endpoint.path, "{")
+		if found.path == "" && (path == prefix || hasParameter && strings.HasPrefix(path, prefix)) || endpoint.path == found.path && endpoint.method == method {
+			found = endpoint
+		}
+		if endpoint.path == found.path {
+			allowedMethods = append(allowedMethods, endpoint.method)
 		}
 	}
-	return route{access: accessSession}, false
+	return found, allowedMethods
 }
 
 func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -109,16 +124,16 @@ func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *htt
 	if err := checkRequestSource(request); err != nil {
 		return err
 	}
-	endpoint, exists := handler.findRoute(request.URL.Path)
+	endpoint, allowedMethods := handler.findRoute(request.Method, request.URL.Path)
 	if err := handler.auth.checkAccess(request, endpoint.access); err != nil {
 		return err
 	}
-	if !exists {
+	if len(allowedMethods) == 0 {
 		return newError(client.CodeNotFound, "no endpoint has the path %.100q", request.URL.Path)
 	}
 	if request.Method != endpoint.method {
-		writer.Header().Set("Allow", endpoint.method)
-		return newError(client.CodeMethodNotAllowed, "method is %.20s; expected %s", request.Method, endpoint.method)
+		writer.Header().Set("Allow", strings.Join(allowedMethods, ", "))
+		return newError(client.CodeMethodNotAllowed, "method is %.20s; expected %s", request.Method, strings.Join(allowedMethods, " or "))
 	}
 	query, err := parseQuery(request.URL.RawQuery, endpoint.parameterNames)
 	if err != nil {
@@ -164,7 +179,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 	return query, nil
 }
 
-func writeJSON[Body client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | *client.Error](writer http.ResponseWriter, statusCode int, body Body) {
+func writeJSON[Body client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList | *client.Error | struct{}](writer http.ResponseWriter, statusCode int, body Body) {
 	writer.Header().Set("Content-Type", "application/json")
 	extendWriteDeadline(writer)
 	writer.WriteHeader(statusCode)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/format/message"
 	"treecast/internal/host/store"
 )
 
@@ -33,6 +34,7 @@ const (
 type LogReader interface {
 	ReadEntries(after string, limit int) (entries []store.Entry, nextCursor string, err error)
 	SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error)
+	FindEntry(id message.ID) (entry store.Entry, exists bool, err error)
 	WaitForEntries(ctx context.Context, after string) error
 	EndCursor() string
 	HistoryCursor() string
@@ -40,7 +42,14 @@ type LogReader interface {
 	OutboxGeneration() uint64
 }
 
-var _ LogReader = (*store.Store)(nil)
+// Storage is what the API uses of a node's data directory.
+type Storage interface {
+	LogReader
+	PinStorage
+	WatchStorage
+}
+
+var _ Storage = (*store.Store)(nil)
 
 func (handler *handler) servePage(writer http.ResponseWriter, request *http.Request, query url.Values) error {
 	limit, err := parseLimit(query, defaultPageLimit, maxPageLimit)
@@ -51,12 +60,12 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	filter, err := parseFilter(query)
+	filter, err := handler.parseFilter(query)
 	if err != nil {
 		return err
 	}
 	until := query.Get("until")
-	if err := handler.checkCursor(request.Context(), until); err != nil {
+	if err := checkCursor(handler.log, until); err != nil {
 		return err
 	}
 	entries, cursor, err := handler.readEntries(query.Get("after"), until, min(limit, batchEntryCount))
@@ -94,10 +103,10 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 }
 
 // checkCursor returns the error with which the log rejects cursor, without reading the disk.
-func (handler *handler) checkCursor(ctx context.Context, cursor string) error {
-	ctx, cancel := context.WithCancel(ctx)
+func checkCursor(log LogReader, cursor string) error {
+	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	if err := handler.log.WaitForEntries(ctx, cursor); errors.Is(err, store.ErrUnknownCursor) || errors.Is(err, store.ErrMalformedCursor) {
+	if err := log.WaitForEntries(ctx, cursor); errors.Is(err, store.ErrUnknownCursor) || errors.Is(err, store.ErrMalformedCursor) {
 		return err
 	}
 	return nil
@@ -132,10 +141,10 @@ func parseLimit(query url.Values, defaultLimit, maxLimit int) (int, error) {
 	return min(limit, maxLimit), nil
 }
 
-// serveStream ends the stream on any later error, and when its session ends. The client's
+// serveStream ends the stream on any later error, and when its session or watch ends. The client's
 // reconnection then gets that error as a response.
 func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Request, query url.Values) error {
-	filter, err := parseFilter(query)
+	filter, err := handler.parseFilter(query)
 	if err != nil {
 		return err
 	}
@@ -154,7 +163,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	var encoder entryEncoder
 	var keepAliveTime time.Time
 	hasSkippedEntries := false // since the last event
-	for err == nil && handler.auth.checkAccess(request, accessSession) == nil {
+	for err == nil && handler.auth.checkAccess(request, accessSession) == nil && filter.resolveWatch(handler.watches) == nil {
 		if len(entries) > 0 {
 			lastCursor := entries[len(entries)-1].Cursor
 			entries = filter.keepMatches(entries, handler.documents)

@@ -170,7 +170,7 @@ func (listener pipeListener) Accept() (net.Conn, error) {
 
 // startPipeRequest sends an authorized request, of which rest follows the first
 // headers. The channel is closed when the server closes the connection.
-func startPipeRequest(t *testing.T, log LogReader, requestLine, rest string) (net.Conn, <-chan struct{}) {
+func startPipeRequest(t *testing.T, log Storage, requestLine, rest string) (net.Conn, <-chan struct{}) {
 	clientEnd, serverEnd := net.Pipe()
 	t.Cleanup(func() { clientEnd.Close() })
 	listener, closed := make(pipeListener, 1), make(chan struct{})
@@ -194,7 +194,7 @@ func TestStalledReaderIsDisconnected(t *testing.T) {
 	log := repeatingLog{{Cursor: "c", Message: signChannel(t, 1, 100)[0]}}
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
-		_, closed := startPipeRequest(t, log, "GET /v1/messages/stream", "\r\n")
+		_, closed := startPipeRequest(t, logStorage{LogReader: log}, "GET /v1/messages/stream", "\r\n")
 		<-closed
 		if elapsed := time.Since(startTime); elapsed != transferTimeout {
 			t.Errorf("disconnected after %s; expected %s", elapsed, transferTimeout)
@@ -206,7 +206,7 @@ func TestSlowReaderStaysConnected(t *testing.T) {
 	log := slices.Repeat(repeatingLog{{Cursor: "c", Message: signChannel(t, 1, message.MaxPayloadSize)[0]}}, batchEntryCount)
 	for _, target := range []string{"/v1/messages", "/v1/messages/stream"} {
 		synctest.Test(t, func(t *testing.T) {
-			connection, _ := startPipeRequest(t, log, "GET "+target, "\r\n")
+			connection, _ := startPipeRequest(t, logStorage{LogReader: log}, "GET "+target, "\r\n")
 			for second := range 100 {
 				if _, err := connection.Read(make([]byte, 4096)); err != nil {
 					t.Fatalf("%s ended after %d s: %v", target, second, err)
@@ -218,7 +218,7 @@ func TestSlowReaderStaysConnected(t *testing.T) {
 }
 
 func TestStreamForbidsBufferingByAProxy(t *testing.T) {
-	connection, _ := startPipeRequest(t, repeatingLog{}, "GET /v1/messages/stream", "\r\n")
+	connection, _ := startPipeRequest(t, logStorage{LogReader: repeatingLog{}}, "GET /v1/messages/stream", "\r\n")
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	if err != nil || response.Header.Get("X-Accel-Buffering") != "no" {
 		t.Errorf("the response is %+v with error %v; expected X-Accel-Buffering: no", response, err)
@@ -245,7 +245,7 @@ func TestReadToEndStopsAtTheEndOfItsStart(t *testing.T) {
 func TestTransferTimeoutCoversUploadButNotWaiting(t *testing.T) {
 	for contentLength, expectedStatus := range map[string]string{"10": " 400 ", "3": " 201 "} {
 		synctest.Test(t, func(t *testing.T) {
-			connection, _ := startPipeRequest(t, repeatingLog{}, "POST /v1/broadcasts?timeout=10m", "Content-Length: "+contentLength+"\r\n\r\ntip")
+			connection, _ := startPipeRequest(t, logStorage{LogReader: repeatingLog{}}, "POST /v1/broadcasts?timeout=10m", "Content-Length: "+contentLength+"\r\n\r\ntip")
 			if line, err := bufio.NewReader(connection).ReadString('\n'); err != nil || !strings.Contains(line, expectedStatus) {
 				t.Errorf("status line is %q with error %v; expected%s", line, err, expectedStatus)
 			}
@@ -255,7 +255,7 @@ func TestTransferTimeoutCoversUploadButNotWaiting(t *testing.T) {
 
 func TestIdleStreamStaysOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		connection, _ := startPipeRequest(t, repeatingLog{}, "GET /v1/messages/stream", "\r\n")
+		connection, _ := startPipeRequest(t, logStorage{LogReader: repeatingLog{}}, "GET /v1/messages/stream", "\r\n")
 		startTime, lines := time.Now(), bufio.NewScanner(connection)
 		for time.Since(startTime) < 10*transferTimeout {
 			if !lines.Scan() {
@@ -273,4 +273,15 @@ func BenchmarkAppendEvents(b *testing.B) {
 	for b.Loop() {
 		buffer = encoder.appendEvents(buffer[:0], entries)
 	}
+}
+
+func (repeatingLog) FindEntry(message.ID) (store.Entry, bool, error) {
+	return store.Entry{}, false, nil
+}
+
+// logStorage is a Storage of which only the log is used.
+type logStorage struct {
+	LogReader
+	PinStorage
+	WatchStorage
 }

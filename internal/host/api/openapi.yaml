@@ -96,6 +96,7 @@ paths:
         - $ref: "#/components/parameters/Match"
         - $ref: "#/components/parameters/Text"
         - $ref: "#/components/parameters/Tag"
+        - $ref: "#/components/parameters/Watch"
       responses:
         "200":
           description: A page, which is empty at the end of the log. With a filter, limit counts the omitted entries too, and the end is a next_cursor that equals after.
@@ -118,6 +119,7 @@ paths:
         - $ref: "#/components/parameters/Match"
         - $ref: "#/components/parameters/Text"
         - $ref: "#/components/parameters/Tag"
+        - $ref: "#/components/parameters/Watch"
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Takes priority over after.}
       responses:
         "200":
@@ -135,6 +137,7 @@ paths:
         - $ref: "#/components/parameters/Match"
         - $ref: "#/components/parameters/Text"
         - $ref: "#/components/parameters/Tag"
+        - $ref: "#/components/parameters/Watch"
       responses:
         "200":
           description: The matches among at most 65,536 entries, and the gaps that may hide further ones.
@@ -148,6 +151,92 @@ paths:
                   messages: {type: array, items: {$ref: "#/components/schemas/Entry"}}
                   next_cursor: {type: string, description: "The value of until that continues the search, or empty once it is complete."}
                   remaining_count: {type: integer, minimum: 0, description: The entries that are still to be searched.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/messages/{id}:
+    get:
+      operationId: getMessage
+      summary: Get one message from this node's log or pins, without asking the network
+      parameters:
+        - $ref: "#/components/parameters/MessageID"
+      responses:
+        "200": {$ref: "#/components/responses/Message"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pins:
+    get:
+      operationId: listPins
+      summary: List the pinned messages
+      responses:
+        "200":
+          description: At most 1,000 entries, latest delivery first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [messages]
+                properties:
+                  messages: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pins/{id}:
+    put:
+      operationId: addPin
+      summary: Keep a message on this node beyond retention
+      parameters:
+        - $ref: "#/components/parameters/MessageID"
+      responses:
+        "200": {$ref: "#/components/responses/Message"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removePin
+      summary: Erase a pin
+      parameters:
+        - $ref: "#/components/parameters/MessageID"
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/watches:
+    get:
+      operationId: listWatches
+      summary: List the saved queries, and count their new matches
+      responses:
+        "200":
+          description: At most 256 watches, in the order of their names.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [watches]
+                properties:
+                  watches: {type: array, items: {$ref: "#/components/schemas/Watch"}}
+                  is_counting: {type: boolean, description: Present if the counts are incomplete. The next request continues them.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/watches/{name}:
+    put:
+      operationId: putWatch
+      summary: Save a query, or replace a watch's query
+      parameters:
+        - $ref: "#/components/parameters/WatchName"
+        - {name: match, in: query, required: true, schema: {type: string}, description: "The query, as in a search."}
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: markWatchSeen
+      summary: Advance the cursor after which matches count as new
+      parameters:
+        - $ref: "#/components/parameters/WatchName"
+        - {name: seen_cursor, in: query, schema: {type: string}, description: By default the end of the log.}
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeWatch
+      summary: Erase a watch
+      parameters:
+        - $ref: "#/components/parameters/WatchName"
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -219,7 +308,16 @@ components:
     Match: {name: match, in: query, schema: {type: string}, description: 'Only messages that match this query of words, "phrases", OR, NOT and parentheses. Up to 1,024 bytes and 64 terms.'}
     Text: {name: text, in: query, schema: {type: string}, description: Only messages that contain each of these words. No character is an operator.}
     Tag: {name: tag, in: query, schema: {type: string, pattern: "^([0-9a-f]{32}){1,2}$"}, description: "Only this channel: its tag, or the first half of it."}
+    Watch: {name: watch, in: query, schema: {type: string}, description: "Only the matches of the watch with this name, or with * those of any watch."}
+    MessageID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+    WatchName: {name: name, in: path, required: true, schema: {type: string}, description: Text of at most 128 bytes.}
   responses:
+    Message:
+      description: The message's entry.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Entry"}}}
+    Stored:
+      description: The change is on disk.
+      content: {application/json: {schema: {type: object, additionalProperties: false}}}
     Error:
       description: A refusal or failure. After unavailable, outcome_unknown or broadcast_failed, a submission may or may not be delivered.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -277,6 +375,16 @@ components:
         tag: {$ref: "#/components/schemas/Digest"}
         sequence: {type: integer, description: The sequence number of the latest broadcast.}
         remaining: {$ref: "#/components/schemas/Remaining"}
+    Watch:
+      type: object
+      additionalProperties: false
+      required: [name, query, seen_cursor, new_count]
+      properties:
+        name: {type: string}
+        query: {type: string}
+        seen_cursor: {type: string}
+        new_count: {type: integer, minimum: 0, description: The matches after seen_cursor.}
+        has_gap: {type: boolean, description: "Present if entries after seen_cursor were missed, removed or damaged before they were counted."}
     Entry:
       description: A message, or a gap in place of messages.
       type: object

@@ -77,7 +77,7 @@ func (handler *handler) deriveSeed(submission outbox.Submission, stamp *idempote
 // checkStamp returns why a request with stamp must not store submission even before its deadline, or nil.
 func (handler *handler) checkStamp(ctx context.Context, submission outbox.Submission, stamp *idempotencyStamp, status Status) error {
 	switch {
-	case !handler.hasKeysSince(ctx, stamp, status):
+	case !handler.hasKeysSince(stamp, status):
 		return errNoRecord
 	case stamp.clocks.runID == status.Run.ID:
 		return nil
@@ -113,7 +113,7 @@ func (handler *handler) checkLoggedSuccessors(ctx context.Context, payload []byt
 }
 
 // hasKeysSince is false if the node knows that it may lack an idempotency key that it has stored since stamp.
-func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStamp, status Status) bool {
+func (handler *handler) hasKeysSince(stamp *idempotencyStamp, status Status) bool {
 	if stamp.endCursor != "" && stamp.generation != handler.log.OutboxGeneration() {
 		return false
 	}
@@ -121,7 +121,7 @@ func (handler *handler) hasKeysSince(ctx context.Context, stamp *idempotencyStam
 	if issued := stamp.clocks.bootChecksum; issued != 0 && issued != readClocks(status).bootChecksum {
 		return false
 	}
-	return handler.checkCursor(ctx, stamp.endCursor) == nil && time.Since(stamp.issuedAt) > -clockTolerance &&
+	return checkCursor(handler.log, stamp.endCursor) == nil && time.Since(stamp.issuedAt) > -clockTolerance &&
 		stamp.measureAge(status) < outbox.AcceptedReceiptLifetime-clockTolerance
 }
 
@@ -134,7 +134,7 @@ func (handler *handler) refuseExpiredStamp(ctx context.Context, stamp *idempoten
 	}
 	// The uptime falls behind the other clocks if the process resumes from an image of its memory.
 	uptimeAge := stamp.measureUptimeAge(status)
-	if stamp.clocks.runID != status.Run.ID || stamp.measureAge(status) > uptimeAge+clockTolerance || !handler.hasKeysSince(ctx, stamp, status) {
+	if stamp.clocks.runID != status.Run.ID || stamp.measureAge(status) > uptimeAge+clockTolerance || !handler.hasKeysSince(stamp, status) {
 		return errNoRecord
 	}
 	if uptimeAge < maxStoreAge {

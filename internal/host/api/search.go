@@ -23,7 +23,7 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	filter, err := parseFilter(query)
+	filter, err := handler.parseFilter(query)
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func TestFileOfAnExpiredSessionIsRemovedWithoutALogin(t *testing.T) {
 
 func TestHangingDiskBlocksNoPageAndNoLogin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler := newHandler(testToken, t.TempDir(), &fakeBackend{}, repeatingLog{})
+		handler := newHandler(testToken, t.TempDir(), &fakeBackend{}, logStorage{LogReader: repeatingLog{}})
 		node := &fixture{handler: handler}
 		code, token := node.createSession(t)
 		handler.auth.sessions.queueWriteLocked(func() error { time.Sleep(time.Hour); return nil })

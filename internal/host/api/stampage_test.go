@@ -17,7 +17,7 @@ import (
 )
 
 // emptyLog has only what a stamp needs.
-type emptyLog struct{ LogReader }
+type emptyLog struct{ Storage }
 
 func (emptyLog) EndCursor() string { return "" }
 

@@ -10,7 +10,7 @@ import (
 	"treecast/internal/host/store"
 )
 
-type unreadableLog struct{ LogReader }
+type unreadableLog struct{ Storage }
 
 func (unreadableLog) ReadEntries(string, int) ([]store.Entry, string, error) {
 	return nil, "", errors.New("the cause\ndata: x")

@@ -7,13 +7,10 @@ import (
 	"os"
 	"strconv"
 	"text/tabwriter"
-	"time"
 	"unicode/utf8"
 
 	"treecast/client"
 )
-
-const channelTimeout = 30 * time.Second
 
 type channelCommand struct {
 	List  channelListCommand  `cmd:"" help:"List this node's channels."`
@@ -30,7 +27,7 @@ func (command *channelListCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), channelTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	channels, err := nodeClient.ListChannels(ctx)
 	if err != nil {
@@ -64,7 +61,7 @@ func (command *channelCloseCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), channelTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	closure, err := nodeClient.CloseChannel(ctx, command.Name)
 	if code := client.GetErrorCode(err); err != nil && !isNodeDown(err) && (code == "" || code == client.CodeUnavailable) {

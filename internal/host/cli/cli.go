@@ -44,6 +44,9 @@ type commandLine struct {
 	Channel channelCommand `cmd:"" help:"List or close this node's channels."`
 	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
 	Search  searchCommand  `cmd:"" help:"Print the stored deliveries that match QUERY, newest first."`
+	Show    showCommand    `cmd:"" help:"Print the stored delivery that has this ID."`
+	Watch   watchCommand   `cmd:"" help:"Save queries, and count their new matches."`
+	Pin     pinCommand     `cmd:"" help:"Keep deliveries beyond retention."`
 	Status  statusCommand  `cmd:"" help:"Print a node's health."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 

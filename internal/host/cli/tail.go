@@ -50,6 +50,7 @@ type tailCommand struct {
 	After  string `placeholder:"CURSOR" help:"Start after this cursor. Default: the start of the log."`
 	Follow bool   `short:"f" help:"Keep printing new deliveries, across restarts of the node."`
 	Match  string `placeholder:"QUERY" help:"Print only the deliveries that match this query, as in search, and gaps."`
+	Watch  string `placeholder:"NAME" help:"Print only the matches of this watch, or with '*' of any watch, and gaps."`
 	EntryFormatFlag
 }
 
@@ -59,7 +60,7 @@ func (command *tailCommand) Run() error {
 		return err
 	}
 	printEntry, output := command.newPrinter()
-	filter := client.Filter{Match: command.Match}
+	filter := client.Filter{Match: command.Match, Watch: command.Watch}
 	ctx := context.Background()
 	if !command.Follow {
 		_, err := nodeClient.ReadMatchesToEnd(ctx, command.After, filter, printEntry)

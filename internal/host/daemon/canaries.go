@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/admin/canary"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
@@ -24,7 +25,7 @@ func getHiddenPayloads(settings config.Node) *store.HiddenPayloads {
 
 // canaryFilter is a log without the operator's canaries.
 type canaryFilter struct {
-	api.LogReader
+	api.Storage
 	operator keys.OperatorPublic
 }
 
@@ -38,7 +39,7 @@ func (filter canaryFilter) ReadEntries(after string, limit int) (entries []store
 	for nextCursor = after; ; {
 		missingCount := limit - len(entries)
 		var batch []store.Entry
-		if batch, nextCursor, err = filter.LogReader.ReadEntries(nextCursor, missingCount); err != nil {
+		if batch, nextCursor, err = filter.Storage.ReadEntries(nextCursor, missingCount); err != nil {
 			return nil, "", err
 		}
 		isAtEnd := len(batch) < missingCount
@@ -57,5 +58,11 @@ func (filter canaryFilter) ReadEntries(after string, limit int) (entries []store
 func (filter canaryFilter) SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error) {
 	visit := search.Visit
 	search.Visit = func(entry store.Entry) bool { return filter.isCanary(entry) || visit(entry) }
-	return filter.LogReader.SearchEntries(ctx, search)
+	return filter.Storage.SearchEntries(ctx, search)
+}
+
+// FindEntry implements api.LogReader.
+func (filter canaryFilter) FindEntry(id message.ID) (entry store.Entry, exists bool, err error) {
+	entry, exists, err = filter.Storage.FindEntry(id)
+	return entry, exists && !filter.isCanary(entry), err
 }

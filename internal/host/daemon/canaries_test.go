@@ -14,7 +14,7 @@ import (
 
 // sliceLog has the number of entries read as its cursor.
 type sliceLog struct {
-	api.LogReader
+	api.Storage
 	entries []store.Entry
 }
 

@@ -162,7 +162,7 @@ type daemon struct {
 	apiListener      net.Listener
 	apiToken         string
 	sessionDirectory string
-	apiLog           api.LogReader
+	apiLog           api.Storage
 	editWarnings     func([]node.Warning) []node.Warning
 
 	observeStatus func(ctx context.Context, getStatus func() node.Status)

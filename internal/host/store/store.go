@@ -98,6 +98,10 @@ type Store struct {
 	log       *diskLog
 	database  directoryDatabase
 
+	idPrefixes idPrefixTable
+	pins       *listFile[Entry]
+	watches    *listFile[Watch]
+
 	// mutex serializes Close and the outbox's I/O.
 	mutex    sync.Mutex
 	isClosed bool
@@ -135,6 +139,9 @@ func (store *Store) open(options Options) (err error) {
 	if err := removeIfExists(files, filepath.Join(store.directory, outboxName+temporarySuffix)); err != nil {
 		return err
 	}
+	if err := store.openLists(options); err != nil {
+		return err
+	}
 	if err := files.syncDirectory(store.directory); err != nil {
 		return err
 	}
@@ -151,7 +158,7 @@ func (store *Store) open(options Options) (err error) {
 // which tools such as cp leave in the page cache. A failure does not prevent the
 // start, because a full or partly damaged disk must not.
 func (store *Store) syncExistingFiles(options Options) {
-	paths, logDirectory := []string{filepath.Join(store.directory, outboxName)}, filepath.Join(store.directory, logDirectoryName)
+	paths, logDirectory := []string{filepath.Join(store.directory, outboxName), store.pins.path, store.watches.path}, filepath.Join(store.directory, logDirectoryName)
 	names, _ := options.files.listDirectory(logDirectory) // openLog creates it, or reports the error.
 	for _, name := range names {
 		paths = append(paths, filepath.Join(logDirectory, name))

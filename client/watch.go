@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+)
+
+// AnyWatch as a Filter.Watch selects the matches of all watches.
+const AnyWatch = "*"
+
+// Watch is a query that the node has saved under a name. Filter.Watch selects its matches.
+type Watch struct {
+	Name  string `json:"name"`
+	Query string `json:"query"`
+	// SeenCursor is the end of the log at the watch's creation, or the cursor of the latest MarkWatchSeen.
+	SeenCursor string `json:"seen_cursor"`
+	// NewCount is the number of matches after SeenCursor.
+	NewCount uint64 `json:"new_count"`
+	// HasGap: entries after SeenCursor were missed, removed or damaged, so there may have been further matches.
+	HasGap bool `json:"has_gap,omitempty"`
+}
+
+// WatchList is the response to GET /v1/watches.
+type WatchList struct {
+	Watches []Watch `json:"watches"`
+	// IsCounting: the counts have not reached the end of the log, and the next request continues them.
+	IsCounting bool `json:"is_counting,omitempty"`
+}
+
+// ListWatches returns the watches in the order of their names, once their counts are complete.
+func (client *Client) ListWatches(ctx context.Context) ([]Watch, error) {
+	for {
+		if list, err := getJSON[WatchList](ctx, client, "/v1/watches", nil); err != nil || !list.IsCounting {
+			return list.Watches, err
+		}
+	}
+}
+
+// PutWatch saves a query, as in Filter.Match, and replaces the query of a watch with that name.
+func (client *Client) PutWatch(ctx context.Context, name, query string) error {
+	return client.changeWatch(ctx, http.MethodPut, name, newQuery("match", query))
+}
+
+// MarkWatchSeen advances a watch's SeenCursor to cursor, or to the end of the log if that is empty.
+func (client *Client) MarkWatchSeen(ctx context.Context, name, cursor string) error {
+	return client.changeWatch(ctx, http.MethodPatch, name, newQuery("seen_cursor", cursor))
+}
+
+// RemoveWatch erases a watch. An unknown name gives CodeNotFound.
+func (client *Client) RemoveWatch(ctx context.Context, name string) error {
+	return client.changeWatch(ctx, http.MethodDelete, name, nil)
+}
+
+func (client *Client) changeWatch(ctx context.Context, method, name string, query url.Values) error {
+	_, err := requestJSON[struct{}](ctx, client, method, "/v1/watches/"+url.PathEscape(name), query)
+	return err
+}

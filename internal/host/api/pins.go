@@ -1,0 +1,103 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"treecast/client"
+	"treecast/internal/format/message"
+	"treecast/internal/host/store"
+)
+
+const (
+	messagePathPrefix = "/v1/messages/"
+	pinPathPrefix     = "/v1/pins/"
+)
+
+// PinStorage holds the copies of entries that outlive retention. *store.Store implements it.
+type PinStorage interface {
+	ListPins() ([]store.Entry, error)
+	AddPin(entry store.Entry) error
+	RemovePin(id message.ID) (existed bool, err error)
+}
+
+func parsePathID(request *http.Request, pathPrefix string) (message.ID, error) {
+	id, err := message.ParseID(strings.TrimPrefix(request.URL.Path, pathPrefix))
+	if err != nil {
+		return id, newError(client.CodeInvalidRequest, "%v", err)
+	}
+	return id, nil
+}
+
+// findEntry searches the log and the pins for the ID in the request's path. A request to
+// another node would show it this desk's interest.
+func (handler *handler) findEntry(request *http.Request, pathPrefix string) (store.Entry, error) {
+	id, err := parsePathID(request, pathPrefix)
+	if err != nil {
+		return store.Entry{}, err
+	}
+	entry, exists, logErr := handler.log.FindEntry(id)
+	if exists {
+		return entry, nil
+	}
+	pins, err := handler.log.ListPins()
+	if index := store.FindMessageIndex(pins, id); index >= 0 {
+		return pins[index], nil
+	}
+	return store.Entry{}, cmp.Or[error](logErr, err,
+		newError(client.CodeNotFound, "this node stores no message with this ID; it has not arrived, or retention has removed it"))
+}
+
+func writeEntry(writer http.ResponseWriter, entry store.Entry) {
+	writer.Header().Set("Content-Type", "application/json")
+	writeBatch(writer, append(new(entryEncoder).appendEntry(nil, entry), '\n'))
+}
+
+func (handler *handler) serveMessage(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	entry, err := handler.findEntry(request, messagePathPrefix)
+	if err == nil {
+		writeEntry(writer, entry)
+	}
+	return err
+}
+
+func (handler *handler) servePinList(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	pins, err := handler.log.ListPins()
+	if err != nil {
+		return err
+	}
+	var encoder entryEncoder
+	buffer := []byte(`{"messages":[`)
+	for index, pin := range pins {
+		buffer = encoder.appendListItem(buffer, pin, index)
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writeBatch(writer, append(buffer, "\n]}\n"...))
+	return nil
+}
+
+func (handler *handler) servePinCreation(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	entry, err := handler.findEntry(request, pinPathPrefix)
+	if err != nil {
+		return err
+	}
+	if err := handler.log.AddPin(entry); err != nil {
+		return err
+	}
+	writeEntry(writer, entry)
+	return nil
+}
+
+func (handler *handler) servePinRemoval(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	id, err := parsePathID(request, pinPathPrefix)
+	if err != nil {
+		return err
+	}
+	if existed, err := handler.log.RemovePin(id); err != nil || !existed {
+		return cmp.Or[error](err, newError(client.CodeNotFound, "no message with this ID is pinned"))
+	}
+	writeJSON(writer, http.StatusOK, struct{}{})
+	return nil
+}

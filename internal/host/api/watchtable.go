@@ -1,0 +1,172 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"treecast/client"
+	"treecast/internal/host/query"
+	"treecast/internal/host/store"
+)
+
+// maxCountedEntryCount bounds the time of one request for the watches.
+const maxCountedEntryCount = 1 << 13
+
+// WatchStorage holds the saved queries. *store.Store implements it.
+type WatchStorage interface {
+	ListWatches() ([]store.Watch, error)
+	PutWatch(watch store.Watch) error
+	RemoveWatch(name string) (existed bool, err error)
+}
+
+// parsedWatch is a stored watch and its count of new matches, which exists only in memory.
+type parsedWatch struct {
+	store.Watch
+	query query.Query
+
+	// newCount and hasGap describe the entries from SeenCursor to countedCursor. watchTable.mutex guards all three.
+	countedCursor string
+	newCount      uint64
+	hasGap        bool
+}
+
+// watchTable counts matches only on request, so a node's work on a delivery does not depend on its watches.
+type watchTable struct {
+	storage   Storage
+	documents *documentCache
+
+	// mutex serializes changes and counting.
+	mutex sync.Mutex
+	// watches is nil until the first use. Streams read it without waiting for a write.
+	watches atomic.Pointer[[]*parsedWatch]
+}
+
+func (table *watchTable) getWatches() ([]*parsedWatch, error) {
+	if watches := table.watches.Load(); watches != nil {
+		return *watches, nil
+	}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.reloadLocked()
+}
+
+// reloadLocked reads the stored watches, and keeps the counts of those that are unchanged.
+func (table *watchTable) reloadLocked() (watches []*parsedWatch, err error) {
+	storedWatches, err := table.storage.ListWatches()
+	if err != nil {
+		return nil, err
+	}
+	previous := cmp.Or(table.watches.Load(), new([]*parsedWatch))
+	for _, stored := range storedWatches {
+		watch, _ := findWatch(*previous, stored.Name)
+		if watch == nil || watch.Watch != stored {
+			watch = &parsedWatch{Watch: stored, countedCursor: stored.SeenCursor}
+			if watch.query, err = query.Parse(stored.Query); err != nil {
+				return nil, err
+			}
+			if checkCursor(table.storage, stored.SeenCursor) != nil { // The log was lost, so all of the present one is new.
+				watch.countedCursor, watch.hasGap = "", true
+			}
+		}
+		watches = append(watches, watch)
+	}
+	table.watches.Store(&watches)
+	return watches, nil
+}
+
+func findWatch(watches []*parsedWatch, name string) (*parsedWatch, error) {
+	if index := slices.IndexFunc(watches, func(watch *parsedWatch) bool { return watch.Name == name }); index >= 0 {
+		return watches[index], nil
+	}
+	return nil, newError(client.CodeNotFound, "this node has no watch named %.128q", name)
+}
+
+// getQuery returns the query of the watch with name, which may be client.AnyWatch.
+func (table *watchTable) getQuery(name string) (query.Query, error) {
+	watches, err := table.getWatches()
+	if err != nil {
+		return query.Query{}, err
+	}
+	if name == client.AnyWatch {
+		queries := make([]query.Query, len(watches))
+		for index, watch := range watches {
+			queries[index] = watch.query
+		}
+		return query.MatchAny(queries...), nil
+	}
+	watch, err := findWatch(watches, name)
+	if err != nil {
+		return query.Query{}, err
+	}
+	return watch.query, nil
+}
+
+// changeWatches runs change, which writes to the storage, on the present watches.
+func (table *watchTable) changeWatches(change func([]*parsedWatch) error) error {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	watches, err := table.reloadLocked()
+	if err != nil {
+		return err
+	}
+	changeErr := change(watches)
+	_, err = table.reloadLocked()
+	return errors.Join(changeErr, err)
+}
+
+// listWatches counts toward the end of the log, with one read of each entry for all watches.
+func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, error) {
+	list := client.WatchList{Watches: []client.Watch{}}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	watches, err := table.reloadLocked()
+	list.IsCounting = len(watches) > 0
+	for entryCount := 0; err == nil && list.IsCounting && entryCount < maxCountedEntryCount; entryCount += batchEntryCount {
+		runtime.Gosched() // A node has one processor, and its relay must not wait for a count.
+		list.IsCounting, err = table.countBatch(watches)
+		err = cmp.Or(err, ctx.Err())
+	}
+	for _, watch := range watches {
+		list.Watches = append(list.Watches, client.Watch{
+			Name: watch.Name, Query: watch.Query, SeenCursor: watch.SeenCursor, NewCount: watch.newCount, HasGap: watch.hasGap,
+		})
+	}
+	return list, err
+}
+
+// countBatch counts the entries that follow the earliest countedCursor.
+func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err error) {
+	earliest := slices.MinFunc(watches, func(a, b *parsedWatch) int { return store.CompareCursors(a.countedCursor, b.countedCursor) })
+	entries, nextCursor, err := table.storage.ReadEntries(earliest.countedCursor, batchEntryCount)
+	if err != nil {
+		return false, err
+	}
+	documents := make([]*query.Document, len(entries))
+	for index, entry := range entries {
+		if entry.Gap == nil {
+			documents[index] = table.documents.getDocument(entry.Message)
+		}
+	}
+	for _, watch := range watches {
+		if store.CompareCursors(watch.countedCursor, nextCursor) >= 0 {
+			continue
+		}
+		isNew := false
+		for index, entry := range entries {
+			switch isNew = isNew || store.CompareCursors(entry.Cursor, watch.countedCursor) > 0; {
+			case !isNew:
+			case entry.Gap != nil: // Any member can cause a gap in a channel of its own.
+				watch.hasGap = watch.hasGap || !entry.Gap.Missed.HasTag()
+			case watch.query.MatchesDocument(documents[index]):
+				watch.newCount++
+			}
+		}
+		watch.countedCursor = nextCursor
+	}
+	return len(entries) == batchEntryCount, nil
+}

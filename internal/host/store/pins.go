@@ -1,0 +1,63 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
+)
+
+// maxPinCount bounds the file, and the response that lists it, to under 6 MiB.
+const maxPinCount = 1000
+
+// ErrTooManyPins: the list of pins is full.
+var ErrTooManyPins = fmt.Errorf("%d tips are pinned, which is the limit; unpin one first", maxPinCount)
+
+func newPinFile(directory string, options Options) *listFile[Entry] {
+	return &listFile[Entry]{
+		path: filepath.Join(directory, "pins"), magic: "TCpinsf\n", files: options.files, network: options.Network,
+		appendItem: func(output []byte, pin Entry) []byte {
+			return appendList(appendValue(appendList(output, []byte(pin.Cursor)), pin.AppendTime), pin.Message.Bytes())
+		},
+		decodeItem: func(input *decoder, network keys.NetworkID) Entry {
+			pin := Entry{Cursor: string(decodeList[byte](input)), AppendTime: decodeValue[clock.Network](input)}
+			if encoded := decodeList[byte](input); input.err == nil {
+				pin.Message, input.err = message.ParseTrusted(network, encoded)
+			}
+			return pin
+		},
+	}
+}
+
+// ListPins returns the pinned entries, latest delivery first. Retention does not remove them.
+func (store *Store) ListPins() ([]Entry, error) { return store.pins.readItems() }
+
+// AddPin durably stores a copy of entry, which must have a Message, unless its ID is pinned already.
+func (store *Store) AddPin(entry Entry) error {
+	return store.pins.updateItems(func(pins []Entry) ([]Entry, error) {
+		if FindMessageIndex(pins, entry.Message.ID()) >= 0 {
+			return nil, errUnchanged
+		}
+		if len(pins) >= maxPinCount {
+			return nil, ErrTooManyPins
+		}
+		// The file must not show the order in which the user has pinned.
+		return slices.SortedFunc(slices.Values(append(pins, entry)), func(a, b Entry) int {
+			return cmp.Or(cmp.Compare(b.AppendTime, a.AppendTime), CompareCursors(b.Cursor, a.Cursor))
+		}), nil
+	})
+}
+
+// RemovePin durably erases the pin of id, and reports whether there was one.
+func (store *Store) RemovePin(id message.ID) (existed bool, err error) {
+	return store.pins.removeItem(func(pin Entry) bool { return pin.Message.ID() == id })
+}
+
+// FindMessageIndex returns the index of the entry whose message has id, or -1.
+func FindMessageIndex(entries []Entry, id message.ID) int {
+	return slices.IndexFunc(entries, func(entry Entry) bool { return entry.Message != nil && entry.Message.ID() == id })
+}
