@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -28,11 +29,14 @@ const (
 	stepDuration = 5 * time.Millisecond
 	// gossipDelay is the time in which a checkpoint reaches all relays, and they have synced it.
 	gossipDelay = 300 * time.Millisecond
+	thinUplink  = 0.001
 	startTime   = clock.Local(1_800_000_000 * time.Second)
 )
 
 type options struct {
 	seed uint64
+	// uploadMbitPerSecond is 20 by default. At thinUplink, the leader abbreviates entries at any load.
+	uploadMbitPerSecond float64
 	// The first hostCount members run an inbox and a Directory, and the first directoryCount form epoch 1.
 	directoryCount, hostCount, relayCount int
 	editParameters                        func(*roster.Parameters)
@@ -51,7 +55,7 @@ type cluster struct {
 	hosts  []*host
 	epoch  *chain.Epoch
 
-	lossShare float64
+	uploadMbitPerSecond, lossShare float64
 	// confirmingShare of the relays answer the poll with the height that gossip has given them.
 	confirmingShare float64
 	saturatedShare  float64
@@ -102,7 +106,8 @@ func newCluster(t testing.TB, config options) *cluster {
 	t.Helper()
 	c := &cluster{
 		TB: t, random: rand.New(rand.NewPCG(config.seed, 0)), now: startTime, events: map[clock.Local][]func(){}, confirmingShare: 0.7,
-		checkpoints: map[chain.Height]certification{}, positions: map[message.ID]chain.Position{},
+		uploadMbitPerSecond: cmp.Or(config.uploadMbitPerSecond, 20),
+		checkpoints:         map[chain.Height]certification{}, positions: map[message.ID]chain.Position{},
 		bodies: map[message.Fingerprint]*message.Message{}, signatures: map[signatureKey]chain.Signature{}, trace: sha256.New(),
 	}
 	c.Network = rostertest.NewNetwork(t, max(config.relayCount, 20), func(parameters *roster.Parameters, members []roster.Member) {
@@ -147,7 +152,7 @@ func (c *cluster) signEpoch(base chain.Header, source chain.IndexSource, appoint
 func (c *cluster) startHost(h *host) {
 	h.peers, h.isSyncing = nil, false
 	h.Directory = directory.New(directory.Config{
-		UploadMbitPerSecond: 20,
+		UploadMbitPerSecond: c.uploadMbitPerSecond,
 		Inbox:               inbox.New(inbox.Config{Roster: c.Roster, Self: h.self, Log: h.log, Counters: &counter.Set{}}),
 		Storage:             h.storage, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Output: &wire.Output{},
 		GetFloodReport: func() wire.FloodReport { return 0 },

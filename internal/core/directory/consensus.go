@@ -17,6 +17,8 @@ const (
 	// maxBatchSize is the size at which an entry, a proposal or a part of a snapshot ends.
 	maxBatchSize    = 64 << 10
 	maxInflightSize = 640 << 10
+	// maxEntrySize keeps a corrupt leader from committing an entry that no other could send.
+	maxEntrySize = 3 * maxBatchSize
 )
 
 // maxDelayedCount bounds the responses that await the disk. Beyond it, raft receives nothing.
@@ -149,7 +151,11 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 	}
 	encoded := g.encodeMessage(kindRaft, &header)
 	for _, entry := range output.GetEntries() {
-		encoded = appendList(appendFixed(encoded, entry.GetTerm()), entry.GetData())
+		data := entry.GetData()
+		if g.isLoaded() {
+			data = g.abbreviateEntry(data)
+		}
+		encoded = appendList(appendFixed(encoded, entry.GetTerm()), data)
 	}
 	if !g.sendTo(receiver, encoded) {
 		g.node.ReportUnreachable(output.GetTo())
@@ -170,8 +176,11 @@ func parseRaftMessage(sender, receiver int, encoded []byte) *raftpb.Message {
 		if reader.readFixed(&term); term < previousTerm || term > header.Term {
 			return nil
 		}
-		index := header.Index + uint64(len(input.Entries)) + 1
-		previousTerm, input.Entries = term, append(input.Entries, &raftpb.Entry{Term: &term, Index: &index, Data: bytes.Clone(reader.readBytes())})
+		index, data := header.Index+uint64(len(input.Entries))+1, reader.readBytes()
+		if len(data) > maxEntrySize {
+			return nil
+		}
+		previousTerm, input.Entries = term, append(input.Entries, &raftpb.Entry{Term: &term, Index: &index, Data: bytes.Clone(data)})
 	}
 	// Raft takes a message of term 0 for a local one, and a log term of 0 matches an absent entry.
 	if !reader.isComplete() || !slices.Contains(peerMessageTypes, input.GetType()) || header.Term == 0 || header.LogTerm > header.Term ||
@@ -216,7 +225,11 @@ func (g *group) handleRaftMessage(sender int, encoded []byte) {
 			return
 		}
 	}
-	g.stepRaft(input)
+	if kind == raftpb.MsgApp {
+		g.handleAppend(input)
+	} else {
+		g.stepRaft(input)
+	}
 	if sender == g.election.leader && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) {
 		g.recordLeaderContact()
 	}

@@ -180,7 +180,7 @@ func TestPlausibleRaftMessagesNeverPanicOrFork(t *testing.T) {
 
 // FuzzHandleMessage gives one message of a corrupt directory to the others. The cluster checks its invariants afterwards.
 func FuzzHandleMessage(f *testing.F) {
-	source, isSeen := newCluster(f, options{directoryCount: 4}), map[[2]int]bool{}
+	source, isSeen := newCluster(f, options{directoryCount: 4, uploadMbitPerSecond: thinUplink}), map[[2]int]bool{}
 	for typeIndex := range 9 {
 		f.Add(uint8(1), source.hosts[1].EncodeRaftMessage(typeIndex, [5]int{0, 0, 1, 1, 0}, false, nil))
 		f.Add(uint8(1), append([]byte{byte(1 + typeIndex), 0, 0, 0, 1}, make([]byte, 16)...))
@@ -194,7 +194,7 @@ func FuzzHandleMessage(f *testing.F) {
 		return payload
 	}
 	source.poolAt(source.hosts[:1], source.signChannel(2, "seed")...)
-	source.runFor(2 * time.Second)
+	source.runLoad(5 * time.Second)
 	f.Fuzz(func(t *testing.T, sender uint8, payload []byte) {
 		c := newCluster(t, options{directoryCount: 4})
 		c.allowsRaftFailure = true

@@ -46,6 +46,8 @@ const (
 	kindIndexRequest
 	kindIndexChunk
 	kindImport
+	kindBodyRequest
+	kindBodyReply
 )
 
 // Config connects a Directory to the rest of its node.

@@ -36,8 +36,8 @@ func (c *cluster) awaitProblem(h *host, expected string) {
 	})
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *cluster {
-	c := newCluster(t, options{seed: seed, directoryCount: []int{4, 6, 4, 1}[seed%4]})
+func runRandomFaults(t *testing.T, seed uint64, uploadMbitPerSecond float64) *cluster {
+	c := newCluster(t, options{seed: seed, directoryCount: []int{4, 6, 4, 1}[seed%4], uploadMbitPerSecond: uploadMbitPerSecond})
 	var tips []*message.Message
 	for range 40 {
 		switch h := c.hosts[c.random.IntN(len(c.hosts))]; c.random.IntN(9) {
@@ -92,7 +92,9 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			if runRandomFaults(t, seed, 0); seed%8 < 3 {
+				runRandomFaults(t, seed, thinUplink)
+			}
 		})
 	}
 }
@@ -100,12 +102,12 @@ func TestRandomFaults(t *testing.T) {
 // In this schedule a follower answers 50 heartbeats at once. sendMessage checks the bound.
 func TestResumedFollowerGetsUnderOneMiBAtOnce(t *testing.T) {
 	t.Parallel()
-	runRandomFaults(t, 164)
+	runRandomFaults(t, 164, 0)
 }
 
 func TestSeedReproducesEveryMessage(t *testing.T) {
 	t.Parallel()
-	if !bytes.Equal(runRandomFaults(t, 100).trace.Sum(nil), runRandomFaults(t, 100).trace.Sum(nil)) {
+	if !bytes.Equal(runRandomFaults(t, 100, thinUplink).trace.Sum(nil), runRandomFaults(t, 100, thinUplink).trace.Sum(nil)) {
 		t.Error("two runs with one seed differ")
 	}
 }

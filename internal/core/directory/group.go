@@ -29,6 +29,7 @@ type group struct {
 	node        *raft.RawNode
 	log         *raftLog
 	delayed     []delayedMessages
+	appends     appendQueue
 	lastAppends [chain.MaxDirectoryCount]sentAppend
 	// The entries up to committedIndex are committed, and durable here.
 	committedIndex, appliedIndex uint64
@@ -130,6 +131,10 @@ func (g *group) handleMessage(sender int, kind messageKind, encoded []byte) {
 		g.handleReport(sender, encoded)
 	case kindProposal:
 		g.handleProposal(sender, encoded)
+	case kindBodyRequest:
+		g.handleBodyRequest(sender, encoded)
+	case kindBodyReply:
+		g.handleBodyReply(sender, encoded)
 	case kindImport:
 		g.handleImport(sender, encoded)
 	case kindProposalAck:

@@ -50,16 +50,21 @@ type proposal struct {
 func (g *group) trackPool() {
 	p := &g.proposer
 	p.tracked = slices.DeleteFunc(p.tracked, func(tracked *proposal) bool { return tracked.isFinished || !tracked.entry.IsPooled() })
-	dueAt := g.now.Local
-	if !g.isLeader() {
-		dueAt = dueAt.Add(forwardDelay)
+	var minAge, delay time.Duration
+	switch {
+	case g.isLeader() && g.isLoaded():
+		minAge = spreadDelay
+	case g.isLoaded():
+		delay = 3 * forwardDelay
+	case !g.isLeader():
+		delay = forwardDelay
 	}
 	for _, entry := range g.Inbox.ListEntries(p.cursor) {
 		if len(p.tracked) == maxTrackedCount {
 			return
 		}
 		if p.cursor = entry.Serial; entry.IsPooled() {
-			p.tracked = append(p.tracked, &proposal{entry: entry, trackedAt: g.now.Local, dueAt: dueAt, spareCount: -1})
+			p.tracked = append(p.tracked, &proposal{entry: entry, trackedAt: g.now.Local, dueAt: max(entry.AddedAt.Add(minAge), g.now.Local.Add(delay)), spareCount: -1})
 		}
 	}
 	p.cursor = g.Inbox.GetLastSerial()

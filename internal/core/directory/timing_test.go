@@ -101,6 +101,26 @@ func TestFollowersForwardOnlyWhatTheLeaderLacks(t *testing.T) {
 	c.awaitReplicated(4*time.Second, tips...)
 }
 
+func TestFollowersFetchTheBodiesThatTheyLackOrHaveInAnotherVersion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4, uploadMbitPerSecond: thinUplink})
+	leader, others := c.findLeader()
+	c.crashHost(others[2])
+	feed, term := c.signChannel(200, "feed"), leader.GetTerm()
+	for index, tip := range feed {
+		c.poolAt([]*host{leader}, tip)
+		if index%3 == 0 {
+			c.poolAt(others[:1], tip.WithToken(message.Token{Key: tip.ID()}))
+		} else {
+			c.poolAt(others, tip)
+		}
+		c.runFor(10 * time.Millisecond)
+	}
+	if c.awaitReplicated(3*time.Second, feed...); leader.GetTerm() != term {
+		t.Error("the leader has changed")
+	}
+}
+
 func TestReorderedFeedHasNoOrphans(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, options{directoryCount: 4})
@@ -132,8 +152,8 @@ func drainBacklog(t testing.TB, count, payloadSize int) time.Duration {
 	leader, _ := c.findLeader()
 	term := leader.GetTerm()
 	duration := c.awaitReplicated(5*time.Minute, tips...)
-	if copyCount := float64(c.sentSize) / float64(count*len(tips[0].Bytes())); copyCount > 3.5 || leader.GetTerm() != term {
-		t.Errorf("each body was sent %.1f times, in %d terms; expected 3 times in one term", copyCount, leader.GetTerm()-term+1)
+	if copyCount := float64(c.sentSize) / float64(count*len(tips[0].Bytes())); copyCount > 1 || leader.GetTerm() != term {
+		t.Errorf("each body was sent %.1f times, in %d terms; expected less than once, in one term", copyCount, leader.GetTerm()-term+1)
 	}
 	return duration
 }
