@@ -3,7 +3,7 @@
 ## Problem
 
 Raft trusts its peers, but one directory may be corrupt or rolled back. The design relied on even quorums and on computing each checkpoint from the log.
-That leaves out everything that reaches a directory beside the log. All figures are from the package's tests, in simulated time.
+That leaves out everything that reaches a directory beside the log. Unless stated otherwise, figures are from the package's tests, in simulated time.
 
 ## What the design had wrong or left out
 
@@ -18,6 +18,19 @@ That leaves out everything that reaches a directory beside the log. All figures 
 | Meter and liveness by the chain's time | That time never falls. After all clocks step back, any load is a flood and no directory times out | Both use the sum of the clock's forward steps |
 | Credit for an outage | The time before a network's first checkpoint earned credit for 262,144 verdicts | The meter starts at the base's time, or at the first checkpoint |
 | Always the sequential proof | It takes about 200 probes at 70%, and far more near 50%, however few relays exist | Up to 256 relays are counted exactly |
+
+## The leader's uplink
+
+"Bodies go through raft" costs the leader five copies: 33 Mbit/s at 200 tips of 4 KiB a second. With uplinks of 20 to 50 Mbit/s, the chain fell behind at the network's default capacity.
+Followers nearly always have the bodies by gossip, so a loaded leader sends fingerprints. These are the simulator's times from submission to acceptance (p50, p99), for 30 s of that load and a fanout of 2.
+
+| Option | 200 peers, seed 1 | Seed 2 | Seed 3 | 800 peers, all at 20 Mbit/s |
+|---|---|---|---|---|
+| Whole bodies | 22.8 s, 34.9 s | 20.5 s, 28.4 s | 11.8 s, 18.5 s | Not run |
+| Fingerprints at once | 5.2 s, 7.1 s | 5.0 s, 6.6 s | 5.3 s, 6.8 s | 6.1 s, 7.7 s |
+| **Fingerprints after 500 ms** | 5.3 s, 7.1 s | 5.1 s, 6.6 s | 5.3 s, 6.9 s | 5.9 s, 7.2 s |
+
+The delay costs 0.1 s in the small network. We kept it for its gain where gossip is slower and the uplink thinner, which rests on one run.
 
 ## Options that lost, on paper
 

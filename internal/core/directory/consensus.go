@@ -140,11 +140,11 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		g.node.ReportSnapshot(output.GetTo(), raft.SnapshotFailure)
 	case kind == raftpb.MsgApp && sumEntrySizes(output.GetEntries()) > minWindowSize:
 		// Raft repeats an append after each heartbeat until it is answered. The copies of a large one would fill a thin uplink.
-		if last := &g.lastAppends[receiver]; last.Term == header.Term && last.Index == header.Index && g.now.Local < last.expiresAt {
+		last := &g.lastAppends[receiver]
+		if last.Term == header.Term && last.Index == header.Index && g.now.Local < last.expiresAt {
 			return
-		} else {
-			*last = sentAppend{header, g.now.Local.Add(requestTimeout)}
 		}
+		*last = sentAppend{header, g.now.Local.Add(requestTimeout)}
 	case (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp) && !header.Reject:
 		g.postponeCampaign()
 		g.sendReport(receiver) // A new leader needs a quorum of them for its first checkpoint.
