@@ -62,3 +62,25 @@ func TestTokensBoundAFloodOnThinUplinks(t *testing.T) {
 		t.Errorf("expected no violation and two thirds accepted:\n%s", report.FormatSummary())
 	}
 }
+
+// Each node gets other messages, at 16 times its intake limit in all, so honest broadcasts can return without reaching a directory.
+func TestBroadcastsThatMeetDifferentFloodsAtEachNodeAreAccepted(t *testing.T) {
+	t.Parallel()
+	plan := scenariotest.ParsePlan(t, `
+		peers = 50
+		cipher_suite = "fast"
+		adversary = {share = 0.2, behavior = "inject", count = 8, start_s = 3}
+		network = {round_trip_ms = [30, 160], uplink_mbit = [20, 50]}
+		parameters = {fanout = [2, 1, 2], trees_per_round = 2, max_broadcast_rate = 20}
+		[[phase]]
+		duration_s = 20
+		rate = 3
+		payload_size = 100
+		channel_share = 0.5
+		channel_length = 3
+		channel_spacing_s = 1`)
+	report := runSimulation(t, plan, 1, newSimulatedAdversary(t, plan).WrapCore).Report
+	if len(report.Violations) > 0 || report.Accepted != report.Submitted-report.Busy || report.Accepted < report.Submitted/3 {
+		t.Errorf("expected no violation, a third admitted, and all of those accepted:\n%s", report.FormatSummary())
+	}
+}
