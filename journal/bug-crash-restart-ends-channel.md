@@ -1,15 +1,14 @@
-# Partly open: a crash with an immediate restart ended active anonymous channels
+# A crash with an immediate restart ended active anonymous channels
 
 An independent test of [an earlier fix](bug-immediate-restart-ends-channel.md) killed 12 desks among 1,000 members. All had caught up after 8 s, and all lost their channels.
 
 **Cause.** An outage counts from the last checkpoint, which was up to 10 s old at a crash. That left 5 s of the 15 s from which it is charged.
 
-**Fix.** A desk whose channel can be charged stores a checkpoint every 3 s. Exempting 10 s after a crash was rejected, because real outages of up to 25 s would then be free.
+**First fix.** A desk whose channel can be charged stored its time every 3 s. An outage of 12 to 15 s could still be charged, and a second restart during the check of the channels counted the first one's fixed wait.
 
-**Cost.** Such a desk writes its outbox over three times as often while it is idle.
+**Second fix.** It stores its time every second, also during that check, so each restart is an outage of its own. Outages under 15 s are stored too, so that the rule for timers still sees a crash loop.
+Exempting that last second was built and removed, because it left real outages of 15 s uncharged.
 
-**What remains.** An outage of 12 to 15 s can still be charged after a crash, because the node cannot know when in those 3 s it stopped. Exempting them would leave real outages of up to 18 s uncharged.
-A second restart during the check of the channels counts the first one's fixed wait as an outage, which once ended 1 of 4 channels. Storing the time spent in that wait would fix it, and was not built.
+**Cost.** Such a desk writes its outbox once a second while it is idle. A crash overstates its outage by up to 1 s.
 
-**Tests.** `TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint` and `large/crash_restart_ends_channel`.
-Expected failures: `TestCrashWithAnOutageOf14SecondsIsNotCharged` and `TestSecondRestartDuringTheSearchIsNoOutage`.
+**Tests.** `TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint`, `TestSecondRestartDuringTheSearchIsNoOutage` and `large/crash_restart_ends_channel`.

@@ -1,4 +1,4 @@
-# Partly open: a deferred tip expires unsent at a desk that runs only briefly
+# Partly open: a deferred tip expired unsent at a desk that ran only briefly
 
 A review of [renewal](bug-withheld-tip-fails-before-expiry.md) noted it. The second release has it with a deferral of an hour.
 
@@ -11,6 +11,11 @@ The tests are `TestBroadcastIsSentIfAnOutageEndsAfterItsFirstVersionHasExpired`,
 **Why the rest stays.** Take a desk that runs for only t hours within its tip's lifetime, while r honest desks return per hour. If it always sends within those, colluders guess among the desks that returned in the last t hours,
 and are right with probability (1 − e^−rt) / rt. Among 1,000 members r is 10, so that is 49% for 10 minutes, and P4 needs 2 hours. Relays cannot wait in the desk's place, because a colluding one sees when it gets the cell.
 
-Nor can the tip leave after its last renewable hour. Nodes drop its key, and a crash before a sync or a cut downlink can hide that it has left, so it could be delivered twice.
+**Fixed with checkpoints.** A tip that has never left has no last renewable hour, and only the chain fails a tip. A desk that runs briefly draws a new deferral each time, and keeps the tip. All new messages are renewable, also in small networks.
+The test is `TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited`. A message that an earlier release has signed in the fixed form still fails when its hour closes.
 
-Expected failure: `TestDeferredBroadcastLeavesADeskThatRunsForTenMinutes`.
+**What remains.** A crash between a cell and the next sync, or a cut of the downlink alone, hides that the tip has left. The chain shows that, unless the listing has passed the floor. The desk then renews the tip.
+The directories list no ID twice, but give the repeat no verdict. So nodes that have dropped its key, after about 57 hours, deliver it again after 10 s.
+Storing "may have left" before each first cell was rejected: it delays every tip by a write, and does not cover the downlink. A verdict "listed already" would close the case while the directories run.
+
+Expected failure: `TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain`.

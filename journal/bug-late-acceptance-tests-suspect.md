@@ -1,4 +1,4 @@
-# Colluders can test a suspect by delaying its acceptance (open)
+# Colluders could test a suspect by delaying its acceptance
 
 The [study of acceptance timing](acceptance-timing.md) left this. If a channel continues on each acceptance, colluding neighbors that deny a node its evidence
 for over 7 s see whether the channel pauses. That was possible at 0.4% of the nodes in 2 minutes, so it names fewer senders than P4 allows.
@@ -24,4 +24,7 @@ Only asking more relays than the fault bound, for every tip of the network, avoi
 
 [One neighbor sufficed for single tips](bug-one-neighbor-names-series.md), which is fixed.
 
-A client that submits on a timer, or without waiting, is not affected. `TestLongDenialShowsInAChannelsAcceptance` shows the leak.
+A client that submits on a timer, or without waiting, is not affected.
+
+**Narrowed by checkpoints.** The directories now ask the relays for everyone, and one honest link supplies their checkpoint. Colluders need all of a node's links, which is 0.2^8 = 3·10⁻⁶ for the outbound ones alone,
+and each late checkpoint costs the channel a bit. A series of single tips has no budget to charge. The tests are `TestNeighborsCannotMoveTheAcceptanceWithinTheEffectDelay` and `TestLateCheckpointsEndAChannelUnlessTheNodeOrTheDirectoriesWereDown`.

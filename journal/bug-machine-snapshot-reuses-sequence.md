@@ -25,5 +25,8 @@ So a design either ends every channel at every restart and suspension, or can re
 | Readers drop a sequence that they have | Not built. It loses the accepted tip, and any member could split the network with a fork |
 | Skip sequences at every start | Not built. Two restorations of one snapshot skip alike, and readers would get a gap at each restart |
 
-`TestMachineSnapshotReusesTheSequenceOfAWithheldBroadcast` and `test/repro/core/machine_snapshot_reuses_sequence.py` show the bug. Overwriting the nonce file after
+`TestSequenceThatWasSignedTwiceIsDeliveredOnceWhileTheDirectoriesAreDown` and `test/repro/core/machine_snapshot_reuses_sequence.py` show the bug. Overwriting the nonce file after
 such a restoration avoids it.
+
+**What the outbox does with the chain.** It takes the third choice, but explicitly: the chain lists one of W and N, and the sender reports the other as failed. An unknown successor in a checkpoint or in the pool proves the
+restoration, and ends all stored channels. Both tips are delivered only if neither has a verdict for 10 s. Making stored channels wait for a fresh checkpoint would narrow that, and was rejected, because any restart during an outage of the directories would stop a feed.
