@@ -32,10 +32,10 @@ const (
 	methodSilenceLinks
 	methodBreakLinks
 	methodDropFirstLayer
-	// methodStallCheckpoints attracts the requests for checkpoints with a false height, and answers them late.
-	methodStallCheckpoints
 	// methodCongest offers new messages of the colluder, which use up the neighbor's intake.
 	methodCongest
+	// methodStallCheckpoints attracts the requests for checkpoints with a false height, and answers them late.
+	methodStallCheckpoints
 	// methodRefuseBodies answers every request for a body negatively.
 	methodRefuseBodies
 	// methodBatchFrames makes the silences of several neighbors overlap, without a timeout of any link.
