@@ -26,6 +26,8 @@ const (
 	belowBarLifetime = time.Minute
 	// maxPooledHeadCount bounds the stay of any other while the chain advances, because it holds back retention.
 	maxPooledHeadCount = chain.HourClosingDelay
+	// maxTokenHeadCount does so for a message with a token. If only this node takes that for unspent, it reaches no directory.
+	maxTokenHeadCount = 2 * chain.OrphanLifetime
 	// refusalLifetime is how long the offers of a dropped message are ignored. It outlasts those that
 	// were in flight, and ends before the sender's repeat.
 	refusalLifetime = 5 * time.Second
@@ -243,7 +245,8 @@ func (inbox *Inbox) sweepPool() Position {
 		age, hour := inbox.now.Local.Sub(entry.AddedAt), entry.Fingerprint.Hour
 		switch {
 		case !entry.IsPooled():
-		case hour < firstOpenHour, hour < barHour && age > belowBarLifetime, p.headCount-entry.addedHeadCount > maxPooledHeadCount:
+		case hour < firstOpenHour, hour < barHour && age > belowBarLifetime, p.headCount-entry.addedHeadCount > maxPooledHeadCount,
+			entry.Token != 0 && p.headCount-entry.addedHeadCount > maxTokenHeadCount:
 			inbox.dropPooled(entry)
 		case entry.isDelivered:
 			keptFrom = min(keptFrom, entry.position)

@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 )
 
 // saveInterval is the period of Log.SetProgress. It bounds only the work of a restart.
@@ -66,6 +67,13 @@ func (inbox *Inbox) restoreEarlyKey(key EarlyKey) {
 		inbox.insertPooled(&Entry{Fingerprint: key.Fingerprint, position: key.Position, isDelivered: true})
 	default:
 		inbox.earlyKeys.add(short, EarlyKey{Fingerprint: key.Fingerprint, Position: key.Position})
+	}
+}
+
+// SetRoster takes the roster that has come into force. It stores the progress, so that no restart takes a time before its activation.
+func (inbox *Inbox) SetRoster(next *roster.Roster) {
+	if inbox.Roster = next; !inbox.IsRestoring() {
+		inbox.saveProgress(true)
 	}
 }
 

@@ -77,7 +77,7 @@ func (node *Node) activateRoster() {
 	}
 	node.roster, node.activatedRoster = next, next
 	node.isActivationUnconfirmed = node.synchronizedAt == clock.Instant{}
-	node.inbox.Roster = next
+	node.inbox.SetRoster(next)
 	node.outbox.SetRoster(next)
 	node.prober.SetRoster(next)
 	node.availability.SetRoster(next)

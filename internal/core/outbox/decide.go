@@ -17,6 +17,8 @@ const (
 	// maxRepeatCount bounds the trees that the directories can draw from a sender. A repeat ends
 	// when the message returns again, or after one series of bursts.
 	maxRepeatCount = 2
+	// lastVerdictTimeout is how long a node that has resumed awaits the verdict on a message that it can no longer send.
+	lastVerdictTimeout = 2 * time.Minute
 	// repeatDelay after a rejection's checkpoint, all nodes take offers of the message again.
 	repeatDelay = follower.EffectDelay + 5*time.Second
 )
@@ -54,6 +56,9 @@ func (outbox *Outbox) advanceBroadcast(now clock.Instant, pending, predecessor *
 	if !outbox.conditions.IsBeyondFaultBound {
 		pending.decideAt = min(pending.decideAt, pending.recoveredDecideAt)
 	}
+	if pending.phase == phaseWaiting && pending.Message.Hour() < outbox.Inbox.Chain.Head().FirstOpenHour && !outbox.canSend(pending) {
+		pending.decideAt = now.Local // No backoff delays its failure.
+	}
 	if pending.phase != phaseSending && now.Local.Add(deadlineTolerance) >= pending.decideAt {
 		outbox.decidePhase(now, pending, predecessor)
 	}
@@ -71,6 +76,10 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 	pending.decideAt, pending.recoveredDecideAt = now.Local.Add(roster.ToDuration(outbox.Roster.Parameters.RetryDelayMs)), clock.Never
 	if pending.phase == phaseReturned || !outbox.conditions.isReady() || !outbox.isScanned(pending.Search.Position) {
 		return
+	}
+	// After an outage of the chain, the hour closes only hours later. Running directories would have listed the message by now.
+	if outbox.needsRenewal(pending) && !outbox.canSend(pending) && outbox.Inbox.Chain.IsFresh(now.Local) && now.Local.Sub(outbox.resumedAt) > lastVerdictTimeout {
+		pending.IsWithheld = true
 	}
 	if outbox.failIfUnlistable(pending, predecessor) {
 		return

@@ -78,7 +78,11 @@ func (outbox *Outbox) getLastHour(pending *entry) message.Hour {
 // needsRenewal reports whether the present version of pending must not leave any more.
 func (outbox *Outbox) needsRenewal(pending *entry) bool {
 	isExpiring := outbox.readyAt.Network.Add(expiryMargin) >= outbox.getExpiry(pending.Message.Hour())
-	return pending.Message.IsRenewable() && (isExpiring || outbox.hidesPassedHour(pending.IsUnlimited) && outbox.hasPassedHour(pending))
+	if outbox.hidesPassedHour(pending.IsUnlimited) {
+		return pending.Message.IsRenewable() && (isExpiring || outbox.hasPassedHour(pending))
+	}
+	// Its last version can leave for as long as the chain keeps its hour open.
+	return pending.Message.IsRenewable() && isExpiring && message.GetHour(outbox.readyAt.Network) <= outbox.getLastHour(pending)
 }
 
 // canSend reports whether pending has a version that may leave, or can get one.

@@ -120,9 +120,10 @@ func (checker *Checker) checkMinorityAcceptance(report *Report) {
 			span := interval{max(record.submittedAt, decidedAt-PartitionDetectionLimit), decidedAt}
 			return checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span)
 		}
-		// A sender that was stopped may report what the chain had decided before the cut.
+		// A sender that was stopped or had a failing disk may report what the chain had decided before the cut.
 		wait := interval{record.effectiveAt - effectDelay, record.acceptedAt}
-		isExcused := record.effectiveAt != 0 && wait.from < wait.until && !checker.getSender(number).isRunningThroughout(wait) && !isInMinority(record.effectiveAt)
+		isExcused := record.effectiveAt != 0 && wait.from < wait.until && slices.ContainsFunc(checker.getSender(number).hindrances, wait.overlaps) &&
+			!isInMinority(record.effectiveAt)
 		if !isExcused && isInMinority(record.acceptedAt-record.reportDelay) {
 			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		}

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"treecast/internal/core/follower"
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/schedule"
@@ -27,7 +29,9 @@ var weaknesses = map[string]func(base *sender) node.Core{
 	"never_pull":          func(base *sender) node.Core { return neverPull{base} },
 	"continue_on_arrival": func(base *sender) node.Core { return continueOnArrival{base} },
 	"stop_on_arrival":     newStopOnArrival,
-	"slowest_neighbor":    func(base *sender) node.Core { return slowestNeighbor{base, map[wire.LinkID]chain.Height{}} },
+	"slowest_neighbor": func(base *sender) node.Core {
+		return &slowestNeighbor{sender: base, claims: map[wire.LinkID]heightClaim{}}
+	},
 }
 
 func (s *sender) getKey(own *message.Message) message.Key {
@@ -110,43 +114,75 @@ func (weak continueOnArrival) TakeActions() node.Actions {
 	return actions
 }
 
-// slowestNeighbor takes the height of its slowest outbound neighbor for that of all, so
-// one colluder can delay its acceptances.
+// slowestNeighbor accepts only while all its outbound neighbors announce new heights, so one
+// colluder can delay its acceptances. It repeats a failed check after follower.EffectDelay.
 type slowestNeighbor struct {
 	*sender
-	claims map[wire.LinkID]chain.Height
+	now      clock.Local
+	claims   map[wire.LinkID]heightClaim
+	withheld []withheldReceipt
 }
 
-func (weak slowestNeighbor) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
+// maxClaimAge is two of the longest intervals between checkpoints.
+const maxClaimAge = 3500 * time.Millisecond
+
+type heightClaim struct {
+	height    chain.Height
+	changedAt clock.Local
+}
+
+type withheldReceipt struct {
+	outbox.Receipt
+	checkAt clock.Local
+}
+
+func (weak *slowestNeighbor) Tick(now clock.Local) {
+	weak.now = now
+	weak.sender.Tick(now)
+}
+
+func (weak *slowestNeighbor) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
 	if isOutbound {
-		weak.claims[link] = chain.MaxPosition
+		weak.claims[link] = heightClaim{changedAt: now}
 	}
 	weak.sender.HandleLinkUp(now, link, peer, isOutbound)
 }
 
-func (weak slowestNeighbor) HandleLinkDown(now clock.Local, link wire.LinkID) {
+func (weak *slowestNeighbor) HandleLinkDown(now clock.Local, link wire.LinkID) {
 	delete(weak.claims, link)
 	weak.sender.HandleLinkDown(now, link)
 }
 
-func (weak slowestNeighbor) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
-	if _, isOutbound := weak.claims[link]; isOutbound && frame.Status != nil {
-		weak.claims[link] = frame.Status.Height
-	}
-	if frame.Status != nil && len(weak.claims) > 0 {
-		frame = new(*frame)
-		frame.Status = new(*frame.Status)
-		frame.Status.Height = min(frame.Status.Height, slices.Min(slices.Collect(maps.Values(weak.claims))))
+func (weak *slowestNeighbor) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	if claim, isOutbound := weak.claims[link]; isOutbound && frame.Status != nil && frame.Status.Height != claim.height {
+		weak.claims[link] = heightClaim{frame.Status.Height, now}
 	}
 	weak.sender.HandleFrame(now, link, frame)
 }
 
-func (weak slowestNeighbor) TakeActions() node.Actions {
+func (weak *slowestNeighbor) TakeActions() node.Actions {
 	actions := weak.sender.TakeActions()
 	for _, link := range actions.Closes {
 		delete(weak.claims, link)
 	}
+	actions.Receipts = slices.DeleteFunc(actions.Receipts, func(receipt outbox.Receipt) bool {
+		if receipt.State == outbox.StateAccepted {
+			weak.withheld = slices.Insert(weak.withheld, 0, withheldReceipt{receipt, weak.now})
+		}
+		return receipt.State == outbox.StateAccepted
+	})
+	for ; len(weak.withheld) > 0 && weak.withheld[0].checkAt <= weak.now; weak.withheld = weak.withheld[1:] {
+		if receipt := weak.withheld[0].Receipt; weak.hasStaleClaim() {
+			weak.withheld = append(weak.withheld, withheldReceipt{receipt, weak.now.Add(follower.EffectDelay)})
+		} else {
+			actions.Receipts = append(actions.Receipts, receipt)
+		}
+	}
 	return actions
+}
+
+func (weak *slowestNeighbor) hasStaleClaim() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(weak.claims)), func(claim heightClaim) bool { return weak.now.Sub(claim.changedAt) > maxClaimAge })
 }
 
 // stopOnArrival sends an attempt in every round until the message has come back.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"treecast/internal/format/roster"
 	"treecast/internal/lab/adversary/observation"
 )
 
@@ -50,7 +49,7 @@ func (view *network) listChainedFailures(sent *broadcast) (releases []uint64) {
 	if !sent.isMerged || last == 0 || sent.predecessor == nil || sent.predecessor.announcedRound == 0 {
 		return nil
 	}
-	wait := view.TreeDuration() + roster.ToDuration(view.Roster.Parameters.AcceptDelayMs) + secondCheckDelay
+	wait := view.TreeDuration() + observation.ComputeCheckDelay(view.Roster) + secondCheckDelay
 	earliest := sent.predecessor.announcedRound + uint64(wait/view.RoundDuration()) + last - view.getWindowStart(last)
 	period := uint64(view.countRetryRounds(last))
 	for release := last - period; release >= earliest && len(releases) < maxChainedFailureCount; release -= period {

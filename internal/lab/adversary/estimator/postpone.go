@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"treecast/internal/format/roster"
+	"treecast/internal/core/follower"
 )
 
 // If a channel continues on acceptance, the interval between two of its broadcasts shows
@@ -62,7 +62,7 @@ type interval struct {
 }
 
 func (view *network) countCheckRounds() int {
-	return int(roster.ToDuration(view.Roster.Parameters.AcceptDelayMs).Round(view.RoundDuration()) / view.RoundDuration())
+	return int(follower.EffectDelay.Round(view.RoundDuration()) / view.RoundDuration())
 }
 
 func (view *network) listMarkLevels() map[uint64][]markLevel {

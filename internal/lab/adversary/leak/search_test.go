@@ -98,7 +98,7 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 			control = {weakness = "slowest_neighbor"}
 			adversary = {share = 0.2, behavior = "postpone", probability = 0.3, count = 2, delay_ms = 2000}
 			phase = [{duration_s = 3, rate = 250, payload_size = 8, channel_share = 1, next_after_accept = true}]`,
-			`sent\.Frame\.Status\.AnnouncedUntil`,
+			`sent\.Frame\.Status\.Height`,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -125,7 +125,7 @@ func TestDivergenceIsNoFinding(t *testing.T) {
 	if slices.ContainsFunc(report.Findings, isOtherFinding) || report.ChannelCount < 1000 {
 		t.Errorf("expected no other finding in at least 1,000 channels:\n%s", report.FormatSummary())
 	}
-	expectedChanges := map[string]bool{"received.Frame.Runs": true, "received.Packet.Cell.Layer=1": false}
+	expectedChanges := map[string]bool{"received.Frame.Offers": true, "received.Packet.Cell.Layer=1": false}
 	for kind, expectsChange := range expectedChanges {
 		index := slices.IndexFunc(report.Differences, func(next leak.Difference) bool { return next.Kind == kind })
 		if index < 0 || (report.Differences[index].Others.NumberChangedCount > 0) != expectsChange {

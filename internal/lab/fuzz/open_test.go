@@ -1,0 +1,33 @@
+package fuzz
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"treecast/internal/testutil/knownbug"
+)
+
+func TestOpenSchedulesKeepThePromises(t *testing.T) {
+	for fileName, bugName := range map[string]string{
+		"time-steps-back-before-all-rosters.toml": "time-steps-back-before-rosters",
+	} {
+		t.Run(fileName, func(t *testing.T) {
+			t.Parallel()
+			document, err := os.ReadFile(filepath.Join("open", fileName))
+			if err != nil {
+				t.Fatal(err)
+			}
+			report, err := Check(t.Context(), string(document))
+			if err != nil {
+				t.Fatal(err)
+			}
+			var violation error
+			if len(report.Violations) > 0 {
+				violation = errors.New(report.FormatSummary())
+			}
+			knownbug.ExpectFailure(t, bugName, violation)
+		})
+	}
+}
