@@ -43,7 +43,7 @@ func TestInboxRestoresTheNameOfAChannelThatWasNotOpened(t *testing.T) {
 }
 
 func TestInboxRepeatReopensNoClosedChannel(t *testing.T) {
-	for isStored, expectedOutcome := range map[bool]string{true: "Accepted.", false: "Not sent. Treecast refused it: channel changed"} {
+	for isStored, expectedOutcome := range map[bool]string{true: "Accepted.", false: "Not sent. The channel has been closed."} {
 		t.Run(fmt.Sprint("stored=", isStored), func(t *testing.T) {
 			f := startSendingTest(t)
 			f.chooseNewChannel("story")

@@ -198,7 +198,7 @@ func TestInboxOfARevokedLoginGetsNoFurtherTip(t *testing.T) {
 	evaluateScript[int](f.browser, `fetch('/v1/sessions', {method: 'POST', headers: {Authorization: 'Bearer ' + %s}}).then((r) => r.status)`, code)
 	f.waitForText("#health", "Signed out")
 	f.appendTips("after")
-	f.waitForText("#feed-progress", "Treecast refused the request")
+	f.waitForText("#feed-progress", "This tab is signed out.")
 	if texts := f.readTexts(".tip-text"); len(texts) != 1 {
 		t.Errorf("the page shows %q; expected only the tip from before the revocation", texts)
 	}
@@ -256,15 +256,12 @@ func TestInboxListsTheNewestTipFirstAfterACatchUp(t *testing.T) {
 		f.log.(inbox.HistoryLog).MarkHistory(fetched.Fingerprint(), 1)
 		f.log.AppendMessage(fetched, now)
 	}
-	waitForTips := func(expected ...string) {
-		f.waitForTexts(".tip-text", fmt.Sprintf("%q", expected), func(texts []string) bool { return slices.Equal(texts, expected) })
-	}
 	f.appendTips("before the outage", "newest")
 	appendHistory("five hours old")
 	f.openPage()
-	waitForTips("newest", "five hours old", "before the outage")
+	f.waitForTips("newest", "five hours old", "before the outage")
 	appendHistory("fetched later")
-	waitForTips("newest", "fetched later", "five hours old", "before the outage")
+	f.waitForTips("newest", "fetched later", "five hours old", "before the outage")
 }
 
 func TestInboxSearchWaitsForANodeWithoutALog(t *testing.T) {

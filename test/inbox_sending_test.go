@@ -115,7 +115,7 @@ func TestInboxSendsOnlyInTheChosenChannel(t *testing.T) {
 				expectedSequences = []uint32{1}
 			}
 			f.sendText("more of the first story")
-			f.waitForText("#outcomes", "Not sent. Treecast refused it: channel changed")
+			f.waitForText("#outcomes", "Not sent. The channel has been closed.")
 
 			f.proxy.removeInterceptor()
 			f.waitForText("#channel-hint", "The selected channel is closed")
@@ -205,7 +205,7 @@ func TestInboxReportsARefusedRepeatAsNotSent(t *testing.T) {
 	})
 	f.chooseNewChannel("story")
 	f.sendText("my story")
-	f.waitForText("#outcomes", "Not sent. Treecast refused it: channel exists")
+	f.waitForText("#outcomes", "Not sent. The channel’s name is in use.")
 	f.checkDraft("my story")
 	f.checkSequences(1)
 }

@@ -154,10 +154,6 @@ func TestInboxReadsTheLog(t *testing.T) {
 	})
 	desk := startWithoutPeers(ctx, t, cluster, 0)
 	link := tab.openInbox(desk)
-	waitForTips := func(expected ...string) {
-		t.Helper()
-		tab.waitForTexts(".tip-text", fmt.Sprintf("%q", expected), func(texts []string) bool { return slices.Equal(texts, expected) })
-	}
 	tab.waitForText(".gap", "may not have reached this computer")
 
 	// Paging reaches the start of the log in a bounded list, and skips and repeats nothing.
@@ -172,14 +168,17 @@ func TestInboxReadsTheLog(t *testing.T) {
 	for index := 198; index >= 0; index-- {
 		oldestTexts = append(oldestTexts, fmt.Sprint("filler ", index))
 	}
-	waitForTips(append(oldestTexts, "The Harbor ledger has two versions.")...)
+	tab.waitForTips(append(oldestTexts, "The Harbor ledger has two versions.")...)
 
 	// Search and threads reach what is not in the list.
 	tab.pressKeys(kb.Escape + "/ledger harbor" + kb.Enter)
-	waitForTips("The Harbor ledger has two versions.")
+	tab.waitForTips("The Harbor ledger has two versions.")
 	tab.pressKeys("jjjt")
-	waitForTips("The Harbor ledger has two versions.", "The second version is dated in May.")
+	tab.waitForTips("The Harbor ledger has two versions.", "The second version is dated in May.")
 	tab.waitForText(".gap", "part 2 of channel")
+
+	tab.pressKeys(kb.Escape)
+	tab.waitForTips("The Harbor ledger has two versions.")
 
 	// A mute lasts across a reload, and can be undone.
 	tab.pressKeys(kb.Escape)
@@ -250,12 +249,15 @@ func TestInboxScreenshot(t *testing.T) {
 	}
 	ctx := startParallelTest(t)
 	tab, cluster, expected := startBrowser(ctx, t), startCluster(ctx, t, 12), payloadSet{}
+	for name, query := range map[string]string{"Tenders": "bidder OR tender", "Council": `"council" NOT football`, "São Paulo": `"sao paulo"`} {
+		checkNoError(t, cluster.Nodes[0].Client.PutWatch(ctx, name, query))
+	}
 	expected.broadcastTips(ctx, t, cluster.Nodes[1],
 		newTip("water", "The water contract had a single bidder, which was registered nine days before the tender."),
 		newTip("", "Le barrage nord n’a pas été inspecté depuis trois ans. Les rapports sont des copies."))
 	expected.broadcastTips(ctx, t, cluster.Nodes[1],
 		newTip("water", "The bidder’s address is a storage unit that the city’s own works department rents."))
-	runAction(tab, chromedp.EmulateViewport(1200, 870))
+	runAction(tab, chromedp.EmulateViewport(1200, 900))
 	tab.openInbox(cluster.Nodes[0])
 	tab.pressKeys("nThe harbor inspection reports were signed before the inspections took place." + kb.Tab + kb.End + kb.Tab + "harbor" + kb.Tab + kb.Enter)
 	tab.waitForText("#outcomes", "Accepted")

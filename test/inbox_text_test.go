@@ -97,7 +97,7 @@ func TestInboxLinksNoTipByAccident(t *testing.T) {
 	payloadSet{}.storeTips(ctx, t, desk, newTip("harbor", "from another source"))
 	tab.pressKeys(kb.Tab + kb.End + kb.Tab + "harbor")
 	tab.activateControl("#send")
-	tab.waitForText("#outcomes", `Not sent. Treecast refused it: channel exists`)
+	tab.waitForText("#outcomes", `Not sent. The channel’s name is in use.`)
 
 	// Once it knows, it says so, and does not select the old channel.
 	proxy.removeInterceptor()

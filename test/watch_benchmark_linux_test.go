@@ -92,12 +92,19 @@ func sendWatchedTips(ctx context.Context, b *testing.B, cluster *devnet.Cluster,
 	startTime := time.Now()
 	for index, node := range cluster.Nodes[:feedCount] {
 		senders.Go(func() {
+			var receipt client.Receipt
+			var err error
 			for serial := index; serial < watchTipCount; serial += feedCount {
 				time.Sleep(time.Until(startTime.Add(time.Duration(serial) * feedInterval / feedCount)))
 				submission := client.Submission{Payload: generateWatchedText(serial, payloadSize), Channel: "feed", IsPublic: true}
-				if _, err := submitUntilAdmitted(ctx, node, submission, 0); err != nil {
+				if receipt, err = submitUntilAdmitted(ctx, node, submission, 0); err != nil {
 					b.Error(err)
 					return
+				}
+			}
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) { // No tip may count in the next case.
+				if _, err := cluster.Nodes[feedCount].Client.GetMessage(ctx, receipt.ID); err == nil {
+					break
 				}
 			}
 		})

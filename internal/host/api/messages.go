@@ -75,7 +75,8 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Content-Type", "application/json")
 	var encoder entryEncoder
 	buffer := []byte(`{"messages":[`)
-	for entryCount, listedCount := 0, 0; len(entries) > 0; {
+	entryCount, listedCount := 0, 0
+	for len(entries) > 0 {
 		for _, entry := range entries {
 			if (entry.Gap != nil || !isGapsOnly) && filter.matchesEntry(entry) {
 				buffer = encoder.appendListItem(buffer, entry, listedCount)
@@ -98,7 +99,10 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 		entries, cursor, buffer = nextEntries, nextCursor, buffer[:0]
 	}
 	buffer = append(append(buffer, "\n],\"next_cursor\":\""...), cursor...)
-	writeBatch(writer, append(buffer, "\"}\n"...))
+	if buffer = append(buffer, '"'); entryCount >= limit && listedCount < entryCount {
+		buffer = append(buffer, `,"has_more":true`...)
+	}
+	writeBatch(writer, append(buffer, "}\n"...))
 	return nil
 }
 

@@ -109,6 +109,7 @@ paths:
                 properties:
                   messages: {type: array, items: {$ref: "#/components/schemas/Entry"}}
                   next_cursor: {type: string, description: The value of after for the next page.}
+                  has_more: {type: boolean, description: Present if the page is short only because entries were omitted.}
         default: {$ref: "#/components/responses/Error"}
   /v1/messages/stream:
     get:

@@ -44,7 +44,8 @@ function signOut(isImpostor) {
 
 function getResult({ status, retryAfter, body }) {
   if (status < 300) return body;
-  throw body.error === 'unavailable' || !body.error ? new Error(body.message) : new APIError(body, retryAfter);
+  const isUnavailable = body.error === 'unavailable';
+  throw isUnavailable || !body.error ? Object.assign(new Error(body.message), { isUnavailable }) : new APIError(body, retryAfter);
 }
 
 // Every request is short and has a timeout, because a browser allows six connections per host across all tabs.
@@ -58,7 +59,7 @@ export async function fetchJSON(method, path, { query = {}, headers, body, timeo
   try {
     const target = `${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
     const request = await sealRequest(standalone.session ?? sessionStorage.getItem(SESSION_KEY) ?? 'none', { method, target, headers, body });
-    if (!request) throw new APIError({ error: 'invalid_request', message: 'the channel’s name or the search is too long' });
+    if (!request) throw new APIError({ error: 'invalid_request', message: 'the name or the search is too long' });
     const response = await fetch((standalone.apiUrl ?? '') + request.url, { ...request.options, signal, cache: 'no-store', redirect: 'manual' });
     const sealed = await response.arrayBuffer();
     if (response.status >= 500) throw new Error('Treecast did not answer'); // A proxy reports a node that is down in this way.
@@ -72,8 +73,8 @@ export async function fetchJSON(method, path, { query = {}, headers, body, timeo
   }
 }
 
-// Repeats a GET until the node has a result or a lasting refusal, or signal is aborted.
-export async function fetchUntilAnswered(path, query, signal) {
+// Repeats a GET until the node has a result or a lasting refusal, or signal is aborted. It calls reportFailure before each repeat.
+export async function fetchUntilAnswered(path, query, signal, reportFailure) {
   for (let timeoutMs = REQUEST_TIMEOUT_MS; ; await sleep(RETRY_INTERVAL_MS)) {
     const startTime = performance.now();
     try {
@@ -82,6 +83,7 @@ export async function fetchUntilAnswered(path, query, signal) {
       return result;
     } catch (error) {
       if ((error instanceof APIError && !WAITING_CODES.includes(error.code)) || signal?.aborted) throw error;
+      reportFailure?.();
     }
     timeoutMs += performance.now() - startTime > timeoutMs / 2 ? timeoutMs : 0; // A slow disk or tunnel needs longer.
   }
@@ -95,13 +97,14 @@ export async function fetchStatusWithLog(signal) {
   }
 }
 
-// Calls handleEntry for each entry after the cursor, for as long as shouldContinue resolves to true.
-export async function pollEntries(cursor, { query, signal, shouldContinue = () => true }, handleEntry) {
+// Calls handleEntry for each entry after the cursor and handlePage for each response, for as long as shouldContinue resolves to true.
+export async function pollEntries(cursor, { query, signal, shouldContinue = () => true, handlePage }, handleEntry) {
   while (await shouldContinue()) {
     const page = await fetchUntilAnswered('/v1/messages', { limit: POLL_LIMIT, ...query, after: cursor }, signal);
     cursor = page.next_cursor;
     page.messages.forEach(handleEntry);
-    if (page.messages.length < POLL_LIMIT) await sleep(POLL_INTERVAL_MS);
+    handlePage?.(page);
+    if (page.messages.length < POLL_LIMIT && !page.has_more) await sleep(POLL_INTERVAL_MS);
   }
 }
 

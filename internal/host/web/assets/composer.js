@@ -1,13 +1,16 @@
 // Sends tips and reports their outcome. Drafts and outcomes exist only in this
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
-import { APIError } from './api.js';
 import { getChannelChoice, refreshChannels, requireChannelChoice, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
 import { createElement, formatCount, getElement, resetField, showText } from './dom.js';
+import { describeError } from './errors.js';
 import { CONNECT_TIMEOUT_MS, Submission } from './submission.js';
 import { countInvisibleCharacters, createTextNodes, encodeText, revealText } from './text.js';
 
 const MAX_PAYLOAD_SIZE = 4096;
+const MAX_CHANNEL_NAME_SIZE = 128;
+// The address of this page has the user's home directory or the node's port.
+const INBOX_LINK = /\S#tip=[0-9a-f]{64}/;
 // The node erases its own record of an accepted tip after the same time.
 const OUTCOME_LIFETIME_MS = 120_000;
 
@@ -48,6 +51,8 @@ function addOutcome(text = '', destination = {}) {
     renderDraft();
   };
   return (state, explanation) => {
+    // A later state must not pull the form away from a user who has scrolled back to it.
+    const shouldReveal = !element.isConnected || (element === outcomes.firstElementChild && element.getBoundingClientRect().bottom <= innerHeight);
     if (!element.isConnected) outcomes.prepend(element);
     element.dataset.state = state;
     element.replaceChildren(createElement('strong', {}, `${labelByState[state]}. `), explanation,
@@ -58,6 +63,7 @@ function addOutcome(text = '', destination = {}) {
     } else if (!['saving', 'pending', 'closing'].includes(state)) {
       setTimeout(() => element.remove(), OUTCOME_LIFETIME_MS);
     }
+    if (shouldReveal) element.scrollIntoView({ block: 'nearest' });
   };
 }
 
@@ -67,8 +73,10 @@ function findObstacle() {
   const draft = getDraft();
   if (!draft.value.trim()) return 'The text is empty.';
   if (encodeText(draft.value).length > MAX_PAYLOAD_SIZE) return 'The text is too long.';
+  if (INBOX_LINK.test(draft.value)) return 'The text has a link to this inbox, which can identify your computer. Keep only the ID after “#tip=”.';
   if (isNew && !name) return 'The new channel needs a name.';
-  if (isNameInUse) return 'The new channel needs another name.';
+  if (isNew && encodeText(name).length > MAX_CHANNEL_NAME_SIZE) return 'The new channel needs a shorter name.';
+  if (isNameInUse || (isNew && ['.', '..'].includes(name))) return 'The new channel needs another name.';
   if (isUndecided) return 'Choose a channel, or no channel.';
   if (isClosed) return 'The channel is closed. Choose another, or no channel.';
   return channel?.remaining === 0 ? 'The channel is used up.' : '';
@@ -95,8 +103,7 @@ const explanationByFinalState = {
 
 function describeRefusal(error) {
   if (error.code === 'busy') return ['busy', `Nothing was sent. Try again in ${formatCount(error.retryAfterSeconds, 'second')}.`];
-  const isRefused = error instanceof APIError && error.code !== 'submission_expired';
-  return ['refused', isRefused ? `Treecast refused it: ${error.message}.` : 'Treecast did not answer in time.'];
+  return ['refused', describeError(error, { invalid_request: 'This page cannot send in that channel. It may be a public feed, or too many channels are open.' })];
 }
 
 // Keeps whatever was added to the draft since it was sent. The field is reset even if the draft
@@ -153,7 +160,7 @@ async function sendDraft() {
 async function reportClosure(closure) {
   const setState = addOutcome();
   setState('closing', 'Treecast has not confirmed it yet. Keep this page open.');
-  await closure.then(() => setState('closed', 'Its key is erased once none of its tips is pending.'), (error) => setState(error.state, `${error.message}.`));
+  await closure.then(() => setState('closed', 'Its key is erased once none of its tips is pending.'), (error) => setState(error.state, describeError(error)));
 }
 
 export function startComposer() {

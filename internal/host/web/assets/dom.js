@@ -26,3 +26,12 @@ export function resetField(id, value = '') {
 export const isolateText = (text) => `\u2068${text}\u2069`;
 
 export const formatCount = (count, noun) => `${count.toLocaleString('en')} ${noun}${count === 1 ? '' : 's'}`;
+
+// Reports the result of an action on a tip or a watch, above the list.
+export const showNotice = (text) => showText(getElement('action-notice'), text);
+
+// Selects "feed" or "sidebar". A narrow window shows only one of them.
+export function showPane(name) {
+  document.body.dataset.pane = name;
+  getElement('switch-pane').textContent = name === 'feed' ? 'Send a tip' : 'Read tips';
+}

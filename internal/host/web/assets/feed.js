@@ -1,209 +1,136 @@
-// The list of tips. It is always one unbroken run of the log's matching entries, and
-// bounded: what leaves the list is fetched again by cursor.
+// Shows one view at a time, moves between views, and holds the list still while the user reads.
 
-import { fetchStatusWithLog, fetchUntilAnswered, pollEntries, sleep } from './api.js';
-import { createElement, formatCount, getElement, isolateText, showText } from './dom.js';
+import { fetchJSON } from './api.js';
+import { formatCount, getElement, showNotice, showPane, showText } from './dom.js';
+import { describeInputError } from './errors.js';
 import { isMuted, setMuted } from './mute.js';
+import { fetchPins, setPinned } from './pins.js';
 import { isAimedClick } from './pointer.js';
-import { createEntryElement, formatTag } from './tip.js';
+import { findLinkedID } from './tip.js';
+import { createView, RENDER_INTERVAL_MS } from './view.js';
 
-const PAGE_SIZE = 50;
-const MAX_ROW_COUNT = 200;
-const RENDER_INTERVAL_MS = 500;
 // The list does not move for this long after a finger has touched it.
 const TOUCH_HOLD_MS = 3000;
-// After the page was hidden for longer, loading the newest page is cheaper than catching up.
-const MAX_RESUME_AGE_MS = 60_000;
-// After a catch-up, the newest entry need not be the log's last, so its cursor is unknown.
-const NEWEST_ENTRY = Symbol();
+// Each view holds up to 200 tips. A browser's own history has about as many entries.
+const MAX_VIEW_COUNT = 50;
 
 const [feed, list] = ['feed', 'tips'].map(getElement);
-const [title, pauseButton, newestButton, olderButton, progress] = ['feed-title', 'pause', 'show-newest', 'show-older', 'feed-progress'].map(getElement);
+const [title, pauseButton, newestButton, progress] = ['feed-title', 'pause', 'show-newest', 'feed-progress'].map(getElement);
+const [olderButton, laterButton] = ['show-older', 'show-later'].map(getElement);
 
+// The browser writes its history to disk, so an entry has only a random key of this map.
+const viewByHistoryKey = new Map();
 let view;
 let touchTime = -Infinity;
 let isPointedAt = false;
 
-// View is all tips, the results for a text, or the thread of a tag.
-class View {
-  controller = new AbortController();
-  // rows and arrivals are newest first. arrivals holds the newest of the
-  // arrivalCount entries that are not shown yet, and overflowCursor precedes it.
-  rows = [];
-  arrivals = [];
-  arrivalCount = 0;
-  overflowCursor = '';
-  // olderCursor continues the list, and is empty at the start of the log.
-  olderCursor = '';
-  // status is the node's when the view was opened.
-  status;
-  isLoading = false;
-  // isStale: entries between the list and the arrivals are missing.
-  isStale = false;
-  // hasMissedArrivals: the list is stale because the page was hidden, not because the user has paged back.
-  hasMissedArrivals = false;
-  hasMutedEntries = false;
-
-  constructor({ text = '', tag = '' }) {
-    Object.assign(this, { text, tag, isThread: Boolean(tag), isInbox: !text && !tag });
-  }
-
-  // Repeats the request until the node answers or the view is closed.
-  fetchUntilAnswered(path, query) {
-    return fetchUntilAnswered(path, query, this.controller.signal);
-  }
-
-  reportError(error) {
-    if (this !== view) return;
-    if (error.code !== 'unknown_cursor') return showText(progress, `Treecast refused the request: ${error.message}.`);
-    openView(this);
-  }
-
-  isShown(entry) {
-    return this.isThread ? !entry.tag || entry.tag === this.tag : !(this.isInbox && isMuted(entry.tag));
-  }
-
-  async start() {
-    this.status = await fetchStatusWithLog(this.controller.signal);
-    this.olderCursor = this.isThread ? this.status.end_cursor : NEWEST_ENTRY;
-    // Loading can take long if most tips are muted, so new ones do not wait for it.
-    await Promise.all([this.loadOlder(), this.text || this.follow(this.status.end_cursor)]);
-  }
-
-  // Returns the first element that it added.
-  async loadOlder() {
-    let firstElement;
-    this.isLoading = true;
-    olderButton.hidden = true;
-    for (let count = 0; this.olderCursor && count < PAGE_SIZE;) {
-      const until = this.olderCursor;
-      const page = await this.fetchUntilAnswered('/v1/messages/search', {
-        text: this.text, tag: this.tag, until: until !== NEWEST_ENTRY && until, reorder_until: !this.isThread && this.status.end_cursor, limit: PAGE_SIZE,
-      });
-      if (until !== this.olderCursor) break; // Arrivals have filled the list meanwhile.
-      this.olderCursor = page.next_cursor;
-      this.hasMutedEntries ||= page.messages.some((entry) => isMuted(entry.tag));
-      for (const entry of page.messages.filter((candidate) => this.isShown(candidate))) {
-        const row = this.createRow(entry);
-        list[this.isThread ? 'prepend' : 'append'](row.element);
-        this.rows.push(row);
-        firstElement ??= row.element;
-        count++;
-        if (this.isThread && entry.sequence === 1) {
-          this.olderCursor = '';
-          break;
-        }
-      }
-      showText(progress, `Searching… ${formatCount(page.remaining_count, 'older tip')} to go.`);
-    }
-    for (const row of this.rows.splice(0, this.rows.length - MAX_ROW_COUNT)) {
-      row.element.remove();
-      this.isStale = true;
-    }
-    this.isLoading = false;
-    this.renderEnd();
-    return firstElement;
-  }
-
-  // A hidden page fetches no tips.
-  async follow(cursor) {
-    const { signal } = this.controller;
-    const shouldContinue = async () => {
-      const hiddenTime = Date.now();
-      while (document.hidden && !signal.aborted) await sleep(RENDER_INTERVAL_MS);
-      if (!this.isStale && Date.now() - hiddenTime > MAX_RESUME_AGE_MS) this.isStale = this.hasMissedArrivals = true;
-      return !this.isStale;
-    };
-    await pollEntries(cursor, { signal, shouldContinue }, (entry) => this.isShown(entry) && this.addArrival(entry));
-  }
-
-  addArrival(entry) {
-    this.arrivalCount++;
-    if (this.arrivals.unshift(entry) > PAGE_SIZE) this.overflowCursor = this.arrivals.pop().cursor;
-  }
-
-  createRow(entry) {
-    const element = createEntryElement(entry, this);
-    labelMuteButton(element);
-    return { cursor: entry.cursor, element };
-  }
-
-  showArrivals() {
-    if (this.overflowCursor) {
-      [this.rows, this.olderCursor] = [[], this.overflowCursor];
-      list.replaceChildren();
-    }
-    for (const entry of this.arrivals.reverse().filter((arrival) => this.isShown(arrival))) {
-      this.rows.unshift(this.createRow(entry));
-      list[this.isThread ? 'append' : 'prepend'](this.rows[0].element);
-    }
-    [this.arrivals, this.arrivalCount, this.overflowCursor] = [[], 0, ''];
-    for (const row of this.rows.splice(MAX_ROW_COUNT).reverse()) {
-      row.element.remove();
-      this.olderCursor = row.cursor;
-    }
-    this.renderEnd();
-  }
-
-  renderEnd() {
-    if (this.isLoading) return;
-    olderButton.hidden = !this.olderCursor;
-    const tipCount = list.querySelectorAll('.tip').length;
-    if (this.olderCursor || this.isThread) showText(progress, '');
-    else if (this.text) showText(progress, tipCount ? 'No more stored tips match.' : 'No stored tip has all of these words.');
-    else if (this.hasMutedEntries) showText(progress, 'All other stored tips are in muted channels.');
-    else showText(progress, this.rows.length ? 'There are no older tips.' : 'No tips yet. New ones appear here as they arrive.');
-  }
-
-  render() {
-    if (document.hidden) return;
-    if (!isHeld()) {
-      if (this.hasMissedArrivals || (this.isStale && this.isInbox)) return openView(this);
-      if (!this.isStale && this.arrivalCount) this.showArrivals();
-    }
-    showText(newestButton, this.isStale ? 'Show the newest' : this.arrivalCount ? `Show ${formatCount(this.arrivalCount, 'new tip')}` : '');
-  }
-}
+export const getView = () => view;
 
 const isScrolled = () => list.getBoundingClientRect().top < Math.max(0, feed.getBoundingClientRect().top);
+const findRow = (node) => view.rows.find((row) => row.element.contains(node));
 
 // Reports whether the user is reading, so that new tips must not move the list.
 function isHeld() {
   const selection = getSelection();
-  return pauseButton.ariaPressed === 'true' || isScrolled() || isPointedAt || performance.now() - touchTime < TOUCH_HOLD_MS ||
+  return pauseButton.ariaPressed === 'true' || isScrolled() || isPointedAt || performance.now() - touchTime < TOUCH_HOLD_MS || Boolean(view.exitRow) ||
     Boolean(list.querySelector(':focus-visible')) || (!selection.isCollapsed && list.contains(selection.anchorNode));
 }
 
-function labelMuteButton(element) {
-  const button = element.querySelector('[data-action=mute]');
-  if (button) button.textContent = isMuted(element.dataset.tag) ? 'Unmute' : 'Mute';
+function renderView() {
+  if (document.hidden) return;
+  if (!isHeld() && (view.hasMissedArrivals || (view.isStale && view.isInbox))) return reloadView();
+  view.renderArrivals(isHeld());
+  showText(newestButton, view.isStale ? 'Show the newest' : view.arrivalCount ? `Show ${formatCount(view.arrivalCount, 'new tip')}` : '');
 }
 
-function openView(filter) {
-  view?.controller.abort();
-  const opened = view = new View(filter);
-  list.replaceChildren();
-  title.textContent = opened.isThread ? 'Thread' : opened.text ? `Tips with “${isolateText(opened.text)}”` : 'All tips';
-  showText(getElement('feed-note'), opened.isThread ? `Channel ${formatTag(opened.tag)}. All parts come from one sender, and are in the order of sending.` : '');
+function reportError(failedView, error) {
+  if (failedView !== view || error.name === 'AbortError') return;
+  if (error.code === 'unknown_cursor') reloadView({ origin: undefined });
+  else showText(progress, describeInputError(error));
+}
+
+function renderControls() {
+  const { text = '', watchName, isPinned, id } = view.filter;
+  title.textContent = view.title;
+  showText(getElement('feed-note'), view.note);
+  showText(getElement('back'), view.isNested ? '← Back' : '');
   showText(progress, 'Loading…');
-  getElement('search-text').value = opened.text;
-  getElement('back').hidden = opened.isInbox;
-  pauseButton.hidden = Boolean(opened.text);
-  newestButton.hidden = olderButton.hidden = true;
-  opened.start().catch((error) => opened.reportError(error));
+  showNotice('');
+  getElement('search-text').value = text;
+  getElement('add-watch').hidden = !text || Boolean(watchName);
+  getElement('remove-watch').hidden = !watchName;
+  getElement('copy-id').hidden = !id;
+  getElement('show-all').ariaCurrent = view.isInbox ? 'page' : null;
+  getElement('show-pins').ariaCurrent = isPinned ? 'page' : null;
+  pauseButton.hidden = Boolean(view.isFixed || view.isThread);
+  newestButton.hidden = olderButton.hidden = laterButton.hidden = true;
+  olderButton.textContent = view.isThread ? 'Show earlier parts' : 'Show older tips';
+  (view.isThread ? list : laterButton).before(olderButton);
+}
+
+// Makes opened the view of the current history entry.
+function activateView(opened) {
+  view?.suspendRequests();
+  view = opened;
+  viewByHistoryKey.delete(history.state);
+  viewByHistoryKey.set(history.state, opened);
+  if (viewByHistoryKey.size > MAX_VIEW_COUNT) viewByHistoryKey.delete(viewByHistoryKey.keys().next().value);
+  list.replaceChildren();
+  opened.rows.forEach((row) => list[opened.isThread ? 'prepend' : 'append'](row.element));
+  renderControls();
+  opened.runRequests().catch((error) => reportError(opened, error));
+  feed.dispatchEvent(new Event('viewchange'));
+}
+
+// Loads the view again, with filterChanges.
+export function reloadView(filterChanges) {
+  activateView(Object.assign(createView({ ...view.filter, ...filterChanges }), { isNested: view.isNested }));
 }
 
 function focusTitle() {
+  showPane('feed');
   title.focus({ preventScroll: true });
-  if (!isScrolled()) return;
   feed.scrollTop = 0;
-  feed.scrollIntoView();
 }
 
-// Shows all tips, or those that match filter.text or filter.tag.
-export function showView(filter = {}) {
+// Shows the view of filter in a new history entry. exitRow is the tip from which the user opens it, if any.
+export function showView(filter = {}, exitRow) {
+  Object.assign(view, { exitRow, scrollTop: feed.scrollTop });
+  const isSameFilter = JSON.stringify(filter) === JSON.stringify(view.filter);
+  if (!isSameFilter) history.pushState(crypto.randomUUID(), '');
   focusTitle();
-  openView(filter);
+  activateView(Object.assign(createView(filter), { isNested: isSameFilter ? view.isNested : Boolean(exitRow) }));
+}
+
+// Returns from a thread or a tip to the list that it was opened from, and from any other view to the newest tips.
+export function leaveView() {
+  if (view.isNested) history.back();
+  else showView();
+}
+
+// Removes the muted tips from the list, and keeps row where it is on the screen.
+function removeMutedRows(row) {
+  const top = row?.element.getBoundingClientRect().top;
+  view.removeMutedRows(row);
+  if (!row) return;
+  feed.scrollTop += row.element.getBoundingClientRect().top - top;
+  row.element.focus({ preventScroll: true });
+}
+
+// Shows the view of the current history entry as the user left it, or else the tip that the address names, or all tips.
+function applyHistoryEntry() {
+  if (view) view.scrollTop = feed.scrollTop;
+  if (location.hash.startsWith('#login=') && view) return; // The page is about to reload.
+  const restored = viewByHistoryKey.get(history.state);
+  if (view) focusTitle();
+  if (!restored) {
+    const id = findLinkedID(location.hash);
+    history.replaceState(crypto.randomUUID(), '', location.href.split('#')[0]);
+    return activateView(createView({ id }));
+  }
+  activateView(restored);
+  feed.scrollTop = restored.scrollTop;
+  removeMutedRows(restored.exitRow);
 }
 
 // Arrivals are listed in the order of delivery, so the list is loaded again after a catch-up that has differed from their age.
@@ -217,51 +144,83 @@ export function moveFocus(isForward) {
 }
 
 export function applyMuteChange(tag) {
-  if (!view.isInbox) return view.rows.forEach((row) => labelMuteButton(row.element));
-  if (!isMuted(tag)) return openView(view);
-  const isKept = (row) => row.element.dataset.tag !== tag;
-  const focusedRow = view.rows.find((row) => !isKept(row) && row.element.contains(document.activeElement));
-  if (focusedRow) {
-    // With the focus on the next tip, a repeated key would mute that one too.
-    const placeholder = createElement('li', { className: 'hint', tabIndex: -1 }, `Channel ${formatTag(tag)} is muted.`);
-    focusedRow.element.replaceWith(placeholder);
-    focusedRow.element = placeholder;
-    placeholder.focus({ preventScroll: true });
+  if (!view.isInbox) view.labelRows();
+  else if (isMuted(tag)) removeMutedRows(findRow(document.activeElement));
+  else reloadView();
+  // The lists that Back leads to lack the tips of an unmuted channel.
+  for (const other of viewByHistoryKey.values()) other.isStale ||= other !== view && Boolean(other.isInbox) && !isMuted(tag);
+}
+
+function handleListClick(event) {
+  const { target } = event;
+  const row = findRow(target);
+  if (target.dataset.action === 'link') {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault(); // The browser's history would keep the ID.
   }
-  view.rows.filter((row) => !isKept(row)).forEach((row) => row.element.remove());
-  view.rows = view.rows.filter(isKept);
+  if (!isAimedClick(event)) return;
+  // A label is the user's intent, whatever another tab has changed.
+  switch (target.dataset.action) {
+    case 'thread':
+      return showView({ tag: row.entry.tag, origin: row.entry }, row);
+    case 'link':
+      return showView({ id: row.entry.id }, row);
+    case 'mute':
+      target.focus({ preventScroll: true }); // Safari does not focus a clicked button.
+      return setMuted(row.entry.tag, target.textContent === 'Mute');
+    case 'pin':
+      showNotice('');
+      setPinned(row.entry.id, target.textContent === 'Pin').then(() => view.labelRows(),
+        (error) => showNotice(`The change of the pin is not confirmed. ${describeInputError(error, { not_found: 'This computer no longer stores the tip.' })}`));
+  }
+}
+
+// A link or a stored tip's ID opens that tip. Other text is a query.
+async function submitSearch(text) {
+  const previous = view;
+  const entry = /^[0-9a-f]{64}$/i.test(text) && await fetchJSON('GET', `/v1/messages/${text}`).catch((error) => error.code !== 'not_found' && { id: text });
+  const id = entry.id ?? findLinkedID(text);
+  if (view === previous) showView(id ? { id } : { text: text || undefined });
 }
 
 export function startFeed() {
   list.onpointermove = () => { isPointedAt = true; };
+  list.addEventListener('wheel', list.onpointermove, { passive: true });
   list.onpointerleave = (event) => {
     isPointedAt = false;
     if (event.pointerType !== 'mouse') touchTime = performance.now();
   };
-  list.onclick = (event) => {
-    const { target } = event;
-    const tag = target.closest('li')?.dataset.tag;
-    if (!isAimedClick(event)) return;
-    if (target.dataset.action === 'thread') showView({ tag });
-    // The label is the user's intent, whatever another tab has changed.
-    if (target.dataset.action === 'mute') setMuted(tag, target.textContent === 'Mute');
-  };
+  list.onclick = handleListClick;
   pauseButton.onclick = () => { pauseButton.ariaPressed = String(pauseButton.ariaPressed !== 'true'); };
   newestButton.onclick = () => {
     focusTitle();
-    newestButton.hidden = true;
-    if (view.isStale) openView(view);
+    [newestButton.hidden, view.exitRow] = [true, undefined];
+    if (view.isStale) reloadView();
     else view.showArrivals();
   };
   olderButton.onclick = () => {
     const loading = view;
-    loading.loadOlder().then((element) => element?.focus(), (error) => loading.reportError(error));
+    loading.loadOlder().then((element) => element?.focus(), (error) => reportError(loading, error));
   };
-  getElement('back').onclick = () => showView();
+  laterButton.onclick = () => {
+    const lastElement = list.lastElementChild;
+    view.showArrivals();
+    lastElement.nextElementSibling?.focus();
+    renderView();
+  };
+  getElement('back').onclick = (event) => event.detail > 1 || leaveView();
+  getElement('show-all').onclick = () => showView();
+  getElement('show-pins').onclick = () => showView({ isPinned: true });
+  getElement('copy-id').onclick = () => navigator.clipboard.writeText(view.filter.id)
+    .then(() => showNotice('The ID is copied.'), () => showNotice('The browser does not allow copying. Select the ID instead.'));
   getElement('search-form').onsubmit = (event) => {
     event.preventDefault();
-    showView({ text: getElement('search-text').value.trim() });
+    submitSearch(getElement('search-text').value.trim());
   };
-  showView();
-  setInterval(() => view.render(), RENDER_INTERVAL_MS);
+  history.scrollRestoration = 'manual';
+  addEventListener('popstate', applyHistoryEntry);
+  applyHistoryEntry();
+  title.focus({ preventScroll: true });
+  fetchPins().then(() => view.labelRows(), () => {}); // The list and the header report a lasting refusal.
+  setInterval(renderView, RENDER_INTERVAL_MS);
 }

@@ -1,31 +1,39 @@
 import { fetchJSON, logIn, sleep } from './api.js';
 import { refreshChannels } from './channels.js';
 import { startComposer } from './composer.js';
-import { getElement, showText } from './dom.js';
-import { applyCatchUp, applyMuteChange, moveFocus, showView, startFeed } from './feed.js';
+import { getElement, showPane, showText } from './dom.js';
+import { describeError } from './errors.js';
+import { applyCatchUp, applyMuteChange, leaveView, moveFocus, startFeed } from './feed.js';
 import { watchGaps } from './gaps.js';
 import { renderHealth } from './health.js';
 import { startMutes } from './mute.js';
+import { startWatches } from './watches.js';
 
 const STATUS_INTERVAL_MS = 2000;
 
 const clickTipAction = (action) => document.activeElement.closest('.tip')?.querySelector(`[data-action=${action}]`).click();
+
+function focusPane(name) {
+  showPane(name);
+  getElement(name === 'feed' ? 'feed-title' : 'draft').focus({ preventScroll: name === 'feed' });
+}
 
 const shortcutByKey = new Map(Object.entries({
   j: () => moveFocus(true),
   k: () => moveFocus(false),
   t: () => clickTipAction('thread'),
   m: () => clickTipAction('mute'),
+  s: () => clickTipAction('pin'),
   p: () => getElement('pause').click(),
-  n: () => getElement('draft').focus(),
+  n: () => focusPane('sidebar'),
   '/': () => getElement('search-text').focus(),
 }));
 
 function handleKey(event) {
-  if (event.ctrlKey || event.metaKey || event.altKey || event.isComposing || getElement('close-dialog').open) return;
+  if (event.ctrlKey || event.metaKey || event.altKey || event.isComposing || document.querySelector('dialog[open]')) return;
   if (event.key === 'Escape') {
-    if (event.target.closest('#composer')) getElement('feed-title').focus();
-    else showView();
+    if (event.target.closest('#composer')) focusPane('feed');
+    else if (!event.repeat) leaveView();
   } else if (shortcutByKey.has(event.key) && getElement('shortcuts-enabled').checked && !event.target.matches('input, textarea, select')) {
     event.preventDefault();
     shortcutByKey.get(event.key)();
@@ -41,9 +49,15 @@ function showSignedOut(reason) {
 }
 
 function startInbox() {
-  document.querySelector('main').hidden = getElement('search-form').hidden = false;
+  document.querySelector('main').hidden = getElement('search-form').hidden = getElement('switch-pane').hidden = false;
+  getElement('switch-pane').onclick = () => focusPane(document.body.dataset.pane === 'feed' ? 'sidebar' : 'feed');
+  document.querySelector('.skip-link').onclick = (event) => {
+    event.preventDefault();
+    focusPane('sidebar');
+  };
   startMutes(applyMuteChange);
   startFeed();
+  startWatches();
   watchGaps();
   startComposer();
   document.onkeydown = handleKey;
@@ -53,7 +67,9 @@ async function runPage() {
   try {
     await logIn();
   } catch (error) {
-    return showSignedOut(`Signing in failed: ${error.message}.`);
+    return showSignedOut(`Signing in failed. ${describeError(error, {
+      unauthorized: error.message.includes('already used') ? 'The link was already used. If that was not you, change api_token in Treecast’s configuration.' : 'The link has expired.',
+    })}`);
   }
   for (let isStarted = false; ; await sleep(STATUS_INTERVAL_MS)) {
     let status;

@@ -13,6 +13,9 @@ const formatTime = (text) => timeFormat.format(new Date(text));
 // With 128 bits shown, nobody can generate a tag that looks like another channel's.
 export const formatTag = (tag) => tag.slice(0, 32).match(/.{8}/g).join(' ');
 
+// Returns the ID in a link to a tip, from whichever desk.
+export const findLinkedID = (text) => text.match(/^\S*#tip=([0-9a-f]{64})$/i)?.[1];
+
 export function describeGap({ gap, tag, sequence }) {
   switch (gap.kind) {
     case 'channel':
@@ -49,7 +52,8 @@ export function createEntryElement(entry, { isThread }) {
   select('.tag').style.setProperty('--hue', parseInt(entry.tag.slice(0, 4), 16) % 360);
   const partLabel = entry.last ? `Part ${entry.sequence}, the last` : `Part ${entry.sequence}`;
   showText(select('.part'), isThread || entry.sequence > 1 ? partLabel : '');
-  select('[data-action=thread]').hidden = isThread;
+  select('[data-action=thread]').hidden = Boolean(isThread);
+  select('[data-action=link]').href = `#tip=${entry.id}`;
   element.dataset.tag = entry.tag;
   return element;
 }

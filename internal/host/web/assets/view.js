@@ -1,0 +1,320 @@
+// The lists of tips. Each is one unbroken run of the log's matching entries, and bounded: what leaves
+// it is fetched again by cursor. Only a running view makes requests or changes the page.
+
+import { fetchStatusWithLog, fetchUntilAnswered, pollEntries, sleep } from './api.js';
+import { createElement, formatCount, getElement, isolateText, showText } from './dom.js';
+import { isMuted } from './mute.js';
+import { fetchPins, isPinned } from './pins.js';
+import { createEntryElement, formatTag } from './tip.js';
+
+const PAGE_SIZE = 50;
+const MAX_ROW_COUNT = 200;
+export const RENDER_INTERVAL_MS = 500;
+// After a longer pause, loading the newest page is cheaper than catching up.
+const MAX_RESUME_AGE_MS = 60_000;
+// After a catch-up, the newest entry need not be the log's last, so its cursor is unknown.
+const NEWEST_ENTRY = Symbol();
+
+const [list, olderButton, laterButton, progress] = ['tips', 'show-older', 'show-later', 'feed-progress'].map(getElement);
+
+function labelButtons({ element, entry }) {
+  if (!element.matches('.tip')) return;
+  showText(element.querySelector('[data-action=mute]'), isMuted(entry.tag) ? 'Unmute' : 'Mute');
+  showText(element.querySelector('[data-action=pin]'), isPinned(entry.id) ? 'Unpin' : 'Pin');
+}
+
+class View {
+  // rows and arrivals are newest first. arrivals holds the newest of the
+  // arrivalCount entries that are not shown yet, and overflowCursor precedes it.
+  rows = [];
+  arrivals = [];
+  arrivalCount = 0;
+  overflowCursor = '';
+  // olderCursor continues the list, and is empty at the start of the log. followCursor follows the arrivals.
+  olderCursor = '';
+  followCursor = '';
+  // status is the node's when the view was opened.
+  status;
+  isLoading = true;
+  // isStale: entries between the list and the arrivals are missing.
+  isStale = false;
+  // hasMissedArrivals: the list is stale because it was not shown, not because the user has paged back.
+  hasMissedArrivals = false;
+  hasMutedEntries = false;
+  note = '';
+
+  constructor(filter) {
+    this.filter = filter;
+  }
+
+  // Starts the view, or continues it after suspendRequests.
+  runRequests() {
+    this.controller = new AbortController();
+    if (this.followCursor) this.checkPause(this.suspensionTime);
+    this.labelRows();
+    this.renderEnd();
+    return this.loadAndFollow();
+  }
+
+  suspendRequests() {
+    this.controller.abort();
+    this.suspensionTime = Date.now();
+  }
+
+  checkPause(startTime) {
+    if (!this.isStale && Date.now() - startTime > MAX_RESUME_AGE_MS) this.isStale = this.hasMissedArrivals = true;
+  }
+
+  searchEntries(query) {
+    return fetchUntilAnswered('/v1/messages/search', { match: this.filter.text, tag: this.filter.tag, ...query }, this.controller.signal);
+  }
+
+  isShown(entry) {
+    return !(this.isInbox && isMuted(entry.tag));
+  }
+
+  async loadAndFollow() {
+    if (!this.status) {
+      this.status = await fetchStatusWithLog(this.controller.signal);
+      [this.olderCursor, this.followCursor] = [NEWEST_ENTRY, this.status.end_cursor];
+    }
+    // Loading can take long if few tips match, so new ones do not wait for it.
+    await Promise.all([this.isLoading && this.loadOlder(), this.followLog()]);
+  }
+
+  // Returns the first element that it added.
+  async loadOlder() {
+    let firstElement;
+    this.isLoading = true;
+    olderButton.hidden = true;
+    for (let count = 0; this.olderCursor && count < PAGE_SIZE;) {
+      const until = this.olderCursor;
+      const page = await this.searchEntries({ until: until !== NEWEST_ENTRY && until, reorder_until: this.status?.end_cursor, limit: PAGE_SIZE });
+      if (until !== this.olderCursor) break; // Arrivals have filled the list meanwhile.
+      this.olderCursor = page.next_cursor;
+      this.hasMutedEntries ||= page.messages.some((entry) => isMuted(entry.tag));
+      for (const entry of page.messages.filter((candidate) => this.isShown(candidate))) {
+        const element = this.addRow(entry, { isNewest: false });
+        firstElement ??= element;
+        count++;
+        if (this.isThread && entry.sequence === 1) {
+          this.olderCursor = '';
+          break;
+        }
+      }
+      showText(progress, `Searching… ${formatCount(page.remaining_count, 'older tip')} to go.`);
+    }
+    const excessRows = this.rows.splice(0, this.rows.length - MAX_ROW_COUNT);
+    excessRows.forEach((row) => row.element.remove());
+    if (excessRows.length) this.handleRemovedRows(excessRows);
+    this.isLoading = false;
+    this.renderEnd();
+    return firstElement;
+  }
+
+  handleRemovedRows() {
+    this.isStale = true;
+  }
+
+  // A hidden page fetches no tips.
+  async waitUntilFollowing(signal) {
+    const hiddenTime = Date.now();
+    while (document.hidden && !signal.aborted) await sleep(RENDER_INTERVAL_MS);
+    this.checkPause(hiddenTime);
+    return !this.isStale;
+  }
+
+  followLog() {
+    const { signal } = this.controller;
+    return pollEntries(this.followCursor, {
+      query: { match: this.filter.text, tag: this.filter.tag },
+      signal,
+      shouldContinue: () => this.waitUntilFollowing(signal),
+      handlePage: (page) => { [this.followCursor, this.isBehind] = [page.next_cursor, page.has_more]; },
+    }, (entry) => this.isShown(entry) && this.addArrival(entry));
+  }
+
+  addArrival(entry) {
+    this.arrivalCount++;
+    if (this.arrivals.unshift(entry) > PAGE_SIZE) this.overflowCursor = this.arrivals.pop().cursor;
+  }
+
+  addRow(entry, { isNewest }) {
+    const row = { entry, element: createEntryElement(entry, this) };
+    labelButtons(row);
+    this.rows[isNewest ? 'unshift' : 'push'](row);
+    list[isNewest === Boolean(this.isThread) ? 'append' : 'prepend'](row.element);
+    return row.element;
+  }
+
+  labelRows() {
+    this.rows.forEach(labelButtons);
+  }
+
+  // Replaces keptRow by a note if it is muted too. With the focus on the next tip, a repeated key would mute that one.
+  removeMutedRows(keptRow) {
+    const isRemoved = (row) => !this.isShown(row.entry) && !row.element.matches('.hint');
+    if (keptRow && isRemoved(keptRow)) {
+      const placeholder = createElement('li', { className: 'hint', tabIndex: -1 }, `Channel ${formatTag(keptRow.entry.tag)} is muted.`);
+      keptRow.element.replaceWith(placeholder);
+      keptRow.element = placeholder;
+    }
+    this.rows.filter(isRemoved).forEach((row) => row.element.remove());
+    this.rows = this.rows.filter((row) => !isRemoved(row));
+  }
+
+  showArrivals() {
+    if (this.overflowCursor) {
+      [this.rows, this.olderCursor] = [[], this.overflowCursor];
+      list.replaceChildren();
+    }
+    for (const entry of this.arrivals.splice(-PAGE_SIZE).reverse().filter((arrival) => this.isShown(arrival))) this.addRow(entry, { isNewest: true });
+    [this.arrivalCount, this.overflowCursor] = [0, ''];
+    for (const row of this.rows.splice(MAX_ROW_COUNT).reverse()) {
+      row.element.remove();
+      this.olderCursor = row.entry.cursor;
+    }
+    this.renderEnd();
+  }
+
+  // Shows the arrivals, unless the user is reading.
+  renderArrivals(isHeld) {
+    if (!isHeld && !this.isStale && this.arrivalCount) this.showArrivals();
+  }
+
+  renderEnd() {
+    if (this.isLoading) return;
+    olderButton.hidden = !this.olderCursor;
+    showText(progress, this.olderCursor ? '' : this.describeEnd());
+  }
+}
+
+class InboxView extends View {
+  isInbox = true;
+  title = 'All tips';
+
+  describeEnd() {
+    if (this.hasMutedEntries) return 'All other stored tips are in muted channels.';
+    return this.rows.length ? 'There are no older tips.' : 'No tips yet. New ones appear here as they arrive.';
+  }
+}
+
+class SearchView extends View {
+  title = this.filter.watchName ? `Watch “${isolateText(this.filter.watchName)}”` : `Tips with “${isolateText(this.filter.text)}”`;
+
+  describeEnd() {
+    return `${list.querySelector('.tip') ? 'No more stored tips match.' : 'No stored tip matches.'} New matches appear as they arrive.`;
+  }
+}
+
+// ThreadView opens at filter.origin, if there is one. Its arrivals are all parts that directly follow its rows.
+class ThreadView extends View {
+  isThread = true;
+  title = 'Thread';
+  note = `Channel ${formatTag(this.filter.tag)}. All parts come from one sender, and are in the order of sending.`;
+
+  // Returns the cursors from which to load and to follow. Reading forward is slower, so only a long thread does that.
+  async findStartCursors() {
+    const [{ origin }, endCursor] = [this.filter, (await fetchStatusWithLog(this.controller.signal)).end_cursor];
+    let newestCursor;
+    for (let until = endCursor; origin && until;) {
+      const { messages: [entry], next_cursor: nextCursor } = await this.searchEntries({ until, limit: 1 });
+      if (entry?.id && entry.sequence - origin.sequence >= PAGE_SIZE / 2) return [origin.cursor, origin.cursor];
+      newestCursor ??= entry?.cursor;
+      until = !entry?.id && nextCursor;
+    }
+    return [newestCursor ?? endCursor, endCursor];
+  }
+
+  async loadAndFollow() {
+    if (!this.followCursor) [this.olderCursor, this.followCursor] = await this.findStartCursors();
+    if (this.isLoading) {
+      await this.loadOlder();
+      const element = this.rows.find((row) => row.entry.id && row.entry.id === this.filter.origin?.id)?.element;
+      element?.setAttribute('aria-current', 'true');
+      element?.focus({ preventScroll: true });
+      element?.scrollIntoView({ block: 'nearest' });
+    }
+    await this.followLog();
+  }
+
+  // A thread keeps its position, however long it was not shown.
+  checkPause() {}
+
+  async waitUntilFollowing(signal) {
+    while (this.arrivals.length >= PAGE_SIZE && !signal.aborted) await sleep(RENDER_INTERVAL_MS);
+    return super.waitUntilFollowing(signal);
+  }
+
+  addArrival(entry) {
+    this.arrivals.unshift(entry);
+  }
+
+  handleRemovedRows(rows) {
+    this.arrivals.push(...rows.map((row) => row.entry));
+  }
+
+  // Later parts go below the others, and so move nothing while the list has room.
+  renderArrivals() {
+    if (this.isLoading) return;
+    if (this.arrivals.length && this.rows.length + Math.min(this.arrivals.length, PAGE_SIZE) <= MAX_ROW_COUNT) this.showArrivals();
+    laterButton.disabled = !this.arrivals.length;
+    showText(laterButton, this.arrivals.length ? 'Show later parts' : this.isBehind ? 'Looking for later parts…' : '');
+  }
+
+  describeEnd() {
+    return '';
+  }
+}
+
+// FixedView shows the result of its fetchEntries, and has no arrivals.
+class FixedView extends View {
+  isFixed = true;
+
+  async loadAndFollow() {
+    this.remainingEntries ??= await this.fetchEntries(this.controller.signal);
+    if (this.isLoading) await this.loadOlder();
+  }
+
+  async loadOlder() {
+    const elements = this.remainingEntries.splice(0, PAGE_SIZE).map((entry) => this.addRow(entry, { isNewest: false }));
+    [this.olderCursor, this.isLoading] = [this.remainingEntries[0]?.cursor, false];
+    this.renderEnd();
+    return elements[0];
+  }
+}
+
+class PinView extends FixedView {
+  title = 'Pinned tips';
+  note = 'They stay until you unpin them. Whoever gets this computer can see which tips are pinned.';
+
+  fetchEntries(signal) {
+    return fetchPins(signal, () => showText(progress, 'The pins cannot be read now. Run “treecast pin list” for the cause.'));
+  }
+
+  describeEnd() {
+    return this.rows.length ? '' : 'No tip is pinned.';
+  }
+}
+
+class TipView extends FixedView {
+  title = 'One tip';
+  note = `Any desk that stores this tip finds it by searching for its ID: ${this.filter.id}`;
+
+  fetchEntries(signal) {
+    return fetchUntilAnswered(`/v1/messages/${this.filter.id}`, {}, signal)
+      .then((entry) => [entry], (error) => (error.code === 'not_found' && !signal.aborted ? [] : Promise.reject(error)));
+  }
+
+  describeEnd() {
+    return this.rows.length ? '' : 'This computer does not store that tip. It has not arrived, or was deleted because of its age.';
+  }
+}
+
+// filter has text and perhaps watchName, tag and perhaps origin, id, isPinned, or nothing.
+export function createView(filter) {
+  if (filter.id) return new TipView(filter);
+  if (filter.isPinned) return new PinView(filter);
+  if (filter.tag) return new ThreadView(filter);
+  return filter.text ? new SearchView(filter) : new InboxView(filter);
+}
