@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"runtime"
 
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
@@ -16,6 +17,8 @@ const (
 	// maxScannedCount and maxScannedSize, in bytes of payloads, bound the time of one request.
 	maxScannedCount = 1 << 16
 	maxScannedSize  = 32 << 20
+	// yieldSize bytes take at most a few milliseconds to fold, for which the relay on the same processor waits.
+	yieldSize = 64 << 10
 )
 
 func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Request, query url.Values) error {
@@ -34,7 +37,9 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 		ReorderUntil:  query.Get("reorder_until"),
 		MaxEntryCount: maxScannedCount,
 		MayMatch: func(tag message.Tag, payload []byte) bool {
-			scannedSize += len(payload)
+			if scannedSize += len(payload); scannedSize%yieldSize < len(payload) {
+				runtime.Gosched()
+			}
 			return scannedSize >= maxScannedSize || filter.matchesMessage(tag, payload)
 		},
 		Visit: func(entry store.Entry) bool {

@@ -16,6 +16,8 @@ const (
 	hiddenName = "hidden"
 	// maxHiddenRangeCount is 5 days of one canary a minute, with tips between all of them.
 	maxHiddenRangeCount = 8192
+	// hiddenBatchCount entries are decoded if one of them may be hidden.
+	hiddenBatchCount = 128
 )
 
 // HiddenPayloads describes the messages that readers never get, so that a GapRetention does not count them.
@@ -106,7 +108,7 @@ func (log *diskLog) recordHiddenPositions(end inbox.Position) {
 	hasPrefix := func(record []byte) bool { return bytes.Contains(record, payloads.Prefix) }
 	var batch recordBatch
 	for position := max(hidden.End, log.Start()); position < end && err == nil; runtime.Gosched() {
-		count := min(end-position, searchBatchCount)
+		count := min(end-position, hiddenBatchCount)
 		if log.readRecordBatch(position, int(count), &batch) && !slices.ContainsFunc(batch.records, hasPrefix) {
 			position += count
 			continue

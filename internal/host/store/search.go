@@ -10,7 +10,7 @@ import (
 )
 
 // searchBatchCount is the number of entries that a search reads or skips at once.
-const searchBatchCount = 128
+const searchBatchCount = 512
 
 // Search is a scan of the log from newer to older entries.
 type Search struct {
