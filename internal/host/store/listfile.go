@@ -11,7 +11,7 @@ import (
 	"treecast/internal/format/keys"
 )
 
-// ErrListNotWritten: a change of the pins or the watches could not be stored.
+// ErrListNotWritten means that a change of the pins or the watches could not be stored.
 var ErrListNotWritten = errors.New("the change is not stored")
 
 // errUnchanged lets the argument of updateItems skip the write.

@@ -14,7 +14,7 @@ import (
 // maxPinCount bounds the file, and the response that lists it, to under 6 MiB.
 const maxPinCount = 1000
 
-// ErrTooManyPins: the list of pins is full.
+// ErrTooManyPins means that the list of pins is full.
 var ErrTooManyPins = fmt.Errorf("%d tips are pinned, which is the limit; unpin one first", maxPinCount)
 
 func newPinFile(directory string, options Options) *listFile[Entry] {

@@ -12,7 +12,7 @@ import (
 // maxWatchCount bounds the work of counting the matches of one message.
 const maxWatchCount = 256
 
-// ErrTooManyWatches: the list of watches is full.
+// ErrTooManyWatches means that the list of watches is full.
 var ErrTooManyWatches = fmt.Errorf("%d watches are saved, which is the limit; remove one first", maxWatchCount)
 
 // Watch is a saved query.
