@@ -27,6 +27,8 @@ type sender struct {
 	codec *onion.Codec
 	// pending lists the stored broadcasts that are not final.
 	pending []outbox.Record
+	// returned has those of them that a neighbor has sent.
+	returned map[message.ID]bool
 	// attemptCells lists the cells of the latest actions that carry a message.
 	attemptCells []*wire.Cell
 	// round is the latest one with trees. roundIDs are their messages, and previousIDs those of the trees before them.
@@ -43,7 +45,7 @@ type release struct {
 }
 
 func newSender(controller *Controller, config node.Config, now clock.Local) *sender {
-	created := &sender{controller: controller, config: config, tap: &tap{}, sharedCells: map[onion.HeaderID]release{}}
+	created := &sender{controller: controller, config: config, tap: &tap{}, returned: map[message.ID]bool{}, sharedCells: map[onion.HeaderID]release{}}
 	created.codec = onion.NewCodec(config.Roster, tapReader{config.HeaderCipher, created.tap})
 	config.HeaderCipher = tapWriter{config.HeaderCipher, created.tap}
 	created.Core = node.New(config, now)
@@ -53,6 +55,15 @@ func newSender(controller *Controller, config node.Config, now clock.Local) *sen
 
 func (s *sender) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
 	return s.Core.HandleRoster(now, next, tapWriter{headerCipher, s.tap})
+}
+
+func (s *sender) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	for _, record := range s.pending {
+		if slices.ContainsFunc(frame.Bodies, func(body *message.Message) bool { return body != nil && body.ID() == record.Receipt.ID }) {
+			s.returned[record.Receipt.ID] = true
+		}
+	}
+	s.Core.HandleFrame(now, link, frame)
 }
 
 func (s *sender) readOutbox(snapshot outbox.Snapshot) {

@@ -40,7 +40,7 @@ func (s *sender) getKey(own *message.Message) message.Key {
 
 func (s *sender) hasArrived(record outbox.Record) bool {
 	_, isLogged, _ := s.config.Log.Find(s.getKey(record.Message))
-	return isLogged
+	return isLogged || s.returned[record.Receipt.ID]
 }
 
 // deliverLocally releases own as a leaf would.

@@ -26,6 +26,7 @@ type recorder struct {
 	codec     *onion.Codec
 	timetable schedule.Timetable
 	peers     map[wire.LinkID]roster.Index
+	delays    map[wire.LinkID]*linkDelay
 	shortIDs  shortIDTable
 
 	now            clock.Network
@@ -34,6 +35,19 @@ type recorder struct {
 	// present belongs to presentRound.
 	present      PeerSet
 	presentRound uint64
+}
+
+// linkDelay is half of the round trip from a colluder's Hello to the Status that answers it.
+type linkDelay struct {
+	openedAt clock.Local
+	oneWay   time.Duration
+}
+
+func (delay *linkDelay) measureOneWay(now clock.Local, received *wire.Frame) time.Duration {
+	if delay.oneWay == 0 && received.Status != nil {
+		delay.oneWay = now.Sub(delay.openedAt) / 2
+	}
+	return delay.oneWay
 }
 
 // WrapCore returns a recording wrapper around the core of a colluder, and any
@@ -51,7 +65,7 @@ func (collector *Collector) WrapCore(core node.Core, config node.Config) node.Co
 	return &recorder{
 		Core: core, collector: collector, config: config, codec: onion.NewCodec(config.Roster, config.HeaderCipher),
 		timetable: schedule.NewTimetable(config.Roster.Parameters), peers: map[wire.LinkID]roster.Index{},
-		shortIDs: newShortIDTable(),
+		shortIDs: newShortIDTable(), delays: map[wire.LinkID]*linkDelay{},
 	}
 }
 
@@ -118,12 +132,13 @@ func (recorder *recorder) recordBody(body *message.Message) *Message {
 }
 
 func (recorder *recorder) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
-	recorder.peers[link] = peer
+	recorder.peers[link], recorder.delays[link] = peer, &linkDelay{openedAt: now}
 	recorder.Core.HandleLinkUp(now, link, peer, isOutbound)
 }
 
 func (recorder *recorder) HandleLinkDown(now clock.Local, link wire.LinkID) {
 	delete(recorder.peers, link)
+	delete(recorder.delays, link)
 	recorder.Core.HandleLinkDown(now, link)
 }
 
@@ -136,8 +151,9 @@ func (recorder *recorder) HandleFrame(now clock.Local, link wire.LinkID, frame *
 			}
 		}
 		if !recorder.collector.colluders.Contains(peer) {
+			sentAt := recorder.now.Add(-recorder.delays[link].measureOneWay(now, frame))
 			for _, offer := range frame.Offers {
-				recorder.shortIDs.addAnnouncement(offer.Short, announcement{peer, recorder.now})
+				recorder.shortIDs.addAnnouncement(offer.Short, announcement{peer, sentAt})
 			}
 		}
 	}
@@ -188,6 +204,7 @@ func (recorder *recorder) TakeActions() node.Actions {
 	}
 	for _, link := range actions.Closes {
 		delete(recorder.peers, link)
+		delete(recorder.delays, link)
 	}
 	return actions
 }
