@@ -30,7 +30,7 @@ var weaknesses = map[string]func(base *sender) node.Core{
 	"continue_on_arrival": func(base *sender) node.Core { return continueOnArrival{base} },
 	"stop_on_arrival":     newStopOnArrival,
 	"slowest_neighbor": func(base *sender) node.Core {
-		return &slowestNeighbor{sender: base, claims: map[wire.LinkID]heightClaim{}}
+		return &slowestNeighbor{sender: base, claims: map[wire.LinkID]chain.Height{}}
 	},
 }
 
@@ -114,22 +114,19 @@ func (weak continueOnArrival) TakeActions() node.Actions {
 	return actions
 }
 
-// slowestNeighbor accepts only while all its outbound neighbors announce new heights, so one
+// slowestNeighbor accepts only while all its outbound neighbors keep up with the chain, so one
 // colluder can delay its acceptances. It repeats a failed check after follower.EffectDelay.
 type slowestNeighbor struct {
 	*sender
-	now      clock.Local
-	claims   map[wire.LinkID]heightClaim
+	now    clock.Local
+	claims map[wire.LinkID]chain.Height
+	// passedAt has, for each height, when a neighbor first announced a higher one.
+	passedAt []clock.Local
 	withheld []withheldReceipt
 }
 
-// maxClaimAge is two of the longest intervals between checkpoints.
-const maxClaimAge = 3500 * time.Millisecond
-
-type heightClaim struct {
-	height    chain.Height
-	changedAt clock.Local
-}
+// maxClaimLag is how long a neighbor may lack a height that another has announced.
+const maxClaimLag = 3500 * time.Millisecond
 
 type withheldReceipt struct {
 	outbox.Receipt
@@ -143,7 +140,7 @@ func (weak *slowestNeighbor) Tick(now clock.Local) {
 
 func (weak *slowestNeighbor) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
 	if isOutbound {
-		weak.claims[link] = heightClaim{changedAt: now}
+		weak.claims[link] = chain.MaxPosition
 	}
 	weak.sender.HandleLinkUp(now, link, peer, isOutbound)
 }
@@ -154,8 +151,10 @@ func (weak *slowestNeighbor) HandleLinkDown(now clock.Local, link wire.LinkID) {
 }
 
 func (weak *slowestNeighbor) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
-	if claim, isOutbound := weak.claims[link]; isOutbound && frame.Status != nil && frame.Status.Height != claim.height {
-		weak.claims[link] = heightClaim{frame.Status.Height, now}
+	if _, isOutbound := weak.claims[link]; isOutbound && frame.Status != nil {
+		if weak.claims[link] = frame.Status.Height; int(frame.Status.Height) > len(weak.passedAt) {
+			weak.passedAt = append(weak.passedAt, now)
+		}
 	}
 	weak.sender.HandleFrame(now, link, frame)
 }
@@ -182,7 +181,9 @@ func (weak *slowestNeighbor) TakeActions() node.Actions {
 }
 
 func (weak *slowestNeighbor) hasStaleClaim() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(weak.claims)), func(claim heightClaim) bool { return weak.now.Sub(claim.changedAt) > maxClaimAge })
+	return slices.ContainsFunc(slices.Collect(maps.Values(weak.claims)), func(claim chain.Height) bool {
+		return int(claim) < len(weak.passedAt) && weak.now.Sub(weak.passedAt[claim]) > maxClaimLag
+	})
 }
 
 // stopOnArrival sends an attempt in every round until the message has come back.
