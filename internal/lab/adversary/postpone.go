@@ -96,7 +96,7 @@ func newPostponer(colluder *Colluder) Behavior {
 	timetable := schedule.NewTimetable(parameters)
 	return &postponer{
 		colluder: colluder, methods: cmp.Or(postponeMethod(settings.Count), defaultPostponeMethods), timetable: timetable,
-		checkDelay:     timetable.TreeDuration() + observation.ComputeCheckDelay(colluder.Node.Roster),
+		checkDelay:     timetable.TreeDuration() + observation.AcceptanceDelay,
 		markRoundCount: uint64(max(settings.Delay.Duration()/timetable.RoundDuration(), 1)),
 	}
 }

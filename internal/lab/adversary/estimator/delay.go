@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"treecast/internal/lab/adversary/observation"
 )
@@ -15,8 +14,6 @@ import (
 // broadcast that is attempted then. That needs no link to the release, so it holds for failed windows
 // too, and the trace to the sender begins at the delay layer.
 const (
-	// secondCheckDelay is the time from a channel's first acceptance check to the one that can accept.
-	secondCheckDelay = 7 * time.Second
 	// windowFailureProbability weighs the first guessedFailureCount windows before a channel's first release.
 	windowFailureProbability = 0.4
 	guessedFailureCount      = 3
@@ -49,7 +46,7 @@ func (view *network) listChainedFailures(sent *broadcast) (releases []uint64) {
 	if !sent.isMerged || last == 0 || sent.predecessor == nil || sent.predecessor.announcedRound == 0 {
 		return nil
 	}
-	wait := view.TreeDuration() + observation.ComputeCheckDelay(view.Roster) + secondCheckDelay
+	wait := view.TreeDuration() + observation.AcceptanceDelay
 	earliest := sent.predecessor.announcedRound + uint64(wait/view.RoundDuration()) + last - view.getWindowStart(last)
 	period := uint64(view.countRetryRounds(last))
 	for release := last - period; release >= earliest && len(releases) < maxChainedFailureCount; release -= period {

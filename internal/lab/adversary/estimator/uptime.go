@@ -78,7 +78,7 @@ func (a *analysis) addCrashes(total scores, sent *broadcast) {
 		return uint64((a.TreeDuration() + roster.ToDuration(delayMs)) / a.RoundDuration())
 	}
 	// stops and starts extend a peer's uptime by a round at either end.
-	stopRound := sent.rounds[len(sent.rounds)-1] + countRounds(uint32(observation.ComputeCheckDelay(a.Roster).Milliseconds())) + 2
+	stopRound := sent.rounds[len(sent.rounds)-1] + countRounds(uint32(observation.AcceptanceDelay.Milliseconds())) + 2
 	a.addCoincidences(total, a.stops, stopRound, stopRound+a.burstSpan)
 	// A starting node also waits for the longest window of its earlier process.
 	round := sent.rounds[0] - uint64((a.GetMaxReleaseDelay()-a.TreeDuration())/a.RoundDuration())
