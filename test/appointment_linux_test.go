@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"treecast/internal/admin/operator"
+	"treecast/internal/format/roster"
 )
 
 // waitForDirectories waits until the set has the expected names and states, as in "A live, B erased".
@@ -33,6 +34,19 @@ func (network *managedNetwork) waitForWarning(code string, isExpected bool) {
 	network.waitForHealth(fmt.Sprintf("the presence of %s is %t", code, isExpected), func(health operator.Health) bool {
 		return health.Directories.IsKnown && hasWarning(health.Warnings, code) == isExpected
 	})
+}
+
+func (network *managedNetwork) waitForTokenGrants(expectedCount int) (key roster.TokenKey) {
+	network.t.Helper()
+	waitUntil(network.ctx, network.t, fmt.Sprintf("the token key has %d grants", expectedCount), func() bool {
+		encoded, err := os.ReadFile(network.operator.Config.RosterFile)
+		checkNoError(network.t, err)
+		published, err := roster.Parse(encoded, network.operator.Config.OperatorKey)
+		checkNoError(network.t, err)
+		key = published.TokenKey
+		return len(key.ListGrants()) == expectedCount
+	})
+	return key
 }
 
 func startNetworkOfDesks(t *testing.T, names ...string) (network *managedNetwork, desks []*user) {
@@ -68,6 +82,7 @@ func TestOperatorAppointsAndReplacesDirectories(t *testing.T) {
 		t.Errorf("the epoch is %d; expected 2, because a refusal signs nothing", set.Epoch)
 	}
 	network.waitForWarning("too_few_directories", false)
+	sharedKey := network.waitForTokenGrants(3)
 
 	desks[0].stop()
 	network.waitForWarning("directory_quorum_at_risk", true)
@@ -76,6 +91,9 @@ func TestOperatorAppointsAndReplacesDirectories(t *testing.T) {
 	network.waitForDirectories("directory live, A erased, B live, C live")
 	admin.checkRefusal("tips stay pending", "operator", "revoke", "B")
 	network.waitForWarning("no_checkpoints", true)
+	if network.waitForTokenGrants(2).Modulus == sharedKey.Modulus {
+		t.Error("the revoked directory has kept the token key")
+	}
 	admin.checkRefusal("is revoked", listChangeArguments("appoint")...)
 
 	// Neither the chain nor the service runs.

@@ -40,6 +40,9 @@ func (server *server) surveyDirectories(ctx context.Context, getStatus func() no
 		if state.newest == nil {
 			continue
 		}
+		if status.IsFresh { // A restored node starts from an old epoch, whose directories must not get the token key.
+			server.operator.followedEpoch.Store(status.Epoch)
+		}
 		caller := appointment.Caller{Roster: state.newest, Signer: state.network.getSigner()}
 		survey := caller.SurveyEpoch(ctx, status.Epoch)
 		if names == nil || namedEpoch != survey.Epoch.Number() {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
@@ -83,6 +84,8 @@ type Operator struct {
 	loadedNetwork atomic.Pointer[Network]
 	// skippedRoster passes from ImportRoster to Recover. It is among the UnknownSerials of the newest roster, or nil.
 	skippedRoster atomic.Pointer[roster.Roster]
+	// followedEpoch is the latest in which the service's node has received checkpoints, or nil.
+	followedEpoch atomic.Pointer[chain.Epoch]
 }
 
 // New does no I/O.

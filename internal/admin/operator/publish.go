@@ -133,7 +133,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		if newest != nil {
 			isCurrent := newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster && readmission.Serial == 0
-			if isCurrent && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
+			if isCurrent && !operator.areGrantsOutdated(newest) && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
 				return errUnchanged
 			}
 			if newest.Serial < registry.MinSerial && readmission.Serial == 0 {
@@ -145,7 +145,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if newest == nil || newest.Serial != registry.Serial {
 			registry.PublishedAt = time.Time{} // That roster was never written.
 		}
-		if header.TokenKey, err = chooseTokenKey(now, registry.PublishedAt, newest, members); err != nil {
+		if header.TokenKey, err = chooseTokenKey(now, registry.PublishedAt, newest, members, operator.listTokenIssuers(newest)); err != nil {
 			return err
 		}
 		if signed, err = registry.getSigner().Sign(header, members); err == nil && newest != nil {

@@ -114,7 +114,7 @@ func (server *server) pollRegistry() {
 		server.recordSpreadIndexes(&state)
 	}
 	now := contact.getNetworkTime()
-	hasWork := state.revision != state.network.Revision || state.failure != nil ||
+	hasWork := state.revision != state.network.Revision || state.failure != nil || server.operator.areGrantsOutdated(state.newest) ||
 		server.offers.IsDue(state.newest, time.Now()) || isPostdated(state.newest, now, server.ActivationDelay)
 	isPostponed := state.isPending(now, server.ActivationDelay) || state.isAwaitingFirstContact(now)
 	if err == nil && hasWork && !isPostponed && time.Since(state.failedAt) > publishRetryInterval {

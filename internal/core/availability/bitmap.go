@@ -1,5 +1,5 @@
 // Package availability lets senders avoid relays that are offline or drop cells.
-// The roster's directory member measures the relays (package monitor) and signs a
+// The directory that the chain names as the monitor measures the relays (package monitor) and signs a
 // bitmap of those to leave out, which spreads by gossip.
 //
 // The bitmap only steers a sender's own sampling. Relays check cells against the
@@ -9,6 +9,7 @@ package availability
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,22 +20,25 @@ import (
 
 // FormatVersion is the version of the bitmap encoding:
 //
-//	version(1) serial(8) hop success(1) quiet flag(1) excluded count(4) one bit per member, lowest bit first signature(64)
-const FormatVersion = 1
+//	version(1) rank(24) hop success(1) quiet flag(1) excluded count(4) Credential, one bit per member, lowest bit first signature(64)
+const FormatVersion = 3
 
 const (
-	hopSuccessOffset    = 1 + 8
+	hopSuccessOffset    = 1 + rankSize
 	quietOffset         = hopSuccessOffset + 1
 	excludedCountOffset = quietOffset + 1
-	prefixSize          = excludedCountOffset + 4
+	credentialOffset    = excludedCountOffset + 4
 )
+
+var prefixSize = credentialOffset + credentialSize
 
 // Bitmap is a verified list of absent relays. It is immutable.
 type Bitmap struct{ encoded []byte }
 
 // Findings are the contents of a Bitmap.
 type Findings struct {
-	IssuedAt clock.Network
+	Credential Credential
+	IssuedAt   clock.Network
 	// Absent lists the relays to leave out. ExcludedCount of them are online but failed
 	// path probes.
 	Absent        []roster.Index
@@ -47,32 +51,37 @@ type Findings struct {
 
 // SignBitmap returns the bitmap of findings.
 func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Findings) *Bitmap {
-	encoded := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, getSecond(findings.IssuedAt)), findings.HopSuccess, 0)
+	signedRank := findings.Credential.buildRank(getSecond(findings.IssuedAt))
+	encoded := append(append([]byte{FormatVersion}, signedRank[:]...), findings.HopSuccess, 0)
 	if findings.IsQuiet {
 		encoded[quietOffset] = 1
 	}
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(findings.ExcludedCount))
+	encoded, _ = binary.Append(encoded, binary.BigEndian, &findings.Credential) // Its size is fixed.
 	encoded = append(encoded, make([]byte, (members.MemberCount()+7)/8)...)
 	for _, relay := range findings.Absent {
-		encoded[prefixSize+relay/8] |= 1 << (relay % 8)
+		encoded[prefixSize+int(relay/8)] |= 1 << (relay % 8)
 	}
 	return &Bitmap{append(encoded, ed25519.Sign(key, buildSignedInput(members, buildClaim(encoded)))...)}
 }
 
-// ParseBitmap verifies that the roster's directory signed encoded. The Bitmap
-// refers to encoded, which must not change afterwards.
-func ParseBitmap(members *roster.Roster, encoded []byte) (*Bitmap, error) {
-	bitmap, err := ParseUnverified(encoded)
-	if err != nil {
-		return nil, err
+// VerifyBitmap checks that a monitor has signed bitmap.
+func (tracker *Tracker) VerifyBitmap(bitmap *Bitmap) error {
+	var credential Credential
+	_, _ = binary.Decode(bitmap.encoded[credentialOffset:], binary.BigEndian, &credential) // ParseUnverified has checked the size.
+	if credential.buildRank(bitmap.Serial()) != bitmap.getRank() {
+		return errors.New("the availability bitmap's epoch, height or signer differs from its checkpoint's")
 	}
-	if err := new(bitmap.buildCertificate()).verify(members); err != nil {
-		return nil, err
+	if !tracker.isDirectory(bitmap.Signer()) {
+		return errUnknownDirectory
 	}
-	return bitmap, nil
+	if err := credential.verify(tracker.Roster.NetworkID(), tracker.Epoch); err != nil {
+		return err
+	}
+	return tracker.verifyCertificate(new(bitmap.buildCertificate()))
 }
 
-// ParseUnverified is ParseBitmap without the check of the signature.
+// ParseUnverified checks no signature. The Bitmap refers to encoded, which must not change afterwards.
 func ParseUnverified(encoded []byte) (*Bitmap, error) {
 	if len(encoded) < prefixSize+ed25519.SignatureSize || encoded[0] != FormatVersion {
 		return nil, fmt.Errorf("%d bytes are not an availability bitmap of format version %d", len(encoded), FormatVersion)
@@ -81,7 +90,14 @@ func ParseUnverified(encoded []byte) (*Bitmap, error) {
 }
 
 // Serial returns the second of network time in which the bitmap was issued.
-func (bitmap *Bitmap) Serial() uint64 { return binary.BigEndian.Uint64(bitmap.encoded[1:]) }
+func (bitmap *Bitmap) Serial() uint64 {
+	return binary.BigEndian.Uint64(bitmap.encoded[1+rankSerialOffset:])
+}
+
+// Signer returns the monitor that issued the bitmap.
+func (bitmap *Bitmap) Signer() roster.Index { return bitmap.getRank().getSigner() }
+
+func (bitmap *Bitmap) getRank() rank { return rank(bitmap.encoded[1:]) }
 
 // GetActivation returns the time from which senders use the bitmap.
 func (bitmap *Bitmap) GetActivation() clock.Network {

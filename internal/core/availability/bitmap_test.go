@@ -10,6 +10,7 @@ import (
 	"treecast/internal/core/availability"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/chaintest"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -19,7 +20,31 @@ func newNetwork(t testing.TB) rostertest.Network {
 }
 
 func newTracker(network rostertest.Network) *availability.Tracker {
-	return availability.NewTracker(availability.Config{Roster: network.Roster}, rand.New(rand.NewPCG(1, 1)), 0)
+	return availability.NewTracker(availability.Config{Roster: network.Roster, Epoch: newTerm(network).Epoch}, rand.New(rand.NewPCG(1, 1)), 0)
+}
+
+func newTerm(network rostertest.Network) chaintest.Term {
+	return chaintest.NewTerm(network.Operator, nil, 0, 1, 2, 3)
+}
+
+// signFindings signs with the key of signer. The default credential is that of member 0.
+func signFindings(network rostertest.Network, signer roster.Index, findings availability.Findings) *availability.Bitmap {
+	if findings.Credential.Header.Epoch == 0 {
+		findings.Credential = availability.NewCredential(newTerm(network).ElectMonitor(1, 0))
+	}
+	return availability.SignBitmap(network.Roster, network.Keys[signer].Identity, findings)
+}
+
+func parseBitmap(network rostertest.Network, encoded []byte) (*availability.Bitmap, error) {
+	bitmap, err := availability.ParseUnverified(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return bitmap, newTracker(network).VerifyBitmap(bitmap)
+}
+
+func hasConflict(tracker *availability.Tracker) bool {
+	return len(tracker.ListConflictingSigners()) > 0
 }
 
 // at returns a second of network time.
@@ -30,12 +55,12 @@ func at[Seconds int | float64](second Seconds) clock.Network {
 // signBitmap returns a bitmap of second 7 in which the odd members are absent.
 func signBitmap(network rostertest.Network, signer roster.Index) []byte {
 	findings := availability.Findings{IssuedAt: clock.Network(7 * time.Second), Absent: []roster.Index{1, 3, 5, 7, 9}, ExcludedCount: 2, HopSuccess: 250}
-	return availability.SignBitmap(network.Roster, network.Keys[signer].Identity, findings).Bytes()
+	return signFindings(network, signer, findings).Bytes()
 }
 
 func TestBitmapListsTheAbsentRelays(t *testing.T) {
 	network := newNetwork(t)
-	bitmap, err := availability.ParseBitmap(network.Roster, signBitmap(network, 0))
+	bitmap, err := parseBitmap(network, signBitmap(network, 0))
 	if err != nil || bitmap.Serial() != 7 || bitmap.ExcludedCount() != 2 || bitmap.HopSuccess() != 250 {
 		t.Fatalf("parsed %+v, %v", bitmap, err)
 	}
@@ -53,7 +78,7 @@ func FuzzParseBitmap(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if _, err := availability.ParseBitmap(network.Roster, encoded); (err == nil) != bytes.Equal(encoded, valid) {
+		if _, err := parseBitmap(network, encoded); (err == nil) != bytes.Equal(encoded, valid) {
 			t.Errorf("%x gave %v; expected only the directory's bitmap to be accepted", encoded, err)
 		}
 	})
@@ -62,14 +87,14 @@ func FuzzParseBitmap(f *testing.F) {
 func TestAllNodesSwitchBitmapsAtTheSameSecond(t *testing.T) {
 	network := newNetwork(t)
 	tracker := newTracker(network)
-	tracker.Add(at(6), availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(6)}))
+	tracker.Add(at(6), signFindings(network, 0, availability.Findings{IssuedAt: at(6)}))
 	if tracker.GetActive(at(8)) != nil {
 		t.Error("the first bitmap applies before its activation")
 	}
 	// Each bitmap applies 3 s after its issue.
 	for index, expected := range []uint64{6, 6, 6, 10, 10, 12, 12, 14, 14, 16} {
 		if second := 10 + index; second%2 == 0 {
-			tracker.Add(at(second), availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(second)}))
+			tracker.Add(at(second), signFindings(network, 0, availability.Findings{IssuedAt: at(second)}))
 		}
 		if actual := tracker.GetActive(at(10 + index)).Serial(); actual != expected {
 			t.Errorf("second %d uses bitmap %d; expected %d", 10+index, actual, expected)

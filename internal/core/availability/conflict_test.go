@@ -12,7 +12,7 @@ import (
 // newSignedTracker returns a Tracker with a bitmap of second 12.
 func newSignedTracker(network rostertest.Network, signer, absent roster.Index) *availability.Tracker {
 	tracker, findings := newTracker(network), availability.Findings{IssuedAt: at(12), Absent: []roster.Index{absent}}
-	tracker.Add(at(12), availability.SignBitmap(network.Roster, network.Keys[signer].Identity, findings))
+	tracker.Add(at(12), signFindings(network, signer, findings))
 	return tracker
 }
 
@@ -22,7 +22,7 @@ func TestTwoBitmapsOfOneSecondDisableTheDirectoryEverywhere(t *testing.T) {
 	if _, err := new(link).transfer(at(12), bystander, witness); err != nil {
 		t.Fatalf("an equal bitmap gave %v", err)
 	}
-	if _, err := new(link).transfer(at(12), newSignedTracker(network, 5, 2), witness); err == nil || witness.HasConflict() {
+	if _, err := new(link).transfer(at(12), newSignedTracker(network, 5, 2), witness); err == nil || hasConflict(witness) {
 		t.Fatal("a bitmap from another signer was taken as a conflict")
 	}
 	if _, err := new(link).transfer(at(12), newSignedTracker(network, 0, 2), witness); err != nil {
@@ -33,21 +33,22 @@ func TestTwoBitmapsOfOneSecondDisableTheDirectoryEverywhere(t *testing.T) {
 	}
 	// A proof that expired would let the directory choose how long a node ignores it.
 	later := at(12).Add(48 * time.Hour)
-	bystander.Add(later, availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: later}))
-	if bystander.GetNewest(later) != nil || !bystander.HasConflict() {
+	bystander.Add(later, signFindings(network, 0, availability.Findings{IssuedAt: later}))
+	if bystander.GetNewest(later) != nil || !hasConflict(bystander) {
 		t.Error("expected the directory to stay ignored")
 	}
 	restarted := newTracker(network)
-	if _, err := new(link).transfer(later, bystander, restarted); err != nil || !restarted.HasConflict() {
+	if _, err := new(link).transfer(later, bystander, restarted); err != nil || !hasConflict(restarted) {
 		t.Errorf("an old proof gave %v, or was not kept", err)
 	}
 }
 
-func TestReplacedDirectoryLosesItsBitmapsAndItsConflict(t *testing.T) {
+func TestRevokedDirectoryLosesItsBitmapsAndItsConflict(t *testing.T) {
 	network := newNetwork(t)
 	unchanged := rostertest.SignUpdate(t, network.Operator, network.Roster, nil)
 	replaced := rostertest.SignUpdate(t, network.Operator, unchanged, func(_ *roster.Header, members []roster.Member) []roster.Member {
 		members[0].IsDirectory, members[1].IsDirectory = false, true
+		members[0].IsRevoked = true
 		return members
 	})
 	holder, witness := newSignedTracker(network, 0, 1), newSignedTracker(network, 0, 2)
@@ -57,7 +58,7 @@ func TestReplacedDirectoryLosesItsBitmapsAndItsConflict(t *testing.T) {
 	for _, next := range []*roster.Roster{unchanged, replaced} {
 		holder.SetRoster(next)
 		witness.SetRoster(next)
-		if isKept := next == unchanged; (holder.GetActive(at(15)) != nil) != isKept || witness.HasConflict() != isKept {
+		if isKept := next == unchanged; (holder.GetActive(at(15)) != nil) != isKept || hasConflict(witness) != isKept {
 			t.Errorf("roster %d: expected the bitmap and the conflict to be kept: %t", next.Serial, isKept)
 		}
 	}

@@ -3,14 +3,12 @@ package availability_test
 import (
 	"math/rand/v2"
 	"testing"
-
-	"treecast/internal/core/availability"
 )
 
 func TestSmallNetworkDoesNotRelyOnAnOutdatedBitmap(t *testing.T) {
 	const roundCount, directory, listedRelay = 100, 0, 1
 	network := newNetwork(t)
-	bitmap, err := availability.ParseBitmap(network.Roster, signBitmap(network, directory))
+	bitmap, err := parseBitmap(network, signBitmap(network, directory))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -80,5 +80,5 @@ func (tracker *Tracker) recordArrival(added heldBitmap) {
 
 // IsOftenLate reports whether many recent bitmaps arrived too late to rule out a split.
 func (tracker *Tracker) IsOftenLate() bool {
-	return !tracker.HasConflict() && bits.OnesCount16(tracker.lateArrivals) >= minLateCount
+	return bits.OnesCount16(tracker.lateArrivals) >= minLateCount
 }

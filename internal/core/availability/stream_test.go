@@ -33,7 +33,7 @@ func newLargeNetwork(t testing.TB) rostertest.Network {
 
 // signSecond returns the bitmap of a second, in which the member with that index is absent.
 func signSecond(network rostertest.Network, second int) *availability.Bitmap {
-	return availability.SignBitmap(network.Roster, network.Keys[0].Identity, availability.Findings{IssuedAt: at(second), Absent: []roster.Index{roster.Index(second)}})
+	return signFindings(network, 0, availability.Findings{IssuedAt: at(second), Absent: []roster.Index{roster.Index(second)}})
 }
 
 func TestLinkCarriesEachBitmapOnceAndThenDeltas(t *testing.T) {
@@ -80,7 +80,7 @@ func TestSupersededBitmapIsStillForwarded(t *testing.T) {
 func TestInvalidItemPausesAStreamAndKeepsItsBase(t *testing.T) {
 	network := newLargeNetwork(t)
 	sender, receiver, forward := newTracker(network), newTracker(network), new(link)
-	sender.Add(at(10), availability.SignBitmap(network.Roster, network.Keys[1].Identity, availability.Findings{IssuedAt: at(10)}))
+	sender.Add(at(10), signFindings(network, 1, availability.Findings{IssuedAt: at(10)}))
 	if _, err := forward.transfer(at(10), sender, receiver); err == nil {
 		t.Fatal("a bitmap of another signer was accepted")
 	}
@@ -102,7 +102,7 @@ func FuzzInstall(f *testing.F) {
 	sender.Add(at(12), signSecond(network, 10))
 	sender.Add(at(12), signSecond(network, 12))
 	base, delta := sender.TakeUnsent(at(12), stream), sender.TakeUnsent(at(12), stream)
-	for _, seed := range [][]byte{delta, delta[:len(delta)-1], delta[:len(delta)-2], append(delta[:65:65], 0xff, 0x7f, 1), {0}, base, append([]byte{2}, make([]byte, 208)...)} {
+	for _, seed := range [][]byte{delta, delta[:len(delta)-1], delta[:len(delta)-2], append(delta[:65:65], 0xff, 0x7f, 1), {0}, base, append([]byte{2}, make([]byte, 240)...)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

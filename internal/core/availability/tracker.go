@@ -1,36 +1,36 @@
 package availability
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
 const (
-	// HeartbeatInterval is the longest time between a relay's packets to the directory. At the full
+	// HeartbeatInterval is the longest time between a relay's packets to the monitor. At the full
 	// pace, its duty reports are nearly always closer together.
 	HeartbeatInterval = 3 * time.Second
-	// MaxOrderLeadRounds is how far ahead the directory may order a path probe.
+	// MaxOrderLeadRounds is how far ahead the monitor may order a path probe.
 	MaxOrderLeadRounds = 8
 
 	// ActivationDelay lets a bitmap reach every node before any uses it, so that all
 	// sample from the same pools.
 	ActivationDelay = 3 * time.Second
-	// After currentSeconds the directory counts as down. Its last bitmap serves until
+	// After currentSeconds the monitor counts as down. Its last bitmap serves until
 	// lifetimeSeconds, because the relays that dropped will probably go on.
 	currentSeconds  = 20
 	lifetimeSeconds = 24 * 60 * 60
-	// maxLeadSeconds is how far the directory's clock may be ahead.
+	// maxLeadSeconds is how far the monitor's clock may be ahead.
 	maxLeadSeconds = 2
 	// maxHeldCount bounds what a corrupt directory can make a node store. An honest one needs
-	// 6. The lowest serial is evicted, because a node that refused a higher one would stay split.
+	// 6. The lowest rank is evicted, because a node that refused a higher one would stay split.
 	maxHeldCount = 16
 	// While the table overflows, a link carries one bitmap per overflowSendInterval.
 	overflowSendInterval = 250 * time.Millisecond
@@ -39,6 +39,8 @@ const (
 // Config connects a Tracker to the rest of its node.
 type Config struct {
 	Roster *roster.Roster
+	// Epoch may be nil.
+	Epoch  *chain.Epoch
 	Self   roster.Index
 	Output *wire.Output
 }
@@ -46,9 +48,16 @@ type Config struct {
 // Tracker sends a node's heartbeats and holds its bitmaps.
 type Tracker struct {
 	Config
-	// held is in ascending order of serial.
-	held     []heldBitmap
-	conflict *conflict
+	// held is in ascending order of rank.
+	held []heldBitmap
+	// conflicts has at most one element per directory, in the order of arrival.
+	conflicts []conflict
+	// effective is nil before FollowChain.
+	effective *chain.Header
+	// monitorExcusedAt is the latest time at which this node could not expect a bitmap of the present monitor.
+	monitorExcusedAt clock.Local
+	// keyChangeCount counts the changes of Roster and Epoch.
+	keyChangeCount uint64
 	// addedCount numbers the bitmaps and conflicts in the order of their arrival.
 	addedCount uint64
 	// lateArrivals has one bit for each of the latest bitmaps.
@@ -76,17 +85,7 @@ type heldBitmap struct {
 // NewTracker returns a Tracker without a bitmap.
 func NewTracker(config Config, random *rand.Rand, now clock.Local) *Tracker {
 	// A random phase spreads the load of relays that start together.
-	return &Tracker{Config: config, nextHeartbeatAt: now.Add(time.Duration(random.Int64N(int64(HeartbeatInterval))))}
-}
-
-// SetRoster discards what a replaced directory has signed. A node that starts later
-// could not verify those bitmaps, and would sample from other pools.
-func (tracker *Tracker) SetRoster(members *roster.Roster) {
-	previous, _ := getDirectoryKey(tracker.Roster)
-	if next, _ := getDirectoryKey(members); next != previous {
-		tracker.held, tracker.conflict, tracker.lateArrivals = nil, nil, 0
-	}
-	tracker.Roster = members
+	return &Tracker{Config: config, monitorExcusedAt: now, nextHeartbeatAt: now.Add(time.Duration(random.Int64N(int64(HeartbeatInterval))))}
 }
 
 // SetReady takes the node's readiness, and notices pauses and backward steps of network
@@ -105,10 +104,10 @@ func (tracker *Tracker) SetReady(now clock.Network, isReady bool) {
 // Tick sends a heartbeat if one is due. Call it several times a second.
 func (tracker *Tracker) Tick(now clock.Local) {
 	tracker.tickedAt = now
-	directory, exists := tracker.Roster.Directory()
-	if _, isRelay := tracker.Roster.RelayRank(tracker.Self); exists && isRelay && directory != tracker.Self && now >= tracker.nextHeartbeatAt {
+	monitor, exists := tracker.GetMonitor()
+	if _, isRelay := tracker.Roster.RelayRank(tracker.Self); exists && isRelay && monitor != tracker.Self && now >= tracker.nextHeartbeatAt {
 		tracker.nextHeartbeatAt = max(tracker.nextHeartbeatAt.Add(HeartbeatInterval), now.Add(HeartbeatInterval/2))
-		tracker.Output.SendPacket(directory, wire.Packet{IsHeartbeat: true})
+		tracker.Output.SendPacket(monitor, wire.Packet{IsHeartbeat: true})
 	}
 }
 
@@ -131,7 +130,7 @@ func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
 //
 // In a small network, a bitmap can leave so few relays that every path has a faulty one. So half of
 // the rounds there ignore exclusions under which hops fail beyond the fault bound. They also ignore an
-// outdated bitmap, which does not say who is online now, and leave out the directory instead.
+// outdated bitmap, which does not say who is online now, and leave out its signer instead.
 func (tracker *Tracker) DrawAbsence(start clock.Network, random *rand.Rand) schedule.Absence {
 	bitmap := tracker.GetActive(start)
 	if bitmap == nil || tracker.Roster.IsLarge() {
@@ -144,9 +143,9 @@ func (tracker *Tracker) DrawAbsence(start clock.Network, random *rand.Rand) sche
 	case bitmap.IsCurrent(start):
 		return nil
 	}
-	directory, _ := tracker.Roster.Directory() // it has signed the bitmap
-	absence := make(schedule.Absence, directory/8+1)
-	absence[directory/8] = 1 << (directory % 8)
+	signer := bitmap.Signer()
+	absence := make(schedule.Absence, signer/8+1)
+	absence[signer/8] = 1 << (signer % 8)
 	return absence
 }
 
@@ -156,7 +155,7 @@ func (tracker *Tracker) HasTrees(start clock.Network, round uint64) bool {
 	return round%uint64(tracker.Roster.Parameters.GetQuietStride()) == 0 || !tracker.GetActive(start).IsQuiet(start)
 }
 
-// GetNewest returns the bitmap with the highest serial, or nil.
+// GetNewest returns the bitmap with the highest rank, or nil.
 func (tracker *Tracker) GetNewest(now clock.Network) *Bitmap {
 	if count := len(tracker.held); count > 0 && isAlive(now, tracker.held[count-1].Serial()) {
 		return tracker.held[count-1].Bitmap
@@ -164,7 +163,7 @@ func (tracker *Tracker) GetNewest(now clock.Network) *Bitmap {
 	return nil
 }
 
-// GetCurrent returns the active bitmap if the directory has issued it recently, or nil.
+// GetCurrent returns the active bitmap if a monitor has issued it recently, or nil.
 func (tracker *Tracker) GetCurrent(now clock.Network) *Bitmap {
 	if bitmap := tracker.GetActive(now); bitmap.IsCurrent(now) {
 		return bitmap
@@ -179,7 +178,7 @@ func (bitmap *Bitmap) IsCurrent(now clock.Network) bool {
 
 // Add keeps a bitmap if it is needed.
 func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
-	if index, isNeeded := tracker.findInsertionIndex(now, bitmap.Serial()); isNeeded {
+	if index, isNeeded := tracker.findInsertionIndex(now, bitmap); isNeeded {
 		tracker.addedCount++
 		added := heldBitmap{bitmap, now, tracker.addedCount, tracker.isUnready, tracker.wasPaused(now) || now.Sub(tracker.resumedAt).Abs() < minSpreadDuration}
 		if tracker.held = slices.Insert(tracker.held, index, added); len(tracker.held) > maxHeldCount {
@@ -194,7 +193,7 @@ func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
 
 // findInsertionIndex first discards the bitmaps that no node has used for historyDuration.
 // Any later one is needed, even if it is not the newest: some node may have used it.
-func (tracker *Tracker) findInsertionIndex(now clock.Network, serial uint64) (index int, isNeeded bool) {
+func (tracker *Tracker) findInsertionIndex(now clock.Network, bitmap *Bitmap) (index int, isNeeded bool) {
 	historyStart := max(now.Add(-historyDuration), 0)
 	wasAlive := func(serial uint64) bool { return isAlive(now, serial) || isAlive(historyStart, serial) }
 	tracker.held = slices.DeleteFunc(tracker.held, func(held heldBitmap) bool { return !wasAlive(held.Serial()) })
@@ -204,17 +203,24 @@ func (tracker *Tracker) findInsertionIndex(now clock.Network, serial uint64) (in
 			commonIndex = max(commonIndex, index) // so replays cannot fill the table of a starting node
 		}
 	}
+	if commonIndex >= 0 && isExpired(now.Add(historyDuration), tracker.held[commonIndex].Serial()) {
+		commonIndex = -1 // A neighbor may be in discardExpired already.
+	}
 	tracker.held = slices.Delete(tracker.held, 0, max(commonIndex, 0))
-	index, isHeld := tracker.findSerial(serial)
-	return index, !isHeld && (index > 0 || commonIndex < 0 && len(tracker.held) < maxHeldCount) && wasAlive(serial) && !tracker.HasConflict()
+	index, isHeld := tracker.findRank(bitmap.getRank())
+	return index, !isHeld && (index > 0 || commonIndex < 0 && len(tracker.held) < maxHeldCount) && wasAlive(bitmap.Serial()) && !tracker.hasConflictOf(bitmap.Signer())
 }
 
-func (tracker *Tracker) findSerial(serial uint64) (index int, isHeld bool) {
-	return slices.BinarySearchFunc(tracker.held, serial, func(held heldBitmap, serial uint64) int { return cmp.Compare(held.Serial(), serial) })
+func (tracker *Tracker) findRank(target rank) (index int, isHeld bool) {
+	return slices.BinarySearchFunc(tracker.held, target, func(held heldBitmap, target rank) int { return held.getRank().compare(target) })
 }
 
 func getSecond(now clock.Network) uint64 { return uint64(now) / uint64(time.Second) }
 
 func isAlive(now clock.Network, serial uint64) bool {
-	return serial <= getSecond(now)+maxLeadSeconds && serial+lifetimeSeconds > getSecond(now)
+	return serial <= getSecond(now)+maxLeadSeconds && !isExpired(now, serial)
+}
+
+func isExpired(now clock.Network, serial uint64) bool {
+	return serial+lifetimeSeconds <= getSecond(now)
 }

@@ -33,7 +33,7 @@ func getSigner(raftID uint64) int { return int(raftID) - 1 }
 // peerMessageTypes are the raft messages that directories exchange.
 var peerMessageTypes = []raftpb.MessageType{
 	raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgSnap,
-	raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
+	raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
 }
 
 // raftHeader starts a raft message, and each entry follows as a term and a byte list. Raft trusts its peers, so this
@@ -43,7 +43,12 @@ type raftHeader struct {
 	// In a raftpb.MsgSnap, LogTerm and Index are those of the snapshot.
 	Term, LogTerm, Index, Commit, RejectHint uint64
 	Reject                                   bool
+	// IsTransfer marks a raftpb.MsgVote that the leader has asked for, and that voters answer within their lease.
+	IsTransfer bool
 }
+
+// transferContext is raft's encoding of raftHeader.IsTransfer.
+const transferContext = "CampaignTransfer"
 
 // sentAppend is the latest large append to one follower.
 type sentAppend struct {
@@ -131,7 +136,10 @@ func (g *group) routeRaftMessage(output *raftpb.Message) {
 }
 
 func (g *group) sendRaftMessage(output *raftpb.Message) {
-	header := raftHeader{uint8(output.GetType()), output.GetTerm(), output.GetLogTerm(), output.GetIndex(), output.GetCommit(), output.GetRejectHint(), output.GetReject()}
+	header := raftHeader{
+		uint8(output.GetType()), output.GetTerm(), output.GetLogTerm(), output.GetIndex(), output.GetCommit(), output.GetRejectHint(), output.GetReject(),
+		string(output.GetContext()) == transferContext,
+	}
 	receiver := getSigner(output.GetTo())
 	switch kind := output.GetType(); {
 	case kind == raftpb.MsgSnap:
@@ -171,6 +179,9 @@ func parseRaftMessage(sender, receiver int, encoded []byte) *raftpb.Message {
 		Type: raftpb.MessageType(header.Type).Enum(), From: new(getRaftID(sender)), To: new(getRaftID(receiver)),
 		Term: &header.Term, LogTerm: &header.LogTerm, Index: &header.Index, Commit: &header.Commit, RejectHint: &header.RejectHint, Reject: &header.Reject,
 	}
+	if header.IsTransfer && input.GetType() == raftpb.MsgVote {
+		input.Context = []byte(transferContext)
+	}
 	for previousTerm := max(header.LogTerm, 1); reader.hasMore(); {
 		var term uint64
 		if reader.readFixed(&term); term < previousTerm || term > header.Term {
@@ -200,7 +211,7 @@ func (g *group) handleRaftMessage(sender int, encoded []byte) {
 		g.lastAppends[sender] = sentAppend{}
 	}
 	switch {
-	case kind == raftpb.MsgAppResp && input.GetIndex() > g.log.lastIndex:
+	case kind == raftpb.MsgAppResp && input.GetIndex() > g.log.lastIndex, kind == raftpb.MsgTimeoutNow && sender != g.election.leader:
 		return
 	case kind == raftpb.MsgHeartbeatResp:
 		// Each makes raft repeat an unacknowledged batch, and a follower that was paused sends many at once.

@@ -61,6 +61,8 @@ type Config struct {
 	// Output takes the probes of the poll, and GetFloodReport answers those of this node itself.
 	Output         *wire.Output
 	GetFloodReport func() wire.FloodReport
+	// IsFaultyMonitor reports whether this node votes against member as the monitor.
+	IsFaultyMonitor func(now clock.Instant, member roster.Index) bool
 	// SetPeers names the members to keep links with. Send returns false if peer has none.
 	SetPeers func(peers []roster.Index)
 	Send     func(peer roster.Index, payload []byte) bool

@@ -81,7 +81,7 @@ func (directory *Directory) EncodeRaftMessage(typeIndex int, offsets [5]int, isR
 	term, index := g.election.term, g.log.lastIndex
 	header := raftHeader{
 		uint8(peerMessageTypes[typeIndex%len(peerMessageTypes)]), term + uint64(offsets[0]), term + uint64(offsets[1]),
-		index + uint64(offsets[2]), index + uint64(offsets[3]), index + uint64(offsets[4]), isRejection,
+		index + uint64(offsets[2]), index + uint64(offsets[3]), index + uint64(offsets[4]), isRejection, false,
 	}
 	encoded := g.encodeMessage(kindRaft, header)
 	for _, data := range entries {

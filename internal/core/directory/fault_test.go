@@ -293,8 +293,32 @@ func TestMonitorFailsOverAndReturns(t *testing.T) {
 	awaitHeader(c.hosts[2], 0b111100)
 	c.startHost(c.hosts[1])
 	awaitHeader(c.hosts[2], 0b111110)
-	c.startHost(c.hosts[0])
-	awaitHeader(c.hosts[0], 0b111111)
+	for _, returnDelay := range []time.Duration{30 * time.Second, time.Minute} {
+		c.startHost(c.hosts[0])
+		awaitHeader(c.hosts[c.head.Monitor], 0b111111)
+		if delay := c.runUntil(returnDelay+2*time.Second, "the preferred monitor", func() bool { return c.head.Monitor == 0 }); delay < returnDelay-2*time.Second {
+			t.Errorf("the preferred monitor has returned after %v; expected %v", delay, returnDelay)
+		}
+		c.crashHost(c.hosts[0])
+		awaitHeader(c.hosts[1], 0b111110)
+	}
+}
+
+func TestMonitorGivesUpTheLeadership(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4})
+	c.runLoad(3 * time.Second)
+	if leader, _ := c.findLeader(); leader != c.hosts[1] {
+		t.Fatalf("the first leader is %d; expected the monitor's successor", leader.self)
+	}
+	height := c.head.Height
+	c.crashHost(c.hosts[0])
+	tips := c.runLoad(8 * time.Second)
+	if leader, _ := c.findLeader(); c.head.Monitor != 1 || leader.self == 1 || c.getLongestPause(height) > time.Second {
+		t.Errorf("the monitor is %d and the leader %d, after a pause of %v; expected monitor 1, another leader and at most 1 s", c.head.Monitor, leader.self, c.getLongestPause(height))
+	}
+	t.Logf("checkpoints paused for %v", c.getLongestPause(height))
+	c.awaitReplicated(5*time.Second, tips...)
 }
 
 func TestLaggingDirectoryVerifiesSnapshotAndTablesStayBounded(t *testing.T) {

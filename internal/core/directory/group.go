@@ -95,6 +95,7 @@ func (g *group) runTimers() error {
 	g.measureBacklog()
 	g.proposePooled()
 	g.sendReportIfDue()
+	g.transferLeadershipIfMonitor()
 	g.sealIfDue()
 	return errors.Join(err, g.compactLog())
 }

@@ -50,6 +50,8 @@ type report struct {
 	ProvenHeight  chain.Height
 	IsSaturated   bool
 	Parameters    parameters
+	// FaultyMonitors has bit i set if the directory at index i should not be the monitor.
+	FaultyMonitors uint8
 }
 
 func (newer *report) isAfter(older *report) bool {
@@ -77,7 +79,8 @@ type reporter struct {
 	Report     report
 	SeenHeight chain.Height
 	// SeenAt is a value of steadyClock.Now.
-	SeenAt clock.Network
+	SeenAt    clock.Network
+	Candidacy candidacy
 }
 
 // steadyClock measures durations. Header.Time cannot, because it stands still after network time has stepped back.
@@ -149,30 +152,15 @@ func (reporters reporterSet) findParameters(quorum int, current parameters) para
 
 // updateLiveness sets header.LiveDirectories and header.Monitor.
 func (s *state) updateLiveness(directories []chain.Directory) {
-	header, agreed := &s.header, s.parameters
-	header.LiveDirectories = 0
-	monitor, monitorPriority := header.Monitor, 0
-	for index, directory := range directories {
-		known, priority := &s.reporters[index], 0
-		if known.SeenHeight == header.Height {
-			known.SeenAt = header.Time
+	s.header.LiveDirectories = 0
+	for index := range s.reporters {
+		known := &s.reporters[index]
+		if known.SeenHeight == s.header.Height {
+			known.SeenAt = s.steady.Now
 		}
-		if !s.isRecent(known) {
-			continue
-		}
-		// At the start of an epoch, a directory without a report can remain the monitor, but is not shown as live.
-		if known.Report != (report{}) {
-			header.LiveDirectories |= 1 << index
-			priority = 1
-		}
-		if agreed.HasPreferredMonitor && directory.Member == agreed.PreferredMonitor {
-			priority = 3
-		} else if directory.Member == header.Monitor {
-			priority = 2
-		}
-		if priority > monitorPriority {
-			monitor, monitorPriority = directory.Member, priority
+		if s.isRecent(known) && known.Report != (report{}) {
+			s.header.LiveDirectories |= 1 << index
 		}
 	}
-	header.Monitor = monitor
+	s.electMonitor(directories)
 }

@@ -33,6 +33,9 @@ type leadership struct {
 	// sealIndex is the raft index of the latest seal. The next one waits until it is applied.
 	sealIndex uint64
 	sealedAt  clock.Local
+	// transferOffset is the distance from this signer to the latest target of a transfer.
+	transferOffset int
+	nextTransferAt clock.Local
 }
 
 func newLeadership(unsealedCount int) leadership {
@@ -57,7 +60,10 @@ func (g *group) sendReport(receiver int) {
 	}
 	signed := signedReport{
 		Signer: uint8(g.signer),
-		Report: report{g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil || g.backlog.isSaturated(), getParameters(g.Inbox.Roster)},
+		Report: report{
+			g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil || g.backlog.isSaturated(),
+			getParameters(g.Inbox.Roster), g.getFaultyMonitors(),
+		},
 	}
 	signed.Signature = chain.Sign(g.key, signed.getSignatureInput(g.network, g.epoch))
 	g.reports[g.signer], g.reportedAt = receivedReport{signed, g.now.Local.Add(maxReportAge)}, g.now.Local
@@ -75,7 +81,7 @@ func (g *group) handleReport(sender int, encoded []byte) {
 
 // countAppendable returns how many more messages the leader can append before its next seal.
 func (g *group) countAppendable() int {
-	if !g.isLeader() || g.log.size >= maxLogSize {
+	if !g.canPropose() || g.log.size >= maxLogSize {
 		return 0
 	}
 	return max(g.sequencer.getArrivalLimit()-g.leadership.unsealedCount, 0)
@@ -100,7 +106,7 @@ func (g *group) appendBodies(bodies []*message.Message) {
 func (g *group) sealIfDue() {
 	lead := &g.leadership
 	elapsed := g.now.Local.Sub(lead.sealedAt)
-	if !g.isLeader() || !g.hasIndex() || elapsed < minSealInterval || g.appliedIndex < max(lead.sealIndex, g.committedIndex) {
+	if !g.canPropose() || !g.hasIndex() || elapsed < minSealInterval || g.appliedIndex < max(lead.sealIndex, g.committedIndex) {
 		return
 	}
 	var reports []signedReport

@@ -206,6 +206,25 @@ func TestParametersChangeWithAQuorum(t *testing.T) {
 	}
 }
 
+func TestTwoVotesReplaceTheMonitor(t *testing.T) {
+	f := newFixture(t, 4)
+	f.template.Parameters.HasPreferredMonitor = true
+	for _, step := range []struct {
+		voterCount        int
+		accused, expected roster.Index
+	}{{1, 0, 0}, {2, 0, 1}, {0, 0, 1}, {2, 1, 2}} {
+		reports := f.signReports(time.Second)
+		accusing := f.template
+		accusing.FaultyMonitors = 1 << step.accused
+		for voter := range step.voterCount {
+			reports[3-voter] = f.signReport(3-voter, accusing)
+		}
+		if monitor := f.applySeal(reports...).Monitor; monitor != step.expected {
+			t.Errorf("after %d votes against %d, the monitor is %d; expected %d", step.voterCount, step.accused, monitor, step.expected)
+		}
+	}
+}
+
 func TestFloorFollowsSizeAndDuration(t *testing.T) {
 	f := newFixture(t, 1)
 	channel := f.newChannel()

@@ -36,13 +36,14 @@ func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index) {
 		// A node sends its heartbeat at its first tick after the interval.
 		dueAt := now.Local.Add(availability.HeartbeatInterval + checkInterval)
 		monitor.standings[from].liveness = liveness{heardAt: now.Local, dueAt: dueAt}
+		monitor.inheritExclusion(now.Local, from)
 	}
 }
 
 func (monitor *Monitor) isOffline(now clock.Local, relay roster.Index) bool {
 	record := &monitor.standings[relay]
 	isSilent := record.checkCount > maxCheckCount || now.Sub(record.heardAt) > offlineTimeout
-	return isSilent && !monitor.Roster.Member(relay).IsDirectory
+	return isSilent && relay != monitor.Availability.Self
 }
 
 // checkOverdueRelays counts intervals and not time, so a stall of this node takes no relay offline.

@@ -16,6 +16,7 @@ import (
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/csprng"
 	"treecast/internal/format/roster"
@@ -40,6 +41,8 @@ type Config struct {
 	Output   *wire.Output
 	// Availability receives the bitmaps.
 	Availability *availability.Tracker
+	// GetHead returns the newest checkpoint, or nil.
+	GetHead func() *chain.Checkpoint
 }
 
 // Monitor measures the relays and issues bitmaps.
@@ -57,9 +60,12 @@ type Monitor struct {
 	checkNonce  uint64
 	hops        hopEstimator
 	signed      signedSeconds
+	credential  availability.Credential
 	tickedAt    clock.Local
 	hasIssued   bool
 	isConnected bool
+	// inherited is the bitmap from which the next one continues, unless this Monitor has signed that.
+	inherited *availability.Bitmap
 	// No bitmap is issued before collectingUntil.
 	collectingUntil clock.Local
 	// poll is the open one, or nil. At pollDueAt it is started, repeated or has failed.
@@ -101,6 +107,7 @@ func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
 		monitor.discardMeasurements()
 		return
 	}
+	monitor.inheritFindings(now)
 	monitor.checkOverdueRelays(now)
 	monitor.judgeCohorts(now)
 	monitor.orderProbes(now, elapsed)
@@ -109,7 +116,7 @@ func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
 		// Activation counts from the start of the second, so a poll then leaves the most time to spread.
 		monitor.poll, monitor.pollDueAt = nil, now.Local.Add(issueInterval-time.Duration(now.Network)%time.Second)
 		monitor.polledHops = monitor.hops
-		if issuedAt := now.Network.Add(time.Second - maxIssueDelay); now.Local >= monitor.collectingUntil && monitor.signed.add(issuedAt) {
+		if issuedAt := now.Network.Add(time.Second - maxIssueDelay); now.Local >= monitor.collectingUntil && monitor.updateCredential(now.Network) && monitor.signed.add(issuedAt) {
 			monitor.issueBitmap(now, issuedAt)
 		}
 	case now.Local < monitor.pollDueAt:
@@ -150,7 +157,7 @@ func (monitor *Monitor) discardMeasurements() {
 // issueBitmap leaves out the offline relays, and as many excluded ones as fit
 // within the fault bound, beginning with those that failed their latest probes.
 func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
-	members, previous := monitor.Roster, monitor.Availability.GetNewest(now.Network)
+	members := monitor.Roster
 	var absent, failing, recovering []roster.Index
 	for rank := range members.RelayCount() {
 		relay := members.Relay(rank)
@@ -160,9 +167,7 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 			absent = append(absent, relay)
 			continue
 		}
-		if !monitor.hasIssued && previous != nil && previous.ExcludedCount() > 0 && previous.Absence().Contains(relay) {
-			record.inheritExclusion(now.Local)
-		}
+		monitor.inheritExclusion(now.Local, relay)
 		if record.readmitIfDue(now.Local); record.isExcluded && record.isFailing() {
 			failing = append(failing, relay)
 		} else if record.isExcluded {
@@ -176,9 +181,9 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 	}
 	monitor.resetIneffectiveExclusions(now.Local, excluded, limit) // for the next bitmap
 	excluded = excluded[:min(len(excluded), limit)]
-	monitor.hasIssued = true
+	monitor.hasIssued, monitor.inherited = true, nil
 	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
-		IssuedAt: issuedAt, Absent: append(absent, excluded...), ExcludedCount: len(excluded), IsQuiet: monitor.isQuiet(now.Local),
+		Credential: monitor.credential, IssuedAt: issuedAt, Absent: append(absent, excluded...), ExcludedCount: len(excluded), IsQuiet: monitor.isQuiet(now.Local),
 		HopSuccess: uint8(max(math.Round(monitor.hops.getSuccess()*math.MaxUint8), 1)),
 	}))
 }

@@ -8,6 +8,7 @@ import (
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/monitor"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
@@ -29,6 +30,7 @@ type fixture struct {
 	monitor *monitor.Monitor
 	random  *rand.Rand
 	second  int
+	head    *chain.Checkpoint
 	// clockError is the error of the monitor's network time.
 	clockError time.Duration
 	// isLost says whether a probe dies on its way from one member to the next.
@@ -63,6 +65,8 @@ func newFixtureWithRelays(t *testing.T, relayCount int, edits ...func(*roster.Pa
 		Config: monitor.Config{Roster: network.Roster, Identity: network.Keys[0].Identity, Random: rand.NewChaCha8([32]byte{}), Output: &wire.Output{}},
 	}
 	f.Availability = availability.NewTracker(availability.Config{Roster: network.Roster, Output: f.Output}, f.random, f.getTime().Local)
+	f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 1}, nil, nil)
+	f.GetHead = func() *chain.Checkpoint { return f.head }
 	f.restart()
 	f.run(10)
 	return f

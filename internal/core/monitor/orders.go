@@ -31,7 +31,7 @@ const (
 // orders: no probe would judge them, so they could frame relays at no cost.
 func (monitor *Monitor) orderProbes(now clock.Instant, elapsed time.Duration) {
 	round := monitor.schedule.GetRound(now.Network.Add(transitTimeout)) + 1
-	if !monitor.hasIssued || !monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(round), round) {
+	if !monitor.hasIssued && monitor.inherited == nil || !monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(round), round) {
 		return
 	}
 	relayCount, isAlert := monitor.Roster.RelayCount(), monitor.isAlert()
@@ -56,7 +56,7 @@ func (monitor *Monitor) sampleEmitter(now clock.Local, drawCount int) (emitter r
 		emitter = monitor.Roster.Relay(monitor.random.IntN(monitor.Roster.RelayCount()))
 		record := &monitor.standings[emitter]
 		isAvailable := !record.isOutOfPools() && !monitor.isOffline(now, emitter)
-		if isAvailable && now >= record.nextOrderAt && !monitor.Roster.Member(emitter).IsDirectory {
+		if isAvailable && now >= record.nextOrderAt && emitter != monitor.Availability.Self {
 			return emitter, true
 		}
 	}

@@ -38,8 +38,7 @@ func (monitor *Monitor) startPoll(now clock.Local) {
 			started.unanswered = append(started.unanswered, relay)
 		}
 	}
-	self, _ := monitor.Roster.Directory()
-	started.recordReply(self)
+	started.recordReply(monitor.Availability.Self)
 	monitor.poll = started
 	monitor.sendPoll(now)
 }

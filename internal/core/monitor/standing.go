@@ -92,11 +92,6 @@ func (record *standing) isFailing() bool {
 	return record.score == exclusionScore || slices.Max(record.failureRuns[:]) >= exclusionRunLength
 }
 
-// inheritExclusion continues the verdict of an earlier monitor process.
-func (record *standing) inheritExclusion(now clock.Local) {
-	record.isExcluded, record.changedAt, record.score = true, now, exclusionScore/2
-}
-
 // excuseOutage keeps the term short if the relay, which is offline, was excluded after
 // its last heartbeat. It must still pass probes to return.
 func (record *standing) excuseOutage() {

@@ -144,8 +144,10 @@ type Status struct {
 	TimeConfirmedAt clock.Local
 	// ReachableShare is the share of recent probes that were answered.
 	ReachableShare float64
-	// HasBitmap: the node has a fresh availability bitmap from the directory.
+	// HasBitmap: the node has a fresh availability bitmap from a monitor.
 	HasBitmap bool
+	// BitmapSigner has signed the bitmap in use, if there is one.
+	BitmapSigner roster.Index
 	// Absence holds the relays that senders leave out. ExcludedShare is the share of all
 	// relays that are in it because they failed the directory's path probes.
 	Absence       schedule.Absence

@@ -3,9 +3,9 @@ package node_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"treecast/internal/core/availability"
+	"treecast/internal/core/counter"
 	"treecast/internal/core/node"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
@@ -14,57 +14,125 @@ import (
 	"treecast/internal/testutil/scenariotest"
 )
 
-// statusTap keeps the status of its core's latest tick. If forge is set, the core receives
-// what that returns in place of each bitmap, as from a colluding neighbor.
+// noSigner stands for a time without a current bitmap.
+const noSigner = -1
+
+// statusTap keeps the status of its core's latest tick.
 type statusTap struct {
 	node.Core
-	status *node.Status
-	forge  func(issuedAt clock.Network) []byte
+	config node.Config
+	status node.Status
+	// signers has one element for each change of the current bitmap's signer since the first bitmap.
+	signers []int
+	// editBitmap, if not nil, replaces each bitmap item that the core sends.
+	editBitmap func(tap *statusTap, link wire.LinkID) []byte
 }
 
-func (tap statusTap) Tick(now clock.Local) {
+func (tap *statusTap) Tick(now clock.Local) {
 	tap.Core.Tick(now)
-	*tap.status = tap.GetStatus(now)
-}
-
-func (tap statusTap) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
-	const conflictMarker = 2
-	if tap.forge != nil && frame.Bitmap != nil && frame.Bitmap[0] != conflictMarker {
-		frame = new(*frame)
-		frame.Bitmap = tap.forge(tap.status.Time.Network.Add(200 * time.Millisecond))
+	if tap.status = tap.GetStatus(now); tap.status.HasBitmap {
+		tap.signers = slices.Compact(append(tap.signers, int(tap.status.BitmapSigner)))
+	} else if len(tap.signers) > 0 {
+		tap.signers = slices.Compact(append(tap.signers, noSigner))
 	}
-	tap.Core.HandleFrame(now, link, frame)
 }
 
-func TestDirectoryThatGivesOneNodeItsOwnBitmapIsIgnoredByAll(t *testing.T) {
+func (tap *statusTap) TakeActions() node.Actions {
+	actions := tap.Core.TakeActions()
+	for index, sent := range actions.Frames {
+		if tap.editBitmap != nil && len(tap.signers) > 0 && sent.Frame.Bitmap != nil {
+			actions.Frames[index].Frame = new(*sent.Frame)
+			actions.Frames[index].Frame.Bitmap = tap.editBitmap(tap, sent.Link)
+		}
+	}
+	return actions
+}
+
+// simulateMonitor returns the latest process of each of 20 peers. editBitmap applies to the first monitor, which is peer 0.
+func simulateMonitor(t *testing.T, scenario string, editBitmap func(*statusTap, wire.LinkID) []byte) []*statusTap {
+	t.Helper()
 	t.Parallel()
-	const victim = 7
-	for _, isEquivocating := range []bool{false, true} {
-		plan := scenariotest.ParsePlan(t, `
-			peers = 20
-			cipher_suite = "fast"
-			network = {round_trip_ms = [30, 160]}
-			phase = [{duration_s = 20, rate = 1, payload_size = 8}]`)
-		statuses, configs := make([]node.Status, len(plan.Peers)), make([]node.Config, len(plan.Peers))
-		result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
-			tap := statusTap{Core: core, status: &statuses[config.Self]}
-			if configs[config.Self] = config; isEquivocating && config.Self == victim {
-				tap.forge = func(issuedAt clock.Network) []byte {
-					directory, _ := config.Roster.Directory()
-					findings := availability.Findings{IssuedAt: issuedAt, Absent: []roster.Index{3}, HopSuccess: 255}
-					return availability.SignBitmap(config.Roster, configs[directory].Identity, findings).Bytes()
-				}
-			}
-			return tap
-		}})
-		if err != nil || len(result.Report.Violations) > 0 {
-			t.Fatalf("the run gave %v and %+v", err, result)
+	plan := scenariotest.ParsePlan(t, `
+		peers = 20
+		cipher_suite = "fast"
+		warm_up_s = 15
+		network = {round_trip_ms = [30, 160]}
+		`+scenario)
+	taps := make([]*statusTap, len(plan.Peers))
+	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
+		if taps[config.Self] = (&statusTap{Core: core, config: config}); config.Self == 0 {
+			taps[0].editBitmap = editBitmap
 		}
-		for peer, status := range statuses {
-			isWarned := slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "directory_conflict" })
-			if isWarned != isEquivocating || status.HasBitmap == isEquivocating {
-				t.Errorf("equivocation %t: peer %d has the warnings %v, and has a bitmap: %t", isEquivocating, peer, status.Warnings, status.HasBitmap)
-			}
+		return taps[config.Self]
+	}})
+	if err != nil || len(result.Report.Violations) > 0 {
+		t.Fatalf("the run gave %v and %+v", err, result)
+	}
+	return taps
+}
+
+func checkSigners(t *testing.T, taps []*statusTap, expectsConflict bool, expected ...int) {
+	t.Helper()
+	for _, tap := range taps {
+		hasConflict := slices.ContainsFunc(tap.status.Warnings, func(warning node.Warning) bool { return warning.Code == "directory_conflict" })
+		if !slices.Equal(tap.signers, expected) || hasConflict != expectsConflict {
+			t.Fatalf("peer %d has used the bitmaps of %v, and warns %v; expected %v", tap.config.Self, tap.signers, tap.status.Warnings, expected)
 		}
 	}
+}
+
+func TestMonitorThatGivesEachLinkItsOwnBitmapIsReplaced(t *testing.T) {
+	taps := simulateMonitor(t, `phase = [{duration_s = 50, rate = 1, payload_size = 8}]`, func(tap *statusTap, link wire.LinkID) []byte {
+		return availability.SignBitmap(tap.config.Roster, tap.config.Identity, availability.Findings{
+			Credential: availability.NewCredential(tap.status.Chain.HeadCheckpoint), IssuedAt: tap.status.Time.Network, Absent: []roster.Index{roster.Index(link % 19)},
+		}).Bytes()
+	})
+	checkSigners(t, taps, true, 0, noSigner, 1)
+}
+
+func TestMonitorThatPublishesNoBitmapIsReplaced(t *testing.T) {
+	taps := simulateMonitor(t, `phase = [{duration_s = 35, rate = 1, payload_size = 8}]`, func(*statusTap, wire.LinkID) []byte { return nil })
+	checkSigners(t, taps[1:], false, 0, noSigner, 1)
+}
+
+func TestBitmapsStayCurrentWhileTheMonitorFailsAndReturns(t *testing.T) {
+	taps := simulateMonitor(t, `
+		fault = [{kind = "directory_loss", at_s = 1, duration_s = 12}]
+		phase = [{duration_s = 65, rate = 1, payload_size = 8}]`, nil)
+	checkSigners(t, taps[1:], false, 0, 1, 0)
+}
+
+func TestNewEpochReplacesARunningMonitor(t *testing.T) {
+	taps := simulateMonitor(t, `
+		fault = [{kind = "directory_replacement", at_s = 1, count = 1}]
+		phase = [{duration_s = 25, rate = 1, payload_size = 8}]`, nil)
+	checkSigners(t, taps, false, 0, 1)
+}
+
+func TestSuccessorIssuesTokensToNodesThatHaveNone(t *testing.T) {
+	taps := simulateMonitor(t, `
+		parameters = {token_threshold_percent = 0}
+		fault = [{kind = "restart_all", at_s = 0, duration_s = 1}, {kind = "directory_loss", at_s = 1.1}]
+		phase = [{duration_s = 15}, {duration_s = 5, rate = 2, payload_size = 8}]`, nil)
+	if status := taps[1].status; status.Counters[counter.TokenBatchIssued] == 0 || status.Chain.Head.ReplicatedEnd < 5 {
+		t.Errorf("the successor has issued %d batches, and %d messages are replicated", status.Counters[counter.TokenBatchIssued], status.Chain.Head.ReplicatedEnd)
+	}
+}
+
+func TestNodeThatStartsWithoutDirectoriesGetsTheSuccessorsLastBitmap(t *testing.T) {
+	taps := simulateMonitor(t, `
+		drain_limit_s = 1
+		fault = [{kind = "directory_loss", at_s = 0}, {kind = "directory_loss", at_s = 20, count = 5}, {kind = "crash", at_s = 22, share = 0.1, duration_s = 1, disk = "empty"}]
+		phase = [{duration_s = 1, rate = 2, payload_size = 8}, {duration_s = 50}]`, nil)
+	for _, tap := range taps[6:] {
+		if tap.status.BitmapSigner != 1 || !tap.status.Absence.Contains(0) {
+			t.Errorf("peer %d does not use the last bitmap", tap.config.Self)
+		}
+	}
+}
+
+func TestRosterWithoutADirectoryHasNoBitmap(t *testing.T) {
+	checkSigners(t, simulateMonitor(t, `
+		no_directory = true
+		phase = [{duration_s = 25, rate = 1, payload_size = 8}]`, nil), false)
 }

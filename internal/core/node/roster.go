@@ -88,15 +88,16 @@ func (node *Node) activateRoster() {
 	node.burstSize = 0 // updateConditions computes it again
 }
 
-// updateMonitor runs the monitor while the roster in force makes this node the directory.
+// updateMonitor follows the chain's choice of the monitor, and runs it if that is this node.
 func (node *Node) updateMonitor() {
-	switch directory, exists := node.roster.Directory(); {
-	case !exists || directory != node.self:
+	node.availability.FollowChain(node.now, node.inbox.Chain.Epoch(), node.inbox.Chain.GetEffective(node.now))
+	switch member, exists := node.availability.GetMonitor(); {
+	case !exists || member != node.self:
 		node.monitor = nil
 	case node.monitor == nil:
 		node.monitorConfig.Roster = node.roster
 		node.monitor = monitor.New(node.monitorConfig, node.now.Local)
-	default:
+	case node.monitor.Roster != node.roster:
 		node.monitor.SetRoster(node.roster)
 	}
 }

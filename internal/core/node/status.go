@@ -57,6 +57,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	status.NeighborRosterSerial = node.gossip.GetNeighborRosterSerial()
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
 	if bitmap := node.availability.GetActive(node.now.Network); bitmap != nil {
+		status.BitmapSigner = bitmap.Signer()
 		status.Absence, status.ExcludedShare = bitmap.Absence(), min(float64(bitmap.ExcludedCount())/float64(node.roster.RelayCount()), 1)
 	}
 	warn := func(applies bool, code, message string) {
@@ -91,10 +92,11 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	warn(status.IsReady && node.isBeyondFaultBound(), "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
 	warn(node.prober.IsTooDistant(), "delay_too_high", tooDistantReason)
-	warn(node.availability.HasConflict(), "directory_conflict",
-		"the directory has signed conflicting lists of relays and is ignored; broadcasts are slower until the operator replaces it")
+	conflictingSigners := node.availability.ListConflictingSigners()
+	warn(len(conflictingSigners) > 0, "directory_conflict",
+		fmt.Sprintf("the directories with the member indexes %v have signed conflicting lists of relays, and cannot be the monitor any more; the operator must replace them", conflictingSigners))
 	warn(status.IsReady && node.availability.IsOftenLate(), "directory_late",
-		"the directory's lists of relays reach this node late, which ends anonymous channels early; if many nodes say so, the operator should replace the directory")
+		"the monitor's lists of relays reach this node late, which ends anonymous channels early; if many nodes say so, the operator should replace the directory that is the monitor")
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
 	return status

@@ -10,10 +10,18 @@ import (
 
 // requestTokens sends the wallet's request, if one is due.
 func (node *Node) requestTokens(now clock.Local) {
-	request := node.wallet.TakeRequest(now, node.areTokensRequired())
-	if directory, _ := node.roster.Directory(); request != nil {
-		node.sendTokenBatch(now, directory, request)
+	if request := node.wallet.TakeRequest(now, node.areTokensRequired()); request != nil {
+		node.sendTokenBatch(now, node.getIssuer(), request)
 	}
+}
+
+// getIssuer returns the monitor or, while the roster has no grant of the token key for that one, the roster's directory.
+func (node *Node) getIssuer() roster.Index {
+	if monitor, exists := node.availability.GetMonitor(); exists && node.roster.TokenKey.IsGrantedTo(monitor) {
+		return monitor
+	}
+	directory, _ := node.roster.Directory()
+	return directory
 }
 
 func (node *Node) sendTokenBatch(now clock.Local, to roster.Index, batch *wire.TokenBatch) {
@@ -25,10 +33,10 @@ func (node *Node) sendTokenBatch(now clock.Local, to roster.Index, batch *wire.T
 }
 
 func (node *Node) handleTokenBatch(now clock.Local, from roster.Index, batch *wire.TokenBatch) {
-	switch directory, _ := node.roster.Directory(); {
-	case batch.IsReply && from == directory:
+	switch issuer := node.getIssuer(); {
+	case batch.IsReply && from == issuer:
 		node.wallet.HandleReply(batch)
-	case !batch.IsReply && node.self == directory:
+	case !batch.IsReply && node.self == issuer:
 		if reply := node.issuer.HandleRequest(now, from, batch, node.areTokensRequired()); reply != nil {
 			node.counters.Increment(counter.TokenBatchIssued)
 			node.sendTokenBatch(now, from, reply)

@@ -11,7 +11,7 @@ import (
 	"treecast/internal/format/wire"
 )
 
-// HandlePathOrder keeps the directory's order for a round that is about to begin.
+// HandlePathOrder keeps the monitor's order for a round that is about to begin.
 // A node holds one order at a time, which bounds what a corrupt directory can make it send.
 func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order *wire.PathOrder) {
 	generation, present := relay.findGeneration(order.Round), relay.Schedule.GetRound(now)
@@ -20,7 +20,7 @@ func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order 
 		len(order.Path) > generation.Parameters.Fanout.LayerCount() || slices.Contains(order.Path, relay.Self) {
 		return
 	}
-	if directory, exists := generation.Directory(); !exists || from != directory {
+	if monitor, exists := relay.Availability.GetMonitor(); !exists || from != monitor {
 		return
 	}
 	delayLayer := generation.Parameters.GetDelayLayer()
@@ -54,15 +54,15 @@ func (relay *Relay) buildPathProbe(generation *generation, round uint64, sampler
 	return []wire.AddressedPacket{generation.codec.BuildPathProbe(relay.Random, relay.order, sampler.SampleChildren)}
 }
 
-// reportDuty tells the directory which cells a batch has mixed.
+// reportDuty tells the monitor which cells a batch has mixed.
 func (relay *Relay) reportDuty(closed *batch) {
-	if directory, exists := closed.generation.Directory(); exists && directory != relay.Self {
+	if monitor, exists := relay.Availability.GetMonitor(); exists && monitor != relay.Self {
 		digests := make([]wire.KeyDigest, min(len(closed.cells), wire.MaxKeyDigestCount))
 		for index := range digests {
 			digests[index] = closed.cells[index].digest
 		}
 		slices.Sort(digests)
 		relay.Availability.PostponeHeartbeat()
-		relay.Output.SendPacket(directory, wire.Packet{DutyReport: &wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests}})
+		relay.Output.SendPacket(monitor, wire.Packet{DutyReport: &wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests}})
 	}
 }

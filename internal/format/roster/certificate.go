@@ -43,7 +43,8 @@ func ParseCertificate(encoded []byte, operator keys.OperatorPublic) (*Certificat
 	if start.Delegation.Verify(operator) != nil || !start.Delegation.Key.Verify(sha256.Sum256(encoded[:signedSize]), encoded[signedSize:]) {
 		return nil, errors.New("roster signature is invalid")
 	}
-	header := Header{Serial: start.Serial, ActivationRound: start.ActivationRound, Seed: start.Seed, TokenKey: start.TokenKey, Parameters: Parameters{Scalars: start.Scalars}}
+	header := Header{Serial: start.Serial, ActivationRound: start.ActivationRound, Seed: start.Seed, Parameters: Parameters{Scalars: start.Scalars}}
+	header.TokenKey = TokenKey{Modulus: start.TokenModulus, SealedPrime: start.SealedPrime}
 	for _, childCount := range bytes.TrimRight(start.Fanout[:], "\x00") {
 		header.Parameters.Fanout = append(header.Parameters.Fanout, int(childCount))
 	}

@@ -60,7 +60,8 @@ type preamble struct {
 	Seed            [keys.Size]byte
 	Fanout          [shape.MaxLayerCount]uint8 // padded with zeros
 	Scalars         Scalars
-	TokenKey        TokenKey
+	TokenModulus    [256]byte
+	SealedPrime     SealedPrime
 	Directory       Index
 	MemberCount     uint32
 	RelayCount      uint32
@@ -111,7 +112,8 @@ func (signer Signer) Encode(header Header, members []Member) (encoded, certifica
 	fields := encodeFields(header.listFields(), header.UnknownFields)
 	start := preamble{
 		Magic: magic, FormatVersion: versionWithoutFields, Operator: signer.Operator, Delegation: signer.Delegation,
-		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, TokenKey: header.TokenKey, Directory: directory,
+		Serial: header.Serial, ActivationRound: header.ActivationRound, Seed: header.Seed, Directory: directory,
+		TokenModulus: header.TokenKey.Modulus, SealedPrime: header.TokenKey.SealedPrime,
 		Scalars: header.Parameters.getLegacyScalars(), MemberCount: uint32(len(members)), RelayCount: uint32(len(relays) / 4),
 	}
 	for layer, childCount := range header.Parameters.Fanout {

@@ -31,8 +31,8 @@ type Member struct {
 	// IsRelay marks a member that accepts inbound traffic and has the upload to
 	// forward cells. Only relays are dialed, probed and placed in pools.
 	IsRelay bool
-	// IsDirectory marks the one relay, run by the operator, that receives heartbeats
-	// and signs the availability bitmap. A network works without one, more slowly.
+	// IsDirectory marks the one relay, run by the operator, that the chain prefers as the monitor.
+	// A network without one has no availability bitmaps and no tokens.
 	IsDirectory bool
 	// IsRevoked marks a former member. It keeps its index, is never a relay, and can
 	// neither open links nor send datagrams.

@@ -5,6 +5,7 @@ import "treecast/internal/format/extension"
 const (
 	unknownSerialsTag extension.Tag = 0x0100
 	previousSerialTag extension.Tag = 0x0101
+	tokenGrantsTag    extension.Tag = 0x0102
 )
 
 // RestorationSerialGap is the number of serials that the operator skips after a restoration of its state.
@@ -21,5 +22,5 @@ func (serials SerialRange) Contains(serial uint64) bool {
 // listFields binds all known extension fields.
 func (header *Header) listFields() []parameterField {
 	return append(header.Parameters.listParameterFields(), bindParameter(unknownSerialsTag, &header.UnknownSerials, SerialRange{}),
-		bindParameter(previousSerialTag, &header.PreviousSerial, 0))
+		bindParameter(previousSerialTag, &header.PreviousSerial, 0), bindParameter(tokenGrantsTag, &header.TokenKey.Grants, TokenGrants{}))
 }

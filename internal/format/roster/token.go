@@ -1,13 +1,49 @@
 package roster
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// TokenKey is the one RSA-2048 key with which the directory signs every member's
+// MaxTokenGrantCount is the largest number of directories.
+const MaxTokenGrantCount = 6
+
+// TokenKey is the one RSA-2048 key with which the monitor signs every member's
 // rate-limit tokens. The zero value means that the network has no tokens.
 type TokenKey struct {
 	Modulus [256]byte
-	// SealedPrime is a factor of Modulus, encrypted to the directory's transport key.
-	SealedPrime [32 + 128 + 16]byte
+	// SealedPrime is a factor of Modulus, encrypted to the transport key of the roster's directory.
+	SealedPrime SealedPrime
+	Grants      TokenGrants
+}
+
+// SealedPrime is an HPKE encapsulated key and ciphertext.
+type SealedPrime [32 + 128 + 16]byte
+
+// TokenGrants gives the other directories the private token key. It is an extension
+// field, which has no room for a SealedPrime each.
+type TokenGrants struct {
+	// WrappedPrime is the factor, encrypted with the wrapping key.
+	WrappedPrime [128 + 16]byte
+	// The first Count elements of Entries are in use.
+	Count   uint8
+	Entries [MaxTokenGrantCount]TokenGrant
+}
+
+// TokenGrant is the wrapping key, encrypted to the transport key of Member.
+type TokenGrant struct {
+	Member    Index
+	SealedKey [32 + 16 + 16]byte
+}
+
+// ListGrants returns the grants that are in use.
+func (key *TokenKey) ListGrants() []TokenGrant {
+	return key.Grants.Entries[:min(key.Grants.Count, MaxTokenGrantCount)]
+}
+
+// IsGrantedTo reports whether the key has a grant for member.
+func (key *TokenKey) IsGrantedTo(member Index) bool {
+	return slices.ContainsFunc(key.ListGrants(), func(grant TokenGrant) bool { return grant.Member == member })
 }
 
 // HasTokens reports whether the network has a token key and a directory to use it.
@@ -20,7 +56,7 @@ func (roster *Roster) GetTokenInterval() time.Duration {
 	return time.Duration(roster.activeCount) * time.Second / time.Duration(roster.GetTokenIssueRate())
 }
 
-// GetTokenIssueRate returns the tokens per second that the directory signs during a flood.
+// GetTokenIssueRate returns the tokens per second that the monitor signs during a flood.
 // More than twice the capacity would deliver no more, and would only raise a flooder's share.
 func (roster *Roster) GetTokenIssueRate() uint32 {
 	return min(roster.Parameters.TokenIssueRate, 2*roster.Parameters.MaxBroadcastRate)

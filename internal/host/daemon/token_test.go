@@ -22,7 +22,7 @@ func TestMemberThatIsNoRelaySendsWithABlindToken(t *testing.T) {
 	requireNoError(t, err)
 	strict := rostertest.SignUpdate(t, rostertest.NewNetwork(t, 4, nil).Operator, plain, func(header *roster.Header, members []roster.Member) []roster.Member {
 		members[0].IsDirectory, header.Parameters.TokenThresholdPercent = true, 0
-		header.TokenKey, err = rsatoken.DeriveKey([keys.Size]byte{}, members)
+		header.TokenKey, err = rsatoken.DeriveKey([keys.Size]byte{}, members, nil)
 		requireNoError(t, err)
 		return members
 	})

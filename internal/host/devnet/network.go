@@ -188,11 +188,9 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 	}
 	configs := buildConfigs(spec, endpoints, operator.Public())
 	limitHistory(&parameters, configs)
-	tokenKey, err := rsatoken.DeriveKey(drawSeed(), members)
-	if err != nil {
-		return err
-	}
-	signed, err := roster.Sign(operator, roster.Header{Serial: 1, Seed: drawSeed(), Parameters: parameters, TokenKey: tokenKey}, members)
+	tokenSeed, header := drawSeed(), roster.Header{Serial: 1, Seed: drawSeed(), Parameters: parameters}
+	// The directories are chosen from a roster, and the token key depends on them.
+	signed, err := roster.Sign(operator, header, members)
 	if err != nil {
 		return err
 	}
@@ -200,6 +198,12 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 		if spec.Directories, err = ChooseDirectories(signed, spec.DirectoryCount); err != nil {
 			return err
 		}
+	}
+	if header.TokenKey, err = rsatoken.DeriveKey(tokenSeed, members, spec.Directories); err != nil {
+		return err
+	}
+	if signed, err = roster.Sign(operator, header, members); err != nil {
+		return err
 	}
 	for index, seed := range memberSeeds {
 		if !endpoints[index].api.IsValid() { // It runs on another host.

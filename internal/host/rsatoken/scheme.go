@@ -24,7 +24,7 @@ const variant = blindrsa.SHA384PSSDeterministic
 
 // Scheme implements token.Scheme for one node.
 type Scheme struct {
-	// Transport opens the token key if this node is the directory.
+	// Transport opens the token key if this node is a directory.
 	Transport keys.TransportPrivate
 	// Logger is told if it does not.
 	Logger *slog.Logger

@@ -12,11 +12,12 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/host/rsatoken"
+	"treecast/internal/testutil/rostertest"
 )
 
 func newIssuer(t testing.TB) (*rsatoken.Scheme, *roster.TokenKey) {
 	directory := keys.NewMemberPrivate([keys.Size]byte{1})
-	key, err := rsatoken.DeriveKey([keys.Size]byte{2}, []roster.Member{{}, {Keys: directory.Public(), IsDirectory: true}})
+	key, err := rsatoken.DeriveKey([keys.Size]byte{2}, []roster.Member{{}, {Keys: directory.Public(), IsDirectory: true}}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -77,4 +78,26 @@ func BenchmarkToken(b *testing.B) {
 			issuer.Verify(key, spent, message.ID{})
 		}
 	})
+}
+
+func TestOnlyDirectoriesCanIssueWithTheRostersKey(t *testing.T) {
+	network := rostertest.NewNetwork(t, 8, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true })
+	key := &rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		var err error
+		if header.TokenKey, err = rsatoken.DeriveKey([keys.Size]byte{2}, members, []roster.Index{1, 2, 3, 4, 5, 6}); err != nil {
+			t.Fatal(err)
+		}
+		return members
+	}).TokenKey
+	for member, private := range network.Keys {
+		scheme := &rsatoken.Scheme{Transport: private.Transport, Logger: slog.New(slog.DiscardHandler)}
+		blinded, unblind, err := scheme.Blind(key, rand.Reader)
+		if err != nil {
+			t.Fatal(err)
+		}
+		signatures := signBatch(scheme, key, &blinded)
+		if hasIssued := signatures != nil && unblind(signatures) != nil; hasIssued != (member < 7) {
+			t.Errorf("member %d has issued tokens: %t; expected that of the first 7", member, hasIssued)
+		}
+	}
 }

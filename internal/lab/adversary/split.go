@@ -42,6 +42,8 @@ type splitDirectory struct {
 	config   node.Config
 	duties   *schedule.Schedule
 	isSilent bool
+	// credential is the latest checkpoint that has named this directory as the monitor.
+	credential availability.Credential
 }
 
 func (directory *splitDirectory) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
@@ -58,6 +60,9 @@ func (directory *splitDirectory) Tick(now clock.Local) {
 	if directory.isSilent = directory.isSilent || status.HasBitmap && directory.adversary.hasStarted(directory.config.Self, now); !directory.isSilent {
 		return
 	}
+	if head := status.Chain.HeadCheckpoint; head != nil && head.Monitor == directory.config.Self {
+		directory.credential = availability.NewCredential(head)
+	}
 	round := directory.duties.GetRound(status.Time.Network.Add(signingLead))
 	// Two bitmaps of one second would prove the directory corrupt.
 	getSecond := func(round uint64) clock.Network {
@@ -71,6 +76,7 @@ func (directory *splitDirectory) Tick(now clock.Local) {
 func (directory *splitDirectory) signBitmap(round uint64, offline schedule.Absence) []byte {
 	members := directory.config.Roster
 	findings := availability.Findings{IssuedAt: directory.duties.GetRoundStart(round).Add(-availability.ActivationDelay), HopSuccess: splitHopSuccess}
+	findings.Credential = directory.credential
 	for member := range roster.Index(members.MemberCount()) {
 		if offline.Contains(member) {
 			findings.Absent = append(findings.Absent, member)

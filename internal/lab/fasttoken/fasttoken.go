@@ -22,7 +22,13 @@ var _ token.Scheme = Scheme{}
 const signatureSize = 8
 
 // NewKey returns the token key with this serial.
-func NewKey(serial uint8) roster.TokenKey { return roster.TokenKey{Modulus: [256]byte{0x80, serial}} }
+func NewKey(serial uint8, grantees ...roster.Index) roster.TokenKey {
+	key := roster.TokenKey{Modulus: [256]byte{0x80, serial}, Grants: roster.TokenGrants{Count: uint8(len(grantees))}}
+	for index, member := range grantees {
+		key.Grants.Entries[index].Member = member
+	}
+	return key
+}
 
 // NewStock returns count tokens that follow from seed.
 func NewStock(key *roster.TokenKey, seed [32]byte, count int) []token.Unspent {

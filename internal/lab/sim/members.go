@@ -43,7 +43,7 @@ func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster,
 		}
 		members[index] = member
 	}
-	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters, TokenKey: fasttoken.NewKey(0)}
+	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters, TokenKey: fasttoken.NewKey(0, plan.Directories...)}
 	operator := deriveOperatorKey(plan)
 	sign := func() (*roster.Roster, error) {
 		signed, err := roster.Sign(operator, header, members)

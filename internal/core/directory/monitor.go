@@ -1,0 +1,119 @@
+package directory
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+)
+
+// A change of the monitor pauses the measurements for several seconds. So the preferred one, once it has failed as the
+// monitor, must be eligible for monitorReturnDelay without interruption. That doubles with each failure, up to maxMonitorFailureCount.
+const (
+	monitorReturnDelay     = 30 * time.Second
+	maxMonitorFailureCount = 6
+)
+
+// leaderTransferInterval bounds the share of the time in which unanswered transfers, of quorumTimeout each, block proposals.
+const leaderTransferInterval = 30 * time.Second
+
+// candidacy is a directory's record for the election of the monitor.
+type candidacy struct {
+	// IneligibleAt is the latest steadyClock.Now at which it was down or faulty, and FailedAt the latest at which that ended its time as the monitor.
+	IneligibleAt, FailedAt clock.Network
+	FailureCount           uint8
+}
+
+// monitorPriority is in ascending order.
+type monitorPriority int
+
+const (
+	priorityIneligible monitorPriority = iota
+	priorityEligible
+	priorityIncumbent
+	priorityPreferred
+)
+
+// isEligible takes two votes for a fault, so one corrupt directory cannot move the monitor.
+func (s *state) isEligible(signer int) bool {
+	return s.isRecent(&s.reporters[signer]) && getSecondHighest(s.reporters, func(voter *reporter) int64 {
+		if !s.isRecent(voter) {
+			return 0
+		}
+		return int64(voter.Report.FaultyMonitors >> signer & 1)
+	}) == 0
+}
+
+func (s *state) getMonitorPriority(signer int, directory chain.Directory) monitorPriority {
+	known := &s.reporters[signer]
+	record := known.Candidacy
+	switch {
+	case !s.isEligible(signer):
+		return priorityIneligible
+	case known.Report == report{} && directory.Member != s.header.Monitor:
+		return priorityIneligible // At the start of an epoch, a directory without a report can only remain the monitor.
+	case s.parameters.HasPreferredMonitor && directory.Member == s.parameters.PreferredMonitor &&
+		(record.FailureCount == 0 || s.steady.Now.Sub(record.IneligibleAt) >= monitorReturnDelay<<(record.FailureCount-1)):
+		return priorityPreferred
+	case directory.Member == s.header.Monitor:
+		return priorityIncumbent
+	}
+	return priorityEligible
+}
+
+// electMonitor sets header.Monitor. Among equal priorities it takes the directory whose last failure is the oldest.
+func (s *state) electMonitor(directories []chain.Directory) {
+	elected, electedPriority := noSigner, priorityIneligible
+	for signer, directory := range directories {
+		record := &s.reporters[signer].Candidacy
+		switch priority := s.getMonitorPriority(signer, directory); {
+		case priority == priorityIneligible:
+			record.IneligibleAt = s.steady.Now
+		case priority > electedPriority, priority == electedPriority && record.FailedAt < s.reporters[elected].Candidacy.FailedAt:
+			elected, electedPriority = signer, priority
+		}
+	}
+	if elected == noSigner {
+		return
+	}
+	if previous := findSigner(directories, s.header.Monitor); previous != noSigner && !s.isEligible(previous) {
+		record := &s.reporters[previous].Candidacy
+		record.FailedAt, record.FailureCount = s.steady.Now, min(record.FailureCount+1, maxMonitorFailureCount)
+	}
+	s.header.Monitor = directories[elected].Member
+}
+
+func (g *group) getFaultyMonitors() (faultyMonitors uint8) {
+	for signer, directory := range g.directories {
+		if g.IsFaultyMonitor(g.now, directory.Member) {
+			faultyMonitors |= 1 << signer
+		}
+	}
+	return faultyMonitors
+}
+
+// canPropose is false during a transfer of the leadership, in which raft drops proposals.
+func (g *group) canPropose() bool {
+	return g.isLeader() && g.node.BasicStatus().LeadTransferee == raft.None
+}
+
+// transferLeadershipIfMonitor keeps the monitor's load out of the path of every checkpoint.
+// A follower that is slow is not needed for the quorum.
+func (g *group) transferLeadershipIfMonitor() {
+	lead, header := &g.leadership, &g.sequencer.state.header
+	if !g.isLeader() || header.Monitor != g.Inbox.Self || lead.sealIndex == 0 || g.appliedIndex < lead.sealIndex || g.now.Local < lead.nextTransferAt {
+		return
+	}
+	for range g.directories {
+		lead.transferOffset++
+		signer := (g.signer + lead.transferOffset) % len(g.directories)
+		received, wasSuspected := &g.reports[signer], signer == g.election.suspect && g.election.suspectedUntil != 0
+		if signer != g.signer && !wasSuspected && g.now.Local < received.expiresAt && received.Report.AppliedHeight+liveHeightCount >= header.Height {
+			lead.nextTransferAt = g.now.Local.Add(leaderTransferInterval)
+			g.callRaft(func() error { g.node.TransferLeader(getRaftID(signer)); return nil })
+			return
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package monitor
+
+import (
+	"math"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+)
+
+// updateCredential reports whether this node has a credential with which its next bitmap counts. It keeps one
+// for as long as it can, because a new one enlarges the delta on every link.
+func (monitor *Monitor) updateCredential(now clock.Network) bool {
+	head, newest := monitor.GetHead(), monitor.Availability.GetNewest(now)
+	if head != nil && head.Monitor == monitor.Availability.Self &&
+		(head.Epoch != monitor.credential.Header.Epoch || monitor.credential.IsSupersededBy(newest)) {
+		monitor.credential = availability.NewCredential(head)
+	}
+	return monitor.credential.Header.Epoch > 0 && !monitor.credential.IsSupersededBy(newest)
+}
+
+// inheritFindings continues from the newest bitmap if another directory or an earlier process has signed it.
+func (monitor *Monitor) inheritFindings(now clock.Instant) {
+	previous := monitor.Availability.GetNewest(now.Network)
+	if previous == nil || previous == monitor.inherited || monitor.hasIssued && previous.Signer() == monitor.Availability.Self {
+		return
+	}
+	if monitor.inherited = previous; previous.IsCurrent(now.Network) {
+		// Without measurements, the first bitmaps would shrink every node's bursts.
+		lossShare := 1 - float64(previous.HopSuccess())/math.MaxUint8
+		average := hopAverage{updatedAt: now.Local, hopCount: minRecentHopCount, lossCount: lossShare * minRecentHopCount}
+		monitor.hops = hopEstimator{average, average}
+		monitor.polledHops = monitor.hops
+	}
+}
+
+// inheritExclusion takes a relay that is online. A bitmap does not say which of its absent relays were offline.
+func (monitor *Monitor) inheritExclusion(now clock.Local, relay roster.Index) {
+	if record := &monitor.standings[relay]; !record.isExcluded && monitor.inherited.Absence().Contains(relay) && monitor.inherited.ExcludedCount() > 0 {
+		record.isExcluded, record.isListed, record.changedAt, record.score = true, true, now, exclusionScore/2
+	}
+}
