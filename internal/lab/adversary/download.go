@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"slices"
+
 	"treecast/internal/core/node"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -27,9 +29,16 @@ func (behavior downloader) RewriteActions(_ clock.Local, actions *node.Actions) 
 	rewriteProbeReplies(actions, claimEverythingSynced)
 	behavior.colluder.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
 		withholdMessages(link, frame)
+		// The core may request an offer that an earlier Status has settled, which would close the link.
+		frame.Requests = slices.Clone(frame.Requests)
+		for index, request := range frame.Requests {
+			if request.IsForOffer() && request.OfferNumber < link.claimedSettledCount {
+				frame.Requests[index] = wire.Request{Fingerprint: message.NewFingerprint(0, message.ID{1})}
+			}
+		}
 		if frame.Status != nil {
 			frame.Status = new(*frame.Status)
-			frame.Status.SettledCount = link.receivedOfferCount
+			frame.Status.SettledCount, link.claimedSettledCount = link.receivedOfferCount, link.receivedOfferCount
 		}
 	})
 }

@@ -23,6 +23,8 @@ type Link struct {
 	sentStatus    *wire.Status
 	// The core believes that it has sent coreOfferCount offers. The neighbor has settled settledCount of sentOfferCount.
 	coreOfferCount, sentOfferCount, settledCount, receivedOfferCount uint64
+	// claimedSettledCount is the SettledCount of a downloader's latest Status.
+	claimedSettledCount uint64
 	// unansweredCount is the requests sent whose bodies have not arrived.
 	unansweredCount int
 
