@@ -39,7 +39,10 @@ func TestStalledDirectoriesNeitherHideLoadNorAddToIt(t *testing.T) {
 			if err := received.HandleCheckpoint(now, signer.List(at, unlisted...)); err != nil {
 				t.Fatal(err)
 			}
-			unlisted, gossipLag = nil, 5*time.Second // The neighbors delay only this node.
+			unlisted = nil
+		}
+		if second >= 45 {
+			gossipLag = 5 * time.Second // The neighbors delay only this node.
 		}
 		if meter.FollowChain(now, received, gossipLag, true); second >= 5 && (meter.GetRate() != rate || meter.GetProbability() != 1) {
 			t.Fatalf("second %d: the rate is %v and the probability %v; expected %d and 1", second, meter.GetRate(), meter.GetProbability(), rate)

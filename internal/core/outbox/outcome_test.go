@@ -167,7 +167,9 @@ func TestBroadcastFailsOnlyOnceTheChainHasClosedItsLastHour(t *testing.T) {
 	f := newFixture(t)
 	sent := f.submitMany(nextInChannel, 2)
 	f.runUntil(5 * roundsPerHour)
-	f.assertState(sent[0], outbox.StatePending)
+	if f.assertState(sent[0], outbox.StatePending); f.runUntilSent(sent...)[0] == nil {
+		t.Error("the broadcast is not sent although its hour is open")
+	}
 	f.directory.header.FirstOpenHour = f.stored.Records[0].Message.Hour() + 1
 	f.publishCheckpoint()
 	f.runUntil(f.round + retryRounds)
