@@ -48,6 +48,12 @@ func (tracker *Tracker) IsFaultyMonitor(now clock.Instant, member roster.Index) 
 			!tracker.GetNewest(now.Network).IsCurrent(now.Network)
 }
 
+// IsSigningBitmaps reports whether member has signed the newest bitmap, and its next one is not overdue.
+func (tracker *Tracker) IsSigningBitmaps(now clock.Instant, member roster.Index) bool {
+	newest := tracker.GetNewest(now.Network)
+	return newest != nil && newest.Signer() == member && newest.Serial()+overdueSeconds > getSecond(now.Network)
+}
+
 func hasMember(term chain.Term, member roster.Index) bool {
 	return slices.ContainsFunc(term.Directories, func(directory chain.Directory) bool { return directory.Member == member })
 }

@@ -27,6 +27,8 @@ const (
 	// lifetimeSeconds, because the relays that dropped will probably go on.
 	currentSeconds  = 20
 	lifetimeSeconds = 24 * 60 * 60
+	// overdueSeconds covers the interval between two bitmaps, and the time in which one spreads.
+	overdueSeconds = 4
 	// maxLeadSeconds is how far the monitor's clock may be ahead.
 	maxLeadSeconds = 2
 	// maxHeldCount bounds what a corrupt directory can make a node store. An honest one needs

@@ -155,10 +155,11 @@ func (c *cluster) startHost(h *host) {
 		UploadMbitPerSecond: c.uploadMbitPerSecond,
 		Inbox:               inbox.New(inbox.Config{Roster: c.Roster, Self: h.self, Log: h.log, Counters: &counter.Set{}}),
 		Storage:             h.storage, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Output: &wire.Output{},
-		GetFloodReport:  func() wire.FloodReport { return 0 },
-		IsFaultyMonitor: func(clock.Instant, roster.Index) bool { return false },
-		SetPeers:        func(peers []roster.Index) { h.peers = peers },
-		Send:            func(peer roster.Index, payload []byte) bool { return c.sendMessage(h, c.hosts[peer], payload) },
+		GetFloodReport:   func() wire.FloodReport { return 0 },
+		IsSigningBitmaps: func(clock.Instant, roster.Index) bool { return false },
+		IsFaultyMonitor:  func(clock.Instant, roster.Index) bool { return false },
+		SetPeers:         func(peers []roster.Index) { h.peers = peers },
+		Send:             func(peer roster.Index, payload []byte) bool { return c.sendMessage(h, c.hosts[peer], payload) },
 	})
 }
 

@@ -63,6 +63,8 @@ type Config struct {
 	GetFloodReport func() wire.FloodReport
 	// IsFaultyMonitor reports whether this node votes against member as the monitor.
 	IsFaultyMonitor func(now clock.Instant, member roster.Index) bool
+	// IsSigningBitmaps reports whether this node has just had a bitmap of member.
+	IsSigningBitmaps func(now clock.Instant, member roster.Index) bool
 	// SetPeers names the members to keep links with. Send returns false if peer has none.
 	SetPeers func(peers []roster.Index)
 	Send     func(peer roster.Index, payload []byte) bool

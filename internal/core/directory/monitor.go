@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
 )
 
 // A change of the monitor pauses the measurements for several seconds. So the preferred one, once it has failed as the
@@ -36,14 +37,19 @@ const (
 	priorityPreferred
 )
 
-// isEligible takes two votes for a fault, so one corrupt directory cannot move the monitor.
+// isEligible keeps a corrupt directory from replacing a working monitor: by its own vote or, as the leader, by omitting that one's reports.
 func (s *state) isEligible(signer int) bool {
-	return s.isRecent(&s.reporters[signer]) && getSecondHighest(s.reporters, func(voter *reporter) int64 {
+	return (s.isRecent(&s.reporters[signer]) || s.hasTwoVotes(signer, func(vote *report) uint8 { return vote.BitmapSigners })) &&
+		!s.hasTwoVotes(signer, func(vote *report) uint8 { return vote.FaultyMonitors })
+}
+
+func (s *state) hasTwoVotes(signer int, getMask func(*report) uint8) bool {
+	return getSecondHighest(s.reporters, func(voter *reporter) int64 {
 		if !s.isRecent(voter) {
 			return 0
 		}
-		return int64(voter.Report.FaultyMonitors >> signer & 1)
-	}) == 0
+		return int64(getMask(&voter.Report) >> signer & 1)
+	}) > 0
 }
 
 func (s *state) getMonitorPriority(signer int, directory chain.Directory) monitorPriority {
@@ -85,13 +91,13 @@ func (s *state) electMonitor(directories []chain.Directory) {
 	s.header.Monitor = directories[elected].Member
 }
 
-func (g *group) getFaultyMonitors() (faultyMonitors uint8) {
+func (g *group) buildDirectoryMask(isSet func(clock.Instant, roster.Index) bool) (mask uint8) {
 	for signer, directory := range g.directories {
-		if g.IsFaultyMonitor(g.now, directory.Member) {
-			faultyMonitors |= 1 << signer
+		if isSet(g.now, directory.Member) {
+			mask |= 1 << signer
 		}
 	}
-	return faultyMonitors
+	return mask
 }
 
 // canPropose is false during a transfer of the leadership, in which raft drops proposals.

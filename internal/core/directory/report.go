@@ -50,8 +50,8 @@ type report struct {
 	ProvenHeight  chain.Height
 	IsSaturated   bool
 	Parameters    parameters
-	// FaultyMonitors has bit i set if the directory at index i should not be the monitor.
-	FaultyMonitors uint8
+	// FaultyMonitors has bit i set if the directory at index i should not be the monitor, and BitmapSigners if its bitmaps arrive.
+	FaultyMonitors, BitmapSigners uint8
 }
 
 func (newer *report) isAfter(older *report) bool {

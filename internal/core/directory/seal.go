@@ -62,7 +62,7 @@ func (g *group) sendReport(receiver int) {
 		Signer: uint8(g.signer),
 		Report: report{
 			g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil || g.backlog.isSaturated(),
-			getParameters(g.Inbox.Roster), g.getFaultyMonitors(),
+			getParameters(g.Inbox.Roster), g.buildDirectoryMask(g.IsFaultyMonitor), g.buildDirectoryMask(g.IsSigningBitmaps),
 		},
 	}
 	signed.Signature = chain.Sign(g.key, signed.getSignatureInput(g.network, g.epoch))

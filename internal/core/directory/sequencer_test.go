@@ -225,6 +225,19 @@ func TestTwoVotesReplaceTheMonitor(t *testing.T) {
 	}
 }
 
+func TestLeaderCannotReplaceAWorkingMonitorByOmittingItsReports(t *testing.T) {
+	f := newFixture(t, 4)
+	for expected, bitmapSigners := range []uint8{1, 0} {
+		f.template.BitmapSigners = bitmapSigners
+		for range 5 {
+			f.applySeal(f.signReports(time.Second)[1:]...)
+		}
+		if monitor := f.state.header.Monitor; int(monitor) != expected {
+			t.Errorf("with the bitmap signers %04b, the monitor is %d; expected %d", bitmapSigners, monitor, expected)
+		}
+	}
+}
+
 func TestFloorFollowsSizeAndDuration(t *testing.T) {
 	f := newFixture(t, 1)
 	channel := f.newChannel()

@@ -12,8 +12,8 @@ import (
 func (node *Node) createDirectory(config Config, random *rand.Rand) {
 	node.directory = directory.New(directory.Config{
 		Inbox: node.inbox, Storage: config.DirectoryStorage, Random: random, Output: &node.output, GetFloodReport: node.getFloodReport,
-		IsFaultyMonitor: node.availability.IsFaultyMonitor,
-		SetPeers:        node.gossip.SetDirectoryPeers, Send: node.sendToDirectory, UploadMbitPerSecond: config.UploadMbitPerSecond,
+		IsFaultyMonitor: node.availability.IsFaultyMonitor, IsSigningBitmaps: node.availability.IsSigningBitmaps,
+		SetPeers: node.gossip.SetDirectoryPeers, Send: node.sendToDirectory, UploadMbitPerSecond: config.UploadMbitPerSecond,
 	})
 }
 
