@@ -100,8 +100,10 @@ type broadcast struct {
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
 	acceptedAtNetworkTime             clock.Network
-	// effectiveAt is when the chain made the broadcast accepted, or 0 if that is not recorded.
+	// effectiveAt is when the chain made the broadcast accepted while its sender was stopped or had a failing disk, or 0.
 	effectiveAt time.Duration
+	// isReportedBelowFloor: the report came a whole history later, so the peers that were away meanwhile have a gap.
+	isReportedBelowFloor bool
 	// rejectedAt is the time of a refusal or a failure.
 	rejectedAt time.Duration
 	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.

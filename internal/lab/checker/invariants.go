@@ -57,13 +57,19 @@ func (checker *Checker) checkInvariants(report *Report, reaches []reach) {
 	}
 	index := checker.checkListings(report)
 	for number, placed := range index.placements {
-		if placed.replicatedBy != nil {
-			checker.broadcasts[number].effectiveAt = placed.replicatedAt + effectDelay
-		}
+		checker.dateDecision(number, placed.replicatedAt)
 	}
 	checker.checkReplication(report, index.placements)
 	checker.checkOutcomes(report, index.placements, reaches)
 	checker.checkProgress(report, index)
+}
+
+// dateDecision sets effectiveAt and isReportedBelowFloor if the sender could not report an acceptance when the chain decided it.
+func (checker *Checker) dateDecision(number int, replicatedAt time.Duration) {
+	record := &checker.broadcasts[number]
+	if wait := (interval{replicatedAt, record.acceptedAt}); wait.from < wait.until && slices.ContainsFunc(checker.getSender(number).hindrances, wait.overlaps) {
+		record.effectiveAt, record.isReportedBelowFloor = replicatedAt+effectDelay, wait.until-wait.from > checker.plan.Parameters.GetHistoryDuration()
+	}
 }
 
 // checkReplication checks the first half of invariant 4.

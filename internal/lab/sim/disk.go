@@ -61,7 +61,7 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 	case state == scenario.DiskRolledBack && disk.backup.log != nil:
 		disk.log, disk.outbox, disk.rosters = disk.backup.log, disk.backup.outbox, disk.backup.rosters
 		disk.log.RollBack(disk.backup.state)
-		disk.directory = disk.backup.directory.Clone()
+		disk.directory, peer.rollbackEpoch = disk.backup.directory.Clone(), peer.simulation.operator.epoch
 	case state.LosesData() || disk.log == nil:
 		disk.log, disk.outbox = peer.simulation.catalog.NewLog(message.Salt(peer.random.Uint64())), outbox.Snapshot{}
 		disk.rosters = []*roster.Roster{peer.simulation.roster}

@@ -136,13 +136,14 @@ func (operator *operator) publishEpoch(now time.Duration, relays []*peer) {
 }
 
 // needsRepair reports whether too many of the reachable directories have lost their key or stopped for a quorum.
-// A chain that merely stands still counts only under a corrupt directory, so that a new epoch hides no bug.
+// A chain that merely stands still counts only under a corrupt directory or after several rollbacks, so that a new epoch hides no bug.
 func (operator *operator) needsRepair(reachable []*peer) bool {
 	term, failedCount := operator.epoch.GetTerm(), 0
-	hasCorruptDirectory := operator.epoch.Number() == 1 && operator.simulation.plan.Adversary.DirectoryBehavior != ""
+	rolledBack := slices.DeleteFunc(slices.Clone(reachable), func(directory *peer) bool { return directory.rollbackEpoch != operator.epoch })
+	mayStall := len(rolledBack) > 1 || operator.epoch.Number() == 1 && operator.simulation.plan.Adversary.DirectoryBehavior != ""
 	for _, directory := range reachable {
 		status := directory.getStatus()
-		if hasCorruptDirectory && status.Chain.OldestPooledAge > maxVerdictDelay {
+		if mayStall && status.Chain.OldestPooledAge > maxVerdictDelay {
 			return true
 		}
 		if directory.disk.directory.GetKey() == nil || status.Directory.Problem != nil && directory.readErrorCount == 0 {
@@ -239,6 +240,9 @@ func (operator *operator) findBase(now time.Duration, relays []*peer) (chain.Hea
 			base = checkpoint.Header
 		}
 	}
+	// Rolled-back directories can claim the index of another branch. The operator then repeats the command with --rebuild-index.
+	hasIndexFailed := len(operator.checkpoints) == 0 &&
+		slices.ContainsFunc(operator.simulation.directories, func(member roster.Index) bool { return operator.simulation.peers[member].rollbackEpoch != nil })
 	hasIndex := func(status node.Status) bool {
 		return status.Directory.IsAppointed && status.Directory.Index.First <= base.IndexStart && status.Directory.Index.End >= base.Listed.End
 	}
@@ -248,7 +252,7 @@ func (operator *operator) findBase(now time.Duration, relays []*peer) (chain.Hea
 			operator.simulation.peers[index].hasLostHistory = false
 		}
 		return base.WithoutHistory(operator.getNetworkTime(now)), chain.IndexFromFloor
-	case base.Listed.End > base.IndexStart && !slices.ContainsFunc(statuses, hasIndex):
+	case base.Listed.End > base.IndexStart && (hasIndexFailed || !slices.ContainsFunc(statuses, hasIndex)):
 		return base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
 	return base, chain.IndexInherited

@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/node"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/checker"
@@ -68,7 +69,9 @@ type peer struct {
 	// isDirectory: some planned epoch appoints the peer.
 	isDirectory bool
 	// hasLostHistory: the peer has lost data since the operator last discarded the history.
-	hasLostHistory      bool
+	hasLostHistory bool
+	// rollbackEpoch was the newest at the latest rollback of the disk, or is nil.
+	rollbackEpoch       *chain.Epoch
 	observedCheckpoints []observedCheckpoint
 
 	// unreportedStep is how far the wall clock has moved against the process's time without its knowledge.
