@@ -29,8 +29,8 @@ type Client struct {
 
 // New returns a client for the API at baseURL, such as "http://127.0.0.1:7401".
 // A third party that saw a submission would know its sender. So the client ignores proxy
-// settings and redirects, and always uses TLS. For an http URL, the other end must know token,
-// which must be the node's api_token. For an https URL, it needs a valid certificate.
+// settings and redirects, and always uses TLS. For an http URL, the other end must be the node
+// whose api_token or named token is token. For an https URL, it needs a valid certificate.
 func New(baseURL, token string) *Client {
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true}
 	client := &Client{

@@ -20,6 +20,8 @@ const (
 	CodeUnknownCursor    ErrorCode = "unknown_cursor"
 	CodePayloadTooLarge  ErrorCode = "payload_too_large"
 	CodeBusy             ErrorCode = "busy"
+	// CodeMissingScope: the named token may not make this request.
+	CodeMissingScope ErrorCode = "missing_scope"
 	// CodeChannelChanged: the channel that had Submission.ExpectedTag is closed.
 	CodeChannelChanged ErrorCode = "channel_changed"
 	// CodeSubmissionExpired: no request with this Submission.IdempotencyStamp was stored, and none will be.

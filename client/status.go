@@ -42,7 +42,9 @@ type Status struct {
 	// AdmissionProbability the share of submissions admitted at that load.
 	BroadcastRate        float64 `json:"broadcast_rate"`
 	AdmissionProbability float64 `json:"admission_probability"`
-	PendingCount         int     `json:"pending_count"`
+	// PendingCount is always 0 for a named token, and Scopes is nil for the api_token.
+	PendingCount int     `json:"pending_count"`
+	Scopes       []Scope `json:"scopes,omitempty"`
 
 	// Chain is zero while the desk is joining.
 	Chain ChainStatus `json:"chain,omitzero"`

@@ -169,6 +169,10 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 	} {
 		api.checkResponse(ctx, requestLine, "", 200)
 	}
+	api.checkResponse(ctx, "POST /v1/tokens?name=a&scope=read,send", "", 201)
+	for _, requestLine := range []string{"GET /v1/tokens", "DELETE /v1/token-channels", "DELETE /v1/tokens/a"} {
+		api.checkResponse(ctx, requestLine, "", 200)
+	}
 	var code client.Credential
 	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/login-codes", "", 201), &code))
 	api.token = code.Token

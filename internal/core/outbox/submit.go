@@ -27,7 +27,7 @@ const (
 // Submit signs a submission and stages it for the next write. A repeated
 // idempotency key returns the earlier broadcast, even while the node is busy.
 func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt, error) {
-	if err := submission.validate(); err != nil {
+	if err := submission.Validate(); err != nil {
 		return Receipt{}, err
 	}
 	var sealer receiptCipher
@@ -92,13 +92,14 @@ func (outbox *Outbox) buildRecord(now clock.Network, channel Channel, submission
 	return record, nil
 }
 
-func (submission Submission) validate() error {
+// Validate returns why no outbox takes submission, or nil.
+func (submission Submission) Validate() error {
 	switch {
 	case len(submission.Payload) > message.MaxPayloadSize:
 		return fmt.Errorf("%w: %d bytes; the limit is %d", ErrPayloadTooLarge, len(submission.Payload), message.MaxPayloadSize)
 	case len(submission.Payload) == 0:
 		return fmt.Errorf("%w: the payload is empty", ErrInvalidSubmission)
-	case len(submission.Channel) > MaxChannelNameSize:
+	case len(submission.Channel) > MaxChannelNameSize && !submission.IsChannelEncrypted:
 		return fmt.Errorf("%w: the channel name has %d bytes; the limit is %d", ErrInvalidSubmission, len(submission.Channel), MaxChannelNameSize)
 	case !utf8.ValidString(submission.Channel), submission.Channel == ".", submission.Channel == "..":
 		// Such a name could not be listed as JSON, or closed by its URL.

@@ -38,6 +38,8 @@ type Submission struct {
 	IsLast bool
 	// IsNewChannel refuses the submission with ErrChannelExists if Channel is in use.
 	IsNewChannel bool
+	// IsChannelEncrypted: Channel is the ciphertext of a valid name, and may exceed MaxChannelNameSize.
+	IsChannelEncrypted bool
 	// IdempotencyKey, if not empty, makes a repeated submission return the first
 	// one's Receipt.
 	IdempotencyKey string

@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,11 +14,14 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/apitls"
 	"treecast/internal/host/envelope"
 )
 
@@ -27,14 +32,8 @@ const (
 	maxLoginCount = 256
 )
 
-// accessLevel is what a request has proved, or what a route requires.
-type accessLevel int
-
-const (
-	accessPublic accessLevel = iota
-	accessSession
-	accessAPIToken
-)
+var errUnauthorized = newError(client.CodeUnauthorized,
+	"expected the header \"Authorization: Bearer TOKEN\" with this node's api_token, or a named token that is not revoked")
 
 // checkRequestSource refuses what a page of another origin makes a browser send.
 // After DNS rebinding that page is same-origin, but its Host is not loopback.
@@ -60,24 +59,35 @@ func getBearerToken(request *http.Request) string {
 	return ""
 }
 
-// authenticator lets a browser in without the API token. The holder of that token
+// authenticator identifies the caller of each request. A browser gets no API token: a token's holder
 // creates a single-use login code, which the page exchanges for a session token.
-// A session token is "EXPIRY.ID.MAC". It is valid while sessions has its ID, and
-// until the API token changes.
+// A session token is "EXPIRY.ID.MAC", or "EXPIRY.ID-GRANT.MAC" for a named token. It is valid
+// while sessions has its ID and tokens has that token, and until the api_token changes.
 type authenticator struct {
 	tokenDigest [sha256.Size]byte
+	tokens      *tokenTable
 	sessions    *sessionTable
+	grantCipher cipher.AEAD
 
 	mutex sync.Mutex
-	// expiryByCodeID holds the unused login codes.
-	expiryByCodeID map[string]time.Time
+	// unusedCodes holds the login codes by their ID.
+	unusedCodes map[string]loginCode
+}
+
+type loginCode struct {
+	expiry  time.Time
+	creator caller
 }
 
 func newAuthenticator(apiToken, sessionDirectory string) *authenticator {
-	return &authenticator{
+	auth := &authenticator{
 		tokenDigest: sha256.Sum256([]byte(apiToken)),
-		sessions:    newSessionTable(sessionDirectory), expiryByCodeID: map[string]time.Time{},
+		tokens:      &tokenTable{directory: filepath.Join(sessionDirectory, tokenDirectoryName), prefix: apitls.GetTokenPrefix(apiToken)},
+		sessions:    newSessionTable(sessionDirectory), unusedCodes: map[string]loginCode{},
 	}
+	block, _ := aes.NewCipher(computeMAC(auth.tokenDigest[:], "grant", "")) // All sizes are valid constants.
+	auth.grantCipher, _ = cipher.NewGCMWithRandomNonce(block)
+	return auth
 }
 
 // computeCodeID returns the ID of a login code, which is also that of its session.
@@ -86,61 +96,110 @@ func computeCodeID(code string) string {
 	return hex.EncodeToString(digest[:16])
 }
 
-// getAccessLevel compares digests, so that timing reveals not even the token's length.
-func (auth *authenticator) getAccessLevel(token string) (accessLevel, error) {
-	if digest := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(digest[:], auth.tokenDigest[:]) == 1 {
-		return accessAPIToken, nil
+// identifyCaller compares digests, so that timing reveals not even the token's length.
+func (auth *authenticator) identifyCaller(token string) (caller, error) {
+	digest := sha256.Sum256([]byte(token))
+	if subtle.ConstantTimeCompare(digest[:], auth.tokenDigest[:]) == 1 {
+		return caller{}, nil
 	}
-	claimed := parseSession(token)
+	if strings.HasPrefix(token, auth.tokens.prefix) {
+		return auth.findNamedCaller(digest, caller{namespace: deriveNamespaceKey(token)})
+	}
+	claimed := parseClaims(token)
 	if !hmac.Equal([]byte(token), []byte(auth.signSession(claimed))) {
-		return accessPublic, nil
+		return caller{}, errUnauthorized
 	}
-	if isValid, err := auth.sessions.isValid(claimed); !isValid {
-		return accessPublic, err
+	if isValid, err := auth.sessions.isValid(claimed.session); !isValid {
+		return caller{}, cmp.Or[error](err, errUnauthorized)
 	}
-	return accessSession, nil
+	if claimed.grant == "" {
+		return caller{isSession: true}, nil
+	}
+	sealed, _ := hex.DecodeString(claimed.grant) // Open fails for a partial result.
+	grant, err := auth.grantCipher.Open(nil, nil, sealed, nil)
+	if err != nil {
+		return caller{}, errUnauthorized
+	}
+	return auth.findNamedCaller([sha256.Size]byte(grant), caller{namespace: grant[sha256.Size:], isSession: true})
 }
 
-// checkAccess returns an error unless the request's token has at least the level required.
-func (auth *authenticator) checkAccess(request *http.Request, required accessLevel) error {
-	level, err := auth.getAccessLevel(getBearerToken(request))
-	if level >= required {
-		return nil
+// findNamedCaller completes named with the token that has digest.
+func (auth *authenticator) findNamedCaller(digest [sha256.Size]byte, named caller) (_ caller, err error) {
+	if named.token, err = auth.tokens.findByDigest(digest); named.token == nil {
+		return caller{}, cmp.Or[error](err, errUnauthorized)
 	}
-	return cmp.Or[error](err, newError(client.CodeUnauthorized, "expected the header \"Authorization: Bearer TOKEN\" with this node's api_token"))
+	return named, nil
 }
 
-func (auth *authenticator) signSession(signed session) string {
-	claims := signed.String() + "."
-	mac := hmac.New(sha256.New, auth.tokenDigest[:])
-	mac.Write([]byte("treecast session " + claims))
-	return claims + hex.EncodeToString(mac.Sum(nil))
+// authorizeRequest returns the request's caller, or an error unless it meets rule, which is not accessPublic.
+func (auth *authenticator) authorizeRequest(request *http.Request, rule accessRule) (caller, error) {
+	identified, err := auth.identifyCaller(getBearerToken(request))
+	if err != nil {
+		return caller{}, err
+	}
+	return identified, identified.checkRule(rule)
 }
 
-func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {
+// checkAccess repeats the authorization during a long response.
+func (auth *authenticator) checkAccess(request *http.Request, rule accessRule) error {
+	_, err := auth.authorizeRequest(request, rule)
+	return err
+}
+
+// sessionClaims is a session token without its MAC.
+type sessionClaims struct {
+	session
+	// grant is a named token's digest and namespaceKey, encrypted. Only the browser keeps it, so
+	// the node's files do not show whose session this is. It is empty for the api_token.
+	grant string
+}
+
+func parseClaims(text string) sessionClaims {
+	claims := sessionClaims{session: parseSession(text)}
+	claims.id, claims.grant, _ = strings.Cut(claims.id, "-")
+	return claims
+}
+
+func (auth *authenticator) signSession(claims sessionClaims) string {
+	text := claims.String()
+	if claims.grant != "" {
+		text += "-" + claims.grant
+	}
+	return text + "." + hex.EncodeToString(computeMAC(auth.tokenDigest[:], "session", text+"."))
+}
+
+func (auth *authenticator) serveLoginCode(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 	auth.mutex.Lock()
 	defer auth.mutex.Unlock()
-	maps.DeleteFunc(auth.expiryByCodeID, func(_ string, expiry time.Time) bool { return time.Now().After(expiry) })
-	if len(auth.expiryByCodeID) >= maxLoginCount {
+	maps.DeleteFunc(auth.unusedCodes, func(_ string, code loginCode) bool { return !code.isValid() })
+	if len(auth.unusedCodes) >= maxLoginCount {
 		return &client.Error{Code: client.CodeBusy, Message: fmt.Sprintf("%d login codes are unused", maxLoginCount), RetryAfter: loginCodeLifetime}
 	}
 	// The conversion to UTC drops the monotonic reading, which stands still while the host is suspended.
 	code, expiry := rand.Text(), time.Now().Add(loginCodeLifetime).UTC()
-	auth.expiryByCodeID[computeCodeID(code)] = expiry
+	auth.unusedCodes[computeCodeID(code)] = loginCode{expiry, getCaller(request.Context())}
 	writeJSON(writer, http.StatusCreated, client.Credential{Token: code, ExpiresAt: expiry})
 	return nil
 }
 
+func (code loginCode) isValid() bool {
+	return time.Now().Before(code.expiry) && !code.creator.isRevoked()
+}
+
 // redeemCode starts the session of an unused login code. write is nil for any other id.
-func (auth *authenticator) redeemCode(id string) (created session, write *sessionWrite) {
+func (auth *authenticator) redeemCode(id string) (created sessionClaims, write *sessionWrite) {
 	auth.mutex.Lock()
 	defer auth.mutex.Unlock()
-	if !time.Now().Before(auth.expiryByCodeID[id]) {
-		return session{}, nil
+	code := auth.unusedCodes[id]
+	if !code.isValid() {
+		return sessionClaims{}, nil
 	}
-	delete(auth.expiryByCodeID, id)
-	created = session{time.Now().Add(sessionLifetime).Unix(), id}
-	return created, auth.sessions.addSession(created)
+	delete(auth.unusedCodes, id)
+	created.session = session{time.Now().Add(sessionLifetime).Unix(), id}
+	if creator := code.creator; creator.token != nil {
+		created.grant = hex.EncodeToString(auth.grantCipher.Seal(nil, nil, slices.Concat(creator.token.digest[:], []byte(creator.namespace)), nil))
+	}
+	return created, auth.sessions.addSession(created.session)
 }
 
 // serveSession revokes the session of a code that is presented twice: another user

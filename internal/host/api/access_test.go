@@ -88,15 +88,17 @@ func TestLoginCodesAndSessions(t *testing.T) {
 	})
 }
 
-func FuzzGetAccessLevel(f *testing.F) {
+func FuzzIdentifyCaller(f *testing.F) {
 	auth := newAuthenticator(testToken, f.TempDir())
 	existing := session{1 << 40, "id"}
 	if err := auth.sessions.addSession(existing).waitForResult(); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(newAuthenticator("another token", f.TempDir()).signSession(existing))
+	f.Add(newAuthenticator("another token", f.TempDir()).signSession(sessionClaims{session: existing}))
+	f.Add(auth.tokens.prefix + "secret")
+	f.Add(auth.signSession(sessionClaims{existing, "00"}))
 	f.Fuzz(func(t *testing.T, token string) {
-		if level, _ := auth.getAccessLevel(token); token != testToken && level != accessPublic {
+		if _, err := auth.identifyCaller(token); token != testToken && err == nil {
 			t.Errorf("the token %q is accepted", token)
 		}
 	})

@@ -15,7 +15,7 @@ const opaqueOrigin = "null"
 
 // serveEnvelope handles the enclosed request like any other with that session token.
 func (handler *handler) serveEnvelope(writer http.ResponseWriter, request *http.Request, query url.Values) error {
-	claimed := parseSession(query.Get(envelope.SessionParameter))
+	claimed := parseClaims(query.Get(envelope.SessionParameter))
 	exchange, err := envelope.OpenRequest(request, handler.auth.signSession(claimed))
 	// Any site's sandboxed frame has opaqueOrigin too, and must not learn that a node runs here.
 	if err == nil || handler.auth.sessions.hasRecord(claimed.id) {

@@ -16,6 +16,7 @@ var statusCodeByErrorCode = map[client.ErrorCode]int{
 	client.CodeInvalidRequest:    http.StatusBadRequest,
 	client.CodeUnauthorized:      http.StatusUnauthorized,
 	client.CodeForbidden:         http.StatusForbidden,
+	client.CodeMissingScope:      http.StatusForbidden,
 	client.CodeRevoked:           http.StatusForbidden,
 	client.CodeNotFound:          http.StatusNotFound,
 	client.CodeMethodNotAllowed:  http.StatusMethodNotAllowed,

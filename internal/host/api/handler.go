@@ -40,7 +40,7 @@ var openAPIDescription []byte
 // handler never logs or counts requests, because that would mark a sender.
 type handler struct {
 	auth      *authenticator
-	backend   Backend
+	backend   *namespacedBackend
 	log       Storage
 	routes    []route
 	replays   envelope.ReplayFilter
@@ -52,40 +52,44 @@ type handler struct {
 type route struct {
 	// path may end in a {parameter}, which matches any rest.
 	method, path   string
-	access         accessLevel
+	access         accessRule
 	parameterNames []string
 	serve          func(writer http.ResponseWriter, request *http.Request, query url.Values) error
 }
 
 // NewHandler returns the API and the web inbox of one node. Every API request must
-// present token, or a session token that derives from it and is recorded in sessionDirectory.
+// present token, or a named token or session token that is recorded in sessionDirectory.
 func NewHandler(token, sessionDirectory string, backend Backend, log Storage) http.Handler {
 	return newHandler(token, sessionDirectory, backend, log)
 }
 
 func newHandler(token, sessionDirectory string, backend Backend, log Storage) *handler {
-	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: backend, log: log, documents: newDocumentCache()}
+	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: &namespacedBackend{Backend: backend}, log: log, documents: newDocumentCache()}
 	handler.watches = &watchTable{storage: log, documents: handler.documents}
 	handler.routes = []route{
-		{http.MethodPost, "/v1/broadcasts", accessSession, submissionParameterNames, handler.serveSubmission},
-		{http.MethodGet, receiptPathPrefix + "{id}", accessSession, nil, handler.serveReceipt},
-		{http.MethodGet, "/v1/channels", accessSession, nil, handler.serveChannelList},
-		{http.MethodDelete, channelPathPrefix + "{name}", accessSession, nil, handler.serveChannelClosure},
-		{http.MethodGet, "/v1/messages", accessSession, appendFilterParameters("after", "limit", "until", "gaps_only"), handler.servePage},
-		{http.MethodGet, streamPath, accessSession, appendFilterParameters("after"), handler.serveStream},
-		{http.MethodGet, "/v1/messages/search", accessSession, appendFilterParameters("until", "reorder_until", "limit"), handler.serveSearch},
-		{http.MethodGet, messagePathPrefix + "{id}", accessSession, nil, handler.serveMessage},
-		{http.MethodGet, "/v1/pins", accessSession, nil, handler.servePinList},
-		{http.MethodPut, pinPathPrefix + "{id}", accessSession, nil, handler.servePinCreation},
-		{http.MethodDelete, pinPathPrefix + "{id}", accessSession, nil, handler.servePinRemoval},
-		{http.MethodGet, "/v1/watches", accessSession, nil, handler.serveWatchList},
-		{http.MethodPut, watchPathPrefix + "{name}", accessSession, []string{"match"}, handler.serveWatchCreation},
-		{http.MethodPatch, watchPathPrefix + "{name}", accessSession, []string{"seen_cursor"}, handler.serveWatchCursor},
-		{http.MethodDelete, watchPathPrefix + "{name}", accessSession, nil, handler.serveWatchRemoval},
-		{http.MethodGet, "/v1/status", accessSession, nil, handler.serveStatus},
-		{http.MethodGet, "/metrics", accessSession, nil, handler.serveMetrics},
-		{http.MethodGet, "/openapi.yaml", accessSession, nil, serveOpenAPIDescription},
-		{http.MethodPost, "/v1/login-codes", accessAPIToken, nil, handler.auth.serveLoginCode},
+		{http.MethodPost, "/v1/broadcasts", accessSend, submissionParameterNames, handler.serveSubmission},
+		{http.MethodGet, receiptPathPrefix + "{id}", accessSend, nil, handler.serveReceipt},
+		{http.MethodGet, "/v1/channels", accessSend, nil, handler.serveChannelList},
+		{http.MethodDelete, channelPathPrefix + "{name}", accessSend, nil, handler.serveChannelClosure},
+		{http.MethodGet, "/v1/messages", accessRead, appendFilterParameters("after", "limit", "until", "gaps_only"), handler.servePage},
+		{http.MethodGet, streamPath, accessRead, appendFilterParameters("after"), handler.serveStream},
+		{http.MethodGet, "/v1/messages/search", accessRead, appendFilterParameters("until", "reorder_until", "limit"), handler.serveSearch},
+		{http.MethodGet, messagePathPrefix + "{id}", accessRead, nil, handler.serveMessage},
+		{http.MethodGet, "/v1/pins", accessRead, nil, handler.servePinList},
+		{http.MethodPut, pinPathPrefix + "{id}", accessCurate, nil, handler.servePinCreation},
+		{http.MethodDelete, pinPathPrefix + "{id}", accessCurate, nil, handler.servePinRemoval},
+		{http.MethodGet, "/v1/watches", accessRead, nil, handler.serveWatchList},
+		{http.MethodPut, watchPathPrefix + "{name}", accessCurate, []string{"match"}, handler.serveWatchCreation},
+		{http.MethodPatch, watchPathPrefix + "{name}", accessCurate, []string{"seen_cursor"}, handler.serveWatchCursor},
+		{http.MethodDelete, watchPathPrefix + "{name}", accessCurate, nil, handler.serveWatchRemoval},
+		{http.MethodGet, "/v1/status", accessStatus, nil, handler.serveStatus},
+		{http.MethodGet, "/metrics", accessMetrics, nil, handler.serveMetrics},
+		{http.MethodGet, "/openapi.yaml", accessAnyToken, nil, serveOpenAPIDescription},
+		{http.MethodGet, tokensPath, accessAPIToken, nil, handler.serveTokenList},
+		{http.MethodPost, tokensPath, accessAPIToken, []string{"name", "scope"}, handler.serveTokenCreation},
+		{http.MethodDelete, tokenPathPrefix + "{name}", accessAPIToken, nil, handler.serveTokenRevocation},
+		{http.MethodDelete, "/v1/token-channels", accessAPIToken, nil, handler.serveTokenChannelClosure},
+		{http.MethodPost, "/v1/login-codes", accessLogin, nil, handler.auth.serveLoginCode},
 		{http.MethodPost, "/v1/sessions", accessPublic, nil, handler.auth.serveSession},
 		{http.MethodPost, envelope.Path, accessPublic, []string{envelope.SessionParameter}, handler.serveEnvelope},
 		{http.MethodGet, "/", accessPublic, nil, serveAsset},
@@ -96,7 +100,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 
 // findRoute returns the methods of the first pattern that matches path, and its route for method or else its first.
 func (handler *handler) findRoute(method, path string) (found route, allowedMethods []string) {
-	found.access = accessSession
+	found.access = accessAnyToken
 	for _, endpoint := range handler.routes {
 		prefix, _, hasParameter := strings.Cut(endpoint.path, "{")
 		if found.path == "" && (path == prefix || hasParameter && strings.HasPrefix(path, prefix)) || endpoint.path == found.path && endpoint.method == method {
@@ -125,8 +129,14 @@ func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *htt
 		return err
 	}
 	endpoint, allowedMethods := handler.findRoute(request.Method, request.URL.Path)
-	if err := handler.auth.checkAccess(request, endpoint.access); err != nil {
-		return err
+	if endpoint.access != accessPublic {
+		authorized, err := handler.auth.authorizeRequest(request, endpoint.access)
+		if err != nil {
+			return err
+		}
+		ctx, release := authorized.newContext(request.Context())
+		defer release()
+		request = request.WithContext(ctx)
 	}
 	if len(allowedMethods) == 0 {
 		return newError(client.CodeNotFound, "no endpoint has the path %.100q", request.URL.Path)
@@ -179,7 +189,12 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 	return query, nil
 }
 
-func writeJSON[Body client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList | *client.Error | struct{}](writer http.ResponseWriter, statusCode int, body Body) {
+type responseBody interface {
+	client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
+		client.NamedToken | client.TokenList | *client.Error | struct{}
+}
+
+func writeJSON[Body responseBody](writer http.ResponseWriter, statusCode int, body Body) {
 	writer.Header().Set("Content-Type", "application/json")
 	extendWriteDeadline(writer)
 	writer.WriteHeader(statusCode)

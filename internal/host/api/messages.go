@@ -89,7 +89,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 		}
 		// An error only shortens this page; the request for the next one reports it.
 		nextEntries, nextCursor, err := handler.readEntries(cursor, until, min(limit-entryCount, batchEntryCount))
-		if err != nil || len(nextEntries) == 0 || handler.auth.checkAccess(request, accessSession) != nil {
+		if err != nil || len(nextEntries) == 0 || handler.auth.checkAccess(request, accessRead) != nil {
 			break
 		}
 		if !writeBatch(writer, buffer) {
@@ -167,7 +167,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	var encoder entryEncoder
 	var keepAliveTime time.Time
 	hasSkippedEntries := false // since the last event
-	for err == nil && handler.auth.checkAccess(request, accessSession) == nil && filter.resolveWatch(handler.watches) == nil {
+	for err == nil && handler.auth.checkAccess(request, accessRead) == nil && filter.resolveWatch(handler.watches) == nil {
 		if len(entries) > 0 {
 			lastCursor := entries[len(entries)-1].Cursor
 			entries = filter.keepMatches(entries, handler.documents)

@@ -248,11 +248,58 @@ paths:
           description: The status, whether the node is ready or not.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the named tokens, without their secrets
+      description: Needs the api_token itself.
+      responses:
+        "200":
+          description: At most 1,024 tokens, in the order of their names.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tokens]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/NamedToken"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createToken
+      summary: Create a named token
+      description: Needs the api_token itself.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}, description: Printable text of at most 64 bytes that no other token has.}
+        - {name: scope, in: query, required: true, explode: false, schema: {$ref: "#/components/schemas/Scopes"}}
+      responses:
+        "201":
+          description: The token, with the only copy of its secret.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NamedToken"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      summary: End a named token, with its open requests and web sessions
+      description: Needs the api_token itself. If no token with the scope send remains, the named tokens' channels are closed.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/token-channels:
+    delete:
+      operationId: closeTokenChannels
+      summary: Close the channels of all named tokens, revoked or not
+      description: Needs the api_token itself.
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/login-codes:
     post:
       operationId: createLoginCode
       summary: Create a code that opens the web inbox once, at /#login=CODE
-      description: Needs the api_token itself, not a session token.
+      description: Needs the api_token or a named token with the scope read, not a session token. The session has that token's scopes and channels.
       responses:
         "201": {$ref: "#/components/responses/Credential"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -302,7 +349,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: "The node's api_token, or a session token."}
+    token: {type: http, scheme: bearer, description: "The node's api_token, a named token or a session token. Each named token has its own channels, receipts and idempotency keys."}
     loginCode: {type: http, scheme: bearer, description: An unused login code.}
   parameters:
     After: {name: after, in: query, schema: {type: string}, description: The cursor to start after. By default the start of the log.}
@@ -339,6 +386,21 @@ components:
               token: {type: string}
               expires_at: {type: string, format: date-time}
   schemas:
+    Scopes:
+      type: array
+      items: {type: string, enum: [read, send, curate, metrics]}
+      description: >-
+        What a named token may use. read: GET of messages, pins, watches and the status, and login codes. send: broadcasts,
+        channels and the status. curate: changes of pins and watches. metrics: /metrics.
+    NamedToken:
+      type: object
+      additionalProperties: false
+      required: [name, scopes, created_at]
+      properties:
+        name: {type: string}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+        created_at: {type: string, format: date-time}
+        token: {type: string, description: The secret. Only its creation returns it.}
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
     Error:
       type: object
@@ -347,7 +409,7 @@ components:
       properties:
         error:
           type: string
-          enum: [invalid_request, unauthorized, forbidden, revoked, not_found, method_not_allowed, channel_exhausted,
+          enum: [invalid_request, unauthorized, forbidden, missing_scope, revoked, not_found, method_not_allowed, channel_exhausted,
                  channel_exists, channel_changed, submission_expired, outcome_unknown, unknown_cursor, payload_too_large,
                  busy, broadcast_failed, storage_failed, unavailable]
         message: {type: string}
@@ -441,7 +503,8 @@ components:
         burst_size: {type: integer}
         broadcast_rate: {type: number}
         admission_probability: {type: number}
-        pending_count: {type: integer}
+        pending_count: {type: integer, description: Always 0 for a named token.}
+        scopes: {$ref: "#/components/schemas/Scopes"}
         chain:
           type: object
           description: The node's view of the checkpoints that the directories sign.

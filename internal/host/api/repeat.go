@@ -37,7 +37,7 @@ func (handler *handler) submitOnce(
 	} else if stamp != nil {
 		// The deadline has no monotonic reading, which would stand still while the host is suspended.
 		storeDeadline = time.Now().Round(0).Add(maxStoreAge - stamp.measureAge(status))
-		submission.Seed = handler.deriveSeed(submission, stamp, status)
+		submission.Seed = handler.deriveSeed(getCaller(ctx).namespace, submission, stamp, status)
 		refusal = handler.checkStamp(ctx, submission, stamp, status)
 	}
 	if refusal == nil && status.StoreError != nil && (stamp == nil || time.Now().Before(storeDeadline)) {
@@ -56,13 +56,14 @@ func (handler *handler) submitOnce(
 
 // deriveSeed returns nil for the stamp of an earlier release. The node does not store the stamp's salt,
 // so its files do not reveal the key, however guessable the idempotency key is.
-func (handler *handler) deriveSeed(submission outbox.Submission, stamp *idempotencyStamp, status Status) *outbox.Seed {
+func (handler *handler) deriveSeed(namespace namespaceKey, submission outbox.Submission, stamp *idempotencyStamp, status Status) *outbox.Seed {
 	if stamp.salt == "" {
 		return nil
 	}
 	mac := hmac.New(sha512.New, handler.auth.tokenDigest[:])
 	mac.Write(fmt.Appendf(nil, "treecast seed %q %q %q %t %t %q",
 		stamp.salt, submission.IdempotencyKey, submission.Channel, submission.IsPublic, submission.IsLast, submission.Payload))
+	mac.Write(namespace)
 	derived := mac.Sum(nil)
 	seed := &outbox.Seed{
 		Key: message.ChannelKey(derived), PostdatingDraw: binary.BigEndian.Uint64(derived[len(message.ChannelKey{}):]),

@@ -3,6 +3,8 @@ package api
 import (
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"treecast/client"
@@ -18,6 +20,14 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 	converted := convertStatus(status)
 	converted.HistoryCursor, converted.EndCursor = handler.log.HistoryCursor(), handler.log.EndCursor()
 	converted.IdempotencyStamp = newStamp(converted.EndCursor, handler.log.OutboxGeneration(), status).String()
+	// The count and the warnings about broadcasts would show when another token's holder sends.
+	reader := getCaller(request.Context())
+	if reader.token != nil {
+		converted.PendingCount, converted.Scopes = 0, reader.token.Scopes
+	}
+	if !reader.hasScope(client.ScopeSend) {
+		converted.Warnings = slices.DeleteFunc(converted.Warnings, func(warning client.Warning) bool { return strings.HasPrefix(warning.Code, "broadcast_") })
+	}
 	writeJSON(writer, http.StatusOK, converted)
 	return nil
 }

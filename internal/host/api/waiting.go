@@ -29,7 +29,7 @@ func NewWaitingHandler(token, sessionDirectory string, hasOutbox bool, getWarnin
 		return cmp.Or[error](checkRevocation(status), busyErr)
 	}
 	for index, endpoint := range waiting.routes {
-		if endpoint.access != accessPublic {
+		if endpoint.access != accessPublic && !strings.HasPrefix(endpoint.path, tokensPath) {
 			waiting.routes[index].serve = serveWaiting
 		}
 	}

@@ -1,5 +1,5 @@
 // Package apitls is the authenticated channel between a client and its node: TLS 1.3 on the API's
-// port, with a server key that both ends derive from the API token. It depends on no address, user
+// port, with a server key that derives from the api_token. It depends on no address, user
 // ID, clock or file, so it passes every TCP tunnel.
 package apitls
 
@@ -23,9 +23,9 @@ func deriveKey(token string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed)
 }
 
-// NewClientConfig returns a configuration whose handshake succeeds only with a server that knows token.
+// NewClientConfig returns a configuration whose handshake succeeds only with the node whose api_token or named token is token.
 func NewClientConfig(token string) *tls.Config {
-	pinnedKey := deriveKey(token).Public().(ed25519.PublicKey)
+	pinnedKey := getPinnedKey(token)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// The pinned key replaces the checks of chain, name and validity period.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"treecast/client"
 	"treecast/internal/host/config"
@@ -37,8 +39,38 @@ func (flag ConfigFlag) loadSettings() (config.Node, error) {
 	return settings, fmt.Errorf(`this user has not joined a network, so %s does not exist; run "treecast join", or name a file with --config`, flag.Config)
 }
 
+// The environment variables that replace the configuration's api_token and api_address.
+const (
+	tokenVariable   = "TREECAST_TOKEN"
+	addressVariable = "TREECAST_API_ADDRESS"
+)
+
+// loadClientSettings returns at least APIAddress and APIToken. With both variables set, it reads no file.
+func (flag ConfigFlag) loadClientSettings() (settings config.Node, err error) {
+	token, hasToken := os.LookupEnv(tokenVariable)
+	address, hasAddress := os.LookupEnv(addressVariable)
+	if !hasToken || !hasAddress {
+		if settings, err = flag.loadSettings(); err != nil && hasToken {
+			return settings, fmt.Errorf("%s is not set, and the configuration cannot be read: %w", addressVariable, err)
+		} else if err != nil {
+			return settings, err
+		}
+	}
+	if hasToken {
+		if settings.APIToken = strings.TrimSpace(token); settings.APIToken == "" {
+			return settings, fmt.Errorf("%s is empty; unset it to use the configuration's api_token", tokenVariable)
+		}
+	}
+	if hasAddress {
+		if settings.APIAddress, err = netip.ParseAddrPort(address); err != nil || !settings.APIAddress.Addr().IsLoopback() {
+			return settings, fmt.Errorf("%s is %q; expected a loopback address and a port, such as 127.0.0.1:7401", addressVariable, address)
+		}
+	}
+	return settings, nil
+}
+
 func (flag ConfigFlag) newClient() (*client.Client, error) {
-	settings, err := flag.loadSettings()
+	settings, err := flag.loadClientSettings()
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ type inboxCommand struct {
 }
 
 func (command *inboxCommand) Run() error {
-	settings, err := command.loadSettings()
+	settings, err := command.loadClientSettings()
 	if err != nil {
 		return err
 	}

@@ -94,7 +94,11 @@ func printStatus(status client.Status) {
 	fmt.Printf("Load:     %.1f broadcasts/s in the network; %.0f%% of submissions admitted\n",
 		status.BroadcastRate, 100*status.AdmissionProbability)
 	printChainStatus(status.Chain)
-	fmt.Printf("Outbox:   %d pending\n", status.PendingCount)
+	if status.Scopes == nil {
+		fmt.Printf("Outbox:   %d pending\n", status.PendingCount)
+	} else {
+		fmt.Printf("Scopes:   %s\n", client.JoinScopes(status.Scopes))
+	}
 	fmt.Printf("Clock:    network time is %+.3f s from this host's\n", status.ClockOffsetSeconds)
 	printWarnings(status.Warnings)
 }

@@ -1,0 +1,33 @@
+package apitls
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+	"strings"
+)
+
+// A named token is "treecast_KEY_SECRET". KEY is the node's public key, so its holder can verify the node but not impersonate it.
+const namedTokenLabel = "treecast_"
+
+// GetTokenPrefix returns the public start of every named token of the node that has apiToken.
+func GetTokenPrefix(apiToken string) string {
+	return namedTokenLabel + hex.EncodeToString(derivePublicKey(apiToken)) + "_"
+}
+
+// GenerateNamedToken returns a new token with a prefix from GetTokenPrefix.
+func GenerateNamedToken(prefix string) string { return prefix + rand.Text() }
+
+func derivePublicKey(apiToken string) ed25519.PublicKey {
+	return deriveKey(apiToken).Public().(ed25519.PublicKey)
+}
+
+// getPinnedKey returns the node's key for a named token or an api_token.
+func getPinnedKey(token string) ed25519.PublicKey {
+	rest, hasLabel := strings.CutPrefix(token, namedTokenLabel)
+	keyText, _, hasSecret := strings.Cut(rest, "_")
+	if key, err := hex.DecodeString(keyText); hasLabel && hasSecret && err == nil && len(key) == ed25519.PublicKeySize {
+		return key
+	}
+	return derivePublicKey(token)
+}
