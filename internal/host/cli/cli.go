@@ -47,6 +47,7 @@ type commandLine struct {
 	Show    showCommand    `cmd:"" help:"Print the stored delivery that has this ID."`
 	Watch   watchCommand   `cmd:"" help:"Save queries, and count their new matches."`
 	Pin     pinCommand     `cmd:"" help:"Keep deliveries beyond retention."`
+	Forward forwardCommand `cmd:"" help:"Post deliveries to a webhook, in order and at least once."`
 	Token   tokenCommand   `cmd:"" help:"Create, list and revoke API tokens with limited scopes."`
 	Status  statusCommand  `cmd:"" help:"Print a node's health."`
 	Version versionCommand `cmd:"" help:"Print the version."`

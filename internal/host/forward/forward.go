@@ -1,0 +1,65 @@
+// Package forward posts a node's deliveries to a webhook, in order and at least once.
+//
+// The cursor file passes an entry only after the webhook has answered it with a 2xx status. A
+// kill therefore repeats at most one entry, with the same idempotency key.
+package forward
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"treecast/client"
+)
+
+// GapReset is the kind of the gap that reports a lost or rolled-back log. The node's whole log follows it.
+const GapReset client.GapKind = "reset"
+
+// Forwarder connects one node to one webhook.
+type Forwarder struct {
+	Node       *client.Client
+	Filter     client.Filter
+	Webhook    *Webhook
+	CursorPath string
+	// StartsAtEnd skips the entries that the node has when the cursor file is created.
+	StartsAtEnd bool
+	Logger      *slog.Logger
+}
+
+// Run forwards until ctx ends, the node refuses the stream or the cursor cannot be stored.
+func (forwarder Forwarder) Run(ctx context.Context) error {
+	file, err := openCursorFile(forwarder.CursorPath)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	if file.isNew && forwarder.StartsAtEnd {
+		status, err := forwarder.Node.WaitForStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if err := file.storeCursor(status.EndCursor); err != nil {
+			return err
+		}
+	}
+	forwardEntry := func(entry client.Entry, nextCursor string) error {
+		if entry.Gap != nil {
+			forwarder.Logger.Warn("tips may be missing from the feed", "gap", entry.Gap.Kind, "cursor", entry.Cursor)
+		}
+		if err := forwarder.Webhook.postUntilAccepted(ctx, entry, forwarder.Logger); err != nil {
+			return err
+		}
+		return file.storeCursor(nextCursor)
+	}
+	for {
+		err := forwarder.Node.FollowMatches(ctx, file.cursor, forwarder.Filter, func(entry client.Entry) error {
+			return forwardEntry(entry, entry.Cursor)
+		}, file.storeCursor)
+		if client.GetErrorCode(err) != client.CodeUnknownCursor {
+			return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, err)
+		}
+		if err := forwardEntry(client.Entry{Cursor: file.cursor, Gap: &client.Gap{Kind: GapReset}}, ""); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package forward
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"treecast/client"
+)
+
+// maxHeadlineLength is in code points.
+const maxHeadlineLength = 100
+
+// ninjsItem is a news object of IPTC ninjs 2.1, whose schema allows no further properties.
+type ninjsItem struct {
+	Standard       ninjsStandard `json:"standard"`
+	URI            string        `json:"uri"`
+	Type           string        `json:"type"`
+	Profile        string        `json:"profile"`
+	VersionCreated time.Time     `json:"versioncreated,omitzero"`
+	// PublicationStatus is "withheld", because a receiver may publish a "usable" item without an editor.
+	PublicationStatus string       `json:"pubstatus"`
+	EditorialNote     string       `json:"ednote"`
+	Headlines         []ninjsValue `json:"headlines"`
+	Bodies            []ninjsValue `json:"bodies"`
+	AlternativeIDs    []ninjsValue `json:"altids,omitempty"`
+}
+
+type ninjsStandard struct {
+	Name    string `json:"name"`
+	Version string `json:"version"`
+	Schema  string `json:"schema"`
+}
+
+type ninjsValue struct {
+	Role        string `json:"role"`
+	ContentType string `json:"contenttype,omitempty"`
+	Value       string `json:"value"`
+}
+
+func convertToNinjs(entry client.Entry) ninjsItem {
+	item := ninjsItem{
+		Standard: ninjsStandard{"ninjs", "2.1", "http://www.iptc.org/std/ninjs/ninjs-schema_2.1.json"},
+		URI:      "urn:treecast:" + getIdempotencyKey(entry), Type: "text", VersionCreated: entry.ReceivedAt, PublicationStatus: "withheld",
+	}
+	if entry.Gap != nil {
+		item.Profile, item.EditorialNote = "treecast-gap", "A notice from the Treecast desk, not a tip."
+		item.Headlines = []ninjsValue{{"main", "text/plain", "Tips may be missing from this feed"}}
+		item.Bodies = []ninjsValue{{"main", "application/json", string(encodeJSON(entry))}}
+		return item
+	}
+	text := strings.ToValidUTF8(string(entry.Payload), string(utf8.RuneError))
+	item.Profile, item.EditorialNote = "treecast-tip", "An anonymous, unverified tip from Treecast."
+	item.Headlines = []ninjsValue{{"main", "text/plain", buildHeadline(text)}}
+	item.Bodies = []ninjsValue{{"main", "text/plain", text}}
+	if !utf8.Valid(entry.Payload) {
+		item.Bodies = append(item.Bodies, ninjsValue{"payload-base64", "text/plain", base64.StdEncoding.EncodeToString(entry.Payload)})
+	}
+	item.AlternativeIDs = []ninjsValue{
+		{Role: "treecast-id", Value: entry.ID}, {Role: "treecast-tag", Value: entry.Tag}, {Role: "treecast-sequence", Value: fmt.Sprint(entry.Sequence)},
+	}
+	return item
+}
+
+// buildHeadline returns the start of the first line of text, without control characters.
+func buildHeadline(text string) string {
+	line, _, _ := strings.Cut(strings.TrimSpace(text), "\n")
+	words := strings.FieldsFunc(line, func(character rune) bool {
+		return unicode.In(character, unicode.White_Space, unicode.Cc, unicode.Bidi_Control)
+	})
+	headline := []rune(strings.Join(words, " "))
+	if len(headline) > maxHeadlineLength {
+		headline = append(headline[:maxHeadlineLength-1], '…')
+	}
+	return string(headline)
+}

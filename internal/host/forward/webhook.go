@@ -1,0 +1,130 @@
+package forward
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"treecast/client"
+	"treecast/internal/host/wait"
+)
+
+const (
+	// attemptTimeout keeps a webhook that never answers from stopping the feed for good.
+	attemptTimeout = time.Minute
+	minRetryDelay  = 250 * time.Millisecond
+	maxRetryDelay  = 15 * time.Second
+	// maxRetryAfter bounds the webhook's Retry-After header, far below the node's retention.
+	maxRetryAfter = 5 * time.Minute
+	// maxResponseSize is the most that is read of a response, so that its connection can be reused.
+	maxResponseSize = 64 << 10
+)
+
+// Format is the encoding of a request's body.
+type Format string
+
+// The formats of a webhook.
+const (
+	// FormatJSON is the API's entry.
+	FormatJSON  Format = "json"
+	FormatNinjs Format = "ninjs"
+)
+
+// Webhook is an HTTP endpoint that takes one entry per request. Its URL and headers
+// can be secrets, so no error contains more of them than the host.
+type Webhook struct {
+	url       string
+	header    http.Header
+	format    Format
+	transport http.RoundTripper
+}
+
+// NewWebhook takes each further header as "NAME: VALUE".
+func NewWebhook(rawURL string, format Format, headerLines []string) (*Webhook, error) {
+	if parsed, err := url.Parse(rawURL); err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, errors.New("the webhook's URL is malformed; expected https://HOST/PATH or http://HOST/PATH")
+	}
+	header := http.Header{}
+	for index, line := range headerLines {
+		name, value, hasColon := strings.Cut(strings.TrimSpace(line), ":")
+		if !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return nil, fmt.Errorf("header %d is malformed; expected \"NAME: VALUE\"", index+1)
+		}
+		header.Add(name, strings.TrimSpace(value))
+	}
+	return &Webhook{rawURL, header, format, &http.Transport{IdleConnTimeout: attemptTimeout}}, nil
+}
+
+// getIdempotencyKey returns a message's ID, which is the same at every desk, or a gap's digest.
+func getIdempotencyKey(entry client.Entry) string {
+	if entry.Gap == nil {
+		return entry.ID
+	}
+	return fmt.Sprintf("gap-%.16x", sha256.Sum256(encodeJSON(entry)))
+}
+
+func encodeJSON[Body client.Entry | ninjsItem](body Body) []byte {
+	encoded, _ := json.Marshal(body) // Its times were decoded from JSON, and no other field can fail.
+	return encoded
+}
+
+// postUntilAccepted repeats the request after every failure, because a refusal can be a wrong setting
+// of the receiver. It returns nil or the error of ctx.
+func (webhook *Webhook) postUntilAccepted(ctx context.Context, entry client.Entry, logger *slog.Logger) error {
+	for delay, attemptCount := minRetryDelay, 1; ; delay, attemptCount = min(2*delay, maxRetryDelay), attemptCount+1 {
+		retryAfter, err := webhook.postEntry(ctx, entry)
+		if err == nil {
+			if attemptCount > 1 {
+				logger.Info("the webhook has accepted the entry", "cursor", entry.Cursor, "attempt_count", attemptCount)
+			}
+			return nil
+		}
+		if ctx.Err() == nil {
+			logger.Warn("the webhook has not accepted an entry", "cursor", entry.Cursor, "error", err, "retry_delay", max(delay, retryAfter))
+		}
+		if err := wait.Sleep(ctx, max(delay, retryAfter)); err != nil {
+			return err
+		}
+	}
+}
+
+func (webhook *Webhook) postEntry(ctx context.Context, entry client.Entry) (retryAfter time.Duration, err error) {
+	var body []byte
+	if webhook.format == FormatNinjs {
+		body = encodeJSON(convertToNinjs(entry))
+	} else {
+		body = encodeJSON(entry)
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, webhook.url, bytes.NewReader(body)) // NewWebhook has parsed the URL.
+	request.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"treecast"}}
+	maps.Copy(request.Header, webhook.header)
+	request.Header.Set("Idempotency-Key", getIdempotencyKey(entry))
+	// After most redirects, net/http sends a GET, whose success would lose the entry.
+	httpClient := http.Client{Transport: webhook.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return 0, errors.Unwrap(err) // err is a *url.Error, which has the URL.
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseSize)) // Only the status counts.
+	if response.StatusCode/100 == 2 {
+		return 0, nil
+	}
+	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // A malformed value gives 0, and a large one the maximum.
+	return min(time.Duration(seconds)*time.Second, maxRetryAfter), fmt.Errorf("status %d: %.200s", response.StatusCode, bytes.TrimSpace(text))
+}
