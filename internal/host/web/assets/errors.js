@@ -5,6 +5,7 @@ import { APIError } from './api.js';
 const textByErrorCode = {
   unauthorized: 'This tab is signed out. Open the inbox again.',
   forbidden: 'Treecast does not accept requests from this page. Open the inbox again.',
+  missing_scope: 'The token with which this inbox was opened does not allow that.',
   revoked: 'The operator has removed this desk from the network.',
   busy: 'Treecast is not ready. Try again in a moment.',
   channel_exhausted: 'The channel is used up. Choose another, or no channel.',

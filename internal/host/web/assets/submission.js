@@ -10,7 +10,7 @@ const MAX_REPEAT_AGE_MS = 110_000;
 export const CONNECT_TIMEOUT_MS = 60_000;
 
 // The refusals that say nothing about an earlier request with the same idempotency key.
-const CODES_WITHOUT_LOOKUP = ['unauthorized', 'forbidden'];
+const CODES_WITHOUT_LOOKUP = ['unauthorized', 'forbidden', 'missing_scope'];
 
 // Returns undefined if the node has not answered with an open data directory within CONNECT_TIMEOUT_MS.
 async function fetchStamp() {
