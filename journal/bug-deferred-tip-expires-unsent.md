@@ -1,4 +1,4 @@
-# Partly open: a deferred tip expired unsent at a desk that ran only briefly
+# A deferred tip expired unsent at a desk that ran only briefly
 
 A review of [renewal](bug-withheld-tip-fails-before-expiry.md) noted it. The second release has it with a deferral of an hour.
 
@@ -14,8 +14,8 @@ and are right with probability (1 − e^−rt) / rt. Among 1,000 members r is 10
 **Fixed with checkpoints.** A tip that has never left has no last renewable hour, and only the chain fails a tip. A desk that runs briefly draws a new deferral each time, and keeps the tip. All new messages are renewable, also in small networks.
 The test is `TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited`. A message that an earlier release has signed in the fixed form still fails when its hour closes.
 
-**What remains.** A crash between a cell and the next sync, or a cut of the downlink alone, hides that the tip has left. The chain shows that, unless the listing has passed the floor. The desk then renews the tip.
-The directories list no ID twice, but give the repeat no verdict. So nodes that have dropped its key, after about 57 hours, deliver it again after 10 s.
-Storing "may have left" before each first cell was rejected: it delays every tip by a write, and does not cover the downlink. A verdict "listed already" would close the case while the directories run.
+**A consequence.** A crash between a cell and the next sync, or a cut of the downlink alone, hides that the tip has left. The chain shows that, unless the listing has passed the floor. The desk then renews the tip.
+The directories list no ID twice, but at first gave the repeat no verdict. So nodes that had dropped its key, after about 57 hours, delivered it again after 10 s.
+Storing "may have left" before each first cell was rejected: it delays every tip by a write, and does not cover the downlink. The verdict "listed below the floor" now drops the repeat, and lets its sender accept it. While the directories are down, it is a case of [one ID delivered twice](bug-sender-repeats-own-id.md).
 
-Expected failure: `TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain`.
+The test is `TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain`.

@@ -8,8 +8,8 @@ Such a sender could always deliver one text, tag and sequence twice under two ID
 **Partial fix.** A node remembers the hours of at least the last 65,536 renewed messages that it has delivered, and an original's lookup includes that hour. This needs no disk read for an honest message.
 A repeat now takes a restart of the reader's node, that many other renewed messages, or a wait until the key is dropped. The test is `TestOriginalIsRejectedAfterABackdatedVersion`. On real processes it passed one run of [a sender that lowered hours by mistake](bug-renewal-lowers-hour-and-duplicates-tip.md).
 
-An independent test bypassed that with a successor, whose ID does not commit to its hour: its originals for 10 ascending hours were all delivered. A node now also remembers the hours of as many successors in that form,
-in a separate map, so that they displace no renewed message. The tests are `TestSuccessorIsDeliveredAsAnOriginalOfOneHourOnly` and `peers/original_successor_repeats_id`.
+An independent test bypassed that with a successor, whose ID does not commit to its hour: its originals for 10 ascending hours were all delivered. A successor is now delivered by its position, or else after a search of all hours.
+ The tests are `TestSuccessorIsDeliveredAsAnOriginalOfOneHourOnly` and `peers/original_successor_repeats_id`.
 
 | Option for the rest | Result |
 |---|---|
@@ -23,5 +23,8 @@ A version of period q opens those to q and q + 1, and shows only the hash of the
 Closing the bug also needs the renewed keys on disk, and the rejection of every renewable message without that proof.
 
 The shares are from a Monte Carlo run outside the simulator, with 20,000 outages each, among 1,000 members of which a tenth are down for 8 hours on average.
+
+**With checkpoints,** the directories list no ID twice, so a renewed version or a successor is repeated only if they are down and the reader has dropped the key. That can also happen to an honest desk that
+[cannot know that its tip has left](bug-deferred-tip-expires-unsent.md). An original first message is still delivered before any verdict, because waiting for one would add about a second to every tip.
 
 Expected failure: `TestDishonestSenderCannotHaveAnIDDeliveredTwice`.

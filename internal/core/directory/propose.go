@@ -131,11 +131,11 @@ func (g *group) selectBodies(maxCount, maxSize int) (bodies []*message.Message) 
 		}
 		body := due.body
 		if body.HasPredecessor() && g.now.Local.Sub(due.trackedAt) < predecessorTimeout {
-			if id := body.PredecessorID(); !isSelected[id] && g.leadership.appended[id] == 0 && !g.isListed(id) {
+			if id := body.PredecessorID(); !isSelected[id] && g.leadership.appended[id] == 0 && !g.isListedFrom(id, 0) {
 				continue
 			}
 		}
-		if due.isFinished = g.isListed(body.ID()); due.isFinished {
+		if due.isFinished = g.isListedFrom(body.ID(), g.sequencer.state.header.Floor); due.isFinished {
 			continue
 		}
 		if due.dueAt = g.now.Local.Add(repeatDelay); due.spareCount != g.proposer.spareCount {
@@ -146,10 +146,10 @@ func (g *group) selectBodies(maxCount, maxSize int) (bodies []*message.Message) 
 	return bodies
 }
 
-// isListed is false if the index cannot be read. The sequencer ignores a listed message.
-func (g *group) isListed(id message.ID) bool {
-	_, isListed, _ := g.index.findPosition(id, getIndexSpan(&g.sequencer.state.header))
-	return isListed
+// isListedFrom reports whether id has a position from first on. It is false if the index cannot be read.
+func (g *group) isListedFrom(id message.ID, first chain.Position) bool {
+	position, isListed, _ := g.index.findPosition(id, getIndexSpan(&g.sequencer.state.header))
+	return isListed && position >= first
 }
 
 // recordVerdicts delays the repeats of the messages that a checkpoint has set aside. Some stay
@@ -173,7 +173,7 @@ func (g *group) handleProposal(sender int, encoded []byte) {
 	// Without an acknowledgement the follower pauses, so it sends little of a backlog that the leader has too.
 	if maxCount := min(g.countAppendable(), maxReadCount); maxCount > 0 && g.getAppendableSize() > -minWindowSize {
 		previousCount := g.leadership.unsealedCount
-		g.appendBodies(slices.DeleteFunc(parseBodies(g.network, encoded, maxCount), func(body *message.Message) bool { return g.isListed(body.ID()) }))
+		g.appendBodies(slices.DeleteFunc(parseBodies(g.network, encoded, maxCount), func(body *message.Message) bool { return g.isListedFrom(body.ID(), g.sequencer.state.header.Floor) }))
 		if g.leadership.unsealedCount > previousCount {
 			g.sendTo(sender, g.encodeMessage(kindProposalAck))
 		}

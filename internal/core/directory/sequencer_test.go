@@ -134,6 +134,15 @@ func TestVerdicts(t *testing.T) {
 	f.assertVerdicts(originals, nil)
 }
 
+func TestRepeatOfAMessageBelowTheFloorIsSetAside(t *testing.T) {
+	f := newFixture(t, 1)
+	originals, renewed := f.newChannel().SignVersions(f.getHour(), f.getHour()+100, 1)
+	f.assertVerdicts(originals, []chain.Position{0})
+	f.sealAfter(100 * time.Hour)
+	f.sealAfter(time.Second)
+	f.assertVerdicts(renewed, nil, chain.ReasonListed)
+}
+
 func TestOrphansAreBoundedAndExpire(t *testing.T) {
 	for age, expectedCount := range map[int]int{chain.OrphanLifetime: 1 + maxOrphanCount, chain.OrphanLifetime + 1: 1} {
 		f := newFixture(t, 1)

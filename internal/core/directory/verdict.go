@@ -42,7 +42,7 @@ type verdictBuilder struct {
 	continued map[chain.Position]bool
 }
 
-// judgeAll gives a verdict to each arrival that is not listed already, and to each orphan whose predecessor it lists.
+// judgeAll gives a verdict to each arrival that is not listed above the floor, and to each orphan whose predecessor it lists.
 func (builder *verdictBuilder) judgeAll(orphans []orphan, arrivals []*message.Message) error {
 	height, hasArrived := builder.header.Height, map[message.Fingerprint]bool{}
 	var candidates []orphan
@@ -80,12 +80,16 @@ func (builder *verdictBuilder) findPosition(id message.ID) (chain.Position, bool
 }
 
 func (builder *verdictBuilder) judgeMessage(body *message.Message) error {
-	if _, isListed, err := builder.findPosition(body.ID()); isListed || err != nil {
+	position, isListed, err := builder.findPosition(body.ID())
+	if isListed && position >= builder.header.Floor || err != nil {
 		return err
 	}
 	predecessor, reason, err := builder.findRejectionReason(body)
 	if err != nil {
 		return err
+	}
+	if isListed {
+		reason = chain.ReasonListed
 	}
 	if reason != 0 {
 		builder.rejections = append(builder.rejections, chain.Rejection{ID: body.ID(), Hour: body.Hour(), Reason: reason, Token: chain.GetTokenPrefix(body)})

@@ -16,6 +16,9 @@ const verdictTimeout = 10 * time.Second
 // maxUnpooledKeyCount bounds the early keys of dropped entries. The log's own keys still cover any beyond it.
 const maxUnpooledKeyCount = MaxEarlyKeyCount - maxPooledCount
 
+// renewedCapacity covers 23 hours at 200 messages a second, of which one in 256 looks renewed.
+const renewedCapacity = 1 << 16
+
 // earlyKeySet has the early keys of the messages that are no longer pooled. A repeat or a renewal of one can still be listed.
 type earlyKeySet struct {
 	byShort map[message.ShortID]EarlyKey
@@ -96,7 +99,7 @@ func (inbox *Inbox) deliverOverdue() {
 	}
 	slices.SortStableFunc(overdue, func(a, b *Entry) int { return cmp.Compare(a.body.Sequence(), b.body.Sequence()) })
 	for _, entry := range overdue {
-		switch found, err := inbox.FindLogged(entry.Fingerprint, entry.body.Form()); {
+		switch found, err := inbox.FindLogged(entry.Fingerprint, message.FormRenewed); { // A successor's ID bounds none of its hours.
 		case found.IsLogged:
 			inbox.dropPooled(entry)
 		case err == nil && inbox.isAboveBar(entry.body) && inbox.isPredecessorLogged(entry.body):

@@ -16,6 +16,7 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/follower"
+	"treecast/internal/core/recent"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -64,7 +65,9 @@ type Inbox struct {
 
 	pool      pool
 	earlyKeys earlyKeySet
-	slots     slotTable
+	// renewed has the latest renewed messages that this process has delivered. A dishonest sender can date one before its original.
+	renewed recent.Map[message.ShortID, struct{}]
+	slots   slotTable
 	// done, gaps, completeUntil, barHour and migrated are as in Progress.
 	done, gaps    chain.RangeSet
 	completeUntil clock.Network
@@ -87,6 +90,7 @@ func New(config Config) *Inbox {
 	inbox := &Inbox{
 		Config: config, Chain: follower.New(config.Roster.NetworkID(), config.Log, stored.Epoch, stored.Head),
 		salt: config.Log.Salt(), pool: newPool(), earlyKeys: newEarlyKeySet(), slots: newSlotTable(),
+		renewed: recent.Map[message.ShortID, struct{}]{Capacity: renewedCapacity},
 	}
 	inbox.restoreProgress(stored)
 	inbox.restoreMigration()
@@ -176,12 +180,13 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 // FindLogged returns where the log has any version of the message with this fingerprint and form.
 func (inbox *Inbox) FindLogged(fingerprint message.Fingerprint, form message.Form) (LoggedVersion, error) {
 	key := inbox.GetKey(fingerprint)
+	_, wasRenewed := inbox.renewed.Get(key.Short)
 	switch position, isLogged, err := inbox.Log.Find(key); {
 	case isLogged:
 		return LoggedVersion{true, key.Hour, position}, nil
 	case err != nil || form == message.FormFixed:
 		return LoggedVersion{}, err
-	case form == message.FormOriginal:
+	case form == message.FormOriginal && !wasRenewed:
 		return inbox.Log.FindVersion(key.Short, key.Hour+1)
 	}
 	return inbox.Log.FindVersion(key.Short, 0)
@@ -200,6 +205,9 @@ func (inbox *Inbox) getAppendTime() clock.Network {
 func (inbox *Inbox) deliver(entry *Entry) {
 	entry.position, entry.isDelivered = inbox.Log.End(), true
 	inbox.Log.AppendMessage(entry.body, inbox.getAppendTime())
+	if entry.body.Form() == message.FormRenewed {
+		inbox.renewed.Set(inbox.GetKey(entry.Fingerprint).Short, struct{}{})
+	}
 	entry.body = nil
 	inbox.Counters.Increment(counter.MessageDelivered)
 }

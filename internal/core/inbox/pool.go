@@ -226,7 +226,7 @@ func (inbox *Inbox) applyVerdictsToPool(head *chain.Checkpoint) {
 		if entry != nil && rejection.Reason == chain.ReasonOrphan && p.byShort[entry.predecessor] != nil {
 			continue
 		}
-		if p.refusedAt.Set(key, inbox.now.Local); entry != nil && entry.Fingerprint.Hour == rejection.Hour {
+		if p.refusedAt.Set(key, inbox.now.Local); entry != nil && rejection.AppliesTo(entry.Fingerprint.Hour) {
 			inbox.dropPooled(entry)
 		}
 	}

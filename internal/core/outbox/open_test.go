@@ -31,19 +31,3 @@ func TestBroadcastOfAnEarlierReleaseShowsNoPassedHour(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "outage-shows-in-attempts", violation)
 }
-
-func TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submit("")
-	f.signCheckpoint(sent) // The desk has crashed between its cell and the next write.
-	outages["restart"](f, 1000*roundsPerHour)
-	f.skipHistory()
-	var violation error
-	if repeated := f.runUntilSent(sent)[0]; repeated != nil {
-		f.receive(repeated) // This log stands for any that has dropped the key.
-		if f.runUntil(f.round + 30); f.log.GetMessage(f.log.End()-1) != nil {
-			violation = fmt.Errorf("the listed message is delivered again with hour %d", repeated.Hour())
-		}
-	}
-	knownbug.ExpectFailure(t, "deferred-tip-expires-unsent", violation)
-}

@@ -25,13 +25,14 @@ func (outbox *Outbox) isAcceptanceDue(now clock.Instant, pending *entry) bool {
 	acceptance, isReplicated := outbox.Inbox.Chain.FindAcceptance(pending.Search.Position)
 	if isReplicated && pending.acceptAt == 0 {
 		// A checkpoint's time can be far ahead after network time has stepped back.
-		delay := min(acceptance.At.Sub(now.Network), 2*follower.EffectDelay)
+		delay := min(acceptance.At.Sub(now.Network), follower.EffectDelay)
 		if outbox.isAnonymous(pending) {
 			delay = outbox.concealArrival(pending, acceptance, delay)
 		}
 		pending.acceptAt = now.Local.Add(delay)
 	}
-	return isReplicated && now.Local >= pending.acceptAt
+	// Network time may have been corrected since acceptAt was set.
+	return isReplicated && now.Local >= pending.acceptAt && (now.Network >= acceptance.At || now.Local >= pending.acceptAt.Add(follower.EffectDelay))
 }
 
 func (outbox *Outbox) acceptBroadcast(accepted *entry) {

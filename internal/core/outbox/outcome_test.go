@@ -318,3 +318,18 @@ func TestFeedAndSuccessorsContinueForTenMinutesWithoutDirectories(t *testing.T) 
 		t.Errorf("%d broadcasts were delivered; expected %d", f.log.End(), roundCount*feedRate+roundCount/burstSize)
 	}
 }
+
+func TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.signCheckpoint(sent) // The desk has crashed between its cell and the next write.
+	outages["restart"](f, 1000*roundsPerHour)
+	f.skipHistory()
+	repeated := f.runUntilSent(sent)[0]
+	f.receive(repeated) // This log stands for any that has dropped the key.
+	f.rejectMessage(repeated, chain.ReasonListed)
+	if f.runUntil(f.round + 30); f.log.GetMessage(f.log.End()-1) != nil {
+		t.Errorf("the listed message is delivered again with hour %d", repeated.Hour())
+	}
+	f.assertState(sent, outbox.StateAccepted)
+}

@@ -191,8 +191,11 @@ func (outbox *Outbox) recordChannelListing(tag message.Tag, listed ChannelListin
 
 func (outbox *Outbox) scanRejections(now clock.Instant, head *chain.Checkpoint) {
 	for _, rejected := range head.Rejections {
-		// Anyone can replay an earlier version once its hour has closed.
-		if own := outbox.entriesByID[rejected.ID]; own != nil && !own.isFinal() && rejected.Hour == own.Message.Hour() {
+		switch own := outbox.entriesByID[rejected.ID]; {
+		case own == nil || own.isFinal() || own.Search.Result == SearchListed || !rejected.AppliesTo(own.Message.Hour()):
+		case rejected.Reason == chain.ReasonListed:
+			own.Search = Search{SearchListed, head.Floor - 1} // an upper bound
+		default:
 			own.rejection, own.repeatAt = rejection{rejected.Reason, head.Height}, min(now.ToLocal(head.Time), now.Local).Add(repeatDelay)
 		}
 	}

@@ -66,6 +66,8 @@ const (
 	ReasonSequenceTaken
 	// ReasonHour: its hour is closed, or over one hour ahead of the checkpoint's time.
 	ReasonHour
+	// ReasonListed: a version of it is listed below the floor, where no node can look that up.
+	ReasonListed
 )
 
 // Rejection is the verdict that sets a message aside.
@@ -74,6 +76,11 @@ type Rejection struct {
 	Hour   message.Hour
 	Reason Reason
 	Token  TokenPrefix
+}
+
+// AppliesTo reports whether the verdict holds for the message's version with this hour. Anyone can replay a version whose hour has closed.
+func (rejection *Rejection) AppliesTo(hour message.Hour) bool {
+	return hour == rejection.Hour || rejection.Reason == ReasonListed
 }
 
 // Signature is one directory's signature of a header.
