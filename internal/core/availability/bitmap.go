@@ -118,7 +118,7 @@ func (bitmap *Bitmap) IsQuiet(now clock.Network) bool {
 
 // ExcludedCount returns Findings.ExcludedCount.
 func (bitmap *Bitmap) ExcludedCount() int {
-	return int(binary.BigEndian.Uint32(bitmap.encoded[excludedCountOffset:]))
+	return int(min(binary.BigEndian.Uint32(bitmap.encoded[excludedCountOffset:]), roster.MaxMemberCount))
 }
 
 // Absence returns the relays to leave out, which is none if bitmap is nil.

@@ -43,8 +43,8 @@ func (schedule *Schedule) getGroup(layer, index int) Group {
 }
 
 func dividePool(poolSize, groupCount, index int) Group {
-	start := index * poolSize / groupCount
-	return Group{start, (index+1)*poolSize/groupCount - start}
+	getStart := func(index int) int { return int(int64(index) * int64(poolSize) / int64(groupCount)) }
+	return Group{getStart(index), getStart(index+1) - getStart(index)}
 }
 
 // GetChildGroup returns the part of the pool of layer to which parent may send in

@@ -20,7 +20,7 @@ const (
 
 func (parameters Parameters) validateLayers() error {
 	fanout, mergeLayer := parameters.Fanout, int(parameters.MergeLayer)
-	if int(parameters.ThinningLayer) >= fanout.LayerCount() {
+	if parameters.ThinningLayer >= uint32(fanout.LayerCount()) {
 		return fmt.Errorf("thinning_layer is %d; expected 0, or a layer before the last of fanout %s",
 			parameters.ThinningLayer, fanout)
 	}
