@@ -2,12 +2,17 @@ package histories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"treecast/internal/core/node"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/adversary/control"
 	"treecast/internal/lab/checker"
+	"treecast/internal/lab/scenario"
 )
 
 func TestDirectoriesInAMinorityReplicateNothingAndHalt(t *testing.T) {
@@ -143,4 +148,38 @@ func TestLeaderWhoseClockJumpsByAYearDoesNotMoveTheChainsTime(t *testing.T) {
 func TestTimingOfTheDecidingSignatureOnlyDelaysAcceptance(t *testing.T) {
 	h := newCorruptHistory(t, "delay", `{kind = "directory_loss", at_s = 0, duration_s = 40, count = 2}`)
 	assertAcceptanceDelay(t, h.simulate(), 6, 20)
+}
+
+func TestNewEpochVoidsAListingWhoseMessageOnlyTheLostDirectoriesHad(t *testing.T) {
+	h := newHistory(t, `
+		parameters = {fanout = [2]}
+		fault = [{kind = "directory_loss", at_s = 10, duration_s = 2, count = 6, disk = "empty"}]
+		phase = [{duration_s = 15, rate = 2, payload_size = 8}]`)
+	h.wrap = func(core node.Core, config node.Config) node.Core {
+		if h.plan.Peers[config.Self].IsDirectory {
+			return core
+		}
+		return scriptedBodyDropper{core}
+	}
+	h.addStep(7, func() { h.release(0, nil, 0) })
+	h.addStep(10, func() {
+		if count := h.members[10].getStatus().Chain.MissingCount; count == 0 {
+			t.Error("a relay lacks no listed message")
+		}
+	})
+	h.simulate()
+}
+
+// scriptedBodyDropper does not receive the messages of history.release.
+type scriptedBodyDropper struct{ node.Core }
+
+func (core scriptedBodyDropper) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	frame = new(*frame)
+	frame.Bodies = slices.Clone(frame.Bodies)
+	for index, body := range frame.Bodies {
+		if body != nil && scenario.IsColluderPayload(body.Tag(), body.Payload()) {
+			frame.Bodies[index] = nil
+		}
+	}
+	core.Core.HandleFrame(now, link, frame)
 }
