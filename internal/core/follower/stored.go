@@ -68,3 +68,11 @@ func (follower *Follower) LoadCheckpoint(position chain.Position) (*chain.Checkp
 func (follower *Follower) FindUnstored(first chain.Position) chain.Range {
 	return follower.stored.FindMissing(max(first, follower.head.Floor)).Intersect(chain.Range{End: follower.head.Listed.End})
 }
+
+// GetStoredEnd returns the position after the last stored checkpoint, or 0.
+func (follower *Follower) GetStoredEnd() chain.Position {
+	if len(follower.stored) == 0 {
+		return 0
+	}
+	return follower.stored[len(follower.stored)-1].End
+}

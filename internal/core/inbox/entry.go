@@ -38,6 +38,8 @@ type Entry struct {
 	addedHeadCount uint32
 	state          entryState
 	isDelivered    bool
+	// isRestored: a restart or a new epoch has returned it to the pool.
+	isRestored bool
 }
 
 // IsPooled reports whether the message awaits a verdict.

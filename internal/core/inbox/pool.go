@@ -26,8 +26,9 @@ const (
 	belowBarLifetime = time.Minute
 	// maxPooledHeadCount bounds the stay of any other while the chain advances, because it holds back retention.
 	maxPooledHeadCount = chain.HourClosingDelay
-	// maxTokenHeadCount does so for a message with a token. If only this node takes that for unspent, it reaches no directory.
-	maxTokenHeadCount = 2 * chain.OrphanLifetime
+	// maxDoubtfulHeadCount does so for one that may reach no directory: other nodes can know its
+	// token as spent, or take a restored one for listed.
+	maxDoubtfulHeadCount = 2 * chain.OrphanLifetime
 	// refusalLifetime is how long the offers of a dropped message are ignored. It outlasts those that
 	// were in flight, and ends before the sender's repeat.
 	refusalLifetime = 5 * time.Second
@@ -215,7 +216,9 @@ func (inbox *Inbox) dropPooled(entry *Entry) {
 // applyVerdictsToPool drops what a new head has set aside, and what carries a token that it has spent.
 func (inbox *Inbox) applyVerdictsToPool(head *chain.Checkpoint) {
 	p := &inbox.pool
-	p.headCount++
+	if !head.Import.IsOpen { // Until then no pooled message gets a verdict.
+		p.headCount++
+	}
 	for _, rejection := range head.Rejections {
 		key := inbox.GetKey(message.NewFingerprint(rejection.Hour, rejection.ID))
 		entry := p.byShort[key.Short]
@@ -246,7 +249,7 @@ func (inbox *Inbox) sweepPool() Position {
 		switch {
 		case !entry.IsPooled():
 		case hour < firstOpenHour, hour < barHour && age > belowBarLifetime, p.headCount-entry.addedHeadCount > maxPooledHeadCount,
-			entry.Token != 0 && p.headCount-entry.addedHeadCount > maxTokenHeadCount:
+			(entry.Token != 0 || entry.isRestored) && p.headCount-entry.addedHeadCount > maxDoubtfulHeadCount:
 			inbox.dropPooled(entry)
 		case entry.isDelivered:
 			keptFrom = min(keptFrom, entry.position)

@@ -17,7 +17,9 @@ type persistence struct {
 	// unrestoredKeys, and the log's entries from tailCursor to tailEnd, have yet to become early keys.
 	unrestoredKeys      []EarlyKey
 	tailCursor, tailEnd Position
-	nextSaveAt          clock.Local
+	// isHeadStale: the store has later checkpoints than the head.
+	isHeadStale bool
+	nextSaveAt  clock.Local
 	// forgottenHour is the last value passed to Log.ForgetHoursBefore.
 	forgottenHour message.Hour
 }
@@ -27,13 +29,14 @@ func (inbox *Inbox) restoreProgress(stored *Progress) {
 	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated
 	logEnd := inbox.Log.End()
 	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}
+	inbox.persistence.isHeadStale = stored.Epoch != nil && inbox.Chain.GetStoredEnd() > inbox.Chain.Head().Listed.End
 	inbox.history = historyOrder{end: inbox.Chain.Head().Listed.End, catchUpStart: logEnd, liveLogEnd: logEnd}
 	inbox.replication.logEnd = logEnd
 }
 
 // IsRestoring reports whether the inbox still reads what an earlier process has delivered. It takes nothing meanwhile.
 func (inbox *Inbox) IsRestoring() bool {
-	return len(inbox.persistence.unrestoredKeys) > 0 || inbox.persistence.tailCursor < inbox.persistence.tailEnd
+	return len(inbox.persistence.unrestoredKeys) > 0 || inbox.persistence.tailCursor < inbox.persistence.tailEnd || inbox.persistence.isHeadStale
 }
 
 // restoreTail takes the entries after the stored Progress for early deliveries, and reports whether it has finished.
@@ -56,7 +59,19 @@ func (inbox *Inbox) restoreTail() bool {
 			return false
 		}
 	}
-	return true
+	return !state.isHeadStale || inbox.restoreHead()
+}
+
+// restoreHead continues from the last stored checkpoint. After a restart of all holders, a new epoch
+// would otherwise start from the older head in their Progress, and void accepted messages.
+func (inbox *Inbox) restoreHead() bool {
+	checkpoint, err := inbox.Chain.ReadCheckpoint(inbox.Chain.GetStoredEnd() - 1)
+	if checkpoint != nil {
+		_, _ = inbox.Chain.AddCheckpoint(clock.Instant{}, checkpoint) // An invalid one changes nothing.
+		inbox.history.end = inbox.Chain.Head().Listed.End
+	}
+	inbox.persistence.isHeadStale = err != nil
+	return err == nil
 }
 
 func (inbox *Inbox) restoreEarlyKey(key EarlyKey) {
@@ -64,7 +79,7 @@ func (inbox *Inbox) restoreEarlyKey(key EarlyKey) {
 	case inbox.pool.byShort[short] != nil:
 	case key.IsPooled && inbox.HasPoolRoom(true):
 		inbox.earlyKeys.take(short)
-		inbox.insertPooled(&Entry{Fingerprint: key.Fingerprint, position: key.Position, isDelivered: true})
+		inbox.insertPooled(&Entry{Fingerprint: key.Fingerprint, position: key.Position, isDelivered: true, isRestored: true})
 	default:
 		inbox.earlyKeys.add(short, EarlyKey{Fingerprint: key.Fingerprint, Position: key.Position})
 	}

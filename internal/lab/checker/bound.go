@@ -54,8 +54,8 @@ func (found excesses) overlapDeadline(record *broadcast) bool {
 // getDeadlineSpan returns the interval throughout which a peer must be present
 // to count for an accepted broadcast.
 func (record *broadcast) getDeadlineSpan() interval {
-	if record.isReportedBelowFloor {
-		return interval{record.effectiveAt - UptimeBeforeAcceptance, record.acceptedAt + DeliveryDeadline}
+	if record.earlyListedAt != 0 {
+		return interval{record.earlyListedAt - UptimeBeforeAcceptance, record.acceptedAt + DeliveryDeadline}
 	}
 	return interval{record.acceptedAt - UptimeBeforeAcceptance, record.acceptedAt + DeliveryDeadline}
 }
@@ -124,6 +124,9 @@ func (checker *Checker) checkMinorityAcceptance(report *Report) {
 			return checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span)
 		}
 		// A sender that was stopped or had a failing disk may report what the chain had decided before the cut.
+		if checker.chain.isForked && slices.ContainsFunc(checker.getSender(number).hindrances, interval{record.submittedAt, record.acceptedAt}.overlaps) {
+			continue
+		}
 		if isInMinority(record.acceptedAt-record.reportDelay) && (record.effectiveAt == 0 || isInMinority(record.effectiveAt)) {
 			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		}

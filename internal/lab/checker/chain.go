@@ -17,6 +17,8 @@ type chainRecord struct {
 	// checkpoints are valid under their own epoch.
 	checkpoints []signedCheckpoint
 	isRecorded  map[chain.Hash]bool
+	// isForked: more faulty directories than a quorum tolerates have made positions ambiguous.
+	isForked bool
 	// unsynced and oversized are the violations of invariants 2 and 11, which only the driver can find.
 	unsynced, oversized finding
 }
@@ -134,6 +136,8 @@ type placement struct {
 	replicatedBy *chain.Checkpoint
 	// isListed: a listing is not void.
 	isListed bool
+	// position is that of the latest listing.
+	position chain.Position
 }
 
 // listingIndex is the chain as the last epoch has it.
@@ -155,7 +159,7 @@ func (checker *Checker) checkListings(report *Report) listingIndex {
 			number, isHonest := checker.numbers[listing.ID]
 			if isHonest {
 				placed := &index.placements[number]
-				placed.listedAt, placed.isListed = min(placed.listedAt, checkpoint.at), placed.isListed || isValid
+				placed.listedAt, placed.isListed, placed.position = min(placed.listedAt, checkpoint.at), placed.isListed || isValid, position
 			}
 			if !isValid {
 				continue

@@ -102,8 +102,9 @@ type broadcast struct {
 	acceptedAtNetworkTime             clock.Network
 	// effectiveAt is when the chain made the broadcast accepted while its sender was stopped or had a failing disk, or 0.
 	effectiveAt time.Duration
-	// isReportedBelowFloor: the report came a whole history later, so the peers that were away meanwhile have a gap.
-	isReportedBelowFloor bool
+	// earlyListedAt is the time of the listing if an absent sender reported the acceptance once that lay below the floor, or 0.
+	// The peers that were away meanwhile have a gap.
+	earlyListedAt time.Duration
 	// rejectedAt is the time of a refusal or a failure.
 	rejectedAt time.Duration
 	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.

@@ -45,30 +45,37 @@ func (checker *Checker) RecordAcceptanceTime(number int, networkTime clock.Netwo
 }
 
 // checkInvariants checks the invariants of docs/simulator.md that the promises do not imply.
-func (checker *Checker) checkInvariants(report *Report, reaches []reach) {
+func (checker *Checker) checkInvariants(report *Report) {
 	if len(checker.chain.epochs) == 0 {
 		return
 	}
 	report.addViolation("I2", "signatures of directories that had not synced the listed messages", checker.chain.unsynced)
 	report.addViolation("I11", "tables beyond their bound", checker.chain.oversized)
 	checker.chain.sortCheckpoints()
-	if isForked := checker.checkHeaders(report); isForked {
+	if checker.chain.isForked = checker.checkHeaders(report); checker.chain.isForked {
 		return
 	}
 	index := checker.checkListings(report)
 	for number, placed := range index.placements {
-		checker.dateDecision(number, placed.replicatedAt)
+		checker.dateDecision(number, placed)
 	}
 	checker.checkReplication(report, index.placements)
-	checker.checkOutcomes(report, index.placements, reaches)
+	checker.checkOutcomes(report, index.placements)
 	checker.checkProgress(report, index)
 }
 
-// dateDecision sets effectiveAt and isReportedBelowFloor if the sender could not report an acceptance when the chain decided it.
-func (checker *Checker) dateDecision(number int, replicatedAt time.Duration) {
-	record := &checker.broadcasts[number]
-	if wait := (interval{replicatedAt, record.acceptedAt}); wait.from < wait.until && slices.ContainsFunc(checker.getSender(number).hindrances, wait.overlaps) {
-		record.effectiveAt, record.isReportedBelowFloor = replicatedAt+effectDelay, wait.until-wait.from > checker.plan.Parameters.GetHistoryDuration()
+// dateDecision sets effectiveAt and earlyListedAt if the sender could not report an acceptance when the chain decided it.
+func (checker *Checker) dateDecision(number int, placed placement) {
+	record, sender := &checker.broadcasts[number], checker.getSender(number)
+	if placed.replicatedAt >= record.acceptedAt {
+		return
+	}
+	if slices.ContainsFunc(sender.hindrances, interval{placed.replicatedAt, record.acceptedAt}.overlaps) {
+		record.effectiveAt = placed.replicatedAt + effectDelay
+	}
+	if !sender.isPresentThroughout(interval{placed.listedAt, record.acceptedAt}) &&
+		checker.hasFloorReached(floorClaim{at: record.acceptedAt, floor: placed.position + 1}) {
+		record.earlyListedAt = placed.listedAt
 	}
 }
 
@@ -97,7 +104,7 @@ func (checker *Checker) checkReplication(report *Report, placements []placement)
 }
 
 // checkOutcomes checks the second half of invariant 4, and invariants 6, 8 and 10.
-func (checker *Checker) checkOutcomes(report *Report, placements []placement, reaches []reach) {
+func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 	var unreplicated, earlyDeliveries, failed, earlyAcceptances finding
 	for number, placed := range placements {
 		record := &checker.broadcasts[number]
@@ -109,8 +116,8 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement, re
 		case record.outcome == outcomeFailed && placed.isListed && len(checker.getSender(number).floorClaims) == 0:
 			failed.add(1, "broadcast %d, listed at %.1f s and failed at %.1f s", number, placed.listedAt.Seconds(), record.rejectedAt.Seconds())
 		}
-		if firstAt := reaches[number].firstAt; record.receipt.sequence > 1 && firstAt < min(placed.listedAt, record.submittedAt+verdictTimeout) {
-			earlyDeliveries.add(1, "broadcast %d at %.1f s", number, firstAt.Seconds())
+		if record.receipt.sequence > 1 && checker.findFirstDelivery(number) < min(placed.listedAt, record.submittedAt+verdictTimeout) {
+			earlyDeliveries.add(1, "broadcast %d", number)
 		}
 	}
 	report.addViolation("I4", "broadcasts accepted before a checkpoint had replicated them", unreplicated)

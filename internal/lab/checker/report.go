@@ -113,12 +113,12 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 		MaxChannelLength: plan.Parameters.MaxChannelLength,
 		WallS:            measurements.Wall.Seconds(), SimulatedS: (measurements.End + plan.WarmUp.Duration()).Seconds(),
 	}
+	checker.checkInvariants(report)
 	reaches, excesses := checker.computeReaches(), checker.findExcesses()
 	checker.addService(report, reaches, measurements.End)
 	checker.checkDeadlines(report, reaches, excesses, measurements.End)
 	checker.checkCatchUp(report, excesses, measurements.End)
 	checker.checkLateCatchUp(report, excesses, measurements.End)
-	checker.checkInvariants(report, reaches)
 	checker.checkMinorityAcceptance(report)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
