@@ -39,6 +39,8 @@ var errRosterLost = errors.New(rosterFileName + " is missing or damaged, and the
 
 // contact is what the directory node has learned since the service started.
 type contact struct {
+	// isMajorityUnproven: the node is still ready, but its recent probes do not rule out a minority partition.
+	isMajorityUnproven bool
 	// isInNetwork: a majority answers, and neighbors have had the time to name their rosters. A minority
 	// proves nothing, because it may be relays that a later roster revokes. hasReachedNetwork: that has held once.
 	isInNetwork, hasReachedNetwork bool
@@ -136,7 +138,7 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 			contact.contactDeadline = now.Add(outageTimeout)
 		}
 	}
-	contact.probeCounter = probeCounter
+	contact.probeCounter, contact.isMajorityUnproven = probeCounter, status.IsReady && status.IsMajorityUnproven
 	if status.OutboundLinkCount == 0 {
 		contact.linkedSince = time.Time{}
 	} else if contact.linkedSince.IsZero() {

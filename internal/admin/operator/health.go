@@ -196,6 +196,9 @@ func (server *server) describeHealth() Health {
 	warn := func(code, message string) {
 		health.Warnings = append(health.Warnings, client.Warning{Code: code, Message: message})
 	}
+	if _, isWarned := health.findWarning("majority_unproven"); contact.isMajorityUnproven && !isWarned {
+		warn("majority_unproven", "too few relays answer the directory node to rule out a partition")
+	}
 	if health.isNearFaultBound() {
 		warn("fault_bound_near", fmt.Sprintf("about %.0f%% of relays are offline or drop cells; the promises hold below %.0f%%", 100*health.FaultShare, 100*health.FaultBound))
 	}

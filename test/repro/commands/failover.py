@@ -15,6 +15,7 @@ class Failover:
         network.create(6)
         self.network = network
         self.site_relay, *self.relays = network.desks
+        network.appoint_directories(self.relays)
         self.desk = network.admit_desk("North", "no")
         self.site_relay.stop()
         start_at_site(self.site_relay)

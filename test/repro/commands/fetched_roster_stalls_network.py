@@ -37,6 +37,7 @@ def test(network, is_control):
     laptop.join(network.invite(laptop.name), "--relay", "no")
     start_in_group(DESK_GROUP, laptop.start)
     network.wait_until_settled()
+    network.appoint_directories(old_relays)
     old_serial = laptop.get_serial()
     new_relays = [network.create_desk(f"new{index}") for index in range(NEW_RELAY_COUNT)]
     for desk in new_relays:

@@ -12,6 +12,7 @@ from harness import log, require, run_test
 def test(network, is_control):
     network.create()
     relays = list(network.desks)
+    network.appoint_directories(relays)
     network.invite("North")
     if not is_control:
         network.run_operator("revoke", "North")

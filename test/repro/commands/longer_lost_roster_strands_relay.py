@@ -18,6 +18,7 @@ def test(network, is_control):
     edit_site_firewall("mark")
     network.create(6)
     site_relay, *relays = network.desks
+    network.appoint_directories(relays)
     desk = network.admit_desk("North", "no")
     site_relay.stop()
     start_at_site(site_relay)

@@ -36,6 +36,7 @@ def test(network, is_control):
     old_relays = [network.admit_desk(f"old{index}") for index in range(OLD_RELAY_COUNT)]
     os.setgid(own_group)
     network.wait_until_settled()
+    network.appoint_directories(old_relays)
     new_relays = [network.create_desk(f"new{index}") for index in range(NEW_RELAY_COUNT)]
     for desk in new_relays:
         desk.join(network.invite(desk.name), "--relay", "yes")

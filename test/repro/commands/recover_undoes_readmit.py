@@ -23,6 +23,7 @@ def recover_backup(network, backup_directory, desk, is_undo):
 def test(network, is_control):
     network.create()
     relays = list(network.desks)
+    network.appoint_directories(relays)
     desk = network.admit_desk("North", "no")
     network.wait_until_settled()
     first_backup, second_backup = (os.path.join(network.root, name) for name in ("first_backup", "second_backup"))

@@ -18,6 +18,7 @@ SPREAD_TIMEOUT_S = 45
 def test(network, is_control):
     network.create(relay_count=5)
     revoked, *members = network.desks
+    network.appoint_directories(members)
     backup_directory = os.path.join(network.root, "backup")
     network.run_operator("backup", backup_directory)
     revoked.stop()

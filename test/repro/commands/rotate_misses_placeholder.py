@@ -11,6 +11,7 @@ from harness import require, run_test, wait_until
 
 def test(network, is_control):
     network.create(4)
+    network.appoint_directories(network.desks)
     relays, backup_directory = list(network.desks), os.path.join(network.root, "backup")
     invitation = network.invite("North")
     network.run_operator("backup", backup_directory)

@@ -18,6 +18,7 @@ def test(network, is_control):
     network.start_service()
     relays = [network.admit_desk(f"relay{index}") for index in range(4)]
     network.wait_until_settled()
+    network.appoint_directories(relays)
     network.run_operator("rotate-signing-key", "--operator-key", network.operator_key_file)
     network.wait_until_settled()
     source_directory = os.path.join(relays[0].directory, "data", "rosters")

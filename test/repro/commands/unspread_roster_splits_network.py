@@ -37,6 +37,7 @@ def test(network, is_control):
     os.setgid(own_group)
     old_desks = [network.admit_desk(f"old{index}") for index in range(4)]
     network.wait_until_settled()
+    network.appoint_directories(old_desks)
     new_desks = [network.create_desk(f"new{index}") for index in range(NEW_RELAY_COUNT)]
     for desk in new_desks:
         desk.join(network.invite(desk.name), "--relay", "yes")
