@@ -11,4 +11,6 @@ This is beyond the fault bound. By reading, a backup from before their revocatio
 they receive are the same, since no member contacts a revoked relay. There they must accept tips, because the network has to run without its operator.
 A roster that expires would end that promise, and still accept tips until its expiry.
 
+**Narrowed by checkpoints.** The tip now stays pending, in 2 of 2 runs. By reading, it is accepted only if those relays also were a quorum of the directories.
+
 **Test.** `test/repro/commands/revoked_majority_without_service.py` is expected to fail.

@@ -184,7 +184,7 @@ func (server *server) describeHealth() Health {
 	contact := server.monitor.getContact()
 	health.IsConnected, health.Revision = state.hasReachedNetwork && !contact.linkedSince.IsZero(), state.network.Revision
 	health.KnownSerial, health.AnsweredProbeCount = contact.knownSerial, contact.answeredProbeCount
-	health.HasUnpublishedChanges = state.revision != state.network.Revision
+	health.HasUnpublishedChanges = state.revision != state.network.Revision || server.operator.areGrantsOutdated(state.newest)
 	if newest := state.newest; newest != nil {
 		health.HasSpread = contact.spreadSerial >= newest.Serial
 		health.PublishedSerial, health.ActivationTime = newest.Serial, desk.GetActivationTime(newest.Header)
@@ -192,7 +192,8 @@ func (server *server) describeHealth() Health {
 	}
 	health.Warnings = slices.DeleteFunc(append([]client.Warning{}, health.Warnings...), func(warning client.Warning) bool { return slices.Contains(omittedWarningCodes, warning.Code) })
 	_, hasOutage := health.findWarning(outageWarningCodes...)
-	health.IsCutOff = contact.isCutOff() || hasOutage && !contact.isInNetwork
+	// After "recover --no-network", the next roster is what restores the majority.
+	health.IsCutOff = !state.isAlone && (contact.isCutOff() || hasOutage && !contact.isInNetwork)
 	warn := func(code, message string) {
 		health.Warnings = append(health.Warnings, client.Warning{Code: code, Message: message})
 	}

@@ -69,3 +69,12 @@ func TestRevocationDoesNotWaitForAServiceThatIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocationWaitsForTheRosterThatRestoresAMajority(t *testing.T) {
+	server := &server{operator: New(t.TempDir())}
+	server.state.Store(&publication{isAlone: true})
+	server.monitor.contact.contactDeadline = time.Now().Add(-time.Second)
+	if isFinal, err := server.describeHealth().findObstacle(0, false); isFinal {
+		t.Errorf("the error %v is final after \"recover --no-network\"", err)
+	}
+}

@@ -21,7 +21,6 @@ def test(network, is_control):
     network.run_operator("recover", "--no-network")
     members = [network.admit_desk(f"replacement{index}") for index in range(3)]
     require(lambda: network.get_health()["relay_count"] == 7, 60, "a roster lists the replacements")
-    network.wait_until_settled(members)
     network.run_operator("revoke", *(desk.name for desk in revoked_desks))
     network.wait_until_settled(members)
     if is_control:
