@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -181,4 +182,30 @@ func FuzzChannelNameEncryption(f *testing.F) {
 			t.Errorf("%q is encrypted as %q, and decrypted as %q, %t", name, encrypted, decrypted, isOwn)
 		}
 	})
+}
+
+// closureRecorder sends the name of each closed channel to closedNames.
+type closureRecorder struct {
+	fakeBackend
+	closedNames chan string
+}
+
+func (backend *closureRecorder) CloseChannel(_ context.Context, name string) (outbox.Closure, error) {
+	backend.closedNames <- name
+	return outbox.Closure{}, nil
+}
+
+func TestRevokingTheLastSendingTokenClosesOnlyEncryptedChannels(t *testing.T) {
+	backend := &closureRecorder{closedNames: make(chan string, 4)}
+	desk := newFixture(t, backend)
+	encrypted := deriveNamespaceKey(desk.createToken(t, "a", "send")).encryptName("story")
+	desk.createToken(t, "b", "send")
+	desk.createToken(t, "c", "read")
+	backend.channels = []outbox.ChannelSummary{{Name: "story"}, {Name: encrypted}}
+	desk.checkAccess(t, "ciphertext as a name", "DELETE /v1/channels/"+encrypted, testToken, 404)
+	desk.checkAccess(t, "first sender", "DELETE /v1/tokens/b", testToken, 200)
+	desk.checkAccess(t, "last sender", "DELETE /v1/tokens/a", testToken, 200)
+	if closedCount := len(backend.closedNames); closedCount != 1 || <-backend.closedNames != encrypted {
+		t.Errorf("%d channels are closed; expected the encrypted one, once", closedCount)
+	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // ErrWrongKey means that the server's key does not derive from the client's token.
-var ErrWrongKey = errors.New("the listener does not have this api_token")
+var ErrWrongKey = errors.New("the listener is not the node that this token is for")
 
 func deriveKey(token string) ed25519.PrivateKey {
 	seed, _ := hkdf.Key(sha256.New, []byte(token), nil, "treecast api tls", ed25519.SeedSize) // The size is a valid constant.

@@ -70,7 +70,7 @@ func DeriveKey(seed [keys.Size]byte, members []roster.Member, directories []rost
 // SelectGrantees returns the directories that get a grant from DeriveKey, in ascending order.
 func SelectGrantees(directories []roster.Index, memberCount int, getMember func(roster.Index) roster.Member) []roster.Index {
 	return slices.DeleteFunc(slices.Sorted(slices.Values(directories)), func(index roster.Index) bool {
-		return int(index) >= memberCount || !getMember(index).IsRelay || getMember(index).IsRevoked || getMember(index).IsDirectory
+		return index >= roster.Index(memberCount) || !getMember(index).IsRelay || getMember(index).IsRevoked || getMember(index).IsDirectory
 	})
 }
 
