@@ -16,31 +16,48 @@ const (
 	maxGapRangeCount = 4096
 )
 
-// recordGap gives up the positions below the floor that are not done.
+// recordGap gives up the positions below the floor that are neither done nor held.
 func (inbox *Inbox) recordGap() {
 	head := inbox.Chain.Head()
 	if inbox.GetCompleteEnd() >= head.Floor || inbox.slots.historyCursor < head.Floor || inbox.now.Local < inbox.nextGapAt {
 		return
 	}
 	belowFloor := chain.Range{End: head.Floor}
-	for missing := inbox.done.FindMissing(0); missing.First < head.Floor; missing = inbox.done.FindMissing(missing.End) {
-		inbox.gaps.Add(missing.Intersect(belowFloor))
+	absent := inbox.listAbsent(belowFloor)
+	if len(absent) == 0 {
+		return
+	}
+	for _, span := range absent {
+		inbox.gaps.Add(span)
+		inbox.done.Add(span)
 	}
 	if excessCount := len(inbox.gaps) - maxGapRangeCount; excessCount > 0 {
 		inbox.gaps.Add(chain.Range{First: inbox.gaps[0].First, End: inbox.gaps[excessCount].End})
 	}
-	inbox.done.Add(belowFloor)
 	inbox.barHour, inbox.nextGapAt = max(inbox.barHour, head.BarHour), inbox.now.Local.Add(gapInterval)
 	if !inbox.wasCompleteAt(head.FloorTime) {
 		inbox.appendGap(Gap{From: min(max(inbox.completeUntil, inbox.migrated.CompleteUntil), head.FloorTime), Until: head.FloorTime})
 	}
 	inbox.completeUntil = max(inbox.completeUntil, head.FloorTime)
 	for _, s := range inbox.listSlotsWithin(belowFloor) {
-		inbox.closeSlot(s)
+		if s.state != slotHeld {
+			inbox.closeSlot(s)
+		}
 	}
 	inbox.slots.waiting = slices.DeleteFunc(inbox.slots.waiting, func(s *slot) bool { return s.state == slotHeld })
 	inbox.slots.waiting = append(inbox.slots.waiting, inbox.slots.held...)
 	inbox.saveProgress(true)
+}
+
+// listAbsent returns the positions of span that are neither done nor held.
+func (inbox *Inbox) listAbsent(span chain.Range) (absent chain.RangeSet) {
+	for missing := inbox.done.FindMissing(span.First); missing.First < span.End; missing = inbox.done.FindMissing(missing.End) {
+		absent.Add(missing.Intersect(span))
+	}
+	for _, s := range inbox.slots.held {
+		absent.Remove(chain.Range{First: s.position, End: s.position + 1})
+	}
+	return absent
 }
 
 // listSlotsWithin returns the open slots of span in a new slice.
@@ -56,9 +73,12 @@ func (inbox *Inbox) listSlotsWithin(span chain.Range) (within []*slot) {
 }
 
 // skipPredecessor tells readers that the predecessor of successor lies in a gap, unless it was delivered
-// early. It returns false while the gap is not durable, because a restart could then deliver the predecessor after all.
+// early. It returns false while the gap is not durable, because a restart could then deliver the predecessor after
+// all, and while an earlier message of the channel is held.
 func (inbox *Inbox) skipPredecessor(position chain.Position, successor *message.Message) bool {
-	if !inbox.Log.StoredProgress().Done.Contains(position) {
+	earlierCount, _ := slices.BinarySearchFunc(inbox.slots.held, position, compareSlotPosition)
+	if !inbox.Log.StoredProgress().Done.Contains(position) ||
+		slices.ContainsFunc(inbox.slots.held[:earlierCount], func(s *slot) bool { return s.entry.body.Tag() == successor.Tag() }) {
 		return false
 	}
 	found, err := inbox.findLoggedPredecessor(successor)

@@ -280,3 +280,34 @@ func TestConflictingCheckpointsStopAcceptanceUntilTheNextEpoch(t *testing.T) {
 		t.Error("the position is not accepted in the next epoch")
 	}
 }
+
+// The floor passes the oldest message of a catch-up, which holds up all of its channel until the next gap.
+func TestGapKeepsTheMessagesThatAwaitTheirPredecessor(t *testing.T) {
+	d := newDesk(t)
+	messages := d.newChannel().SignMany(hour, 5)
+	d.list(messages[:4]...)
+	d.add(messages[1], messages[2])
+	d.listBelowFloor()
+	d.tick()
+	d.log.Sync()
+	d.list(messages[4])
+	d.add(messages[4])
+	d.run(time.Minute)
+	d.assertLog(nil, nil, messages[1], messages[2], nil, messages[4])
+}
+
+func TestGapAfterACrashStartsAfterTheDeliveredMessages(t *testing.T) {
+	d := newDesk(t)
+	d.run(time.Second)
+	delivered, listedAt := d.newChannel().Sign(hour, "delivered"), d.now.Network
+	d.add(delivered)
+	d.list(delivered)
+	d.log.Sync()
+	d.crash()
+	d.tick()
+	d.listBelowFloor(d.newChannel().Sign(hour, "missed"))
+	d.run(time.Second)
+	if gap, _ := d.log.ReadGap(1); gap.From != listedAt {
+		t.Errorf("the gap is %+v; expected From %d", gap, listedAt)
+	}
+}

@@ -157,6 +157,9 @@ func (inbox *Inbox) openHistory() {
 				span.End, maxCount = min(span.End, head.Floor), 0
 			}
 			inbox.openPositions(checkpoint, span, PriorityHistory, maxCount)
+			if inbox.GetCompleteEnd() >= checkpoint.Listed.End {
+				inbox.completeUntil = max(inbox.completeUntil, checkpoint.Time)
+			}
 			table.historyCursor, openedCount = span.End, openedCount+span.Count()
 		case err == nil && isBelowFloor:
 			table.historyCursor = head.Floor
