@@ -356,3 +356,16 @@ func TestLaggingDirectoryVerifiesSnapshotAndTablesStayBounded(t *testing.T) {
 	c.poolAt(c.hosts, channel[0])
 	c.awaitReplicated(5*time.Second, channel...)
 }
+
+func TestRolledBackSoleDirectoryReportsThatItHasStopped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 1, hostCount: 4})
+	victim, backup := c.hosts[0], c.hosts[0].storage.Clone()
+	c.runLoad(time.Minute)
+	victim.log.FlushProgress()
+	victim.log.Sync()
+	c.crashHost(victim)
+	victim.storage = backup
+	c.startHost(victim)
+	c.awaitProblem(victim, "differs from the chain")
+}

@@ -115,6 +115,10 @@ func (g *group) applyCommitted() error {
 		if g.appliedIndex++; checkpoint == nil {
 			continue
 		}
+		if g.isLeader() && g.appliedIndex == g.leadership.sealIndex && checkpoint.Height <= g.leadership.headHeight {
+			g.failure = fmt.Errorf("checkpoint %d: %w", checkpoint.Height, errDiverged)
+			return nil
+		}
 		g.signing.drafts = append(g.signing.drafts, &draft{Checkpoint: checkpoint, bodies: bodies, writtenCount: g.db.writtenCount})
 		g.signing.ownHashes[checkpoint.Height%heightWindow] = heightHash{checkpoint.Height, checkpoint.Hash()}
 		maps.DeleteFunc(g.leadership.appended, func(_ message.ID, raftIndex uint64) bool { return raftIndex < g.appliedIndex })

@@ -36,6 +36,8 @@ type leadership struct {
 	// transferOffset is the distance from this signer to the latest target of a transfer.
 	transferOffset int
 	nextTransferAt clock.Local
+	// headHeight is that of the node's head at sealedAt. Unless a quorum has lost entries, the seal's checkpoint is higher.
+	headHeight chain.Height
 }
 
 func newLeadership(unsealedCount int) leadership {
@@ -128,5 +130,6 @@ func (g *group) sealIfDue() {
 		return
 	}
 	lead.sealIndex, lead.sealedAt, lead.unsealedCount = g.log.lastIndex+1, g.now.Local, 0
+	lead.headHeight = g.Inbox.Chain.Head().Height
 	g.callRaft(func() error { return g.node.Propose(appendList([]byte{entrySeal}, reports)) })
 }
