@@ -75,9 +75,9 @@ type Directory struct {
 	Config
 	network keys.NetworkID
 	// now is the time of the latest event.
-	now           clock.Instant
-	isTimeTrusted bool
-	tickedAt      clock.Local
+	now       clock.Instant
+	mayReport bool
+	tickedAt  clock.Local
 
 	// key, db and index are nil until the storage has a key.
 	key   ed25519.PrivateKey
@@ -115,8 +115,9 @@ func New(config Config) *Directory {
 }
 
 // Tick runs everything that is due. Call it several times a second, and no later than NextTick.
-func (directory *Directory) Tick(now clock.Instant, isTimeTrusted bool) {
-	directory.now, directory.isTimeTrusted = now, isTimeTrusted
+// mayReport says that the node trusts its time and its head.
+func (directory *Directory) Tick(now clock.Instant, mayReport bool) {
+	directory.now, directory.mayReport = now, mayReport
 	if !directory.openDatabase() {
 		return
 	}

@@ -44,7 +44,7 @@ func newLeadership(unsealedCount int) leadership {
 	return leadership{appended: map[message.ID]uint64{}, unsealedCount: unsealedCount}
 }
 
-func (g *group) canReport() bool { return g.isTimeTrusted && g.hasIndex() }
+func (g *group) canReport() bool { return g.mayReport && g.hasIndex() }
 
 func (g *group) sendReportIfDue() {
 	interval := idleReportInterval

@@ -17,6 +17,12 @@ func (node *Node) createDirectory(config Config, random *rand.Rand) {
 	})
 }
 
+// mayReport first awaits the neighbors' head, because a rolled-back quorum would sign the heights below it again.
+func (node *Node) mayReport() bool {
+	node.wasCurrent = node.wasCurrent || node.gossip.IsCurrent(node.now.Local)
+	return node.isTimeTrusted() && (node.wasCurrent || node.roster.RelayCount() == 1)
+}
+
 // sendToDirectory charges the uplink's budget, so that gossip yields to the chain.
 func (node *Node) sendToDirectory(peer roster.Index, payload []byte) bool {
 	node.gossip.Uplink.Spend(node.now.Local, len(payload))
