@@ -103,3 +103,13 @@ func TestIndexIsRebuiltFromTheFloor(t *testing.T) {
 	c.restartHost(appointed[0])
 	c.awaitRecovery(appointed)
 }
+
+func TestRebuiltIndexKeepsThePresentHourOpen(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 1, hostCount: 5, editParameters: setShortHistory})
+	c.awaitReplicated(3*time.Second, c.broadcastTips(1)...)
+	c.runUntil(30*time.Second, "a floor", func() bool { return c.head.Floor > 0 })
+	c.crashHost(c.hosts[0])
+	c.signEpoch(c.head, chain.IndexFromFloor, c.hosts[1:])
+	c.awaitRecovery(c.hosts[1:], c.broadcastTips(1)...)
+}

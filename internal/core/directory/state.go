@@ -34,7 +34,9 @@ func newState(epoch *chain.Epoch) *state {
 	}
 	initial.inheritHistory()
 	if epoch.IndexSource == chain.IndexFromFloor {
-		initial.header.IndexStart, initial.header.IndexHash, initial.header.FirstOpenHour = base.Floor, chain.Hash{}, max(base.FirstOpenHour, base.BarHour)
+		initial.header.IndexStart, initial.header.IndexHash = base.Floor, chain.Hash{}
+		// After a short history, BarHour exceeds the hours that senders sign.
+		initial.header.FirstOpenHour = max(base.FirstOpenHour, min(base.BarHour, message.GetHour(max(base.ReplicatedTime, base.FloorTime))))
 	}
 	return initial
 }

@@ -10,7 +10,6 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
-	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/scenario"
 )
@@ -172,10 +171,6 @@ func (operator *operator) appoint(now time.Duration, members []roster.Index) err
 	}
 	relays := operator.listReachable(now, operator.listRelays())
 	base, source := operator.findBase(now, relays)
-	if source == chain.IndexFromFloor {
-		// A scenario shortens the history to seconds, but not the hours. A real floor lies in an earlier hour, and closes no current one.
-		base.BarHour = min(base.BarHour, message.GetHour(operator.getNetworkTime(now)))
-	}
 	next, err := chain.SignEpoch(deriveOperatorKey(simulation.plan), operator.epoch, base, source, directories)
 	if err != nil {
 		return fmt.Errorf("sign epoch %d: %w", number, err)
