@@ -127,12 +127,22 @@ func (gossip *Gossip) receiveCheckpoints(now clock.Instant, reply *wire.Checkpoi
 	return len(reply.Checkpoints) > 0
 }
 
+// selectHeads omits the replicated checkpoints if the neighbor is far behind and they list over a page. It
+// needs only the others to send and to confirm, and fetches those by position without duplicates.
+func (gossip *Gossip) selectHeads(after chain.Height) []*chain.Checkpoint {
+	head, recent := gossip.Inbox.Chain.Head(), gossip.Inbox.Chain.ListRecent(after)
+	if len(recent) <= maxHeadLag || head.ReplicatedEnd <= recent[0].Listed.First+listPageSize {
+		return recent
+	}
+	return gossip.Inbox.Chain.ListRecent(head.ReplicatedHeight)
+}
+
 func (gossip *Gossip) serveHeads(now clock.Local, neighbor *link, after chain.Height) {
 	state, reply, size := &neighbor.heads, &wire.CheckpointReply{}, 0
 	if epoch := gossip.Inbox.Chain.Epoch().Number(); epoch != state.servedEpoch {
 		state.servedEpoch, state.servedHeight = epoch, 0
 	}
-	for _, checkpoint := range gossip.Inbox.Chain.ListRecent(max(after, state.servedHeight)) {
+	for _, checkpoint := range gossip.selectHeads(max(after, state.servedHeight)) {
 		if size >= maxReplySize || len(reply.Checkpoints) == wire.MaxCheckpointCount {
 			break
 		}

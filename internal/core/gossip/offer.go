@@ -79,7 +79,7 @@ func (gossip *Gossip) pullOffer(now clock.Local, neighbor *link, queued *offer, 
 	if now != queued.receivedAt {
 		need = gossip.Inbox.RateOffer(queued.Key(), queued.HasToken)
 	}
-	if need == inbox.NeedUnlisted && (!gossip.Inbox.HasPoolRoom(queued.HasToken) || !gossip.takeIntake(now, queued.want)) {
+	if need == inbox.NeedUnlisted && (!gossip.hasRoomForOffer(queued.HasToken) || !gossip.takeIntake(now, queued.want)) {
 		return false
 	}
 	if need != inbox.NeedNone {
@@ -87,6 +87,15 @@ func (gossip *Gossip) pullOffer(now clock.Local, neighbor *link, queued *offer, 
 	}
 	gossip.settleOffer(queued)
 	return true
+}
+
+// hasRoomForOffer counts the open requests too, because a link does not repeat the offer of a body that the inbox has refused.
+func (gossip *Gossip) hasRoomForOffer(hasToken bool) bool {
+	requestCount := 0
+	for _, neighbor := range gossip.links {
+		requestCount += len(neighbor.puller.requests)
+	}
+	return gossip.Inbox.HasPoolRoom(hasToken) && !gossip.Inbox.AwaitsBufferRoom(requestCount, hasToken)
 }
 
 func (gossip *Gossip) settleOffer(queued *offer) {

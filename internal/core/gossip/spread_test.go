@@ -200,3 +200,53 @@ func TestNewEpochSpreadsFromAnyPeer(t *testing.T) {
 		}
 	}
 }
+
+// A slow downlink would get the large reply from every neighbor, because each request times out.
+func TestReturningPeerSkipsTheReplicatedCheckpointsOfAPeak(t *testing.T) {
+	const listedCount = 50
+	n := newNetwork(t)
+	returning := n.peers[0]
+	n.cutOff(returning)
+	for range maxHeadLag + 8 {
+		n.release(n.getDirectory(), n.signSingles(listedCount)...)
+		n.run(checkpointInterval)
+	}
+	n.start(0)
+	if n.run(time.Second); !returning.IsCurrent(n.now.Local) || returning.checkpointCount > maxHeadLag/2 {
+		t.Errorf("IsCurrent is %t after %d heads", returning.IsCurrent(n.now.Local), returning.checkpointCount)
+	}
+	n.run(5 * time.Second)
+	n.assertLogEnds(n.peers, (maxHeadLag+8)*listedCount)
+}
+
+// Nobody offers a refused message again, so a returning directory would list nothing of its channel.
+func TestReturningDirectoryListsABacklogOfSuccessorsThatExceedsItsMemory(t *testing.T) {
+	n := newNetwork(t)
+	messages := n.signChain(6000)
+	n.isChainStopped = true
+	n.cutOff(n.getDirectory())
+	for released := range slices.Chunk(messages, 200) {
+		for _, leaf := range n.peers[:len(n.peers)-1] {
+			n.release(leaf, released...)
+		}
+		n.run(time.Second)
+	}
+	n.getDirectory().isCutOff = false
+	n.run(8 * time.Second)
+	n.isChainStopped = false
+	n.run(4 * time.Second)
+	n.assertLogs(n.peers, messages...)
+}
+
+func TestOrphansThatFillTheMemoryDelayOtherMessagesOnlyOnce(t *testing.T) {
+	n := newNetwork(t)
+	orphans, single := n.signChain(4200)[1:], n.signChain(1)
+	n.isChainStopped = true
+	for _, leaf := range n.peers {
+		n.release(leaf, orphans...)
+	}
+	n.run(12 * time.Second)
+	n.release(n.peers[0], single...)
+	n.run(time.Second)
+	n.assertLogs(n.peers, single...)
+}

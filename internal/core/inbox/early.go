@@ -88,7 +88,7 @@ func (inbox *Inbox) isAboveBar(candidate *message.Message) bool {
 
 // deliverOverdue delivers the pooled messages that have had no verdict for verdictTimeout, or that only awaited a lookup.
 func (inbox *Inbox) deliverOverdue() {
-	if inbox.pool.bufferedCount == 0 {
+	if inbox.pool.stalledCount = 0; inbox.pool.bufferedCount == 0 {
 		return
 	}
 	var overdue []*Entry
@@ -105,6 +105,8 @@ func (inbox *Inbox) deliverOverdue() {
 		case err == nil && inbox.isAboveBar(entry.body) && inbox.isPredecessorLogged(entry.body):
 			inbox.deliver(entry)
 			inbox.pool.bufferedCount--
+		default:
+			inbox.pool.stalledCount++
 		}
 	}
 }

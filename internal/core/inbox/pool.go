@@ -43,6 +43,8 @@ type pool struct {
 	byShort       map[message.ShortID]*Entry
 	byToken       map[chain.TokenPrefix]*Entry
 	bufferedCount int
+	// stalledCount of the buffered entries were overdue at the last sweep, and could not be delivered.
+	stalledCount int
 	// headCount is the number of heads that this process has applied.
 	headCount         uint32
 	refusedAt         recent.Map[message.Key, clock.Local]
@@ -108,6 +110,12 @@ func (inbox *Inbox) CountPooled() int { return len(inbox.pool.byShort) }
 // HasPoolRoom reports whether the pool can take one more message.
 func (inbox *Inbox) HasPoolRoom(hasToken bool) bool {
 	return hasRoom(inbox.CountPooled(), maxPooledCount, hasToken)
+}
+
+// AwaitsBufferRoom reports whether the bodies of requestCount open requests could fill the pool's memory, and
+// most of that becomes free within verdictTimeout. Orphans that stay thus hold up no download for longer.
+func (inbox *Inbox) AwaitsBufferRoom(requestCount int, hasToken bool) bool {
+	return !hasRoom(inbox.pool.bufferedCount+requestCount, maxBufferedCount, hasToken) && inbox.pool.stalledCount < maxBufferedCount/4
 }
 
 // GetOldestPooledAge returns how long the oldest message in the pool has awaited its verdict, or 0.
