@@ -2,7 +2,6 @@ package test
 
 import (
 	"errors"
-	"os"
 	"syscall"
 	"testing"
 
@@ -13,17 +12,11 @@ import (
 func TestRepeatAfterARollbackIsNoSecondTip(t *testing.T) {
 	ctx := startParallelTest(t)
 	cluster, expected := startCluster(ctx, t, 5), payloadSet{}
-	desk, imageDirectory := cluster.Nodes[1], t.TempDir()
+	desk := cluster.Nodes[1]
 	expected.broadcastTips(ctx, t, desk, newTip("open", "an earlier tip"))
 	status, err := desk.Client.GetStatus(ctx)
 	checkNoError(t, errors.Join(err, cluster.SignalNode(1, syscall.SIGSTOP)))
-	checkNoError(t, os.CopyFS(imageDirectory, os.DirFS(desk.Config.DataDir)))
-	contentByPath := map[string][]byte{}
-	for _, suffix := range []string{".nonce", ".watermark"} {
-		content, err := os.ReadFile(desk.Config.KeyFile + suffix)
-		checkNoError(t, err)
-		contentByPath[desk.Config.KeyFile+suffix] = content
-	}
+	restore := takeMachineSnapshot(t, desk)
 	checkNoError(t, cluster.SignalNode(1, syscall.SIGCONT))
 
 	submissions := []client.Submission{newTip("", "a single tip"), newTip("new", "a first tip"), newTip("open", "a successor")}
@@ -33,10 +26,7 @@ func TestRepeatAfterARollbackIsNoSecondTip(t *testing.T) {
 	receipts := expected.storeTips(ctx, t, desk, submissions...)
 	expected.checkDeliveries(ctx, t, cluster.Nodes)
 	cluster.KillNode(1)
-	checkNoError(t, errors.Join(os.RemoveAll(desk.Config.DataDir), os.CopyFS(desk.Config.DataDir, os.DirFS(imageDirectory))))
-	for path, content := range contentByPath {
-		checkNoError(t, os.WriteFile(path, content, 0o600))
-	}
+	restore()
 	restartNode(ctx, t, cluster, 1)
 
 	for index, submission := range submissions {
