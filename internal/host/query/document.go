@@ -19,24 +19,24 @@ type Document struct {
 func NewDocument(payload []byte) *Document {
 	const maxFilterSize = 4096
 	folded := foldText(payload)
-	document := &Document{folded, make([]byte, min(1<<bits.Len(uint(len(folded))), maxFilterSize))}
-	for ; len(folded) >= gramSize; folded = folded[1:] {
-		index, mask := document.locateGram(folded)
-		document.grams[index] |= mask
+	grams := make([]byte, min(1<<bits.Len(uint(len(folded))), maxFilterSize))
+	for offset := 0; offset+gramSize <= len(folded); offset++ {
+		index, mask := hashGram(folded[offset : offset+gramSize])
+		grams[index&(len(grams)-1)] |= mask
 	}
-	return document
+	return &Document{folded, grams}
 }
 
-// locateGram returns the filter's bit for the n-gram at the start of text.
-func (document *Document) locateGram(text []byte) (index int, mask byte) {
-	hash := binary.LittleEndian.Uint32(text) * 0x9e3779b1 >> 17
-	return int(hash>>3) & (len(document.grams) - 1), 1 << (hash & 7)
+// hashGram returns the bit of the n-gram at the start of text. The caller reduces index to the filter's size.
+func hashGram(text []byte) (index int, mask byte) {
+	hash := binary.LittleEndian.Uint32(text) * 0x9e3779b1
+	return int(hash >> 17), 1 << (hash >> 29)
 }
 
 // mayContain is false only if word does not occur in the document.
 func (document *Document) mayContain(word []byte) bool {
 	for ; len(document.grams) > 0 && len(word) >= gramSize; word = word[1:] {
-		if index, mask := document.locateGram(word); document.grams[index]&mask == 0 {
+		if index, mask := hashGram(word); document.grams[index&(len(document.grams)-1)]&mask == 0 {
 			return false
 		}
 	}

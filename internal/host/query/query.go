@@ -3,8 +3,6 @@ package query
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/bits"
 	"unicode"
 	"unicode/utf8"
 )
@@ -85,28 +83,6 @@ func (query *Query) MatchesDocument(document *Document) bool {
 		}
 		return !isDisjunction
 	}
-}
-
-// findWord equals bytes.Index, which stops at each occurrence of the first byte and so is slow on prose.
-// It tests two bytes of word at eight offsets at once.
-func findWord(text, word []byte) int {
-	start := 0
-	if last := len(word) - 1; last > 1 {
-		// The first byte of a character is the same for most of its script.
-		secondBytes, lastBytes := uint64(word[1])*eachByte, uint64(word[last])*eachByte
-		for ; start+last+8 <= len(text); start += 8 {
-			difference := (binary.LittleEndian.Uint64(text[start+1:start+9]) ^ secondBytes) | (binary.LittleEndian.Uint64(text[start+last:start+last+8]) ^ lastBytes)
-			for candidates := (difference - eachByte) &^ difference & (0x80 * eachByte); candidates != 0; candidates &= candidates - 1 {
-				if offset := start + bits.TrailingZeros64(candidates)/8; bytes.HasPrefix(text[offset:], word) {
-					return offset
-				}
-			}
-		}
-	}
-	if offset := bytes.Index(text[start:], word); offset >= 0 {
-		return start + offset
-	}
-	return -1
 }
 
 // containsPhrase reports whether text has words as whole words, in order, with only spaces and punctuation between them.

@@ -2,6 +2,8 @@ package query
 
 import (
 	"bytes"
+	"errors"
+	"flag"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,6 +14,14 @@ import (
 	"golang.org/x/text/unicode/norm"
 	"pgregory.net/rapid"
 )
+
+func TestMain(m *testing.M) {
+	// These are defaults: the command line is parsed later.
+	if err := errors.Join(flag.Set("rapid.seed", "1"), flag.Set("rapid.nofailfile", "true")); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 func checkMatch(t rapid.TB, text, payload string, expected bool) {
 	t.Helper()
@@ -103,6 +113,19 @@ func TestQueryEqualsRegularExpressions(t *testing.T) {
 		for range 20 {
 			text, expected := drawExpression(t, payload, 2)
 			checkMatch(t, text, payload, expected)
+		}
+	})
+}
+
+func TestFindWordEqualsIndex(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		letters := rapid.SampledFrom([]byte("bc\x80"))
+		size := rapid.IntRange(0, 5*blockSize).Draw(t, "size")
+		text := rapid.SliceOfN(letters, size, size).Draw(t, "text")
+		for range 50 {
+			if word := rapid.SliceOfN(letters, 0, 7).Draw(t, "word"); findWord(text, word) != bytes.Index(text, word) {
+				t.Fatalf("findWord returned %d; expected %d", findWord(text, word), bytes.Index(text, word))
+			}
 		}
 	})
 }
