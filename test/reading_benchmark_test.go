@@ -150,7 +150,9 @@ func benchmarkReading(b *testing.B, messageCount, payloadSize int) {
 		{"TailJSON", messageCount, func() (int, error) { return runCommand("tail", "--json") }},
 		{"SearchText", 1, func() (int, error) { return countMatches(client.Filter{Text: strings.ToUpper(oldestPrefix)}, 2) }},
 		{"SearchCommand", 1, func() (int, error) { return runCommand("search", `("harbor ledger" OR dredging) NOT football`) }},
-		{"SearchFirstPage", 100, func() (int, error) { return countMatches(client.Filter{Match: `"city council" water NOT football`}, 100) }},
+		{"SearchFirstPage", 100, func() (int, error) {
+			return countMatches(client.Filter{Match: `"city council" water NOT football`}, 100)
+		}},
 		{"Lookup", 1, func() (int, error) { return lookUpMessage(0) }},
 		{"LookupAbsent", 0, func() (int, error) { return lookUpMessage(messageCount) }},
 		{"ShowCommand", 1, func() (int, error) { return runCommand("show", generateMessage(1).ID().String()) }},

@@ -40,17 +40,33 @@ func BenchmarkWatches(b *testing.B) {
 		streamFilters = append(streamFilters, client.Filter{Match: formatWatchQuery(index)})
 		checkNoError(b, reader.PutWatch(b.Context(), fmt.Sprint(index), formatWatchQuery(index)))
 	}
+	sendWatchedTips(b.Context(), b, cluster, 100) // The reader's start must not count in the first case.
 	for _, payloadSize := range []int{100, client.MaxPayloadSize} {
-		for _, test := range []struct {
-			name    string
-			filters []client.Filter
-		}{{"None", nil}, {"SavedWatches", []client.Filter{{Watch: client.AnyWatch}}}, {"SeparateStreams", streamFilters}} {
-			b.Run(fmt.Sprint(payloadSize, "/", test.name), func(b *testing.B) { benchmarkWatches(b, cluster, payloadSize, test.filters) })
+		for _, test := range []watchCase{
+			{name: "None"}, {name: "Counts", pollsCounts: true},
+			{name: "OneStream", filters: []client.Filter{{Watch: client.AnyWatch}}}, {name: "SeparateStreams", filters: streamFilters},
+		} {
+			b.Run(fmt.Sprint(payloadSize, "/", test.name), func(b *testing.B) { benchmarkWatches(b, cluster, payloadSize, test) })
 		}
 	}
 }
 
-func benchmarkWatches(b *testing.B, cluster *devnet.Cluster, payloadSize int, filters []client.Filter) {
+// watchCase is a way to read the watches: a stream for each filter, or the counts as the web inbox polls them.
+type watchCase struct {
+	name        string
+	filters     []client.Filter
+	pollsCounts bool
+}
+
+func sumNewCounts(ctx context.Context, reader *client.Client) (sum int32) {
+	watches, _ := reader.ListWatches(ctx) // After an error, the sum is not the expected one.
+	for _, watch := range watches {
+		sum += int32(watch.NewCount)
+	}
+	return sum
+}
+
+func benchmarkWatches(b *testing.B, cluster *devnet.Cluster, payloadSize int, test watchCase) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
@@ -58,25 +74,25 @@ func benchmarkWatches(b *testing.B, cluster *devnet.Cluster, payloadSize int, fi
 	reader := cluster.Nodes[feedCount].Client
 	status, err := reader.GetStatus(ctx)
 	checkNoError(b, err)
-	_, err = reader.ListWatches(ctx) // This counts the tips of earlier cases.
-	checkNoError(b, err)
+	earlierCount := sumNewCounts(ctx, reader)
 	var matchCount atomic.Int32
-	for _, filter := range filters {
+	for _, filter := range test.filters {
 		readers.Go(func() {
 			_ = reader.FollowMatches(ctx, status.EndCursor, filter, func(client.Entry) error { matchCount.Add(1); return nil }, nil)
 		})
-		readers.Go(func() { // The web inbox polls the counts in this way.
-			for err := error(nil); filter.Watch != "" && err == nil; time.Sleep(2 * time.Second) {
-				_, err = reader.ListWatches(ctx)
-			}
-		})
 	}
-	startTime, readerSeconds, controlSeconds := time.Now(), readCPUSeconds(b, cluster, feedCount), readCPUSeconds(b, cluster, feedCount-1)
+	readers.Go(func() {
+		for ; test.pollsCounts && ctx.Err() == nil; time.Sleep(2 * time.Second) {
+			matchCount.Store(sumNewCounts(ctx, reader) - earlierCount)
+		}
+	})
+	startSeconds := readCPUSeconds(b, cluster, feedCount)
 	sendWatchedTips(ctx, b, cluster, payloadSize)
-	expectedCount := int32(min(len(filters), 1) * watchTipCount / 10)
-	waitUntil(ctx, b, "all matches have arrived", func() bool { return matchCount.Load() == expectedCount })
-	b.ReportMetric(100*(readCPUSeconds(b, cluster, feedCount)-readerSeconds)/time.Since(startTime).Seconds(), "%-of-core")
-	b.ReportMetric(100*(readCPUSeconds(b, cluster, feedCount-1)-controlSeconds)/time.Since(startTime).Seconds(), "%-of-core-at-other-node")
+	if test.pollsCounts || len(test.filters) > 0 {
+		waitUntil(ctx, b, "all matches have arrived", func() bool { return matchCount.Load() == watchTipCount/10 })
+	}
+	const sendDuration = watchTipCount * feedInterval / feedCount
+	b.ReportMetric(100*(readCPUSeconds(b, cluster, feedCount)-startSeconds)/sendDuration.Seconds(), "%-of-core")
 }
 
 func readCPUSeconds(b *testing.B, cluster *devnet.Cluster, index int) float64 {
@@ -102,10 +118,9 @@ func sendWatchedTips(ctx context.Context, b *testing.B, cluster *devnet.Cluster,
 					return
 				}
 			}
-			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) { // No tip may count in the next case.
-				if _, err := cluster.Nodes[feedCount].Client.GetMessage(ctx, receipt.ID); err == nil {
-					break
-				}
+			// No tip may count in the next case. Polling the reader would add to its CPU time.
+			for ; err == nil && receipt.State == client.StatePending; time.Sleep(100 * time.Millisecond) {
+				receipt, err = node.Client.GetReceipt(ctx, receipt.ID)
 			}
 		})
 	}

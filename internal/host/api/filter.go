@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"encoding/hex"
 	"net/url"
-	"slices"
-	"sync"
 
 	"treecast/client"
-	"treecast/internal/core/recent"
 	"treecast/internal/format/message"
 	"treecast/internal/host/query"
 	"treecast/internal/host/store"
@@ -78,36 +75,16 @@ func (filter *entryFilter) matchesEntry(entry store.Entry) bool {
 	return filter.matchesMessage(entry.Message.Tag(), entry.Message.Payload())
 }
 
-// keepMatches deletes the entries that matchesEntry rejects. It shares the work on their payloads through documents.
-func (filter *entryFilter) keepMatches(entries []store.Entry, documents *documentCache) []store.Entry {
-	return slices.DeleteFunc(entries, func(entry store.Entry) bool {
-		if entry.Gap != nil || filter.query.IsEmpty() || len(filter.tag) > 0 {
-			return !filter.matchesEntry(entry)
-		}
-		return !filter.query.MatchesDocument(documents.getDocument(entry.Message))
-	})
-}
-
-// documentCacheCapacity is the messages of five commits at the peak rate.
-const documentCacheCapacity = 256
-
-// documentCache prepares each new message once, however many streams filter it.
-type documentCache struct {
-	mutex     sync.Mutex
-	documents recent.Map[message.ID, *query.Document]
-}
-
-func newDocumentCache() *documentCache {
-	return &documentCache{documents: recent.Map[message.ID, *query.Document]{Capacity: documentCacheCapacity}}
-}
-
-func (cache *documentCache) getDocument(delivered *message.Message) *query.Document {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	document, isCached := cache.documents.Get(delivered.ID())
-	if !isCached {
-		document = query.NewDocument(delivered.Payload())
-		cache.documents.Set(delivered.ID(), document)
+// selectEntries returns the entries of batch for which matchesEntry is true.
+func (filter *entryFilter) selectEntries(batch entryBatch) (selected []store.Entry) {
+	if filter.query.IsEmpty() && len(filter.tag) == 0 {
+		return batch.entries
 	}
-	return document
+	for index, entry := range batch.entries {
+		usesDocument := entry.Gap == nil && len(filter.tag) == 0 // A tag rejects most messages without folding them.
+		if usesDocument && filter.query.MatchesDocument(batch.getDocuments()[index]) || !usesDocument && filter.matchesEntry(entry) {
+			selected = append(selected, entry)
+		}
+	}
+	return selected
 }

@@ -39,13 +39,13 @@ var openAPIDescription []byte
 
 // handler never logs or counts requests, because that would mark a sender.
 type handler struct {
-	auth      *authenticator
-	backend   *namespacedBackend
-	log       Storage
-	routes    []route
-	replays   envelope.ReplayFilter
-	documents *documentCache
-	watches   *watchTable
+	auth    *authenticator
+	backend *namespacedBackend
+	log     Storage
+	routes  []route
+	replays envelope.ReplayFilter
+	batches batchCache
+	watches *watchTable
 }
 
 // route is one endpoint. serve returns an error only if it has written nothing.
@@ -64,8 +64,8 @@ func NewHandler(token, sessionDirectory string, backend Backend, log Storage) ht
 }
 
 func newHandler(token, sessionDirectory string, backend Backend, log Storage) *handler {
-	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: &namespacedBackend{Backend: backend}, log: log, documents: newDocumentCache()}
-	handler.watches = &watchTable{storage: log, documents: handler.documents}
+	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: &namespacedBackend{Backend: backend}, log: log}
+	handler.watches = &watchTable{storage: log}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSend, submissionParameterNames, handler.serveSubmission},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSend, nil, handler.serveReceipt},

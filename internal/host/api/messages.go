@@ -154,7 +154,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	}
 	// A reconnecting client repeats its first URL, so the header has priority.
 	after := cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("after"))
-	entries, cursor, err := handler.log.ReadEntries(after, batchEntryCount)
+	batch, err := readBatch(handler.log, after)
 	if err != nil {
 		return err
 	}
@@ -165,18 +165,21 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	writer.Header().Set("Transfer-Encoding", "identity")
 	var buffer []byte
 	var encoder entryEncoder
+	readNextBatch := handler.batches.readBatch
+	if filter.query.IsEmpty() {
+		readNextBatch = readBatch // The cache would only keep its messages in memory.
+	}
 	var keepAliveTime time.Time
 	hasSkippedEntries := false // since the last event
 	for err == nil && handler.auth.checkAccess(request, accessRead) == nil && filter.resolveWatch(handler.watches) == nil {
-		if len(entries) > 0 {
-			lastCursor := entries[len(entries)-1].Cursor
-			entries = filter.keepMatches(entries, handler.documents)
-			hasSkippedEntries = len(entries) == 0 || entries[len(entries)-1].Cursor != lastCursor
+		entries := filter.selectEntries(batch)
+		if len(batch.entries) > 0 {
+			hasSkippedEntries = len(entries) == 0 || entries[len(entries)-1].Cursor != batch.entries[len(batch.entries)-1].Cursor
 		}
 		if len(entries) > 0 || !time.Now().Before(keepAliveTime) {
 			if buffer = encoder.appendEvents(buffer[:0], entries); len(entries) == 0 && hasSkippedEntries {
 				// Without this ID, a reconnection would report the skipped entries as a gap once retention has removed them.
-				buffer, hasSkippedEntries = fmt.Appendf(buffer[:0], "id: %s\n\n", cursor), false
+				buffer, hasSkippedEntries = fmt.Appendf(buffer[:0], "id: %s\n\n", batch.nextCursor), false
 			}
 			if !writeBatch(writer, buffer) || http.NewResponseController(writer).Flush() != nil {
 				break
@@ -185,7 +188,9 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		} else {
 			runtime.Gosched() // A node has one processor, and its relay must not wait for a scan.
 		}
-		entries, cursor, err = handler.waitForBatch(request.Context(), cursor, keepAliveTime)
+		if err = handler.waitForEntries(request.Context(), batch.nextCursor, keepAliveTime); err == nil {
+			batch, err = readNextBatch(handler.log, batch.nextCursor)
+		}
 	}
 	return nil
 }
@@ -203,17 +208,14 @@ func deferStream(writer http.ResponseWriter, err error) error {
 	return nil
 }
 
-// waitForBatch returns no entries if none arrive before deadline.
-func (handler *handler) waitForBatch(ctx context.Context, after string, deadline time.Time) ([]store.Entry, string, error) {
+// waitForEntries also returns nil if none arrive before deadline.
+func (handler *handler) waitForEntries(ctx context.Context, after string, deadline time.Time) error {
 	waitCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	if err := handler.log.WaitForEntries(waitCtx, after); err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		return nil, "", err
+		return err
 	}
-	if err := ctx.Err(); err != nil {
-		return nil, "", err
-	}
-	return handler.log.ReadEntries(after, batchEntryCount)
+	return ctx.Err()
 }
 
 // writeBatch reports whether the client is still reading.

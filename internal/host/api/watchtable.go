@@ -37,8 +37,7 @@ type parsedWatch struct {
 
 // watchTable counts matches only on request, so a node's work on a delivery does not depend on its watches.
 type watchTable struct {
-	storage   Storage
-	documents *documentCache
+	storage Storage
 
 	// mutex serializes changes and counting.
 	mutex sync.Mutex
@@ -142,16 +141,11 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 // countBatch counts the entries that follow the earliest countedCursor.
 func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err error) {
 	earliest := slices.MinFunc(watches, func(a, b *parsedWatch) int { return store.CompareCursors(a.countedCursor, b.countedCursor) })
-	entries, nextCursor, err := table.storage.ReadEntries(earliest.countedCursor, batchEntryCount)
+	batch, err := readBatch(table.storage, earliest.countedCursor)
 	if err != nil {
 		return false, err
 	}
-	documents := make([]*query.Document, len(entries))
-	for index, entry := range entries {
-		if entry.Gap == nil {
-			documents[index] = table.documents.getDocument(entry.Message)
-		}
-	}
+	entries, nextCursor, documents := batch.entries, batch.nextCursor, batch.getDocuments()
 	for _, watch := range watches {
 		if store.CompareCursors(watch.countedCursor, nextCursor) >= 0 {
 			continue
