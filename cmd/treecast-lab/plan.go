@@ -35,6 +35,7 @@ type planCommand struct {
 	ChannelP90    float64 `group:"Limits" default:"12" name:"channel-p90-s" help:"p90 of seconds from submit to 99% of peers, for a channel's broadcasts."`
 	ChannelLength int     `group:"Limits" default:"32" help:"Length of the channel whose exposure is minimized."`
 	P99           float64 `group:"Limits" default:"5" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
+	UnfilteredP99 float64 `group:"Limits" default:"0" name:"p99-unfiltered-s" help:"The same without a directory, or 0 for no limit."`
 	Named         float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
 	LinkedNamed   float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`
 
@@ -67,20 +68,21 @@ func (command *planCommand) writeReport(output io.Writer) error {
 			ZipfExponent:   command.Zipf,
 			GossipSeconds:  command.Gossip,
 		},
-		MaxCellMbps:          command.CellMbps,
-		MaxQuietMbps:         command.QuietMbps,
-		MaxIngressRatio:      command.Ingress,
-		MaxChannelP90Seconds: command.ChannelP90,
-		ChannelLength:        command.ChannelLength,
-		PayloadSize:          command.PayloadSize,
-		UplinkMbps:           command.Uplink,
-		MaxP99Seconds:        command.P99,
-		MaxNamedShare:        command.Named,
-		MaxLinkedNamedShare:  command.LinkedNamed,
-		BatchSizes:           command.BatchSizes,
-		BurstSizes:           command.BurstSizes,
-		TrialCount:           command.Trials,
-		Seed:                 command.Seed,
+		MaxCellMbps:             command.CellMbps,
+		MaxQuietMbps:            command.QuietMbps,
+		MaxIngressRatio:         command.Ingress,
+		MaxChannelP90Seconds:    command.ChannelP90,
+		ChannelLength:           command.ChannelLength,
+		PayloadSize:             command.PayloadSize,
+		UplinkMbps:              command.Uplink,
+		MaxP99Seconds:           command.P99,
+		MaxUnfilteredP99Seconds: command.UnfilteredP99,
+		MaxNamedShare:           command.Named,
+		MaxLinkedNamedShare:     command.LinkedNamed,
+		BatchSizes:              command.BatchSizes,
+		BurstSizes:              command.BurstSizes,
+		TrialCount:              command.Trials,
+		Seed:                    command.Seed,
 	}
 	for _, text := range command.Fanout {
 		fanout, err := shape.ParseFanout(text)

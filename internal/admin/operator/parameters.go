@@ -103,6 +103,9 @@ func (network Network) resolveParameters(memberCount, relayCount int) (roster.Pa
 	// An override stays when revocations shrink the network.
 	limit := getChannelLengthLimit(parameters, memberCount, relayCount)
 	parameters.MaxChannelLength = min(parameters.MaxChannelLength, limit)
+	if memberCount >= roster.MinAnonymousMemberCount && !network.hasOverride("max_burst_size") {
+		parameters.MaxBurstSize = min(parameters.MaxBurstSize, parameters.ComputeBurstLimit(memberCount, relayCount))
+	}
 	return parameters, nil
 }
 
@@ -122,11 +125,14 @@ func (network Network) extendSlots(parameters *roster.Parameters, memberCount in
 	}
 }
 
-// getChannelLengthLimit returns the largest max_channel_length for memberCount. A network
-// that is too small for the promise gets the limit of the smallest one that has it.
+// smallNetworkChannelLimit applies to a network that is too small for the promise. It is close to
+// the limit of the smallest one that has it, so that growth shortens few channels.
+const smallNetworkChannelLimit = 9
+
+// getChannelLengthLimit returns the largest max_channel_length for memberCount.
 func getChannelLengthLimit(parameters roster.Parameters, memberCount, relayCount int) uint32 {
 	if memberCount < roster.MinAnonymousMemberCount {
-		return roster.NewDefaultParameters(roster.MinAnonymousMemberCount).MaxChannelLength
+		return smallNetworkChannelLimit
 	}
 	return parameters.ComputeChannelLimit(memberCount, relayCount)
 }

@@ -170,8 +170,8 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 		if hasTrees || len(closed.cells) > 0 { // cells that were delayed before the pace slowed
 			relay.reportDuty(closed)
 		}
-		if hasTrees && isMeasuring && closed.layer <= closed.generation.Parameters.GetFullLayerCount() {
-			relay.fill.record(now.Local, closed.layer, len(closed.cells), relay.getExpectedBatchSize(now.Network, closed))
+		if hasTrees && isMeasuring {
+			relay.recordFill(now, closed)
 		}
 		var children []wire.AddressedPacket
 		release := Release{Round: closed.round}

@@ -12,6 +12,14 @@ import (
 // relay in a large network has a duty about every three seconds.
 const fillHalfLife = 6 * time.Second
 
+const (
+	// Colluders can lower the cells at honest leaves to about minVisibleShare without losing a tree at
+	// their own leaves. Allowing for that keeps a single tip within roster.Parameters.ComputeTreeLimit.
+	minVisibleShare = 0.7
+	// That allowance overestimates a healthy network. Up to maxLeafHopSuccess, it leaves a burst three trees.
+	maxLeafHopSuccess = 0.977
+)
+
 // fillEstimator infers the share of cells that survive one hop from how full
 // this node's batches are: layer l receives hopSuccess^(l-1) of its mean.
 type fillEstimator struct {
@@ -52,4 +60,19 @@ func (estimator *fillEstimator) predictCellCount(hopSuccess float64) float64 {
 		survival *= hopSuccess
 	}
 	return count
+}
+
+// recordFill measures a batch. Colluders that withhold their cover and drop only as first hops empty
+// the first layers as much as a heavy loss in every hop would. Only the leaves show that most trees
+// still arrive, and a sender must know that, because each arrival is evidence against it.
+func (relay *Relay) recordFill(now clock.Instant, closed *batch) {
+	parameters, memberCount := closed.generation.Parameters, closed.generation.ActiveCount()
+	switch size := relay.getExpectedBatchSize(now.Network, closed); {
+	case closed.layer <= parameters.GetFullLayerCount():
+		relay.fill.record(now.Local, closed.layer, len(closed.cells), size)
+	case closed.layer == parameters.Fanout.LayerCount():
+		// Only cover is expected, so that a low load cannot lower the estimate.
+		size *= parameters.GetCoverShare(closed.layer, memberCount) / parameters.GetReachingShare(closed.layer, memberCount)
+		relay.leafFill.record(now.Local, closed.layer, len(closed.cells), minVisibleShare*size)
+	}
 }

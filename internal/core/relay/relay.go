@@ -66,8 +66,9 @@ type Relay struct {
 	groups        []group // ordered by sendAt
 	delayed       []delayedCells
 	lanes         []lane // one for each tree of a round
-	fill          fillEstimator
-	replays       replayHistory
+	// fill measures the layers that all trees pass, and leafFill the leaves.
+	fill, leafFill fillEstimator
+	replays        replayHistory
 	// order was checked against orderGeneration.
 	order           *wire.PathOrder
 	orderGeneration *generation
@@ -127,5 +128,5 @@ func (relay *Relay) NextTick(now clock.Instant) clock.Local {
 // GetHopSuccess returns this node's own estimate of the share of cells that
 // survive one hop, or false before its first measured duty.
 func (relay *Relay) GetHopSuccess() (float64, bool) {
-	return relay.fill.hopSuccess, relay.fill.hasEstimate
+	return max(relay.fill.hopSuccess, min(relay.leafFill.hopSuccess, maxLeafHopSuccess)), relay.fill.hasEstimate
 }

@@ -37,6 +37,14 @@ const (
 	windowBits  = 0.08
 	fewCopyBits = 0.68
 	countBits   = 1.0
+	// First hops that spare some suspects gain sparingBits, divided by the square of the number of
+	// copy counts that a window may have. A longer window gives them as much more to select from.
+	sparingBits = 0.044
+	// First hops that attack only the likeliest suspects make the same bits worth more, by
+	// adaptiveGain for each tenfold growth of the smallest network.
+	adaptiveGain = 0.2
+	// dropExponent is how the bits from drops grow with the colluders' share of the relays.
+	dropExponent = 2.8
 	// roundBits per copy come from a linked merge whose colluding parents have seen the copies' rounds.
 	roundBits = 0.055
 	// crossingGain weighs a link across one honest relay against a direct one.
@@ -71,6 +79,12 @@ type budget struct {
 	colluderRelayShare float64
 }
 
+// newBudget takes the share of the members that relay.
+func newBudget(parameters Parameters, relayShare float64) budget {
+	honestRelayShare := max(relayShare-colluderShare, 0) * onlineHonestShare
+	return budget{parameters, colluderShare / (colluderShare + honestRelayShare)}
+}
+
 // getChainShare returns the probability that each layer from first to last has a colluder under one root copy.
 func (tree budget) getChainShare(first, last int) float64 {
 	share := 1.0
@@ -90,7 +104,8 @@ func (tree budget) getMixSize() float64 {
 func (tree budget) computeWindowBits() float64 {
 	mergeLayer, leafLayer := int(tree.MergeLayer), tree.Fanout.LayerCount()
 	cellCount := float64(tree.Fanout[0] * int(tree.MergeWindow))
-	outcomeBits := (windowBits + fewCopyBits/float64(tree.Fanout[0]*tree.GetMaxCopyCount())) / cellCount
+	countRange := float64(tree.GetMaxCopyCount() - tree.GetMinCopyCount() + 1)
+	outcomeBits := sparingBits/(countRange*countRange) + (windowBits+fewCopyBits/float64(tree.Fanout[0]*tree.GetMaxCopyCount()))/cellCount
 	// Behind an honest relay, only the other windows of its batch hide this one.
 	crossingFactor := crossingGain * float64(leafLayer-mergeLayer) / (1 + tree.getMixSize()/cellCount)
 	linkedShare := tree.getChainShare(mergeLayer, leafLayer-1) * (1 + crossingFactor)
@@ -100,8 +115,7 @@ func (tree budget) computeWindowBits() float64 {
 // ComputeLeak returns the terms of the leak budget, if relayShare of the members relay. A corrupt
 // directory adds to them, and the outbox charges that to each channel as it happens.
 func (parameters Parameters) ComputeLeak(relayShare float64) Leak {
-	honestRelayShare := max(relayShare-colluderShare, 0) * onlineHonestShare
-	tree := budget{parameters, colluderShare / (colluderShare + honestRelayShare)}
+	tree := newBudget(parameters, relayShare)
 	copyCount, copyShare := float64(max(tree.Fanout[0], treesPerBroadcast)), 1.0
 	leak := Leak{DropBits: visibleCopyBits * copyCount, UptimeBits: -math.Log2(onlineHonestShare)}
 	if tree.Fanout[0] == 1 {
@@ -114,8 +128,7 @@ func (parameters Parameters) ComputeLeak(relayShare float64) Leak {
 		leak.ThinningBits = delayBits * copyCount * tree.getChainShare(1, tree.GetDelayLayer())
 	}
 	// More colluders drop more copies, and force more attempts.
-	shareRatio := tree.colluderRelayShare / fittedShare
-	leak.DropBits *= shareRatio * shareRatio
+	leak.DropBits *= math.Pow(tree.colluderRelayShare/fittedShare, dropExponent)
 	if tree.ThinningLayer != 0 {
 		leak.ThinningBits += thinningBits * copyShare * copyCount * tree.getChainShare(1, int(tree.ThinningLayer))
 	}
@@ -132,7 +145,8 @@ func (parameters Parameters) ComputeLeak(relayShare float64) Leak {
 func (leak Leak) EstimateNamedShare(length, memberCount int) float64 {
 	count := float64(length)
 	suspectCount := max(honestShare*float64(memberCount)*math.Exp2(-count*leak.UptimeBits), 1)
-	senderScore := math.Sqrt(2 * math.Ln2 * count * (leak.DropBits + leak.ThinningBits))
+	adaptiveFactor := 1 + adaptiveGain*max(math.Log10(float64(memberCount)/MinAnonymousMemberCount), 0)
+	senderScore := math.Sqrt(2 * math.Ln2 * count * (adaptiveFactor*leak.DropBits + leak.ThinningBits))
 	const step = 0.1
 	share := 0.0
 	for score := -6.0; score < 12; score += step {

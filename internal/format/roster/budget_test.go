@@ -15,7 +15,7 @@ func TestWithoutEvidenceTheBestGuessIsBlind(t *testing.T) {
 }
 
 func TestChannelLimitFollowsTheSizeAndTheTree(t *testing.T) {
-	for memberCount, minLength := range map[int]uint32{1000: 8, 2000: 8, 10_000: 16, 50_000: 22} {
+	for memberCount, minLength := range map[int]uint32{1000: 8, 2000: 10, 10_000: 14, 50_000: 18} {
 		parameters := roster.NewDefaultParameters(memberCount)
 		leak := parameters.ComputeLeak(1)
 		named := leak.EstimateNamedShare(int(parameters.MaxChannelLength), memberCount)

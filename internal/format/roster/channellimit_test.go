@@ -8,7 +8,7 @@ import (
 )
 
 func TestChannelLimitFollowsACappedCopyCount(t *testing.T) {
-	for leafCount, expected := range map[int]uint32{3: 9, 1: 7} {
+	for leafCount, expected := range map[int]uint32{3: 8, 1: 5} {
 		members := rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
 			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
 			parameters.Fanout[parameters.Fanout.LayerCount()-1] = leafCount

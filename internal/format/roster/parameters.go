@@ -153,7 +153,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters.SlotMs = 200
 	parameters.BranchSlotMs = 60
 	parameters.GuardMs = 110
-	parameters.MaxBurstSize = 6
+	parameters.MaxBurstSize = min(6, parameters.ComputeBurstLimit(memberCount, memberCount))
 	parameters.RetryDelayMs = 3000
 	parameters.AcceptDelayMs = 4000
 	parameters.MaxChannelLength = parameters.ComputeChannelLimit(memberCount, memberCount)

@@ -102,11 +102,15 @@ func (parameters Parameters) GetCoverShare(layer, memberCount int) float64 {
 	return max(math.Ldexp(1, -halvingCount), minCoverShare, parameters.getCapacityShare(memberCount))
 }
 
+// GetReachingShare returns the share of all trees that reach layer, at half the network's capacity.
+func (parameters Parameters) GetReachingShare(layer, memberCount int) float64 {
+	coverShare := parameters.GetCoverShare(layer, memberCount)
+	return coverShare + (1-coverShare)*parameters.getCapacityShare(memberCount)/2
+}
+
 // GetMeanWidth returns the mean number of cells of one tree in layer, at half the network's capacity.
 func (parameters Parameters) GetMeanWidth(layer, memberCount int) float64 {
-	coverShare := parameters.GetCoverShare(layer, memberCount)
-	reachingShare := coverShare + (1-coverShare)*parameters.getCapacityShare(memberCount)/2
-	width := reachingShare * float64(parameters.Fanout.Width(layer))
+	width := parameters.GetReachingShare(layer, memberCount) * float64(parameters.Fanout.Width(layer))
 	if parameters.MergeLayer != 0 && layer > int(parameters.MergeLayer) {
 		// The pools follow from the width, and all releases must derive the same pools from a roster.
 		// So this is GetMergedShare without the limit of b.

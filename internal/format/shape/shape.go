@@ -106,3 +106,15 @@ func (fanout Fanout) PathProbability(relayProbability float64) float64 {
 	}
 	return probability
 }
+
+// ComputeBinomial returns the probability of successCount successes in trialCount independent trials.
+func ComputeBinomial(trialCount, successCount int, probability float64) float64 {
+	if successCount > trialCount {
+		return 0
+	}
+	mass := math.Pow(probability, float64(successCount)) * math.Pow(1-probability, float64(trialCount-successCount))
+	for index := range successCount {
+		mass *= float64(trialCount-index) / float64(index+1)
+	}
+	return mass
+}

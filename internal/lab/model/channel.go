@@ -16,6 +16,8 @@ const (
 // chains and uptime by exact likelihoods, and traces by sampling.
 type ChannelModel struct {
 	drops DropModel
+	// adaptiveDrops is nil without a merge.
+	adaptiveDrops *DropModel
 	// traced holds the share that traces alone name, by the channel's length.
 	traced     [roster.MaxAnonymousChannelLength + 1]Estimate
 	trialCount int
@@ -25,6 +27,9 @@ type ChannelModel struct {
 // NewChannelModel samples the traces of design, in as many attempts as drops can force.
 func NewChannelModel(design Design, trialCount int, seed uint64) *ChannelModel {
 	channels := &ChannelModel{drops: NewDropModel(design), trialCount: trialCount, seed: seed}
+	if design.Parameters.MergeLayer != 0 {
+		channels.adaptiveDrops = new(newAdaptiveModel(design))
+	}
 	sampler := NewChannelSampler(design, Experiment{BehaviorRelay, 0, true, trialCount / traceTrialDivisor, seed})
 	countAttempts := func(length int) int {
 		return int(math.Round(float64(length) * channels.drops.ComputeMeanAttemptCount()))
@@ -35,11 +40,17 @@ func NewChannelModel(design Design, trialCount int, seed uint64) *ChannelModel {
 	return channels
 }
 
-// EstimateNamedShare returns how often either kind of evidence names the sender of a channel of length.
+// EstimateNamedShare returns how often either kind of evidence names the sender of a channel of
+// length, under the stronger dropping policy.
 func (channels *ChannelModel) EstimateNamedShare(length int) Estimate {
-	dropped := channels.drops.SampleNamedShare(length, true, channels.trialCount/dropTrialDivisor, channels.seed)
-	traced := channels.traced[length]
-	return Estimate{1 - (1-dropped.Share)*(1-traced.Share), math.Hypot(dropped.Margin, traced.Margin)}
+	trialCount := channels.trialCount / dropTrialDivisor
+	dropped := channels.drops.SampleNamedShare(length, true, trialCount, channels.seed)
+	if channels.adaptiveDrops != nil {
+		if adaptive := channels.adaptiveDrops.SampleNamedShare(length, true, trialCount, channels.seed); adaptive.Share > dropped.Share {
+			dropped = adaptive
+		}
+	}
+	return combineEstimates(dropped, channels.traced[length])
 }
 
 // ComputeLeak returns the counterpart of roster.Parameters.ComputeLeak.

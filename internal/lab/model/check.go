@@ -13,7 +13,7 @@ const (
 	// relayUplinkMbps is the slowest relay's upload. Cover may take half of it.
 	relayUplinkMbps = 20
 	// checkedBurstCount is the failed bursts for which the promise is made.
-	checkedBurstCount = 3
+	checkedBurstCount = roster.PromisedBurstCount - 1
 	// An estimate samples coarseRelayBudget relays, and then fineRelayBudget if its
 	// interval contains the limit.
 	coarseRelayBudget = 4e6
@@ -150,5 +150,8 @@ func estimateExposure(design Design, isChannel bool) (estimate Estimate) {
 			break
 		}
 	}
-	return estimate
+	if isChannel {
+		return estimate
+	}
+	return addPatternShare(estimate, design, checkedBurstCount, experiment.Seed)
 }

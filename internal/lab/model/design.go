@@ -100,6 +100,12 @@ func (design Design) settle() Design {
 	return design
 }
 
+// removeDirectory returns the design with pools that leave out nobody.
+func (design Design) removeDirectory() Design {
+	design.Network.ExcludedShare, design.Network.DetectedShare = 0, 0
+	return design
+}
+
 // ComputeSuccess returns the probability that one attempt is released, when the
 // adversary either drops or relays everything.
 func (design Design) ComputeSuccess(adversaryDrops bool) float64 {

@@ -1,6 +1,9 @@
 package model
 
-import "math/rand/v2"
+import (
+	"math"
+	"math/rand/v2"
+)
 
 // Behavior is the adversary's choice between relaying and dropping.
 type Behavior string
@@ -30,6 +33,11 @@ type Estimate struct {
 	Share float64 `json:"share"`
 	// Margin is the half-width of the 95% confidence interval.
 	Margin float64 `json:"margin"`
+}
+
+// combineEstimates returns the probability of at least one of two independent events.
+func combineEstimates(first, second Estimate) Estimate {
+	return Estimate{1 - (1-first.Share)*(1-second.Share), math.Hypot(first.Margin, second.Margin)}
 }
 
 // Experiment describes a Monte Carlo run of the exposure model.

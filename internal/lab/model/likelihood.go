@@ -19,7 +19,7 @@ type source struct {
 // computeBits returns the mean log-likelihood ratio of the sender in one attempt.
 func (kind source) computeBits() (bits float64) {
 	for _, seen := range kind.observations {
-		for _, class := range seen.classes {
+		for _, class := range slices.Concat(seen.classes[:]...) {
 			if class.likelihoodRatio > 0 {
 				bits += seen.probability * class.share * class.likelihoodRatio * math.Log2(class.likelihoodRatio)
 			}
@@ -28,14 +28,18 @@ func (kind source) computeBits() (bits float64) {
 	return bits * float64(kind.drawCount)
 }
 
-func (kind source) drawObservation(random *rand.Rand) observation {
-	remainder := random.Float64()
-	for _, seen := range kind.observations {
-		if remainder -= seen.probability; remainder < 0 {
-			return seen
+// drawObservations returns those of one attempt that say something.
+func (kind source) drawObservations(random *rand.Rand) (drawn []observation) {
+	for range kind.drawCount {
+		remainder := random.Float64()
+		for _, seen := range kind.observations {
+			if remainder -= seen.probability; remainder < 0 {
+				drawn = append(drawn, seen)
+				break
+			}
 		}
 	}
-	return observation{classes: []suspectClass{{1, 1}}}
+	return drawn
 }
 
 // DropModel holds the likelihoods of what drops and thinned cover show of a channel's broadcast, to
@@ -47,18 +51,51 @@ type DropModel struct {
 	outcomes, links, chains source
 }
 
+// This LeadingShare and this part of a window named most senders (journal/first-hop-attacks.md).
+const (
+	adaptiveLeadingShare   = 0.5
+	adaptiveSelectionShare = 0.8
+)
+
+// selectionShares are the searched sizes of a selection, as parts of a window.
+var selectionShares = []float64{0.2, 0.3, 0.4, 0.6, 1}
+
 // NewDropModel returns the model for the policy that reveals the most bits.
 func NewDropModel(design Design) DropModel {
 	if design.Parameters.MergeLayer == 0 {
-		return newCountModel(design)
+		return newCountModel(design, design.ComputeBurstSize(false))
 	}
+	var policies []FirstHopPolicy
+	for _, share := range selectionShares {
+		policies = append(policies, FirstHopPolicy{SelectionCellCount: design.countWindowCells(share)})
+	}
+	return findStrongestModel(design, policies...)
+}
+
+// countWindowCells returns the root cells in share of a window.
+func (design Design) countWindowCells(share float64) int {
+	return int(math.Round(share * float64(int(design.Parameters.MergeWindow)*design.Parameters.Fanout[0])))
+}
+
+// newAdaptiveModel returns the model for first hops that attack only the likeliest suspects. They
+// learn fewer bits on average, and can still name more senders. design must have a merge.
+func newAdaptiveModel(design Design) DropModel {
+	return findStrongestModel(design, FirstHopPolicy{
+		LeadingShare: adaptiveLeadingShare, LeadingCellCount: design.countWindowCells(adaptiveSelectionShare),
+	})
+}
+
+// findStrongestModel combines each of firstHopPolicies with the policies of the later layers.
+func findStrongestModel(design Design, firstHopPolicies ...FirstHopPolicy) DropModel {
 	var models []DropModel
 	maxCount, chains := design.Parameters.GetMaxCopyCount()*design.Parameters.Fanout[0], listChains(design)
 	for _, policy := range []DropPolicy{{}, {DropsDelayed: true}, {DropsDelayed: true, DropsAtParents: true}} {
-		links := source{newWindow(design, policy).listLinkedObservations(), 1}
-		for policy.MergeThreshold = -maxCount; policy.MergeThreshold < maxCount; policy.MergeThreshold++ {
-			outcomes := source{newWindow(design, policy).listOutcomes(), 1}
-			models = append(models, DropModel{policy, design.Network, outcomes, links, chains})
+		for _, policy.FirstHops = range firstHopPolicies {
+			links := source{newWindow(design, policy).listLinkedObservations(), 1}
+			for policy.MergeThreshold = -maxCount; policy.MergeThreshold < maxCount; policy.MergeThreshold++ {
+				outcomes := source{newWindow(design, policy).listOutcomes(), 1}
+				models = append(models, DropModel{policy, design.Network, outcomes, links, chains})
+			}
 		}
 	}
 	return slices.MaxFunc(models, func(a, b DropModel) int {
@@ -67,13 +104,14 @@ func NewDropModel(design Design) DropModel {
 }
 
 // newCountModel covers trees without a merge. Gossip shows how many root copies the first release
-// had, and colluding leaves show some of those in the rest of its burst.
-func newCountModel(design Design) DropModel {
+// had, and colluding leaves show some of those in the rest of its treeCount trees.
+func newCountModel(design Design, treeCount int) DropModel {
 	fanout, colluderShare := design.Parameters.Fanout, design.Network.getRelayShares().adversarial
+	drops := FirstHopPolicy{SelectionCellCount: fanout[0]}.computeDrops(fanout[0], colluderShare)
 	listCounts := func(survival float64) (observations []observation) {
 		for count := range fanout[0] + 1 {
-			getLikelihood := func(dropCount int) float64 { return computeBinomial(fanout[0]-dropCount, count, survival) }
-			observations = append(observations, newObservation(fanout[0], colluderShare, 1, getLikelihood))
+			getLikelihood := func(dropCount int) float64 { return shape.ComputeBinomial(fanout[0]-dropCount, count, survival) }
+			observations = append(observations, drops.newObservation(0, getLikelihood))
 		}
 		observations[0].retryShare = 1
 		return observations
@@ -83,7 +121,7 @@ func newCountModel(design Design) DropModel {
 	return DropModel{
 		network:  design.Network,
 		outcomes: source{listCounts(survival), 1},
-		links:    source{listCounts(survival * sightingShare), design.ComputeBurstSize(false) - 1},
+		links:    source{listCounts(survival * sightingShare), treeCount - 1},
 		chains:   listChains(design),
 	}
 }
@@ -118,18 +156,21 @@ func listChains(design Design) source {
 		classes = append(classes, suspectClass{share * (1 - coverShare), 1 - copyShare},
 			suspectClass{share * coverShare, 1 - copyShare + copyShare/coverShare})
 	}
-	return source{[]observation{{probability: 1, classes: classes}}, int(drawCount)}
+	return source{[]observation{newCertainObservation(classes...)}, int(drawCount)}
 }
 
-// computeWithheldShare returns the share of releases that colluders can read and then suppress: all
-// leaves collude, or one of them and their only parent.
+// computeWithheldShare returns the share of releases that colluders can read and then suppress. Either
+// all leaves collude, or a path of colluders opens one branch, and they can block all the others.
 func computeWithheldShare(fanout shape.Fanout, colluderShare float64) float64 {
-	leafCount := getCopyWidth(fanout, fanout.LayerCount())
-	share := math.Pow(colluderShare, float64(leafCount))
-	if getCopyWidth(fanout, fanout.LayerCount()-1) == 1 {
-		share += colluderShare * (computeAtLeastOne(colluderShare, leafCount) - share)
+	layer := 1 + slices.IndexFunc(fanout[1:], func(childCount int) bool { return childCount > 1 })
+	if layer == 0 {
+		return colluderShare
 	}
-	return share
+	branch, branchCount := slices.Concat(shape.Fanout{1}, fanout[layer+1:]), float64(fanout[layer])
+	openedShare, blockedShare := branch.PathProbability(colluderShare), 1-branch.PathProbability(1-colluderShare)
+	unopenedLeavesShare := max(math.Pow(colluderShare, float64(branch.Width(branch.LayerCount())))-openedShare, 0)
+	return math.Pow(unopenedLeavesShare, branchCount) + colluderShare*computeAtLeastOne(openedShare, fanout[layer]) +
+		(1-colluderShare)*(math.Pow(blockedShare, branchCount)-math.Pow(max(blockedShare-openedShare, 0), branchCount))
 }
 
 // ComputeMeanAttemptCount returns the attempts that the policy forces for one broadcast.
@@ -166,14 +207,10 @@ func (model DropModel) SampleNamedShare(length int, isSlow bool, trialCount int,
 		scores := newScoreDistribution(onlineShare)
 		remainingCount := length
 		for attemptCount := 0; remainingCount > 0 && attemptCount < length*maxBurstCount; attemptCount++ {
-			outcome := model.outcomes.drawObservation(random)
-			scores.add(outcome)
-			for _, kind := range []source{model.links, model.chains} {
-				for range kind.drawCount {
-					scores.add(kind.drawObservation(random))
-				}
-			}
-			if random.Float64() >= outcome.retryShare {
+			outcomes := model.outcomes.drawObservations(random)
+			scores.addAttempt(model.Policy.FirstHops.LeadingShare, slices.Concat(outcomes, model.links.drawObservations(random)))
+			scores.addAttempt(0, model.chains.drawObservations(random))
+			if len(outcomes) == 0 || random.Float64() >= outcomes[0].retryShare {
 				remainingCount--
 			}
 		}

@@ -90,24 +90,24 @@ func TestWindowLikelihoodsMatchSampledWindows(t *testing.T) {
 
 func TestNamedProbabilityMatchesExplicitSuspects(t *testing.T) {
 	const suspectCount, observationCount, trialCount = 50, 6, 20_000
-	seen := observation{classes: []suspectClass{{0.25, 0.2}, {0.5, 1}, {0.25, 1.8}}}
+	seen := newCertainObservation(suspectClass{0.25, 0.2}, suspectClass{0.5, 1}, suspectClass{0.25, 1.8})
 	distribution := newScoreDistribution(1)
 	for range observationCount {
-		distribution.add(seen)
+		distribution.addObservation(seen, tierOthers)
 	}
 	random, namedShare := rand.New(rand.NewPCG(1, 2)), 0.0
 	drawScore := func(isSender bool) float64 {
 		score := random.Float64() * 1e-6 // breaks ties
 		for range observationCount {
 			remainder := random.Float64()
-			index := slices.IndexFunc(seen.classes, func(class suspectClass) bool {
+			index := slices.IndexFunc(seen.classes[tierOthers], func(class suspectClass) bool {
 				if isSender {
 					class.share *= class.likelihoodRatio
 				}
 				remainder -= class.share
 				return remainder < 0
 			})
-			score += math.Log(seen.classes[index].likelihoodRatio)
+			score += math.Log(seen.classes[tierOthers][index].likelihoodRatio)
 		}
 		return score
 	}

@@ -1,7 +1,5 @@
 package model
 
-import "math"
-
 // suspectClass holds the suspects whose drops explain an observation equally well.
 type suspectClass struct{ share, likelihoodRatio float64 }
 
@@ -10,43 +8,35 @@ type observation struct {
 	probability float64
 	// retryShare is the probability that another attempt follows.
 	retryShare float64
-	// classes leave out the suspects that the observation rules out.
-	classes []suspectClass
+	// The arrays are indexed by tier. classes leave out the suspects that the observation rules out.
+	posteriorShares [tierCount]float64
+	classes         [tierCount][]suspectClass
 }
 
-// newObservation takes the likelihood by a suspect's dropped cells among cellCount, for the
-// eligibleShare of the suspects that the observation does not rule out.
-func newObservation(cellCount int, dropShare, eligibleShare float64, getLikelihood func(int) float64) observation {
-	var seen observation
-	for dropCount := range cellCount + 1 {
-		share := eligibleShare * computeBinomial(cellCount, dropCount, dropShare)
-		if likelihood := getLikelihood(dropCount); likelihood > 0 && share > 1e-9 {
-			seen.classes = append(seen.classes, suspectClass{share, likelihood})
-			seen.probability += share * likelihood
-		}
-	}
-	for index := range seen.classes {
-		seen.classes[index].likelihoodRatio /= seen.probability
-	}
-	return seen
+// newCertainObservation returns an observation that every attempt has, whatever first hops drop.
+func newCertainObservation(classes ...suspectClass) observation {
+	return observation{probability: 1, posteriorShares: [tierCount]float64{1}, classes: [tierCount][]suspectClass{classes}}
 }
 
 // scale returns the observation if it also needs an independent event of probability.
 func (seen observation) scale(probability, retryShare float64) observation {
-	return observation{seen.probability * probability, retryShare, seen.classes}
+	seen.probability, seen.retryShare = seen.probability*probability, retryShare
+	return seen
 }
 
 // dilute returns the observation if it belongs to the broadcast only once in candidateCount times.
 func (seen observation) dilute(candidateCount float64) observation {
-	diluted := observation{probability: seen.probability * candidateCount, retryShare: seen.retryShare}
-	ruledOut := suspectClass{1, 1 - 1/candidateCount}
-	for _, class := range seen.classes {
-		ratio := ruledOut.likelihoodRatio + class.likelihoodRatio/candidateCount
-		diluted.classes = append(diluted.classes, suspectClass{class.share, ratio})
-		ruledOut.share -= class.share
+	seen.probability *= candidateCount
+	for group, classes := range seen.classes {
+		var diluted []suspectClass
+		ruledOut := suspectClass{seen.posteriorShares[group], 1 - 1/candidateCount}
+		for _, class := range classes {
+			diluted = append(diluted, suspectClass{class.share, ruledOut.likelihoodRatio + class.likelihoodRatio/candidateCount})
+			ruledOut.share -= class.share
+		}
+		seen.classes[group] = append(diluted, ruledOut)
 	}
-	diluted.classes = append(diluted.classes, ruledOut)
-	return diluted
+	return seen
 }
 
 func countSubsets(count, size int) float64 {
@@ -58,13 +48,4 @@ func countSubsets(count, size int) float64 {
 		subsetCount *= float64(count-index) / float64(index+1)
 	}
 	return subsetCount
-}
-
-func computeBinomial(trialCount, successCount int, probability float64) float64 {
-	if successCount > trialCount {
-		return 0
-	}
-	failureCount := float64(trialCount - successCount)
-	return countSubsets(trialCount, successCount) * math.Pow(probability, float64(successCount)) *
-		math.Pow(1-probability, failureCount)
 }

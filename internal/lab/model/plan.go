@@ -80,7 +80,8 @@ type Candidate struct {
 	QuietP50Seconds      float64 `json:"quiet_p50_s"`
 
 	NamedByBehavior map[Behavior]Estimate `json:"named_by_behavior"`
-	// NamedRetried is the exposure when the first 1, 2 and 3 bursts are retried.
+	// NamedRetried is the exposure when the first 1, 2 and 3 bursts are retried, by traces and by
+	// the pattern of arrivals.
 	NamedRetried [3]Estimate `json:"named_retried"`
 	// NamedChannel is the exposure of a slow channel of RankingChannelLength broadcasts.
 	NamedChannel Estimate `json:"named_channel_of_32"`
@@ -174,8 +175,6 @@ func (plan *Plan) findFailedConstraint(screenings []screening) {
 
 func (request Request) evaluateDesign(selected screening) Candidate {
 	design, parameters := selected.design, selected.design.Parameters
-	unfiltered := design
-	unfiltered.Network.ExcludedShare, unfiltered.Network.DetectedShare = 0, 0
 	candidate := Candidate{
 		Fanout:               parameters.Fanout,
 		Family:               GetFamily(parameters),
@@ -191,7 +190,7 @@ func (request Request) evaluateDesign(selected screening) Candidate {
 		MeanAttemptCount:     design.computeMeanAttemptCount(true),
 		P50Seconds:           design.ComputeLatencyQuantile(0.5, TrafficOneShot, true),
 		P99Seconds:           design.ComputeLatencyQuantile(0.99, TrafficOneShot, true),
-		P99UnfilteredSeconds: unfiltered.ComputeLatencyQuantile(0.99, TrafficOneShot, true),
+		P99UnfilteredSeconds: design.removeDirectory().ComputeLatencyQuantile(0.99, TrafficOneShot, true),
 		ChannelP90Seconds:    design.ComputeLatencyQuantile(0.9, TrafficChannel, true),
 		QuietP50Seconds:      design.ComputeLatencyQuantile(0.5, TrafficQuiet, true),
 		NamedByBehavior:      map[Behavior]Estimate{},
@@ -204,7 +203,7 @@ func (request Request) evaluateDesign(selected screening) Candidate {
 	}
 	candidate.MeetsLimits = candidate.NamedByBehavior[BehaviorSelective].Share <= request.MaxNamedShare
 	for index := range candidate.NamedRetried {
-		candidate.NamedRetried[index] = newSampler(BehaviorSelective, index+1).AddBroadcasts(1)
+		candidate.NamedRetried[index] = addPatternShare(newSampler(BehaviorSelective, index+1).AddBroadcasts(1), design, index+1, request.Seed)
 		candidate.MeetsLimits = candidate.MeetsLimits && candidate.NamedRetried[index].Share <= request.MaxLinkedNamedShare
 	}
 	request.evaluateChannels(design, &candidate)

@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"math/bits"
 	"reflect"
 	"strings"
 	"testing"
@@ -101,6 +102,38 @@ func TestSearchPlanSaysWhenLinearPathsWin(t *testing.T) {
 	plan := mustSearchPlan(t, request)
 	if plan.Recommended.Fanout.String() != "2,2,2" || !strings.Contains(plan.Reasons[1], "Linear paths do better: with 4,1,1,1") {
 		t.Errorf("recommendation is %s with reasons %q", plan.Recommended.Fanout, plan.Reasons)
+	}
+}
+
+func TestSearchPlanBranchesEarlierForLatencyWithoutADirectory(t *testing.T) {
+	request := newTestRequest()
+	request.Fanouts = []shape.Fanout{{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}, {1, 1, 1, 1, 3, 1, 2, 1, 1, 1}}
+	request.MaxP99Seconds, request.Network.BroadcastRate, request.BurstSizes = 10, 0, []int{6}
+	for index, seconds := range []float64{0, 110} {
+		request.MaxUnfilteredP99Seconds = seconds
+		if recommended := mustSearchPlan(t, request).Recommended; recommended == nil || !reflect.DeepEqual(recommended.Fanout, request.Fanouts[index]) {
+			t.Errorf("with a limit of %g s, the recommendation is %+v; expected %s", seconds, recommended, request.Fanouts[index])
+		}
+	}
+}
+
+func TestWithheldShareMatchesEveryAssignmentOfColluders(t *testing.T) {
+	const colluderShare, branchCount = 0.2, 3
+	for tailLength := 1; tailLength <= 3; tailLength++ {
+		expected, relayCount := 0.0, 1+branchCount*tailLength
+		for colluders := range uint(1) << relayCount {
+			isOpened, isBlocked, hasOnlyColludingLeaves := false, true, true
+			for branch := range branchCount {
+				tail := colluders >> (1 + branch*tailLength) % (1 << tailLength)
+				isOpened = isOpened || bits.OnesCount(tail) == tailLength
+				isBlocked, hasOnlyColludingLeaves = isBlocked && tail != 0, hasOnlyColludingLeaves && tail%2 == 1
+			}
+			if count := bits.OnesCount(colluders); hasOnlyColludingLeaves || isOpened && (isBlocked || colluders%2 == 1) {
+				expected += math.Pow(colluderShare, float64(count)) * math.Pow(1-colluderShare, float64(relayCount-count))
+			}
+		}
+		fanout := shape.Fanout{1, branchCount, 1, 1}[:1+tailLength]
+		checkClose(t, "withheld share of "+fanout.String(), computeWithheldShare(fanout, colluderShare), expected, 1e-9)
 	}
 }
 

@@ -25,6 +25,8 @@ type Request struct {
 	// everything, and MaxChannelP90Seconds the p90 of a channel's.
 	MaxP99Seconds        float64 `json:"p99_s"`
 	MaxChannelP90Seconds float64 `json:"channel_p90_s"`
+	// MaxUnfilteredP99Seconds is MaxP99Seconds for pools that leave out nobody, or 0 for no limit.
+	MaxUnfilteredP99Seconds float64 `json:"p99_unfiltered_s"`
 	// ChannelLength is the length whose exposure the plan minimizes.
 	ChannelLength int `json:"channel_length"`
 	// MaxNamedShare limits the exposure of one-shot broadcasts.
@@ -60,6 +62,7 @@ func (request Request) validate() error {
 		{"uplink-mbps", request.UplinkMbps, 1, 100_000},
 		{"p99-s", request.MaxP99Seconds, 1, MaxLatencySeconds},
 		{"channel-p90-s", request.MaxChannelP90Seconds, 1, MaxLatencySeconds},
+		{"p99-unfiltered-s", request.MaxUnfilteredP99Seconds, 0, MaxLatencySeconds},
 		{"channel-length", float64(request.ChannelLength), 1, roster.MaxAnonymousChannelLength},
 		{"named", request.MaxNamedShare, 0, 1},
 		{"linked-named", request.MaxLinkedNamedShare, 0, 1},
@@ -98,6 +101,11 @@ var constraints = []constraint{
 	{"channel-p90-s", func(request *Request) *float64 { return &request.MaxChannelP90Seconds },
 		func(request Request, design Design) bool {
 			return newLatencyModel(design, TrafficChannel, true).computeTail(request.MaxChannelP90Seconds) <= 0.1
+		}},
+	{"p99-unfiltered-s", func(request *Request) *float64 { return &request.MaxUnfilteredP99Seconds },
+		func(request Request, design Design) bool {
+			return request.MaxUnfilteredP99Seconds == 0 ||
+				newLatencyModel(design.removeDirectory(), TrafficOneShot, true).computeTail(request.MaxUnfilteredP99Seconds) <= 0.01
 		}},
 }
 

@@ -25,16 +25,49 @@ func newScoreDistribution(eligibleShare float64) *scoreDistribution {
 	return distribution
 }
 
-// add splits each class between two steps of the grid so that its mean likelihood ratio is kept.
-func (distribution *scoreDistribution) add(seen observation) {
-	var next [scoreCount]float64
-	addShifted := func(stepCount int, factor float64) {
-		for index := max(-stepCount, 0); factor > 0 && index < min(scoreCount, scoreCount-stepCount); index++ {
-			next[index+stepCount] += factor * distribution.shares[index]
+// takeLeading removes and returns the suspects with the highest scores that have posteriorShare together.
+func (distribution *scoreDistribution) takeLeading(posteriorShare float64) (leading scoreDistribution) {
+	for index := scoreCount - 1; index >= 0 && posteriorShare > 0; index-- {
+		ratio := getLikelihoodRatio(index)
+		leading.shares[index] = min(distribution.shares[index], posteriorShare/ratio)
+		posteriorShare -= distribution.shares[index] * ratio
+		distribution.shares[index] -= leading.shares[index]
+	}
+	return leading
+}
+
+func getLikelihoodRatio(scoreIndex int) float64 {
+	return math.Exp(minScore + float64(scoreIndex)*scoreStep)
+}
+
+// addAttempt adds the observations of one attempt, whose tierLeading has leadingShare of the posterior.
+func (distribution *scoreDistribution) addAttempt(leadingShare float64, observations []observation) {
+	leading := distribution.takeLeading(leadingShare)
+	for _, seen := range observations {
+		if distribution.addObservation(seen, tierOthers); leadingShare > 0 {
+			leading.addObservation(seen, tierLeading)
 		}
 	}
-	for _, class := range seen.classes {
-		if class.likelihoodRatio > 0 {
+	for index, share := range leading.shares {
+		distribution.shares[index] += share
+	}
+}
+
+// addObservation takes all suspects to be in group. It splits each class between two steps of the
+// grid so that its mean likelihood ratio is kept.
+func (distribution *scoreDistribution) addObservation(seen observation, group tier) {
+	var next [scoreCount]float64
+	addShifted := func(stepCount int, factor float64) {
+		if factor > 0 && max(stepCount, -stepCount) < scoreCount {
+			shares := distribution.shares[max(-stepCount, 0):min(scoreCount, scoreCount-stepCount)]
+			shifted := next[max(stepCount, 0):][:len(shares)]
+			for index, share := range shares {
+				shifted[index] += factor * share
+			}
+		}
+	}
+	for _, class := range seen.classes[group] {
+		if class.share /= seen.posteriorShares[group]; class.likelihoodRatio > 0 {
 			stepCount := math.Floor(math.Log(class.likelihoodRatio) / scoreStep)
 			upperShare := (class.likelihoodRatio/math.Exp(stepCount*scoreStep) - 1) / math.Expm1(scoreStep)
 			addShifted(int(stepCount), class.share*(1-upperShare))
@@ -54,7 +87,7 @@ func (distribution *scoreDistribution) computeNamedProbability(honestCount float
 		higherShare += share * distribution.eligibleShare
 		noneAsHigh := math.Exp(honestCount * math.Log1p(-min(higherShare, 1)))
 		if tieCount := honestCount * share * distribution.eligibleShare; tieCount > 1e-9 {
-			missedShare += share * math.Exp(minScore+float64(index)*scoreStep) * (1 - (noneHigher-noneAsHigh)/tieCount)
+			missedShare += share * getLikelihoodRatio(index) * (1 - (noneHigher-noneAsHigh)/tieCount)
 		}
 		noneHigher = noneAsHigh
 	}

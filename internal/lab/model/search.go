@@ -32,14 +32,22 @@ var (
 	searchedWindows        = []uint32{6, 8, 10, 12, 14, 16, 20}
 	searchedCopyCounts     = []uint32{1, 2, 3}
 	searchedThinningLayers = []uint32{0, 3, 4, 5}
+	// searchedSubtrees branch before the last relay, and follow a single path.
+	searchedSubtrees = []shape.Fanout{{3, 1}, {3, 1, 1}, {2, 1, 2}, {3, 1, 2, 1, 1, 1}}
 )
 
-// listFanouts returns complete trees, and paths from the sender that may branch at their last relay.
+// listFanouts returns complete trees, paths from the sender that may branch at their last relay,
+// and single paths that end in one of searchedSubtrees.
 func listFanouts() (fanouts []shape.Fanout) {
 	for layerCount := 2; layerCount <= maxSearchLayerCount; layerCount++ {
 		for childCount := 2; childCount <= maxSenderChildCount; childCount++ {
 			if math.Pow(float64(childCount), float64(layerCount)) <= maxCompleteWidth {
 				fanouts = append(fanouts, slices.Repeat(shape.Fanout{childCount}, layerCount))
+			}
+		}
+		for _, subtree := range searchedSubtrees {
+			if stemLength := layerCount - subtree.LayerCount(); stemLength > 1 {
+				fanouts = append(fanouts, slices.Concat(slices.Repeat(shape.Fanout{1}, stemLength), subtree))
 			}
 		}
 		for pathCount := 1; layerCount > 2 && pathCount <= maxSenderChildCount; pathCount++ {

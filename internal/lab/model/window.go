@@ -11,8 +11,9 @@ import (
 // The root copies of a window count as a random subset of its cells, which is exact if fanout[0]
 // or merge_window is 1.
 
-// DropPolicy is what colluders drop besides their cells as first hops. The monitor catches none of it.
+// DropPolicy is what colluders drop. The monitor is assumed to catch none of it.
 type DropPolicy struct {
+	FirstHops FirstHopPolicy
 	// DropsDelayed makes the delay layer drop the copies whose next relay is honest.
 	DropsDelayed bool
 	// DropsAtParents makes the parents of the merge relay drop every copy.
@@ -34,8 +35,8 @@ type window struct {
 	// tailSuccess is the probability of a release once the merge relay has forwarded its cell.
 	tailSuccess float64
 	// mixSize is the cells of honest senders in a batch.
-	mixSize   float64
-	cellCount int
+	mixSize float64
+	firstHopDrops
 	// A copy that has passed its first hop reaches a colluding parent of the merge relay, which
 	// sees its round, with knownShare, and an honest one with hiddenShare.
 	knownShare, hiddenShare float64
@@ -46,10 +47,10 @@ func newWindow(design Design, policy DropPolicy) window {
 	survival := math.Pow(design.Network.getHopSuccess(false), float64(parameters.MergeLayer))
 	attempt := window{
 		parameters: parameters, policy: policy, colluderShare: share,
-		tailSuccess: parameters.Fanout[parameters.MergeLayer:].PathProbability(design.Network.getHopSuccess(false)),
-		mixSize:     design.computeMixSize(int(parameters.MergeLayer)),
-		cellCount:   int(parameters.MergeWindow) * parameters.Fanout[0],
-		knownShare:  survival * share, hiddenShare: survival * (1 - share),
+		tailSuccess:   parameters.Fanout[parameters.MergeLayer:].PathProbability(design.Network.getHopSuccess(false)),
+		mixSize:       design.computeMixSize(int(parameters.MergeLayer)),
+		firstHopDrops: policy.FirstHops.computeDrops(int(parameters.MergeWindow)*parameters.Fanout[0], share),
+		knownShare:    survival * share, hiddenShare: survival * (1 - share),
 	}
 	if policy.DropsDelayed {
 		attempt.hiddenShare *= 1 - share
@@ -85,7 +86,6 @@ func (attempt window) countArrivals(knownCount, hiddenCount int) int {
 
 // observeCopies returns the observation of knownCount rounds, with minHidden to maxHidden other copies.
 func (attempt window) observeCopies(knownCount, minHidden, maxHidden int) observation {
-	eligibleShare := math.Pow(1-attempt.colluderShare, float64(knownCount))
 	getLikelihood := func(dropCount int) (likelihood float64) {
 		for hiddenCount := minHidden; hiddenCount <= maxHidden; hiddenCount++ {
 			if attempt.countArrivals(knownCount, hiddenCount) > 0 {
@@ -94,7 +94,7 @@ func (attempt window) observeCopies(knownCount, minHidden, maxHidden int) observ
 		}
 		return likelihood * countSubsets(attempt.cellCount, knownCount)
 	}
-	return newObservation(attempt.cellCount-knownCount, attempt.colluderShare, eligibleShare, getLikelihood)
+	return attempt.newObservation(knownCount, getLikelihood)
 }
 
 // computeArrivalShare returns the probability of a count at the merge relay that isCounted accepts,
@@ -116,7 +116,8 @@ func (attempt window) getLayerShare(layer int) float64 {
 }
 
 // computeLinkShare returns the probability that colluders follow a release back to the input of layer.
-// The parent of the leaves recognizes them in gossip, so the last layer needs no colluder.
+// The parent of the leaves recognizes them in gossip, so the last layer needs no colluder. That is an
+// upper bound if each leaf has a parent of its own.
 func (attempt window) computeLinkShare(layer int) float64 {
 	share := 1.0
 	for ; layer < attempt.parameters.Fanout.LayerCount(); layer++ {
@@ -178,7 +179,7 @@ func (attempt window) listOutcomes() []observation {
 	computeFailure := func(dropCount int) float64 { return 1 - computeSuccess(dropCount) }
 	withheldShare := computeWithheldShare(attempt.parameters.Fanout, attempt.colluderShare)
 	return []observation{
-		newObservation(attempt.cellCount, attempt.colluderShare, 1, computeSuccess).scale(1, withheldShare),
-		newObservation(attempt.cellCount, attempt.colluderShare, 1, computeFailure).scale(1, 1),
+		attempt.newObservation(0, computeSuccess).scale(1, withheldShare),
+		attempt.newObservation(0, computeFailure).scale(1, 1),
 	}
 }
