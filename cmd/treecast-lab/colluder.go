@@ -66,8 +66,8 @@ func (command *colluderCommand) Run(parent context.Context) error {
 
 // addColluders makes the runner start plan's colluders as processes of this program.
 func addColluders(plan *scenario.Plan, options *runner.Options, observedShare float64) error {
-	if plan.Adversary.Behavior == scenario.BehaviorSplit {
-		return fmt.Errorf("adversary.behavior %q needs treecast-lab sim, in which the directory and the colluders share memory", scenario.BehaviorSplit)
+	if adversary.NeedsSharedMemory(plan.Adversary) {
+		return fmt.Errorf("adversary.behavior %q needs treecast-lab sim, in which the directory and the colluders share memory", plan.Adversary.Behavior)
 	}
 	adversaryConfig := adversary.NewConfig(plan)
 	if _, err := adversary.New(adversaryConfig); err != nil {

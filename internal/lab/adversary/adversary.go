@@ -61,6 +61,7 @@ type Adversary struct {
 	fakeHistory sync.Map
 	// sharedKeys holds a *sharedKey by colluder.
 	sharedKeys sync.Map
+	suspects   *suspectTable
 }
 
 // New returns the Adversary of config, or an error if its behavior is unknown.
@@ -70,7 +71,7 @@ func New(config Config) (*Adversary, error) {
 		return nil, fmt.Errorf("adversary.behavior is %q; it must be one of %s",
 			config.Settings.Behavior, strings.Join(ListBehaviors(), ", "))
 	}
-	return &Adversary{Config: config, newBehavior: newBehavior}, nil
+	return &Adversary{Config: config, newBehavior: newBehavior, suspects: newSuspectTable(config.IsColluder, config.Settings.Probability)}, nil
 }
 
 // ListBehaviors returns the values of adversary.behavior in alphabetical order.

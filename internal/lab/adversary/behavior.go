@@ -39,7 +39,7 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"frame":                newFramer,
 	"flood":                newFlooder,
 	"flood-deep":           newDeepFlooder,
-	"covert":               newCovertDropper,
+	behaviorCovert:         newCovertDropper,
 	"postpone":             newPostponer,
 }
 

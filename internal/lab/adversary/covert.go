@@ -9,7 +9,10 @@ import (
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
+	"treecast/internal/lab/scenario"
 )
+
+const behaviorCovert = "covert"
 
 // covertMethod is one part of the behavior covert. adversary.count is a sum of them.
 type covertMethod int
@@ -33,6 +36,10 @@ const (
 	revealAtDeadline
 	// floodDeepPools adds the behavior flood-deep.
 	floodDeepPools
+	// raiseBursts lowers the honest peers' own estimates of the hop success, so that they send more trees.
+	raiseBursts
+	// spareSuspects drops, as a first hop, only the cells of the suspects that a sparer selects.
+	spareSuspects
 
 	// defaultCovertMethods gave the most evidence (journal/tree-review.md).
 	defaultCovertMethods = dropFirst | dropDelayed | dropFewCopies | withholdAtLeaves
@@ -63,7 +70,15 @@ func newCovertDropper(colluder *Colluder) Behavior {
 	if behavior.hasMethod(floodDeepPools) {
 		behavior.Behavior = newDeepFlooder(colluder)
 	}
+	if behavior.hasMethod(spareSuspects) {
+		return newSparer(colluder, behavior)
+	}
 	return behavior
+}
+
+// NeedsSharedMemory reports whether only the simulator can run the colluders of settings.
+func NeedsSharedMemory(settings scenario.Adversary) bool {
+	return settings.Behavior == scenario.BehaviorSplit || settings.Behavior == behaviorCovert && covertMethod(settings.Count)&spareSuspects != 0
 }
 
 func (behavior *covertDropper) hasMethod(method covertMethod) bool {
@@ -72,6 +87,11 @@ func (behavior *covertDropper) hasMethod(method covertMethod) bool {
 
 func (behavior *covertDropper) isForColluder(child wire.AddressedPacket) bool {
 	return behavior.colluder.Adversary.IsColluder[child.To]
+}
+
+func (behavior *covertDropper) isForHonestLeaf(outgoing wire.AddressedPacket) bool {
+	leafLayer := behavior.colluder.Node.Roster.Parameters.Fanout.LayerCount()
+	return IsForwardedCell(outgoing) && int(outgoing.Packet.Cell.Layer) == leafLayer && !behavior.isForColluder(outgoing)
 }
 
 func (behavior *covertDropper) AdmitPacket(now clock.Local, _ roster.Index, packet wire.Packet) bool {
@@ -133,6 +153,10 @@ func (behavior *covertDropper) RewriteActions(now clock.Local, actions *node.Act
 	})
 	actions.Packets = append(actions.Packets, behavior.shortcuts...)
 	behavior.shortcuts = nil
+	if behavior.hasMethod(raiseBursts) {
+		behavior.colluder.lowerHopSuccess(actions)
+		actions.Packets = slices.DeleteFunc(actions.Packets, behavior.isForHonestLeaf)
+	}
 	behavior.Behavior.RewriteActions(now, actions)
 	behavior.withheld.showDue(now)
 }

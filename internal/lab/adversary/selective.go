@@ -59,9 +59,15 @@ func (behavior *selector) admitTraceable(from roster.Index, cell *wire.Cell) boo
 }
 
 func (behavior *selector) RewriteActions(_ clock.Local, actions *node.Actions) {
-	actions.Packets = append(slices.DeleteFunc(actions.Packets, isOwnCell), behavior.shortcuts...)
+	actions.Packets = append(actions.Packets, behavior.shortcuts...)
 	behavior.shortcuts = nil
-	behavior.colluder.RewriteSentFrames(actions, func(_ *Link, frame *wire.Frame) {
+	behavior.colluder.lowerHopSuccess(actions)
+}
+
+// lowerHopSuccess removes the colluder's cover, which would fill honest batches, and reports the lowest hop success.
+func (colluder *Colluder) lowerHopSuccess(actions *node.Actions) {
+	actions.Packets = slices.DeleteFunc(actions.Packets, isOwnCell)
+	colluder.RewriteSentFrames(actions, func(_ *Link, frame *wire.Frame) {
 		if frame.Status != nil {
 			frame.Status = new(*frame.Status)
 			frame.Status.HopSuccess = 1

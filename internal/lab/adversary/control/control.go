@@ -29,6 +29,8 @@ type Controller struct {
 	mutex sync.Mutex
 	// bursts holds the round of each burst's latest leaf cells.
 	bursts map[message.ID][]uint64
+	// burstSizes holds the attempts of each burst. A window is one attempt.
+	burstSizes map[message.ID][]int
 }
 
 // New returns the Controller for the [control] table of plan.
@@ -39,7 +41,7 @@ func New(plan *scenario.Plan) (*Controller, error) {
 			plan.Control.Weakness, strings.Join(slices.Sorted(maps.Keys(weaknesses)), ", "))
 	}
 	return &Controller{
-		plan: plan, newWeakness: newWeakness, bursts: map[message.ID][]uint64{},
+		plan: plan, newWeakness: newWeakness, bursts: map[message.ID][]uint64{}, burstSizes: map[message.ID][]int{},
 	}, nil
 }
 
@@ -66,15 +68,26 @@ func (controller *Controller) CountBursts(id message.ID) int {
 	return len(controller.bursts[id])
 }
 
+// ListBurstSizes returns the number of attempts in each of those bursts.
+func (controller *Controller) ListBurstSizes(id message.ID) []int {
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	return slices.Clone(controller.burstSizes[id])
+}
+
 // recordTree takes a tree that carries a message. The copies of a window share leafRound, and the
 // other trees of a burst follow each other without a tree of their sender between them.
 func (controller *Controller) recordTree(id message.ID, leafRound uint64, wasInPreviousTree bool) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	if bursts := controller.bursts[id]; len(bursts) > 0 && (wasInPreviousTree || leafRound == bursts[len(bursts)-1]) {
+		if leafRound != bursts[len(bursts)-1] {
+			controller.burstSizes[id][len(bursts)-1]++
+		}
 		bursts[len(bursts)-1] = leafRound
 	} else {
 		controller.bursts[id] = append(bursts, leafRound)
+		controller.burstSizes[id] = append(controller.burstSizes[id], 1)
 	}
 }
 

@@ -3,6 +3,8 @@ package estimator
 import (
 	"math"
 	"slices"
+
+	"treecast/internal/format/shape"
 )
 
 // A colluding first hop knows whose copy it drops, and the leaves show how many root copies of a
@@ -68,7 +70,7 @@ func (view *network) distributeTreeDrops(cellCount int) []float64 {
 	treeShare := 1 / (float64(view.Roster.Parameters.TreesPerRound) + probeProbability/float64(copyCount))
 	shares := make([]float64, copyCount+1)
 	for dropCount := range cellCount + 1 {
-		shares[min(dropCount, copyCount)] += computeBinomial(cellCount, dropCount, treeShare)
+		shares[min(dropCount, copyCount)] += shape.ComputeBinomial(cellCount, dropCount, treeShare)
 	}
 	return shares
 }

@@ -74,6 +74,7 @@ var definitions = []definition{
 	{name: "busiest_sender", evidence: []evidenceKind{evidenceBusiest}},
 	{name: "mixed_retries", evidence: []evidenceKind{evidenceMixedRetries, evidenceAllAttempts, evidenceUptime}},
 	{name: "mark_ends", evidence: append([]evidenceKind{evidenceMarkEnds}, countingEvidence...)},
+	{name: "arrival_pattern", evidence: []evidenceKind{evidenceArrivalPattern, evidenceAllAttempts, evidenceCoverEnds}},
 }
 
 // Result holds one estimator's guesses.
@@ -111,6 +112,7 @@ type analysis struct {
 	postponement
 	markEndModel
 	windowModel
+	arrivalModel
 	downtime
 	silenceModel
 	busiestScores scores
@@ -135,7 +137,10 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 		abstentionScores: view.scoreAbstentions(), burstSpan: view.measureBurstSpan(broadcasts),
 		timer: view.measureTimer(broadcasts, dropsByRound), downtime: view.measureDowntime(),
 	}
-	a.fitWindowModel(summaries)
+	channels, starts := splitChannels(broadcasts)
+	a.assignTicks(channels)
+	a.fitWindowModel(summaries, broadcasts)
+	a.fitArrivalModel(broadcasts)
 	a.traceDelayedCopies(broadcasts)
 	a.fitSilenceModel(broadcasts)
 	a.busiestScores = a.scoreBusiest(broadcasts)
@@ -145,8 +150,6 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 		usesTimer := slices.ContainsFunc(defined.evidence, func(kind evidenceKind) bool { return slices.Contains(timerEvidence, kind) })
 		results[index] = Result{defined.name, !defined.isPerBroadcast, usesTimer, make([]Guess, len(broadcasts))}
 	}
-	channels, starts := splitChannels(broadcasts)
-	a.assignTicks(channels)
 	a.fitMarkEndModel(channels)
 	priors := a.learnPriors(channels)
 	runParallel(len(channels), func(index int) {

@@ -62,6 +62,7 @@ const (
 	evidenceBusiest
 	evidenceMixedRetries
 	evidenceMarkEnds
+	evidenceArrivalPattern
 	evidenceKindCount
 )
 
@@ -96,6 +97,7 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceBusiest:         (*analysis).addBusiest,
 	evidenceMixedRetries:    (*analysis).addMixedRetries,
 	evidenceMarkEnds:        (*analysis).addMarkEnds,
+	evidenceArrivalPattern:  (*analysis).addArrivalPattern,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

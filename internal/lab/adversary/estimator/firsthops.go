@@ -20,8 +20,8 @@ type root struct {
 // firstHops is what colluders saw of the senders' cells of one round.
 type firstHops struct {
 	roots []root
-	// honestPassShare is the share of the cells that honest first hops pass on. Floods lower it.
-	honestPassShare float64
+	// Honest first hops got about sentCount cells, and passed on about passedCount.
+	sentCount, passedCount float64
 }
 
 func (g *graph) summarizeFirstHops() (summary firstHops) {
@@ -41,9 +41,20 @@ func (g *graph) summarizeFirstHops() (summary firstHops) {
 		summary.roots = append(summary.roots, root{sender, uint8(last.layer), first.isDropped, last.isCoverEnd})
 	}
 	honestShare := float64(len(g.suspects)) / float64(g.peerCount)
-	sentCount := g.hiddenCounts[1] * g.poolSizes[1] * honestShare * g.Roster.Parameters.GetCoverShare(2, g.peerCount)
-	summary.honestPassShare = min(g.hiddenCounts[2]*g.poolSizes[2]/max(sentCount, 1), 1)
+	summary.sentCount = g.hiddenCounts[1] * g.poolSizes[1] * honestShare * g.Roster.Parameters.GetCoverShare(2, g.peerCount)
+	summary.passedCount = g.hiddenCounts[2] * g.poolSizes[2]
 	return summary
+}
+
+// measureHonestPassShare returns the share of the cells that honest first hops pass on. Floods lower it.
+// The noise of a single round's share would hide how rarely a sender without drops fails.
+func measureHonestPassShare(summaries []roundSummary) float64 {
+	var sentCount, passedCount float64
+	for _, summary := range summaries {
+		sentCount += summary.firstHops.sentCount
+		passedCount += summary.firstHops.passedCount
+	}
+	return min(passedCount/max(sentCount, 1), 1)
 }
 
 // estimateTreeShare returns the probability that a sender's only seen cell is its tree, and not
@@ -65,7 +76,7 @@ func (view *network) estimateTreeShare(summaries []roundSummary) float64 {
 
 // weighPasses returns, by peer, the probability that its tree of a round passed the first layer,
 // in units of 1/fullWeight.
-func (a *analysis) weighPasses(round uint64, seen firstHops) []uint8 {
+func (a *analysis) weighPasses(round uint64, seen firstHops, honestPassShare float64) []uint8 {
 	weights := make([]uint8, a.peerCount)
 	cellCounts, passedCounts := make([]uint8, a.peerCount), make([]uint8, a.peerCount)
 	for _, cell := range seen.roots {
@@ -76,7 +87,7 @@ func (a *analysis) weighPasses(round uint64, seen firstHops) []uint8 {
 	for _, peer := range a.suspects {
 		if cellCount := float64(cellCounts[peer]); !a.isDown(peer, round) {
 			seenShare := min(cellCount*a.treeShare, 1)
-			share := seenShare*float64(passedCounts[peer])/max(cellCount, 1) + (1-seenShare)*seen.honestPassShare
+			share := seenShare*float64(passedCounts[peer])/max(cellCount, 1) + (1-seenShare)*honestPassShare
 			weights[peer] = uint8(math.Round(share * fullWeight))
 		}
 	}

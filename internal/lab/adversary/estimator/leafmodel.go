@@ -74,24 +74,16 @@ func distributeLeaves(fanout shape.Fanout, hopSuccess float64) []float64 {
 	return reached
 }
 
-func computeBinomial(trialCount, successCount int, probability float64) float64 {
-	mass := math.Pow(probability, float64(successCount)) * math.Pow(1-probability, float64(trialCount-successCount))
-	for index := range successCount {
-		mass *= float64(trialCount-index) / float64(index+1)
-	}
-	return mass
-}
-
 // buildTables returns the distribution of an attempt's outcome by the number of its dropped root copies.
 func (model leafModel) buildTables(fanout shape.Fanout) []outcomeTable {
 	oneCopy, reached := newOutcomeTable(fanout), distributeLeaves(fanout, model.hopSuccess)
 	for leafCount, leafProbability := range reached {
 		for colluderCount := range leafCount + 1 {
-			probability := leafProbability * computeBinomial(leafCount, colluderCount, model.colluderShare)
+			probability := leafProbability * shape.ComputeBinomial(leafCount, colluderCount, model.colluderShare)
 			for honestCount := range leafCount - colluderCount + 1 {
 				index := oneCopy.getIndex(leafCounts{min(colluderCount, 1), colluderCount, honestCount})
 				oneCopy.probabilities[index] +=
-					probability * computeBinomial(leafCount-colluderCount, honestCount, model.recognizedShare)
+					probability * shape.ComputeBinomial(leafCount-colluderCount, honestCount, model.recognizedShare)
 			}
 		}
 	}

@@ -5,17 +5,17 @@ import (
 	"slices"
 	"sort"
 
+	"treecast/internal/format/shape"
 	"treecast/internal/lab/adversary/observation"
 )
 
 // A window sends its copies in a secret subset of its rounds. Colluders know in which of those
-// rounds they dropped each peer's tree, and so how many copies to expect from each peer. The
-// model takes the copies as independent, with the mean pass weight of the peer's window.
+// rounds they dropped each peer's tree, and so how many copies to expect from each peer.
 const (
 	// maxCopyCount is the most copies that the parameters permit.
 	maxCopyCount = 32
-	// tailSuccess is about the probability that a cell reaches a leaf once the merge relay has sent it.
-	tailSuccess = 0.93
+	// maxSuccess keeps a failure from excluding for certain a sender that lost no tree.
+	maxSuccess = 0.99
 	// survivalStepCount is the resolution of the fit of a copy's survival.
 	survivalStepCount = 50
 )
@@ -79,14 +79,25 @@ func (view *network) mayBeWindow(sent *broadcast, traced attempt) bool {
 	return traced.arrival.copyCount > 0 || traced.isCertain && len(sent.rounds) == 0
 }
 
-// computeCountProbability returns the probability that count copies of a window arrive.
-func (view *network) computeCountProbability(count int, survival float64) (probability float64) {
+// distributeCopies returns the distribution of the copies that arrive, if passedCount trees of their
+// window pass the first layer, and each of those has survival. The copies take distinct rounds.
+func (view *network) distributeCopies(passedCount, survival float64) (shares [maxCopyCount + 1]float64) {
 	parameters := view.Roster.Parameters
 	minCount, maxCount := parameters.GetMinCopyCount(), parameters.GetMaxCopyCount()
-	for sentCount := max(minCount, count); sentCount <= maxCount; sentCount++ {
-		probability += computeBinomial(sentCount, count, survival) / float64(maxCount-minCount+1)
+	passedShares := [maxCopyCount + 1]float64{1}
+	for sentCount := 1; sentCount <= maxCount; sentCount++ {
+		for count := sentCount - 1; count >= 0; count-- {
+			passShare := min(max(passedCount-float64(count), 0)/float64(int(parameters.MergeWindow)-sentCount+1), 1)
+			passedShares[count+1] += passedShares[count] * passShare
+			passedShares[count] *= 1 - passShare
+		}
+		for count := 0; count <= sentCount && sentCount >= minCount; count++ {
+			for arrivedCount := range count + 1 {
+				shares[arrivedCount] += passedShares[count] * shape.ComputeBinomial(count, arrivedCount, survival) / float64(maxCount-minCount+1)
+			}
+		}
 	}
-	return probability
+	return shares
 }
 
 // fitSurvival returns a copy's likeliest probability of reaching the merge relay. It uses the
@@ -95,9 +106,9 @@ func (view *network) fitSurvival(counts mergeCounts) float64 {
 	best, bestScore := 0.5, math.Inf(-1)
 	for step := 1; step < survivalStepCount; step++ {
 		survival, score := float64(step)/survivalStepCount, 0.0
-		seenShare := 1 - view.computeCountProbability(0, survival) - view.computeCountProbability(1, survival)
+		shares := view.distributeCopies(float64(view.Roster.Parameters.MergeWindow), survival)
 		for count := 2; count <= view.Roster.Parameters.GetMaxCopyCount(); count++ {
-			score += counts.received[count] * math.Log(view.computeCountProbability(count, survival)/seenShare)
+			score += counts.received[count] * math.Log(shares[count]/(1-shares[0]-shares[1]))
 		}
 		if score > bestScore && score < 0 {
 			best, bestScore = survival, score
@@ -106,16 +117,17 @@ func (view *network) fitSurvival(counts mergeCounts) float64 {
 	return best
 }
 
-func (a *analysis) fitWindowModel(summaries []roundSummary) {
+func (a *analysis) fitWindowModel(summaries []roundSummary, broadcasts []broadcast) {
 	if a.mergeLayer == 0 {
 		return
 	}
 	a.treeShare = a.estimateTreeShare(summaries)
 	a.passWeights, a.thinnedRoots = map[uint64][]uint8{}, map[uint64][]root{}
 	var counts mergeCounts
+	honestPassShare := measureHonestPassShare(summaries)
 	for index, summary := range summaries {
 		number := a.Rounds[index].Number
-		a.passWeights[number] = a.weighPasses(number, summary.firstHops)
+		a.passWeights[number] = a.weighPasses(number, summary.firstHops, honestPassShare)
 		a.thinnedRoots[number] = slices.DeleteFunc(summary.firstHops.roots, func(cell root) bool {
 			return a.Roster.Parameters.GetCoverShare(int(cell.lastLayer)+1, a.peerCount) == 1
 		})
@@ -133,7 +145,8 @@ func (a *analysis) fitWindowModel(summaries []roundSummary) {
 			meanSum += float64(sum) * share / float64(len(windows))
 		}
 	}
-	a.buildLikelihoods(counts, a.fitSurvival(counts)/max(meanSum, 1))
+	a.buildLikelihoods(counts, min(a.fitSurvival(counts)*float64(a.getMaxSum())/max(meanSum, 1), maxSuccess))
+	a.fitTailSuccess(broadcasts)
 }
 
 func (a *analysis) getMaxSum() int { return fullWeight * int(a.Roster.Parameters.MergeWindow) }
@@ -158,19 +171,40 @@ func (a *analysis) sumWindow(release uint64) windowWeights {
 	return window
 }
 
-// buildLikelihoods takes a copy's survival per unit of a window's sum.
-func (a *analysis) buildLikelihoods(counts mergeCounts, survivalPerUnit float64) {
+// buildLikelihoods takes a copy's survival after its first hop. It assumes no loss after the merge.
+func (a *analysis) buildLikelihoods(counts mergeCounts, survival float64) {
 	colluderShare := 1 - float64(len(a.suspects))/float64(a.peerCount)
 	for sum := range a.getMaxSum() + 1 {
-		success := 0.0
+		success, countShares := 0.0, a.distributeCopies(float64(sum)/fullWeight, survival)
 		for count := 1; count <= a.Roster.Parameters.GetMaxCopyCount(); count++ {
-			probability := a.computeCountProbability(count, min(float64(sum)*survivalPerUnit, tailSuccess))
+			probability := countShares[count]
 			a.countLikelihoods[count] = append(a.countLikelihoods[count], probability)
 			dropShare := colluderShare * counts.dropped[count] / max(counts.received[count], 1)
-			success += probability * tailSuccess * (1 - dropShare)
+			success += probability * (1 - dropShare)
 		}
 		a.successLikelihoods = append(a.successLikelihoods, success)
-		a.failureLikelihoods = append(a.failureLikelihoods, 1-success)
+	}
+}
+
+// fitTailSuccess scales the likelihoods of a success to the share of the broadcasts that were on time.
+// Where first hops spare most suspects, what a failure reveals depends on how rare other failures are.
+func (a *analysis) fitTailSuccess(broadcasts []broadcast) {
+	successCount, expectedCount := maxSuccess, 1.0
+	for _, sent := range broadcasts {
+		if !sent.isMerged || sent.firstRound == 0 {
+			continue
+		}
+		retryCount := a.countRetries(sent.firstRound, max(sent.tick.lateRoundCount, 0))
+		if retryCount == 0 {
+			successCount++
+		}
+		for sum, share := range a.windows[sent.firstRound-uint64(retryCount*a.countRetryRounds(sent.firstRound))].shares {
+			expectedCount += share * a.successLikelihoods[sum]
+		}
+	}
+	for sum := range a.successLikelihoods {
+		a.successLikelihoods[sum] = min(a.successLikelihoods[sum]*successCount/expectedCount, maxSuccess)
+		a.failureLikelihoods = append(a.failureLikelihoods, 1-a.successLikelihoods[sum])
 	}
 }
 

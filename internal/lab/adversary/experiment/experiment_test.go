@@ -32,7 +32,7 @@ func simulate(t *testing.T, name string, workerCount int, edit func(*scenario.Sc
 	if err != nil {
 		t.Fatal(err)
 	}
-	coalition, err := adversary.New(adversary.NewConfig(plan))
+	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,6 +70,7 @@ func TestPositiveControls(t *testing.T) {
 		{"frequent-sender", "frequent_sender", "combined"},
 		{"stopping-desks", "silent_end", "root_copies"},
 		{"stopped-acceptance", "mark_ends", "root_copies"},
+		{"long-bursts", "arrival_pattern", "mixed_retries"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()

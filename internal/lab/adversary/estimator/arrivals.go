@@ -1,0 +1,179 @@
+package estimator
+
+import (
+	"math"
+	"slices"
+)
+
+// The trees of a burst leave in consecutive rounds, and bursts follow each other at a fixed distance.
+// So colluders can tell the rounds in which a message was sent but not seen, and match that
+// pattern with the rounds in which their first hops dropped each peer's tree.
+const (
+	// maxPatternBurstCount bounds the bursts that a pattern explains.
+	maxPatternBurstCount = 8
+	// minPatternShare is the least probability of a pattern that is scored.
+	minPatternShare = 0.02
+	// maxCopySurvival keeps a missing tree from excluding a sender for certain.
+	maxCopySurvival = 0.95
+)
+
+// arrivalModel is what addArrivalPattern needs of the whole log.
+type arrivalModel struct {
+	burstSize int
+	// rootDropShare of the root copies are dropped by first hops. Each other one reaches a
+	// colluding leaf with sightingShare, and any leaf with releaseShare.
+	rootDropShare, sightingShare, releaseShare float64
+}
+
+// expectedTree is a round in which a pattern has a tree.
+type expectedTree struct {
+	round  uint64
+	isSeen bool
+	// copyShare is the probability that a root copy is seen, unless its first hop drops it.
+	copyShare float64
+}
+
+// computeLikelihood takes the number of root copies, and the share of them that pass the first layer.
+func (tree expectedTree) computeLikelihood(copyCount int, passShare float64) float64 {
+	unseenProbability := math.Pow(1-passShare*tree.copyShare, float64(copyCount))
+	if tree.isSeen {
+		return 1 - unseenProbability
+	}
+	return unseenProbability
+}
+
+// burstPattern is one sequence of bursts, and the likelihood of a broadcast's sightings under it.
+type burstPattern struct {
+	trees      []expectedTree
+	likelihood float64
+}
+
+// measureSightingRate uses the round after a sighting if its burst has a later one, because that round had a tree.
+func (view *network) measureSightingRate(broadcasts []broadcast) float64 {
+	seenCount, treeCount := 1.0, 2.0
+	for _, sent := range broadcasts {
+		for index, round := range sent.rounds {
+			isLaterInBurst := func(other uint64) bool {
+				return other > round+1 && other < round+uint64(view.Roster.Parameters.MaxBurstSize)
+			}
+			if !sent.isMerged && slices.ContainsFunc(sent.rounds[index:], isLaterInBurst) {
+				if treeCount++; sent.rounds[index+1] == round+1 {
+					seenCount++
+				}
+			}
+		}
+	}
+	return seenCount / treeCount
+}
+
+func (a *analysis) fitArrivalModel(broadcasts []broadcast) {
+	copyCount := float64(a.fanout[0])
+	for _, round := range a.treeRounds {
+		for cellCount, share := range a.dropShares[round] {
+			for dropCount, probability := range a.treeDrops[cellCount] {
+				a.rootDropShare += share * probability * float64(dropCount) / copyCount / float64(len(a.treeRounds))
+			}
+		}
+	}
+	a.sightingShare = min((1-math.Pow(1-a.measureSightingRate(broadcasts), 1/copyCount))/(1-a.rootDropShare), maxCopySurvival)
+	honestLeavesShare := math.Pow(1-a.estimatePoolShare(), float64(a.getCopyWidth(a.fanout.LayerCount())))
+	a.releaseShare = min(a.sightingShare/(1-honestLeavesShare), maxCopySurvival)
+	bestScore := math.Inf(-1)
+	for burstSize := 1; burstSize <= int(a.Roster.Parameters.MaxBurstSize); burstSize++ {
+		score := 0.0
+		for index := range min(len(broadcasts), maxFittedAttemptCount) {
+			if _, likelihood := a.listPatterns(&broadcasts[index], burstSize); likelihood > 0 {
+				score += math.Log(likelihood)
+			}
+		}
+		if score > bestScore {
+			a.burstSize, bestScore = burstSize, score
+		}
+	}
+}
+
+// listPatterns returns the patterns whose first burst has the first sighting of sent, and the sum of their likelihoods.
+func (a *analysis) listPatterns(sent *broadcast, burstSize int) (patterns []burstPattern, likelihoodSum float64) {
+	if sent.isMerged || len(sent.rounds) == 0 {
+		return nil, 0
+	}
+	first, last := sent.rounds[0], sent.rounds[len(sent.rounds)-1]
+	period := uint64(burstSize-1+a.countRetryRounds(first)) - (first - a.getWindowStart(first))
+	for offset := range uint64(burstSize) {
+		pattern, start := burstPattern{likelihood: 1}, first-offset
+		for burstCount := 0; start <= last && burstCount < maxPatternBurstCount; burstCount++ {
+			end := start + uint64(burstSize)
+			for round := start; round < end; round++ {
+				tree := expectedTree{round, slices.Contains(sent.rounds, round), a.sightingShare}
+				if round <= sent.announcedRound && sent.announcedRound < end {
+					tree.copyShare = a.releaseShare // gossip shows the first release
+				}
+				pattern.trees = append(pattern.trees, tree)
+				pattern.likelihood *= tree.computeLikelihood(a.fanout[0], 1-a.rootDropShare)
+			}
+			start += period
+			laterIndex, _ := slices.BinarySearch(sent.rounds, end)
+			likelihood := pattern.likelihood * a.computeWindowLikelihood(sent.rounds[laterIndex:], start)
+			patterns, likelihoodSum = append(patterns, burstPattern{pattern.trees, likelihood}), likelihoodSum+likelihood
+			nextIndex, _ := slices.BinarySearch(sent.rounds, start)
+			pattern.likelihood *= math.Pow(outlierShare, float64(nextIndex-laterIndex)) // sightings between two bursts
+		}
+	}
+	return patterns, likelihoodSum
+}
+
+// computeWindowLikelihood returns the likelihood of sightings if a broadcast goes on in windows from the round start.
+func (a *analysis) computeWindowLikelihood(sightings []uint64, start uint64) float64 {
+	likelihood, release := 1.0, start+uint64(a.Roster.Parameters.MergeWindow)-1
+	for _, round := range sightings {
+		period := uint64(a.countRetryRounds(round))
+		for ; a.mergeLayer != 0 && release < round; release += period {
+			likelihood *= 1 - a.sightingShare
+		}
+		if a.mergeLayer != 0 && release == round {
+			likelihood, release = likelihood*a.sightingShare, release+period
+		} else {
+			likelihood *= outlierShare
+		}
+	}
+	return likelihood
+}
+
+// addArrivalPattern favors the peers whose trees were dropped in just those rounds of a burst that had no sighting.
+func (a *analysis) addArrivalPattern(total scores, sent *broadcast) {
+	patterns, likelihoodSum := a.listPatterns(sent, a.burstSize)
+	if likelihoodSum == 0 {
+		return
+	}
+	a.addDowntime(total, sent)
+	ratioSums := make([]float64, a.peerCount)
+	for _, pattern := range patterns {
+		if pattern.likelihood < minPatternShare*likelihoodSum {
+			continue
+		}
+		ratios := slices.Repeat([]float64{pattern.likelihood / likelihoodSum}, a.peerCount)
+		for _, tree := range pattern.trees {
+			ratiosByCellCount := a.listArrivalRatios(tree)
+			for peer, cellCount := range a.dropsByRound[tree.round] {
+				ratios[peer] *= ratiosByCellCount[cellCount]
+			}
+		}
+		for peer, ratio := range ratios {
+			ratioSums[peer] += ratio
+		}
+	}
+	for peer, ratio := range ratioSums {
+		total[peer] += float32(math.Log(ratio + outlierShare))
+	}
+}
+
+// listArrivalRatios returns the likelihood ratio of tree by its sender's dropped cells.
+func (a *analysis) listArrivalRatios(tree expectedTree) []float64 {
+	ratios, mean := make([]float64, len(a.treeDrops)), tree.computeLikelihood(a.fanout[0], 1-a.rootDropShare)
+	for cellCount, shares := range a.treeDrops {
+		for dropCount, share := range shares {
+			ratios[cellCount] += share * tree.computeLikelihood(a.fanout[0]-dropCount, 1) / mean
+		}
+	}
+	return ratios
+}

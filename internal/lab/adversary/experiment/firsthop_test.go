@@ -1,0 +1,109 @@
+package experiment
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"treecast/internal/format/roster"
+	"treecast/internal/lab/adversary"
+	"treecast/internal/lab/adversary/control"
+	"treecast/internal/lab/checker"
+	"treecast/internal/lab/scenario"
+	"treecast/internal/lab/sim"
+	"treecast/internal/testutil/knownbug"
+	"treecast/internal/testutil/scenariotest"
+)
+
+func TestSparingFirstHopsLearnMoreThanThoseThatDropEverything(t *testing.T) {
+	t.Parallel()
+	measureNats := func(methods int, leadingShare float64) float64 {
+		_, report, _ := simulate(t, "spared-suspects", 1, func(edited *scenario.Scenario) {
+			edited.Adversary.Count, edited.Adversary.Probability = methods, leadingShare
+		})
+		named, evidence := report.NamedShareDetails.ByEstimator["failed_windows"], report.NamedShareDetails.EvidenceByEstimator["failed_windows"]
+		if t.Logf("methods %d, probability %g: %s, %+v", methods, leadingShare, named, evidence); named.Low <= checker.MaxNamedShare {
+			t.Error("failed_windows is not significantly above 5%")
+		}
+		return evidence.Nats
+	}
+	const dropFirst, spareSuspects = 1, 512
+	if baseline := measureNats(dropFirst, 1); min(measureNats(spareSuspects, 1), measureNats(spareSuspects, 0.5)) <= baseline {
+		t.Error("expected more evidence from both forms of sparing")
+	}
+}
+
+func TestAdaptiveSparingDoesNotDependOnTheWorkerCount(t *testing.T) {
+	t.Parallel()
+	edit := func(edited *scenario.Scenario) {
+		edited.Adversary.Probability, edited.Phases[0].ChannelLength, edited.Phases[0].Rate = 0.5, 4, 500
+	}
+	_, _, serial := simulate(t, "spared-suspects", 1, edit)
+	_, _, parallel := simulate(t, "spared-suspects", 4, edit)
+	if !reflect.DeepEqual(serial.Log.Rounds, parallel.Log.Rounds) {
+		t.Error("the colluders dropped other cells with 4 workers than with 1")
+	}
+}
+
+// checkTreeLimit returns an error if retried single tips get more trees outside windows, on average,
+// than the smallest network with the promise and with natShare permits.
+func checkTreeLimit(t *testing.T, natShare float64) error {
+	t.Helper()
+	plan := scenariotest.ParsePlan(t, fmt.Sprintf(`
+		peers = 128
+		cipher_suite = "fast"
+		no_directory = true
+		large_network_rules = true
+		network = {round_trip_ms = 50, nat_share = %.2f}
+		adversary = {share = 0.2, all_relays = true, behavior = "covert", count = 257}
+		control = {failed_bursts = 5}
+		phase = [{duration_s = 2, burst_share = 0.8, payload_size = 8}]
+		[parameters]
+		fanout = [1, 1, 1, 1, 1, 1, 1, 1, 1, 3]
+		merge_layer = 8
+		merge_window = 10
+		min_copy_count = 2
+		thinning_layer = 4
+		max_burst_size = 5
+		round_ms = 500
+		slot_ms = 200
+		guard_ms = 110`, natShare))
+	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
+	if err != nil {
+		t.Fatal(err)
+	}
+	controller, err := control.New(plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, _, err := recordObservations(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: coalition.WrapCore}, controller)
+	if err != nil || len(result.Report.AcceptedBroadcasts) < 50 {
+		t.Fatalf("expected 50 accepted broadcasts; the error is %v", err)
+	}
+	meanCount := 0.0
+	for _, accepted := range result.Report.AcceptedBroadcasts {
+		for _, size := range controller.ListBurstSizes(accepted.ID) {
+			if size > 1 {
+				meanCount += float64(size) / float64(len(result.Report.AcceptedBroadcasts))
+			}
+		}
+	}
+	const memberCount = roster.MinAnonymousMemberCount
+	limit := plan.Parameters.ComputeTreeLimit(memberCount, int(memberCount*(1-natShare)))
+	if t.Logf("%.1f trees per tip", meanCount); meanCount < 2 || meanCount > float64(limit) {
+		return fmt.Errorf("a tip had %.1f trees in bursts; expected 2 to %d", meanCount, limit)
+	}
+	return nil
+}
+
+func TestColludersCannotHideArrivalsFromASender(t *testing.T) {
+	t.Parallel()
+	if err := checkTreeLimit(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTreeLimitHoldsIfAQuarterCannotRelay(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "arrival-pattern-names-retried-tip", checkTreeLimit(t, 0.25))
+}

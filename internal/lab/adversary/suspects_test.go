@@ -1,0 +1,33 @@
+package adversary
+
+import (
+	"testing"
+
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+)
+
+func TestAdaptiveSelectionFollowsTheSuspectWhoseDropsExplainTheFailures(t *testing.T) {
+	const peerCount, sender, cycleCount = 32, 7, 60
+	table, parameters := newSuspectTable(make([]bool, peerCount), 0.5), roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	var attacked []roster.Index
+	for cycle := range uint64(cycleCount) {
+		attacked = nil
+		// Every cell of an odd cycle reaches a colluder, and none of an even one.
+		for peer := range roster.Index(peerCount) {
+			isDropped := false
+			for range uint64(parameters.MergeWindow) * (cycle % 2) {
+				isDropped = table.selectCell(cycle, peer, true, parameters)
+			}
+			if isDropped {
+				attacked = append(attacked, peer)
+			} else if peer == sender {
+				table.selectCell(cycle, peer, false, parameters)
+				table.recordArrival(cycle, message.Tag{}, uint32(cycle+1))
+			}
+		}
+	}
+	if len(attacked) != 1 || attacked[0] != sender {
+		t.Errorf("the last cycle attacked %v; expected only %d", attacked, sender)
+	}
+}
