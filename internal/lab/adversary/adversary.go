@@ -61,6 +61,7 @@ type Adversary struct {
 	splitBitmaps sync.Map
 	// sharedKeys holds a *sharedKey by colluder.
 	sharedKeys sync.Map
+	suspects   *suspectTable
 }
 
 // New returns the Adversary of config, or an error if its behavior is unknown.
@@ -73,7 +74,7 @@ func New(config Config) (*Adversary, error) {
 	if name := config.Settings.DirectoryBehavior; name != "" && directoryBehaviors[name] == nil {
 		return nil, fmt.Errorf("adversary.directory_behavior is %q; it must be one of %s", name, strings.Join(ListDirectoryBehaviors(), ", "))
 	}
-	return &Adversary{Config: config, newBehavior: newBehavior}, nil
+	return &Adversary{Config: config, newBehavior: newBehavior, suspects: newSuspectTable(config.IsColluder, config.Settings.Probability)}, nil
 }
 
 // ListBehaviors returns the values of adversary.behavior in alphabetical order.
