@@ -31,7 +31,7 @@ tokens are enforced after 15 to 35 s in four seeds, and no promise is broken. Se
 ## Changes to the checks
 
 - A sender that returns accepts what the chain replicated meanwhile, where the old outbox failed it. So the rule for minorities dates such an
-  acceptance by the chain. If its listing is below the floor by then, the peers that were away at the listing need only show a gap.
+  acceptance by the chain. If its listing is below the floor by then, P1 counts from the chain's decision too.
 - The control `missed-ticks` has twice the channels. Its margin was within its noise: 0.108 ± 0.017 against 0.079, and now 0.127 ± 0.015 against 0.066.
 - Offers carry no time any more. The controls `stop-on-arrival` and `continue-on-arrival` named 0% and 2.5% until colluders subtracted each link's delay
   and the weakened senders counted a pooled message as returned. They then named 39% and 35%.

@@ -147,11 +147,16 @@ type listingIndex struct {
 	ids        map[chain.Position]message.ID
 }
 
+type epochPosition struct {
+	epoch    chain.EpochNumber
+	position chain.Position
+}
+
 // checkListings checks invariant 3.
 func (checker *Checker) checkListings(report *Report) listingIndex {
 	index := listingIndex{slices.Repeat([]placement{{listedAt: forever, replicatedAt: forever}}, len(checker.broadcasts)), map[chain.Position]message.ID{}}
 	lastEpoch := checker.chain.epochs[len(checker.chain.epochs)-1]
-	positions, successors := map[message.ID]chain.Position{}, map[chain.Position]chain.Position{}
+	positions, successors := map[message.ID]epochPosition{}, map[chain.Position]chain.Position{}
 	var repeated, misplaced finding
 	for _, checkpoint := range checker.chain.checkpoints {
 		for position := checkpoint.Listed.First; position < checkpoint.Listed.End; position++ {
@@ -161,13 +166,14 @@ func (checker *Checker) checkListings(report *Report) listingIndex {
 				placed := &index.placements[number]
 				placed.listedAt, placed.isListed, placed.position = min(placed.listedAt, checkpoint.at), placed.isListed || isValid, position
 			}
-			if !isValid {
+			// An epoch that voids both listings later excuses neither.
+			if other, exists := positions[listing.ID]; exists && other.position != position && other.position < checker.chain.epochs[checkpoint.Epoch-1].GetValidEnd(other.epoch) {
+				repeated.add(1, "positions %d and %d have one ID", other.position, position)
+			}
+			if positions[listing.ID] = (epochPosition{checkpoint.Epoch, position}); !isValid {
 				continue
 			}
-			if other, exists := positions[listing.ID]; exists && other != position {
-				repeated.add(1, "positions %d and %d have one ID", other, position)
-			}
-			positions[listing.ID], index.ids[position] = position, listing.ID
+			index.ids[position] = listing.ID
 			predecessor := position - listing.PredecessorDistance
 			if other, exists := successors[predecessor]; listing.PredecessorDistance > 0 && exists && other != position {
 				repeated.add(1, "positions %d and %d have one predecessor", other, position)

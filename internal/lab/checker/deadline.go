@@ -11,7 +11,7 @@ func (checker *Checker) checkDeadlines(report *Report, reaches []reach, excesses
 	for _, number := range checker.listAccepted() {
 		record, result := &checker.broadcasts[number], reaches[number]
 		report.MissedDeliveries += result.missedCount
-		deadline, extended := record.acceptedAt+DeliveryDeadline, excesses.extendDeadline(record)
+		deadline, extended := record.getDeadlineSpan().until, excesses.extendDeadline(record)
 		isExcusable := result.deliveredCount > 0 && (extended > deadline || result.isSubstituted)
 		switch {
 		case result.reachedAt <= deadline:
@@ -36,7 +36,7 @@ func (checker *Checker) checkDeadlines(report *Report, reaches []reach, excesses
 // bound, or forever. After an excess the network may recover for as long again, up to
 // UptimeBeforeAcceptance, so a short excess moves the deadline only a little.
 func (found excesses) extendDeadline(record *broadcast) time.Duration {
-	countedUntil, deadline := record.acceptedAt, record.acceptedAt+DeliveryDeadline
+	countedUntil, deadline := record.getAcceptance().until, record.getDeadlineSpan().until
 	for _, excess := range found {
 		if excess.from >= deadline {
 			break

@@ -64,7 +64,7 @@ func (checker *Checker) checkInvariants(report *Report) {
 	checker.checkProgress(report, index)
 }
 
-// dateDecision sets effectiveAt and earlyListedAt if the sender could not report an acceptance when the chain decided it.
+// dateDecision sets effectiveAt and chainSpan if the sender could not report an acceptance when the chain decided it.
 func (checker *Checker) dateDecision(number int, placed placement) {
 	record, sender := &checker.broadcasts[number], checker.getSender(number)
 	if placed.replicatedAt >= record.acceptedAt {
@@ -73,9 +73,13 @@ func (checker *Checker) dateDecision(number int, placed placement) {
 	if slices.ContainsFunc(sender.hindrances, interval{placed.replicatedAt, record.acceptedAt}.overlaps) {
 		record.effectiveAt = placed.replicatedAt + effectDelay
 	}
+	// Directories whose disks hang sign a checkpoint long after the poll on which it rests.
+	if provenAt := record.acceptedAt - record.acceptedAtNetworkTime.Sub(placed.replicatedBy.Time); provenAt < placed.replicatedAt-PartitionDetectionLimit {
+		record.effectiveAt = max(provenAt, placed.listedAt) + effectDelay
+	}
 	if !sender.isPresentThroughout(interval{placed.listedAt, record.acceptedAt}) &&
 		checker.hasFloorReached(floorClaim{at: record.acceptedAt, floor: placed.position + 1}) {
-		record.earlyListedAt = placed.listedAt
+		record.chainSpan = interval{placed.listedAt, placed.replicatedAt + effectDelay}
 	}
 }
 
