@@ -12,6 +12,7 @@ The schedules are in `internal/lab/fuzz/testdata/`.
 | Tips stayed pending for 6,000 heights after an outage of 60 hours | They were past their last renewal, and the chain had not closed their hour | They leave as they are, or fail after 2 minutes if their hour would expose the sender |
 | Pool entries never left | Only a restarted node took their token for unspent, or their listing for void | Such entries leave after 256 checkpoints |
 | Tips stayed pending after network time stepped back a day | Pools took their hour for a future one | Pools also take the hours that the chain's time has reached |
+| Nodes changed branches after five of six directories were rolled back | They skipped 57 heights, and compared only adjacent ones | They also compare the monotonic fields. A fork can still go unnoticed |
 
 ## A flood on thin uplinks
 
@@ -35,3 +36,13 @@ tokens are enforced after 15 to 35 s in four seeds, and no promise is broken. Se
 - The control `missed-ticks` has twice the channels. Its margin was within its noise: 0.108 ± 0.017 against 0.079, and now 0.127 ± 0.015 against 0.066.
 - Offers carry no time any more. The controls `stop-on-arrival` and `continue-on-arrival` named 0% and 2.5% until colluders subtracted each link's delay
   and the weakened senders counted a pooled message as returned. They then named 39% and 35%.
+
+## Seeds that still fail
+
+None of them loses an accepted tip. The checks are unchanged for them.
+
+| Seed | Check | Cause |
+|---|---|---|
+| 3081 | P1, acceptance in a minority | Directories proved a height, could not sign for 85 s, and published the proof after a cut |
+| 3158 | P1, acceptance in a minority | A sender received a checkpoint from before the cut from another node of its side, 7 s after the cut |
+| 3164 | P5, `require_recovery` | Under the behavior `split`, senders withhold three tips by design, and the check allows no failure |

@@ -94,9 +94,20 @@ func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoi
 
 func (follower *Follower) isConflicting(added *chain.Checkpoint) bool {
 	return slices.ContainsFunc(follower.recent, func(known arrival) bool {
-		return known.Epoch == added.Epoch &&
-			(known.Height == added.Height && known.Hash() != added.Hash() || known.Height+1 == added.Height && known.Hash() != added.Previous)
+		return known.Epoch == added.Epoch && !canPrecede(known.Checkpoint, added) && !canPrecede(added, known.Checkpoint)
 	})
+}
+
+// canPrecede reports whether earlier can be later or one of its ancestors. Across missing heights it has only the monotonic fields to compare.
+func canPrecede(earlier, later *chain.Checkpoint) bool {
+	switch later.Height {
+	case earlier.Height:
+		return later.Hash() == earlier.Hash()
+	case earlier.Height + 1:
+		return later.Previous == earlier.Hash()
+	}
+	return earlier.Height < later.Height && earlier.Time <= later.Time && earlier.Listed.End <= later.Listed.First &&
+		earlier.ReplicatedHeight <= later.ReplicatedHeight
 }
 
 // ListRecent returns the checkpoints of this epoch above a height that are still in memory, oldest first.

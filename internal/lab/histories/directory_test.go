@@ -98,12 +98,14 @@ func TestNewEpochLosesAndRepeatsNothing(t *testing.T) {
 	}
 }
 
+const steadyLoad = `
+	parameters = {fanout = [3]}
+	phase = [{duration_s = 20, rate = 2, payload_size = 64}]`
+
 func newCorruptHistory(t *testing.T, behavior, faults string) *history {
 	return newHistory(t, fmt.Sprintf(`
-		parameters = {fanout = [3]}
 		adversary = {directory_behavior = %q}
-		fault = [%s]
-		phase = [{duration_s = 20, rate = 2, payload_size = 64}]`, behavior, faults))
+		fault = [%s]`, behavior, faults)+steadyLoad)
 }
 
 func assertAcceptanceDelay(t *testing.T, report *checker.Report, minSeconds, maxSeconds float64) {
@@ -146,8 +148,9 @@ func TestLeaderWhoseClockJumpsByAYearDoesNotMoveTheChainsTime(t *testing.T) {
 }
 
 func TestTimingOfTheDecidingSignatureOnlyDelaysAcceptance(t *testing.T) {
-	h := newCorruptHistory(t, "delay", `{kind = "directory_loss", at_s = 0, duration_s = 40, count = 2}`)
-	assertAcceptanceDelay(t, h.simulate(), 6, 20)
+	const fault = `{kind = "directory_loss", at_s = 0, duration_s = 40, count = 2}`
+	delayed, honest := newCorruptHistory(t, "delay", fault).simulate(), parseHistory(t, "\nfault = ["+fault+"]"+steadyLoad).simulate()
+	assertAcceptanceDelay(t, delayed, *honest.SubmitToAcceptMaxS+1, 20)
 }
 
 func TestNewEpochVoidsAListingWhoseMessageOnlyTheLostDirectoriesHad(t *testing.T) {

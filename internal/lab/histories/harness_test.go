@@ -75,6 +75,10 @@ type history struct {
 
 func newHistory(t *testing.T, document string) *history {
 	t.Parallel()
+	return parseHistory(t, document)
+}
+
+func parseHistory(t *testing.T, document string) *history {
 	plan := scenariotest.ParsePlan(t, network+document)
 	return &history{T: t, plan: plan, members: make([]*member, plan.PeerCount)}
 }
