@@ -11,6 +11,9 @@ was then first after 24 of 24 refills. Fetching all of the history in that way w
 to one neighbor's speed. The waits end after 2 s, so that a slow neighbor cannot hold tips back; it can then still change the
 order. Tips that are sent around a catch-up are [another bug](bug-catch-up-buries-newest-tip.md).
 
-**Test.** `TestCatchUpEndsInTheOrderOfTheNeighborsLogs`, and `test/repro/clients/refill_shuffles_newest_tips.py`.
+**Regression.** The rewrite on checkpoints dropped that rule, and 5 of 8 refills on a busy machine buried the newest tip. The inbox now holds the bodies of the history's last 64 positions
+until the earlier ones are done, for at most 2 s. Predecessors of new tips and positions that are not replicated do not wait.
+
+**Test.** `TestCatchUpEndsInTheOrderOfTheChain`, `TestMissingHistoryDelaysItsEndOnlyBriefly`, and `test/repro/clients/refill_shuffles_newest_tips.py`.
 
 **Cost.** A catch-up can end up to about 2 s later.

@@ -41,6 +41,8 @@ type slotQueue struct {
 	isUnsorted bool
 }
 
+func compareSlots(a, b *slot) int { return cmp.Compare(a.position, b.position) }
+
 func (inbox *Inbox) enqueueSlot(s *slot) {
 	queue := &inbox.slots.queues[s.priority]
 	queue.isUnsorted = queue.isUnsorted || len(queue.slots) > 0 && s.position < queue.slots[len(queue.slots)-1].position
@@ -59,7 +61,7 @@ func (inbox *Inbox) listSlots(priority Priority) []*slot {
 		queue.slots = slices.DeleteFunc(queue.slots, hasLeft)
 	}
 	if queue.isUnsorted {
-		slices.SortFunc(queue.slots, func(a, b *slot) int { return cmp.Compare(a.position, b.position) })
+		slices.SortFunc(queue.slots, compareSlots)
 		queue.isUnsorted = false
 	}
 	for len(queue.slots) > 0 && hasLeft(queue.slots[0]) {
@@ -109,6 +111,7 @@ func (inbox *Inbox) GetLag(now clock.Local) time.Duration {
 func (inbox *Inbox) advanceSlots() {
 	waiting := inbox.slots.waiting
 	inbox.slots.waiting = nil
+	slices.SortFunc(waiting, compareSlots)
 	for _, s := range waiting {
 		inbox.advanceChannel(s)
 	}

@@ -54,7 +54,7 @@ type slotTable struct {
 	queues        [PriorityCount]slotQueue
 	// held has the slots in slotHeld, in ascending order of position.
 	held []*slot
-	// waiting are the slots that await the log.
+	// waiting are the slots that await the log or earlier history.
 	waiting []*slot
 	// unopened are the predecessors of urgent slots whose checkpoint is not at hand.
 	unopened []chain.Position
@@ -193,7 +193,7 @@ func (inbox *Inbox) advanceChannel(s *slot) {
 	}
 }
 
-// advanceSlot returns where the log has the slot's message, if it has by now, or whether the slot awaits the log.
+// advanceSlot returns where the log has the slot's message, if it has by now, or whether the slot must be retried.
 func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting bool) {
 	if s.state == slotUnchecked {
 		// The log's keys cover what the early keys do not: an earlier release's entries, and overflow.
@@ -209,7 +209,7 @@ func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting boo
 	if isSkipped, err := inbox.isBehindMigratedGap(s.entry.body); isSkipped || err != nil {
 		return inbox.migrated.LogEnd - 1, isSkipped, err != nil
 	}
-	if !inbox.skipAbsentPredecessor(s) {
+	if inbox.awaitsEarlierHistory(s) || !inbox.skipAbsentPredecessor(s) {
 		return 0, false, true
 	}
 	inbox.markHistory(s)
