@@ -71,6 +71,7 @@ func TestRolledBackDirectorySignsNothingBelowItsHead(t *testing.T) {
 	corrupt, others := c.findLeader()
 	victim, backup, replacement := others[0], others[0].storage.Clone(), corrupt.ForgeCommit(c.signTip(), 1)
 	c.runLoad(7 * time.Second)
+	victim.log.DropCheckpointsBefore(victim.Inbox.Chain.Head().Listed.First) // It signs no height whose checkpoint it has anyway.
 	victim.log.FlushProgress()
 	victim.log.Sync()
 	c.crashHost(victim)

@@ -369,3 +369,15 @@ func TestRolledBackSoleDirectoryReportsThatItHasStopped(t *testing.T) {
 	c.startHost(victim)
 	c.awaitProblem(victim, "differs from the chain")
 }
+
+func TestExactlyHalfOfTheRelaysProveNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4, relayCount: 20})
+	c.confirmingShare = 0.5
+	tips := c.broadcastTips(1)
+	if c.runFor(10 * time.Second); c.isReplicated(tips[0]) {
+		t.Fatal("10 of 20 relays have proven a height")
+	}
+	c.confirmingShare = 0.51
+	c.awaitReplicated(5*time.Second, tips...)
+}

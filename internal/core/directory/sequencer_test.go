@@ -340,3 +340,14 @@ func FuzzParseState(f *testing.F) {
 		}
 	})
 }
+
+func TestBarCoversEveryCheckpointOfAMergedSegment(t *testing.T) {
+	f := newFixture(t, 1)
+	hour := f.getHour()
+	f.sealAfter(time.Second, f.newChannel().Sign(hour, "present"))
+	f.sealAfter(time.Second, f.newChannel().Sign(hour-5, "earlier"))
+	f.sealAfter(2 * time.Hour)
+	if head := f.sealAfter(time.Second); head.Floor != 2 || head.BarHour != hour+1 {
+		t.Errorf("Floor is %d and BarHour %d; expected 2 and %d", head.Floor, head.BarHour, hour+1)
+	}
+}

@@ -36,7 +36,10 @@ func (inbox *Inbox) recordHead(head *chain.Checkpoint, previousEnd chain.Positio
 		liveFirst = head.Listed.End
 	}
 	if liveFirst > previousEnd {
-		history.end, history.catchUpStart, history.tailDueAt = liveFirst, history.liveLogEnd, 0
+		history.end, history.catchUpStart = liveFirst, history.liveLogEnd
+		if len(inbox.slots.waiting) == 0 {
+			history.tailDueAt = 0
+		}
 	}
 	if !isLate {
 		history.liveLogEnd = inbox.Log.End()
@@ -48,11 +51,12 @@ func (inbox *Inbox) IsFetchingHistory() bool {
 	return inbox.history.contains(inbox.GetCompleteEnd())
 }
 
-// awaitsEarlierHistory is false for a slot that a new message or an acceptance needs.
+// awaitsEarlierHistory is false for a slot that an acceptance or an urgent successor needs.
 func (inbox *Inbox) awaitsEarlierHistory(s *slot) bool {
 	history := &inbox.history
 	isInTail := history.contains(s.position) && !history.contains(s.position+orderedTailCount)
-	if !isInTail || s.priority != PriorityHistory || s.position >= inbox.Chain.Head().ReplicatedEnd || s.position == inbox.GetCompleteEnd() {
+	isNeeded := s.position >= inbox.Chain.Head().ReplicatedEnd || s.priority == PriorityUrgent && inbox.slots.byPredecessor[s.position] != nil
+	if !isInTail || isNeeded || s.position == inbox.GetCompleteEnd() {
 		return false
 	}
 	if history.tailDueAt == 0 {

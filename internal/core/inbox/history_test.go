@@ -1,10 +1,15 @@
 package inbox_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/knownbug"
 )
 
 // missHistory returns count messages that were listed and replicated while the desk was away.
@@ -29,10 +34,90 @@ func TestCatchUpEndsInTheOrderOfTheChain(t *testing.T) {
 	d.assertLog(messages...)
 }
 
+func TestLateHeadsEndInTheOrderOfTheChain(t *testing.T) {
+	d := newDesk(t)
+	older, newer := d.newChannel().Sign(hour, "older"), d.newChannel().Sign(hour, "newer")
+	d.signer.List(d.now.Network, older, newer)
+	d.signer.Replicate()
+	d.run(20 * time.Second)
+	d.signer.List(d.now.Network)
+	d.receive(d.signer.Checkpoints...)
+	d.add(newer, older)
+	d.tick()
+	d.assertLog(older, newer)
+}
+
 func TestMissingHistoryDelaysItsEndOnlyBriefly(t *testing.T) {
 	d := newDesk(t)
 	messages := d.missHistory(3)
 	d.add(messages[2], messages[1])
 	d.run(3 * time.Second)
 	d.assertLog(messages[1:]...)
+}
+
+func TestSuccessorOfAGapIsDeliveredDespiteARestartAfterItsExpiry(t *testing.T) {
+	d := newDesk(t)
+	messages, _ := d.newChannel().SignVersions(hour, hour+1, 2)
+	d.listBelowFloor(messages[0])
+	d.list(messages[1])
+	d.run(time.Minute)
+	d.now.Network, d.signer.Next.FirstOpenHour = (hour + 26).Start(), hour+1
+	d.crash()
+	d.list()
+	d.run(time.Second)
+	if missing := d.listMissing(inbox.PriorityHistory); !slices.Equal(missing, []message.Fingerprint{messages[1].Fingerprint()}) {
+		t.Fatalf("%d messages are requested; expected the successor", len(missing))
+	}
+	d.add(messages[1])
+	d.assertLog(nil, nil, messages[1])
+}
+
+func TestIdleChannelGetsNoGapAfterItsKeyIsGoneAndTheDeskHasRestarted(t *testing.T) {
+	d := newDesk(t)
+	idle := d.newChannel()
+	first := idle.Sign(hour, "first")
+	d.add(first)
+	d.list(first)
+	d.now.Network, d.signer.Next.FirstOpenHour = (hour + 100).Start(), hour+76
+	d.listBelowFloor(d.newChannel().Sign(hour+99, "missed"))
+	d.run(time.Minute)
+	d.log.RetainLast(1)
+	d.log.Sync()
+	d.crash()
+	if found, _ := d.FindLogged(first.Fingerprint(), first.Form()); found.IsLogged {
+		t.Fatal("the log still has the predecessor's key")
+	}
+	second := idle.Sign(hour+100, "second")
+	d.list(second)
+	d.add(second)
+	d.assertLog(first, nil, second)
+}
+
+// checkDeepChannel returns an error unless a channel of which the desk has missed missedCount messages precedes the other history.
+func checkDeepChannel(t *testing.T, missedCount int) error {
+	t.Parallel()
+	d := newDesk(t)
+	messages := d.newChannel().SignMany(hour, missedCount+1)
+	for batch := range slices.Chunk(append(d.newChannel().SignMany(hour, 3*chain.MaxVerdictCount), messages[:missedCount]...), chain.MaxVerdictCount) {
+		d.signer.List(d.now.Network, batch...)
+		d.signer.Replicate()
+	}
+	d.list(messages[missedCount])
+	d.receive(d.signer.Checkpoints...)
+	if urgent := d.listMissing(inbox.PriorityUrgent); len(urgent) != len(messages) {
+		return fmt.Errorf("%d messages are urgent; expected the channel's %d", len(urgent), len(messages))
+	}
+	d.add(messages...)
+	d.assertLog(messages...)
+	return nil
+}
+
+func TestChannelWith33000MissedMessagesPrecedesOtherHistory(t *testing.T) {
+	if err := checkDeepChannel(t, 33_000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestChannelWith50000MissedMessagesPrecedesOtherHistory(t *testing.T) {
+	knownbug.ExpectFailure(t, "new-tips-wait-for-catch-up", checkDeepChannel(t, 50_000))
 }

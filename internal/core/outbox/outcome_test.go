@@ -333,3 +333,37 @@ func TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain(t *testing.T) {
 	}
 	f.assertState(sent, outbox.StateAccepted)
 }
+
+func TestSuccessorIsNotAcceptedWhileItsPredecessorsCheckpointIsMissing(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit("a"), f.submit("a")
+	f.runUntil(5)
+	f.receive(first)
+	f.receive(second)
+	missing := f.signCheckpoint(first)
+	f.fetchCheckpoints(f.signCheckpoint(second), f.signReplication())
+	f.runUntil(30)
+	f.assertState(second, outbox.StatePending)
+	f.fetchCheckpoints(missing)
+	f.runUntil(35)
+	f.assertState(second, outbox.StateAccepted)
+}
+
+func TestListingIsNotAcceptedByTheReplicatedEndOfAnEarlierEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.signCheckpoint(f.signForeignMessage())
+	earlierHead, earlier := f.signReplication(), f.directory.epoch
+	f.signEpoch(chain.Header{})
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	sent := f.submitAndReturn("")
+	f.publishCheckpoint(sent)
+	f.runUntil(20)
+	f.RequestWrite()
+	f.store()
+	// A crash loses the log's record of the new epoch, and keeps the outbox's.
+	f.directory.epoch, f.directory.checkpoints = earlier, nil
+	f.restore(f.stored, sent)
+	f.fetchCheckpoints(earlierHead)
+	f.runUntil(60)
+	f.assertState(sent, outbox.StatePending)
+}
