@@ -27,6 +27,7 @@ def join_desk(environment, state_flags, index):
 def run_check(environment):
     state_flags = ("--state-dir", environment.get_path("operator"))
     environment.run_command("operator", *state_flags, "init", "--address", "127.0.0.1", check=True)
+    environment.run_command("operator", *state_flags, "set", f"history_s={RETENTION_AGE_S}", check=True)
     environment.start_command("operator", *state_flags, "serve", "--activation-delay", "5s",
                               "--canary-interval", "0" if environment.is_control else "5s", stderr=subprocess.DEVNULL)
     harness.wait_until(lambda: environment.run_command("operator", *state_flags, "status").returncode == 0, 30, "the service", 0.5)

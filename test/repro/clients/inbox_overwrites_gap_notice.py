@@ -17,7 +17,7 @@ TIME_GAP_TEXT = "may not have reached this computer"
 
 
 def run_check(environment):
-    nodes = environment.start_devnet(7)
+    nodes = environment.start_devnet(7, [f"--retention-age={RETENTION_AGE_S}s"])
     sender, reader = nodes[1], nodes[6]
     for node in nodes[:6]:
         node.stop_process()

@@ -11,7 +11,7 @@ FIRST_BLOCK_OFFSET = 8192
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(6)
+    nodes = network.generate_devnet(6, history="15s")
     node, offset = nodes[-1], compute_offset(2400)
     node.set_config(retention_age="15s")
     restart_with_offset(nodes, offset)

@@ -15,7 +15,7 @@ def get_gap_end(node):
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(18)
+    nodes = network.generate_devnet(18, history="15s")
     majority, minority = nodes[:12], nodes[12:]
     for node in majority:
         node.set_config(retention_age="15s")

@@ -31,6 +31,7 @@ def run_scenario(network, is_control):
     nodes = [network.join_desk(True) for _ in range(10)] + [network.join_desk(False) for _ in range(2)]
     network.start_nodes(nodes)
     require(wait_until(lambda: all(node.get_status().get("member_count") == 13 for node in nodes), 60), "the last roster is not in force")
+    network.appoint_directories(nodes[4:])
     service.terminate()
     service.wait(60)
     relays, sender, reader = nodes[:10], nodes[10], nodes[11]

@@ -24,6 +24,7 @@ def run_scenario(network, is_control):
     sender, reader, *others = nodes = [network.join_desk(True, retention_age="100h") for _ in range(10)]
     network.start_nodes(nodes)
     require(wait_until(lambda: all(node.get_status().get("member_count") == 11 for node in nodes), 60), "the last roster is not in force")
+    network.appoint_directories(others[4:])
     service.terminate()
     service.wait(60)
 

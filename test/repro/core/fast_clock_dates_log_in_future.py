@@ -19,7 +19,7 @@ def measure_lead_seconds(node):
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(10)
+    nodes = network.generate_devnet(10, history="1MiB")
     *relays, desk = nodes
     desk.set_config(retention_size="1MiB")
     network.start_nodes(nodes)

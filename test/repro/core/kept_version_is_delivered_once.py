@@ -30,6 +30,7 @@ def run_scenario(network, is_control):
     nodes = [network.join_desk(True) for _ in range(10)]
     network.start_nodes(nodes)
     require(wait_until(lambda: all(node.get_status().get("member_count") == 11 for node in nodes), 60), "the last roster is not in force")
+    network.appoint_directories(nodes[4:])
     service.terminate()
     service.wait(60)
     keeper, sender, others = nodes[0], nodes[1], nodes[1:]

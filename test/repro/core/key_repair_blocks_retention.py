@@ -11,7 +11,7 @@ MIN_KEY_FILE_SIZE = 320 << 10
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(6)
+    nodes = network.generate_devnet(6, history="10s")
     node = nodes[-1]
     os.makedirs(node.data_directory, exist_ok=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m,mode=700", "tmpfs", node.data_directory], check=True)

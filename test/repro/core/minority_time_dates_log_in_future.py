@@ -12,7 +12,7 @@ from harness import list_gaps, list_ids, log, require, run_script, send_to_all_c
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(10)
+    nodes = network.generate_devnet(10, history="1MiB")
     majority, desk, neighbor = nodes[:8], nodes[8], nodes[9]
     desk.set_config(retention_size="1MiB")
     network.start_nodes(nodes)

@@ -11,7 +11,7 @@ from harness import list_gaps, list_ids, require, run_script
 
 
 def run_scenario(network, is_control):
-    network.start_operator("--activation-delay=5s", "--canary-interval=0", retention_age="40s")
+    network.start_operator("--activation-delay=5s", "--canary-interval=0", parameters=["history_s=40"], retention_age="40s")
     relays = [network.join_desk(True, retention_age="40s") for _ in range(8)]
     network.start_nodes(relays)
     submission_times = {}

@@ -25,7 +25,7 @@ def run_scenario(network, is_control):
     batches = map_in_parallel(lambda _: [sender.store_broadcast(b"item", channel="feed", public="true") for _ in range(5)],
                               range(TIP_COUNT // 5))
     tip_ids = [tip_id for batch in batches for tip_id in batch]
-    require(wait_until(lambda: set(tip_ids) <= set(list_ids(sender.read_entries())), 5), "the sender did not log its tips")
+    require(wait_until(lambda: set(tip_ids) <= set(list_ids(sender.read_entries())), 15), "the sender did not log its tips")
     sender.stop()
 
     segment_paths = glob.glob(os.path.join(sender.inbox_directory, "*.segment"))

@@ -17,7 +17,7 @@ DOWN_COUNT, HAS_FEED = int(os.environ.get("DOWN_COUNT", 0)), os.environ.get("FEE
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(NODE_COUNT)[:NODE_COUNT - DOWN_COUNT]
+    nodes = network.generate_devnet(NODE_COUNT, history="25s")[:NODE_COUNT - DOWN_COUNT]
     senders, returning_node, feed_sender, holders = nodes[1:5], nodes[5], nodes[6], nodes[7:]
     others = [node for node in nodes if node not in senders]
     for node in [] if is_control else others:

@@ -19,7 +19,7 @@ def fill_disk(path):
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(5)
+    nodes = network.generate_devnet(5, history="30m")
     node = nodes[-1]
     os.makedirs(node.data_directory, exist_ok=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m,mode=700", "tmpfs", node.data_directory], check=True)

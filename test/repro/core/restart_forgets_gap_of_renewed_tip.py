@@ -10,13 +10,14 @@ from harness import BASE_GROUP_ID, list_gaps, list_ids, log, require, run_nft, r
 
 
 def run_scenario(network, is_control):
-    network.start_operator("--activation-delay", "5s")
+    network.start_operator("--activation-delay", "5s", parameters=["history_s=3600"])
     service = network.processes[-1]
     if b"renewable_messages" in open(network.program, "rb").read():
         network.run_command("operator", "set", "renewable_messages=1")
     nodes = [network.join_desk(index < 9, retention_age="1h") for index in range(10)]
     network.start_nodes(nodes)
     require(wait_until(lambda: all(node.get_status().get("member_count") == 11 for node in nodes), 60), "the last roster is not in force")
+    network.appoint_directories(nodes[4:])
     service.terminate()
     service.wait(60)
     relays, sender, offset = nodes[:-1], nodes[-1], compute_offset(0)

@@ -12,7 +12,7 @@ from harness import Reader, list_ids, require, run_script, wait_until
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(9)
+    nodes = network.generate_devnet(9, history="60s")
     relay = nodes[3]
     shutil.rmtree(relay.data_directory)
     os.mkdir(relay.data_directory)

@@ -35,6 +35,7 @@ def run_outage(relays, senders, is_control):
     time.sleep(20)
     log(f"{count_deferring_senders()} desks warn broadcast_deferred before the outage")
     stop_nodes(senders)
+    network.appoint_directories(relays)
     service.terminate()
     service.wait(60)
     require(not list_ids(relays[0].read_entries()), "a tip arrived before the outage")

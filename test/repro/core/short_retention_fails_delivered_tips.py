@@ -7,7 +7,7 @@ from harness import list_ids, map_in_parallel, run_script, wait_until
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(16 if is_control else 20)
+    nodes = network.generate_devnet(16 if is_control else 20, history="10s")
     senders, readers = nodes[1:4], nodes[4:]
     for sender in senders:
         sender.set_config(retention_age="10s")

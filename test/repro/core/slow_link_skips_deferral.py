@@ -65,6 +65,7 @@ def create_network(network):
     network.start_nodes(senders)
     require(wait_until(lambda: all(node.get_status().get("member_count") == MEMBER_COUNT for node in network.nodes), 120),
             "the last roster is not in force")
+    network.appoint_directories(relays)
     service.terminate()
     service.wait(60)
     stop_nodes(network.nodes)

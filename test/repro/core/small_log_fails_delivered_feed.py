@@ -12,7 +12,7 @@ RATE, DURATION = 15, 22
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(16 if is_control else 20)
+    nodes = network.generate_devnet(16 if is_control else 20, history="1MiB")
     senders = nodes[1:3]
     for sender in senders:
         sender.set_config(retention_size="1MiB")

@@ -7,7 +7,7 @@ from harness import list_ids, require, run_script, wait_until
 
 
 def run_scenario(network, is_control):
-    nodes = network.generate_devnet(5)
+    nodes = network.generate_devnet(5, history="5s")
     node = nodes[-1]
     node.set_config(retention_age="5s")
     network.start_nodes(nodes)

@@ -53,6 +53,7 @@ def store_unsent_tips(network):
     network.start_nodes(senders)
     require(wait_until(lambda: all(node.get_status().get("member_count") == MEMBER_COUNT for node in network.nodes), 120),
             "the last roster is not in force: " + network.run_command("operator", "status"))
+    network.appoint_directories(relays)
     service.terminate()
     service.wait(60)
 

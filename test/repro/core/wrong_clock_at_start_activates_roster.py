@@ -22,6 +22,7 @@ def run_scenario(network, is_control):
     network.run_command("operator", "set", "onion_key_lifetime_s=60")
     network.start_nodes(nodes)
     require(wait_until(lambda: all(node.get_status().get("member_count") == 10 for node in nodes), 60), "the last roster is not in force")
+    network.appoint_directories(nodes[4:])
     service.terminate()
     service.wait(60)
     time.sleep(62)  # Every relay draws its next onion key meanwhile.

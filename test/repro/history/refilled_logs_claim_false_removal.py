@@ -47,4 +47,4 @@ async def run_scenario(cluster, is_control):
                                             f"it shows {gap_count} time gaps, and its channel answers {status} {body.get('error', body.get('state'))}")
 
 
-run_script(run_scenario, 10)
+run_script(run_scenario, 10, "--retention-size=1MiB")

@@ -52,4 +52,4 @@ async def run_scenario(cluster, is_control):
                   f"of {initial_count} older ones, {await get_pending_count(sender) - states.count('pending')} are still pending")
 
 
-run_script(run_scenario, 10)
+run_script(run_scenario, 10, f"--retention-age={RETENTION_SECONDS}s")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """All 8 neighbors of a desk that does not relay acknowledge its tip without taking it.
 
-A firewall rule fixes that sample until the acceptance. The tip is public, so it has no leaves.
+A firewall rule fixes that sample until the submission is answered. The tip is public, so it has no leaves.
 With --control, one of the 8 is honest.
 """
 import os
@@ -33,9 +33,11 @@ def check_spread(network, is_control):
     network.wait_until_ready([sender])
     require_value(wait_until(lambda: sender.get_status()["outbound_link_count"] >= 8, 30), "the sender lacks links")
     code, receipt = sender.submit_tip("tip", parameters="&channel=feed&public=true")
-    require_value(code == 201, f"the submission got {code}: {receipt}")
-    accepted_time = time.monotonic()
+    require_value(code in (201, 202), f"the submission got {code}: {receipt}")
     subprocess.run(["nft", "flush", "ruleset"], check=True)
+    if not wait_until(lambda: sender.call_api("/v1/broadcasts/" + receipt["id"])[1].get("state") == "accepted", 120):
+        return True, "the tip was pending 120 s after the sender could reach honest relays"
+    accepted_time = time.monotonic()
     wait_until(lambda: reader.has_delivered(receipt["id"]), 40)
     delay = time.monotonic() - accepted_time
     return delay > 30, f"an honest relay lacked the tip for {delay:.0f} s after its acceptance"

@@ -15,16 +15,16 @@ MEMBER_COUNT = 9
 
 def check_gaps(network, is_control):
     network.start_devnet(MEMBER_COUNT)
-    sender, target, second_liar = network.nodes[1], network.nodes[2], network.nodes[-1]
+    sender, target, second_liar = network.nodes[1], network.nodes[4], network.nodes[-1]
     code, receipt = sender.submit_tip("honest tip")
     require_value(code == 201, f"the submission got {code}: {receipt}")
     network.stop_node(second_liar)
     second_mock = network.start_process([os.path.join(network.directory, "mock_member"), second_liar.config],
                                         stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True)
     time.sleep(5)
-    network.send_mock_command("log_expired")
+    network.send_mock_command("offer_expired")
     if not is_control:
-        print("log_expired", file=second_mock.stdin, flush=True)
+        print("offer_expired", file=second_mock.stdin, flush=True)
     network.stop_node(target)
     shutil.rmtree(os.path.join(os.path.dirname(target.config), "data"))
     network.start_node(target)

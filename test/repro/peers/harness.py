@@ -111,10 +111,10 @@ class Network:
         subprocess.run(["go", "build", "-overlay", overlay_path, "-o", program, "./cmd/mock_member"], cwd=source, check=True)
         return program
 
-    def run_devnet_command(self, member_count):
+    def run_devnet_command(self, member_count, *flags):
         data_directory = os.path.join(self.directory, "devnet")
         process = self.start_process(
-            [self.program, "devnet", "--data-dir", data_directory, "--nodes", str(member_count)],
+            [self.program, "devnet", "--data-dir", data_directory, "--nodes", str(member_count), *flags],
             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         manifest_path = os.path.join(data_directory, "devnet.json")
         require_value(wait_until(lambda: os.path.exists(manifest_path), 60), "the devnet was not ready after 60 s")
@@ -123,18 +123,9 @@ class Network:
         os.remove(manifest_path)
         return process
 
-    def start_devnet(self, member_count, config_line=None):
-        """Start member_count members, with config_line in each configuration. self.nodes are the honest ones."""
-        devnet = self.run_devnet_command(member_count)
-        if config_line:
-            devnet.terminate()
-            devnet.wait()
-            for node in self.nodes + [self.mock_node]:
-                with open(node.config) as config:
-                    kept_lines = [line for line in config if not line.startswith(config_line.split()[0])]
-                with open(node.config, "w") as config:
-                    config.writelines([config_line + "\n", *kept_lines])
-            self.run_devnet_command(member_count)
+    def start_devnet(self, member_count, *flags):
+        """Start member_count members. self.nodes are the honest ones."""
+        self.run_devnet_command(member_count, *flags)
         self.start_mock()
 
     def start_operator_network(self, relay_choices):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The shared forged orphans of three members among ten give relays with an earlier time gap a false time gap.
 
-With --control, one of the three offers the same orphans, but does not answer that it has delivered them.
+With --control, only two members offer them.
 """
 import os
 import subprocess
@@ -26,8 +26,8 @@ def send_accepted_tip(sender):
 
 
 def check_gaps(network, is_control):
-    network.start_devnet(MEMBER_COUNT, f'retention_age = "{RETENTION_S}s"')
-    sender, targets = network.nodes[1], network.nodes[2:2 + RETURNING_COUNT]
+    network.start_devnet(MEMBER_COUNT, f"--retention-age={RETENTION_S}s")
+    sender, targets = network.nodes[1], network.nodes[4:4 + RETURNING_COUNT]  # Nodes 0 to 3 are the directories.
     for node in targets:
         network.stop_node(node)
     send_accepted_tip(sender)
@@ -43,9 +43,10 @@ def check_gaps(network, is_control):
                                                    stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True))
     time.sleep(20)
     initial_counts = [len(list_gaps(node)) for node in targets]
-    network.send_mock_command("log_shared_orphans", int(not is_control))
+    if not is_control:
+        network.send_mock_command("offer_shared_orphans")
     for mock in further_mocks:
-        print("log_shared_orphans", 1, file=mock.stdin, flush=True)
+        print("offer_shared_orphans", file=mock.stdin, flush=True)
     deadline, tip_count = time.monotonic() + OBSERVATION_S, 0
     while time.monotonic() < deadline:
         tip_id = send_accepted_tip(sender)

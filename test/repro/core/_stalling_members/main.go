@@ -68,8 +68,9 @@ type scriptedLink struct {
 	peer     roster.Index
 	salt     message.Salt
 	statusAt clock.Local
-	settled  [wire.StreamCount]uint64
-	// requestHandlers has one element per announced position.
+	// status has the count of the peer's offers, and its latest head.
+	status wire.Status
+	// requestHandlers has one element per offer.
 	requestHandlers []func()
 	timers          []timer
 }
@@ -153,9 +154,7 @@ func (link *scriptedLink) sendFrame(frame *wire.Frame) {
 
 func (link *scriptedLink) announceMessage(body *message.Message, handleRequest func()) {
 	key := body.Fingerprint().Key(link.salt)
-	link.sendFrame(&wire.Frame{Runs: []wire.Run{{
-		Stream: wire.StreamLive, First: uint64(len(link.requestHandlers)), Hour: key.Hour, ShortIDs: []message.ShortID{key.Short},
-	}}})
+	link.sendFrame(&wire.Frame{Offers: []wire.Offer{{Short: key.Short, Hour: key.Hour}}})
 	link.requestHandlers = append(link.requestHandlers, handleRequest)
 }
 
@@ -190,7 +189,7 @@ func (member *mockMember) Tick(now clock.Local) {
 		if now.Sub(link.statusAt) >= time.Second {
 			link.statusAt = now
 			link.sendFrame(&wire.Frame{Status: &wire.Status{
-				Settled: link.settled, AnnouncedUntil: clock.Network(now), IsCaughtUp: true, RosterSerial: member.config.Roster.Serial,
+				SettledCount: link.status.SettledCount, Epoch: link.status.Epoch, Height: link.status.Height, RosterSerial: member.config.Roster.Serial,
 			}})
 		}
 	}
@@ -222,7 +221,7 @@ func (member *mockMember) HandleLinkUp(now clock.Local, id wire.LinkID, peer ros
 		return
 	}
 	member.links[id] = &scriptedLink{member: member, id: id, peer: peer}
-	member.links[id].sendFrame(&wire.Frame{Hello: &wire.Hello{Salt: 1, CompleteUntil: clock.Network(now)}, Range: &wire.Range{}})
+	member.links[id].sendFrame(&wire.Frame{Hello: &wire.Hello{Salt: 1}})
 }
 
 func (member *mockMember) HandleFrame(now clock.Local, id wire.LinkID, frame *wire.Frame) {
@@ -236,14 +235,16 @@ func (member *mockMember) HandleFrame(now clock.Local, id wire.LinkID, frame *wi
 	if frame.Hello != nil {
 		link.salt, linksByTarget[link.peer] = frame.Hello.Salt, append(linksByTarget[link.peer], link)
 	}
-	for _, run := range frame.Runs {
-		link.settled[run.Stream] = run.First + uint64(len(run.ShortIDs))
+	link.status.SettledCount += uint64(len(frame.Offers))
+	if frame.Status != nil {
+		link.status.Epoch, link.status.Height = frame.Status.Epoch, frame.Status.Height
 	}
 	for _, request := range frame.Requests {
-		link.requestHandlers[request.Position]()
-	}
-	if len(frame.Queries) > 0 {
-		link.sendFrame(&wire.Frame{Answers: make([]wire.Answer, len(frame.Queries))})
+		if request.IsForOffer() {
+			link.requestHandlers[request.OfferNumber]()
+		} else {
+			link.scheduleReply(now, nil)
+		}
 	}
 }
 
@@ -269,6 +270,6 @@ func (member *mockMember) TakeActions() node.Actions {
 			own.Dials = append(own.Dials, peer)
 		}
 	}
-	actions.Frames, actions.Dials = append(own.Frames, actions.Frames...), own.Dials
+	actions.Frames, actions.Dials = slices.Concat(own.Frames, actions.Frames), own.Dials
 	return actions
 }

@@ -51,11 +51,11 @@ func (member *mockMember) holdByReconnecting(tip *message.Message, releaseAt clo
 			frame := &wire.Frame{}
 			// Three valid messages fill the request window, so that the tip is requested just before its release.
 			for _, replyAt := range []clock.Local{middle, middle, requestAt} {
-				link.addOffer(frame, wire.StreamLive, scriptedOffer{
+				link.addOffer(frame, scriptedOffer{
 					body: member.signOneShot(member.getHour()), getReplyTime: func(clock.Local) clock.Local { return replyAt },
 				})
 			}
-			link.addOffer(frame, wire.StreamLive, offer)
+			link.addOffer(frame, offer)
 			link.sendFrame(frame)
 			salts[link.peer] = link.salt
 		}
@@ -76,7 +76,7 @@ func (member *mockMember) holdByReconnecting(tip *message.Message, releaseAt clo
 		for _, sent := range member.output.Frames {
 			if link := member.links[sent.Link]; link != nil && sent.Frame.Hello != nil && slices.Contains(peers, int(link.peer)) {
 				link.salt = salts[link.peer]
-				link.addOffer(sent.Frame, wire.StreamLive, offer)
+				link.addOffer(sent.Frame, offer)
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"treecast/internal/format/message"
-	"treecast/internal/format/wire"
 )
 
 // repeat_successor PEER FORM announces a channel's first message to PEER, and then one version of its
@@ -25,7 +24,7 @@ func init() {
 		sentAt := member.now
 		member.tickHooks["repeat_successor"] = func() {
 			if link := member.findLink(arguments[0]); link != nil && len(bodies) > 0 && member.now.Sub(sentAt) >= time.Second {
-				link.announceMessages(wire.StreamLive, bodies[0])
+				link.announceMessages(bodies[0])
 				bodies, sentAt = bodies[1:], member.now
 			}
 		}
