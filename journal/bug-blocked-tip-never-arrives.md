@@ -1,4 +1,7 @@
-# Open: a tip behind a `blocked` gap can expire undelivered
+# A tip behind a `blocked` gap can expire undelivered
+
+**Closed by checkpoints.** A listed tip is fetched by its position, whatever its hour, and follows a channel gap as soon as its predecessor is below the floor.
+The test is `TestSuccessorOfAGapIsDeliveredDespiteARestartAfterItsExpiry`. The rest describes the state before checkpoints.
 
 A review of [that gap](bug-decline-with-few-holders-leaves-no-gap.md) found it. An accepted tip has an unobtainable predecessor of the same hour, which it does not state as final, and fewer than 5 of the node's neighbors ever deliver it.
 Readers get the gap, but not the tip, if it is renewable or the node is down in the 5 minutes before its expiry.

@@ -1,5 +1,9 @@
 # A desk that had every tip got a gap and lost its channels
 
+**Closed by checkpoints.** A gap needs a position below the signed floor that the desk has not matched to a tip, so no neighbor can cause one
+(`TestCompleteDeskGetsNoGapAmongLiarsAfterAllRelaysHaveRemovedItsMessages`). A gap no longer ends a channel (`TestChannelOutlastsAGapOnceTheDirectoriesRun`).
+By reading, a desk that stops between a tip's delivery and its checkpoint, and stays away beyond the history, gets a gap even if it has missed nothing else. The rest describes the state before checkpoints.
+
 An independent test of the core found it. Three of 6 relays had removed what the desk missed, and two supplied all of it.
 A fault campaign saw the same mistake as up to five gaps for one absence: each new link stated a later removal, of tips that the node had already fetched.
 

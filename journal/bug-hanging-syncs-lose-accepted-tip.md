@@ -1,5 +1,8 @@
 # A minority accepted a tip while most disks hung
 
+**Closed by checkpoints.** A relay confirms only the height that it has synced, so no timeout stands in for durability. The tests are
+`TestNothingIsAcceptedFromTheMomentThatHalfOfTheDisksStopSyncing` and `TestSyncedHeightNeedsEveryUnreplicatedMessageOnDisk`. The rest describes the state before checkpoints.
+
 An independent test of the core found it: syncs hung at 8 of 14 relays, and the other 6 were then rolled back.
 
 **Cause.** Only a sync that had returned an error stopped a relay from answering probes.

@@ -1,4 +1,8 @@
-# Open: a channel gap can name a tip that the reader has
+# A channel gap can name a tip that the reader has
+
+**Closed by checkpoints.** A listing names its predecessor's position, and a desk stores which positions lie in its gaps. That is bounded state, so the argument below was wrong:
+it assumed that only the receiver can know a channel. The test is `TestIdleChannelGetsNoGapAfterItsKeyIsGoneAndTheDeskHasRestarted`.
+By reading, a needless channel gap now needs over 4,096 time gaps, or a predecessor that was delivered just before the absence in which it was listed. The rest describes the state before checkpoints.
 
 The second release's documents listed it as a limit.
 

@@ -1,4 +1,6 @@
-# Open: a few lost logs extend the gap of a removal
+# A few lost logs extend the gap of a removal
+
+**Closed by checkpoints.** A gap ends at the signed `FloorTime`, and no relay makes a claim. The schedule `mixed-claims-extend-gap` passes. The rest describes the state before checkpoints.
 
 A random fault schedule found it, beyond the fault bound: a third of the logs were erased, further relays were down, and retention was 65 s. Returning nodes had a true gap, but it ended
 at the erased relays' restart, and pending tips failed as unconfirmed. An independent test also saw 4 erased relays of 13 get a needless gap when 2 others had a short retention.

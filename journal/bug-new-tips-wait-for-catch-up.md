@@ -1,5 +1,8 @@
 # A tip with over 256 missing predecessors waited for the catch-up
 
+**Narrowed by checkpoints.** The listings name each predecessor's position, so a desk fetches up to 49,152 of them ahead of the history, and waiting tips need no memory for their bodies.
+`TestChannelWith33000MissedMessagesPrecedesOtherHistory` and `TestSlowDeskDeliversASuccessorBeforeItsHistory` pass. `TestChannelWith50000MissedMessagesPrecedesOtherHistory` is expected to fail. The rest describes the state before checkpoints.
+
 The documents listed it. On real processes, a desk with 1.5 Mbit/s that had missed 600 tips of a feed and 6,400 others delivered the feed's next tip 161 s after its acceptance.
 
 **Cause.** A neighbor follows a channel back for at most 256 messages. Beyond that the channel arrived with the history, behind all other channels.

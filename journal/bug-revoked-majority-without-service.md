@@ -13,4 +13,4 @@ A roster that expires would end that promise, and still accept tips until its ex
 
 **Narrowed by checkpoints.** The tip now stays pending, in 2 of 2 runs. By reading, it is accepted only if those relays also were a quorum of the directories.
 
-**Test.** `test/repro/commands/revoked_majority_without_service.py` is expected to fail.
+**Test.** `TestRevokedMajorityAcceptsNothingWhileTheServiceIsDown` passes. `test/repro/commands/revoked_majority_without_service.py` demands a refusal, and is expected to fail.

@@ -1,5 +1,8 @@
 # A minority whose TCP packets were dropped accepted tips for 6 s
 
+**Closed by checkpoints.** A desk accepts only once the directories have proven that most relays have synced the tip, so its own neighbors decide nothing.
+In `TestTCPMinorityWithAllOfASendersNeighborsAcceptsNothing`, a sender, its 8 neighbors and all directories lose their TCP traffic to the majority for longer than the history. The rest describes the state before checkpoints.
+
 An independent test of the core found it: among 20 of 60 relays, one or two accepted tips after the cut. The documents admitted those 6 s, but the tips were lost without a gap if the partition outlasted retention.
 
 **Cause.** Five neighbors on the node's own side were a quorum while the other links were silent and had not timed out yet.

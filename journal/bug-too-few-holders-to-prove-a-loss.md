@@ -1,5 +1,11 @@
 # Open: a loss that few relays know of leaves no gap
 
+**Narrowed by checkpoints.** The chain records every accepted tip, and each directory stores its body, so a loss needs a quorum of the directories as well as all honest holders.
+The operator then appoints directories with `--discard-history`, and every desk shows a gap. The schedules `too-few-holders-to-prove-a-loss` and `too-few-holders-to-prove-a-loss-later` pass with that step,
+and so does `TestNetworkContinuesAfterMostRelaysHaveLostTheirData`.
+
+**What remains.** Without that flag, nothing shows the loss. No test has that case. The rest describes the state before checkpoints.
+
 A random fault schedule found it, beyond the fault bound. A third colluded and a third had full disks when a tip was accepted, and its honest holders were then rolled back.
 Snapshots of whole machines and missing watermarks have the same effect, because those relays do not know of their loss.
 

@@ -59,6 +59,8 @@ type cluster struct {
 	// confirmingShare of the relays answer the poll with the height that gossip has given them.
 	confirmingShare float64
 	saturatedShare  float64
+	// editReply, if not nil, changes each relay's answer to the poll.
+	editReply func(*wire.ProbeReply)
 	// filter, if not nil, returns the payload to deliver in place of a directory's message, or nil.
 	filter            func(from, to *host, payload []byte) []byte
 	allowsRaftFailure bool
@@ -293,6 +295,9 @@ func (c *cluster) answerProbe(h *host, relay roster.Index, nonce uint64) {
 	reply := &wire.ProbeReply{Nonce: nonce, Epoch: c.epoch.Number(), SyncedHeight: c.getGossipedHeight(c.now.Add(delay))}
 	if float64(relay) < c.saturatedShare*float64(c.Roster.RelayCount()) {
 		reply.Flood = wire.ReportSaturated
+	}
+	if c.editReply != nil {
+		c.editReply(reply)
 	}
 	c.scheduleInput(h, 2*delay, func() { h.HandleProbeReply(relay, reply) })
 }

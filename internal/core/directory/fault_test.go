@@ -12,6 +12,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/memorylog"
 	"treecast/internal/testutil/rostertest"
 )
@@ -380,4 +381,30 @@ func TestExactlyHalfOfTheRelaysProveNothing(t *testing.T) {
 	}
 	c.confirmingShare = 0.51
 	c.awaitReplicated(5*time.Second, tips...)
+}
+
+func TestHeightsOfAnotherEpochProveNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4})
+	c.editReply = func(reply *wire.ProbeReply) { reply.Epoch++ }
+	tips := c.broadcastTips(1)
+	if c.runFor(10 * time.Second); c.isReplicated(tips[0]) {
+		t.Error("the message is replicated")
+	}
+}
+
+func TestAnswerConfirmsNoLaterCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4})
+	c.editReply = func(reply *wire.ProbeReply) {
+		if reply.SyncedHeight == c.head.Height {
+			reply.SyncedHeight += 100
+		}
+	}
+	c.runFor(time.Second)
+	c.confirmingShare = 0
+	tips := c.broadcastTips(1)
+	if c.runFor(10 * time.Second); c.isReplicated(tips[0]) {
+		t.Error("answers from before the listing have replicated it")
+	}
 }
