@@ -14,8 +14,8 @@ import (
 
 // fallbackPackages are tested in this order if the mutated package's own tests pass.
 var fallbackPackages = []string{
-	"internal/core/gossip", "internal/core/outbox", "internal/core/node",
-	"internal/lab/fuzz", "internal/lab/adversary", "internal/lab/sim",
+	"internal/core/inbox", "internal/core/gossip", "internal/core/outbox", "internal/core/node",
+	"internal/lab/histories", "internal/lab/fuzz", "internal/lab/adversary", "internal/lab/sim",
 }
 
 // failurePattern matches a test's failure, or the panic that ends the test binary.
