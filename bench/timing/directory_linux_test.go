@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -20,7 +19,6 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"treecast/internal/admin/appointment"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
@@ -137,8 +135,7 @@ func readDropCount(b *testing.B, address netip.AddrPort) (count float64) {
 func BenchmarkDirectory(b *testing.B) {
 	const warmUp, interval = 15 * time.Second, 10 * time.Second
 	large := newLargeNode(b)
-	directories := []appointment.FirstDirectory{{DataDir: large.settings.DataDir}}
-	requireNoError(b, appointment.Record(filepath.Dir(large.settings.RosterFile)).CreateFirstEpoch(large.Operator, directories))
+	fillLogs(b, large.Operator, 1, 1, large.settings.DataDir) // A bitmap needs a checkpoint that names this monitor.
 	pid, _ := large.start(b)
 	mock := startMockMembers(b, large)
 	type sample struct{ cpu, dropped, received, sent float64 }
