@@ -18,8 +18,9 @@ cover and drop as first hops made it 10%, while three quarters of the trees arri
 | Relays also measure the leaf layer, and `max_burst_size` is half of the [tree limit](../docs/model.md#the-tree-limit), here 5 | 3.1% (4.6) | 14.4% (17.0) |
 | That measurement allows for the 30% of the cells that colluders can hide | 1.9% (3.1) | **6.8% (8.7)** |
 
-**Cost.** One run each among 1,000 peers, p99 before and after: `directory-loss` 13 and 11 s, droppers while the directory is down 119 and 120 s,
-and `no-directory` 390 and 410 s. The slowest tip of the last took 633 and 912 s. Among 50,000 members, a relay has a leaf duty only about every 30 s, so without a
+**Cost.** One run each among 1,000 peers, p99 before and after: `directory-loss` 13 and 11 s, and droppers while the directory is down 119 and 120 s.
+Over seeds 1 to 4, `no-directory` had a p50 of 24 to 31 s before and 29 to 38 s after, and a p99 of 307 to 495 s before and 394 to 530 s after. Tips probably go on in windows somewhat earlier.
+Each build broke P5 in one of those runs, with one tip pending at the drain limit of 900 s: seed 4 before, and seed 1 after. Among 50,000 members, a relay has a leaf duty only about every 30 s, so without a
 directory its estimate falls that much later. That was not simulated.
 
 **Tests.** `TestColludersCannotHideArrivalsFromASender` counted 29 trees per tip without the fix, and 9 with it. `TestTreeLimitHoldsIfAQuarterCannotRelay` is expected to fail.
