@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -33,6 +34,8 @@ const (
 	StatePending  State = "pending"
 	StateAccepted State = "accepted"
 	StateFailed   State = "failed"
+	// StateCancelled follows CancelBroadcast. The broadcast is never sent.
+	StateCancelled State = "cancelled"
 )
 
 // Receipt describes a stored broadcast. ID and Tag are hexadecimal.
@@ -46,6 +49,8 @@ type Receipt struct {
 	Remaining *int `json:"remaining"`
 	// HasSpread: the broadcast is pending, but gossip already carries it to the other nodes.
 	HasSpread bool `json:"has_spread,omitzero"`
+	// LinkedCount is the number of broadcasts that have spent the leak budget of the tip with Submission.Secret.
+	LinkedCount int `json:"linked_count,omitzero"`
 
 	// submission is set in a pending receipt from StoreSubmission.
 	submission *Submission
@@ -79,6 +84,17 @@ type Submission struct {
 	IdempotencyStamp string
 	// IsLookup stores nothing: the result is the broadcast of IdempotencyKey, or CodeOutcomeUnknown.
 	IsLookup bool
+
+	// Kind is KindTip if it is empty. Only a tip can have a Channel, and only a retraction an empty Payload.
+	Kind Kind
+	// Secret makes a tip accept replies and amendments, and a question accept answers. The other kinds need that of their tip.
+	Secret Secret
+	// To is the ID of a question's tip, or of an answer's question.
+	To string
+	// IsSigned shows the recipient of a question this desk's name, as the operator has certified it.
+	IsSigned bool
+	// LinkedCount is that of the latest Receipt for the tip's Secret. It keeps the leak budget beyond the node's retention.
+	LinkedCount int
 }
 
 // ErrOutcomeUnknown is wrapped by an error after which the broadcast may still
@@ -96,7 +112,14 @@ func wrapOutcomeUnknown(err error) error {
 // or with a pending receipt after timeout. With timeout 0 it answers once the
 // broadcast is stored.
 func (client *Client) Submit(ctx context.Context, submission Submission, timeout time.Duration) (Receipt, error) {
-	query := newQuery("timeout", timeout.String(), "channel", submission.Channel, "expected_tag", submission.ExpectedTag)
+	query := newQuery("timeout", timeout.String(), "channel", submission.Channel, "expected_tag", submission.ExpectedTag,
+		"kind", string(submission.Kind), "to", submission.To)
+	if submission.IsSigned {
+		query.Set("signed", "true")
+	}
+	if submission.LinkedCount != 0 {
+		query.Set("linked_count", strconv.Itoa(submission.LinkedCount))
+	}
 	if submission.IsLookup {
 		query.Set("lookup", "true")
 	}
@@ -123,6 +146,9 @@ func (client *Client) Submit(ctx context.Context, submission Submission, timeout
 	request.Header.Set("Content-Type", "application/octet-stream")
 	if submission.IdempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", submission.IdempotencyKey)
+	}
+	if submission.Secret != "" {
+		request.Header.Set(SecretHeader, string(submission.Secret))
 	}
 	if submission.IdempotencyStamp != "" {
 		request.Header.Set("Idempotency-Stamp", submission.IdempotencyStamp)
@@ -195,6 +221,10 @@ func (client *Client) refreshReceipt(ctx context.Context, receipt Receipt) (Rece
 		lookup := *receipt.submission
 		lookup.IsLookup = true
 		latest, err = client.Submit(ctx, lookup, 0)
+	}
+	// Only the answer to a submission describes the budget of its secret.
+	if latest.LinkedCount = receipt.LinkedCount; receipt.LinkedCount > int(receipt.Sequence) {
+		latest.Remaining = receipt.Remaining
 	}
 	if latest.State == StatePending {
 		latest.submission = receipt.submission

@@ -28,6 +28,16 @@ const (
 	CodeSubmissionExpired ErrorCode = "submission_expired"
 	// CodeOutcomeUnknown: this request stored nothing, but the node may have sent and erased an earlier one.
 	CodeOutcomeUnknown ErrorCode = "outcome_unknown"
+	// CodeBudgetExhausted: another answer or correction would endanger the tip's sender.
+	CodeBudgetExhausted ErrorCode = "budget_exhausted"
+	// CodeSecretInUse: another tip has Submission.Secret.
+	CodeSecretInUse ErrorCode = "secret_in_use"
+	// CodeTipRetracted: the tip takes no further amendment.
+	CodeTipRetracted ErrorCode = "tip_retracted"
+	// CodeNotCancellable: the broadcast may have left the node, or has pending successors.
+	CodeNotCancellable ErrorCode = "not_cancellable"
+	// CodeBroadcastCancelled: the broadcast was cancelled, and is never sent.
+	CodeBroadcastCancelled ErrorCode = "broadcast_cancelled"
 	// CodeRevoked: the operator has shut this node out, so a repeat cannot succeed.
 	CodeRevoked ErrorCode = "revoked"
 	// CodeBroadcastFailed: the node gave up on the broadcast. Some nodes may have delivered it.

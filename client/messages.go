@@ -24,6 +24,7 @@ type Entry struct {
 	// IsLast: the sender has ended the channel with this message. A channel can also end without one.
 	IsLast bool `json:"last,omitempty"`
 	Gap    *Gap `json:"gap,omitempty"`
+	Annotation
 	// Payload is untrusted: any member can send any bytes.
 	Payload []byte `json:"payload,omitempty"`
 }

@@ -10,7 +10,7 @@ import (
 	"net/http"
 )
 
-// streamBufferSize bounds one line of a stream or a page. An entry has under 6 KiB.
+// streamBufferSize bounds one line of a stream or a page. An entry has under 12 KiB.
 const streamBufferSize = 64 << 10
 
 // Follow calls handle for each entry that follows the cursor after, once and in

@@ -94,6 +94,7 @@ func runGoExample(ctx context.Context, t *testing.T, node devnet.Node) {
 type describedAPI struct {
 	t           *testing.T
 	url, token  string
+	secret      client.Secret
 	description *openapi3.T
 	router      routers.Router
 	isCalled    map[string]bool // by operation ID
@@ -104,6 +105,9 @@ func (api *describedAPI) sendRequest(ctx context.Context, requestLine, body stri
 	request, err := http.NewRequestWithContext(ctx, method, api.url+target, strings.NewReader(body))
 	checkNoError(api.t, err)
 	request.Header.Set("Authorization", "Bearer "+api.token)
+	if api.secret != "" {
+		request.Header.Set(client.SecretHeader, string(api.secret))
+	}
 	response, err := http.DefaultClient.Do(request)
 	checkNoError(api.t, err)
 	api.t.Cleanup(func() { response.Body.Close() })
@@ -169,6 +173,13 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 	} {
 		api.checkResponse(ctx, requestLine, "", 200)
 	}
+	api.secret = client.NewSecret()
+	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/broadcasts", "third", 201), &receipt))
+	api.checkResponse(ctx, "DELETE /v1/broadcasts/"+receipt.ID, "", 409)
+	api.checkResponse(ctx, "POST /v1/broadcasts?timeout=0s&kind=question&signed=true&to="+receipt.ID, "question", 202)
+	api.checkResponse(ctx, "POST /v1/broadcasts?kind=retraction", "", 201)
+	api.checkResponse(ctx, "GET /v1/replies", "", 200)
+	api.checkResponse(ctx, "GET /v1/messages", "", 200)
 	api.checkResponse(ctx, "POST /v1/tokens?name=a&scope=read,send", "", 201)
 	for _, requestLine := range []string{"GET /v1/tokens", "DELETE /v1/token-channels", "DELETE /v1/tokens/a"} {
 		api.checkResponse(ctx, requestLine, "", 200)

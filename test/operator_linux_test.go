@@ -13,12 +13,13 @@ import (
 	"treecast/internal/admin/operator"
 )
 
-// The two networks mostly wait, so they share one of the parallel test slots.
+// The networks mostly wait, so they share one of the parallel test slots.
 func TestOperatorCommands(t *testing.T) {
 	t.Parallel()
 	var subtests sync.WaitGroup
 	subtests.Go(func() { t.Run("UpdatesLoseNoTip", checkUpdatesLoseNoTip) })
 	subtests.Go(func() { t.Run("RollingRestartLosesNoTip", checkRollingRestartLosesNoTip) })
+	subtests.Go(func() { t.Run("ServiceCertifiesNames", checkServiceCertifiesNames) })
 	subtests.Wait()
 }
 

@@ -87,6 +87,11 @@ func (client *Client) SendOffer(ctx context.Context, offer rotation.Offer) error
 	return err
 }
 
+// FetchNameCertificate returns the member's encoded roster.NameCertificate, unverified.
+func (client *Client) FetchNameCertificate(ctx context.Context) ([]byte, error) {
+	return client.post(ctx, PathName, nil, MaxMessageSize)
+}
+
 // FetchRoster returns the newest roster, verified. Only its members get it.
 func (client *Client) FetchRoster(ctx context.Context) (*roster.Roster, error) {
 	encoded, err := client.post(ctx, PathRoster, nil, roster.MaxEncodedSize)

@@ -16,6 +16,7 @@ const (
 	PathJoin    = "/v1/join"
 	PathCheckIn = "/v1/check-in"
 	PathOffer   = "/v1/onion-key"
+	PathName    = "/v1/name"
 	PathRoster  = "/v1/roster"
 )
 

@@ -56,6 +56,8 @@ type Core interface {
 	RequestOutboxWrite()
 	// GetReceipt looks up one of this node's recent broadcasts.
 	GetReceipt(id message.ID) (outbox.Receipt, bool)
+	// CancelBroadcast erases a broadcast that has not left. The result appears in Actions.Receipts.
+	CancelBroadcast(id message.ID) error
 	// ListChannels describes this node's channels.
 	ListChannels() []outbox.ChannelSummary
 	// CloseChannel erases a channel. The result appears in Actions.Closures.

@@ -28,7 +28,7 @@ func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
 // isInAnonymousChannel reports whether the evidence against the sender of e adds up with
 // that of other broadcasts.
 func (e *entry) isInAnonymousChannel() bool {
-	return !e.IsUnlimited && (e.Receipt.Remaining > 0 || e.Receipt.Sequence > 1)
+	return !e.IsUnlimited && (e.Receipt.Remaining > 0 || e.Receipt.Sequence > 1 || e.IsLinked)
 }
 
 // One-shot broadcasts that leave one after another can be linked by their times, and each reveals

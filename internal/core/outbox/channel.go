@@ -19,6 +19,7 @@ const (
 	endFailure
 	endRestored
 	endUnlisted
+	endCancelled
 )
 
 func (cause endCause) newError() error {
@@ -26,10 +27,11 @@ func (cause endCause) newError() error {
 		endBeforeStart: "it ended before this node's last start",
 		endFull:        "it is full, because more broadcasts than the network's max_channel_length would endanger its sender",
 		endLast:        "one of its broadcasts was submitted as the last",
-		endBudget:      "retries, outages or late directories have spent its anonymity budget, so more broadcasts would endanger its sender",
+		endBudget:      "answers, amendments, retries, outages or late directories have spent its anonymity budget, so more broadcasts would endanger its sender",
 		endOutage:      "this node has been down since the channel's last broadcast, and another one would show that",
 		endFailure:     "one of its broadcasts has failed",
 		endRestored:    "this node was restored from a backup, which may lack the channel's latest broadcasts",
+		endCancelled:   "one of its broadcasts was cancelled",
 		endUnlisted:    "the network's directories have no record of its last broadcast",
 	}[cause])
 }
@@ -73,6 +75,10 @@ func (channel Channel) hasName(name string) bool {
 func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 	if submission.Channel != "" {
 		channel, exists := findNamedChannel(outbox.channels, outbox.exhaustedNames, submission.Channel)
+		if submission.CountLinked != nil && channel.hasKey() && !channel.IsUnlimited {
+			channel.linkedCount = max(channel.linkedCount, submission.CountLinked(channel.Key, int(outbox.Roster.GetChannelLimit())))
+			outbox.amendChannel(channel.Tag, func(charged *Channel) { charged.linkedCount = channel.linkedCount })
+		}
 		if err := outbox.checkChannel(submission, channel, exists); err != nil {
 			return Channel{}, outbox.confirmRefusal(submission, err)
 		}
@@ -189,7 +195,7 @@ func (outbox *Outbox) listDurableChannels() []Channel {
 	for index, channel := range durable {
 		switch {
 		case channel.hasKey():
-			durable[index].chargedSplitAt = 0
+			durable[index].chargedSplitAt, durable[index].linkedCount = 0, 0
 		case recordedTags[channel.Tag]:
 			durable[index] = Channel{NameDigest: channel.NameDigest, Tag: channel.Tag}
 		default:

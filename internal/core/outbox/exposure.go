@@ -89,7 +89,7 @@ func (outbox *Outbox) checkSplits(channel Channel) error {
 // sequence. Outages add to whichever has spent more, the broadcasts or their attempts.
 func (outbox *Outbox) countAffordable(channel Channel, sequence int) int {
 	parameters := outbox.Roster.Parameters
-	spentCount := max(float64(sequence), float64(channel.Exposure)/exposurePerBroadcast)
+	spentCount := max(float64(sequence), float64(channel.Exposure)/exposurePerBroadcast) + float64(channel.linkedCount)
 	if channel.OutageBits > 0 {
 		leak := parameters.ComputeLeak(1)
 		spentCount += float64(channel.OutageBits) / (leak.DropBits + leak.ThinningBits + leak.UptimeBits)

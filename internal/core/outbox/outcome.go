@@ -77,6 +77,7 @@ func (outbox *Outbox) failChannel(tag message.Tag, firstSequence uint32) {
 func (outbox *Outbox) finishBroadcast(finished *entry, state State) {
 	finished.Receipt.State, finished.isOutcomeUnstored, finished.transmission = state, true, transmission{}
 	finished.Message, finished.SubmittedAt, finished.Renewal, finished.Search, finished.ArrivalCount = nil, 0, Renewal{}, Search{}, 0
+	finished.IsLinked, finished.IsCancellable = false, false
 	outbox.RequestWrite()
 }
 

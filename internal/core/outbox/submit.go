@@ -54,6 +54,11 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if channel, err = outbox.chargeOutages(now, channel); err != nil {
 		return Receipt{}, err
 	}
+	if submission.EncodePayload != nil {
+		if submission.Payload, err = submission.EncodePayload(channel); err != nil {
+			return Receipt{}, err
+		}
+	}
 	record, err := outbox.buildRecord(now, channel, submission)
 	if err != nil {
 		return Receipt{}, err
@@ -76,7 +81,7 @@ func (outbox *Outbox) buildRecord(now clock.Network, channel Channel, submission
 	}
 	record := Record{
 		Message: signed, SubmittedAt: now, Search: Search{Position: outbox.getSearchStart()},
-		IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal,
+		IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal, IsLinked: submission.IsLinked, IsCancellable: true,
 	}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {

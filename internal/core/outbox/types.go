@@ -49,6 +49,12 @@ type Submission struct {
 	ExpectedTag message.Tag
 	// Seed, if not nil, replaces the random draws on which the message's ID depends.
 	Seed *Seed
+	// IsLinked: readers can link the broadcast to others outside its channel, so it travels in a window.
+	IsLinked bool
+	// EncodePayload, if not nil, returns the payload of the next message of channel, or a refusal. Payload then only identifies repeats.
+	EncodePayload func(channel Channel) ([]byte, error)
+	// CountLinked, if not nil, counts up to limit broadcasts outside the channel with key that are charged to its budget.
+	CountLinked func(key message.ChannelKey, limit int) int
 }
 
 // Seed is the same in all requests of one submission. A repeat whose first request a rollback
@@ -77,11 +83,13 @@ const (
 	StateFailed
 	// StateRefused: the outbox write failed. The message is never sent.
 	StateRefused
+	// StateCancelled: its submitter has withdrawn it before it left.
+	StateCancelled
 )
 
 // String returns the state's name in the API.
 func (state State) String() string {
-	return [...]string{"storing", "pending", "accepted", "failed", "refused"}[state]
+	return [...]string{"storing", "pending", "accepted", "failed", "refused", "cancelled"}[state]
 }
 
 // UnlimitedRemaining is Receipt.Remaining for an unlimited channel.
@@ -181,6 +189,7 @@ type Channel struct {
 	// These are not stored. endCause would narrow down which channel an erased one was.
 	endCause       endCause
 	chargedSplitAt clock.Network
+	linkedCount    int
 }
 
 // ChannelListing is the position of a channel's latest listed broadcast.
@@ -232,4 +241,8 @@ type Record struct {
 	ArrivalCount float64
 	// IsChannelClosed: the channel is closed, so a final broadcast keeps no ID or tag on disk.
 	IsChannelClosed bool
+	// IsLinked is that of the Submission, while the broadcast is pending.
+	IsLinked bool
+	// IsCancellable: the broadcast is pending, and no burst of it has ever started.
+	IsCancellable bool
 }

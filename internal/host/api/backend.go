@@ -13,6 +13,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/conversation"
 )
 
 // Backend is the running node. Its methods are called concurrently, and return
@@ -27,6 +28,10 @@ type Backend interface {
 	Submit(ctx context.Context, submission outbox.Submission, storeDeadline time.Time, timeout time.Duration) (outbox.Receipt, error)
 	// GetReceipt looks up one of this node's recent broadcasts.
 	GetReceipt(ctx context.Context, id message.ID) (receipt outbox.Receipt, exists bool, err error)
+	// CancelBroadcast returns once the cancellation is durable.
+	CancelBroadcast(ctx context.Context, id message.ID) (outbox.Receipt, error)
+	// GetConversationLog returns the node's index of replies and amendments.
+	GetConversationLog() *conversation.Log
 	// ListChannels describes this node's channels.
 	ListChannels(ctx context.Context) ([]outbox.ChannelSummary, error)
 	// CloseChannel returns once the channel's erasure is durable.

@@ -22,7 +22,7 @@ func readBatch(log LogReader, after string) (entryBatch, error) {
 		documents := make([]*query.Document, len(entries))
 		for index, entry := range entries {
 			if entry.Gap == nil {
-				documents[index] = query.NewDocument(entry.Message.Payload())
+				documents[index] = query.NewDocument(entry.GetPayload())
 			}
 		}
 		return documents

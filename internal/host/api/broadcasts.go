@@ -36,6 +36,10 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	if err != nil {
 		return err
 	}
+	draft, err := handler.prepareConversation(request, query, &submission)
+	if err != nil {
+		return err
+	}
 	receipt, err := handler.submitOnce(request.Context(), submission, stamp, timeout)
 	if _, isBusy := errors.AsType[*outbox.BusyError](err); isBusy {
 		if status, statusErr := handler.backend.GetStatus(request.Context()); statusErr == nil {
@@ -45,14 +49,22 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	if err != nil {
 		return err
 	}
+	converted := convertReceipt(receipt)
+	if draft != nil && receipt.State == outbox.StateRefused {
+		draft.ReleaseReservation()
+	} else if draft != nil {
+		draft.CompleteReceipt(&converted)
+	}
 	switch receipt.State {
 	case outbox.StateAccepted:
-		writeJSON(writer, http.StatusCreated, convertReceipt(receipt))
+		writeJSON(writer, http.StatusCreated, converted)
 	case outbox.StatePending:
 		// HTTP clients repeat a request after a 5xx status, which would be another broadcast.
-		writeJSON(writer, http.StatusAccepted, convertReceipt(receipt))
+		writeJSON(writer, http.StatusAccepted, converted)
 	case outbox.StateFailed:
 		return newError(client.CodeBroadcastFailed, "broadcast %s could not be confirmed; some nodes may have delivered it", receipt.ID)
+	case outbox.StateCancelled:
+		return newError(client.CodeBroadcastCancelled, "broadcast %s was cancelled before it left this node", receipt.ID)
 	case outbox.StateRefused:
 		return newError(client.CodeStorageFailed, "the node could not write its outbox; the broadcast is not stored and never sent")
 	default:
@@ -137,6 +149,8 @@ func readSubmission(request *http.Request, query url.Values) (submission outbox.
 	switch {
 	case err != nil:
 		return submission, newError(client.CodeInvalidRequest, "read the payload: %v", err)
+	case len(submission.Payload) == 0 && query.Get("kind") == string(client.KindRetraction):
+		submission.Payload = []byte(defaultRetractionText)
 	case len(submission.Payload) == 0:
 		return submission, newError(client.CodeInvalidRequest, "the payload is empty; expected 1 to %d bytes", message.MaxPayloadSize)
 	case len(submission.Payload) > message.MaxPayloadSize:

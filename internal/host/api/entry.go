@@ -64,7 +64,11 @@ func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byt
 	if entry.Message.IsLast() {
 		buffer = append(buffer, `,"last":true`...)
 	}
-	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.Message.Payload())
+	if entry.Annotation != nil {
+		members, _ := json.Marshal(entry.Annotation.Annotation) // No field can fail, and author_key is always present.
+		buffer = append(append(buffer, ','), members[1:len(members)-1]...)
+	}
+	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.GetPayload())
 	return append(buffer, `"}`...)
 }
 

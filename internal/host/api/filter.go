@@ -23,6 +23,8 @@ type entryFilter struct {
 	watchName         string
 	// tag is empty, a message.Tag, or the half of one that "treecast tail" prints.
 	tag []byte
+	// omitsUnknownTips: an amendment whose tip is not stored matches only by its own text.
+	omitsUnknownTips bool
 }
 
 func parseQueryText(text string, parse func(string) (query.Query, error)) (query.Query, error) {
@@ -72,7 +74,7 @@ func (filter *entryFilter) matchesEntry(entry store.Entry) bool {
 	if entry.Gap != nil {
 		return !entry.Gap.Missed.HasTag() || bytes.HasPrefix(entry.Gap.Missed.Tag[:], filter.tag)
 	}
-	return filter.matchesMessage(entry.Message.Tag(), entry.Message.Payload())
+	return filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) || filter.matchesAmendedTip(entry)
 }
 
 // selectEntries returns the entries of batch for which matchesEntry is true.
@@ -81,7 +83,7 @@ func (filter *entryFilter) selectEntries(batch entryBatch) (selected []store.Ent
 		return batch.entries
 	}
 	for index, entry := range batch.entries {
-		usesDocument := entry.Gap == nil && len(filter.tag) == 0 // A tag rejects most messages without folding them.
+		usesDocument := entry.Gap == nil && !isAmendment(entry) && len(filter.tag) == 0 // A tag rejects most messages without folding them.
 		if usesDocument && filter.query.MatchesDocument(batch.getDocuments()[index]) || !usesDocument && filter.matchesEntry(entry) {
 			selected = append(selected, entry)
 		}

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/conversation"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/apitest"
 )
@@ -49,6 +50,12 @@ func (backend *fakeBackend) Submit(_ context.Context, submission outbox.Submissi
 func (backend *fakeBackend) GetReceipt(_ context.Context, id message.ID) (outbox.Receipt, bool, error) {
 	return backend.receipt, id == backend.receipt.ID, backend.err
 }
+
+func (backend *fakeBackend) CancelBroadcast(context.Context, message.ID) (outbox.Receipt, error) {
+	return backend.receipt, backend.err
+}
+
+func (*fakeBackend) GetConversationLog() *conversation.Log { return nil }
 
 func (backend *fakeBackend) GetStatus(context.Context) (Status, error) {
 	return backend.status, backend.err

@@ -22,7 +22,7 @@ const transferTimeout = 30 * time.Second
 
 const receiptPathPrefix = "/v1/broadcasts/"
 
-var submissionParameterNames = []string{"channel", "new_channel", "expected_tag", "unlimited", "public", "last", "lookup", "timeout"}
+var submissionParameterNames = []string{"channel", "new_channel", "expected_tag", "unlimited", "public", "last", "lookup", "timeout", "kind", "to", "signed", "linked_count"}
 
 // securityHeaders keep every response out of caches, frames and other origins.
 var securityHeaders = http.Header{
@@ -69,6 +69,8 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSend, submissionParameterNames, handler.serveSubmission},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSend, nil, handler.serveReceipt},
+		{http.MethodDelete, receiptPathPrefix + "{id}", accessSend, nil, handler.serveCancellation},
+		{http.MethodGet, "/v1/replies", accessRead, []string{"after"}, handler.serveReplies},
 		{http.MethodGet, "/v1/channels", accessSend, nil, handler.serveChannelList},
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSend, nil, handler.serveChannelClosure},
 		{http.MethodGet, "/v1/messages", accessRead, appendFilterParameters("after", "limit", "until", "gaps_only"), handler.servePage},
@@ -191,7 +193,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 
 type responseBody interface {
 	client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
-		client.NamedToken | client.TokenList | *client.Error | struct{}
+		client.NamedToken | client.TokenList | client.ReplyList | *client.Error | struct{}
 }
 
 func writeJSON[Body responseBody](writer http.ResponseWriter, statusCode int, body Body) {

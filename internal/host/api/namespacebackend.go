@@ -110,6 +110,14 @@ func (backend *namespacedBackend) GetReceipt(ctx context.Context, id message.ID)
 	return backend.Backend.GetReceipt(ctx, id)
 }
 
+// CancelBroadcast implements Backend, for the broadcasts that GetReceipt shows the caller.
+func (backend *namespacedBackend) CancelBroadcast(ctx context.Context, id message.ID) (outbox.Receipt, error) {
+	if _, exists, err := backend.GetReceipt(ctx, id); err != nil || !exists {
+		return outbox.Receipt{}, cmp.Or[error](err, newError(client.CodeNotFound, "this node has no record of broadcast %s", id))
+	}
+	return backend.Backend.CancelBroadcast(ctx, id)
+}
+
 // ListChannels implements Backend.
 func (backend *namespacedBackend) ListChannels(ctx context.Context) (owned []outbox.ChannelSummary, err error) {
 	summaries, err := backend.Backend.ListChannels(ctx)

@@ -23,11 +23,15 @@ paths:
         - {name: last, in: query, schema: {type: boolean}, description: "This broadcast ends the channel, and tells its readers."}
         - {name: lookup, in: query, schema: {type: boolean}, description: "Store nothing. Answer as for a repeat, or with outcome_unknown if the node lacks the Idempotency-Key."}
         - {name: timeout, in: query, schema: {type: string}, description: "How long to wait for acceptance, from 0s to 1h. By default until the outcome is final."}
+        - {name: kind, in: query, schema: {type: string, enum: [tip, question, answer, correction, retraction]}, description: "By default tip, the only kind with a channel. An answer, correction or retraction needs the secret of its tip."}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/Digest"}, description: "The ID of a question's tip, or of an answer's question."}
+        - {name: signed, in: query, schema: {type: boolean}, description: "Show the recipient of a question this desk's name, as the operator has certified it."}
+        - {name: linked_count, in: query, schema: {type: integer, minimum: 0}, description: "That of the latest receipt for the secret. It keeps the leak budget beyond the node's retention."}
+        - {name: Treecast-Secret, in: header, schema: {$ref: "#/components/schemas/Secret"}, description: "Makes a tip accept replies and amendments, and a question accept answers."}
         - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}, description: "Makes a repeat the same broadcast, until 2 minutes after acceptance."}
         - {name: Idempotency-Stamp, in: header, schema: {type: string}, description: "The idempotency_stamp of a status from before the first request. With it, no repeat is a second broadcast, however late."}
       requestBody:
-        description: The payload alone. A multipart form is refused.
-        required: true
+        description: "The payload alone. A multipart form is refused. A question or answer has at most 3,072 bytes, and any other with a secret 3,840. Only a retraction may omit it."
         content:
           application/octet-stream: {schema: {type: string, format: binary, minLength: 1, maxLength: 4096}}
       responses:
@@ -49,6 +53,37 @@ paths:
         "200":
           description: The current receipt.
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelBroadcast
+      summary: Erase a pending broadcast that has not left this node, and end its channel
+      parameters:
+        - $ref: "#/components/parameters/MessageID"
+      responses:
+        "200":
+          description: The cancellation is on disk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/replies:
+    get:
+      operationId: listReplies
+      summary: Decrypt the questions and answers for a secret, from this node's log
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - {name: Treecast-Secret, in: header, required: true, schema: {$ref: "#/components/schemas/Secret"}}
+      responses:
+        "200":
+          description: The replies in the order of delivery.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [replies, next_cursor]
+                properties:
+                  replies: {type: array, items: {$ref: "#/components/schemas/Reply"}}
+                  next_cursor: {type: string, description: The value of after for the next request.}
+                  has_more: {type: boolean, description: Present if the node has further ciphertexts to try.}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels:
     get:
@@ -390,7 +425,7 @@ components:
       type: array
       items: {type: string, enum: [read, send, curate, metrics]}
       description: >-
-        What a named token may use. read: GET of messages, pins, watches and the status, and login codes. send: broadcasts,
+        What a named token may use. read: GET of messages, replies, pins, watches and the status, and login codes. send: broadcasts,
         channels and the status. curate: changes of pins and watches. metrics: /metrics.
     NamedToken:
       type: object
@@ -411,7 +446,8 @@ components:
           type: string
           enum: [invalid_request, unauthorized, forbidden, missing_scope, revoked, not_found, method_not_allowed, channel_exhausted,
                  channel_exists, channel_changed, submission_expired, outcome_unknown, unknown_cursor, payload_too_large,
-                 busy, broadcast_failed, storage_failed, unavailable]
+                 busy, broadcast_failed, storage_failed, unavailable, budget_exhausted, secret_in_use, tip_retracted,
+                 not_cancellable, broadcast_cancelled]
         message: {type: string}
     Receipt:
       type: object
@@ -419,11 +455,27 @@ components:
       required: [id, state, tag, sequence, remaining]
       properties:
         id: {$ref: "#/components/schemas/Digest"}
-        state: {type: string, enum: [pending, accepted, failed]}
+        state: {type: string, enum: [pending, accepted, failed, cancelled]}
+        linked_count: {type: integer, minimum: 1, description: "The broadcasts that have spent the leak budget of the secret's tip. Only the answer to a submission has it."}
         has_spread: {type: boolean, description: "Present if gossip carries the pending broadcast, which then awaits only the directories."}
         tag: {$ref: "#/components/schemas/Digest"}
         sequence: {type: integer, minimum: 1}
         remaining: {$ref: "#/components/schemas/Remaining"}
+    Secret: {type: string, pattern: "^treecast-secret-[0-9a-fA-F]{64}$", description: "The client draws its digits at random, for each tip. No node stores it."}
+    Reply:
+      type: object
+      additionalProperties: false
+      required: [cursor, received_at, id, kind, payload]
+      properties:
+        cursor: {type: string}
+        received_at: {type: string, format: date-time}
+        id: {$ref: "#/components/schemas/Digest"}
+        kind: {type: string, enum: [question, answer]}
+        desk_name: {type: string, description: The certified name of the desk that has signed this question.}
+        accepts_answers: {type: boolean}
+        tip_id: {$ref: "#/components/schemas/Digest"}
+        question_id: {$ref: "#/components/schemas/Digest"}
+        payload: {type: string, format: byte, description: Untrusted.}
     Remaining:
       description: The most broadcasts that the channel still allows, or null if it is unlimited. One broadcast can lower it by more than 1.
       type: integer
@@ -464,6 +516,17 @@ components:
         last: {type: boolean, description: "Present if this message ends its channel, at the length limit or by the sender's choice."}
         received_at: {type: string, format: date-time, description: When this node delivered the message.}
         payload: {type: string, format: byte, description: Untrusted. Any member can send any bytes.}
+        accepts_replies: {type: boolean, description: Present in a tip that was sent with a secret.}
+        author_key: {type: string, description: "A tip and its amendments share it, and nobody without their secret can use it."}
+        kind: {type: string, enum: [correction, retraction], description: Absent in a tip.}
+        tip_id: {type: string, description: "The tip that this entry amends, if the node stores it."}
+        status: {type: string, enum: [corrected, retracted], description: Present in an amended tip and in a superseded correction.}
+        amendment:
+          description: The retraction, or else the latest correction. Present with status.
+          type: object
+          additionalProperties: false
+          required: [id, payload]
+          properties: {id: {$ref: "#/components/schemas/Digest"}, payload: {type: string, format: byte}}
         gap:
           type: object
           additionalProperties: false

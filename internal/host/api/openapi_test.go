@@ -43,9 +43,9 @@ func TestDescriptionCoversRoutesFieldsAndCodes(t *testing.T) {
 		}
 	}
 	schemas := description.Components.Schemas
-	for _, body := range []reflect.Type{reflect.TypeFor[client.Status](), reflect.TypeFor[client.Entry](), reflect.TypeFor[client.Receipt](), reflect.TypeFor[client.Channel]()} {
-		for field := range body.Fields() {
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); field.IsExported() && schemas[body.Name()].Value.Properties[name] == nil {
+	for _, body := range []reflect.Type{reflect.TypeFor[client.Status](), reflect.TypeFor[client.Entry](), reflect.TypeFor[client.Receipt](), reflect.TypeFor[client.Channel](), reflect.TypeFor[client.Reply]()} {
+		for _, field := range reflect.VisibleFields(body) {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); field.IsExported() && !field.Anonymous && schemas[body.Name()].Value.Properties[name] == nil {
 				t.Errorf("openapi.yaml lacks the property %s of %s", name, body.Name())
 			}
 		}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/sha512"
@@ -14,6 +13,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/conversation"
 	"treecast/internal/host/store"
 )
 
@@ -98,12 +98,12 @@ func (handler *handler) checkLoggedSuccessors(ctx context.Context, payload []byt
 	isLogged := false
 	_, _, err := handler.log.SearchEntries(ctx, store.Search{
 		MaxEntryCount: maxScannedCount,
-		MayMatch:      func(_ message.Tag, stored []byte) bool { return bytes.Equal(stored, payload) },
+		MayMatch:      func(_ message.Tag, stored []byte) bool { return conversation.HasSubmittedPayload(stored, payload) },
 		Visit: func(entry store.Entry) bool {
 			if store.CompareCursors(entry.Cursor, stamp.endCursor) <= 0 {
 				return false
 			}
-			isLogged = entry.Gap == nil && entry.Message.HasPredecessor() && bytes.Equal(entry.Message.Payload(), payload)
+			isLogged = entry.Gap == nil && entry.Message.HasPredecessor() && conversation.HasSubmittedPayload(entry.Message.Payload(), payload)
 			return !isLogged
 		},
 	})

@@ -30,6 +30,7 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	filter.omitsUnknownTips = true
 	var encoder entryEncoder
 	buffer, matchCount, scannedSize := []byte(`{"messages":[`), 0, 0
 	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), store.Search{

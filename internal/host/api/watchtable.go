@@ -156,7 +156,7 @@ func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err e
 			case !isNew:
 			case entry.Gap != nil: // Any member can cause a gap in a channel of its own.
 				watch.hasGap = watch.hasGap || !entry.Gap.Missed.HasTag()
-			case watch.query.MatchesDocument(documents[index]):
+			case watch.query.MatchesDocument(documents[index]), isAmendment(entry) && entry.Annotation.TipID != "" && watch.query.MatchesPayload(entry.Annotation.TipText):
 				watch.newCount++
 			}
 		}

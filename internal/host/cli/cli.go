@@ -41,6 +41,12 @@ type commandLine struct {
 	Node    nodeCommand    `cmd:"" help:"Run one node."`
 	Inbox   inboxCommand   `cmd:"" help:"Open the node's web inbox in a browser."`
 	Send    sendCommand    `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: pending or unknown; other: refused."`
+	Reply   replyCommand   `cmd:"" help:"Send an encrypted question to the sender of a tip."`
+	Replies repliesCommand `cmd:"" help:"Print the questions or answers for a secret."`
+	Answer  answerCommand  `cmd:"" help:"Answer a question about your tip privately."`
+	Correct correctCommand `cmd:"" help:"Broadcast a correction of your tip."`
+	Retract retractCommand `cmd:"" help:"Retract your tip."`
+	Cancel  cancelCommand  `cmd:"" help:"Erase a broadcast that has not left this node."`
 	Channel channelCommand `cmd:"" help:"List or close this node's channels."`
 	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
 	Search  searchCommand  `cmd:"" help:"Print the stored deliveries that match QUERY, newest first."`

@@ -22,18 +22,24 @@ import (
 // minStoreTimeout lets the node store a submission even with --timeout 0.
 const minStoreTimeout = 30 * time.Second
 
-type sendCommand struct {
+// BroadcastFlags are part of each command that broadcasts.
+type BroadcastFlags struct {
 	ConfigFlag
-	Channel        *singleValue  `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
-	NewChannel     bool          `help:"Refuse the broadcast if the channel's name is in use, instead of linking it to the earlier ones."`
-	Unlimited      bool          `help:"Open the channel without a length limit, and so without the anonymity promise."`
-	Public         bool          `help:"Send in a feed: an unlimited, fast channel that shows this node as its sender. Needed on each of its broadcasts."`
-	Last           bool          `help:"End the channel with this broadcast, and tell its readers."`
 	IdempotencyKey *singleValue  `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
 	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, text that is not UTF-8, a file's name or a small network."`
 	JSON           bool          `help:"Print the receipt as JSON."`
-	Text           *string       `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
+}
+
+type sendCommand struct {
+	BroadcastFlags
+	Channel    *singleValue `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
+	NewChannel bool         `help:"Refuse the broadcast if the channel's name is in use, instead of linking it to the earlier ones."`
+	Unlimited  bool         `help:"Open the channel without a length limit, and so without the anonymity promise."`
+	Public     bool         `help:"Send in a feed: an unlimited, fast channel that shows this node as its sender. Needed on each of its broadcasts."`
+	Last       bool         `help:"End the channel with this broadcast, and tell its readers."`
+	SecretFile *string      `placeholder:"FILE" help:"Let the tip be answered, corrected and retracted, and write the only copy of its secret to the new FILE. The payload has at most 3,840 bytes then."`
+	Text       *string      `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
 }
 
 // singleValue is the value of a flag that may be repeated only with the same value.
@@ -57,6 +63,11 @@ func (command *sendCommand) Validate() error {
 	if command.Channel != nil && *command.Channel == "" {
 		return errors.New("--channel is empty; omit the flag to broadcast without a channel")
 	}
+	return command.BroadcastFlags.Validate()
+}
+
+// Validate implements the hook of kong.
+func (command *BroadcastFlags) Validate() error {
 	// HTTP strips the white space around a header's value.
 	if command.IdempotencyKey != nil && strings.TrimSpace(string(*command.IdempotencyKey)) == "" {
 		return errors.New("--idempotency-key is empty; omit the flag to use a random key")
@@ -65,14 +76,27 @@ func (command *sendCommand) Validate() error {
 }
 
 func (command *sendCommand) Run() error {
-	nodeClient, err := command.newClient()
+	payload, err := readPayload(command.Text)
+	var file secretFile
+	if err == nil && command.SecretFile != nil {
+		// A repeat needs the secret of the first command. The node refuses it for another tip.
+		file, err = createSecretFile(*command.SecretFile, command.IdempotencyKey != nil)
+	}
 	if err != nil {
 		return err
 	}
-	payload, err := command.readPayload()
-	if err != nil {
-		return err
+	submission := client.Submission{
+		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
+		IsPublic: command.Public, IsLast: command.Last, IsLookup: file.tipID != "",
 	}
+	if command.Channel != nil {
+		submission.Channel = string(*command.Channel)
+	}
+	return command.broadcastSubmission(submission, command.Text, file)
+}
+
+// broadcastSubmission takes the command's TEXT argument, and a file that is zero if the submission has no secret.
+func (command *BroadcastFlags) broadcastSubmission(submission client.Submission, text *string, file secretFile) error {
 	ctx, stop := newSignalContext()
 	defer stop()
 	storeCtx, cancelStore := context.WithTimeout(ctx, max(command.Timeout, minStoreTimeout))
@@ -80,18 +104,15 @@ func (command *sendCommand) Run() error {
 	waitCtx, cancelWait := context.WithTimeout(ctx, command.Timeout)
 	defer cancelWait()
 
-	submission := client.Submission{
-		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
-		IsPublic: command.Public, IsLast: command.Last,
-	}
-	if command.IdempotencyKey != nil {
+	if submission.Secret = file.secret; command.IdempotencyKey != nil {
 		submission.IdempotencyKey = string(*command.IdempotencyKey)
 	}
-	if command.Channel != nil {
-		submission.Channel = string(*command.Channel)
+	var receipt client.Receipt
+	nodeClient, err := command.newClient()
+	if err == nil {
+		receipt, err = command.storeSubmission(storeCtx, nodeClient, submission, listPayloadRisks(submission.Payload, text))
 	}
-	receipt, err := command.storeSubmission(storeCtx, nodeClient, submission)
-	if err != nil {
+	if file.recordOutcome(submission.Kind, receipt, err); err != nil {
 		return err
 	}
 	if receipt.Sequence > 1 {
@@ -101,10 +122,12 @@ func (command *sendCommand) Run() error {
 	if receipt, err = nodeClient.WaitUntilFinal(waitCtx, receipt); err != nil {
 		return err
 	}
-	command.printReceipt(receipt)
+	command.printReceipt(submission, receipt)
 	switch receipt.State {
 	case client.StateAccepted:
 		return nil
+	case client.StateCancelled:
+		return errors.New("the broadcast was cancelled before it left this node")
 	case client.StatePending:
 		if receipt.HasSpread {
 			return fmt.Errorf("%w; it has spread and only awaits the directories, so do not send it again", errStillPending)
@@ -116,8 +139,8 @@ func (command *sendCommand) Run() error {
 }
 
 // storeSubmission stores a new broadcast only once it has reported all of its risks.
-func (command *sendCommand) storeSubmission(ctx context.Context, nodeClient *client.Client, submission client.Submission) (client.Receipt, error) {
-	for risks := command.listPayloadRisks(submission.Payload); ; risks = nil {
+func (command *BroadcastFlags) storeSubmission(ctx context.Context, nodeClient *client.Client, submission client.Submission, risks []string) (client.Receipt, error) {
+	for isLookup := submission.IsLookup; ; risks = nil {
 		status, err := nodeClient.WaitForStatus(ctx)
 		if err != nil {
 			return client.Receipt{}, err
@@ -129,15 +152,15 @@ func (command *sendCommand) storeSubmission(ctx context.Context, nodeClient *cli
 			return client.Receipt{}, err
 		}
 		// A node that waits for its key does not report the network's size.
-		submission.IsLookup = status.MemberCount == 0
+		submission.IsLookup = isLookup || status.MemberCount == 0
 		receipt, err := nodeClient.StoreSubmission(ctx, submission)
-		if !submission.IsLookup || client.GetErrorCode(err) != client.CodeOutcomeUnknown {
+		if isLookup || !submission.IsLookup || client.GetErrorCode(err) != client.CodeOutcomeUnknown {
 			return receipt, err
 		}
 	}
 }
 
-func (command *sendCommand) listPayloadRisks(payload []byte) (risks []string) {
+func listPayloadRisks(payload []byte, text *string) (risks []string) {
 	if !utf8.Valid(payload) {
 		risks = append(risks, "the payload is not UTF-8, so readers see some of its bytes as escapes and searches miss them; "+
 			"if it is text, save it as UTF-8")
@@ -146,14 +169,14 @@ func (command *sendCommand) listPayloadRisks(payload []byte) (risks []string) {
 		risks = append(risks, fmt.Sprintf("the payload has invisible characters, which can identify "+
 			"the copy of a document (%d in all, the first is %U); retype pasted text", len(characters), characters[0]))
 	}
-	if command.Text != nil && isRegularFile(*command.Text) {
+	if text != nil && isRegularFile(*text) {
 		risks = append(risks, "the payload is the name of a file; to broadcast its content, pass it on standard input")
 	}
 	return risks
 }
 
 // reportRisks warns of what could reveal the sender or the source, or make the tip unreadable. With --strict that is an error.
-func (command *sendCommand) reportRisks(risks []string) error {
+func (command *BroadcastFlags) reportRisks(risks []string) error {
 	for _, risk := range risks {
 		printRisk(risk)
 	}
@@ -172,9 +195,9 @@ func printRisk(text string) { fmt.Fprintln(os.Stderr, "treecast: warning:", text
 
 // readPayload reads one byte past the limit, so that the node refuses an oversize
 // payload and an endless input ends.
-func (command *sendCommand) readPayload() ([]byte, error) {
-	if command.Text != nil && *command.Text != "-" {
-		return []byte(*command.Text), nil
+func readPayload(text *string) ([]byte, error) {
+	if text != nil && *text != "-" {
+		return []byte(*text), nil
 	}
 	payload, err := io.ReadAll(io.LimitReader(os.Stdin, client.MaxPayloadSize+1))
 	if err != nil {
@@ -184,11 +207,13 @@ func (command *sendCommand) readPayload() ([]byte, error) {
 }
 
 // printReceipt ignores output errors: the exit code must describe the broadcast.
-func (command *sendCommand) printReceipt(receipt client.Receipt) {
+func (command *BroadcastFlags) printReceipt(submission client.Submission, receipt client.Receipt) {
 	switch {
 	case command.JSON:
 		_ = json.NewEncoder(os.Stdout).Encode(receipt)
-	case command.Channel == nil:
+	case submission.Kind != "" && receipt.LinkedCount > 0 && receipt.Remaining != nil:
+		fmt.Printf("%s %s (%d remaining)\n", receipt.State, receipt.ID, *receipt.Remaining)
+	case submission.Channel == "":
 		fmt.Printf("%s %s\n", receipt.State, receipt.ID)
 	case receipt.Remaining == nil:
 		fmt.Printf("%s %s (sequence %d, unlimited channel)\n", receipt.State, receipt.ID, receipt.Sequence)

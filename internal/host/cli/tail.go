@@ -94,7 +94,7 @@ func formatEntry(entry client.Entry, isTerminal bool) string {
 func describeEntry(entry client.Entry) string {
 	switch gap := entry.Gap; {
 	case gap == nil:
-		return fmt.Sprintf("%.*s #%d  %s", tagDigitCount, entry.Tag, entry.Sequence, escapePayload(entry.Payload))
+		return fmt.Sprintf("%.*s #%d%s  %s", tagDigitCount, entry.Tag, entry.Sequence, describeAnnotation(entry), escapePayload(entry.Payload))
 	case gap.Kind == client.GapChannel:
 		return fmt.Sprintf("gap: channel %.*s lacks messages up to #%d", tagDigitCount, entry.Tag, entry.Sequence)
 	case gap.Kind == client.GapBlocked:

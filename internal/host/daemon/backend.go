@@ -17,6 +17,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/api"
+	"treecast/internal/host/conversation"
 	"treecast/internal/host/transport"
 )
 
@@ -27,11 +28,12 @@ var errStopped = errors.New("the node is shutting down")
 
 // backend implements api.Backend on a driver.
 type backend struct {
-	driver         *driver
-	getStoreError  func() error
-	getOutboxError func() error
-	getReadError   func() error
-	getCounts      func() transport.Counts
+	driver          *driver
+	conversationLog *conversation.Log
+	getStoreError   func() error
+	getOutboxError  func() error
+	getReadError    func() error
+	getCounts       func() transport.Counts
 	// getInvalidRosterCount counts the refused rosters that never reached the core.
 	getInvalidRosterCount func() uint64
 	getKeyWarnings        func() []node.Warning

@@ -33,25 +33,11 @@ func (filter canaryFilter) isCanary(entry store.Entry) bool {
 	return entry.Message != nil && canary.IsCanary(filter.operator, entry.Message.Payload())
 }
 
-// ReadEntries implements api.LogReader. It reads on past canaries, because readers
-// take a short result for the end of the log.
+// ReadEntries implements api.LogReader.
 func (filter canaryFilter) ReadEntries(after string, limit int) (entries []store.Entry, nextCursor string, err error) {
-	for nextCursor = after; ; {
-		missingCount := limit - len(entries)
-		var batch []store.Entry
-		if batch, nextCursor, err = filter.Storage.ReadEntries(nextCursor, missingCount); err != nil {
-			return nil, "", err
-		}
-		isAtEnd := len(batch) < missingCount
-		if batch = slices.DeleteFunc(batch, filter.isCanary); entries == nil {
-			entries = batch
-		} else {
-			entries = append(entries, batch...)
-		}
-		if isAtEnd || len(entries) == limit {
-			return entries, nextCursor, nil
-		}
-	}
+	return store.ReadSelectedEntries(filter.Storage.ReadEntries, after, limit, func(batch []store.Entry) ([]store.Entry, error) {
+		return slices.DeleteFunc(batch, filter.isCanary), nil
+	})
 }
 
 // SearchEntries implements api.LogReader.

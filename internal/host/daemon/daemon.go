@@ -17,6 +17,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
+	"treecast/internal/host/conversation"
 	"treecast/internal/host/diagnosis"
 	"treecast/internal/host/rsatoken"
 	"treecast/internal/host/store"
@@ -31,6 +32,8 @@ type Options struct {
 	// SendOffer passes a relay's next onion key to the operator. If it is nil, the
 	// key does not rotate.
 	SendOffer func(context.Context, rotation.Offer) error
+	// FetchNameCertificate is conversation.Desk.FetchCertificate.
+	FetchNameCertificate func(context.Context) ([]byte, error)
 	// IsKeyRefused is that of diagnosis.Config.
 	IsKeyRefused func(context.Context) bool
 	// RecordPortSurvey is that of diagnosis.Config.
@@ -101,8 +104,12 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	_ = os.Remove(config.KeyFile + ".watermark") // Only earlier releases have written it.
 	daemon.transport.SetStorageCheck(daemon.store.Log().IsSyncFailing)
 
-	if daemon.apiLog = daemon.store; !config.ShowsCanaries {
-		daemon.apiLog = canaryFilter{daemon.store, config.OperatorKey}
+	daemon.conversationLog = conversation.NewLog(daemon.store, conversation.Desk{
+		GetRoster: daemon.getRoster, Identity: member.keys.Identity,
+		CertificateFile: config.KeyFile + conversation.CertificateFileSuffix, FetchCertificate: options.FetchNameCertificate,
+	})
+	if daemon.apiLog = daemon.conversationLog; !config.ShowsCanaries {
+		daemon.apiLog = canaryFilter{daemon.conversationLog, config.OperatorKey}
 	}
 
 	member.copyRosterFile(daemon.logger)
@@ -162,6 +169,7 @@ type daemon struct {
 	apiListener      net.Listener
 	apiToken         string
 	sessionDirectory string
+	conversationLog  *conversation.Log
 	apiLog           api.Storage
 	editWarnings     func([]node.Warning) []node.Warning
 
@@ -177,13 +185,14 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	backend := &backend{
 		driver: daemon.driver, getStoreError: daemon.store.Err, getCounts: daemon.transport.GetCounts,
 		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
-		getKeyWarnings: daemon.rotator.getWarnings,
-		getOutboxError: daemon.outboxWriter.getError,
-		getReadError:   daemon.store.ReadErr,
-		listCauses:     daemon.diagnoser.ListWarnings,
-		editWarnings:   daemon.editWarnings,
-		earlierRuns:    daemon.earlierRuns,
-		rewriteOutbox:  daemon.outboxWriter.requestRewrite,
+		getKeyWarnings:  daemon.rotator.getWarnings,
+		getOutboxError:  daemon.outboxWriter.getError,
+		getReadError:    daemon.store.ReadErr,
+		listCauses:      daemon.diagnoser.ListWarnings,
+		editWarnings:    daemon.editWarnings,
+		earlierRuns:     daemon.earlierRuns,
+		conversationLog: daemon.conversationLog,
+		rewriteOutbox:   daemon.outboxWriter.requestRewrite,
 	}
 
 	sleeper, err := newSleeper()
@@ -201,6 +210,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopOutboxWriter := startWorker(daemon.outboxWriter.run)
 	stopHeaderWriter := startWorker(func(ctx context.Context) { daemon.headerFile.writeQueued(ctx, daemon.driver.mixedHeaders) })
 	defer stopHeaderWriter() // after the erasure, which must not wait for it
+	defer startWorker(daemon.conversationLog.Follow)()
 	handler := api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog)
 	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiToken, handler, daemon.logger, fail)
 

@@ -111,6 +111,13 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 			}
 			return service.SendOffer(ctx, offer)
 		}
+		options.FetchNameCertificate = func(ctx context.Context) ([]byte, error) {
+			service, err := newServiceClient(settings, settings.KeyFile)
+			if err != nil {
+				return nil, err
+			}
+			return service.FetchNameCertificate(ctx)
+		}
 		options.IsKeyRefused = func(ctx context.Context) bool { return isKeyRefused(ctx, settings) }
 		keyRefusals := make(chan uint64)
 		options.KeyRefusals = keyRefusals

@@ -212,6 +212,9 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 		if err := writeNode(getNodeDirectory(directory, index), configs[index], seed); err != nil {
 			return err
 		}
+		if err := writeNameCertificate(directory, operator, signed, index); err != nil {
+			return err
+		}
 	}
 	if err := config.WriteOperatorKey(filepath.Join(directory, operatorKeyFileName), operatorSeed); err != nil {
 		return err

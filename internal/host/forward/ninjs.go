@@ -62,7 +62,29 @@ func convertToNinjs(entry client.Entry) ninjsItem {
 	item.AlternativeIDs = []ninjsValue{
 		{Role: "treecast-id", Value: entry.ID}, {Role: "treecast-tag", Value: entry.Tag}, {Role: "treecast-sequence", Value: fmt.Sprint(entry.Sequence)},
 	}
+	item.applyAnnotation(entry.Annotation)
 	return item
+}
+
+// applyAnnotation makes an amendment a later version of its tip, and a retraction its cancellation.
+func (item *ninjsItem) applyAnnotation(annotation client.Annotation) {
+	if annotation.AuthorKey == "" {
+		return
+	}
+	// The desk may no longer have the ID of the tip when an amendment arrives.
+	item.URI = "urn:treecast:author:" + annotation.AuthorKey
+	switch {
+	case annotation.Kind == client.KindRetraction || annotation.Status == client.StatusRetracted:
+		item.PublicationStatus, item.EditorialNote = "canceled", "The sender has retracted this tip."
+	case annotation.Kind == client.KindCorrection || annotation.Status == client.StatusCorrected:
+		item.EditorialNote += " The sender has corrected it."
+	}
+	if annotation.Kind != "" {
+		item.Profile = "treecast-" + string(annotation.Kind)
+	}
+	if amendment := annotation.Amendment; amendment != nil {
+		item.Bodies = append(item.Bodies, ninjsValue{"amendment", "text/plain", strings.ToValidUTF8(string(amendment.Payload), string(utf8.RuneError))})
+	}
 }
 
 // buildHeadline returns the start of the first line of text, without control characters.

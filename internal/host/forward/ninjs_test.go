@@ -31,3 +31,12 @@ func TestNinjsGapsAreDistinctFromTipsAndEachOther(t *testing.T) {
 		t.Errorf("the items are %+v and %+v", first, second)
 	}
 }
+
+func TestNinjsRetractionCancelsItsTip(t *testing.T) {
+	tip := convertToNinjs(client.Entry{ID: "01", Annotation: client.Annotation{AuthorKey: "0a"}})
+	for _, annotation := range []client.Annotation{{AuthorKey: "0a", Kind: client.KindRetraction}, {AuthorKey: "0a", Status: client.StatusRetracted}} {
+		if item := convertToNinjs(client.Entry{ID: "02", Annotation: annotation}); item.URI != tip.URI || item.PublicationStatus != "canceled" || tip.PublicationStatus != "withheld" {
+			t.Errorf("the items are %+v and %+v", tip, item)
+		}
+	}
+}

@@ -22,6 +22,9 @@ func renameFile(files fileSystem, oldPath, newPath string) error {
 	return nil
 }
 
+// SyncDirectory makes the names of the files in the directory at path durable.
+func SyncDirectory(path string) error { return osFileSystem{}.syncDirectory(path) }
+
 // CreateDirectory durably creates the directory at path and its missing ancestors,
 // for the owner alone. A file that is synced in a directory whose own entry is not
 // can vanish in a power loss.

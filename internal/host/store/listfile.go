@@ -111,5 +111,7 @@ func (list *listFile[Item]) writeItems(items []Item) error {
 // openLists erases the partial copies that a killed process has left, which may have items that the user removes later.
 func (store *Store) openLists(options Options) error {
 	store.pins, store.watches = newPinFile(store.directory, options), newWatchFile(store.directory, options)
-	return errors.Join(removeIfExists(options.files, store.pins.path+temporarySuffix), removeIfExists(options.files, store.watches.path+temporarySuffix))
+	store.amendments = newAmendmentFile(store.directory, options)
+	return errors.Join(removeIfExists(options.files, store.pins.path+temporarySuffix),
+		removeIfExists(options.files, store.amendments.path+temporarySuffix), removeIfExists(options.files, store.watches.path+temporarySuffix))
 }

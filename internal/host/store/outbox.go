@@ -51,7 +51,12 @@ type storedExposure struct {
 type storedRenewal struct {
 	Key       message.ChannelKey
 	FirstHour message.Hour
-	IsUnsent  bool
+	Flags     uint8
+}
+
+// listPendingFlags returns the fields that storedRenewal.Flags holds, lowest bit first.
+func listPendingFlags(record *outbox.Record) [3]*bool {
+	return [...]*bool{&record.Renewal.IsUnsent, &record.IsLinked, &record.IsCancellable}
 }
 
 // storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun follows it.
@@ -190,7 +195,13 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	tail = byteOrder.AppendUint64(appendValue(appendValue(tail, stored.IsPublic), stored.IsUnlimited), uint64(stored.SubmittedAt))
 	tail = appendValue(appendValue(appendValue(tail, stored.IsChannelClosed), stored.IsWithheld), stored.ArrivalCount)
 	tail = byteOrder.AppendUint32(append(tail, stored.Renewal.Key[:]...), uint32(stored.Renewal.FirstHour))
-	tail = byteOrder.AppendUint64(append(appendValue(tail, stored.Renewal.IsUnsent), byte(stored.Search.Result)), uint64(stored.Search.Position))
+	var flags uint8
+	for bit, isSet := range listPendingFlags(&stored) {
+		if *isSet {
+			flags |= 1 << bit
+		}
+	}
+	tail = byteOrder.AppendUint64(append(tail, flags, byte(stored.Search.Result)), uint64(stored.Search.Position))
 	// The fields of a pending record can change, and a full disk has no room for it to grow.
 	if stored.Receipt.State != outbox.StatePending {
 		tail = bytes.TrimRight(tail, "\x00")
@@ -302,7 +313,7 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 	} else {
 		decodeEarlierRecordFields(input, version, &decoded)
 	}
-	if decoded.Receipt.State > outbox.StateRefused {
+	if decoded.Receipt.State > outbox.StateCancelled {
 		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)
 	}
 	if decoded.Search.Result > outbox.SearchGapAfterSending {
@@ -349,5 +360,8 @@ func decodeEarlierRecordFields(input *decoder, version uint32, decoded *outbox.R
 func (tail storedRecordTail) copyTo(record *outbox.Record) {
 	record.IsPublic, record.IsUnlimited, record.SubmittedAt = tail.Flags.IsPublic, tail.Flags.IsUnlimited, tail.SubmittedAt
 	record.IsChannelClosed, record.IsWithheld, record.ArrivalCount = tail.Exposure.IsChannelClosed, tail.Exposure.IsWithheld, tail.Exposure.ArrivalCount
-	record.Renewal, record.Search = outbox.Renewal(tail.Renewal), outbox.Search(tail.Search)
+	record.Renewal, record.Search = outbox.Renewal{Key: tail.Renewal.Key, FirstHour: tail.Renewal.FirstHour}, outbox.Search(tail.Search)
+	for bit, isSet := range listPendingFlags(record) {
+		*isSet = tail.Renewal.Flags&(1<<bit) != 0
+	}
 }

@@ -105,6 +105,20 @@ func TestOutboxOfVersion6HasFixedBytes(t *testing.T) {
 	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
 }
 
+func TestOutboxKeepsEachPendingFlag(t *testing.T) {
+	for bit := range len(listPendingFlags(&outbox.Record{})) {
+		snapshot := newVersion5Snapshot(t)
+		isSet := listPendingFlags(&snapshot.Records[0])[bit]
+		*isSet = !*isSet
+		decoded, _, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &snapshot, outboxNonces{}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		decoded.Records[0].Message = snapshot.Records[0].Message
+		requireEqual(t, "the record", decoded.Records[0], snapshot.Records[0])
+	}
+}
+
 func TestOutboxOfALaterVersionIsRefused(t *testing.T) {
 	data := encodeOutbox(testNetwork, &outbox.Snapshot{}, outboxNonces{})
 	data[fileHeaderSize-1]++

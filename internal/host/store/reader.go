@@ -19,6 +19,8 @@ type Entry struct {
 	Gap     *Gap
 	// AppendTime is 0 in a GapRetention or GapUnreadable.
 	AppendTime clock.Network
+	// Annotation is nil in the entries that a Store reads.
+	Annotation *Annotation
 }
 
 // GapReason says why a Gap stands in place of messages.

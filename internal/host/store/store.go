@@ -100,6 +100,7 @@ type Store struct {
 
 	idPrefixes idPrefixTable
 	pins       *listFile[Entry]
+	amendments *listFile[Entry]
 	watches    *listFile[Watch]
 
 	// mutex serializes Close and the outbox's I/O.

@@ -1,25 +1,28 @@
 // Sends tips and reports their outcome. Drafts and outcomes exist only in this
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
+import { fetchJSON } from './api.js';
 import { getChannelChoice, refreshChannels, requireChannelChoice, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
-import { createElement, formatCount, getElement, resetField, showText } from './dom.js';
+import { showNewSecret } from './conversation.js';
+import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
 import { describeError } from './errors.js';
 import { CONNECT_TIMEOUT_MS, Submission } from './submission.js';
-import { countInvisibleCharacters, createTextNodes, encodeText, revealText } from './text.js';
+import { INBOX_LINK, countInvisibleCharacters, createTextNodes, encodeText, revealText } from './text.js';
 
 const MAX_PAYLOAD_SIZE = 4096;
+const MAX_FRAMED_SIZE = 3840;
 const MAX_CHANNEL_NAME_SIZE = 128;
-// The address of this page has the user's home directory or the node's port.
-const INBOX_LINK = /\S#tip=[0-9a-f]{64}/;
 // The node erases its own record of an accepted tip after the same time.
 const OUTCOME_LIFETIME_MS = 120_000;
 
 const [byteCount, sendButton, outcomes] = ['byte-count', 'send', 'outcomes'].map(getElement);
 const getDraft = () => getElement('draft');
 
+const getMaxSize = () => (getElement('accepts-replies').checked ? MAX_FRAMED_SIZE : MAX_PAYLOAD_SIZE);
+
 const labelByState = {
   saving: 'Saving', pending: 'Pending', accepted: 'Accepted', busy: 'Busy', refused: 'Not sent', failed: 'Failed', unknown: 'Outcome unknown',
-  closing: 'Closing the channel', closed: 'Channel closed', open: 'Channel not closed',
+  cancelled: 'Cancelled', closing: 'Closing the channel', closed: 'Channel closed', open: 'Channel not closed',
 };
 
 const describePending = (receipt) => (receipt.has_spread
@@ -36,6 +39,18 @@ const padText = (text) => `\n\n${text}\n\n`;
 const findInDraft = (text) => padText(getDraft().value).indexOf(padText(text));
 const hasUnconfirmedText = () => [...unconfirmedTexts].some((text) => findInDraft(text) >= 0);
 
+// The outcome changes when the submission next polls its receipt.
+function createCancelButton(id) {
+  const lateText = 'It may have left this desk already.';
+  const reportError = (error) => button.replaceWith(`Not cancelled. ${describeError(error, {
+    not_found: lateText, not_cancellable: error.message.includes('later') ? 'Cancel the later tips of its channel first.' : lateText,
+  })}`);
+  const button = createElement('button', {
+    type: 'button', className: 'cancel-tip', onclick: () => fetchJSON('DELETE', `/v1/broadcasts/${id}`).catch(reportError),
+  }, 'Cancel');
+  return button;
+}
+
 // Returns a function that sets the state of a new item in the list of outcomes.
 function addOutcome(text = '', destination = {}) {
   outcomes.querySelectorAll(':is([data-state=busy], [data-state=refused]):not(:has(button))').forEach((element) => element.remove());
@@ -50,13 +65,14 @@ function addOutcome(text = '', destination = {}) {
     draft.focus();
     renderDraft();
   };
-  return (state, explanation) => {
+  return (state, explanation, receipt) => {
     // A later state must not pull the form away from a user who has scrolled back to it.
     const shouldReveal = !element.isConnected || (element === outcomes.firstElementChild && element.getBoundingClientRect().bottom <= innerHeight);
     if (!element.isConnected) outcomes.prepend(element);
     element.dataset.state = state;
     element.replaceChildren(createElement('strong', {}, `${labelByState[state]}. `), explanation,
       createElement('p', { className: 'hint' }, ...createTextNodes(revealText(text.slice(0, 80)))));
+    if (receipt?.state === 'pending' && !receipt.has_spread) element.append(createCancelButton(receipt.id));
     const isOnlyCopy = (state === 'busy' || state === 'refused') && !getDraft().value.includes(text);
     if (text && (state === 'failed' || state === 'unknown' || isOnlyCopy)) {
       element.append(createElement('button', { type: 'button', onclick: restoreText }, 'Edit again'));
@@ -72,7 +88,7 @@ function findObstacle() {
   const { name, isNew, isNameInUse, isClosed, isUndecided, channel } = getChannelChoice();
   const draft = getDraft();
   if (!draft.value.trim()) return 'The text is empty.';
-  if (encodeText(draft.value).length > MAX_PAYLOAD_SIZE) return 'The text is too long.';
+  if (encodeText(draft.value).length > getMaxSize()) return 'The text is too long.';
   if (INBOX_LINK.test(draft.value)) return 'The text has a link to this inbox, which can identify your computer. Keep only the ID after “#tip=”.';
   if (isNew && !name) return 'The new channel needs a name.';
   if (isNew && encodeText(name).length > MAX_CHANNEL_NAME_SIZE) return 'The new channel needs a shorter name.';
@@ -85,8 +101,8 @@ function findObstacle() {
 function renderDraft() {
   const draft = getDraft();
   const size = encodeText(draft.value).length;
-  const excess = size > MAX_PAYLOAD_SIZE ? `: ${formatCount(size - MAX_PAYLOAD_SIZE, 'byte')} too long` : '';
-  showText(byteCount, `${size.toLocaleString('en')} of ${formatCount(MAX_PAYLOAD_SIZE, 'byte')}${excess}`);
+  const excess = size > getMaxSize() ? `: ${formatCount(size - getMaxSize(), 'byte')} too long` : '';
+  showText(byteCount, `${size.toLocaleString('en')} of ${formatCount(getMaxSize(), 'byte')}${excess}`);
   byteCount.classList.toggle('is-error', Boolean(excess));
   const invisibleCount = countInvisibleCharacters(draft.value);
   showText(getElement('invisible-notice'), invisibleCount
@@ -97,6 +113,7 @@ function renderDraft() {
 
 const explanationByFinalState = {
   accepted: 'The network has the tip and delivers it to all members.',
+  cancelled: 'The tip has not left this desk, and is erased.',
   failed: 'Treecast could not confirm delivery. Some members may have the tip.',
   unknown: 'The tip may have been sent. Look for it under “All tips” before you send it again.',
 };
@@ -123,7 +140,9 @@ async function sendDraft() {
   const setState = addOutcome(text, destination);
   if (obstacle) return setState('refused', obstacle);
   setState('saving', 'Waiting for Treecast. Keep this page open.');
-  const submission = lockingSubmission = new Submission(text, choice);
+  const created = getElement('accepts-replies').checked ? showNewSecret(getElement('secrets'),
+    `It reads the replies to “${isolateText(text.slice(0, 40))}”, corrects and retracts that tip, and proves that you sent it.`) : undefined;
+  const submission = lockingSubmission = new Submission(text, choice, { secret: created?.secret });
   unconfirmedTexts.add(text);
   renderDraft();
   const unlockForm = () => {
@@ -143,9 +162,10 @@ async function sendDraft() {
       destination.tag = receipt.tag;
       if (choice.isNew) selectOpenedChannel(choice.name, receipt);
       removeFromDraft(text);
-      setState('pending', describePending(receipt));
+      setState('pending', describePending(receipt), receipt);
     }
   } catch (error) {
+    created?.eraseSecret();
     return setState(...describeRefusal(error));
   } finally {
     clearTimeout(unlockTimer);
@@ -153,7 +173,7 @@ async function sendDraft() {
     unlockForm();
     refreshChannels();
   }
-  const state = await submission.waitUntilFinal(receipt, (pending) => setState('pending', describePending(pending)));
+  const state = await submission.waitUntilFinal(receipt, (pending) => setState('pending', describePending(pending), pending));
   setState(state, explanationByFinalState[state]);
 }
 
@@ -174,7 +194,7 @@ export function startComposer() {
     if (!lockingSubmission && getDraft().value && !hasUnconfirmedText()) sendDraft();
   };
   addEventListener('beforeunload', (event) => {
-    if (getDraft().value || outcomes.querySelector('button, [data-state=closing]')) event.preventDefault();
+    if (getDraft().value || outcomes.querySelector('button:not(.cancel-tip), [data-state=closing]')) event.preventDefault();
   });
   startChannels(renderDraft, reportClosure);
 }

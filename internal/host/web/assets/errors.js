@@ -11,6 +11,8 @@ const textByErrorCode = {
   channel_exhausted: 'The channel is used up. Choose another, or no channel.',
   channel_exists: 'The channel’s name is in use. Choose another.',
   channel_changed: 'The channel has been closed. Choose another, or no channel.',
+  budget_exhausted: 'Another message about this tip could reveal your desk. You can still retract the tip.',
+  tip_retracted: 'The tip is retracted already.',
   payload_too_large: 'The text is too long.',
   submission_expired: 'Treecast did not answer in time.',
   storage_failed: 'Treecast cannot write to this computer’s disk, which may be full.',

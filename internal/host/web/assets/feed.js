@@ -164,7 +164,7 @@ function handleListClick(event) {
     case 'thread':
       return showView({ tag: row.entry.tag, origin: row.entry }, row);
     case 'link':
-      return showView({ id: row.entry.id }, row);
+      return showView({ id: findLinkedID(target.hash) }, row);
     case 'mute':
       target.focus({ preventScroll: true }); // Safari does not focus a clicked button.
       return setMuted(row.entry.tag, target.textContent === 'Mute');

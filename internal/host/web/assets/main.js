@@ -1,6 +1,8 @@
+import { refreshAmendments } from './amendment.js';
 import { fetchJSON, logIn, sleep } from './api.js';
 import { refreshChannels } from './channels.js';
 import { startComposer } from './composer.js';
+import { startConversations } from './conversation.js';
 import { getElement, showPane, showText } from './dom.js';
 import { describeError } from './errors.js';
 import { applyCatchUp, applyMuteChange, leaveView, moveFocus, startFeed } from './feed.js';
@@ -60,6 +62,8 @@ function startInbox() {
   startWatches();
   watchGaps();
   startComposer();
+  startConversations();
+  refreshAmendments();
   document.onkeydown = handleKey;
 }
 

@@ -25,18 +25,19 @@ async function fetchStamp() {
 }
 
 export class Submission {
-  constructor(text, { name, isNew, channel }) {
+  constructor(text, { name, isNew, channel }, { query, secret } = {}) {
     this.body = encodeText(text);
-    this.query = { channel: name, new_channel: isNew, expected_tag: channel?.tag, timeout: '0s' };
-    this.headers = { 'Idempotency-Key': crypto.randomUUID() };
+    this.query = { channel: name, new_channel: isNew, expected_tag: channel?.tag, timeout: '0s', ...query };
+    this.headers = { 'Idempotency-Key': crypto.randomUUID(), ...(secret && { 'Treecast-Secret': secret }) };
   }
 
-  // Returns a receipt, or only the state failed or unknown.
+  // Returns a receipt, or only the state failed, cancelled or unknown.
   async sendRequest(isLookup) {
     try {
       return await fetchJSON('POST', '/v1/broadcasts', { body: this.body, headers: this.headers, query: { ...this.query, lookup: isLookup } });
     } catch (error) {
       if (error.code === 'broadcast_failed') return { state: 'failed' };
+      if (error.code === 'broadcast_cancelled') return { state: 'cancelled' };
       if (error.code === 'outcome_unknown') return { state: 'unknown' };
       throw error;
     }
@@ -64,7 +65,7 @@ export class Submission {
     }
   }
 
-  // Returns the state accepted, failed or unknown. After a restart, only the key finds a reported acceptance.
+  // Returns the state accepted, failed, cancelled or unknown. After a restart, only the key finds a reported acceptance.
   async waitUntilFinal(receipt, reportPending) {
     let hasSpread = receipt.has_spread;
     while (receipt.state === 'pending') {

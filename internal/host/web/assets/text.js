@@ -64,3 +64,6 @@ export function decodePayload(payload) {
   if (text !== decoded.replaceAll('\r\n', '\n')) notes.push('Hidden characters are shown in [brackets].');
   return { text, note: notes.join(' ') };
 }
+
+// The address of this page has the user's home directory or the node's port.
+export const INBOX_LINK = /\S#tip=[0-9a-f]{64}/;

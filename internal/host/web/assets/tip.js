@@ -1,5 +1,7 @@
 // Builds the list item of one log entry.
 
+import { renderAmendment } from './amendment.js';
+import { openQuestion } from './conversation.js';
 import { createElement, formatCount, getElement, showText } from './dom.js';
 import { createTextNodes, decodePayload } from './text.js';
 
@@ -55,5 +57,12 @@ export function createEntryElement(entry, { isThread }) {
   select('[data-action=thread]').hidden = Boolean(isThread);
   select('[data-action=link]').href = `#tip=${entry.id}`;
   element.dataset.tag = entry.tag;
+  if (entry.accepts_replies) {
+    select('.tip-actions').prepend(createElement('button', { className: 'reply', onclick: () => openQuestion(entry.id) }, 'Reply…'));
+  }
+  if (entry.author_key) {
+    element.dataset.id = entry.id;
+    renderAmendment(element, entry);
+  }
   return element;
 }

@@ -213,6 +213,11 @@ class ThreadView extends View {
   title = 'Thread';
   note = `Channel ${formatTag(this.filter.tag)}. All parts come from one sender, and are in the order of sending.`;
 
+  // An amendment is no part of the channel. Its tip shows it.
+  isShown(entry) {
+    return !entry.kind || entry.tag === this.filter.tag;
+  }
+
   // Returns the cursors from which to load and to follow. Reading forward is slower, so only a long thread does that.
   async findStartCursors() {
     const [{ origin }, endCursor] = [this.filter, (await fetchStatusWithLog(this.controller.signal)).end_cursor];
@@ -221,7 +226,7 @@ class ThreadView extends View {
       const { messages: [entry], next_cursor: nextCursor } = await this.searchEntries({ until, limit: 1 });
       if (entry?.id && entry.sequence - origin.sequence >= PAGE_SIZE / 2) return [origin.cursor, origin.cursor];
       newestCursor ??= entry?.cursor;
-      until = !entry?.id && nextCursor;
+      until = (!entry?.id || entry.kind) && nextCursor;
     }
     return [newestCursor ?? endCursor, endCursor];
   }

@@ -1,0 +1,71 @@
+package outbox_test
+
+import (
+	"errors"
+	"testing"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/core/relay"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
+)
+
+func TestCancelledBroadcastNeverLeaves(t *testing.T) {
+	f := newFixture(t)
+	first, second, other := f.submit("a"), f.submit("a"), f.submit("")
+	if err := f.CancelBroadcast(first.ID()); !errors.Is(err, outbox.ErrNotCancellable) {
+		t.Fatalf("cancelling a predecessor gave %v", err)
+	}
+	if err := errors.Join(f.CancelBroadcast(second.ID()), f.CancelBroadcast(first.ID()), f.CancelBroadcast(first.ID())); err != nil {
+		t.Fatal(err)
+	}
+	f.assertState(first, outbox.StatePending)
+	f.store()
+	if record := f.stored.Records[0]; record.Message != nil || record.Renewal != (outbox.Renewal{}) {
+		t.Errorf("the cancelled record is %+v; expected no message or key", record)
+	}
+	if _, err := f.Submit(f.getTime().Network, outbox.Submission{Channel: "a", Payload: []byte("x")}); !errors.Is(err, outbox.ErrChannelExhausted) {
+		t.Errorf("continuing the channel gave %v", err)
+	}
+	f.runUntil(3)
+	if err := f.CancelBroadcast(other.ID()); !errors.Is(err, outbox.ErrNotCancellable) {
+		t.Errorf("cancelling a sent broadcast gave %v", err)
+	}
+	f.restart()
+	f.runUntil(100)
+	f.assertState(first, outbox.StateCancelled)
+	f.assertAttempts(first)
+	f.assertAttempts(second)
+}
+
+func TestOnlyACleanStopKeepsABroadcastCancellable(t *testing.T) {
+	for _, isClean := range []bool{false, true} {
+		f := newFixture(t)
+		pending := f.submit("")
+		f.stored.IsFromCleanStop = isClean
+		f.restart()
+		if err := f.CancelBroadcast(pending.ID()); (err == nil) != isClean {
+			t.Errorf("with IsFromCleanStop %t, cancelling gave %v", isClean, err)
+		}
+	}
+}
+
+func TestLinkedBroadcastTravelsInAWindowAfterARestart(t *testing.T) {
+	for _, isLinked := range []bool{false, true} {
+		f := newFixture(t)
+		f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, nil).Roster
+		f.stage(outbox.Submission{Payload: []byte("x"), IsLinked: isLinked})
+		f.store()
+		f.restart()
+		var content relay.Content
+		for ; f.round < 200 && content.Message == nil; f.round++ {
+			f.Tick(f.getTime())
+			offer := f.buildOffer()
+			offer.MergedReleaseAt = offer.ReleaseAt
+			content = f.TakeAttempt(offer)
+		}
+		if content.Message == nil || content.IsMerged != isLinked {
+			t.Errorf("with IsLinked %t, the attempt is %+v", isLinked, content)
+		}
+	}
+}

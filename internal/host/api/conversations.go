@@ -1,0 +1,118 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"treecast/client"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+	"treecast/internal/host/conversation"
+)
+
+// defaultRetractionText keeps every payload non-empty, and explains a retraction to a client that ignores its kind.
+const defaultRetractionText = "The sender has retracted a tip."
+
+// parameterNamesByKind lists the parameters of a submission, besides kind, lookup and timeout.
+var parameterNamesByKind = map[client.Kind][]string{
+	client.KindTip:        {"channel", "new_channel", "expected_tag", "unlimited", "public", "last"},
+	client.KindQuestion:   {"to", "signed"},
+	client.KindAnswer:     {"to", "linked_count"},
+	client.KindCorrection: {"linked_count"},
+	client.KindRetraction: {"linked_count"},
+}
+
+func parseKind(query url.Values) (client.Kind, error) {
+	kind := client.KindTip
+	if query.Has("kind") {
+		kind = client.Kind(query.Get("kind"))
+	}
+	names, isKnown := parameterNamesByKind[kind]
+	if !isKnown {
+		return kind, newError(client.CodeInvalidRequest, "kind is %.100q; expected tip, question, answer, correction or retraction", kind)
+	}
+	for name := range query {
+		if name != "kind" && name != "lookup" && name != "timeout" && !slices.Contains(names, name) {
+			return kind, newError(client.CodeInvalidRequest, "the parameter %s does not apply to the kind %s", name, kind)
+		}
+	}
+	return kind, nil
+}
+
+func parseSecret(header http.Header) (*conversation.Secret, error) {
+	values := header.Values(client.SecretHeader)
+	if len(values) != 1 {
+		return nil, newError(client.CodeInvalidRequest, "the request has %d %s headers; expected 1", len(values), client.SecretHeader)
+	}
+	secret, err := conversation.ParseSecret(client.Secret(values[0]))
+	if err != nil {
+		return nil, newError(client.CodeInvalidRequest, "%v", err)
+	}
+	return &secret, nil
+}
+
+func parseConversationRequest(header http.Header, query url.Values) (parsed conversation.Request, err error) {
+	if parsed.Kind, err = parseKind(query); err != nil {
+		return parsed, err
+	}
+	if len(header.Values(client.SecretHeader)) > 0 || parsed.Kind != client.KindTip && parsed.Kind != client.KindQuestion {
+		if parsed.Secret, err = parseSecret(header); err != nil {
+			return parsed, err
+		}
+	}
+	if parsed.Kind.IsReply() {
+		if parsed.To, err = message.ParseID(query.Get("to")); err != nil {
+			return parsed, newError(client.CodeInvalidRequest, "to: %v", err)
+		}
+	}
+	linkedCount, err := strconv.ParseUint(cmp.Or(query.Get("linked_count"), "0"), 10, 30)
+	if err != nil {
+		return parsed, newError(client.CodeInvalidRequest, "linked_count is %.100q; expected that of the latest receipt", query.Get("linked_count"))
+	}
+	parsed.LinkedCount = int(linkedCount)
+	parsed.IsSigned, err = parseFlag(query, "signed")
+	return parsed, err
+}
+
+// prepareConversation extends submission by what the request needs of package conversation. The draft of an ordinary tip is nil.
+func (handler *handler) prepareConversation(request *http.Request, query url.Values, submission *outbox.Submission) (draft *conversation.Draft, err error) {
+	parsed, err := parseConversationRequest(request.Header, query)
+	if err != nil {
+		return nil, err
+	}
+	log := handler.backend.GetConversationLog()
+	if log != nil && submission.Channel != "" && !submission.IsPublic {
+		log.ChargeChannel(request.Context(), submission)
+	}
+	if parsed.Text = submission.Payload; parsed.Kind != client.KindTip || parsed.Secret != nil {
+		draft, err = log.NewDraft(request.Context(), parsed, submission)
+	}
+	return draft, err
+}
+
+func (handler *handler) serveReplies(writer http.ResponseWriter, request *http.Request, query url.Values) error {
+	secret, err := parseSecret(request.Header)
+	if err != nil {
+		return err
+	}
+	list, err := handler.backend.GetConversationLog().ListReplies(request.Context(), *secret, query.Get("after"))
+	if err == nil {
+		writeJSON(writer, http.StatusOK, list)
+	}
+	return err
+}
+
+func (handler *handler) serveCancellation(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	id, err := parsePathID(request, receiptPathPrefix)
+	if err != nil {
+		return err
+	}
+	receipt, err := handler.backend.CancelBroadcast(request.Context(), id)
+	if err == nil {
+		writeJSON(writer, http.StatusOK, convertReceipt(receipt))
+	}
+	return err
+}

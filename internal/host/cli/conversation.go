@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"treecast/client"
+)
+
+// TipSecretFlag is part of each command of a tip's author.
+type TipSecretFlag struct {
+	SecretFile string `required:"" placeholder:"FILE" help:"The file that \"send --secret-file\" has written."`
+}
+
+func (flag TipSecretFlag) broadcastAsAuthor(flags *BroadcastFlags, text *string, submission client.Submission) (err error) {
+	file, err := readSecretFile(flag.SecretFile)
+	if err != nil {
+		return err
+	}
+	if text != nil || submission.Kind != client.KindRetraction {
+		if submission.Payload, err = readPayload(text); err != nil {
+			return err
+		}
+	}
+	submission.LinkedCount = file.linkedCount
+	return flags.broadcastSubmission(submission, text, file)
+}
+
+type replyCommand struct {
+	BroadcastFlags
+	SecretFile *string `placeholder:"FILE" help:"Accept a private answer, which \"replies\" reads with FILE. The file is created if it is missing."`
+	Signed     bool    `help:"Show the sender this desk's name, as the operator has certified it."`
+	ID         string  `arg:"" help:"The ID of a tip that accepts replies."`
+	Text       *string `arg:"" optional:"" help:"The question, 1 to 3,072 bytes. Default: standard input."`
+}
+
+func (command *replyCommand) Run() error {
+	payload, err := readPayload(command.Text)
+	var file secretFile
+	if err == nil && command.SecretFile != nil {
+		file, err = createSecretFile(*command.SecretFile, true)
+	}
+	if err != nil {
+		return err
+	}
+	return command.broadcastSubmission(client.Submission{Kind: client.KindQuestion, To: command.ID, IsSigned: command.Signed, Payload: payload}, command.Text, file)
+}
+
+type answerCommand struct {
+	BroadcastFlags
+	TipSecretFlag
+	ID   string  `arg:"" help:"The ID of a question that \"replies\" has printed."`
+	Text *string `arg:"" optional:"" help:"The answer, 1 to 3,072 bytes. Default: standard input."`
+}
+
+func (command *answerCommand) Run() error {
+	return command.broadcastAsAuthor(&command.BroadcastFlags, command.Text, client.Submission{Kind: client.KindAnswer, To: command.ID})
+}
+
+type correctCommand struct {
+	BroadcastFlags
+	TipSecretFlag
+	Text *string `arg:"" optional:"" help:"The correction, 1 to 3,840 bytes. Default: standard input."`
+}
+
+func (command *correctCommand) Run() error {
+	return command.broadcastAsAuthor(&command.BroadcastFlags, command.Text, client.Submission{Kind: client.KindCorrection})
+}
+
+type retractCommand struct {
+	BroadcastFlags
+	TipSecretFlag
+	Text *string `arg:"" optional:"" help:"The reason, up to 3,840 bytes, or - for standard input."`
+}
+
+// Run cancels a tip that has not left and has no other amendment, because a retraction would still publish it.
+func (command *retractCommand) Run() error {
+	if file, _ := readSecretFile(command.SecretFile); file.tipID != "" && file.linkedCount == 1 { // broadcastAsAuthor reports the error.
+		if receipt, err := command.cancelBroadcast(file.tipID); err == nil {
+			command.printReceipt(client.Submission{}, receipt)
+			return nil
+		}
+	}
+	return command.broadcastAsAuthor(&command.BroadcastFlags, command.Text, client.Submission{Kind: client.KindRetraction})
+}
+
+type cancelCommand struct {
+	ConfigFlag
+	ID string `arg:"" help:"The ID of a pending broadcast of this node."`
+}
+
+func (command *cancelCommand) Run() error {
+	receipt, err := command.cancelBroadcast(command.ID)
+	if err == nil {
+		fmt.Println(receipt.State, receipt.ID)
+	}
+	return err
+}
+
+func (flag *ConfigFlag) cancelBroadcast(id string) (client.Receipt, error) {
+	nodeClient, err := flag.newClient()
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), minStoreTimeout)
+	defer cancel()
+	return nodeClient.CancelBroadcast(ctx, id)
+}
+
+type repliesCommand struct {
+	ConfigFlag
+	SecretFile string `required:"" placeholder:"FILE" help:"The file that \"send\" or \"reply\" has written."`
+	After      string `placeholder:"CURSOR" help:"Start after this cursor. Default: the start of the log."`
+	EntryFormatFlag
+}
+
+func (command *repliesCommand) Run() error {
+	file, fileErr := readSecretFile(command.SecretFile)
+	nodeClient, err := command.newClient()
+	if err := cmp.Or(fileErr, err); err != nil {
+		return err
+	}
+	replies, _, err := nodeClient.ListReplies(context.Background(), file.secret, command.After)
+	for _, reply := range replies {
+		line := []byte(describeReply(reply))
+		if command.JSON {
+			line, _ = json.Marshal(reply) // Its time was decoded from JSON, and no other field can fail.
+		}
+		if _, err := fmt.Printf("%s\n", line); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// describeReply puts the untrusted payload last.
+func describeReply(reply client.Reply) string {
+	origin := "unsigned question"
+	if reply.Kind == client.KindAnswer {
+		origin = "answer from the sender of " + reply.TipID
+	} else if reply.DeskName != "" {
+		origin = fmt.Sprintf("question from %q", reply.DeskName)
+	}
+	if reply.AcceptsAnswers {
+		origin += ", accepts answers"
+	}
+	return fmt.Sprintf("%s  %s:  %s", reply.ID, origin, escapePayload(reply.Payload))
+}
+
+// describeAnnotation returns what follows the sequence after one space. A payload follows two, and so cannot imitate it.
+func describeAnnotation(entry client.Entry) (text string) {
+	if entry.Kind != "" {
+		text = fmt.Sprintf(" [%s of %s]", entry.Kind, cmp.Or(entry.TipID, "a tip that is not stored"))
+	} else if entry.AcceptsReplies {
+		text = fmt.Sprintf(" [accepts replies to %s]", entry.ID)
+	}
+	if entry.Amendment != nil {
+		text = fmt.Sprintf(" [%s by %s]", entry.Status, entry.Amendment.ID) + text
+	}
+	return text
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+
+	"treecast/client"
+	"treecast/internal/host/store"
+)
+
+const maxSecretFileSize = 1 << 20
+
+var secretFileItem = regexp.MustCompile(`(` + client.SecretPrefix + `[0-9a-fA-F]{64})\b|tip_id ([0-9a-f]{64})|linked_count ([0-9]{1,9})`)
+
+// secretFile has a secret, and lines that later commands append. No write can therefore lose the secret.
+type secretFile struct {
+	path        string
+	secret      client.Secret
+	tipID       string
+	linkedCount int
+	// isNew: this process has created the file.
+	isNew bool
+}
+
+func parseSecretFile(content []byte) (file secretFile, err error) {
+	for _, item := range secretFileItem.FindAllStringSubmatch(string(content), -1) {
+		switch count, _ := strconv.Atoi(item[3]); {
+		case item[1] != "" && file.secret != "":
+			return file, errors.New("it has several secrets; expected one")
+		case item[1] != "":
+			file.secret = client.Secret(item[1])
+		case item[2] != "":
+			file.tipID = item[2]
+		default:
+			file.linkedCount = max(file.linkedCount, count)
+		}
+	}
+	if file.secret == "" {
+		err = fmt.Errorf("it has no secret; expected %q and 64 hexadecimal digits", client.SecretPrefix)
+	}
+	return file, err
+}
+
+func readSecretFile(path string) (file secretFile, err error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return file, err
+	}
+	defer func() { _ = input.Close() }()
+	content, err := io.ReadAll(io.LimitReader(input, maxSecretFileSize))
+	if err != nil {
+		return file, err
+	}
+	if file, err = parseSecretFile(content); err != nil {
+		return file, fmt.Errorf("read %s: %w", path, err)
+	}
+	file.path = path
+	return file, nil
+}
+
+// createSecretFile durably writes a new secret. If path exists, it reads that file if mayExist, and otherwise fails.
+func createSecretFile(path string, mayExist bool) (secretFile, error) {
+	file := secretFile{path: path, secret: client.NewSecret(), isNew: true}
+	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if info, statErr := os.Stat(path); errors.Is(err, os.ErrExist) && statErr == nil && info.Mode().IsRegular() && info.Size() == 0 { // as from mktemp
+		if err = os.Chmod(path, 0o600); err == nil {
+			output, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		}
+	}
+	switch {
+	case errors.Is(err, os.ErrExist) && mayExist:
+		return readSecretFile(path)
+	case errors.Is(err, os.ErrExist):
+		return file, fmt.Errorf("%s exists; each tip needs a new --secret-file", path)
+	case err != nil:
+		return file, err
+	}
+	if err := errors.Join(writeLines(output, string(file.secret)+"\n"), store.SyncDirectory(filepath.Dir(path))); err != nil {
+		return file, errors.Join(err, os.Remove(path))
+	}
+	return file, nil
+}
+
+func writeLines(output *os.File, lines string) error {
+	_, err := output.WriteString(lines)
+	return errors.Join(err, output.Sync(), output.Close())
+}
+
+// recordOutcome removes a new file after a refusal, and otherwise appends what receipt says of the leak budget.
+func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, submissionErr error) {
+	if submissionErr != nil && file.isNew && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
+		_ = os.Remove(file.path) // The next command reports a file that remains.
+	}
+	if receipt.LinkedCount <= file.linkedCount {
+		return
+	}
+	lines := fmt.Sprintf("\nlinked_count %d\n", receipt.LinkedCount)
+	if kind == "" {
+		lines += "tip_id " + receipt.ID + "\n"
+	}
+	output, err := os.OpenFile(file.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err == nil {
+		err = writeLines(output, lines)
+	}
+	if err != nil {
+		printRisk(fmt.Sprintf("this broadcast counts against the tip's leak budget only while desks store it: %v", err))
+	}
+}

@@ -1,0 +1,121 @@
+package conversation
+
+import (
+	"context"
+	"crypto/subtle"
+	"fmt"
+	"strconv"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+	"treecast/internal/host/store"
+)
+
+// A tip, its channel and their answers and amendments share one leak budget. The nth answer or amendment
+// carries the nth marker of a budgetKey. Whoever has that key can count them in any desk's log, and nobody else can.
+
+// maxMarkerNumber bounds the lookups of one count, and so a budget, whatever max_channel_length is.
+const maxMarkerNumber = 256
+
+type (
+	budgetKey [keySize]byte
+	marker    [16]byte
+)
+
+func (key budgetKey) deriveMarker(number int) marker {
+	return marker(deriveBytes(key, "marker "+strconv.Itoa(number), len(marker{})))
+}
+
+// deriveBudgetKey takes a channel's key, or the author's secret at a desk that lacks the tip.
+// In that case a marker's number includes the channel's broadcasts.
+func deriveBudgetKey(key [keySize]byte) budgetKey {
+	return budgetKey(deriveBytes(key, "budget", keySize))
+}
+
+type channelKind uint8
+
+const (
+	channelNone channelKind = iota
+	channelAnonymous
+	channelUnlimited
+)
+
+// account is what a tip tells its author about its channel.
+type account struct {
+	channelKind channelKind
+	key         budgetKey
+}
+
+const accountSize = 1 + keySize
+
+func newAccount(channel outbox.Channel) account {
+	created := account{channelNone, deriveBudgetKey(channel.Key)}
+	if channel.IsUnlimited {
+		created.channelKind = channelUnlimited
+	} else if channel.Name != "" {
+		created.channelKind = channelAnonymous
+	}
+	return created
+}
+
+// applyMask encrypts or decrypts an encoded account with a key stream that is unique to one message.
+func (secret Secret) applyMask(input, messageKey []byte, sequence uint32) (output [accountSize]byte) {
+	subtle.XORBytes(output[:], input, deriveBytes(secret, fmt.Sprintf("mask %x %d", messageKey, sequence), accountSize))
+	return output
+}
+
+// budget is what the log shows of one secret's tip. It has only fallbackKey if the desk lacks that tip.
+type budget struct {
+	account
+	channelLength int
+	fallbackKey   budgetKey
+}
+
+func (log *Log) readBudget(ctx context.Context, secret Secret) (budget, error) {
+	found := budget{fallbackKey: deriveBudgetKey(secret)}
+	tip, err := log.findTip(secret.deriveAuthor())
+	if tip == nil {
+		return found, err
+	}
+	encoded := secret.applyMask(tip.tip.MaskedAccount[:], tip.Message.PublicKey(), tip.Message.Sequence())
+	found.account, found.channelLength = account{channelKind(encoded[0]), budgetKey(encoded[1:])}, int(tip.Message.Sequence())
+	if found.channelKind == channelAnonymous {
+		hasTag := func(tag message.Tag, _ []byte) bool { return tag == tip.Message.Tag() }
+		_, err = log.ScanMessages(ctx, tip.position, hasTag, func(_ inbox.Position, entry store.Entry) {
+			found.channelLength = max(found.channelLength, int(entry.Message.Sequence()))
+		})
+	}
+	return found, err
+}
+
+// countMarkers returns the highest number up to limit whose marker is logged or reserved.
+func (index *index) countMarkers(key budgetKey, limit int) int {
+	for number := min(limit, maxMarkerNumber); number > 0 && len(index.markers) > 0; number-- {
+		if _, exists := index.markers[key.deriveMarker(number)]; exists {
+			return number
+		}
+	}
+	return 0
+}
+
+// countLinked returns the number of broadcasts that are known to have spent b.
+func (index *index) countLinked(b budget, limit int) int {
+	count := index.countMarkers(b.fallbackKey, limit)
+	if b.channelLength > 0 {
+		count = max(count, b.channelLength+index.countMarkers(b.key, limit))
+	}
+	return count
+}
+
+// ChargeChannel makes submission charge its channel for the answers and amendments of that channel's tips.
+func (log *Log) ChargeChannel(ctx context.Context, submission *outbox.Submission) {
+	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	_ = log.updateIndex(ctx) // An unreadable log must not stop a channel.
+	submission.CountLinked = func(key message.ChannelKey, limit int) int {
+		log.mutex.Lock()
+		defer log.mutex.Unlock()
+		return log.index.countMarkers(deriveBudgetKey(key), limit)
+	}
+}

@@ -1,0 +1,189 @@
+package conversation
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"treecast/client"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+	"treecast/internal/host/store"
+)
+
+func newError(code client.ErrorCode, format string, arguments ...any) error {
+	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Request is a submission that needs a frame. Its fields are those of client.Submission.
+type Request struct {
+	Kind client.Kind
+	Text []byte
+	// Secret may be nil in a question.
+	Secret      *Secret
+	To          message.ID
+	IsSigned    bool
+	LinkedCount int
+}
+
+// Draft is a Request with all that its frame needs from the disk.
+type Draft struct {
+	Request
+	log    *Log
+	limit  int
+	budget budget
+	// plaintext and recipientKey are set for a question or an answer.
+	plaintext    *plaintext
+	recipientKey [keySize]byte
+	// latest is the rank of the author's latest stored amendment.
+	latest rank
+	// release, if not nil, undoes the draft's reservation in the index.
+	release func()
+}
+
+// NewDraft makes submission send request. If the log refuses the request, submission.EncodePayload returns that error, so that
+// a repeat of a stored request still finds its receipt.
+func (log *Log) NewDraft(ctx context.Context, request Request, submission *outbox.Submission) (*Draft, error) {
+	draft := &Draft{Request: request, log: log, limit: int(min(log.desk.GetRoster().GetChannelLimit(), maxMarkerNumber))}
+	maxSize := client.MaxFramedSize
+	if request.Kind.IsReply() {
+		maxSize, draft.plaintext = client.MaxReplySize, &plaintext{}
+		draft.plaintext.TextSize = uint16(copy(draft.plaintext.Text[:], request.Text))
+	}
+	if len(request.Text) > maxSize {
+		return nil, newError(client.CodePayloadTooLarge, "the payload has %d bytes; the limit is %d for this %s", len(request.Text), maxSize, request.Kind)
+	}
+	err := draft.readInputs(ctx)
+	submission.Payload, submission.IsLinked = draft.buildIdentity(), true
+	submission.EncodePayload = func(channel outbox.Channel) ([]byte, error) {
+		if err != nil {
+			return nil, err
+		}
+		return draft.encodePayload(channel)
+	}
+	return draft, nil
+}
+
+// buildIdentity returns what all repeats of the request have in common.
+func (draft *Draft) buildIdentity() []byte {
+	if draft.Kind == client.KindTip {
+		author := draft.Secret.deriveAuthor()
+		return slices.Concat(draft.Text, author[:])
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v %s %t %q", draft.Kind, draft.Secret, draft.To, draft.IsSigned, draft.Text))
+	return digest[:]
+}
+
+func (draft *Draft) readInputs(ctx context.Context) (err error) {
+	if draft.Kind == client.KindQuestion {
+		return draft.addressQuestion(ctx)
+	}
+	if draft.Kind == client.KindRetraction {
+		historyCtx, cancel := context.WithTimeout(ctx, historyTimeout)
+		defer cancel()
+		_ = draft.readHistory(historyCtx) // A retraction is valid without its history.
+		return nil
+	}
+	if err = draft.readHistory(ctx); err == nil && draft.Kind == client.KindAnswer {
+		return draft.addressAnswer()
+	}
+	return err
+}
+
+func (draft *Draft) readHistory(ctx context.Context) (err error) {
+	if err := draft.log.updateIndex(ctx); err != nil {
+		return err
+	}
+	if draft.budget, err = draft.log.readBudget(ctx, *draft.Secret); err != nil {
+		return err
+	}
+	latest, err := draft.log.findAmendment(draft.Secret.deriveAuthor())
+	if latest != nil {
+		draft.latest = latest.getRank()
+	}
+	return err
+}
+
+func (draft *Draft) addressQuestion(ctx context.Context) error {
+	log, p := draft.log, draft.plaintext
+	tip, exists, err := log.Store.FindEntry(draft.To)
+	if !exists && err == nil {
+		var pins []store.Entry
+		pins, err = log.Store.ListPins()
+		if index := store.FindMessageIndex(pins, draft.To); index >= 0 {
+			tip, exists = pins[index], true
+		}
+	}
+	f := log.getFrame(tip.Message)
+	switch {
+	case err != nil:
+		return err
+	case !exists:
+		return newError(client.CodeNotFound, "this node stores no tip with this ID; it has not arrived, or retention has removed it")
+	case f != nil && f.kind == frameSealed:
+		return newError(client.CodeInvalidRequest, "the ID is that of a reply; expected a tip's ID, or an answer instead of a question")
+	case f == nil || f.kind != frameTip:
+		return newError(client.CodeInvalidRequest, "the message with this ID does not accept replies")
+	}
+	if draft.recipientKey, p.TipID = f.tip.ReplyKey, draft.To; draft.Secret != nil {
+		p.TipMAC, p.AnswerKey = draft.Secret.computeTipMAC(draft.To), [keySize]byte(draft.Secret.deriveDecryptionKey(client.KindAnswer).PublicKey().Bytes())
+	}
+	if draft.IsSigned {
+		p.Certificate, err = log.desk.loadCertificate(ctx)
+	}
+	return err
+}
+
+func (draft *Draft) addressAnswer() error {
+	entry, exists, err := draft.log.Store.FindEntry(draft.To)
+	var question *plaintext
+	if exists {
+		question = openPlaintext(entry.Message, draft.Secret.deriveDecryptionKey(client.KindQuestion))
+	}
+	switch {
+	case err != nil:
+		return err
+	case question == nil:
+		return newError(client.CodeNotFound, "this node stores no question with this ID for this secret")
+	case question.AnswerKey == [keySize]byte{}:
+		return newError(client.CodeInvalidRequest, "the question has no key for an answer")
+	}
+	p := draft.plaintext
+	draft.recipientKey, p.TipID, p.TipMAC, p.QuestionID = question.AnswerKey, question.TipID, question.TipMAC, draft.To
+	return nil
+}
+
+// encodePayload runs in the core, and so does no I/O.
+func (draft *Draft) encodePayload(channel outbox.Channel) (payload []byte, err error) {
+	f, messageKey := frame{content: draft.Text}, deriveMessageKey(channel)
+	author := drawSecret()
+	if draft.Kind.IsReply() {
+		if draft.IsSigned {
+			copy(draft.plaintext.DeskSignature[:], ed25519.Sign(draft.log.desk.Identity, draft.plaintext.buildDeskInput(messageKey)))
+		}
+		if f.content, err = sealPlaintext(draft.plaintext, draft.recipientKey, messageKey); err != nil {
+			return nil, newError(client.CodeInvalidRequest, "the recipient's key is invalid: %v", err)
+		}
+	} else {
+		author = *draft.Secret
+	}
+	switch f.kind = frameKinds[draft.Kind]; draft.Kind {
+	case client.KindQuestion:
+		f.linked.Marker = deriveBudgetKey(author).deriveMarker(0)
+	case client.KindTip:
+		created := newAccount(channel)
+		f.tip.ReplyKey = [keySize]byte(author.deriveDecryptionKey(client.KindQuestion).PublicKey().Bytes())
+		f.tip.MaskedAccount = author.applyMask(append([]byte{byte(created.channelKind)}, created.key[:]...), messageKey, channel.Last.Sequence+1)
+		err = draft.reserveAuthor()
+	default:
+		f.linked, err = draft.chargeBudget()
+	}
+	return f.encodePayload(author, channel), err
+}
+
+var frameKinds = map[client.Kind]frameKind{
+	client.KindTip: frameTip, client.KindCorrection: frameCorrection, client.KindRetraction: frameRetraction,
+	client.KindQuestion: frameSealed, client.KindAnswer: frameSealed,
+}

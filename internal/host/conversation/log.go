@@ -1,0 +1,209 @@
+package conversation
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"runtime"
+	"sync"
+
+	"treecast/client"
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/recent"
+	"treecast/internal/format/message"
+	"treecast/internal/host/store"
+)
+
+// frameCacheCapacity lets the index and all streams verify a new frame once.
+const frameCacheCapacity = 256
+
+// Log is a store as its readers see it: without questions and answers, and with a store.Annotation on every other frame.
+type Log struct {
+	*store.Store
+	desk Desk
+
+	// The lock order is retainMutex, scanLock, copiesMutex, mutex. Only mutex is never held during I/O, so the core can take it.
+	retainMutex, copiesMutex, mutex sync.Mutex
+	scanLock                        chan struct{}
+	// copies is nil until its files have been read.
+	copies *copies
+	index  index
+	frames recent.Map[message.ID, *frame]
+}
+
+// NewLog returns the view of stored for the clients of desk. The caller must run Follow.
+func NewLog(stored *store.Store, desk Desk) *Log {
+	return &Log{Store: stored, desk: desk, scanLock: make(chan struct{}, 1), frames: recent.Map[message.ID, *frame]{Capacity: frameCacheCapacity}, index: index{
+		tips: map[authorKey]inbox.Position{}, amendments: map[authorKey]rank{}, earlyAuthors: map[authorKey]struct{}{},
+		markers: map[marker]inbox.Position{}, pending: map[authorKey]rank{},
+	}}
+}
+
+// getFrame is parseFrame with a cache. carrier may be nil.
+func (log *Log) getFrame(carrier *message.Message) *frame {
+	if carrier == nil || !hasFrameMagic(carrier.Payload()) {
+		return nil
+	}
+	log.mutex.Lock()
+	f, isCached := log.frames.Get(carrier.ID())
+	log.mutex.Unlock()
+	if !isCached {
+		runtime.Gosched() // A node has one processor, and its relay must not wait for a run of signature checks.
+		f = parseFrame(carrier)
+		log.mutex.Lock()
+		defer log.mutex.Unlock()
+		log.frames.Set(carrier.ID(), f)
+	}
+	return f
+}
+
+type framedEntry struct {
+	store.Entry
+	*frame
+	// position is 0 for a copy outside the log.
+	position inbox.Position
+}
+
+func (entry *framedEntry) getRank() rank {
+	return rank{entry.kind, entry.linked.Revision, entry.position}
+}
+
+// readFrame returns nil if the entry at position is removed or damaged.
+func (log *Log) readFrame(position inbox.Position) (*framedEntry, error) {
+	entry, err := log.ReadEntryAt(position)
+	if f := log.getFrame(entry.Message); f != nil {
+		return &framedEntry{entry, f, position}, nil
+	}
+	return nil, err
+}
+
+// findTip returns nil unless the tip of author is indexed or pinned.
+func (log *Log) findTip(author authorKey) (*framedEntry, error) {
+	log.mutex.Lock()
+	position, isIndexed := log.index.tips[author]
+	log.mutex.Unlock()
+	if isIndexed {
+		if tip, err := log.readFrame(position); tip != nil || err != nil {
+			return tip, err
+		}
+	}
+	return log.getCopies().tips[author], nil
+}
+
+// findAmendment returns the amendment of author with the highest rank, or nil.
+func (log *Log) findAmendment(author authorKey) (*framedEntry, error) {
+	log.mutex.Lock()
+	indexed, isIndexed := log.index.amendments[author]
+	log.mutex.Unlock()
+	retained := log.getCopies().amendments[author]
+	if !isIndexed || retained != nil && retained.getRank().isAbove(indexed) {
+		return retained, nil
+	}
+	logged, err := log.readFrame(indexed.position)
+	return cmp.Or(logged, retained), err
+}
+
+// annotateEntry sets entry.Annotation if the entry is a frame.
+func (log *Log) annotateEntry(ctx context.Context, entry *store.Entry) (isVisible bool, err error) {
+	f := log.getFrame(entry.Message)
+	if f == nil || f.kind == frameSealed {
+		return f == nil, nil
+	}
+	if err := log.updateIndex(ctx); err != nil {
+		return false, err
+	}
+	annotation := &store.Annotation{Text: f.content}
+	annotation.AuthorKey, annotation.AcceptsReplies = hex.EncodeToString(f.author[:]), f.kind == frameTip
+	entry.Annotation = annotation
+	latest, err := log.findAmendment(f.author)
+	if latest != nil && f.kind != frameRetraction && latest.Message.ID() != entry.Message.ID() {
+		annotation.Status, annotation.Amendment = client.StatusCorrected, &client.Amendment{ID: latest.Message.ID().String(), Payload: latest.content}
+		if latest.kind == frameRetraction {
+			annotation.Status = client.StatusRetracted
+		}
+	}
+	if err != nil || f.kind == frameTip {
+		return true, err
+	}
+	if annotation.Kind = client.KindCorrection; f.kind == frameRetraction {
+		annotation.Kind = client.KindRetraction
+	}
+	tip, err := log.findTip(f.author)
+	if tip != nil {
+		annotation.TipID, annotation.TipTag, annotation.TipText = tip.Message.ID().String(), tip.Message.Tag(), tip.content
+	}
+	return true, err
+}
+
+// annotateEntries returns the visible entries, in the memory of entries.
+func (log *Log) annotateEntries(entries []store.Entry) ([]store.Entry, error) {
+	visible := entries[:0]
+	for _, entry := range entries {
+		if isVisible, err := log.annotateEntry(context.Background(), &entry); err != nil {
+			return nil, err
+		} else if isVisible {
+			visible = append(visible, entry)
+		}
+	}
+	return visible, nil
+}
+
+// ReadEntries implements api.LogReader.
+func (log *Log) ReadEntries(after string, limit int) ([]store.Entry, string, error) {
+	return store.ReadSelectedEntries(log.Store.ReadEntries, after, limit, log.annotateEntries)
+}
+
+// SearchEntries implements api.LogReader. Every amendment reaches search.Visit, because its tip may match.
+func (log *Log) SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error) {
+	var annotationErr error
+	mayMatch, visit := search.MayMatch, search.Visit
+	search.MayMatch = func(tag message.Tag, payload []byte) bool {
+		if mayMatch(tag, payload) {
+			return true
+		}
+		f := splitFrame(payload)
+		return f != nil && f.kind != frameSealed && (f.kind != frameTip || mayMatch(tag, f.content))
+	}
+	search.Visit = func(entry store.Entry) bool {
+		var isVisible bool
+		isVisible, annotationErr = log.annotateEntry(ctx, &entry)
+		return annotationErr == nil && (!isVisible || visit(entry))
+	}
+	nextCursor, remainingCount, err = log.Store.SearchEntries(ctx, search)
+	return nextCursor, remainingCount, cmp.Or(err, annotationErr)
+}
+
+// FindEntry implements api.LogReader.
+func (log *Log) FindEntry(id message.ID) (entry store.Entry, exists bool, err error) {
+	if entry, exists, err = log.Store.FindEntry(id); exists {
+		exists, err = log.annotateEntry(context.Background(), &entry)
+	}
+	return entry, exists && err == nil, err
+}
+
+// ListPins implements api.PinStorage.
+func (log *Log) ListPins() ([]store.Entry, error) {
+	pins, err := log.Store.ListPins()
+	if err := cmp.Or(err, log.getCopies().err); err != nil {
+		return nil, err
+	}
+	return log.annotateEntries(pins)
+}
+
+// AddPin implements api.PinStorage.
+func (log *Log) AddPin(entry store.Entry) error {
+	if err := log.Store.AddPin(entry); err != nil || entry.Annotation == nil {
+		return err
+	}
+	log.invalidateCopies()
+	return log.retainAmendments(context.Background())
+}
+
+// RemovePin implements api.PinStorage.
+func (log *Log) RemovePin(id message.ID) (existed bool, err error) {
+	if existed, err = log.Store.RemovePin(id); err != nil {
+		return existed, err
+	}
+	log.invalidateCopies()
+	return existed, log.retainAmendments(context.Background())
+}

@@ -1,0 +1,84 @@
+package conversation
+
+import (
+	"treecast/client"
+)
+
+// reserveAuthor refuses a second tip with one secret, which would be linked to the first.
+func (draft *Draft) reserveAuthor() error {
+	index, author := &draft.log.index, draft.Secret.deriveAuthor()
+	draft.log.mutex.Lock()
+	defer draft.log.mutex.Unlock()
+	if _, isPending := index.pending[author]; isPending || draft.budget.channelLength > 0 || draft.latest != (rank{}) {
+		return newError(client.CodeSecretInUse, "a tip with this secret has been submitted already; each tip needs a new secret")
+	}
+	index.pending[author] = rank{kind: frameTip, position: index.end}
+	draft.release = func() { delete(index.pending, author) }
+	return nil
+}
+
+// chargeBudget reserves the next marker and revision, unless the budget is spent.
+func (draft *Draft) chargeBudget() (fields linkedFields, err error) {
+	index, author, b := &draft.log.index, draft.Secret.deriveAuthor(), draft.budget
+	draft.log.mutex.Lock()
+	defer draft.log.mutex.Unlock()
+	linkedCount := max(draft.LinkedCount, index.countLinked(b, draft.limit))
+	if err := draft.checkBudget(linkedCount); err != nil {
+		return fields, err
+	}
+	draft.LinkedCount = linkedCount + 1
+	fields.Marker = b.key.deriveMarker(draft.LinkedCount - b.channelLength)
+	revision := max(draft.latest.revision, index.amendments[author].revision, index.pending[author].revision) + 1
+	if b.channelLength == 0 { // Other desks may have revisions that this one lacks.
+		fields.Marker, revision = b.fallbackKey.deriveMarker(draft.LinkedCount), max(revision, uint32(draft.LinkedCount))
+	}
+	index.markers[fields.Marker] = index.end
+	draft.release = func() { delete(index.markers, fields.Marker) }
+	if draft.Kind != client.KindAnswer {
+		fields.Revision, index.pending[author] = revision, rank{frameKinds[draft.Kind], revision, index.end}
+	}
+	return fields, nil
+}
+
+func (draft *Draft) checkBudget(linkedCount int) error {
+	isRetracted := draft.latest.kind == frameRetraction
+	isSpent := linkedCount >= draft.limit && draft.budget.channelKind != channelUnlimited
+	switch {
+	case draft.Kind == client.KindRetraction && (!isRetracted || !isSpent):
+		return nil
+	case isRetracted && draft.Kind != client.KindAnswer:
+		return newError(client.CodeTipRetracted, "the tip is retracted already")
+	case linkedCount == 0:
+		return newError(client.CodeNotFound, "this node stores no tip with this secret, and linked_count is absent, so its leak budget is unknown; "+
+			"only a retraction can be sent")
+	case isSpent:
+		return newError(client.CodeBudgetExhausted, "%d broadcasts are linked to the tip, and more than %d would endanger its sender; "+
+			"only a retraction can be sent", linkedCount, draft.limit)
+	}
+	return nil
+}
+
+// ReleaseReservation undoes the charge of a draft that the outbox has not stored.
+func (draft *Draft) ReleaseReservation() {
+	draft.log.mutex.Lock()
+	defer draft.log.mutex.Unlock()
+	if draft.release != nil {
+		draft.release()
+	}
+}
+
+// CompleteReceipt sets the fields of receipt that describe the leak budget.
+func (draft *Draft) CompleteReceipt(receipt *client.Receipt) {
+	switch draft.Kind {
+	case client.KindQuestion:
+	case client.KindTip:
+		receipt.LinkedCount = int(receipt.Sequence)
+	default:
+		draft.log.mutex.Lock()
+		defer draft.log.mutex.Unlock()
+		receipt.LinkedCount, receipt.Remaining = max(draft.LinkedCount, draft.log.index.countLinked(draft.budget, draft.limit)), nil
+		if draft.budget.channelKind != channelUnlimited {
+			receipt.Remaining = new(max(draft.limit-receipt.LinkedCount, 0))
+		}
+	}
+}

@@ -1,0 +1,128 @@
+// Questions, answers, corrections and retractions. A secret exists only in this page's memory, until its user dismisses it.
+
+import { fetchJSON } from './api.js';
+import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
+import { describeError, describeInputError } from './errors.js';
+import { Submission } from './submission.js';
+import { INBOX_LINK, countInvisibleCharacters, createTextNodes, decodePayload } from './text.js';
+
+const SECRET_PREFIX = 'treecast-secret-';
+const SECRET_PATTERN = new RegExp(`${SECRET_PREFIX}[0-9a-fA-F]{64}`);
+
+const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(getElement);
+
+// Shows a new secret in container, and returns it with a function that erases it.
+export function showNewSecret(container, description) {
+  const secret = SECRET_PREFIX + [...crypto.getRandomValues(new Uint8Array(32))].map((byte) => byte.toString(16).padStart(2, '0')).join('');
+  const element = createElement('div', { className: 'secret notice' },
+    createElement('p', {}, createElement('strong', {}, 'Save this secret. '), `It is the only copy. ${description}`),
+    createElement('code', {}, secret),
+    createElement('button', { type: 'button', onclick: () => element.remove() }, 'I have saved it'));
+  container.prepend(element);
+  return { secret, eraseSecret: () => element.remove() };
+}
+
+const textByState = {
+  accepted: 'Accepted. The network has it.',
+  cancelled: 'It was cancelled.',
+  failed: 'Treecast could not confirm delivery.',
+  unknown: 'It may or may not have been sent.',
+};
+
+// Sends the text of the dialog, and returns false if nothing was or will be stored.
+async function sendText(dialog, options) {
+  const [{ id, value: text }, outcome, controls] = ['textarea', '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
+  const refuseText = (reason) => { showText(outcome, `Not sent. ${reason}`); return false; };
+  if (!text.trim() && options.query.kind !== 'retraction') return refuseText('The text is empty.');
+  if (INBOX_LINK.test(text)) return refuseText('The text has a link to this inbox, which can identify your computer.');
+  if (countInvisibleCharacters(text)) return refuseText('The text has invisible characters, which can identify the copy of a document. Retype pasted text.');
+  controls.disabled = true;
+  showText(outcome, 'Saving. Keep this page open.');
+  try {
+    const submission = new Submission(text, {}, options);
+    const receipt = await submission.storeTip(() => {});
+    if (receipt.id) resetField(id);
+    const pendingText = document.createTextNode('Pending. Treecast keeps sending it, even if you close this page.');
+    outcome.replaceChildren(pendingText);
+    const budgetNote = receipt.linked_count && receipt.remaining !== null
+      ? ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.` : '';
+    submission.waitUntilFinal(receipt, () => {}).then((state) => { pendingText.data = textByState[state] + budgetNote; });
+    return true;
+  } catch (error) {
+    return refuseText(describeInputError(error, { not_found: 'This computer does not store the tip or the question.' }));
+  } finally {
+    controls.disabled = false;
+  }
+}
+
+export function openQuestion(tipID) {
+  getElement('send-question').onclick = async () => {
+    const created = getElement('accepts-answer').checked
+      ? showNewSecret(getElement('question-secrets'), 'Enter it under “Use a secret” to read the answer.') : undefined;
+    const query = { kind: 'question', to: tipID, signed: getElement('is-signed').checked };
+    if (!await sendText(questionDialog, { query, secret: created?.secret })) created?.eraseSecret();
+  };
+  questionDialog.showModal();
+}
+
+// The field may have the whole content of a secret file.
+function readSecret() {
+  const { value } = getElement('secret');
+  const secret = value.match(SECRET_PATTERN)?.[0];
+  if (!secret) showText(getElement('author-outcome'), `Enter a secret. It starts with “${SECRET_PREFIX}”.`);
+  return { secret, linkedCount: Math.max(0, ...[...value.matchAll(/linked_count (\d+)/g)].map((match) => match[1])) };
+}
+
+function sendAsAuthor(kind, to) {
+  const { secret, linkedCount } = readSecret();
+  if (secret) sendText(authorDialog, { secret, query: { kind, to, linked_count: linkedCount } });
+}
+
+function createReplyElement(reply) {
+  const origin = reply.kind === 'answer' ? `Answer from the sender of tip ${reply.tip_id}`
+    : reply.desk_name ? `Question from ${isolateText(reply.desk_name)}, whose name the operator has certified` : 'Question from an unknown member';
+  const element = createElement('li', {}, createElement('strong', {}, origin),
+    createElement('blockquote', { className: 'tip-text' }, ...createTextNodes(decodePayload(reply.payload).text)));
+  if (reply.accepts_answers) element.append(createElement('button', { onclick: () => sendAsAuthor('answer', reply.id) }, 'Send the text below as a private answer'));
+  return element;
+}
+
+async function findReplies() {
+  const [field, { secret }, outcome, replies] = [getElement('secret'), readSecret(), getElement('author-outcome'), []];
+  if (!secret) return;
+  showText(outcome, 'Searching…');
+  try {
+    for (let page = { has_more: true }; page.has_more; replies.push(...page.replies)) {
+      page = await fetchJSON('GET', '/v1/replies', { query: { after: page.next_cursor }, headers: { 'Treecast-Secret': secret } });
+      if (!field.value.includes(secret)) return; // The user has closed the dialog or entered another secret.
+    }
+    getElement('replies').replaceChildren(...replies.map(createReplyElement));
+    showText(outcome, replies.length ? '' : 'This computer stores no reply for this secret.');
+  } catch (error) {
+    showText(outcome, describeError(error));
+  }
+}
+
+export function startConversations() {
+  const showConfirmation = (isShown) => { [getElement('retract').hidden, getElement('retraction-confirmation').hidden] = [isShown, !isShown]; };
+  getElement('use-secret').onclick = () => authorDialog.showModal();
+  getElement('find-replies').onclick = findReplies;
+  getElement('correct').onclick = () => sendAsAuthor('correction');
+  getElement('retract').onclick = () => showConfirmation(true);
+  getElement('confirm-retraction').onclick = () => {
+    showConfirmation(false);
+    sendAsAuthor('retraction');
+  };
+  authorDialog.oninput = (event) => { if (event.target.id === 'secret') getElement('replies').replaceChildren(); };
+  for (const dialog of [questionDialog, authorDialog]) {
+    dialog.querySelector('.close-dialog').onclick = () => dialog.close();
+    dialog.onclose = () => {
+      dialog.querySelectorAll('textarea, #secret').forEach((field) => resetField(field.id));
+      showText(dialog.querySelector('[role=status]'), '');
+      showConfirmation(false);
+      getElement('replies').replaceChildren();
+      getElement('secrets').prepend(...dialog.querySelectorAll('.secret'));
+    };
+  }
+  addEventListener('beforeunload', (event) => document.querySelector('.secret') && event.preventDefault());
+}
