@@ -119,7 +119,9 @@ func TestEveryHistoryDeliversOnceAndInOrder(t *testing.T) {
 			},
 			"startEpoch": func(t *rapid.T) {
 				if !losesKeys {
-					d.signer.StartEpoch(max(drawCount(t), int(d.signer.Epoch.Base.Height)))
+					// The operator takes the base from the relays, which have all that is below the floor.
+					floorCount := 1 + slices.IndexFunc(d.signer.Checkpoints, func(base *chain.Checkpoint) bool { return base.Listed.End >= d.signer.Next.Floor })
+					d.signer.StartEpoch(max(drawCount(t), int(d.signer.Epoch.Base.Height), floorCount))
 				}
 			},
 		})
