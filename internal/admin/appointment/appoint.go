@@ -149,18 +149,24 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base)) {
 		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
-	return chain.SignEpoch(appointment.Operator, skipNumbers(survey.Epoch, recorded.Number(), base), base, source, directories)
+	return chain.SignEpoch(appointment.Operator, skipNumbers(survey.Epoch, recorded), base, source, directories)
 }
 
-// skipNumbers extends published, which may be nil, by empty terms up to lastUsed. An epoch that was
-// signed and has reached no relay thus keeps its number, and voids nothing.
-func skipNumbers(published *chain.Epoch, lastUsed chain.EpochNumber, base chain.Header) *chain.Epoch {
-	extended, empty := &chain.Epoch{}, chain.Term{First: base.Listed.End}
+// skipNumbers extends published by skipped terms up to the number of recorded. Each may be nil. An epoch that no
+// answering relay has thus keeps its number and voids nothing, and a cut-off node that has it undoes what it has listed.
+func skipNumbers(published, recorded *chain.Epoch) *chain.Epoch {
+	extended, commonEnd := &chain.Epoch{}, chain.Position(chain.MaxPosition)
 	if published != nil {
-		extended.Terms, empty.Directories = slices.Clone(published.Terms), published.GetTerm().Directories
+		extended.Terms = slices.Clone(published.Terms)
 	}
-	for extended.Number() < lastUsed {
-		extended.Terms = append(extended.Terms, empty)
+	for index := range recorded.Number() {
+		term, isUnpublished := recorded.Terms[index], index >= published.Number()
+		if isUnpublished {
+			commonEnd = min(commonEnd, term.First)
+			extended.Terms = append(extended.Terms, chain.Term{First: commonEnd, IsSkipped: true})
+		} else if other := published.Terms[index]; other.IsSkipped != term.IsSkipped || other.First != term.First {
+			commonEnd = min(commonEnd, term.First, other.First)
+		}
 	}
 	return extended
 }

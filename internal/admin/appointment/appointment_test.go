@@ -203,6 +203,21 @@ func TestUnpublishedEpochKeepsItsNumberAndVoidsNothing(t *testing.T) {
 	}
 }
 
+// A node that kept those positions would miss the messages that epoch 1 lists there, and accept its own unlisted ones.
+func TestListingsOfAnEpochThatOnlyAMinorityHasAreVoid(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.setChains(4, "aaaa", "aaaa")
+	cutOff := fakeRelay{epoch: network.signEpoch(network.relays[0].epoch, network.relays[0].checkpoints[0].Header)}
+	network.appendCheckpoint(&cutOff, 'b')
+	for range 2 {
+		epoch, err := network.publishEpoch(0)
+		if checkNoError(t, err); epoch.GetValidEnd(1) != 4 || epoch.GetValidEnd(2) != 1 {
+			t.Errorf("epoch %d keeps %d positions of epoch 1 and %d of epoch 2; expected 4 and 1", epoch.Number(), epoch.GetValidEnd(1), epoch.GetValidEnd(2))
+		}
+		checkErrorText(t, epoch.VerifyCheckpoint(network.Roster.NetworkID(), cutOff.checkpoints[0]), "is not part of epoch")
+	}
+}
+
 func TestNothingIsSignedWithoutAMajorityOrAKey(t *testing.T) {
 	network := startFakeNetwork(t)
 	for _, stopped := range network.transports[4:] {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/testutil/chaintest"
 )
 
 func TestVoidGapDoesNotCoverTheMessageThatTakesItsPosition(t *testing.T) {
@@ -65,4 +66,28 @@ func TestRestartContinuesFromTheLastStoredCheckpoint(t *testing.T) {
 	if d.crash(); d.Chain.Head().Height != 1 {
 		t.Errorf("the head has height %d; expected 1", d.Chain.Head().Height)
 	}
+}
+
+func TestListingOfASkippedEpochIsNeitherDoneNorAccepted(t *testing.T) {
+	network := newTestNetwork(t)
+	d := newDeskOf(t, network)
+	majority := chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+	void, valid := d.newChannel().Sign(hour, "void"), d.newChannel().Sign(hour, "valid")
+	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+	d.list(void)
+	d.add(void)
+
+	missed := majority.List(d.now.Network, valid)
+	majority.Epoch = &chain.Epoch{Terms: []chain.Term{majority.Epoch.GetTerm(), {IsSkipped: true}}}
+	d.HandleEpoch(d.now, majority.StartEpoch(1))
+	if checkpoint, _ := d.Chain.ReadCheckpoint(0); checkpoint != nil || !d.IsPooled(void.ID()) {
+		t.Errorf("position 0 has the checkpoint %v, and the void message is pooled: %t; expected nil and true", checkpoint, d.IsPooled(void.ID()))
+	}
+	d.receive(missed)
+	if d.run(time.Second); d.CountMissing() != 1 {
+		t.Errorf("%d messages are missing; expected 1", d.CountMissing())
+	}
+	d.add(valid)
+	d.run(3 * time.Second)
+	d.assertLog(void, valid)
 }

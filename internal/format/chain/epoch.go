@@ -29,9 +29,11 @@ type Directory struct {
 
 // Term is the part of the chain that one epoch has listed.
 type Term struct {
-	// First is the Listed.End of that epoch's base.
+	// First is the Listed.End of that epoch's base. In a skipped term, it is where that epoch's view departs from the chain.
 	First Position
-	// Directories is empty in an earlier term that lies below the floor.
+	// IsSkipped: the epoch was signed, but the chain went on without it. It voids nothing, and all its listings are void.
+	IsSkipped bool
+	// Directories is empty in an earlier term that is skipped or lies below the floor.
 	Directories []Directory
 }
 
@@ -81,9 +83,9 @@ func SignEpoch(operator keys.OperatorPrivate, previous *Epoch, base Header, sour
 		if previous.GetValidEnd(index+1) <= base.Floor {
 			term.Directories = nil
 		}
-		encoded = appendList(appendFixed(encoded, term.First), term.Directories)
+		encoded = appendList(appendFixed(encoded, term.First, term.IsSkipped), term.Directories)
 	}
-	encoded = appendList(appendFixed(encoded, base.Listed.End), directories)
+	encoded = appendList(appendFixed(encoded, base.Listed.End, false), directories)
 	return ParseEpoch(append(encoded, operator.Sign(sha256.Sum256(encoded))...), operator.Public())
 }
 
@@ -108,6 +110,7 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 	for reader.readFixed(&number); reader.err == nil && epoch.Number() < number; {
 		var term Term
 		reader.readFixed(&term.First)
+		reader.readFixed(&term.IsSkipped)
 		term.Directories = readList[Directory](reader, MaxDirectoryCount)
 		epoch.Terms = append(epoch.Terms, term)
 	}
@@ -123,7 +126,7 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 }
 
 func (epoch *Epoch) validate() error {
-	if epoch.Base.Epoch >= epoch.Number() || epoch.GetTerm().First != epoch.Base.Listed.End || epoch.IndexSource > IndexFromFloor {
+	if epoch.Base.Epoch >= epoch.Number() || epoch.GetTerm().First != epoch.Base.Listed.End || epoch.GetTerm().IsSkipped || epoch.IndexSource > IndexFromFloor {
 		return fmt.Errorf("epoch %d does not follow its base of epoch %d, or has the unknown index source %d", epoch.Number(), epoch.Base.Epoch, epoch.IndexSource)
 	}
 	if validEnd := epoch.GetValidEnd(epoch.Base.Epoch); epoch.Base.Listed.End > validEnd {
@@ -161,8 +164,13 @@ func (epoch *Epoch) GetValidEnd(number EpochNumber) Position {
 		return 0
 	}
 	end := Position(MaxPosition)
+	if number > 0 && epoch.Terms[number-1].IsSkipped {
+		end = epoch.Terms[number-1].First
+	}
 	for _, later := range epoch.Terms[number:] {
-		end = min(end, later.First)
+		if !later.IsSkipped {
+			end = min(end, later.First)
+		}
 	}
 	return end
 }
