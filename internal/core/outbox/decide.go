@@ -17,7 +17,8 @@ const (
 	// maxRepeatCount bounds the trees that the directories can draw from a sender. A repeat ends
 	// when the message returns again, or after one series of bursts.
 	maxRepeatCount = 2
-	// lastVerdictTimeout is how long a node that has resumed awaits the verdict on a message that it can no longer send.
+	// lastVerdictTimeout is how long a node that has resumed awaits the verdict on a message that it can no longer
+	// send, or whose listing may lie in a gap.
 	lastVerdictTimeout = 2 * time.Minute
 	// repeatDelay after a rejection's checkpoint, all nodes take offers of the message again.
 	repeatDelay = follower.EffectDelay + 5*time.Second
@@ -74,6 +75,10 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 		return // A failed read is no evidence, so a later Tick decides.
 	}
 	pending.decideAt, pending.recoveredDecideAt = now.Local.Add(roster.ToDuration(outbox.Roster.Parameters.RetryDelayMs)), clock.Never
+	if outbox.isVerdictOverdueAfterGap(now.Local, pending, predecessor) {
+		outbox.failInGap(pending)
+		return
+	}
 	if pending.phase == phaseReturned || !outbox.conditions.isReady() || !outbox.isScanned(pending.Search.Position) {
 		return
 	}
@@ -97,6 +102,21 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 	}
 }
 
+// isVerdictOverdueAfterGap reports whether running directories have ignored a pooled message whose listing may lie in
+// this node's gap. Only nodes with the same gap pool a listed message, so it would never get a verdict.
+func (outbox *Outbox) isVerdictOverdueAfterGap(now clock.Local, pending, predecessor *entry) bool {
+	followed := outbox.Inbox.Chain
+	if pending.phase != phaseReturned || pending.Search.Result != SearchGapBeforeSending || predecessor != nil || !outbox.conditions.isReady() ||
+		!followed.IsFresh(now) || followed.Head().Import.IsOpen || !outbox.isScanned(pending.Search.Position) {
+		pending.verdictDueAt = 0
+		return false
+	}
+	if pending.verdictDueAt < outbox.resumedAt.Add(lastVerdictTimeout) { // It is unset, or a pause has intervened.
+		pending.verdictDueAt = now.Add(lastVerdictTimeout)
+	}
+	return now >= pending.verdictDueAt
+}
+
 // awaitsImport reports whether an earlier release may have sent pending, whose log the chain has yet to list.
 func (outbox *Outbox) awaitsImport(pending *entry) bool {
 	followed := outbox.Inbox.Chain
@@ -113,12 +133,8 @@ func (e *entry) suspendBursts() {
 // observeReturn moves pending to phaseReturned or phaseDropped if the inbox or the chain shows that.
 func (outbox *Outbox) observeReturn(pending *entry) error {
 	switch {
-	case pending.Search.Result == SearchListed:
+	case pending.Search.Result == SearchListed, outbox.Inbox.IsPooled(pending.Receipt.ID):
 		pending.phase = phaseReturned
-	case outbox.Inbox.IsPooled(pending.Receipt.ID):
-		if pending.phase = phaseReturned; pending.Search.Result == SearchGapBeforeSending {
-			pending.Search.Result = SearchOpen // Nodes forward no message that they know to be listed.
-		}
 	case pending.phase == phaseReturned, pending.rejection.reason != 0, pending.repeatCount > 0 && pending.recoveredSeriesCount >= 1:
 		pending.phase = phaseDropped
 	case pending.phase != phaseDropped && pending.repeatCount == 0:

@@ -45,6 +45,8 @@ type transmission struct {
 	decideAt clock.Local
 	// acceptAt is 0 until a checkpoint says that the listing is replicated.
 	acceptAt clock.Local
+	// verdictDueAt is 0 unless the message is pooled after a gap, while the directories run.
+	verdictDueAt clock.Local
 
 	attemptsLeft, burstCount int
 	// burstStartedAt is 0 before this process's first burst.

@@ -48,15 +48,19 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && pending.repeatCount > 0 && head.Height > rejected.height+chain.OrphanLifetime
 	switch {
 	case result == SearchGapAfterSending, result == SearchGapBeforeSending && pending.recoveredSeriesCount >= gapSeriesCount:
-		// It is probably listed, so its successors go on.
-		outbox.endChannel(pending.Receipt.Tag, endFailure)
-		outbox.finishBroadcast(pending, StateFailed)
+		outbox.failInGap(pending)
 	case rejected.reason == chain.ReasonSequenceTaken:
 		outbox.handleFork(pending.Receipt.Tag, pending.Receipt.Sequence)
 	case pending.IsWithheld, isOrphaned, pending.Message.Hour() < head.FirstOpenHour && !outbox.canSend(pending):
 		outbox.failChannel(pending.Receipt.Tag, pending.Receipt.Sequence)
 	}
 	return pending.isFinal()
+}
+
+// failInGap fails a broadcast that is probably listed, so its successors go on.
+func (outbox *Outbox) failInGap(pending *entry) {
+	outbox.endChannel(pending.Receipt.Tag, endFailure)
+	outbox.finishBroadcast(pending, StateFailed)
 }
 
 // failChannel ends the channel with tag, and fails its broadcasts from firstSequence on, which cannot be listed.

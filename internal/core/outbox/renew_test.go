@@ -234,6 +234,10 @@ func TestDeferralIsNotShortenedBeforeTheLastRenewableHourEnds(t *testing.T) {
 		clear(f.attemptRounds)
 		outages["restart"](f, int(f.Inbox.GetRenewalSpan()+1)*roundsPerHour-10*60)
 		f.runUntil(f.round + roundsPerHour)
+		f.directory.header.FirstOpenHour = message.GetHour(f.getTime().Network)
+		f.confirmSpread()
+		f.runUntil(f.round + acceptRound)
+		f.assertState(waiting, outbox.StateFailed)
 		sentCount += min(len(f.attemptRounds[waiting.ID()]), 1)
 	}
 	if sentCount == 0 || sentCount > sampleCount/3 {
@@ -296,4 +300,26 @@ func TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited(t *testing.T) {
 		f.assertRenewed(sent...)
 		f.assertAcceptedOnReturn(sent...)
 	}
+}
+
+// Only the nodes with the same gap pool a message that is listed there, so it never reaches a directory.
+func TestBroadcastThatIsPooledAfterAGapFailsOnlyIfRunningDirectoriesIgnoreIt(t *testing.T) {
+	f := newRenewingFixture(t)
+	waiting := f.submit("")
+	outages["restart"](f, 8*roundsPerHour)
+	f.skipHistory()
+	f.receive(f.runUntilSent(waiting)[0])
+	f.directory.pool = nil
+	runDirectory := func(roundCount int) {
+		for range roundCount {
+			f.confirmSpread()
+			f.runUntil(f.round + 1)
+		}
+	}
+	runDirectory(100)
+	f.runUntil(f.round + 300)
+	runDirectory(100)
+	f.assertState(waiting, outbox.StatePending)
+	runDirectory(30)
+	f.assertState(waiting, outbox.StateFailed)
 }
