@@ -72,26 +72,22 @@ func (checker *Checker) isFaultyDirectory(member roster.Index, span interval) bo
 	return checker.plan.Peers[member].IsAdversary || checker.recorders[member].hasResetLog(span)
 }
 
-// canFork reports whether some epoch had more directories that were corrupt or rolled back than its quorum tolerates.
-func (checker *Checker) canFork() bool {
-	for index, epoch := range checker.chain.epochs {
-		span, term, faultyCount := interval{epoch.at, forever}, epoch.GetTerm(), 0
-		if index+1 < len(checker.chain.epochs) {
-			span.until = checker.chain.epochs[index+1].at
+// canFork reports whether the epoch with this number had more directories that were corrupt or rolled back than its quorum tolerates.
+func (checker *Checker) canFork(number chain.EpochNumber) bool {
+	epochs := checker.chain.epochs
+	span, term, faultyCount := interval{epochs[number-1].at, forever}, epochs[number-1].GetTerm(), 0
+	if int(number) < len(epochs) {
+		span.until = epochs[number].at
+	}
+	for _, directory := range term.Directories {
+		isRollback := func(event scenario.Event) bool {
+			return event.Disk == scenario.DiskRolledBack && span.from <= event.At && event.At <= span.until && slices.Contains(event.Peers, directory.Member)
 		}
-		for _, directory := range term.Directories {
-			isRollback := func(event scenario.Event) bool {
-				return event.Disk == scenario.DiskRolledBack && span.from <= event.At && event.At <= span.until && slices.Contains(event.Peers, directory.Member)
-			}
-			if checker.plan.Peers[directory.Member].IsAdversary || slices.ContainsFunc(checker.plan.Events, isRollback) {
-				faultyCount++
-			}
-		}
-		if faultyCount >= 2*term.GetQuorum()-len(term.Directories) {
-			return true
+		if checker.plan.Peers[directory.Member].IsAdversary || slices.ContainsFunc(checker.plan.Events, isRollback) {
+			faultyCount++
 		}
 	}
-	return false
+	return faultyCount >= 2*term.GetQuorum()-len(term.Directories)
 }
 
 // sortCheckpoints orders them by epoch and height. The driver sees an empty one only when it is sent, so a later one may date it.
@@ -109,23 +105,26 @@ func (record *chainRecord) sortCheckpoints() {
 // checkHeaders checks invariant 1, and reports whether the chain has forked.
 func (checker *Checker) checkHeaders(report *Report) (isForked bool) {
 	sorted := checker.chain.checkpoints
-	var forks, regressions finding
+	forks, regressions := make([]finding, len(checker.chain.epochs)), make([]finding, len(checker.chain.epochs))
 	for index := 1; index < len(sorted); index++ {
 		switch earlier, later := sorted[index-1], sorted[index]; {
 		case earlier.Epoch != later.Epoch:
 		case earlier.Height == later.Height || earlier.Height+1 == later.Height && earlier.Hash() != later.Previous:
-			forks.add(1, "height %d of epoch %d", earlier.Height, earlier.Epoch)
+			forks[later.Epoch-1].add(1, "height %d of epoch %d", earlier.Height, earlier.Epoch)
 		case later.Time < earlier.Time || later.Floor < earlier.Floor || later.ReplicatedHeight < earlier.ReplicatedHeight || later.Listed.First < earlier.Listed.End:
-			regressions.add(1, "height %d of epoch %d", later.Height, later.Epoch)
+			regressions[later.Epoch-1].add(1, "height %d of epoch %d", later.Height, later.Epoch)
 		}
 	}
-	if forks.count > 0 && checker.canFork() {
-		report.addOmission(true, "all", "the chain has forked at %s, with more faulty directories than a quorum tolerates", forks.example)
-		return true
+	for index, epoch := range checker.chain.epochs {
+		if forks[index].count > 0 && checker.canFork(epoch.Number()) {
+			report.addOmission(true, "all", "the chain has forked at %s, with more faulty directories than a quorum tolerates", forks[index].example)
+			isForked = true
+			continue
+		}
+		report.addViolation("I1", "heights with two valid checkpoints", forks[index])
+		report.addViolation("I1", "checkpoints whose time, floor, replicated height or positions fall", regressions[index])
 	}
-	report.addViolation("I1", "heights with two valid checkpoints", forks)
-	report.addViolation("I1", "checkpoints whose time, floor, replicated height or positions fall", regressions)
-	return false
+	return isForked
 }
 
 // placement is where the chain has a submission.
