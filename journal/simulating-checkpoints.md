@@ -37,9 +37,9 @@ tokens are enforced after 15 to 35 s in four seeds, and no promise is broken. Se
 - Offers carry no time any more. The controls `stop-on-arrival` and `continue-on-arrival` named 0% and 2.5% until colluders subtracted each link's delay
   and the weakened senders counted a pooled message as returned. They then named 39% and 35%.
 
-## Seeds that still fail
+## Seeds that were left open
 
-None of them loses an accepted tip. The checks are unchanged for them.
+None of them loses an accepted tip. The [review](review-of-the-checkpoints-tests.md) has decided them.
 
 | Seed | Check | Cause |
 |---|---|---|

@@ -16,6 +16,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/transport"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 	"treecast/internal/testutil/transporttest"
 )
@@ -216,6 +217,19 @@ func TestListingsOfAnEpochThatOnlyAMinorityHasAreVoid(t *testing.T) {
 		}
 		checkErrorText(t, epoch.VerifyCheckpoint(network.Roster.NetworkID(), cutOff.checkpoints[0]), "is not part of epoch")
 	}
+}
+
+func TestEpochOfAMinorityIsVoidWithoutItsRecord(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.setChains(4, "aaaa", "aaaa")
+	cutOff := network.signEpoch(network.relays[0].epoch, network.relays[0].checkpoints[0].Header)
+	network.record = Record(t.TempDir())
+	epoch, err := network.publishEpoch(0)
+	var violation error
+	if checkNoError(t, err); epoch.GetValidEnd(cutOff.Number()) > cutOff.Base.Listed.End {
+		violation = fmt.Errorf("epoch %d does not void the listings of the minority's epoch %d", epoch.Number(), cutOff.Number())
+	}
+	knownbug.ExpectFailure(t, "two-epochs-share-a-number", violation)
 }
 
 func TestNothingIsSignedWithoutAMajorityOrAKey(t *testing.T) {

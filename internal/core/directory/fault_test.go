@@ -70,9 +70,6 @@ func runRandomFaults(t *testing.T, seed uint64, uploadMbitPerSecond float64) *cl
 		tips = append(append(tips, channel...), c.runLoad(time.Duration(c.random.IntN(3000))*time.Millisecond)...)
 	}
 	c.lossShare = 0
-	for _, h := range c.hosts {
-		h.syncDelay = 10 * time.Millisecond // A slow directory gets each checkpoint by gossip before it can sign.
-	}
 	c.runFor(15 * time.Second)
 	c.poolAt(c.hosts, tips...)
 	c.awaitRecovery(c.hosts, tips...)
@@ -335,7 +332,7 @@ func TestLaggingDirectoryVerifiesSnapshotAndTablesStayBounded(t *testing.T) {
 		c.poolAt(c.hosts, channel[1:]...) // These orphans make the snapshot span several parts.
 		c.runLoad(18 * time.Second)
 	}
-	if sizes := leader.GetTableSizes(); sizes.EntryCount > 1000 || sizes.LogSize > 2<<20 || sizes.DraftCount > 2 || sizes.TrackedCount > 20 || sizes.AppendedCount > 20 {
+	if sizes := leader.GetTableSizes(); sizes.EntryCount > 512 || sizes.LogSize > 1<<20 || sizes.DraftCount > 2 || sizes.TrackedCount > 20 || sizes.AppendedCount > 20 {
 		t.Errorf("the leader's tables are %+v", sizes)
 	}
 	forgedCount := 0

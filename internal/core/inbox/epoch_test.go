@@ -1,11 +1,13 @@
 package inbox_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/testutil/chaintest"
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestVoidGapDoesNotCoverTheMessageThatTakesItsPosition(t *testing.T) {
@@ -90,4 +92,29 @@ func TestListingOfASkippedEpochIsNeitherDoneNorAccepted(t *testing.T) {
 	d.add(valid)
 	d.run(3 * time.Second)
 	d.assertLog(void, valid)
+}
+
+func TestForkAcrossMissingHeightsStopsAcceptance(t *testing.T) {
+	network := newTestNetwork(t)
+	d := newDeskOf(t, network)
+	d.list(d.newChannel().Sign(hour, "abandoned"))
+	rolledBack := chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+	rolledBack.List(d.now.Network, d.newChannel().Sign(hour, "replacement"))
+	rolledBack.List(d.now.Network)
+	rolledBack.Replicate()
+	d.receive(rolledBack.List(d.now.Network))
+	var violation error
+	if _, isAccepted := d.Chain.FindAcceptance(0); isAccepted {
+		violation = errors.New("the other branch has made position 0 accepted")
+	}
+	knownbug.ExpectFailure(t, "fork-across-missing-heights", violation)
+}
+
+func TestKeysAreForgottenOneRenewalSpanAfterTheChainHasClosedTheirHour(t *testing.T) {
+	d := newDesk(t)
+	d.signer.Next.FirstOpenHour = hour + d.GetRenewalSpan()
+	d.list()
+	if d.run(2 * time.Second); d.log.FirstIndexedHour() != hour {
+		t.Errorf("the first indexed hour is %d; expected %d", d.log.FirstIndexedHour(), hour)
+	}
 }

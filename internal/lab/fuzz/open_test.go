@@ -12,6 +12,7 @@ import (
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
 		"time-steps-back-before-all-rosters.toml": "time-steps-back-before-rosters",
+		"split-bitmaps-fail-queued-tips.toml":     "split-bitmaps-fail-queued-tips",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
