@@ -17,7 +17,7 @@ OBSERVATION_DURATION_S = 180
 
 
 def run_check(environment):
-    desk, *senders = environment.start_devnet(flags=["--retention-age=20s"])
+    *senders, desk = environment.start_devnet(flags=["--retention-age=20s"])
     desk.stop_process()
     shutil.rmtree(desk.data_dir)
     os.mkdir(desk.data_dir)

@@ -23,13 +23,14 @@ def fill_disk(path):
 
 
 def run_check(environment):
-    node = environment.start_devnet()[1]
+    directory_node, node, *_ = environment.start_devnet(7)
     node.stop_process()
     shutil.rmtree(node.data_dir)
     os.mkdir(node.data_dir)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m,mode=700", "tmpfs", node.data_dir], check=True)
     node.start_process()
     node.wait_until_ready()
+    directory_node.stop_process()  # Without a quorum of directories, the tips stay pending.
     while node.get_status()["pending_count"] < (100 if environment.is_control else 256):
         node.submit_payload(b"item".ljust(500), "channel=wire-feed&public=true&timeout=0s")
     threading.Thread(target=fill_disk, args=(os.path.join(node.data_dir, "filler"),), daemon=True).start()

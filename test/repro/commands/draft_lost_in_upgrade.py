@@ -23,7 +23,7 @@ def test(network, is_control):
         require(lambda: network.list_desks()[desk.name]["state"] == "joined", 0, "the service has recorded the join")
         subprocess.run(["mount", "-o", "remount,size=16m", desk.directory], check=True)
         if not is_control:
-            network.binary = current_binary
+            network.upgrade_all(current_binary)
         result = desk.join(invitation, "--relay", "no", check=False)
     finally:
         subprocess.run(["umount", desk.directory], check=True)

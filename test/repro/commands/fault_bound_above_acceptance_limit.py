@@ -15,9 +15,7 @@ def test(network, is_control):
     network.create()
     network.run_operator("set", assignment)
     network.wait_until_settled()
-    network.stop_service()
-    network.binary = binary
-    network.start_service()
+    network.upgrade_all(binary)
     network.wait_until_settled()
     bound, exit_code = network.get_health()["fault_bound"], network.run_operator("set", assignment, check=False).returncode
     return bound > 0.4 or (exit_code == 0) != is_control, f"the roster in force has the bound {bound}; set exited with {exit_code}"

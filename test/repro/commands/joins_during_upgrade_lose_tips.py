@@ -25,10 +25,12 @@ def build_first_release(output_directory):
     return os.path.join(output_directory, "treecast")
 
 
-def restart_desks(desks):
+def upgrade_desks(network, desks):
     for desk in desks:
         desk.stop()
         desk.start()
+    network.wait_until_settled()
+    network.run_operator("directories", "appoint", "--operator-key", network.operator_key_file, "directory", *(desk.name for desk in desks[:3]))
 
 
 def list_missing_tips(desks, tips):
@@ -43,7 +45,7 @@ def test(network, is_control):
     network.stop_service()
     network.start_service()
     if is_control:
-        restart_desks(old_desks)
+        upgrade_desks(network, old_desks)
     new_desks = [network.admit_desk(f"new{index}") for index in range(NEW_RELAY_COUNT)]
     wait_until(lambda: all(desk.is_ready() for desk in new_desks), 80)
 
@@ -55,8 +57,8 @@ def test(network, is_control):
     time.sleep(DELIVERY_DEADLINE_S)
     is_split = len(accepted_tips) == 2 and bool(list_missing_tips(network.desks, accepted_tips))
 
-    restart_desks(old_desks)
-    network.wait_until_settled()
+    if not is_control:
+        upgrade_desks(network, old_desks)
     wait_until(lambda: not list_missing_tips(network.desks, accepted_tips), RECOVERY_TIMEOUT_S)
     lost_tips = list_missing_tips(network.desks, accepted_tips)
     gap_count = sum("payload" not in entry for desk in network.desks for entry in desk.list_entries())

@@ -23,7 +23,7 @@ class Browser:
 
     def __init__(self, network):
         self.process = subprocess.Popen(
-            ["sh", "-c", 'exec chromium "$@" 3<&0 4>&1 >/dev/null 2>&1', "sh", "--headless", "--no-sandbox", "--disable-gpu",
+            ["sh", "-c", 'exec chromium "$@" 3<&0 4>&1 >/dev/null 2>&1', "sh", "--headless", "--no-sandbox", "--disable-gpu", "--window-size=1280,900",
              "--disable-background-networking", "--remote-debugging-pipe", "--user-data-dir=" + os.path.join(network.root, "profile")],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         network.processes.append(self.process)

@@ -27,6 +27,7 @@ def test(network, is_control):
     rotation = ("rotate-signing-key", "--operator-key", network.operator_key_file)
     network.create()
     relays = list(network.desks)
+    network.appoint_directories(relays)
     laptop, spy = network.admit_desk("laptop", relay="no"), network.admit_desk("spy", relay="no")
     network.wait_until_settled()
     network.run_operator("backup", backup_directory)

@@ -44,11 +44,12 @@ def test(network, is_control):
         desk.stop()
         os.setgid(MINORITY_GROUP if desk is neighbor else MAJORITY_GROUP)
         desk.start()
-        require(desk.is_ready, 60, f"{desk.name} is ready")
     network.stop_service()
     os.setgid(MINORITY_GROUP)
     network.start_service()
     os.setgid(own_group)
+    network.wait_until_settled()
+    network.run_operator("directories", "appoint", "--operator-key", network.operator_key_file, "directory", *(desk.name for desk in old_relays[:3]))
     if is_control:
         network.run_operator("set", "max_broadcast_rate=400")
     network.wait_until_settled()

@@ -26,7 +26,9 @@ def run_scenario(network, is_control):
     neighbor.stop()
     time.sleep(12)
 
-    restart_with_offset(majority + [desk], offset + 26 * HOUR)
+    restart_with_offset(majority, offset + 26 * HOUR)
+    require(wait_until(lambda: not any(list_ids(node.read_entries()) for node in majority), 90), "retention did not remove part 1")
+    restart_with_offset([desk], offset + 26 * HOUR)
     second_id = majority[1].broadcast(b"part 2", channel="story")
     require(wait_until(lambda: list_ids(desk.read_entries()) == [second_id], 30), "the desk did not skip part 1")
     log(f"before the partition: {[describe_entry(entry) for entry in desk.read_entries()]}")

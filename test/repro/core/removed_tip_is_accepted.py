@@ -18,7 +18,7 @@ DOWN_COUNT, HAS_FEED = int(os.environ.get("DOWN_COUNT", 0)), os.environ.get("FEE
 
 def run_scenario(network, is_control):
     nodes = network.generate_devnet(NODE_COUNT, history="25s")[:NODE_COUNT - DOWN_COUNT]
-    senders, returning_node, feed_sender, holders = nodes[1:5], nodes[5], nodes[6], nodes[7:]
+    senders, returning_node, feed_sender, holders = nodes[-4:], nodes[-5], nodes[-6], nodes[:-6]
     others = [node for node in nodes if node not in senders]
     for node in [] if is_control else others:
         node.set_config(retention_age="25s")
@@ -31,7 +31,6 @@ def run_scenario(network, is_control):
     tip_ids = map_in_parallel(lambda sender: sender.store_broadcast(b"tip"), senders)
     require(wait_until(lambda: all(set(tip_ids) <= set(list_ids(node.read_entries())) for node in senders + holders[:1]), 30, 0.1),
             "the tips did not spread")
-    time.sleep(2 if NODE_COUNT > 16 else 0)
     pending = [(sender, tip_id) for sender, tip_id in zip(senders, tip_ids) if sender.get_state(tip_id) == "pending"]
     require(pending, "no tip is pending")
     if FAULT == "cut":

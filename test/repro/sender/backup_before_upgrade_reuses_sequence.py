@@ -40,6 +40,9 @@ def run_scenario(network, is_control):
         node.program = new_program
     if not is_control:
         shutil.copytree(sender.directory, backup_directory)
+    nodes, network.program = network.nodes, new_program
+    network.generate()  # A resumed devnet signs the first epoch.
+    network.nodes = nodes
     network.start()
     if is_control:
         sender.stop()
