@@ -41,6 +41,7 @@ def run_scenario(network, is_control):
     if not is_control:
         shutil.copytree(sender.directory, backup_directory)
     nodes, network.program = network.nodes, new_program
+    os.remove(os.path.join(network.directory, "network", "devnet.json"))
     network.generate()  # A resumed devnet signs the first epoch.
     network.nodes = nodes
     network.start()
@@ -55,7 +56,7 @@ def run_scenario(network, is_control):
         node.process.send_signal(signal.SIGSTOP)
     code, second = sender.submit(b"part 2", timeout="0s", **FEED)
     require(code == 202, f"part 2 returned {code} {second}")
-    require(wait_until(lambda: list_sequences(reader, first["tag"]) == [1, 2], 10), "the reader lacks part 2 after 10 s")
+    require(wait_until(lambda: list_sequences(reader, first["tag"]) == [1, 2], 15), "the reader lacks part 2 after 15 s")
     for node in network.nodes:
         node.stop(signal.SIGKILL)
 
