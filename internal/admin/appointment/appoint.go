@@ -32,6 +32,9 @@ type Appointment struct {
 	ChooseMembers func(present []roster.Index) ([]roster.Index, error)
 	// DescribeMember names a member in an error.
 	DescribeMember func(roster.Index) string
+	// IsRevoked has the relays that the next roster revokes. They do not count toward the majority
+	// that must answer, because that roster needs directories.
+	IsRevoked map[roster.Index]bool
 	// RebuildsIndex selects chain.IndexFromFloor even if a directory claims to have the index.
 	RebuildsIndex bool
 	// DiscardsHistory selects chain.Header.WithoutHistory.
@@ -59,7 +62,8 @@ func (appointment Appointment) Publish(ctx context.Context) (*chain.Epoch, error
 		return nil, err
 	}
 	caller := Caller{appointment.Roster, NewOfflineSigner(appointment.Operator)}
-	sample := caller.SampleRelays(sampleSize)
+	sample := slices.DeleteFunc(caller.SampleRelays(appointment.Roster.RelayCount()), func(relay roster.Index) bool { return appointment.IsRevoked[relay] })
+	sample = sample[:min(len(sample), sampleSize)]
 	survey := caller.SurveyRelays(ctx, slices.Concat(sample, ListMembers(recorded)))
 	present := ListMembers(survey.Epoch)
 	if survey.Epoch == nil {

@@ -1,5 +1,6 @@
 // Package appointment changes the set of directories: the operator's call to a relay (call.go), what
 // the answers show (survey.go), and the signing and publication of an epoch (appoint.go).
+// The same call carries the changes of the registry (registry.go).
 //
 // It needs neither the operator's service nor a running chain.
 package appointment
@@ -35,6 +36,8 @@ type Request struct {
 	Epoch []byte `json:"epoch,omitempty"`
 	// Position, if not nil, selects the checkpoint that lists it in place of the newest.
 	Position *chain.Position `json:"position,omitempty"`
+	// RegistryChange, if not nil, is for a directory to propose.
+	RegistryChange *chain.RegistryChange `json:"registry_change,omitempty"`
 }
 
 // Report is a relay's answer. Only Epoch and Checkpoint can be verified.
@@ -53,6 +56,8 @@ type Report struct {
 	Failure string `json:"failure,omitempty"`
 	// Index has the listings whose index the relay can give to the directories of the next epoch.
 	Index chain.Range `json:"index,omitzero"`
+	// Registry is the version that this directory has applied, or nil.
+	Registry *chain.RegistryVersion `json:"registry,omitempty"`
 }
 
 type signedRequest struct {

@@ -177,7 +177,7 @@ func (registry *registry) markRestored() error {
 	if err != nil {
 		return err
 	}
-	registry.IsRestored, registry.IsAlone = true, false
+	registry.IsRestored, registry.IsAlone, registry.Listing.IsRecovered = true, false, false
 	registry.RestoredRevision, registry.NeedsSerialGap = registry.Revision, registry.Serial != 0
 	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {

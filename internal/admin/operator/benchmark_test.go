@@ -69,7 +69,7 @@ func BenchmarkLargeNetwork(b *testing.B) {
 	runStep("SetAndPublish", func() error {
 		rate++
 		setErr := operator.SetParameters([]Override{{"max_broadcast_rate", fmt.Sprint(rate)}})
-		_, err := operator.publish(time.Now(), 0, &rotation.Queue{})
+		_, err := operator.publish(time.Now(), 0, &rotation.Queue{}, skipListing)
 		return errors.Join(setErr, err)
 	})
 }

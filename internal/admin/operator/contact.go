@@ -67,6 +67,7 @@ type contact struct {
 	// networkTime applied at sampledAt. isTimeProven: the node was ready then.
 	networkTime, sampledAt time.Time
 	isTimeProven           bool
+	chain                  chainView
 }
 
 func (contact contact) hasLastingLink() bool {
@@ -122,6 +123,7 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	contact := &monitor.contact
+	contact.chain.recordStatus(status.Chain)
 	contact.knownSerial = max(contact.knownSerial, status.KnownRosterSerial)
 	contact.hasRefusedRoster = slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "roster_refused" })
 	contact.neighborSerial = min(status.NeighborRosterSerial, status.KnownRosterSerial)
@@ -158,6 +160,8 @@ func (state *publication) checkRegistryIsCurrent(contact contact) error {
 	switch network := state.network; {
 	case contact.knownSerial > network.Serial:
 		return newUnknownRosterError(contact.knownSerial)
+	case network.Listing.IsSuperseded:
+		return errSuperseded
 	case contact.hasReachedNetwork, state.isAlone, state.isFirstRun:
 		return nil
 	case state.newest == nil && network.Serial != 0:
@@ -170,10 +174,12 @@ func (state *publication) checkRegistryIsCurrent(contact contact) error {
 func (server *server) checkMayPublish(state *publication, contact contact) error {
 	err := cmp.Or(state.checkRegistryIsCurrent(contact), state.checkMayUseNewKey(contact))
 	switch {
-	case err == nil || state.network.IsRestored:
+	case state.network.IsRestored:
+		// Relays and directories that were revoked since the backup would confirm it.
+		return cmp.Or(err, errRestored)
+	case err == nil || state.network.Listing.IsSuperseded:
 	case errors.Is(err, errNoContact):
-		// Members refuse the node until they have the next roster.
-		if state.network.Readmission.Serial != 0 || state.newest != nil && server.operator.isAwaitingReadmission(state.newest) {
+		if server.isReadmitting(state) {
 			return nil
 		}
 	case contact.hasRefusedRoster && state.network.Readmission.Serial == 0:
@@ -183,6 +189,11 @@ func (server *server) checkMayPublish(state *publication, contact contact) error
 		return nil
 	}
 	return err
+}
+
+// isReadmitting reports whether members refuse the directory node until the operator gives one of them the next roster.
+func (server *server) isReadmitting(state *publication) bool {
+	return state.network.Readmission.Serial != 0 || state.newest != nil && server.operator.isAwaitingReadmission(state.newest)
 }
 
 // waitUntilRegistryIsCurrent delays a request after a start, so that a restart fails no join.

@@ -36,7 +36,7 @@ func TestRevocationTakesEffectWithinTwoOfTheShortestDelays(t *testing.T) {
 // measureRevocation revokes a new desk just after the publication of its first roster.
 func (f *fixture) measureRevocation(name string, delay time.Duration) time.Duration {
 	f.admit(name)
-	pending, err := f.publish(time.Now(), delay, &rotation.Queue{})
+	pending, err := f.publish(time.Now(), delay, &rotation.Queue{}, skipListing)
 	checkNoError(f.t, errors.Join(err, f.Revoke([]string{name})))
 	revokedAt, service := time.Now(), f.createServer()
 	service.ActivationDelay = delay

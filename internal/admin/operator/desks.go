@@ -256,7 +256,7 @@ func (operator *Operator) Revoke(names []string) error {
 				return errors.New("the directory node cannot be revoked; replace its key with \"treecast operator rotate directory\"")
 			}
 			revoked, revokesRelay = append(revoked, desk), revokesRelay || desk.IsRelay()
-			registry.NeedsRoster = registry.NeedsRoster || !desk.IsRevoked || desk.canBeAdmitted(time.Now())
+			registry.recordCancellation(!desk.IsRevoked || desk.canBeAdmitted(time.Now()))
 			desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = true, true, false
 			desk.cancelInvitations()
 			if err := registry.putDesk(desk); err != nil {

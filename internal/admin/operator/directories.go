@@ -154,8 +154,8 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	}
 	return appointment.Appointment{
 		Roster: caller.Roster, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
-		DiscardsHistory: change.DiscardsHistory,
-		DescribeMember:  func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
+		DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked,
+		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
 		ChooseMembers: func(present []roster.Index) ([]roster.Index, error) {
 			next, err := change.applyTo(present, members)
 			if index := slices.IndexFunc(next, func(member roster.Index) bool { return revoked[member] }); index >= 0 {

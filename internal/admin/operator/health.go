@@ -66,6 +66,8 @@ type Health struct {
 	RelayCount            int       `json:"relay_count"`
 	FaultBound            float64   `json:"fault_bound"`
 	HasUnpublishedChanges bool      `json:"unpublished_changes"`
+	// HasUnlistedChanges: the chain has yet to list a roster, revocation or cancellation.
+	HasUnlistedChanges bool `json:"unlisted_changes"`
 	// SerialInForce is the roster that the directory node uses.
 	SerialInForce uint64 `json:"serial_in_force"`
 	// KnownSerial is the newest roster of which the directory node has heard.
@@ -185,6 +187,7 @@ func (server *server) describeHealth() Health {
 	health.IsConnected, health.Revision = state.hasReachedNetwork && !contact.linkedSince.IsZero(), state.network.Revision
 	health.KnownSerial, health.AnsweredProbeCount = contact.knownSerial, contact.answeredProbeCount
 	health.HasUnpublishedChanges = state.revision != state.network.Revision || server.operator.areGrantsOutdated(state.newest)
+	health.HasUnlistedChanges = state.hasUnlistedChanges(contact.chain)
 	if newest := state.newest; newest != nil {
 		health.HasSpread = contact.spreadSerial >= newest.Serial
 		health.PublishedSerial, health.ActivationTime = newest.Serial, desk.GetActivationTime(newest.Header)
@@ -209,6 +212,8 @@ func (server *server) describeHealth() Health {
 	}
 	if contact.knownSerial > state.network.Serial && contact.knownSerial > server.operator.signedSerial.Load() {
 		warn("roster_unknown", newUnknownRosterError(contact.knownSerial).Error())
+	} else if state.network.Listing.IsSuperseded {
+		warn("roster_unknown", errSuperseded.Error())
 	} else if state.obstacle != nil {
 		warn("publication_blocked", "no roster can be published: "+state.obstacle.Error())
 	}

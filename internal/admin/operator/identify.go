@@ -96,7 +96,7 @@ func (registry *registry) mergeDesks(named, recovered *Desk) (*Desk, error) {
 	merged := new(*recovered)
 	merged.Name, merged.Email, merged.Domain, merged.IsUnconfirmed = named.Name, named.Email, named.Domain, false
 	Invitee{IsRelayBarred: named.IsRelayBarred}.applyTo(merged)
-	registry.NeedsRoster = registry.NeedsRoster || named.IsNewlyRevoked || named.canBeAdmitted(time.Now())
+	registry.recordCancellation(named.IsNewlyRevoked || named.canBeAdmitted(time.Now()))
 	if named.IsNewlyRevoked {
 		merged.IsRevoked, merged.IsNewlyRevoked = true, true
 		merged.cancelInvitations()

@@ -190,7 +190,7 @@ func (registry *registry) storeInvitations(results []Issued, now time.Time, life
 		if result.IsRepeat {
 			result.EarlierDigests = result.listInvitationDigests()
 		} else {
-			registry.NeedsRoster = registry.NeedsRoster || result.canBeAdmitted(now)
+			registry.recordCancellation(result.canBeAdmitted(now))
 			result.cancelInvitations()
 			result.InvitationExpiry, result.IsRedeemed = now.Add(lifetime).UTC(), false
 			result.InvitationRevision = registry.Revision + 1

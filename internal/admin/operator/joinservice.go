@@ -56,16 +56,25 @@ func (server *server) newJoinHandler() http.Handler {
 // or refusing a valid key. Listed members need not wait, because they may be the relays that the
 // directory node has to reach, and lack the roster.
 func (server *server) checkMayAnswer(ctx context.Context, identity keys.IdentityPublic) error {
-	return server.waitUnlessExempt(ctx, identity[:], func(state *publication, caller *Desk) bool {
+	err := server.waitUnlessExempt(ctx, identity[:], func(state *publication, caller *Desk) bool {
 		return isListed(state.newest, caller, identity)
 	})
+	if newest := server.state.Load().newest; err != nil || newest == nil {
+		return err
+	} else if _, hasEntry := newest.FindMember(identity); hasEntry {
+		return nil
+	}
+	return server.checkMayAdmit(ctx, identity[:])
 }
 
 // checkMayRedeem exempts an invitation that is newer than this start, because no later registry can have cancelled it.
 func (server *server) checkMayRedeem(ctx context.Context, secret enrollment.Secret) error {
-	return server.waitUnlessExempt(ctx, digestSecret(secret), func(state *publication, caller *Desk) bool {
+	if err := server.waitUnlessExempt(ctx, digestSecret(secret), func(state *publication, caller *Desk) bool {
 		return !state.network.IsRestored && caller.InvitationRevision > server.startRevision
-	})
+	}); err != nil {
+		return err
+	}
+	return server.checkMayAdmit(ctx, digestSecret(secret))
 }
 
 func (server *server) waitUnlessExempt(ctx context.Context, claim []byte, isExempt func(*publication, *Desk) bool) error {

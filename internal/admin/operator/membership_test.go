@@ -105,7 +105,7 @@ func TestRosterThatSpansTheWeeksEndSkipsNoTokenKey(t *testing.T) {
 	var tokenKeys []roster.TokenKey
 	for _, offset := range []time.Duration{-time.Hour, -time.Second, time.Hour} {
 		f.admit(fmt.Sprint("desk ", offset))
-		signed, err := f.publish(monday.Add(offset), 0, &rotation.Queue{})
+		signed, err := f.publish(monday.Add(offset), 0, &rotation.Queue{}, skipListing)
 		checkNoError(t, err)
 		tokenKeys = append(tokenKeys, signed.TokenKey)
 	}

@@ -96,8 +96,10 @@ func (f *fixture) admit(name string) enrollment.JoinRequest {
 	return f.joinAndCheckIn(f.newRequest(f.invite(name, time.Hour)))
 }
 
+func skipListing() error { return nil }
+
 func (f *fixture) tryPublish() (*roster.Roster, error) {
-	return f.publish(time.Now(), 0, &rotation.Queue{})
+	return f.publish(time.Now(), 0, &rotation.Queue{}, skipListing)
 }
 
 func (f *fixture) publishRoster() *roster.Roster {
@@ -355,7 +357,7 @@ func TestStolenSigningKeyIsRetiredAndUndone(t *testing.T) {
 	var offers rotation.Queue
 	listed, onionKey := thief.publishRoster(), keys.OnionPublic{9}
 	checkNoError(t, offers.Add(listed, 2, rotation.Offer{Listed: listed.Member(2).Keys.Onion, Next: onionKey}))
-	forged, err := thief.publish(time.Now(), 0, &offers)
+	forged, err := thief.publish(time.Now(), 0, &offers, skipListing)
 	checkNoError(t, err)
 	passRoster(t, thief, f)
 

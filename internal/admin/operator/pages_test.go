@@ -147,7 +147,7 @@ func TestOfferedOnionKeyTakesNoClaim(t *testing.T) {
 	listed := f.publishRoster()
 	var offers rotation.Queue
 	checkNoError(t, offers.Add(listed, 6, rotation.Offer{Listed: last.Keys.Onion, Next: keys.OnionPublic(victim.Keys.Identity)}))
-	_, err := f.publish(time.Now(), 0, &offers)
+	_, err := f.publish(time.Now(), 0, &offers, skipListing)
 	checkNoError(t, err)
 	restored.recoverFrom(f)
 	_, err = New(restored.path).checkIn(victim.Keys.Identity)

@@ -86,9 +86,9 @@ func countMembers(members []roster.Member) (activeCount, relayCount int) {
 }
 
 // publish signs a roster if the registry differs from the network's newest, and
-// writes it to the directory node's roster_file. Otherwise it returns errUnchanged.
+// writes it to the directory node's roster_file once listChanges has succeeded. Otherwise it returns errUnchanged.
 // An activationDelay of 0 selects the default for the network's size.
-func (operator *Operator) publish(now time.Time, activationDelay time.Duration, offers *rotation.Queue) (signed *roster.Roster, err error) {
+func (operator *Operator) publish(now time.Time, activationDelay time.Duration, offers *rotation.Queue, listChanges func() error) (signed *roster.Roster, err error) {
 	newest, err := operator.findNewestRoster()
 	if err != nil {
 		return nil, err
@@ -155,13 +155,16 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			return err
 		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
-		registry.RelayCount = relayCount
+		registry.RelayCount, registry.Listing.IsDue = relayCount, true
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
 			registry.FirstSkippedSerial, registry.HeldGenerations = 0, nil
 		}
 		return nil
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := listChanges(); err != nil {
 		return nil, err
 	}
 	operator.signedSerial.Store(signed.Serial)

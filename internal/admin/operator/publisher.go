@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/wait"
 )
@@ -38,6 +39,10 @@ type publication struct {
 	// failure is why the last attempt to publish failed, at failedAt, or nil.
 	failure  error
 	failedAt time.Time
+	// listed is the latest version that a quorum has confirmed, and examinedHead the head's version before
+	// the latest successful listChanges. listingErr is that function's latest result.
+	listed, examinedHead chain.RegistryVersion
+	listingErr           error
 	// obstacle is failure, or why no attempt is made, or nil.
 	obstacle error
 	// overrideErr names the overrides that rosters leave out, or is nil.
@@ -117,11 +122,8 @@ func (server *server) pollRegistry() {
 	hasWork := state.revision != state.network.Revision || state.failure != nil || server.operator.areGrantsOutdated(state.newest) ||
 		server.offers.IsDue(state.newest, time.Now()) || isPostdated(state.newest, now, server.ActivationDelay)
 	isPostponed := state.isPending(now, server.ActivationDelay) || state.isAwaitingFirstContact(now)
-	if err == nil && hasWork && !isPostponed && time.Since(state.failedAt) > publishRetryInterval {
-		if state.failure = server.publishChanges(&state, now); state.failure != nil {
-			state.failedAt = time.Now()
-			_ = server.readRegistry(&state) // The attempt's own revision must not end the pause.
-		}
+	if err == nil {
+		err = server.listAndPublish(&state, hasWork && !isPostponed && time.Since(state.failedAt) > publishRetryInterval)
 	}
 	if state.revision == state.network.Revision {
 		state.matchedAt = polledAt
@@ -135,6 +137,22 @@ func (server *server) pollRegistry() {
 	server.state.Store(&state)
 }
 
+// listAndPublish signs a roster, if isRosterDue, only while the chain follows this registry. So an outage uses up no serials.
+func (server *server) listAndPublish(state *publication, isRosterDue bool) error {
+	if view := server.monitor.getContact().chain; state.needsListing(view) || isRosterDue && view.isIndependent() {
+		if err := server.listChanges(state, isRosterDue); err != nil {
+			return err
+		}
+	}
+	if isRosterDue {
+		if state.failure = server.publishChanges(state, server.monitor.getContact().getNetworkTime()); state.failure != nil {
+			state.failedAt = time.Now()
+			_ = server.readRegistry(state) // The attempt's own revision must not end the pause.
+		}
+	}
+	return nil
+}
+
 func (state *publication) countActiveMembers() int {
 	if state.newest == nil {
 		return state.network.MemberCount
@@ -145,7 +163,8 @@ func (state *publication) countActiveMembers() int {
 func (server *server) publishChanges(state *publication, now time.Time) error {
 	server.operator.isIsolated.Store(!state.hasReachedNetwork)
 	server.operator.examinedRevision.Store(state.network.Revision)
-	signed, err := server.operator.publish(now.Add(-server.computeDelayReduction(state)), server.ActivationDelay, &server.offers)
+	signed, err := server.operator.publish(now.Add(-server.computeDelayReduction(state)), server.ActivationDelay, &server.offers,
+		func() error { return server.listChanges(state, true) })
 	if err != nil && !errors.Is(err, errUnchanged) {
 		return err
 	}

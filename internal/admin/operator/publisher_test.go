@@ -102,7 +102,7 @@ func TestRevocationTakesEffectWithinTwoDelays(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeTime(t, func(t *testing.T, f *fixture) {
 				f.admit("change")
-				_, err := f.publish(time.Now().Add(clockError), 0, &rotation.Queue{})
+				_, err := f.publish(time.Now().Add(clockError), 0, &rotation.Queue{}, skipListing)
 				checkNoError(t, errors.Join(err, f.Revoke([]string{"0"})))
 				revokedAt, service := time.Now(), f.startPublisher()
 				service.monitor.recordStatus(newLinkedStatus(true, 2))

@@ -18,7 +18,7 @@ import (
 )
 
 // ErrNothingToRecover is the result of Recover for a registry that is current.
-var ErrNothingToRecover = errors.New("there is nothing to recover: the directory node knows no roster that this registry did not sign")
+var ErrNothingToRecover = errors.New("there is nothing to recover: the directory node knows no roster or change that this registry lacks")
 
 // Recovery describes what Recover did.
 type Recovery struct {
@@ -133,12 +133,15 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 	}
 	skipped := operator.skippedRoster.Swap(nil)
 	err = operator.update(func(registry *registry) (err error) {
-		if skipped != nil {
+		isSuperseded := registry.Listing.IsSuperseded
+		if registry.Listing.markRecovered(); skipped != nil {
 			recovery, err = registry.mergeSkippedRoster(skipped, isUndo)
 			return err
 		}
 		if registry.lacksRoster(newest) {
 			recovery, err = registry.mergeRoster(newest, isUndo)
+		} else if isSuperseded && !registry.IsRestored {
+			err = registry.cancelAllInvitations()
 		} else if !registry.IsRestored {
 			err = ErrNothingToRecover
 		} else if newest == nil {
@@ -164,6 +167,17 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		return err
 	})
 	return recovery, err
+}
+
+// cancelAllInvitations covers a change that the chain lists and no roster shows.
+func (registry *registry) cancelAllInvitations() error {
+	desks, err := registry.listDesks()
+	for _, desk := range desks {
+		desk.cancelInvitations()
+		err = errors.Join(err, registry.putDesk(desk))
+	}
+	registry.recordUnconfirmedInvitations(desks)
+	return err
 }
 
 // mergeSkippedRoster repeats the last recovery with a later roster, whose members have refused its
@@ -212,7 +226,7 @@ func (registry *registry) putSpareEntry(index roster.Index, serial uint64) error
 const NoNetworkLifetime = 10 * time.Minute
 
 // ConfirmNoNetwork records that no majority of the relays runs, and that none has a newer roster than the
-// directory node. The service then publishes and admits without having reached the network.
+// directory node. The service then publishes and admits without having reached the network, but not without the directories.
 func (operator *Operator) ConfirmNoNetwork() error {
 	newest, err := operator.findNewestRoster()
 	if err != nil {
@@ -221,6 +235,11 @@ func (operator *Operator) ConfirmNoNetwork() error {
 	return operator.update(func(registry *registry) error {
 		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
+		}
+		if registry.IsRestored {
+			registry.Listing.markRecovered()
+		} else if registry.Listing.IsSuperseded {
+			return errSuperseded
 		}
 		registry.IsRestored, registry.IsAlone = false, registry.Serial != 0
 		registry.AloneExpiry = time.Now().Add(NoNetworkLifetime).UTC()

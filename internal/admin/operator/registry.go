@@ -37,7 +37,7 @@ type Network struct {
 	Version int `json:"version"`
 	// Revision counts the changes of the registry.
 	Revision uint64 `json:"revision"`
-	// JoinCount counts the revisions that only stored a join or FirstUnspreadIndex, which changes no roster.
+	// JoinCount counts the revisions that only stored a join, Listing or FirstUnspreadIndex, which changes no roster.
 	JoinCount uint64              `json:"join_count,omitempty"`
 	Addresses Addresses           `json:"addresses"`
 	Operator  keys.OperatorPublic `json:"operator"`
@@ -60,6 +60,8 @@ type Network struct {
 	// NeedsRoster: a roster is due even if its content is unchanged. Its serial shows an
 	// earlier copy of the registry that it lacks a change, such as a cancelled invitation.
 	NeedsRoster bool `json:"needs_roster,omitempty"`
+	// Listing has the versions by which the chain orders the changes.
+	Listing Listing `json:"listing,omitzero"`
 	// IsAlone: the operator has confirmed that no majority of the relays runs. The service clears it,
 	// and ignores it after AloneExpiry, because it may then come from a snapshot.
 	IsAlone     bool      `json:"alone,omitempty"`

@@ -71,6 +71,8 @@ func (health Health) findObstacle(revision uint64, hasEvidence bool) (isFinal bo
 		return false, errors.New("the service has not read the change")
 	case isBlocked:
 		return health.IsConnected || health.IsCutOff, errors.New(blocker.Message)
+	case health.IsConnected && hasEvidence && health.HasUnlistedChanges:
+		return health.IsCutOff, errors.New("the chain has not listed the change")
 	case health.IsConnected && hasEvidence:
 		return true, nil
 	case hasCause:

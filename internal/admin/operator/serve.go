@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"treecast/client"
+	"treecast/internal/admin/appointment"
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/admin/rotation"
 	"treecast/internal/host/config"
@@ -56,6 +57,7 @@ type server struct {
 	state            atomic.Pointer[publication]
 	certificate      atomic.Pointer[serviceCertificate]
 	relayTestPermits chan struct{}
+	exchangeRegistry registryExchange
 	// rosterFileChanges is that of daemon.Options.
 	rosterFileChanges chan struct{}
 }
@@ -130,7 +132,7 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 func (operator *Operator) newServer(options ServeOptions) (*server, error) {
 	server := &server{
 		ServeOptions: options, operator: operator, startedAt: time.Now(), relayTestPermits: make(chan struct{}, maxRelayTestCount),
-		rosterFileChanges: make(chan struct{}, 1),
+		rosterFileChanges: make(chan struct{}, 1), exchangeRegistry: appointment.Caller.ExchangeRegistry,
 	}
 	state := &publication{matchedAt: server.startedAt}
 	err := server.readRegistry(state)

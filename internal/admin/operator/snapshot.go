@@ -59,7 +59,7 @@ func (operator *Operator) mayBeSnapshot(network Network) bool {
 // markSnapshot suspends all invitations. A registry without a roster also needs Recover, because
 // it knows no relay that could show whether the network has started.
 func (registry *registry) markSnapshot() error {
-	registry.isSnapshot, registry.ServiceBootID, registry.IsAlone = true, "", false
+	registry.isSnapshot, registry.ServiceBootID, registry.IsAlone, registry.Listing.IsRecovered = true, "", false, false
 	registry.IsRestored = registry.IsRestored || registry.Serial == 0
 	registry.RestoredRevision, registry.NeedsSerialGap = registry.Revision, registry.Serial != 0
 	if !registry.transaction.Writable() {

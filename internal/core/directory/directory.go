@@ -48,6 +48,7 @@ const (
 	kindImport
 	kindBodyRequest
 	kindBodyReply
+	kindRegistryChange
 )
 
 // Config connects a Directory to the rest of its node.
@@ -99,6 +100,8 @@ type Status struct {
 	Index chain.Range
 	// WasRolledBack: this process has found that its disk had lost synced entries, and has fetched them again.
 	WasRolledBack bool
+	// Registry is the version after the applied entries, or nil until those of an earlier process are applied again.
+	Registry *chain.RegistryVersion
 	// Problem is why an appointed directory does not sign, or nil.
 	Problem error
 }
@@ -264,6 +267,9 @@ func (directory *Directory) GetStatus() (status Status) {
 		status.Problem = ErrIndexMissing
 	case g != nil:
 		status.IsSigning, status.IsLeader, status.WasRolledBack = true, g.isLeader(), g.hasLostEntries
+		if g.epoch == epoch && g.appliedIndex >= g.restoredIndex {
+			status.Registry = new(g.sequencer.getRegistry())
+		}
 	}
 	return status
 }

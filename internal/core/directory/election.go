@@ -32,6 +32,8 @@ type election struct {
 	// failedCount is the number of terms since a leader was known.
 	failedCount                         int
 	leaseEndAt, campaignAt, heartbeatAt clock.Local
+	// changeWaitsUntil lets a directory campaign without a proven time, which takes the majority that the change may restore.
+	changeWaitsUntil clock.Local
 	// isPostponed: a candidate has delayed campaignAt.
 	isPostponed bool
 	// excusedAt is the latest time at which the leader could not be expected to include this directory's report.
@@ -95,7 +97,7 @@ func (g *group) tickElection() {
 		g.callRaft(g.node.ForgetLeader)
 	}
 	if !g.isLeader() && now >= timer.campaignAt {
-		if g.resetElectionTimer(); g.canReport() && g.db.isSynced() {
+		if g.resetElectionTimer(); (g.canReport() || now < timer.changeWaitsUntil && g.hasIndex()) && g.db.isSynced() {
 			g.callRaft(g.node.Campaign)
 		}
 	}

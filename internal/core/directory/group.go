@@ -25,6 +25,8 @@ type group struct {
 	failure error
 	// hasLostEntries: the leader has committed entries that this directory had acknowledged, and lacks.
 	hasLostEntries bool
+	// restoredIndex was committed when the group was opened.
+	restoredIndex uint64
 
 	node        *raft.RawNode
 	log         *raftLog
@@ -68,7 +70,9 @@ func openGroup(directory *Directory, signer int) (*group, error) {
 	// The first directory is normally the monitor, so it campaigns last.
 	g.election = election{leader: noSigner, lastLeader: 0}
 	g.resetElectionTimer()
-	g.node, err = newRawNode(signer, log)
+	if g.node, err = newRawNode(signer, log); err == nil {
+		g.restoredIndex = g.node.BasicStatus().GetCommit()
+	}
 	return g, err
 }
 
@@ -140,6 +144,8 @@ func (g *group) handleMessage(sender int, kind messageKind, encoded []byte) {
 		g.handleBodyRequest(sender, encoded)
 	case kindBodyReply:
 		g.handleBodyReply(sender, encoded)
+	case kindRegistryChange:
+		g.handleRegistryChange(encoded)
 	case kindImport:
 		g.handleImport(sender, encoded)
 	case kindProposalAck:

@@ -33,6 +33,8 @@ type leadership struct {
 	// sealIndex is the raft index of the latest seal. The next one waits until it is applied.
 	sealIndex uint64
 	sealedAt  clock.Local
+	// registryIndex is the raft index of the latest chain.RegistryChange.
+	registryIndex uint64
 	// transferOffset is the distance from this signer to the latest target of a transfer.
 	transferOffset int
 	nextTransferAt clock.Local

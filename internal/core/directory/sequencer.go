@@ -16,6 +16,8 @@ const (
 	entrySeal
 	// entryImport precedes the signature of a batch of the import, and that batch.
 	entryImport
+	// entryRegistryChange precedes a chain.RegistryChange.
+	entryRegistryChange
 )
 
 // sequencer computes checkpoints as a pure function of the epoch and the committed log. It ignores invalid inputs.
@@ -27,6 +29,9 @@ type sequencer struct {
 	// arrivals are the messages since the last checkpoint.
 	arrivals []*message.Message
 	imported pendingImport
+	operator keys.OperatorPublic
+	// unsealedRegistry is nil unless the registry's version has changed since the last checkpoint.
+	unsealedRegistry *chain.RegistryVersion
 }
 
 // getArrivalLimit leaves room in the next checkpoint for a verdict on every orphan.
@@ -36,6 +41,10 @@ func (seq *sequencer) getArrivalLimit() int { return chain.MaxVerdictCount - len
 func (seq *sequencer) applyEntry(data []byte) (*chain.Checkpoint, []*message.Message, error) {
 	switch {
 	case len(data) == 0:
+	case data[0] == entryRegistryChange:
+		if change := seq.parseRegistryChange(data[1:]); change != nil {
+			seq.unsealedRegistry = &change.Next
+		}
 	case data[0] == entryImport:
 		seq.applyImport(data[1:])
 	case data[0] == entryBodies && !seq.state.header.Import.IsOpen:
@@ -125,7 +134,8 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 		next.flood.UpdatedAt = cmp.Or(seq.epoch.Base.Time, header.Time) // The time before a network's start is no outage, and earns no credit.
 	}
 	header.TokenMode = next.flood.Update(next.steady.Now, verdictCount, int(next.parameters.ThresholdRate), next.isSaturated())
-	header.StateHash = next.computeHash()
+	header.StateHash, header.Registry = next.computeHash(), seq.getRegistry()
+	seq.unsealedRegistry = nil
 	checkpoint := chain.NewCheckpoint(*header, verdicts.listings, verdicts.rejections)
 	next.header, seq.state, seq.arrivals, seq.imported = checkpoint.Header, next, nil, pendingImport{}
 	return checkpoint, verdicts.bodies, nil

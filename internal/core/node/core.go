@@ -77,6 +77,8 @@ type Core interface {
 
 	// HandleEpoch adds a verified epoch of this network, and ignores one that is not the highest. Gossip spreads it.
 	HandleEpoch(now clock.Local, epoch *chain.Epoch)
+	// HandleRegistryChange proposes change if this node is a directory. Status.Directory.Registry shows the result.
+	HandleRegistryChange(now clock.Local, change *chain.RegistryChange)
 
 	// GetStatus describes the node's health.
 	GetStatus(now clock.Local) Status

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"treecast/internal/core/directory"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
@@ -31,6 +32,11 @@ func (node *Node) sendToDirectory(peer roster.Index, payload []byte) bool {
 
 func (node *Node) handleDirectoryMessage(now clock.Instant, from roster.Index, payload []byte) {
 	node.directory.HandleMessage(now, from, payload)
+}
+
+// HandleRegistryChange implements Core.
+func (node *Node) HandleRegistryChange(now clock.Local, change *chain.RegistryChange) {
+	node.directory.ProposeRegistryChange(node.advanceTime(now), change)
 }
 
 func listDirectoryWarnings(status directory.Status) []Warning {

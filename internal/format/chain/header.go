@@ -91,6 +91,8 @@ type Header struct {
 	// StateHash covers the rest of the directories' replicated state, so that one that lags can verify a snapshot.
 	StateHash Hash
 	Import    Import
+	// Registry is the result of the latest RegistryChange.
+	Registry RegistryVersion
 }
 
 // Import describes the messages that a release without checkpoints has delivered. It is zero in a network that has never run one.

@@ -53,10 +53,13 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 		}
 		daemon.driver.passEpoch(epoch)
 	}
+	if change := request.RegistryChange; change != nil {
+		daemon.driver.runEvent(func(now clock.Local) { daemon.driver.core.HandleRegistryChange(now, change) })
+	}
 	_, status := daemon.driver.getRosterAndStatus()
 	report = appointment.Report{
 		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict,
-		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index,
+		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index, Registry: status.Directory.Registry,
 	}
 	if problem := status.Directory.Problem; problem != nil && !errors.Is(problem, directory.ErrIndexMissing) {
 		report.Failure = problem.Error()

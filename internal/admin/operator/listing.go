@@ -1,0 +1,260 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"treecast/internal/admin/appointment"
+	"treecast/internal/core/node"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/wait"
+)
+
+// The operator signs, and the chain orders. Each roster, revocation and cancellation gives the registry a new version,
+// which the directories list only if it names the previous one. So of two copies of a registry only one can go on.
+
+const (
+	// maxVersionCount earlier versions are kept, because a new epoch can start from one of them.
+	maxVersionCount = 64
+	// listingTimeout exceeds an election among the directories.
+	listingTimeout      = 5 * time.Second
+	listingPollInterval = 25 * time.Millisecond
+)
+
+var (
+	errSuperseded = fmt.Errorf("the chain lists a change that this registry lacks: %w", errUnknownRoster)
+	errRestored   = errors.New("the registry may lack later changes; run \"treecast operator recover\"")
+)
+
+// Listing relates the registry to chain.Header.Registry.
+type Listing struct {
+	// Versions are the latest of this registry, oldest first. Each is stored before it is proposed.
+	Versions []chain.RegistryVersion `json:"versions,omitempty"`
+	// IsDue: the last version lacks a change.
+	IsDue bool `json:"due,omitempty"`
+	// IsSuperseded: the chain has listed a version of another copy, and Recover has not run since.
+	IsSuperseded bool `json:"superseded,omitempty"`
+	// IsRecovered: no version was listed since Recover, so the next may follow that of another copy.
+	IsRecovered bool `json:"recovered,omitempty"`
+}
+
+func (listing Listing) getLast() (last chain.RegistryVersion) {
+	if len(listing.Versions) > 0 {
+		last = listing.Versions[len(listing.Versions)-1]
+	}
+	return last
+}
+
+func (listing Listing) canFollow(listed chain.RegistryVersion) bool {
+	return listing.IsRecovered || listed == chain.RegistryVersion{} || slices.Contains(listing.Versions, listed)
+}
+
+func (listing *Listing) markRecovered() {
+	listing.IsDue, listing.IsSuperseded, listing.IsRecovered = true, false, true
+}
+
+// recordCancellation follows a change that keeps a key out if isEffective, and which no earlier copy of the registry may undo.
+func (network *Network) recordCancellation(isEffective bool) {
+	if isEffective {
+		network.NeedsRoster, network.Listing.IsDue = true, true
+	}
+}
+
+// chainView is what the directory node knows of the chain.
+type chainView struct {
+	// epoch is nil until the node has one.
+	epoch   *chain.Epoch
+	isFresh bool
+	// listed is the head's version, which the node first saw at listedHeight. Most relays have stored replicated.
+	listed, replicated chain.RegistryVersion
+	listedHeight       chain.Height
+}
+
+func (view *chainView) recordStatus(status node.ChainStatus) {
+	if status.Epoch == nil {
+		return
+	}
+	head := &status.Epoch.Base
+	if view.epoch, view.isFresh = status.Epoch, status.IsFresh; status.HeadCheckpoint != nil {
+		head = &status.HeadCheckpoint.Header
+	}
+	if head.Registry != view.listed {
+		view.listed, view.listedHeight = head.Registry, head.Height
+	}
+	if head.ReplicatedHeight >= view.listedHeight {
+		view.replicated = view.listed
+	}
+}
+
+// isIndependent reports whether other hosts order the changes. A directory on this host alone is
+// lost, restored and cut off together with the registry, so no change waits for it.
+func (view chainView) isIndependent() bool {
+	return slices.ContainsFunc(appointment.ListMembers(view.epoch), func(member roster.Index) bool { return member != directoryIndex })
+}
+
+// registryExchange is appointment.Caller.ExchangeRegistry.
+type registryExchange func(appointment.Caller, context.Context, *chain.Epoch, *chain.RegistryChange) (chain.RegistryVersion, error)
+
+func (state *publication) newCaller() appointment.Caller {
+	return appointment.Caller{Roster: state.newest, Signer: state.network.getSigner()}
+}
+
+// readListedVersion takes the relays' word in place of that of a directory on this host alone.
+func (server *server) readListedVersion(ctx context.Context, state *publication, view chainView) (chain.RegistryVersion, error) {
+	if !view.isIndependent() || state.newest == nil {
+		return view.listed, nil
+	}
+	return server.exchangeRegistry(state.newCaller(), ctx, view.epoch, nil)
+}
+
+// needsListing reports whether the registry or the head has changed since listChanges last succeeded.
+func (state *publication) needsListing(view chainView) bool {
+	listing := state.network.Listing
+	return listing.IsDue || listing.getLast() != state.listed || view.listed != state.examinedHead || state.listingErr != nil
+}
+
+// hasUnlistedChanges reports whether a copy of the registry from before a change could still go on.
+func (state *publication) hasUnlistedChanges(view chainView) bool {
+	listing := state.network.Listing
+	if view.isIndependent() {
+		return listing.IsDue || listing.getLast() != state.listed
+	}
+	return view.isFresh && (listing.IsDue || listing.getLast() != view.replicated)
+}
+
+// listChanges returns nil if the service may release a roster: the chain lists all stored changes, or cannot order them.
+func (server *server) listChanges(state *publication, isRosterWaiting bool) error {
+	view := server.monitor.getContact().chain
+	if state.listingErr = nil; view.epoch == nil || state.newest == nil || state.network.Listing.IsRecovered && server.isReadmitting(state) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), listingTimeout)
+	defer cancel()
+	var err error
+	if !view.isIndependent() {
+		err = server.checkCanFollow(view.listed)
+	}
+	if err == nil && (view.isIndependent() || view.isFresh && !isRosterWaiting) {
+		err = server.proposeVersions(ctx, state, view.epoch)
+	}
+	switch {
+	case err == nil, !view.isIndependent() && !errors.Is(err, errSuperseded):
+		state.examinedHead = view.listed
+	case errors.Is(err, appointment.ErrNoQuorum):
+		state.listingErr = fmt.Errorf("%w; see \"treecast operator directories\"", err)
+	default:
+		state.listingErr = err
+	}
+	return state.listingErr
+}
+
+// proposeVersions returns nil once a quorum has applied a version with all changes that were stored before the call.
+func (server *server) proposeVersions(ctx context.Context, state *publication, epoch *chain.Epoch) error {
+	network, caller := *server.operator.loadedNetwork.Load(), state.newCaller()
+	listed, err := server.exchangeRegistry(caller, ctx, epoch, nil)
+	// The directories need not agree on a version that a thief keeps changing.
+	if err != nil && network.getRetiredEnd() == 0 {
+		return err
+	}
+	for hasAllChanges := !network.Listing.IsDue; ; {
+		if err := server.checkCanFollow(listed); err != nil {
+			return err
+		}
+		last := network.Listing.getLast()
+		if err == nil && listed == last && hasAllChanges {
+			state.listed = listed
+			return server.operator.finishRecovery(network)
+		}
+		// An unlisted version is proposed again, so that an outage evicts no listed one.
+		if listed == last || last.Serial < max(listed.Serial, network.getRetiredEnd()) || network.Listing.IsRecovered && !hasAllChanges {
+			if network, err = server.operator.addVersion(listed); err != nil {
+				return err
+			}
+			hasAllChanges = true
+		} else if wait.Sleep(ctx, listingPollInterval) != nil {
+			return fmt.Errorf("%w within %v", appointment.ErrNoQuorum, listingTimeout)
+		}
+		change := chain.SignRegistryChange(network.getSigner(), listed, network.Listing.getLast(), network.getRetiredEnd())
+		var applied chain.RegistryVersion
+		if applied, err = server.exchangeRegistry(caller, ctx, epoch, change); err == nil {
+			listed = applied
+		}
+	}
+}
+
+// getRetiredEnd returns chain.RegistryChange.RetiredEnd.
+func (network Network) getRetiredEnd() uint64 {
+	if network.Listing.IsRecovered {
+		return network.MinSerial
+	}
+	return 0
+}
+
+// checkCanFollow returns errSuperseded if another copy of the registry has proposed listed, and stores that for Recover.
+func (server *server) checkCanFollow(listed chain.RegistryVersion) error {
+	if server.operator.loadedNetwork.Load().Listing.canFollow(listed) {
+		return nil
+	}
+	return errors.Join(errSuperseded, server.operator.update(func(registry *registry) error {
+		registry.Listing.IsSuperseded = !registry.Listing.canFollow(listed)
+		return nil
+	}))
+}
+
+// addVersion stores a version that can follow listed.
+func (operator *Operator) addVersion(listed chain.RegistryVersion) (network Network, err error) {
+	err = operator.update(func(registry *registry) error {
+		if listed.Serial > registry.Serial && listed.Serial >= registry.MinSerial {
+			// A lost host may have given that roster to a few members, so the next one must exceed it.
+			registry.Serial, registry.NeedsRoster = listed.Serial, true
+		} else {
+			registry.JoinCount++
+		}
+		next, seed, listing := chain.RegistryVersion{Serial: max(registry.Serial, registry.MinSerial)}, drawSeed(), &registry.Listing
+		copy(next.ID[:], seed[:])
+		listing.Versions, listing.IsDue = append(listing.Versions[max(len(listing.Versions)+1-maxVersionCount, 0):], next), false
+		network = registry.Network
+		return nil
+	})
+	return network, err
+}
+
+// finishRecovery follows the listing of listed's last version.
+func (operator *Operator) finishRecovery(listed Network) error {
+	if !listed.Listing.IsRecovered {
+		return nil
+	}
+	return operator.update(func(registry *registry) error {
+		registry.Listing.IsRecovered = false
+		registry.JoinCount++
+		return nil
+	})
+}
+
+// checkMayAdmit reads the chain before claim admits a key, because a service cannot notice that its memory was restored.
+func (server *server) checkMayAdmit(ctx context.Context, claim []byte) error {
+	state, view := server.state.Load(), server.monitor.getContact().chain
+	if view.epoch == nil || state.isAlone {
+		return nil
+	}
+	var caller *Desk
+	if err := server.operator.view(func(registry *registry) (err error) {
+		caller, err = registry.findClaimant(claim)
+		return err
+	}); err != nil || caller == nil || !caller.canBeAdmitted(time.Now()) {
+		return err
+	}
+	listed, err := server.readListedVersion(ctx, state, view)
+	// The directories disagree while they apply a change.
+	for deadline := time.Now().Add(listingTimeout); err != nil && time.Now().Before(deadline) && wait.Sleep(ctx, registryPollInterval) == nil; {
+		listed, err = server.readListedVersion(ctx, state, view)
+	}
+	if err != nil {
+		return err
+	}
+	return server.checkCanFollow(listed)
+}
