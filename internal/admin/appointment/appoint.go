@@ -32,8 +32,8 @@ type Appointment struct {
 	ChooseMembers func(present []roster.Index) ([]roster.Index, error)
 	// DescribeMember names a member in an error.
 	DescribeMember func(roster.Index) string
-	// IsRevoked has the relays that the next roster revokes. They do not count toward the majority
-	// that must answer, because that roster needs directories.
+	// IsRevoked has the relays that the next roster revokes. Their silence does not count
+	// against the majority that must answer, because that roster needs directories.
 	IsRevoked map[roster.Index]bool
 	// RebuildsIndex selects chain.IndexFromFloor even if a directory claims to have the index.
 	RebuildsIndex bool
@@ -62,9 +62,11 @@ func (appointment Appointment) Publish(ctx context.Context) (*chain.Epoch, error
 		return nil, err
 	}
 	caller := Caller{appointment.Roster, NewOfflineSigner(appointment.Operator)}
-	sample := slices.DeleteFunc(caller.SampleRelays(appointment.Roster.RelayCount()), func(relay roster.Index) bool { return appointment.IsRevoked[relay] })
-	sample = sample[:min(len(sample), sampleSize)]
+	sample := caller.SampleRelays(sampleSize)
 	survey := caller.SurveyRelays(ctx, slices.Concat(sample, ListMembers(recorded)))
+	if len(survey.listAnswering(sample)) > 0 {
+		sample = slices.DeleteFunc(sample, func(relay roster.Index) bool { return appointment.IsRevoked[relay] && survey.errors[relay] != nil })
+	}
 	present := ListMembers(survey.Epoch)
 	if survey.Epoch == nil {
 		present = ListMembers(recorded)

@@ -103,15 +103,17 @@ func (state *publication) newCaller() appointment.Caller {
 	return appointment.Caller{Roster: state.newest, Signer: state.network.getSigner()}
 }
 
-// readListedVersion takes the relays' word in place of that of a directory on this host alone.
-func (server *server) readListedVersion(ctx context.Context, state *publication, view chainView) (chain.RegistryVersion, error) {
-	if !view.isIndependent() || state.newest == nil {
-		return view.listed, nil
+// readListedVersion tries until ctx ends if mayRetry is set. The directories disagree while they apply a change or an epoch.
+func (server *server) readListedVersion(ctx context.Context, state *publication, mayRetry bool) (chain.RegistryVersion, error) {
+	for {
+		listed, err := server.exchangeRegistry(state.newCaller(), ctx, server.monitor.getContact().chain.epoch, nil)
+		if err == nil || !mayRetry || wait.Sleep(ctx, registryPollInterval) != nil {
+			return listed, err
+		}
 	}
-	return server.exchangeRegistry(state.newCaller(), ctx, view.epoch, nil)
 }
 
-// needsListing reports whether the registry or the head has changed since listChanges last succeeded.
+// needsListing reports whether the registry or the head has changed since the last listChanges, or that has failed.
 func (state *publication) needsListing(view chainView) bool {
 	listing := state.network.Listing
 	return listing.IsDue || listing.getLast() != state.listed || view.listed != state.examinedHead || state.listingErr != nil
@@ -127,50 +129,43 @@ func (state *publication) hasUnlistedChanges(view chainView) bool {
 }
 
 // listChanges returns nil if the service may release a roster: the chain lists all stored changes, or cannot order them.
-func (server *server) listChanges(state *publication, isRosterWaiting bool) error {
+func (server *server) listChanges(state *publication, isRosterWaiting bool) (err error) {
 	view := server.monitor.getContact().chain
-	if state.listingErr = nil; view.epoch == nil || state.newest == nil || state.network.Listing.IsRecovered && server.isReadmitting(state) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), listingTimeout)
-	defer cancel()
-	var err error
-	if !view.isIndependent() {
-		err = server.checkCanFollow(view.listed)
-	}
-	if err == nil && (view.isIndependent() || view.isFresh && !isRosterWaiting) {
-		err = server.proposeVersions(ctx, state, view.epoch)
-	}
 	switch {
-	case err == nil, !view.isIndependent() && !errors.Is(err, errSuperseded):
-		state.examinedHead = view.listed
-	case errors.Is(err, appointment.ErrNoQuorum):
-		state.listingErr = fmt.Errorf("%w; see \"treecast operator directories\"", err)
+	case view.epoch == nil || state.newest == nil:
+	case state.network.Listing.IsRecovered && server.isReadmitting(state):
+	case view.isIndependent():
+		if err = server.proposeVersions(state); errors.Is(err, appointment.ErrNoQuorum) {
+			err = fmt.Errorf("%w; see \"treecast operator directories\"", err)
+		}
 	default:
-		state.listingErr = err
+		if err = server.checkCanFollow(view.listed); err == nil && view.isFresh && !isRosterWaiting {
+			_ = server.proposeVersions(state) // hasUnlistedChanges shows a failure, and the next poll repeats the attempt.
+		}
 	}
-	return state.listingErr
+	state.examinedHead, state.listingErr = view.listed, err
+	return err
 }
 
 // proposeVersions returns nil once a quorum has applied a version with all changes that were stored before the call.
-func (server *server) proposeVersions(ctx context.Context, state *publication, epoch *chain.Epoch) error {
-	network, caller := *server.operator.loadedNetwork.Load(), state.newCaller()
-	listed, err := server.exchangeRegistry(caller, ctx, epoch, nil)
+func (server *server) proposeVersions(state *publication) error {
+	ctx, cancel := context.WithTimeout(context.Background(), listingTimeout)
+	defer cancel()
+	network := *server.operator.loadedNetwork.Load()
+	if network.Serial > network.Delegation.MaxSerial {
+		return errKeyRetired
+	}
+	listed, err := server.readListedVersion(ctx, state, state.listingErr == nil)
 	// The directories need not agree on a version that a thief keeps changing.
 	if err != nil && network.getRetiredEnd() == 0 {
 		return err
 	}
-	for hasAllChanges := !network.Listing.IsDue; ; {
+	for hasAllChanges := !network.Listing.IsDue; listed != network.Listing.getLast() || !hasAllChanges; {
 		if err := server.checkCanFollow(listed); err != nil {
 			return err
 		}
-		last := network.Listing.getLast()
-		if err == nil && listed == last && hasAllChanges {
-			state.listed = listed
-			return server.operator.finishRecovery(network)
-		}
 		// An unlisted version is proposed again, so that an outage evicts no listed one.
-		if listed == last || last.Serial < max(listed.Serial, network.getRetiredEnd()) || network.Listing.IsRecovered && !hasAllChanges {
+		if last := network.Listing.getLast(); listed == last || last.Serial < max(listed.Serial, network.getRetiredEnd()) || network.Listing.IsRecovered && !hasAllChanges {
 			if network, err = server.operator.addVersion(listed); err != nil {
 				return err
 			}
@@ -179,11 +174,12 @@ func (server *server) proposeVersions(ctx context.Context, state *publication, e
 			return fmt.Errorf("%w within %v", appointment.ErrNoQuorum, listingTimeout)
 		}
 		change := chain.SignRegistryChange(network.getSigner(), listed, network.Listing.getLast(), network.getRetiredEnd())
-		var applied chain.RegistryVersion
-		if applied, err = server.exchangeRegistry(caller, ctx, epoch, change); err == nil {
+		if applied, err := server.exchangeRegistry(state.newCaller(), ctx, server.monitor.getContact().chain.epoch, change); err == nil {
 			listed = applied
 		}
 	}
+	state.listed = listed
+	return server.operator.finishRecovery(network)
 }
 
 // getRetiredEnd returns chain.RegistryChange.RetiredEnd.
@@ -238,7 +234,7 @@ func (operator *Operator) finishRecovery(listed Network) error {
 // checkMayAdmit reads the chain before claim admits a key, because a service cannot notice that its memory was restored.
 func (server *server) checkMayAdmit(ctx context.Context, claim []byte) error {
 	state, view := server.state.Load(), server.monitor.getContact().chain
-	if view.epoch == nil || state.isAlone {
+	if view.epoch == nil || state.newest == nil || state.isAlone {
 		return nil
 	}
 	var caller *Desk
@@ -248,11 +244,12 @@ func (server *server) checkMayAdmit(ctx context.Context, claim []byte) error {
 	}); err != nil || caller == nil || !caller.canBeAdmitted(time.Now()) {
 		return err
 	}
-	listed, err := server.readListedVersion(ctx, state, view)
-	// The directories disagree while they apply a change.
-	for deadline := time.Now().Add(listingTimeout); err != nil && time.Now().Before(deadline) && wait.Sleep(ctx, registryPollInterval) == nil; {
-		listed, err = server.readListedVersion(ctx, state, view)
+	if !view.isIndependent() {
+		return server.checkCanFollow(view.listed)
 	}
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	listed, err := server.readListedVersion(ctx, state, true)
 	if err != nil {
 		return err
 	}

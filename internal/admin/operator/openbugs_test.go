@@ -8,9 +8,9 @@ import (
 	"treecast/internal/testutil/knownbug"
 )
 
-func TestImageOfAStoppedServiceRevivesNoInvitation(t *testing.T) {
+func TestImageRevivesNoUnlistedCancellation(t *testing.T) {
 	for name, create := range map[string]func(*testing.T) *fixture{
-		"before the first roster": newUnstartedFixture, "unpublished cancellation": newFixture,
+		"before the first roster": newUnstartedFixture, "while the service is down": newFixture,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := create(t)
@@ -30,7 +30,7 @@ func TestImageOfAStoppedServiceRevivesNoInvitation(t *testing.T) {
 	}
 }
 
-func TestRotationAfterAFalseNoNetworkConfirmationUndoesNoRevocation(t *testing.T) {
+func TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation(t *testing.T) {
 	runWithFakeTime(t, func(t *testing.T, f *fixture) {
 		standby, service := f.restoreBackup(), f.createPartitionedServer()
 		checkNoError(t, errors.Join(f.ConfirmNoNetwork(), f.RotateSigningKey(f.GetOperatorKeyFile()), standby.Revoke([]string{"0"})))

@@ -30,7 +30,10 @@ const (
 	ipv6DomainBits = 48
 )
 
-var errUnchanged = errors.New("the newest roster matches the registry")
+var (
+	errUnchanged  = errors.New("the newest roster matches the registry")
+	errKeyRetired = errors.New("the signing key is retired or used up; run \"treecast operator rotate-signing-key\"")
+)
 
 // listMembers returns the entries of the next roster.
 func (registry *registry) listMembers() ([]roster.Member, error) {
@@ -196,7 +199,7 @@ func (registry *registry) markRevocationsPublished(desks []*Desk) (err error) {
 func (network Network) checkCanSign(relayCount int) error {
 	switch {
 	case network.Serial >= network.Delegation.MaxSerial, network.IsRangeShared:
-		return errors.New("the signing key is retired or used up; run \"treecast operator rotate-signing-key\"")
+		return errKeyRetired
 	case relayCount < roster.MinRelayCount:
 		return fmt.Errorf("the network needs %d relays and has %d; more desks must join as relays and start their nodes", roster.MinRelayCount, relayCount)
 	}

@@ -40,7 +40,7 @@ type publication struct {
 	failure  error
 	failedAt time.Time
 	// listed is the latest version that a quorum has confirmed, and examinedHead the head's version before
-	// the latest successful listChanges. listingErr is that function's latest result.
+	// the latest listChanges, whose result is listingErr.
 	listed, examinedHead chain.RegistryVersion
 	listingErr           error
 	// obstacle is failure, or why no attempt is made, or nil.

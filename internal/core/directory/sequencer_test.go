@@ -319,6 +319,7 @@ func FuzzApplyEntry(f *testing.F) {
 	source := newFixture(f, 1)
 	f.Add(encodeBodies(source.newChannel().SignMany(source.getHour(), 2)...))
 	f.Add(appendList([]byte{entrySeal}, source.signReports(0)))
+	f.Add(appendFixed([]byte{entryRegistryChange}, &chain.RegistryChange{Next: chain.RegistryVersion{ID: [16]byte{1}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		target := newFixture(t, 1)
 		if target.applyData(data); target.sealAfter(time.Second) == nil {
