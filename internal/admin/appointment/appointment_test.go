@@ -247,6 +247,32 @@ func TestNothingIsSignedWithoutAMajorityOrAKey(t *testing.T) {
 	}
 }
 
+func TestRegistryVersionNeedsAQuorumOfTheEpoch(t *testing.T) {
+	network := startFakeNetwork(t)
+	epoch, err := network.publishEpoch(1, 2, 3, 4)
+	checkNoError(t, err)
+	caller, listed := Caller{network.Roster, NewOfflineSigner(network.Operator)}, chain.RegistryVersion{Serial: 2}
+	reportVersion := func(version chain.RegistryVersion, members ...roster.Index) (chain.RegistryVersion, error) {
+		network.mutex.Lock()
+		for _, member := range members {
+			network.relays[member].report.Registry = &version
+		}
+		network.mutex.Unlock()
+		return caller.ExchangeRegistry(t.Context(), epoch, nil)
+	}
+	_, err = reportVersion(chain.RegistryVersion{Serial: 1}, 0, 1, 2)
+	checkErrorText(t, err, "2 of 4 agree")
+	_, err = reportVersion(listed, 3, 4)
+	checkErrorText(t, err, "2 of 4 agree")
+	if actual, err := reportVersion(listed, 2); err != nil || actual != listed {
+		t.Errorf("the version is %v, with error %v; expected %v", actual, err, listed)
+	}
+	_, err = network.publishEpoch(1, 2, 3, 4)
+	checkNoError(t, err)
+	_, err = reportVersion(listed)
+	checkErrorText(t, err, "0 of 4 agree")
+}
+
 func TestOnlyTheOperatorKeyCreatesADatabase(t *testing.T) {
 	network := startFakeNetwork(t)
 	online := Caller{network.Roster, roster.NewSigner(network.Operator, keys.NewSigningPrivate([keys.Size]byte{1}), network.Roster.Serial)}

@@ -196,16 +196,19 @@ func (server *server) isReadmitting(state *publication) bool {
 	return state.network.Readmission.Serial != 0 || state.newest != nil && server.operator.isAwaitingReadmission(state.newest)
 }
 
-// waitUntilRegistryIsCurrent delays a request after a start, so that a restart fails no join.
+// waitUntilRegistryIsCurrent delays a request after a start or a recovery, so that neither fails a join.
 func (server *server) waitUntilRegistryIsCurrent(ctx context.Context) error {
-	for {
+	for deadline := time.Now().Add(listingTimeout); ; {
 		state := server.state.Load()
-		if errors.Is(state.failure, errUnknownRoster) {
-			return state.failure
+		err := state.failure
+		if !errors.Is(err, errUnknownRoster) {
+			err = server.refreshSerial(state).checkRegistryIsCurrent(server.monitor.getContact())
 		}
-		err := server.refreshSerial(state).checkRegistryIsCurrent(server.monitor.getContact())
-		if !errors.Is(err, errNoContact) || time.Since(server.startedAt) > catchUpTimeout ||
-			wait.Sleep(ctx, contactSampleInterval) != nil {
+		mayEnd := errors.Is(err, errNoContact) && time.Since(server.startedAt) <= catchUpTimeout
+		if errors.Is(err, errUnknownRoster) && time.Now().Before(deadline) {
+			mayEnd, _ = server.operator.isRolledBack(state.network.Revision) // The publisher has yet to read a recovery.
+		}
+		if !mayEnd || wait.Sleep(ctx, contactSampleInterval) != nil {
 			return err
 		}
 	}

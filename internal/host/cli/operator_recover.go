@@ -39,13 +39,14 @@ func (command *backupCommand) Run(state *operator.Operator) error {
 type recoverCommand struct {
 	Roster    string `placeholder:"PATH" xor:"roster" help:"A copy of the directory data/rosters of a connected member that you trust, or of its newest file. Needed if members refuse the directory node, as they do if its key is older than theirs."`
 	Undo      bool   `xor:"undo" help:"Undo the roster even if its signing key is newer than the backup. Use it if that key was stolen."`
-	NoNetwork bool   `xor:"roster,undo" help:"Confirm that the network has never started, or that so many relays are gone for good that the service proves no majority, which can be so from 40% on. The service then publishes and admits desks without having reached a majority. If a member has a newer roster than this state, this can split the network and undo revocations."`
+	NoNetwork bool   `xor:"roster,undo" help:"Confirm that the network has never started, or that so many relays are gone for good that the service proves no majority, which can be so from 40% on. The service then publishes and admits desks without having reached a majority, as far as the directories list its changes. If your own node is the only directory, and a member has a newer roster than this state, this can split the network and undo revocations."`
 }
 
 func (command *recoverCommand) Run(state *operator.Operator) (err error) {
 	if command.NoNetwork {
 		if err = state.ConfirmNoNetwork(); err == nil {
 			fmt.Printf("The service now publishes and admits desks without having reached a majority of the relays.\n"+
+				"If half of the directories are gone too, revoke the lost relays, and run \"treecast operator directories appoint\".\n"+
 				"If it is not running, start it within %.0f minutes.\n", operator.NoNetworkLifetime.Minutes())
 		}
 		return err

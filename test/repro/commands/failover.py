@@ -8,14 +8,16 @@ from partition import edit_site_firewall, start_at_site, use_service_group
 
 
 class Failover:
-    def __init__(self, network):
-        """Creates the network and its backup."""
+    def __init__(self, network, has_single_directory=False):
+        """Creates the network and its backup. Only with has_single_directory can the site release a roster."""
         use_service_group(network)
         edit_site_firewall("mark")
         network.create(6)
         self.network = network
         self.site_relay, *self.relays = network.desks
-        network.appoint_directories(self.relays)
+        self.has_single_directory = has_single_directory
+        if not has_single_directory:
+            network.appoint_directories(self.relays)
         self.desk = network.admit_desk("North", "no")
         self.site_relay.stop()
         start_at_site(self.site_relay)
@@ -36,6 +38,8 @@ class Failover:
         edit_site_firewall("-D")
         self.network.start_service()
         self.network.run_operator("recover")
+        if self.has_single_directory:
+            self.network.appoint_directories(self.relays)
 
     def has_desk_read_new_tip(self):
         require(lambda: self.relays[0].send_tip("for members only", 60)[0] == 201, 90, "a member sends")

@@ -18,7 +18,6 @@ def test(network, is_control):
     edit_site_firewall("mark")
     network.create(6)
     site_relay, *relays = network.desks
-    network.appoint_directories(relays)
     desk = network.admit_desk("North", "no")
     site_relay.stop()
     start_at_site(site_relay)
@@ -44,6 +43,7 @@ def test(network, is_control):
     edit_site_firewall("-D")
     network.start_service()
     network.run_operator("recover")
+    network.appoint_directories(relays)
     network.run_operator("set", "max_broadcast_rate=300")  # any roster
     network.wait_until_settled(relays)
     site_relay.start()

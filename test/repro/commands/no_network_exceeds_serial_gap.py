@@ -12,7 +12,7 @@ def test(network, is_control):
     def is_blocked():
         return "publication_blocked" in list_warning_codes(network.get_health())
 
-    failover = Failover(network)
+    failover = Failover(network, has_single_directory=True)
     failover.partition_site()
     require(lambda: not network.get_health()["ready"], 60, "the directory node has lost its majority")
     network.run_operator("recover", "--no-network")

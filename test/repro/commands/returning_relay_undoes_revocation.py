@@ -10,7 +10,7 @@ from harness import require, run_test
 
 
 def test(network, is_control):
-    failover = Failover(network)
+    failover = Failover(network, has_single_directory=True)
     failover.partition_site()
     for rate in () if is_control else (400, 300, 200):
         serial = network.get_health()["published_serial"]

@@ -14,7 +14,7 @@ from partition import start_at_site
 
 
 def test(network, is_control):
-    failover = Failover(network)
+    failover = Failover(network, has_single_directory=True)
     site_relay, new_desk = failover.site_relay, network.create_desk("South")
     new_desk.join(network.invite(new_desk.name), "--relay", "no")
     failover.partition_site()
