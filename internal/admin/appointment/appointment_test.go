@@ -258,7 +258,7 @@ func TestRegistryVersionNeedsAQuorumOfTheEpoch(t *testing.T) {
 			network.relays[member].report.Registry = &version
 		}
 		network.mutex.Unlock()
-		return caller.ExchangeRegistry(t.Context(), epoch, nil)
+		return ExchangeRegistry(t.Context(), caller, epoch, nil)
 	}
 	_, err = reportVersion(chain.RegistryVersion{Serial: 1}, 0, 1, 2)
 	checkErrorText(t, err, "2 of 4 agree")

@@ -14,7 +14,7 @@ var ErrNoQuorum = errors.New("no quorum of the directories confirms the registry
 
 // ExchangeRegistry gives change, unless it is nil, to the directories of epoch, and returns the version that a quorum
 // has applied. Two quorums share an honest directory, so no result is older than an earlier one of the same epoch.
-func (caller Caller) ExchangeRegistry(ctx context.Context, epoch *chain.Epoch, change *chain.RegistryChange) (chain.RegistryVersion, error) {
+func ExchangeRegistry(ctx context.Context, caller Caller, epoch *chain.Epoch, change *chain.RegistryChange) (chain.RegistryVersion, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	members := ListMembers(epoch)

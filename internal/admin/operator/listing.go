@@ -66,7 +66,7 @@ func (network *Network) recordCancellation(isEffective bool) {
 
 // chainView is what the directory node knows of the chain.
 type chainView struct {
-	// epoch is nil until the node has one.
+	// Until the node has an epoch, epoch is the one that was signed last, or nil.
 	epoch   *chain.Epoch
 	isFresh bool
 	// listed is the head's version, which the node first saw at listedHeight. Most relays have stored replicated.
@@ -96,8 +96,8 @@ func (view chainView) isIndependent() bool {
 	return slices.ContainsFunc(appointment.ListMembers(view.epoch), func(member roster.Index) bool { return member != directoryIndex })
 }
 
-// registryExchange is appointment.Caller.ExchangeRegistry.
-type registryExchange func(appointment.Caller, context.Context, *chain.Epoch, *chain.RegistryChange) (chain.RegistryVersion, error)
+// registryExchange is appointment.ExchangeRegistry.
+type registryExchange func(context.Context, appointment.Caller, *chain.Epoch, *chain.RegistryChange) (chain.RegistryVersion, error)
 
 func (state *publication) newCaller() appointment.Caller {
 	return appointment.Caller{Roster: state.newest, Signer: state.network.getSigner()}
@@ -106,7 +106,7 @@ func (state *publication) newCaller() appointment.Caller {
 // readListedVersion tries until ctx ends if mayRetry is set. The directories disagree while they apply a change or an epoch.
 func (server *server) readListedVersion(ctx context.Context, state *publication, mayRetry bool) (chain.RegistryVersion, error) {
 	for {
-		listed, err := server.exchangeRegistry(state.newCaller(), ctx, server.monitor.getContact().chain.epoch, nil)
+		listed, err := server.exchangeRegistry(ctx, state.newCaller(), server.monitor.getContact().chain.epoch, nil)
 		if err == nil || !mayRetry || wait.Sleep(ctx, registryPollInterval) != nil {
 			return listed, err
 		}
@@ -174,7 +174,7 @@ func (server *server) proposeVersions(state *publication) error {
 			return fmt.Errorf("%w within %v", appointment.ErrNoQuorum, listingTimeout)
 		}
 		change := chain.SignRegistryChange(network.getSigner(), listed, network.Listing.getLast(), network.getRetiredEnd())
-		if applied, err := server.exchangeRegistry(state.newCaller(), ctx, server.monitor.getContact().chain.epoch, change); err == nil {
+		if applied, err := server.exchangeRegistry(ctx, state.newCaller(), server.monitor.getContact().chain.epoch, change); err == nil {
 			listed = applied
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"treecast/internal/admin/appointment"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
 )
 
 // mockChain stands in for a quorum of four directories.
@@ -18,7 +19,7 @@ type mockChain struct {
 	isUnreachable, dropsChanges, dropsReplies bool
 }
 
-func (mock *mockChain) exchangeRegistry(caller appointment.Caller, _ context.Context, _ *chain.Epoch, change *chain.RegistryChange) (chain.RegistryVersion, error) {
+func (mock *mockChain) exchangeRegistry(_ context.Context, caller appointment.Caller, _ *chain.Epoch, change *chain.RegistryChange) (chain.RegistryVersion, error) {
 	if change != nil && !mock.isUnreachable && !mock.dropsChanges && change.CanFollow(mock.listed, caller.Signer.Operator) {
 		mock.listed = change.Next
 	}
@@ -140,6 +141,22 @@ func TestLongOutageAndAnEarlierBaseNeedNoRecovery(t *testing.T) {
 		}
 		mock.listed, mock.dropsChanges = base, false
 		checkPublication(t, service, 3, nil)
+	})
+}
+
+func TestBackupThatReachesNoRelayAsksTheDirectoriesOfItsEpoch(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		key, err := config.ReadOperatorKey(f.GetOperatorKeyFile())
+		var directories []appointment.FirstDirectory
+		for member := range roster.Index(4) {
+			directories = append(directories, appointment.FirstDirectory{Member: member, KeySeed: drawSeed()})
+		}
+		checkNoError(t, errors.Join(err, appointment.Record(f.path).CreateFirstEpoch(key, directories)))
+		standby := f.restoreBackup()
+		checkNoError(t, errors.Join(standby.RotateSigningKey(f.GetOperatorKeyFile()), standby.ConfirmNoNetwork()))
+		service := standby.createServer()
+		service.exchangeRegistry = (&mockChain{isUnreachable: true}).exchangeRegistry
+		checkPublication(t, service, 1, appointment.ErrNoQuorum)
 	})
 }
 

@@ -132,11 +132,12 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 func (operator *Operator) newServer(options ServeOptions) (*server, error) {
 	server := &server{
 		ServeOptions: options, operator: operator, startedAt: time.Now(), relayTestPermits: make(chan struct{}, maxRelayTestCount),
-		rosterFileChanges: make(chan struct{}, 1), exchangeRegistry: appointment.Caller.ExchangeRegistry,
+		rosterFileChanges: make(chan struct{}, 1), exchangeRegistry: appointment.ExchangeRegistry,
 	}
 	state := &publication{matchedAt: server.startedAt}
 	err := server.readRegistry(state)
 	server.startRevision = state.network.Revision
+	server.monitor.contact.chain.epoch, _ = appointment.Record(operator.path).Read(state.network.Operator) // The relays have it too.
 	server.state.Store(state)
 	memberCount := state.countActiveMembers()
 	if parameters, invalidErr := state.network.resolveParameters(memberCount, memberCount); err == nil && invalidErr == nil {
