@@ -29,4 +29,4 @@ A directory used to campaign only with a proven time, which takes a majority of 
 Requiring four directories for the first roster would remove the first row, and replicating the rosters themselves the third. Neither was built.
 
 **Cost.** Joins and rosters wait while the directories lack a quorum, so a corrupt leader can delay a revocation until the offline key replaces it. Each version takes one more write of the registry, and each join a call to every directory.
-With a single directory, `revoke` waits for one or two more checkpoints.
+With a single directory and a pending roster, `revoke` waits for one or two more checkpoints.

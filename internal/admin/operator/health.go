@@ -186,7 +186,8 @@ func (server *server) describeHealth() Health {
 	contact := server.monitor.getContact()
 	health.IsConnected, health.Revision = state.hasReachedNetwork && !contact.linkedSince.IsZero(), state.network.Revision
 	health.KnownSerial, health.AnsweredProbeCount = contact.knownSerial, contact.answeredProbeCount
-	health.HasUnpublishedChanges = state.revision != state.network.Revision || server.operator.areGrantsOutdated(state.newest)
+	hasUnreadChanges, _ := server.operator.isRolledBack(state.network.Revision) // The publisher may be waiting for the directories.
+	health.HasUnpublishedChanges = hasUnreadChanges || state.revision != state.network.Revision || server.operator.areGrantsOutdated(state.newest)
 	health.HasUnlistedChanges = state.hasUnlistedChanges(contact.chain)
 	if newest := state.newest; newest != nil {
 		health.HasSpread = contact.spreadSerial >= newest.Serial

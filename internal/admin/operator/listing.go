@@ -135,12 +135,12 @@ func (server *server) listChanges(state *publication, isRosterWaiting bool) (err
 	case view.epoch == nil || state.newest == nil:
 	case state.network.Listing.IsRecovered && server.isReadmitting(state):
 	case view.isIndependent():
-		if err = server.proposeVersions(state); errors.Is(err, appointment.ErrNoQuorum) {
+		if err = server.proposeVersions(state, state.listingErr == nil); errors.Is(err, appointment.ErrNoQuorum) {
 			err = fmt.Errorf("%w; see \"treecast operator directories\"", err)
 		}
 	default:
 		if err = server.checkCanFollow(view.listed); err == nil && view.isFresh && !isRosterWaiting {
-			_ = server.proposeVersions(state) // hasUnlistedChanges shows a failure, and the next poll repeats the attempt.
+			_ = server.proposeVersions(state, false) // hasUnlistedChanges shows a failure, and the next poll repeats the attempt.
 		}
 	}
 	state.examinedHead, state.listingErr = view.listed, err
@@ -148,14 +148,14 @@ func (server *server) listChanges(state *publication, isRosterWaiting bool) (err
 }
 
 // proposeVersions returns nil once a quorum has applied a version with all changes that were stored before the call.
-func (server *server) proposeVersions(state *publication) error {
+func (server *server) proposeVersions(state *publication, mayRetry bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), listingTimeout)
 	defer cancel()
 	network := *server.operator.loadedNetwork.Load()
 	if network.Serial > network.Delegation.MaxSerial {
 		return errKeyRetired
 	}
-	listed, err := server.readListedVersion(ctx, state, state.listingErr == nil)
+	listed, err := server.readListedVersion(ctx, state, mayRetry)
 	// The directories need not agree on a version that a thief keeps changing.
 	if err != nil && network.getRetiredEnd() == 0 {
 		return err
