@@ -408,7 +408,7 @@ func TestAlarmFollowsLastingFaultsOnly(t *testing.T) {
 	checkNoError(t, err)
 	newest, err := f.readRoster(network.Operator)
 	checkNoError(t, err)
-	server := &server{}
+	server := &server{operator: New(t.TempDir())}
 	server.state.Store(&publication{network: network, newest: newest})
 	for _, phase := range []struct {
 		sampleCount                   int
