@@ -16,5 +16,12 @@ In `core/restarted_relay_forwards_replays`, two killed relays dropped none of 16
 **Still open** for cells that the file lacks: those before a power failure that the kernel had not written, those since a snapshot of the machine or while the disk failed, and those that are over about 10 hours old.
 Never reusing a round would stop all tips for as long as the step. A sync before every batch would stop relaying on a slow disk, and was not built.
 
+**Attempts with checkpoints.** Neither was kept. Both ran in the simulator on 6 schedules with 5 seeds each: 12 peers under load, of which 30% to 100% restart with clocks that are 5 or 60 minutes behind. Without either, all 30 runs keep the promises.
+
+| Option | Result |
+|---|---|
+| A relay mixes no round over a minute before its newest checkpoint | 10 of 30 runs keep the promises, and none with a majority that is an hour behind. Two directories could also stop all delivery with one wrong time |
+| A node whose clock is 1 minute to 15 hours behind its newest stored checkpoint starts after it, by a multiple of 15 minutes | 30 of 30, and real relays dropped all 234 replayed cells as late. But `time-passes-a-moment-from-before-a-step` took over 55 s to simulate on 2 of 3 seeds, against 8 s. That suggests a slow recovery, whose cause was not found. It is the option to pursue |
+
 **Tests.** `TestRelayForwardsNoReplayAfterAMajorityStepsBack` and `TestRestartedRelayForwardsNoReplayAfterAMajorityStepsBack`.
 `TestRelayThatLostItsHistoryForwardsNoReplayAfterAMajorityStepsBack` is an expected failure.

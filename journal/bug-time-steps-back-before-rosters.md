@@ -16,4 +16,7 @@ A new member that holds only a future roster would also send over pools that nob
 Two further options were weighed and not built. Fetching the older roster from neighbors would let a wrong time undo a revocation. Raising network time to a roster's time of signing
 would let one wrong clock at the operator expire every pending tip, for good.
 
+**Attempts with checkpoints.** When nodes [started after their newest stored checkpoint](bug-majority-step-allows-replays.md), the open schedule, which rolls back and erases disks, still failed on 6 of 6 seeds.
+When they also started after their newest roster's activation, it failed on 4 of 6. Neither was kept.
+
 Expected failure: `TestOpenSchedulesKeepThePromises`.
