@@ -239,9 +239,9 @@ func TestRepliesArePrivateAndAlike(t *testing.T) {
 		}
 	}
 	// The sender of one tip must not answer as that of another.
-	claim, channel := openPlaintext(question, secret.deriveDecryptionKey(client.KindQuestion)), newChannel()
+	claim, channel := openPlaintext(question, secret.deriveDecryptionKey(client.KindQuestion), secret.deriveAuthor()), newChannel()
 	claim.TipID = otherTip.ID()
-	ciphertext, err := sealPlaintext(claim, claim.AnswerKey, deriveMessageKey(channel))
+	ciphertext, err := sealPlaintext(claim, claim.AnswerKey, deriveMessageKey(channel), authorKey{})
 	checkNoError(t, err)
 	for _, content := range [][]byte{ciphertext, parseFrame(question).content} {
 		f.appendMessages(f.signPayload(channel, (&frame{kind: frameSealed, content: content}).encodePayload(drawSecret(), channel)))
@@ -270,7 +270,7 @@ func TestOnlyItsDeskCanUseACertifiedName(t *testing.T) {
 	if name := f.listReplies(secret)[0].DeskName; name != "North Post" {
 		t.Errorf("the name is %q", name)
 	}
-	opened := openPlaintext(question, secret.deriveDecryptionKey(client.KindQuestion))
+	opened := openPlaintext(question, secret.deriveDecryptionKey(client.KindQuestion), secret.deriveAuthor())
 	copiedName := opened.getDeskName(f.network.Roster, deriveMessageKey(newChannel()))
 	opened.Text[0]++
 	if editedName := opened.getDeskName(f.network.Roster, question.PublicKey()); copiedName+editedName != "" {
@@ -315,6 +315,7 @@ func BenchmarkIndex(b *testing.B) {
 				messages[index] = f.signPayload(channel, payload)
 			}
 			f.appendMessages(messages...)
+			f.saveVerdicts(b.Context())
 			for b.Loop() {
 				checkNoError(b, NewLog(f.Store, f.desk).updateIndex(b.Context()))
 			}
@@ -333,7 +334,7 @@ func FuzzFrame(f *testing.F) {
 	reader, members := newRecipient(secret), rostertest.NewNetwork(f, 8, nil).Roster
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, _ = ParseSecret(client.Secret(input))
-		ciphertext, err := hpke.Seal(reader.questionKey.PublicKey(), hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(deriveMessageKey(channel)), input)
+		ciphertext, err := hpke.Seal(reader.questionKey.PublicKey(), hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(deriveMessageKey(channel), reader.author), input)
 		checkNoError(t, err)
 		for _, payload := range [][]byte{input, (&frame{kind: frameSealed, content: ciphertext}).encodePayload(secret, channel)} {
 			carrier, err := message.Sign(keys.NetworkID{}, channel.Key, message.Reference{}, 0, payload)

@@ -37,6 +37,8 @@ type Draft struct {
 	// plaintext and recipientKey are set for a question or an answer.
 	plaintext    *plaintext
 	recipientKey [keySize]byte
+	// tipAuthor is set for a question.
+	tipAuthor authorKey
 	// latest is the rank of the author's latest stored amendment.
 	latest rank
 	// release, if not nil, undoes the draft's reservation in the index.
@@ -127,6 +129,7 @@ func (draft *Draft) addressQuestion(ctx context.Context) error {
 	case f == nil || f.kind != frameTip:
 		return newError(client.CodeInvalidRequest, "the message with this ID does not accept replies")
 	}
+	draft.tipAuthor = f.author
 	if draft.recipientKey, p.TipID = f.tip.ReplyKey, draft.To; draft.Secret != nil {
 		p.TipMAC, p.AnswerKey = draft.Secret.computeTipMAC(draft.To), [keySize]byte(draft.Secret.deriveDecryptionKey(client.KindAnswer).PublicKey().Bytes())
 	}
@@ -140,7 +143,7 @@ func (draft *Draft) addressAnswer() error {
 	entry, exists, err := draft.log.Store.FindEntry(draft.To)
 	var question *plaintext
 	if exists {
-		question = openPlaintext(entry.Message, draft.Secret.deriveDecryptionKey(client.KindQuestion))
+		question = openPlaintext(entry.Message, draft.Secret.deriveDecryptionKey(client.KindQuestion), draft.Secret.deriveAuthor())
 	}
 	switch {
 	case err != nil:
@@ -163,7 +166,7 @@ func (draft *Draft) encodePayload(channel outbox.Channel) (payload []byte, err e
 		if draft.IsSigned {
 			copy(draft.plaintext.DeskSignature[:], ed25519.Sign(draft.log.desk.Identity, draft.plaintext.buildDeskInput(messageKey)))
 		}
-		if f.content, err = sealPlaintext(draft.plaintext, draft.recipientKey, messageKey); err != nil {
+		if f.content, err = sealPlaintext(draft.plaintext, draft.recipientKey, messageKey, draft.tipAuthor); err != nil {
 			return nil, newError(client.CodeInvalidRequest, "the recipient's key is invalid: %v", err)
 		}
 	} else {

@@ -20,7 +20,7 @@ const (
 	intervalPerCopy = 20 * time.Millisecond
 	// historyTimeout keeps the scan at a start, which a flood prolongs, from blocking retractions and channels.
 	historyTimeout = 10 * time.Second
-	// pruneInterval bounds the time for which the index has what retention has removed.
+	// pruneInterval bounds the time for which the index has what retention has removed, and the verdicts that a crash loses.
 	pruneInterval = time.Minute
 )
 
@@ -79,19 +79,38 @@ func (index *index) removeBefore(start inbox.Position) {
 	index.sealed = index.sealed[removedCount:]
 }
 
-// getIndexedFrame verifies only a frame that could displace another in the index. Readers verify the others.
-func (log *Log) getIndexedFrame(carrier *message.Message) *frame {
+// getIndexedFrame returns nil for an invalid frame that could displace another in the index. Readers verify the others.
+func (log *Log) getIndexedFrame(carrier *message.Message, position inbox.Position) *frame {
 	f := splitFrame(carrier.Payload())
 	if f == nil || f.kind == frameSealed {
 		return f
 	}
-	log.mutex.Lock()
-	_, hasTip := log.index.tips[f.author]
-	log.mutex.Unlock()
-	if f.kind == frameTip && !hasTip {
-		return f
+	isValid, isKnown := log.verdicts.GetVerdict(position)
+	if !isKnown {
+		log.mutex.Lock()
+		_, hasTip := log.index.tips[f.author]
+		log.mutex.Unlock()
+		// Only the scan at a start leaves a tip without a verdict, which the next such scan may need.
+		if f.kind == frameTip && !hasTip && log.index.end == 0 {
+			return f
+		}
+		isValid, log.hasUnsavedVerdicts = log.getFrame(carrier) != nil, true
+		log.verdicts.AddVerdict(position, isValid)
 	}
-	return log.getFrame(carrier)
+	if !isValid {
+		return nil
+	}
+	return f
+}
+
+// saveVerdicts spares the next start the signature checks so far. The next call repeats a failed write.
+func (log *Log) saveVerdicts(ctx context.Context) {
+	select {
+	case log.scanLock <- struct{}{}:
+		log.hasUnsavedVerdicts = log.hasUnsavedVerdicts && log.WriteVerdicts(log.verdicts) != nil
+		<-log.scanLock
+	case <-ctx.Done():
+	}
 }
 
 // updateIndex extends the index to the present end of the log.
@@ -105,7 +124,7 @@ func (log *Log) updateIndex(ctx context.Context) error {
 	var sealed []inbox.Position
 	mayBeFrame := func(_ message.Tag, payload []byte) bool { return hasFrameMagic(payload) }
 	end, err := log.ScanMessages(ctx, log.index.end, mayBeFrame, func(position inbox.Position, entry store.Entry) {
-		f := log.getIndexedFrame(entry.Message)
+		f := log.getIndexedFrame(entry.Message, position)
 		if f == nil {
 			return
 		}
@@ -132,6 +151,7 @@ func (log *Log) Follow(ctx context.Context) {
 		stopCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), followInterval)
 		defer cancel()
 		_ = log.retainAmendments(stopCtx)
+		log.saveVerdicts(stopCtx)
 	}()
 	for pruneTime := time.Now(); ; {
 		endCursor := log.EndCursor()
@@ -145,6 +165,7 @@ func (log *Log) Follow(ctx context.Context) {
 			log.mutex.Lock()
 			log.index.removeBefore(start)
 			log.mutex.Unlock()
+			log.saveVerdicts(ctx)
 			pruneTime = time.Now()
 		}
 	}

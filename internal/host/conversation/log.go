@@ -25,6 +25,9 @@ type Log struct {
 	// The lock order is retainMutex, scanLock, copiesMutex, mutex. Only mutex is never held during I/O, so the core can take it.
 	retainMutex, copiesMutex, mutex sync.Mutex
 	scanLock                        chan struct{}
+	// scanLock guards verdicts and hasUnsavedVerdicts.
+	verdicts           store.Verdicts
+	hasUnsavedVerdicts bool
 	// copies is nil until its files have been read.
 	copies *copies
 	index  index
@@ -36,7 +39,7 @@ func NewLog(stored *store.Store, desk Desk) *Log {
 	return &Log{Store: stored, desk: desk, scanLock: make(chan struct{}, 1), frames: recent.Map[message.ID, *frame]{Capacity: frameCacheCapacity}, index: index{
 		tips: map[authorKey]inbox.Position{}, amendments: map[authorKey]rank{}, earlyAuthors: map[authorKey]struct{}{},
 		markers: map[marker]inbox.Position{}, pending: map[authorKey]rank{},
-	}}
+	}, verdicts: stored.ReadVerdicts()}
 }
 
 // getFrame is parseFrame with a cache. carrier may be nil.
@@ -153,7 +156,26 @@ func (log *Log) ReadEntries(after string, limit int) ([]store.Entry, string, err
 	return store.ReadSelectedEntries(log.Store.ReadEntries, after, limit, log.annotateEntries)
 }
 
-// SearchEntries implements api.LogReader. Every amendment reaches search.Visit, because its tip may match.
+// mayTipMatch applies mayMatch to the stored tip of author, without a signature check. It is true after an error, which annotateEntry reports.
+func (log *Log) mayTipMatch(ctx context.Context, author authorKey, mayMatch func(message.Tag, []byte) bool) bool {
+	if pin := log.getCopies().tips[author]; log.updateIndex(ctx) != nil || pin != nil && mayMatch(pin.Message.Tag(), pin.content) {
+		return true
+	}
+	log.mutex.Lock()
+	position, isIndexed := log.index.tips[author]
+	log.mutex.Unlock()
+	if !isIndexed {
+		return false
+	}
+	tip, err := log.ReadEntryAt(position)
+	if tip.Message == nil {
+		return err != nil
+	}
+	f := splitFrame(tip.Message.Payload())
+	return f != nil && mayMatch(tip.Message.Tag(), f.content)
+}
+
+// SearchEntries implements api.LogReader. An amendment also reaches search.Visit if its tip may match.
 func (log *Log) SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error) {
 	var annotationErr error
 	mayMatch, visit := search.MayMatch, search.Visit
@@ -162,7 +184,7 @@ func (log *Log) SearchEntries(ctx context.Context, search store.Search) (nextCur
 			return true
 		}
 		f := splitFrame(payload)
-		return f != nil && f.kind != frameSealed && (f.kind != frameTip || mayMatch(tag, f.content))
+		return f != nil && f.kind != frameSealed && (mayMatch(tag, f.content) || f.kind != frameTip && log.mayTipMatch(ctx, f.author, mayMatch))
 	}
 	search.Visit = func(entry store.Entry) bool {
 		var isVisible bool

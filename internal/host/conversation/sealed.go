@@ -54,24 +54,27 @@ func (p *plaintext) getDeskName(members *roster.Roster, messageKey []byte) strin
 }
 
 // buildInfo binds a ciphertext to its message, so that a copy in another message does not decrypt.
-func buildInfo(messageKey []byte) []byte { return append([]byte("treecast reply"), messageKey...) }
+// tipAuthor, which is zero in an answer, binds a question to its tip, because any tip can copy a reply key.
+func buildInfo(messageKey []byte, tipAuthor authorKey) []byte {
+	return slices.Concat([]byte("treecast reply"), messageKey, tipAuthor[:])
+}
 
 // sealPlaintext is the base mode of HPKE (RFC 9180), whose ciphertext does not identify recipientKey.
-func sealPlaintext(p *plaintext, recipientKey [keySize]byte, messageKey []byte) ([]byte, error) {
+func sealPlaintext(p *plaintext, recipientKey [keySize]byte, messageKey []byte, tipAuthor authorKey) ([]byte, error) {
 	recipient, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(recipientKey[:])
 	if err != nil {
 		return nil, err
 	}
-	return hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(messageKey), p.encodeBytes())
+	return hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(messageKey, tipAuthor), p.encodeBytes())
 }
 
 // openPlaintext returns nil unless carrier has a well-formed plaintext for key.
-func openPlaintext(carrier *message.Message, key hpke.PrivateKey) *plaintext {
+func openPlaintext(carrier *message.Message, key hpke.PrivateKey, tipAuthor authorKey) *plaintext {
 	f := splitFrame(carrier.Payload())
 	if f == nil || f.kind != frameSealed {
 		return nil
 	}
-	encoded, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(carrier.PublicKey()), f.content)
+	encoded, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(carrier.PublicKey(), tipAuthor), f.content)
 	if err != nil {
 		return nil
 	}
@@ -85,22 +88,23 @@ func openPlaintext(carrier *message.Message, key hpke.PrivateKey) *plaintext {
 // recipient decrypts what is addressed to one secret.
 type recipient struct {
 	secret                 Secret
+	author                 authorKey
 	questionKey, answerKey hpke.PrivateKey
 }
 
 func newRecipient(secret Secret) recipient {
-	return recipient{secret, secret.deriveDecryptionKey(client.KindQuestion), secret.deriveDecryptionKey(client.KindAnswer)}
+	return recipient{secret, secret.deriveAuthor(), secret.deriveDecryptionKey(client.KindQuestion), secret.deriveDecryptionKey(client.KindAnswer)}
 }
 
 // openReply sets all fields but Cursor and ReceivedAt.
 func (r recipient) openReply(carrier *message.Message, members *roster.Roster) (reply client.Reply, isOpened bool) {
-	if p := openPlaintext(carrier, r.questionKey); p != nil {
+	if p := openPlaintext(carrier, r.questionKey, r.author); p != nil {
 		return client.Reply{
 			ID: carrier.ID().String(), Kind: client.KindQuestion, Payload: p.Text[:p.TextSize],
 			AcceptsAnswers: p.AnswerKey != [keySize]byte{}, DeskName: p.getDeskName(members, carrier.PublicKey()),
 		}, true
 	}
-	if p := openPlaintext(carrier, r.answerKey); p != nil {
+	if p := openPlaintext(carrier, r.answerKey, authorKey{}); p != nil {
 		expectedMAC := r.secret.computeTipMAC(p.TipID)
 		return client.Reply{
 			ID: carrier.ID().String(), Kind: client.KindAnswer, Payload: p.Text[:p.TextSize], TipID: p.TipID.String(), QuestionID: p.QuestionID.String(),
