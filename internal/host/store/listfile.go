@@ -100,10 +100,12 @@ func (list *listFile[Item]) removeItem(isSelected func(Item) bool) (existed bool
 
 func (list *listFile[Item]) writeItems(items []Item) error {
 	if len(items) > 0 {
-		return replaceFile(list.files, list.path, list.encodeItems(items), fileMode)
+		return replaceWithReserve(list.files, list.path, list.encodeItems(items), len(items) > len(list.items))
 	}
-	if err := removeIfExists(list.files, list.path); err != nil {
-		return err
+	for _, suffix := range []string{"", outboxReserveSuffix} {
+		if err := removeIfExists(list.files, list.path+suffix); err != nil {
+			return err
+		}
 	}
 	return list.files.syncDirectory(filepath.Dir(list.path))
 }
@@ -112,6 +114,10 @@ func (list *listFile[Item]) writeItems(items []Item) error {
 func (store *Store) openLists(options Options) error {
 	store.pins, store.watches = newPinFile(store.directory, options), newWatchFile(store.directory, options)
 	store.amendments = newAmendmentFile(store.directory, options)
-	return errors.Join(removeIfExists(options.files, store.pins.path+temporarySuffix),
-		removeIfExists(options.files, store.amendments.path+temporarySuffix), removeIfExists(options.files, store.watches.path+temporarySuffix))
+	var err error
+	for _, path := range []string{store.pins.path, store.amendments.path, store.watches.path} {
+		recoverReserve(options.files, path)
+		err = errors.Join(err, removeIfExists(options.files, path+temporarySuffix), removeIfExists(options.files, path+outboxReplacedSuffix))
+	}
+	return err
 }

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -63,6 +65,7 @@ func FuzzDecodeLists(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checkListEncoding(t, pins, body)
 		checkListEncoding(t, watches, body)
+		_, _, _ = decodeVerdicts(body) // It must not panic.
 	})
 }
 
@@ -70,5 +73,27 @@ func checkListEncoding[Item any](t *testing.T, list *listFile[Item], body []byte
 	data := encodeDocument(list.magic, testNetwork, body)
 	if items, err := list.decodeItems(data); err == nil {
 		requireEqual(t, "encoding", string(list.encodeItems(items)), string(data))
+	}
+}
+
+func TestPinsAndWatchesAreRemovedOnAFullDisk(t *testing.T) {
+	directory := t.TempDir()
+	store := openStore(t, directory, Options{})
+	defer func() { _ = store.Close() }()
+	for serial := range 3 {
+		requireNoError(t, errors.Join(store.AddPin(newPin(serial)), store.PutWatch(Watch{Name: fmt.Sprint("story ", serial)})))
+	}
+	store.pins.files, store.watches.files = alwaysFullFileSystem{}, alwaysFullFileSystem{}
+	for serial := range 3 {
+		name := fmt.Sprint("story ", serial)
+		_, pinErr := store.RemovePin(newPin(serial).Message.ID())
+		_, watchErr := store.RemoveWatch(name)
+		paths, err := filepath.Glob(filepath.Join(directory, "watches*"))
+		requireNoError(t, errors.Join(pinErr, watchErr, err))
+		for _, path := range paths {
+			if data, _ := os.ReadFile(path); serial == 2 || bytes.Contains(data, []byte(name)) {
+				t.Errorf("%s shows the removed watch %q", path, name)
+			}
+		}
 	}
 }
