@@ -51,6 +51,8 @@ type Submission struct {
 	Seed *Seed
 	// IsLinked: readers can link the broadcast to others outside its channel, so it travels in a window.
 	IsLinked bool
+	// MayHaveLeft: an earlier process may have sent the same message, so it cannot be cancelled.
+	MayHaveLeft bool
 	// EncodePayload, if not nil, returns the payload of the next message of channel, or a refusal. Payload then only identifies repeats.
 	EncodePayload func(channel Channel) ([]byte, error)
 	// CountLinked, if not nil, counts up to limit broadcasts outside the channel with key that are charged to its budget.

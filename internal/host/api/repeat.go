@@ -38,6 +38,7 @@ func (handler *handler) submitOnce(
 		// The deadline has no monotonic reading, which would stand still while the host is suspended.
 		storeDeadline = time.Now().Round(0).Add(maxStoreAge - stamp.measureAge(status))
 		submission.Seed = handler.deriveSeed(getCaller(ctx).namespace, submission, stamp, status)
+		submission.MayHaveLeft = stamp.clocks.runID != status.Run.ID
 		refusal = handler.checkStamp(ctx, submission, stamp, status)
 	}
 	if refusal == nil && status.StoreError != nil && (stamp == nil || time.Now().Before(storeDeadline)) {
@@ -82,6 +83,8 @@ func (handler *handler) checkStamp(ctx context.Context, submission outbox.Submis
 		return errNoRecord
 	case stamp.clocks.runID == status.Run.ID:
 		return nil
+	case submission.EncodePayload != nil: // A frame depends on the log and on random keys, so its repeat would be another message.
+		return errNoRecord
 	case stamp.clocks.networkMilliseconds != 0 && readClocks(status).networkMilliseconds == 0:
 		return newError(client.CodeUnavailable, "this node has restarted, and cannot tell the stamp's age until it knows the network's time")
 	case submission.Channel == "":
