@@ -7,6 +7,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"treecast/client"
 	"treecast/internal/host/devnet"
 )
 
@@ -114,4 +115,29 @@ func TestInboxCancelsAQueuedTip(t *testing.T) {
 	tab.activateControl("#send")
 	tab.activateControl(".cancel-tip")
 	tab.waitForText("#outcomes", "Cancelled. The tip has not left this desk")
+}
+
+func TestInboxRefusesSecretsAndOmitsForeignRetractions(t *testing.T) {
+	ctx := startParallelTest(t)
+	tab, desk := startBrowser(ctx, t), startCluster(ctx, t, 4).Nodes[3]
+	checkNoError(t, desk.Client.PutWatch(ctx, "Ports", "harbor"))
+	runAction(tab, chromedp.EmulateViewport(1200, 900))
+	tab.openInbox(desk)
+	tab.activateControl("#watches button")
+	for _, text := range []string{"An advertisement.", conversationTip} {
+		_, err := desk.Client.Broadcast(ctx, client.Submission{Kind: client.KindRetraction, Secret: client.NewSecret(), Payload: []byte(text)})
+		checkNoError(t, err)
+	}
+	tab.waitForText(".tip > .tip-text", conversationTip)
+	if texts := tab.readTexts(".tip > .tip-text"); len(texts) != 1 {
+		t.Errorf("the watch lists %q; expected only the match", texts)
+	}
+	secretText := string(client.NewSecret())
+	tab.pasteDraft(secretText)
+	tab.activateControl("#send")
+	tab.waitForText("body", "The text contains a secret")
+	tab.findReplies(secretText)
+	tab.fillField("#author-text", secretText)
+	tab.activateControl("#correct")
+	tab.waitForText("#author-outcome", "The text contains a secret")
 }

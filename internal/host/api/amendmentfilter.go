@@ -17,3 +17,12 @@ func (filter *entryFilter) matchesAmendedTip(entry store.Entry) bool {
 	}
 	return filter.matchesMessage(annotation.TipTag, annotation.TipText)
 }
+
+// markUnmatched returns a selected entry, with IsUnmatched if only the absence of its tip has selected it.
+func (filter *entryFilter) markUnmatched(entry store.Entry) store.Entry {
+	if isAmendment(entry) && entry.Annotation.TipID == "" && !filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) {
+		entry.Annotation = new(*entry.Annotation) // Streams share the original.
+		entry.Annotation.IsUnmatched = true
+	}
+	return entry
+}

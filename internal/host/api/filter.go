@@ -65,6 +65,8 @@ func (filter *entryFilter) resolveWatch(watches *watchTable) error {
 	return err
 }
 
+func (filter *entryFilter) isEmpty() bool { return filter.query.IsEmpty() && len(filter.tag) == 0 }
+
 func (filter *entryFilter) matchesMessage(tag message.Tag, payload []byte) bool {
 	return bytes.HasPrefix(tag[:], filter.tag) && filter.query.MatchesPayload(payload)
 }
@@ -79,13 +81,13 @@ func (filter *entryFilter) matchesEntry(entry store.Entry) bool {
 
 // selectEntries returns the entries of batch for which matchesEntry is true.
 func (filter *entryFilter) selectEntries(batch entryBatch) (selected []store.Entry) {
-	if filter.query.IsEmpty() && len(filter.tag) == 0 {
+	if filter.isEmpty() {
 		return batch.entries
 	}
 	for index, entry := range batch.entries {
 		usesDocument := entry.Gap == nil && !isAmendment(entry) && len(filter.tag) == 0 // A tag rejects most messages without folding them.
 		if usesDocument && filter.query.MatchesDocument(batch.getDocuments()[index]) || !usesDocument && filter.matchesEntry(entry) {
-			selected = append(selected, entry)
+			selected = append(selected, filter.markUnmatched(entry))
 		}
 	}
 	return selected

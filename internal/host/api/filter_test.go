@@ -86,3 +86,30 @@ func TestFilteredStreamReportsItsCursorWhileNothingMatches(t *testing.T) {
 		}
 	})
 }
+
+// hidingLog shows no entry, as a log of questions and answers does.
+type hidingLog struct{ *store.Store }
+
+func (log hidingLog) ReadEntries(after string, limit int) ([]store.Entry, string, error) {
+	return store.ReadSelectedEntries(log.Store.ReadEntries, after, limit, func([]store.Entry) ([]store.Entry, error) { return nil, nil })
+}
+
+func TestFilteredStreamReportsItsCursorAfterHiddenEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened, err := store.Open(t.TempDir(), store.Options{})
+		requireNoError(t, err)
+		defer func() { _ = opened.Close() }()
+		connection, _ := startPipeRequest(t, hidingLog{opened}, "GET /v1/messages/stream?match=absent", "\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		requireNoError(t, err)
+		defer func() { _, _ = connection.Close(), response.Body.Close() }()
+		opened.Log().AppendMessage(signTips("reply")[0], testAppendTime)
+		var lines []string
+		for scanner := bufio.NewScanner(response.Body); len(lines) < 3 && scanner.Scan(); {
+			lines = append(lines, scanner.Text())
+		}
+		if expected := "id: " + opened.EndCursor(); !slices.Contains(lines, expected) {
+			t.Errorf("the stream has %q; expected %q", lines, expected)
+		}
+	})
+}

@@ -79,7 +79,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 	for len(entries) > 0 {
 		for _, entry := range entries {
 			if (entry.Gap != nil || !isGapsOnly) && filter.matchesEntry(entry) {
-				buffer = encoder.appendListItem(buffer, entry, listedCount)
+				buffer = encoder.appendListItem(buffer, filter.markUnmatched(entry), listedCount)
 				listedCount++
 			}
 			entryCount++
@@ -175,7 +175,11 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		entries := filter.selectEntries(batch)
 		if len(batch.entries) > 0 {
 			hasSkippedEntries = len(entries) == 0 || entries[len(entries)-1].Cursor != batch.entries[len(batch.entries)-1].Cursor
+			after = batch.entries[len(batch.entries)-1].Cursor
 		}
+		// The log hides replies, which a retention gap counts too.
+		hasSkippedEntries = hasSkippedEntries || !filter.isEmpty() && store.CompareCursors(batch.nextCursor, after) > 0
+		after = batch.nextCursor
 		if len(entries) > 0 || !time.Now().Before(keepAliveTime) {
 			if buffer = encoder.appendEvents(buffer[:0], entries); len(entries) == 0 && hasSkippedEntries {
 				// Without this ID, a reconnection would report the skipped entries as a gap once retention has removed them.

@@ -19,6 +19,9 @@ func (flag TipSecretFlag) broadcastAsAuthor(flags *BroadcastFlags, text *string,
 	if err != nil {
 		return err
 	}
+	if file.isForQuestion {
+		return fmt.Errorf(`%s has the secret of a question; expected the file that "send --secret-file" has written`, file.path)
+	}
 	if text != nil || submission.Kind != client.KindRetraction {
 		if submission.Payload, err = readPayload(text); err != nil {
 			return err
@@ -40,7 +43,7 @@ func (command *replyCommand) Run() error {
 	payload, err := readPayload(command.Text)
 	var file secretFile
 	if err == nil && command.SecretFile != nil {
-		file, err = createSecretFile(*command.SecretFile, true)
+		file, err = createSecretFile(*command.SecretFile, questionLabel+"\n", true)
 	}
 	if err != nil {
 		return err

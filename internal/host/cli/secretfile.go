@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -8,21 +9,27 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"unicode/utf8"
 
 	"treecast/client"
 	"treecast/internal/host/store"
 )
 
-const maxSecretFileSize = 1 << 20
+const (
+	maxSecretFileSize = 1 << 20
+	// questionLabel is a line of each file that "reply" has created.
+	questionLabel = "secret_kind question"
+)
 
-var secretFileItem = regexp.MustCompile(`(` + client.SecretPrefix + `[0-9a-fA-F]{64})\b|tip_id ([0-9a-f]{64})|linked_count ([0-9]{1,9})`)
+var secretFileItem = regexp.MustCompile(`(` + secretPattern.String() + `)\b|tip_id ([0-9a-f]{64})|linked_count ([0-9]{1,9})`)
 
 // secretFile has a secret, and lines that later commands append. No write can therefore lose the secret.
 type secretFile struct {
-	path        string
-	secret      client.Secret
-	tipID       string
-	linkedCount int
+	path          string
+	secret        client.Secret
+	tipID         string
+	linkedCount   int
+	isForQuestion bool
 	// isNew: this process has created the file.
 	isNew bool
 }
@@ -40,7 +47,10 @@ func parseSecretFile(content []byte) (file secretFile, err error) {
 			file.linkedCount = max(file.linkedCount, count)
 		}
 	}
-	if file.secret == "" {
+	file.isForQuestion = file.tipID == "" && bytes.Contains(content, []byte(questionLabel))
+	if file.secret == "" && !utf8.Valid(content) {
+		err = errors.New("it is not UTF-8; save it in that encoding")
+	} else if file.secret == "" {
 		err = fmt.Errorf("it has no secret; expected %q and 64 hexadecimal digits", client.SecretPrefix)
 	}
 	return file, err
@@ -63,8 +73,8 @@ func readSecretFile(path string) (file secretFile, err error) {
 	return file, nil
 }
 
-// createSecretFile durably writes a new secret. If path exists, it reads that file if mayExist, and otherwise fails.
-func createSecretFile(path string, mayExist bool) (secretFile, error) {
+// createSecretFile durably writes a new secret and then suffix. If path exists, it reads that file if mayExist, and otherwise fails.
+func createSecretFile(path, suffix string, mayExist bool) (secretFile, error) {
 	file := secretFile{path: path, secret: client.NewSecret(), isNew: true}
 	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if info, statErr := os.Stat(path); errors.Is(err, os.ErrExist) && statErr == nil && info.Mode().IsRegular() && info.Size() == 0 { // as from mktemp
@@ -80,7 +90,7 @@ func createSecretFile(path string, mayExist bool) (secretFile, error) {
 	case err != nil:
 		return file, err
 	}
-	if err := errors.Join(writeLines(output, string(file.secret)+"\n"), store.SyncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(writeLines(output, string(file.secret)+"\n"+suffix), store.SyncDirectory(filepath.Dir(path))); err != nil {
 		return file, errors.Join(err, os.Remove(path))
 	}
 	return file, nil

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -80,7 +81,7 @@ func (command *sendCommand) Run() error {
 	var file secretFile
 	if err == nil && command.SecretFile != nil {
 		// A repeat needs the secret of the first command. The node refuses it for another tip.
-		file, err = createSecretFile(*command.SecretFile, command.IdempotencyKey != nil)
+		file, err = createSecretFile(*command.SecretFile, "", command.IdempotencyKey != nil)
 	}
 	if err != nil {
 		return err
@@ -197,13 +198,30 @@ func printRisk(text string) { fmt.Fprintln(os.Stderr, "treecast: warning:", text
 // payload and an endless input ends.
 func readPayload(text *string) ([]byte, error) {
 	if text != nil && *text != "-" {
-		return []byte(*text), nil
+		return []byte(*text), checkPayload([]byte(*text))
 	}
 	payload, err := io.ReadAll(io.LimitReader(os.Stdin, client.MaxPayloadSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("read standard input: %w", err)
 	}
-	return payload, nil
+	return payload, checkPayload(payload)
+}
+
+var (
+	// inboxLinkPattern is INBOX_LINK of the web inbox. Such a link has the user's home directory or the node's port.
+	inboxLinkPattern = regexp.MustCompile(`\S#tip=[0-9a-f]{64}`)
+	secretPattern    = regexp.MustCompile(client.SecretPrefix + `[0-9a-fA-F]{64}`)
+)
+
+// checkPayload refuses what this program has produced and what would identify the sender.
+func checkPayload(payload []byte) error {
+	switch {
+	case inboxLinkPattern.Match(payload):
+		return errors.New(`the payload has a link to an inbox, which can identify your computer; keep only the ID after "#tip="`)
+	case secretPattern.Match(payload):
+		return errors.New("the payload contains a secret, with which any reader could read its replies and retract its tip; pass it only with --secret-file")
+	}
+	return nil
 }
 
 // printReceipt ignores output errors: the exit code must describe the broadcast.

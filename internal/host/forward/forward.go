@@ -33,6 +33,13 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.close()
+	authors, err := openAuthorFile(forwarder.CursorPath+authorFileSuffix, file.cursor == "")
+	if err != nil {
+		return err
+	}
+	if authors.bits == nil {
+		forwarder.Logger.Warn("the file of author keys is missing or damaged, so every amendment without a stored tip is posted", "path", authors.path)
+	}
 	if file.isNew && forwarder.StartsAtEnd {
 		status, err := forwarder.Node.WaitForStatus(ctx)
 		if err != nil {
@@ -43,6 +50,12 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		}
 	}
 	forwardEntry := func(entry client.Entry, nextCursor string) error {
+		if entry.IsUnmatched && !authors.mayContainKey(entry.AuthorKey) {
+			return file.storeCursor(nextCursor)
+		}
+		if err := authors.addKey(entry.AuthorKey); err != nil {
+			return err
+		}
 		if entry.Gap != nil {
 			forwarder.Logger.Warn("tips may be missing from the feed", "gap", entry.Gap.Kind, "cursor", entry.Cursor)
 		}

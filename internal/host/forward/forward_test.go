@@ -85,3 +85,33 @@ func TestCursorFileHasOneUser(t *testing.T) {
 		t.Errorf("the second opening gives %v", err)
 	}
 }
+
+func TestRetractionOfAPostedTipIsPostedAfterRetention(t *testing.T) {
+	eventsByCursor := map[string]string{
+		"": `data: {"cursor":"1","id":"tip","author_key":"aa"}`,
+		"1": `data: {"cursor":"2","id":"other","author_key":"bb","kind":"retraction","is_unmatched":true}` + "\n\n" +
+			`data: {"cursor":"3","id":"retraction","author_key":"aa","kind":"retraction","is_unmatched":true}`,
+	}
+	node := apitest.StartServer(t, "token", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, eventsByCursor[request.URL.Query().Get("after")]+"\n\ndata: malformed\n")
+	}))
+	for isFileLost, expected := range map[bool][]string{false: {"tip", "retraction"}, true: {"tip", "other", "retraction"}} {
+		var keys []string
+		receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			keys = append(keys, request.Header.Get("Idempotency-Key"))
+		}))
+		webhook, err := NewWebhook(receiver.URL, FormatJSON, nil)
+		checkNoError(t, err)
+		path := filepath.Join(t.TempDir(), "cursor")
+		for range 2 { // The malformed event ends each run.
+			err = Forwarder{Node: client.New(node.URL, "token"), Webhook: webhook, CursorPath: path, Logger: slog.New(slog.DiscardHandler)}.Run(t.Context())
+			if isFileLost {
+				checkNoError(t, os.RemoveAll(path+authorFileSuffix))
+			}
+		}
+		receiver.Close()
+		if !slices.Equal(keys, expected) {
+			t.Errorf("the webhook got %q before the error %v; expected %q", keys, err, expected)
+		}
+	}
+}

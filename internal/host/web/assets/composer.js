@@ -7,7 +7,7 @@ import { showNewSecret } from './conversation.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
 import { describeError } from './errors.js';
 import { CONNECT_TIMEOUT_MS, Submission } from './submission.js';
-import { INBOX_LINK, countInvisibleCharacters, createTextNodes, encodeText, revealText } from './text.js';
+import { countInvisibleCharacters, createTextNodes, encodeText, findDisclosure, revealText } from './text.js';
 
 const MAX_PAYLOAD_SIZE = 4096;
 const MAX_FRAMED_SIZE = 3840;
@@ -89,7 +89,8 @@ function findObstacle() {
   const draft = getDraft();
   if (!draft.value.trim()) return 'The text is empty.';
   if (encodeText(draft.value).length > getMaxSize()) return 'The text is too long.';
-  if (INBOX_LINK.test(draft.value)) return 'The text has a link to this inbox, which can identify your computer. Keep only the ID after “#tip=”.';
+  const disclosure = findDisclosure(draft.value);
+  if (disclosure) return disclosure;
   if (isNew && !name) return 'The new channel needs a name.';
   if (isNew && encodeText(name).length > MAX_CHANNEL_NAME_SIZE) return 'The new channel needs a shorter name.';
   if (isNameInUse || (isNew && ['.', '..'].includes(name))) return 'The new channel needs another name.';

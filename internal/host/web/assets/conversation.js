@@ -4,10 +4,7 @@ import { fetchJSON } from './api.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
 import { describeError, describeInputError } from './errors.js';
 import { Submission } from './submission.js';
-import { INBOX_LINK, countInvisibleCharacters, createTextNodes, decodePayload } from './text.js';
-
-const SECRET_PREFIX = 'treecast-secret-';
-const SECRET_PATTERN = new RegExp(`${SECRET_PREFIX}[0-9a-fA-F]{64}`);
+import { SECRET_PATTERN, SECRET_PREFIX, countInvisibleCharacters, createTextNodes, decodePayload, findDisclosure } from './text.js';
 
 const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(getElement);
 
@@ -34,7 +31,8 @@ async function sendText(dialog, options) {
   const [{ id, value: text }, outcome, controls] = ['textarea', '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
   const refuseText = (reason) => { showText(outcome, `Not sent. ${reason}`); return false; };
   if (!text.trim() && options.query.kind !== 'retraction') return refuseText('The text is empty.');
-  if (INBOX_LINK.test(text)) return refuseText('The text has a link to this inbox, which can identify your computer.');
+  const disclosure = findDisclosure(text);
+  if (disclosure) return refuseText(disclosure);
   if (countInvisibleCharacters(text)) return refuseText('The text has invisible characters, which can identify the copy of a document. Retype pasted text.');
   controls.disabled = true;
   showText(outcome, 'Saving. Keep this page open.');

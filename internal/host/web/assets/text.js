@@ -66,4 +66,13 @@ export function decodePayload(payload) {
 }
 
 // The address of this page has the user's home directory or the node's port.
-export const INBOX_LINK = /\S#tip=[0-9a-f]{64}/;
+const INBOX_LINK = /\S#tip=[0-9a-f]{64}/;
+
+export const SECRET_PREFIX = 'treecast-secret-';
+export const SECRET_PATTERN = new RegExp(`${SECRET_PREFIX}[0-9a-fA-F]{64}`);
+
+// Returns why text would expose its sender, or an empty string.
+export function findDisclosure(text) {
+  if (INBOX_LINK.test(text)) return 'The text has a link to this inbox, which can identify your computer. Keep only the ID after “#tip=”.';
+  return SECRET_PATTERN.test(text) ? 'The text contains a secret, with which any reader could read its replies and retract its tip.' : '';
+}

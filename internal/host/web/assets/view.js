@@ -135,6 +135,9 @@ class View {
   }
 
   addArrival(entry) {
+    // Any member can send an amendment without a tip, which would seem to belong to this search or thread.
+    const hasSameAuthor = (listed) => listed.author_key === entry.author_key;
+    if (entry.is_unmatched && !this.arrivals.some(hasSameAuthor) && !this.rows.some((row) => hasSameAuthor(row.entry))) return;
     this.arrivalCount++;
     if (this.arrivals.unshift(entry) > PAGE_SIZE) this.overflowCursor = this.arrivals.pop().cursor;
   }
