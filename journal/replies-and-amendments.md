@@ -39,8 +39,17 @@ author key is the handle, and ninjs items take their URI from it.
 
 An index on disk would need no scan at a start. It would also need its own answers to a full disk, damage and a restored log. The index in memory derives
 from the log, and so has none of those states. Only an amendment that its tip can outlive is copied to a file: that of a pin, or one that arrived before its tip.
-A flood of frames grows the index until retention removes them. Its memory has not been measured. Verifying a frame takes 190 to 215 µs, against 8 to 9 µs
-for reading it, so the scan verifies only amendments, and a tip whose author key it has seen before.
+Verifying a frame takes 190 to 215 µs, against 8 to 9 µs for reading it, so a file [caches the results](bug-frame-flood-grows-memory.md).
+
+## Amendments without a tip
+
+These passed every filter, so one `retract` with a new secret reached every webhook and every open search or thread of the inbox.
+
+| Option | Why not, or the cost |
+|---|---|
+| Match only by their own text | A webhook misses the retraction of a tip that retention has removed, after 80 minutes at peak load |
+| A list of the posted tips' author keys | Any member can grow it, and an eviction drops a retraction |
+| The mark `is_unmatched`, and a Bloom filter of those keys in `forward` (chosen) | 1 MiB and one sync per new author. A saturated or lost filter posts too much, never too little. `tail --match` still prints them |
 
 ## Wrong guesses
 
@@ -48,3 +57,6 @@ for reading it, so the scan verifies only amendments, and a tip whose author key
 - It also rewrote the file of amendments twice a second at any size. A member could have caused 8 MB/s of writes, so the interval now grows with the file.
 - `Renewal.IsUnsent` looked sufficient for cancelling. It is a belief: a cut-off node sets it again, and a crash can lose its clearing. "Cancelled" must be
   certain, so it has a flag of its own, which only a clean stop preserves.
+- A repeat after a rollback was taken to be the same message. A frame is not, so a question or correction got a second ID, and a published tip `secret_in_use`. These
+  now get `outcome_unknown`. The repeat of a delivered ordinary tip could even be "cancelled".
+- A tip's signatures do not prove that its sender has the reply key. A member could copy another tip's, whose sender then got its signed questions. A question is now bound to the author key.
