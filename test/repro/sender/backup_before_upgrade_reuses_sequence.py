@@ -35,6 +35,7 @@ def run_scenario(network, is_control):
     backup_directory = os.path.join(network.directory, "backup")
     code, first = sender.submit(b"part 1", **FEED)
     require(code == 201, f"part 1 returned {code} {first}")
+    time.sleep(45)  # The import reports a gap for a log that the earlier release has not yet recorded as complete.
     for node in network.nodes:
         node.stop()
         node.program = new_program
