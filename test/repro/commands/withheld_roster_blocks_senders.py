@@ -27,7 +27,7 @@ def test(network, is_control):
     os.setgid(DESK_GROUP)
     desk.start()
     if not is_control:
-        require(lambda: "roster_stale" in desk.list_warnings(), 20, "the desk has only the certificate")
+        require(lambda: wait_until(lambda: "roster_stale" in desk.list_warnings(), 20, 0.01), 0, "the desk has only the certificate")
     serial = relays[0].get_serial()
     has_roster = bool(wait_until(lambda: desk.get_serial() == serial, 60))
     return not has_roster, f"the desk has roster {desk.get_serial()} of {serial}, and warns {desk.list_warnings()}"
