@@ -9,6 +9,7 @@ linters:
   enable:
     - errcheck
     - errorlint
+    - gocyclo # No function has a cyclomatic complexity above 30.
     - govet
     - ineffassign
     - misspell

@@ -30,8 +30,8 @@ func newFullProgress() *inbox.Progress {
 func TestUrgentProgressSurvivesAPowerLoss(t *testing.T) {
 	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
 		appendMessages(disk.Log(), 2, 10)
-		disk.Log().SetProgress(&inbox.Progress{LogEnd: 2}, true)
-		disk.Log().SetProgress(newFullProgress(), false)
+		disk.Log().SetProgress(newFullProgress(), true)
+		disk.Log().SetProgress(newFullProgress(), false) // It may replace the urgent value, but must not delay it.
 		advanceTime(time.Second)
 		killStore(t, disk.Store, disk.files)
 		disk.files.losePower(1)
