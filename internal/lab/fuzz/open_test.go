@@ -11,8 +11,10 @@ import (
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
-		"time-steps-back-before-all-rosters.toml": "time-steps-back-before-rosters",
-		"split-bitmaps-fail-queued-tips.toml":     "split-bitmaps-fail-queued-tips",
+		"time-steps-back-before-all-rosters.toml":     "time-steps-back-before-rosters",
+		"acceptance-after-a-partition-with-gaps.toml": "acceptance-after-the-history",
+		"rebuilt-index-lists-again.toml":              "rebuilt-index-lists-again",
+		"split-bitmaps-fail-queued-tips.toml":         "split-bitmaps-fail-queued-tips",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
