@@ -15,7 +15,7 @@ const (
 	// that round, although the clock's offset has moved since it was set.
 	deadlineTolerance = 100 * time.Millisecond
 	// maxRepeatCount bounds the trees that the directories can draw from a sender. A repeat ends
-	// when the message returns again, or after one series of bursts.
+	// when the message returns again, or after one series of bursts unless it is that of an orphan.
 	maxRepeatCount = 2
 	// lastVerdictTimeout is how long a node that has resumed awaits the verdict on a message that it can no longer
 	// send, or whose listing may lie in a gap.
@@ -97,6 +97,7 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 	case pending.phase != phaseDropped:
 		pending.phase = phaseDue
 	case outbox.isRepeatDue(now, pending, predecessor):
+		pending.isOrphanRepeat, pending.wasPredecessorFinal = pending.rejection.reason == chain.ReasonOrphan, predecessor == nil
 		pending.phase, pending.repeatCount, pending.rejection = phaseDue, pending.repeatCount+1, rejection{}
 		pending.seriesCount, pending.recoveredSeriesCount = 0, 0
 	}
@@ -135,7 +136,7 @@ func (outbox *Outbox) observeReturn(pending *entry) error {
 	switch {
 	case pending.Search.Result == SearchListed, outbox.Inbox.IsPooled(pending.Receipt.ID):
 		pending.phase = phaseReturned
-	case pending.phase == phaseReturned, pending.rejection.reason != 0, pending.repeatCount > 0 && pending.recoveredSeriesCount >= 1:
+	case pending.phase == phaseReturned, pending.rejection.reason != 0, pending.repeatCount > 0 && pending.recoveredSeriesCount >= 1 && !pending.isOrphanRepeat:
 		pending.phase = phaseDropped
 	case pending.phase != phaseDropped && pending.repeatCount == 0:
 		found, err := outbox.Inbox.FindLogged(pending.Message.Fingerprint(), pending.Message.Form())
@@ -157,7 +158,8 @@ func (outbox *Outbox) isRepeatDue(now clock.Instant, dropped, predecessor *entry
 		return true
 	case predecessor.phase == phaseDropped:
 		return false
-	case predecessor.repeatCount > dropped.repeatCount:
+	// The last repeat of an orphan awaits its predecessor, because it could be set aside again before that.
+	case predecessor.repeatCount > dropped.repeatCount && (dropped.repeatCount+1 < maxRepeatCount || dropped.rejection.reason != chain.ReasonOrphan):
 		return true
 	}
 	// The directories list an orphan with its predecessor, if they run.

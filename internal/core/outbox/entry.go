@@ -54,6 +54,10 @@ type transmission struct {
 	// repeatCount is the number of times that the broadcast has gone from phaseDropped to phaseDue. It does not before repeatAt.
 	repeatCount int
 	repeatAt    clock.Local
+	// isOrphanRepeat: the latest repeat follows chain.ReasonOrphan. Nodes pool such a message again, so only lost trees keep it from returning.
+	isOrphanRepeat bool
+	// wasPredecessorFinal applied when the latest repeat began.
+	wasPredecessorFinal bool
 	// rejection is zero unless a checkpoint has set the message aside since the latest repeat.
 	rejection rejection
 	// The bursts amount to seriesCount series (backoff.go). recoveredSeriesCount and recoveredDecideAt

@@ -45,7 +45,8 @@ func (outbox *Outbox) acceptBroadcast(accepted *entry) {
 func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	head, result, rejected := outbox.Inbox.Chain.Head(), pending.Search.Result, pending.rejection
 	// The chain lacks a predecessor that is final here, even after a repeat, and has discarded the orphan.
-	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && pending.repeatCount > 0 && head.Height > rejected.height+chain.OrphanLifetime
+	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && (pending.wasPredecessorFinal || pending.repeatCount >= maxRepeatCount) &&
+		head.Height > rejected.height+chain.OrphanLifetime
 	switch {
 	case result == SearchGapAfterSending, result == SearchGapBeforeSending && pending.recoveredSeriesCount >= gapSeriesCount:
 		outbox.failInGap(pending)

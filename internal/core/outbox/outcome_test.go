@@ -367,3 +367,55 @@ func TestListingIsNotAcceptedByTheReplicatedEndOfAnEarlierEpoch(t *testing.T) {
 	f.runUntil(60)
 	f.assertState(sent, outbox.StatePending)
 }
+
+func TestRepeatOfAnOrphanLastsUntilItReturns(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitMany(nextInChannel, 2)
+	f.runUntil(2 * burstSize)
+	f.rejectMessage(sent[1], chain.ReasonOrphan)
+	f.assertAcceptedOnReturn(sent[0])
+	f.runUntil(600)
+	clear(f.attemptRounds)
+	if f.runUntil(1200); len(f.attemptRounds[sent[1].ID()]) == 0 {
+		t.Error("the orphan has no more attempts, although none has returned")
+	}
+	f.assertAcceptedOnReturn(sent[1])
+}
+
+func TestOrphanKeepsItsLastRepeatUntilItsPredecessorIsAccepted(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitMany(nextInChannel, 2)
+	for range 3 {
+		f.runUntil(f.round + 20)
+		if f.rejectMessage(sent[1], chain.ReasonOrphan); f.round < 60 {
+			f.rejectMessage(sent[0], chain.ReasonHour)
+		}
+	}
+	f.runUntil(f.round + 20)
+	for range chain.OrphanLifetime {
+		f.publishCheckpoint()
+	}
+	clear(f.attemptRounds)
+	f.assertAcceptedOnReturn(sent[0])
+	if f.assertState(sent[1], outbox.StatePending); len(f.attemptRounds[sent[1].ID()]) == 0 {
+		t.Error("the orphan is not repeated after its predecessor's acceptance")
+	}
+}
+
+func TestOrphanSharesTheWindowsOfItsPredecessor(t *testing.T) {
+	f := newAnonymousFixture(t)
+	f.Roster.Parameters.MergeLayer = 4
+	sent := f.submitMany(nextInChannel, 2)
+	for index := range 5 {
+		offer := f.buildOffer()
+		offer.MergedReleaseAt = offer.ReleaseAt
+		if content := f.TakeAttempt(offer); content.Message != sent[0] || !slices.Equal(content.Successors, sent[1:]) {
+			t.Fatalf("window %d carries %+v; expected both broadcasts", index, content)
+		}
+		f.rejectMessage(sent[1], chain.ReasonOrphan)
+		for range 60 {
+			f.round++
+			f.Tick(f.getTime())
+		}
+	}
+}
