@@ -1,0 +1,45 @@
+# Review of the tests that checkpoints changed
+
+A fault test may be replaced only by one as strict. This review compares the tests with those of 67a7658, or with their first version, and was not made by their authors.
+
+## Verdicts
+
+| Change | Verdict |
+|---|---|
+| The minority rule, dated by the chain | Replaced. Its three exemptions took the chain's word, and one waived the rule after any fork. Now a simulated sender may accept late only if the recorded deliveries show that most relays had the tip before the cut. A poll that needs only an eighth of the relays fails the rule in three histories |
+| Seeds 3081 and 3158 | These acceptances are true. They pass that rule, and are regression schedules. A minority no longer stops *reporting* within 5 s, which is weaker than before |
+| Seed 3164 | All three tips were withheld for their split bits. The check stays, and it is an [open bug](bug-split-bitmaps-fail-queued-tips.md) |
+| P1, dated by the chain below the floor | Kept, because the alternative fails delivered tips. It is weaker than P1's wording, so it is an [open bug](bug-acceptance-after-the-history.md) too |
+| Forks beyond the fault bound are inconclusive | Tightened. Too many faults in any epoch excused a fork in every epoch; now they excuse only their own |
+| `missed-ticks` at twice the rate | Kept. It has more samples under the same assertion |
+| `slowest_neighbor` | Kept. The weakness follows heights, and the search must still find it |
+| The delayed signature's lower limit | Kept. It shows only that the attack acts (5.97 s against 4.47 s), and the upper limit is unchanged |
+| Node tests | Kept, as their mechanisms are replaced. The assertion that old keys are forgotten at all was lost, and is restored in the inbox |
+| `forge` | Stricter: no peer may deliver both branches |
+| Large-network rules | Kept. The second check that it timed is gone |
+| `unprovenloss_test` | Restored: 16 seeds of all three schedules, now with no violation of any kind |
+| Different floods at each node, a third admitted | Kept. The test is new, admits 36 of 72, and demands that all of those are accepted |
+| The outbox's failure after a gap, 200 rounds for 100 | Kept. Two series of bursts take 167 |
+| The deferral in the last hour | The assertion that the tip finally fails was lost, and is restored |
+| The directory's table limits, doubled | Restored to 512 entries and 1 MiB. It has 215 and 85 kB |
+| The directory's random faults, with slow disks reset before the recovery | Restored. The default seeds pass without the reset; no others were run |
+| Stamps that expect 410 | Kept. Nothing is stored in either case, and a case without a restart still expects 409 |
+| A closed channel's key stays while its tip is pending | Kept. That already held from 1,000 members on, and is new for smaller networks. The test demands the erasure at the acceptance |
+| Lost key files | Kept. The mirror is gone, and the new tests demand one delivery without any key, which was an expected failure |
+
+The deleted tests of gossip, the inbox, the outbox and admission were not compared one by one with their replacements.
+
+## The corrupt directory
+
+`corrupt-directory.toml` had regressed at 1,000 peers, but not at 400 peers with 40 tips a second. Most windows fail there, so successors overtake their predecessors, and the directories discard those orphans.
+Their repeats spent the channel's 120 arrivals, which defers it by an hour. An orphan could also use up both repeats before its predecessor arrived, and then fail or stay pending.
+
+Orphans now share their predecessors' windows, a repeat of one lasts until it returns, and the last repeat awaits the predecessor. The three changes were measured only together.
+
+| Seed 1, one run each | Drained after | Channels deferred | p99 to 99% of peers | Senders named |
+|---|---|---|---|---|
+| 67a7658 | 361 s | Not counted | 151 s | 0.9% (0.5 to 1.5) |
+| Before the repair | Not in 1,539 s | 12 by 272 s, in a second run | | |
+| After it | Not in 995 s: 8 tips were pending | 1 | 148 s | 0.6% (0.3 to 1.1) |
+
+That channel had no repeat. It spent its arrivals on first transmissions, under a limit that 67a7658 has too.
