@@ -242,6 +242,7 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 		expected := roster.NewDefaultParameters(signed.ActiveCount())
 		if signed.ActiveCount() >= roster.MinAnonymousMemberCount {
 			expected.MaxChannelLength = expected.ComputeChannelLimit(signed.ActiveCount(), signed.RelayCount())
+			expected.MaxBurstSize = 1 // Almost none of the members relay.
 		}
 		if expected.MaxBroadcastRate = 300; !reflect.DeepEqual(signed.Parameters, expected) {
 			t.Errorf("with %d members the parameters are %+v; expected %+v", signed.ActiveCount(), signed.Parameters, expected)

@@ -34,7 +34,9 @@ func (node *Node) recordTree(tree relay.Tree) {
 		node.outbox.RecordEmission(node.now.Local, tree.Content)
 	}
 	if node.roster.IsLarge() {
-		node.arrivalProbability = node.estimateArrivalProbability()
+		hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))
+		node.arrivalProbability = node.estimateArrivalProbability(hopSuccess)
+		node.windowBurstSize = outbox.ComputeWindowBurstSize(node.roster.Parameters, hopSuccess)
 		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, node.now.Local.Add(availability.ReviewDelay)})
 	}
 }
@@ -46,12 +48,11 @@ const (
 	minArrivalProbabilityWithBitmap = 0.25
 )
 
-func (node *Node) estimateArrivalProbability() float64 {
+func (node *Node) estimateArrivalProbability(hopSuccess float64) float64 {
 	floor := minArrivalProbability
 	if node.availability.GetActive(node.now.Network) != nil {
 		floor = minArrivalProbabilityWithBitmap
 	}
-	hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))
 	return max(node.roster.Parameters.Fanout.PathProbability(hopSuccess), floor)
 }
 

@@ -20,22 +20,17 @@ const (
 	maxDoublingCount    = 16
 	// maxArrivalCount leaves room within P4 for a day of hourly bursts (journal/bug-retries-name-sender.md).
 	maxArrivalCount = 120
-	// A tree that a colluding leaf sees rules out the peers whose first hop dropped in that round. So
-	// a one-shot broadcast goes on in windows after the burst that reaches maxUnmergedArrivalCount.
-	maxUnmergedArrivalCount = 4
 )
 
-// computeSeriesShare returns the share of a series that a burst of attemptCount trees, or one
-// window if isMerged, amounts to.
+// computeSeriesShare returns the share of a series that a burst of attemptCount trees, or
+// windows if isMerged, amounts to.
 func computeSeriesShare(parameters roster.Parameters, attemptCount int, isMerged bool) float64 {
 	hopSuccess := 1 - parameters.FaultBound
-	failure := math.Pow(1-parameters.Fanout.PathProbability(hopSuccess), float64(attemptCount))
+	success := parameters.Fanout.PathProbability(hopSuccess)
 	if isMerged {
-		stemLength := parameters.MergeLayer - 1
-		stemFailure := 1 - parameters.Fanout[:stemLength].PathProbability(hopSuccess)
-		mergeProbability := 1 - math.Pow(stemFailure, float64(parameters.GetMinCopyCount()))
-		failure = 1 - mergeProbability*parameters.Fanout[stemLength:].PathProbability(hopSuccess)
+		success = computeWindowSuccess(parameters, hopSuccess)
 	}
+	failure := math.Pow(1-success, float64(attemptCount))
 	return min(max(math.Log(failure)/math.Log(TargetBurstFailure), 1.0/maxSeriesBurstCount), 1.0/minSeriesBurstCount)
 }
 
@@ -46,7 +41,8 @@ func computeRetryDelay(parameters roster.Parameters, seriesCount float64) time.D
 	return max(delay, min(delay<<doublingCount, maxRetryDelay))
 }
 
-// countArrivals follows an attempt of sent. Each tree that reaches the leaves can be traced, even if they
+// countArrivals charges the whole burst that sent begins, so that a crash during it loses no count.
+// Each tree that reaches the leaves can be traced, even if they
 // shed or refuse its message. So beyond maxArrivalCount, a tag has one burst per maxDeferral.
 func (outbox *Outbox) countArrivals(sent *entry) {
 	if !outbox.isAnonymous(sent) {
@@ -55,7 +51,10 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 	count := outbox.conditions.ArrivalProbability
 	if outbox.needsMerge(sent) {
 		count *= float64(outbox.Roster.Parameters.GetMaxCopyCount())
+	} else if outbox.hasTreeLimit(sent) {
+		count = max(count, outbox.getMinTreeCharge())
 	}
+	count *= float64(sent.attemptsLeft)
 	for _, linked := range outbox.entries {
 		if linked.Receipt.Tag != sent.Receipt.Tag || linked.Message == nil {
 			continue
@@ -67,8 +66,5 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 		}
 	}
 	// The first burst needs no write of its own, because RecordEmission causes one.
-	outbox.writer.isDirty = outbox.writer.isDirty || sent.attemptsLeft == 0 && (sent.burstCount > 1 || sent.firstSentAt == 0 && !sent.Renewal.IsUnsent)
-	if sent.attemptsLeft == 0 && sent.ArrivalCount >= maxUnmergedArrivalCount {
-		sent.isLinkable = true
-	}
+	outbox.writer.isDirty = outbox.writer.isDirty || sent.burstCount > 1 || !sent.Renewal.IsUnsent
 }

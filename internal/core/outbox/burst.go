@@ -25,6 +25,23 @@ func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
 	return size
 }
 
+// computeWindowSuccess returns the probability that a window with the fewest copies is released.
+func computeWindowSuccess(parameters roster.Parameters, hopSuccess float64) float64 {
+	stemLength := parameters.MergeLayer - 1
+	stemFailure := 1 - parameters.Fanout[:stemLength].PathProbability(hopSuccess)
+	mergeProbability := 1 - math.Pow(stemFailure, float64(parameters.GetMinCopyCount()))
+	return mergeProbability * parameters.Fanout[stemLength:].PathProbability(hopSuccess)
+}
+
+// ComputeWindowBurstSize returns the number of windows of which about one is released when each hop succeeds
+// with probability hopSuccess, up to max_burst_size. Overlapping those adds few releases to sending them in turn.
+func ComputeWindowBurstSize(parameters roster.Parameters, hopSuccess float64) int {
+	if parameters.MergeLayer == 0 {
+		return 1
+	}
+	return int(min(math.Round(1/computeWindowSuccess(parameters, hopSuccess)), float64(parameters.MaxBurstSize)))
+}
+
 // isInAnonymousChannel reports whether the evidence against the sender of e adds up with
 // that of other broadcasts.
 func (e *entry) isInAnonymousChannel() bool {
@@ -54,18 +71,29 @@ func (outbox *Outbox) countLinkable() (count int) {
 	return count
 }
 
-// needsMerge includes a renewed message, whose sender hides only among the desks that have just returned.
+// hasOtherEvidence reports whether more than the attempts of e points to its sender. That of
+// a renewed message hides only among the desks that have just returned.
+func (e *entry) hasOtherEvidence() bool {
+	return e.isInAnonymousChannel() || e.isLinkable || e.Message.Form() == message.FormRenewed
+}
+
 func (outbox *Outbox) needsMerge(due *entry) bool {
-	return outbox.Roster.Parameters.MergeLayer != 0 && (due.isInAnonymousChannel() || due.isLinkable || due.Message.Form() == message.FormRenewed)
+	return outbox.Roster.Parameters.MergeLayer != 0 && (due.hasOtherEvidence() || due.isAtTreeLimit)
 }
 
 // getBurstSize returns the attempts of the burst that is due. A merged attempt has several copies
-// itself, and a second one would show whether the first failed. In split rounds, too, each
-// attempt that arrives shows more of a channel's sender.
+// itself, and a second one would show whether the first failed, which only a lone one-shot broadcast
+// has the budget for. In split rounds, too, each attempt that arrives shows more of a channel's sender.
 func (outbox *Outbox) getBurstSize(due *entry) int {
+	if outbox.needsMerge(due) && !due.hasOtherEvidence() {
+		return max(min(outbox.conditions.WindowBurstSize, outbox.limits.MaxWindowCount), 1)
+	}
 	isSplit := outbox.meanSplitShare >= minSplitShare && due.Receipt.Sequence > 1 && due.isInAnonymousChannel()
 	if isSplit || outbox.needsMerge(due) {
 		return 1
+	}
+	if outbox.hasTreeLimit(due) {
+		return max(min(outbox.conditions.BurstSize, outbox.countRemainingTrees(due)), 1)
 	}
 	return outbox.conditions.BurstSize
 }

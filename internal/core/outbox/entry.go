@@ -82,6 +82,8 @@ type transmission struct {
 	splitBits float64
 	// isLinkable: it is a one-shot broadcast that closely follows maxUnmergedCount others.
 	isLinkable bool
+	// isAtTreeLimit: it is a one-shot broadcast that may have no more bursts without a merge.
+	isAtTreeLimit bool
 
 	// withToken is the message with its token, if it has one.
 	withToken *message.Message

@@ -22,8 +22,7 @@ func TestBurstOfFiftySubmissionsIsStoredAndSentInOrder(t *testing.T) {
 }
 
 func TestOnlyBroadcastsOfOneChannelShareAWindow(t *testing.T) {
-	f := newAnonymousFixture(t)
-	f.Roster.Parameters.MergeLayer = 4
+	f := newMergingFixture(t)
 	for _, queued := range []struct {
 		channel string
 		size    int

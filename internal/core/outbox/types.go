@@ -240,6 +240,7 @@ type Record struct {
 	// IsWithheld: another burst would probably name the sender. It fails unless an earlier one has arrived.
 	IsWithheld bool
 	// ArrivalCount is the expected number of its tag's trees that have reached a leaf while it had its Message.
+	// It includes the rest of the present burst, and the minimum charges of treelimit.go.
 	ArrivalCount float64
 	// IsChannelClosed: the channel is closed, so a final broadcast keeps no ID or tag on disk.
 	IsChannelClosed bool

@@ -14,7 +14,7 @@ const fillHalfLife = 6 * time.Second
 
 const (
 	// Colluders can lower the cells at honest leaves to about minVisibleShare without losing a tree at
-	// their own leaves. Allowing for that keeps a single tip within roster.Parameters.ComputeTreeLimit.
+	// their own leaves. Allowing for that keeps a sender from undercounting the arrivals of its trees.
 	minVisibleShare = 0.7
 	// That allowance overestimates a healthy network. Up to maxLeafHopSuccess, it leaves a burst three trees.
 	maxLeafHopSuccess = 0.977

@@ -132,11 +132,17 @@ func (parameters Parameters) ComputeLeak(relayShare float64) Leak {
 	if tree.ThinningLayer != 0 {
 		leak.ThinningBits += thinningBits * copyShare * copyCount * tree.getChainShare(1, int(tree.ThinningLayer))
 	}
-	leak.TraceShare = traceShare * copyCount * tree.colluderRelayShare
-	for layer := 2; layer <= tree.Fanout.LayerCount(); layer++ {
-		leak.TraceShare *= min(tree.getChainShare(layer, layer)*(1+traceGain/math.Pow(tree.getMixSize(), 0.25)), 1)
-	}
+	leak.TraceShare = copyCount * tree.computeCopyTraceShare()
 	return leak
+}
+
+// computeCopyTraceShare returns the probability that the trace of one root copy names its sender.
+func (tree budget) computeCopyTraceShare() float64 {
+	share := traceShare * tree.colluderRelayShare
+	for layer := 2; layer <= tree.Fanout.LayerCount(); layer++ {
+		share *= min(tree.getChainShare(layer, layer)*(1+traceGain/math.Pow(tree.getMixSize(), 0.25)), 1)
+	}
+	return share
 }
 
 // EstimateNamedShare returns how often the best guess names the sender of a channel of length

@@ -13,7 +13,7 @@ const (
 	// maxPatternShare leaves the rest of MaxNamedShare for traces, and for the windows that follow the bursts.
 	maxPatternShare = 0.03
 	// PromisedBurstCount is the bursts of a single tip for which the promise is checked. With a merge, it gets
-	// windows after about unmergedBurstCount bursts of the largest size, unless most of its trees are lost.
+	// windows after about unmergedBurstCount bursts of the largest size, and at the latest at ComputeTreeLimit.
 	PromisedBurstCount = 4
 	unmergedBurstCount = 2
 	// maxTreeLimit bounds the search for a limit.
@@ -47,7 +47,8 @@ func (parameters Parameters) EstimatePatternShare(treeCount, memberCount, relayC
 // or over all of its retries. It is at least 1.
 func (parameters Parameters) ComputeTreeLimit(memberCount, relayCount int) int {
 	return 1 + sort.Search(maxTreeLimit-1, func(index int) bool {
-		return parameters.EstimatePatternShare(index+2, memberCount, relayCount) > maxPatternShare
+		return parameters.EstimatePatternShare(index+2, memberCount, relayCount) > maxPatternShare ||
+			parameters.estimateRetriedShare(index+2, parameters.countMergedBursts(), memberCount, relayCount) > MaxNamedShare
 	})
 }
 

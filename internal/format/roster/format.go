@@ -172,6 +172,7 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 			roster.activeCount++
 		}
 	}
+	roster.deriveSingleTipLimits()
 	return roster, nil
 }
 

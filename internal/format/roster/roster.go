@@ -70,6 +70,7 @@ type Roster struct {
 	relays      []byte // the ascending indexes of all relays, 4 bytes each
 
 	simulatedMemberCount int
+	singleTipLimits      SingleTipLimits
 }
 
 // Operator returns the key that signed the roster.

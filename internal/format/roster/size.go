@@ -16,6 +16,7 @@ func (roster *Roster) HasRenewableMessages() bool {
 func (roster *Roster) SimulateAsLarge(memberCount int) *Roster {
 	copied := *roster
 	copied.simulatedMemberCount = memberCount
+	copied.deriveSingleTipLimits()
 	return &copied
 }
 

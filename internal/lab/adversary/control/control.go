@@ -68,22 +68,22 @@ func (controller *Controller) CountBursts(id message.ID) int {
 	return len(controller.bursts[id])
 }
 
-// ListBurstSizes returns the number of attempts in each of those bursts.
+// ListBurstSizes returns the number of trees in each of those bursts, and 1 for a burst of windows.
 func (controller *Controller) ListBurstSizes(id message.ID) []int {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	return slices.Clone(controller.burstSizes[id])
 }
 
-// recordTree takes a tree that carries a message. The copies of a window share leafRound, and the
+// recordTree takes a tree that carries a message. The copies of a burst of windows leave by its latest leafRound, and the
 // other trees of a burst follow each other without a tree of their sender between them.
-func (controller *Controller) recordTree(id message.ID, leafRound uint64, wasInPreviousTree bool) {
+func (controller *Controller) recordTree(id message.ID, rootRound, leafRound uint64, wasInPreviousTree bool) {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	if bursts := controller.bursts[id]; len(bursts) > 0 && (wasInPreviousTree || leafRound == bursts[len(bursts)-1]) {
-		if leafRound != bursts[len(bursts)-1] {
-			controller.burstSizes[id][len(bursts)-1]++
-		}
+	if bursts := controller.bursts[id]; len(bursts) > 0 && rootRound <= bursts[len(bursts)-1] {
+		bursts[len(bursts)-1] = max(bursts[len(bursts)-1], leafRound)
+	} else if len(bursts) > 0 && wasInPreviousTree {
+		controller.burstSizes[id][len(bursts)-1]++
 		bursts[len(bursts)-1] = leafRound
 	} else {
 		controller.bursts[id] = append(bursts, leafRound)

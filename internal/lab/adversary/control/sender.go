@@ -104,7 +104,7 @@ func (s *sender) recordRoot(cell *wire.Cell) {
 	}
 	found := s.readRelease(cell)
 	for _, id := range found.ids {
-		s.controller.recordTree(id, found.round, slices.Contains(s.previousIDs, id))
+		s.controller.recordTree(id, cell.Round, found.round, slices.Contains(s.previousIDs, id))
 	}
 	if s.roundIDs = append(s.roundIDs, found.ids...); len(found.ids) > 0 {
 		s.attemptCells = append(s.attemptCells, cell)

@@ -113,7 +113,8 @@ func (a *analysis) listPatterns(sent *broadcast, burstSize int) (patterns []burs
 			}
 			start += period
 			laterIndex, _ := slices.BinarySearch(sent.rounds, end)
-			likelihood := pattern.likelihood * a.computeWindowLikelihood(sent.rounds[laterIndex:], start)
+			later := sent.rounds[laterIndex:]
+			likelihood := pattern.likelihood * max(a.computeWindowLikelihood(later, start), a.computeOverlapLikelihood(later, start))
 			patterns, likelihoodSum = append(patterns, burstPattern{pattern.trees, likelihood}), likelihoodSum+likelihood
 			nextIndex, _ := slices.BinarySearch(sent.rounds, start)
 			pattern.likelihood *= math.Pow(outlierShare, float64(nextIndex-laterIndex)) // sightings between two bursts
@@ -137,6 +138,17 @@ func (a *analysis) computeWindowLikelihood(sightings []uint64, start uint64) flo
 		}
 	}
 	return likelihood
+}
+
+// computeOverlapLikelihood is computeWindowLikelihood for bursts of several windows. Their rounds are random,
+// so it takes each round from the first release on to be equally likely.
+func (a *analysis) computeOverlapLikelihood(sightings []uint64, start uint64) float64 {
+	windowCount := a.Roster.GetSingleTipLimits().MaxWindowCount
+	if a.mergeLayer == 0 || windowCount < 2 || len(sightings) == 0 || sightings[0] < start+uint64(a.Roster.Parameters.MergeWindow)-1 {
+		return 0
+	}
+	sightingRate := a.sightingShare * float64(windowCount) / float64(windowCount+a.countRetryRounds(sightings[0]))
+	return math.Pow(sightingRate, float64(len(sightings)))
 }
 
 // addArrivalPattern favors the peers whose trees were dropped in just those rounds of a burst that had no sighting.

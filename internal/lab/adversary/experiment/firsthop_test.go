@@ -11,7 +11,6 @@ import (
 	"treecast/internal/lab/checker"
 	"treecast/internal/lab/scenario"
 	"treecast/internal/lab/sim"
-	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/scenariotest"
 )
 
@@ -54,6 +53,7 @@ func checkTreeLimit(t *testing.T, natShare float64) error {
 		cipher_suite = "fast"
 		no_directory = true
 		large_network_rules = true
+		large_network_size = 1000
 		network = {round_trip_ms = 50, nat_share = %.2f}
 		adversary = {share = 0.2, all_relays = true, behavior = "covert", count = 257}
 		control = {failed_bursts = 5}
@@ -105,5 +105,7 @@ func TestColludersCannotHideArrivalsFromASender(t *testing.T) {
 
 func TestTreeLimitHoldsIfAQuarterCannotRelay(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "arrival-pattern-names-retried-tip", checkTreeLimit(t, 0.25))
+	if err := checkTreeLimit(t, 0.25); err != nil {
+		t.Error(err)
+	}
 }

@@ -1,0 +1,88 @@
+package outbox_test
+
+import (
+	"slices"
+	"testing"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
+)
+
+// newMergingFixture has the default parameters of the smallest network with the promise: 10 trees, and then bursts of up to 4 windows.
+func newMergingFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+		parameters.RenewableMessages = 0
+	}).Roster)
+	return f
+}
+
+// takeBurst returns the length of the next burst, up to maxCount. It is negative for windows.
+func (f *fixture) takeBurst(conditions outbox.Conditions, maxCount int) (count int) {
+	conditions.AdmissionProbability = 1
+	f.SetConditions(conditions)
+	for deadline := f.round + 100; f.round < deadline && max(count, -count) < maxCount; f.store() {
+		f.round++
+		f.Inbox.Tick(f.getTime(), true)
+		f.Tick(f.getTime())
+		offer := f.buildOffer()
+		offer.MergedReleaseAt = offer.ReleaseAt
+		switch content := f.TakeAttempt(offer); {
+		case content.IsMerged:
+			count--
+		case content.Message != nil:
+			count++
+			f.RecordEmission(f.getTime().Local, content.Message)
+		case count != 0:
+			return count
+		}
+	}
+	return count
+}
+
+func TestSingleTipGoesOnInWindowsAtTheTreeLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		channel    string
+		conditions outbox.Conditions
+		expected   []int
+	}{
+		"hidden arrivals": {"", outbox.Conditions{BurstSize: 5}, []int{5, 5, -1, -1}},
+		"shortened burst": {"", outbox.Conditions{BurstSize: 5, ArrivalProbability: 0.5}, []int{5, 3, -1, -1}},
+		"small remainder": {"", outbox.Conditions{BurstSize: 4}, []int{4, 4, -1, -1}},
+		"all arrive":      {"", outbox.Conditions{BurstSize: 2, ArrivalProbability: 1}, []int{2, 2, -1, -1}},
+		"heavy loss":      {"", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{5, 5, -4, -4}},
+		"channel":         {"a", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{-1, -1, -1, -1}},
+	} {
+		f := newMergingFixture(t)
+		f.submit(test.channel)
+		var actual []int
+		for range test.expected {
+			actual = append(actual, f.takeBurst(test.conditions, 10))
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: bursts of %v; expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestCrashDuringABurstKeepsItsTreesCounted(t *testing.T) {
+	f, conditions := newMergingFixture(t), outbox.Conditions{BurstSize: 5}
+	f.submit("")
+	for _, expected := range []int{4, 4, -1} {
+		if actual := f.takeBurst(conditions, 4); actual != expected {
+			t.Fatalf("a burst of %d in round %d; expected %d", actual, f.round, expected)
+		}
+		f.restart()
+	}
+}
+
+func TestWindowsOverlapOnlyUnderLoss(t *testing.T) {
+	parameters := roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	for hopSuccess, expected := range map[float64]int{1: 1, 0.95: 1, 0.9: 2, 0.7: 5, 0: 5} {
+		if actual := outbox.ComputeWindowBurstSize(parameters, hopSuccess); actual != expected {
+			t.Errorf("hop success %v gave %d windows; expected %d", hopSuccess, actual, expected)
+		}
+	}
+}
