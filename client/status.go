@@ -68,6 +68,8 @@ const (
 	WarningRevoked = "revoked"
 	// WarningNetworkTooSmall: the network has too few members to hide a sender.
 	WarningNetworkTooSmall = "network_too_small"
+	// WarningTooFewRelays: too few of the members relay to hide a sender.
+	WarningTooFewRelays = "too_few_relays"
 )
 
 // Codes of the warnings that name why a node cannot work. They precede the warnings of the symptoms.

@@ -207,8 +207,9 @@ func (server *server) describeHealth() Health {
 	if health.isNearFaultBound() {
 		warn("fault_bound_near", fmt.Sprintf("about %.0f%% of relays are offline or drop cells; the promises hold below %.0f%%", 100*health.FaultShare, 100*health.FaultBound))
 	}
-	if health.MemberCount > maxMembersPerRelay*health.RelayCount {
-		warn("too_few_relays", fmt.Sprintf("only %d of %d members relay, so each relay carries over %d members' cover traffic, and a few colluders are a large share of them",
+	// In a network that is large enough to hide a sender, the leak budget makes the node warn much earlier.
+	if _, isWarned := health.findWarning(client.WarningTooFewRelays); !isWarned && health.MemberCount > maxMembersPerRelay*health.RelayCount {
+		warn(client.WarningTooFewRelays, fmt.Sprintf("only %d of %d members relay, so each relay carries over %d members' cover traffic, and a few colluders are a large share of them",
 			health.RelayCount, health.MemberCount, maxMembersPerRelay))
 	}
 	if contact.knownSerial > state.network.Serial && contact.knownSerial > server.operator.signedSerial.Load() {

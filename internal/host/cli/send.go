@@ -28,7 +28,7 @@ type BroadcastFlags struct {
 	ConfigFlag
 	IdempotencyKey *singleValue  `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
-	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, text that is not UTF-8, a file's name or a small network."`
+	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, text that is not UTF-8, a file's name or a network that cannot hide a sender."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 }
 
@@ -146,8 +146,10 @@ func (command *BroadcastFlags) storeSubmission(ctx context.Context, nodeClient *
 		if err != nil {
 			return client.Receipt{}, err
 		}
-		if warning, exists := status.FindWarning(client.WarningNetworkTooSmall); exists {
-			risks = slices.Insert(risks, 0, warning.Message)
+		for _, code := range []string{client.WarningNetworkTooSmall, client.WarningTooFewRelays} {
+			if warning, exists := status.FindWarning(code); exists {
+				risks = slices.Insert(risks, 0, warning.Message)
+			}
 		}
 		if err := command.reportRisks(risks); err != nil {
 			return client.Receipt{}, err

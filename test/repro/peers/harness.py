@@ -65,7 +65,7 @@ class Node:
         return self.call_api("/v1/status")[1]
 
     def list_warnings(self):
-        return [warning["code"] for warning in self.get_status()["warnings"] if warning["code"] != "network_too_small"]
+        return [warning["code"] for warning in self.get_status()["warnings"] if warning["code"] not in ("network_too_small", "too_few_relays")]
 
     def submit_tip(self, text, timeout_s=40, parameters=""):
         """Return the HTTP status and the body of the answer."""

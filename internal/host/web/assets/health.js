@@ -21,6 +21,7 @@ const textByWarningCode = {
   tokens_required: 'The network is flooded, so each desk may send only its share of tips for now.',
   fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
+  too_few_relays: 'Too few desks of this network relay tips to hide which desk sent one. Tell the operator.',
   delay_too_high: 'This computer’s connection has too much delay for anonymous tips. Use another connection, or tell the operator.',
   directory_late: 'The network’s directory answers late, so anonymous channels may end early. Tell the operator if this lasts.',
   directory_conflict: 'The network’s directory gives conflicting answers, so tips may be slower. Tell the operator.',
