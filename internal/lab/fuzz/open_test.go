@@ -11,10 +11,11 @@ import (
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
-		"time-steps-back-before-all-rosters.toml":     "time-steps-back-before-rosters",
-		"acceptance-after-a-partition-with-gaps.toml": "acceptance-after-the-history",
-		"rebuilt-index-lists-again.toml":              "rebuilt-index-lists-again",
-		"split-bitmaps-fail-queued-tips.toml":         "split-bitmaps-fail-queued-tips",
+		"time-steps-back-before-all-rosters.toml":       "time-steps-back-before-rosters",
+		"late-delivery-after-all-clocks-step-back.toml": "late-delivery-after-a-step-back",
+		"acceptance-after-a-partition-with-gaps.toml":   "acceptance-after-the-history",
+		"rebuilt-index-lists-again.toml":                "rebuilt-index-lists-again",
+		"split-bitmaps-fail-queued-tips.toml":           "split-bitmaps-fail-queued-tips",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
