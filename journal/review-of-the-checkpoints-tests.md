@@ -43,3 +43,16 @@ Orphans now share their predecessors' windows, a repeat of one lasts until it re
 | After it | Not in 995 s: 8 tips were pending | 1 | 148 s | 0.6% (0.3 to 1.1) |
 
 That channel had no repeat. It spent its arrivals on first transmissions, under a limit that 67a7658 has too.
+After the repair, seed 2 drains after 404 s without a violation.
+
+## Random schedules
+
+Of 1820 new schedules, from the seeds 21000001, 21001001 and 21002001 on three successive builds, five failed.
+
+| Seed | Result |
+|---|---|
+| 21000013 | Fixed. A renewed tip whose listing lay in its sender's gap was pooled only by nodes with the same gap, and stayed pending. It now fails after 2 minutes without a verdict |
+| 21000469 | Passes the new minority rule |
+| 21001017 | [Open](bug-rebuilt-index-lists-again.md) |
+| 21001089 | [Open](bug-acceptance-after-the-history.md) |
+| 21002458 | [Open](bug-late-delivery-after-a-step-back.md) |
