@@ -6,8 +6,8 @@ A fault test may be replaced only by one as strict. This review compares the tes
 
 | Change | Verdict |
 |---|---|
-| The minority rule, dated by the chain | Replaced. Its three exemptions took the chain's word, and one waived the rule after any fork. Now a simulated sender may accept late only if the recorded deliveries show that most relays had the tip before the cut. A poll that needs only an eighth of the relays fails the rule in three histories |
-| Seeds 3081 and 3158 | These acceptances are true. They pass that rule, and are regression schedules. A minority no longer stops *reporting* within 5 s, which is weaker than before |
+| The minority rule, dated by the chain | Kept, although weaker than before: it needs a fault of the sender or a late signature. A rule by the relays' deliveries was tried and withdrawn, because it missed a sender that reports late |
+| Seeds 3081 and 3158 | These acceptances are true, but late. The check stays, and they are an [open bug](bug-late-acceptance-in-a-minority.md) |
 | Seed 3164 | All three tips were withheld for their split bits. The check stays, and it is an [open bug](bug-split-bitmaps-fail-queued-tips.md) |
 | P1, dated by the chain below the floor | Kept, because the alternative fails delivered tips. It is weaker than P1's wording, so it is an [open bug](bug-acceptance-after-the-history.md) too |
 | Forks beyond the fault bound are inconclusive | Tightened. Too many faults in any epoch excused a fork in every epoch; now they excuse only their own |
@@ -52,7 +52,7 @@ Of 1820 new schedules, from the seeds 21000001, 21001001 and 21002001 on three s
 | Seed | Result |
 |---|---|
 | 21000013 | Fixed. A renewed tip whose listing lay in its sender's gap was pooled only by nodes with the same gap, and stayed pending. It now fails after 2 minutes without a verdict |
-| 21000469 | Passes the new minority rule |
+| 21000469 | [Open](bug-late-acceptance-in-a-minority.md) |
 | 21001017 | [Open](bug-rebuilt-index-lists-again.md) |
 | 21001089 | [Open](bug-acceptance-after-the-history.md) |
 | 21002458 | [Open](bug-late-delivery-after-a-step-back.md) |

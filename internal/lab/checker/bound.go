@@ -116,45 +116,24 @@ func (checker *Checker) hasHolder(number int, lostAt time.Duration) bool {
 
 // checkMinorityAcceptance checks that a sender whose side of a partition has under
 // half of the relays accepts nothing that it was given there, and nothing at all
-// after PartitionDetectionLimit, except what most relays had before the cut.
+// after PartitionDetectionLimit.
 func (checker *Checker) checkMinorityAcceptance(report *Report) {
 	var found finding
 	for _, number := range checker.listAccepted() {
 		record := &checker.broadcasts[number]
-		decidedAt := record.acceptedAt - record.reportDelay
-		span := interval{max(record.submittedAt, decidedAt-PartitionDetectionLimit), decidedAt}
-		if checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span) && !checker.wasReplicatedBeforeCut(number, span) {
+		isInMinority := func(decidedAt time.Duration) bool {
+			span := interval{max(record.submittedAt, decidedAt-PartitionDetectionLimit), decidedAt}
+			return checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span)
+		}
+		// A sender that was stopped or had a failing disk may report what the chain had decided before the cut.
+		if checker.chain.isForked && slices.ContainsFunc(checker.getSender(number).hindrances, interval{record.submittedAt, record.acceptedAt}.overlaps) {
+			continue
+		}
+		if isInMinority(record.acceptedAt-record.reportDelay) && (record.effectiveAt == 0 || isInMinority(record.effectiveAt)) {
 			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		}
 	}
 	report.addViolation("P1", "broadcasts accepted within a minority partition", found)
-}
-
-// wasReplicatedBeforeCut reports whether most relays had a broadcast when the partition began that cuts its sender off during span.
-// The checkpoint that says so can be signed or arrive any time later. It needs a recorded chain, so that I4 checks that checkpoint.
-func (checker *Checker) wasReplicatedBeforeCut(number int, span interval) bool {
-	return len(checker.chain.epochs) > 0 && slices.ContainsFunc(checker.getSender(number).cutOffs, func(cut interval) bool {
-		return cut.from <= span.from && span.until <= cut.until && checker.broadcasts[number].submittedAt < cut.from &&
-			checker.computeHolderMargin(number, cut.from) >= 0
-	})
-}
-
-// computeHolderMargin returns the number of relays that can confirm a broadcast at a time, minus the number of the others.
-func (checker *Checker) computeHolderMargin(number int, at time.Duration) (margin int) {
-	for peer, planned := range checker.plan.Peers {
-		if planned.IsRelay() {
-			margin += checker.getConfirmationVote(peer, number, at)
-		}
-	}
-	return margin
-}
-
-// getConfirmationVote returns 1 if peer is a colluder or has delivered a broadcast by a time, and otherwise -1.
-func (checker *Checker) getConfirmationVote(peer, number int, at time.Duration) int {
-	if delay := checker.recorders[peer].getDelay(number); checker.plan.Peers[peer].IsAdversary || delay != neverDelivered && checker.toTime(number, delay) <= at {
-		return 1
-	}
-	return -1
 }
 
 // isMinorityCutOff reports whether under half of the relays were cut off throughout span.

@@ -100,6 +100,8 @@ type broadcast struct {
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
 	acceptedAtNetworkTime             clock.Network
+	// effectiveAt is when the chain made the broadcast accepted, if a fault of its sender or of the directories delayed the report, or 0.
+	effectiveAt time.Duration
 	// chainSpan is from the listing to the chain's decision, if an absent sender reported that only below the floor.
 	// It then stands for acceptedAt in P1, because the peers that were away meanwhile have a gap.
 	chainSpan interval

@@ -64,11 +64,18 @@ func (checker *Checker) checkInvariants(report *Report) {
 	checker.checkProgress(report, index)
 }
 
-// dateDecision sets chainSpan if the sender could not report an acceptance when the chain decided it.
+// dateDecision sets effectiveAt and chainSpan if the sender could not report an acceptance when the chain decided it.
 func (checker *Checker) dateDecision(number int, placed placement) {
 	record, sender := &checker.broadcasts[number], checker.getSender(number)
 	if placed.replicatedAt >= record.acceptedAt {
 		return
+	}
+	if slices.ContainsFunc(sender.hindrances, interval{placed.replicatedAt, record.acceptedAt}.overlaps) {
+		record.effectiveAt = placed.replicatedAt + effectDelay
+	}
+	// Directories whose disks hang sign a checkpoint long after the poll on which it rests.
+	if provenAt := record.acceptedAt - record.acceptedAtNetworkTime.Sub(placed.replicatedBy.Time); provenAt < placed.replicatedAt-PartitionDetectionLimit {
+		record.effectiveAt = max(provenAt, placed.listedAt) + effectDelay
 	}
 	if !sender.isPresentThroughout(interval{placed.listedAt, record.acceptedAt}) &&
 		checker.hasFloorReached(floorClaim{at: record.acceptedAt, floor: placed.position + 1}) {
@@ -83,7 +90,10 @@ func (checker *Checker) checkReplication(report *Report, placements []placement)
 		return func(block int) {
 			for peer, planned := range checker.plan.Peers {
 				for number := block * blockSize; planned.IsRelay() && number < min((block+1)*blockSize, len(placements)); number++ {
-					margins[number] += checker.getConfirmationVote(peer, number, placements[number].replicatedAt)
+					delay := checker.recorders[peer].getDelay(number)
+					if margins[number]--; planned.IsAdversary || delay != neverDelivered && checker.toTime(number, delay) <= placements[number].replicatedAt {
+						margins[number] += 2
+					}
 				}
 			}
 		}

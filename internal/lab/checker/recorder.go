@@ -67,10 +67,10 @@ type Recorder struct {
 	absences  []interval
 	// hasRestarted: the latest absence includes AbsenceDown.
 	hasRestarted bool
-	// cutOffs are the intervals of AbsenceCutOff, and stops those of AbsenceDown and AbsencePaused.
-	cutOffs, stops []interval
-	logResets      []time.Duration
-	floorClaims    []floorClaim
+	// cutOffs are the intervals of AbsenceCutOff, hindrances those of all others, and stops those of AbsenceDown and AbsencePaused.
+	cutOffs, hindrances, stops []interval
+	logResets                  []time.Duration
+	floorClaims                []floorClaim
 
 	// delays holds, by submission number, the ticks from the planned time of the
 	// submission to its first delivery in any log.
@@ -121,6 +121,7 @@ func (recorder *Recorder) setAbsence(at time.Duration, causes Absence) {
 	}
 	update(&recorder.absences, ^Absence(0))
 	update(&recorder.cutOffs, AbsenceCutOff)
+	update(&recorder.hindrances, ^AbsenceCutOff)
 	update(&recorder.stops, AbsenceDown|AbsencePaused)
 	recorder.absentFor = causes
 }
