@@ -123,24 +123,14 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 				return err
 			}
 		}
-		// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
-		header := roster.Header{Serial: registry.allocateSerial(isIsolated), Seed: drawSeed()}
-		// A new signing key skips serials, which the network may have used since the roster of the recovery.
-		if readmission = registry.Readmission; readmission.Serial == 0 {
-			registry.Readmission.ReplacedSerials = roster.SerialRange{}
-		} else if readmission.Serial+1 < registry.MinSerial && readmission.ReplacedSerials == (roster.SerialRange{}) {
-			header.UnknownSerials = roster.SerialRange{Start: readmission.Serial + 1, End: registry.MinSerial}
-		}
+		readmission = registry.Readmission
+		header := registry.startHeader(newest, isIsolated)
 		if header.Parameters, err = operator.chooseParameters(registry.Network, activeCount, relayCount, newest); err != nil {
 			return err
 		}
 		if newest != nil {
-			isCurrent := newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster && readmission.Serial == 0
-			if isCurrent && !operator.areGrantsOutdated(newest) && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
+			if registry.isPublished(newest) && !operator.areGrantsOutdated(newest) && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
 				return errUnchanged
-			}
-			if newest.Serial < registry.MinSerial && readmission.Serial == 0 {
-				header.PreviousSerial = newest.Serial
 			}
 			activation := now.Add(chooseActivationDelay(activationDelay, activeCount))
 			header.ActivationRound = uint64(activation.UnixMilli())/uint64(header.Parameters.RoundMs) + 1
@@ -180,6 +170,27 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		return nil
 	})
+}
+
+// isPublished reports whether newest is the registry's last roster, and no event has asked for another.
+func (registry *registry) isPublished(newest *roster.Roster) bool {
+	return newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster && registry.Readmission.Serial == 0
+}
+
+// startHeader returns the next roster's header with its serials and seed. newest may be nil.
+func (registry *registry) startHeader(newest *roster.Roster, isIsolated bool) roster.Header {
+	// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
+	header := roster.Header{Serial: registry.allocateSerial(isIsolated), Seed: drawSeed()}
+	// A new signing key skips serials, which the network may have used since the roster of the recovery.
+	if readmission := registry.Readmission; readmission.Serial == 0 {
+		registry.Readmission.ReplacedSerials = roster.SerialRange{}
+		if newest != nil && newest.Serial < registry.MinSerial {
+			header.PreviousSerial = newest.Serial
+		}
+	} else if readmission.Serial+1 < registry.MinSerial && readmission.ReplacedSerials == (roster.SerialRange{}) {
+		header.UnknownSerials = roster.SerialRange{Start: readmission.Serial + 1, End: registry.MinSerial}
+	}
+	return header
 }
 
 // markRevocationsPublished clears IsNewlyRevoked, so that a snapshot does not apply it to a later key.
