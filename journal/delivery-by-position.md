@@ -35,3 +35,5 @@ The directories now sign a chain of what gossip has carried. This entry has the 
   budget, so that a page of listings was not served for over 5 s and a channel's new message waited for it. History now has a window that follows the queueing delay, and
   answers that wait for the uplink take turns. `TestNewMessageAndItsPredecessorsDoNotWaitForTheHistory` failed before.
 - I allowed any valid checkpoint as an epoch's base. The property test found a base below the previous epoch's floor, whose checkpoints no key could verify any more.
+- I let a sender that returned after the floor had passed its listed tip report it as accepted, because it had been delivered. A reader that was away as long then lacks an accepted tip, which breaks P1 as
+  it is worded (`core/removed_tip_is_accepted`). Such a sender now awaits a fresh checkpoint, and fails the tip as unconfirmed.

@@ -45,6 +45,8 @@ type transmission struct {
 	decideAt clock.Local
 	// acceptAt is 0 until a checkpoint says that the listing is replicated.
 	acceptAt clock.Local
+	// isAcceptanceLate: this node has missed that checkpoint, or its moment.
+	isAcceptanceLate bool
 	// verdictDueAt is 0 unless the message is pooled after a gap, while the directories run.
 	verdictDueAt clock.Local
 

@@ -31,11 +31,22 @@ func (outbox *Outbox) isAcceptanceDue(now clock.Instant, pending *entry) bool {
 		}
 		pending.acceptAt = now.Local.Add(delay)
 	}
+	// A node that was away needs a current floor, which says whether the network still has the message.
+	pending.isAcceptanceLate = acceptance.Margin == 0 || now.Network.Sub(acceptance.At) > follower.StaleTimeout
+	if pending.isAcceptanceLate && now.Network.Sub(outbox.Inbox.Chain.Head().Time) > follower.StaleTimeout {
+		return false
+	}
 	// Network time may have been corrected since acceptAt was set.
 	return isReplicated && now.Local >= pending.acceptAt && (now.Network >= acceptance.At || now.Local >= pending.acceptAt.Add(follower.EffectDelay))
 }
 
+// acceptBroadcast fails a broadcast below the floor instead. Acceptance promises it to every online desk, and one that was away cannot fetch it any more.
 func (outbox *Outbox) acceptBroadcast(accepted *entry) {
+	if accepted.isAcceptanceLate && accepted.Search.Position < outbox.Inbox.Chain.Head().Floor {
+		outbox.endChannel(accepted.Receipt.Tag, endFailure)
+		outbox.finishBroadcast(accepted, StateFailed)
+		return
+	}
 	outbox.updateRemaining(&accepted.Receipt)
 	outbox.finishBroadcast(accepted, StateAccepted)
 }

@@ -180,8 +180,8 @@ func TestBroadcastFailsOnlyOnceTheChainHasClosedItsLastHour(t *testing.T) {
 
 func TestAcceptanceNeedsNoBodyInAnyLog(t *testing.T) {
 	for name, removeBody := range map[string]func(f *fixture){
-		"retention":  func(f *fixture) { f.skipHistory() },
-		"erased log": func(f *fixture) { f.restore(f.stored); f.skipHistory() },
+		"no body":    func(*fixture) {},
+		"erased log": func(f *fixture) { f.restore(f.stored) },
 	} {
 		t.Log(name)
 		f := newFixture(t)
@@ -190,6 +190,7 @@ func TestAcceptanceNeedsNoBodyInAnyLog(t *testing.T) {
 		f.publishCheckpoint(sent)
 		f.runUntil(20)
 		removeBody(f)
+		f.fetchCheckpoints(f.signReplication())
 		f.runUntil(30)
 		if f.assertState(sent, outbox.StateAccepted); f.stored.CurrentUntil != 0 || f.stored.ScannedEnd != 0 || f.stored.Records[0].Search != (outbox.Search{}) {
 			t.Errorf("the snapshot %+v keeps a time or a position of the accepted broadcast", f.stored)
@@ -209,7 +210,7 @@ func TestHoleDelaysOnlyTheBroadcastsThatItMayList(t *testing.T) {
 	f.assertAcceptedOnReturn(recent)
 	f.assertAttempts(recent, 3, 4, 11, 12)
 	f.assertState(old, outbox.StatePending)
-	f.fetchCheckpoints(missed)
+	f.fetchCheckpoints(missed, f.signReplication())
 	f.runUntil(f.round + 1)
 	f.assertState(old, outbox.StateAccepted)
 	f.assertAttempts(old, 1, 2)
@@ -246,6 +247,7 @@ func TestSeededRepeatOfAListedBroadcastIsAccepted(t *testing.T) {
 	f.restore(outbox.Snapshot{}, sent)
 	f.catchUp()
 	f.submitMany(seeded, 1)
+	f.publishCheckpoint()
 	f.runUntil(f.round + acceptRound)
 	f.assertState(sent, outbox.StateAccepted)
 	f.assertAttempts(sent)
@@ -331,7 +333,7 @@ func TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain(t *testing.T) {
 	if f.runUntil(f.round + 30); f.log.GetMessage(f.log.End()-1) != nil {
 		t.Errorf("the listed message is delivered again with hour %d", repeated.Hour())
 	}
-	f.assertState(sent, outbox.StateAccepted)
+	f.assertState(sent, outbox.StateFailed)
 }
 
 func TestSuccessorIsNotAcceptedWhileItsPredecessorsCheckpointIsMissing(t *testing.T) {
@@ -344,7 +346,7 @@ func TestSuccessorIsNotAcceptedWhileItsPredecessorsCheckpointIsMissing(t *testin
 	f.fetchCheckpoints(f.signCheckpoint(second), f.signReplication())
 	f.runUntil(30)
 	f.assertState(second, outbox.StatePending)
-	f.fetchCheckpoints(missing)
+	f.fetchCheckpoints(missing, f.signReplication())
 	f.runUntil(35)
 	f.assertState(second, outbox.StateAccepted)
 }
@@ -418,4 +420,18 @@ func TestOrphanSharesTheWindowsOfItsPredecessor(t *testing.T) {
 			f.Tick(f.getTime())
 		}
 	}
+}
+
+func TestSenderThatReturnsAfterTheFloorHasPassedItsBroadcastDoesNotAcceptIt(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(f.round + 1)
+	f.receive(sent)
+	f.confirmSpread()
+	f.round += 100 // The process is paused before the moment of acceptance.
+	f.runUntil(f.round + 5)
+	f.assertState(sent, outbox.StatePending)
+	f.skipHistory()
+	f.runUntil(f.round + 5)
+	f.assertState(sent, outbox.StateFailed)
 }

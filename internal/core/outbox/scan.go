@@ -194,7 +194,7 @@ func (outbox *Outbox) scanRejections(now clock.Instant, head *chain.Checkpoint) 
 		switch own := outbox.entriesByID[rejected.ID]; {
 		case own == nil || own.isFinal() || own.Search.Result == SearchListed || !rejected.AppliesTo(own.Message.Hour()):
 		case rejected.Reason == chain.ReasonListed:
-			own.Search = Search{SearchListed, head.Floor - 1} // an upper bound
+			own.Search.Result = SearchGapAfterSending
 		default:
 			own.rejection, own.repeatAt = rejection{rejected.Reason, head.Height}, min(now.ToLocal(head.Time), now.Local).Add(repeatDelay)
 		}
