@@ -54,12 +54,7 @@ func (found excesses) overlapDeadline(record *broadcast) bool {
 // getDeadlineSpan returns the interval throughout which a peer must be present
 // to count for an accepted broadcast.
 func (record *broadcast) getDeadlineSpan() interval {
-	acceptance := record.getAcceptance()
-	return interval{acceptance.from - UptimeBeforeAcceptance, acceptance.until + DeliveryDeadline}
-}
-
-func (record *broadcast) getAcceptance() interval {
-	return cmp.Or(record.chainSpan, interval{record.acceptedAt, record.acceptedAt})
+	return interval{record.acceptedAt - UptimeBeforeAcceptance, record.acceptedAt + DeliveryDeadline}
 }
 
 // isErased reports whether the adversarial peers and those that lost an accepted

@@ -102,9 +102,6 @@ type broadcast struct {
 	acceptedAtNetworkTime             clock.Network
 	// effectiveAt is when the chain made the broadcast accepted, if a fault of its sender or of the directories delayed the report, or 0.
 	effectiveAt time.Duration
-	// chainSpan is from the listing to the chain's decision, if an absent sender reported that only below the floor.
-	// It then stands for acceptedAt in P1, because the peers that were away meanwhile have a gap.
-	chainSpan interval
 	// rejectedAt is the time of a refusal or a failure.
 	rejectedAt time.Duration
 	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.

@@ -36,7 +36,7 @@ func (checker *Checker) checkDeadlines(report *Report, reaches []reach, excesses
 // bound, or forever. After an excess the network may recover for as long again, up to
 // UptimeBeforeAcceptance, so a short excess moves the deadline only a little.
 func (found excesses) extendDeadline(record *broadcast) time.Duration {
-	countedUntil, deadline := record.getAcceptance().until, record.getDeadlineSpan().until
+	countedUntil, deadline := record.acceptedAt, record.getDeadlineSpan().until
 	for _, excess := range found {
 		if excess.from >= deadline {
 			break

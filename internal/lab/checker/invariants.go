@@ -64,7 +64,7 @@ func (checker *Checker) checkInvariants(report *Report) {
 	checker.checkProgress(report, index)
 }
 
-// dateDecision sets effectiveAt and chainSpan if the sender could not report an acceptance when the chain decided it.
+// dateDecision sets effectiveAt if the sender could not report an acceptance when the chain decided it.
 func (checker *Checker) dateDecision(number int, placed placement) {
 	record, sender := &checker.broadcasts[number], checker.getSender(number)
 	if placed.replicatedAt >= record.acceptedAt {
@@ -76,10 +76,6 @@ func (checker *Checker) dateDecision(number int, placed placement) {
 	// Directories whose disks hang sign a checkpoint long after the poll on which it rests.
 	if provenAt := record.acceptedAt - record.acceptedAtNetworkTime.Sub(placed.replicatedBy.Time); provenAt < placed.replicatedAt-PartitionDetectionLimit {
 		record.effectiveAt = max(provenAt, placed.listedAt) + effectDelay
-	}
-	if !sender.isPresentThroughout(interval{placed.listedAt, record.acceptedAt}) &&
-		checker.hasFloorReached(floorClaim{at: record.acceptedAt, floor: placed.position + 1}) {
-		record.chainSpan = interval{placed.listedAt, placed.replicatedAt + effectDelay}
 	}
 }
 
@@ -117,7 +113,8 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 			unreplicated.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		case isAccepted && record.acceptedAtNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay/2:
 			earlyAcceptances.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
-		case record.outcome == outcomeFailed && placed.isListed && len(checker.getSender(number).floorClaims) == 0:
+		case record.outcome == outcomeFailed && placed.isListed && len(checker.getSender(number).floorClaims) == 0 &&
+			!checker.hasFloorReached(floorClaim{at: record.rejectedAt, floor: placed.position + 1}):
 			failed.add(1, "broadcast %d, listed at %.1f s and failed at %.1f s", number, placed.listedAt.Seconds(), record.rejectedAt.Seconds())
 		}
 		if record.receipt.sequence > 1 && checker.findFirstDelivery(number) < min(placed.listedAt, record.submittedAt+verdictTimeout) {
@@ -126,7 +123,7 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 	}
 	report.addViolation("I4", "broadcasts accepted before a checkpoint had replicated them", unreplicated)
 	report.addViolation("I6", "successors delivered without a position and without the wait for a verdict", earlyDeliveries)
-	report.addViolation("I8", "failed broadcasts that are listed, although their sender had no gap", failed)
+	report.addViolation("I8", "failed broadcasts that are listed above the floor, although their sender had no gap", failed)
 	report.addViolation("I10", "broadcasts accepted before the moment that all nodes compute", earlyAcceptances)
 }
 

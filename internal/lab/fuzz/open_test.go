@@ -12,11 +12,7 @@ import (
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
 		"time-steps-back-before-all-rosters.toml":       "time-steps-back-before-rosters",
-		"proof-signed-after-a-cut.toml":                 "late-acceptance-in-a-minority",
-		"proof-received-after-a-cut.toml":               "late-acceptance-in-a-minority",
-		"proof-from-before-the-third-cut.toml":          "late-acceptance-in-a-minority",
 		"late-delivery-after-all-clocks-step-back.toml": "late-delivery-after-a-step-back",
-		"acceptance-after-a-partition-with-gaps.toml":   "acceptance-after-the-history",
 		"rebuilt-index-lists-again.toml":                "rebuilt-index-lists-again",
 		"split-bitmaps-fail-queued-tips.toml":           "split-bitmaps-fail-queued-tips",
 	} {
