@@ -1,0 +1,73 @@
+# What the checkpoints cost
+
+The release 67a7658 and the protocol with checkpoints ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+The later commits also have every other change since that release.
+
+## 10,000 simulated peers
+
+The command was `treecast-lab sim scenarios/peak.toml --peers 10000 --seed S`. The target, a median acceptance of at most 7.5 s, is met with each seed.
+
+| Commit | Seed | Submitted | Busy | Pending | Submit to 99%: p50 | p99 | Maximum | Acceptance: p50 | p99 | Maximum | Ingress per payload byte | CPU time |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 67a7658 | 21 | 5,363 | 13 | 28 | 4.05 s | 9.95 s | 21.9 s | 14.31 s | 19.9 s | 31.7 s | 1.43 | 2,558 s |
+| | 22 | 5,299 | 9 | 28 | 4.04 s | 9.93 s | 20.3 s | 14.29 s | 20.0 s | 42.5 s | 1.43 | 2,006 s |
+| | 23 | 5,364 | 12 | 40 | 4.04 s | 9.87 s | 25.9 s | 14.31 s | 19.8 s | 35.7 s | 1.43 | 1,984 s |
+| acebb40 | 21 | 5,363 | 12 | 15 | 3.94 s | 10.14 s | 19.6 s | **7.06 s** | 13.1 s | 22.2 s | 1.43 | 2,054 s |
+| | 22 | 5,299 | 8 | 17 | 3.95 s | 9.93 s | 14.6 s | **6.86 s** | 12.9 s | 17.8 s | 1.44 | 1,947 s |
+| | 23 | 5,364 | 11 | 18 | 3.94 s | 9.76 s | 20.5 s | **6.67 s** | 12.5 s | 23.0 s | 1.44 | 1,963 s |
+
+No run had a violation or a gap, and the estimators named at most 0.1% of the senders. Every verdict is inconclusive, because the scenario has no channels and too few retries for P3 and P4.
+The first run waited 403 s for the host's CPUs, and the others under 9 s.
+
+## 1,000 real processes
+
+The scenario was `scenarios/hosts/main-job.toml` at 60 submissions/s. **Its load phase and the times of its faults were halved** to shorten the runs, so the faults are twice as frequent as in
+[the earlier runs](cost-of-the-fixes.md), and the figures are not comparable with those.
+
+```sh
+sed -E 's/^rate = 200$/rate = 60/; s/^duration_s = 180$/duration_s = 90/
+	s/^at_s = 40$/at_s = 20/; s/^at_s = 70$/at_s = 35/; s/^at_s = 100$/at_s = 50/; s/^at_s = 140$/at_s = 70/' \
+	scenarios/hosts/main-job.toml > main-job-60.toml
+treecast-lab run main-job-60.toml
+```
+
+Channels have each commit's longest permitted length, so the two workloads differ although both have seed 1.
+
+| Commit | Run | Submitted | Accepted | Busy | Otherwise refused | Pending or unanswered | Retried | Channels that reached 8 tips | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 67a7658 | 1 | 5,103 | 4,877 | 94 | 16 | 116 | 859 | 183 | Inconclusive: 2.2% refused |
+| | 2 | 5,118 | 4,907 | 92 | 9 | 110 | 342 | 184 | Inconclusive: 2.0% |
+| | 3 | 5,107 | 4,898 | 86 | 6 | 117 | 352 | 185 | Inconclusive: 1.8% |
+| 182fa05 | 1 | 5,420 | 4,790 | 87 | **476** | 67 | 1,169 | 77 | **P5 broken**, and 10.4% refused |
+| | 2 | 5,421 | 4,941 | 51 | **370** | 59 | 245 | 136 | Inconclusive: 7.8% |
+| | 3 | 5,428 | 4,955 | 63 | **360** | 50 | 312 | 150 | Inconclusive: 7.8% |
+
+| Commit | Run | Submit to 99%: p50 | p99 | Maximum | Acceptance: p50 | p99 | Maximum | Ingress per payload byte | CPU per delivery | Largest PSS |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 67a7658 | 1 | 9.0 s | 20.7 s | 39.3 s | 19.1 s | 43.5 s | 76.1 s | 3.30 | 638 µs | 31.2 MiB |
+| | 2 | 7.7 s | 19.6 s | 24.7 s | 17.6 s | 40.1 s | 71.6 s | 3.25 | 589 µs | 31.0 MiB |
+| | 3 | 7.5 s | 19.2 s | 35.2 s | 17.6 s | 41.5 s | 72.9 s | 3.21 | 581 µs | 30.7 MiB |
+| 182fa05 | 1 | 9.7 s | **39.2 s** | 67.3 s | 14.8 s | **48.9 s** | 73.7 s | 3.65 | 754 µs | 47.1 MiB |
+| | 2 | 5.8 s | 19.3 s | 32.3 s | 10.4 s | 24.8 s | 58.8 s | 3.13 | 576 µs | 37.0 MiB |
+| | 3 | 6.1 s | 16.2 s | 41.6 s | 10.6 s | 23.5 s | 59.1 s | 3.15 | 586 µs | 37.2 MiB |
+
+No run lost, delayed, repeated, changed or reordered an accepted tip, and none had a gap or a failed tip. The estimators named at most 0.4% of all senders. The runs used 20 to 22 cores on average.
+The first run of each commit was the slowest. They waited 211 and 27 s for the host's CPUs, and the others 2 to 29 s.
+
+Only the summaries were kept, so neither of the following has a proven cause.
+
+### The violation of P5
+
+The checker reported "submissions for which a running sender was unreachable: 2 (first: broadcast 3837, submitted to peer 426 at 76.7 s)".
+
+The plan takes peer 426 offline for good at 83.0 s, and the checker excuses a sender that stops within 10 s of a submission. So the runner applied that kill at least 3.7 s late.
+Either the runner itself was stalled, for example in the sync of its record that precedes each request, or the node did not answer for 10 s, which also delays
+the runner's last sample before a kill. 40 nodes had been due to restart with stale or empty disks at 70 and 73 s.
+
+### The refusals
+
+7 to 9% of the submissions were refused with another answer than busy, against at most 0.3% before. Of about 290 channels only 77 to 150 became full, so the answer was probably `channel_exhausted`.
+The simulator does not reproduce it: with the same file at acebb40, it refuses 3 submissions in that way, fills 238 channels and charges no split round.
+
+One hypothesis is that bitmaps arrive [late](../docs/monitor.md#late-bitmaps) on the loaded machine, which spends the budget of every channel with a tip in flight. Another is that the lower channel limit leaves too little budget for retries.
+`--report`, the counter `trees_split` and the refusal's message, which names the cause, would decide between them.
