@@ -70,4 +70,15 @@ the runner's last sample before a kill. 40 nodes had been due to restart with st
 The simulator does not reproduce it: with the same file at acebb40, it refuses 3 submissions in that way, fills 238 channels and charges no split round.
 
 One hypothesis is that bitmaps arrive [late](../docs/monitor.md#late-bitmaps) on the loaded machine, which spends the budget of every channel with a tip in flight. Another is that the lower channel limit leaves too little budget for retries.
-`--report`, the counter `trees_split` and the refusal's message, which names the cause, would decide between them.
+
+A fourth run, of 82ddc34 on another 32-core machine with a few other tests, printed each charge. It had no violation, and used 509 µs per delivery. Of 5,435 submissions, 5,264 were accepted, 71 were busy
+and 40 were otherwise refused. Delivery to 99% took 4.9 s at the median and 19.7 s at p99, and acceptance 8.1 and 22.7 s.
+
+| Cause | Channels that ended early |
+|---|---|
+| A late bitmap | None, so the first hypothesis was wrong for this run |
+| Retries | 16, after 6 or 7 of 8 tips |
+| One late checkpoint, which costs 1 bit | 7, after 4 tips |
+
+Checkpoints arrived 1.8 s before their effect at the median, and 1.4% of the acceptances had under the required 250 ms, three quarters of them within 20 s. About 100 channels with one late checkpoint
+would explain the slower machine's refusals, but that was not observed. Left to try: a delay of 3 s, which would miss the target for acceptance, or a charge in proportion to the probability of a split, as for bitmaps.
