@@ -54,31 +54,27 @@ Channels have each commit's longest permitted length, so the two workloads diffe
 No run lost, delayed, repeated, changed or reordered an accepted tip, and none had a gap or a failed tip. The estimators named at most 0.4% of all senders. The runs used 20 to 22 cores on average.
 The first run of each commit was the slowest. They waited 211 and 27 s for the host's CPUs, and the others 2 to 29 s.
 
-Only the summaries were kept, so neither of the following has a proven cause.
-
 ### The violation of P5
 
 The checker reported "submissions for which a running sender was unreachable: 2 (first: broadcast 3837, submitted to peer 426 at 76.7 s)".
 
 The plan takes peer 426 offline for good at 83.0 s, and the checker excuses a sender that stops within 10 s of a submission. So the runner applied that kill at least 3.7 s late.
 Either the runner itself was stalled, for example in the sync of its record that precedes each request, or the node did not answer for 10 s, which also delays
-the runner's last sample before a kill. 40 nodes had been due to restart with stale or empty disks at 70 and 73 s.
+the runner's last sample before a kill. 40 nodes had been due to restart with stale or empty disks at 70 and 73 s. Only the summary was kept, so the cause is open.
 
 ### The refusals
 
-7 to 9% of the submissions were refused with another answer than busy, against at most 0.3% before. Of about 290 channels only 77 to 150 became full, so the answer was probably `channel_exhausted`.
+7 to 9% of the submissions were refused with another answer than busy, against at most 0.3% before. Of about 290 channels only 77 to 150 became full.
 The simulator does not reproduce it: with the same file at acebb40, it refuses 3 submissions in that way, fills 238 channels and charges no split round.
 
-One hypothesis is that bitmaps arrive [late](../docs/monitor.md#late-bitmaps) on the loaded machine, which spends the budget of every channel with a tip in flight. Another is that the lower channel limit leaves too little budget for retries.
+The first hypotheses, late bitmaps and the exposure of retries, were both wrong. Six more alternating runs had `channel_spacing_s = 5`, and were stopped after about 55 s of load, without a verdict.
+Their builds logged each charged split round, and each check that found a channel exhausted. A refusal takes two such checks.
 
-A fourth run, of 82ddc34 on another 32-core machine with a few other tests, printed each charge. It had no violation, and used 509 µs per delivery. Of 5,435 submissions, 5,264 were accepted, 71 were busy
-and 40 were otherwise refused. Delivery to 99% took 4.9 s at the median and 19.7 s at p99, and acceptance 8.1 and 22.7 s.
+| Commit | Submitted | Checks that found a channel exhausted | Charged split rounds |
+|---|---|---|---|
+| 67a7658 | About 2,730 | 0, 8, 2 | 0 |
+| 8c3fd91 | About 2,930 | **458, 541, 607** | 0 |
 
-| Cause | Channels that ended early |
-|---|---|
-| A late bitmap | None, so the first hypothesis was wrong for this run |
-| Retries | 16, after 6 or 7 of 8 tips |
-| One late checkpoint, which costs 1 bit | 7, after 4 tips |
-
-Checkpoints arrived 1.8 s before their effect at the median, and 1.4% of the acceptances had under the required 250 ms, three quarters of them within 20 s. About 100 channels with one late checkpoint
-would explain the slower machine's refusals, but that was not observed. Left to try: a delay of 3 s, which would miss the target for acceptance, or a charge in proportion to the probability of a split, as for bitmaps.
+All but 8 of the checks at 8c3fd91 named the anonymity budget. Most sampled channels had ended after 4 or 5 of their 8 tips, with an exposure of about 100 of 240. The scenario has no answers or amendments, and few
+senders have an outage. That leaves **the charge for late checkpoints** in `internal/core/outbox/late.go`, which was not logged itself. It costs a channel one bit for each accepting checkpoint that
+arrives less than 250 ms before it takes effect, 2 s after its time. Honest directories on a loaded machine apparently miss that margin often. Their delay was not measured.
