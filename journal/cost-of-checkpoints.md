@@ -78,3 +78,21 @@ Their builds logged each charged split round, and each check that found a channe
 All but 8 of the checks at 8c3fd91 named the anonymity budget. Most sampled channels had ended after 4 or 5 of their 8 tips, with an exposure of about 100 of 240. The scenario has no answers or amendments, and few
 senders have an outage. That leaves **the charge for late checkpoints** in `internal/core/outbox/late.go`, which was not logged itself. It costs a channel one bit for each accepting checkpoint that
 arrives less than 250 ms before it takes effect, 2 s after its time. Honest directories on a loaded machine apparently miss that margin often. Their delay was not measured.
+
+A fourth run, of 82ddc34 on another 32-core machine with a few other tests, printed each charge. It had no violation, and used 509 µs per delivery. Of 5,435 submissions, 5,264 were accepted, 71 were busy
+and 40 were otherwise refused. Delivery to 99% took 4.9 s at the median and 19.7 s at p99, and acceptance 8.1 and 22.7 s.
+
+| Cause | Channels that ended early |
+|---|---|
+| A late bitmap | None, so the first hypothesis was wrong for this run |
+| Retries | 16, after 6 or 7 of 8 tips |
+| One late checkpoint, which costs 1 bit | 7, after 4 tips |
+
+Checkpoints arrived 1.8 s before their effect at the median, and 1.4% of the acceptances had under the required 250 ms, three quarters of them within 20 s. About 100 channels with one late checkpoint
+would explain the slower machine's refusals, but that was not observed. Left to try: a delay of 3 s, which would miss the target for acceptance, or a charge in proportion to the probability of a split, as for bitmaps.
+
+## Memory and leaks
+
+One run of `bench/compare --quick` at 93dd515, on a busy machine with 80 nodes and 205 tips/s, had a largest PSS of 72 MiB, and 76 MiB with channels. The benchmark does not say which node that was. A directory keeps its raft log in memory.
+
+`treecast-lab leaks scenarios/leaks.toml --pairs 2` at 82ddc34 had one result above its threshold: the flags of the sender's probe replies, with z = 7.0 and at least 0.003 bits per broadcast. Without outages, z is 0.
