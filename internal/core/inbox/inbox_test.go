@@ -8,6 +8,8 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
 )
 
 func TestOnlyAFirstMessageIsDeliveredBeforeItsListing(t *testing.T) {
@@ -309,5 +311,21 @@ func TestGapAfterACrashStartsAfterTheDeliveredMessages(t *testing.T) {
 	d.run(time.Second)
 	if gap, _ := d.log.ReadGap(1); gap.From != listedAt {
 		t.Errorf("the gap is %+v; expected From %d", gap, listedAt)
+	}
+}
+
+func TestNewTokenKeyDropsTheEntriesThatNoDirectoryWouldTake(t *testing.T) {
+	d := newDesk(t)
+	setTokenKey := func(firstByte byte) {
+		d.Roster = rostertest.NewRosterWithTokens(t, 4, roster.TokenKey{Modulus: [256]byte{firstByte}}, func(parameters *roster.Parameters) { parameters.TokenThresholdPercent = 0 })
+	}
+	earlier, later := d.newChannel().Sign(hour, "earlier"), d.newChannel().Sign(hour, "later")
+	setTokenKey(0x81)
+	d.tick()
+	d.add(earlier.WithToken(message.Token{Key: [32]byte{1}}))
+	setTokenKey(0x82)
+	d.add(later.WithToken(message.Token{Key: [32]byte{2}}))
+	if d.tick(); d.IsPooled(earlier.ID()) || !d.IsPooled(later.ID()) {
+		t.Error("the pool does not have exactly the message with a token of the new key")
 	}
 }

@@ -49,6 +49,8 @@ type pool struct {
 	headCount         uint32
 	refusedAt         recent.Map[message.Key, clock.Local]
 	areTokensEnforced bool
+	// tokenModulus is that of the key under which the entries' tokens are valid.
+	tokenModulus [message.IssuerSignatureSize]byte
 }
 
 func newPool() pool {
@@ -137,12 +139,20 @@ func (inbox *Inbox) GetTokenMode(now clock.Instant) chain.TokenMode {
 	return inbox.Chain.GetTokenMode(now)
 }
 
-// applyTokenMode drops the entries without a token when enforcement begins.
+// applyTokenMode drops the entries without a valid token when enforcement begins, or the token key changes. A
+// directory refuses those, and their senders repeat them only once they have left the pool.
 func (inbox *Inbox) applyTokenMode() {
-	wereEnforced := inbox.pool.areTokensEnforced
-	inbox.pool.areTokensEnforced = inbox.GetTokenMode(inbox.now) == chain.TokensEnforced
-	if inbox.pool.areTokensEnforced && !wereEnforced {
-		for _, entry := range inbox.pool.queue {
+	p := &inbox.pool
+	wereEnforced := p.areTokensEnforced
+	if modulus := &inbox.Roster.TokenKey.Modulus; *modulus != p.tokenModulus {
+		for _, entry := range p.queue {
+			entry.Token = 0
+		}
+		clear(p.byToken)
+		p.tokenModulus, wereEnforced = *modulus, false
+	}
+	if p.areTokensEnforced = inbox.GetTokenMode(inbox.now) == chain.TokensEnforced; p.areTokensEnforced && !wereEnforced {
+		for _, entry := range p.queue {
 			if entry.IsPooled() && entry.Token == 0 {
 				inbox.dropPooled(entry)
 			}
@@ -157,6 +167,9 @@ func (inbox *Inbox) isAdmissible(hour message.Hour, hasToken bool) bool {
 }
 
 func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
+	if added.HasToken() {
+		inbox.applyTokenMode()
+	}
 	if inbox.pool.byShort[key.Short] != nil {
 		return ResultDuplicate
 	}
