@@ -1,7 +1,7 @@
 # The channel between a client and its node
 
-**Problem.** A [proof](bug-token-sent-to-other-listener.md) showed that the node was behind a connection, but hid nothing from a listener that forwarded it. Three patches tried to tell such a listener from
-a tunnel: a [proved address](bug-proof-names-no-address.md), a [file of earlier addresses](bug-outdated-url-reveals-token.md) and a [check of the socket's owner](bug-stopped-tunnel-reveals-token.md).
+**Problem.** A [proof](bugs/token-sent-to-other-listener.md) showed that the node was behind a connection, but hid nothing from a listener that forwarded it. Three patches tried to tell such a listener from
+a tunnel: a [proved address](bugs/proof-names-no-address.md), a [file of earlier addresses](bugs/outdated-url-reveals-token.md) and a [check of the socket's owner](bugs/stopped-tunnel-reveals-token.md).
 Two cases stayed open, and the last patch refused a node in a user namespace, whose user ID differs inside and outside.
 
 | Option | Result |
@@ -13,7 +13,7 @@ Two cases stayed open, and the last patch refused a node in a user namespace, wh
 
 We had rejected the last option once, because it passes no HTTP proxy. That was the wrong weight: a proxy that can read the requests is exactly the listener to exclude.
 
-**What went.** The proof, the three patches and their files. The envelopes stay, because a page cannot pin a key. Without them, [a kept connection](bug-kept-connection-gets-inbox-tip.md) would get tips again.
+**What went.** The proof, the three patches and their files. The envelopes stay, because a page cannot pin a key. Without them, [a kept connection](bugs/kept-connection-gets-inbox-tip.md) would get tips again.
 
 **Tests.** `TestForwardingListenerReadsNeitherTokenNorTip`, `TestListenerWithoutTheTokenGetsNoRequest`, `TestCommandsReachANodeInAUserNamespace`.
 

@@ -12,8 +12,8 @@ Each `bug-NAME.md` has the cost of its own fix. These are the totals in `treecas
 | 50,000 | 9d56c6e, before a refactoring that led to 5e65a64 | 4.0 s | 4.8 s | | 8.4 s | 0.3% | 1.24 |
 | 50,000 | 14fb591 | 4.3 s | **9.7 s** | 22.1 s | 19.4 s | 42 of 12,136 | 1.27 |
 
-The median has the longer first slot for [distant desks](bug-distant-desk-never-sends.md). The tail comes from [queued single tips](bug-queued-tips-add-up.md), which now travel in windows because together
-they named their sender. The [second check](bug-one-neighbor-names-series.md) adds 7 s to the last row's acceptance, and the later [wait for hanging disks](bug-hanging-syncs-lose-accepted-tip.md) about 9 s
+The median has the longer first slot for [distant desks](bugs/distant-desk-never-sends.md). The tail comes from [queued single tips](bugs/queued-tips-add-up.md), which now travel in windows because together
+they named their sender. The [second check](bugs/one-neighbor-names-series.md) adds 7 s to the last row's acceptance, and the later [wait for hanging disks](bugs/hanging-syncs-lose-accepted-tip.md) about 9 s
 to that of feeds and of smaller networks.
 
 The simulation of 1,000 peers took 127 to 148 s of CPU time instead of 114 to 119 s, in three alternating runs each on 32 idle cores.

@@ -5,7 +5,7 @@
 A desk that was restored from an older copy continued its channels from the stored sequence. Readers saw 1, 2, 3, 2, 3, and the length limit
 rolled back. `channels-on-restored-disks` in the fuzzer's regressions had 12 such broadcasts.
 
-A [nonce outside the data directory](bug-restored-outbox-reuses-sequence.md) now detects most restorations. The search below covers the others.
+A [nonce outside the data directory](bugs/restored-outbox-reuses-sequence.md) now detects most restorations. The search below covers the others.
 
 ## Options
 

@@ -7,9 +7,9 @@ A fault test may be replaced only by one as strict. This review compares the tes
 | Change | Verdict |
 |---|---|
 | The minority rule, dated by the chain | Kept, although weaker than before: it needs a fault of the sender or a late signature. A rule by the relays' deliveries was tried and withdrawn, because it missed a sender that reports late |
-| Seeds 3081 and 3158 | These acceptances are true, but late. The check stays, and they pass since a [later fix](bug-late-acceptance-in-a-minority.md) |
-| Seed 3164 | All three tips were withheld for their split bits. The check stays, and it is an [open bug](bug-split-bitmaps-fail-queued-tips.md) |
-| P1, dated by the chain below the floor | Weaker than P1's wording. It was removed with a [later fix](bug-acceptance-after-the-history.md) |
+| Seeds 3081 and 3158 | These acceptances are true, but late. The check stays, and they pass since a [later fix](bugs/late-acceptance-in-a-minority.md) |
+| Seed 3164 | All three tips were withheld for their split bits. The check stays, and it is an [open bug](bugs/split-bitmaps-fail-queued-tips.md) |
+| P1, dated by the chain below the floor | Weaker than P1's wording. It was removed with a [later fix](bugs/acceptance-after-the-history.md) |
 | Forks beyond the fault bound are inconclusive | Tightened. Too many faults in any epoch excused a fork in every epoch; now they excuse only their own |
 | `missed-ticks` at twice the rate | Kept. It has more samples under the same assertion |
 | `slowest_neighbor` | Kept. The weakness follows heights, and the search must still find it |
@@ -52,7 +52,7 @@ Of 1820 new schedules, from the seeds 21000001, 21001001 and 21002001 on three s
 | Seed | Result |
 |---|---|
 | 21000013 | Fixed. A renewed tip whose listing lay in its sender's gap was pooled only by nodes with the same gap, and stayed pending. It now fails after 2 minutes without a verdict |
-| 21000469 | [Passes since](bug-late-acceptance-in-a-minority.md) |
-| 21001017 | [Open](bug-rebuilt-index-lists-again.md) |
-| 21001089 | [Fixed later](bug-acceptance-after-the-history.md) |
-| 21002458 | [Open](bug-late-delivery-after-a-step-back.md) |
+| 21000469 | [Passes since](bugs/late-acceptance-in-a-minority.md) |
+| 21001017 | [Open](bugs/rebuilt-index-lists-again.md) |
+| 21001089 | [Fixed later](bugs/acceptance-after-the-history.md) |
+| 21002458 | [Open](bugs/late-delivery-after-a-step-back.md) |

@@ -1,7 +1,7 @@
 # Ordering the operator's changes
 
 **Problem.** Two copies of the registry could both sign, and the highest serial won. A copy learned that it was stale only from a later roster, so a cancellation without one
-[left no trace](bug-snapshot-without-evidence.md), and a partitioned host [could undo its standby's revocations](bug-no-network-fork-undoes-revocation.md).
+[left no trace](bugs/snapshot-without-evidence.md), and a partitioned host [could undo its standby's revocations](bugs/no-network-fork-undoes-revocation.md).
 
 **Decision.** The directories keep [one compare-and-swap register](../docs/checkpoints.md#the-operators-changes). The plan was that each change names the hash of the previous one, and counts
 only once a checkpoint lists it. These parts of it were changed, by reasoning unless a test is named:

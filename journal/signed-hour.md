@@ -31,7 +31,7 @@ What remains after a long outage: with a tenth of the desks down for 8 hours on 
 to about 1.5 hours, and 4.9% of those desks return in the eighth hour. That is 0.09% of all desks, or 10.1 bits: 37 honest desks
 among 50,000, and 1.5 among 2,000.
 
-Where that leaves under 20 desks, the tip now [fails instead](bug-signed-hour-names-sender.md).
+Where that leaves under 20 desks, the tip now [fails instead](bugs/signed-hour-names-sender.md).
 
 Postdating broke two things that assumed that a message follows the start of its hour: the test whether a predecessor may lie in a time
 gap, and the lab's announcement times, which are unsigned offsets from that start. Two positive controls failed and showed the second.
@@ -43,7 +43,7 @@ machine stops those too; [proven time](proven-time.md) covers that.
 
 ## Renewal
 
-Failing the tip [lost it](bug-withheld-tip-fails-before-expiry.md), so the options were weighed again. Only the last was built.
+Failing the tip [lost it](bugs/withheld-tip-fails-before-expiry.md), so the options were weighed again. Only the last was built.
 
 | Option | Verdict |
 |---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 A single tip went on in windows once about 4 of its trees had arrived, by an estimate that colluders can bias. With desks behind NAT,
-[the arrivals named its sender](bug-arrival-pattern-names-retried-tip.md). A hard limit is safe, but slow while most trees are lost:
+[the arrivals named its sender](bugs/arrival-pattern-names-retried-tip.md). A hard limit is safe, but slow while most trees are lost:
 without a directory, a window takes over 10 s and is released about one time in eleven (calculated).
 
 ## The changes

@@ -42,7 +42,7 @@ func (node *Node) recordTree(tree relay.Tree) {
 }
 
 // Colluders can lower both estimates of the hop success, so the probability of an arrival has a floor.
-// It is higher while a bitmap leaves out the offline relays (journal/bug-retried-single-tip-is-named.md).
+// It is higher while a bitmap leaves out the offline relays (journal/bugs/retried-single-tip-is-named.md).
 const (
 	minArrivalProbability           = 0.1
 	minArrivalProbabilityWithBitmap = 0.25

@@ -18,7 +18,7 @@ const (
 	maxSeriesBurstCount = 64
 	maxRetryDelay       = 5 * time.Minute
 	maxDoublingCount    = 16
-	// maxArrivalCount leaves room within P4 for a day of hourly bursts (journal/bug-retries-name-sender.md).
+	// maxArrivalCount leaves room within P4 for a day of hourly bursts (journal/bugs/retries-name-sender.md).
 	maxArrivalCount = 120
 )
 

@@ -49,7 +49,7 @@ func (e *entry) isInAnonymousChannel() bool {
 }
 
 // One-shot broadcasts that leave one after another can be linked by their times, and each reveals
-// about a bit unless its copies merge (journal/bug-queued-tips-add-up.md).
+// about a bit unless its copies merge (journal/bugs/queued-tips-add-up.md).
 const (
 	// maxUnmergedCount bounds the linkable one-shot broadcasts that travel without a window.
 	maxUnmergedCount = 2

@@ -19,7 +19,7 @@ import (
 
 // The node cannot notice every rollback of its files, so a key that it lacks may have been stored and sent.
 // All requests with one key and stamp therefore sign the same message, and only the process that
-// has issued a stamp says that none of them was stored (journal/bug-send-duplicates-after-restore.md).
+// has issued a stamp says that none of them was stored (journal/bugs/send-duplicates-after-restore.md).
 
 var errNoRecord = newError(client.CodeOutcomeUnknown,
 	"this node has no record of the idempotency key; it erases a record %s after acceptance", outbox.AcceptedReceiptLifetime)

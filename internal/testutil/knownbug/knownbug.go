@@ -4,12 +4,12 @@ package knownbug
 import "testing"
 
 // ExpectFailure takes the result of a deterministic check that the open bug name violates;
-// journal/bug-NAME.md describes the bug. It fails the test if the check has passed.
+// journal/bugs/NAME.md describes the bug. It fails the test if the check has passed.
 func ExpectFailure(t testing.TB, name string, violation error) {
 	t.Helper()
 	if violation == nil {
 		t.Errorf("the open bug %s no longer shows; make this an ordinary test, and update README.md", name)
 		return
 	}
-	t.Logf("expected failure (journal/bug-%s.md): %v", name, violation)
+	t.Logf("expected failure (journal/bugs/%s.md): %v", name, violation)
 }

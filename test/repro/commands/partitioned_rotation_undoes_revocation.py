@@ -2,7 +2,7 @@
 """O2: `rotate-signing-key` on a partitioned host signs a serial above all of the standby's, and undoes its revocation.
 
 The site's relay brings that roster back. In the control, the key is not replaced.
-With --no-network, the operator first runs `recover --no-network` there (journal/bug-no-network-fork-undoes-revocation.md).
+With --no-network, the operator first runs `recover --no-network` there (journal/bugs/no-network-fork-undoes-revocation.md).
 """
 
 import sys

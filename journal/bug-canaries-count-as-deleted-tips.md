@@ -1,7 +1,0 @@
-# A retention gap counted canaries as deleted tips
-
-**Found.** By an independent test on real processes.
-
-**Cause and fix.** They are in [the shared account](bug-canaries-cause-false-gap.md).
-
-**Test.** `TestRetentionGapCountsNoHiddenMessage`.

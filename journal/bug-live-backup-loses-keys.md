@@ -1,3 +1,0 @@
-# A copy during a removal by retention repeated tips under a valid cursor
-
-See [live-backup-repeats-tips](bug-live-backup-repeats-tips.md).

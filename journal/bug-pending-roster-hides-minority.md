@@ -1,10 +1,0 @@
-# With a pending roster, `revoke` exited with 0 in a minority partition
-
-Found by an independent test of the fixes.
-
-The pending roster had spread before the cut, and one relay still answered probes. `revoke` took both as proof that the next roster would spread too.
-
-Answers now count only while the probes prove a majority. That proof lasts for up to 4 s after a cut, so a `revoke` in that time can still exit with 0, like one just before the cut.
-An independent test found [a state that this fix missed](bug-catching-up-hides-minority.md).
-
-Test: `TestAnswersOfAMinorityAreNoEvidenceForARevocation`.

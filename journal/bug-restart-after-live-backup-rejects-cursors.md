@@ -1,3 +1,0 @@
-# The second start after a restoration rejected all cursors again
-
-See [live-backup-repeats-tips](bug-live-backup-repeats-tips.md).

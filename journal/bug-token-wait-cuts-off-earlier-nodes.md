@@ -1,7 +1,0 @@
-# A wait for tokens cut off desks of the previous release
-
-**Found.** By an independent test on real processes.
-
-**Cause and fix.** They are in [the shared account](bug-issuer-favors-few-desks.md).
-
-**Test.** `TestTokenWaitSetsNoFlagThatEarlierReleasesReject`.

@@ -1,13 +1,0 @@
-# After an upgrade, one relay released a roster to new relays
-
-**Found by** an independent test of the operator's tools.
-
-**Symptom.** [The split](bug-one-neighbor-counts-as-spread.md) showed again until the new program had published a roster.
-
-**Cause.** The second release's registry has no relay count, and any number of relays is a majority of 0.
-
-**Fix.** A check-in takes a missing count from the newest roster.
-
-**Test.** `TestCheckInTakesAMissingRelayCountFromTheRoster`, and `test/repro/commands/upgrade_lacks_relay_count.py`.
-
-**Cost.** None.

@@ -1,0 +1,14 @@
+# An outage during a catch-up buried the tips from that outage
+
+**Found.** By an independent test of [the inbox's order](catch-up-buries-newest-tip.md), whose fix had caused it. After a suspension
+of 55 s, the page listed the newest tip below 84 older ones.
+
+**Cause.** The catch-up lasted through the outage, so the outage's tips counted as older than all that had arrived live before it.
+
+**Fix.** A new catch-up begins whenever the node has no link, or has seen no majority for 8 s.
+
+**Failed attempt.** Requiring a majority and an outbound link at all times. The first bug returned, because a starting node gets the recent tips before it has either.
+
+**Test.** `TestOutageDuringACatchUpStartsAnother`, and `test/repro/clients/interrupted_catch_up_buries_tips.py`.
+
+**Cost.** The rest of the first history is then listed above the live tips from before the outage, in the order of delivery.

@@ -1,0 +1,3 @@
+# The second start after a restoration rejected all cursors again
+
+See [live-backup-repeats-tips](live-backup-repeats-tips.md).

@@ -1,0 +1,16 @@
+# A revoked majority accepts tips until it reaches the service
+
+**Open. Found by** a review of [the earlier fix](revoked-majority-accepts-tips.md), and then shown on real processes in 2 of 2 runs.
+
+**Symptom.** Three of four relays were revoked while down, and started while the service was down. They answered 201 for a tip that no member got.
+This is beyond the fault bound. By reading, a backup from before their revocation that is restored then takes them for the network, and its gap of serials outranks the members' roster.
+
+**Cause.** They are a majority of the only roster that they know.
+
+**Why no fix is possible.** Compare a network in which the same relays restart during an outage of the operator, and nobody was revoked. Their disks and the packets that
+they receive are the same, since no member contacts a revoked relay. There they must accept tips, because the network has to run without its operator.
+A roster that expires would end that promise, and still accept tips until its expiry.
+
+**Narrowed by checkpoints.** The tip now stays pending, in 2 of 2 runs. By reading, it is accepted only if those relays also were a quorum of the directories.
+
+**Test.** `TestRevokedMajorityAcceptsNothingWhileTheServiceIsDown` passes. `test/repro/commands/revoked_majority_without_service.py` demands a refusal, and is expected to fail.

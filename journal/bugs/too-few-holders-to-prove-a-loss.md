@@ -1,0 +1,27 @@
+# Open: a loss that few relays know of leaves no gap
+
+**Narrowed by checkpoints.** The chain records every accepted tip, and each directory stores its body, so a loss needs a quorum of the directories as well as all honest holders.
+The operator then appoints directories with `--discard-history`, and every desk shows a gap. The schedules `too-few-holders-to-prove-a-loss` and `too-few-holders-to-prove-a-loss-later` pass with that step,
+and so does `TestNetworkContinuesAfterMostRelaysHaveLostTheirData`.
+
+**What remains.** Without that flag, nothing shows the loss. No test has that case. The rest describes the state before checkpoints.
+
+A random fault schedule found it, beyond the fault bound. A third colluded and a third had full disks when a tip was accepted, and its honest holders were then rolled back.
+Snapshots of whole machines and missing watermarks have the same effect, because those relays do not know of their loss.
+
+**What was done.** The [comparison](tcp-partition-loses-tips.md) restores whatever one honest node still holds, a relay with a new log no longer denies a loss, and a relay whose
+disk hangs does not count toward the majority that accepts. The schedule `too-few-holders-to-prove-a-loss` still failed with 14 of the seeds 1 to 24.
+
+**Fixed: split votes.** A trace of the votes showed that two of those seeds were not impossible cases. About 30 to 42% claimed the loss, so some nodes proved it, and the others refuted it
+just before the first ones would have tipped their vote. A vote in which over 25% claim now has a second count (`TestContestedClaimIsCountedTwice`), which can hold the stored progress for 16 s more.
+The same trace showed several gaps of a few milliseconds for one loss, so a gap now ends at a whole second (`TestOneLossOfAllLogsGivesEachNodeOneGap`).
+
+**Failed attempt.** A node that knows that the network has run counted the abstentions of old relays as claims. That about halved the nodes without a gap, but 13 of the 24 seeds still failed,
+because the nodes with new logs cannot use that rule. It would also let liars add up with relays that start late. It was not kept.
+
+**Why no rule fixes the rest.** Acceptance needs half of the relays, so with a third colluding, a sixth can be all honest holders. With seed 5, 19% claim, 40% deny, 28% abstain and 12% are silent.
+A new network with 19% liars and 12% down, which is within the bound, gives a node with a new log the same replies. A gap there would let any colluders end every returning desk's channels.
+Listing the lost keys would not tell the cases apart, because liars can sign messages. If no relay knows of the loss, the state is that of an ordinary outage.
+
+**Test.** `TestLossOfFewHoldersGivesAGap` is expected to fail. Since [acceptance waits for all neighbors](hanging-syncs-lose-accepted-tip.md), 1 of 48 seeds shows the bug, where 13 of 24 did.
+That only moved the acceptance behind the rollback: in a second schedule, with the rollback 8 s later, 12 of 16 do.
