@@ -153,8 +153,9 @@ func (checker *Checker) RecordSubmit(number int, at time.Duration) {
 }
 
 // RecordSkip undoes RecordSubmit for a submission that never reached its sender. That is a
-// violation unless the sender was stopped within UptimeBeforeAcceptance of the submission.
-func (checker *Checker) RecordSkip(number int) {
+// violation unless the sender was stopped within UptimeBeforeAcceptance of requestedAt.
+func (checker *Checker) RecordSkip(number int, requestedAt time.Duration) {
+	checker.broadcasts[number].submittedAt = requestedAt
 	checker.broadcasts[number].outcome, checker.broadcasts[number].isUnreachable = outcomeSkipped, true
 }
 

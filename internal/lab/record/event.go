@@ -41,7 +41,7 @@ const (
 	// KindBeginLog is a restart with an empty or rolled-back disk: Peer.
 	KindBeginLog Kind = "begin_log"
 
-	// KindSubmit and KindSkip use Peer and Number.
+	// KindSubmit and KindSkip use Peer and Number. KindSkip has the time of the first request, and its error as Text.
 	KindSubmit Kind = "submit"
 	KindSkip   Kind = "skip"
 	// KindRestore says that a rolled-back disk still has a pending broadcast: Peer, Number.

@@ -196,7 +196,7 @@ func (replay *replayer) applySubmissionEvent(event Event) error {
 	case event.Kind == KindRestore:
 		replay.checker.RecordRestore(number, event.At)
 	case event.Kind == KindSkip:
-		replay.checker.RecordSkip(number)
+		replay.checker.RecordSkip(number, event.At)
 	case event.Kind == KindRefusal && event.Refusal <= checker.RefusalExpired:
 		replay.checker.RecordRefusal(number, event.At, event.Refusal)
 		row.refusedCount++

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,16 +24,24 @@ type Writer struct {
 
 	// syncMutex guards file and compressor. It is taken before mutex.
 	syncMutex  sync.Mutex
-	file       *os.File
+	file       outputFile
 	compressor *gzip.Writer
 
 	mutex sync.Mutex
 	// replayer sees every event, so that IsDrained needs no second pass.
 	replayer *replayer
 	lines    bytes.Buffer
-	batches  map[roster.Index]*batch
-	isClosed bool
-	err      error
+	// bufferNumber counts the buffers that Sync has taken from lines.
+	bufferNumber uint64
+	batches      map[roster.Index]*batch
+	isClosed     bool
+	err          error
+}
+
+// outputFile is the part of *os.File that a Writer uses.
+type outputFile interface {
+	io.WriteCloser
+	Sync() error
 }
 
 // Resumption is what a restarted host needs from its record.
@@ -148,12 +157,19 @@ func (writer *Writer) appendLine(event Event) {
 }
 
 // Sync makes the appended events durable. After an error, every later call fails.
+// Concurrent calls share one sync, so each waits for at most two, however many are queued.
 func (writer *Writer) Sync() error {
+	writer.mutex.Lock()
+	bufferNumber := writer.bufferNumber
+	writer.mutex.Unlock()
 	writer.syncMutex.Lock()
 	defer writer.syncMutex.Unlock()
 	writer.mutex.Lock()
-	lines, err := writer.lines, writer.err
-	writer.lines = bytes.Buffer{}
+	lines, err := bytes.Buffer{}, writer.err
+	if writer.bufferNumber == bufferNumber {
+		lines, writer.lines = writer.lines, bytes.Buffer{}
+		writer.bufferNumber++
+	}
 	writer.mutex.Unlock()
 	if err == nil && lines.Len() > 0 {
 		err = writer.writeMember(lines.Bytes())

@@ -77,9 +77,10 @@ func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
 	run.submittedCount.Add(1)
 	run.recordDurably(sender, record.Event{Kind: record.KindSubmit, Number: planned.Number})
 	run.killSender(ctx, planned, scenario.KillWhenSubmitted)
+	requestedAt := run.now()
 	receipt, err := sender.Client.StoreSubmission(diskCtx, submission)
 	if err != nil {
-		run.recordError(sender, planned.Number, err)
+		run.recordError(sender, planned.Number, requestedAt, err)
 		return
 	}
 	run.killSender(ctx, planned, scenario.KillWhenPending)
@@ -115,7 +116,7 @@ func waitUntilFinal(ctx context.Context, node *client.Client, submission client.
 	return receipt, nil
 }
 
-func (run *runner) recordError(sender *peer, number int, err error) {
+func (run *runner) recordError(sender *peer, number int, requestedAt time.Duration, err error) {
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return // it stays unanswered
 	}
@@ -124,7 +125,7 @@ func (run *runner) recordError(sender *peer, number int, err error) {
 	event := record.Event{Kind: record.KindRefusal, Number: number, Refusal: refusal}
 	switch {
 	case code == "": // no connection: the process has just been killed or does not listen yet
-		event.Kind = record.KindSkip
+		event.Kind, event.At, event.Text = record.KindSkip, requestedAt, err.Error()
 	case !isExpected:
 		event.Refusal = checker.RefusalInvalid
 	}

@@ -22,7 +22,7 @@ func TestOnlyAStoppedSenderMayLeaveASubmissionUnhandled(t *testing.T) {
 				run.recordEvent(sender, record.Event{Kind: record.KindBeginAbsence, Absence: checker.AbsenceDown})
 			}
 			run.origin.Store(new(time.Now().Add(-50 * time.Second)))
-			run.recordError(sender, 0, submitErr)
+			run.recordError(sender, 0, run.now(), submitErr)
 			if report := buildRecordReport(t, run); len(report.Violations) != expectedCount || report.Busy > 0 {
 				t.Errorf("after %v with isStopped = %t, expected %d violations and no busy answer:\n%s",
 					submitErr, isStopped, expectedCount, report.FormatSummary())
