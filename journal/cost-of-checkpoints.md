@@ -58,9 +58,22 @@ The first run of each commit was the slowest. They waited 211 and 27 s for the h
 
 The checker reported "submissions for which a running sender was unreachable: 2 (first: broadcast 3837, submitted to peer 426 at 76.7 s)".
 
-The plan takes peer 426 offline for good at 83.0 s, and the checker excuses a sender that stops within 10 s of a submission. So the runner applied that kill at least 3.7 s late.
-Either the runner itself was stalled, for example in the sync of its record that precedes each request, or the node did not answer for 10 s, which also delays
-the runner's last sample before a kill. 40 nodes had been due to restart with stale or empty disks at 70 and 73 s. Only the summary was kept, so the cause is open.
+Only the summary was kept, so the cause is inferred: **the runner made both requests over 10 s after it had recorded them,** when it had killed their senders.
+
+From 76.7 s on, the plan has exactly two submissions whose sender is killed later: that one, at 83.0 s, and broadcast 3930 of 78.1 s, at 88.0 s. So the delay was common to two nodes.
+The runner syncs its record before each request and after each answer, about 180 times a second. Its callers queued for a mutex, and each then synced whatever later callers had appended,
+although its own event was durable. So the queue advanced by about one caller per sync. 2,700 callers at that rate, with a sleep for the sync, waited as follows in one run each:
+
+| Sync | Before: median | Maximum | With shared syncs: median | Maximum |
+|---|---|---|---|---|
+| 10 ms | 43 ms | 0.31 s | 16 ms | 30 ms |
+| 30 ms | 6.3 s | **12.5 s** | 46 ms | 69 ms |
+| 60 ms | 7.1 s | **14.1 s** | 92 ms | 227 ms |
+
+Callers now share a sync, and the checker judges an unreachable sender at the time of the request, whose error the record keeps. `TestSyncWaitsOnlyForEarlierEvents` counted 200 syncs for 200 callers before,
+and `TestUnreachableSenderIsJudgedAtTheTimeOfTheRequest` gave the same message. That wait was also part of every latency of a real run, which may explain this run's p99.
+
+Idle connections were ruled out by reading: the client closes them after 30 s and the node after 2 minutes, and the client repeats a request that fails on one.
 
 ### The refusals
 
