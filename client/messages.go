@@ -47,6 +47,8 @@ const (
 	GapRetention GapKind = "retention"
 	// GapUnreadable: an entry is damaged on the node's disk.
 	GapUnreadable GapKind = "unreadable"
+	// GapSkipped: the messages with Gap.IDs exceeded the node's download budget, and will not be delivered.
+	GapSkipped GapKind = "skipped"
 )
 
 // Gap stands for messages that the node cannot deliver.
@@ -57,6 +59,10 @@ type Gap struct {
 	// From and Until are zero where they are unknown or do not apply.
 	From  time.Time `json:"from,omitzero"`
 	Until time.Time `json:"until,omitzero"`
+	// IDs are the messages of a GapSkipped. They can include replies and amendments.
+	IDs []string `json:"ids,omitempty"`
+	// IsSkipped: the last message of this GapChannel is in an earlier GapSkipped.
+	IsSkipped bool `json:"is_skipped,omitempty"`
 }
 
 // Page is a run of entries in delivery order.

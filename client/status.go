@@ -48,6 +48,8 @@ type Status struct {
 
 	// Chain is zero while the desk is joining.
 	Chain ChainStatus `json:"chain,omitzero"`
+	// Download is zero unless the desk has a download budget.
+	Download DownloadStatus `json:"download,omitzero"`
 
 	// EndCursor is the cursor after which only future deliveries follow.
 	EndCursor string `json:"end_cursor"`
@@ -112,6 +114,15 @@ func (status Status) FindWarning(code string) (warning Warning, exists bool) {
 // GetStatus returns the node's health.
 func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 	return getJSON[Status](ctx, client, "/v1/status", nil)
+}
+
+// DownloadStatus describes a desk's download budget.
+type DownloadStatus struct {
+	// Traffic other than tips takes up to FixedMbitPerSecond of MbitPerSecond.
+	MbitPerSecond      float64 `json:"mbit_s"`
+	FixedMbitPerSecond float64 `json:"fixed_mbit_s"`
+	// SkippedCount messages have exceeded the budget since the process started.
+	SkippedCount uint64 `json:"skipped_count"`
 }
 
 // ChainStatus is a node's view of the checkpoints that the directories sign.

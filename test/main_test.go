@@ -45,15 +45,22 @@ func startCluster(ctx context.Context, t *testing.T, nodeCount int) *devnet.Clus
 // createCluster is startCluster without starting a node.
 func createCluster(t testing.TB, nodeCount int, edits ...func(*roster.Parameters)) *devnet.Cluster {
 	t.Helper()
+	return createClusterWithMembers(t, nodeCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		for _, edit := range edits {
+			edit(parameters)
+		}
+	})
+}
+
+func createClusterWithMembers(t testing.TB, nodeCount int, editRoster func(*roster.Parameters, []roster.Member)) *devnet.Cluster {
+	t.Helper()
 	executable, err := exec.LookPath("treecast")
 	checkNoError(t, err)
 	network, err := devnet.Generate(t.TempDir(), devnet.Spec{
 		NodeCount: nodeCount,
-		EditRoster: func(parameters *roster.Parameters, _ []roster.Member) {
+		EditRoster: func(parameters *roster.Parameters, members []roster.Member) {
 			parameters.TreesPerRound = 4
-			for _, edit := range edits {
-				edit(parameters)
-			}
+			editRoster(parameters, members)
 		},
 		// BenchmarkReading needs more than the default.
 		EditConfig: func(_ int, settings *config.Node) { settings.RetentionBytes = 16 << 30 },

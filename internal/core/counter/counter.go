@@ -22,6 +22,7 @@ const (
 	BatchFlooded
 	ReleaseShed
 	MessageDelivered
+	MessageSkipped
 	MessageDuplicate
 	MessageRejected
 	OfferRefused
@@ -65,6 +66,7 @@ var descriptions = [EventCount][2]string{
 	BatchFlooded:            {"batches_flooded", "Batches that overflowed, and of which a random part was dropped."},
 	ReleaseShed:             {"releases_shed", "Messages that this leaf withheld from gossip under overload."},
 	MessageDelivered:        {"messages_delivered", "Messages appended to the inbox log."},
+	MessageSkipped:          {"messages_skipped", "Listed messages that exceeded the download budget."},
 	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},
 	MessageRejected:         {"messages_rejected", "Messages that the pool refused for their hour or token, or because it was full."},
 	OfferRefused:            {"offers_refused", "Offers declined for a missing token, their hour or a recent verdict."},

@@ -106,7 +106,7 @@ func (builder *verdictBuilder) judgeMessage(body *message.Message) error {
 
 func (builder *verdictBuilder) addListing(body *message.Message, predecessor chain.Position, hasPredecessor bool) {
 	position := builder.header.Listed.First + chain.Position(len(builder.listings))
-	listing := chain.Listing{ID: body.ID(), Hour: body.Hour(), Form: body.Form(), Token: chain.GetTokenPrefix(body)}
+	listing := chain.NewListing(body)
 	if hasPredecessor {
 		listing.PredecessorDistance, builder.continued[predecessor] = position-predecessor, true
 	}

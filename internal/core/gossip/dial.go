@@ -120,7 +120,7 @@ func (gossip *Gossip) dialRegular(now clock.Local, peer roster.Index) {
 // joins the overlays after a partition that only TCP had.
 func (gossip *Gossip) rotateLink(now clock.Local) {
 	d, interval := &gossip.dialer, rotationInterval
-	if !gossip.Inbox.Chain.IsFresh(now) || !gossip.IsCurrent(now) || gossip.isBacklogged && !gossip.isDownloading() {
+	if !gossip.Inbox.Chain.IsFresh(now) || !gossip.IsCurrent(now) || gossip.isBacklogged && !gossip.isDownloading() && gossip.Inbox.Budget.AllowsUnlisted(0) {
 		interval = min(stalledRotationInterval+time.Duration(gossip.Inbox.CountPooled())*rotationDelayPerEntry, rotationInterval)
 	}
 	if now.Sub(d.rotatedAt) < interval || gossip.countLinks((*link).isRegular) < d.target {

@@ -146,6 +146,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return
 	}
+	gossip.chargeFrame(frame)
 	gossip.serve(now, neighbor, wire.MaxRequestCount)
 	gossip.pull(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.exchangeBitmaps(now, neighbor, frame)

@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/counter"
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -71,6 +72,7 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 		return
 	}
 	gossip.links = append(gossip.links, added)
+	gossip.Inbox.Budget.ChargeBytes(inbox.TrafficFixed, handshakeSize)
 	gossip.Counters.Increment(counter.LinkOpened)
 	gossip.getFrame(added).Hello = &wire.Hello{Salt: gossip.Inbox.Log.Salt()}
 }

@@ -89,7 +89,7 @@ func (gossip *Gossip) pullLists(now clock.Local) {
 		}
 	}
 	offset := gossip.Random.IntN(len(gossip.links) + 1)
-	for index := 0; index < len(gossip.links) && len(openPages) < maxListRequestCount; index++ {
+	for index := 0; index < len(gossip.links) && len(openPages) < maxListRequestCount && gossip.Inbox.Budget.AllowsList(len(openPages)); index++ {
 		neighbor := gossip.links[(offset+index)%len(gossip.links)]
 		state := &neighbor.lists
 		if !state.requested.IsEmpty() || now < state.retryAt || !gossip.isOnSameEpoch(neighbor) {

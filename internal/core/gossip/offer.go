@@ -40,7 +40,7 @@ func (gossip *Gossip) handleOffers(now clock.Local, neighbor *link, offers []wir
 		return errors.New("offers exceed the window")
 	}
 	for _, received := range offers {
-		if need := gossip.Inbox.RateOffer(received.Key(), received.HasToken); need != inbox.NeedNone {
+		if need := gossip.Inbox.RateOffer(received.Key(), received.HasToken); need == inbox.NeedListed || need == inbox.NeedUnlisted && !gossip.declineOffer(neighbor, received) {
 			wanted := gossip.getWant(now, received.Short)
 			wanted.referenceCount++
 			wanted.holderBits |= neighbor.holderBit
@@ -79,6 +79,9 @@ func (gossip *Gossip) pullOffer(now clock.Local, neighbor *link, queued *offer, 
 	if now != queued.receivedAt {
 		need = gossip.Inbox.RateOffer(queued.Key(), queued.HasToken)
 	}
+	if need == inbox.NeedUnlisted && gossip.declineOffer(neighbor, queued.Offer) {
+		need = inbox.NeedNone
+	}
 	if need == inbox.NeedUnlisted && (!gossip.hasRoomForOffer(queued.HasToken) || !gossip.takeIntake(now, queued.want)) {
 		return false
 	}
@@ -91,11 +94,14 @@ func (gossip *Gossip) pullOffer(now clock.Local, neighbor *link, queued *offer, 
 
 // hasRoomForOffer counts the open requests too, because a link does not repeat the offer of a body that the inbox has refused.
 func (gossip *Gossip) hasRoomForOffer(hasToken bool) bool {
-	requestCount := 0
+	return gossip.Inbox.HasPoolRoom(hasToken) && !gossip.Inbox.AwaitsBufferRoom(gossip.countRequests(), hasToken)
+}
+
+func (gossip *Gossip) countRequests() (count int) {
 	for _, neighbor := range gossip.links {
-		requestCount += len(neighbor.puller.requests)
+		count += len(neighbor.puller.requests)
 	}
-	return gossip.Inbox.HasPoolRoom(hasToken) && !gossip.Inbox.AwaitsBufferRoom(requestCount, hasToken)
+	return count
 }
 
 func (gossip *Gossip) settleOffer(queued *offer) {

@@ -66,7 +66,7 @@ func (gossip *Gossip) closeSpareLink() {
 // adjustSpareLinks dials or closes at most one spare link.
 func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	d := &gossip.dialer
-	if !gossip.IsBacklogged() || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
+	if !gossip.IsBacklogged() || gossip.Inbox.Budget.IsLimited() || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
 		d.spareDialAt = now.Add(spareDialDelay)
 		if now >= d.spareCloseAt {
 			d.spareCloseAt = now.Add(spareCloseInterval)

@@ -37,6 +37,8 @@ type desk struct {
 	signer       *chaintest.Signer
 	now          clock.Instant
 	channelCount int
+	self         roster.Index
+	downloadRate float64
 }
 
 func newTestNetwork(t *testing.T) rostertest.Network {
@@ -59,7 +61,7 @@ func newDeskOf(t failer, network rostertest.Network) *desk {
 // crash starts a new process on what is durable.
 func (d *desk) crash() {
 	d.log.Crash(0)
-	d.Inbox = inbox.New(inbox.Config{Roster: d.members, Log: d.log, Counters: &counter.Set{}})
+	d.Inbox = inbox.New(inbox.Config{Roster: d.members, Log: d.log, Counters: &counter.Set{}, Self: d.self, DownloadRate: d.downloadRate})
 	d.HandleEpoch(d.now, d.signer.Epoch)
 	d.Tick(d.now, true)
 }

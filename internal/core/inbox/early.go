@@ -102,7 +102,7 @@ func (inbox *Inbox) deliverOverdue() {
 		switch found, err := inbox.FindLogged(entry.Fingerprint, message.FormRenewed); { // A successor's ID bounds none of its hours.
 		case found.IsLogged:
 			inbox.dropPooled(entry)
-		case err == nil && inbox.isAboveBar(entry.body) && inbox.isPredecessorLogged(entry.body):
+		case err == nil && inbox.isAboveBar(entry.body) && inbox.followPredecessor(entry.body):
 			inbox.deliver(entry)
 			inbox.pool.bufferedCount--
 		default:
@@ -111,12 +111,13 @@ func (inbox *Inbox) deliverOverdue() {
 	}
 }
 
-// isPredecessorLogged is true for a first message, and false while the answer is unknown.
-func (inbox *Inbox) isPredecessorLogged(successor *message.Message) bool {
+// followPredecessor reports whether the log has the predecessor, if there is one, and appends a channel gap if that is
+// a skip. It is false while the answer is unknown.
+func (inbox *Inbox) followPredecessor(successor *message.Message) bool {
 	if !successor.HasPredecessor() {
 		return true
 	}
-	found, _ := inbox.findLoggedPredecessor(successor)
+	found, _ := inbox.reportSkippedPredecessor(successor)
 	return found.IsLogged
 }
 

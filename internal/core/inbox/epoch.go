@@ -71,7 +71,7 @@ func (inbox *Inbox) undoDelivery(position chain.Position) error {
 	}
 	listing := checkpoint.GetListing(position)
 	found, err := inbox.FindLogged(listing.Fingerprint(), message.FormRenewed)
-	if found.IsLogged {
+	if found.IsLogged && !found.IsSkipped {
 		inbox.restoreEarlyKey(EarlyKey{message.NewFingerprint(found.Hour, listing.ID), found.Position, true})
 	}
 	return err

@@ -2,7 +2,7 @@
 //
 // A message without a verdict is in the pool (pool.go), and may be delivered early (early.go). Every
 // other message is delivered by its position in the chain (slot.go, schedule.go), unless that falls below
-// the floor first (gap.go). These invariants hold:
+// the floor first (gap.go) or exceeds a download budget (budget.go, skip.go). These invariants hold:
 //
 //   - Each logged message has a done position or an early key, or lies after the stored Progress.LogEnd.
 //   - A message is logged only after its predecessor is, or after a gap over the predecessor is durable.
@@ -49,13 +49,16 @@ type Config struct {
 	Self     roster.Index
 	Log      Log
 	Counters *counter.Set
+	// DownloadRate is the configured Budget.Rate, or 0.
+	DownloadRate float64
 }
 
 // Inbox orders messages into a Log.
 type Inbox struct {
 	Config
 	// Chain changes only through HandleCheckpoint and HandleEpoch.
-	Chain *follower.Follower
+	Chain  *follower.Follower
+	Budget Budget
 
 	salt message.Salt
 	// now is the time of the latest event. isTimeProven says that a majority has its network time.
@@ -82,6 +85,8 @@ type Inbox struct {
 	replication replication
 	persistence persistence
 	epochChange epochChange
+	skips       skipState
+	declined    declinedOffers
 }
 
 // New returns an Inbox that resumes from the log's stored Progress.
@@ -90,7 +95,7 @@ func New(config Config) *Inbox {
 	inbox := &Inbox{
 		Config: config, Chain: follower.New(config.Roster.NetworkID(), config.Log, stored.Epoch, stored.Head),
 		salt: config.Log.Salt(), pool: newPool(), earlyKeys: newEarlyKeySet(), slots: newSlotTable(),
-		renewed: recent.Map[message.ShortID, struct{}]{Capacity: renewedCapacity},
+		renewed: recent.Map[message.ShortID, struct{}]{Capacity: renewedCapacity}, declined: newDeclinedOffers(),
 	}
 	inbox.restoreProgress(stored)
 	inbox.restoreMigration()
@@ -120,6 +125,7 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 	}
 	inbox.applyTokenMode()
 	inbox.advanceSlots()
+	inbox.applyBudget()
 	inbox.recordGap()
 	inbox.finishMigration()
 	inbox.updateCompleteHeight()
@@ -177,13 +183,22 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 	return nil
 }
 
-// FindLogged returns where the log has any version of the message with this fingerprint and form.
+// FindLogged returns where the log has any version of the message with this fingerprint and form, or its skip.
 func (inbox *Inbox) FindLogged(fingerprint message.Fingerprint, form message.Form) (LoggedVersion, error) {
+	found, err := inbox.findVersion(fingerprint, form)
+	if err == nil && !found.IsLogged && inbox.skips.mayHaveSkips {
+		found, err = inbox.findVersion(toSkipFingerprint(fingerprint), form)
+		found.IsSkipped = found.IsLogged
+	}
+	return found, err
+}
+
+func (inbox *Inbox) findVersion(fingerprint message.Fingerprint, form message.Form) (LoggedVersion, error) {
 	key := inbox.GetKey(fingerprint)
 	_, wasRenewed := inbox.renewed.Get(key.Short)
 	switch position, isLogged, err := inbox.Log.Find(key); {
 	case isLogged:
-		return LoggedVersion{true, key.Hour, position}, nil
+		return LoggedVersion{IsLogged: true, Hour: key.Hour, Position: position}, nil
 	case err != nil || form == message.FormFixed:
 		return LoggedVersion{}, err
 	case form == message.FormOriginal && !wasRenewed:

@@ -11,7 +11,7 @@ import (
 // gap. The order differs from that of chain.Position, and from node to node.
 type Position uint64
 
-// Gap is a log entry that stands for messages that this node cannot obtain.
+// Gap is a log entry that stands for messages that this node cannot obtain. A skip uses the fields as NewSkip sets them.
 type Gap struct {
 	// Tag, Sequence and Hour name the last missing message of one channel. That
 	// message and all earlier ones of the channel are never delivered afterwards.
@@ -28,7 +28,7 @@ type Gap struct {
 func (gap Gap) IsChannelGap() bool { return gap.Sequence > 0 }
 
 // HasTag reports whether the gap concerns only the channel with its Tag.
-func (gap Gap) HasTag() bool { return gap.Tag != message.Tag{} }
+func (gap Gap) HasTag() bool { return gap.Tag != message.Tag{} && !gap.IsSkip() }
 
 // EarlyKey is a message that the node has delivered, and has not matched to a chain.Position.
 type EarlyKey struct {
@@ -62,6 +62,8 @@ type Progress struct {
 	RetentionMarks []RetentionMark
 	// Apart from IsMatched, Migrated is zero unless a release without checkpoints has written to the log.
 	Migrated Migrated
+	// MayHaveSkips is durable before the log has a skip. Other logs need no lookup of skips.
+	MayHaveSkips bool
 }
 
 // MaxEarlyKeyCount bounds Progress.EarlyKeys.
@@ -109,6 +111,7 @@ type Log interface {
 	SetRetention(now clock.Network, keptFrom Position)
 
 	// AppendMessage and AppendGap add an entry. An appendTime earlier than the previous entry's is raised to that.
+	// A skip gets the key of its GetSkipFingerprint.
 	AppendMessage(appended *message.Message, appendTime clock.Network)
 	AppendGap(gap Gap, appendTime clock.Network)
 
@@ -144,8 +147,10 @@ type Log interface {
 // LoggedVersion is the result of Log.FindVersion. Its other fields are 0 unless IsLogged.
 type LoggedVersion struct {
 	IsLogged bool
-	Hour     message.Hour
-	Position Position
+	// IsSkipped: the entry is a skip. Only Inbox.FindLogged sets it.
+	IsSkipped bool
+	Hour      message.Hour
+	Position  Position
 }
 
 // HistoryLog is a Log whose readers can list a catch-up's history apart from the live messages between it.

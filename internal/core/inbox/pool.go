@@ -82,7 +82,7 @@ func (inbox *Inbox) RateOffer(key message.Key, hasToken bool) Need {
 		return NeedNone
 	}
 	if listed := inbox.slots.byShort[key.Short]; listed != nil {
-		if inbox.canFill(listed) {
+		if inbox.canFill(listed) && inbox.isSelected(listed) {
 			return NeedListed
 		}
 		return NeedNone
@@ -101,9 +101,10 @@ func (inbox *Inbox) RateOffer(key message.Key, hasToken bool) Need {
 // FindPooled returns the pooled entry of any version of a message, or nil.
 func (inbox *Inbox) FindPooled(short message.ShortID) *Entry { return inbox.pool.byShort[short] }
 
-// IsPooled reports whether any version of a message awaits its verdict at this node.
+// IsPooled reports whether any version of a message awaits its verdict at this node, or would without the Budget.
 func (inbox *Inbox) IsPooled(id message.ID) bool {
-	return inbox.FindPooled(inbox.getShortID(id)) != nil
+	short := inbox.getShortID(id)
+	return inbox.FindPooled(short) != nil || inbox.isDeclinedSpread(short)
 }
 
 // CountPooled returns the number of messages that await a verdict.
@@ -149,6 +150,7 @@ func (inbox *Inbox) applyTokenMode() {
 			entry.Token = 0
 		}
 		clear(p.byToken)
+		inbox.declined.tokenKeyCount++
 		p.tokenModulus, wereEnforced = *modulus, false
 	}
 	if p.areTokensEnforced = inbox.GetTokenMode(inbox.now) == chain.TokensEnforced; p.areTokensEnforced && !wereEnforced {
@@ -243,6 +245,7 @@ func (inbox *Inbox) applyVerdictsToPool(head *chain.Checkpoint) {
 	for _, rejection := range head.Rejections {
 		key := inbox.GetKey(message.NewFingerprint(rejection.Hour, rejection.ID))
 		entry := p.byShort[key.Short]
+		inbox.forgetDeclined(key.Short, rejection)
 		if other := p.byToken[rejection.Token]; other != nil && other != entry {
 			inbox.dropPooled(other)
 		}

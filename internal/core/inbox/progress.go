@@ -27,6 +27,7 @@ type persistence struct {
 func (inbox *Inbox) restoreProgress(stored *Progress) {
 	inbox.done, inbox.gaps, inbox.retention = slices.Clone(stored.Done), slices.Clone(stored.Gaps), slices.Clone(stored.RetentionMarks)
 	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated
+	inbox.skips.mayHaveSkips = stored.MayHaveSkips
 	logEnd := inbox.Log.End()
 	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}
 	inbox.persistence.isHeadStale = stored.Epoch != nil && inbox.Chain.GetStoredEnd() > inbox.Chain.Head().Listed.End
@@ -116,6 +117,6 @@ func (inbox *Inbox) saveProgress(isUrgent bool) {
 	inbox.Log.SetProgress(&Progress{
 		LogEnd: inbox.Log.End(), Epoch: inbox.Chain.Epoch(), Head: inbox.Chain.GetHeadCheckpoint(),
 		Done: slices.Clone(inbox.done), Gaps: slices.Clone(inbox.gaps), CompleteUntil: inbox.completeUntil, BarHour: inbox.barHour,
-		EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention), Migrated: inbox.migrated,
+		EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention), Migrated: inbox.migrated, MayHaveSkips: inbox.skips.mayHaveSkips,
 	}, isUrgent)
 }

@@ -33,6 +33,8 @@ const (
 	maxOpenedCount = 8192
 )
 
+var allPositions = chain.Range{End: chain.MaxPosition}
+
 // slotQueue has the slots of one priority.
 type slotQueue struct {
 	// slots may also have some that are closed or have another priority by now. count excludes those.
@@ -80,7 +82,7 @@ func (inbox *Inbox) ListMissing(priority Priority, span chain.Range) iter.Seq[me
 		slots := inbox.listSlots(priority)
 		first, _ := slices.BinarySearchFunc(slots, span.First, compareSlotPosition)
 		for _, s := range slots[first:] {
-			if s.position >= span.End || s.priority == priority && inbox.canFill(s) && !yield(s.listing.Fingerprint()) {
+			if s.position >= span.End || s.priority == priority && inbox.canFill(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
 				return
 			}
 		}
@@ -99,9 +101,9 @@ func (inbox *Inbox) CountMissing() uint64 {
 	return listed.Count() - inbox.done.CountWithin(listed)
 }
 
-// GetLag returns how long the node has lacked the first of its urgent messages, or 0.
+// GetLag returns how long the node has lacked the first of its urgent messages, or 0. A node that skips messages has no lag.
 func (inbox *Inbox) GetLag(now clock.Local) time.Duration {
-	if slots := inbox.listSlots(PriorityUrgent); len(slots) > 0 {
+	if slots := inbox.listSlots(PriorityUrgent); len(slots) > 0 && !inbox.Budget.IsLimited() {
 		return now.Sub(slots[0].openedAt)
 	}
 	return 0
@@ -131,7 +133,7 @@ func (inbox *Inbox) findPredecessors() {
 		case table.queues[PriorityUrgent].count >= maxPredecessorCount: // The history will reach it.
 		case existing != nil:
 			table.queues[existing.priority].count--
-			existing.priority = PriorityUrgent
+			existing.priority, existing.openedAt = PriorityUrgent, inbox.now.Local
 			inbox.enqueueSlot(existing)
 		default:
 			if checkpoint, _ := inbox.Chain.LoadCheckpoint(position); checkpoint != nil {
@@ -158,6 +160,9 @@ func (inbox *Inbox) openHistory() {
 			span, maxCount := missing.Intersect(checkpoint.Listed), maxHistoryCount+chain.MaxVerdictCount
 			if isBelowFloor {
 				span.End, maxCount = min(span.End, head.Floor), 0
+			}
+			if isBelowFloor && inbox.Budget.IsLimited() {
+				maxCount = maxUrgentCount // skipSlots closes them in this Tick.
 			}
 			inbox.openPositions(checkpoint, span, PriorityHistory, maxCount)
 			if inbox.GetCompleteEnd() >= checkpoint.Listed.End {

@@ -32,10 +32,11 @@ type slot struct {
 	position chain.Position
 	listing  chain.Listing
 	// entry is set in slotHeld.
-	entry    *Entry
-	openedAt clock.Local
-	state    slotState
-	priority Priority
+	entry *Entry
+	// openedAt is when the slot got its priority. selectedAt is 0 unless a limited Budget has selected it.
+	openedAt, selectedAt clock.Local
+	state                slotState
+	priority             Priority
 }
 
 func (s *slot) getPredecessor() (chain.Position, bool) {
@@ -219,6 +220,11 @@ func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting boo
 
 // skipAbsentPredecessor reports whether the slot's message can follow what the log has of its channel, after a channel gap if it needs one.
 func (inbox *Inbox) skipAbsentPredecessor(s *slot) bool {
+	if inbox.skips.mayHaveSkips && s.entry.body.HasPredecessor() {
+		if found, err := inbox.reportSkippedPredecessor(s.entry.body); found.IsSkipped || err != nil {
+			return found.IsSkipped
+		}
+	}
 	if predecessor, exists := s.getPredecessor(); exists && inbox.gaps.Contains(predecessor) {
 		return inbox.skipPredecessor(predecessor, s.entry.body)
 	}

@@ -128,6 +128,7 @@ type Status struct {
 	Warnings     []Warning
 	Chain        ChainStatus
 	Directory    directory.Status
+	Download     DownloadStatus
 
 	Self    roster.Index
 	IsRelay bool

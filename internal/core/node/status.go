@@ -83,6 +83,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	if !hasObstacle {
 		status.Warnings = append(status.Warnings, node.listChainWarnings(&status)...)
 	}
+	node.addDownloadStatus(&status)
 	status.Directory = node.directory.GetStatus()
 	status.Warnings = append(status.Warnings, listDirectoryWarnings(status.Directory)...)
 	warn(status.AdmissionProbability < 1, "network_overloaded",

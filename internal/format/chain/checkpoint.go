@@ -42,7 +42,24 @@ type Listing struct {
 	// PredecessorDistance is this position minus the predecessor's, or 0 if the message awaits none.
 	PredecessorDistance Position
 	Token               TokenPrefix
+	// SizeClass and ClaimsAmendment let a desk with a download budget rank the message without trusting a neighbor.
+	SizeClass       uint8
+	ClaimsAmendment bool
 }
+
+// sizeClassWidth is the number of payload sizes that share a Listing.SizeClass.
+const sizeClassWidth = 64
+
+// NewListing returns the listing of a message, without PredecessorDistance.
+func NewListing(listed *message.Message) Listing {
+	return Listing{
+		ID: listed.ID(), Hour: listed.Hour(), Form: listed.Form(), Token: GetTokenPrefix(listed),
+		SizeClass: uint8((len(listed.Payload()) - 1) / sizeClassWidth), ClaimsAmendment: listed.ClaimsAmendment(),
+	}
+}
+
+// GetMaxPayloadSize returns the largest payload size of the listing's SizeClass.
+func (listing *Listing) GetMaxPayloadSize() int { return (int(listing.SizeClass) + 1) * sizeClassWidth }
 
 // Fingerprint returns the fingerprint of the listed version.
 func (listing *Listing) Fingerprint() message.Fingerprint {

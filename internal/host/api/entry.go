@@ -26,7 +26,7 @@ func (encoder *entryEncoder) appendEvents(buffer []byte, entries []store.Entry) 
 	if len(entries) == 0 {
 		return append(buffer, ": keep-alive\n\n"...)
 	}
-	for _, entry := range entries {
+	for _, entry := range mergeSkips(entries) {
 		buffer = append(append(append(buffer, "id: "...), entry.Cursor...), "\ndata: "...)
 		buffer = append(encoder.appendEntry(buffer, entry), "\n\n"...)
 	}
@@ -49,7 +49,7 @@ func (encoder *entryEncoder) appendListItem(buffer []byte, entry store.Entry, in
 // JSON scan.
 func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byte {
 	if entry.Gap != nil {
-		encoded, _ := json.Marshal(convertGap(entry.Cursor, entry.Gap)) // Every clock.Network has a valid year.
+		encoded, _ := json.Marshal(convertGap(entry)) // Every clock.Network has a valid year.
 		return append(buffer, encoded...)
 	}
 	id, tag := entry.Message.ID(), entry.Message.Tag()
@@ -97,14 +97,18 @@ func appendBase64(buffer, data []byte) []byte {
 	return buffer[:len(buffer)+size]
 }
 
-func convertGap(cursor string, gap *store.Gap) client.Entry {
-	entry := client.Entry{Cursor: cursor, Gap: &client.Gap{EntryCount: gap.EntryCount}}
+func convertGap(stored store.Entry) client.Entry {
+	gap := stored.Gap
+	entry := client.Entry{Cursor: stored.Cursor, Gap: &client.Gap{EntryCount: gap.EntryCount}}
 	switch missed := gap.Missed; {
 	case gap.Reason == store.GapRetention:
 		entry.Gap.Kind = client.GapRetention
 	case gap.Reason == store.GapUnreadable:
 		entry.Gap.Kind = client.GapUnreadable
+	case missed.IsSkip():
+		entry.Gap = convertSkips(stored.SkippedIDs)
 	case missed.IsChannelGap():
+		entry.Gap.IsSkipped = missed.RepeatsSkip()
 		entry.Gap.Kind, entry.Tag, entry.Sequence = client.GapChannel, missed.Tag.String(), missed.Sequence
 	default:
 		entry.Gap.Kind, entry.Gap.From, entry.Gap.Until = client.GapTime, convertTime(missed.From), convertTime(missed.Until)

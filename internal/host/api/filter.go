@@ -73,6 +73,9 @@ func (filter *entryFilter) matchesMessage(tag message.Tag, payload []byte) bool 
 
 // matchesEntry is true for a gap that may stand for a matching message.
 func (filter *entryFilter) matchesEntry(entry store.Entry) bool {
+	if entry.Gap != nil && entry.Gap.Missed.RepeatsSkip() && len(filter.tag) == 0 {
+		return filter.isEmpty()
+	}
 	if entry.Gap != nil {
 		return !entry.Gap.Missed.HasTag() || bytes.HasPrefix(entry.Gap.Missed.Tag[:], filter.tag)
 	}

@@ -77,14 +77,13 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 	buffer := []byte(`{"messages":[`)
 	entryCount, listedCount := 0, 0
 	for len(entries) > 0 {
-		for _, entry := range entries {
+		for _, entry := range mergeSkips(entries) {
 			if (entry.Gap != nil || !isGapsOnly) && filter.matchesEntry(entry) {
 				buffer = encoder.appendListItem(buffer, filter.markUnmatched(entry), listedCount)
 				listedCount++
 			}
-			entryCount++
 		}
-		if entryCount >= limit {
+		if entryCount += len(entries); entryCount >= limit {
 			break
 		}
 		// An error only shortens this page; the request for the next one reports it.

@@ -533,7 +533,9 @@ components:
           additionalProperties: false
           required: [kind]
           properties:
-            kind: {type: string, enum: [channel, time, retention, unreadable]}
+            kind: {type: string, enum: [channel, time, retention, unreadable, skipped]}
+            ids: {type: array, items: {$ref: "#/components/schemas/Digest"}, description: The messages that exceeded the download budget.}
+            is_skipped: {type: boolean, description: Present in a channel gap whose last message is in an earlier skipped gap.}
             entry_count: {type: integer, minimum: 1}
             from: {type: string, format: date-time}
             until: {type: string, format: date-time}
@@ -544,6 +546,11 @@ components:
       properties:
         ready: {type: boolean, description: Whether the node takes submissions.}
         catching_up: {type: boolean}
+        download:
+          description: Present at a desk with a download budget.
+          type: object
+          additionalProperties: false
+          properties: {mbit_s: {type: number}, fixed_mbit_s: {type: number}, skipped_count: {type: integer}}
         warnings:
           type: array
           items:

@@ -32,7 +32,8 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	}
 	filter.omitsUnknownTips = true
 	var encoder entryEncoder
-	buffer, matchCount, scannedSize := []byte(`{"messages":[`), 0, 0
+	var results []store.Entry
+	buffer, scannedSize := []byte(`{"messages":[`), 0
 	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), store.Search{
 		Until:         query.Get("until"),
 		ReorderUntil:  query.Get("reorder_until"),
@@ -45,14 +46,16 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 		},
 		Visit: func(entry store.Entry) bool {
 			if filter.matchesEntry(entry) {
-				buffer = encoder.appendListItem(buffer, entry, matchCount)
-				matchCount++
+				results = appendSearchResult(results, entry)
 			}
-			return matchCount < limit && scannedSize < maxScannedSize
+			return len(results) < limit && scannedSize < maxScannedSize
 		},
 	})
 	if err != nil {
 		return err
+	}
+	for index, entry := range results {
+		buffer = encoder.appendListItem(buffer, entry, index)
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writeBatch(writer, fmt.Appendf(buffer, "\n],\"next_cursor\":%q,\"remaining_count\":%d}\n", nextCursor, remainingCount))

@@ -61,6 +61,7 @@ func convertStatus(status Status) client.Status {
 			ListedCount: uint64(head.Listed.End), MissingCount: status.Chain.MissingCount,
 			PooledCount: status.Chain.PooledCount, OldestPooledSeconds: status.Chain.OldestPooledAge.Seconds(),
 		},
+		Download: convertDownloadStatus(status),
 		Counters: map[string]uint64{},
 	}
 	if epoch := status.Chain.Epoch; epoch != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 
 	"treecast/client"
 )
@@ -124,6 +125,9 @@ func (command *repliesCommand) Run() error {
 	nodeClient, err := command.newClient()
 	if err := cmp.Or(fileErr, err); err != nil {
 		return err
+	}
+	if status, _ := nodeClient.GetStatus(context.Background()); status.Download.MbitPerSecond > 0 { // ListReplies reports an error.
+		fmt.Fprintln(os.Stderr, "This desk has a download budget, and may have skipped replies. A desk without one has all of them.")
 	}
 	replies, _, err := nodeClient.ListReplies(context.Background(), file.secret, command.After)
 	for _, reply := range replies {

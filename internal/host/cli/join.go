@@ -18,13 +18,16 @@ type joinCommand struct {
 	Address    netip.Addr      `placeholder:"IP" help:"The local address at which to relay, if this host has several."`
 	Port       uint16          `placeholder:"P" help:"The TCP and UDP port at which others reach a relay. The local API of a new desk takes the next one. Default: 7400."`
 	ListenPort uint16          `placeholder:"P" help:"The port of this host to which a router forwards --port. Default: the same, or else 7400."`
+	Download   *float64        `name:"download-mbit-s" placeholder:"RATE" help:"A download budget in Mbit/s, beyond which the desk skips tips, or 0 for none. Such a desk does not relay. Default: that of the last join."`
 	Invitation string          `arg:"" optional:"" help:"The operator's invitation. Default: standard input."`
 }
 
 func (command *joinCommand) Run() error {
 	options := desk.JoinOptions{ConfigFile: command.Config, Port: command.Port, ListenPort: command.ListenPort, Address: command.Address.Unmap()}
-	if command.Relay != nil {
+	if options.DownloadMbitsPerSecond = command.Download; command.Relay != nil {
 		options.Relay = *command.Relay
+	} else if command.Download != nil && *command.Download != 0 {
+		options.Relay = desk.RelayNo
 	} else {
 		fmt.Fprintln(os.Stderr, "If this host is reachable, a new desk relays for others, "+
 			"which publishes its IP address to all members.\n"+
@@ -55,6 +58,9 @@ func (command *joinCommand) Run() error {
 			fmt.Printf("To relay, open the port, and repeat the join with the same invitation "+
 				"before you start the node:\n  treecast join --relay yes%s\n", command.formatFlag())
 		}
+	}
+	if result.IsRejoin && command.Download != nil {
+		fmt.Println("If the node runs, restart it to apply the download budget.")
 	}
 	if result.IsRejoin {
 		fmt.Println("A running node changes to the new key by itself, and keeps its messages. If none runs, start it:")

@@ -94,6 +94,10 @@ func printStatus(status client.Status) {
 	fmt.Printf("Load:     %.1f broadcasts/s in the network; %.0f%% of submissions admitted\n",
 		status.BroadcastRate, 100*status.AdmissionProbability)
 	printChainStatus(status.Chain)
+	if download := status.Download; download.MbitPerSecond > 0 {
+		fmt.Printf("Download: a budget of %.3g Mbit/s, of which tips get at least %.3g; %d skipped since the start\n",
+			download.MbitPerSecond, download.MbitPerSecond-download.FixedMbitPerSecond, download.SkippedCount)
+	}
 	if status.Scopes == nil {
 		fmt.Printf("Outbox:   %d pending\n", status.PendingCount)
 	} else {

@@ -97,6 +97,8 @@ func describeEntry(entry client.Entry) string {
 		return fmt.Sprintf("%.*s #%d%s  %s", tagDigitCount, entry.Tag, entry.Sequence, describeAnnotation(entry), escapePayload(entry.Payload))
 	case gap.Kind == client.GapChannel:
 		return fmt.Sprintf("gap: channel %.*s lacks messages up to #%d", tagDigitCount, entry.Tag, entry.Sequence)
+	case gap.Kind == client.GapSkipped:
+		return fmt.Sprintf("gap: %d skipped to keep the download budget; --json prints the IDs", len(gap.IDs))
 	case gap.Kind == client.GapBlocked:
 		return fmt.Sprintf("gap: messages of channel %.*s await a missing predecessor", tagDigitCount, entry.Tag)
 	case gap.Kind == client.GapRetention:

@@ -34,6 +34,7 @@ type document struct {
 	RetentionAge         string  `toml:"retention_age"`
 	RetentionSize        string  `toml:"retention_size"`
 	UploadMbitsPerSecond float64 `toml:"upload_mbit_s"`
+	DownloadBudget       float64 `toml:"download_mbit_s,omitempty"`
 	LogLevel             string  `toml:"log_level"`
 	ShowsCanaries        bool    `toml:"show_canaries"`
 }
@@ -115,6 +116,7 @@ func newDocument(node Node) document {
 		RetentionAge:         node.RetentionAge.String(),
 		RetentionSize:        formatSize(node.RetentionBytes),
 		UploadMbitsPerSecond: node.UploadMbitsPerSecond,
+		DownloadBudget:       node.DownloadMbitsPerSecond,
 		LogLevel:             strings.ToLower(node.LogLevel.String()),
 	}
 	if node.ListenAddress.IsValid() {
@@ -134,7 +136,7 @@ func (decoded document) toNode() (Node, error) {
 		DataDir: decoded.DataDir, KeyFile: decoded.KeyFile, RosterFile: decoded.RosterFile,
 		JoinAddress: decoded.JoinAddress, JoinMinSerial: decoded.JoinMinSerial, ShowsCanaries: decoded.ShowsCanaries,
 		JoinRelay: decoded.JoinRelay, JoinPort: decoded.JoinPort,
-		APIToken: decoded.APIToken, UploadMbitsPerSecond: decoded.UploadMbitsPerSecond,
+		APIToken: decoded.APIToken, UploadMbitsPerSecond: decoded.UploadMbitsPerSecond, DownloadMbitsPerSecond: decoded.DownloadBudget,
 	}
 	const addressExample = `an IP address and port such as "127.0.0.1:7400"`
 	err := errors.Join(

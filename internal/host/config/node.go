@@ -26,6 +26,9 @@ const (
 	MinRetentionAge         = time.Second
 	MinRetentionBytes       = 1 << 20
 	MinUploadMbitsPerSecond = 0.1
+	// MinDownloadMbitsPerSecond is that of a network without tips. The node checks its own network's minimum.
+	MinDownloadMbitsPerSecond = 0.23
+	maxDownloadMbitsPerSecond = 100_000
 )
 
 // Node holds the settings of one node. Settings that all members share are in
@@ -71,6 +74,9 @@ type Node struct {
 	// real capacity, cells queue behind gossip in the network and miss their slot;
 	// below it, the node serves its neighbors more slowly than it could.
 	UploadMbitsPerSecond float64
+	// DownloadMbitsPerSecond is the download budget, beyond which a desk skips tips. It is 0, for no
+	// limit, because a skipped tip is lost to the desk; set it on a slow link (journal/download-budget.md).
+	DownloadMbitsPerSecond float64
 	// LogLevel is the lowest level that is logged. No level records a submission.
 	LogLevel slog.Level
 	// ShowsCanaries makes the API return the operator's test broadcasts.
@@ -128,6 +134,11 @@ func (node Node) Validate() error {
 		return fmt.Errorf("retention_size is %d bytes; expected at least %s", node.RetentionBytes, formatSize(MinRetentionBytes))
 	case !(node.UploadMbitsPerSecond >= MinUploadMbitsPerSecond) || math.IsInf(node.UploadMbitsPerSecond, 0):
 		return fmt.Errorf("upload_mbit_s is %v; expected a finite number of at least %v", node.UploadMbitsPerSecond, MinUploadMbitsPerSecond)
+	case node.DownloadMbitsPerSecond == 0:
+	case !(node.DownloadMbitsPerSecond >= MinDownloadMbitsPerSecond && node.DownloadMbitsPerSecond <= maxDownloadMbitsPerSecond):
+		return fmt.Errorf("download_mbit_s is %v; expected %v to %v, or 0 for no budget", node.DownloadMbitsPerSecond, MinDownloadMbitsPerSecond, maxDownloadMbitsPerSecond)
+	case node.JoinRelay == "yes":
+		return errors.New("download_mbit_s is set for a relay, which must store every tip; remove it, or join with --relay no")
 	}
 	return nil
 }

@@ -19,18 +19,18 @@ import (
 )
 
 const (
-	frameMagic  = "\xffTCfrm1\xfe"
-	trailerSize = 2*ed25519.SignatureSize + len(frameMagic)
+	frameMagic  = message.FrameMagic
+	trailerSize = message.FrameTrailerSize
 )
 
 type frameKind uint8
 
 const (
-	frameTip frameKind = iota + 1
-	frameCorrection
-	frameRetraction
+	frameTip        frameKind = 1
+	frameCorrection frameKind = message.FrameKindCorrection
+	frameRetraction frameKind = message.FrameKindRetraction
 	// frameSealed is a question or an answer. Its author key is used once.
-	frameSealed
+	frameSealed frameKind = 4
 )
 
 type authorKey [ed25519.PublicKeySize]byte

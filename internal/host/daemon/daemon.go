@@ -115,7 +115,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	member.copyRosterFile(daemon.logger)
 	daemon.transport.SetRoster(member.roster)
 	daemon.rotator = &keyRotator{keyFile: config.KeyFile, self: member.self, secrets: member.secrets, logger: daemon.logger, sendOffer: options.SendOffer}
-	nodeConfig, err := member.newNodeConfig(daemon.store, daemon.rotator, config.UploadMbitsPerSecond)
+	nodeConfig, err := member.newNodeConfig(daemon.store, daemon.rotator, config)
 	if err != nil {
 		return err
 	}

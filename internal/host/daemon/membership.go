@@ -108,7 +108,10 @@ func findSelf(members *roster.Roster, public keys.MemberPublic, keyFile string) 
 	return self, nil
 }
 
-func (member *membership) newNodeConfig(state *store.Store, rotator *keyRotator, uploadMbitPerSecond float64) (node.Config, error) {
+func (member *membership) newNodeConfig(state *store.Store, rotator *keyRotator, settings config.Node) (node.Config, error) {
+	if err := node.CheckDownloadBudget(member.roster, settings.DownloadMbitsPerSecond); err != nil {
+		return node.Config{}, err
+	}
 	snapshot, err := state.ReadOutbox()
 	if err != nil {
 		return node.Config{}, err
@@ -122,7 +125,7 @@ func (member *membership) newNodeConfig(state *store.Store, rotator *keyRotator,
 		DirectoryStorage:    state.Directory(),
 		Outbox:              snapshot,
 		Entropy:             rand.Reader,
-		UploadMbitPerSecond: uploadMbitPerSecond,
+		UploadMbitPerSecond: settings.UploadMbitsPerSecond, DownloadMbitPerSecond: settings.DownloadMbitsPerSecond,
 	}
 	_, _ = rand.Read(nodeConfig.Seed[:]) // only Options.WrapCore uses it; crypto/rand.Read never fails
 	return nodeConfig, nil

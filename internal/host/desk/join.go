@@ -62,6 +62,8 @@ type JoinOptions struct {
 	// Address is the local IP to register for a relay. If it is invalid, a relay keeps
 	// its address while the host has it, and otherwise the system selects one.
 	Address netip.Addr
+	// DownloadMbitsPerSecond, if not nil, replaces the configuration's download budget.
+	DownloadMbitsPerSecond *float64
 
 	// isRelayDefault: the user has not set Relay, although keepRole may have.
 	isRelayDefault bool
@@ -135,6 +137,9 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err != nil {
 		return JoinResult{}, err
 	}
+	if err := options.applyDownloadBudget(&settings); err != nil {
+		return JoinResult{}, err
+	}
 	resolved, err := settings.ResolvePaths(options.ConfigFile)
 	if err != nil {
 		return JoinResult{}, err
@@ -177,6 +182,21 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 		response.NonRelayReason = enrollment.KeptRoleReason
 	}
 	return JoinResult{response, isRejoin}, replacePendingKey(resolved, keyFile)
+}
+
+// applyDownloadBudget checks the budget before the invitation is used, and keeps a desk with one from relaying.
+func (options *JoinOptions) applyDownloadBudget(settings *config.Node) error {
+	if options.DownloadMbitsPerSecond != nil {
+		settings.DownloadMbitsPerSecond = *options.DownloadMbitsPerSecond
+	}
+	if settings.DownloadMbitsPerSecond == 0 {
+		return nil
+	}
+	if options.Relay != RelayYes {
+		options.Relay = RelayNo
+	}
+	settings.JoinRelay = string(options.Relay)
+	return settings.Validate()
 }
 
 // applySettings fills the options that the user has not set, and checks the ports.

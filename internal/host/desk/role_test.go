@@ -121,3 +121,24 @@ func TestRelayTestUsesTheListenAddress(t *testing.T) {
 		t.Error("the desk has offered a port that its node will not bind")
 	}
 }
+
+func TestDeskWithADownloadBudgetDoesNotRelay(t *testing.T) {
+	requests := make(chan enrollment.JoinRequest, 1)
+	invitation, configFile := startMockService(t, requests), filepath.Join(t.TempDir(), "node.toml")
+	port, release, err := devnet.ReservePorts(1)
+	checkNoError(t, err)
+	defer release()
+	joinWith := func(mode desk.RelayMode, budget *float64) error {
+		_, err := desk.Join(t.Context(), invitation, desk.JoinOptions{ConfigFile: configFile, Relay: mode, Port: uint16(port), DownloadMbitsPerSecond: budget})
+		return err
+	}
+	if joinWith(desk.RelayYes, new(1.0)) == nil || joinWith(desk.RelayNo, new(0.1)) == nil || joinWith(desk.RelayNo, new(-1.0)) == nil || len(requests) > 0 {
+		t.Fatal("a join as a relay, or with too low a budget, has used the invitation")
+	}
+	for _, budget := range []*float64{new(1.0), nil} {
+		checkNoError(t, joinWith(desk.RelayAuto, budget))
+		if settings, err := config.Read(configFile); (<-requests).Relay != nil || settings.DownloadMbitsPerSecond != 1 {
+			t.Errorf("the desk offers to relay, or has the budget %v with error %v; expected 1", settings.DownloadMbitsPerSecond, err)
+		}
+	}
+}

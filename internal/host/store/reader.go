@@ -21,6 +21,8 @@ type Entry struct {
 	AppendTime clock.Network
 	// Annotation is nil in the entries that a Store reads.
 	Annotation *Annotation
+	// SkippedIDs is set if Gap is a skip. A Store returns one ID in each entry.
+	SkippedIDs []message.ID
 }
 
 // GapReason says why a Gap stands in place of messages.
@@ -94,6 +96,9 @@ func (log *diskLog) convertEntry(position inbox.Position, stored logEntry) Entry
 	entry := Entry{Cursor: log.formatCursor(position + 1), Message: stored.message, AppendTime: stored.appendTime}
 	if stored.gap != nil {
 		entry.Gap = &Gap{Reason: GapMissed, Missed: *stored.gap}
+		if stored.gap.IsSkip() {
+			entry.SkippedIDs = []message.ID{stored.gap.GetSkippedID()}
+		}
 	} else if stored.message == nil {
 		entry.Gap = &Gap{Reason: GapUnreadable, EntryCount: 1}
 	}

@@ -52,8 +52,11 @@ func (entry logEntry) getFingerprint() message.Fingerprint {
 	return entry.message.Fingerprint()
 }
 
-// getIndexedFingerprint is getFingerprint, but includes the indexed gaps of earlier releases.
+// getIndexedFingerprint is getFingerprint, but includes skips, and the indexed gaps of earlier releases.
 func (entry logEntry) getIndexedFingerprint() message.Fingerprint {
+	if entry.gap != nil && entry.gap.IsSkip() {
+		return entry.gap.GetSkipFingerprint()
+	}
 	if entry.gap != nil && isIndexedGap(*entry.gap) {
 		return message.NewFingerprint(entry.gap.Hour, message.ID(entry.gap.Tag))
 	}

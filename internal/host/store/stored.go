@@ -22,6 +22,7 @@ type storedProgress struct {
 	EarlyKeys      []inbox.EarlyKey
 	RetentionMarks []inbox.RetentionMark
 	Migrated       inbox.Migrated
+	MayHaveSkips   bool
 }
 
 type storedMigrated struct {
@@ -66,7 +67,7 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	output = appendValue(appendValue(output, stored.CompleteUntil), stored.BarHour)
 	output = appendList(appendList(output, stored.EarlyKeys), stored.RetentionMarks)
 	output = appendValue(appendValue(appendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
-	return appendValue(appendList(output, migrated.ChannelGaps), migrated.IsMatched)
+	return appendValue(appendValue(appendList(output, migrated.ChannelGaps), migrated.IsMatched), stored.MayHaveSkips)
 }
 
 func decodeProgress(input *decoder) *inbox.Progress {
@@ -79,6 +80,7 @@ func decodeProgress(input *decoder) *inbox.Progress {
 			decodeValue[inbox.Position](input), decodeValue[clock.Network](input), decodeValue[clock.Network](input),
 			decodeList[inbox.Gap](input), decodeValue[bool](input),
 		}),
+		decodeValue[bool](input),
 	})
 }
 

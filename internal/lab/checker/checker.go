@@ -137,7 +137,7 @@ func New(plan *scenario.Plan) *Checker {
 		tagIndexes: map[message.Tag]int{}, numbers: map[message.ID]int{}, chain: chainRecord{isRecorded: map[chain.Hash]bool{}},
 	}
 	for index, peer := range plan.Peers {
-		checker.recorders[index] = Recorder{plan: plan, isHonest: !peer.IsAdversary}
+		checker.recorders[index] = Recorder{plan: plan, isHonest: !peer.IsAdversary, hasBudget: peer.DownloadMbitPerSecond > 0}
 		checker.recorders[index].BeginAbsence(-forever, AbsenceDown)
 	}
 	return checker

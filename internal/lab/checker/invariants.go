@@ -62,6 +62,7 @@ func (checker *Checker) checkInvariants(report *Report) {
 	checker.checkReplication(report, index.placements)
 	checker.checkOutcomes(report, index.placements)
 	checker.checkProgress(report, index)
+	checker.checkSkippedIDs(report)
 }
 
 // dateDecision sets effectiveAt if the sender could not report an acceptance when the chain decided it.
@@ -142,7 +143,8 @@ func (checker *Checker) checkProgress(report *Report, index listingIndex) {
 			recorder := &checker.recorders[peer]
 			validEnd := lastEpoch.GetValidEnd(recorder.epoch)
 			for number, position := range positions {
-				if !recorder.hasLogged(number) && position < validEnd && !recorder.hasRetentionGap && recorder.delivered.Contains(position) {
+				if !recorder.hasLogged(number) && position < validEnd && !recorder.hasRetentionGap && recorder.delivered.Contains(position) &&
+					!recorder.hasSkipped(index.ids[position]) {
 					skipped[peer].add(1, "peer %d, position %d", peer, position)
 				}
 			}

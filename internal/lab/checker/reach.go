@@ -79,7 +79,7 @@ func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *
 					result.measuredCount++
 				}
 			}
-			if checker.broadcasts[number].isStored() && recorder.isPresentThroughout(spans[offset]) {
+			if checker.broadcasts[number].isStored() && !recorder.hasBudget && recorder.isPresentThroughout(spans[offset]) {
 				countedDelays[offset] = append(countedDelays[offset], delay)
 			}
 		}
@@ -129,7 +129,7 @@ func (checker *Checker) listSubstituteDelays(number int, span interval) []uint32
 	var delays []uint32
 	at := span.from + UptimeBeforeAcceptance
 	for index := range checker.recorders {
-		if recorder := &checker.recorders[index]; recorder.isHonest && recorder.isRunningThroughout(interval{at, at}) {
+		if recorder := &checker.recorders[index]; recorder.isHonest && !recorder.hasBudget && recorder.isRunningThroughout(interval{at, at}) {
 			delays = append(delays, recorder.getDelay(number))
 		}
 	}

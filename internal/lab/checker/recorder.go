@@ -62,6 +62,8 @@ type inversion struct{ number, deliveredFirst int32 }
 type Recorder struct {
 	plan     *scenario.Plan
 	isHonest bool
+	// hasBudget: the peer has a download budget, so checkSkips applies to it in place of P1.
+	hasBudget bool
 
 	absentFor Absence
 	absences  []interval
@@ -83,12 +85,14 @@ type Recorder struct {
 	timeGaps        []interval
 	channelGaps     []channelGap
 	hasRetentionGap bool
+	skippedAt       map[message.ID]time.Duration
 	// delivered are positions of epoch.
 	delivered chain.RangeSet
 	epoch     chain.EpochNumber
 
 	inversions                                                       []inversion
 	deliveryCount, duplicateCount, corruptCount, skipCount, gapCount int
+	repeatedSkipCount                                                int
 
 	// Neighbors in Checker.recorders are written by different cores.
 	_ cpu.CacheLinePad
@@ -132,6 +136,7 @@ func (recorder *Recorder) BeginLog(at time.Duration) {
 	recorder.logResets = append(recorder.logResets, at)
 	clear(recorder.isLogged)
 	clear(recorder.heads)
+	clear(recorder.skippedAt)
 	recorder.timeGaps, recorder.channelGaps, recorder.hasRetentionGap = nil, nil, false
 }
 
@@ -227,9 +232,12 @@ func (recorder *Recorder) hasChannelGap(tag message.Tag, sequence uint32) bool {
 
 // hasGapFor reports whether the current log has a gap that covers an accepted broadcast.
 func (recorder *Recorder) hasGapFor(record *broadcast) bool {
-	spreading := interval{record.submittedAt, record.acceptedAt + DeliveryDeadline}
-	return slices.ContainsFunc(recorder.timeGaps, spreading.overlaps) ||
-		recorder.hasChannelGap(record.receipt.tag, record.receipt.sequence)
+	return recorder.hasTimeGapFor(record) || recorder.hasSkipped(record.receipt.id) ||
+		!recorder.hasBudget && recorder.hasChannelGap(record.receipt.tag, record.receipt.sequence)
+}
+
+func (recorder *Recorder) hasTimeGapFor(record *broadcast) bool {
+	return slices.ContainsFunc(recorder.timeGaps, interval{record.submittedAt, record.acceptedAt + DeliveryDeadline}.overlaps)
 }
 
 // getDelay returns the ticks from a submission's planned time to its first delivery.

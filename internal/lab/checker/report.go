@@ -70,6 +70,7 @@ type Report struct {
 	Deliveries          int `json:"deliveries"`
 	MissedDeliveries    int `json:"missed_deliveries"`
 	Gaps                int `json:"gaps"`
+	Skips               int `json:"skips,omitempty"`
 
 	Service
 	ByPhase []PhaseReport `json:"by_phase"`
@@ -120,6 +121,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	checker.checkCatchUp(report, excesses, measurements.End)
 	checker.checkLateCatchUp(report, excesses, measurements.End)
 	checker.checkMinorityAcceptance(report)
+	checker.checkSkips(report, excesses, measurements.End)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
 	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts(reaches)

@@ -12,7 +12,7 @@ import (
 // the garbage collector need not scan. It never forgets a message. The zero value
 // is empty, and it is safe for concurrent use.
 type Catalog struct {
-	numbers sync.Map // *message.Message to uint32
+	numbers sync.Map // *message.Message, or a skip's fingerprint, to uint32
 	// mutex serializes additions. Readers load entries without it.
 	mutex   sync.Mutex
 	entries atomic.Pointer[[]catalogEntry]
@@ -39,14 +39,18 @@ func (catalog *Catalog) NewLog(salt message.Salt) *Log {
 
 // addMessage returns the number of added, which is new unless it is listed already.
 func (catalog *Catalog) addMessage(added *message.Message) uint32 {
-	if number, exists := catalog.numbers.Load(added); exists {
+	return catalog.addEntry(added, catalogEntry{added.Fingerprint(), added})
+}
+
+func (catalog *Catalog) addEntry(key any, added catalogEntry) uint32 {
+	if number, exists := catalog.numbers.Load(key); exists {
 		return number.(uint32)
 	}
 	catalog.mutex.Lock()
 	defer catalog.mutex.Unlock()
-	entries := append(catalog.getEntries(), catalogEntry{added.Fingerprint(), added})
+	entries := append(catalog.getEntries(), added)
 	catalog.entries.Store(&entries)
-	number, _ := catalog.numbers.LoadOrStore(added, uint32(len(entries)-1))
+	number, _ := catalog.numbers.LoadOrStore(key, uint32(len(entries)-1))
 	return number.(uint32)
 }
 

@@ -83,7 +83,13 @@ func (log *Log) AppendMessage(appended *message.Message, appendTime clock.Networ
 // AppendGap implements inbox.Log.
 func (log *Log) AppendGap(gap inbox.Gap, appendTime clock.Network) {
 	log.gaps = append(log.gaps, positionedGap{log.End(), gap})
-	log.appendEntry(gapNumber, appendTime)
+	if !gap.IsSkip() {
+		log.appendEntry(gapNumber, appendTime)
+		return
+	}
+	fingerprint := gap.GetSkipFingerprint()
+	log.appendEntry(log.catalog.addEntry(fingerprint, catalogEntry{fingerprint: fingerprint}), appendTime)
+	log.index.insert(fingerprint.Key(log.salt), log.End()-1)
 }
 
 func (log *Log) appendEntry(number uint32, appendTime clock.Network) {
@@ -153,7 +159,7 @@ func (log *Log) ReadFingerprints(first inbox.Position, fingerprints []message.Fi
 	count := min(len(fingerprints), int(log.End()-min(first, log.End())))
 	for offset := range count {
 		fingerprints[offset] = message.Fingerprint{}
-		if position := first + inbox.Position(offset); position >= log.Start() {
+		if position := first + inbox.Position(offset); log.GetMessage(position) != nil {
 			fingerprints[offset] = log.getEntry(position).fingerprint
 		}
 	}

@@ -80,6 +80,7 @@ func ListNotApplied(plan *scenario.Plan, options Options) []string {
 		{"network.jitter_ms", plan.Network.Jitter > 0},
 		{"network.loss", plan.Network.Loss > 0},
 		{"network.duplication", plan.Network.Duplication > 0},
+		{"network.slow_download_mbit", plan.Network.SlowDownloadMbit > 0},
 		{"large_network_rules", plan.HasLargeNetworkRules && plan.PeerCount < roster.MinAnonymousMemberCount},
 		{"clock.spread_ms", plan.Clock.Spread > 0},
 		{"clock.far_off_share", plan.Clock.FarOffShare > 0},

@@ -45,7 +45,7 @@ func (plan *Plan) expandPeers() error {
 			ClockOffset:         (plan.Clock.Spread * Milliseconds(2*random.Float64()-1)).Duration(),
 		}
 		if peer.IsSlow {
-			peer.UplinkBitsPerSecond = int64(network.SlowUplinkMbit * 1e6)
+			peer.UplinkBitsPerSecond, peer.DownloadMbitPerSecond = int64(network.SlowUplinkMbit*1e6), network.SlowDownloadMbit
 		}
 		if rank := clockRanks[index]; rank < plan.countShare(plan.Clock.FarOffShare) {
 			peer.ClockOffset += (plan.Clock.FarOff * Seconds(1-2*(rank%2))).Duration()

@@ -53,6 +53,8 @@ type Peer struct {
 	// UplinkBitsPerSecond is 0 for an unlimited uplink.
 	UplinkBitsPerSecond int64
 	ClockOffset         time.Duration
+	// DownloadMbitPerSecond is the download budget, or 0.
+	DownloadMbitPerSecond float64
 }
 
 // IsRelay returns the peer's relay flag in the roster.

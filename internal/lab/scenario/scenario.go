@@ -81,6 +81,8 @@ type Network struct {
 	SlowShare      float64 `toml:"slow_share"`
 	SlowUplinkMbit float64 `toml:"slow_uplink_mbit"`
 	NATShare       float64 `toml:"nat_share"`
+	// SlowDownloadMbit is the download budget of the slow peers; 0 is none.
+	SlowDownloadMbit float64 `toml:"slow_download_mbit"`
 }
 
 // Clock holds the errors of the peers' wall clocks.

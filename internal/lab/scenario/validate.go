@@ -113,6 +113,7 @@ func (v *validator) checkEnvironment(scenario *Scenario) {
 	}
 	checkNumber(v, "network.slow_share", network.SlowShare, 0, maxShare)
 	checkNumber(v, "network.slow_uplink_mbit", network.SlowUplinkMbit, 0.01, maxUplinkMbit)
+	checkNumber(v, "network.slow_download_mbit", network.SlowDownloadMbit, 0, maxUplinkMbit)
 	checkNumber(v, "network.nat_share", network.NATShare, 0, maxShare)
 	checkNumber(v, "clock.spread_ms", scenario.Clock.Spread, 0, maxMilliseconds)
 	checkNumber(v, "clock.far_off_share", scenario.Clock.FarOffShare, 0, 1)

@@ -205,6 +205,10 @@ func (peer *peer) readLog() {
 }
 
 func (peer *peer) recordGap(gap inbox.Gap) {
+	if gap.IsSkip() {
+		peer.recorder.RecordSkippedID(peer.now, gap.GetSkippedID())
+		return
+	}
 	if gap.IsChannelGap() {
 		peer.recorder.RecordChannelGap(gap.Tag, gap.Sequence)
 		return

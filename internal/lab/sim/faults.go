@@ -117,8 +117,9 @@ func (peer *peer) start(state scenario.Disk) {
 	config := node.Config{
 		Roster: initial, Self: peer.index, HeaderCipher: simulation.newHeaderCipher(initial, peer.index),
 		Log: peer.disk.log, DirectoryStorage: peer.disk.directory, Outbox: peer.disk.outbox, TokenScheme: fasttoken.Scheme{},
-		Seed:                deriveSeed(simulation.plan, "node", peer.index, peer.startCount),
-		UploadMbitPerSecond: float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
+		Seed:                  deriveSeed(simulation.plan, "node", peer.index, peer.startCount),
+		UploadMbitPerSecond:   float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
+		DownloadMbitPerSecond: simulation.plan.Peers[peer.index].DownloadMbitPerSecond,
 	}
 	if peer.isDirectory {
 		config.Log = directoryLog{peer.disk.log, peer}

@@ -79,6 +79,7 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 		}
 		honest := &simulation.peers[index]
 		honest.recordFinalState(measurements.End)
+		honest.checkDownloadBudget()
 		result.Traffic.add(honest.traffic)
 		addCounterSet(&result.Counters, honest.pastCounters)
 		honest.addCounters(&result.Counters)

@@ -67,7 +67,7 @@ func (signer *Signer) List(now clock.Network, messages ...*message.Message) *cha
 			continue
 		}
 		position := chain.Position(len(signer.Listed))
-		listing := chain.Listing{ID: listed.ID(), Hour: listed.Hour(), Form: listed.Form(), Token: chain.GetTokenPrefix(listed)}
+		listing := chain.NewListing(listed)
 		if listed.HasPredecessor() {
 			listing.PredecessorDistance = position - signer.positions[listed.PredecessorID()]
 		}

@@ -40,5 +40,6 @@ export function renderHealth(status) {
   health.classList.toggle('is-ready', Boolean(status?.ready));
   const list = getElement('warnings');
   const texts = (status?.warnings ?? [{ code: 'stopped' }]).map(({ code, message }) => textByWarningCode[code] ?? message).filter(Boolean);
+  if (status?.download) texts.push(`This desk downloads at most ${status.download.mbit_s} Mbit/s, so it skips the longest tips when the network is busy. A search says how many it lacks.`);
   if (list.textContent !== texts.join('')) list.replaceChildren(...texts.map((text) => createElement('li', { className: 'notice' }, text)));
 }

@@ -18,9 +18,15 @@ export const formatTag = (tag) => tag.slice(0, 32).match(/.{8}/g).join(' ');
 // Returns the ID in a link to a tip, from whichever desk.
 export const findLinkedID = (text) => text.match(/^\S*#tip=([0-9a-f]{64})$/i)?.[1];
 
+export const describeSkips = (count) =>
+  `Skipped: ${formatCount(count, 'tip')} exceeded this desk’s download budget. That can include replies, corrections and retractions.`;
+
 export function describeGap({ gap, tag, sequence }) {
   switch (gap.kind) {
+    case 'skipped':
+      return describeSkips(gap.ids.length);
     case 'channel':
+      if (gap.is_skipped) return `Skipped: part ${sequence} of channel ${formatTag(tag)} exceeded this desk’s download budget. Earlier parts may be missing too.`;
       return `Missing: part ${sequence} of channel ${formatTag(tag)} never arrived. Earlier parts may be missing too.`;
     case 'blocked':
       return `Missing: tips of channel ${formatTag(tag)} are held back, because an earlier part has not arrived. They may still appear.`;

@@ -70,7 +70,8 @@ class View {
   }
 
   isShown(entry) {
-    return !(this.isInbox && isMuted(entry.tag));
+    // Skips would outnumber the tips, so the inbox counts them in a notice instead.
+    return !(this.isInbox && (isMuted(entry.tag) || entry.gap?.kind === 'skipped' || entry.gap?.is_skipped));
   }
 
   async loadAndFollow() {

@@ -1,0 +1,43 @@
+package gossip
+
+import (
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/wire"
+)
+
+const (
+	// frameOverhead is the length prefix, the TLS, TCP and IP headers, and the acknowledgment of this node's own frame.
+	frameOverhead = 130
+	// segmentOverheadDivisor gives the headers of further segments: 52 bytes for each 1,248 or more.
+	segmentOverheadDivisor = 24
+	// handshakeSize is about what a node receives to open a link.
+	handshakeSize = 3000
+)
+
+// chargeFrame counts a frame that has broken no rule against the download budget.
+func (gossip *Gossip) chargeFrame(frame *wire.Frame) {
+	budget := &gossip.Inbox.Budget
+	if !budget.IsLimited() {
+		return
+	}
+	addHeaders := func(size int) int { return size + size/segmentOverheadDivisor + frameOverhead }
+	requestedSize := 0
+	if len(frame.Bodies) > 0 {
+		requestedSize = addHeaders((&wire.Frame{Bodies: frame.Bodies}).Size())
+		budget.ChargeBytes(inbox.TrafficBodies, requestedSize)
+	} else if frame.Lists != nil {
+		requestedSize = addHeaders(min(frame.Size(), maxReplySize+chain.MaxCheckpointSize))
+		budget.ChargeBytes(inbox.TrafficLists, requestedSize)
+	}
+	budget.ChargeBytes(inbox.TrafficFixed, addHeaders(frame.Size())-requestedSize)
+}
+
+// declineOffer reports whether the download budget leaves an unlisted message to its listing, which has its size.
+func (gossip *Gossip) declineOffer(neighbor *link, offered wire.Offer) bool {
+	if budget := &gossip.Inbox.Budget; !budget.IsLimited() || budget.AllowsUnlisted(gossip.countRequests()) {
+		return false
+	}
+	gossip.Inbox.DeclineOffer(offered.Key(), offered.HasToken, neighbor.holderBit, gossip.dialer.getQuorum())
+	return true
+}

@@ -1,0 +1,62 @@
+package inbox
+
+import (
+	"math/bits"
+
+	"treecast/internal/core/recent"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
+)
+
+// tallyCapacity exceeds the messages that arrive between the first and the last neighbor's offer of one.
+const tallyCapacity = 1 << 14
+
+// declinedOffers stands for the part of the pool that the Budget has kept the node from fetching. It
+// lets the outbox decide at the same moment, and with the same result, as at any other desk.
+type declinedOffers struct {
+	// holderBits has the outbound links that have offered each message.
+	holderBits recent.Map[message.ShortID, uint64]
+	// spread has the messages that most of them have offered, so a minority can neither add nor evict one.
+	spread recent.Map[message.ShortID, spreadOffer]
+	// tokenKeyCount counts the changes of the token key.
+	tokenKeyCount uint16
+}
+
+type spreadOffer struct {
+	// The pool would keep the message while pool.headCount is below endHeadCount.
+	endHeadCount  uint32
+	hour          message.Hour
+	tokenKeyCount uint16
+	hasToken      bool
+}
+
+func newDeclinedOffers() (declined declinedOffers) {
+	declined.holderBits.Capacity, declined.spread.Capacity = tallyCapacity, maxPooledCount/2
+	return declined
+}
+
+// DeclineOffer records an offer with NeedUnlisted from the link with holderBit. quorum is a majority of the outbound links.
+func (inbox *Inbox) DeclineOffer(key message.Key, hasToken bool, holderBit uint64, quorum int) {
+	holderBits, _ := inbox.declined.holderBits.Get(key.Short)
+	if holderBits |= holderBit; bits.OnesCount64(holderBits) >= quorum {
+		offer := spreadOffer{inbox.pool.headCount + maxPooledHeadCount, key.Hour, inbox.declined.tokenKeyCount, hasToken}
+		if hasToken {
+			offer.endHeadCount = inbox.pool.headCount + maxDoubtfulHeadCount
+		}
+		inbox.declined.spread.Set(key.Short, offer)
+	}
+	inbox.declined.holderBits.Set(key.Short, holderBits)
+}
+
+func (inbox *Inbox) isDeclinedSpread(short message.ShortID) bool {
+	offer, _ := inbox.declined.spread.Get(short)
+	return inbox.pool.headCount < offer.endHeadCount && (offer.hasToken && offer.tokenKeyCount == inbox.declined.tokenKeyCount || !inbox.pool.areTokensEnforced)
+}
+
+// forgetDeclined follows a verdict that sets the message aside.
+func (inbox *Inbox) forgetDeclined(short message.ShortID, rejection chain.Rejection) {
+	if offer, exists := inbox.declined.spread.Get(short); exists && rejection.AppliesTo(offer.hour) {
+		inbox.declined.spread.Set(short, spreadOffer{})
+		inbox.declined.holderBits.Set(short, 0)
+	}
+}

@@ -1,0 +1,165 @@
+package inbox
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+)
+
+// A desk with a Budget fetches only the slots that it selects, and records a skip for the others. Both steps
+// read only the signed listings, the budget and the time.
+//
+// A skip is a Gap with a key in the log. FindLogged finds it as it finds a delivery, so no restart, replay
+// or new epoch delivers that message, or skips it again.
+
+const (
+	// An urgent slot is skipped at the first multiple of skipInterval after it has waited for selectionTimeout. So readers
+	// get each message or its skip within the 30 s of P1, and get the skips in runs.
+	selectionTimeout = 15 * time.Second
+	skipInterval     = 5 * time.Second
+	// selectionInterval bounds how often the slots are sorted.
+	selectionInterval = 100 * time.Millisecond
+	// envelopeSize is about what a body takes beside its payload.
+	envelopeSize = 200
+	// skipMarker is the Gap.From of a skip, and of the channel gap that follows it.
+	skipMarker clock.Network = -1
+)
+
+type skipState struct {
+	nextSelectionAt, nextSkipAt clock.Local
+	// mayHaveSkips is Progress.MayHaveSkips.
+	mayHaveSkips bool
+}
+
+// NewSkip returns the Gap that stands for one skipped message.
+func NewSkip(hour message.Hour, id message.ID) Gap {
+	return Gap{Tag: message.Tag(id), Hour: hour, From: skipMarker}
+}
+
+// IsSkip reports whether NewSkip has returned the gap.
+func (gap Gap) IsSkip() bool { return gap.From == skipMarker && !gap.IsChannelGap() }
+
+// RepeatsSkip reports whether the gap is a channel gap whose last message has an earlier skip.
+func (gap Gap) RepeatsSkip() bool { return gap.From == skipMarker && gap.IsChannelGap() }
+
+// GetSkippedID returns the ID of a skip's message.
+func (gap Gap) GetSkippedID() message.ID { return message.ID(gap.Tag) }
+
+// GetSkipFingerprint returns the fingerprint under which a Log must index a skip.
+func (gap Gap) GetSkipFingerprint() message.Fingerprint {
+	return toSkipFingerprint(message.NewFingerprint(gap.Hour, gap.GetSkippedID()))
+}
+
+func toSkipFingerprint(skipped message.Fingerprint) message.Fingerprint {
+	skipped.High = ^skipped.High
+	return skipped
+}
+
+// applyBudget selects slots, and skips the overdue ones.
+func (inbox *Inbox) applyBudget() {
+	state, now := &inbox.skips, inbox.now.Local
+	if inbox.refillBudget(); !inbox.Budget.IsLimited() {
+		return
+	}
+	if !state.mayHaveSkips {
+		state.mayHaveSkips = true
+		inbox.saveProgress(true)
+	}
+	if now >= state.nextSelectionAt {
+		state.nextSelectionAt = now.Add(selectionInterval)
+		inbox.selectSlots()
+	}
+	// What the floor has passed would otherwise become a time gap, which names no message.
+	isBelowFloor := inbox.GetCompleteEnd() < inbox.Chain.Head().Floor && now >= inbox.nextGapAt
+	if (now >= state.nextSkipAt || isBelowFloor) && inbox.Log.StoredProgress().MayHaveSkips && !inbox.Log.IsSyncFailing() {
+		state.nextSkipAt = now.Add(skipInterval)
+		inbox.skipSlots()
+	}
+}
+
+// isSelected reports whether the budget lets the node fetch the body of s.
+func (inbox *Inbox) isSelected(s *slot) bool { return s.selectedAt != 0 || !inbox.Budget.IsLimited() }
+
+func (s *slot) getBodySize() float64 { return float64(s.listing.GetMaxPayloadSize() + envelopeSize) }
+
+// compareRanks puts new messages before history, then the shorter one by a power of two, and then the later one.
+func compareRanks(a, b *slot) int {
+	return cmp.Or(cmp.Compare(a.priority, b.priority), bits.Len8(a.listing.SizeClass)-bits.Len8(b.listing.SizeClass), compareSlots(b, a))
+}
+
+func (inbox *Inbox) selectSlots() {
+	budget, now := &inbox.Budget, inbox.now.Local
+	budget.selectedSize = 0
+	var candidates []*slot
+	for _, s := range inbox.listSlotsWithin(allPositions) {
+		if now.Sub(s.selectedAt) >= selectionTimeout {
+			s.selectedAt = 0 // A body that nobody supplies must not hold the balance.
+		}
+		switch {
+		case !inbox.canFill(s):
+		case s.selectedAt != 0:
+			budget.selectedSize += s.getBodySize()
+		default:
+			candidates = append(candidates, s)
+		}
+	}
+	selectSlot := func(s *slot) { s.selectedAt, budget.selectedSize = now, budget.selectedSize+s.getBodySize() }
+	slices.SortFunc(candidates, compareRanks)
+	for _, s := range candidates {
+		if s.listing.ClaimsAmendment && budget.amendments.balance > 0 {
+			budget.amendments.balance -= s.getBodySize()
+			selectSlot(s)
+		}
+	}
+	for _, s := range candidates {
+		if s.selectedAt == 0 && (s.priority == PriorityUrgent && budget.getBalance() > 0 || budget.getSurplus() > 0) {
+			selectSlot(s)
+		}
+	}
+}
+
+// skipSlots skips only replicated positions, so the synced height and the held ranges cover no skip. It follows
+// the order of each channel, so no message is delivered after a later one.
+func (inbox *Inbox) skipSlots() {
+	head := inbox.Chain.Head()
+	slots := inbox.listSlotsWithin(allPositions)
+	slices.SortFunc(slots, compareSlots)
+	for _, s := range slots {
+		if s.state == slotHeld && inbox.slots.byPredecessor[s.position] != nil {
+			inbox.advanceChannel(s) // The others wait for the next Tick, so that they split no run of skips.
+		}
+		isOverdue := s.priority == PriorityUrgent && s.selectedAt == 0 && inbox.now.Local.Sub(s.openedAt) >= selectionTimeout
+		if s.state == slotMissing && (s.position < head.Floor || isOverdue && s.position < head.ReplicatedEnd) && inbox.isNextInChannel(s) {
+			logged := inbox.Log.End()
+			inbox.Log.AppendGap(NewSkip(s.listing.Hour, s.listing.ID), inbox.getAppendTime())
+			inbox.Counters.Increment(counter.MessageSkipped)
+			inbox.closeSlot(s)
+			if successor := inbox.markDone(s.position, logged); successor != nil {
+				inbox.slots.waiting = append(inbox.slots.waiting, successor)
+			}
+		}
+	}
+}
+
+// isNextInChannel reports whether no earlier message of the slot's channel can still be delivered, also after a crash.
+func (inbox *Inbox) isNextInChannel(s *slot) bool {
+	predecessor, exists := s.getPredecessor()
+	if held := inbox.slots.held; exists && inbox.gaps.Contains(predecessor) {
+		return inbox.Log.StoredProgress().Done.Contains(predecessor) && (len(held) == 0 || held[0].position > predecessor)
+	}
+	return !inbox.awaitsPredecessor(s)
+}
+
+// reportSkippedPredecessor is findLoggedPredecessor just before the delivery of successor. It appends a channel gap if it finds a skip.
+func (inbox *Inbox) reportSkippedPredecessor(successor *message.Message) (LoggedVersion, error) {
+	found, err := inbox.findLoggedPredecessor(successor)
+	if found.IsSkipped {
+		inbox.appendGap(Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: found.Hour, From: skipMarker})
+	}
+	return found, err
+}

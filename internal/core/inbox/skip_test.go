@@ -1,0 +1,196 @@
+package inbox_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/propertytest"
+	"treecast/internal/testutil/rostertest"
+)
+
+const nonRelayIndex = 7
+
+func newNetworkWithNonRelay(t *testing.T) rostertest.Network {
+	return rostertest.NewNetwork(t, nonRelayIndex+1, func(_ *roster.Parameters, members []roster.Member) { members[nonRelayIndex].IsRelay = false })
+}
+
+func newBudgetedDesk(t failer, network rostertest.Network) *desk {
+	d := newDeskOf(t, network)
+	d.self, d.downloadRate = nonRelayIndex, inbox.GetMinDownloadRate(d.members)
+	d.crash()
+	d.run(time.Second)
+	return d
+}
+
+func (d *desk) exhaustBudget(duration time.Duration) {
+	d.Budget.ChargeBytes(inbox.TrafficBodies, int(d.downloadRate*(duration+2*time.Second).Seconds()))
+}
+
+func (d *desk) signSingles(count, payloadSize int) (messages []*message.Message) {
+	for range count {
+		messages = append(messages, d.newChannel().Sign(hour, strings.Repeat("x", payloadSize)))
+	}
+	return messages
+}
+
+func (d *desk) listReplicated(messages ...*message.Message) {
+	d.list(messages...)
+	d.signer.Replicate()
+	d.list()
+}
+
+func (d *desk) listSkippedIDs() (ids []message.ID) {
+	for position := range d.log.End() {
+		if gap, _ := d.log.ReadGap(position); gap.IsSkip() {
+			ids = append(ids, gap.GetSkippedID())
+		}
+	}
+	return ids
+}
+
+func TestBudgetSelectsAmendmentsThenShortThenNewMessages(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	frame := make([]byte, 4000)
+	frame[len(frame)-message.FrameTrailerSize-1] = message.FrameKindRetraction
+	copy(frame[len(frame)-len(message.FrameMagic):], message.FrameMagic)
+	var amendments []*message.Message
+	for range 100 {
+		amendments = append(amendments, d.newChannel().Sign(hour, string(frame)))
+	}
+	short, medium, long := d.signSingles(10, 100), d.signSingles(500, 1000), d.signSingles(10, 4000)
+	d.list(slices.Concat(amendments, short, medium, long)...)
+	d.tick()
+	for name, expected := range map[string]struct {
+		listed *message.Message
+		need   inbox.Need
+	}{
+		"newest amendment": {amendments[99], inbox.NeedListed}, "amendment beyond their share": {amendments[90], inbox.NeedNone},
+		"oldest short": {short[0], inbox.NeedListed}, "newest medium": {medium[499], inbox.NeedListed},
+		"oldest medium": {medium[0], inbox.NeedNone}, "newest long": {long[9], inbox.NeedNone},
+	} {
+		isMissing := slices.Contains(d.listMissing(inbox.PriorityUrgent), expected.listed.Fingerprint())
+		if need := d.rateOffer(expected.listed); need != expected.need || isMissing != (need == inbox.NeedListed) {
+			t.Errorf("the %s message has need %d, and is requested: %t; expected need %d", name, need, isMissing, expected.need)
+		}
+	}
+}
+
+func TestUnrequestedTrafficTakesOnlyTheFixedRate(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	d.Budget.ChargeBytes(inbox.TrafficFixed, 1<<30)
+	d.list(d.signSingles(1, 4000)...)
+	if d.tick(); len(d.listMissing(inbox.PriorityUrgent)) != 1 {
+		t.Error("the desk requests no body after a burst of unrequested bytes")
+	}
+}
+
+func TestSyncedHeightCoversNoSkip(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	d.exhaustBudget(time.Hour)
+	d.list(d.signSingles(1, 100)...)
+	if d.run(time.Minute); d.log.End() != 0 || d.GetSyncedHeight() != 0 {
+		t.Errorf("the log has %d entries and the synced height is %d before the replication; expected 0", d.log.End(), d.GetSyncedHeight())
+	}
+}
+
+func TestRelayIgnoresItsBudget(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	d.self = 0
+	d.crash()
+	if d.list(d.signSingles(200, 4000)...); len(d.listMissing(inbox.PriorityUrgent)) != 200 {
+		t.Error("a relay requests only some listed messages")
+	}
+}
+
+func TestHistoryIsSkippedByIDOnlyWhenTheFloorPassesIt(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	d.exhaustBudget(time.Hour)
+	missed := d.signer.List(d.now.Network, d.signSingles(3, 100)...)
+	d.listReplicated()
+	d.receive(missed)
+	d.run(time.Minute)
+	d.assertLog()
+	d.signer.RaiseFloor(len(d.signer.Checkpoints))
+	d.list()
+	if d.run(time.Minute); len(d.listSkippedIDs()) != 3 || d.log.End() != 3 {
+		t.Errorf("the log has %d entries and %d skips; expected only 3 skips", d.log.End(), len(d.listSkippedIDs()))
+	}
+}
+
+func TestDeclinedMessageCountsAsPooledOnceMostLinksOfferIt(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	offered := d.signSingles(1, 100)[0]
+	for index, holderBit := range []uint64{1, 2, 2, 1, 4} {
+		if d.DeclineOffer(d.GetKey(offered.Fingerprint()), false, holderBit, 3); d.IsPooled(offered.ID()) != (index == 4) {
+			t.Fatalf("IsPooled is %t after offer %d", d.IsPooled(offered.ID()), index)
+		}
+	}
+	if d.receive(d.signer.Reject(d.now.Network, offered, chain.ReasonOrphan)); d.IsPooled(offered.ID()) {
+		t.Error("IsPooled is true after a rejection")
+	}
+}
+
+// Colluders replay any version at any time, while the desk crashes, changes its budget and meets new epochs.
+func TestEachListedMessageIsDeliveredOrSkippedOnceAndInOrder(t *testing.T) {
+	network, skipCount := newNetworkWithNonRelay(t), 0
+	var versions []*message.Message
+	for source, count := newDeskOf(t, network), 1; count <= 4; count++ {
+		versions = append(versions, slices.Concat(source.newChannel().SignVersions(hour, hour+1, count))...)
+	}
+	propertytest.Check(t, func(t *rapid.T) {
+		d := newBudgetedDesk(t, network)
+		drawVersions := rapid.SliceOfN(rapid.SampledFrom(versions), 1, 8).Draw
+		t.Repeat(map[string]func(*rapid.T){
+			"add":     func(t *rapid.T) { d.add(drawVersions(t, "added")...) },
+			"list":    func(t *rapid.T) { d.listReplicated(drawVersions(t, "listed")...) },
+			"exhaust": func(*rapid.T) { d.exhaustBudget(time.Minute) },
+			"run":     func(*rapid.T) { d.run(16 * time.Second) },
+			"runWithoutSync": func(*rapid.T) {
+				for range 21 * time.Second / tickInterval {
+					d.tick()
+				}
+			},
+			"crash": func(t *rapid.T) {
+				d.log.Crash(rapid.IntRange(0, int(d.log.End()-d.log.SyncedEnd())).Draw(t, "keptCount"))
+				d.downloadRate = rapid.SampledFrom([]float64{1e5, 0}).Draw(t, "downloadRate")
+				d.crash()
+			},
+			"startEpoch": func(t *rapid.T) {
+				d.HandleEpoch(d.now, d.signer.StartEpoch(rapid.IntRange(int(d.signer.Epoch.Base.Height), len(d.signer.Checkpoints)).Draw(t, "keptCount")))
+			},
+		})
+		d.listReplicated(versions...)
+		for _, checkpoint := range d.signer.Checkpoints {
+			_ = d.HandleCheckpoint(d.now, checkpoint) // An empty one of a retired term is invalid.
+		}
+		d.add(versions...)
+		d.run(5 * time.Second)
+		ids, sequences := d.listSkippedIDs(), map[message.Tag]uint32{}
+		skipCount += len(ids)
+		for position := range d.log.End() {
+			if gap, _ := d.log.ReadGap(position); gap.IsChannelGap() {
+				sequences[gap.Tag] = max(sequences[gap.Tag], gap.Sequence)
+			} else if next := d.log.GetMessage(position); next != nil {
+				if sequences[next.Tag()]++; next.Sequence() != sequences[next.Tag()] {
+					t.Fatalf("entry %d has sequence %d; expected %d", position, next.Sequence(), sequences[next.Tag()])
+				}
+				ids = append(ids, next.ID())
+			}
+		}
+		isAbsent := func(listed *message.Message) bool { return !slices.Contains(ids, listed.ID()) }
+		if len(ids) != len(d.signer.Listed) || slices.ContainsFunc(d.signer.Listed, isAbsent) {
+			t.Fatalf("the log has %d deliveries and skips; expected one for each of %d listings", len(ids), len(d.signer.Listed))
+		}
+	})
+	if skipCount == 0 {
+		t.Error("no history had a skip")
+	}
+}
