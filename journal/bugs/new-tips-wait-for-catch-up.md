@@ -1,21 +1,18 @@
-# A tip with over 256 missing predecessors waited for the catch-up
+# A tip with many missing predecessors waited for the whole catch-up
 
-**Narrowed by checkpoints.** The listings name each predecessor's position, so a desk fetches up to 49,152 of them ahead of the history, and waiting tips need no memory for their bodies.
-`TestChannelWith33000MissedMessagesPrecedesOtherHistory` and `TestSlowDeskDeliversASuccessorBeforeItsHistory` pass. `TestChannelWith50000MissedMessagesPrecedesOtherHistory` is expected to fail. The rest describes the state before checkpoints.
+On real processes, a desk with 1.5 Mbit/s that had missed 600 tips of a feed and 6,400 others delivered the feed's next tip 161 s after its acceptance.
+Two earlier fixes only moved the limit, from 256 predecessors to 32,768, and with checkpoints to 49,152.
 
-The documents listed it. On real processes, a desk with 1.5 Mbit/s that had missed 600 tips of a feed and 6,400 others delivered the feed's next tip 161 s after its acceptance.
+**Cause.** The desk followed a channel back from its new tip, and gave each predecessor an urgent slot. At the limit it stopped before the channel's first missing tip, without which it could
+deliver none. Those slots also had lower positions than every new tip, so they were requested first, and they left no room for any other channel's predecessors.
 
-**Cause.** A neighbor follows a channel back for at most 256 messages. Beyond that the channel arrived with the history, behind all other channels.
+**Fix.** The search keeps only positions, 8 bytes each, which the floor bounds (`inbox/trace.go`). Once it has reached the start, it opens slots from the oldest on, 4,096 at a time, and
+for the shortest channel first. Only a channel's last 256 are urgent. The others follow all new tips and precede the history.
 
-**Rejected on paper.** A deeper search of that kind holds up the link's other searches. Its downloads precede live tips, so a few long feeds would delay
-every other tip by [the whole catch-up](catch-up-never-ends.md).
+**Rejected on paper.** Delivering the new tip after a channel gap loses tips that the relays still have. Delivering it before its predecessors breaks P3.
 
-**Fix.** The node lists such a channel backward in pages of 256, and then fetches it forward in a third queue between live traffic and history (`deepchannel.go`). Shorter channels go first.
-Every 4 s it adds a link, up to 4, so a silent neighbor costs 4 s. The same tip now takes 21 s, against 11 s with 100 predecessors (one run each, on a busy machine).
+**Test.** `TestChannelWith70000MissedMessagesPrecedesOtherHistoryAndDelaysNoNewMessage`. Before the fix, it had 49,152 urgent slots and delivered nothing of the channel. No run on real processes had that depth.
 
-**Test.** `TestNewMessageOfADeepChannelDoesNotWaitForTheHistory` and `TestDeepChannelsFollowLiveTrafficAndShorterChannels`.
+**Cost.** A predecessor's checkpoint is read twice, and its body is requested only once all checkpoints of the search have arrived.
 
-**Cost.** Two optional fields of a frame, and up to 4 more reads of each such record at the neighbors.
-
-**Open.** Delivery in order needs the predecessors first, so a tip is still late if they cannot be listed and fetched in 30 s. It waits for the whole history beyond 32,768 of them, or if over 2 MiB of
-new tips queue up behind such channels. Nothing is lost, and no fix was tried. `TestChannelBeyondTheSearchDepthPrecedesOtherHistory` is expected to fail.
+**What remains follows from P3.** A tip waits for the download of its own predecessors and their checkpoints.

@@ -124,8 +124,8 @@ func (gossip *Gossip) pull(now clock.Local, neighbor *link, maxCount int) int {
 	if hasBacklog {
 		gossip.pullOffers(now, neighbor, window)
 	}
-	if hasListed {
-		gossip.pullListed(now, neighbor, inbox.PriorityHistory, min(p.historyWindow, window-window/4)) // room for live traffic
+	for priority := inbox.PriorityBacklog; hasListed && priority < inbox.PriorityCount; priority++ {
+		gossip.pullListed(now, neighbor, priority, min(p.historyWindow, window-window/4)) // room for live traffic
 	}
 	return len(p.requests) - previousCount
 }

@@ -85,6 +85,6 @@ func (inbox *Inbox) closeVoidSlots(void chain.Range) (bodies []*message.Message)
 		}
 		inbox.closeSlot(s)
 	}
-	inbox.slots.unopened, inbox.slots.historyCursor = slices.DeleteFunc(inbox.slots.unopened, void.Contains), 0
+	inbox.slots.historyCursor = 0
 	return bodies
 }

@@ -55,7 +55,7 @@ func (inbox *Inbox) IsFetchingHistory() bool {
 func (inbox *Inbox) awaitsEarlierHistory(s *slot) bool {
 	history := &inbox.history
 	isInTail := history.contains(s.position) && !history.contains(s.position+orderedTailCount)
-	isNeeded := s.position >= inbox.Chain.Head().ReplicatedEnd || s.priority == PriorityUrgent && inbox.slots.byPredecessor[s.position] != nil
+	isNeeded := s.position >= inbox.Chain.Head().ReplicatedEnd || s.priority != PriorityHistory && inbox.slots.byPredecessor[s.position] != nil
 	if !isInTail || isNeeded || s.position == inbox.GetCompleteEnd() {
 		return false
 	}

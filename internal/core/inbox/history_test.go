@@ -1,7 +1,6 @@
 package inbox_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
-	"treecast/internal/testutil/knownbug"
 )
 
 // missHistory returns count messages that were listed and replicated while the desk was away.
@@ -93,31 +91,32 @@ func TestIdleChannelGetsNoGapAfterItsKeyIsGoneAndTheDeskHasRestarted(t *testing.
 	d.assertLog(first, nil, second)
 }
 
-// checkDeepChannel returns an error unless a channel of which the desk has missed missedCount messages precedes the other history.
-func checkDeepChannel(t *testing.T, missedCount int) error {
+func TestChannelWith70000MissedMessagesPrecedesOtherHistoryAndDelaysNoNewMessage(t *testing.T) {
 	t.Parallel()
+	const missedCount = 70_000 // more than all urgent slots
 	d := newDesk(t)
-	messages := d.newChannel().SignMany(hour, missedCount+1)
+	messages, live := d.newChannel().SignMany(hour, missedCount+1), d.newChannel().Sign(hour, "live")
 	for batch := range slices.Chunk(append(d.newChannel().SignMany(hour, 3*chain.MaxVerdictCount), messages[:missedCount]...), chain.MaxVerdictCount) {
 		d.signer.List(d.now.Network, batch...)
 		d.signer.Replicate()
 	}
-	d.list(messages[missedCount])
+	d.list(messages[missedCount], live)
 	d.receive(d.signer.Checkpoints...)
-	if urgent := d.listMissing(inbox.PriorityUrgent); len(urgent) != len(messages) {
-		return fmt.Errorf("%d messages are urgent; expected the channel's %d", len(urgent), len(messages))
+	d.run(3 * time.Second)
+	if urgent := d.listMissing(inbox.PriorityUrgent); len(urgent) != 2 {
+		t.Errorf("%d messages are urgent; expected only the 2 new ones", len(urgent))
 	}
-	d.add(messages...)
-	d.assertLog(messages...)
-	return nil
-}
-
-func TestChannelWith33000MissedMessagesPrecedesOtherHistory(t *testing.T) {
-	if err := checkDeepChannel(t, 33_000); err != nil {
-		t.Error(err)
+	byFingerprint := map[message.Fingerprint]*message.Message{live.Fingerprint(): live}
+	for _, missed := range messages {
+		byFingerprint[missed.Fingerprint()] = missed
 	}
-}
-
-func TestChannelWith50000MissedMessagesPrecedesOtherHistory(t *testing.T) {
-	knownbug.ExpectFailure(t, "new-tips-wait-for-catch-up", checkDeepChannel(t, 50_000))
+	for range 30 {
+		for priority := range inbox.PriorityHistory {
+			for _, fingerprint := range d.listMissing(priority) {
+				d.add(byFingerprint[fingerprint])
+			}
+		}
+		d.tick()
+	}
+	d.assertLog(append([]*message.Message{live}, messages...)...)
 }

@@ -16,8 +16,10 @@ type Priority uint8
 
 // The values of Priority, most urgent first.
 const (
-	// PriorityUrgent is that of the newest checkpoints' messages, and of their missing predecessors.
+	// PriorityUrgent is that of the newest checkpoints' messages, and of their latest missing predecessors.
 	PriorityUrgent Priority = iota
+	// PriorityBacklog is that of their earlier predecessors.
+	PriorityBacklog
 	// PriorityHistory is that of all others, which are fetched oldest first, ahead of the floor.
 	PriorityHistory
 	PriorityCount
@@ -26,7 +28,7 @@ const (
 // Bounds of the slots.
 const (
 	maxUrgentCount = 1 << 16
-	// maxPredecessorCount leaves room for new messages beside a long channel's backlog.
+	// maxPredecessorCount leaves room for new messages beside the predecessors of many channels.
 	maxPredecessorCount = maxUrgentCount / 4 * 3
 	maxHistoryCount     = 2048
 	// maxOpenedCount bounds the positions that one event matches, so that cells are not delayed.
@@ -50,9 +52,6 @@ func (inbox *Inbox) enqueueSlot(s *slot) {
 	queue.isUnsorted = queue.isUnsorted || len(queue.slots) > 0 && s.position < queue.slots[len(queue.slots)-1].position
 	queue.slots = append(queue.slots, s)
 	queue.count++
-	if predecessor, _ := s.getPredecessor(); s.priority == PriorityUrgent && inbox.awaitsPredecessor(s) {
-		inbox.slots.unopened = append(inbox.slots.unopened, predecessor)
-	}
 }
 
 // listSlots returns the queue of priority in ascending order of position. Its first slot, and at least half of all, are open.
@@ -89,9 +88,6 @@ func (inbox *Inbox) ListMissing(priority Priority, span chain.Range) iter.Seq[me
 	}
 }
 
-// ListUnopenedPredecessors returns the positions whose checkpoints hold up new messages. The caller must not modify them.
-func (inbox *Inbox) ListUnopenedPredecessors() []chain.Position { return inbox.slots.unopened }
-
 // IsDone reports whether position is delivered or in a gap.
 func (inbox *Inbox) IsDone(position chain.Position) bool { return inbox.done.Contains(position) }
 
@@ -119,31 +115,6 @@ func (inbox *Inbox) advanceSlots() {
 	}
 	inbox.findPredecessors()
 	inbox.openHistory()
-}
-
-// findPredecessors makes the missing predecessors of urgent slots urgent, as far as their checkpoints are at hand.
-func (inbox *Inbox) findPredecessors() {
-	table := &inbox.slots
-	var remaining []chain.Position
-	for index := 0; index < len(table.unopened); index++ { // enqueueSlot appends to it
-		position := table.unopened[index]
-		existing := table.byPosition[position]
-		switch {
-		case inbox.done.Contains(position) || existing != nil && existing.priority == PriorityUrgent:
-		case table.queues[PriorityUrgent].count >= maxPredecessorCount: // The history will reach it.
-		case existing != nil:
-			table.queues[existing.priority].count--
-			existing.priority, existing.openedAt = PriorityUrgent, inbox.now.Local
-			inbox.enqueueSlot(existing)
-		default:
-			if checkpoint, _ := inbox.Chain.LoadCheckpoint(position); checkpoint != nil {
-				inbox.openPositions(checkpoint, chain.Range{First: position, End: position + 1}, PriorityUrgent, maxUrgentCount)
-			} else {
-				remaining = append(remaining, position)
-			}
-		}
-	}
-	table.unopened = remaining
 }
 
 // openHistory opens the oldest positions that are not done. Below the floor, it only matches those whose checkpoints are stored.

@@ -18,7 +18,7 @@ import (
 // or new epoch delivers that message, or skips it again.
 
 const (
-	// An urgent slot is skipped at the first multiple of skipInterval after it has waited for selectionTimeout. So readers
+	// A slot that is not history is skipped at the first multiple of skipInterval after it has waited for selectionTimeout. So readers
 	// get each message or its skip within the 30 s of P1, and get the skips in runs.
 	selectionTimeout = 15 * time.Second
 	skipInterval     = 5 * time.Second
@@ -117,7 +117,7 @@ func (inbox *Inbox) selectSlots() {
 		}
 	}
 	for _, s := range candidates {
-		if s.selectedAt == 0 && (s.priority == PriorityUrgent && budget.getBalance() > 0 || budget.getSurplus() > 0) {
+		if s.selectedAt == 0 && (s.priority != PriorityHistory && budget.getBalance() > 0 || budget.getSurplus() > 0) {
 			selectSlot(s)
 		}
 	}
@@ -133,7 +133,7 @@ func (inbox *Inbox) skipSlots() {
 		if s.state == slotHeld && inbox.slots.byPredecessor[s.position] != nil {
 			inbox.advanceChannel(s) // The others wait for the next Tick, so that they split no run of skips.
 		}
-		isOverdue := s.priority == PriorityUrgent && s.selectedAt == 0 && inbox.now.Local.Sub(s.openedAt) >= selectionTimeout
+		isOverdue := s.priority != PriorityHistory && s.selectedAt == 0 && inbox.now.Local.Sub(s.openedAt) >= selectionTimeout
 		if s.state == slotMissing && (s.position < head.Floor || isOverdue && s.position < head.ReplicatedEnd) && inbox.isNextInChannel(s) {
 			logged := inbox.Log.End()
 			inbox.Log.AppendGap(NewSkip(s.listing.Hour, s.listing.ID), inbox.getAppendTime())

@@ -194,3 +194,16 @@ func TestEachListedMessageIsDeliveredOrSkippedOnceAndInOrder(t *testing.T) {
 		t.Error("no history had a skip")
 	}
 }
+
+func TestLateCheckpointOfAPredecessorDoesNotRestartTheDeadline(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	d.exhaustBudget(time.Hour)
+	messages := d.newChannel().SignMany(hour, 1001)
+	missed := d.signer.List(d.now.Network, messages[:1000]...)
+	d.listReplicated(messages[1000])
+	d.add(messages[1000])
+	d.run(20 * time.Second)
+	d.receive(missed)
+	d.run(6 * time.Second)
+	d.assertLog(append(make([]*message.Message, 1001), messages[1000])...)
+}

@@ -33,7 +33,7 @@ type slot struct {
 	listing  chain.Listing
 	// entry is set in slotHeld.
 	entry *Entry
-	// openedAt is when the slot got its priority. selectedAt is 0 unless a limited Budget has selected it.
+	// A traced slot has the openedAt of its new successor. selectedAt is 0 unless a limited Budget has selected it.
 	openedAt, selectedAt clock.Local
 	state                slotState
 	priority             Priority
@@ -57,8 +57,7 @@ type slotTable struct {
 	held []*slot
 	// waiting are the slots that await the log or earlier history.
 	waiting []*slot
-	// unopened are the predecessors of urgent slots whose checkpoint is not at hand.
-	unopened []chain.Position
+	traces  []*trace
 	// historyCursor: every earlier position from the floor on is done or has a slot.
 	historyCursor chain.Position
 }
@@ -96,6 +95,9 @@ func (inbox *Inbox) openSlot(opened *slot, entry *Entry) {
 	table.byShort[inbox.getShortID(opened.listing.ID)], table.byPosition[opened.position] = opened, opened
 	if predecessor, exists := opened.getPredecessor(); exists && !inbox.done.Contains(predecessor) {
 		table.byPredecessor[predecessor] = opened
+		if opened.priority == PriorityUrgent && inbox.needsTrace(predecessor) {
+			table.traces = append(table.traces, &trace{successor: opened, next: predecessor, hasNext: true})
+		}
 	}
 	inbox.enqueueSlot(opened)
 	inbox.advanceChannel(opened)
