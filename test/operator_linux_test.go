@@ -20,6 +20,7 @@ func TestOperatorCommands(t *testing.T) {
 	subtests.Go(func() { t.Run("UpdatesLoseNoTip", checkUpdatesLoseNoTip) })
 	subtests.Go(func() { t.Run("RollingRestartLosesNoTip", checkRollingRestartLosesNoTip) })
 	subtests.Go(func() { t.Run("ServiceCertifiesNames", checkServiceCertifiesNames) })
+	subtests.Go(func() { t.Run("ListShowsTheRelays", checkListShowsTheRelays) })
 	subtests.Wait()
 }
 

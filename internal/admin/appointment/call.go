@@ -38,6 +38,9 @@ type Request struct {
 	Position *chain.Position `json:"position,omitempty"`
 	// RegistryChange, if not nil, is for a directory to propose.
 	RegistryChange *chain.RegistryChange `json:"registry_change,omitempty"`
+	// IsVersionOnly asks for Report.Version alone, and NeedsAbsence for Report.Absence too.
+	IsVersionOnly bool `json:"version_only,omitempty"`
+	NeedsAbsence  bool `json:"needs_absence,omitempty"`
 }
 
 // Report is a relay's answer. Only Epoch and Checkpoint can be verified.
@@ -58,6 +61,10 @@ type Report struct {
 	Index chain.Range `json:"index,omitzero"`
 	// Registry is the version that this directory has applied, or nil.
 	Registry *chain.RegistryVersion `json:"registry,omitempty"`
+	// Version is that of the relay's program.
+	Version string `json:"version,omitempty"`
+	// Absence is the schedule.Absence of the relay's bitmap, or nil if that is not current.
+	Absence []byte `json:"absence,omitempty"`
 }
 
 type signedRequest struct {

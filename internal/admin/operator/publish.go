@@ -64,16 +64,28 @@ func (desk *Desk) getDomain() roster.Domain {
 	if desk.AdoptedDomain != nil {
 		return *desk.AdoptedDomain
 	}
-	name := normalizeName(desk.Domain)
-	if ip := desk.Entry.Address.Addr(); len(name) == 0 {
-		bitCount := ipv6DomainBits
-		if ip.Is4() {
-			bitCount = ipv4DomainBits
-		}
-		subnet, _ := ip.Prefix(bitCount)
-		name = subnet.AppendTo(nil)
+	return roster.Domain(crc32.ChecksumIEEE([]byte(desk.DescribeDomain())))
+}
+
+// DescribeDomain returns the normalized name of the desk's failure domain. It is empty if the desk has neither a Domain nor an address.
+func (desk *Desk) DescribeDomain() string {
+	if desk.AdoptedDomain != nil {
+		return fmt.Sprintf("recovered %d", *desk.AdoptedDomain)
 	}
-	return roster.Domain(crc32.ChecksumIEEE(name))
+	if name := normalizeName(desk.Domain); len(name) > 0 || desk.Entry == nil {
+		return string(name)
+	}
+	ip, bitCount := desk.Entry.Address.Addr(), ipv6DomainBits
+	if ip.Is4() {
+		bitCount = ipv4DomainBits
+	}
+	subnet, _ := ip.Prefix(bitCount)
+	return string(subnet.AppendTo(nil))
+}
+
+// IsInDomain reports whether name is a spelling of DescribeDomain.
+func (desk *Desk) IsInDomain(name string) bool {
+	return desk.DescribeDomain() == string(normalizeName(name))
 }
 
 func countMembers(members []roster.Member) (activeCount, relayCount int) {

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
-	"strings"
-	"text/tabwriter"
 	"time"
 
 	"treecast/internal/admin/operator"
@@ -129,41 +126,6 @@ func reportCorrections(results []operator.Issued) {
 func writeCSV(rows [][]string) error {
 	fmt.Print("\ufeff")
 	return csv.NewWriter(os.Stdout).WriteAll(rows)
-}
-
-type listCommand struct {
-	CSV bool `help:"Print CSV."`
-}
-
-func (command *listCommand) Run(state *operator.Operator) error {
-	desks, err := state.ListDesks()
-	if err != nil {
-		return err
-	}
-	rows, now := [][]string{{"name", "state", "index", "relay", "address", "domain", "email"}}, time.Now()
-	for _, desk := range desks {
-		index, relay, address := "", "", ""
-		if desk.Entry != nil {
-			index = strconv.Itoa(int(desk.Index))
-		}
-		if desk.IsRelay() {
-			relay, address = "yes", desk.Entry.Address.String()
-		} else if desk.Entry != nil || desk.IsRelayBarred {
-			relay = "no"
-		}
-		rows = append(rows, []string{desk.Name, string(desk.GetState(now)), index, relay, address, desk.Domain, desk.Email})
-	}
-	if command.CSV {
-		return writeCSV(rows)
-	}
-	var output strings.Builder
-	table := tabwriter.NewWriter(&output, 0, 0, 2, ' ', 0)
-	for _, row := range rows {
-		fmt.Fprintln(table, strings.Join(row, "\t"))
-	}
-	_ = table.Flush() // A strings.Builder never fails.
-	_, err = fmt.Print(output.String())
-	return err
 }
 
 type revokeCommand struct {

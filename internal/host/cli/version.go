@@ -3,17 +3,13 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
+
+	"treecast/internal/host/version"
 )
 
 type versionCommand struct{}
 
-// Run prints the version that the go command derived from the checkout's tag or commit.
 func (*versionCommand) Run() error {
-	version := "(unknown)"
-	if info, exists := debug.ReadBuildInfo(); exists && info.Main.Version != "" {
-		version = info.Main.Version
-	}
-	fmt.Println("treecast", version, runtime.Version(), runtime.GOOS+"/"+runtime.GOARCH)
+	fmt.Println("treecast", version.Get(), runtime.Version(), runtime.GOOS+"/"+runtime.GOARCH)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
+	"treecast/internal/host/version"
 )
 
 // A stored checkpoint is read in the background, so the request polls for it.
@@ -41,6 +42,9 @@ func (driver *driver) passEpoch(epoch *chain.Epoch) {
 }
 
 func (daemon *daemon) answerOperator(request appointment.Request, operator keys.OperatorPublic) (report appointment.Report, err error) {
+	if request.IsVersionOnly {
+		return appointment.Report{Version: version.Get()}, nil
+	}
 	if request.NeedsKey {
 		if _, err := daemon.store.CreateDirectoryKey(); err != nil {
 			return report, err
@@ -60,6 +64,9 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 	report = appointment.Report{
 		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict,
 		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index, Registry: status.Directory.Registry,
+	}
+	if request.NeedsAbsence && status.HasBitmap {
+		report.Absence = status.Absence
 	}
 	if problem := status.Directory.Problem; problem != nil && !errors.Is(problem, directory.ErrIndexMissing) {
 		report.Failure = problem.Error()

@@ -1,0 +1,24 @@
+package operator
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"treecast/internal/admin/appointment"
+)
+
+func TestRelayCannotForgeOutputOrHideItsExclusion(t *testing.T) {
+	const version = "v0.0.0-20270109110000-b6a121b00000+dirty"
+	for claimed, expected := range map[string]string{
+		version: version, "v1\nNorth\tonline": "(invalid)", "\x1b[2J": "(invalid)", "v1\n": "(invalid)", strings.Repeat("1", 65): "(invalid)",
+	} {
+		if described := describeRelay(appointment.Report{Version: claimed}, nil, true); described != (RelayReport{RelayExcluded, expected}) {
+			t.Errorf("the version %q gives %+v; expected an excluded relay with %q", claimed, described, expected)
+		}
+	}
+	const refusal = "tls: no application protocol"
+	if described := describeRelay(appointment.Report{Error: refusal}, errors.New(refusal), true); described.Status != RelayExcluded {
+		t.Errorf("a refusal gives %+v; expected an excluded relay", described)
+	}
+}
