@@ -1,4 +1,4 @@
-# Partly open: after an upgrade on a full disk, the outbox did not fit its reserve
+# After an upgrade on a full disk, the outbox did not fit its reserve
 
 An independent test found this regression of [version 5](earlier-gap-fails-tips-after-step.md). A desk with 400 records could erase nothing.
 
@@ -12,7 +12,8 @@ With that release as its earlier program, the script failed before the change an
 
 **Rejected, without building.** A plain overwrite can lose pending tips in a crash. A refusal to start erases nothing either. Deleting a segment of the log takes tips from readers, and the second release's log has no reserve to lend.
 
-**What remains.** The copy must fit the padding, which is at least 14 KB in the second release and absent in the first. A copy-on-write file system needs free space for any overwrite.
+**Third fix.** That copy must fit the padding, which is at least 14 KB in the second release and absent in the first. Otherwise nothing moves: each erased entry gets a tombstone of one byte, and after a sync is zeroed.
+No other change is stored, so a start before the next whole write counts as a restoration, which ends the channels and forgets the sealed receipts. A full copy-on-write file system refuses any overwrite.
 
 **Tests.** `TestFinalRecordIsNoLargerThanInVersion2`, `TestErasureAfterAnUpgradeNeedsNoFreeSpace`, `TestPowerFailuresDuringAnOverwriteLoseNoPendingTip` and `clients/upgrade_exceeds_erasure_reserve`.
-Expected failure: `TestErasureAfterAnUpgradeWithManyPendingTips`.
+For the third fix, `TestErasureAfterAnUpgradeWithManyPendingTips`, and that script with `--pending`.

@@ -308,11 +308,7 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 	if encoded := decodeList[byte](input); encoded != nil {
 		decoded.Message, input.err = message.ParseTrusted(network, encoded)
 	}
-	if version >= 5 {
-		decodeRecordTail(input, version, &decoded)
-	} else {
-		decodeEarlierRecordFields(input, version, &decoded)
-	}
+	decodeRecordFields(input, version, &decoded)
 	if decoded.Receipt.State > outbox.StateCancelled {
 		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)
 	}
@@ -343,7 +339,12 @@ func decodeRecordTail(input *decoder, version uint32, decoded *outbox.Record) {
 	decodeValue[storedRecordTail](&decoder{remaining: padded}).copyTo(decoded)
 }
 
-func decodeEarlierRecordFields(input *decoder, version uint32, decoded *outbox.Record) {
+// decodeRecordFields reads what follows a record's message.
+func decodeRecordFields(input *decoder, version uint32, decoded *outbox.Record) {
+	if version >= 5 {
+		decodeRecordTail(input, version, decoded)
+		return
+	}
 	var tail storedRecordTail
 	if version >= 2 {
 		tail.SubmittedAt = decodeValue[clock.Network](input)

@@ -84,7 +84,13 @@ func (store *Store) writeOutboxFile(snapshot *outbox.Snapshot, nonces outboxNonc
 	err := replaceWithReserve(files, path, encodeOutbox(network, snapshot, nonces), addsRecords)
 	if isDiskFull(err) && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) && !hasReserve(files, path) {
 		store.outbox.hasMarker = true
-		if overwriteErr := overwriteOutbox(files, path, network, *snapshot, nonces); overwriteErr != nil {
+		overwriteErr := overwriteOutbox(files, path, network, *snapshot, nonces)
+		if overwriteErr != nil && !errors.Is(overwriteErr, ErrOutcomeUnknown) {
+			if overwriteErr = eraseWithTombstones(files, path, network, snapshot); overwriteErr == nil {
+				return nil // The marker stays, because the checksum is now wrong.
+			}
+		}
+		if overwriteErr != nil {
 			return fmt.Errorf("%w; in place: %w", err, overwriteErr)
 		}
 	} else if err != nil {

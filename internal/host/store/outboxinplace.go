@@ -49,8 +49,8 @@ func overwriteOutbox(files fileSystem, path string, network keys.NetworkID, snap
 		}
 	}
 	data, rescue := encodeWithPadding(network, snapshot, nonces, len(stored)), encodeRescueDocument(network, snapshot)
-	_, oldHeadSize, oldErr := readOutboxHead(network, head)
-	_, newHeadSize, newErr := readOutboxHead(network, data)
+	_, oldHeadSize, oldErr := listHeadEntries(network, head)
+	_, newHeadSize, newErr := listHeadEntries(network, data)
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return err
 	}
@@ -121,26 +121,19 @@ func findRescueDocument(network keys.NetworkID, data []byte) []byte {
 	return document
 }
 
-// readOutboxHead returns the channels and records of data, and the offset of their end. It verifies no checksum.
-func readOutboxHead(network keys.NetworkID, data []byte) (outbox.Snapshot, int, error) {
-	bodyOffset := fileHeaderSize + len(network)
-	if len(data) < bodyOffset || keys.NetworkID(data[fileHeaderSize:]) != network {
-		return outbox.Snapshot{}, 0, fmt.Errorf("%w: invalid header", ErrCorrupt)
-	}
-	input := &decoder{remaining: data[bodyOffset:]}
-	snapshot := decodeOutboxHead(network, input, readFileVersion(data))
-	if input.err != nil {
-		return outbox.Snapshot{}, 0, fmt.Errorf("%w: %w", ErrCorrupt, input.err)
-	}
-	return snapshot, len(data) - len(input.remaining), nil
-}
-
 // recoverOutbox reads the file that an interrupted overwriteOutbox has left.
 func recoverOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, error) {
 	if rescue := findRescueDocument(network, data); rescue != nil {
 		data = rescue
 	}
-	snapshot, _, err := readOutboxHead(network, data)
-	snapshot.IsRestored = true
+	entries, _, err := listHeadEntries(network, data)
+	snapshot := outbox.Snapshot{IsRestored: true}
+	for _, entry := range entries {
+		if entry.channel != nil {
+			snapshot.Channels = append(snapshot.Channels, *entry.channel)
+		} else if entry.record != nil {
+			snapshot.Records = append(snapshot.Records, *entry.record)
+		}
+	}
 	return snapshot, err
 }

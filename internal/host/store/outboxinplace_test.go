@@ -9,11 +9,11 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
-	"treecast/internal/testutil/knownbug"
 )
 
-// newUpgradedDisk returns files whose outbox has no reserve, and the snapshot that erases its first channel and record.
-func newUpgradedDisk(t *testing.T) (*memoryFileSystem, outbox.Snapshot) {
+// newUpgradedDisk returns files whose outbox has no reserve, and the snapshot that erases all that is named "secret".
+// The padding has room for a copy of at most 3 pending tips.
+func newUpgradedDisk(t *testing.T, pendingCount int) (*memoryFileSystem, outbox.Snapshot) {
 	pending, err := message.Sign(testNetwork, message.ChannelKey{1}, message.Reference{}, 1, bytes.Repeat([]byte("pending "), 512))
 	requireNoError(t, err)
 	snapshot := outbox.Snapshot{
@@ -24,11 +24,15 @@ func newUpgradedDisk(t *testing.T) (*memoryFileSystem, outbox.Snapshot) {
 		},
 		Sealed: make([]outbox.SealedReceipt, 128),
 	}
+	secret, err := message.Sign(testNetwork, message.ChannelKey{2}, message.Reference{}, 1, bytes.Repeat([]byte("secret"), 256))
+	requireNoError(t, err)
+	snapshot.Records = append(snapshot.Records[:1], slices.Repeat(snapshot.Records[1:], pendingCount)...)
+	snapshot.Records = append(snapshot.Records, outbox.Record{Receipt: outbox.Receipt{ID: secret.ID(), State: outbox.StatePending}, Message: secret})
 	files := newMemoryFileSystem()
 	store, _ := openOutbox(t, files)
 	requireNoError(t, store.Close())
 	requireNoError(t, replaceFile(files, testOutboxFile, encodeOutbox(testNetwork, &snapshot, outboxNonces{}), fileMode))
-	return files, outbox.Snapshot{Channels: snapshot.Channels[1:], Records: snapshot.Records[1:]}
+	return files, outbox.Snapshot{Channels: snapshot.Channels[1:], Records: snapshot.Records[1 : 1+pendingCount]}
 }
 
 // fillDisk lets no empty file get content, and fails every operation after the first successCount.
@@ -44,8 +48,25 @@ func (files *memoryFileSystem) fillDisk(successCount int) {
 	})
 }
 
+func TestErasureAfterAnUpgradeWithManyPendingTips(t *testing.T) {
+	files, erased := newUpgradedDisk(t, 6)
+	store, _ := openOutbox(t, files)
+	for ; len(erased.Records) > 0; erased.Records = erased.Records[1:] {
+		files.fillDisk(1000)
+		requireNoError(t, store.WriteOutbox(&erased))
+		killStore(t, store, files)
+		files.losePower(0)
+		var stored outbox.Snapshot
+		store, stored = openOutbox(t, files)
+		if strings.Contains(string(files.durable[testOutboxFile].durable), "secret") || len(stored.Records) < len(erased.Records) || len(stored.Channels) != 1 {
+			t.Fatalf("the outbox has an erased value, or only %d of %d pending tips", len(stored.Records), len(erased.Records))
+		}
+	}
+	requireNoError(t, store.Close())
+}
+
 func TestErasureAfterAnUpgradeNeedsNoFreeSpace(t *testing.T) {
-	files, erased := newUpgradedDisk(t)
+	files, erased := newUpgradedDisk(t, 1)
 	originalSize := len(files.cached[testOutboxFile].cached)
 	for range 3 {
 		store, stored := openOutbox(t, files)
@@ -63,8 +84,13 @@ func TestErasureAfterAnUpgradeNeedsNoFreeSpace(t *testing.T) {
 }
 
 func TestPowerFailuresDuringAnOverwriteLoseNoPendingTip(t *testing.T) {
+	checkPowerFailuresLoseNoPendingTip(t, 1)
+	checkPowerFailuresLoseNoPendingTip(t, 6)
+}
+
+func checkPowerFailuresLoseNoPendingTip(t *testing.T, pendingCount int) {
 	const maxOperationCount = 70
-	original, erased := newUpgradedDisk(t)
+	original, erased := newUpgradedDisk(t, pendingCount)
 	recoveryCount := 0
 	for seed := range maxOperationCount * 10 {
 		files := original.clone()
@@ -78,7 +104,7 @@ func TestPowerFailuresDuringAnOverwriteLoseNoPendingTip(t *testing.T) {
 			if store, stored = openOutbox(t, files); stored.IsRestored {
 				recoveryCount++
 			}
-			if !slices.ContainsFunc(stored.Records, func(record outbox.Record) bool {
+			if len(stored.Records) < pendingCount || !slices.ContainsFunc(stored.Records, func(record outbox.Record) bool {
 				return bytes.Equal(getMessageBytes(record), erased.Records[0].Message.Bytes())
 			}) {
 				t.Fatalf("seed %d, round %d: the pending tip is lost or altered", seed, round)
@@ -89,17 +115,6 @@ func TestPowerFailuresDuringAnOverwriteLoseNoPendingTip(t *testing.T) {
 	if recoveryCount == 0 {
 		t.Error("no power failure has interrupted an overwrite")
 	}
-}
-
-func TestErasureAfterAnUpgradeWithManyPendingTips(t *testing.T) {
-	files, erased := newUpgradedDisk(t)
-	erased.Records, erased.Sealed = slices.Repeat(erased.Records, 5), make([]outbox.SealedReceipt, 128)
-	requireNoError(t, replaceFile(files, testOutboxFile, encodeOutbox(testNetwork, &erased, outboxNonces{}), fileMode))
-	store, _ := openOutbox(t, files)
-	files.fillDisk(1000)
-	err := store.WriteOutbox(&outbox.Snapshot{Records: erased.Records})
-	killStore(t, store, files)
-	knownbug.ExpectFailure(t, "upgrade-exceeds-erasure-reserve", err)
 }
 
 func FuzzRecoverOutbox(f *testing.F) {
