@@ -31,6 +31,9 @@ func TestInboxFromItsFileLoadsNothingFromAnotherListener(t *testing.T) {
 	if info, err := os.Stat(pageURL.Path); runtime.GOOS != "windows" && (err != nil || info.Mode().Perm() != 0o600) {
 		t.Fatalf("inbox printed %q; expected the URL of a private file", output)
 	}
+	if strings.Contains(string(output), "http://") {
+		t.Fatalf("inbox printed %q; expected no link whose page another user can forge", output)
+	}
 	runAction(tab, chromedp.Navigate(pageURL.String()))
 	tab.waitForText("#warnings", "too few members to hide")
 	if tab.mutex.Lock(); len(tab.problems) > 0 {

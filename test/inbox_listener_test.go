@@ -2,7 +2,6 @@ package test
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,10 +12,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"treecast/client"
-	"treecast/internal/testutil/knownbug"
 )
 
 // recordTraffic makes the proxy a listener that has kept the page's connections, and forwards them to the node.
@@ -89,22 +85,4 @@ func TestInboxBelievesNoRefusalThatIsNotEncrypted(t *testing.T) {
 	})
 	f.sendText("a tip")
 	f.waitForText("#outcomes", "Outcome unknown.")
-}
-
-func TestInboxFromALinkGivesNoSessionToAForgedPage(t *testing.T) {
-	f := startReadingTest(t)
-	f.openPage()
-	f.proxy.setInterceptor("GET /", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
-		if request.URL.Path != "/" {
-			dropRequest(writer, request, node)
-			return
-		}
-		fmt.Fprint(writer, `<!doctype html><script>document.title = sessionStorage.session ?? ''</script>`)
-	})
-	runAction(f.browser, chromedp.Reload())
-	var violation error
-	if evaluateScript[string](f.browser, `document.title`) == evaluateScript[string](f.browser, `sessionStorage.session ?? 'none'`) {
-		violation = errors.New("a page that another listener served at a reload has read the session token")
-	}
-	knownbug.ExpectFailure(t, "forged-page-gets-inbox-tip", violation)
 }

@@ -1,4 +1,4 @@
-# A page from another holder of the node's port gets the inbox's login and tips (open for the link)
+# A page from another holder of the node's port gets the inbox's login and tips
 
 **Found.** While fixing the [kept connection](kept-connection-gets-inbox-tip.md). It takes a hostile user of the same
 host, a stopped node, and a load of the page while that user has the port or one of the browser's connections.
@@ -29,6 +29,6 @@ The node lets a file's origin read only the answer to an envelope of a session, 
 **Rejected, without building.** A certificate in the user's trust store differs by browser and system. Chromium's flag for a pinned key needs a profile of its own.
 A random `NAME.localhost` per login defeats kept connections, but not a reload.
 
-**Open** for the printed link, which remains for `--no-browser` and for a browser that cannot read the file. The file is tested only in Chromium on Linux, and not in a snap package.
+**Not promised** for the link. The command no longer creates or offers one, unless `--no-browser` asks for it, on which released scripts and tunnels rely. The file is tested only in Chromium on Linux, and not in a snap package.
 
-**Test.** `TestInboxFromItsFileLoadsNothingFromAnotherListener`. For the link: `TestInboxFromALinkGivesNoSessionToAForgedPage`, an expected failure, and `test/repro/clients/forged_page_gets_inbox_tip.py`.
+**Test.** `TestInboxFromItsFileLoadsNothingFromAnotherListener`, which also failed while the link was printed.

@@ -16,7 +16,7 @@ or port after each restart, which does not pass `ssh -L`.
 the node encrypts the response. All requests have one path and size. The node remembers the nonces of a random epoch, which
 each change must name, so a replay cannot close a later channel or store a refused tip. An answer that is not encrypted never
 counts as "Not sent". Encryption was first rejected because a forged page defeats it. That takes a reload by the user, and
-[stays open](forged-page-gets-inbox-tip.md).
+[needed its own fix](forged-page-gets-inbox-tip.md).
 
 **Limit.** The listener can still delay requests, and a tip adds some to the page's regular ones.
 

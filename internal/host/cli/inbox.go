@@ -19,7 +19,7 @@ import (
 
 type inboxCommand struct {
 	ConfigFlag
-	NoBrowser bool `help:"Only print the link."`
+	NoBrowser bool `help:"Only print a link to a page that the node serves. Use it only if this computer and the browser's have no other users, who could forge that page."`
 }
 
 func (command *inboxCommand) Run() error {
@@ -30,30 +30,39 @@ func (command *inboxCommand) Run() error {
 	nodeClient := client.New(settings.APIURL(), settings.APIToken)
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
-	inboxURL, err := nodeClient.CreateInboxURL(ctx)
-	if err != nil && client.GetErrorCode(err) == "" {
-		return fmt.Errorf("the node does not answer; start it with \"treecast node\": %w", err)
-	} else if err != nil {
-		return err
-	}
-	instruction := "Open"
-	if !command.NoBrowser {
-		if pageURL, err := writeInboxPage(ctx, nodeClient, settings); err != nil {
-			printRisk(fmt.Sprintf("cannot write the inbox's page: %v", err))
-		} else {
-			_ = newBrowserCommand(pageURL).Start() // The next line covers a failure.
-			fmt.Fprintln(os.Stderr, "If no browser appears, open", pageURL)
-			instruction = "If your browser cannot read that file, open"
+	if command.NoBrowser {
+		link, err := nodeClient.CreateInboxURL(ctx)
+		if err != nil {
+			return explainLoginError(err)
 		}
+		fmt.Fprintln(os.Stderr, "Open this link. It works once, within 2 minutes. Any other user of this computer or the browser's can forge its page.")
+		fmt.Println(link)
+		return nil
 	}
-	fmt.Fprintln(os.Stderr, instruction, "this link. It works once, within 2 minutes.")
-	fmt.Println(inboxURL)
+	session, err := nodeClient.CreateInboxSession(ctx)
+	if err != nil {
+		return explainLoginError(err)
+	}
+	pageURL, err := writeInboxPage(settings, session.Token)
+	if err != nil {
+		return fmt.Errorf("write the inbox's page: %w; on a computer without other users, pass --no-browser for a link", err)
+	}
+	_ = newBrowserCommand(pageURL).Start() // The next line covers a failure.
+	fmt.Fprintln(os.Stderr, "If no browser appears, open this file. If it cannot be read, see --no-browser in \"treecast inbox --help\".")
+	fmt.Println(pageURL)
 	return nil
+}
+
+func explainLoginError(err error) error {
+	if client.GetErrorCode(err) == "" {
+		return fmt.Errorf("the node does not answer; start it with \"treecast node\": %w", err)
+	}
+	return err
 }
 
 // writeInboxPage writes the page, with a new session, to a file that only this user can read, and returns its URL.
 // A page from the node's port could be that of another user who has had the port.
-func writeInboxPage(ctx context.Context, nodeClient *client.Client, settings config.Node) (string, error) {
+func writeInboxPage(settings config.Node, sessionToken string) (string, error) {
 	home, err := os.UserHomeDir()
 	if err != nil {
 		return "", err
@@ -65,13 +74,9 @@ func writeInboxPage(ctx context.Context, nodeClient *client.Client, settings con
 	if err := store.CreateDirectory(directory); err != nil {
 		return "", err
 	}
-	session, err := nodeClient.CreateInboxSession(ctx)
-	if err != nil {
-		return "", err
-	}
 	path := filepath.Join(directory, "inbox-"+strings.ReplaceAll(settings.APIAddress.String(), ":", "-")+".html")
 	pageURL := url.URL{Scheme: "file", Path: "/" + strings.TrimPrefix(filepath.ToSlash(path), "/")}
-	return pageURL.String(), store.WriteFileAtomically(path, web.BuildStandalonePage(settings.APIURL(), session.Token), 0o600)
+	return pageURL.String(), store.WriteFileAtomically(path, web.BuildStandalonePage(settings.APIURL(), sessionToken), 0o600)
 }
 
 func newBrowserCommand(pageURL string) *exec.Cmd {
