@@ -26,6 +26,8 @@ A directory used to campaign only with a proven time, which takes a majority of 
 | The birth time and the boot ID | Cancellations that were never listed |
 | Contested indexes, and the neighbors' vote on a conflicting roster | A host can list a roster, give it to one relay and be lost. The chain has its serial, but not its members |
 
+Eight parts were later disabled one at a time: those three of the first row, the wait of a new key, the birth time, the boot ID, contested indexes, and the roster after each cancellation. Each made 1 to 8 of the package's tests fail.
+
 Requiring four directories for the first roster would remove the first row, and replicating the rosters themselves the third. Neither was built.
 
 **Cost.** Joins and rosters wait while the directories lack a quorum, so a corrupt leader can delay a revocation until the offline key replaces it. Each version takes one more write of the registry, and each join a call to every directory.

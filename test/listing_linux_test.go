@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"treecast/client"
 	"treecast/internal/admin/operator"
@@ -18,10 +19,12 @@ func TestChainOrdersTheOperator(t *testing.T) {
 	t.Parallel()
 	var subtests sync.WaitGroup
 	for name, check := range map[string]func(*testing.T){
-		"ImageRevivesNoInvitation":                     func(t *testing.T) { checkImageRevivesNoInvitation(t, true) },
-		"ImageOfTheSingleDirectoryRevivesNoInvitation": func(t *testing.T) { checkImageRevivesNoInvitation(t, false) },
-		"PartitionedHostUndoesNoRevocation":            checkPartitionedHostUndoesNoRevocation,
-		"RosterRepairsTheLossOfRelaysAndDirectories":   checkRosterRepairsTheLossOfRelaysAndDirectories,
+		"ImageRevivesNoInvitation":                           func(t *testing.T) { checkImageRevivesNoInvitation(t, true, true) },
+		"ImageRevivesNoInvitationCancelledWithoutTheService": func(t *testing.T) { checkImageRevivesNoInvitation(t, true, false) },
+		"ImageOfTheSingleDirectoryRevivesNoInvitation":       func(t *testing.T) { checkImageRevivesNoInvitation(t, false, true) },
+		"PartitionedHostUndoesNoRevocation":                  func(t *testing.T) { checkPartitionedHostUndoesNoRevocation(t, true) },
+		"PartitionedSingleDirectoryUndoesNoRevocation":       func(t *testing.T) { checkPartitionedHostUndoesNoRevocation(t, false) },
+		"RosterRepairsTheLossOfRelaysAndDirectories":         checkRosterRepairsTheLossOfRelaysAndDirectories,
 	} {
 		subtests.Go(func() { t.Run(name, check) })
 	}
@@ -46,7 +49,7 @@ func listUserNames(users []*user) (names []string) {
 	return names
 }
 
-func checkImageRevivesNoInvitation(t *testing.T, hasFourDirectories bool) {
+func checkImageRevivesNoInvitation(t *testing.T, hasFourDirectories, isServiceRunning bool) {
 	network, relays := startNetworkOfRelays(t, 3)
 	admin, stateDirectory := network.operator, network.getStateDirectory()
 	if hasFourDirectories {
@@ -63,11 +66,15 @@ func checkImageRevivesNoInvitation(t *testing.T, hasFourDirectories bool) {
 	invitation, image := admin.run("operator", "invite", "Leaked"), filepath.Join(admin.home, "image")
 	admin.stop()
 	checkNoError(t, exec.Command("cp", "-a", stateDirectory, image).Run())
-	admin.start()
-	admin.run("operator", "status", "--wait", "2m")
-	admin.run("operator", "revoke", "Leaked")
-	checkNoError(t, admin.process.Process.Kill())
-	_ = admin.process.Wait()
+	if isServiceRunning {
+		admin.start()
+		admin.run("operator", "status", "--wait", "2m")
+		admin.run("operator", "revoke", "Leaked")
+		checkNoError(t, admin.process.Process.Kill())
+		_ = admin.process.Wait()
+	} else {
+		admin.checkRefusal("is not running", "operator", "revoke", "Leaked")
+	}
 
 	// A disk image keeps the birth time of the stamp.
 	checkNoError(t, errors.Join(os.Rename(filepath.Join(stateDirectory, "registry.stamp"), filepath.Join(image, "registry.stamp")),
@@ -83,11 +90,15 @@ func checkImageRevivesNoInvitation(t *testing.T, hasFourDirectories bool) {
 	stranger.run("join", admin.run("operator", "invite", "Later"), "--relay", "no")
 }
 
-func checkPartitionedHostUndoesNoRevocation(t *testing.T) {
+func checkPartitionedHostUndoesNoRevocation(t *testing.T, hasFourDirectories bool) {
 	network, relays := startNetworkOfRelays(t, 5)
 	admin, revoked, siteRelay, others := network.operator, network.admitDesk("North", "--relay", "no"), relays[4], relays[:4]
-	network.appointDirectories(others[:3]...)
-	network.waitForTokenGrants(3)
+	if hasFourDirectories {
+		network.appointDirectories(others[:3]...)
+		network.waitForTokenGrants(3)
+	} else {
+		checkNoError(t, os.Rename(filepath.Join(network.getStateDirectory(), "operator.key"), filepath.Join(admin.home, "offline.key")))
+	}
 	network.waitUntilReady(7, append(relays, revoked)...)
 	serial := network.waitForHealth("no roster is pending", func(health operator.Health) bool {
 		return health.SerialInForce == health.PublishedSerial && health.HasSpread
@@ -117,6 +128,15 @@ func checkPartitionedHostUndoesNoRevocation(t *testing.T) {
 	admin.run("operator", "revoke", revoked.name)
 	network.waitUntilReady(6, others...)
 	siteRelay.start()
+	if siteSerial > serial {
+		network.waitForWarning("roster_unknown", true)
+		time.Sleep(2 * time.Second) // A roster would spread meanwhile.
+		if status := getStatus(network.ctx, t, others[0].Node); status.MemberCount != 6 {
+			t.Fatalf("roster %d has undone the revocation", status.RosterSerial)
+		}
+		admin.run("operator", "recover", "--roster", filepath.Join(siteRelay.Config.DataDir, "rosters"))
+		admin.run("operator", "rotate-signing-key", "--operator-key", "offline.key")
+	}
 	siteRelay.waitForStatus("it has the others' roster", func(status client.Status) bool {
 		other, err := others[0].Client.GetStatus(network.ctx)
 		hasSameRoster := err == nil && other.RosterSerial == status.RosterSerial

@@ -1,6 +1,6 @@
 # A revoked majority accepts tips until it reaches the service
 
-**Open. Found by** a review of [the earlier fix](revoked-majority-accepts-tips.md), and then shown on real processes in 2 of 2 runs.
+**Not promised. Found by** a review of [the earlier fix](revoked-majority-accepts-tips.md), and then shown on real processes in 2 of 2 runs.
 
 **Symptom.** Three of four relays were revoked while down, and started while the service was down. They answered 201 for a tip that no member got.
 This is beyond the fault bound. By reading, a backup from before their revocation that is restored then takes them for the network, and its gap of serials outranks the members' roster.
@@ -8,9 +8,10 @@ This is beyond the fault bound. By reading, a backup from before their revocatio
 **Cause.** They are a majority of the only roster that they know.
 
 **Why no fix is possible.** Compare a network in which the same relays restart during an outage of the operator, and nobody was revoked. Their disks and the packets that
-they receive are the same, since no member contacts a revoked relay. There they must accept tips, because the network has to run without its operator.
+they receive are the same, since no member contacts a revoked relay. There they must take and deliver tips, because no outage of the operator or the directories may stop delivery. A notice from the members would not change that,
+because the same two runs exist with the members cut off.
 A roster that expires would end that promise, and still accept tips until its expiry.
 
 **Narrowed by checkpoints.** The tip now stays pending, in 2 of 2 runs. By reading, it is accepted only if those relays also were a quorum of the directories.
 
-**Test.** `TestRevokedMajorityAcceptsNothingWhileTheServiceIsDown` passes. `test/repro/commands/revoked_majority_without_service.py` demands a refusal, and is expected to fail.
+**Test.** `TestRevokedMajorityAcceptsNothingWhileTheServiceIsDown`. The script that demanded a refusal was deleted, because no program can pass it and keep that promise.

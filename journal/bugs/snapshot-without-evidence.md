@@ -1,6 +1,6 @@
 # A snapshot that no roster contradicts revives cancelled invitations
 
-**Found by** a review of the fixes, by reading. **Open** for cancellations that the chain could not list.
+**Found by** a review of the fixes, by reading. **Not promised** for cancellations that the chain could not list.
 
 **Symptom.** The host was lost before a roster followed a cancellation. After a snapshot was restored, the invitation admitted a desk,
 without a warning.
@@ -14,7 +14,10 @@ registry holds the boot ID while the service runs, which shows a disk image of a
 An image of a stopped service, a file system that is rolled back without a boot, and a snapshot of the memory have neither sign. So [the chain lists each cancellation](../rosters-on-the-chain.md)
 before `revoke` succeeds, and the service reads it before it admits a key. The two `Image` cases of `TestChainOrdersTheOperator` admitted the stranger before that.
 
-What remains is a cancellation before the first roster, or while the service or the chain is down. With a single directory, a restored memory also admits until its node's next checkpoint. Take two
+With 4 or 6 directories, a command lists its cancellation itself while the service is down; `ImageRevivesNoInvitationCancelledWithoutTheService` admitted the stranger before.
+`rotate` and `invite --renew` now wait for the listing too, and `revoke` no longer skips it when a single directory's chain has stopped. So a cancellation is either on other hosts, or its command has warned or failed.
+
+What remains is a cancellation before the first roster, or while no chain runs. With a single directory, a restored memory also admits until its node's next checkpoint. Take two
 runs: in one the service stops and starts, and in the other it stops, is imaged, stores a cancellation and is restored. It reads the same
 bytes and gets the same messages in both, so it admits in both or in neither.
 
@@ -26,7 +29,7 @@ bytes and gets the same messages in both, so it admits in both or in neither.
 | Suspend them at every start | Not built. Each upgrade or reboot would stop all joins until the operator acts, and invitations are promised to outlast an upgrade |
 
 **Test.** `TestSnapshotThatNoRosterContradictsRevivesNoInvitation`, and `test/repro/commands/snapshot_without_evidence.py` with and without
-`--overwrite` and `--image`. `TestImageRevivesNoUnlistedCancellation` shows the rest, as an expected failure.
+`--overwrite` and `--image`.
 
 **Cost.** After a power failure, or a move of the state directory to another disk, invited desks wait for `readmit --invitations`. Members are not
 affected.

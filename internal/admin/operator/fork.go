@@ -48,6 +48,19 @@ func (state *publication) checkMayUseNewKey(contact contact) error {
 	return nil
 }
 
+// findUnknownSerials returns the serials that the next roster must not replace, or nil. Members thus check the claim of
+// ConfirmNoNetwork that none has a later roster of the retired key, until most relays have taken one of the new key.
+func (state *publication) findUnknownSerials() *roster.SerialRange {
+	switch newest := state.newest; {
+	case newest == nil:
+	case newest.UnknownSerials != roster.SerialRange{} && state.spreadSerial < newest.Serial && newest.GetSigningKey() == state.network.Delegation.Key:
+		return &newest.UnknownSerials
+	case state.isAlone && newest.Serial+1 < state.network.MinSerial:
+		return &roster.SerialRange{Start: newest.Serial + 1, End: state.network.MinSerial}
+	}
+	return nil
+}
+
 // recordSpreadIndexes advances FirstUnspreadIndex if the relays have the newest roster.
 func (server *server) recordSpreadIndexes(state *publication) {
 	newest, first := state.newest, state.network.FirstUnspreadIndex

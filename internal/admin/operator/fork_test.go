@@ -227,3 +227,23 @@ func TestNewSigningKeyDoesNotReplaceARosterThatTheNodeRefuses(t *testing.T) {
 		}
 	})
 }
+
+func TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		standby, service := f.restoreBackup(), f.createPartitionedServer()
+		common := service.state.Load().newest
+		checkNoError(t, errors.Join(f.ConfirmNoNetwork(), f.RotateSigningKey(f.GetOperatorKeyFile()), standby.Revoke([]string{"0"})))
+		revoking := standby.publishRoster()
+		for range 2 {
+			lost := f.requestRoster(service)
+			if checkNoError(t, common.CheckUpdate(lost.Certificate())); revoking.CheckUpdate(lost.Certificate()) == nil {
+				t.Errorf("the partitioned host's roster %d replaces the standby's revocation", lost.Serial)
+			}
+		}
+		// Once most relays have the new key, any other roster is a thief's.
+		status := newLinkedStatus(true, service.state.Load().newest.Serial)
+		status.NeighborRosterSerial = status.KnownRosterSerial
+		service.monitor.recordStatus(status)
+		checkNoError(t, revoking.CheckUpdate(f.requestRoster(service).Certificate()))
+	})
+}

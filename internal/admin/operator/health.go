@@ -262,7 +262,7 @@ func (operator *Operator) fetchHealth(addresses Addresses) (health Health, err e
 	httpClient := http.Client{Timeout: healthTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := httpClient.Get("http://" + addresses.GetMetricsAddress().String() + "/status")
 	if err != nil {
-		return health, fmt.Errorf("\"treecast operator serve\" is not running; the network works without it, but desks cannot join and changes wait: %w", errors.Unwrap(err))
+		return health, fmt.Errorf("%w: %w", errServiceDown, errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	// A service takes the lock before it listens, so this order cannot fail its start.

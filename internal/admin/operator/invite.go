@@ -61,6 +61,8 @@ type Issued struct {
 	Invitation *enrollment.Invitation
 	// IsRepeat: the desk's earlier invitations stay valid, and so does their expiry.
 	IsRepeat bool
+	// HasCancelled: Invitation replaces one that could still admit a key.
+	HasCancelled bool
 	// IsCorrected: the desk existed, and its Invitee has changed it.
 	IsCorrected bool
 }
@@ -161,6 +163,7 @@ func (operator *Operator) reinvite(invitee Invitee, lifetime time.Duration) (res
 		}
 		invitee.applyTo(result.Desk)
 		result.Invitation, result.IsUnconfirmed, result.IsUnprinted = registry.drawInvitation(), false, false
+		result.HasCancelled = result.canBeAdmitted(time.Now())
 		return registry.storeInvitations([]Issued{result}, time.Now(), lifetime)
 	})
 	return result, err
@@ -183,14 +186,15 @@ func (registry *registry) storeInvitations(results []Issued, now time.Time, life
 		*Desk
 	}
 	var desks []keyedDesk
-	for _, result := range results {
+	for index, result := range results {
 		if result.Invitation == nil {
 			continue
 		}
 		if result.IsRepeat {
 			result.EarlierDigests = result.listInvitationDigests()
 		} else {
-			registry.recordCancellation(result.canBeAdmitted(now))
+			results[index].HasCancelled = result.canBeAdmitted(now)
+			registry.recordCancellation(results[index].HasCancelled)
 			result.cancelInvitations()
 			result.InvitationExpiry, result.IsRedeemed = now.Add(lifetime).UTC(), false
 			result.InvitationRevision = registry.Revision + 1

@@ -125,7 +125,7 @@ func (state *publication) hasUnlistedChanges(view chainView) bool {
 	if view.isIndependent() {
 		return listing.IsDue || listing.getLast() != state.listed
 	}
-	return view.isFresh && (listing.IsDue || listing.getLast() != view.replicated)
+	return listing.IsDue || listing.getLast() != view.replicated
 }
 
 // listChanges returns nil if the service may release a roster: the chain lists all stored changes, or cannot order them.

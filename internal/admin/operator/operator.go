@@ -78,6 +78,8 @@ type Operator struct {
 	verdicts     verdictCache
 	// isIsolated: the service publishes without having reached the network, which may have later rosters.
 	isIsolated atomic.Bool
+	// unknownSerials, if not nil, is the service's findUnknownSerials for the next roster.
+	unknownSerials atomic.Pointer[roster.SerialRange]
 	// examinedRevision is the one for which the service has set isIsolated, or 0.
 	examinedRevision atomic.Uint64
 	// loadedNetwork is the record that this process has read or committed last, or nil.

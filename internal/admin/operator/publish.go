@@ -136,7 +136,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			}
 		}
 		readmission = registry.Readmission
-		header := registry.startHeader(newest, isIsolated)
+		header := registry.startHeader(newest, isIsolated, operator.unknownSerials.Load())
 		if header.Parameters, err = operator.chooseParameters(registry.Network, activeCount, relayCount, newest); err != nil {
 			return err
 		}
@@ -189,8 +189,8 @@ func (registry *registry) isPublished(newest *roster.Roster) bool {
 	return newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster && registry.Readmission.Serial == 0
 }
 
-// startHeader returns the next roster's header with its serials and seed. newest may be nil.
-func (registry *registry) startHeader(newest *roster.Roster, isIsolated bool) roster.Header {
+// startHeader returns the next roster's header with its serials and seed. newest and unknownSerials may be nil.
+func (registry *registry) startHeader(newest *roster.Roster, isIsolated bool, unknownSerials *roster.SerialRange) roster.Header {
 	// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
 	header := roster.Header{Serial: registry.allocateSerial(isIsolated), Seed: drawSeed()}
 	// A new signing key skips serials, which the network may have used since the roster of the recovery.
@@ -198,6 +198,9 @@ func (registry *registry) startHeader(newest *roster.Roster, isIsolated bool) ro
 		registry.Readmission.ReplacedSerials = roster.SerialRange{}
 		if newest != nil && newest.Serial < registry.MinSerial {
 			header.PreviousSerial = newest.Serial
+		}
+		if unknownSerials != nil {
+			header.UnknownSerials = *unknownSerials
 		}
 	} else if readmission.Serial+1 < registry.MinSerial && readmission.ReplacedSerials == (roster.SerialRange{}) {
 		header.UnknownSerials = roster.SerialRange{Start: readmission.Serial + 1, End: registry.MinSerial}

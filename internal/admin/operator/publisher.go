@@ -162,6 +162,7 @@ func (state *publication) countActiveMembers() int {
 
 func (server *server) publishChanges(state *publication, now time.Time) error {
 	server.operator.isIsolated.Store(!state.hasReachedNetwork)
+	server.operator.unknownSerials.Store(state.findUnknownSerials())
 	server.operator.examinedRevision.Store(state.network.Revision)
 	signed, err := server.operator.publish(now.Add(-server.computeDelayReduction(state)), server.ActivationDelay, &server.offers,
 		func() error { return server.listChanges(state, true) })

@@ -1,8 +1,10 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"treecast/internal/host/wait"
@@ -10,6 +12,29 @@ import (
 
 // contactTimeout is how long CheckPublisher waits for a service that is starting or changing its key.
 const contactTimeout = time.Minute
+
+var errServiceDown = errors.New("\"treecast operator serve\" is not running; the network works without it, but desks cannot join and changes wait")
+
+// CheckCancellation returns nil once other hosts keep an earlier copy of the registry from undoing the stored cancellations.
+func (operator *Operator) CheckCancellation(ctx context.Context) error {
+	network, err := operator.ReadNetwork()
+	if err != nil || network.Serial == 0 {
+		return cmp.Or(err, errors.New("the network has not started"))
+	}
+	if err = operator.CheckPublisher(ctx); errors.Is(err, errServiceDown) && operator.listWithoutService() {
+		return nil
+	}
+	return err
+}
+
+// listWithoutService reports whether the directories have listed the stored changes. A registry
+// that is known to be a copy proposes none, because that would stop the original's service.
+func (operator *Operator) listWithoutService() bool {
+	server, err := operator.newServer(ServeOptions{ActivationDelay: operator.loadedNetwork.Load().ActivationDelay})
+	state := server.state.Load()
+	return err == nil && state.newest != nil && !state.network.IsRestored && !state.network.NeedsSerialGap &&
+		server.monitor.getContact().chain.isIndependent() && server.proposeVersions(state, false) == nil
+}
 
 // CheckRevocation returns an error if the network has started, and the service cannot bring it a roster
 // now. A pending roster is no obstacle. In a snapshot, even a desk without an entry may be a member.
@@ -29,7 +54,10 @@ func (operator *Operator) CheckRevocation(ctx context.Context) error {
 	if err != nil || !mayBeListed {
 		return err
 	}
-	return operator.CheckPublisher(ctx)
+	if err = operator.CheckPublisher(ctx); errors.Is(err, errServiceDown) && !operator.listWithoutService() {
+		err = fmt.Errorf("%w; only this disk records the revocation, so repeat it if you restore a snapshot", err)
+	}
+	return err
 }
 
 // CheckPublisher returns nil once the service has examined the stored changes, is connected and has no obstacle.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"treecast/internal/admin/operator"
@@ -47,7 +48,21 @@ func (command *inviteCommand) Run(state *operator.Operator) error {
 	if result := results[0]; result.Invitation == nil {
 		return fmt.Errorf("the desk %q exists, in state %s; for a new invitation run: treecast operator rotate %[1]q", result.Name, result.GetState(time.Now()))
 	}
+	defer warnOfUnlistedReplacements(state, results...)
 	return printInvitation(os.Stdout, results[0])
+}
+
+// warnOfUnlistedReplacements waits for the chain to list the cancellation of earlier invitations. The new ones are valid either way.
+func warnOfUnlistedReplacements(state *operator.Operator, results ...operator.Issued) {
+	if slices.ContainsFunc(results, func(result operator.Issued) bool { return result.HasCancelled }) {
+		warnOfUnlistedCancellation(state)
+	}
+}
+
+func warnOfUnlistedCancellation(state *operator.Operator) {
+	if err := state.CheckCancellation(context.Background()); err != nil {
+		printRisk(fmt.Sprintf("%v. Only this disk records the cancellation, so repeat it if you restore a snapshot", err))
+	}
 }
 
 func printInvitation(output io.Writer, result operator.Issued) error {
@@ -77,6 +92,7 @@ func (command *inviteCommand) inviteFromFile(state *operator.Operator) error {
 		return err
 	}
 	reportCorrections(results)
+	defer warnOfUnlistedReplacements(state, results...)
 	rows := [][]string{{"name", "email", "invitation", "expires", "new"}}
 	newCount := 0
 	for _, result := range results {
@@ -143,6 +159,9 @@ func (command *revokeCommand) Run(state *operator.Operator) error {
 	if quorumErr != nil {
 		return quorumErr
 	}
+	if network, err := state.ReadNetwork(); err == nil && network.Serial == 0 {
+		warnOfUnlistedCancellation(state)
+	}
 	fmt.Println("Stored the revocation.", publicationNote)
 	return nil
 }
@@ -174,5 +193,6 @@ func (command *rotateCommand) Run(state *operator.Operator) error {
 		return err
 	}
 	warnOfDirectoryRotation(state, command.Name)
+	defer warnOfUnlistedReplacements(state, result)
 	return printInvitation(os.Stdout, result)
 }
