@@ -62,6 +62,9 @@ func (inbox *Inbox) newEntry(body *message.Message, state entryState) *Entry {
 // enqueueEntry has entry offered to the neighbors.
 func (inbox *Inbox) enqueueEntry(entry *Entry) {
 	p := &inbox.pool
+	if entry.predecessor == 0 {
+		p.firstMessageCount++
+	}
 	p.lastSerial++
 	entry.Serial, entry.AddedAt, entry.addedHeadCount = p.lastSerial, inbox.now.Local, p.headCount
 	p.queue = append(p.queue, entry)

@@ -38,11 +38,12 @@ const (
 // pool holds the messages that have no verdict. It never evicts one for another.
 type pool struct {
 	// queue has the pooled entries, and others that are recent or not swept yet, in ascending order of Serial.
-	queue         []*Entry
-	lastSerial    uint64
-	byShort       map[message.ShortID]*Entry
-	byToken       map[chain.TokenPrefix]*Entry
-	bufferedCount int
+	queue             []*Entry
+	lastSerial        uint64
+	firstMessageCount uint64
+	byShort           map[message.ShortID]*Entry
+	byToken           map[chain.TokenPrefix]*Entry
+	bufferedCount     int
 	// stalledCount of the buffered entries were overdue at the last sweep, and could not be delivered.
 	stalledCount int
 	// headCount is the number of heads that this process has applied.
@@ -109,6 +110,9 @@ func (inbox *Inbox) IsPooled(id message.ID) bool {
 
 // CountPooled returns the number of messages that await a verdict.
 func (inbox *Inbox) CountPooled() int { return len(inbox.pool.byShort) }
+
+// CountFirstMessages returns the number of single tips and starts of channels that this process has offered.
+func (inbox *Inbox) CountFirstMessages() uint64 { return inbox.pool.firstMessageCount }
 
 // HasPoolRoom reports whether the pool can take one more message.
 func (inbox *Inbox) HasPoolRoom(hasToken bool) bool {

@@ -32,7 +32,7 @@ func (node *Node) createSender(config Config, duties *schedule.Schedule, newGene
 	}, now)
 	node.issuer = token.NewIssuer(config.TokenScheme, config.Roster, config.UploadMbitPerSecond)
 	node.outbox = outbox.New(outbox.Config{
-		Roster: config.Roster, Inbox: node.inbox, Random: newGenerator(), Wallet: node.wallet,
+		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Random: newGenerator(), Wallet: node.wallet,
 	}, config.Outbox, now, now.Add(duties.GetMaxReleaseDelay()))
 }
 
@@ -52,7 +52,8 @@ func (node *Node) updateConditions(now clock.Local) {
 	}
 	conditions := outbox.Conditions{
 		IsBacklogged: !node.gossip.IsCurrent(now) || node.gossip.IsSaturated(), IsBeyondFaultBound: node.isBeyondFaultBound(),
-		BurstSize: node.burstSize, WindowBurstSize: node.windowBurstSize, ArrivalProbability: node.arrivalProbability, LastReplyAt: node.lastReplyAt,
+		BurstSize: node.burstSize, WindowBurstSize: node.windowBurstSize, ArrivalProbability: node.arrivalProbability,
+		UnmonitoredLoss: node.unmonitoredLoss, LastReplyAt: node.lastReplyAt,
 		AdmissionProbability: node.meter.GetProbability(), SubmissionProbability: node.meter.GetSubmissionProbability(), FloorProbability: node.meter.GetFloor(),
 		TokenMode: node.inbox.GetTokenMode(node.now), AreTokensCommon: node.wallet.AreTokensCommon(),
 	}

@@ -22,16 +22,16 @@ func TestBurstThatHasBegunWaitsWhileTheRosterIsStale(t *testing.T) {
 	}
 	node.TakeActions()
 	node.HandleOutboxWritten(now, true)
-	if node.takeContent(relay.Offer{ReleaseAt: now, FreeRoundCount: 2}).Message == nil {
+	if node.takeContent(relay.Offer{ReleaseAt: now, Turn: 1}).Message == nil {
 		t.Fatal("got cover; expected the first attempt")
 	}
 
 	next := rostertest.SignUpdate(t, network.Operator, network.Roster, nil)
 	node.rosters.RecordCertificate(next.Certificate())
-	if node.takeContent(relay.Offer{ReleaseAt: now, FreeRoundCount: 2}).Message != nil {
+	if node.takeContent(relay.Offer{ReleaseAt: now, Turn: 2}).Message != nil {
 		t.Error("got an attempt over the pools of a stale roster; expected cover")
 	}
-	if err := node.HandleRoster(now.Add(localActivationDelay), next, headerCipher); err != nil || node.takeContent(relay.Offer{ReleaseAt: now, FreeRoundCount: 2}).Message == nil {
+	if err := node.HandleRoster(now.Add(localActivationDelay), next, headerCipher); err != nil || node.takeContent(relay.Offer{ReleaseAt: now, Turn: 3}).Message == nil {
 		t.Errorf("got %v or cover; expected the second attempt under the new roster", err)
 	}
 }

@@ -115,7 +115,7 @@ func TestErasureIsRepeatedAfterAFailedWrite(t *testing.T) {
 
 func TestBurstSizeGrowsWithLossUpToItsCap(t *testing.T) {
 	parameters := roster.Parameters{Fanout: shape.Fanout{1}, Scalars: roster.Scalars{MaxBurstSize: 4}}
-	for hopSuccess, expected := range map[float64]int{1: 1, 0.995: 1, 0.95: 2, 0.8: 3, 0.6: 4, 0.1: 4, 0: 4} {
+	for hopSuccess, expected := range map[float64]int{1: 2, 0.995: 2, 0.95: 2, 0.8: 3, 0.6: 4, 0.1: 4, 0: 4} {
 		if actual := outbox.ComputeBurstSize(parameters, hopSuccess); actual != expected {
 			t.Errorf("hop success %v gave %d attempts; expected %d", hopSuccess, actual, expected)
 		}

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"treecast/internal/format/roster"
@@ -52,11 +53,11 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 	if outbox.needsMerge(sent) {
 		count *= float64(outbox.Roster.Parameters.GetMaxCopyCount())
 	} else if outbox.hasTreeLimit(sent) {
-		count = max(count, outbox.getMinTreeCharge())
+		count = outbox.getTreeCharge()
 	}
-	count *= float64(sent.attemptsLeft)
+	count *= float64(sent.burst.size)
 	for _, linked := range outbox.entries {
-		if linked.Receipt.Tag != sent.Receipt.Tag || linked.Message == nil {
+		if linked.Receipt.Tag != sent.Receipt.Tag && !slices.Contains(sent.sharers, linked) || linked.Message == nil {
 			continue
 		}
 		if linked.ArrivalCount += count; linked.ArrivalCount >= maxArrivalCount {

@@ -14,10 +14,14 @@ import (
 // more broadcasts wait for a second burst.
 const TargetBurstFailure = 0.01
 
+// maxHopSuccess sizes bursts for the losses that no measurement shows: colluders that withhold only
+// messages at the leaves, and the seconds after a host has vanished.
+const maxHopSuccess = 0.98
+
 // ComputeBurstSize returns the least number of attempts that meets the target when
 // each hop succeeds with probability hopSuccess, up to max_burst_size.
 func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
-	attemptFailure := 1 - parameters.Fanout.PathProbability(hopSuccess)
+	attemptFailure := 1 - parameters.Fanout.PathProbability(min(hopSuccess, maxHopSuccess))
 	size := 1
 	for size < int(parameters.MaxBurstSize) && math.Pow(attemptFailure, float64(size)) > TargetBurstFailure {
 		size++
@@ -48,28 +52,7 @@ func (e *entry) isInAnonymousChannel() bool {
 	return !e.IsUnlimited && (e.Receipt.Remaining > 0 || e.Receipt.Sequence > 1 || e.IsLinked)
 }
 
-// One-shot broadcasts that leave one after another can be linked by their times, and each reveals
-// about a bit unless its copies merge (journal/bugs/queued-tips-add-up.md).
-const (
-	// maxUnmergedCount bounds the linkable one-shot broadcasts that travel without a window.
-	maxUnmergedCount = 2
-	// A delivered one is linkable if the log has grown by at most maxLinkDistance entries since its submission.
-	maxLinkDistance = 8
-)
-
 func (e *entry) isOneShot() bool { return !e.IsUnlimited && !e.isInAnonymousChannel() }
-
-// countLinkable returns the one-shot broadcasts that one submitted now would closely follow.
-func (outbox *Outbox) countLinkable() (count int) {
-	logEnd := outbox.Inbox.Log.End()
-	for _, earlier := range outbox.entries {
-		isDelivered := earlier.isFinal() || earlier.phase == phaseReturned
-		if earlier.isOneShot() && (!isDelivered || logEnd-earlier.logEndAtSubmission <= maxLinkDistance) {
-			count++
-		}
-	}
-	return count
-}
 
 // hasOtherEvidence reports whether more than the attempts of e points to its sender. That of
 // a renewed message hides only among the desks that have just returned.
@@ -98,11 +81,10 @@ func (outbox *Outbox) getBurstSize(due *entry) int {
 	return outbox.conditions.BurstSize
 }
 
-// fitsOffer reports whether the burst that is due can begin with the tree of offer. A burst
-// that a window interrupts would show that its sender also has a channel.
-func (outbox *Outbox) fitsOffer(due *entry, offer relay.Offer) bool {
-	if outbox.needsMerge(due) {
-		return offer.MergedReleaseAt != clock.Never
-	}
-	return offer.FreeRoundCount >= outbox.getBurstSize(due)
+func (outbox *Outbox) fitsOffer(e *entry, offer relay.Offer) bool {
+	return !outbox.needsMerge(e) || offer.MergedReleaseAt != clock.Never
 }
+
+// areBurstsPreemptible reports whether a new burst takes turns from those that have begun. They do not last longer for
+// that, so the leaves see a lost tree. Without a merge, such losses would add up over a channel.
+func (outbox *Outbox) areBurstsPreemptible() bool { return outbox.Roster.Parameters.MergeLayer != 0 }

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -29,8 +28,10 @@ type entry struct {
 	Record
 	// transmission is zero once the broadcast is final.
 	transmission
-	// logEndAtSubmission is the end of the log when the entry was added.
-	logEndAtSubmission inbox.Position
+	// networkTipCount is Inbox.CountFirstMessages at its latest burst, or else when the entry was added.
+	networkTipCount uint64
+	// isLinkable: it is a one-shot broadcast that its time may link to earlier ones (linkable.go).
+	isLinkable bool
 	// isOutcomeUnstored: the entry is final, but would be pending after a restart.
 	isOutcomeUnstored bool
 	// closureID is that of the closure of its channel in this process, or 0.
@@ -50,7 +51,8 @@ type transmission struct {
 	// verdictDueAt is 0 unless the message is pooled after a gap, while the directories run.
 	verdictDueAt clock.Local
 
-	attemptsLeft, burstCount int
+	burst      burst
+	burstCount int
 	// burstStartedAt is 0 before this process's first burst.
 	burstStartedAt clock.Local
 	// repeatCount is the number of times that the broadcast has gone from phaseDropped to phaseDue. It does not before repeatAt.
@@ -82,8 +84,6 @@ type transmission struct {
 	windowID message.ID
 	// splitBits is what its channel's attempts in split rounds have revealed while it was queued.
 	splitBits float64
-	// isLinkable: it is a one-shot broadcast that closely follows maxUnmergedCount others.
-	isLinkable bool
 	// isAtTreeLimit: it is a one-shot broadcast that may have no more bursts without a merge.
 	isAtTreeLimit bool
 
@@ -91,6 +91,12 @@ type transmission struct {
 	withToken *message.Message
 	// hasTokenBurst: the latest burst carries withToken.
 	hasTokenBurst bool
+}
+
+// burst is the progress of an entry's latest burst. Its turns are those of relay.Offer.
+type burst struct {
+	size, sentCount     int
+	firstTurn, lastTurn uint64
 }
 
 // rejection is a chain.Rejection with the height of its checkpoint.

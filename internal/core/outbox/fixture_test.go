@@ -1,7 +1,6 @@
 package outbox_test
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -38,6 +37,7 @@ type fixture struct {
 	t      *testing.T
 	log    *memorylog.Log
 	round  int
+	turn   uint64
 	stored outbox.Snapshot
 	// exposure is that of each attempt.
 	exposure  float64
@@ -120,7 +120,8 @@ func (f *fixture) store() {
 
 func (f *fixture) buildOffer() relay.Offer {
 	releaseAt := f.getTime().Local.Add(treeRounds * time.Second)
-	return relay.Offer{ReleaseAt: releaseAt, Exposure: f.exposure, FreeRoundCount: math.MaxInt, MergedReleaseAt: clock.Never}
+	f.turn++
+	return relay.Offer{ReleaseAt: releaseAt, Exposure: f.exposure, Turn: f.turn, MergedReleaseAt: clock.Never}
 }
 
 func (f *fixture) runUntil(round int) {

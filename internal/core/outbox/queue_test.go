@@ -31,7 +31,7 @@ func TestOnlyBroadcastsOfOneChannelShareAWindow(t *testing.T) {
 	}
 	f.store()
 	var cells [][]int
-	for range 4 + 2*burstSize {
+	for range 6 {
 		offer := f.buildOffer()
 		offer.MergedReleaseAt = offer.ReleaseAt
 		var indexes []int
@@ -43,7 +43,7 @@ func TestOnlyBroadcastsOfOneChannelShareAWindow(t *testing.T) {
 		}
 		cells = append(cells, indexes)
 	}
-	if expected := [][]int{{0, 4}, {1, 5}, {2}, {2}, {3}, {3}, {6, 7}, nil}; !slices.EqualFunc(cells, expected, slices.Equal) {
+	if expected := [][]int{{0, 4}, {1, 5}, {2}, {3}, {6, 7}, nil}; !slices.EqualFunc(cells, expected, slices.Equal) {
 		t.Errorf("the cells carried the submissions %v; expected %v", cells, expected)
 	}
 }

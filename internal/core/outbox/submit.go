@@ -170,6 +170,7 @@ func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 	if isPublic {
 		return queuedCount >= maxPublicPendingCount
 	}
-	treeCount := int(outbox.Roster.Parameters.TreesPerRound)
-	return queuedCount >= min(treeCount*maxPendingPerTree, maxPendingCount) || attemptCount >= treeCount*maxQueuedRoundCount
+	treeCount := outbox.Roster.GetTreeRate(outbox.Self) * int(outbox.Roster.Parameters.TreesPerRound)
+	return queuedCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||
+		!outbox.areBurstsPreemptible() && attemptCount >= treeCount*maxQueuedRoundCount
 }

@@ -48,12 +48,14 @@ func TestSingleTipGoesOnInWindowsAtTheTreeLimit(t *testing.T) {
 		conditions outbox.Conditions
 		expected   []int
 	}{
-		"hidden arrivals": {"", outbox.Conditions{BurstSize: 5}, []int{5, 5, -1, -1}},
-		"shortened burst": {"", outbox.Conditions{BurstSize: 5, ArrivalProbability: 0.5}, []int{5, 3, -1, -1}},
-		"small remainder": {"", outbox.Conditions{BurstSize: 4}, []int{4, 4, -1, -1}},
-		"all arrive":      {"", outbox.Conditions{BurstSize: 2, ArrivalProbability: 1}, []int{2, 2, -1, -1}},
-		"heavy loss":      {"", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{5, 5, -4, -4}},
-		"channel":         {"a", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{-1, -1, -1, -1}},
+		"hidden arrivals":      {"", outbox.Conditions{BurstSize: 5}, []int{5, 5, -1, -1}},
+		"shortened burst":      {"", outbox.Conditions{BurstSize: 7}, []int{7, 3, -1, -1}},
+		"small remainder":      {"", outbox.Conditions{BurstSize: 4}, []int{4, 4, -1, -1}},
+		"all arrive":           {"", outbox.Conditions{BurstSize: 3, ArrivalProbability: 1}, []int{3, 3, 3, -1}},
+		"only first hops drop": {"", outbox.Conditions{BurstSize: 5, UnmonitoredLoss: 0.22}, []int{5, 5, -1}},
+		"unmonitored loss":     {"", outbox.Conditions{BurstSize: 5, UnmonitoredLoss: 0.62}, []int{5, 5, 5, 5, -1}},
+		"heavy loss":           {"", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{5, 5, -4, -4}},
+		"channel":              {"a", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{-1, -1, -1, -1}},
 	} {
 		f := newMergingFixture(t)
 		f.submit(test.channel)
@@ -80,7 +82,7 @@ func TestCrashDuringABurstKeepsItsTreesCounted(t *testing.T) {
 
 func TestWindowsOverlapOnlyUnderLoss(t *testing.T) {
 	parameters := roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
-	for hopSuccess, expected := range map[float64]int{1: 1, 0.95: 1, 0.9: 2, 0.7: 5, 0: 5} {
+	for hopSuccess, expected := range map[float64]int{1: 1, 0.95: 1, 0.9: 2, 0.7: int(parameters.MaxBurstSize), 0: int(parameters.MaxBurstSize)} {
 		if actual := outbox.ComputeWindowBurstSize(parameters, hopSuccess); actual != expected {
 			t.Errorf("hop success %v gave %d windows; expected %d", hopSuccess, actual, expected)
 		}

@@ -26,50 +26,6 @@ func TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds(t *testing.T) {
 	}
 }
 
-func TestQueuedOneShotBroadcastsTravelInWindows(t *testing.T) {
-	for _, isRestart := range []bool{false, true} {
-		f := newAnonymousFixture(t)
-		f.Roster.Parameters.MergeLayer = 1
-		sent := f.submitMany(outbox.Submission{Payload: tip}, 6)
-		if isRestart {
-			f.restart()
-			f.round += treeRounds + retryRounds
-			f.Tick(f.getTime())
-		}
-		offer := f.buildOffer()
-		offer.MergedReleaseAt = offer.ReleaseAt
-		var mergedIndexes []int
-		for content := f.TakeAttempt(offer); content.Message != nil; content = f.TakeAttempt(offer) {
-			if content.IsMerged && len(content.Successors) == 0 {
-				mergedIndexes = append(mergedIndexes, slices.Index(sent, content.Message))
-			}
-		}
-		if !slices.Equal(mergedIndexes, []int{2, 3, 4, 5}) {
-			t.Errorf("restart %t: the broadcasts %v had a window each; expected all but the first two", isRestart, mergedIndexes)
-		}
-	}
-}
-
-func TestConsecutiveOneShotBroadcastsTravelInWindowsOnlyInAQuietNetwork(t *testing.T) {
-	for otherCount, expected := range map[int]bool{0: true, 10: false} {
-		f := newAnonymousFixture(t)
-		f.Roster.Parameters.MergeLayer = 1
-		f.receive(f.submit(""))
-		f.receive(f.submit(""))
-		for range otherCount {
-			f.receive(f.signForeignMessage())
-		}
-		f.confirmSpread()
-		f.runUntil(2 * acceptRound)
-		f.submit("")
-		offer := f.buildOffer()
-		offer.MergedReleaseAt = offer.ReleaseAt
-		if content := f.TakeAttempt(offer); content.Message == nil || content.IsMerged != expected {
-			t.Errorf("after %d other broadcasts the tree has %+v; expected IsMerged to be %t", otherCount, content, expected)
-		}
-	}
-}
-
 func TestTreesThatReachTheLeavesAreBoundedOverALifetime(t *testing.T) {
 	f, conditions := newAnonymousFixture(t), ready
 	f.Roster.Parameters.MessageLifetimeHours, conditions.ArrivalProbability = 24, 1

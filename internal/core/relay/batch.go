@@ -97,7 +97,11 @@ func (relay *Relay) admitCell(now clock.Network, parent roster.Index, cell *wire
 		return counter.CellDroppedMisrouted
 	}
 	target, source := relay.batches[batchIndex], edge{parent, cell.Delay}
-	if target.countByEdge[source] >= generation.schedule.GetDelayedEdgeLimit(layer, int(cell.Delay)) {
+	limit := generation.schedule.GetDelayedEdgeLimit(layer, int(cell.Delay))
+	if layer == 1 {
+		limit *= generation.GetTreeRate(parent)
+	}
+	if target.countByEdge[source] >= limit {
 		return counter.CellDroppedOverLimit
 	}
 	target.countByEdge[source]++

@@ -14,8 +14,9 @@ type Offer struct {
 	// ReleaseAt is when its leaves release it, and Exposure is Sampler.GetExposure.
 	ReleaseAt clock.Local
 	Exposure  float64
-	// FreeRoundCount is the rounds from this one to the next that a window has reserved.
-	FreeRoundCount int
+	// Turn numbers the trees of a member with a tree rate of 1, reserved ones included. Another member
+	// has several trees in a turn, and a message in two of them would show that its sender is such a member.
+	Turn uint64
 	// MergedReleaseAt is the release of a window that opens now, or clock.Never if none can.
 	MergedReleaseAt clock.Local
 }
@@ -26,7 +27,7 @@ type Content struct {
 	Message *message.Message
 	// IsMerged: the message opens a window, and this tree need not be one of its copies.
 	IsMerged bool
-	// Successors of Message in its channel share its cell.
+	// Successors share the cell of Message.
 	Successors []*message.Message
 }
 
@@ -69,11 +70,15 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	if relay.Availability.GetActive(slot.Start).IsQuiet(slot.Start) {
 		present.stride = generation.Parameters.GetQuietStride()
 	}
-	if treeCount := int(generation.Parameters.TreesPerRound); len(relay.lanes) != treeCount {
+	treeRate := generation.GetTreeRate(relay.Self)
+	if treeCount := treeRate * int(generation.Parameters.TreesPerRound); len(relay.lanes) != treeCount {
 		relay.lanes = make([]lane, treeCount)
 	}
 	cells, exposure := relay.buildPathProbe(generation, round, present.sampler), present.sampler.GetExposure()
 	for index := range relay.lanes {
+		if index%treeRate == 0 {
+			relay.turn++
+		}
 		planned, opened := relay.planTree(present, &relay.lanes[index], exposure)
 		cells = append(cells, relay.buildTree(present, planned)...)
 		relay.RecordTree(Tree{generation.schedule, round, planned.releaseRound, planned.content, opened})
@@ -89,30 +94,26 @@ func (relay *Relay) planTree(present emission, sequence *lane, exposure float64)
 	if reserved := findWindow(sequence.windows, present.round); reserved != nil {
 		return &reserved.route, nil
 	}
-	offer := Offer{
-		ReleaseAt: present.getReleaseTime(present.round), Exposure: exposure,
-		FreeRoundCount: sequence.countFreeRounds(present), MergedReleaseAt: clock.Never,
-	}
+	offer := Offer{ReleaseAt: present.getReleaseTime(present.round), Exposure: exposure, Turn: relay.turn, MergedReleaseAt: clock.Never}
 	// The window is drawn for cover too, so that the work does not show a sender.
 	next := relay.drawWindow(present, sequence.windows)
 	if next != nil {
 		offer.MergedReleaseAt = present.getReleaseTime(next.releaseRound)
 	}
 	content, leafLayer := relay.TakeContent(offer), present.Parameters.Fanout.LayerCount()
-	switch {
-	case content.Message == nil:
-		return cover, nil
-	case !content.IsMerged:
-		return &route{content: content.Message, successors: content.Successors, releaseRound: present.round, depth: leafLayer}, nil
+	var opened *message.Message
+	if content.Message != nil && content.IsMerged {
+		next.content, next.successors, next.depth = content.Message, content.Successors, leafLayer
+		if sequence.windows = append(sequence.windows, next); next.hasRound(present.round) {
+			return &next.route, nil
+		}
+		opened, offer.MergedReleaseAt = content.Message, clock.Never
+		content = relay.TakeContent(offer) // The tree is still free.
 	}
-	next.content = content.Message
-	next.successors = content.Successors
-	next.depth = leafLayer
-	sequence.windows = append(sequence.windows, next)
-	if next.hasRound(present.round) {
-		return &next.route, nil
+	if content.Message == nil {
+		return cover, opened
 	}
-	return cover, content.Message
+	return &route{content: content.Message, releaseRound: present.round, depth: leafLayer}, opened
 }
 
 func (present emission) getReleaseTime(round uint64) clock.Local {

@@ -66,6 +66,7 @@ type Relay struct {
 	groups        []group // ordered by sendAt
 	delayed       []delayedCells
 	lanes         []lane // one for each tree of a round
+	turn          uint64 // the latest Offer.Turn
 	// fill measures the layers that all trees pass, and leafFill the leaves.
 	fill, leafFill fillEstimator
 	replays        replayHistory

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math"
 	"slices"
 
 	"treecast/internal/format/message"
@@ -63,18 +62,6 @@ func findWindow(windows []*window, round uint64) *window {
 		return windows[index]
 	}
 	return nil
-}
-
-func (sequence *lane) countFreeRounds(present emission) int {
-	count := math.MaxInt
-	for _, open := range sequence.windows {
-		for _, round := range open.copyRounds {
-			if round >= present.round {
-				count = min(count, int(round-present.round)/present.stride)
-			}
-		}
-	}
-	return count
 }
 
 // planCover returns the route that the present tree of sequence has if it carries no message.

@@ -96,5 +96,5 @@ func (schedule *Schedule) getPoolStart(round uint64, layer int) int {
 // getMeanCellCount returns the cells that the whole network sends to layer per round.
 func (schedule *Schedule) getMeanCellCount(layer int) float64 {
 	parameters, memberCount := schedule.members.Parameters, schedule.members.ActiveCount()
-	return float64(memberCount*int(parameters.TreesPerRound)) * parameters.GetMeanWidth(layer, memberCount)
+	return float64(schedule.members.CountTreesPerRound()) * parameters.GetMeanWidth(layer, memberCount)
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// maxPatternShare leaves the rest of MaxNamedShare for traces, and for the windows that follow the bursts.
 	maxPatternShare = 0.03
+	// maxBurstPatternShare applies to one burst, which colluders can raise to max_burst_size for every tip.
+	maxBurstPatternShare = 0.02
 	// PromisedBurstCount is the bursts of a single tip for which the promise is checked. With a merge, it gets
 	// windows after about unmergedBurstCount bursts of the largest size, and at the latest at ComputeTreeLimit.
 	PromisedBurstCount = 4
@@ -24,10 +26,15 @@ const (
 
 // EstimatePatternShare returns how often the best match of arrivals and drops names the sender of a
 // message that has travelled in treeCount trees without a merge.
-func (parameters Parameters) EstimatePatternShare(treeCount, memberCount, relayCount int) (share float64) {
+func (parameters Parameters) EstimatePatternShare(treeCount, memberCount, relayCount int) float64 {
+	return parameters.estimateLossyPatternShare(treeCount, 1, memberCount, relayCount)
+}
+
+// estimateLossyPatternShare is EstimatePatternShare if the hops after the first forward only survivalShare of the trees.
+func (parameters Parameters) estimateLossyPatternShare(treeCount int, survivalShare float64, memberCount, relayCount int) (share float64) {
 	tree, leafLayer := newBudget(parameters, float64(relayCount)/float64(memberCount)), parameters.Fanout.LayerCount()
 	dropShare, copyCount := tree.colluderRelayShare, treeCount*tree.Fanout[0]
-	seenShare := (1 - dropShare) * math.Pow(naturalHopSuccess, float64(leafLayer)) * tree.getChainShare(leafLayer, leafLayer)
+	seenShare := (1 - dropShare) * survivalShare * math.Pow(naturalHopSuccess, float64(leafLayer)) * tree.getChainShare(leafLayer, leafLayer)
 	suspectCount := honestShare * onlineHonestShare * float64(memberCount)
 	for seenCount := range copyCount + 1 {
 		unseenCount, higherShare := copyCount-seenCount, 0.0
@@ -48,7 +55,7 @@ func (parameters Parameters) EstimatePatternShare(treeCount, memberCount, relayC
 func (parameters Parameters) ComputeTreeLimit(memberCount, relayCount int) int {
 	return 1 + sort.Search(maxTreeLimit-1, func(index int) bool {
 		return parameters.EstimatePatternShare(index+2, memberCount, relayCount) > maxPatternShare ||
-			parameters.estimateRetriedShare(index+2, parameters.countMergedBursts(), memberCount, relayCount) > MaxNamedShare
+			parameters.estimateRetriedShare(index+2, 1, parameters.countMergedBursts(), memberCount, relayCount) > MaxNamedShare
 	})
 }
 
@@ -63,5 +70,12 @@ func (parameters Parameters) CountUnmergedBursts(burstCount int) int {
 
 // ComputeBurstLimit returns the largest max_burst_size within ComputeTreeLimit, and at least 1.
 func (parameters Parameters) ComputeBurstLimit(memberCount, relayCount int) uint32 {
-	return uint32(max(parameters.ComputeTreeLimit(memberCount, relayCount)/parameters.CountUnmergedBursts(PromisedBurstCount), 1))
+	limit := parameters.ComputeTreeLimit(memberCount, relayCount)
+	if parameters.MergeLayer == 0 {
+		return uint32(max(limit/PromisedBurstCount, 1))
+	}
+	for limit > 1 && parameters.EstimatePatternShare(limit, memberCount, relayCount) > maxBurstPatternShare {
+		limit--
+	}
+	return uint32(limit)
 }

@@ -109,6 +109,9 @@ func (signer Signer) Encode(header Header, members []Member) (encoded, certifica
 		}
 		entries = appendMember(entries, member, rank)
 	}
+	if header.treeRates, err = encodeTreeRates(members); err != nil {
+		return nil, nil, err
+	}
 	fields := encodeFields(header.listFields(), header.UnknownFields)
 	start := preamble{
 		Magic: magic, FormatVersion: versionWithoutFields, Operator: signer.Operator, Delegation: signer.Delegation,
@@ -171,6 +174,9 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 		if roster.IsActive(index) {
 			roster.activeCount++
 		}
+	}
+	if err := roster.decodeTreeRates(); err != nil {
+		return nil, err
 	}
 	roster.deriveSingleTipLimits()
 	return roster, nil

@@ -15,6 +15,9 @@ const MinAnonymousMemberCount = 1000
 // cell carries a header for each of them.
 const maxSubtreeRelayCount = 400
 
+// maxBurstSize is the largest max_burst_size that released nodes accept.
+const maxBurstSize = 16
+
 // The default history fits into a node's default retention, which is 4 GiB and 24 hours.
 const (
 	defaultHistoryMiB = 3584
@@ -163,7 +166,7 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters.SlotMs = 200
 	parameters.BranchSlotMs = 60
 	parameters.GuardMs = 110
-	parameters.MaxBurstSize = min(6, parameters.ComputeBurstLimit(memberCount, memberCount))
+	parameters.MaxBurstSize = min(maxBurstSize, parameters.ComputeBurstLimit(memberCount, memberCount))
 	parameters.RetryDelayMs = 3000
 	parameters.AcceptDelayMs = 4000
 	parameters.MaxChannelLength = parameters.ComputeChannelLimit(memberCount, memberCount)
@@ -199,7 +202,7 @@ func (parameters Parameters) Validate() error {
 		{"branch_slot_ms", parameters.BranchSlotMs, 0, 60_000},
 		{"guard_ms", parameters.GuardMs, 1, parameters.SlotMs - 1},
 		{"parity_fragments", parameters.ParityFragments, 0, 8},
-		{"max_burst_size", parameters.MaxBurstSize, 1, 16},
+		{"max_burst_size", parameters.MaxBurstSize, 1, maxBurstSize},
 		{"retry_delay_ms", parameters.RetryDelayMs, 100, 600_000},
 		{"accept_delay_ms", parameters.AcceptDelayMs, parameters.RetryDelayMs, 600_000},
 		{"max_broadcast_rate", parameters.MaxBroadcastRate, 1, 10_000},

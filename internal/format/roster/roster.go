@@ -37,6 +37,8 @@ type Member struct {
 	// IsRevoked marks a former member. It keeps its index, is never a relay, and can
 	// neither open links nor send datagrams.
 	IsRevoked bool
+	// ExtraTreeRate is the member's tree rate less 1.
+	ExtraTreeRate uint8
 }
 
 // Header is the part of a roster that precedes the members.
@@ -55,6 +57,8 @@ type Header struct {
 	PreviousSerial uint64
 	// UnknownFields are the extension fields that this build skips.
 	UnknownFields []extension.Field
+	// treeRates follows from the members.
+	treeRates treeRates
 }
 
 // Roster is a verified roster. It is immutable and safe for concurrent use.
@@ -69,6 +73,8 @@ type Roster struct {
 	members     []byte // memberSize bytes per member
 	relays      []byte // the ascending indexes of all relays, 4 bytes each
 
+	extraTreeRates       map[Index]uint8
+	totalTreeRate        int
 	simulatedMemberCount int
 	singleTipLimits      SingleTipLimits
 }
@@ -111,7 +117,7 @@ func (roster *Roster) IsActive(index Index) bool {
 // Member returns the entry at index, for which Contains must hold.
 func (roster *Roster) Member(index Index) Member {
 	member := decodeMember(roster.getEntry(index))
-	member.IsDirectory = index == roster.directory
+	member.IsDirectory, member.ExtraTreeRate = index == roster.directory, roster.extraTreeRates[index]
 	runtime.KeepAlive(roster)
 	return member
 }

@@ -22,5 +22,6 @@ func (serials SerialRange) Contains(serial uint64) bool {
 // listFields binds all known extension fields.
 func (header *Header) listFields() []parameterField {
 	return append(header.Parameters.listParameterFields(), bindParameter(unknownSerialsTag, &header.UnknownSerials, SerialRange{}),
-		bindParameter(previousSerialTag, &header.PreviousSerial, 0), bindParameter(tokenGrantsTag, &header.TokenKey.Grants, TokenGrants{}))
+		bindParameter(previousSerialTag, &header.PreviousSerial, 0), bindParameter(tokenGrantsTag, &header.TokenKey.Grants, TokenGrants{}),
+		header.treeRates.bindField())
 }

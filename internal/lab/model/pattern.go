@@ -16,5 +16,9 @@ func estimatePatternShare(design Design, treeCount int, seed uint64) Estimate {
 // failedBurstCount bursts fail, once colluders have raised the burst size.
 func addPatternShare(traced Estimate, design Design, failedBurstCount int, seed uint64) Estimate {
 	burstCount := design.Parameters.CountUnmergedBursts(failedBurstCount + 1)
-	return combineEstimates(traced, estimatePatternShare(design, burstCount*design.ComputeBurstSize(true), seed))
+	treeCount := burstCount * design.ComputeBurstSize(true)
+	if peerCount := design.Network.PeerCount; design.Parameters.MergeLayer != 0 {
+		treeCount = min(treeCount, design.Parameters.ComputeTreeLimit(peerCount, int(design.Network.getRelayShare()*float64(peerCount))))
+	}
+	return combineEstimates(traced, estimatePatternShare(design, treeCount, seed))
 }

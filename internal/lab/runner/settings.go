@@ -55,6 +55,7 @@ func buildSpec(plan *scenario.Plan) devnet.Spec {
 			*parameters = plan.Parameters
 			for index, planned := range plan.Peers {
 				members[index].Domain, members[index].IsRelay = planned.Host, planned.IsRelay()
+				members[index].ExtraTreeRate = planned.ExtraTreeRate
 				members[index].IsDirectory = planned.IsMonitor
 			}
 		},

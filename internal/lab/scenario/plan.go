@@ -39,6 +39,8 @@ type Plan struct {
 // Peer holds the attributes of one peer.
 type Peer struct {
 	Host roster.Domain
+	// ExtraTreeRate is that of its roster.Member.
+	ExtraTreeRate uint8
 	// IsDirectory: the peer is in Plan.Directories.
 	IsDirectory bool
 	// IsMonitor is the roster's IsDirectory. It marks the first directory, unless the scenario has no_directory.

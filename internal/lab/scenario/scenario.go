@@ -83,6 +83,8 @@ type Network struct {
 	NATShare       float64 `toml:"nat_share"`
 	// SlowDownloadMbit is the download budget of the slow peers; 0 is none.
 	SlowDownloadMbit float64 `toml:"slow_download_mbit"`
+	// TreeRates are the tree rates of the busiest senders, by their Zipf rank.
+	TreeRates []int `toml:"tree_rates"`
 }
 
 // Clock holds the errors of the peers' wall clocks.

@@ -115,6 +115,10 @@ func (v *validator) checkEnvironment(scenario *Scenario) {
 	checkNumber(v, "network.slow_uplink_mbit", network.SlowUplinkMbit, 0.01, maxUplinkMbit)
 	checkNumber(v, "network.slow_download_mbit", network.SlowDownloadMbit, 0, maxUplinkMbit)
 	checkNumber(v, "network.nat_share", network.NATShare, 0, maxShare)
+	checkNumber(v, "network.tree_rates", len(network.TreeRates), 0, roster.MaxRaisedMemberCount)
+	for _, treeRate := range network.TreeRates {
+		checkNumber(v, "network.tree_rates", treeRate, 1, roster.MaxTreeRate)
+	}
 	checkNumber(v, "clock.spread_ms", scenario.Clock.Spread, 0, maxMilliseconds)
 	checkNumber(v, "clock.far_off_share", scenario.Clock.FarOffShare, 0, 1)
 	checkNumber(v, "clock.far_off_s", scenario.Clock.FarOff, 0, maxSeconds)

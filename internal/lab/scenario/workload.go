@@ -28,6 +28,9 @@ func (plan *Plan) expandWorkload(outages availability) error {
 		senders: plan.selectPeers(func(peer roster.Index) bool { return !plan.Peers[peer].IsAdversary }),
 	}
 	shuffle(load.random, load.senders)
+	for rank := range min(len(plan.Network.TreeRates), len(load.senders)) {
+		plan.Peers[load.senders[rank]].ExtraTreeRate = uint8(plan.Network.TreeRates[rank] - 1)
+	}
 	var start time.Duration
 	for _, phase := range plan.Phases {
 		load.addBurst(phase, start)

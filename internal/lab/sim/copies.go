@@ -57,7 +57,8 @@ func (simulation *simulation) countCopies() (rootCellCount, mergedCount int) {
 		counted := &simulation.peers[index]
 		mergedCount = max(mergedCount, counted.merges.maxCopyCount)
 		if !plan.Peers[index].IsAdversary {
-			rootCellCount = max(rootCellCount, divideUp(counted.emission.maxCellCount, int(plan.Parameters.TreesPerRound)))
+			treeCount := int(plan.Parameters.TreesPerRound) * (1 + int(plan.Peers[index].ExtraTreeRate))
+			rootCellCount = max(rootCellCount, divideUp(counted.emission.maxCellCount, treeCount))
 		}
 	}
 	return rootCellCount, mergedCount

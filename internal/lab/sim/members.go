@@ -32,11 +32,12 @@ func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster,
 	directories := plan.ListAllDirectories()
 	for index := range roster.Index(len(members)) {
 		member := roster.Member{
-			Keys:        keys.MemberPublic{Identity: deriveSeed(plan, "identity", index, 0)},
-			Address:     netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 1),
-			Domain:      plan.Peers[index].Host,
-			IsRelay:     plan.Peers[index].IsRelay(),
-			IsDirectory: plan.Peers[index].IsMonitor,
+			Keys:          keys.MemberPublic{Identity: deriveSeed(plan, "identity", index, 0)},
+			Address:       netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 1),
+			Domain:        plan.Peers[index].Host,
+			IsRelay:       plan.Peers[index].IsRelay(),
+			ExtraTreeRate: plan.Peers[index].ExtraTreeRate,
+			IsDirectory:   plan.Peers[index].IsMonitor,
 		}
 		if plan.CipherSuite == scenario.CipherSuiteReal || slices.Contains(directories, index) {
 			member.Keys = deriveMemberKeys(plan, index).Public()

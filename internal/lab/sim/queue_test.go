@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/scenario"
-	"treecast/internal/testutil/knownbug"
 )
 
 // The scenario runs with its own parameters and limits, but with fewer peers, which does not change a desk's rate.
@@ -26,9 +24,7 @@ func TestBusyDeskSendsItsQueueWithinTheDrainLimit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
-	if result.Report.Pending > 0 {
-		violation = errors.New(result.Report.FormatSummary())
+	if result.Report.Pending > 0 || result.Report.Busy > 0 {
+		t.Error(result.Report.FormatSummary())
 	}
-	knownbug.ExpectFailure(t, "quiet-desk-queue-is-slow", violation)
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"treecast/internal/core/node"
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
@@ -76,13 +77,16 @@ func (controller *Controller) ListBurstSizes(id message.ID) []int {
 }
 
 // recordTree takes a tree that carries a message. The copies of a burst of windows leave by its latest leafRound, and the
-// other trees of a burst follow each other without a tree of their sender between them.
-func (controller *Controller) recordTree(id message.ID, rootRound, leafRound uint64, wasInPreviousTree bool) {
+// other trees of a burst follow each other sooner than a retry can.
+func (controller *Controller) recordTree(id message.ID, rootRound, leafRound uint64) {
+	parameters := controller.plan.Parameters
+	retryInterval := schedule.NewTimetable(parameters).TreeDuration() + roster.ToDuration(parameters.RetryDelayMs)
+	retryRoundCount := uint64(retryInterval / roster.ToDuration(parameters.RoundMs))
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	if bursts := controller.bursts[id]; len(bursts) > 0 && rootRound <= bursts[len(bursts)-1] {
 		bursts[len(bursts)-1] = max(bursts[len(bursts)-1], leafRound)
-	} else if len(bursts) > 0 && wasInPreviousTree {
+	} else if len(bursts) > 0 && rootRound-bursts[len(bursts)-1] < retryRoundCount {
 		controller.burstSizes[id][len(bursts)-1]++
 		bursts[len(bursts)-1] = leafRound
 	} else {

@@ -31,9 +31,8 @@ type sender struct {
 	returned map[message.ID]bool
 	// attemptCells lists the cells of the latest actions that carry a message.
 	attemptCells []*wire.Cell
-	// round is the latest one with trees. roundIDs are their messages, and previousIDs those of the trees before them.
-	round                 uint64
-	roundIDs, previousIDs []message.ID
+	// round is the latest one with trees.
+	round uint64
 	// sharedCells holds the cells for the merge layer that later copies may still wrap.
 	sharedCells map[onion.HeaderID]release
 }
@@ -96,7 +95,7 @@ func (s *sender) TakeActions() node.Actions {
 
 func (s *sender) recordRoot(cell *wire.Cell) {
 	if cell.Round != s.round {
-		s.round, s.roundIDs, s.previousIDs = cell.Round, nil, s.roundIDs
+		s.round = cell.Round
 		maps.DeleteFunc(s.sharedCells, func(_ onion.HeaderID, shared release) bool { return shared.round < cell.Round })
 	}
 	if len(s.pending) == 0 {
@@ -104,9 +103,9 @@ func (s *sender) recordRoot(cell *wire.Cell) {
 	}
 	found := s.readRelease(cell)
 	for _, id := range found.ids {
-		s.controller.recordTree(id, cell.Round, found.round, slices.Contains(s.previousIDs, id))
+		s.controller.recordTree(id, cell.Round, found.round)
 	}
-	if s.roundIDs = append(s.roundIDs, found.ids...); len(found.ids) > 0 {
+	if len(found.ids) > 0 {
 		s.attemptCells = append(s.attemptCells, cell)
 	}
 }

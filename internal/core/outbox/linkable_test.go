@@ -1,0 +1,110 @@
+package outbox_test
+
+import (
+	"slices"
+	"testing"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/core/relay"
+	"treecast/internal/format/message"
+)
+
+func newLinkableFixture(t *testing.T) *fixture {
+	f := newAnonymousFixture(t)
+	f.Roster.Parameters.MergeLayer = 1
+	return f
+}
+
+func (f *fixture) offerWindow() relay.Content {
+	offer := f.buildOffer()
+	offer.MergedReleaseAt = offer.ReleaseAt
+	return f.TakeAttempt(offer)
+}
+
+func (f *fixture) receiveForeignTips(count int) {
+	for range count {
+		f.receive(f.signForeignMessage())
+	}
+}
+
+func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
+	for tipsPerRound, expected := range map[int][][]int{0: {{2, 3, 4, 5}}, 20: {{2}, {3}, {4}, {5}}} {
+		for _, isRestart := range []bool{false, true} {
+			f := newLinkableFixture(t)
+			sent := f.submitMany(outbox.Submission{Payload: tip}, 6)
+			if isRestart {
+				f.restart()
+				f.round += treeRounds + retryRounds
+				f.Tick(f.getTime())
+			}
+			var windows [][]int
+			for content := f.offerWindow(); content.Message != nil; content = f.offerWindow() {
+				if f.receiveForeignTips(tipsPerRound); !content.IsMerged {
+					continue
+				}
+				indexes := []int{slices.Index(sent, content.Message)}
+				for _, sharer := range content.Successors {
+					indexes = append(indexes, slices.Index(sent, sharer))
+				}
+				windows = append(windows, indexes)
+			}
+			if !slices.EqualFunc(windows, expected, slices.Equal) {
+				t.Errorf("%d tips per round, restart %t: the windows carried %v; expected %v", tipsPerRound, isRestart, windows, expected)
+			}
+		}
+	}
+}
+
+func TestTipWithASecretSharesNoWindow(t *testing.T) {
+	f := newLinkableFixture(t)
+	f.submitMany(outbox.Submission{Payload: tip}, 3)
+	linked := f.submitMany(outbox.Submission{Payload: tip, IsLinked: true}, 1)[0]
+	var last relay.Content
+	for range 4 {
+		if last = f.offerWindow(); len(last.Successors) > 0 {
+			t.Errorf("a window carries %d further tips", len(last.Successors))
+		}
+	}
+	if last.Message != linked {
+		t.Error("the tip with a secret has no window of its own")
+	}
+}
+
+func TestUnmergedBroadcastsStayWithinAShareOfTheNetworksTips(t *testing.T) {
+	const submissionCount = 12
+	for otherCount, expected := range map[int]int{0: 2, 9: 7, 20: submissionCount} {
+		f, unmergedCount := newLinkableFixture(t), 0
+		for range submissionCount {
+			sent := f.submit("")
+			if !f.offerWindow().IsMerged {
+				unmergedCount++
+			}
+			f.receive(sent)
+			f.receiveForeignTips(otherCount)
+		}
+		if unmergedCount != expected {
+			t.Errorf("with %d other tips after each, %d of %d had no window; expected %d", otherCount, unmergedCount, submissionCount, expected)
+		}
+	}
+}
+
+func TestNewBurstTakesTurnsWithoutProlongingAnother(t *testing.T) {
+	f := newMergingFixture(t)
+	f.SetConditions(outbox.Conditions{BurstSize: 3, AdmissionProbability: 1})
+	first := f.submit("")
+	f.runUntil(1)
+	second := f.submit("")
+	f.runUntil(6)
+	f.assertAttempts(first, 1, 3)
+	f.assertAttempts(second, 2, 4)
+}
+
+func TestMessageGetsOneTreeOfATurn(t *testing.T) {
+	f := newMergingFixture(t)
+	expected, offer := []*message.Message{f.submit(""), f.submit(""), nil}, f.buildOffer()
+	for index, sent := range expected {
+		if f.TakeAttempt(offer).Message != sent {
+			t.Errorf("tree %d of the turn has the wrong content", index)
+		}
+	}
+}
