@@ -52,8 +52,7 @@ func (node *Node) updateConditions(now clock.Local) {
 	}
 	conditions := outbox.Conditions{
 		IsBacklogged: !node.gossip.IsCurrent(now) || node.gossip.IsSaturated(), IsBeyondFaultBound: node.isBeyondFaultBound(),
-		BurstSize: node.burstSize, WindowBurstSize: node.windowBurstSize, ArrivalProbability: node.arrivalProbability,
-		UnmonitoredLoss: node.unmonitoredLoss, LastReplyAt: node.lastReplyAt,
+		BurstSize: node.burstSize, WindowBurstSize: node.windowBurstSize, ArrivalProbability: node.arrivalProbability, LastReplyAt: node.lastReplyAt,
 		AdmissionProbability: node.meter.GetProbability(), SubmissionProbability: node.meter.GetSubmissionProbability(), FloorProbability: node.meter.GetFloor(),
 		TokenMode: node.inbox.GetTokenMode(node.now), AreTokensCommon: node.wallet.AreTokensCommon(),
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"treecast/internal/core/availability"
@@ -37,10 +36,6 @@ func (node *Node) recordTree(tree relay.Tree) {
 	if node.roster.IsLarge() {
 		hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))
 		node.arrivalProbability = node.estimateArrivalProbability(hopSuccess)
-		if node.unmonitoredLoss = 0; !node.availability.GetActive(node.now.Network).IsCurrent(node.now.Network) {
-			// The node's own batches count too, because most of its neighbors may lie.
-			node.unmonitoredLoss = 1 - node.roster.Parameters.Fanout.PathProbability(max(hopSuccess, float64(node.getOwnHopSuccess())/math.MaxUint8))
-		}
 		node.windowBurstSize = outbox.ComputeWindowBurstSize(node.roster.Parameters, hopSuccess)
 		node.unreviewedTrees = append(node.unreviewedTrees, emittedTree{tree, node.now.Local.Add(availability.ReviewDelay)})
 	}

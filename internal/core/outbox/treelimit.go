@@ -11,7 +11,7 @@ func (outbox *Outbox) hasTreeLimit(e *entry) bool {
 
 // getTreeCharge returns what a tree adds to Record.ArrivalCount if hasTreeLimit.
 func (outbox *Outbox) getTreeCharge() float64 {
-	return maxUnmergedArrivalCount / outbox.limits.GetTreeLimit(1-outbox.conditions.UnmonitoredLoss)
+	return maxUnmergedArrivalCount / float64(outbox.limits.MaxTreeCount)
 }
 
 func (outbox *Outbox) countRemainingTrees(e *entry) int {

@@ -48,14 +48,12 @@ func TestSingleTipGoesOnInWindowsAtTheTreeLimit(t *testing.T) {
 		conditions outbox.Conditions
 		expected   []int
 	}{
-		"hidden arrivals":      {"", outbox.Conditions{BurstSize: 5}, []int{5, 5, -1, -1}},
-		"shortened burst":      {"", outbox.Conditions{BurstSize: 7}, []int{7, 3, -1, -1}},
-		"small remainder":      {"", outbox.Conditions{BurstSize: 4}, []int{4, 4, -1, -1}},
-		"all arrive":           {"", outbox.Conditions{BurstSize: 3, ArrivalProbability: 1}, []int{3, 3, 3, -1}},
-		"only first hops drop": {"", outbox.Conditions{BurstSize: 5, UnmonitoredLoss: 0.22}, []int{5, 5, -1}},
-		"unmonitored loss":     {"", outbox.Conditions{BurstSize: 5, UnmonitoredLoss: 0.62}, []int{5, 5, 5, 5, -1}},
-		"heavy loss":           {"", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{5, 5, -4, -4}},
-		"channel":              {"a", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{-1, -1, -1, -1}},
+		"hidden arrivals": {"", outbox.Conditions{BurstSize: 5}, []int{5, 5, -1, -1}},
+		"shortened burst": {"", outbox.Conditions{BurstSize: 7}, []int{7, 3, -1, -1}},
+		"small remainder": {"", outbox.Conditions{BurstSize: 4}, []int{4, 4, -1, -1}},
+		"all arrive":      {"", outbox.Conditions{BurstSize: 3, ArrivalProbability: 1}, []int{3, 3, 3, -1}},
+		"heavy loss":      {"", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{5, 5, -4, -4}},
+		"channel":         {"a", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{-1, -1, -1, -1}},
 	} {
 		f := newMergingFixture(t)
 		f.submit(test.channel)

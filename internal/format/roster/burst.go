@@ -26,15 +26,10 @@ const (
 
 // EstimatePatternShare returns how often the best match of arrivals and drops names the sender of a
 // message that has travelled in treeCount trees without a merge.
-func (parameters Parameters) EstimatePatternShare(treeCount, memberCount, relayCount int) float64 {
-	return parameters.estimateLossyPatternShare(treeCount, 1, memberCount, relayCount)
-}
-
-// estimateLossyPatternShare is EstimatePatternShare if the hops after the first forward only survivalShare of the trees.
-func (parameters Parameters) estimateLossyPatternShare(treeCount int, survivalShare float64, memberCount, relayCount int) (share float64) {
+func (parameters Parameters) EstimatePatternShare(treeCount, memberCount, relayCount int) (share float64) {
 	tree, leafLayer := newBudget(parameters, float64(relayCount)/float64(memberCount)), parameters.Fanout.LayerCount()
 	dropShare, copyCount := tree.colluderRelayShare, treeCount*tree.Fanout[0]
-	seenShare := (1 - dropShare) * survivalShare * math.Pow(naturalHopSuccess, float64(leafLayer)) * tree.getChainShare(leafLayer, leafLayer)
+	seenShare := (1 - dropShare) * math.Pow(naturalHopSuccess, float64(leafLayer)) * tree.getChainShare(leafLayer, leafLayer)
 	suspectCount := honestShare * onlineHonestShare * float64(memberCount)
 	for seenCount := range copyCount + 1 {
 		unseenCount, higherShare := copyCount-seenCount, 0.0
@@ -55,7 +50,7 @@ func (parameters Parameters) estimateLossyPatternShare(treeCount int, survivalSh
 func (parameters Parameters) ComputeTreeLimit(memberCount, relayCount int) int {
 	return 1 + sort.Search(maxTreeLimit-1, func(index int) bool {
 		return parameters.EstimatePatternShare(index+2, memberCount, relayCount) > maxPatternShare ||
-			parameters.estimateRetriedShare(index+2, 1, parameters.countMergedBursts(), memberCount, relayCount) > MaxNamedShare
+			parameters.estimateRetriedShare(index+2, parameters.countMergedBursts(), memberCount, relayCount) > MaxNamedShare
 	})
 }
 

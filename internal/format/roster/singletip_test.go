@@ -16,8 +16,7 @@ func TestSingleTipLimitsFallWithTheShareOfRelays(t *testing.T) {
 		{50_000, 50_000}: {MaxTreeCount: 30, MaxWindowCount: 4},
 		{50_000, 30_000}: {MaxTreeCount: 1, MaxWindowCount: 1, HasTooFewRelays: true},
 	} {
-		actual := roster.NewDefaultParameters(counts[0]).ComputeSingleTipLimits(counts[0], counts[1])
-		if actual.MaxTreeCount != expected.MaxTreeCount || actual.MaxWindowCount != expected.MaxWindowCount || actual.HasTooFewRelays != expected.HasTooFewRelays {
+		if actual := roster.NewDefaultParameters(counts[0]).ComputeSingleTipLimits(counts[0], counts[1]); actual != expected {
 			t.Errorf("%d members with %d relays have %+v; expected %+v", counts[0], counts[1], actual, expected)
 		}
 	}

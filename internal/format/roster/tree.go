@@ -14,6 +14,8 @@ const (
 	minMergeLayer = 4
 	// maxMergeWindow keeps the longest delay within the byte that a cell has for it.
 	maxMergeWindow = 32
+	// maxUnmergedBurstSize is the default max_burst_size of another fanout than the default.
+	maxUnmergedBurstSize = 6
 	// treesPerBroadcast is the usual burst size.
 	treesPerBroadcast = 2
 )
@@ -38,6 +40,7 @@ func (parameters Parameters) validateLayers() error {
 
 // Override applies setValues, which must be repeatable. merge_layer and thinning_layer refer to
 // a fanout, so if setValues changes the fanout, they are 0 unless it sets them too.
+// max_burst_size then falls to maxUnmergedBurstSize, because no tree limit applies without a merge.
 func (parameters *Parameters) Override(setValues func() error) error {
 	previousFanout := slices.Clone(parameters.Fanout)
 	if err := setValues(); err != nil || slices.Equal(parameters.Fanout, previousFanout) {
@@ -45,6 +48,7 @@ func (parameters *Parameters) Override(setValues func() error) error {
 	}
 	parameters.MergeLayer = 0
 	parameters.ThinningLayer = 0
+	parameters.MaxBurstSize = min(parameters.MaxBurstSize, maxUnmergedBurstSize)
 	return setValues()
 }
 

@@ -30,7 +30,9 @@ func TestCheckAnonymityAcceptsDefaultsAndNamesEachFlaw(t *testing.T) {
 		{"leak budget permits", func(p *parameters) { p.ThinningLayer = 2 }},
 		{"leak budget permits", func(p *parameters) { p.BatchSize = 4 }},
 		{"merge_layer is 10", func(p *parameters) { p.MergeLayer = 10 }},
-		{"first 3 bursts fail", func(p *parameters) { p.Fanout, p.MaxChannelLength = shape.Fanout{1, 1, 1, 1, 1, 2}, 1 }},
+		{"first 3 bursts fail", func(p *parameters) {
+			p.Fanout, p.MaxChannelLength, p.MaxBurstSize = shape.Fanout{1, 1, 1, 1, 1, 2}, 1, 6
+		}},
 		{"first 3 bursts fail", func(p *parameters) { p.Fanout, p.MaxChannelLength, p.MaxBurstSize = newStemFanout(1, 12, 3), 1, 16 }},
 		{"cover traffic", func(p *parameters) { p.TreesPerRound = 64 }},
 		{"cover traffic", func(p *parameters) { p.RoundMs, p.ThinningLayer = 50, 0 }},
