@@ -141,7 +141,7 @@ func TestNetworkContinuesAfterMostRelaysHaveLostTheirData(t *testing.T) {
 		member.start()
 	}
 	network.waitUntilReady(5, erased...)
-	admin.run(listChangeArguments("appoint", "A", "B", "C", "D", "--discard-history")...)
+	admin.run(listChangeArguments("appoint", "A", "B", "C", "D")...)
 	expected.broadcastTips(network.ctx, t, desks[0].Node, newTip("", "after the loss"))
 	expected.checkDeliveries(network.ctx, t, listNodes(append(erased, survivor)))
 	for _, desk := range desks {

@@ -1,12 +1,19 @@
-# A node that misses heights can miss a fork
+# A node that missed heights missed a fork
 
-**Open.** Two directories that are rolled back together exceed the fault bound, and can sign a second branch. A node compares the hashes of adjacent heights only.
-Across missing heights it checks that the time, the positions and the replicated height do not fall, which a branch that has overtaken the first one satisfies.
+Two directories that are rolled back together exceed the fault bound, and can sign a second branch. A node compared the hashes of adjacent heights only.
+It kept its positions of the first branch as done, fetched none of the tips that the second lists there, and accepted its own tip once the second had replicated that position.
 
-The node then keeps its positions of the first branch as done. It fetches none of the tips that the second lists there, and records no gap.
-It also accepts its own tip once the second branch has replicated that position.
+**Invariant.** A position counts only if its checkpoint is an ancestor of the head. A signature does not show that.
 
-Left to try: fetch the missing headers before a head takes effect. Nodes store no empty checkpoints, so a hash of the previous non-empty one would have to be in the header.
-`IndexHash` could serve, but the node would have to recompute it over all missed listings before it accepts anything.
+**Fix.** Each header has a hash of all earlier listings. After a skip, the node checks it from the head backward until it meets its own verified checkpoints, and voids each one that differs, as an epoch would.
+Meanwhile it neither accepts nor confirms those positions, and delivers a successor only if the log has the predecessor. The outbox also checks the listed ID before it accepts, because its file is written separately.
 
-Expected failure: `TestForkAcrossMissingHeightsStopsAcceptance` in `internal/core/inbox`.
+| Option | Verdict |
+|---|---|
+| Fetch all missing headers before a head takes effect | Nodes store no empty checkpoints, and a returning desk could not send meanwhile |
+| Recompute `IndexHash` | It restarts with a rebuilt index, and does not say which checkpoint differs |
+| Stop until the next epoch, as for adjacent heights | The operator does not see one desk's conflict, and that epoch's base would lie after the fork |
+
+The check ends at the floor. A node that lacks those checkpoints has a gap there.
+
+Tests: `TestPositionsOfAnAbandonedBranchAreUndone`, `TestSuccessorAwaitsAPredecessorWhosePositionAnotherBranchHasTaken` and `TestListingOfAnAbandonedBranchIsNotAccepted`. No fork has run on real nodes.

@@ -1,10 +1,19 @@
-# Open: a loss that few relays know of leaves no gap
+# A loss that few relays knew of left no gap
 
-**Narrowed by checkpoints.** The chain records every accepted tip, and each directory stores its body, so a loss needs a quorum of the directories as well as all honest holders.
-The operator then appoints directories with `--discard-history`, and every desk shows a gap. The schedules `too-few-holders-to-prove-a-loss` and `too-few-holders-to-prove-a-loss-later` pass with that step,
-and so does `TestNetworkContinuesAfterMostRelaysHaveLostTheirData`.
+The chain records every accepted tip, and each directory stores its body, so a loss needs a quorum of the directories as well as all honest holders. It then showed only if the operator passed `--discard-history`.
 
-**What remains.** Without that flag, nothing shows the loss. No test has that case. The rest describes the state before checkpoints.
+**Invariant.** An epoch implies that nothing was accepted after its base, and that everything before it can be fetched. Without evidence for both, it must carry a gap.
+
+**Fix.** Once a quorum of the directories is lost, `appoint` needs half of the relays to have followed the chain since its head without a restart, because a process's memory is not rolled back with its disk.
+Otherwise the epoch has a gap from the replicated time until now, and voids nothing more. If a replicated position has no holder, the command discards the history. Later epochs carry the gap on: a desk that missed that one epoch used to get none.
+
+The price is a needless gap if most relays merely restart while the directories are lost. A relay that falsely claims a tip delays its gap until the floor passes it.
+If all directories and all holders are rolled back to one moment, no epoch is needed and nothing records the loss: that state equals an outage.
+
+Tests: `TestEpochHasAGapUnlessTheRelaysRuleOutALoss`, `TestEpochThatDiscardsTheHistoryCausesAGap` and, on real nodes without the flag, `TestNetworkContinuesAfterMostRelaysHaveLostTheirData`.
+The simulator's operator still decides by its own knowledge of the disks.
+
+## Before checkpoints
 
 A random fault schedule found it, beyond the fault bound. A third colluded and a third had full disks when a tip was accepted, and its honest holders were then rolled back.
 Snapshots of whole machines and missing watermarks have the same effect, because those relays do not know of their loss.
@@ -23,5 +32,5 @@ because the nodes with new logs cannot use that rule. It would also let liars ad
 A new network with 19% liars and 12% down, which is within the bound, gives a node with a new log the same replies. A gap there would let any colluders end every returning desk's channels.
 Listing the lost keys would not tell the cases apart, because liars can sign messages. If no relay knows of the loss, the state is that of an ordinary outage.
 
-**Test.** `TestLossOfFewHoldersGivesAGap` is expected to fail. Since [acceptance waits for all neighbors](hanging-syncs-lose-accepted-tip.md), 1 of 48 seeds shows the bug, where 13 of 24 did.
+Since [acceptance waits for all neighbors](hanging-syncs-lose-accepted-tip.md), 1 of 48 seeds shows the bug, where 13 of 24 did.
 That only moved the acceptance behind the rollback: in a second schedule, with the rollback 8 s later, 12 of 16 do.

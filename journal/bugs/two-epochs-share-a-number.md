@@ -1,13 +1,11 @@
 # A minority kept the positions of an epoch that the chain had skipped
 
-A new epoch can reach only a minority, whose directories then list tips while the majority continues the earlier epoch. The operator's next epoch gave the skipped number an empty term at its own base.
-So the minority kept its listings up to that position. It missed the tips that the chain has there, without a gap, and could accept its own unlisted ones.
+A new epoch can reach only a minority, whose directories then list tips while the majority continues the earlier epoch. After the operator's next epoch, the minority kept its listings up to that one's base.
+It missed the tips that the chain has there, without a gap, and could accept its own unlisted ones.
 
-A term is now marked as skipped, and names the position at which that epoch departed from the chain. Comparing the two epochs at the node was rejected, because the outbox stores only an epoch's number.
+The first fix marked such a term as skipped. But the command knows the epoch only from `signed-epoch.bin`, and on a host without the latest one it signs the same number again.
 
-Tests: `TestListingsOfAnEpochThatOnlyAMinorityHasAreVoid` and `TestListingOfASkippedEpochIsNeitherDoneNorAccepted`. It has not run on real nodes.
+**Fix.** A node [verifies by hash](fork-across-missing-heights.md) that its positions precede an epoch's base, whatever the numbers say. That replaced the skipped terms.
+A node does not take a second epoch of its own number, so its tips stay pending until the next one. `operator directories` therefore warns `checkpoint_conflict` when it meets both, and `appoint` continues the one that more relays have.
 
-**Open.** The command knows such an epoch only from `signed-epoch.bin`. On a host without the latest one it signs the same number again, and no later epoch tells the two apart.
-Left to try: put each earlier epoch's hash into its term, and store it in the outbox.
-
-Expected failure: `TestEpochOfAMinorityIsVoidWithoutItsRecord` in `internal/admin/appointment`.
+Tests: `TestPositionsOfAnAbandonedBranchAreUndone` and `TestTwoEpochsWithOneNumberAreAConflictThatTheMajorityWins`. It has not run on real nodes.

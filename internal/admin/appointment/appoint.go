@@ -2,6 +2,7 @@ package appointment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ type Appointment struct {
 	IsRevoked map[roster.Index]bool
 	// RebuildsIndex selects chain.IndexFromFloor even if a directory claims to have the index.
 	RebuildsIndex bool
-	// DiscardsHistory selects chain.Header.WithoutHistory.
+	// DiscardsHistory selects chain.Header.WithoutHistory even if relays claim to have the history.
 	DiscardsHistory bool
 }
 
@@ -149,32 +150,27 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 			directories[0], directories[index] = directories[index], directories[0]
 		}
 	}
-	source := chain.IndexInherited
-	if appointment.DiscardsHistory {
-		base, source = base.WithoutHistory(clock.Network(time.Now().UnixNano())), chain.IndexFromFloor
+	source, now := chain.IndexInherited, clock.Network(time.Now().UnixNano())
+	isQuorumLost := survey.isQuorumLost(cmp.Or(survey.Epoch, recorded))
+	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time) {
+		base = base.WithGap(now) // Later checkpoints may have been lost with all their holders.
+	}
+	if appointment.DiscardsHistory || isQuorumLost && !survey.hasHistory(base) {
+		base, source = base.WithoutHistory(now), chain.IndexFromFloor
 	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base)) {
 		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
 	return chain.SignEpoch(appointment.Operator, skipNumbers(survey.Epoch, recorded), base, source, directories)
 }
 
-// skipNumbers extends published by skipped terms up to the number of recorded. Each may be nil. An epoch that no
-// answering relay has thus keeps its number and voids nothing, and a cut-off node that has it undoes what it has listed.
+// skipNumbers extends published by empty terms up to the number of recorded. Each may be nil. An epoch that no
+// answering relay has thus voids nothing, and a cut-off node that has it takes the next one.
 func skipNumbers(published, recorded *chain.Epoch) *chain.Epoch {
-	extended, commonEnd := &chain.Epoch{}, chain.Position(chain.MaxPosition)
-	if published != nil {
-		extended.Terms = slices.Clone(published.Terms)
+	extended := *cmp.Or(published, &chain.Epoch{})
+	for extended.Number() < recorded.Number() {
+		extended.Terms = append(slices.Clip(extended.Terms), chain.Term{First: chain.MaxPosition})
 	}
-	for index := range recorded.Number() {
-		term, isUnpublished := recorded.Terms[index], index >= published.Number()
-		if isUnpublished {
-			commonEnd = min(commonEnd, term.First)
-			extended.Terms = append(extended.Terms, chain.Term{First: commonEnd, IsSkipped: true})
-		} else if other := published.Terms[index]; other.IsSkipped != term.IsSkipped || other.First != term.First {
-			commonEnd = min(commonEnd, term.First, other.First)
-		}
-	}
-	return extended
+	return &extended
 }
 
 // findBase returns the head or, after a conflict, a checkpoint on which all relays that have one agree.
@@ -198,6 +194,40 @@ func (survey *Survey) findBase(ctx context.Context) (chain.Header, error) {
 		isDisputed = len(hashes) > 1
 	}
 	return base, nil
+}
+
+// isQuorumLost reports whether a quorum of the directories of epoch, which may be nil, are silent or have lost their database.
+func (survey *Survey) isQuorumLost(epoch *chain.Epoch) bool {
+	if epoch == nil {
+		return false
+	}
+	lost := slices.DeleteFunc(slices.Clone(epoch.GetTerm().Directories), func(directory chain.Directory) bool {
+		return survey.reports[directory.Member].Key == directory.Key
+	})
+	return len(lost) >= epoch.GetTerm().GetQuorum()
+}
+
+// hasHalfFollowedSince reports whether each majority of the relays includes one that would know of a later checkpoint.
+// One that has restarted cannot tell whether its disk was rolled back.
+func (survey *Survey) hasHalfFollowedSince(start clock.Network) bool {
+	runningCount := 0
+	for _, report := range survey.reports {
+		if report.FollowedSince <= start {
+			runningCount++
+		}
+	}
+	return 2*runningCount >= len(survey.errors)
+}
+
+// hasHistory reports whether each replicated message above the floor of base has a holder.
+func (survey *Survey) hasHistory(base chain.Header) bool {
+	var held chain.RangeSet
+	for _, report := range survey.reports {
+		for _, span := range report.Held {
+			held.Add(span)
+		}
+	}
+	return held.FindMissing(base.Floor).First >= base.ReplicatedEnd
 }
 
 // hasIndex asks the directories from base's epoch on. Their earlier answers can be older than base.

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/transport"
-	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 	"treecast/internal/testutil/transporttest"
 )
@@ -204,7 +204,7 @@ func TestUnpublishedEpochKeepsItsNumberAndVoidsNothing(t *testing.T) {
 	}
 }
 
-// A node that kept those positions would miss the messages that epoch 1 lists there, and accept its own unlisted ones.
+// TestPositionsOfAnAbandonedBranchAreUndone has the side of a node that has applied them.
 func TestListingsOfAnEpochThatOnlyAMinorityHasAreVoid(t *testing.T) {
 	network := startFakeNetwork(t)
 	network.setChains(4, "aaaa", "aaaa")
@@ -212,24 +212,65 @@ func TestListingsOfAnEpochThatOnlyAMinorityHasAreVoid(t *testing.T) {
 	network.appendCheckpoint(&cutOff, 'b')
 	for range 2 {
 		epoch, err := network.publishEpoch(0)
-		if checkNoError(t, err); epoch.GetValidEnd(1) != 4 || epoch.GetValidEnd(2) != 1 {
-			t.Errorf("epoch %d keeps %d positions of epoch 1 and %d of epoch 2; expected 4 and 1", epoch.Number(), epoch.GetValidEnd(1), epoch.GetValidEnd(2))
+		if checkNoError(t, err); epoch.GetValidEnd(1) != 4 {
+			t.Errorf("epoch %d keeps %d positions of epoch 1; expected 4", epoch.Number(), epoch.GetValidEnd(1))
 		}
-		checkErrorText(t, epoch.VerifyCheckpoint(network.Roster.NetworkID(), cutOff.checkpoints[0]), "is not part of epoch")
+		checkErrorText(t, epoch.VerifyCheckpoint(network.Roster.NetworkID(), cutOff.checkpoints[0]), "invalid or repeated signature")
 	}
 }
 
-func TestEpochOfAMinorityIsVoidWithoutItsRecord(t *testing.T) {
+// The minority's chain is the longer one, and the same directory signs both.
+func TestTwoEpochsWithOneNumberAreAConflictThatTheMajorityWins(t *testing.T) {
 	network := startFakeNetwork(t)
-	network.setChains(4, "aaaa", "aaaa")
-	cutOff := network.signEpoch(network.relays[0].epoch, network.relays[0].checkpoints[0].Header)
-	network.record = Record(t.TempDir())
-	epoch, err := network.publishEpoch(0)
-	var violation error
-	if checkNoError(t, err); epoch.GetValidEnd(cutOff.Number()) > cutOff.Base.Listed.End {
-		violation = fmt.Errorf("epoch %d does not void the listings of the minority's epoch %d", epoch.Number(), cutOff.Number())
+	network.setChains(9, "a")
+	first := network.relays[0].epoch
+	cutOff, repeated := network.signEpoch(first, network.relays[0].checkpoints[0].Header), network.signEpoch(first, chain.Header{})
+	for member := range network.relays {
+		network.relays[member].epoch, network.relays[member].checkpoints = repeated, nil
 	}
-	knownbug.ExpectFailure(t, "two-epochs-share-a-number", violation)
+	network.relays[2].epoch = cutOff
+	network.setChains(9, "aaa", "aaa", "bbbbbb")
+	caller := Caller{network.Roster, NewOfflineSigner(network.Operator)}
+	if !caller.SurveyRelays(t.Context(), caller.SampleRelays(relayCount)).HasConflict {
+		t.Error("the survey shows no conflict")
+	}
+	expected := network.relays[0].checkpoints[1].Header
+	epoch, err := network.publishEpoch(0)
+	if checkNoError(t, err); epoch.Number() != 3 || epoch.Base != expected {
+		t.Errorf("epoch %d has the base %+v; expected epoch 3 and %+v", epoch.Number(), epoch.Base, expected)
+	}
+}
+
+func TestEpochHasAGapUnlessTheRelaysRuleOutALoss(t *testing.T) {
+	for name, test := range map[string]struct {
+		isErased       bool
+		restartedCount int
+		heldEnd        chain.Position
+		expectsGap     bool
+		expectedEnd    chain.Position
+	}{
+		"only the directory is lost":   {true, 3, 2, false, 2},
+		"all relays have restarted":    {false, relayCount, 2, false, 3},
+		"most may have been restored":  {true, 4, 2, true, 2},
+		"a message has no holder left": {true, 0, 1, true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startFakeNetwork(t)
+			network.setChains(3, "aaa", "aaa")
+			network.mutex.Lock()
+			if network.relays[1].report.Held[0].End = test.heldEnd; test.isErased {
+				network.relays[0].report = Report{}
+			}
+			for member := range test.restartedCount {
+				network.relays[member].report.FollowedSince = clock.Network(time.Now().UnixNano())
+			}
+			network.mutex.Unlock()
+			epoch, err := network.publishEpoch(1)
+			if checkNoError(t, err); epoch.Gap.Until != 0 != test.expectsGap || epoch.Base.Listed.End != test.expectedEnd {
+				t.Errorf("the epoch has the gap %+v and %d positions; expected a gap: %t, and %d", epoch.Gap, epoch.Base.Listed.End, test.expectsGap, test.expectedEnd)
+			}
+		})
+	}
 }
 
 func TestNothingIsSignedWithoutAMajorityOrAKey(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"slices"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/transport"
@@ -51,6 +52,9 @@ type Report struct {
 	Checkpoint  []byte `json:"checkpoint,omitempty"`
 	IsFresh     bool   `json:"fresh,omitempty"`
 	HasConflict bool   `json:"conflict,omitempty"`
+	// Held has positions whose messages the relay can supply. It has run and been connected since FollowedSince.
+	Held          [2]chain.Range `json:"held,omitzero"`
+	FollowedSince clock.Network  `json:"started_at,omitempty"`
 	// Key is zero if the relay has no directory's database.
 	Key       chain.DirectoryKey `json:"key,omitzero"`
 	IsSigning bool               `json:"signing,omitempty"`

@@ -106,18 +106,30 @@ func (survey *Survey) callRelays(ctx context.Context, relays []roster.Index, req
 		})
 	}
 	calls.Wait()
-	for _, report := range survey.reports {
-		if epoch, err := chain.ParseEpoch(report.Epoch, survey.caller.Roster.Operator()); err == nil && epoch.Number() > survey.Epoch.Number() {
-			survey.Epoch, survey.Head = epoch, epoch.Base
-		}
-	}
-	if survey.Epoch != nil {
+	if survey.findEpoch(); survey.Epoch != nil {
 		survey.findHead()
 	}
 }
 
+// findEpoch takes the highest epoch. If a host without the Record has signed a number twice, it takes the one that more relays have.
+func (survey *Survey) findEpoch() {
+	holderCounts, versionCounts := map[string]int{}, map[chain.EpochNumber]int{}
+	for _, report := range survey.reports {
+		holderCounts[string(report.Epoch)]++
+	}
+	for encoded, holderCount := range holderCounts {
+		epoch, err := chain.ParseEpoch([]byte(encoded), survey.caller.Roster.Operator())
+		if err != nil || epoch.Number() < survey.Epoch.Number() {
+			continue
+		}
+		if versionCounts[epoch.Number()]++; epoch.Number() > survey.Epoch.Number() || holderCount > holderCounts[string(survey.Epoch.Bytes())] {
+			survey.Epoch, survey.Head = epoch, epoch.Base
+		}
+	}
+	survey.IsFresh, survey.HasConflict = false, versionCounts[survey.Epoch.Number()] > 1
+}
+
 func (survey *Survey) findHead() {
-	survey.IsFresh, survey.HasConflict = false, false
 	hashes, conflictCount := map[chain.Height]chain.Hash{}, 0
 	for _, report := range survey.reports {
 		checkpoint := survey.verifyCheckpoint(report)
@@ -136,10 +148,10 @@ func (survey *Survey) findHead() {
 	}
 }
 
-// verifyCheckpoint returns nil unless the report has a valid checkpoint.
+// verifyCheckpoint returns nil unless the report has the survey's epoch and a valid checkpoint.
 func (survey *Survey) verifyCheckpoint(report Report) *chain.Checkpoint {
 	checkpoint, err := chain.ParseCheckpoint(report.Checkpoint)
-	if err != nil || survey.Epoch.VerifyCheckpoint(survey.caller.Roster.NetworkID(), checkpoint) != nil {
+	if err != nil || !bytes.Equal(report.Epoch, survey.Epoch.Bytes()) || survey.Epoch.VerifyCheckpoint(survey.caller.Roster.NetworkID(), checkpoint) != nil {
 		return nil
 	}
 	return checkpoint

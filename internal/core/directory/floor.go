@@ -20,10 +20,11 @@ const (
 	maxClosingCount = 64
 )
 
-// segment describes the listings of one or more consecutive checkpoints. Height, End and Time are those of the last.
+// segment describes the listings of one or more consecutive checkpoints. Height, End, Hash and Time are those of the last.
 type segment struct {
 	Height          chain.Height
 	End             chain.Position
+	Hash            chain.Hash
 	FirstTime, Time clock.Network
 	Size            uint64
 	// BarHour exceeds the hour of each listing.
@@ -46,7 +47,7 @@ func (s *state) inheritHistory() {
 		s.history = []segment{{Height: base.ReplicatedHeight, End: base.ReplicatedEnd, Time: base.ReplicatedTime, BarHour: message.GetHour(base.ReplicatedTime) + 2}}
 	}
 	if base.Height > base.ReplicatedHeight {
-		s.unreplicated = []segment{{Height: base.Height, End: base.Listed.End, Time: base.Time, BarHour: message.GetHour(base.Time) + 2}}
+		s.unreplicated = []segment{{Height: base.Height, End: base.Listed.End, Hash: base.ExtendHistoryHash(), Time: base.Time, BarHour: message.GetHour(base.Time) + 2}}
 	}
 }
 
@@ -57,7 +58,8 @@ func (s *state) advanceReplicated(provenHeight chain.Height) {
 		if replicated.End > s.header.ReplicatedEnd {
 			s.extendHistory(replicated)
 		}
-		s.header.ReplicatedHeight, s.header.ReplicatedEnd, s.header.ReplicatedTime = replicated.Height, replicated.End, replicated.Time
+		s.header.ReplicatedHeight, s.header.ReplicatedEnd = replicated.Height, replicated.End
+		s.header.ReplicatedTime, s.header.ReplicatedHash = replicated.Time, replicated.Hash
 	}
 }
 

@@ -86,7 +86,7 @@ func (seq *sequencer) startCheckpoint(reports []signedReport) *state {
 	}
 	next.steady.recordReport(next.getClock())
 	header.Epoch, header.Height, header.Listed.First = seq.epoch.Number(), previous.Height+1, previous.Listed.End
-	header.Time = max(previous.Time, next.steady.Reported)
+	header.Time, header.HistoryHash = max(previous.Time, next.steady.Reported), previous.ExtendHistoryHash()
 	return next
 }
 
@@ -112,13 +112,16 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(verdicts.listings) > 0 {
+	if header.SetVerdicts(verdicts.listings, verdicts.rejections); len(verdicts.listings) > 0 {
 		chunk := indexChunk{first: header.Listed.First, previousHash: header.IndexHash}
 		chunk.addListings(verdicts.listings)
-		header.Listed.End, header.IndexHash = chunk.getEnd(), chunk.computeHash()
+		header.IndexHash = chunk.computeHash()
 		seq.index.writeChunk(chunk, getIndexSpan(header))
 	}
-	added := segment{Height: header.Height, End: header.Listed.End, FirstTime: header.Time, Time: header.Time, LoggedUntil: seq.imported.last.LoggedUntil}
+	added := segment{
+		Height: header.Height, End: header.Listed.End, Hash: header.ExtendHistoryHash(),
+		FirstTime: header.Time, Time: header.Time, LoggedUntil: seq.imported.last.LoggedUntil,
+	}
 	for _, body := range verdicts.bodies {
 		added.Size, added.BarHour = added.Size+uint64(len(body.Bytes()))+listingOverhead, max(added.BarHour, body.Hour()+1)
 	}

@@ -110,7 +110,7 @@ func (g *group) rebuildIndex() error {
 	chunk := indexChunk{first: g.index.stored.End}
 	for chunk.getEnd() < span.End && len(chunk.records) < indexChunkLength && g.db.isSynced() {
 		checkpoint, _ := g.Inbox.Chain.LoadCheckpoint(chunk.getEnd())
-		if checkpoint == nil {
+		if checkpoint == nil || !g.Inbox.Chain.IsVerified(chunk.getEnd()) {
 			break
 		}
 		chunk.addListings(checkpoint.Listings[chunk.getEnd()-checkpoint.Listed.First:])

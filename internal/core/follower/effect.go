@@ -30,7 +30,7 @@ type Acceptance struct {
 
 // FindAcceptance returns when the message at position counts as accepted, or false while that is not decided.
 func (follower *Follower) FindAcceptance(position chain.Position) (Acceptance, bool) {
-	if follower.hasConflict || position >= follower.head.ReplicatedEnd || len(follower.recent) == 0 {
+	if follower.hasConflict || position >= follower.head.ReplicatedEnd || len(follower.recent) == 0 || !follower.IsVerified(position) {
 		return Acceptance{}, false
 	}
 	index := slices.IndexFunc(follower.recent, func(known arrival) bool { return position < known.ReplicatedEnd })

@@ -1,5 +1,5 @@
 // Package follower is a node's copy of the chain: the newest epoch and checkpoint, the checkpoints
-// above the floor (stored.go), and the moments at which they take effect (effect.go).
+// above the floor (stored.go), their links to the head (ancestry.go), and the moments at which they take effect (effect.go).
 //
 // Everything in it has been verified. Nothing here can tell which messages are the node's own.
 package follower
@@ -26,6 +26,11 @@ type Follower struct {
 	// stored has the positions whose checkpoint is in store.
 	stored      chain.RangeSet
 	hasConflict bool
+
+	ancestry
+	firstAbandoned chain.Position
+	// undoPositions has the node forget what it has matched to them. It returns false while a read is in progress.
+	undoPositions func(chain.Range) bool
 }
 
 type arrival struct {
@@ -34,13 +39,19 @@ type arrival struct {
 	arrivedAt clock.Instant
 }
 
-// New returns a Follower that resumes from a stored epoch and head. Each may be nil.
-func New(network keys.NetworkID, store Store, epoch *chain.Epoch, head *chain.Checkpoint) *Follower {
-	follower := &Follower{network: network, store: store, epoch: epoch, head: &chain.Header{}, stored: store.ListCheckpointRanges()}
+// New returns a Follower that resumes from a stored epoch and head, which may be nil, and a result of GetUnverified.
+func New(network keys.NetworkID, store Store, epoch *chain.Epoch, head *chain.Checkpoint, unverified chain.Range, undoPositions func(chain.Range) bool) *Follower {
+	follower := &Follower{
+		network: network, store: store, epoch: epoch, head: &chain.Header{}, stored: store.ListCheckpointRanges(),
+		firstAbandoned: chain.MaxPosition, undoPositions: undoPositions,
+	}
 	if head != nil {
 		follower.head, follower.recent = &head.Header, []arrival{{Checkpoint: head}}
 	} else if epoch != nil {
 		follower.head = &epoch.Base
+	}
+	if unverified.End > 0 {
+		follower.setUnverified(chain.Range{First: unverified.First, End: follower.head.Listed.End}, follower.head.ExtendHistoryHash())
 	}
 	return follower
 }
@@ -64,37 +75,55 @@ func (follower *Follower) HasConflict() bool { return follower.hasConflict }
 
 // SetEpoch moves to a verified epoch with a higher number, and forgets the checkpoints that it voids.
 func (follower *Follower) SetEpoch(next *chain.Epoch) {
+	follower.expectHistory(next.Base.Listed.End, next.Base.ExtendHistoryHash())
 	if follower.epoch != nil {
-		follower.stored.Remove(chain.Range{First: next.GetValidEnd(follower.epoch.Number()), End: chain.MaxPosition})
+		validEnd := next.GetValidEnd(follower.epoch.Number())
+		follower.stored.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})
+		follower.unverified.First = min(follower.unverified.First, validEnd)
 	}
 	follower.epoch, follower.head, follower.recent, follower.hasConflict = next, &next.Base, nil, false
 }
 
-// AddCheckpoint verifies and keeps a checkpoint of any height, and reports whether it is the new head.
-func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoint) (isHead bool, err error) {
+// Result is what became of a checkpoint that was added.
+type Result uint8
+
+// The values of Result.
+const (
+	// ResultIgnored: the node has a checkpoint of those positions, or cannot take one now.
+	ResultIgnored Result = iota
+	// ResultStored: it lies below the head, and the node lacked it.
+	ResultStored
+	// ResultHead: it is the new head.
+	ResultHead
+)
+
+// AddCheckpoint verifies and keeps a checkpoint of any height.
+func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoint) (Result, error) {
 	if err := follower.epoch.VerifyCheckpoint(follower.network, added); err != nil {
-		return false, err
+		return ResultIgnored, err
 	}
-	if follower.isConflicting(added) {
-		follower.hasConflict = true
-	}
-	if follower.hasConflict {
-		return false, nil // Positions are ambiguous until the next epoch.
-	}
-	isHead = added.Epoch == follower.epoch.Number() && added.Height > follower.head.Height
-	if isHead {
+	switch follower.hasConflict = follower.hasConflict || follower.isConflicting(added); {
+	case follower.hasConflict: // Positions are ambiguous until the next epoch.
+	case added.Epoch == follower.epoch.Number() && added.Height > follower.head.Height:
 		if len(follower.recent) == recentCapacity {
 			follower.recent = slices.Delete(follower.recent, 0, 1)
 		}
+		follower.expectHistory(added.Listed.First, added.HistoryHash)
 		follower.head, follower.recent = &added.Header, append(follower.recent, arrival{added, now})
+		follower.storeCheckpoint(added)
+		return ResultHead, nil
+	case follower.stored.FindMissing(added.Listed.First).First < added.Listed.End && follower.prepareReplacement(added):
+		follower.storeCheckpoint(added)
+		return ResultStored, nil
 	}
-	follower.storeCheckpoint(added, isHead)
-	return isHead, nil
+	return ResultIgnored, nil
 }
 
+// isConflicting leaves the heads from before a skip to VerifyAncestors, because the operator does not see one node's conflict.
 func (follower *Follower) isConflicting(added *chain.Checkpoint) bool {
 	return slices.ContainsFunc(follower.recent, func(known arrival) bool {
-		return known.Epoch == added.Epoch && !canPrecede(known.Checkpoint, added) && !canPrecede(added, known.Checkpoint)
+		isOnBranch := known.Listed.First >= follower.unverified.End || &known.Header == follower.head
+		return isOnBranch && known.Epoch == added.Epoch && !canPrecede(known.Checkpoint, added) && !canPrecede(added, known.Checkpoint)
 	})
 }
 

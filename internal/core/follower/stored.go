@@ -20,17 +20,16 @@ type Store interface {
 	DropCheckpointsBefore(floor chain.Position)
 }
 
-func (follower *Follower) storeCheckpoint(added *chain.Checkpoint, isHead bool) {
-	// After a restart, stored also has the positions of void checkpoints.
-	if isHead && !added.Listed.IsEmpty() || follower.stored.FindMissing(added.Listed.First).First < added.Listed.End {
+func (follower *Follower) storeCheckpoint(added *chain.Checkpoint) {
+	if !added.Listed.IsEmpty() {
 		follower.store.PutCheckpoint(added)
 		follower.stored.Add(added.Listed)
 	}
 }
 
-// DropBefore forgets the checkpoints before a position that is at most the floor.
+// DropBefore forgets the checkpoints before a position that is at most the floor, unless VerifyAncestors may still reach them.
 func (follower *Follower) DropBefore(end chain.Position) {
-	if len(follower.stored) > 0 && follower.stored[0].First < end {
+	if len(follower.stored) > 0 && max(follower.stored[0].First, follower.unverified.First) < end {
 		follower.store.DropCheckpointsBefore(end)
 		follower.stored.Remove(chain.Range{End: end})
 	}

@@ -41,23 +41,42 @@ func (inbox *Inbox) finishEpochChange() bool {
 		}
 	}
 	void := chain.Range{First: change.next.GetValidEnd(inbox.Chain.Epoch().Number()), End: chain.MaxPosition}
-	bodies := inbox.closeVoidSlots(void)
-	inbox.done.Remove(void)
-	inbox.gaps.Remove(void)
 	if index := slices.IndexFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End >= void.First }); index >= 0 {
 		inbox.retention[index].End, inbox.retention = void.First, inbox.retention[:index+1]
 	}
-	if change.next.HasLostHistory() {
-		inbox.appendGap(Gap{Until: change.next.Base.FloorTime})
+	if gap, current := change.next.Gap, inbox.Chain.Epoch(); gap.Until != 0 && (current == nil || gap != current.Gap) {
+		inbox.appendGap(Gap{From: gap.From, Until: gap.Until})
 	}
 	inbox.Chain.SetEpoch(change.next)
 	inbox.completeUntil, inbox.history.end = min(inbox.completeUntil, change.next.Base.Time), change.next.Base.Listed.End
 	inbox.replication, *change = replication{logEnd: inbox.Log.End()}, epochChange{}
+	inbox.reopenPositions(void)
+	return true
+}
+
+// undoAbandoned treats the positions of a branch that the head is not on like those that an epoch voids.
+func (inbox *Inbox) undoAbandoned(abandoned chain.Range) bool {
+	for position := abandoned.First; position < abandoned.End; position++ {
+		if inbox.undoDelivery(position) != nil {
+			return false
+		}
+		inbox.done.Remove(chain.Range{First: position, End: position + 1})
+	}
+	inbox.completeUntil = min(inbox.completeUntil, inbox.Chain.Head().FloorTime)
+	inbox.reopenPositions(abandoned)
+	return true
+}
+
+// reopenPositions lets other messages take the positions of void.
+func (inbox *Inbox) reopenPositions(void chain.Range) {
+	// A later slot may have taken its predecessor for done.
+	bodies := inbox.closeVoidSlots(chain.Range{First: void.First, End: chain.MaxPosition})
+	inbox.done.Remove(void)
+	inbox.gaps.Remove(void)
 	for _, body := range bodies {
 		inbox.addToPool(inbox.GetKey(body.Fingerprint()), body)
 	}
 	inbox.saveProgress(true)
-	return true
 }
 
 // undoDelivery makes the message at a void position an early delivery, if the log has it.

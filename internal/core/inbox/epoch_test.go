@@ -1,13 +1,13 @@
 package inbox_test
 
 import (
-	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/testutil/chaintest"
-	"treecast/internal/testutil/knownbug"
 )
 
 func TestVoidGapDoesNotCoverTheMessageThatTakesItsPosition(t *testing.T) {
@@ -50,14 +50,20 @@ func TestVoidHeightsAreNeitherSyncedNorStored(t *testing.T) {
 }
 
 func TestEpochThatDiscardsTheHistoryCausesAGap(t *testing.T) {
-	network := newTestNetwork(t)
-	d := newDeskOf(t, network)
-	epoch, err := chain.SignEpoch(network.Operator, d.signer.Epoch, d.Chain.Head().WithoutHistory(d.now.Network), chain.IndexFromFloor, d.signer.Epoch.GetTerm().Directories)
-	if err != nil {
-		t.Fatal(err)
+	for _, isMissed := range []bool{false, true} {
+		network := newTestNetwork(t)
+		d := newDeskOf(t, network)
+		epoch, err := chain.SignEpoch(network.Operator, d.signer.Epoch, d.Chain.Head().WithoutHistory(d.now.Network), chain.IndexFromFloor, d.signer.Epoch.GetTerm().Directories)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if d.signer.Epoch = epoch; !isMissed {
+			d.HandleEpoch(d.now, epoch)
+			d.assertLog(nil)
+		}
+		d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+		d.assertLog(nil)
 	}
-	d.HandleEpoch(d.now, epoch)
-	d.assertLog(nil)
 }
 
 func TestRestartContinuesFromTheLastStoredCheckpoint(t *testing.T) {
@@ -70,44 +76,92 @@ func TestRestartContinuesFromTheLastStoredCheckpoint(t *testing.T) {
 	}
 }
 
-func TestListingOfASkippedEpochIsNeitherDoneNorAccepted(t *testing.T) {
-	network := newTestNetwork(t)
-	d := newDeskOf(t, network)
-	majority := chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
-	void, valid := d.newChannel().Sign(hour, "void"), d.newChannel().Sign(hour, "valid")
-	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
-	d.list(void)
-	d.add(void)
-
-	missed := majority.List(d.now.Network, valid)
-	majority.Epoch = &chain.Epoch{Terms: []chain.Term{majority.Epoch.GetTerm(), {IsSkipped: true}}}
-	d.HandleEpoch(d.now, majority.StartEpoch(1))
-	if checkpoint, _ := d.Chain.ReadCheckpoint(0); checkpoint != nil || !d.IsPooled(void.ID()) {
-		t.Errorf("position 0 has the checkpoint %v, and the void message is pooled: %t; expected nil and true", checkpoint, d.IsPooled(void.ID()))
+// fetchBranch answers the desk's requests for checkpoints and messages with those of branch.
+func (d *desk) fetchBranch(branch *chaintest.Signer) {
+	for range 20 {
+		for _, checkpoint := range branch.Checkpoints {
+			if unstored := d.Chain.FindUnstored(0); !unstored.IsEmpty() && checkpoint.Listed.Contains(unstored.First) {
+				d.receive(checkpoint)
+			}
+		}
+		d.run(tickInterval)
+		for _, listed := range slices.Backward(branch.Listed) {
+			d.AddListed(d.now, listed)
+		}
 	}
-	d.receive(missed)
-	if d.run(time.Second); d.CountMissing() != 1 {
-		t.Errorf("%d messages are missing; expected 1", d.CountMissing())
-	}
-	d.add(valid)
-	d.run(3 * time.Second)
-	d.assertLog(void, valid)
 }
 
-func TestForkAcrossMissingHeightsStopsAcceptance(t *testing.T) {
-	network := newTestNetwork(t)
-	d := newDeskOf(t, network)
-	d.list(d.newChannel().Sign(hour, "abandoned"))
-	rolledBack := chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
-	rolledBack.List(d.now.Network, d.newChannel().Sign(hour, "replacement"))
-	rolledBack.List(d.now.Network)
-	rolledBack.Replicate()
-	d.receive(rolledBack.List(d.now.Network))
-	var violation error
-	if _, isAccepted := d.Chain.FindAcceptance(0); isAccepted {
-		violation = errors.New("the other branch has made position 0 accepted")
+// A branch's shape is the number of messages in each of its checkpoints.
+func TestPositionsOfAnAbandonedBranchAreUndone(t *testing.T) {
+	const sameEpoch, skippedEpoch, sharedNumber = "one epoch", "skipped epoch", "epochs that share a number"
+	for _, cause := range []string{sameEpoch, skippedEpoch, sharedNumber} {
+		for _, shapes := range [][2][]int{{{1}, {1}}, {{1}, {3}}, {{2, 2}, {1, 2, 2}}, {{3}, {1, 1, 1, 1}}} {
+			for _, isRestarted := range []bool{false, true} {
+				t.Run(fmt.Sprint(cause, shapes, isRestarted), func(t *testing.T) {
+					network := newTestNetwork(t)
+					d, majority := newDeskOf(t, network), chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+					if cause != sameEpoch {
+						d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+					}
+					d.listBranch(d.signer, shapes[0])
+					d.receive(d.signer.Checkpoints...)
+					d.add(d.signer.Listed...)
+					abandoned := d.signer.Listed
+
+					d.signer = majority
+					if d.listBranch(majority, append(shapes[1], 0, 0, 0, 0)); cause != sameEpoch {
+						second := chain.Term{First: chain.MaxPosition}
+						if cause == sharedNumber {
+							second = majority.StartEpoch(len(majority.Checkpoints)).GetTerm()
+						}
+						majority.Epoch = &chain.Epoch{Terms: []chain.Term{majority.Epoch.Terms[0], second}}
+						d.HandleEpoch(d.now, majority.StartEpoch(len(majority.Checkpoints)))
+					}
+					majority.Replicate()
+					if d.list(); isRestarted {
+						d.StoreProgress()
+						d.log.Sync()
+						d.crash()
+					}
+					d.assertAccepted(0, false)
+					d.fetchBranch(majority)
+					d.assertLog(slices.Concat(abandoned, majority.Listed)...)
+					if d.assertAccepted(0, true); d.CountPooled() != len(abandoned) {
+						t.Errorf("%d messages are pooled; expected the %d of the abandoned branch", d.CountPooled(), len(abandoned))
+					}
+				})
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, "fork-across-missing-heights", violation)
+}
+
+// listBranch signs one checkpoint for each element of counts, with that many messages of one channel.
+func (d *desk) listBranch(signer *chaintest.Signer, counts []int) {
+	channel := d.newChannel()
+	for _, count := range counts {
+		signer.List(d.now.Network, channel.SignMany(hour, count)...)
+	}
+}
+
+func (d *desk) assertAccepted(position chain.Position, expected bool) {
+	d.t.Helper()
+	if _, isAccepted := d.Chain.FindAcceptance(position); isAccepted != expected {
+		d.t.Fatalf("position %d is accepted: %t; expected %t", position, isAccepted, expected)
+	}
+}
+
+func TestSuccessorAwaitsAPredecessorWhosePositionAnotherBranchHasTaken(t *testing.T) {
+	network := newTestNetwork(t)
+	d, majority := newDeskOf(t, network), chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+	abandoned, channel := d.newChannel().Sign(hour, "abandoned"), d.newChannel().SignMany(hour, 2)
+	d.list(abandoned)
+	d.add(abandoned)
+	majority.List(d.now.Network, channel[0])
+	d.listBranch(majority, []int{1, 0})
+	d.receive(majority.List(d.now.Network, channel[1]))
+	d.add(channel[1])
+	d.run(time.Second)
+	d.assertLog(abandoned)
 }
 
 func TestKeysAreForgottenOneRenewalSpanAfterTheChainHasClosedTheirHour(t *testing.T) {

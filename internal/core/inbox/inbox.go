@@ -93,10 +93,10 @@ type Inbox struct {
 func New(config Config) *Inbox {
 	stored := config.Log.StoredProgress()
 	inbox := &Inbox{
-		Config: config, Chain: follower.New(config.Roster.NetworkID(), config.Log, stored.Epoch, stored.Head),
-		salt: config.Log.Salt(), pool: newPool(), earlyKeys: newEarlyKeySet(), slots: newSlotTable(),
+		Config: config, salt: config.Log.Salt(), pool: newPool(), earlyKeys: newEarlyKeySet(), slots: newSlotTable(),
 		renewed: recent.Map[message.ShortID, struct{}]{Capacity: renewedCapacity}, declined: newDeclinedOffers(),
 	}
+	inbox.Chain = follower.New(config.Roster.NetworkID(), config.Log, stored.Epoch, stored.Head, stored.Unverified, inbox.undoAbandoned)
 	inbox.restoreProgress(stored)
 	inbox.restoreMigration()
 	return inbox
@@ -124,6 +124,7 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 		return
 	}
 	inbox.applyTokenMode()
+	inbox.Chain.VerifyAncestors()
 	inbox.advanceSlots()
 	inbox.applyBudget()
 	inbox.recordGap()
@@ -163,20 +164,19 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 		return nil
 	}
 	previousEnd := inbox.Chain.Head().Listed.End
-	isHead, err := inbox.Chain.AddCheckpoint(now, checkpoint)
+	result, err := inbox.Chain.AddCheckpoint(now, checkpoint)
 	switch {
 	case err != nil:
 		inbox.Counters.Increment(counter.CheckpointInvalid)
 		return err
-	case inbox.Chain.HasConflict():
-	case isHead:
+	case result == follower.ResultHead:
 		inbox.Counters.Increment(counter.CheckpointReceived)
 		inbox.recordHead(checkpoint, previousEnd)
 		inbox.openPositions(checkpoint, checkpoint.Listed, PriorityUrgent, maxUrgentCount)
 		inbox.applyVerdictsToPool(checkpoint)
 		inbox.findPredecessors()
 		inbox.updateCompleteHeight()
-	default:
+	case result == follower.ResultStored:
 		inbox.openPositions(checkpoint, checkpoint.Listed, PriorityHistory, 0)
 		inbox.advanceSlots()
 	}

@@ -51,6 +51,8 @@ type Progress struct {
 	// Epoch and Head are the newest that the node knows. Each may be nil.
 	Epoch *chain.Epoch
 	Head  *chain.Checkpoint
+	// Unverified is the result of Follower.GetUnverified.
+	Unverified chain.Range
 	// Done has the positions that are delivered or in a gap, and Gaps the latter.
 	Done, Gaps chain.RangeSet
 	// CompleteUntil is the time of a checkpoint up to which all positions are done.

@@ -115,7 +115,7 @@ func (inbox *Inbox) saveProgress(isUrgent bool) {
 		}
 	}
 	inbox.Log.SetProgress(&Progress{
-		LogEnd: inbox.Log.End(), Epoch: inbox.Chain.Epoch(), Head: inbox.Chain.GetHeadCheckpoint(),
+		LogEnd: inbox.Log.End(), Epoch: inbox.Chain.Epoch(), Head: inbox.Chain.GetHeadCheckpoint(), Unverified: inbox.Chain.GetUnverified(),
 		Done: slices.Clone(inbox.done), Gaps: slices.Clone(inbox.gaps), CompleteUntil: inbox.completeUntil, BarHour: inbox.barHour,
 		EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention), Migrated: inbox.migrated, MayHaveSkips: inbox.skips.mayHaveSkips,
 	}, isUrgent)

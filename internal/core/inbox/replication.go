@@ -27,7 +27,7 @@ func (inbox *Inbox) updateCompleteHeight() {
 	} else if inbox.GetCompleteEnd() >= head.ReplicatedEnd {
 		inbox.completeUntil = max(inbox.completeUntil, head.ReplicatedTime)
 	}
-	if state.completeHeight == head.Height {
+	if state.completeHeight == head.Height || !inbox.Chain.IsVerified(head.ReplicatedEnd) {
 		return
 	}
 	height, completeEnd := state.completeHeight, inbox.done.FindMissing(head.ReplicatedEnd).First

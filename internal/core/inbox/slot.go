@@ -227,8 +227,12 @@ func (inbox *Inbox) skipAbsentPredecessor(s *slot) bool {
 			return found.IsSkipped
 		}
 	}
-	if predecessor, exists := s.getPredecessor(); exists && inbox.gaps.Contains(predecessor) {
+	switch predecessor, exists := s.getPredecessor(); {
+	case exists && inbox.gaps.Contains(predecessor):
 		return inbox.skipPredecessor(predecessor, s.entry.body)
+	case exists && !inbox.Chain.IsVerified(predecessor): // Another branch's message may have made that position done.
+		found, _ := inbox.findLoggedPredecessor(s.entry.body)
+		return found.IsLogged
 	}
 	return inbox.skipOmittedPredecessor(s.position, s.entry.body)
 }

@@ -188,6 +188,9 @@ type ChainStatus struct {
 	IsFresh bool
 	// MissingCount listed messages are neither delivered here nor in a gap.
 	MissingCount uint64
+	// Held is wire.Status.Held, and FollowedSince when this process last connected.
+	Held          [2]chain.Range
+	FollowedSince clock.Network
 	// PooledCount messages await a verdict, the oldest since OldestPooledAge.
 	PooledCount     int
 	OldestPooledAge time.Duration

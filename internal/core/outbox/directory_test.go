@@ -58,6 +58,7 @@ func (f *fixture) signCheckpoint(listed ...*message.Message) *chain.Checkpoint {
 		listings, d.positions[added.ID()] = append(listings, listing), position
 	}
 	header := d.header
+	header.HistoryHash = header.ExtendHistoryHash()
 	if len(d.checkpoints) > 0 {
 		header.Previous = d.checkpoints[len(d.checkpoints)-1].Hash()
 	}

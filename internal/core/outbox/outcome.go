@@ -24,6 +24,9 @@ func (outbox *Outbox) isAcceptanceDue(now clock.Instant, pending *entry) bool {
 	}
 	acceptance, isReplicated := outbox.Inbox.Chain.FindAcceptance(pending.Search.Position)
 	if isReplicated && pending.acceptAt == 0 {
+		if !outbox.confirmListing(pending) {
+			return false
+		}
 		// A checkpoint's time can be far ahead after network time has stepped back.
 		delay := min(acceptance.At.Sub(now.Network), follower.EffectDelay)
 		if outbox.isAnonymous(pending) {

@@ -239,6 +239,30 @@ func TestNewEpochVoidsAListing(t *testing.T) {
 	}
 }
 
+func TestListingOfAnAbandonedBranchIsNotAccepted(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixture(t)
+		sent, forkHeader := f.submitAndReturn(""), f.directory.header
+		f.publishCheckpoint(sent)
+		f.runUntil(20)
+		f.RequestWrite()
+		f.store()
+		// The directory is rolled back, and the node misses the heights at which the branches overlap.
+		f.directory.header, f.directory.checkpoints = forkHeader, nil
+		clear(f.directory.positions)
+		f.signCheckpoint()
+		f.signCheckpoint()
+		if f.fetchCheckpoints(f.signCheckpoint(f.signForeignMessage()), f.signReplication()); isRestarted {
+			f.restore(f.stored, sent)
+		}
+		f.signEpoch(f.directory.header)
+		f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+		f.fetchCheckpoints(f.signReplication())
+		f.runUntil(30)
+		f.assertState(sent, outbox.StatePending)
+	}
+}
+
 func TestSeededRepeatOfAListedBroadcastIsAccepted(t *testing.T) {
 	f := newFixture(t)
 	seeded := outbox.Submission{Payload: tip, Seed: &outbox.Seed{Key: message.ChannelKey{1}, Time: f.getTime().Network}}

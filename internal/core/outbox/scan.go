@@ -73,6 +73,9 @@ func (outbox *Outbox) followChain(now clock.Instant) {
 	if !outbox.hasCurrentEpoch() {
 		return
 	}
+	if first := followed.TakeAbandoned(); first < chain.MaxPosition {
+		outbox.voidPositions(first)
+	}
 	if head := followed.Head(); outbox.isIdle() {
 		s.scanned, s.head = append(s.scanned[:0], chain.Range{End: head.Listed.End}), *head
 	}
@@ -87,7 +90,19 @@ func (outbox *Outbox) followChain(now clock.Instant) {
 	outbox.chargeTokenSplit(now.Local)
 }
 
-// voidPositions forgets what an earlier epoch has listed from validEnd on.
+// confirmListing reports whether the chain has pending at its stored position. If not, a crash has
+// come between the abandonment of a branch and the outbox's write, and the search starts again.
+func (outbox *Outbox) confirmListing(pending *entry) bool {
+	followed, position := outbox.Inbox.Chain, pending.Search.Position
+	checkpoint, err := followed.ReadCheckpoint(position)
+	if checkpoint != nil && checkpoint.GetListing(position).ID != pending.Receipt.ID {
+		outbox.voidPositions(min(position, followed.Head().Floor))
+		return false
+	}
+	return err == nil
+}
+
+// voidPositions forgets what an earlier epoch or an abandoned branch has listed from validEnd on.
 func (outbox *Outbox) voidPositions(validEnd chain.Position) {
 	s := &outbox.scanner
 	s.scanned.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})

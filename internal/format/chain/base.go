@@ -7,18 +7,22 @@ import "treecast/internal/format/clock"
 func (header *Header) WithoutUnreplicated() Header {
 	base := *header
 	base.Listed, base.ReplicatedHeight = Range{base.ReplicatedEnd, base.ReplicatedEnd}, base.Height
-	base.IndexStart, base.IndexHash = base.Floor, Hash{}
+	base.HistoryHash, base.IndexStart, base.IndexHash = base.ReplicatedHash, base.Floor, Hash{}
 	return base
 }
 
 // WithoutHistory returns a base for IndexFromFloor after most relays have lost their data. It voids all listings
 // above the floor, so whoever still has those messages offers them again, and every node records a gap until now.
 func (header *Header) WithoutHistory(now clock.Network) Header {
-	base := *header
+	base := header.WithGap(now)
 	// With the earliest Time, the epoch starts as after a long outage, so the new listings count as no flood.
-	base.ReplicatedEnd, base.ReplicatedTime, base.Time, base.FloorTime = base.Floor, 1, 1, max(now, base.FloorTime, base.Time)
+	base.ReplicatedEnd, base.ReplicatedHash, base.ReplicatedTime, base.Time = base.Floor, Hash{}, 0, 1
 	return base.WithoutUnreplicated()
 }
 
-// HasLostHistory reports whether the epoch's base is a result of WithoutHistory.
-func (epoch *Epoch) HasLostHistory() bool { return epoch.Base.FloorTime > epoch.Base.Time }
+// WithGap returns a base after which accepted messages may have been lost. Its FloorTime follows its Time, which extends Epoch.Gap until now.
+func (header *Header) WithGap(now clock.Network) Header {
+	base := *header
+	base.FloorTime = max(now, base.FloorTime, base.Time) + 1
+	return base
+}

@@ -122,10 +122,15 @@ type Checkpoint struct {
 	verifiedEpoch atomic.Pointer[Hash]
 }
 
-// NewCheckpoint returns an unsigned checkpoint. It sets Listed.End and VerdictHash.
-func NewCheckpoint(header Header, listings []Listing, rejections []Rejection) *Checkpoint {
+// SetVerdicts sets Listed.End and VerdictHash.
+func (header *Header) SetVerdicts(listings []Listing, rejections []Rejection) {
 	header.Listed.End = header.Listed.First + Position(len(listings))
 	header.VerdictHash = sha256.Sum256(appendList(appendList(nil, listings), rejections))
+}
+
+// NewCheckpoint returns an unsigned checkpoint. It calls SetVerdicts.
+func NewCheckpoint(header Header, listings []Listing, rejections []Rejection) *Checkpoint {
+	header.SetVerdicts(listings, rejections)
 	return (&Checkpoint{Header: header, Listings: listings, Rejections: rejections}).WithSignatures(nil)
 }
 

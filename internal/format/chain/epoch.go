@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 )
@@ -29,11 +31,9 @@ type Directory struct {
 
 // Term is the part of the chain that one epoch has listed.
 type Term struct {
-	// First is the Listed.End of that epoch's base. In a skipped term, it is where that epoch's view departs from the chain.
+	// First is the Listed.End of that epoch's base, or MaxPosition if the chain went on without that epoch.
 	First Position
-	// IsSkipped: the epoch was signed, but the chain went on without it. It voids nothing, and all its listings are void.
-	IsSkipped bool
-	// Directories is empty in an earlier term that is skipped or lies below the floor.
+	// Directories is empty in such a term, and in an earlier one that lies below the floor.
 	Directories []Directory
 }
 
@@ -64,6 +64,8 @@ type Epoch struct {
 	// Base is the last checkpoint of the earlier epochs that stays valid. Their later ones are void.
 	Base        Header
 	IndexSource IndexSource
+	// Gap spans the times in which this or an earlier epoch may have lost accepted messages, or is zero.
+	Gap struct{ From, Until clock.Network }
 	// Terms has one element for each epoch up to this one.
 	Terms []Term
 
@@ -73,19 +75,27 @@ type Epoch struct {
 
 // SignEpoch returns the epoch after previous. For the first, previous is nil and base lists nothing.
 func SignEpoch(operator keys.OperatorPrivate, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
-	if previous != nil && base.Floor < previous.Base.Floor {
+	previous = cmp.Or(previous, &Epoch{})
+	if base.Floor < previous.Base.Floor {
 		return nil, fmt.Errorf("the base has floor %d, but epoch %d has retired the keys of the positions before %d", base.Floor, previous.Number(), previous.Base.Floor)
 	}
-	encoded := appendFixed(nil, epochMagic, &base, source, previous.Number()+1)
+	gap := previous.Gap
+	if base.FloorTime > max(base.Time, gap.Until) {
+		if gap.Until == 0 || base.ReplicatedTime < gap.From {
+			gap.From = base.ReplicatedTime
+		}
+		gap.Until = base.FloorTime
+	}
+	encoded := appendFixed(nil, epochMagic, &base, source, gap, previous.Number()+1)
 	for index := range previous.Number() {
 		term := previous.Terms[index]
 		// The last term's directories hold the index. Retired keys must not verify anything else for ever.
 		if previous.GetValidEnd(index+1) <= base.Floor {
 			term.Directories = nil
 		}
-		encoded = appendList(appendFixed(encoded, term.First, term.IsSkipped), term.Directories)
+		encoded = appendList(appendFixed(encoded, term.First), term.Directories)
 	}
-	encoded = appendList(appendFixed(encoded, base.Listed.End, false), directories)
+	encoded = appendList(appendFixed(encoded, base.Listed.End), directories)
 	return ParseEpoch(append(encoded, operator.Sign(sha256.Sum256(encoded))...), operator.Public())
 }
 
@@ -107,10 +117,10 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 	var number EpochNumber
 	reader.readFixed(&epoch.Base)
 	reader.readFixed(&epoch.IndexSource)
+	reader.readFixed(&epoch.Gap)
 	for reader.readFixed(&number); reader.err == nil && epoch.Number() < number; {
 		var term Term
 		reader.readFixed(&term.First)
-		reader.readFixed(&term.IsSkipped)
 		term.Directories = readList[Directory](reader, MaxDirectoryCount)
 		epoch.Terms = append(epoch.Terms, term)
 	}
@@ -126,7 +136,7 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 }
 
 func (epoch *Epoch) validate() error {
-	if epoch.Base.Epoch >= epoch.Number() || epoch.GetTerm().First != epoch.Base.Listed.End || epoch.GetTerm().IsSkipped || epoch.IndexSource > IndexFromFloor {
+	if epoch.Base.Epoch >= epoch.Number() || epoch.GetTerm().First != epoch.Base.Listed.End || epoch.IndexSource > IndexFromFloor {
 		return fmt.Errorf("epoch %d does not follow its base of epoch %d, or has the unknown index source %d", epoch.Number(), epoch.Base.Epoch, epoch.IndexSource)
 	}
 	if validEnd := epoch.GetValidEnd(epoch.Base.Epoch); epoch.Base.Listed.End > validEnd {
@@ -164,13 +174,8 @@ func (epoch *Epoch) GetValidEnd(number EpochNumber) Position {
 		return 0
 	}
 	end := Position(MaxPosition)
-	if number > 0 && epoch.Terms[number-1].IsSkipped {
-		end = epoch.Terms[number-1].First
-	}
 	for _, later := range epoch.Terms[number:] {
-		if !later.IsSkipped {
-			end = min(end, later.First)
-		}
+		end = min(end, later.First)
 	}
 	return end
 }

@@ -63,12 +63,15 @@ type Header struct {
 	Listed Range
 	// VerdictHash covers the encoded listings and rejections.
 	VerdictHash Hash
+	// HistoryHash covers all positions before Listed.First, across empty checkpoints and epochs.
+	HistoryHash Hash
 
-	// Most relays have synced each message up to ReplicatedHeight, whose Listed.End is
-	// ReplicatedEnd and whose Time is ReplicatedTime.
+	// Most relays have synced each message up to ReplicatedHeight. The other three
+	// are that checkpoint's Listed.End, Time and result of ExtendHistoryHash.
 	ReplicatedHeight Height
 	ReplicatedEnd    Position
 	ReplicatedTime   clock.Network
+	ReplicatedHash   Hash
 
 	// Relays keep every message from Floor on. Those before it were listed until FloorTime,
 	// and have hours before BarHour.
@@ -109,6 +112,14 @@ type Import struct {
 
 // ComputeHash returns the hash of the header's encoding.
 func (header *Header) ComputeHash() Hash { return sha256.Sum256(appendFixed(nil, header)) }
+
+// ExtendHistoryHash returns the next checkpoint's HistoryHash.
+func (header *Header) ExtendHistoryHash() Hash {
+	if header.Listed.IsEmpty() {
+		return header.HistoryHash
+	}
+	return sha256.Sum256(append(header.HistoryHash[:], header.VerdictHash[:]...))
+}
 
 // Validate checks the relations that hold within every header.
 func (header *Header) Validate() error {

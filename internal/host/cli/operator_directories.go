@@ -67,7 +67,7 @@ type AppointmentFlags struct {
 	OperatorKey    string        `placeholder:"FILE" help:"The operator key. Default: operator.key in the state directory."`
 	Wait           time.Duration `default:"10m" placeholder:"DURATION" help:"How long to wait for the new directories' first checkpoint. Default: 10m."`
 	RebuildIndex   bool          `help:"Do not take the index of earlier tips from the present directories, as when they claim to have it but do not hand it over. This ends old channels."`
-	DiscardHistory bool          `help:"Continue after most relays have lost their data. Desks offer the tips that they still have again, and every desk shows a gap."`
+	DiscardHistory bool          `help:"Do not take the history from the relays, as when some claim to have it but do not hand it over. Desks offer the tips that they still have again, and every desk shows a gap."`
 }
 
 type appointDirectoriesCommand struct {
@@ -99,6 +99,9 @@ func (flags AppointmentFlags) applyChange(state *operator.Operator, change opera
 	epoch, err := state.AppointDirectories(ctx, change)
 	if epoch != nil && epoch.IndexSource == chain.IndexFromFloor {
 		fmt.Println("The directories rebuild the index of earlier tips from the relays' history. Channels whose last tip is older than that history end.")
+	}
+	if epoch != nil && epoch.Gap.Until > epoch.Base.Time {
+		fmt.Println("The relays cannot rule out that accepted tips were lost, so every desk shows a gap.")
 	}
 	if err != nil {
 		return err

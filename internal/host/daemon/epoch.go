@@ -62,7 +62,7 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 	}
 	_, status := daemon.driver.getRosterAndStatus()
 	report = appointment.Report{
-		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict,
+		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict, Held: status.Chain.Held, FollowedSince: status.Chain.FollowedSince,
 		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index, Registry: status.Directory.Registry,
 	}
 	if request.NeedsAbsence && status.HasBitmap {

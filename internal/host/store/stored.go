@@ -16,6 +16,7 @@ type storedProgress struct {
 	LogEnd         inbox.Position
 	Epoch          *chain.Epoch
 	Head           *chain.Checkpoint
+	Unverified     chain.Range
 	Done, Gaps     chain.RangeSet
 	CompleteUntil  clock.Network
 	BarHour        message.Hour
@@ -63,7 +64,7 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 		head = stored.Head.Bytes()
 	}
 	output = appendList(appendList(appendValue(output, stored.LogEnd), epoch), head)
-	output = appendList(appendList(output, stored.Done), stored.Gaps)
+	output = appendList(appendList(appendValue(output, stored.Unverified), stored.Done), stored.Gaps)
 	output = appendValue(appendValue(output, stored.CompleteUntil), stored.BarHour)
 	output = appendList(appendList(output, stored.EarlyKeys), stored.RetentionMarks)
 	output = appendValue(appendValue(appendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
@@ -73,7 +74,7 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 func decodeProgress(input *decoder) *inbox.Progress {
 	return (*inbox.Progress)(&storedProgress{
 		decodeValue[inbox.Position](input), decodeOptional(input, chain.ParseTrustedEpoch), decodeOptional(input, chain.ParseCheckpoint),
-		decodeList[chain.Range](input), decodeList[chain.Range](input),
+		decodeValue[chain.Range](input), decodeList[chain.Range](input), decodeList[chain.Range](input),
 		decodeValue[clock.Network](input), decodeValue[message.Hour](input),
 		decodeList[inbox.EarlyKey](input), decodeList[inbox.RetentionMark](input),
 		inbox.Migrated(storedMigrated{

@@ -86,6 +86,7 @@ func (signer *Signer) sign(now clock.Network, listings []chain.Listing, rejectio
 		signer.Replicate()
 	}
 	header := signer.Next
+	header.HistoryHash = header.ExtendHistoryHash()
 	header.Epoch, header.Height, header.Time, header.Listed.First = signer.Epoch.Number(), header.Height+1, now, header.Listed.End
 	unsigned := chain.NewCheckpoint(header, listings, rejections)
 	signed := unsigned.WithSignatures([]chain.Signature{unsigned.Sign(signer.network, 0, signer.key)})
@@ -97,7 +98,7 @@ func (signer *Signer) sign(now clock.Network, listings []chain.Listing, rejectio
 // Replicate makes the next checkpoint call all earlier ones replicated.
 func (signer *Signer) Replicate() {
 	next := &signer.Next
-	next.ReplicatedHeight, next.ReplicatedEnd, next.ReplicatedTime = next.Height, next.Listed.End, next.Time
+	next.ReplicatedHeight, next.ReplicatedEnd, next.ReplicatedTime, next.ReplicatedHash = next.Height, next.Listed.End, next.Time, next.ExtendHistoryHash()
 }
 
 // RaiseFloor is Replicate, and puts the first count checkpoints below the next one's floor.

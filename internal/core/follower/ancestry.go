@@ -1,0 +1,98 @@
+package follower
+
+import "treecast/internal/format/chain"
+
+// A signature shows that a checkpoint was on some branch, and only Header.HistoryHash that it is on the head's. So after
+// skipped positions or a new epoch, the follower checks the hashes from the head backward, until it reaches a checkpoint
+// that it had verified before. One that does not match is abandoned: its positions are undone, and fetched again.
+
+// maxVerifiedCount bounds the checkpoints that one event reads, so that cells are not delayed.
+const maxVerifiedCount = 128
+
+// ancestry is the state of that check.
+type ancestry struct {
+	// The checkpoints before unverified.First form one chain, and those from unverified.End on are the head's
+	// ancestors. It is zero once they all are.
+	unverified chain.Range
+	// expectedHash is the history's hash at unverified.End.
+	expectedHash chain.Hash
+}
+
+// GetUnverified returns the value from which New resumes.
+func (follower *Follower) GetUnverified() chain.Range { return follower.unverified }
+
+// IsVerified reports whether the node's listing of position is known to be on the head's branch, or lies below the floor.
+func (follower *Follower) IsVerified(position chain.Position) bool {
+	return position >= follower.unverified.End || position < follower.head.Floor
+}
+
+// TakeAbandoned returns the lowest position that was abandoned since the last call, or chain.MaxPosition.
+func (follower *Follower) TakeAbandoned() (first chain.Position) {
+	first, follower.firstAbandoned = follower.firstAbandoned, chain.MaxPosition
+	return first
+}
+
+// expectHistory precedes a new head, according to which the positions before end have this hash.
+func (follower *Follower) expectHistory(end chain.Position, hash chain.Hash) {
+	verifiedEnd := follower.head.Listed.End
+	if end == verifiedEnd && hash == follower.head.ExtendHistoryHash() {
+		return
+	}
+	if follower.unverified.End > 0 {
+		verifiedEnd = follower.unverified.First
+	}
+	follower.setUnverified(chain.Range{First: min(verifiedEnd, end), End: end}, hash)
+}
+
+// setUnverified ends the check at a zero hash, with which the chain starts, or restarts after a discarded history.
+func (follower *Follower) setUnverified(unverified chain.Range, expectedHash chain.Hash) {
+	if follower.ancestry = (ancestry{unverified, expectedHash}); expectedHash == (chain.Hash{}) {
+		follower.ancestry = ancestry{}
+	}
+}
+
+// VerifyAncestors advances the check as far as the checkpoints are at hand.
+func (follower *Follower) VerifyAncestors() {
+	for count := 0; count < maxVerifiedCount && follower.unverified.End > 0; count++ {
+		unverified := follower.unverified
+		switch checkpoint, err := follower.LoadCheckpoint(unverified.End - 1); {
+		case err != nil || checkpoint == nil && unverified.End > follower.head.Floor:
+			return
+		case checkpoint != nil && checkpoint.ExtendHistoryHash() != follower.expectedHash:
+			follower.abandonPositions(checkpoint.Listed)
+			return
+		case checkpoint == nil || unverified.IsEmpty():
+			follower.ancestry = ancestry{}
+		default:
+			follower.setUnverified(chain.Range{First: unverified.First, End: checkpoint.Listed.First}, checkpoint.HistoryHash)
+		}
+	}
+}
+
+// prepareReplacement reports whether a checkpoint below the head can be stored. It first abandons what that
+// would overwrite, because VerifyAncestors could no longer find the difference.
+func (follower *Follower) prepareReplacement(added *chain.Checkpoint) bool {
+	if added.Listed.End > follower.unverified.End {
+		return added.Listed.First >= follower.unverified.End
+	}
+	replaced, err := follower.store.ReadCheckpoint(added.Listed.First)
+	if replaced == nil || replaced.Hash() == added.Hash() {
+		return err == nil
+	}
+	return follower.abandonPositions(chain.Range{First: replaced.Listed.First, End: added.Listed.End})
+}
+
+// abandonPositions returns false, and keeps the positions, while a read is in progress.
+func (follower *Follower) abandonPositions(abandoned chain.Range) bool {
+	abandoned.End = min(abandoned.End, follower.unverified.End)
+	if !follower.undoPositions(abandoned) {
+		return false
+	}
+	for len(follower.recent) > 1 && follower.recent[0].Listed.First < abandoned.End {
+		follower.recent = follower.recent[1:]
+	}
+	follower.stored.Remove(abandoned)
+	follower.unverified.First = min(follower.unverified.First, abandoned.First)
+	follower.firstAbandoned = min(follower.firstAbandoned, abandoned.First)
+	return true
+}
