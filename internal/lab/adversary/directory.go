@@ -86,30 +86,6 @@ func (behavior censor) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire.
 	return frame
 }
 
-// forker is a leader that sends two different logs under the same raft indexes: one half of the
-// directories gets zeros in place of the messages, and so computes other checkpoints.
-type forker struct {
-	Honest
-	directory *Colluder
-	latest    *message.Message
-}
-
-func (behavior *forker) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire.Frame) *wire.Frame {
-	behavior.latest = cmp.Or(cmp.Or(frame.Bodies...), behavior.latest)
-	return frame
-}
-
-func (behavior *forker) RewriteActions(_ clock.Local, actions *node.Actions) {
-	directories := behavior.directory.Adversary.Directories
-	behavior.directory.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
-		if behavior.latest == nil || !hasDirectoryMessage(frame, kindRaft) || !slices.Contains(directories[:len(directories)/2], link.Peer) {
-			return
-		}
-		encoded := behavior.latest.Bytes()
-		frame.DirectoryMessage = bytes.Replace(frame.DirectoryMessage, encoded, make([]byte, len(encoded)), 1)
-	})
-}
-
 // pollForger answers the directory's probes in the relays' names, so it reports every height as
 // replicated, wherever it is. Its network time is clockError ahead.
 type pollForger struct {
