@@ -28,7 +28,7 @@ Such a tip now follows the last imported one. A channel without its start also b
 
 The design also had desks mark positions as done by time. Matching by the log's keys is exact, so time decides only below the floor.
 
-Desks pool only their last 32,768 entries, because early keys already store what is unmatched. That leaves [a known issue](bugs/early-importer-misses-tips.md).
+Desks first pooled only their last 32,768 entries, which [lost tips](bugs/early-importer-misses-tips.md).
 
 In one run on a devnet of 6 nodes, 10,496 tips of 4 KiB were imported within 4 s, and the 381 pending ones were accepted 8 s after the start. No log had a duplicate or a gap.
 The first such run hung: the devnet signed its first epoch only once its nodes were ready, and their open channels awaited that epoch.

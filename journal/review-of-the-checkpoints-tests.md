@@ -53,6 +53,6 @@ Of 1820 new schedules, from the seeds 21000001, 21001001 and 21002001 on three s
 |---|---|
 | 21000013 | Fixed. A renewed tip whose listing lay in its sender's gap was pooled only by nodes with the same gap, and stayed pending. It now fails after 2 minutes without a verdict |
 | 21000469 | [Passes since](bugs/late-acceptance-in-a-minority.md) |
-| 21001017 | [Open](bugs/rebuilt-index-lists-again.md) |
+| 21001017 | [A second position](bugs/rebuilt-index-lists-again.md) |
 | 21001089 | [Fixed later](bugs/acceptance-after-the-history.md) |
 | 21002458 | [Open](bugs/late-delivery-after-a-step-back.md) |

@@ -1,8 +1,13 @@
-# Open: desks can miss tips if the operator's node upgrades long before most relays
+# Desks missed tips if the operator's node upgraded long before most relays
 
-**Cause.** The [import](../checkpoint-storage-and-import.md) has only what the operator's node logged. If most relays go on accepting tips with the old release, their desks
-pool those after the import, but only among their last 32,768 entries. That many at once can also start token mode, which drops them. Desks that upgraded early then lack the rest, without a gap.
+The [import](../checkpoint-storage-and-import.md) has only what the operator's node logged. If most relays went on accepting tips with the old release, their desks
+pooled those after the import, but only among their last 32,768 entries. That many at once could also start token mode, which dropped them. Desks that had upgraded early then lacked the rest, without a gap.
 
-**Prevention.** The upgrade steps put the operator's host after the majority of the relays, and ask desks not to send meanwhile.
+**Invariant.** Each unexpired entry of an earlier release is either listed or offered. A desk now stores the ranges of its log for which that holds, and keeps the rest from retention.
+It pools the oldest of those each second, at 1/16 of the network's rate, and again if token mode has dropped them. This replaced the 32,768 early keys.
 
-**Test.** `TestUpgradedDeskPoolsEveryEntryThatTheImportLacks` is expected to fail.
+A critical roster field would stop the old release, but the new one cannot send it a roster: their wire versions differ. Importing the newest log instead would let a liar become the importer.
+
+A desk that has a gap over listed positions offers nothing, because it cannot tell which entries are listed. Neither does one in a network that always needs tokens.
+
+Test: `TestUpgradedDeskPoolsEveryEntryThatTheImportLacks`, with 40,000 entries, token mode and a crash.

@@ -1,10 +1,19 @@
-# A rebuilt index lists a tip again
+# A rebuilt index reordered a channel
 
-Found by the random fault schedule 21001017.
+Found by the random fault schedule 21001017. After most disks were erased, an epoch's index began at the floor. The hour of its base stays open, so the directories listed 46 messages again.
+No peer delivered one twice, but a desk that had skipped a channel's start with a gap could deliver it after its successors.
 
-**Open.** After most disks were erased, an epoch discarded the history, and its index began at the floor. The hour of its base stays open, so the directories listed 46 messages again. That breaks I3.
-No peer delivered one twice. The [limits](../../docs/checkpoints.md#limits) describe what a desk with a gap can then deliver.
+Directories without the index cannot tell a replay from a pending tip of the same hour. They must take both or neither.
 
-Closing that hour would refuse new tips for up to an hour. Left to try: rebuild the index also from the checkpoints of the open hours, which relays would have to keep below the floor.
+| Option | Verdict |
+|---|---|
+| Close every hour before `BarHour` | It drops each pending tip that has spread, and each one that a discarded history offers again. Senders would need hours up to two ahead |
+| Keep the checkpoints of the open hours below the floor | They are lost with the same disks, and a rebuild that lacks one never ends |
+| Make the second position harmless | Chosen |
 
-Expected failure: `TestOpenSchedulesKeepThePromises`.
+**Invariant.** A desk never delivers a message that one of its channel gaps has skipped. It stores those gaps before it delivers the successor, for as long as a rebuild could leave their hours open.
+The table has the last 4,096, and stays empty in a network whose history exceeds about two hours.
+
+I3 therefore holds from `IndexStart` on, and the checker was changed to that. P2 and P3 are checked as before.
+
+Tests: `TestMessageThatARebuiltIndexListsAgainStaysBehindItsChannelGap`, and the schedule `rebuilt-index-lists-again`.

@@ -3,6 +3,8 @@ package directory
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"treecast/internal/format/clock"
 )
 
@@ -22,6 +24,10 @@ const (
 	omissionTimeout = 5 * time.Second
 	// suspicionDuration is how long it then ignores that leader. If a quorum does, that suffices for an election.
 	suspicionDuration = 3 * time.Second
+	// syncTimeout is how long a leader's own disk may hold up the next seal.
+	syncTimeout = 750 * time.Millisecond
+	// leaderTransferInterval bounds the share of the time in which unanswered transfers, of quorumTimeout each, block proposals.
+	leaderTransferInterval = 30 * time.Second
 )
 
 // election replaces raft's own timer, which draws from crypto/rand. Only a leader's node is ticked.
@@ -112,6 +118,35 @@ func (g *group) getElectionDeadline() clock.Local {
 		return timer.campaignAt
 	default:
 		return min(timer.leaseEndAt, timer.campaignAt)
+	}
+}
+
+// canPropose is false during a transfer of the leadership, in which raft drops proposals.
+func (g *group) canPropose() bool {
+	return g.isLeader() && g.node.BasicStatus().LeadTransferee == raft.None
+}
+
+// transferLeadership keeps a hanging disk, and the monitor's load, out of the path of every checkpoint. A slow follower is not needed for the quorum.
+func (g *group) transferLeadership() {
+	lead, header := &g.leadership, &g.sequencer.state.header
+	minHeight := max(header.Height, liveHeightCount) - liveHeightCount
+	switch isSealing := g.appliedIndex < lead.sealIndex; {
+	case !g.canPropose() || lead.sealIndex == 0:
+		return
+	case isSealing && g.now.Local.Sub(lead.sealedAt) >= syncTimeout && g.node.BasicStatus().GetCommit() >= lead.sealIndex:
+		minHeight = header.Height + 1 // If all disks are slow, no follower is ahead.
+	case isSealing || header.Monitor != g.Inbox.Self || g.now.Local < lead.nextTransferAt:
+		return
+	}
+	for range g.directories {
+		lead.transferOffset++
+		signer := (g.signer + lead.transferOffset) % len(g.directories)
+		received, wasSuspected := &g.reports[signer], signer == g.election.suspect && g.election.suspectedUntil != 0
+		if signer != g.signer && !wasSuspected && g.now.Local < received.expiresAt && received.Report.AppliedHeight >= minHeight {
+			lead.nextTransferAt = g.now.Local.Add(leaderTransferInterval)
+			g.callRaft(func() error { g.node.TransferLeader(getRaftID(signer)); return nil })
+			return
+		}
 	}
 }
 

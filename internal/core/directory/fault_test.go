@@ -72,6 +72,10 @@ func runRandomFaults(t *testing.T, seed uint64, uploadMbitPerSecond float64) *cl
 	c.lossShare = 0
 	c.runFor(15 * time.Second)
 	c.poolAt(c.hosts, tips...)
+	c.awaitReplicated(20*time.Second, tips...)
+	for _, h := range c.hosts {
+		h.syncDelay = 10 * time.Millisecond // A directory whose disk is slower than gossip has nothing left to sign.
+	}
 	c.awaitRecovery(c.hosts, tips...)
 	return c
 }

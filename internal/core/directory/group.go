@@ -99,7 +99,7 @@ func (g *group) runTimers() error {
 	g.measureBacklog()
 	g.proposePooled()
 	g.sendReportIfDue()
-	g.transferLeadershipIfMonitor()
+	g.transferLeadership()
 	g.sealIfDue()
 	return errors.Join(err, g.compactLog())
 }

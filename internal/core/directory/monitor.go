@@ -3,8 +3,6 @@ package directory
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
@@ -16,9 +14,6 @@ const (
 	monitorReturnDelay     = 30 * time.Second
 	maxMonitorFailureCount = 6
 )
-
-// leaderTransferInterval bounds the share of the time in which unanswered transfers, of quorumTimeout each, block proposals.
-const leaderTransferInterval = 30 * time.Second
 
 // candidacy is a directory's record for the election of the monitor.
 type candidacy struct {
@@ -98,28 +93,4 @@ func (g *group) buildDirectoryMask(isSet func(clock.Instant, roster.Index) bool)
 		}
 	}
 	return mask
-}
-
-// canPropose is false during a transfer of the leadership, in which raft drops proposals.
-func (g *group) canPropose() bool {
-	return g.isLeader() && g.node.BasicStatus().LeadTransferee == raft.None
-}
-
-// transferLeadershipIfMonitor keeps the monitor's load out of the path of every checkpoint.
-// A follower that is slow is not needed for the quorum.
-func (g *group) transferLeadershipIfMonitor() {
-	lead, header := &g.leadership, &g.sequencer.state.header
-	if !g.isLeader() || header.Monitor != g.Inbox.Self || lead.sealIndex == 0 || g.appliedIndex < lead.sealIndex || g.now.Local < lead.nextTransferAt {
-		return
-	}
-	for range g.directories {
-		lead.transferOffset++
-		signer := (g.signer + lead.transferOffset) % len(g.directories)
-		received, wasSuspected := &g.reports[signer], signer == g.election.suspect && g.election.suspectedUntil != 0
-		if signer != g.signer && !wasSuspected && g.now.Local < received.expiresAt && received.Report.AppliedHeight+liveHeightCount >= header.Height {
-			lead.nextTransferAt = g.now.Local.Add(leaderTransferInterval)
-			g.callRaft(func() error { g.node.TransferLeader(getRaftID(signer)); return nil })
-			return
-		}
-	}
 }

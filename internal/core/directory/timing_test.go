@@ -175,6 +175,22 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 }
 
+func TestLeaderWhoseDiskHangsPausesTheChainForUnderTwoSeconds(t *testing.T) {
+	t.Parallel()
+	for _, directoryCount := range []int{4, 6} {
+		c := newCluster(t, options{directoryCount: directoryCount})
+		c.runLoad(3 * time.Second)
+		leader, _ := c.findLeader()
+		leader.syncDelay, leader.isLogHanging = time.Hour, true
+		height := c.head.Height
+		c.awaitReplicated(3*time.Second, c.runLoad(10*time.Second)...)
+		pause := c.getLongestPause(height)
+		if t.Logf("%d directories: %v", directoryCount, pause); pause >= 2*time.Second {
+			t.Errorf("the chain of %d directories paused for %v; expected under 2 s", directoryCount, pause)
+		}
+	}
+}
+
 func TestSlowDisksElectALeaderAndKeepIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, options{directoryCount: 4})

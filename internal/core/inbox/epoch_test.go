@@ -164,6 +164,25 @@ func TestSuccessorAwaitsAPredecessorWhosePositionAnotherBranchHasTaken(t *testin
 	d.assertLog(abandoned)
 }
 
+func TestMessageThatARebuiltIndexListsAgainStaysBehindItsChannelGap(t *testing.T) {
+	d := newDesk(t)
+	channel, fresh := d.newChannel().SignMany(hour, 3), d.newChannel().Sign(hour, "fresh")
+	d.listBelowFloor(channel[:2]...)
+	d.list(channel[2])
+	d.add(channel[2])
+	d.run(10 * time.Second)
+	d.assertLog(nil, nil, channel[2])
+
+	d.crash()
+	d.signer.LoseIndex()
+	d.list(channel[0], channel[1], fresh)
+	d.add(channel[0], channel[1], fresh)
+	d.run(time.Second)
+	if d.assertLog(nil, nil, channel[2], fresh); d.CountMissing() != 0 {
+		t.Errorf("%d messages are missing; expected 0", d.CountMissing())
+	}
+}
+
 func TestKeysAreForgottenOneRenewalSpanAfterTheChainHasClosedTheirHour(t *testing.T) {
 	d := newDesk(t)
 	d.signer.Next.FirstOpenHour = hour + d.GetRenewalSpan()

@@ -14,6 +14,8 @@ const (
 	gapInterval = 10 * time.Second
 	// maxGapRangeCount bounds Progress.Gaps. The oldest ranges merge, which can only cause a needless channel gap.
 	maxGapRangeCount = 4096
+	// maxOpenGapCount bounds Progress.OpenGaps, which keeps the newest.
+	maxOpenGapCount = 4096
 )
 
 // recordGap gives up the positions below the floor that are neither done nor held.
@@ -82,10 +84,31 @@ func (inbox *Inbox) skipPredecessor(position chain.Position, successor *message.
 		return false
 	}
 	found, err := inbox.findLoggedPredecessor(successor)
-	if err == nil && !found.IsLogged {
-		inbox.appendGap(Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour})
+	if err != nil || found.IsLogged {
+		return err == nil
 	}
-	return err == nil
+	gap := Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour}
+	if inbox.hasOpenGapHours() && !slices.Contains(inbox.Log.StoredProgress().OpenGaps, gap) {
+		if !slices.Contains(inbox.openGaps, gap) {
+			inbox.openGaps = append(inbox.openGaps[max(len(inbox.openGaps)+1-maxOpenGapCount, 0):], gap)
+			inbox.persistence.isSaveUrgent = true
+		}
+		return false
+	}
+	inbox.appendGap(gap)
+	return true
+}
+
+// hasOpenGapHours reports whether a rebuilt index can let the chain list a message in a gap again. A later rebuild closes the hours that have passed.
+func (inbox *Inbox) hasOpenGapHours() bool {
+	head := inbox.Chain.Head()
+	return inbox.barHour > head.FirstOpenHour && (head.IndexStart > 0 || inbox.barHour > message.GetHour(head.ReplicatedTime))
+}
+
+// isBehindOpenGap recognizes a skipped message that has a second position, because the directories have lost the index of its first.
+func (inbox *Inbox) isBehindOpenGap(candidate *message.Message) bool {
+	return inbox.Chain.Head().IndexStart > 0 && candidate.Hour() < inbox.barHour &&
+		slices.ContainsFunc(inbox.openGaps, func(gap Gap) bool { return candidate.Sequence() <= gap.Sequence && candidate.Tag() == gap.Tag })
 }
 
 func (inbox *Inbox) appendGap(gap Gap) {

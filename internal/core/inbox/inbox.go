@@ -71,10 +71,11 @@ type Inbox struct {
 	// renewed has the latest renewed messages that this process has delivered. A dishonest sender can date one before its original.
 	renewed recent.Map[message.ShortID, struct{}]
 	slots   slotTable
-	// done, gaps, completeUntil, barHour and migrated are as in Progress.
+	// done, gaps, completeUntil, barHour, openGaps and migrated are as in Progress.
 	done, gaps    chain.RangeSet
 	completeUntil clock.Network
 	barHour       message.Hour
+	openGaps      []Gap
 	migrated      Migrated
 	nextGapAt     clock.Local
 	// skippedSequences has the highest sequence of each tag in migrated.ChannelGaps.
@@ -133,9 +134,10 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 	if now.Local >= inbox.nextSweepAt {
 		inbox.nextSweepAt = now.Local.Add(sweepInterval)
 		inbox.deliverOverdue()
+		inbox.offerUnimported()
 		inbox.applyRetention(inbox.sweepPool())
-		inbox.saveProgressIfDue()
 	}
+	inbox.saveProgressIfDue()
 }
 
 // Add takes a message from a neighbor or a relay tree. Its signature and token must have been verified.

@@ -59,6 +59,8 @@ type Progress struct {
 	CompleteUntil clock.Network
 	// BarHour: a message of an earlier hour may lie in a gap.
 	BarHour message.Hour
+	// OpenGaps are the channel gaps whose messages may have an hour that is still open.
+	OpenGaps []Gap
 	// EarlyKeys has at most MaxEarlyKeyCount elements.
 	EarlyKeys      []EarlyKey
 	RetentionMarks []RetentionMark
@@ -80,7 +82,9 @@ type Migrated struct {
 	CompleteUntil, MissedUntil clock.Network
 	// ChannelGaps are the messages that it had skipped.
 	ChannelGaps []Gap
-	// IsMatched: all positions of chain.Import are done, and the node has acted on what that lacks.
+	// Offered has the log positions of those of its entries that are listed, pooled or of no use to the chain.
+	Offered chain.RangeSet
+	// IsMatched: all positions of chain.Import are done, and the node has recorded any gap before them.
 	IsMatched bool
 }
 

@@ -15,8 +15,11 @@ import (
 const (
 	// spreadTime is the most by which the append times of one message differ among the nodes of such a release.
 	spreadTime = 30 * time.Second
-	// maxMigratedKeyCount of the latest earlier entries become early keys, so that those which the import lacks are known and can be pooled.
-	maxMigratedKeyCount = maxUnpooledKeyCount / 2
+	// Each sweep pools this fraction of a second's max_broadcast_rate. All nodes take the oldest unlisted entries,
+	// so a checkpoint lists about that many, and they start no token mode.
+	offerRateDivisor = 16
+	// maxOfferScanCount bounds the entries that one sweep reads.
+	maxOfferScanCount = 1 << 15
 	// fullGapTableCount is half the capacity of that release's table of channel gaps, because a full one loses those that expire.
 	fullGapTableCount = 1 << 14
 )
@@ -33,8 +36,58 @@ func (inbox *Inbox) restoreMigration() {
 		}
 		inbox.skippedSequences[gap.Tag] = max(inbox.skippedSequences[gap.Tag], gap.Sequence)
 	}
-	if migrated.LogEnd > 0 && inbox.Chain.Epoch() == nil {
-		inbox.persistence.tailCursor = max(migrated.LogEnd, maxMigratedKeyCount) - maxMigratedKeyCount
+}
+
+func (migrated Migrated) clone() Migrated {
+	migrated.Offered = slices.Clone(migrated.Offered)
+	return migrated
+}
+
+// getEntryRange returns the element of Migrated.Offered for a log position. It is empty for one of this release.
+func (inbox *Inbox) getEntryRange(logged Position) chain.Range {
+	return chain.Range{First: chain.Position(logged), End: chain.Position(min(logged+1, inbox.migrated.LogEnd))}
+}
+
+// findUnoffered returns the first run of earlier entries that is not in Migrated.Offered.
+func (inbox *Inbox) findUnoffered() chain.Range {
+	return inbox.migrated.Offered.FindMissing(0).Intersect(chain.Range{End: chain.Position(inbox.migrated.LogEnd)})
+}
+
+// offerUnimported pools the next entries that the import lacks. The earlier release may have accepted any number of them after the importer's upgrade.
+func (inbox *Inbox) offerUnimported() {
+	head, maxRate := inbox.Chain.Head(), int(inbox.Roster.Parameters.MaxBroadcastRate)
+	if !inbox.migrated.IsMatched || inbox.GetCompleteEnd() < head.ReplicatedEnd {
+		return
+	}
+	uselessEnd := inbox.Log.Start()
+	if len(inbox.gaps) > 0 { // An unmatched entry may then be listed all the same.
+		uselessEnd = inbox.Log.End()
+	}
+	inbox.migrated.Offered.Add(chain.Range{End: chain.Position(min(uselessEnd, inbox.migrated.LogEnd))})
+	maxCount := min(inbox.CountPooled()+maxRate/offerRateDivisor+1, maxRate)
+	if inbox.GetTokenMode(inbox.now) != chain.TokensOff {
+		maxCount = 0
+	}
+	var fingerprints [256]message.Fingerprint
+	for range maxOfferScanCount / len(fingerprints) {
+		unoffered := inbox.findUnoffered()
+		if unoffered.IsEmpty() {
+			return
+		}
+		count, err := inbox.Log.ReadFingerprints(Position(unoffered.First), fingerprints[:min(unoffered.Count(), uint64(len(fingerprints)))])
+		for offset, fingerprint := range fingerprints[:count] {
+			logged := Position(unoffered.First) + Position(offset)
+			if fingerprint != (message.Fingerprint{}) && fingerprint.Hour >= max(head.FirstOpenHour, message.GetHour(head.Import.From)) {
+				if inbox.CountPooled() >= maxCount {
+					return
+				}
+				inbox.restoreEarlyKey(EarlyKey{fingerprint, logged, true})
+			}
+			inbox.migrated.Offered.Add(inbox.getEntryRange(logged))
+		}
+		if err != nil {
+			return
+		}
 	}
 }
 
@@ -59,12 +112,6 @@ func (inbox *Inbox) finishMigration() {
 	if from := head.Import.From; from != 0 && !inbox.wasCompleteAt(from) && !hasLaterGap {
 		inbox.barHour = max(inbox.barHour, getHourAfter(from))
 		inbox.appendGap(Gap{From: max(min(inbox.migrated.CompleteUntil.Add(-spreadTime), from), 0), Until: from})
-	}
-	for _, key := range inbox.earlyKeys.list() {
-		// After a gap, an unmatched entry may be listed all the same.
-		if key.Position < inbox.migrated.LogEnd && len(inbox.gaps) == 0 && key.Fingerprint.Hour >= max(head.FirstOpenHour, message.GetHour(head.Import.From)) {
-			inbox.restoreEarlyKey(EarlyKey{key.Fingerprint, key.Position, true})
-		}
 	}
 	inbox.migrated.IsMatched = true
 	inbox.saveProgress(true)

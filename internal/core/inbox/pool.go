@@ -160,7 +160,9 @@ func (inbox *Inbox) applyTokenMode() {
 	if p.areTokensEnforced = inbox.GetTokenMode(inbox.now) == chain.TokensEnforced; p.areTokensEnforced && !wereEnforced {
 		for _, entry := range p.queue {
 			if entry.IsPooled() && entry.Token == 0 {
-				inbox.dropPooled(entry)
+				if inbox.dropPooled(entry); entry.isDelivered {
+					inbox.migrated.Offered.Remove(inbox.getEntryRange(entry.position)) // No sender repeats it.
+				}
 			}
 		}
 	}

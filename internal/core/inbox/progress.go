@@ -18,15 +18,17 @@ type persistence struct {
 	unrestoredKeys      []EarlyKey
 	tailCursor, tailEnd Position
 	// isHeadStale: the store has later checkpoints than the head.
-	isHeadStale bool
-	nextSaveAt  clock.Local
+	isHeadStale  bool
+	nextSaveAt   clock.Local
+	isSaveUrgent bool
 	// forgottenHour is the last value passed to Log.ForgetHoursBefore.
 	forgottenHour message.Hour
 }
 
 func (inbox *Inbox) restoreProgress(stored *Progress) {
 	inbox.done, inbox.gaps, inbox.retention = slices.Clone(stored.Done), slices.Clone(stored.Gaps), slices.Clone(stored.RetentionMarks)
-	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated
+	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated.clone()
+	inbox.openGaps = slices.Clone(stored.OpenGaps)
 	inbox.skips.mayHaveSkips = stored.MayHaveSkips
 	logEnd := inbox.Log.End()
 	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}
@@ -52,7 +54,7 @@ func (inbox *Inbox) restoreTail() bool {
 		count, err := inbox.Log.ReadFingerprints(state.tailCursor, fingerprints)
 		for _, fingerprint := range fingerprints[:count] {
 			if fingerprint != (message.Fingerprint{}) {
-				inbox.restoreEarlyKey(EarlyKey{fingerprint, state.tailCursor, state.tailCursor >= inbox.migrated.LogEnd})
+				inbox.restoreEarlyKey(EarlyKey{fingerprint, state.tailCursor, true})
 			}
 			state.tailCursor++
 		}
@@ -94,8 +96,9 @@ func (inbox *Inbox) SetRoster(next *roster.Roster) {
 }
 
 func (inbox *Inbox) saveProgressIfDue() {
-	if inbox.now.Local >= inbox.persistence.nextSaveAt {
-		inbox.saveProgress(false)
+	if state := &inbox.persistence; state.isSaveUrgent || inbox.now.Local >= state.nextSaveAt {
+		inbox.saveProgress(state.isSaveUrgent)
+		state.isSaveUrgent = false
 	}
 }
 
@@ -117,6 +120,7 @@ func (inbox *Inbox) saveProgress(isUrgent bool) {
 	inbox.Log.SetProgress(&Progress{
 		LogEnd: inbox.Log.End(), Epoch: inbox.Chain.Epoch(), Head: inbox.Chain.GetHeadCheckpoint(), Unverified: inbox.Chain.GetUnverified(),
 		Done: slices.Clone(inbox.done), Gaps: slices.Clone(inbox.gaps), CompleteUntil: inbox.completeUntil, BarHour: inbox.barHour,
-		EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention), Migrated: inbox.migrated, MayHaveSkips: inbox.skips.mayHaveSkips,
+		OpenGaps: slices.Clone(inbox.openGaps), EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention),
+		Migrated: inbox.migrated.clone(), MayHaveSkips: inbox.skips.mayHaveSkips,
 	}, isUrgent)
 }

@@ -63,10 +63,15 @@ func (inbox *Inbox) applyRetention(pooledFrom Position) {
 	}
 	if inbox.isMigrating() {
 		keptFrom = 0
+	} else if unoffered := inbox.findUnoffered(); !unoffered.IsEmpty() {
+		keptFrom = min(keptFrom, Position(unoffered.First))
 	}
 	inbox.Log.SetRetention(head.Time, keptFrom)
 	// After a restart, the checkpoints match the log's tail to the positions that the stored Progress lacks.
 	inbox.Chain.DropBefore(min(head.Floor, inbox.Log.StoredProgress().Done.FindMissing(0).First))
+	if !inbox.hasOpenGapHours() {
+		inbox.openGaps = nil
+	}
 	span := inbox.GetRenewalSpan()
 	if hour := max(head.FirstOpenHour, span) - span; hour > inbox.persistence.forgottenHour {
 		inbox.persistence.forgottenHour = hour

@@ -204,13 +204,16 @@ func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting boo
 		if err == nil {
 			s.state = slotMissing
 		}
+		if found.IsLogged {
+			inbox.migrated.Offered.Add(inbox.getEntryRange(found.Position))
+		}
 		return found.Position, found.IsLogged, err != nil
 	}
 	if s.state != slotHeld || inbox.awaitsPredecessor(s) {
 		return 0, false, false
 	}
-	if isSkipped, err := inbox.isBehindMigratedGap(s.entry.body); isSkipped || err != nil {
-		return inbox.migrated.LogEnd - 1, isSkipped, err != nil
+	if isSkipped, err := inbox.isBehindMigratedGap(s.entry.body); isSkipped || err != nil || inbox.isBehindOpenGap(s.entry.body) {
+		return inbox.Log.End() - 1, err == nil, err != nil
 	}
 	if inbox.awaitsEarlierHistory(s) || !inbox.skipAbsentPredecessor(s) {
 		return 0, false, true

@@ -23,7 +23,8 @@ func newFullProgress() *inbox.Progress {
 		LogEnd: 2, Head: newCheckpoint(1, 3, 4), Done: chain.RangeSet{{First: 5, End: 6}}, Gaps: chain.RangeSet{{First: 7, End: 8}},
 		CompleteUntil: 9, BarHour: 10, EarlyKeys: []inbox.EarlyKey{{Fingerprint: message.Fingerprint{Low: 11}, Position: 1, IsPooled: true}},
 		RetentionMarks: []inbox.RetentionMark{{End: 12, Position: 13}},
-		Migrated:       inbox.Migrated{LogEnd: 1, CompleteUntil: 14, MissedUntil: 15, ChannelGaps: []inbox.Gap{{Sequence: 16}}, IsMatched: true},
+		Migrated:       inbox.Migrated{LogEnd: 1, CompleteUntil: 14, MissedUntil: 15, ChannelGaps: []inbox.Gap{{Sequence: 16}}, Offered: chain.RangeSet{{End: 17}}, IsMatched: true},
+		Unverified:     chain.Range{First: 18, End: 19}, OpenGaps: []inbox.Gap{{Sequence: 20}},
 	}
 }
 

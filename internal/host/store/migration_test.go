@@ -1,14 +1,15 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
-	"treecast/internal/testutil/knownbug"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
 )
 
 // upgradeDesk restarts the desk from a manifest of version 1 that precedes its last segment's entries, as after a kill.
@@ -78,16 +79,41 @@ func TestFloorWithinTheImportGivesAGapOnlyToADeskThatWasAbsent(t *testing.T) {
 func TestUpgradedDeskPoolsEveryEntryThatTheImportLacks(t *testing.T) {
 	const entryCount = 40_000
 	runDesk(t, func(t *testing.T, d *desk) {
+		imported, unlisted := signChannel("imported")[0], map[message.Fingerprint]*message.Message{}
+		d.Log().AppendMessage(imported, d.now.Network)
 		for serial := range entryCount {
-			d.Log().AppendMessage(newMessage(serial, deskHour, 1), d.now.Network)
+			logged := newMessage(serial, deskHour, 1)
+			d.Log().AppendMessage(logged, d.now.Network)
+			unlisted[logged.Fingerprint()] = logged
 		}
+		d.network.Roster = rostertest.NewRosterWithTokens(t, 4, roster.TokenKey{Modulus: [256]byte{0x80}}, func(parameters *roster.Parameters) { parameters.MaxBroadcastRate = 8000 })
 		d.upgradeDesk(d.now.Network, 0)
-		d.listMessages()
-		var violation error
-		if pooledCount := d.inbox.CountPooled(); pooledCount < entryCount {
-			requireEqual(t, "pooled count", pooledCount, 1<<15)
-			violation = fmt.Errorf("the desk has pooled %d of %d entries", pooledCount, entryCount)
+		d.header.Import.End = 1
+		d.listMessages(imported)
+		for round := 0; len(unlisted) > 0 && round < 200; round++ {
+			switch round {
+			case 2: // Token mode drops the pooled entries.
+				d.header.TokenMode = chain.TokensEnforced
+				d.listMessages()
+				d.runFor(time.Second)
+				requireEqual(t, "pooled count", d.inbox.CountPooled(), 0)
+				d.header.TokenMode = chain.TokensOff
+			case 10:
+				killStore(t, d.Store, d.files)
+				d.Store = openStore(t, testDirectory, d.options)
+				d.startInbox()
+			}
+			var pooled []*message.Message
+			for _, entry := range d.inbox.ListEntries(0) {
+				if body := unlisted[entry.Fingerprint]; entry.IsPooled() && body != nil {
+					pooled = append(pooled, body)
+					delete(unlisted, entry.Fingerprint)
+				}
+			}
+			requireEqual(t, "the imported entry is pooled", d.inbox.IsPooled(imported.ID()), false)
+			requireEqual(t, "the pooled entries fit into one checkpoint", len(pooled) <= chain.MaxVerdictCount, true)
+			d.applyCheckpoint(d.signCheckpoint(nil, pooled...))
 		}
-		knownbug.ExpectFailure(t, "early-importer-misses-tips", violation)
+		requireEqual(t, "count of entries that were never pooled", len(unlisted), 0)
 	})
 }

@@ -128,7 +128,7 @@ func (log *diskLog) stageProgress() error {
 // estimateProgressSize returns the encoded size of progress without its fixed fields.
 func estimateProgressSize(progress *inbox.Progress) int {
 	size := binary.Size(progress.Done) + binary.Size(progress.Gaps) + binary.Size(progress.EarlyKeys) +
-		binary.Size(progress.RetentionMarks) + binary.Size(progress.Migrated.ChannelGaps)
+		binary.Size(progress.RetentionMarks) + binary.Size(progress.OpenGaps) + binary.Size(progress.Migrated.ChannelGaps) + binary.Size(progress.Migrated.Offered)
 	if progress.Epoch != nil {
 		size += len(progress.Epoch.Bytes())
 	}

@@ -20,6 +20,7 @@ type storedProgress struct {
 	Done, Gaps     chain.RangeSet
 	CompleteUntil  clock.Network
 	BarHour        message.Hour
+	OpenGaps       []inbox.Gap
 	EarlyKeys      []inbox.EarlyKey
 	RetentionMarks []inbox.RetentionMark
 	Migrated       inbox.Migrated
@@ -30,6 +31,7 @@ type storedMigrated struct {
 	LogEnd                     inbox.Position
 	CompleteUntil, MissedUntil clock.Network
 	ChannelGaps                []inbox.Gap
+	Offered                    chain.RangeSet
 	IsMatched                  bool
 }
 
@@ -66,9 +68,9 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	output = appendList(appendList(appendValue(output, stored.LogEnd), epoch), head)
 	output = appendList(appendList(appendValue(output, stored.Unverified), stored.Done), stored.Gaps)
 	output = appendValue(appendValue(output, stored.CompleteUntil), stored.BarHour)
-	output = appendList(appendList(output, stored.EarlyKeys), stored.RetentionMarks)
+	output = appendList(appendList(appendList(output, stored.OpenGaps), stored.EarlyKeys), stored.RetentionMarks)
 	output = appendValue(appendValue(appendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
-	return appendValue(appendValue(appendList(output, migrated.ChannelGaps), migrated.IsMatched), stored.MayHaveSkips)
+	return appendValue(appendValue(appendList(appendList(output, migrated.ChannelGaps), migrated.Offered), migrated.IsMatched), stored.MayHaveSkips)
 }
 
 func decodeProgress(input *decoder) *inbox.Progress {
@@ -76,10 +78,10 @@ func decodeProgress(input *decoder) *inbox.Progress {
 		decodeValue[inbox.Position](input), decodeOptional(input, chain.ParseTrustedEpoch), decodeOptional(input, chain.ParseCheckpoint),
 		decodeValue[chain.Range](input), decodeList[chain.Range](input), decodeList[chain.Range](input),
 		decodeValue[clock.Network](input), decodeValue[message.Hour](input),
-		decodeList[inbox.EarlyKey](input), decodeList[inbox.RetentionMark](input),
+		decodeList[inbox.Gap](input), decodeList[inbox.EarlyKey](input), decodeList[inbox.RetentionMark](input),
 		inbox.Migrated(storedMigrated{
 			decodeValue[inbox.Position](input), decodeValue[clock.Network](input), decodeValue[clock.Network](input),
-			decodeList[inbox.Gap](input), decodeValue[bool](input),
+			decodeList[inbox.Gap](input), decodeList[chain.Range](input), decodeValue[bool](input),
 		}),
 		decodeValue[bool](input),
 	})

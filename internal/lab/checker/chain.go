@@ -72,7 +72,8 @@ func (checker *Checker) isFaultyDirectory(member roster.Index, span interval) bo
 	return checker.plan.Peers[member].IsAdversary || checker.recorders[member].hasResetLog(span)
 }
 
-// canFork reports whether the epoch with this number had more directories that were corrupt or rolled back than its quorum tolerates.
+// canFork reports whether two directories of the epoch with this number, or its only one, were corrupt or
+// rolled back. A bound derived from Term.GetQuorum would excuse a build with a wrong quorum.
 func (checker *Checker) canFork(number chain.EpochNumber) bool {
 	epochs := checker.chain.epochs
 	span, term, faultyCount := interval{epochs[number-1].at, forever}, epochs[number-1].GetTerm(), 0
@@ -87,7 +88,7 @@ func (checker *Checker) canFork(number chain.EpochNumber) bool {
 			faultyCount++
 		}
 	}
-	return faultyCount >= 2*term.GetQuorum()-len(term.Directories)
+	return faultyCount >= min(2, len(term.Directories))
 }
 
 // sortCheckpoints orders them by epoch and height. The driver sees an empty one only when it is sent, so a later one may date it.
@@ -165,8 +166,9 @@ func (checker *Checker) checkListings(report *Report) listingIndex {
 				placed := &index.placements[number]
 				placed.listedAt, placed.isListed, placed.position = min(placed.listedAt, checkpoint.at), placed.isListed || isValid, position
 			}
-			// An epoch that voids both listings later excuses neither.
-			if other, exists := positions[listing.ID]; exists && other.position != position && other.position < checker.chain.epochs[checkpoint.Epoch-1].GetValidEnd(other.epoch) {
+			// An epoch that voids both listings later excuses neither. An index that was lost does, and P2 and P3 then check the desks.
+			if other, exists := positions[listing.ID]; exists && other.position != position && other.position >= checkpoint.IndexStart &&
+				other.position < checker.chain.epochs[checkpoint.Epoch-1].GetValidEnd(other.epoch) {
 				repeated.add(1, "positions %d and %d have one ID", other.position, position)
 			}
 			if positions[listing.ID] = (epochPosition{checkpoint.Epoch, position}); !isValid {

@@ -13,7 +13,6 @@ func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
 		"time-steps-back-before-all-rosters.toml":       "time-steps-back-before-rosters",
 		"late-delivery-after-all-clocks-step-back.toml": "late-delivery-after-a-step-back",
-		"rebuilt-index-lists-again.toml":                "rebuilt-index-lists-again",
 		"split-bitmaps-fail-queued-tips.toml":           "split-bitmaps-fail-queued-tips",
 	} {
 		t.Run(fileName, func(t *testing.T) {

@@ -52,6 +52,14 @@ func (signer *Signer) StartEpoch(keptCount int) *chain.Epoch {
 	return epoch
 }
 
+// LoseIndex forgets the listings below the floor, as chain.IndexFromFloor does.
+func (signer *Signer) LoseIndex() {
+	signer.Next.IndexStart = signer.Next.Floor
+	for _, forgotten := range signer.Listed[:signer.Next.Floor] {
+		delete(signer.positions, forgotten.ID())
+	}
+}
+
 // CanList reports whether candidate is not listed, and its predecessor is.
 func (signer *Signer) CanList(candidate *message.Message) bool {
 	_, isListed := signer.positions[candidate.ID()]
