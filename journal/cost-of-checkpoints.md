@@ -106,6 +106,7 @@ would explain the slower machine's refusals, but that was not observed. Left to 
 
 ## Memory and leaks
 
-One run of `bench/compare --quick` at 93dd515, on a busy machine with 80 nodes and 205 tips/s, had a largest PSS of 72 MiB, and 76 MiB with channels. The benchmark does not say which node that was. A directory keeps its raft log in memory.
+One run of `bench/compare --quick` at 93dd515, on a busy machine with 80 nodes and 205 tips/s, had a largest PSS of 72 MiB, and 76 MiB with channels. The benchmark does not say which node that was. A directory keeps its raft log in memory, and compacted it only after the inbox's periodic save, every 25 s.
+It now forces that save each second from 1 MiB on. On 14 real nodes with 196 tips of 4,000 bytes a second for 70 s, the four directories' largest PSS fell from 101 to 108 MiB to 39 to 42 MiB, in one run each. Another relay had 25 MiB. About 12 MiB are the mapped database.
 
 `treecast-lab leaks scenarios/leaks.toml --pairs 2` at 82ddc34 had one result above its threshold: the flags of the sender's probe replies, with z = 7.0 and at least 0.003 bits per broadcast. Without outages, z is 0.

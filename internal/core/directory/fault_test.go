@@ -359,6 +359,32 @@ func TestLaggingDirectoryVerifiesSnapshotAndTablesStayBounded(t *testing.T) {
 	c.awaitReplicated(5*time.Second, channel...)
 }
 
+// The orphans make a snapshot's download outlast several compactions.
+func TestLogStaysSmallUnderLoadAndALaggingDirectoryReturns(t *testing.T) {
+	t.Parallel()
+	c, payload := newCluster(t, options{directoryCount: 4}), strings.Repeat("x", 4000)
+	leader, others := c.findLeader()
+	c.crashHost(others[0])
+	c.poolAt(c.hosts, c.signChannel(600, payload)[1:]...)
+	runPeak := func(seconds int) {
+		for range 10 * seconds {
+			c.poolAt(c.hosts, c.signChannel(20, payload)...)
+			c.runFor(100 * time.Millisecond)
+		}
+	}
+	runPeak(8)
+	for range 12 {
+		if runPeak(1); leader.GetTableSizes().LogSize > 3<<20 {
+			t.Fatalf("the leader's tables are %+v; expected a log of at most 3 MiB", leader.GetTableSizes())
+		}
+	}
+	c.startHost(others[0])
+	end := c.head.Listed.End
+	if runPeak(15); others[0].GetStatus().Index.End < end {
+		t.Errorf("the returning directory has the status %+v; expected an index up to %d", others[0].GetStatus(), end)
+	}
+}
+
 func TestRolledBackSoleDirectoryReportsThatItHasStopped(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, options{directoryCount: 1, hostCount: 4})

@@ -13,7 +13,9 @@ import (
 
 const (
 	// minCompactionSize is the least size of the entries between two snapshots.
-	minCompactionSize  = 128 << 10
+	minCompactionSize = 128 << 10
+	// From urgentSaveSize of the log on, which is also in memory, compaction does not await the inbox's periodic save.
+	urgentSaveSize     = 1 << 20
 	urgentSaveInterval = time.Second
 	// maxSnapshotSize exceeds the result of encodeState.
 	maxSnapshotSize = maxOrphanCount*(message.MaxEncodedSize+16) + 2*chain.MaxCheckpointSize
@@ -64,8 +66,7 @@ func (g *group) compactLog() error {
 		return nil
 	}
 	replicatedHeight, stored := g.Inbox.Chain.Head().ReplicatedHeight, g.Inbox.Log.StoredProgress()
-	// A backlog fills the log long before the inbox stores its progress by itself.
-	if g.log.size >= maxLogSize/4 && c.candidates[0].state.header.Height <= replicatedHeight && g.now.Local >= c.nextSaveAt {
+	if g.log.size >= urgentSaveSize && c.candidates[0].state.header.Height <= replicatedHeight && g.now.Local >= c.nextSaveAt {
 		c.nextSaveAt = g.now.Local.Add(urgentSaveInterval)
 		g.Inbox.StoreProgress()
 	}
@@ -116,6 +117,7 @@ func (g *group) requestSnapshotPart() {
 func (g *group) handleSnapshotRequest(sender int, encoded []byte) {
 	var cursor snapshotCursor
 	if decodeFixed(encoded, &cursor) && cursor.RaftIndex == g.log.snapshotIndex && cursor.Offset <= uint64(len(g.log.snapshotData)) {
+		g.compaction.nextSaveAt = g.now.Local.Add(urgentSaveInterval) // A new snapshot would restart the download.
 		remaining := g.log.snapshotData[cursor.Offset:]
 		g.sendTo(sender, g.encodeMessage(kindSnapshotPart, cursor, remaining[:min(len(remaining), maxBatchSize)]))
 	}
