@@ -51,8 +51,8 @@ func TestStoredOverridesBlockNoRevocationAndBreakNoPromise(t *testing.T) {
 		overrides []Override
 		edit      func(expected *roster.Parameters)
 	}{
-		"dependent default": {[]Override{{"retry_delay_ms", "5000"}}, func(expected *roster.Parameters) {
-			expected.RetryDelayMs, expected.AcceptDelayMs = 5000, 6000
+		"unused parameter": {[]Override{{"retry_delay_ms", "5000"}, {"accept_delay_ms", "4000"}}, func(expected *roster.Parameters) {
+			expected.RetryDelayMs, expected.UnusedDelayMs = 5000, 4000
 		}},
 		"invalid at this size": {[]Override{{"merge_layer", "8"}}, func(*roster.Parameters) {}},
 		"unsafe": {[]Override{{"fanout", "2,1,1,1,1,1,2"}, {"max_channel_length", "1"}}, func(expected *roster.Parameters) {

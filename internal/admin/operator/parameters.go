@@ -76,7 +76,6 @@ func formatParameters(parameters roster.Parameters) (values []Override) {
 // resolveParameters returns the defaults for memberCount with the overrides applied.
 func (network Network) resolveParameters(memberCount, relayCount int) (roster.Parameters, error) {
 	parameters := roster.NewDefaultParameters(memberCount)
-	evidenceMs := parameters.AcceptDelayMs - parameters.RetryDelayMs
 	err := parameters.Override(func() error {
 		for _, override := range network.Overrides {
 			if err := override.apply(&parameters); err != nil {
@@ -89,9 +88,6 @@ func (network Network) resolveParameters(memberCount, relayCount int) (roster.Pa
 		return parameters, err
 	}
 	// The defaults differ between sizes and releases, so those that depend on an override follow it.
-	if !network.hasOverride("accept_delay_ms") && parameters.AcceptDelayMs < parameters.RetryDelayMs {
-		parameters.AcceptDelayMs = parameters.RetryDelayMs + evidenceMs
-	}
 	if !network.hasOverride("slot_ms") {
 		parameters.SlotMs = max(parameters.SlotMs, parameters.GuardMs+1)
 	}

@@ -42,7 +42,6 @@ const scenarioFormat = `
 	max_burst_size = 2
 	max_channel_length = 2
 	retry_delay_ms = 1500
-	accept_delay_ms = 2000
 	[network]
 	round_trip_ms = [10, 60]
 	[[phase]]

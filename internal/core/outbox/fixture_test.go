@@ -52,7 +52,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	network := rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
 		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxChannelLength, parameters.MessageLifetimeHours = 1, 1000, channelLength, 1
-		parameters.RetryDelayMs, parameters.AcceptDelayMs = 1000*retryRounds, 1000*retryRounds
+		parameters.RetryDelayMs = 1000 * retryRounds
 	})
 	f := &fixture{t: t, attemptRounds: map[message.ID][]int{}, finalRounds: map[message.ID]int{}}
 	f.Outbox = &outbox.Outbox{Config: outbox.Config{Roster: network.Roster, Random: rand.NewChaCha8([32]byte{})}}

@@ -75,7 +75,7 @@ func TestSearchWaitsForTheAttemptsOfARosterThatIsActivatedAfterTheStart(t *testi
 	inFlight := f.submit("a")
 	f.restore(backup, first)
 	f.SetRoster(rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.RetryDelayMs, parameters.AcceptDelayMs = 20_000, 20_000
+		parameters.RetryDelayMs = 20_000
 	}).Roster)
 	f.catchUp()
 	f.assertBusy(nextInChannel)

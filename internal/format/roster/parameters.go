@@ -96,9 +96,8 @@ type Scalars struct {
 	// decision to retry. It must exceed the tail of gossip latency, or the
 	// decision reveals when the broadcast reached its sender.
 	RetryDelayMs uint32 `toml:"retry_delay_ms" json:"retry_delay_ms"`
-	// AcceptDelayMs is the time from that release to the first acceptance check,
-	// and between further checks. It must also cover the collection of evidence.
-	AcceptDelayMs uint32 `toml:"accept_delay_ms" json:"accept_delay_ms"`
+	// UnusedDelayMs lets the rosters, overrides and scenarios of earlier releases load.
+	UnusedDelayMs uint32 `toml:"accept_delay_ms,omitempty" json:"accept_delay_ms,omitempty"`
 	// MaxBroadcastRate is the network's capacity in broadcasts per second.
 	MaxBroadcastRate uint32 `toml:"max_broadcast_rate" json:"max_broadcast_rate"`
 	// TokenThresholdPercent is the share of MaxBroadcastRate beyond which messages need
@@ -140,7 +139,6 @@ func NewDefaultParameters(memberCount int) Parameters {
 			ParityFragments:       1,
 			MaxBurstSize:          3,
 			RetryDelayMs:          2000,
-			AcceptDelayMs:         3000,
 			MaxBroadcastRate:      500,
 			TokenThresholdPercent: 90,
 			TokenIssueRate:        1000,
@@ -168,7 +166,6 @@ func NewDefaultParameters(memberCount int) Parameters {
 	parameters.GuardMs = 110
 	parameters.MaxBurstSize = min(maxBurstSize, parameters.ComputeBurstLimit(memberCount, memberCount))
 	parameters.RetryDelayMs = 3000
-	parameters.AcceptDelayMs = 4000
 	parameters.MaxChannelLength = parameters.ComputeChannelLimit(memberCount, memberCount)
 	return parameters
 }
@@ -204,7 +201,6 @@ func (parameters Parameters) Validate() error {
 		{"parity_fragments", parameters.ParityFragments, 0, 8},
 		{"max_burst_size", parameters.MaxBurstSize, 1, maxBurstSize},
 		{"retry_delay_ms", parameters.RetryDelayMs, 100, 600_000},
-		{"accept_delay_ms", parameters.AcceptDelayMs, parameters.RetryDelayMs, 600_000},
 		{"max_broadcast_rate", parameters.MaxBroadcastRate, 1, 10_000},
 		{"token_threshold_percent", parameters.TokenThresholdPercent, 0, 100},
 		{"token_issue_rate", parameters.TokenIssueRate, 1, 10_000},

@@ -103,7 +103,6 @@ func TestSignNamesTheInvalidSetting(t *testing.T) {
 		"holds headers":      func(p *roster.Parameters, _ []roster.Member) { p.Fanout = shape.Fanout{1, 30, 30} },
 		"trees_per_round":    func(p *roster.Parameters, _ []roster.Member) { p.TreesPerRound = 0 },
 		"guard_ms":           func(p *roster.Parameters, _ []roster.Member) { p.GuardMs = p.SlotMs },
-		"accept_delay_ms":    func(p *roster.Parameters, _ []roster.Member) { p.AcceptDelayMs = p.RetryDelayMs - 1 },
 		"fault_bound":        func(p *roster.Parameters, _ []roster.Member) { p.FaultBound = math.NaN() },
 	} {
 		header, members := network.Roster.Header, listMembers(network.Roster)

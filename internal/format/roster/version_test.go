@@ -40,7 +40,7 @@ func TestRosterOfTheFirstReleaseOpensAndEncodesUnchanged(t *testing.T) {
 	}
 	expected := roster.Scalars{
 		TreesPerRound: 1, BatchSize: 128, MinPoolSize: 24, RoundMs: 1000, SlotMs: 550, BranchSlotMs: 350, GuardMs: 150,
-		ParityFragments: 1, MaxBurstSize: 3, RetryDelayMs: 2000, AcceptDelayMs: 3000, MaxBroadcastRate: 500,
+		ParityFragments: 1, MaxBurstSize: 3, RetryDelayMs: 2000, UnusedDelayMs: 3000, MaxBroadcastRate: 500,
 		TokenThresholdPercent: 90, TokenIssueRate: 1000, MaxChannelLength: 3, MessageLifetimeHours: 24,
 		OnionKeyLifetimeS: 86400, FaultBound: 0.35,
 	}

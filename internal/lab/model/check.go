@@ -103,7 +103,6 @@ func checkTiming(parameters roster.Parameters, peerCount int) error {
 	return cmp.Or(checkFloors([]floor{{"guard_ms", parameters.GuardMs, defaults.GuardMs, lateCells}}), checkSlots(parameters, peerCount), checkFloors([]floor{
 		{"min_pool_size", parameters.MinPoolSize, defaults.MinPoolSize, "a few colluders could dominate a pool"},
 		{"retry_delay_ms", parameters.RetryDelayMs, defaults.RetryDelayMs, "a retry would reveal when a broadcast returned to its sender"},
-		{"accept_delay_ms", parameters.AcceptDelayMs, defaults.AcceptDelayMs, "the time of acceptance would reveal when a broadcast returned to its sender"},
 	}))
 }
 

@@ -120,7 +120,7 @@ class ColluderLog:
 def infer_attempts(log):
     """Returns, for each tag, the probability that it had a window that ends in each round."""
     retry_period = math.ceil((log.tree_ms + log.parameters["retry_delay_ms"] - 100) / log.round_ms) + log.window - 1
-    min_distance = (log.tree_ms + log.parameters["accept_delay_ms"] + 7000) // log.round_ms + log.window - 1
+    min_distance = (log.tree_ms + 11000) // log.round_ms + log.window - 1
     attempts = {}
     for tag, release_rounds in log.release_rounds_by_tag.items():
         attempts[tag] = {}
