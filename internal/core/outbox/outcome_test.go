@@ -180,8 +180,11 @@ func TestBroadcastFailsOnlyOnceTheChainHasClosedItsLastHour(t *testing.T) {
 
 func TestAcceptanceNeedsNoBodyInAnyLog(t *testing.T) {
 	for name, removeBody := range map[string]func(f *fixture){
-		"no body":    func(*fixture) {},
-		"erased log": func(f *fixture) { f.restore(f.stored) },
+		"no body": func(*fixture) {},
+		"erased log": func(f *fixture) {
+			f.restore(f.stored)
+			f.fetchCheckpoints(f.directory.checkpoints...) // Only they show that the listing is on the head's branch.
+		},
 	} {
 		t.Log(name)
 		f := newFixture(t)
