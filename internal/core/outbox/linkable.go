@@ -42,3 +42,13 @@ func (outbox *Outbox) isLinkedByTime(isSelected func(*entry) bool) bool {
 	}
 	return false
 }
+
+// countLinkedTrees returns the trees of the one-shot broadcasts that a tip would closely follow now. They count toward its tree limit.
+func (outbox *Outbox) countLinkedTrees() (count int) {
+	for _, earlier := range outbox.entries {
+		if earlier.isOneShot() && outbox.Inbox.CountFirstMessages()-earlier.networkTipCount < minTipDistance {
+			count += earlier.unmergedTreeCount
+		}
+	}
+	return count
+}

@@ -9,12 +9,6 @@ import (
 	"treecast/internal/format/message"
 )
 
-func newLinkableFixture(t *testing.T) *fixture {
-	f := newAnonymousFixture(t)
-	f.Roster.Parameters.MergeLayer = 1
-	return f
-}
-
 func (f *fixture) offerWindow() relay.Content {
 	offer := f.buildOffer()
 	offer.MergedReleaseAt = offer.ReleaseAt
@@ -30,7 +24,7 @@ func (f *fixture) receiveForeignTips(count int) {
 func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
 	for tipsPerRound, expected := range map[int][][]int{0: {{2, 3, 4, 5}}, 20: {{2}, {3}, {4}, {5}}} {
 		for _, isRestart := range []bool{false, true} {
-			f := newLinkableFixture(t)
+			f := newMergingFixture(t)
 			sent := f.submitMany(outbox.Submission{Payload: tip}, 6)
 			if isRestart {
 				f.restart()
@@ -56,7 +50,7 @@ func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
 }
 
 func TestTipWithASecretSharesNoWindow(t *testing.T) {
-	f := newLinkableFixture(t)
+	f := newMergingFixture(t)
 	f.submitMany(outbox.Submission{Payload: tip}, 3)
 	linked := f.submitMany(outbox.Submission{Payload: tip, IsLinked: true}, 1)[0]
 	var last relay.Content
@@ -73,7 +67,7 @@ func TestTipWithASecretSharesNoWindow(t *testing.T) {
 func TestUnmergedBroadcastsStayWithinAShareOfTheNetworksTips(t *testing.T) {
 	const submissionCount = 12
 	for otherCount, expected := range map[int]int{0: 2, 9: 7, 20: submissionCount} {
-		f, unmergedCount := newLinkableFixture(t), 0
+		f, unmergedCount := newMergingFixture(t), 0
 		for range submissionCount {
 			sent := f.submit("")
 			if !f.offerWindow().IsMerged {

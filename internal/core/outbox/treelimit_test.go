@@ -86,3 +86,16 @@ func TestWindowsOverlapOnlyUnderLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestLinkedTipsShareTheTreeLimit(t *testing.T) {
+	for otherCount, expected := range map[int]int{0: 3, 20: 7} {
+		f, conditions := newMergingFixture(t), outbox.Conditions{BurstSize: 7}
+		first := f.submit("")
+		f.takeBurst(conditions, 10)
+		f.receive(first)
+		f.receiveForeignTips(otherCount)
+		if f.submit(""); f.takeBurst(conditions, 10) != expected {
+			t.Errorf("after %d other tips, the second tip does not have %d trees", otherCount, expected)
+		}
+	}
+}
