@@ -10,6 +10,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
@@ -69,14 +70,14 @@ func (g *group) abbreviateEntry(data []byte) []byte {
 	if len(fingerprints) == 0 {
 		return data
 	}
-	return appendList(appendFixed([]byte{entryAbbreviated}, sha256.Sum256(data)), fingerprints)
+	return codec.AppendList(codec.Append([]byte{entryAbbreviated}, sha256.Sum256(data)), fingerprints)
 }
 
 // splitBodies returns the byte lists of an entryBodies, or nil for any other data.
 func splitBodies(data []byte) (bodies [][]byte) {
 	remaining, isBodies := bytes.CutPrefix(data, []byte{entryBodies})
-	for reader := (decoder{remaining: remaining}); isBodies && reader.hasMore(); {
-		if bodies = append(bodies, reader.readBytes()); reader.hasFailed {
+	for reader := codec.NewReader(remaining); isBodies && reader.HasMore(); {
+		if bodies = append(bodies, reader.ReadBytes()); reader.Err != nil {
 			return nil
 		}
 	}
@@ -92,10 +93,10 @@ func (g *group) handleAppend(input *raftpb.Message) {
 	}
 	for _, entry := range input.GetEntries() {
 		if encoded, isAbbreviated := bytes.CutPrefix(entry.GetData(), []byte{entryAbbreviated}); isAbbreviated {
-			reader, partial := &decoder{remaining: encoded}, &partialEntry{Entry: entry, hasLocalBodies: true}
-			reader.readFixed(&partial.hash)
-			fingerprints := readList[message.Fingerprint](reader)
-			if added.bodyCount += len(fingerprints); !reader.isComplete() || len(fingerprints) == 0 || queue.bodyCount+added.bodyCount > maxHeldBodyCount {
+			partial := &partialEntry{Entry: entry, hasLocalBodies: true}
+			reader := codec.NewReader(encoded, &partial.hash)
+			fingerprints := codec.ReadList[message.Fingerprint](reader)
+			if added.bodyCount += len(fingerprints); reader.Finish() != nil || len(fingerprints) == 0 || queue.bodyCount+added.bodyCount > maxHeldBodyCount {
 				return
 			}
 			for _, fingerprint := range fingerprints {
@@ -128,7 +129,7 @@ func (g *group) restoreEntry(sender int, partial *partialEntry) {
 	if !slices.ContainsFunc(partial.bodies, func(body []byte) bool { return body == nil }) {
 		data := []byte{entryBodies}
 		for _, body := range partial.bodies {
-			data = appendList(data, body)
+			data = codec.AppendList(data, body)
 		}
 		if len(data) <= maxEntrySize && sha256.Sum256(data) == partial.hash {
 			partial.Data, partial.bodies = data, nil
@@ -146,7 +147,7 @@ func (g *group) restoreEntry(sender int, partial *partialEntry) {
 			offsets = append(offsets, uint16(offset))
 		}
 	}
-	g.sendTo(sender, appendList(g.encodeMessage(kindBodyRequest, partial.GetIndex()), offsets))
+	g.sendTo(sender, codec.AppendList(g.encodeMessage(kindBodyRequest, partial.GetIndex()), offsets))
 }
 
 func (g *group) releaseAppends() {
@@ -160,16 +161,15 @@ func (g *group) releaseAppends() {
 
 func (g *group) handleBodyRequest(sender int, encoded []byte) {
 	var index uint64
-	reader := &decoder{remaining: encoded}
-	reader.readFixed(&index)
-	offsets := readList[uint16](reader)
-	if !reader.isComplete() || index <= g.log.snapshotIndex || index > g.log.lastIndex {
+	reader := codec.NewReader(encoded, &index)
+	offsets := codec.ReadList[uint16](reader)
+	if reader.Finish() != nil || index <= g.log.snapshotIndex || index > g.log.lastIndex {
 		return
 	}
 	reply := g.encodeMessage(kindBodyReply, index)
 	for offset, body := range splitBodies(g.log.listEntries(index, index)[0].GetData()) {
 		if len(offsets) > 0 && int(offsets[0]) == offset {
-			reply, offsets = appendList(appendFixed(reply, offsets[0]), body), offsets[1:]
+			reply, offsets = codec.AppendList(codec.Append(reply, offsets[0]), body), offsets[1:]
 		}
 	}
 	g.sendTo(sender, reply)
@@ -177,17 +177,16 @@ func (g *group) handleBodyRequest(sender int, encoded []byte) {
 
 func (g *group) handleBodyReply(sender int, encoded []byte) {
 	var index uint64
-	reader := &decoder{remaining: encoded}
-	reader.readFixed(&index)
+	reader := codec.NewReader(encoded, &index)
 	for _, held := range g.appends.held {
 		found := slices.IndexFunc(held.partial, func(partial *partialEntry) bool { return partial.GetIndex() == index && partial.bodies != nil })
 		if found < 0 || getSigner(held.input.GetFrom()) != sender || g.now.Local >= g.appends.expiresAt {
 			continue
 		}
-		for bodies := held.partial[found].bodies; reader.hasMore(); {
+		for bodies := held.partial[found].bodies; reader.HasMore(); {
 			var offset uint16
-			reader.readFixed(&offset)
-			if body := reader.readBytes(); int(offset) < len(bodies) && len(body) <= message.MaxEncodedSize {
+			reader.ReadValues(&offset)
+			if body := reader.ReadBytes(); int(offset) < len(bodies) && len(body) <= message.MaxEncodedSize {
 				bodies[offset] = bytes.Clone(body)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 )
 
 // With one message of each other kind, these keep under 1 MiB in flight to a peer.
@@ -50,7 +51,7 @@ type raftHeader struct {
 // transferContext is raft's encoding of raftHeader.IsTransfer.
 const transferContext = "CampaignTransfer"
 
-// sentAppend is the latest large append to one follower.
+// sentAppend is the latest append to one follower.
 type sentAppend struct {
 	raftHeader
 	expiresAt clock.Local
@@ -146,13 +147,15 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		// Raft then repeats the offer after each heartbeat, until the follower has fetched the data.
 		header.LogTerm, header.Index = output.GetSnapshot().GetMetadata().GetTerm(), output.GetSnapshot().GetMetadata().GetIndex()
 		g.node.ReportSnapshot(output.GetTo(), raft.SnapshotFailure)
-	case kind == raftpb.MsgApp && sumEntrySizes(output.GetEntries()) > minWindowSize:
-		// Raft repeats an append after each heartbeat until it is answered. The copies of a large one would fill a thin uplink.
+	case len(output.GetEntries()) > 0:
+		// Raft repeats an append for each answer to a heartbeat, of which a resumed follower sends many. The copies would fill a thin uplink.
 		last := &g.lastAppends[receiver]
 		if last.Term == header.Term && last.Index == header.Index && g.now.Local < last.expiresAt {
 			return
 		}
-		*last = sentAppend{header, g.now.Local.Add(requestTimeout)}
+		if *last = (sentAppend{header, g.now.Local.Add(heartbeatInterval / 2)}); sumEntrySizes(output.GetEntries()) > minWindowSize {
+			last.expiresAt = g.now.Local.Add(requestTimeout)
+		}
 	case (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp) && !header.Reject:
 		g.postponeCampaign()
 		g.sendReport(receiver) // A new leader needs a quorum of them for its first checkpoint.
@@ -163,7 +166,7 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		if g.isLoaded() {
 			data = g.abbreviateEntry(data)
 		}
-		encoded = appendList(appendFixed(encoded, entry.GetTerm()), data)
+		encoded = codec.AppendList(codec.Append(encoded, entry.GetTerm()), data)
 	}
 	if !g.sendTo(receiver, encoded) {
 		g.node.ReportUnreachable(output.GetTo())
@@ -173,8 +176,7 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 // parseRaftMessage returns nil for a malformed message.
 func parseRaftMessage(sender, receiver int, encoded []byte) *raftpb.Message {
 	var header raftHeader
-	reader := decoder{remaining: encoded}
-	reader.readFixed(&header)
+	reader := codec.NewReader(encoded, &header)
 	input := &raftpb.Message{
 		Type: raftpb.MessageType(header.Type).Enum(), From: new(getRaftID(sender)), To: new(getRaftID(receiver)),
 		Term: &header.Term, LogTerm: &header.LogTerm, Index: &header.Index, Commit: &header.Commit, RejectHint: &header.RejectHint, Reject: &header.Reject,
@@ -182,19 +184,19 @@ func parseRaftMessage(sender, receiver int, encoded []byte) *raftpb.Message {
 	if header.IsTransfer && input.GetType() == raftpb.MsgVote {
 		input.Context = []byte(transferContext)
 	}
-	for previousTerm := max(header.LogTerm, 1); reader.hasMore(); {
+	for previousTerm := max(header.LogTerm, 1); reader.HasMore(); {
 		var term uint64
-		if reader.readFixed(&term); term < previousTerm || term > header.Term {
+		if reader.ReadValues(&term); term < previousTerm || term > header.Term {
 			return nil
 		}
-		index, data := header.Index+uint64(len(input.Entries))+1, reader.readBytes()
+		index, data := header.Index+uint64(len(input.Entries))+1, reader.ReadBytes()
 		if len(data) > maxEntrySize {
 			return nil
 		}
 		previousTerm, input.Entries = term, append(input.Entries, &raftpb.Entry{Term: &term, Index: &index, Data: bytes.Clone(data)})
 	}
 	// Raft takes a message of term 0 for a local one, and a log term of 0 matches an absent entry.
-	if !reader.isComplete() || !slices.Contains(peerMessageTypes, input.GetType()) || header.Term == 0 || header.LogTerm > header.Term ||
+	if reader.Finish() != nil || !slices.Contains(peerMessageTypes, input.GetType()) || header.Term == 0 || header.LogTerm > header.Term ||
 		max(header.Term, header.Index, header.RejectHint) > chain.MaxPosition || header.LogTerm == 0 && (input.GetType() == raftpb.MsgApp || input.GetType() == raftpb.MsgSnap) {
 		return nil
 	}
@@ -213,12 +215,6 @@ func (g *group) handleRaftMessage(sender int, encoded []byte) {
 	switch {
 	case kind == raftpb.MsgAppResp && input.GetIndex() > g.log.lastIndex, kind == raftpb.MsgTimeoutNow && sender != g.election.leader:
 		return
-	case kind == raftpb.MsgHeartbeatResp:
-		// Each makes raft repeat an unacknowledged batch, and a follower that was paused sends many at once.
-		if g.now.Local.Sub(g.heartbeatAnsweredAt[sender]) < heartbeatInterval/2 {
-			return
-		}
-		g.heartbeatAnsweredAt[sender] = g.now.Local
 	case kind == raftpb.MsgApp && g.log.size > 2*maxLogSize:
 		input.Entries = nil
 	case kind == raftpb.MsgHeartbeat && input.GetCommit() > g.log.lastIndex:

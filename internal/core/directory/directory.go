@@ -20,6 +20,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -166,7 +167,7 @@ func (directory *Directory) openDatabase() bool {
 	directory.key = directory.Storage.GetKey()
 	directory.db = &database{storage: directory.Storage, writtenCount: count, syncedCount: count, overlay: map[string]unsyncedValue{}}
 	directory.index = &listingIndex{db: directory.db}
-	decodeFixed(value, &directory.index.stored)
+	codec.Decode(value, &directory.index.stored)
 	return true
 }
 
@@ -225,27 +226,26 @@ func (directory *Directory) updatePeers(isAppointed bool) {
 }
 
 func (directory *Directory) encodeMessage(kind messageKind, values ...any) []byte {
-	return appendFixed(appendFixed(make([]byte, 0, 64), uint8(kind), uint32(directory.epoch.Number())), values...)
+	return codec.Append(codec.Append(make([]byte, 0, 64), uint8(kind), uint32(directory.epoch.Number())), values...)
 }
 
 // HandleMessage processes a wire.Frame.DirectoryMessage, and does not retain payload. It ignores an invalid one.
 func (directory *Directory) HandleMessage(now clock.Instant, from roster.Index, payload []byte) {
 	var kind messageKind
 	var number chain.EpochNumber
-	reader := decoder{remaining: payload}
-	reader.readFixed((*uint8)(&kind), (*uint32)(&number))
+	reader := codec.NewReader(payload, (*uint8)(&kind), (*uint32)(&number))
 	if !slices.Contains(directory.peers, from) || number != directory.epoch.Number() || directory.epoch != directory.Inbox.Chain.Epoch() {
 		return
 	}
 	directory.now = now
 	switch g := directory.group; {
 	case kind == kindIndexRequest:
-		directory.handleIndexRequest(from, reader.remaining)
+		directory.handleIndexRequest(from, reader.Remaining)
 	case g == nil || g.failure != nil:
 	case kind == kindIndexChunk:
-		g.handleIndexChunk(reader.remaining)
+		g.handleIndexChunk(reader.Remaining)
 	case findSigner(g.directories, from) != noSigner:
-		g.handleMessage(findSigner(g.directories, from), kind, reader.remaining)
+		g.handleMessage(findSigner(g.directories, from), kind, reader.Remaining)
 	}
 }
 
@@ -268,7 +268,7 @@ func (directory *Directory) GetStatus() (status Status) {
 	case g != nil:
 		status.IsSigning, status.IsLeader, status.WasRolledBack = true, g.isLeader(), g.hasLostEntries
 		if g.epoch == epoch && g.appliedIndex >= g.restoredIndex {
-			status.Registry = new(g.sequencer.getRegistry())
+			status.Registry = new(g.sequencer.registry)
 		}
 	}
 	return status

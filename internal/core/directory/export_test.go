@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
@@ -34,14 +35,14 @@ func IsSnapshotPart(payload []byte) bool { return messageKind(payload[0]) == kin
 
 func ParseSignature(payload []byte) (height chain.Height, signature chain.Signature, isSignature bool) {
 	var sent heightSignature
-	isSignature = messageKind(payload[0]) == kindSignature && decodeFixed(payload[prefixSize:], &sent)
+	isSignature = messageKind(payload[0]) == kindSignature && codec.Decode(payload[prefixSize:], &sent)
 	return sent.Height, sent.Signature, isSignature
 }
 
 // ForgeReport returns a report of this directory in which every value is false.
 func (directory *Directory) ForgeReport(payload []byte) []byte {
 	var signed signedReport
-	decodeFixed(payload[prefixSize:], &signed)
+	codec.Decode(payload[prefixSize:], &signed)
 	forged := &signed.Report
 	forged.Clock, forged.ProvenHeight, forged.IsSaturated = forged.Clock.Add(365*24*time.Hour), chain.MaxPosition, true
 	forged.Parameters = parameters{HistorySize: 1, LifetimeHours: 1, ThresholdRate: 1, HasPreferredMonitor: true, PreferredMonitor: directory.Inbox.Self}
@@ -56,8 +57,8 @@ func (directory *Directory) ForgeCommit(body *message.Message, termIncrement uin
 	term, fork := g.election.term+termIncrement, g.sequencer
 	encoded := g.encodeMessage(kindRaft, raftHeader{Type: uint8(raftpb.MsgApp), Term: term, LogTerm: logTerm, Index: g.appliedIndex, Commit: g.appliedIndex + 2})
 	var checkpoint *chain.Checkpoint
-	for _, data := range [][]byte{appendList([]byte{entryBodies}, body.Bytes()), appendList([]byte{entrySeal}, []signedReport{})} {
-		encoded = appendList(appendFixed(encoded, term), data)
+	for _, data := range [][]byte{codec.AppendList([]byte{entryBodies}, body.Bytes()), codec.AppendList([]byte{entrySeal}, []signedReport{})} {
+		encoded = codec.AppendList(codec.Append(encoded, term), data)
 		checkpoint, _, _ = fork.applyEntry(data)
 	}
 	return [][]byte{encoded, g.encodeMessage(kindSignature, heightSignature{checkpoint.Height, checkpoint.Sign(g.network, g.signer, g.key)})}
@@ -85,7 +86,7 @@ func (directory *Directory) EncodeRaftMessage(typeIndex int, offsets [5]int, isR
 	}
 	encoded := g.encodeMessage(kindRaft, header)
 	for _, data := range entries {
-		encoded = appendList(appendFixed(encoded, header.Term), data)
+		encoded = codec.AppendList(codec.Append(encoded, header.Term), data)
 	}
 	return encoded
 }

@@ -37,7 +37,6 @@ type group struct {
 	committedIndex, appliedIndex uint64
 	election                     election
 	leadership                   leadership
-	heartbeatAnsweredAt          [chain.MaxDirectoryCount]clock.Local
 
 	sequencer    sequencer
 	transfer     *indexTransfer

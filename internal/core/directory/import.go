@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 )
@@ -58,7 +59,7 @@ type pendingImport struct {
 }
 
 func getImportSignatureInput(network keys.NetworkID, epoch *chain.Epoch, batch []byte) []byte {
-	return appendFixed([]byte("treecast directory import"), network[:], uint32(epoch.Number()), batch)
+	return codec.Append([]byte("treecast directory import"), network[:], uint32(epoch.Number()), batch)
 }
 
 // isImporting is false before the epoch's first checkpoint, which closes the expired hours.
@@ -74,14 +75,13 @@ func (seq *sequencer) getImportCursor() uint64 {
 func (seq *sequencer) applyImport(signed []byte) {
 	var signature [ed25519.SignatureSize]byte
 	var header importHeader
-	reader := &decoder{remaining: signed}
-	reader.readFixed(&signature, &header)
-	links := readList[importLink](reader)
-	if reader.hasFailed || !seq.isImporting() || header.First != seq.getImportCursor() ||
+	reader := codec.NewReader(signed, &signature, &header)
+	links := codec.ReadList[importLink](reader)
+	if reader.Err != nil || !seq.isImporting() || header.First != seq.getImportCursor() ||
 		!seq.epoch.GetTerm().Directories[importSigner].Key.Verify(getImportSignatureInput(seq.network, seq.epoch, signed[len(signature):]), signature[:]) {
 		return
 	}
-	if bodies := parseBodies(seq.network, reader.remaining, maxReadCount); len(links) <= len(bodies) && len(seq.arrivals)+len(bodies) <= seq.getArrivalLimit() {
+	if bodies := parseBodies(seq.network, reader.Remaining, maxReadCount); len(links) <= len(bodies) && len(seq.arrivals)+len(bodies) <= seq.getArrivalLimit() {
 		seq.arrivals, seq.imported = append(seq.arrivals, bodies...), pendingImport{header, append(seq.imported.links, links...)}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
@@ -119,11 +120,11 @@ func (source *importer) addMessage(body *message.Message) {
 	if body.HasPredecessor() || !body.IsLast() {
 		source.channelEnds[body.Tag()] = channelEnd{body.ID(), body.Sequence()}
 	}
-	batch.bodies, batch.bodyCount = appendList(batch.bodies, body.Bytes()), batch.bodyCount+1
+	batch.bodies, batch.bodyCount = codec.AppendList(batch.bodies, body.Bytes()), batch.bodyCount+1
 }
 
 func (g *group) sendImport(batch importBatch) {
-	encoded := append(appendList(appendFixed(nil, &batch.importHeader), batch.links), batch.bodies...)
+	encoded := append(codec.AppendList(codec.Append(nil, &batch.importHeader), batch.links), batch.bodies...)
 	signed := append(ed25519.Sign(g.key, getImportSignatureInput(g.network, g.epoch, encoded)), encoded...)
 	if g.importer.repeatAt = g.now.Local.Add(repeatDelay); g.election.leader == g.signer {
 		g.handleImport(g.signer, signed)

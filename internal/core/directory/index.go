@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
@@ -66,7 +67,7 @@ func getIDKey(id message.ID) []byte { return append([]byte{prefixID}, id[:]...) 
 
 func (index *listingIndex) readRecord(position chain.Position) (record indexRecord, err error) {
 	value, err := index.db.readValue(getNumberKey(prefixPosition, position))
-	if err == nil && !decodeFixed(value, record.ID[:], (*uint64)(&record.PredecessorDistance)) {
+	if err == nil && !codec.Decode(value, record.ID[:], (*uint64)(&record.PredecessorDistance)) {
 		err = fmt.Errorf("%w: the index lacks position %d", errDamaged, position)
 	}
 	return record, err
@@ -75,7 +76,7 @@ func (index *listingIndex) readRecord(position chain.Position) (record indexReco
 // followKey returns the position under key and its record, or a zero record if that position is not in span.
 func (index *listingIndex) followKey(key []byte, span chain.Range) (position chain.Position, record indexRecord, err error) {
 	value, err := index.db.readValue(key)
-	if value != nil && decodeFixed(value, (*uint64)(&position)) && span.Contains(position) {
+	if value != nil && codec.Decode(value, (*uint64)(&position)) && span.Contains(position) {
 		record, err = index.readRecord(position)
 	}
 	return position, record, err
@@ -93,17 +94,17 @@ func (index *listingIndex) hasSuccessor(predecessor chain.Position, span chain.R
 
 // writeChunk stores chunk and the new value of index.stored atomically.
 func (index *listingIndex) writeChunk(chunk indexChunk, stored chain.Range) {
-	batch := append(make([]Change, 0, 2*len(chunk.records)+2), Change{[]byte{prefixIndexRange}, appendFixed(nil, stored)})
+	batch := append(make([]Change, 0, 2*len(chunk.records)+2), Change{[]byte{prefixIndexRange}, codec.Append(nil, stored)})
 	hash := chunk.previousHash
 	for offset, record := range chunk.records {
 		position := chunk.first + chain.Position(offset)
 		key := getNumberKey(prefixPosition, position)
-		batch = append(batch, Change{key, appendFixed(nil, record.ID[:], uint64(record.PredecessorDistance))}, Change{getIDKey(record.ID), key[1:]})
+		batch = append(batch, Change{key, codec.Append(nil, record.ID[:], uint64(record.PredecessorDistance))}, Change{getIDKey(record.ID), key[1:]})
 		if record.PredecessorDistance > 0 {
 			batch = append(batch, Change{getNumberKey(prefixSuccessor, position-record.PredecessorDistance), key[1:]})
 		}
 		if hash = chain.ExtendIndexHash(hash, record.ID, record.PredecessorDistance); (position+1)%indexChunkLength == 0 {
-			batch = append(batch, Change{getNumberKey(prefixIndexHash, position+1), appendFixed(nil, hash)})
+			batch = append(batch, Change{getNumberKey(prefixIndexHash, position+1), codec.Append(nil, hash)})
 		}
 	}
 	index.stored = stored

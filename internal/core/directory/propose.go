@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
@@ -88,7 +89,7 @@ func (g *group) proposePooled() {
 	if bodies := g.selectBodies(maxReadCount, min(g.getWindowSize()/2, maxBatchSize)); len(bodies) > 0 {
 		encoded := g.encodeMessage(kindProposal)
 		for _, body := range bodies {
-			encoded = appendList(encoded, body.Bytes())
+			encoded = codec.AppendList(encoded, body.Bytes())
 		}
 		g.proposer.nextForwardAt = g.now.Local.Add(requestTimeout)
 		g.sendTo(g.election.leader, encoded)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/codec"
 )
 
 const (
@@ -48,14 +49,14 @@ func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLo
 	}
 	var stored groupRecord
 	switch expected := (groupRecord{epoch.Number(), sha256.Sum256(epoch.Bytes())}); {
-	case hardStateValue != nil && !decodeFixed(groupValue, &stored):
+	case hardStateValue != nil && !codec.Decode(groupValue, &stored):
 		return nil, fmt.Errorf("%w: its raft state names no epoch", errDamaged)
 	case stored.Epoch < expected.Epoch:
 		if epoch.IndexSource == chain.IndexFromFloor {
 			index.writeChunk(indexChunk{}, chain.Range{First: epoch.Base.Floor, End: epoch.Base.Floor})
 		}
-		snapshotValue, hardStateValue = appendFixed(nil, []uint64{1, 1}), appendFixed(nil, []uint64{1, raft.None, 1})
-		batch := []Change{{[]byte{prefixGroup}, appendFixed(nil, expected)}, {[]byte{prefixSnapshot}, snapshotValue}, {[]byte{prefixHardState}, hardStateValue}}
+		snapshotValue, hardStateValue = codec.Append(nil, []uint64{1, 1}), codec.Append(nil, []uint64{1, raft.None, 1})
+		batch := []Change{{[]byte{prefixGroup}, codec.Append(nil, expected)}, {[]byte{prefixSnapshot}, snapshotValue}, {[]byte{prefixHardState}, hardStateValue}}
 		for _, entry := range entries {
 			batch = append(batch, Change{Key: getNumberKey(prefixEntry, entry.GetIndex())})
 		}
@@ -71,11 +72,11 @@ func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLo
 func readEntries(db *database) (entries []*raftpb.Entry, err error) {
 	err = db.storage.Scan([]byte{prefixEntry}, func(key, value []byte) bool {
 		var index, term uint64
-		reader := decoder{remaining: value}
-		if reader.readFixed(&term); key[0] != prefixEntry || reader.hasFailed || !decodeFixed(key[1:], &index) {
+		reader := codec.NewReader(value)
+		if reader.ReadValues(&term); key[0] != prefixEntry || reader.Err != nil || !codec.Decode(key[1:], &index) {
 			return false
 		}
-		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: bytes.Clone(reader.remaining)})
+		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: bytes.Clone(reader.Remaining)})
 		return true
 	})
 	return entries, err
@@ -83,10 +84,9 @@ func readEntries(db *database) (entries []*raftpb.Entry, err error) {
 
 func (log *raftLog) restoreState(snapshotValue, hardStateValue []byte, entries []*raftpb.Entry) error {
 	var snapshotTerm, term, vote, commit uint64
-	reader := decoder{remaining: snapshotValue}
-	reader.readFixed(&log.snapshotIndex, &snapshotTerm)
-	log.snapshotData, log.lastIndex, log.size = reader.remaining, log.snapshotIndex+uint64(len(entries)), sumEntrySizes(entries)
-	if reader.hasFailed || !decodeFixed(hardStateValue, &term, &vote, &commit) || commit > log.lastIndex ||
+	reader := codec.NewReader(snapshotValue, &log.snapshotIndex, &snapshotTerm)
+	log.snapshotData, log.lastIndex, log.size = reader.Remaining, log.snapshotIndex+uint64(len(entries)), sumEntrySizes(entries)
+	if reader.Err != nil || !codec.Decode(hardStateValue, &term, &vote, &commit) || commit > log.lastIndex ||
 		len(entries) > 0 && (entries[0].GetIndex() != log.snapshotIndex+1 || entries[len(entries)-1].GetIndex() != log.lastIndex) {
 		return fmt.Errorf("%w: its raft log has %d entries after index %d, and the commit index %d", errDamaged, len(entries), log.snapshotIndex, commit)
 	}
@@ -130,7 +130,7 @@ func (log *raftLog) deleteEntries(first, last uint64) (batch []Change) {
 
 func (log *raftLog) setSnapshot(snapshot *raftpb.Snapshot, data []byte) Change {
 	log.snapshotIndex, log.snapshotData = snapshot.GetMetadata().GetIndex(), data
-	return Change{[]byte{prefixSnapshot}, appendFixed(nil, log.snapshotIndex, snapshot.GetMetadata().GetTerm(), data)}
+	return Change{[]byte{prefixSnapshot}, codec.Append(nil, log.snapshotIndex, snapshot.GetMetadata().GetTerm(), data)}
 }
 
 // storeAppend carries out a raftpb.MsgStorageAppend in one batch.
@@ -146,12 +146,12 @@ func (log *raftLog) storeAppend(request *raftpb.Message) (err error) {
 		log.size += sumEntrySizes(entries) - sumEntrySizes(log.listEntries(first, min(last, log.lastIndex)))
 		batch = append(batch, log.deleteEntries(last+1, log.lastIndex)...)
 		for _, entry := range entries {
-			batch = append(batch, Change{getNumberKey(prefixEntry, entry.GetIndex()), appendFixed(nil, entry.GetTerm(), entry.GetData())})
+			batch = append(batch, Change{getNumberKey(prefixEntry, entry.GetIndex()), codec.Append(nil, entry.GetTerm(), entry.GetData())})
 		}
 		log.lastIndex, err = last, errors.Join(err, log.Append(entries))
 	}
 	if request.GetTerm() != 0 {
-		batch = append(batch, Change{[]byte{prefixHardState}, appendFixed(nil, request.GetTerm(), request.GetVote(), request.GetCommit())})
+		batch = append(batch, Change{[]byte{prefixHardState}, codec.Append(nil, request.GetTerm(), request.GetVote(), request.GetCommit())})
 	}
 	log.db.writeBatch(batch)
 	return err

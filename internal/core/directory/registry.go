@@ -3,6 +3,7 @@ package directory
 import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 )
 
 // A change of the operator's registry takes effect when its entry is applied, and the next checkpoint
@@ -16,7 +17,7 @@ func (directory *Directory) ProposeRegistryChange(now clock.Instant, change *cha
 	case g.election.leader == noSigner:
 		g.election.changeWaitsUntil = max(g.election.campaignAt, now.Local).Add(electionTimeout)
 	case g.election.leader == g.signer:
-		g.handleRegistryChange(appendFixed(nil, change))
+		g.handleRegistryChange(codec.Append(nil, change))
 	default:
 		g.sendTo(g.election.leader, g.encodeMessage(kindRegistryChange, change))
 	}
@@ -35,15 +36,8 @@ func (g *group) handleRegistryChange(encoded []byte) {
 // parseRegistryChange returns nil unless encoded is a change that follows the present version.
 func (seq *sequencer) parseRegistryChange(encoded []byte) *chain.RegistryChange {
 	var change chain.RegistryChange
-	if !decodeFixed(encoded, &change) || !change.CanFollow(seq.getRegistry(), seq.operator) {
+	if !codec.Decode(encoded, &change) || !change.CanFollow(seq.registry, seq.operator) {
 		return nil
 	}
 	return &change
-}
-
-func (seq *sequencer) getRegistry() chain.RegistryVersion {
-	if seq.unsealedRegistry != nil {
-		return *seq.unsealedRegistry
-	}
-	return seq.state.header.Registry
 }

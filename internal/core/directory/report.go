@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -66,7 +67,7 @@ type signedReport struct {
 }
 
 func (signed *signedReport) getSignatureInput(network keys.NetworkID, epoch *chain.Epoch) []byte {
-	return appendFixed([]byte("treecast directory report"), network[:], uint32(epoch.Number()), &signed.Report)
+	return codec.Append([]byte("treecast directory report"), network[:], uint32(epoch.Number()), &signed.Report)
 }
 
 func (signed *signedReport) isAuthentic(network keys.NetworkID, epoch *chain.Epoch) bool {

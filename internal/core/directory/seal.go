@@ -5,6 +5,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
@@ -78,7 +79,7 @@ func (g *group) sendReport(receiver int) {
 
 func (g *group) handleReport(sender int, encoded []byte) {
 	var signed signedReport
-	if decodeFixed(encoded, &signed) && int(signed.Signer) == sender && signed.isAuthentic(g.network, g.epoch) {
+	if codec.Decode(encoded, &signed) && int(signed.Signer) == sender && signed.isAuthentic(g.network, g.epoch) {
 		g.reports[sender] = receivedReport{signed, g.now.Local.Add(maxReportAge)}
 	}
 }
@@ -96,7 +97,7 @@ func (g *group) appendBodies(bodies []*message.Message) {
 	data := []byte{entryBodies}
 	for index, body := range bodies {
 		if _, isAppended := g.leadership.appended[body.ID()]; !isAppended && g.countAppendable() > 0 {
-			data, g.leadership.appended[body.ID()] = appendList(data, body.Bytes()), g.log.lastIndex+1
+			data, g.leadership.appended[body.ID()] = codec.AppendList(data, body.Bytes()), g.log.lastIndex+1
 			g.leadership.unsealedCount++
 		}
 		if len(data) >= g.getBatchSize() || index == len(bodies)-1 && len(data) > 1 {
@@ -133,5 +134,5 @@ func (g *group) sealIfDue() {
 	}
 	lead.sealIndex, lead.sealedAt, lead.unsealedCount = g.log.lastIndex+1, g.now.Local, 0
 	lead.headHeight = g.Inbox.Chain.Head().Height
-	g.callRaft(func() error { return g.node.Propose(appendList([]byte{entrySeal}, reports)) })
+	g.callRaft(func() error { return g.node.Propose(codec.AppendList([]byte{entrySeal}, reports)) })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 )
@@ -30,8 +31,8 @@ type sequencer struct {
 	arrivals []*message.Message
 	imported pendingImport
 	operator keys.OperatorPublic
-	// unsealedRegistry is nil unless the registry's version has changed since the last checkpoint.
-	unsealedRegistry *chain.RegistryVersion
+	// registry is the version that the next checkpoint records.
+	registry chain.RegistryVersion
 }
 
 // getArrivalLimit leaves room in the next checkpoint for a verdict on every orphan.
@@ -43,15 +44,15 @@ func (seq *sequencer) applyEntry(data []byte) (*chain.Checkpoint, []*message.Mes
 	case len(data) == 0:
 	case data[0] == entryRegistryChange:
 		if change := seq.parseRegistryChange(data[1:]); change != nil {
-			seq.unsealedRegistry = &change.Next
+			seq.registry = change.Next
 		}
 	case data[0] == entryImport:
 		seq.applyImport(data[1:])
 	case data[0] == entryBodies && !seq.state.header.Import.IsOpen:
 		seq.arrivals = append(seq.arrivals, parseBodies(seq.network, data[1:], seq.getArrivalLimit()-len(seq.arrivals))...)
 	case data[0] == entrySeal:
-		reader := &decoder{remaining: data[1:]}
-		if reports := readList[signedReport](reader); reader.isComplete() && len(reports) <= chain.MaxDirectoryCount {
+		reader := codec.NewReader(data[1:])
+		if reports := codec.ReadList[signedReport](reader); reader.Finish() == nil && len(reports) <= chain.MaxDirectoryCount {
 			if next := seq.startCheckpoint(seq.selectAuthentic(reports)); next != nil {
 				return seq.finishCheckpoint(next)
 			}
@@ -137,9 +138,27 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 		next.flood.UpdatedAt = cmp.Or(seq.epoch.Base.Time, header.Time) // The time before a network's start is no outage, and earns no credit.
 	}
 	header.TokenMode = next.flood.Update(next.steady.Now, verdictCount, int(next.parameters.ThresholdRate), next.isSaturated())
-	header.StateHash, header.Registry = next.computeHash(), seq.getRegistry()
-	seq.unsealedRegistry = nil
+	header.StateHash, header.Registry = next.computeHash(), seq.registry
 	checkpoint := chain.NewCheckpoint(*header, verdicts.listings, verdicts.rejections)
 	next.header, seq.state, seq.arrivals, seq.imported = checkpoint.Header, next, nil, pendingImport{}
 	return checkpoint, verdicts.bodies, nil
+}
+
+// parseBodies returns the valid messages among the first maxCount of a sequence of byte lists. They refer to encoded.
+func parseBodies(network keys.NetworkID, encoded []byte, maxCount int) (bodies []*message.Message) {
+	for reader := codec.NewReader(encoded); reader.HasMore() && maxCount > 0; maxCount-- {
+		if body, err := message.ParseTrusted(network, reader.ReadBytes()); err == nil {
+			bodies = append(bodies, body)
+		}
+	}
+	if message.Verify(bodies...) == nil {
+		return bodies
+	}
+	valid := bodies[:0]
+	for _, body := range bodies {
+		if message.Verify(body) == nil {
+			valid = append(valid, body)
+		}
+	}
+	return valid
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -78,7 +79,7 @@ func (f *fixture) signReports(elapsed time.Duration) (reports []signedReport) {
 func encodeBodies(bodies ...*message.Message) []byte {
 	data := []byte{entryBodies}
 	for _, body := range bodies {
-		data = appendList(data, body.Bytes())
+		data = codec.AppendList(data, body.Bytes())
 	}
 	return data
 }
@@ -96,7 +97,7 @@ func (f *fixture) applyData(data []byte) *chain.Checkpoint {
 }
 
 func (f *fixture) applySeal(reports ...signedReport) *chain.Checkpoint {
-	return f.applyData(appendList([]byte{entrySeal}, reports))
+	return f.applyData(codec.AppendList([]byte{entrySeal}, reports))
 }
 
 func (f *fixture) sealAfter(elapsed time.Duration, bodies ...*message.Message) *chain.Checkpoint {
@@ -189,7 +190,7 @@ func TestFailedReadChangesNothing(t *testing.T) {
 	f, reference := newFixture(t, 1), newFixture(t, 1)
 	feed := f.newChannel().SignMany(f.getHour(), 3)
 	f.applyData(encodeBodies(feed...))
-	seal := appendList([]byte{entrySeal}, f.signReports(time.Second))
+	seal := codec.AppendList([]byte{entrySeal}, f.signReports(time.Second))
 	f.storage.readErr = errors.New("read failed")
 	if _, _, err := f.applyEntry(seal); err == nil {
 		t.Fatal("expected the storage's error")
@@ -318,8 +319,8 @@ func TestStepBackOfAllClocksIsNoFloodAndHidesNoFailure(t *testing.T) {
 func FuzzApplyEntry(f *testing.F) {
 	source := newFixture(f, 1)
 	f.Add(encodeBodies(source.newChannel().SignMany(source.getHour(), 2)...))
-	f.Add(appendList([]byte{entrySeal}, source.signReports(0)))
-	f.Add(appendFixed([]byte{entryRegistryChange}, &chain.RegistryChange{Next: chain.RegistryVersion{ID: [16]byte{1}}}))
+	f.Add(codec.AppendList([]byte{entrySeal}, source.signReports(0)))
+	f.Add(codec.Append([]byte{entryRegistryChange}, &chain.RegistryChange{Next: chain.RegistryVersion{ID: [16]byte{1}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		target := newFixture(t, 1)
 		if target.applyData(data); target.sealAfter(time.Second) == nil {

@@ -8,6 +8,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
@@ -57,7 +58,7 @@ type signing struct {
 
 func (g *group) handleSignature(sender int, encoded []byte) {
 	var received heightSignature
-	if decodeFixed(encoded, &received) && int(received.Signature.Signer) == sender {
+	if codec.Decode(encoded, &received) && int(received.Signature.Signer) == sender {
 		g.signing.unverified[sender][received.Height%heightWindow] = received
 	}
 }

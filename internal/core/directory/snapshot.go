@@ -8,6 +8,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
@@ -116,7 +117,7 @@ func (g *group) requestSnapshotPart() {
 
 func (g *group) handleSnapshotRequest(sender int, encoded []byte) {
 	var cursor snapshotCursor
-	if decodeFixed(encoded, &cursor) && cursor.RaftIndex == g.log.snapshotIndex && cursor.Offset <= uint64(len(g.log.snapshotData)) {
+	if codec.Decode(encoded, &cursor) && cursor.RaftIndex == g.log.snapshotIndex && cursor.Offset <= uint64(len(g.log.snapshotData)) {
 		g.compaction.nextSaveAt = g.now.Local.Add(urgentSaveInterval) // A new snapshot would restart the download.
 		remaining := g.log.snapshotData[cursor.Offset:]
 		g.sendTo(sender, g.encodeMessage(kindSnapshotPart, cursor, remaining[:min(len(remaining), maxBatchSize)]))
@@ -126,11 +127,11 @@ func (g *group) handleSnapshotRequest(sender int, encoded []byte) {
 // handleSnapshotPart takes a part of under maxBatchSize bytes for the last.
 func (g *group) handleSnapshotPart(sender int, encoded []byte) {
 	var cursor snapshotCursor
-	reader, download := decoder{remaining: encoded}, g.download
-	if reader.readFixed(&cursor); download == nil || sender != getSigner(download.offer.GetFrom()) || cursor != download.getCursor() {
+	reader, download := codec.NewReader(encoded, &cursor), g.download
+	if download == nil || sender != getSigner(download.offer.GetFrom()) || cursor != download.getCursor() {
 		return
 	}
-	if download.data = append(download.data, reader.remaining...); len(reader.remaining) == maxBatchSize && len(download.data) < maxSnapshotSize {
+	if download.data = append(download.data, reader.Remaining...); len(reader.Remaining) == maxBatchSize && len(download.data) < maxSnapshotSize {
 		g.requestSnapshotPart()
 		return
 	}
@@ -148,7 +149,7 @@ func (g *group) handleSnapshotPart(sender int, encoded []byte) {
 
 // restoreSequencer continues from the log's snapshot. certified is nil at the start of the epoch.
 func (g *group) restoreSequencer(restored *state, certified *chain.Checkpoint) {
-	g.sequencer = sequencer{network: g.network, operator: g.Inbox.Roster.Operator(), epoch: g.epoch, index: g.index, state: restored}
+	g.sequencer = sequencer{network: g.network, operator: g.Inbox.Roster.Operator(), epoch: g.epoch, index: g.index, state: restored, registry: restored.header.Registry}
 	g.appliedIndex, g.committedIndex = g.log.snapshotIndex, g.log.snapshotIndex
 	g.compaction = compaction{snapshotEnd: restored.header.Listed.End}
 	g.transfer, g.isRebuilding = newIndexTransfer(&restored.header), false

@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/core/admission"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 )
@@ -50,50 +51,50 @@ func (s *state) clone() *state {
 }
 
 func (s *state) appendTables(encoded []byte) []byte {
-	encoded = appendList(appendFixed(encoded, &s.parameters, &s.flood, &s.steady), s.reporters)
-	encoded = appendList(appendFixed(encoded, s.imported.cursor), s.imported.cutChannels)
-	return appendList(appendList(appendList(encoded, s.unreplicated), s.history), s.closings)
+	encoded = codec.AppendList(codec.Append(encoded, &s.parameters, &s.flood, &s.steady), s.reporters)
+	encoded = codec.AppendList(codec.Append(encoded, s.imported.cursor), s.imported.cutChannels)
+	return codec.AppendList(codec.AppendList(codec.AppendList(encoded, s.unreplicated), s.history), s.closings)
 }
 
 func (s *state) computeHash() chain.Hash {
 	encoded := s.appendTables(nil)
 	for _, kept := range s.orphans {
-		encoded = appendFixed(encoded, uint64(kept.height), kept.bodyHash[:])
+		encoded = codec.Append(encoded, uint64(kept.height), kept.bodyHash[:])
 	}
 	return sha256.Sum256(encoded)
 }
 
 // encodeState returns the data of a snapshot. certified is the checkpoint of s, with a quorum of signatures.
 func encodeState(s *state, certified *chain.Checkpoint) []byte {
-	encoded := s.appendTables(appendList(nil, certified.Bytes()))
+	encoded := s.appendTables(codec.AppendList(nil, certified.Bytes()))
 	for _, kept := range s.orphans {
-		encoded = appendList(appendFixed(encoded, kept.height), kept.body.Bytes())
+		encoded = codec.AppendList(codec.Append(encoded, kept.height), kept.body.Bytes())
 	}
 	return encoded
 }
 
 // parseState is the inverse of encodeState. It returns nil unless a quorum of epoch has signed the state.
 func parseState(network keys.NetworkID, epoch *chain.Epoch, encoded []byte) (*state, *chain.Checkpoint) {
-	reader := &decoder{remaining: encoded}
-	certified, err := chain.ParseCheckpoint(reader.readBytes())
+	reader := codec.NewReader(encoded)
+	certified, err := chain.ParseCheckpoint(reader.ReadBytes())
 	if err != nil || certified.Epoch != epoch.Number() || epoch.VerifyCheckpoint(network, certified) != nil {
 		return nil, nil
 	}
 	s := &state{header: certified.Header}
-	reader.readFixed(&s.parameters, &s.flood, &s.steady)
-	s.reporters = readList[reporter](reader)
-	reader.readFixed(&s.imported.cursor)
-	s.imported.cutChannels, s.unreplicated, s.history = readList[cutChannel](reader), readList[segment](reader), readList[segment](reader)
-	for s.closings = readList[hourClosing](reader); reader.hasMore(); {
+	reader.ReadValues(&s.parameters, &s.flood, &s.steady)
+	s.reporters = codec.ReadList[reporter](reader)
+	reader.ReadValues(&s.imported.cursor)
+	s.imported.cutChannels, s.unreplicated, s.history = codec.ReadList[cutChannel](reader), codec.ReadList[segment](reader), codec.ReadList[segment](reader)
+	for s.closings = codec.ReadList[hourClosing](reader); reader.HasMore(); {
 		var height chain.Height
-		reader.readFixed(&height)
-		body, err := message.ParseTrusted(network, reader.readBytes())
+		reader.ReadValues(&height)
+		body, err := message.ParseTrusted(network, reader.ReadBytes())
 		if err != nil {
 			return nil, nil
 		}
 		s.orphans = append(s.orphans, newOrphan(body, height))
 	}
-	if !reader.isComplete() || s.computeHash() != certified.StateHash {
+	if reader.Finish() != nil || s.computeHash() != certified.StateHash {
 		return nil, nil
 	}
 	return s, certified

@@ -5,6 +5,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/roster"
 )
 
@@ -69,11 +70,11 @@ func (g *group) advanceTransfer() error {
 
 func (directory *Directory) handleIndexRequest(from roster.Index, encoded []byte) {
 	var span chain.Range
-	if !decodeFixed(encoded, &span) || span.IsEmpty() || !directory.index.coversSpan(span) {
+	if !codec.Decode(encoded, &span) || span.IsEmpty() || !directory.index.coversSpan(span) {
 		return
 	}
 	if chunk, err := directory.index.readLastChunk(span); err == nil {
-		directory.Send(from, appendList(directory.encodeMessage(kindIndexChunk, chunk.previousHash), chunk.records))
+		directory.Send(from, codec.AppendList(directory.encodeMessage(kindIndexChunk, chunk.previousHash), chunk.records))
 	}
 }
 
@@ -82,10 +83,10 @@ func (g *group) handleIndexChunk(encoded []byte) {
 	if transfer == nil || transfer.missing.IsEmpty() {
 		return
 	}
-	reader, chunk := &decoder{remaining: encoded}, indexChunk{first: getLastChunkStart(transfer.missing)}
-	reader.readFixed(&chunk.previousHash)
-	chunk.records = readList[indexRecord](reader)
-	if !reader.isComplete() || chunk.getEnd() != transfer.missing.End || chunk.computeHash() != transfer.missingHash {
+	chunk := indexChunk{first: getLastChunkStart(transfer.missing)}
+	reader := codec.NewReader(encoded, &chunk.previousHash)
+	chunk.records = codec.ReadList[indexRecord](reader)
+	if reader.Finish() != nil || chunk.getEnd() != transfer.missing.End || chunk.computeHash() != transfer.missingHash {
 		return
 	}
 	g.index.writeChunk(chunk, g.index.stored.Intersect(chain.Range{End: chunk.first}))

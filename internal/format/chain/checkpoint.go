@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 )
@@ -125,7 +126,7 @@ type Checkpoint struct {
 // SetVerdicts sets Listed.End and VerdictHash.
 func (header *Header) SetVerdicts(listings []Listing, rejections []Rejection) {
 	header.Listed.End = header.Listed.First + Position(len(listings))
-	header.VerdictHash = sha256.Sum256(appendList(appendList(nil, listings), rejections))
+	header.VerdictHash = sha256.Sum256(codec.AppendList(codec.AppendList(nil, listings), rejections))
 }
 
 // NewCheckpoint returns an unsigned checkpoint. It calls SetVerdicts.
@@ -140,21 +141,24 @@ func (checkpoint *Checkpoint) WithSignatures(signatures []Signature) *Checkpoint
 		Header: checkpoint.Header, Listings: checkpoint.Listings, Rejections: checkpoint.Rejections, hash: checkpoint.ComputeHash(),
 		Signatures: slices.SortedFunc(slices.Values(signatures), func(a, b Signature) int { return int(a.Signer) - int(b.Signer) }),
 	}
-	signed.encoded = appendList(appendList(appendList(appendFixed(nil, &signed.Header), signed.Listings), signed.Rejections), signed.Signatures)
+	signed.encoded = codec.AppendList(codec.AppendList(codec.AppendList(codec.Append(nil, &signed.Header), signed.Listings), signed.Rejections), signed.Signatures)
 	return signed
 }
 
 // ParseCheckpoint is the inverse of Checkpoint.Bytes, and copies encoded. Epoch.VerifyCheckpoint checks the signatures.
 func ParseCheckpoint(encoded []byte) (*Checkpoint, error) {
-	checkpoint, reader := &Checkpoint{}, &decoder{remaining: encoded}
-	reader.readFixed(&checkpoint.Header)
-	verdicts := reader.remaining
-	checkpoint.Listings = readList[Listing](reader, MaxVerdictCount)
-	checkpoint.Rejections = readList[Rejection](reader, MaxVerdictCount-len(checkpoint.Listings))
-	verdicts = verdicts[:len(verdicts)-len(reader.remaining)]
-	checkpoint.Signatures = readList[Signature](reader, MaxDirectoryCount)
-	if err := reader.finish(); err != nil {
+	checkpoint := &Checkpoint{}
+	reader := codec.NewReader(encoded, &checkpoint.Header)
+	verdicts := reader.Remaining
+	checkpoint.Listings = codec.ReadList[Listing](reader)
+	checkpoint.Rejections = codec.ReadList[Rejection](reader)
+	verdicts = verdicts[:len(verdicts)-len(reader.Remaining)]
+	checkpoint.Signatures = codec.ReadList[Signature](reader)
+	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("malformed checkpoint: %w", err)
+	}
+	if count := len(checkpoint.Listings) + len(checkpoint.Rejections); count > MaxVerdictCount || len(checkpoint.Signatures) > MaxDirectoryCount {
+		return nil, fmt.Errorf("checkpoint has %d verdicts and %d signatures; the limits are %d and %d", count, len(checkpoint.Signatures), MaxVerdictCount, MaxDirectoryCount)
 	}
 	if err := checkpoint.Validate(); err != nil {
 		return nil, err

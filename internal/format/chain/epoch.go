@@ -11,6 +11,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 )
@@ -86,16 +87,16 @@ func SignEpoch(operator keys.OperatorPrivate, previous *Epoch, base Header, sour
 		}
 		gap.Until = base.FloorTime
 	}
-	encoded := appendFixed(nil, epochMagic, &base, source, gap, previous.Number()+1)
+	encoded := codec.Append(nil, epochMagic, &base, source, gap, previous.Number()+1)
 	for index := range previous.Number() {
 		term := previous.Terms[index]
 		// The last term's directories hold the index. Retired keys must not verify anything else for ever.
 		if previous.GetValidEnd(index+1) <= base.Floor {
 			term.Directories = nil
 		}
-		encoded = appendList(appendFixed(encoded, term.First), term.Directories)
+		encoded = codec.AppendList(codec.Append(encoded, term.First), term.Directories)
 	}
-	encoded = appendList(appendFixed(encoded, base.Listed.End), directories)
+	encoded = codec.AppendList(codec.Append(encoded, base.Listed.End), directories)
 	return ParseEpoch(append(encoded, operator.Sign(sha256.Sum256(encoded))...), operator.Public())
 }
 
@@ -113,19 +114,17 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 	if len(encoded) > MaxEpochSize || !bytes.HasPrefix(encoded, epochMagic[:]) {
 		return nil, fmt.Errorf("not an epoch of version 1 with at most %d bytes", MaxEpochSize)
 	}
-	epoch, reader := &Epoch{}, &decoder{remaining: encoded[len(epochMagic):]}
 	var number EpochNumber
-	reader.readFixed(&epoch.Base)
-	reader.readFixed(&epoch.IndexSource)
-	reader.readFixed(&epoch.Gap)
-	for reader.readFixed(&number); reader.err == nil && epoch.Number() < number; {
+	epoch := &Epoch{}
+	reader := codec.NewReader(encoded[len(epochMagic):], &epoch.Base, &epoch.IndexSource, &epoch.Gap, &number)
+	for reader.Err == nil && epoch.Number() < number {
 		var term Term
-		reader.readFixed(&term.First)
-		term.Directories = readList[Directory](reader, MaxDirectoryCount)
+		reader.ReadValues(&term.First)
+		term.Directories = codec.ReadList[Directory](reader)
 		epoch.Terms = append(epoch.Terms, term)
 	}
-	reader.readFixed(new([ed25519.SignatureSize]byte))
-	if err := reader.finish(); err != nil {
+	reader.ReadValues(new([ed25519.SignatureSize]byte))
+	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("malformed epoch: %w", err)
 	}
 	if err := epoch.validate(); err != nil {

@@ -4,10 +4,10 @@ package chain
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
@@ -111,7 +111,7 @@ type Import struct {
 }
 
 // ComputeHash returns the hash of the header's encoding.
-func (header *Header) ComputeHash() Hash { return sha256.Sum256(appendFixed(nil, header)) }
+func (header *Header) ComputeHash() Hash { return sha256.Sum256(codec.Append(nil, header)) }
 
 // ExtendHistoryHash returns the next checkpoint's HistoryHash.
 func (header *Header) ExtendHistoryHash() Hash {
@@ -136,54 +136,4 @@ func (header *Header) Validate() error {
 		return fmt.Errorf("checkpoint has token mode %d; expected at most %d", header.TokenMode, TokensEnforced)
 	}
 	return nil
-}
-
-// appendFixed appends the big-endian encoding of values, which have fixed sizes.
-func appendFixed(encoded []byte, values ...any) []byte {
-	for _, value := range values {
-		var err error
-		if encoded, err = binary.Append(encoded, binary.BigEndian, value); err != nil {
-			panic(fmt.Sprintf("chain: encoding %T: %v", value, err))
-		}
-	}
-	return encoded
-}
-
-// decoder is the inverse of appendFixed. It keeps its first error, and reads nothing from then on.
-type decoder struct {
-	remaining []byte
-	err       error
-}
-
-func (reader *decoder) readFixed(value any) {
-	if reader.err == nil {
-		var size int
-		size, reader.err = binary.Decode(reader.remaining, binary.BigEndian, value)
-		reader.remaining = reader.remaining[size:]
-	}
-}
-
-// finish returns the first error, or one for unread bytes.
-func (reader *decoder) finish() error {
-	if reader.err == nil && len(reader.remaining) > 0 {
-		return fmt.Errorf("%d trailing bytes", len(reader.remaining))
-	}
-	return reader.err
-}
-
-func appendList[Item any](encoded []byte, items []Item) []byte {
-	return appendFixed(encoded, uint16(len(items)), items)
-}
-
-func readList[Item any](reader *decoder, maxCount int) []Item {
-	var count uint16
-	if reader.readFixed(&count); int(count) > maxCount {
-		reader.err = fmt.Errorf("list has %d items; the limit is %d", count, maxCount)
-	}
-	if reader.err != nil || count == 0 {
-		return nil
-	}
-	items := make([]Item, count)
-	reader.readFixed(items)
-	return items
 }

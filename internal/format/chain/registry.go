@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 
+	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 )
@@ -35,7 +36,7 @@ func SignRegistryChange(signer roster.Signer, previous, next RegistryVersion, re
 }
 
 func (change *RegistryChange) computeDigest() Hash {
-	return sha256.Sum256(appendFixed([]byte("treecast registry change"), &change.Previous, &change.Next, change.RetiredEnd))
+	return sha256.Sum256(codec.Append([]byte("treecast registry change"), &change.Previous, &change.Next, change.RetiredEnd))
 }
 
 // CanFollow reports whether the change is authentic and replaces current. Serials never fall, and a
