@@ -15,18 +15,18 @@ const (
 	handshakeSize = 3000
 )
 
-// chargeFrame counts a frame that has broken no rule against the download budget.
-func (gossip *Gossip) chargeFrame(frame *wire.Frame) {
+// chargeFrame counts a frame against the download budget, before it can cause further requests.
+func (gossip *Gossip) chargeFrame(neighbor *link, frame *wire.Frame) {
 	budget := &gossip.Inbox.Budget
 	if !budget.IsLimited() {
 		return
 	}
 	addHeaders := func(size int) int { return size + size/segmentOverheadDivisor + frameOverhead }
 	requestedSize := 0
-	if len(frame.Bodies) > 0 {
+	if len(frame.Bodies) > 0 && len(frame.Bodies) <= len(neighbor.puller.requests) {
 		requestedSize = addHeaders((&wire.Frame{Bodies: frame.Bodies}).Size())
 		budget.ChargeBytes(inbox.TrafficBodies, requestedSize)
-	} else if frame.Lists != nil {
+	} else if frame.Lists != nil && !neighbor.lists.requested.IsEmpty() {
 		requestedSize = addHeaders(min(frame.Size(), maxReplySize+chain.MaxCheckpointSize))
 		budget.ChargeBytes(inbox.TrafficLists, requestedSize)
 	}

@@ -142,11 +142,11 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 		return
 	}
 	neighbor.heardAt = now.Local
+	gossip.chargeFrame(neighbor, frame)
 	if err := gossip.applyFrame(now, neighbor, frame); err != nil {
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return
 	}
-	gossip.chargeFrame(frame)
 	gossip.serve(now, neighbor, wire.MaxRequestCount)
 	gossip.pull(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.exchangeBitmaps(now, neighbor, frame)

@@ -23,6 +23,8 @@ const (
 	minBodyRate = 12_500
 	// burstDuration of the rate can be saved. The bodies in flight count against that, so it must exceed a round trip.
 	burstDuration = 2 * time.Second
+	// Of what the fixed traffic leaves, older checkpoints and amendments ahead of their rank get at most these shares.
+	listShare, amendmentShare = 1.0 / 2, 1.0 / 3
 )
 
 // TrafficKind says how received bytes count against a Budget.
@@ -50,10 +52,8 @@ type Budget struct {
 	// Rate is 0 while no limit applies. FixedRate of it is reserved for TrafficFixed, whose remainder goes to bodies.
 	Rate, FixedRate float64
 
-	total, fixed byteBucket
-	// Older checkpoints, and amendments ahead of their rank, each get up to a third of what FixedRate leaves.
-	lists, amendments byteBucket
-	refilledAt        clock.Local
+	total, fixed, lists, amendments byteBucket
+	refilledAt                      clock.Local
 	// selectedSize is that of the bodies that are selected and have not arrived.
 	selectedSize float64
 }
@@ -76,8 +76,8 @@ func (inbox *Inbox) refillBudget() {
 	budget.Rate, budget.FixedRate, budget.refilledAt = max(inbox.DownloadRate, GetMinDownloadRate(inbox.Roster)), getFixedRate(inbox.Roster), inbox.now.Local
 	budget.total.refill(budget.Rate, elapsed)
 	budget.fixed.refill(budget.FixedRate, elapsed)
-	budget.lists.refill((budget.Rate-budget.FixedRate)/3, elapsed)
-	budget.amendments.refill((budget.Rate-budget.FixedRate)/3, elapsed)
+	budget.lists.refill(listShare*budget.Rate, elapsed)
+	budget.amendments.refill(amendmentShare*budget.Rate, elapsed)
 }
 
 // IsLimited reports whether the node may skip messages.
@@ -90,6 +90,8 @@ func (budget *Budget) ChargeBytes(kind TrafficKind, size int) {
 	case TrafficFixed:
 		charge = min(charge, budget.fixed.balance)
 		budget.fixed.balance -= charge
+		budget.lists.balance -= listShare * charge
+		budget.amendments.balance -= amendmentShare * charge
 	case TrafficLists:
 		budget.lists.balance -= charge
 	case TrafficBodies:

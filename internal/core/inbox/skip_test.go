@@ -72,7 +72,7 @@ func TestBudgetSelectsAmendmentsThenShortThenNewMessages(t *testing.T) {
 		listed *message.Message
 		need   inbox.Need
 	}{
-		"newest amendment": {amendments[99], inbox.NeedListed}, "amendment beyond their share": {amendments[90], inbox.NeedNone},
+		"newest amendment": {amendments[99], inbox.NeedListed}, "amendment beyond their share": {amendments[50], inbox.NeedNone},
 		"oldest short": {short[0], inbox.NeedListed}, "newest medium": {medium[499], inbox.NeedListed},
 		"oldest medium": {medium[0], inbox.NeedNone}, "newest long": {long[9], inbox.NeedNone},
 	} {
