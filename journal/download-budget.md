@@ -9,7 +9,7 @@ The options without numbers were rejected on paper.
 | What a skip is | A range of positions in the progress: a crash forgets it, and a replay could be delivered early unless the bar rose, which stops early delivery for up to two hours. One record with many IDs: the index has one key per record | One keyed gap per ID. The lookups that prevent a second delivery then also cover crashes, replays and new epochs. The API merges the records |
 | Whether to use offers | Never: it saves about 8 kB/s, but the directories could then stop delivery, and draw further trees from a sender | Offers are taken while the bucket is over half full |
 | When the desk's own tip has returned | At one offer: a colluding leaf could offer it to some desks, and see whether a retry follows. At a later checkpoint: the retry would be later than other desks', which marks the sender as one with a budget | At the usual moment, if it is listed or 5 of 8 outbound neighbors have offered it |
-| Traffic other than bodies | Charge all of it: junk would displace every tip. Subtract a constant: it wastes a third of 1 Mbit/s at low rates | Charge it up to a fixed rate |
+| Traffic other than bodies | Charge all of it: junk would displace every tip. Subtract a constant: at 200 tips/s it would waste about 0.4 of 1 Mbit/s | Charge it up to a fixed rate |
 | Retractions | Fetch those of the tips that the desk has: the listing would have to name the tip, and the choice would show what the desk stores. Rank them by size only: a long correction is skipped first | A bit in the listing, and a third of the rate |
 | History | Skip it after 20 s too: an idle link would lose a night's tips | It gets the surplus, and is skipped at the floor |
 
@@ -22,3 +22,7 @@ On real processes, a desk with 0.4 Mbit/s received 8.98 Mbit in 23.8 s, without 
 
 **A wrong check.** The first version of the checker counted the 30 s from the sender's report. It flagged tips that were listed while both the desk and the sender were down, and so were history
 when the sender reported them. It now requires the desk's presence since the chain's decision.
+
+**What the scenario found.** With 1,000 peers, 306 deliveries or skips were late by that first check. Those that the second check kept were tips of channels that continued across a desk's absence. Each predecessor
+had its own 20 s from the arrival of its checkpoint, and now has its successor's deadline. 24 stayed late, by up to 12 s, because older checkpoints got a third of what the *reserve* leaves: 11 kB/s.
+With half of what the fixed traffic really leaves, none is late.

@@ -137,19 +137,34 @@ func (gossip *Gossip) selectHeads(after chain.Height) []*chain.Checkpoint {
 	return gossip.Inbox.Chain.ListRecent(head.ReplicatedHeight)
 }
 
+// checkpointReply is a reply under construction.
+type checkpointReply struct {
+	wire.CheckpointReply
+	size int
+}
+
+func (reply *checkpointReply) isFull() bool {
+	return reply.size >= maxReplySize || len(reply.Checkpoints) == wire.MaxCheckpointCount
+}
+
+func (reply *checkpointReply) addCheckpoint(added *chain.Checkpoint) {
+	reply.Checkpoints, reply.size = append(reply.Checkpoints, added), reply.size+len(added.Bytes())
+}
+
 func (gossip *Gossip) serveHeads(now clock.Local, neighbor *link, after chain.Height) {
-	state, reply, size := &neighbor.heads, &wire.CheckpointReply{}, 0
+	state, reply := &neighbor.heads, checkpointReply{}
 	if epoch := gossip.Inbox.Chain.Epoch().Number(); epoch != state.servedEpoch {
 		state.servedEpoch, state.servedHeight = epoch, 0
 	}
 	for _, checkpoint := range gossip.selectHeads(max(after, state.servedHeight)) {
-		if size >= maxReplySize || len(reply.Checkpoints) == wire.MaxCheckpointCount {
+		if reply.isFull() {
 			break
 		}
-		reply.Checkpoints, state.servedHeight, size = append(reply.Checkpoints, checkpoint), checkpoint.Height, size+len(checkpoint.Bytes())
+		reply.addCheckpoint(checkpoint)
+		state.servedHeight = checkpoint.Height
 	}
-	gossip.Uplink.Spend(now, size)
-	gossip.sendAlone(neighbor, &wire.Frame{Heads: reply})
+	gossip.Uplink.Spend(now, reply.size)
+	gossip.sendAlone(neighbor, &wire.Frame{Heads: &reply.CheckpointReply})
 }
 
 // pullHead requests the newer checkpoints from one neighbor, unless a request that may still be answered in time is open.

@@ -34,12 +34,10 @@ const (
 	rotationDelayPerEntry = time.Millisecond
 	// A node that has been backlogged for spareDialDelay dials spare links until it
 	// has backloggedLinkTarget links in all. At 5% loss and 160 ms, a CUBIC connection
-	// carries about 0.4 Mbit/s. Once the node has kept up for spareCloseDelay, it
-	// closes one per spareCloseInterval.
+	// carries about 0.4 Mbit/s. Once the node has kept up for spareCloseDelay, it closes them.
 	backloggedLinkTarget = candidateCount
 	spareDialDelay       = 3 * time.Second
 	spareCloseDelay      = time.Minute
-	spareCloseInterval   = 5 * time.Second
 )
 
 // Local choices: announcing and pulling.

@@ -11,6 +11,7 @@ package gossip
 
 import (
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -248,6 +249,18 @@ func (gossip *Gossip) getFrame(neighbor *link) *wire.Frame {
 
 // markActive keeps the announcement ticks running for long enough to announce a change on every link.
 func (gossip *Gossip) markActive(now clock.Local) { gossip.activeUntil = now.Add(2 * announceInterval) }
+
+// listLinksFromRandom yields each link once, from a random one on, so that no neighbor always has the first choice.
+func (gossip *Gossip) listLinksFromRandom() iter.Seq[*link] {
+	offset := gossip.Random.IntN(len(gossip.links) + 1)
+	return func(yield func(*link) bool) {
+		for index := range gossip.links {
+			if !yield(gossip.links[(offset+index)%len(gossip.links)]) {
+				return
+			}
+		}
+	}
+}
 
 // takeTurns calls step for the links in turn, from a random one on, until it makes no progress for any.
 func (gossip *Gossip) takeTurns(step func(*link) (hasProgressed bool)) {

@@ -121,11 +121,7 @@ func (gossip *Gossip) RefuseFrame(id wire.LinkID) {
 
 // CountLinks returns the number of links in each direction.
 func (gossip *Gossip) CountLinks() (outboundCount, inboundCount int) {
-	for _, neighbor := range gossip.links {
-		if neighbor.isOutbound {
-			outboundCount++
-		}
-	}
+	outboundCount = gossip.countLinks(func(l *link) bool { return l.isOutbound })
 	return outboundCount, len(gossip.links) - outboundCount
 }
 
@@ -173,10 +169,9 @@ func (gossip *Gossip) auditLinks(now clock.Local) {
 }
 
 func (neighbor *link) isUnresponsive(now clock.Local) bool {
-	requests := neighbor.puller.requests
 	return !neighbor.hasStatus && now.Sub(neighbor.openedAt) > helloTimeout ||
 		now.Sub(neighbor.heardAt) > silenceTimeout ||
-		len(requests) > 0 && now.Sub(requests[0].sentAt) > stallTimeout ||
+		neighbor.puller.getRequestAge(now) > stallTimeout ||
 		neighbor.heads.requestedAt != 0 && now.Sub(neighbor.heads.requestedAt) > stallTimeout ||
 		!neighbor.lists.requested.IsEmpty() && now.Sub(neighbor.lists.requestedAt) > stallTimeout
 }

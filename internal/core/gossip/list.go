@@ -53,27 +53,25 @@ func (gossip *Gossip) isListOverdue(now clock.Local, state *listLink) bool {
 
 // serveLists answers the link's request when the uplink has room.
 func (gossip *Gossip) serveLists(now clock.Local, neighbor *link) {
-	if neighbor.lists.unanswered == nil {
+	if neighbor.lists.unanswered == nil || gossip.awaitUplink(now) {
 		return
 	}
-	if gossip.awaitUplink(now) {
-		return
-	}
-	reply, size := &wire.CheckpointReply{}, 0
-	for remaining := *neighbor.lists.unanswered; !remaining.IsEmpty() && size < maxReplySize && len(reply.Checkpoints) < wire.MaxCheckpointCount; {
+	var reply checkpointReply
+	for remaining := *neighbor.lists.unanswered; !remaining.IsEmpty() && !reply.isFull(); {
 		checkpoint, err := gossip.Inbox.Chain.LoadCheckpoint(remaining.First)
-		if err != nil && size == 0 {
+		if err != nil && reply.size == 0 {
 			gossip.scheduleServeRetry(now)
 			return
 		}
 		if checkpoint == nil {
 			break
 		}
-		reply.Checkpoints, remaining.First, size = append(reply.Checkpoints, checkpoint), checkpoint.Listed.End, size+len(checkpoint.Bytes())
+		reply.addCheckpoint(checkpoint)
+		remaining.First = checkpoint.Listed.End
 	}
 	neighbor.lists.unanswered = nil
-	gossip.Uplink.Spend(now, size)
-	gossip.sendAlone(neighbor, &wire.Frame{Lists: reply})
+	gossip.Uplink.Spend(now, reply.size)
+	gossip.sendAlone(neighbor, &wire.Frame{Lists: &reply.CheckpointReply})
 }
 
 // pullLists requests the checkpoints above the floor that the node lacks: first those that hold up new messages, then the oldest.
@@ -88,9 +86,10 @@ func (gossip *Gossip) pullLists(now clock.Local) {
 			openPages = append(openPages, state.requested.First/listPageSize)
 		}
 	}
-	offset := gossip.Random.IntN(len(gossip.links) + 1)
-	for index := 0; index < len(gossip.links) && len(openPages) < maxListRequestCount && gossip.Inbox.Budget.AllowsList(len(openPages)); index++ {
-		neighbor := gossip.links[(offset+index)%len(gossip.links)]
+	for neighbor := range gossip.listLinksFromRandom() {
+		if len(openPages) >= maxListRequestCount || !gossip.Inbox.Budget.AllowsList(len(openPages)) {
+			return
+		}
 		state := &neighbor.lists
 		if !state.requested.IsEmpty() || now < state.retryAt || !gossip.isOnSameEpoch(neighbor) {
 			continue

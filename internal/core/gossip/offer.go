@@ -163,12 +163,8 @@ func (gossip *Gossip) measureBacklog(now clock.Local) {
 func (gossip *Gossip) measureLag(now clock.Local) time.Duration {
 	ages := make([]time.Duration, 1, 2*outboundLinkTarget)
 	for _, neighbor := range gossip.links {
-		age := neighbor.getOfferAge(now)
-		if requests := neighbor.puller.requests; len(requests) > 0 {
-			age += now.Sub(requests[0].sentAt)
-		}
 		if neighbor.isRegular() {
-			ages = append(ages, age)
+			ages = append(ages, neighbor.getOfferAge(now)+neighbor.puller.getRequestAge(now))
 		}
 	}
 	slices.Sort(ages)

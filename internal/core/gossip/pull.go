@@ -34,6 +34,16 @@ type request struct {
 	isTimedOut bool
 }
 
+// getRequestAge returns how long the oldest request has been open, or 0.
+func (p *puller) getRequestAge(now clock.Local) time.Duration {
+	if len(p.requests) == 0 {
+		return 0
+	}
+	return now.Sub(p.requests[0].sentAt)
+}
+
+func (p *puller) isTimedOut() bool { return len(p.requests) > 0 && p.requests[0].isTimedOut }
+
 func (p *puller) penalize(now clock.Local) {
 	if now.Sub(p.penaltyUntil) > maxPenalty {
 		p.penalty = 0
@@ -62,7 +72,7 @@ func (gossip *Gossip) expireRequests(now clock.Local) {
 	timeout := gossip.getRequestTimeout()
 	for _, neighbor := range gossip.links {
 		p := &neighbor.puller
-		if len(p.requests) == 0 || p.requests[len(p.requests)-1].isTimedOut || now.Sub(p.requests[0].sentAt) <= timeout {
+		if p.getRequestAge(now) <= timeout || p.requests[len(p.requests)-1].isTimedOut {
 			continue
 		}
 		p.penalize(now)
@@ -80,10 +90,10 @@ func (gossip *Gossip) expireRequests(now clock.Local) {
 // pullFromAll gives the links without a penalty the first choice, from a random one on.
 func (gossip *Gossip) pullFromAll(now clock.Local) {
 	gossip.recentBodyCount *= 1 - sweepInterval.Seconds()/requestHorizon.Seconds()
-	offset := gossip.Random.IntN(len(gossip.links) + 1)
+	links := gossip.listLinksFromRandom()
 	for _, isPenalized := range [...]bool{false, true} {
-		for index := range gossip.links {
-			if neighbor := gossip.links[(offset+index)%len(gossip.links)]; now < neighbor.puller.penaltyUntil == isPenalized {
+		for neighbor := range links {
+			if now < neighbor.puller.penaltyUntil == isPenalized {
 				gossip.pull(now, neighbor, wire.MaxRequestCount)
 			}
 		}
@@ -98,8 +108,8 @@ func (gossip *Gossip) getRequestWindow(neighbor *link) int {
 		freeCount, minWindow = slowRequestBudget+int(gossip.recentBodyCount/2), 1
 	}
 	for _, other := range gossip.links {
-		if requests := other.puller.requests; other != neighbor && len(requests) > 0 && !requests[0].isTimedOut {
-			freeCount -= len(requests)
+		if other != neighbor && !other.puller.isTimedOut() {
+			freeCount -= len(other.puller.requests)
 		}
 	}
 	return min(neighbor.puller.window, max(freeCount, minWindow))
@@ -108,22 +118,15 @@ func (gossip *Gossip) getRequestWindow(neighbor *link) int {
 // pull requests up to maxCount missing messages from neighbor, within its window, and returns their number.
 func (gossip *Gossip) pull(now clock.Local, neighbor *link, maxCount int) int {
 	p, hasListed := &neighbor.puller, gossip.isOnSameEpoch(neighbor) && gossip.Inbox.HasMissing()
-	if len(neighbor.receiver.offers) == 0 && !hasListed || len(p.requests) > 0 && p.requests[0].isTimedOut || gossip.isDiskBehind() {
+	if len(neighbor.receiver.offers) == 0 && !hasListed || p.isTimedOut() || gossip.isDiskBehind() {
 		return 0
 	}
 	previousCount := len(p.requests)
 	window := min(gossip.getRequestWindow(neighbor), previousCount+maxCount)
-	// Offers are cheaper to request. But acceptance awaits the listed messages, so no backlog of offers may hold them up.
-	hasBacklog := neighbor.getOfferAge(now) > keepaliveInterval
-	if !hasBacklog {
-		gossip.pullOffers(now, neighbor, window)
-	}
-	if hasListed {
+	if hasListed { // Acceptance awaits these, so no backlog of offers may hold them up.
 		gossip.pullListed(now, neighbor, inbox.PriorityUrgent, window)
 	}
-	if hasBacklog {
-		gossip.pullOffers(now, neighbor, window)
-	}
+	gossip.pullOffers(now, neighbor, window)
 	for priority := inbox.PriorityBacklog; hasListed && priority < inbox.PriorityCount; priority++ {
 		gossip.pullListed(now, neighbor, priority, min(p.historyWindow, window-window/4)) // room for live traffic
 	}
@@ -169,7 +172,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*
 	for index, body := range bodies {
 		gossip.receiveBody(now, neighbor, p.requests[index].want, body)
 	}
-	timeout, latency := gossip.getRequestTimeout(), now.Local.Sub(p.requests[0].sentAt)
+	timeout, latency := gossip.getRequestTimeout(), p.getRequestAge(now.Local)
 	if latency > timeout/2 {
 		p.window = max(p.window/2, 1)
 	} else if now.Local >= p.penaltyUntil {

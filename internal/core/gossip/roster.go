@@ -35,8 +35,6 @@ type RosterChunk struct {
 
 // rosterLink is the state of roster exchange on one link.
 type rosterLink struct {
-	// peerSerial is unverified. It only selects what this node offers.
-	peerSerial    uint64
 	offeredSerial uint64
 	// credit is the number of entries that the neighbor may still request. It is
 	// renewed for one roster with each offer, and otherwise once per rosterRetryDelay.
@@ -111,9 +109,6 @@ func (gossip *Gossip) HandleRosterChunkStored(now clock.Local, isValid bool) {
 // exchangeRoster processes the roster parts of a frame.
 func (gossip *Gossip) exchangeRoster(now clock.Local, neighbor *link, frame *wire.Frame) error {
 	state := &neighbor.roster
-	if frame.Status != nil {
-		state.peerSerial = frame.Status.RosterSerial
-	}
 	// The first offer leaves with the first Status, so a node that missed an update
 	// knows it before it can become ready.
 	gossip.offerRoster(neighbor)
@@ -141,7 +136,7 @@ func (gossip *Gossip) exchangeRoster(now clock.Local, neighbor *link, frame *wir
 func (gossip *Gossip) offerRoster(neighbor *link) {
 	state := &neighbor.roster
 	// An offer that is still in the frame under construction is not replaced.
-	if next := gossip.Rosters.FindSuccessor(state.peerSerial); next != nil && next.Serial > state.offeredSerial &&
+	if next := gossip.Rosters.FindSuccessor(neighbor.status.RosterSerial); next != nil && next.Serial > state.offeredSerial &&
 		gossip.getFrame(neighbor).RosterOffer == nil {
 		state.offeredSerial, state.renewCreditAt = next.Serial, 0
 		neighbor.pending.RosterOffer = &wire.RosterOffer{Serial: next.Serial, Certificate: next.Certificate().Bytes()}
@@ -152,10 +147,7 @@ func (gossip *Gossip) offerRoster(neighbor *link) {
 func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 	state := &neighbor.roster
 	request := state.request
-	if request == nil {
-		return
-	}
-	if gossip.awaitUplink(now) {
+	if request == nil || gossip.awaitUplink(now) {
 		return
 	}
 	state.request = nil
@@ -222,7 +214,7 @@ func (gossip *Gossip) isOwnRosterNewest() bool {
 		return l.isUniform && l.roster.offer != nil && l.roster.offer.Serial > max(serial, l.roster.failedSerial)
 	}
 	return gossip.countLinks(maySupply) == 0 &&
-		gossip.countLinks(func(l *link) bool { return l.isUniform && l.roster.peerSerial == serial }) >= max(gossip.dialer.getQuorum(), 1)
+		gossip.countLinks(func(l *link) bool { return l.isUniform && l.status.RosterSerial == serial }) >= max(gossip.dialer.getQuorum(), 1)
 }
 
 // findConflictingRoster returns nil unless a quorum of outbound neighbors offers newer rosters that this node
@@ -247,7 +239,7 @@ func (gossip *Gossip) hasQuorumForOwnRoster() bool {
 	serial := gossip.Rosters.GetNewest().Serial
 	return gossip.countLinks(func(l *link) bool {
 		state := &l.roster
-		return l.isOutbound && state.peerSerial != 0 && state.peerSerial <= serial && (state.offer == nil || state.offer.Serial <= serial)
+		return l.isOutbound && l.status.RosterSerial != 0 && l.status.RosterSerial <= serial && (state.offer == nil || state.offer.Serial <= serial)
 	}) >= gossip.dialer.getQuorum()
 }
 

@@ -8,7 +8,7 @@ func (gossip *Gossip) GetNeighborRosterSerial() uint64 {
 	var serials []uint64
 	for _, neighbor := range gossip.links {
 		if neighbor.isOutbound {
-			serials = append(serials, neighbor.roster.peerSerial)
+			serials = append(serials, neighbor.status.RosterSerial)
 		}
 	}
 	if len(serials) == 0 {

@@ -1,11 +1,15 @@
 package gossip
 
-import "testing"
+import (
+	"testing"
+
+	"treecast/internal/format/wire"
+)
 
 func TestNeighborRosterSerialIgnoresAMinorityAndInboundLinks(t *testing.T) {
 	var gossip Gossip
 	for index, serial := range []uint64{9, 2, 0, 2, 2, 9, 9, 9, 9} {
-		gossip.links = append(gossip.links, &link{isOutbound: index < 5, roster: rosterLink{peerSerial: serial}})
+		gossip.links = append(gossip.links, &link{isOutbound: index < 5, status: wire.Status{RosterSerial: serial}})
 	}
 	if serial := gossip.GetNeighborRosterSerial(); serial != 2 {
 		t.Errorf("the serial is %d; expected 2", serial)

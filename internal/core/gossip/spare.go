@@ -69,7 +69,6 @@ func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 	if !gossip.IsBacklogged() || gossip.Inbox.Budget.IsLimited() || !gossip.environment.HasMajority || gossip.countLinks((*link).isRegular) < d.getQuorum() {
 		d.spareDialAt = now.Add(spareDialDelay)
 		if now >= d.spareCloseAt {
-			d.spareCloseAt = now.Add(spareCloseInterval)
 			gossip.closeSpareLink()
 		}
 		if now >= d.spareStep.endsAt {

@@ -53,7 +53,7 @@ func TestSpareLinksLastWhileBackloggedAndAreNotUniform(t *testing.T) {
 	n.assertLinkCount(target, outboundLinkTarget)
 	n.runDialer(target, 2*backlogLag, 15*time.Second)
 	n.assertLinkCount(target, backloggedLinkTarget)
-	n.runDialer(target, 0, spareCloseDelay+backloggedLinkTarget*spareCloseInterval)
+	n.runDialer(target, 0, spareCloseDelay+backloggedLinkTarget*sweepInterval)
 	n.assertLinkCount(target, outboundLinkTarget)
 }
 

@@ -22,7 +22,6 @@ type want struct {
 	// changedAt is when it was created, or last lost its request. hedgeAt is 0 before the first request.
 	changedAt, hedgeAt clock.Local
 	failures           []supplyFailure
-	hasTimedOut        bool
 	isDone             bool
 }
 
@@ -63,7 +62,7 @@ func (gossip *Gossip) mayRequest(now clock.Local, neighbor *link, wanted *want, 
 		return now >= wanted.hedgeAt && isIdle && neighbor.isOutbound && wanted.requestedFrom != neighbor
 	}
 	lastResortAge := 2 * gossip.getRequestTimeout()
-	isDoubtful := now < neighbor.puller.penaltyUntil || !neighbor.isOutbound && !neighbor.puller.hasSupplied && wanted.hasTimedOut
+	isDoubtful := now < neighbor.puller.penaltyUntil || !neighbor.isOutbound && !neighbor.puller.hasSupplied && len(wanted.failures) > 0
 	return (!isDoubtful || now.Sub(wanted.changedAt) >= lastResortAge) && !wanted.isBarred(neighbor.peer, now.Add(-lastResortAge))
 }
 
@@ -80,7 +79,7 @@ func (wanted *want) recordFailure(now clock.Local, neighbor *link) {
 	})
 	wanted.failures = append(wanted.failures, supplyFailure{neighbor.peer, now})
 	if wanted.requestedFrom == neighbor {
-		wanted.requestedFrom, wanted.hasTimedOut, wanted.changedAt = nil, true, now
+		wanted.requestedFrom, wanted.changedAt = nil, now
 	}
 }
 
