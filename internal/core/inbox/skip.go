@@ -149,7 +149,10 @@ func (inbox *Inbox) skipSlots() {
 // isNextInChannel reports whether no earlier message of the slot's channel can still be delivered, also after a crash.
 func (inbox *Inbox) isNextInChannel(s *slot) bool {
 	predecessor, exists := s.getPredecessor()
-	if held := inbox.slots.held; exists && inbox.gaps.Contains(predecessor) {
+	if !exists {
+		return true
+	}
+	if held := inbox.slots.held; inbox.gaps.Contains(predecessor) {
 		return inbox.Log.StoredProgress().Done.Contains(predecessor) && (len(held) == 0 || held[0].position > predecessor)
 	}
 	return !inbox.awaitsPredecessor(s)
