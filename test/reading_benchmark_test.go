@@ -56,8 +56,8 @@ func newMessageGenerator(t testing.TB, network keys.NetworkID, payloadSize int) 
 }
 
 // fillLargeLog appends messageCount messages to the log of a node that is not running.
-func fillLargeLog(b *testing.B, cluster *devnet.Cluster, index, messageCount int, generateMessage func(int) *message.Message) {
-	fillLog(b, cluster.Network, index, func(log inbox.Log, now clock.Network) {
+func fillLargeLog(t testing.TB, cluster *devnet.Cluster, index, messageCount int, generateMessage func(int) *message.Message) {
+	fillLog(t, cluster.Network, index, func(log inbox.Log, now clock.Network) {
 		for serial := range messageCount {
 			for log.AppendMessage(generateMessage(serial), now); log.End()-log.SyncedEnd() > 20_000; {
 				time.Sleep(time.Millisecond)

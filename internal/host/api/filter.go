@@ -67,6 +67,8 @@ func (filter *entryFilter) resolveWatch(watches *watchTable) error {
 
 func (filter *entryFilter) isEmpty() bool { return filter.query.IsEmpty() && len(filter.tag) == 0 }
 
+func (filter *entryFilter) buildPlan() *query.Plan { return query.NewPlan(filter.query, filter.tag) }
+
 func (filter *entryFilter) matchesMessage(tag message.Tag, payload []byte) bool {
 	return bytes.HasPrefix(tag[:], filter.tag) && filter.query.MatchesPayload(payload)
 }

@@ -99,6 +99,7 @@ func (handler *handler) checkStamp(ctx context.Context, submission outbox.Submis
 // channel ends at that broadcast, and its refusal would say that the submission is not stored.
 func (handler *handler) checkLoggedSuccessors(ctx context.Context, payload []byte, stamp *idempotencyStamp) error {
 	isLogged := false
+	const maxScannedCount = 1 << 16
 	_, _, err := handler.log.SearchEntries(ctx, store.Search{
 		MaxEntryCount: maxScannedCount,
 		MayMatch:      func(_ message.Tag, stored []byte) bool { return conversation.HasSubmittedPayload(stored, payload) },

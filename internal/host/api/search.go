@@ -14,9 +14,11 @@ const (
 	defaultSearchLimit = 100
 	// maxSearchLimit bounds a response's memory, because it is written at the end.
 	maxSearchLimit = 1000
-	// maxScannedCount and maxScannedSize, in bytes of payloads, bound the time of one request.
-	maxScannedCount = 1 << 16
-	maxScannedSize  = 32 << 20
+	// These bound the time of one request: the entries that it passes, and the bytes of those that the index does not exclude.
+	maxSearchedCount = 1 << 20
+	maxScannedSize   = 32 << 20
+	// minScannedSize is what a shorter payload counts as.
+	minScannedSize = 512
 	// yieldSize bytes take at most a few milliseconds to fold, for which the relay on the same processor waits.
 	yieldSize = 64 << 10
 )
@@ -37,9 +39,11 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), store.Search{
 		Until:         query.Get("until"),
 		ReorderUntil:  query.Get("reorder_until"),
-		MaxEntryCount: maxScannedCount,
+		MaxEntryCount: maxSearchedCount,
+		Plan:          filter.buildPlan(),
 		MayMatch: func(tag message.Tag, payload []byte) bool {
-			if scannedSize += len(payload); scannedSize%yieldSize < len(payload) {
+			size := max(len(payload), minScannedSize)
+			if scannedSize += size; scannedSize%yieldSize < size {
 				runtime.Gosched()
 			}
 			return scannedSize >= maxScannedSize || filter.matchesMessage(tag, payload)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"treecast/internal/core/inbox"
@@ -145,8 +146,11 @@ func (log *Log) updateIndex(ctx context.Context) error {
 	return nil
 }
 
-// Follow keeps the index and the retained amendments current until ctx ends.
+// Follow keeps the index, the search index and the retained amendments current until ctx ends.
 func (log *Log) Follow(ctx context.Context) {
+	var indexer sync.WaitGroup
+	defer indexer.Wait()
+	indexer.Go(func() { log.MaintainSearchIndex(ctx, listSearchedTexts) })
 	defer func() { // Retention can run before the next start has read the log.
 		stopCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), followInterval)
 		defer cancel()

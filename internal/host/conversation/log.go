@@ -175,6 +175,17 @@ func (log *Log) mayTipMatch(ctx context.Context, author authorKey, mayMatch func
 	return f != nil && mayMatch(tip.Message.Tag(), f.content)
 }
 
+// listSearchedTexts is the store.TextLister for SearchEntries. A frame with an invalid signature is an ordinary tip.
+func listSearchedTexts(payload []byte) [][]byte {
+	switch f := splitFrame(payload); {
+	case f == nil || f.kind == frameSealed:
+		return [][]byte{payload}
+	case f.kind == frameTip:
+		return [][]byte{payload, f.content}
+	}
+	return nil
+}
+
 // SearchEntries implements api.LogReader. An amendment also reaches search.Visit if its tip may match.
 func (log *Log) SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error) {
 	var annotationErr error

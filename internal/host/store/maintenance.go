@@ -141,6 +141,7 @@ func (log *diskLog) deleteGarbage() error {
 	isListed := map[string]bool{}
 	for _, listed := range segments {
 		isListed[listed.getName(segmentSuffix)], isListed[listed.getName(indexSuffix)] = true, true
+		isListed[listed.getName(termsSuffix)] = true
 	}
 	for _, info := range keyFiles {
 		isListed[info.getName()] = true
@@ -157,5 +158,5 @@ func (log *diskLog) deleteGarbage() error {
 }
 
 func isLogFile(name string) bool {
-	return slices.Contains([]string{segmentSuffix, indexSuffix, keyFileSuffix, keyMirrorSuffixV1, removedSuffixV1}, filepath.Ext(name))
+	return slices.Contains([]string{segmentSuffix, indexSuffix, termsSuffix, keyFileSuffix, keyMirrorSuffixV1, removedSuffixV1}, filepath.Ext(name))
 }

@@ -64,7 +64,7 @@ func (store *Store) searchReordered(ctx context.Context, search Search) (nextCur
 		span := &ranges[len(ranges)-1]
 		count := min(budget, uint64(span.End-span.First))
 		budget -= count
-		nextCursor, _, err = store.SearchEntries(ctx, Search{Until: log.formatCursor(span.End), MaxEntryCount: count, MayMatch: search.MayMatch, Visit: visit})
+		nextCursor, _, err = store.SearchEntries(ctx, Search{Until: log.formatCursor(span.End), MaxEntryCount: count, MayMatch: search.MayMatch, Plan: search.Plan, Visit: visit})
 		next, _ := decodeCursor(nextCursor) // The empty cursor gives position 0.
 		if span.End = next.position; span.End <= span.First {
 			ranges = ranges[:len(ranges)-1]

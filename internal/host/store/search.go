@@ -4,9 +4,11 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sort"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/query"
 )
 
 // searchBatchCount is the number of entries that a search reads or skips at once.
@@ -25,6 +27,8 @@ type Search struct {
 	// MayMatch lets the scan skip a message by returning false, which saves parsing and
 	// hashing it. payload is valid only during the call.
 	MayMatch func(tag message.Tag, payload []byte) bool
+	// Plan, unless it is nil, lets the search index skip messages before MayMatch.
+	Plan *query.Plan
 	// Visit receives every gap and every message that is not skipped, and returns
 	// false to end the scan.
 	Visit func(Entry) bool
@@ -45,6 +49,9 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 		}
 	}
 	var batch recordBatch
+	defer batch.files.closeFiles()
+	finder := store.newCandidateFinder(search.Plan)
+	defer finder.files.closeFiles()
 	isVisiting, stop := true, end-min(end, inbox.Position(search.MaxEntryCount))
 	for end > 0 {
 		start := log.Start()
@@ -61,7 +68,12 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 		}
 		// A node has one processor, and its relay must not wait for a search.
 		runtime.Gosched()
-		first := max(start, stop, end-min(end, searchBatchCount))
+		candidates := finder.findCandidates(end)
+		end = max(start, stop, candidates.End)
+		first := max(start, stop, candidates.First, end-min(end, searchBatchCount))
+		if first == end {
+			continue
+		}
 		if log.readRecordBatch(first, int(end-first), &batch) {
 			end, isVisiting = log.searchRecordBatch(first, &batch, search)
 			continue
@@ -82,21 +94,33 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 
 // recordBatch holds consecutive encoded messages. Each read reuses its memory.
 type recordBatch struct {
+	files   openFileCache
 	seed    uint32
 	data    []byte
 	records [][]byte
 }
 
+// findSegment returns the last segment that starts at or before position, or an empty one.
+func (log *diskLog) findSegment(position inbox.Position) segment {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	segments := log.root.segments
+	if count := sort.Search(len(segments), func(index int) bool { return segments[index].First > position }); count > 0 {
+		return segments[count-1]
+	}
+	return segment{}
+}
+
 // readRecordBatch reads the count positions from first on, and reports whether they are intact messages of one segment.
 func (log *diskLog) readRecordBatch(first inbox.Position, count int, batch *recordBatch) bool {
-	located := log.locateSpan(first, count)
-	if located.isRemoved || located.tail != nil || located.count < count {
+	listed := log.findSegment(first)
+	if first+inbox.Position(count) > listed.getEnd() {
 		return false
 	}
-	listed := located.segment
+	batch.files.fileSystem = log.files
 	readData := func(suffix string, start, end int64) bool {
 		batch.data = slices.Grow(batch.data[:0], int(end-start))[:end-start]
-		return readRange(log.files, log.getPath(listed.getName(suffix)), start, batch.data) == nil
+		return readRange(&batch.files, log.getPath(listed.getName(suffix)), start, batch.data) == nil
 	}
 	last := first + inbox.Position(count) - 1
 	if !readData(indexSuffix, listed.getIndexOffset(first), listed.getIndexOffset(last+1)) {

@@ -76,6 +76,8 @@ type Options struct {
 	tailSize int
 	// keyFlushCount is the number of entries between two writes of key files.
 	keyFlushCount int
+	// minIndexedSize is the size of the smallest log that gets a search index.
+	minIndexedSize int64
 }
 
 func (options *Options) applyDefaults() {
@@ -89,6 +91,7 @@ func (options *Options) applyDefaults() {
 	options.tailSize = cmp.Or(options.tailSize, 3<<20)
 	// With the 1/8 that stays in memory after a flush, this fits a map of 32,768 slots.
 	options.keyFlushCount = cmp.Or(options.keyFlushCount, 22_000)
+	options.minIndexedSize = cmp.Or(options.minIndexedSize, defaultMinIndexedSize)
 }
 
 // Store is an open data directory. Its methods are safe for concurrent use.
@@ -99,6 +102,7 @@ type Store struct {
 	database  directoryDatabase
 
 	idPrefixes idPrefixTable
+	terms      termIndex
 	pins       *listFile[Entry]
 	amendments *listFile[Entry]
 	watches    *listFile[Watch]
@@ -116,7 +120,7 @@ func Open(directory string, options Options) (*Store, error) {
 			options.RetentionAge, options.RetentionSize, options.CommitInterval)
 	}
 	options.applyDefaults()
-	store := &Store{directory: directory}
+	store := &Store{directory: directory, terms: termIndex{searchSignal: make(signal, 1), blocks: map[inbox.Position][]termBlock{}}}
 	if err := store.open(options); err != nil {
 		_ = store.database.close() // It has had no write.
 		if store.lock != nil {
