@@ -89,33 +89,65 @@ func (log *Log) readBudget(ctx context.Context, secret Secret) (budget, error) {
 	return found, err
 }
 
-// countMarkers returns the highest number up to limit whose marker is logged or reserved.
-func (index *index) countMarkers(key budgetKey, limit int) int {
-	for number := min(limit, maxMarkerNumber); number > 0 && len(index.markers) > 0; number-- {
-		if _, exists := index.markers[key.deriveMarker(number)]; exists {
+// markerTest reports whether a marker is in use.
+type markerTest func(marker) bool
+
+// isMarkerRecent is the markerTest for the core. The caller holds Log.mutex.
+func (index *index) isMarkerRecent(tested marker) bool {
+	_, isPending := index.pendingMarkers[tested]
+	_, isRecent := index.recentMarkers.Get(tested)
+	return isPending || isRecent
+}
+
+// countLogged applies count to the markers of the log. If that fails, it uses those that are indexed so far.
+func (log *Log) countLogged(ctx context.Context, count func(markerTest) int) (result int, err error) {
+	readCount := func() error {
+		result = count(func(tested marker) bool {
+			logged, _ := log.index.getRank(keyMarker, tested[:]) // table.Err has the error.
+			return logged != rank{}
+		})
+		return log.index.table.Err()
+	}
+	if err = log.readIndex(ctx, readCount); err != nil {
+		_ = readCount()
+	}
+	return result, err
+}
+
+// countMarkers returns the highest number up to limit whose marker is in use.
+func (key budgetKey) countMarkers(isUsed markerTest, limit int) int {
+	for number := min(limit, maxMarkerNumber); number > 0; number-- {
+		if isUsed(key.deriveMarker(number)) {
 			return number
 		}
 	}
 	return 0
 }
 
-// countLinked returns the number of broadcasts that are known to have spent b.
-func (index *index) countLinked(b budget, limit int) int {
-	count := index.countMarkers(b.fallbackKey, limit)
+// countLinked returns the number of broadcasts that are known to have spent the draft's budget.
+func (draft *Draft) countLinked(isUsed markerTest) int {
+	b := draft.budget
+	count := max(draft.loggedCount, b.fallbackKey.countMarkers(isUsed, draft.limit))
 	if b.channelLength > 0 {
-		count = max(count, b.channelLength+index.countMarkers(b.key, limit))
+		count = max(count, b.channelLength+b.key.countMarkers(isUsed, draft.limit))
 	}
 	return count
 }
 
-// ChargeChannel makes submission charge its channel for the answers and amendments of that channel's tips.
-func (log *Log) ChargeChannel(ctx context.Context, submission *outbox.Submission) {
+// ChargeChannel makes submission charge its channel, which has storedKey unless it is new, for the answers and amendments of that channel's tips.
+func (log *Log) ChargeChannel(ctx context.Context, submission *outbox.Submission, storedKey message.ChannelKey) {
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	_ = log.updateIndex(ctx) // An unreadable log must not stop a channel.
+	loggedCount, _ := log.countLogged(ctx, func(isUsed markerTest) int { // An unreadable log must not stop a channel.
+		return deriveBudgetKey(storedKey).countMarkers(isUsed, int(log.desk.GetRoster().GetChannelLimit()))
+	})
 	submission.CountLinked = func(key message.ChannelKey, limit int) int {
 		log.mutex.Lock()
 		defer log.mutex.Unlock()
-		return log.index.countMarkers(deriveBudgetKey(key), limit)
+		count := deriveBudgetKey(key).countMarkers(log.index.isMarkerRecent, limit)
+		if key == storedKey {
+			return max(count, loggedCount)
+		}
+		return count
 	}
 }

@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -41,6 +42,9 @@ type Draft struct {
 	tipAuthor authorKey
 	// latest is the rank of the author's latest stored amendment.
 	latest rank
+	// loggedCount and loggedRevision are the spent budget and the highest revision that the index had before the core was called.
+	loggedCount    int
+	loggedRevision uint32
 	// release, if not nil, undoes the draft's reservation in the index.
 	release func()
 }
@@ -94,7 +98,16 @@ func (draft *Draft) readInputs(ctx context.Context) (err error) {
 	return err
 }
 
-func (draft *Draft) readHistory(ctx context.Context) (err error) {
+func (draft *Draft) readHistory(ctx context.Context) error {
+	var countErr error
+	err, author := draft.readFrames(ctx), draft.Secret.deriveAuthor()
+	draft.loggedCount, countErr = draft.log.countLogged(ctx, draft.countLinked)
+	logged, rankErr := draft.log.index.getRank(keyAmendment, author[:]) // Its record may be unreadable.
+	draft.loggedRevision = logged.revision
+	return cmp.Or(err, countErr, rankErr)
+}
+
+func (draft *Draft) readFrames(ctx context.Context) (err error) {
 	if err := draft.log.updateIndex(ctx); err != nil {
 		return err
 	}

@@ -2,15 +2,16 @@ package conversation
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"treecast/client"
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
-	"treecast/internal/testutil/knownbug"
 )
 
 // appendFlood appends count retractions without a tip. Every second one has an invalid signature.
@@ -71,13 +72,53 @@ func TestVerdictsOfAnotherLogSuppressNoRetraction(t *testing.T) {
 	}
 }
 
-func TestIndexDoesNotGrowWithAFlood(t *testing.T) {
-	const validCount = 500
-	f := newFixture(t)
-	f.appendFlood(2 * validCount)
-	var violation error
-	if len(f.index.amendments) >= validCount {
-		violation = fmt.Errorf("memory has an entry for each of %d retractions without a tip", validCount)
+// indexFlood indexes count tips, retractions and replies of new authors, without the cost of their signatures. They follow the log.
+func (f *fixture) indexFlood(count int) {
+	for serial := range count {
+		flooded := &frame{kind: []frameKind{frameTip, frameRetraction, frameSealed}[serial%3], author: authorKey(drawSecret())}
+		flooded.linked = linkedFields{marker(flooded.author[:]), 1}
+		added := rank{flooded.kind, 1, f.index.end + 1000 + inbox.Position(serial)}
+		f.index.storeFrame(flooded, added)
+		f.index.addRecentFrame(flooded, added)
 	}
-	knownbug.ExpectFailure(t, "frame-flood-grows-memory", violation)
+}
+
+func TestIndexDoesNotGrowWithAFlood(t *testing.T) {
+	const floodCount = 100_000
+	getHeapSize := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	f := newFixture(t)
+	f.indexFlood(30_000)
+	initialSize := getHeapSize()
+	f.indexFlood(floodCount)
+	if growth := getHeapSize() - initialSize; growth > 2*floodCount {
+		t.Errorf("%d further frames took %d bytes of memory", floodCount, growth)
+	}
+}
+
+func TestFloodAndDamagedTableLoseNoRetractionOrCharge(t *testing.T) {
+	f, secret, channel := newFixture(t), drawSecret(), newChannel()
+	f.indexFlood(20_000)
+	channel.Name = "story"
+	payload, err := f.encodeRequest(channel, Request{Kind: client.KindTip, Secret: &secret})
+	checkNoError(t, err)
+	tip := f.signPayload(channel, payload)
+	f.appendMessages(tip)
+	retraction := f.deliverRequest(Request{Kind: client.KindRetraction, Secret: &secret})
+	f.indexFlood(20_000)
+	for range 2 {
+		var submission outbox.Submission
+		if f.ChargeChannel(t.Context(), &submission, channel.Key); submission.CountLinked(channel.Key, testChannelLimit) != 1 {
+			t.Error("the channel is not charged for the retraction")
+		}
+		f.checkAmendment(tip, retraction, client.StatusRetracted)
+		_ = os.Truncate(filepath.Join(f.directory, "frames"), 0) // The rebuilt table has no file.
+	}
+	if _, err := os.Stat(filepath.Join(f.directory, "frames")); err == nil {
+		t.Error("the damaged table was not rebuilt")
+	}
 }

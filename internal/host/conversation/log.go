@@ -25,7 +25,8 @@ type Log struct {
 	// The lock order is retainMutex, scanLock, copiesMutex, mutex. Only mutex is never held during I/O, so the core can take it.
 	retainMutex, copiesMutex, mutex sync.Mutex
 	scanLock                        chan struct{}
-	// scanLock guards verdicts and hasUnsavedVerdicts.
+	// scanLock guards these three.
+	scannedEnd         inbox.Position
 	verdicts           store.Verdicts
 	hasUnsavedVerdicts bool
 	// copies is nil until its files have been read.
@@ -36,10 +37,10 @@ type Log struct {
 
 // NewLog returns the view of stored for the clients of desk. The caller must run Follow.
 func NewLog(stored *store.Store, desk Desk) *Log {
-	return &Log{Store: stored, desk: desk, scanLock: make(chan struct{}, 1), frames: recent.Map[message.ID, *frame]{Capacity: frameCacheCapacity}, index: index{
-		tips: map[authorKey]inbox.Position{}, amendments: map[authorKey]rank{}, earlyAuthors: map[authorKey]struct{}{},
-		markers: map[marker]inbox.Position{}, pending: map[authorKey]rank{},
-	}, verdicts: stored.ReadVerdicts()}
+	return &Log{
+		Store: stored, desk: desk, scanLock: make(chan struct{}, 1), frames: recent.Map[message.ID, *frame]{Capacity: frameCacheCapacity},
+		index: newIndex(stored.GetFrameTable()), verdicts: stored.ReadVerdicts(),
+	}
 }
 
 // getFrame is parseFrame with a cache. carrier may be nil.
@@ -82,11 +83,12 @@ func (log *Log) readFrame(position inbox.Position) (*framedEntry, error) {
 
 // findTip returns nil unless the tip of author is indexed or pinned.
 func (log *Log) findTip(author authorKey) (*framedEntry, error) {
-	log.mutex.Lock()
-	position, isIndexed := log.index.tips[author]
-	log.mutex.Unlock()
-	if isIndexed {
-		if tip, err := log.readFrame(position); tip != nil || err != nil {
+	indexed, err := log.findRank(keyTip, author)
+	if err != nil {
+		return nil, err
+	}
+	if indexed != (rank{}) {
+		if tip, err := log.readFrame(indexed.position); tip != nil || err != nil {
 			return tip, err
 		}
 	}
@@ -95,12 +97,10 @@ func (log *Log) findTip(author authorKey) (*framedEntry, error) {
 
 // findAmendment returns the amendment of author with the highest rank, or nil.
 func (log *Log) findAmendment(author authorKey) (*framedEntry, error) {
-	log.mutex.Lock()
-	indexed, isIndexed := log.index.amendments[author]
-	log.mutex.Unlock()
+	indexed, err := log.findRank(keyAmendment, author)
 	retained := log.getCopies().amendments[author]
-	if !isIndexed || retained != nil && retained.getRank().isAbove(indexed) {
-		return retained, nil
+	if indexed == (rank{}) || retained != nil && retained.getRank().isAbove(indexed) {
+		return retained, err
 	}
 	logged, err := log.readFrame(indexed.position)
 	return cmp.Or(logged, retained), err
@@ -161,13 +161,11 @@ func (log *Log) mayTipMatch(ctx context.Context, author authorKey, mayMatch func
 	if pin := log.getCopies().tips[author]; log.updateIndex(ctx) != nil || pin != nil && mayMatch(pin.Message.Tag(), pin.content) {
 		return true
 	}
-	log.mutex.Lock()
-	position, isIndexed := log.index.tips[author]
-	log.mutex.Unlock()
-	if !isIndexed {
-		return false
+	indexed, err := log.findRank(keyTip, author)
+	if indexed == (rank{}) {
+		return err != nil
 	}
-	tip, err := log.ReadEntryAt(position)
+	tip, err := log.ReadEntryAt(indexed.position)
 	if tip.Message == nil {
 		return err != nil
 	}

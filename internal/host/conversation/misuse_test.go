@@ -29,7 +29,7 @@ func TestChannelIsChargedForRemovedCorrections(t *testing.T) {
 	f.deliverRequest(Request{Kind: client.KindCorrection, Secret: &secret})
 	checkCharge := func() error {
 		var submission outbox.Submission
-		f.ChargeChannel(t.Context(), &submission)
+		f.ChargeChannel(t.Context(), &submission, channel.Key)
 		if count := submission.CountLinked(channel.Key, testChannelLimit); count != 1 {
 			return fmt.Errorf("the channel is charged for %d corrections; expected 1", count)
 		}

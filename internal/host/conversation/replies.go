@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"runtime"
-	"slices"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/core/inbox"
 )
 
 // maxDecryptedCount bounds the time and the memory of one ListReplies.
@@ -17,14 +17,13 @@ const maxDecryptedCount = 1024
 func (log *Log) ListReplies(ctx context.Context, secret Secret, after string) (client.ReplyList, error) {
 	list := client.ReplyList{Replies: []client.Reply{}, NextCursor: after}
 	first, err := log.ResolveCursor(after)
-	if err := cmp.Or(err, log.updateIndex(ctx)); err != nil {
+	var positions []inbox.Position
+	if err := cmp.Or(err, log.readIndex(ctx, func() error {
+		positions = log.index.sealed.listPositions(max(first, log.GetStartPosition()), maxDecryptedCount+1)
+		return nil
+	})); err != nil {
 		return list, err
 	}
-	first = max(first, log.GetStartPosition())
-	log.mutex.Lock()
-	skippedCount, _ := slices.BinarySearch(log.index.sealed, first)
-	positions := log.index.sealed[skippedCount:]
-	log.mutex.Unlock()
 	list.HasMore = len(positions) > maxDecryptedCount
 	reader, members := newRecipient(secret), log.desk.GetRoster()
 	for _, position := range positions[:min(len(positions), maxDecryptedCount)] {

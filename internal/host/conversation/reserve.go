@@ -22,18 +22,19 @@ func (draft *Draft) chargeBudget() (fields linkedFields, err error) {
 	index, author, b := &draft.log.index, draft.Secret.deriveAuthor(), draft.budget
 	draft.log.mutex.Lock()
 	defer draft.log.mutex.Unlock()
-	linkedCount := max(draft.LinkedCount, index.countLinked(b, draft.limit))
+	linkedCount := max(draft.LinkedCount, draft.countLinked(index.isMarkerRecent))
 	if err := draft.checkBudget(linkedCount); err != nil {
 		return fields, err
 	}
 	draft.LinkedCount = linkedCount + 1
 	fields.Marker = b.key.deriveMarker(draft.LinkedCount - b.channelLength)
-	revision := max(draft.latest.revision, index.amendments[author].revision, index.pending[author].revision) + 1
+	recentRevision, _ := index.recentRevisions.Get(author)
+	revision := max(draft.latest.revision, draft.loggedRevision, recentRevision, index.pending[author].revision) + 1
 	if b.channelLength == 0 { // Other desks may have revisions that this one lacks.
 		fields.Marker, revision = b.fallbackKey.deriveMarker(draft.LinkedCount), max(revision, uint32(draft.LinkedCount))
 	}
-	index.markers[fields.Marker] = index.end
-	draft.release = func() { delete(index.markers, fields.Marker) }
+	index.pendingMarkers[fields.Marker] = index.end
+	draft.release = func() { delete(index.pendingMarkers, fields.Marker) }
 	if draft.Kind != client.KindAnswer {
 		fields.Revision, index.pending[author] = revision, rank{frameKinds[draft.Kind], revision, index.end}
 	}
@@ -76,7 +77,7 @@ func (draft *Draft) CompleteReceipt(receipt *client.Receipt) {
 	default:
 		draft.log.mutex.Lock()
 		defer draft.log.mutex.Unlock()
-		receipt.LinkedCount, receipt.Remaining = max(draft.LinkedCount, draft.log.index.countLinked(draft.budget, draft.limit)), nil
+		receipt.LinkedCount, receipt.Remaining = max(draft.LinkedCount, draft.countLinked(draft.log.index.isMarkerRecent)), nil
 		if draft.budget.channelKind != channelUnlimited {
 			receipt.Remaining = new(max(draft.limit-receipt.LinkedCount, 0))
 		}

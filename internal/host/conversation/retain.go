@@ -3,6 +3,7 @@ package conversation
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"treecast/internal/host/store"
@@ -11,19 +12,36 @@ import (
 // maxEarlyAmendmentCount bounds the retained amendments that precede their tips in the log, and so their file.
 const maxEarlyAmendmentCount = 1000
 
-// listEarlyAuthors returns the authors whose amendment retention would remove before their tip, oldest amendment first.
-func (index *index) listEarlyAuthors() (authors []authorKey) {
-	for author := range index.earlyAuthors {
-		if position, hasTip := index.tips[author]; hasTip && index.amendments[author].position <= position {
-			authors = append(authors, author)
-		} else {
-			delete(index.earlyAuthors, author)
+// listEarlyAuthors returns the authors whose amendment retention would remove before their tip: those of kept, and then
+// those with the oldest amendments. The caller holds scanLock.
+func (log *Log) listEarlyAuthors(kept *copies) ([]authorKey, error) {
+	index, authors := &log.index, map[authorKey]struct{}{}
+	addIfEarly := func(author authorKey) (amendment rank) {
+		tip, _ := index.getRank(keyTip, author[:]) // table.Err has both errors.
+		if amendment, _ = index.getRank(keyAmendment, author[:]); tip == (rank{}) || amendment.position > tip.position {
+			return rank{}
+		}
+		authors[author] = struct{}{}
+		return amendment
+	}
+	for author := range kept.amendments {
+		if amendment := addIfEarly(author); amendment != (rank{}) {
+			index.earlyAmendments.removePosition(amendment.position) // kept lists the author from now on.
 		}
 	}
-	slices.SortFunc(authors, func(a, b authorKey) int {
-		return cmp.Compare(index.amendments[a].position, index.amendments[b].position)
-	})
-	return authors[:min(len(authors), maxEarlyAmendmentCount)]
+	for _, position := range index.earlyAmendments.listPositions(log.GetStartPosition(), maxEarlyAmendmentCount-len(authors)) {
+		entry, err := log.ReadEntryAt(position)
+		if err != nil {
+			return nil, err
+		}
+		if entry.Message == nil {
+			continue
+		}
+		if latest := addIfEarly(splitFrame(entry.Message.Payload()).author); latest == (rank{}) || latest.position != position {
+			index.earlyAmendments.removePosition(position)
+		}
+	}
+	return slices.Collect(maps.Keys(authors)), index.table.Err()
 }
 
 // retainAmendments stores a copy of each amendment that its tip can outlive, as a pin or later in the log.
@@ -37,12 +55,13 @@ func (log *Log) retainAmendments(ctx context.Context) error {
 	if kept.err != nil {
 		return kept.err
 	}
-	log.mutex.Lock()
-	for author := range kept.amendments {
-		log.index.earlyAuthors[author] = struct{}{}
+	var authors []authorKey
+	if err := log.readIndex(ctx, func() (err error) {
+		authors, err = log.listEarlyAuthors(kept)
+		return err
+	}); err != nil {
+		return err
 	}
-	authors := log.index.listEarlyAuthors()
-	log.mutex.Unlock()
 	for author := range kept.tips {
 		authors = append(authors, author)
 	}

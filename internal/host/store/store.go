@@ -103,6 +103,7 @@ type Store struct {
 
 	idPrefixes idPrefixTable
 	terms      termIndex
+	frames     *FrameTable
 	pins       *listFile[Entry]
 	amendments *listFile[Entry]
 	watches    *listFile[Watch]
@@ -156,6 +157,9 @@ func (store *Store) open(options Options) (err error) {
 		return err
 	}
 	store.log, err = openLog(files, filepath.Join(store.directory, logDirectoryName), options)
+	store.frames = &FrameTable{log: store.log, path: filepath.Join(store.directory, frameTableName)}
+	store.frames.Reset()
+	_ = files.remove(store.frames.path) // A killed process may have left it.
 	return err
 }
 
@@ -201,5 +205,6 @@ func (store *Store) Close() error {
 		return nil
 	}
 	store.isClosed = true
+	store.frames.Reset()
 	return errors.Join(store.log.close(), store.database.close(), store.lock.Close())
 }
