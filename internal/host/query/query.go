@@ -71,7 +71,7 @@ func (query *Query) MatchesDocument(document *Document) bool {
 	case operatorSubstring:
 		return findWord(document.folded, query.words[0]) >= 0
 	case operatorPhrase:
-		return containsPhrase(document.folded, query.words)
+		return containsPhrase(document.folded, query.words, document.findSpan(query.words[0]))
 	case operatorNot:
 		return !query.operands[0].MatchesDocument(document)
 	default:
@@ -86,9 +86,10 @@ func (query *Query) MatchesDocument(document *Document) bool {
 }
 
 // containsPhrase reports whether text has words as whole words, in order, with only spaces and punctuation between them.
-func containsPhrase(text []byte, words [][]byte) bool {
-	for start := 0; ; start++ {
-		offset := findWord(text[start:], words[0])
+// The first of words occurs only within span.
+func containsPhrase(text []byte, words [][]byte, span wordSpan) bool {
+	for start := span.start; ; start++ {
+		offset := findWord(text[start:span.end], words[0])
 		if offset < 0 {
 			return false
 		}
@@ -123,9 +124,12 @@ func isWordCharacter(character rune) bool {
 	return unicode.IsLetter(character) || unicode.IsNumber(character) || unicode.IsMark(character)
 }
 
+func continuesWord(character rune) bool {
+	return isWordCharacter(character) && (character < utf8.RuneSelf || !unicode.In(character, unspacedScripts...))
+}
+
 func isWordBoundary(text []byte, offset int) bool {
-	continuesWord := func(character rune, _ int) bool {
-		return isWordCharacter(character) && (character < utf8.RuneSelf || !unicode.In(character, unspacedScripts...))
-	}
-	return !continuesWord(utf8.DecodeLastRune(text[:offset])) || !continuesWord(utf8.DecodeRune(text[offset:]))
+	previous, _ := utf8.DecodeLastRune(text[:offset])
+	next, _ := utf8.DecodeRune(text[offset:])
+	return !continuesWord(previous) || !continuesWord(next)
 }
