@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -69,6 +70,18 @@ type textFolder struct {
 	output, normalized []byte
 	// cache is indexed by a character's low bits.
 	cache [1 << 13]foldedCharacter
+	// shortCache is indexed by a hash of a character's UTF-8, so that a hit needs no decoding.
+	shortCache [1 << shortCacheBits]shortCharacter
+}
+
+const shortCacheBits = 13
+
+// shortCharacter is a foldedCharacter of at most 8 bytes. Both texts are little-endian.
+type shortCharacter struct {
+	folded             uint64
+	original           uint32
+	foldedSize         uint8
+	needsNormalization bool
 }
 
 var textFolderPool = sync.Pool{New: func() any { return new(textFolder) }}
@@ -82,8 +95,11 @@ func foldText(text []byte) []byte {
 
 // foldText returns valid UTF-8, which the next call overwrites.
 func (folder *textFolder) foldText(text []byte) []byte {
-	if needsNormalization := folder.foldCharacters(text); needsNormalization {
-		folder.normalized = norm.NFC.AppendString(folder.normalized[:0], string([]rune(string(text))))
+	if needsNormalization := folder.foldCharacters(text); needsNormalization && norm.NFC.QuickSpan(text) < len(text) {
+		if !utf8.Valid(text) {
+			text = []byte(string([]rune(string(text))))
+		}
+		folder.normalized = norm.NFC.Append(folder.normalized[:0], text...)
 		folder.foldCharacters(folder.normalized)
 	}
 	return folder.output
@@ -93,39 +109,67 @@ func (folder *textFolder) foldText(text []byte) []byte {
 func (folder *textFolder) foldCharacters(text []byte) (needsNormalization bool) {
 	output := folder.output[:0]
 	for len(text) > 0 {
-		if text[0] < utf8.RuneSelf {
-			output = slices.Grow(output, len(text))
-			size := lowerASCIIPrefix(output[len(output):][:len(text)], text)
-			output, text = output[:len(output)+size], text[size:]
-			continue
+		output = slices.Grow(output, len(text)+8)
+		readSize, writtenSize, hasMark := folder.foldCachedPrefix(output[len(output):cap(output)], text)
+		output, text, needsNormalization = output[:len(output)+writtenSize], text[readSize:], needsNormalization || hasMark
+		for ; len(text) > 0 && text[0] < utf8.RuneSelf; text = text[1:] {
+			output = append(output, byte(lowerASCIIBytes(uint64(text[0]))))
 		}
-		character, size := utf8.DecodeRune(text)
-		cached := &folder.cache[uint(character)%uint(len(folder.cache))]
-		if cached.original != character {
-			*cached = foldCharacter(character)
+		if len(text) > 0 {
+			cached, size := folder.cacheCharacter(text)
+			output, text, needsNormalization = append(output, cached.folded...), text[size:], needsNormalization || cached.needsNormalization
 		}
-		needsNormalization = needsNormalization || cached.needsNormalization
-		output, text = append(output, cached.folded...), text[size:]
 	}
 	folder.output = output
 	return needsNormalization
 }
 
+func (folder *textFolder) getShortCharacter(original uint32) *shortCharacter {
+	return &folder.shortCache[original*0x9e3779b1>>(32-shortCacheBits)]
+}
+
+// cacheCharacter folds the first character of text, which has size bytes and is not ASCII.
+func (folder *textFolder) cacheCharacter(text []byte) (cached *foldedCharacter, size int) {
+	character, size := utf8.DecodeRune(text)
+	if cached = &folder.cache[uint(character)%uint(len(folder.cache))]; cached.original != character {
+		*cached = foldCharacter(character)
+	}
+	var original, folded [8]byte
+	if copy(original[:], text[:size]) > 1 && copy(folded[:], cached.folded) == len(cached.folded) {
+		short := shortCharacter{binary.LittleEndian.Uint64(folded[:]), binary.LittleEndian.Uint32(original[:]), uint8(len(cached.folded)), cached.needsNormalization}
+		*folder.getShortCharacter(short.original) = short
+	}
+	return cached, size
+}
+
 const eachByte = 0x0101010101010101
 
-// lowerASCIIPrefix copies the leading ASCII characters of text to output in lower case, and returns their number.
-func lowerASCIIPrefix(output, text []byte) (size int) {
-	for ; size+8 <= len(text); size += 8 {
-		word := binary.LittleEndian.Uint64(text[size : size+8])
-		if word&(0x80*eachByte) != 0 {
+// foldCachedPrefix stops at a character that is neither ASCII nor in shortCache, or within 8 bytes of the end of text or output.
+func (folder *textFolder) foldCachedPrefix(output, text []byte) (readSize, writtenSize int, needsNormalization bool) {
+	for readSize+8 <= len(text) && writtenSize+8 <= len(output) {
+		word, destination := binary.LittleEndian.Uint64(text[readSize:readSize+8]), output[writtenSize:writtenSize+8]
+		if highBits := word & (0x80 * eachByte); highBits&0x80 == 0 {
+			binary.LittleEndian.PutUint64(destination, lowerASCIIBytes(word^highBits))
+			if highBits == 0 { // The next load need not wait for this one.
+				readSize, writtenSize = readSize+8, writtenSize+8
+			} else {
+				size := bits.TrailingZeros64(highBits) / 8
+				readSize, writtenSize = readSize+size, writtenSize+size
+			}
+			continue
+		}
+		size, original := 2, uint32(word)&0xffff
+		if byte(word) >= 0xe0 {
+			size, original = 3, uint32(word)&0xffffff
+		}
+		cached := folder.getShortCharacter(original)
+		if cached.original != original {
 			break
 		}
-		binary.LittleEndian.PutUint64(output[size:size+8], lowerASCIIBytes(word))
+		binary.LittleEndian.PutUint64(destination, cached.folded)
+		readSize, writtenSize, needsNormalization = readSize+size, writtenSize+int(cached.foldedSize), needsNormalization || cached.needsNormalization
 	}
-	for ; size < len(text) && text[size] < utf8.RuneSelf; size++ {
-		output[size] = byte(lowerASCIIBytes(uint64(text[size])))
-	}
-	return size
+	return readSize, writtenSize, needsNormalization
 }
 
 // lowerASCIIBytes converts the eight ASCII characters in word to lower case.

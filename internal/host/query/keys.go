@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/binary"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -10,74 +11,58 @@ import (
 	"treecast/internal/host/postings"
 )
 
-// The search index reads a folded text as a sequence of symbols: one for a letter or digit, three for an ideograph, and a
-// separator at each end of a word, unless its script has no spaces. A key is a 4-gram: a head of 8 bits for the first symbol,
-// and a tail of 5 bits for each other. So the keys that start with a shorter term are a range.
+// The search index reads a folded text as symbols: three for a wide character, and one for any other. Each 4-gram between
+// two spaces is a key: a head of 8 bits for its first symbol, and a tail of 5 bits for each other, or 0 at the space.
+// So the keys that start with a shorter term are a range. The last three heads start keys of other kinds.
 const (
 	tailBits  = 5
 	headShift = 3 * tailBits
 
-	// The heads of ASCII digits and letters are between separatorHead and firstAlphabetHead.
-	separatorHead     = 0
-	firstAlphabetHead = 37
-	firstWideHead     = 126
-	tagHead           = 254
+	// The heads of ASCII characters come first.
+	firstAlphabetHead = 68
+	firstWideHead     = 125
 
-	// UnindexedKey marks a document that is a candidate of every search.
+	// These are followed by 15 bits of the hash of a whole word, and of two consecutive ones.
+	firstWordKey postings.Key = 253 << headShift
+	firstPairKey postings.Key = 254 << headShift
+	// UnindexedKey marks a document that is a candidate of every search. It is followed by a key for each
+	// block of 128 characters after ASCII, which separates the alphabets that share heads.
 	UnindexedKey postings.Key = 255 << headShift
+	firstTagKey               = UnindexedKey + 1<<14
 
-	// firstWideCharacter starts the ideographs and syllabaries, which have too many characters for one symbol.
+	// firstWideCharacter starts the ideographs, syllables and emoji, which are too many for one symbol.
 	firstWideCharacter = 0x3100
 
 	// KeyVersion must change with the keys of any text, so that a stored index is rebuilt.
 	KeyVersion = "1 " + unicode.Version + " " + norm.Version
 )
 
-type characterClass uint8
-
-const (
-	classPunctuation characterClass = iota
-	classSpaced
-	classUnspaced
-)
-
-// characterCode is the result of encodeCharacter.
+// characterCode is the result of encodeCharacter. The tail of a space or a control character is 0.
 type characterCode struct {
-	character  rune
-	class      characterClass
-	head, tail uint8
+	character     rune
+	head, tail    uint8
+	continuesWord bool
 }
 
 func encodeCharacter(character rune) characterCode {
-	code := characterCode{character, classSpaced, uint8(firstWideHead + character%(tagHead-firstWideHead)), uint8(1 + character%31)}
+	head := firstWideHead + character%128
 	switch {
-	case !isWordCharacter(character):
-		code.class = classPunctuation
-		return code
-	case character <= '9':
-		code.head = uint8(1 + character - '0')
-	case character < utf8.RuneSelf:
-		code.head = uint8(10 + character%32)
+	case character <= ' ':
+		return characterCode{character: character}
+	case character < 'A':
+		head = character - '!'
+	case character <= '~': // A folded text has no capitals.
+		head = character - '!' - 26
 	case character < firstWideCharacter:
-		code.head = uint8(firstAlphabetHead + character%(firstWideHead-firstAlphabetHead))
+		head = firstAlphabetHead + character%(firstWideHead-firstAlphabetHead)
 	}
-	if unicode.In(character, unspacedScripts...) {
-		code.class = classUnspaced
-	}
-	return code
+	return characterCode{character, uint8(head), uint8(1 + character%31), continuesWord(character)}
 }
-
-// getWideTails returns the two tails that follow the head of a wide character or of punctuation.
-func (code *characterCode) getWideTails() (second, third uint8) {
-	return uint8(code.character >> 7 % 32), uint8(code.character >> 12 % 32)
-}
-
-// symbol starts no key if its head is tagHead.
-type symbol struct{ head, tail uint8 }
 
 // KeyExtractor computes the keys of the search index. Its zero value is ready for use.
 type KeyExtractor struct {
-	symbols []symbol
+	// codes are those of the latest text.
+	codes []characterCode
 	// cache is indexed by a character's low bits.
 	cache [1 << 12]characterCode
 }
@@ -86,47 +71,62 @@ type KeyExtractor struct {
 func (extractor *KeyExtractor) AppendKeys(keys []postings.Key, payload []byte) []postings.Key {
 	folder := textFolderPool.Get().(*textFolder)
 	defer textFolderPool.Put(folder)
-	keys = extractor.splitSymbols(keys, folder.foldText(payload))
-	extractor.symbols = append(extractor.symbols, symbol{}, symbol{}, symbol{})
-	return appendGramKeys(keys, extractor.symbols)
+	keys = extractor.decodeText(keys, folder.foldText(payload))
+	return extractor.appendWordKeys(extractor.appendGramKeys(keys))
 }
 
-// splitSymbols sets symbols, and appends a key for each punctuation character other than a space.
-func (extractor *KeyExtractor) splitSymbols(keys []postings.Key, folded []byte) []postings.Key {
-	symbols, previousClass := extractor.symbols[:0], classUnspaced
-	for _, character := range string(folded) {
+// decodeText sets codes, and appends the keys of their blocks.
+func (extractor *KeyExtractor) decodeText(keys []postings.Key, folded []byte) []postings.Key {
+	codes, previousBlock := extractor.codes[:0], rune(0)
+	for offset := 0; offset < len(folded); offset++ {
+		character := max(rune(folded[offset]), ' ')
+		if character >= utf8.RuneSelf {
+			var size int
+			character, size = utf8.DecodeRune(folded[offset:])
+			if offset += size - 1; character < firstWideCharacter && character/128 != previousBlock {
+				previousBlock = character / 128
+				keys = append(keys, UnindexedKey+postings.Key(previousBlock))
+			}
+		}
 		code := &extractor.cache[uint(character)%uint(len(extractor.cache))]
-		if code.character != character || code.head == separatorHead {
+		if code.character != character {
 			*code = encodeCharacter(character)
 		}
-		if (code.class == classSpaced) != (previousClass == classSpaced) && (len(symbols) == 0 || symbols[len(symbols)-1].head != separatorHead) {
-			symbols = append(symbols, symbol{})
-		}
-		if previousClass = code.class; code.class != classPunctuation {
-			if symbols = append(symbols, symbol{code.head, code.tail}); character >= firstWideCharacter {
-				second, third := code.getWideTails()
-				symbols = append(symbols, symbol{tagHead, second}, symbol{tagHead, third})
-			}
-		} else if character != ' ' {
-			second, third := code.getWideTails()
-			keys = append(keys, buildKey(code.head, second, third, 0))
-		}
+		codes = append(codes, *code)
 	}
-	if previousClass == classSpaced {
-		symbols = append(symbols, symbol{})
-	}
-	extractor.symbols = symbols
+	extractor.codes = codes
 	return keys
 }
 
-func buildKey(head, second, third, fourth uint8) postings.Key {
-	return postings.Key(head)<<headShift | postings.Key(second)<<(2*tailBits) | postings.Key(third)<<tailBits | postings.Key(fourth)
+// appendGramKeys appends the 4-gram of each of codes other than a space, the last one first.
+func (extractor *KeyExtractor) appendGramKeys(keys []postings.Key) []postings.Key {
+	count, tails := len(keys), postings.Key(0)
+	keys = slices.Grow(keys, len(extractor.codes))[:count+len(extractor.codes)]
+	for _, code := range slices.Backward(extractor.codes) {
+		if code.character >= firstWideCharacter {
+			tails = postings.Key(code.character/128%1024)<<tailBits | tails>>(2*tailBits)
+		}
+		keys[count] = postings.Key(code.head)<<headShift | tails
+		// A branch would be mispredicted at each word.
+		keyCount := (postings.Key(code.tail) + 31) / 32
+		count, tails = count+int(keyCount), (postings.Key(code.tail)<<(2*tailBits)|tails>>tailBits)&-keyCount
+	}
+	return keys[:count]
 }
 
-func appendGramKeys(keys []postings.Key, symbols []symbol) []postings.Key {
-	for ; len(symbols) >= 4; symbols = symbols[1:] {
-		if symbols[0].head != tagHead {
-			keys = append(keys, buildKey(symbols[0].head, symbols[1].tail, symbols[2].tail, symbols[3].tail))
+// appendWordKeys appends the keys of the whole words of codes, and of their pairs.
+func (extractor *KeyExtractor) appendWordKeys(keys []postings.Key) []postings.Key {
+	const multiplier = 0x9e3779b97f4a7c15
+	var hash, previousHash uint64
+	isInWord, hasPrevious := false, false
+	for _, code := range append(extractor.codes, characterCode{}) {
+		if code.continuesWord {
+			hash, isInWord = (hash^uint64(code.character))*multiplier, true
+		} else if isInWord {
+			if keys = append(keys, firstWordKey+postings.Key(hash>>(64-headShift))); hasPrevious {
+				keys = append(keys, firstPairKey+postings.Key((previousHash>>32^hash)*multiplier>>(64-headShift)))
+			}
+			hash, previousHash, isInWord, hasPrevious = 0, hash, false, true
 		}
 	}
 	return keys
@@ -134,28 +134,37 @@ func appendGramKeys(keys []postings.Key, symbols []symbol) []postings.Key {
 
 // GetTagKey returns the key of a channel. It takes at least two bytes of the tag.
 func GetTagKey(tag []byte) postings.Key {
-	return tagHead<<headShift | postings.Key(binary.BigEndian.Uint16(tag))%(1<<headShift)
+	return firstTagKey + postings.Key(binary.BigEndian.Uint16(tag)>>2)
 }
 
-// listKeyRanges returns ranges of which every text with the folded term has a key each.
-func (extractor *KeyExtractor) listKeyRanges(term []byte, isWholeWords bool) (ranges []postings.KeyRange) {
-	punctuationKeys := extractor.splitSymbols(nil, term)
-	symbols := extractor.symbols
-	if !isWholeWords && len(symbols) > 0 && symbols[0].head == separatorHead {
-		symbols = symbols[1:]
+// listKeyRanges returns ranges of which each match of a substring or a phrase has a key each.
+func (extractor *KeyExtractor) listKeyRanges(term Query) (ranges []postings.KeyRange) {
+	var joined []byte
+	for _, word := range term.words {
+		joined = append(append(joined, word...), ' ')
 	}
-	if last := len(symbols) - 1; !isWholeWords && last >= 0 && symbols[last].head == separatorHead {
-		symbols = symbols[:last]
+	keys := extractor.decodeText(nil, joined)
+	if term.operator == operatorPhrase {
+		keys = extractor.appendWordKeys(keys)
 	}
-	for _, key := range append(appendGramKeys(nil, symbols), punctuationKeys...) {
+	for _, key := range keys {
 		ranges = append(ranges, postings.KeyRange{First: key, Last: key})
 	}
-	// No 4-gram covers a shorter term, or all of a final wide character.
-	if count := len(symbols); count > 0 && (count < 4 || symbols[count-1].head == tagHead) {
-		var prefix [3]symbol
-		size := copy(prefix[:], symbols[max(count-3, 0):])
-		first := buildKey(prefix[0].head, prefix[1].tail, prefix[2].tail, 0)
-		ranges = append(ranges, postings.KeyRange{First: first, Last: first + 1<<((4-size)*tailBits) - 1})
+	grams, symbolCount := extractor.appendGramKeys(nil), 0
+	for index, code := range slices.Backward(extractor.codes) {
+		if code.tail == 0 {
+			symbolCount = 0
+			continue
+		}
+		isWide := code.character >= firstWideCharacter
+		if symbolCount++; isWide {
+			symbolCount += 2
+		}
+		// A match may continue after the term. An earlier 4-gram covers the other partial ones.
+		if symbolCount >= 4 || isWide || index == 0 || extractor.codes[index-1].tail == 0 {
+			ranges = append(ranges, postings.KeyRange{First: grams[0], Last: grams[0] + 1<<(max(4-symbolCount, 0)*tailBits) - 1})
+		}
+		grams = grams[1:]
 	}
 	return ranges
 }

@@ -1,10 +1,6 @@
 package query
 
-import (
-	"bytes"
-
-	"treecast/internal/host/postings"
-)
+import "treecast/internal/host/postings"
 
 // Plan finds the candidates of a query in the search index. It is not safe for concurrent use.
 type Plan struct {
@@ -35,7 +31,7 @@ func (plan *Plan) addQuery(extractor *KeyExtractor, query Query, isNegated bool)
 	switch {
 	case len(query.words) > 0 && isNegated: // Keys collide, so they cannot prove that a text has a term.
 	case len(query.words) > 0:
-		for _, keys := range extractor.listKeyRanges(bytes.Join(query.words, []byte(" ")), query.operator == operatorPhrase) {
+		for _, keys := range extractor.listKeyRanges(query) {
 			plan.addKeyRange(keys)
 		}
 	case query.operator == operatorNot:

@@ -51,7 +51,7 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 	var batch recordBatch
 	defer batch.files.closeFiles()
 	finder := store.newCandidateFinder(search.Plan)
-	defer finder.files.closeFiles()
+	defer finder.close()
 	isVisiting, stop := true, end-min(end, inbox.Position(search.MaxEntryCount))
 	for end > 0 {
 		start := log.Start()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/host/postings"
@@ -53,6 +54,8 @@ func startTermBlock(listed segment, blocks []termBlock) termBlock {
 type termIndex struct {
 	// searchSignal is sent by each search that could use the index.
 	searchSignal signal
+	// searchCount is the number of those that are running.
+	searchCount atomic.Int32
 
 	mutex sync.Mutex
 	// blocks is indexed by a segment's first position. The elements are immutable.
@@ -124,10 +127,17 @@ type candidateFinder struct {
 func (store *Store) newCandidateFinder(plan *query.Plan) *candidateFinder {
 	finder := &candidateFinder{store: store, plan: plan, files: openFileCache{fileSystem: store.log.options.files}}
 	if plan != nil {
+		store.terms.searchCount.Add(1)
 		store.terms.searchSignal.send()
 		finder.segments = store.log.listSegments()
 	}
 	return finder
+}
+
+func (finder *candidateFinder) close() {
+	if finder.files.closeFiles(); finder.plan != nil {
+		finder.store.terms.searchCount.Add(-1)
+	}
 }
 
 // findCandidates returns the next positions to scan before end. None matches from their End on.

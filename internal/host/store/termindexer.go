@@ -21,7 +21,9 @@ const (
 	// defaultMinIndexedSize is a log that one search request can scan. A smaller one gets no search index.
 	defaultMinIndexedSize = 16 << 20
 	// indexedBatchCount bounds the records in memory, and the time for which the relay on the same processor waits.
-	indexedBatchCount = 32
+	indexedBatchCount = 16
+	// searchPriorityDelay follows each batch while a search runs, which leaves that about 90% of the processor.
+	searchPriorityDelay = 10 * time.Millisecond
 	// indexRetryInterval keeps searches from filling a disk again and again.
 	indexRetryInterval = time.Hour
 )
@@ -83,7 +85,7 @@ func (store *Store) extendSearchIndex(ctx context.Context, listTexts TextLister)
 				break
 			}
 			if indexer == nil {
-				indexer = &termIndexer{log: log, listTexts: listTexts}
+				indexer = &termIndexer{log: log, terms: &store.terms, listTexts: listTexts}
 			}
 			if err := errors.Join(indexer.writeBlock(listed, &block), ctx.Err()); err != nil {
 				return err
@@ -97,6 +99,7 @@ func (store *Store) extendSearchIndex(ctx context.Context, listTexts TextLister)
 
 type termIndexer struct {
 	log       *diskLog
+	terms     *termIndex
 	listTexts TextLister
 	batch     recordBatch
 	extractor query.KeyExtractor
@@ -129,7 +132,9 @@ func (indexer *termIndexer) addRecords(first, limit inbox.Position) (end inbox.P
 	defer batch.files.closeFiles()
 	builder.Reset()
 	for end = first; end < limit && !builder.IsFull(); end = first + inbox.Position(builder.DocumentCount) {
-		runtime.Gosched()
+		if runtime.Gosched(); indexer.terms.searchCount.Load() > 0 {
+			time.Sleep(searchPriorityDelay)
+		}
 		if !indexer.log.readRecordBatch(end, int(min(limit-end, indexedBatchCount)), batch) && !indexer.log.readRecordBatch(end, 1, batch) {
 			builder.AddDocument([]postings.Key{query.UnindexedKey}) // It is a gap, or unreadable at present.
 			continue
