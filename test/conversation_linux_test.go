@@ -89,24 +89,30 @@ const (
 	conversationRetraction = "My copy was a forgery."
 )
 
-func TestTipIsQuestionedAnsweredCorrectedAndRetractedByCommands(t *testing.T) {
-	ctx := startParallelTest(t)
-	cluster, directory, posts := startCluster(ctx, t, 8), t.TempDir(), make(chan client.Entry, 16)
-	sender, editor, third := cluster.Nodes[5], cluster.Nodes[6], cluster.Nodes[7]
-	tipFile, questionFile, otherFile := filepath.Join(directory, "tip"), filepath.Join(directory, "question"), filepath.Join(directory, "other")
+// startForwarding forwards the tips about the harbor to a webhook. checkPost checks its next post.
+func startForwarding(ctx context.Context, t *testing.T, node devnet.Node) (checkPost func(string, client.Kind, string)) {
+	posts := make(chan client.Entry, 16)
 	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var entry client.Entry
 		_ = json.NewDecoder(request.Body).Decode(&entry) // checkPost reports an empty entry.
 		posts <- entry
 	}))
 	t.Cleanup(webhook.Close)
-	checkPost := func(expectedText string, expectedKind client.Kind, expectedTipID string) {
+	startCommand(t, "forward", "--config", node.ConfigFile, "--url", webhook.URL, "--cursor-file", filepath.Join(t.TempDir(), "cursor"), "--match", "harbor")
+	return func(expectedText string, expectedKind client.Kind, expectedTipID string) {
 		t.Helper()
 		waitUntil(ctx, t, "the webhook has a post", func() bool { return len(posts) > 0 })
 		if entry := <-posts; string(entry.Payload) != expectedText || entry.Kind != expectedKind || entry.TipID != expectedTipID {
 			t.Errorf("the webhook got %+v; expected %q", entry, expectedText)
 		}
 	}
+}
+
+func TestTipIsQuestionedAnsweredCorrectedAndRetractedByCommands(t *testing.T) {
+	ctx := startParallelTest(t)
+	cluster, directory := startCluster(ctx, t, 8), t.TempDir()
+	sender, editor, third := cluster.Nodes[5], cluster.Nodes[6], cluster.Nodes[7]
+	tipFile, questionFile, otherFile := filepath.Join(directory, "tip"), filepath.Join(directory, "question"), filepath.Join(directory, "other")
 	var sent []secret
 	runBroadcast := func(node devnet.Node, arguments ...string) string {
 		t.Helper()
@@ -120,7 +126,7 @@ func TestTipIsQuestionedAnsweredCorrectedAndRetractedByCommands(t *testing.T) {
 		restartNode(ctx, t, cluster, node.Index)
 	}
 	checkNoError(t, startCommand(t, "watch", "add", "ports", "harbor", "--config", editor.ConfigFile).Wait())
-	startCommand(t, "forward", "--config", editor.ConfigFile, "--url", webhook.URL, "--cursor-file", filepath.Join(directory, "cursor"), "--match", "harbor")
+	checkPost := startForwarding(ctx, t, editor)
 	startCommand(t, "send", "--config", third.ConfigFile, "--secret-file", otherFile, "An unrelated tip.")
 
 	tipID := runBroadcast(sender, "send", "--secret-file", tipFile, conversationTip)
@@ -143,6 +149,7 @@ func TestTipIsQuestionedAnsweredCorrectedAndRetractedByCommands(t *testing.T) {
 	checkViews("", "")
 	checkCommandRefusal(ctx, t, sender, "each tip needs a new --secret-file", "send", "--secret-file", tipFile, "Another tip.")
 
+	crashNode(editor)
 	questionID := runBroadcast(editor, "reply", "--signed", "--secret-file", questionFile, tipID, conversationQuestion)
 	crashNode(sender)
 	for _, node := range []devnet.Node{sender, third} {
@@ -159,6 +166,7 @@ func TestTipIsQuestionedAnsweredCorrectedAndRetractedByCommands(t *testing.T) {
 	runBroadcast(sender, "correct", "--secret-file", tipFile, conversationCorrection)
 	checkPost(conversationCorrection, client.KindCorrection, tipID)
 	checkViews(client.StatusCorrected, conversationCorrection)
+	crashNode(third)
 	runBroadcast(third, "retract", "--secret-file", tipFile, conversationRetraction)
 	checkPost(conversationRetraction, client.KindRetraction, tipID)
 	crashNode(editor)

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"testing"
@@ -24,14 +25,15 @@ func (tab *browser) toggleCheckbox(selector string) {
 func (tab *browser) takeSecret() string {
 	tab.waitForText(".secret", "Save this secret")
 	text := tab.readTexts(".secret code")[0]
-	tab.activateControl(".secret button")
+	tab.checkOnScreen(".secret")
+	tab.activateControl(".secret button:last-child")
 	return text
 }
 
 func (tab *browser) findReplies(secretText string) {
-	tab.activateControl("#use-secret")
+	tab.activateControl(map[string]string{"feed": "#show-replies", "sidebar": "#use-secret"}[evaluateScript[string](tab, `document.body.dataset.pane`)])
 	tab.fillField("#secret", secretText)
-	tab.activateControl("#find-replies")
+	tab.pressKeys("\r")
 }
 
 func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
@@ -42,26 +44,39 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 		cluster.KillNode(node.Index)
 		restartNode(ctx, t, cluster, node.Index)
 	}
-	checkNoError(t, editor.Client.PutWatch(ctx, "Ports", "harbor"))
-	for tab, node := range map[*browser]devnet.Node{senderTab: sender, editorTab: editor} {
-		runAction(tab, chromedp.EmulateViewport(1200, 900))
-		tab.openInbox(node)
-	}
-	editorTab.activateControl("#watches button")
+	checkPost := startForwarding(ctx, t, editor)
+	runAction(senderTab, chromedp.EmulateViewport(1366, 657))
+	senderTab.openInbox(sender)
+	runAction(editorTab, chromedp.EmulateViewport(390, 664))
+	editorTab.openInbox(editor)
+	editorTab.pressKeys("/harbor\r")
+	editorTab.activateControl("#add-watch")
+	editorTab.pressKeys("Ports\r")
+	editorTab.waitForText("#feed-title", "Watch")
+	editorTab.activateControl("#show-all")
 
 	senderTab.toggleCheckbox("#accepts-replies")
 	senderTab.pasteDraft(conversationTip)
 	senderTab.waitForText("#byte-count", "of 3,840 bytes")
 	senderTab.activateControl("#send")
+	senderTab.waitForText("#outcomes", "Accepted")
+	senderTab.checkOnScreen("#outcomes li")
 	tipSecret := senderTab.takeSecret()
+	checkPost(conversationTip, "", "")
 
+	crashNode(editor)
+	editorTab.waitForText("#watches button", "1 new")
+	editorTab.activateControl("#watches button")
 	editorTab.activateControl(".tip .reply")
+	tipID := evaluateScript[string](editorTab, `document.querySelector('.tip').dataset.id`)
+	editorTab.waitForText("#question-tip", conversationTip)
 	editorTab.fillField("#question", conversationQuestion)
 	editorTab.toggleCheckbox("#is-signed")
 	editorTab.activateControl("#send-question")
 	editorTab.waitForText("#question-dialog [role=status]", "Accepted")
 	editorTab.activateControl("#question-dialog .close-dialog")
 	questionSecret := editorTab.takeSecret()
+	editorTab.activateControl("#switch-pane")
 
 	crashNode(sender)
 	senderTab.findReplies(tipSecret)
@@ -70,10 +85,15 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	senderTab.fillField("#author-text", conversationAnswer)
 	senderTab.activateControl("#replies button")
 	senderTab.waitForText("#author-outcome", "Accepted")
+	senderTab.checkOnScreen("#author-outcome")
 
 	crashNode(editor)
 	editorTab.findReplies(questionSecret)
 	editorTab.waitForText("#replies blockquote", conversationAnswer)
+	editorTab.waitForText("#replies .quotation", conversationTip)
+	if len(editorTab.readTexts("#retract")) > 0 {
+		t.Error("the dialog offers a retraction for the secret of a question")
+	}
 	editorTab.activateControl("#author-dialog .close-dialog")
 
 	senderTab.fillField("#author-text", conversationCorrection)
@@ -82,9 +102,16 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	editorTab.activateControl(".tip[data-status=corrected] [data-action=pin]")
 	editorTab.waitForText("#pin-count", "1")
 	editorTab.activateControl("#show-pins")
+	checkPost(conversationCorrection, client.KindCorrection, tipID)
+	senderTab.waitForText("#author-outcome", "Accepted")
+
+	crashNode(sender)
+	senderTab.fillField("#author-text", conversationRetraction)
 	senderTab.activateControl("#retract")
 	senderTab.activateControl("#confirm-retraction")
 	editorTab.waitForText(".tip[data-status=retracted] .amendment", "Retracted by its sender")
+	checkPost(conversationRetraction, client.KindRetraction, tipID)
+	senderTab.waitForText("#author-outcome", "Accepted")
 	senderTab.activateControl("#author-dialog .close-dialog")
 
 	crashNode(third)
@@ -95,12 +122,23 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	editorTab.waitForTexts(".tip > .tip-text", "the tip and its two amendments", func(texts []string) bool { return len(texts) == 3 && texts[2] == conversationTip })
 	editorTab.activateControl(".amendment a")
 	editorTab.waitForTexts(".tip > .tip-text", "only the tip", func(texts []string) bool { return len(texts) == 1 && texts[0] == conversationTip })
+	editorTab.findReplies(string(client.NewSecret()))
+	editorTab.waitForText("#author-outcome", "stores no reply")
 	senderTab.checkRecordedEvents(sender.Config.APIURL())
 	senderTab.quit()
 	if path := findInProfile(t, senderTab, tipSecret) + findInProfile(t, senderTab, conversationAnswer); path != "" {
 		t.Errorf("the browser has stored the secret or the answer in %s", path)
 	}
+	cluster.StopAll()
 	checkFilesLackConversation(t, cluster, []string{tipSecret, questionSecret}, conversationQuestion, conversationAnswer)
+	id, _ := hex.DecodeString(tipID)
+	sent := []secret{{"tip ID", id, true}}
+	for _, text := range []string{conversationTip, conversationCorrection, conversationRetraction} {
+		sent = append(sent, secret{text, []byte(text), true})
+	}
+	if found := findSecrets(t, sender, sent); len(found) > 0 {
+		t.Errorf("outside its log, the sender's files have %q", found)
+	}
 }
 
 func TestInboxCancelsAQueuedTip(t *testing.T) {

@@ -1,7 +1,7 @@
 // Questions, answers, corrections and retractions. A secret exists only in this page's memory, until its user dismisses it.
 
 import { fetchJSON } from './api.js';
-import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
+import { createElement, formatCount, getElement, isolateText, resetField, showPane, showText } from './dom.js';
 import { describeError, describeInputError } from './errors.js';
 import { Submission } from './submission.js';
 import { SECRET_PATTERN, SECRET_PREFIX, countInvisibleCharacters, createTextNodes, decodePayload, findDisclosure } from './text.js';
@@ -11,11 +11,15 @@ const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(
 // Shows a new secret in container, and returns it with a function that erases it.
 export function showNewSecret(container, description) {
   const secret = SECRET_PREFIX + [...crypto.getRandomValues(new Uint8Array(32))].map((byte) => byte.toString(16).padStart(2, '0')).join('');
+  const copySecret = ({ target }) => navigator.clipboard.writeText(secret).then(() => showText(target, 'Copied'), () => showText(target, 'Not copied: select it'));
   const element = createElement('div', { className: 'secret notice' },
     createElement('p', {}, createElement('strong', {}, 'Save this secret. '), `It is the only copy. ${description}`),
     createElement('code', {}, secret),
-    createElement('button', { type: 'button', onclick: () => element.remove() }, 'I have saved it'));
+    createElement('div', { className: 'row' },
+      createElement('button', { type: 'button', onclick: copySecret }, 'Copy'),
+      createElement('button', { type: 'button', onclick: () => element.remove() }, 'I have saved it')));
   container.prepend(element);
+  element.scrollIntoView({ block: 'center' });
   return { secret, eraseSecret: () => element.remove() };
 }
 
@@ -26,22 +30,32 @@ const textByState = {
   unknown: 'It may or may not have been sent.',
 };
 
+function showOutcome(element, text) {
+  showText(element, text);
+  element.scrollIntoView({ block: 'nearest' });
+}
+
+const createPayloadNodes = ({ payload }) => createTextNodes(decodePayload(payload).text);
+
+const createQuotationNodes = (tip) => [createElement('strong', {}, tip.status ? `Later ${tip.status}: ` : ''), ...createPayloadNodes(tip)];
+
 // Sends the text of the dialog, and returns false if nothing was or will be stored.
 async function sendText(dialog, options) {
   const [{ id, value: text }, outcome, controls] = ['textarea', '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
-  const refuseText = (reason) => { showText(outcome, `Not sent. ${reason}`); return false; };
+  const refuseText = (reason) => { showOutcome(outcome, `Not sent. ${reason}`); return false; };
   if (!text.trim() && options.query.kind !== 'retraction') return refuseText('The text is empty.');
   const disclosure = findDisclosure(text);
   if (disclosure) return refuseText(disclosure);
   if (countInvisibleCharacters(text)) return refuseText('The text has invisible characters, which can identify the copy of a document. Retype pasted text.');
   controls.disabled = true;
-  showText(outcome, 'Saving. Keep this page open.');
+  showOutcome(outcome, 'Saving. Keep this page open.');
   try {
     const submission = new Submission(text, {}, options);
     const receipt = await submission.storeTip(() => {});
     if (receipt.id) resetField(id);
     const pendingText = document.createTextNode('Pending. Treecast keeps sending it, even if you close this page.');
     outcome.replaceChildren(pendingText);
+    dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });
     const budgetNote = receipt.linked_count && receipt.remaining !== null
       ? ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.` : '';
     submission.waitUntilFinal(receipt, () => {}).then((state) => { pendingText.data = textByState[state] + budgetNote; });
@@ -53,21 +67,23 @@ async function sendText(dialog, options) {
   }
 }
 
-export function openQuestion(tipID) {
+export function openQuestion(tip) {
+  getElement('question-tip').replaceChildren(...createQuotationNodes(tip));
   getElement('send-question').onclick = async () => {
     const created = getElement('accepts-answer').checked
       ? showNewSecret(getElement('question-secrets'), 'Enter it under “Use a secret” to read the answer.') : undefined;
-    const query = { kind: 'question', to: tipID, signed: getElement('is-signed').checked };
+    const query = { kind: 'question', to: tip.id, signed: getElement('is-signed').checked };
     if (!await sendText(questionDialog, { query, secret: created?.secret })) created?.eraseSecret();
   };
   questionDialog.showModal();
+  getElement('question').focus();
 }
 
 // The field may have the whole content of a secret file.
 function readSecret() {
   const { value } = getElement('secret');
   const secret = value.match(SECRET_PATTERN)?.[0];
-  if (!secret) showText(getElement('author-outcome'), `Enter a secret. It starts with “${SECRET_PREFIX}”.`);
+  if (!secret) showOutcome(getElement('author-outcome'), `Enter a secret. It starts with “${SECRET_PREFIX}”.`);
   return { secret, linkedCount: Math.max(0, ...[...value.matchAll(/linked_count (\d+)/g)].map((match) => match[1])) };
 }
 
@@ -77,10 +93,16 @@ function sendAsAuthor(kind, to) {
 }
 
 function createReplyElement(reply) {
-  const origin = reply.kind === 'answer' ? `Answer from the sender of tip ${reply.tip_id}`
+  const origin = reply.kind === 'answer' ? 'Answer from the sender of this tip'
     : reply.desk_name ? `Question from ${isolateText(reply.desk_name)}, whose name the operator has certified` : 'Question from an unknown member';
   const element = createElement('li', {}, createElement('strong', {}, origin),
-    createElement('blockquote', { className: 'tip-text' }, ...createTextNodes(decodePayload(reply.payload).text)));
+    createElement('blockquote', { className: 'tip-text' }, ...createPayloadNodes(reply)));
+  element.dataset.kind = reply.kind;
+  if (reply.kind === 'answer') {
+    const quotation = createElement('blockquote', { className: 'tip-text quotation' }, `ID ${reply.tip_id}`);
+    element.firstChild.after(quotation);
+    fetchJSON('GET', `/v1/messages/${reply.tip_id}`).then((tip) => quotation.replaceChildren(...createQuotationNodes(tip)), () => {});
+  }
   if (reply.accepts_answers) element.append(createElement('button', { onclick: () => sendAsAuthor('answer', reply.id) }, 'Send the text below as a private answer'));
   return element;
 }
@@ -95,7 +117,7 @@ async function findReplies() {
       if (!field.value.includes(secret)) return; // The user has closed the dialog or entered another secret.
     }
     getElement('replies').replaceChildren(...replies.map(createReplyElement));
-    showText(outcome, replies.length ? '' : 'This computer stores no reply for this secret.');
+    showOutcome(outcome, replies.length ? '' : 'This computer stores no reply for this secret.');
   } catch (error) {
     showText(outcome, describeError(error));
   }
@@ -103,10 +125,16 @@ async function findReplies() {
 
 export function startConversations() {
   const showConfirmation = (isShown) => { [getElement('retract').hidden, getElement('retraction-confirmation').hidden] = [isShown, !isShown]; };
-  getElement('use-secret').onclick = () => authorDialog.showModal();
-  getElement('find-replies').onclick = findReplies;
+  getElement('use-secret').onclick = getElement('show-replies').onclick = () => authorDialog.showModal();
+  getElement('secret-form').onsubmit = (event) => {
+    event.preventDefault();
+    findReplies();
+  };
   getElement('correct').onclick = () => sendAsAuthor('correction');
-  getElement('retract').onclick = () => showConfirmation(true);
+  getElement('retract').onclick = () => {
+    showConfirmation(true);
+    getElement('retraction-confirmation').scrollIntoView({ block: 'nearest' });
+  };
   getElement('confirm-retraction').onclick = () => {
     showConfirmation(false);
     sendAsAuthor('retraction');
@@ -119,7 +147,10 @@ export function startConversations() {
       showText(dialog.querySelector('[role=status]'), '');
       showConfirmation(false);
       getElement('replies').replaceChildren();
-      getElement('secrets').prepend(...dialog.querySelectorAll('.secret'));
+      const unsaved = dialog.querySelectorAll('.secret');
+      getElement('secrets').prepend(...unsaved);
+      if (unsaved.length) showPane('sidebar');
+      unsaved[0]?.scrollIntoView({ block: 'center' });
     };
   }
   addEventListener('beforeunload', (event) => document.querySelector('.secret') && event.preventDefault());

@@ -45,8 +45,10 @@ function renderView() {
 
 function reportError(failedView, error) {
   if (failedView !== view || error.name === 'AbortError') return;
-  if (error.code === 'unknown_cursor') reloadView({ origin: undefined });
-  else showText(progress, describeInputError(error));
+  if (error.code === 'unknown_cursor') return reloadView({ origin: undefined });
+  showText(progress, describeInputError(error));
+  progress.classList.add('is-error');
+  getElement('add-watch').hidden = true;
 }
 
 function renderControls() {
@@ -55,6 +57,7 @@ function renderControls() {
   showText(getElement('feed-note'), view.note);
   showText(getElement('back'), view.isNested ? '← Back' : '');
   showText(progress, 'Loading…');
+  progress.classList.remove('is-error');
   showNotice('');
   getElement('search-text').value = text;
   getElement('add-watch').hidden = !text || Boolean(watchName);

@@ -64,7 +64,7 @@ export function createEntryElement(entry, { isThread }) {
   select('[data-action=link]').href = `#tip=${entry.id}`;
   element.dataset.tag = entry.tag;
   if (entry.accepts_replies) {
-    select('.tip-actions').prepend(createElement('button', { className: 'reply', onclick: () => openQuestion(entry.id) }, 'Reply…'));
+    select('.tip-actions').prepend(createElement('button', { className: 'reply', onclick: () => openQuestion(entry) }, 'Reply…'));
   }
   if (entry.author_key) {
     element.dataset.id = entry.id;
