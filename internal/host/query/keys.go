@@ -39,9 +39,9 @@ const (
 
 // characterCode is the result of encodeCharacter. The tail of a space or a control character is 0.
 type characterCode struct {
-	character     rune
-	head, tail    uint8
-	continuesWord bool
+	character               rune
+	head, tail              uint8
+	isInWord, continuesWord bool
 }
 
 func encodeCharacter(character rune) characterCode {
@@ -56,7 +56,13 @@ func encodeCharacter(character rune) characterCode {
 	case character < firstWideCharacter:
 		head = firstAlphabetHead + character%(firstWideHead-firstAlphabetHead)
 	}
-	return characterCode{character, uint8(head), uint8(1 + character%31), continuesWord(character)}
+	letterIndex := character // Unused and rare letters are skipped, so that no two frequent ones share a tail.
+	if 'ы' <= character && character <= 'я' {
+		letterIndex--
+	} else if '\u0641' <= character && character <= '\u064a' {
+		letterIndex -= 6
+	}
+	return characterCode{character, uint8(head), uint8(1 + letterIndex%31), isWordCharacter(character), continuesWord(character)}
 }
 
 // KeyExtractor computes the keys of the search index. Its zero value is ready for use.
@@ -114,19 +120,25 @@ func (extractor *KeyExtractor) appendGramKeys(keys []postings.Key) []postings.Ke
 	return keys[:count]
 }
 
-// appendWordKeys appends the keys of the whole words of codes, and of their pairs.
+// appendWordKeys appends the keys of the whole words of codes, and of their pairs. In a pair, a character of an unspaced script is a word.
 func (extractor *KeyExtractor) appendWordKeys(keys []postings.Key) []postings.Key {
 	const multiplier = 0x9e3779b97f4a7c15
-	var hash, previousHash uint64
-	isInWord, hasPrevious := false, false
+	var hash, previousHash uint64 // 0 stands for no word.
+	endWord := func() {
+		if previousHash != 0 {
+			keys = append(keys, firstPairKey+postings.Key((previousHash>>32^hash)*multiplier>>(64-headShift)))
+		}
+		hash, previousHash = 0, hash
+	}
 	for _, code := range append(extractor.codes, characterCode{}) {
-		if code.continuesWord {
-			hash, isInWord = (hash^uint64(code.character))*multiplier, true
-		} else if isInWord {
-			if keys = append(keys, firstWordKey+postings.Key(hash>>(64-headShift))); hasPrevious {
-				keys = append(keys, firstPairKey+postings.Key((previousHash>>32^hash)*multiplier>>(64-headShift)))
+		if hash != 0 && !code.continuesWord {
+			keys = append(keys, firstWordKey+postings.Key(hash>>(64-headShift)))
+			endWord()
+		}
+		if code.isInWord {
+			if hash = (hash^uint64(code.character))*multiplier | 1; !code.continuesWord {
+				endWord()
 			}
-			hash, previousHash, isInWord, hasPrevious = 0, hash, false, true
 		}
 	}
 	return keys
