@@ -17,7 +17,7 @@ without a sign. The targets, on a log of a million tips: a lookup in 10 ms, the 
 | Counting | At each delivery: the node's timing would follow its interests while nobody reads. A stored list of matches: a record of interesting tips | On request, from one stored cursor per watch |
 | Lookup | A new index on disk | The key files, and 16 bits per entry in memory for tips that have outlived their keys |
 | Browser history | The query or tag in the address or the state: the browser writes both to disk | A random key of a view in memory |
-| Search | An index of n-grams per block, which was not built. By estimate it costs every node 1% of a core and 6% of its disk at the peak rate, whether or not it searches | A faster scan |
+| Search | An index of n-grams per block, which was not built. By estimate it costs every node 1% of a core and 6% of its disk at the peak rate, whether or not it searches | A faster scan, and later [an index on demand](search-index.md) |
 
 ## The scan
 
@@ -40,6 +40,9 @@ part of the log, and the inbox shows matches as they are found.
 
 Streams first shared only that document, by message ID. They now share whole batches by cursor. The gain of that step is not known, because the benchmark changed with it: its baseline had
 included the node's start and its own polling, about 2% of a core. That version gave +2.3 to +2.6% for counts and one stream together, and +3.6 to +4.2% for 100 streams, with 4,096-byte tips.
+
+The counts and `watch=*` then still took 2.1% of a core. A tip with the first word of a phrase was searched again for each watch that had that word. A document now keeps where that word occurs.
+The benchmark's 100 watches, which share their first words, take 29 to 30 µs per tip in place of 83 to 87 µs, in three alternating runs. Watches without a shared word gain nothing.
 
 ## What went wrong
 

@@ -37,8 +37,8 @@ author key is the handle, and ninjs items take their URI from it.
 
 ## The index
 
-An index on disk would need no scan at a start. It would also need its own answers to a full disk, damage and a restored log. The index in memory derives
-from the log, and so has none of those states. Only an amendment that its tip can outlive is copied to a file: that of a pin, or one that arrived before its tip.
+An index on disk would need no scan at a start. It would also need its own answers to a full disk, damage and a restored log. The index is rebuilt
+from the log at each start, and so has none of those states. Only an amendment that its tip can outlive is copied to a file: that of a pin, or one that arrived before its tip.
 Verifying a frame takes 190 to 215 µs, against 8 to 9 µs for reading it, so a file [caches the results](bugs/frame-flood-grows-memory.md).
 
 ## Amendments without a tip

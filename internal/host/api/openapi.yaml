@@ -176,7 +176,7 @@ paths:
         - $ref: "#/components/parameters/Watch"
       responses:
         "200":
-          description: The matches among at most 65,536 entries or about 32 MiB, and the gaps that may hide further ones.
+          description: The matches among at most 1,048,576 entries or about 32 MiB of candidates, and the gaps that may hide further ones.
           content:
             application/json:
               schema:
