@@ -1,6 +1,6 @@
 # What the fixes since 5e65a64 cost
 
-Each `bug-NAME.md` has the cost of its own fix. These are the totals in `treecast-lab sim scenarios/peak.toml --peers N`, with the file's seed. No run had a violation.
+Each entry in `bugs` has the cost of its own fix. These are the totals in `treecast-lab sim scenarios/peak.toml --peers N`, with the file's seed. No run had a violation.
 
 | Peers | Commit | Submit to 99%, p50 | p99 | Maximum | Acceptance, p99 | Busy | Ingress per payload byte |
 |---|---|---|---|---|---|---|---|

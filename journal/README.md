@@ -1,0 +1,103 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. It describes the code of its time, and the manual in `docs` describes today's.
+The [bugs](bugs/README.md) have an index of their own.
+
+## Checkpoints and delivery
+
+- [A late acceptance names the sender of a chained channel](acceptance-timing.md)
+- [Appointing directories](appointing-directories.md)
+- [Storing checkpoints, and importing an earlier release's log](checkpoint-storage-and-import.md)
+- [What the checkpoints cost](cost-of-checkpoints.md)
+- [Delivery by position](delivery-by-position.md)
+- [Directories on raft](directories-on-raft.md)
+- [New tips during a long catch-up](history-and-live-traffic.md)
+- [A silent loss behind the live stream](history-behind-the-live-stream.md)
+- [Inbox storage](inbox-storage.md)
+- [Failed reads, slow reads, the retention clock and the gap table](log-reads-and-retention.md)
+- [Lost logs and missing predecessors](lost-logs.md)
+- [Telling a minority partition from a healthy network](majority-evidence.md)
+- [Memory under forging](orphan-memory.md)
+- [The outbox and admission on the chain](outbox-on-the-chain.md)
+- [Proven time](proven-time.md)
+- [An outbox from an older disk](restored-outbox.md)
+- [Ordering the operator's changes](rosters-on-the-chain.md)
+- [What the simulator found in the checkpoints](simulating-checkpoints.md)
+- [Why the voting design did not converge](why-voting-failed.md)
+
+## Trees and anonymity
+
+- [The adversary's log, estimators and behaviors](adversary.md)
+- [Colluders that flood batches](batch-flooding.md)
+- [Busy desks, feeds, channel ends and outages](busy-desks.md)
+- [Windows: hiding first-hop drops from the leaves](channel-windows.md)
+- [The channel between a client and its node](client-channel.md)
+- [Even relay duty, and skipping absent relays](duty-schedule.md)
+- [First hops that spare suspects, and adapt](first-hop-attacks.md)
+- [No signature on a channel's first message](first-message-signature.md)
+- [Forward-secure generators](forward-secure-generators.md)
+- [The tail of the latency on real processes](latency-tail.md)
+- [The leak budget and the channel limit](leak-budget.md)
+- [Which single tips need a window, and who gets the next tree](linkable-tips.md)
+- [Merging, delaying, or both](merging-or-delaying.md)
+- [A failed attempt points at its sender](missed-attempts.md)
+- [Erasing the sender's traces](outbox-erasure.md)
+- [One body key per edge cannot be built from symmetric cryptography](per-edge-keys.md)
+- [Relay key rotation](relay-key-rotation.md)
+- [How fast retries slow down](retry-backoff.md)
+- [Counting root copies, and searching for leaks](root-copies-and-leak-search.md)
+- [The signed hour](signed-hour.md)
+- [A hard tree limit, and bursts of windows](tree-limit-and-window-bursts.md)
+- [An independent review of the merging tree](tree-review.md)
+- [Tree shape, batch size and burst policy](tree-shape.md)
+
+## The monitor
+
+- [A directory that times its bitmaps](bitmap-timing.md)
+- [The monitor's failover](monitor-failover.md)
+- [The monitor under the merging tree](monitor-load.md)
+- [Deep trees, and a monitor that removes droppers](relay-monitor.md)
+
+## Gossip, load and cost
+
+- [Baseline](baseline.md)
+- [Relays that lose their port forwarding](closed-ports.md)
+- [What the fixes since 5e65a64 cost](cost-of-the-fixes.md)
+- [Datagram transport](datagram-transport.md)
+- [A flood below the threshold rate](floods-on-thin-uplinks.md)
+- [Gossip's latency against its floor](gossip-latency.md)
+- [Gossip's overhead and latency](gossip-overhead.md)
+- [Gossip as acknowledged streams of each node's log](gossip-streams.md)
+- [Bounding one member's flood without learning who sends](member-floods.md)
+- [The CPU cost of a delivery](node-cost.md)
+- [Surviving a flash crowd without slowing a normal day](overload-control.md)
+- [50,000 nodes on real machines](real-machine-scale.md)
+
+## Desks, readers and the operator
+
+- [A download budget, and skips as exact gaps](download-budget.md)
+- [Joining behind a router](joining-behind-routers.md)
+- [Named API tokens](named-tokens.md)
+- [The operator's tool and joining](operator-and-joining.md)
+- [Warnings without a metric, and a slow `revoke`](operator-warnings.md)
+- [Small packets, source addresses and diagnosis](paths-and-diagnosis.md)
+- [Queries, watches and pins](queries-watches-and-pins.md)
+- [Replies, corrections and retractions](replies-and-amendments.md)
+- [Restoring the operator's backup](restoring-a-backup.md)
+- [Roster updates](roster-updates.md)
+- [What a sender is told](submission-answers.md)
+- [The web inbox and the reading paths](web-inbox.md)
+- [Forwarding to a webhook](webhook-forwarding.md)
+
+## Tests and reviews
+
+- [Fault tests of the checkpoints on real processes](checkpoint-fault-tests.md)
+- [Open leads](open-leads.md)
+- [Five random schedules that failed at the second release](open-schedules.md)
+- [Random fault schedules](random-fault-schedules.md)
+- [Faults on real machines](real-machine-faults.md)
+- [Review of loosened checks](review-of-loosened-checks.md)
+- [Recovering tips that strict mode refused](review-of-refusals.md)
+- [Review of the tests that checkpoints changed](review-of-the-checkpoints-tests.md)
+- [The simulator's engine](simulator-engine.md)
+- [A checker that says what it has not shown](stricter-checker.md)

@@ -1,0 +1,506 @@
+# Bugs
+
+Each entry has a bug's cause, its fix and its test. The [known issues](../../README.md#known-issues) list those that are open.
+Many entries concern [the voting design](../why-voting-failed.md), whose code is gone.
+
+- [A tip that became final after its channel's closure kept its ID and tag on disk](acceptance-after-closure-keeps-tag.md)
+- [An acceptance is reported after the history has passed the tip](acceptance-after-the-history.md)
+- [A broadcast was accepted before returning nodes could skip its predecessor](acceptance-before-predecessor-skip.md)
+- [A 201 during a clean stop was never erased](acceptance-during-stop-not-erased.md)
+- [The backup that `rotate directory` asked for could not reach the network](advised-backup-cannot-connect.md)
+- [Eight colluding neighbors could fake the spread of a tip](all-neighbors-collude.md)
+- [The leak budget can undercount answers and amendments](amendments-go-uncharged.md)
+- [One neighbor could make a node strict without any message](announcements-cause-strict-mode.md)
+- [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
+- [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
+- [Deleting the nonce file did not protect a copy from before the upgrade](backup-before-upgrade-reuses-sequence.md)
+- [A backup kept the confirmation of `recover --no-network`](backup-keeps-no-network-flag.md)
+- [A backup from during a recovery made `recover` adopt a thief's roster](backup-keeps-skipped-serial.md)
+- [`backup` omitted the directory node's key if `key_file` was set](backup-omits-moved-key.md)
+- [After a backward step of hours, a desk never caught up](backward-step-blocks-catch-up.md)
+- [A backward step of a minute gave every node a gap](backward-step-causes-false-gap.md)
+- [One bad page of a key file withheld new tips](bad-key-page-stops-delivery.md)
+- [One bad sector in the watermark hid every later loss of the log](bad-watermark-hides-erasures.md)
+- [No command let a member relay that was invited with `--no-relay`](barred-desk-never-relays.md)
+- [The comparison with GossipSub counted half of the deliveries](benchmark-counts-half.md)
+- [One member kept a node's tips pending](blocked-decline-stops-acceptance.md)
+- [A failed service did not exit while its log was blocked](blocked-log-prevents-exit.md)
+- [A stalled reader of standard error stopped a node](blocked-log-stops-node.md)
+- [A tip behind a `blocked` gap can expire undelivered](blocked-tip-never-arrives.md)
+- [After one burst, a load of 80% stayed rationed](burst-lowers-threshold.md)
+- [Open: a busy desk is named above 5%](busy-desk-is-named.md)
+- [A busy host failed the relay test](busy-host-fails-relay-test.md)
+- [Hidden canaries caused a false retention gap](canaries-cause-false-gap.md)
+- [A retention gap counted canaries as deleted tips](canaries-count-as-deleted-tips.md)
+- [After a cancelled rotation, a transient error left a member "revoked" for good](cancelled-key-hangs-node.md)
+- [A capped copy count kept the channel limit of more copies](capped-copies-keep-channel-limit.md)
+- [After a catch-up, the inbox listed the newest tip below older ones](catch-up-buries-newest-tip.md)
+- [A desk with 10 Mbit/s never caught up at peak](catch-up-never-ends.md)
+- [`revoke` exited with 0 in a minority while the directory node was catching up](catching-up-hides-minority.md)
+- [A minority released its roster to new relays while the directory node was catching up](catching-up-releases-roster.md)
+- [Long chained channels "broke" P5](chained-channel-false-violation.md)
+- [After 32,768 channel gaps, a desk stopped delivering](channel-gap-limit-blocks-node.md)
+- [The list of channels showed changes that a failed write could undo](channel-list-shows-unstored-changes.md)
+- [Colluders named 9% of default channels](channel-senders-named.md)
+- [`check` measured anonymity from a part of the colluders](check-accepts-partial-records.md)
+- [`check` and `plan` ignored the first signal](check-ignores-interrupt.md)
+- [`check` ignored a host's records after a missing file](check-ignores-missing-start.md)
+- [Overlapping outside faults gave a false violation](check-overlapping-faults.md)
+- [Four excuses of the checker hid violations](checker-excuses-hide-violations.md)
+- [Thirty messages a second made all nodes refuse tips](chosen-ids-fake-overload.md)
+- [The Go client could not use a proxy that closes each connection](client-refuses-closing-proxy.md)
+- [After a backward step of the clock, a stamped repeat was denied or sent twice](clock-step-defeats-stamp.md)
+- [A step of a new desk's clock delayed its start](clock-step-delays-new-key.md)
+- [`DELETE` answered `pending_count: 0` while the whole channel was pending](close-reports-no-pending-after-restart.md)
+- [Closing a channel left its tag in the outbox](closed-channel-tag-stays-on-disk.md)
+- [Closing the connection cancelled a broadcast in large networks](closed-connection-cancels-broadcast.md)
+- [After a restart, an ended feed took the anonymous queue and trees](closed-feed-blocks-tips-after-restart.md)
+- [After a restart, closing an exhausted channel left its tag on the disk](closure-after-restart-keeps-tag.md)
+- [On a full disk, a feed with many pending tips could not be closed](closure-exceeds-erasure-reserve.md)
+- [A closure reported a key as erased that a pending tip still held](closure-keeps-renewal-key.md)
+- [A repeated request was answered from a change that was never stored](closure-reported-before-write.md)
+- [Colluders among five relays could name a desk's cause, and clones went unnoticed](colluders-choose-diagnosis.md)
+- [The comparison gave up on tips in three cases](comparison-drops-tips.md)
+- [A desk that had every tip got a gap and lost its channels](complete-log-gets-gap-and-loses-channel.md)
+- [Roster updates aligned all cover windows](cover-windows-synchronized.md)
+- [Accepted IDs outlasted their erasure](crash-after-acceptance-keeps-id.md)
+- [A crash during a write on a full disk lost the erasure's reserve](crash-loses-erasure-reserve.md)
+- [A crash with an immediate restart ended active anonymous channels](crash-restart-ends-channel.md)
+- [A cut-off relay forwarded a cell twice](cut-off-relay-forwards-replays.md)
+- [A damaged claim refused a valid invitation, and was never reported](damaged-claim-is-silent.md)
+- [A damaged last commit was truncated as a torn tail](damaged-last-commit-is-truncated.md)
+- [A damaged mirror of a key file was never replaced](damaged-mirror-is-kept.md)
+- [The search after a start skipped a damaged record](damaged-record-reuses-sequence.md)
+- [`backup` copied a damaged `roster.bin`](damaged-roster-spoils-backups.md)
+- [A tip that few neighbors had delivered was declined without a gap](decline-with-few-holders-leaves-no-gap.md)
+- [A successor's repeats delayed its failed predecessor by 95 s](declined-successor-delays-resend.md)
+- [A tip that the neighbors had only declined was erased](declined-tip-is-erased-and-blocks-feed.md)
+- [A tip that was declined after an earlier time gap left no gap](declined-tip-leaves-no-gap.md)
+- [A deferred tip expired unsent at a desk that ran only briefly](deferred-tip-expires-unsent.md)
+- [A second `rotate` and `join` shut a desk out for a whole activation delay](desk-rotated-twice.md)
+- [A desk that was off while all its relays replaced their keys never reconnected](desk-stranded-by-key-rotations.md)
+- [A tip could be delivered twice once every copy of its key was destroyed](destroyed-keys-duplicate-tips.md)
+- [`devnet` overwrote a real network's `operator.key`](devnet-overwrites-operator-key.md)
+- [A relay is excluded at 45% inbound UDP loss at the directory](directory-loss-excludes-relay.md)
+- [A second `rotate directory` destroyed the published key](directory-rotated-twice.md)
+- [Stopping the service just after `rotate directory` cut the operator off](directory-rotation-interrupted.md)
+- [A desk on a satellite link never sent a tip](distant-desk-never-sends.md)
+- [The documented way to mark a restored snapshot did nothing](documented-stamp-reset-is-ignored.md)
+- [A gap took its append time from a doubtful network time](doubtful-time-dates-gap.md)
+- [An interrupted `join` of the second release could not be repeated after the upgrade](draft-lost-in-upgrade.md)
+- [After network time had stepped back, delivered tips were reported as failed](earlier-gap-fails-tips-after-step.md)
+- [A snapshot of an earlier release revived a cancelled invitation](earlier-snapshot-lacks-stamp.md)
+- [Desks missed tips if the operator's node upgraded long before most relays](early-importer-misses-tips.md)
+- [A gap ended at the first removal of a long TCP outage](early-proof-shortens-gap.md)
+- [A snapshot from before the first roster passed for a new network](early-snapshot-refuses-members.md)
+- [After a snapshot from before the first roster, used invitations admitted again](early-snapshot-reuses-invitations.md)
+- ["Edit again" left a confirmed tip in the draft](edit-again-keeps-confirmed-tip.md)
+- [An empty `--idempotency-key` turned idempotency off](empty-key-duplicates-send.md)
+- [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
+- [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
+- [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
+- [Relays that lost `data_dir` returned to their first roster and formed a second network](erased-relays-fork-network.md)
+- [Wrong exclusions stopped a network of six relays](exclusions-stop-small-network.md)
+- [An ended channel's name was silently freed](exhausted-name-is-forgotten.md)
+- [An exhausted name opened a new channel after 4,096 other names](exhausted-name-silently-reopens.md)
+- [An expected failure counted as the test of a mechanism](expected-failure-kills-mutant.md)
+- [Two lying neighbors gave a complete log a gap](expired-keys-cause-time-gap.md)
+- [The files of expired logins stayed on disk](expired-sessions-stay-on-disk.md)
+- [A request that got `submission_expired` could be stored after a crash and a clock step](expired-stamp-is-stored-after-step.md)
+- [An expired version of a predecessor kept a returning desk from an accepted tip](expired-version-blocks-channel.md)
+- [A desk with the renewed version of a tip got a gap for the expired one](expired-version-gives-needless-gap.md)
+- [After a stop of 30 hours, nodes with equal logs got a gap and lost their channels](expiry-claim-gives-complete-logs-a-gap.md)
+- [Tips that expired during a catch-up left no gap](expiry-during-catch-up-leaves-no-gap.md)
+- [The lab ignored six explicit settings](explicit-settings-are-ignored.md)
+- [`recover` after a failback left the registry unusable](failback-duplicates-key.md)
+- [After a failback, `revoke` shut out another desk](failback-misnames-member.md)
+- [Failed tips of an unlimited channel starved one-shot tips](failed-anonymous-tips-starve-others.md)
+- [`--failed-bursts` did nothing to channels among 1,000 peers](failed-bursts-ignored-for-windows.md)
+- [`--failed-bursts` forced no retry of a window](failed-bursts-spare-channels.md)
+- [On a full disk, commands failed but their change was stored](failed-command-is-stored.md)
+- [One failed directory sync stopped a node, but only if it was sending](failed-directory-sync-stops-sender.md)
+- [A failed read of a key file delivered tips twice](failed-key-read-duplicates-tips.md)
+- [Failed broadcasts took all trees](failed-predecessors-block-feed.md)
+- [Failed reads raised no `log_unreadable`](failed-read-raises-no-warning.md)
+- [A renewed tip that failed blocked its channel for a day](failed-renewal-loses-successor.md)
+- [The Go client classified a delivered tip as not sent](failed-tip-reported-as-not-sent.md)
+- [Two liars in a large outage gave running relays false gaps](false-claims-cause-time-gap.md)
+- [One start with a fast clock blocked all revocations for hours](fast-clock-blocks-revocations.md)
+- [A desk's fast clock dated its log in the future](fast-clock-dates-log-in-future.md)
+- [`set` accepted a `fault_bound` that the protocol cannot keep](fault-bound-above-acceptance-limit.md)
+- [After one outage, feeds at a third of the capacity kept the network rationed](feed-backlog-keeps-network-strict.md)
+- [Two bursts of feeds stopped the whole network](feed-bursts-deadlock-network.md)
+- [A pending feed took the tokens of anonymous tips](feed-takes-tokens-from-tips.md)
+- [After one period of rationing, feeds below the threshold were refused without end](feeds-stay-throttled-below-threshold.md)
+- [A desk that was cut off spread a roster whose new relays could not start](fetched-roster-stalls-network.md)
+- [A desk dropped most of its first stock of tokens after an outage](first-stock-dropped-after-outage.md)
+- [Two tests that failed by chance](flaky-tests.md)
+- [In a flood, a node with one honest neighbor got tips 2 minutes late](flood-delays-tips-with-one-holder.md)
+- [`Follow` hung on a stalled stream](follow-hangs-on-stalled-stream.md)
+- [`Follow` repeated a request that could never succeed](follow-hides-request-errors.md)
+- [A nonce file of another user made every write of the outbox fail](foreign-nonce-file-blocks-outbox.md)
+- [One forger gave readers a false gap every 5 s](forged-orphans-cause-time-gaps.md)
+- [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
+- [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
+- [A node that missed heights missed a fork](fork-across-missing-heights.md)
+- [A flood of frames takes memory and slows readers](frame-flood-grows-memory.md)
+- [Framed relays stayed excluded from a small network](framed-relays-stay-excluded.md)
+- [A damaged free list made a successful command erase desks](free-list-destroys-records.md)
+- [A fresh, delivered tip was reported as failed](fresh-tip-fails-after-restart.md)
+- [Tips that had waited for a full disk were removed before anyone could read them](full-disk-backlog-expires-unread.md)
+- [On a nearly full disk, an accepted tip stayed in the outbox](full-disk-keeps-accepted-tip.md)
+- [A desk blamed its firewall for the relays' full disks](full-disks-reported-as-udp-blocked.md)
+- [The documented Go package could not be used](go-package-cannot-be-fetched.md)
+- [A wrong date at half of the running relays expired all pending tips](half-of-clocks-expire-tips.md)
+- [Losing exactly half of the logs gave no gap and a long stall](half-of-logs-lost-without-gap.md)
+- [While syncs hung, one login blocked every page of the inbox](hanging-login-blocks-inbox.md)
+- [A hanging write of the outbox raised no warning](hanging-outbox-raises-no-warning.md)
+- [A desk whose disk hung was ready without a warning](hanging-sync-raises-no-warning.md)
+- [A minority accepted a tip while most disks hung](hanging-syncs-lose-accepted-tip.md)
+- [The inbox's hidden field kept a channel's name](hidden-field-keeps-channel-name.md)
+- [A thread that was hidden for a minute got no new parts](hidden-thread-gets-no-parts.md)
+- [`identify` dropped the new key of a recovered member](identify-cancels-rotation.md)
+- [`identify` revoked a member whose first invitation had been cancelled](identify-revokes-readmitted-desk.md)
+- [A channel gap can name a tip that the reader has](idle-channel-gets-needless-gap.md)
+- [Channels ended for outages and gaps that they never had](immediate-restart-ends-channel.md)
+- [A repeated import ignored a corrected `relay`, `email` or `domain`](import-ignores-corrections.md)
+- [After `recover`, an import could not set the backup's failure domain](import-keeps-adopted-domain.md)
+- [An import ignored `Relay?`, and invited a repeated header](import-misses-header-variants.md)
+- [`invite --csv` took a data row for the header](import-takes-row-for-header.md)
+- [`invite --csv` took a title or a data cell for the header](import-takes-wrong-header.md)
+- [With few relays, surplus desks got no link](inbound-limit-starves-desks.md)
+- [The inbox said "Not sent" for a delivered tip](inbox-denies-delivered-tip.md)
+- [The inbox said "No tips yet" although it had muted ones](inbox-denies-muted-tips.md)
+- ["Edit again" put a tip into whichever channel was selected](inbox-edit-again-changes-channel.md)
+- ["Edit again" destroyed an unsent tip](inbox-edit-again-loses-tip.md)
+- [The tab kept sent tips' IDs and closed channels' names](inbox-lists-sent-requests.md)
+- [A hidden tab announced no gap](inbox-misses-gap-in-background.md)
+- [The inbox missed and overwrote notices of gaps](inbox-misses-gap-notices.md)
+- [The wrong channel was muted](inbox-mutes-wrong-channel.md)
+- [A gap replaced the notice of an earlier one](inbox-overwrites-gap-notice.md)
+- [Sending again after "Outcome unknown" delivered twice](inbox-resend-duplicates-tip.md)
+- [A tip entered a channel that its user had not chosen](inbox-sends-in-other-channel.md)
+- [The inbox's screen differed from what had happened](inbox-shows-false-outcomes.md)
+- [The empty form gave a sent tip back](inbox-undo-restores-sent-tip.md)
+- [Six visible inbox windows hung sending](inbox-windows-exhaust-connections.md)
+- [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
+- [`operator init` replaced an existing operator key](init-overwrites-operator-key.md)
+- [Keys of inline faults were not validated](inline-fault-keys-are-ignored.md)
+- [An outage during a catch-up buried the tips from that outage](interrupted-catch-up-buries-tips.md)
+- [An interrupted `tail` could leave half a line](interrupted-tail-cuts-line.md)
+- [Invented keys used up a node's reads and its rate for recoveries](invented-keys-slow-recovery.md)
+- [An issuer that served only a few desks narrowed down the senders](issuer-favors-few-desks.md)
+- [A join just after `rotate-signing-key` failed](join-meets-retired-certificate.md)
+- [Relays that had just joined claimed a removal that was no loss](joined-relays-claim-false-removal.md)
+- [The warning for invisible characters missed joiners, and found flags](joiners-hide-marks.md)
+- [A burst of joins delayed a revocation by minutes](joins-block-revocation.md)
+- [Relays that joined during an upgrade formed a second network](joins-during-upgrade-lose-tips.md)
+- [The previous holder of the node's port could get the inbox's tips](kept-connection-gets-inbox-tip.md)
+- [Most kept fault schedules no longer tested their fix](kept-schedules-drift.md)
+- [After a key change by gossip, losing `data_dir` stopped a member for good](key-change-leaves-old-roster-file.md)
+- [A revoked login was valid again after a key change](key-change-revives-login.md)
+- [A damaged key file kept retention from freeing a full disk](key-repair-blocks-retention.md)
+- [A new network never became ready if most desks started just after its first roster](large-first-batch-stalls-network.md)
+- [A minority of nearly half whose TCP links were reset accepted tips](large-tcp-minority-loses-tips.md)
+- [A late acceptance awaits a fresh checkpoint](late-acceptance-awaits-a-fresh-head.md)
+- [A minority reports an acceptance long after the cut](late-acceptance-in-a-minority.md)
+- [Colluders could test a suspect by delaying its acceptance](late-acceptance-tests-suspect.md)
+- [Undo restored a sent tip after a late confirmation](late-confirmation-keeps-undo-history.md)
+- [Accepted tips arrive late after all clocks have stepped back](late-delivery-after-a-step-back.md)
+- [Feeds that resumed late kept the network rationed](late-feeds-keep-network-strict.md)
+- [A late second use of a login link revoked nothing](late-second-use-keeps-login.md)
+- [A late tip expired during an absence, without a gap](late-tip-expires-without-gap.md)
+- [Each lookup postponed the erasure of earlier acceptances](later-lookup-postpones-erasure.md)
+- [A list in capital letters invited revoked desks again](letter-case-reinvites-revoked-desk.md)
+- [Liars kept a restarted desk not ready for 40 s](liars-keep-desk-not-ready.md)
+- [Liars made senders spend their tokens without a flood](liars-make-senders-spend-tokens.md)
+- [A linked record directory could not be read](linked-record-directory.md)
+- [On a slow disk, concurrent listings never ended](listings-evict-each-other.md)
+- [A copy during a removal by retention repeated tips under a valid cursor](live-backup-loses-keys.md)
+- [A restored copy of a running desk could reject every cursor](live-backup-rejects-earlier-cursor.md)
+- [A restored copy of a running desk delivered a channel as 4, 1, 2, 3](live-backup-reorders-channel.md)
+- [After a backup of a running desk was restored, a stored cursor repeated tips](live-backup-repeats-tips.md)
+- [A desk with 1.6 times the network's traffic never caught up](live-orphans-starve-catch-up.md)
+- [A failed lock made commands call an intact registry damaged](lock-error-reported-as-damage.md)
+- [A round trip over 1 s was reported as a firewall](long-round-trip-reported-as-udp-blocked.md)
+- [A watermark with trailing bytes hid every later erasure](long-watermark-stays-damaged.md)
+- [A relay with a lost host's longer roster could not return with a new key](longer-lost-roster-blocks-new-key.md)
+- [A relay with a lost host's longer roster ignored all updates](longer-lost-roster-strands-relay.md)
+- [`send` gave up on an accepted tip](lost-acceptance-becomes-unknown.md)
+- [Relays that had lost their logs never became ready](lost-logs-block-the-gap-vote.md)
+- [Lost reports counted as failed hops](lost-reports-lower-hop-success.md)
+- [A snapshot without a valid roster undid a revocation](lost-roster-confirms-snapshot.md)
+- [A roster that nobody could supply stopped every desk that had heard of it](lost-roster-stalls-desks.md)
+- [At a low issue rate, some members got no token](low-issue-rate-starves-members.md)
+- [A quorum of liars made a returning node skip history](lying-quorum-skips-history.md)
+- [A snapshot of a whole desk can reuse a sequence (open)](machine-snapshot-reuses-sequence.md)
+- [Open in part: recorded cells can be replayed after a majority's time steps back](majority-step-allows-replays.md)
+- [`matrix` hid broken promises](matrix-hides-violations.md)
+- [A neighbor's wrong clock dated a desk's log in the future](minority-time-dates-log-in-future.md)
+- [A neighbor's old clock reordered a channel](minority-time-reorders-channel.md)
+- [A tip stayed undelivered if its desk was off when it became an orphan](missed-orphan-prevents-resend.md)
+- [A few lost logs extend the gap of a removal](mixed-claims-extend-gap.md)
+- [With mixed retention, a returning desk never became ready](mixed-retention-never-ready.md)
+- [A muted feed kept new tips from the inbox](muted-feed-blocks-inbox.md)
+- [A new channel was ended for an outage that it never had](new-channel-charged-for-earlier-outage.md)
+- [A restart ended a channel for a time gap that preceded it](new-channel-ends-for-older-gap.md)
+- [A member that did not relay became a relay on a new computer](new-computer-publishes-address.md)
+- [A new signing key on a returned primary undid its standby's revocation](new-key-bypasses-recovery.md)
+- [Relays that joined together never delivered an older channel](new-relays-drop-old-channel.md)
+- [A tip with many missing predecessors waited for the whole catch-up](new-tips-wait-for-catch-up.md)
+- [The service discarded the confirmation of `recover --no-network`](no-network-confirmation-discarded.md)
+- [After `recover --no-network`, a later `recover` dropped a revocation](no-network-drops-revocation.md)
+- [After `recover --no-network`, a host could sign more rosters than its standby skips](no-network-exceeds-serial-gap.md)
+- [A partitioned host that uses a new signing key can undo its standby's revocations](no-network-fork-undoes-revocation.md)
+- [A note below a spreadsheet's list became a desk](note-becomes-desk.md)
+- [U+FFFC had no label and no warning](object-replacement-is-not-flagged.md)
+- [Half of the previous release's claims of a removal did not count](old-relays-claims-miss-gap.md)
+- [A tip with a token of the previous key stayed pending for minutes](old-token-keeps-tip-pooled.md)
+- [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)
+- [New relays formed a second network if one old relay was cut off with the directory node](one-neighbor-counts-as-spread.md)
+- [One neighbor could name the sender of a series of single tips](one-neighbor-names-series.md)
+- [200 orphans a second caused strict mode](orphans-counted-repeatedly.md)
+- [The orphans of one member blocked an honest channel](orphans-fill-repair-slots.md)
+- [A program that kept the disk full took the erasure's reserve](other-writer-takes-erasure-reserve.md)
+- [Open: attempts can still show that a tip's desk went down](outage-shows-in-attempts.md)
+- [A cut-off service undid a revocation after `recover --roster`](outdated-recovery-skips-revocation.md)
+- [A recovery from outdated rosters with a new signing key undid revocations](outdated-recovery-with-new-keys.md)
+- [A new Go client with an outdated URL gave its token to a forwarding listener](outdated-url-reveals-token.md)
+- [An output error hid a violation](output-error-hides-violation.md)
+- [Overlapping faults were dropped silently](overlapping-faults-are-dropped.md)
+- [On a full disk, the 129th sealed receipt blocked every erasure](padding-exceeds-erasure-reserve.md)
+- [`rotate-signing-key` on a partitioned host undid the standby's revocation](partitioned-rotation-undoes-revocation.md)
+- [A cancelled pending key hid a revocation while the service was down](pending-key-hides-revocation.md)
+- [With a pending roster, `revoke` exited with 0 in a minority partition](pending-roster-hides-minority.md)
+- [`plan --adversary 0` computed NaN](plan-without-adversary-has-nan.md)
+- [A failed predecessor was skipped without a gap](predecessor-skipped-without-gap.md)
+- [The simulator took a path probe for a copy](probe-counts-as-a-copy.md)
+- [A listener at another address could forward the node's proof](proof-names-no-address.md)
+- [Queued one-shot tips added up to name their sender](queued-tips-add-up.md)
+- [Copies at the quiet pace counted as retries](quiet-copies-count-as-retries.md)
+- [A desk's queue outlasted its drain limit in a quiet network](quiet-desk-queue-is-slow.md)
+- [Read errors let liars advance a node's progress](read-errors-cause-silent-miss.md)
+- [A read outage erased delivery keys](read-outage-erases-delivery-keys.md)
+- [After a read outage, a desk failed feed tips that it had never sent](read-outage-fails-unsent-feed.md)
+- [A read outage hid an intact segment for good](read-outage-hides-intact-tips.md)
+- [Read errors during recovery deleted synced entries](read-outage-truncates-synced-entries.md)
+- [`readmit` listed two relays at one address](readmit-shares-address.md)
+- [A new desk was ready before its readers got any entry](ready-precedes-first-entries.md)
+- [A rebuilt index reordered a channel](rebuilt-index-lists-again.md)
+- [One relay that repeated a false claim on new links kept a restarted desk's channels busy](reconnecting-liar-blocks-channels.md)
+- [A member that kept reconnecting held a tip from chosen relays](reconnection-blocks-tip.md)
+- [`recover` succeeded without the network if the backup predated the first roster](recover-before-start-forks-network.md)
+- [`serve` panicked after `recover --roster`](recover-before-start-panics.md)
+- [`recover` changed a relay's failure domain](recover-drops-failure-domain.md)
+- [After `recover`, a relay that returned from a revocation stopped relaying](recover-drops-revoked-relays-role.md)
+- [`recover` revoked a member whose first invitation had been cancelled](recover-revokes-readmitted-desk.md)
+- [`recover` undid a `rotate directory`](recover-undoes-directory-rotation.md)
+- [`recover` shut out the desks that `readmit` had returned](recover-undoes-readmit.md)
+- [`recover` with a roster one serial old readmitted a revoked desk](recover-undoes-revocation.md)
+- [`recover` took the name of the last desk that had joined, and dropped its revocation](recover-unnames-latest-member.md)
+- [A refill of the log shuffled the newest tips](refill-shuffles-newest-tips.md)
+- [Relays that had refilled a full log gave a desk a needless gap](refilled-logs-claim-false-removal.md)
+- [Relays that refilled full logs failed a returning desk's delivered tip](refilled-logs-fail-delivered-tip.md)
+- [In a network older than its retention, disks that were erased in turn gave false gaps](refilled-logs-keep-claiming-loss.md)
+- [One refusal of a waiting node ended the inbox's updates](refusal-ends-inbox-updates.md)
+- [On a nearly full disk, a feed's refused submissions blocked erasures](refused-feed-blocks-erasure.md)
+- [One changed bit dropped desks from the registry without an error](registry-damage-is-silent.md)
+- [Inviting an expired desk again erased its `relay=no`, domain and email](reinvitation-drops-relay-bar.md)
+- [A node that had rejected a bitmap kept the older one](rejected-bitmap-is-never-used.md)
+- [After an undo, running relays that joined again stopped relaying](rejoin-after-undo-stops-relaying.md)
+- [A relay that had moved returned to its first port](rejoin-forgets-port.md)
+- [`join --port` registered a port at which the node did not listen](rejoin-ignores-listen-address.md)
+- [A desk that had joined with `--relay no` got its address published at its next join](rejoin-publishes-address.md)
+- [`join --port` registered a relay at its own API port](rejoin-takes-api-port.md)
+- [The release archives lacked their dependencies' licence notices](release-lacks-licence-notices.md)
+- [Retention removed the indexes that a damaged key file needed](removal-before-key-repair-duplicates-tips.md)
+- [A successor's last bursts were futile without its failed predecessor](removed-successor-gets-no-resend.md)
+- [A sender with a longer retention accepted a tip that the network had removed](removed-tip-is-accepted.md)
+- [`invite --renew` cancelled completed joins](renew-cancels-join.md)
+- [A renewed tip hid its undelivered predecessor](renewal-hides-failed-predecessor.md)
+- [An honest desk renewed a tip for an earlier hour, and nodes delivered it twice](renewal-lowers-hour-and-duplicates-tip.md)
+- [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
+- [After a repeated `revoke` and a snapshot, `recover` revoked a desk that had returned](repeated-revoke-outlives-return.md)
+- [One member kept a tip from chosen relays](repeated-withdrawal-blocks-tip.md)
+- [The reserve did not cover the key files of many hours](reserve-too-small-for-key-files.md)
+- [A restart adopted a roster that the running desk had refused](restart-adopts-refused-roster.md)
+- [A stop just after a true gap added a false one](restart-after-gap-adds-false-gap.md)
+- [The second start after a restoration rejected all cursors again](restart-after-live-backup-rejects-cursors.md)
+- [After a restart, a feed's failed tip was never resent](restart-disables-feed-resend.md)
+- [A restart on a full disk made every write of the outbox fail](restart-exceeds-erasure-reserve.md)
+- [A restart forgot a tip's arrivals and that it was withheld](restart-forgets-exposure.md)
+- [After a restart, a renewed tip that was delivered in a gap stayed pending](restart-forgets-gap-of-renewed-tip.md)
+- [A revoked desk with a cancelled pending key answers 429 after a restart](restart-forgets-refused-pending-key.md)
+- [Just after a start, an open channel was listed as exhausted](restart-lists-channel-as-exhausted.md)
+- [A restart of the service cleared the fault alarm for minutes](restart-resets-fault-ratio.md)
+- [A revoked login was valid again after a restart](restart-revives-login.md)
+- [On a full disk, a restart spent the reserve for erasures](restart-spends-erasure-reserve.md)
+- [A relay with a lost host's longer roster serves a revoked desk at each restart](restarted-relay-serves-revoked-desk.md)
+- [Revoked relays that started after a restoration confirmed the backup](restarted-relays-confirm-backup.md)
+- [A backup that was copied over a new `init` revived its cancelled invitations](restore-over-init-revives-invitations.md)
+- [The documented restoration invited a revoked desk again](restore-reinvites-revoked-desk.md)
+- [A restored backup took refused relays for the network](restored-backup-follows-revoked-relays.md)
+- [A desk that had stopped relaying published its address after its disk was restored](restored-desk-publishes-address.md)
+- [A restored desk reused a channel's sequence](restored-outbox-reuses-sequence.md)
+- [A restored pending tip forked its channel](restored-pending-tip-forks-after-gap.md)
+- [Retention could not free a full disk](retention-cannot-free-full-disk.md)
+- [A failed commit kept the disk full after retention had removed every entry](retention-leaves-disk-full.md)
+- [A desk accepted a retired signing key as the join service](retired-key-serves-members.md)
+- [Six failed bursts named 13% of single tips](retried-single-tip-is-named.md)
+- [Retries went on until they named the sender](retries-name-sender.md)
+- [A tip with many retries got too short a deferral after an outage](retries-shorten-deferral.md)
+- [A relay that was cut off with the operator's host undid a later revocation](returning-relay-undoes-revocation.md)
+- [Relays that returned together got no gap](returning-relays-deny-gap.md)
+- [Reused tokens closed honest links](reused-tokens-close-honest-links.md)
+- [A review gave a time gap to a node that had every tip](review-gives-needless-gap.md)
+- [A review after a flood could miss a tip for good](review-misses-tip.md)
+- [An accepted `set` blocked all rosters once a revocation left 999 members](revocation-below-1000-blocked.md)
+- [A revocation could take 2 s longer than twice the activation delay](revocation-exceeds-deadline.md)
+- [A revocation waits while 3 of 7 relays are down](revocation-waits-for-majority.md)
+- [`revoke` exited with 0 in the first 9 s of the directory node's outage](revoke-misses-fresh-outage.md)
+- [`revoke` exited with 0 in a minority partition](revoke-succeeds-in-minority.md)
+- [`revoke` succeeded in a state directory that no service used](revoke-trusts-other-service.md)
+- [A revoked desk let requests wait for ever](revoked-desk-keeps-tips-pending.md)
+- [A revoked login kept reading](revoked-login-keeps-stream.md)
+- [256 revoked logins blocked `inbox` for a week](revoked-logins-block-inbox.md)
+- [Relays that were revoked while down formed their own network](revoked-majority-accepts-tips.md)
+- [A revoked majority accepts tips until it reaches the service](revoked-majority-without-service.md)
+- [A revoked desk kept reading through a relay with a full disk](revoked-reads-through-full-relay.md)
+- [One link to a revoked relay let a restored backup undo that revocation](revoked-relay-confirms-backup.md)
+- [One operator command under plain `sudo` stopped the service](root-command-stops-operator.md)
+- [A running node used the damaged bytes of its roster](roster-damage-stalls-running-node.md)
+- [A roster update blinded the lab's adversary](roster-update-blinds-adversary.md)
+- [`rotate` left a placeholder's key valid](rotate-misses-placeholder.md)
+- [With four relays, one desk's rejoin blocked every revocation](rotation-blocks-revocations.md)
+- [`run` started an honest directory in place of a corrupt one](run-ignores-corrupt-directory.md)
+- [The lab excused a running sender that did not handle a submission](runner-excuses-running-sender.md)
+- [A running service suspended invitations without a warning](running-service-hides-suspension.md)
+- [Scenarios allowed stuck tips and needless gaps](scenarios-allow-stuck-tips.md)
+- [Search missed words in another letter case or normal form](search-misses-letter-case.md)
+- [Search refused the tag that `tail` prints](search-refuses-printed-tag.md)
+- [A second `recover` undid the operator's own roster](second-recover-undoes-own-roster.md)
+- [One `send` broadcast twice after an outage of its connection](send-duplicates-after-outage.md)
+- [One `send` broadcast twice if the data directory was restored meanwhile](send-duplicates-after-restore.md)
+- [net/http repeated a submission unasked](send-duplicates-after-stall.md)
+- [`send` exited with 1 if the node restarted during its first request](send-exits-at-interrupted-status.md)
+- [`send` silently took the last of two channels](send-takes-last-channel.md)
+- [A sender seemed to announce its own message more often](sender-announces-more-often.md)
+- [Partly open: a dishonest sender can have its own tip delivered twice under one ID](sender-repeats-own-id.md)
+- [A sender that had skipped its own broadcast sent it until it expired](sender-skips-own-broadcast.md)
+- [After growth to 1,000 members, a restored desk reused a sequence](sequence-reused-after-growth.md)
+- [Erasing disks one at a time gave false gaps](sequential-disk-loss-causes-gap.md)
+- [`set` did not check cover traffic below 1,000 members](set-ignores-small-network.md)
+- [A short clock step dated tips in the future](short-clock-step-misdates-tips.md)
+- [With a very short activation delay, a revocation took longer than two delays](short-delay-exceeds-revocation-deadline.md)
+- [Open: a tip that is pending during a short outage leaves just after its desk returns](short-outage-names-sender.md)
+- [A timer's missed ticks were free if the outages were short](short-outages-go-uncharged.md)
+- [After a pause of 7 s, a desk refused tips for the rate at 60% load](short-pause-counts-as-overload.md)
+- [A pause under 10 s lost a tip without a gap](short-pause-misses-tip-without-gap.md)
+- [With a retention of seconds, delivered tips were reported as failed](short-retention-fails-delivered-tips.md)
+- [A stall of 7.5 s started rationing at 40% of the capacity](short-stall-counts-as-overload.md)
+- [A new network was ready 2 s later than before](short-warm-up-control-is-busy.md)
+- [A returning host undid the revocation in its standby's shorter roster](shorter-roster-goes-unnoticed.md)
+- [A network that shrank below 1,000 members kept charging channels](shrunk-network-keeps-large-rules.md)
+- [A tip that waited through an outage named its sender by its hour](signed-hour-names-sender.md)
+- [The simulator said "kept" while senders forgot their tips](sim-ends-before-sender-restart.md)
+- [When two desks caught up together, the inbox buried the newest tip](site-outage-buries-newest-tip.md)
+- [A backup to a hanging disk blocked `revoke`](slow-backup-blocks-revocation.md)
+- [A desk's slow clock made its retention delete new tips](slow-clock-removes-fetched-tips.md)
+- [A slow desk congested its own downlink](slow-downlink-collapses.md)
+- [A desk that returned over a slow link sent its waiting tip without a deferral](slow-link-skips-deferral.md)
+- [A slow neighbor held a roster download for 5 minutes](slow-neighbor-holds-roster-download.md)
+- [A slow reader was disconnected](slow-reader-is-disconnected.md)
+- [Slow reads prolonged the check of stored channels](slow-reads-prolong-channel-check.md)
+- [With slow reads, a restarted relay did not finish its catch-up](slow-reads-stall-catch-up.md)
+- [With slow reads, a comparison checked 4 keys a second](slow-reads-stall-comparison.md)
+- [A desk skipped only 45 predecessors a second](slow-skips-delay-tips.md)
+- [A slow disk during `rotate directory` cut the operator off](slow-sync-strands-directory.md)
+- [Syncs of 4 s counted as a hanging disk](slow-syncs-count-as-failure.md)
+- [A feed at 20 tips/s was sometimes refused if its disk was slow](slow-syncs-refuse-feed.md)
+- [Colluders delayed an accepted tip by withdrawing it in turns](slow-withdrawals-delay-tip.md)
+- [A desk with 0.8 Mbit/s still congested its own downlink](slower-downlink-collapses.md)
+- [`revoke` succeeded on a restored snapshot, and the desk stayed a member](snapshot-ignores-revoke.md)
+- [A snapshot kept the confirmation of `recover --no-network`](snapshot-keeps-no-network-flag.md)
+- [`rotate-signing-key` on a snapshot left the network's signing key valid](snapshot-reuses-signing-range.md)
+- [A restored snapshot revived a cancelled invitation](snapshot-revives-invitations.md)
+- [After a snapshot, `recover` revoked a desk that had returned](snapshot-revokes-readmitted-desk.md)
+- [After a snapshot, `recover` revoked a desk that had been invited again](snapshot-revokes-reinvited-desk.md)
+- [A restored snapshot reused a serial and readmitted a revoked member](snapshot-undoes-revocation.md)
+- [A snapshot that no roster contradicts revives cancelled invitations](snapshot-without-evidence.md)
+- [Liars near the fault bound gave new relays a needless gap](spaced-liars-outvote-new-relays.md)
+- [Late bitmaps make the queued tips of a channel fail](split-bitmaps-fail-queued-tips.md)
+- [Split rounds kept revealing a channel's sender after its budget was spent](split-rounds-expose-queued-tips.md)
+- [A dead directory's last bitmap stopped senders for a day](stale-bitmap-stops-senders.md)
+- [In a quiet network, a crash could end channels without a cause](stale-checkpoint-ends-channel.md)
+- [A late verdict declined offers that honest neighbors had made since](stale-decline-loses-tip.md)
+- [A desk that returned just as retention removed a tip got neither the tip nor a gap](stale-denial-hides-gap.md)
+- [The key that replaced a stolen one could be in the stolen directory](stale-draft-becomes-new-key.md)
+- [A tip that was submitted just after a freeze carried the old hour](stale-hour-after-freeze.md)
+- [A desk that restarted during its catch-up skipped the rest](stale-mark-skips-history.md)
+- [A relay with a lost host's longer roster served a revoked desk](stale-relay-serves-revoked-desk.md)
+- [After a loss of all logs and a backward step, running nodes got a gap every 2 minutes](step-back-after-loss-repeats-gaps.md)
+- [A step back of the clocks hid a rollback](step-back-hides-rollback.md)
+- [A backward clock step with a restart made a repeat a second broadcast](step-with-restart-defeats-stamp.md)
+- [A stolen signing key that kept publishing blocked the recovery](stolen-key-blocks-recovery.md)
+- [A listener on the port of a stopped tunnel could get the token](stopped-tunnel-reveals-token.md)
+- [Two messages left nodes catching up for a day](stored-gap-splits-network.md)
+- [The event stream delivered nothing behind nginx](stream-buffered-by-nginx.md)
+- [`send --strict` sent in a small network after its node had waited for a key](strict-send-ignores-small-network.md)
+- [A suspended desk could not withdraw its offer to relay](suspension-blocks-withdrawal.md)
+- [After a suspension, the inbox listed old tips first](suspension-lists-old-tips-first.md)
+- [`tail --follow` exited at a restart during its backlog](tail-follow-exits-at-restart.md)
+- [`tail` never ended behind a slow consumer](tail-never-reaches-end.md)
+- [A minority whose TCP packets were dropped accepted tips](tcp-drop-minority-accepts.md)
+- [A minority whose TCP packets were dropped accepted tips for 6 s](tcp-drop-minority-loses-tips.md)
+- [A partition of TCP alone lost accepted tips](tcp-partition-loses-tips.md)
+- [A minority whose TCP links were reset accepted tips for 4 to 7 s](tcp-reset-minority-accepts.md)
+- [Closing the terminal skipped the erasure](terminal-hangup-skips-erasure.md)
+- [After a restart, a stolen login link was reported as expired](third-use-reported-as-expired.md)
+- [Three forgers gave readers false gaps](three-forgers-cause-time-gaps.md)
+- [After all clocks stepped back at a restart, tips stayed pending for an hour](time-steps-back-before-rosters.md)
+- [A tip was accepted just as every log removed it](tip-accepted-as-logs-remove-it.md)
+- [A roster that spanned the week's boundary skipped that week's token key](token-key-skips-week.md)
+- [Any listener on the node's port got its token and tips](token-sent-to-other-listener.md)
+- [A wait for tokens cut off desks of the previous release](token-wait-cuts-off-earlier-nodes.md)
+- [A loss that few relays knew of left no gap](too-few-holders-to-prove-a-loss.md)
+- [A minority kept the positions of an epoch that the chain had skipped](two-epochs-share-a-number.md)
+- [Two forgers gave readers false gaps](two-forgers-cause-time-gaps.md)
+- [Two neighbors could stop all of a desk's acceptances](two-neighbors-stop-acceptance.md)
+- [Two relays that returned together gave each other a gap](two-returning-relays-lose-channels.md)
+- [Two absences within the retention gave a false gap](two-short-absences-cause-gap.md)
+- [After an outage longer than retention, a busy feed failed its new tips for minutes](unconfirmable-tips-block-feeds.md)
+- [An unconfirmed step of the wall clock activated a roster early](unconfirmed-step-activates-roster.md)
+- [Relays that joined together with small logs gave each other a gap](undecided-relays-confirm-each-other.md)
+- [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
+- [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
+- [The steps after a break-in revived replaced keys](undo-revives-replaced-key.md)
+- [A key file that was lost as a whole blocked or repeated tips](unopenable-key-file-prevents-start.md)
+- [A watermark that one start could not open hid the loss of the log](unopenable-watermark-hides-erasure.md)
+- [After an import that printed nothing, the repeat marked every desk `new=no`](unprinted-import-marks-desks-old.md)
+- [`invite` and `rotate` did not say that an unprinted invitation was stored](unprinted-invitation-is-stored.md)
+- [A bad sector in a stored roster crashed the node at every start](unreadable-roster-crashes-node.md)
+- [A node that said it refused tips stored them](unready-node-stores-tips.md)
+- [Broadcasts that never left their sender were accepted](unsent-feed-accepted-after-read-errors.md)
+- [Relays that missed the roster with their new keys stopped the network](unspread-key-changes-stall-network.md)
+- [A new desk got a roster that no relay had](unspread-roster-reaches-new-desk.md)
+- [Relays that started while the directory node was cut off formed a second network](unspread-roster-splits-network.md)
+- [One member that offered a roster and withheld it kept desks busy](unsupplied-roster-stalls-desks.md)
+- [After the upgrade, an override of the first release blocked every roster](upgrade-blocks-publication.md)
+- [After an upgrade on a full disk, the outbox did not fit its reserve](upgrade-exceeds-erasure-reserve.md)
+- [After the upgrade, the service signed parameters that break P4 in its own model](upgrade-keeps-unsafe-overrides.md)
+- [After an upgrade, one relay released a roster to new relays](upgrade-lacks-relay-count.md)
+- [A desk that runs only while it sends is named (open)](uptime-names-sender.md)
+- [The inbox of a waiting node said that no tip matched](waiting-inbox-denies-stored-tips.md)
+- [A node that waited for its new key denied a stored tip](waiting-node-denies-stored-tip.md)
+- [A page that opened at a waiting node did not announce the first gaps](waiting-page-misses-gap.md)
+- [Tips were late after most hosts had frozen for seconds](wall-clock-confirmed-late.md)
+- [A wrong clock step at half of the hosts split network time](wall-step-splits-network-time.md)
+- [`--metrics-address 0.0.0.0:7412` stopped the service](wildcard-metrics-stops-operator.md)
+- [A window uploaded more than b copies](window-exceeds-copy-limit.md)
+- [Windows: bad sectors were not recognized, and renames were not repeated](windows-disk-errors.md)
+- [A roster that only a colluder held stopped senders: the service's part](withheld-roster-blocks-senders.md)
+- [A tip that waited through an outage failed unsent](withheld-tip-fails-before-expiry.md)
+- [A fast clock's activation was not undone after a restoration](wrong-clock-activates-roster-after-gap.md)
+- [A fast clock's activation is not undone for a new signing key's first roster](wrong-clock-activates-rotated-roster.md)
+- [A fast clock at a start activated a pending roster early](wrong-clock-at-start-activates-roster.md)
+- [Tokens stayed required after the threshold was restored](zero-threshold-outlasts-setting.md)
