@@ -257,6 +257,7 @@ func TestListingOfAnAbandonedBranchIsNotAccepted(t *testing.T) {
 		f.signCheckpoint()
 		if f.fetchCheckpoints(f.signCheckpoint(f.signForeignMessage()), f.signReplication()); isRestarted {
 			f.restore(f.stored, sent)
+			f.fetchCheckpoints(f.directory.checkpoints...)
 		}
 		f.signEpoch(f.directory.header)
 		f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
