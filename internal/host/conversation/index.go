@@ -68,6 +68,7 @@ type index struct {
 }
 
 func newIndex(table *store.FrameTable) index {
+	table.Reset()
 	return index{
 		table: table, sealed: positionSet{}, earlyAmendments: positionSet{}, pending: map[authorKey]rank{}, pendingMarkers: map[marker]inbox.Position{},
 		recentMarkers: recent.Map[marker, struct{}]{Capacity: recentFrameCount}, recentRevisions: recent.Map[authorKey, uint32]{Capacity: recentFrameCount},
