@@ -47,6 +47,6 @@ After those, 5 of the 200 queries took over 200 ms. `نن` still shared its keys
 ## What remains
 
 - Keys collide, so they cannot prove that a tip has a word. A query whose `NOT` rejects nearly all candidates is as slow as a scan of them.
-- A rare inflection whose 4-grams are all frequent, such as `генерирования`, took 223 ms.
+- A rare inflection whose 4-grams are all frequent, such as `генерирования`, took 223 ms. In invented languages of 10 to 29 letters, such words took up to 1.3 s.
 - The words of the sample are independent of each other. Real prose was not measured, nor a log with many amendments, nor an empty page cache.
 - A member can send tips that are candidates of most queries, and whose index is several times their size.

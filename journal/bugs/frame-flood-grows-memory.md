@@ -17,7 +17,7 @@ shared one marker, the heap grew by 116 bytes for each.
 | Verify an amendment only when its tip is read | Not built. Forged amendments of one new tip would stall every page that has it |
 | Store two bits for each verified position (built) | The scan at a start needs no signature check of 200 µs |
 | Test an amendment's tip against a search before verifying either (built) | A search verifies no frame that cannot match |
-| A hash table that overflows to a file, and is rebuilt at each start (built) | The heap grows by under 2 bytes per frame, for the pages' checksums and the bitmaps of positions |
+| A hash table that overflows to a file, and is rebuilt at each start (built) | The heap grows by under 2 bytes per frame, for the pages' checksums and the bitmaps of positions. The scan takes 12 to 13 µs per frame in place of 7 to 9 µs |
 
 A page whose write fails stays in memory. A wrong checksum rebuilds the table from the log before the request is answered. The core must not read the file, so a
 request counts the logged markers first, and the core adds the pending ones and the latest 4,096.
