@@ -19,8 +19,8 @@ type chainRecord struct {
 	isRecorded  map[chain.Hash]bool
 	// isForked: more faulty directories than a quorum tolerates have made positions ambiguous.
 	isForked bool
-	// unsynced and oversized are the violations of invariants 2 and 11, which only the driver can find.
-	unsynced, oversized finding
+	// These are the violations of invariants 2, 9 and 11, which are found during the run.
+	unsynced, repeated, oversized finding
 }
 
 type signedEpoch struct {
@@ -46,6 +46,11 @@ func (checker *Checker) RecordCheckpoint(at time.Duration, checkpoint *chain.Che
 		return
 	}
 	record.isRecorded[checkpoint.Hash()], record.checkpoints = true, append(record.checkpoints, signedCheckpoint{checkpoint, at})
+	for _, listing := range checkpoint.Listings {
+		if number, isHonest := checker.numbers[listing.ID]; isHonest {
+			checker.broadcasts[number].listedTime = checkpoint.Time
+		}
+	}
 	// Writes become durable in order, so the last honest listing stands for all.
 	for index, listing := range slices.Backward(checkpoint.Listings) {
 		if number, isHonest := checker.numbers[listing.ID]; isHonest {
@@ -91,7 +96,7 @@ func (checker *Checker) canFork(number chain.EpochNumber) bool {
 	return faultyCount >= min(2, len(term.Directories))
 }
 
-// sortCheckpoints orders them by epoch and height. The driver sees an empty one only when it is sent, so a later one may date it.
+// sortCheckpoints orders them by epoch and height. The driver can see an empty one late, so a later one may date it.
 func (record *chainRecord) sortCheckpoints() {
 	slices.SortStableFunc(record.checkpoints, func(a, b signedCheckpoint) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height))

@@ -92,14 +92,17 @@ type identity struct {
 
 // broadcast is the record of one submission.
 type broadcast struct {
-	outcome outcome
-	refusal Refusal
+	repeats repeats
+	// listedTime is the Time of the latest checkpoint that lists it, or 0.
+	listedTime clock.Network
+	outcome    outcome
+	refusal    Refusal
 	// isUnreachable: the submission is skipped because the driver got no connection to its sender.
 	isUnreachable bool
 	// storedAt is the time of the first receipt, and receipt its content.
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
-	acceptedAtNetworkTime             clock.Network
+	outcomeNetworkTime                clock.Network
 	// effectiveAt is when the chain made the broadcast accepted, if a fault of its sender or of the directories delayed the report, or 0.
 	effectiveAt time.Duration
 	// rejectedAt is the time of a refusal or a failure.

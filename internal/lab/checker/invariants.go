@@ -25,23 +25,24 @@ type floorClaim struct {
 	floorTime clock.Network
 }
 
-// RecordGapEnd records the network time at which a time gap of the peer's log ends.
-func (recorder *Recorder) RecordGapEnd(at time.Duration, until clock.Network) {
+// RecordGapInterval records a time gap of the peer's log in network time.
+func (recorder *Recorder) RecordGapInterval(at time.Duration, from, until clock.Network) {
 	recorder.floorClaims = append(recorder.floorClaims, floorClaim{at: at, floorTime: until})
+	recorder.gapSuffixes = append(recorder.gapSuffixes, gapSuffix{from: from, floorTime: until})
 }
 
 // RecordProgress records the positions that the peer's disk finally has as done, and those of them that lie in gaps.
 func (recorder *Recorder) RecordProgress(at time.Duration, epoch chain.EpochNumber, done, gaps chain.RangeSet) {
-	recorder.epoch, recorder.delivered = epoch, slices.Clone(done)
+	recorder.epoch, recorder.delivered, recorder.gaps = epoch, slices.Clone(done), gaps
 	for _, gap := range gaps {
 		recorder.delivered.Remove(gap)
 		recorder.floorClaims = append(recorder.floorClaims, floorClaim{at: at, floor: gap.End})
 	}
 }
 
-// RecordAcceptanceTime records the sender's network time when it reported an acceptance.
-func (checker *Checker) RecordAcceptanceTime(number int, networkTime clock.Network) {
-	checker.broadcasts[number].acceptedAtNetworkTime = networkTime
+// RecordOutcomeTime records the sender's network time when it reported an outcome.
+func (checker *Checker) RecordOutcomeTime(number int, networkTime clock.Network) {
+	checker.broadcasts[number].outcomeNetworkTime = networkTime
 }
 
 // checkInvariants checks the invariants of docs/simulator.md that the promises do not imply.
@@ -50,6 +51,7 @@ func (checker *Checker) checkInvariants(report *Report) {
 		return
 	}
 	report.addViolation("I2", "signatures of directories that had not synced the listed messages", checker.chain.unsynced)
+	report.addViolation("I9", "broadcasts repeated more than twice after their return", checker.chain.repeated)
 	report.addViolation("I11", "tables beyond their bound", checker.chain.oversized)
 	checker.chain.sortCheckpoints()
 	if checker.chain.isForked = checker.checkHeaders(report); checker.chain.isForked {
@@ -61,6 +63,7 @@ func (checker *Checker) checkInvariants(report *Report) {
 	}
 	checker.checkReplication(report, index.placements)
 	checker.checkOutcomes(report, index.placements)
+	checker.checkBars(report, index.placements)
 	checker.checkProgress(report, index)
 	checker.checkSkippedIDs(report)
 }
@@ -75,7 +78,7 @@ func (checker *Checker) dateDecision(number int, placed placement) {
 		record.effectiveAt = placed.replicatedAt + effectDelay
 	}
 	// Directories whose disks hang sign a checkpoint long after the poll on which it rests.
-	if provenAt := record.acceptedAt - record.acceptedAtNetworkTime.Sub(placed.replicatedBy.Time); provenAt < placed.replicatedAt-PartitionDetectionLimit {
+	if provenAt := record.acceptedAt - record.outcomeNetworkTime.Sub(placed.replicatedBy.Time); provenAt < placed.replicatedAt-PartitionDetectionLimit {
 		record.effectiveAt = max(provenAt, placed.listedAt) + effectDelay
 	}
 }
@@ -112,10 +115,9 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 		switch isAccepted := record.outcome == outcomeAccepted; {
 		case isAccepted && placed.replicatedAt > record.acceptedAt:
 			unreplicated.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
-		case isAccepted && record.acceptedAtNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay/2:
+		case isAccepted && record.outcomeNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay/2:
 			earlyAcceptances.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
-		case record.outcome == outcomeFailed && placed.isListed && len(checker.getSender(number).floorClaims) == 0 &&
-			!checker.hasFloorReached(floorClaim{at: record.rejectedAt, floor: placed.position + 1}):
+		case record.outcome == outcomeFailed && placed.isListed && !checker.mayFailListed(number, placed):
 			failed.add(1, "broadcast %d, listed at %.1f s and failed at %.1f s", number, placed.listedAt.Seconds(), record.rejectedAt.Seconds())
 		}
 		if record.receipt.sequence > 1 && checker.findFirstDelivery(number) < min(placed.listedAt, record.submittedAt+verdictTimeout) {
@@ -124,8 +126,19 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 	}
 	report.addViolation("I4", "broadcasts accepted before a checkpoint had replicated them", unreplicated)
 	report.addViolation("I6", "successors delivered without a position and without the wait for a verdict", earlyDeliveries)
-	report.addViolation("I8", "failed broadcasts that are listed above the floor, although their sender had no gap", failed)
+	report.addViolation("I8", "failed broadcasts that are listed, although their sender could know that in time", failed)
 	report.addViolation("I10", "broadcasts accepted before the moment that all nodes compute", earlyAcceptances)
+}
+
+// mayFailListed reports whether the sender had a gap since the submission, or missed checkpoints while the floor passed the listing.
+func (checker *Checker) mayFailListed(number int, placed placement) bool {
+	record, sender := &checker.broadcasts[number], checker.getSender(number)
+	pending := interval{record.submittedAt, record.rejectedAt}
+	if slices.ContainsFunc(sender.floorClaims, func(claim floorClaim) bool { return claim.at >= pending.from }) {
+		return true
+	}
+	hasNewEpoch := slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool { return pending.from < signed.at && signed.at < pending.until })
+	return (hasNewEpoch || !sender.isPresentThroughout(pending)) && checker.hasFloorReached(floorClaim{at: pending.until, floor: placed.position + 1})
 }
 
 // checkProgress checks invariant 7.

@@ -86,9 +86,10 @@ type Recorder struct {
 	channelGaps     []channelGap
 	hasRetentionGap bool
 	skippedAt       map[message.ID]time.Duration
-	// delivered are positions of epoch.
-	delivered chain.RangeSet
-	epoch     chain.EpochNumber
+	gapSuffixes     []gapSuffix
+	// delivered and gaps are positions of epoch.
+	delivered, gaps chain.RangeSet
+	epoch           chain.EpochNumber
 
 	inversions                                                       []inversion
 	deliveryCount, duplicateCount, corruptCount, skipCount, gapCount int
@@ -137,7 +138,7 @@ func (recorder *Recorder) BeginLog(at time.Duration) {
 	clear(recorder.isLogged)
 	clear(recorder.heads)
 	clear(recorder.skippedAt)
-	recorder.timeGaps, recorder.channelGaps, recorder.hasRetentionGap = nil, nil, false
+	recorder.timeGaps, recorder.channelGaps, recorder.gapSuffixes, recorder.hasRetentionGap = nil, nil, nil, false
 }
 
 // RecordDelivery records the next entry of the peer's log, when it is readable.
@@ -237,7 +238,10 @@ func (recorder *Recorder) hasGapFor(record *broadcast) bool {
 }
 
 func (recorder *Recorder) hasTimeGapFor(record *broadcast) bool {
-	return slices.ContainsFunc(recorder.timeGaps, interval{record.submittedAt, record.acceptedAt + DeliveryDeadline}.overlaps)
+	// The conversion to true time misses a lag of network time that has ended since.
+	coversListing := func(gap gapSuffix) bool { return gap.from < record.listedTime && record.listedTime <= gap.floorTime }
+	return slices.ContainsFunc(recorder.timeGaps, interval{record.submittedAt, record.acceptedAt + DeliveryDeadline}.overlaps) ||
+		slices.ContainsFunc(recorder.gapSuffixes, coversListing)
 }
 
 // getDelay returns the ticks from a submission's planned time to its first delivery.

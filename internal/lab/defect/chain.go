@@ -154,3 +154,12 @@ func (core *hastyAcceptor) TakeActions() node.Actions {
 	})
 	return actions
 }
+
+// barlessLog forgets the bar of its gaps at a restart.
+type barlessLog struct{ inbox.Log }
+
+func (log barlessLog) StoredProgress() *inbox.Progress {
+	progress := *log.Log.StoredProgress()
+	progress.BarHour = 0
+	return &progress
+}

@@ -34,6 +34,9 @@ const (
 	killPending     = `fault = [{kind = "kill_sender", when = "pending", share = 0.3, duration_s = 1}]`
 	requireRecovery = `require_recovery = true`
 	longOutage      = `fault = [{kind = "crash", at_s = 0, duration_s = 25, share = 0.05}]`
+	shortHistory    = "retention = {max_age_s = 10}\n"
+	restartAfterGap = shortHistory + `fault = [{kind = "crash", at_s = 0, duration_s = 15, share = 0.05}, {kind = "crash", at_s = 19, duration_s = 1, share = 0.05}]`
+	directoryOutage = `fault = [{kind = "directory_loss", at_s = 5, duration_s = 20, count = 3}]`
 	fullDisks       = `fault = [{kind = "full_disk", at_s = 5, duration_s = 10, share = 1}]`
 )
 
@@ -65,6 +68,9 @@ var expectations = map[string]struct {
 	"skip-positions":    {"", []string{"I7 neither delivered nor in a gap"}},
 	"false-gap":         {"", []string{"I7 above the floor"}},
 	"fail-listed":       {"", []string{"I8 failed broadcasts that are listed"}},
+	"forget-bar":        {restartAfterGap, []string{"I6 below the bar"}},
+	"fail-late":         {shortHistory, []string{"I8 failed broadcasts that are listed"}},
+	"repeat-returned":   {directoryOutage, []string{"I9 repeated more than twice"}},
 	"accept-on-arrival": {"", []string{"I10 before the moment"}},
 	"grow-database":     {"", []string{"I11 database"}},
 	"keep-pooled":       {requireRecovery, []string{"health in its pool"}},
@@ -76,6 +82,9 @@ func simulate(t *testing.T, fault string, wrap Wrapper) *checker.Report {
 	// The outage hits a defective member, and no other: members that catch up
 	// together announce the history to each other as live messages.
 	for index := range plan.Events {
+		if fault == directoryOutage {
+			break
+		}
 		plan.Events[index].Peers = []roster.Index{memberInterval - 1}
 		if fault == fullDisks { // They spare the directories.
 			plan.Events[index].Peers = []roster.Index{6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
@@ -113,7 +122,7 @@ func TestEachDefectFailsItsChecks(t *testing.T) {
 }
 
 func TestSameScenariosPassWithoutADefect(t *testing.T) {
-	for _, fault := range []string{"", killAccepted, killPending, longOutage, requireRecovery, fullDisks} {
+	for _, fault := range []string{"", killAccepted, killPending, longOutage, requireRecovery, fullDisks, shortHistory, restartAfterGap, directoryOutage} {
 		if report := simulate(t, fault, nil); len(report.Violations) > 0 || report.Accepted == 0 {
 			t.Errorf("with %q, expected accepted broadcasts and no violation:\n%s", fault, report.FormatSummary())
 		}

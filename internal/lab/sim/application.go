@@ -91,10 +91,10 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	}
 	open := client.open[index]
 	peer.simulation.checker.RecordReceipt(open.number, peer.now, receipt)
-	if receipt.State == outbox.StateAccepted {
+	if receipt.State == outbox.StateAccepted || receipt.State == outbox.StateFailed {
 		status := peer.getStatus()
 		peer.observeCheckpoints(status.Chain.HeadCheckpoint)
-		peer.simulation.checker.RecordAcceptanceTime(open.number, status.Time.Network)
+		peer.simulation.checker.RecordOutcomeTime(open.number, status.Time.Network)
 	}
 	// Only a write that a crash or a pause interrupted dates an acceptance before its report.
 	if open.isDecided && !open.isReportOverdue && peer.runningSince > open.decidedAt {
@@ -112,6 +112,7 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 		return
 	}
 	client.open = slices.Delete(client.open, index, index+1)
+	peer.simulation.checker.ResetRepeats(open.number)
 	if !open.isRestored {
 		peer.scheduleSuccessor(open.number)
 	}
@@ -160,6 +161,7 @@ func (peer *peer) reconnectApplication(hasLostData bool) {
 	interrupted := client.open
 	client.open = nil
 	for _, open := range interrupted {
+		peer.simulation.checker.ResetRepeats(open.number)
 		switch {
 		case hasLostData:
 			if !open.isRestored {
@@ -196,7 +198,9 @@ func (peer *peer) readLog() {
 	for ; client.cursor < log.SyncedEnd(); client.cursor++ {
 		if delivered := log.GetMessage(client.cursor); delivered != nil {
 			if !scenario.IsColluderPayload(delivered.Tag(), delivered.Payload()) {
-				peer.recorder.RecordDelivery(peer.now, peer.resolveMessage(delivered))
+				resolved := peer.resolveMessage(delivered)
+				peer.recorder.RecordDelivery(peer.now, resolved)
+				peer.recorder.RecordDeliveredHour(peer.now, resolved, delivered.Hour())
 			}
 		} else if gap, isGap := log.ReadGap(client.cursor); isGap {
 			peer.recordGap(gap)
@@ -218,7 +222,7 @@ func (peer *peer) recordGap(gap inbox.Gap) {
 		return
 	}
 	peer.observeCheckpoints(peer.getStatus().Chain.HeadCheckpoint)
-	peer.recorder.RecordGapEnd(peer.now, gap.Until)
+	peer.recorder.RecordGapInterval(peer.now, gap.From, gap.Until)
 	peer.recorder.RecordTimeGap(peer.getEarliestTrueTime(gap.From), peer.getLatestTrueTime(gap.Until))
 }
 

@@ -20,6 +20,7 @@ func (peer *peer) countRootCell(cell *wire.Cell) {
 	emitted := &peer.emission
 	if emitted.round != cell.Round || emitted.startCount != peer.startCount {
 		emitted.round, emitted.startCount, emitted.cellCount = cell.Round, peer.startCount, 0
+		peer.observeReceipts(cell.Round)
 		if emitted.orderedRound == emitted.round || emitted.previousOrderedRound == emitted.round {
 			emitted.cellCount--
 		}

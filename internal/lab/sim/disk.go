@@ -118,6 +118,9 @@ func (peer *peer) finishOutboxWrite() {
 }
 
 func (peer *peer) beginSync() {
+	if peer.isDirectory { // A checkpoint without listings reaches no log, and perhaps no link.
+		peer.observeCheckpoints(peer.getStatus().Chain.HeadCheckpoint)
+	}
 	disk := &peer.disk
 	if disk.syncing = disk.log.GetState(); disk.syncing != disk.log.GetSyncedState() {
 		peer.setTimer(peer.now+syncDelay, event{kind: eventSyncEnd})

@@ -106,6 +106,7 @@ func (peer *peer) receivePacket(arrival *event) {
 	}
 	if arrival.packet.Cell != nil && arrival.kind == eventDatagrams {
 		peer.countMergedCopy(arrival.from, arrival.packet.Cell)
+		peer.observeLeafCell(arrival.packet.Cell)
 	}
 	if order := arrival.packet.PathOrder; order != nil && order.Round != peer.emission.orderedRound {
 		peer.emission.orderedRound, peer.emission.previousOrderedRound = order.Round, peer.emission.orderedRound

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/checker"
 	"treecast/internal/lab/scenario"
@@ -62,6 +63,8 @@ type peer struct {
 	receivedCellCount uint64
 	emission          emission
 	merges            mergeCounter
+	leafCodec         *onion.Codec
+	attempts          []attempt
 
 	disk        disk
 	application application

@@ -89,6 +89,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 		wasMeasuring := now < plan.MeasureUntil
 		now = simulation.engine.runWindow()
 		simulation.recordCheckpoints()
+		simulation.recordAttempts()
 		if err := simulation.operator.checkDirectories(now); err != nil {
 			return nil, err
 		}
