@@ -15,6 +15,10 @@ const (
 	// StaleTimeout without a new head means that the directories have stopped, or cannot be reached. They
 	// sign a checkpoint at least every 2 s.
 	StaleTimeout = 6 * time.Second
+	// maxReplyDelay is the delay at which gossip replaces a link, and so bounds the interval between heads behind a slow one.
+	maxReplyDelay = 10 * time.Second
+	// maxHeadAge bounds the age of the floor against which a node accepts. A current neighbor serves only younger heads.
+	maxHeadAge = 30 * time.Second
 	// tokenModeLifetime ends token mode when the directories stop, because nobody issues tokens then.
 	tokenModeLifetime = time.Minute
 )
@@ -36,7 +40,7 @@ func (follower *Follower) FindAcceptance(position chain.Position) (Acceptance, b
 	index := slices.IndexFunc(follower.recent, func(known arrival) bool { return position < known.ReplicatedEnd })
 	first := follower.recent[index]
 	acceptance := Acceptance{At: first.Time.Add(EffectDelay)}
-	if index > 0 && follower.recent[index-1].Height+1 == first.Height {
+	if follower.hasPrevious(index) {
 		acceptance.Margin = acceptance.At.Sub(first.arrivedAt.Network)
 	}
 	return acceptance, true
@@ -45,6 +49,33 @@ func (follower *Follower) FindAcceptance(position chain.Position) (Acceptance, b
 // IsFresh reports whether this process has received a new head within StaleTimeout.
 func (follower *Follower) IsFresh(now clock.Local) bool {
 	return len(follower.recent) > 0 && now.Sub(follower.recent[len(follower.recent)-1].arrivedAt.Local) < StaleTimeout
+}
+
+// IsCurrent reports whether the head is that of the network, up to maxHeadAge. Its Time cannot show that
+// behind a slow link, or after network time has stepped back. Heads must then keep arriving, because a single
+// reply may have waited in a socket throughout a pause. Within a minority, old heads can do that too.
+func (follower *Follower) IsCurrent(now clock.Instant, isCutOff bool) bool {
+	age := now.Network.Sub(follower.head.Time)
+	if !follower.IsFresh(now.Local) || age > maxHeadAge {
+		return false
+	}
+	headArrivedAt := follower.recent[len(follower.recent)-1].arrivedAt.Local
+	return age.Abs() <= StaleTimeout || !isCutOff && slices.ContainsFunc(follower.recent, func(earlier arrival) bool {
+		interval := headArrivedAt.Sub(earlier.arrivedAt.Local)
+		return interval >= EffectDelay && interval <= maxReplyDelay
+	})
+}
+
+// WasRecentlyKept reports whether the floor had not passed position StaleTimeout ago. That matters after a long
+// outage of the directories, when it passes all earlier positions at once.
+func (follower *Follower) WasRecentlyKept(now clock.Network, position chain.Position) bool {
+	index := slices.IndexFunc(follower.recent, func(known arrival) bool { return position < known.Floor })
+	return position >= follower.head.Floor || follower.hasPrevious(index) && now.Sub(follower.recent[index].Time) <= StaleTimeout
+}
+
+// hasPrevious reports whether recent has the height before that at index.
+func (follower *Follower) hasPrevious(index int) bool {
+	return index > 0 && follower.recent[index-1].Height+1 == follower.recent[index].Height
 }
 
 // GetEffective returns the header of the newest checkpoint that has taken effect, or else the oldest in memory.

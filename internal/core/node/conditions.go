@@ -51,7 +51,7 @@ func (node *Node) updateConditions(now clock.Local) {
 		node.burstSize = outbox.ComputeBurstSize(node.roster.Parameters, decodeHopSuccess(hopSuccess))
 	}
 	conditions := outbox.Conditions{
-		IsBacklogged: !node.gossip.IsCurrent(now) || node.gossip.IsSaturated(), IsBeyondFaultBound: node.isBeyondFaultBound(),
+		IsBacklogged: !node.gossip.IsCurrent(now) || node.gossip.IsSaturated(), IsBeyondFaultBound: node.isBeyondFaultBound(), IsCutOff: !node.prober.HasMajority(),
 		BurstSize: node.burstSize, WindowBurstSize: node.windowBurstSize, ArrivalProbability: node.arrivalProbability, LastReplyAt: node.lastReplyAt,
 		AdmissionProbability: node.meter.GetProbability(), SubmissionProbability: node.meter.GetSubmissionProbability(), FloorProbability: node.meter.GetFloor(),
 		TokenMode: node.inbox.GetTokenMode(node.now), AreTokensCommon: node.wallet.AreTokensCommon(),

@@ -103,6 +103,7 @@ func (f *fixture) rejectMessage(rejected *message.Message, reason chain.Reason) 
 
 // skipHistory moves the floor past a checkpoint that the node lacks.
 func (f *fixture) skipHistory() {
-	f.directory.header.Floor = f.signCheckpoint(f.signForeignMessage()).Listed.End
+	missed := f.signCheckpoint(f.signForeignMessage())
+	f.directory.header.Floor, f.directory.header.FloorTime = missed.Listed.End, missed.Time
 	f.fetchCheckpoints(f.signReplication())
 }

@@ -44,12 +44,9 @@ type entry struct {
 
 // transmission is the volatile state of a pending broadcast.
 type transmission struct {
-	phase    phase
-	decideAt clock.Local
-	// acceptAt is 0 until a checkpoint says that the listing is replicated.
-	acceptAt clock.Local
-	// isAcceptanceLate: this node has missed that checkpoint, or its moment.
-	isAcceptanceLate bool
+	phase      phase
+	decideAt   clock.Local
+	acceptance acceptanceTimer
 	// verdictDueAt is 0 unless the message is pooled after a gap, while the directories run.
 	verdictDueAt clock.Local
 

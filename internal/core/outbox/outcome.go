@@ -17,37 +17,59 @@ const gapSeriesCount = 2
 const WithholdingReason = "a broadcast has failed because sending it any further would have revealed its sender; " +
 	"if it is not in the inbox, submit it again later"
 
-// isAcceptanceDue reports whether the listing of pending is replicated, and that has taken effect.
+// acceptanceTimer is zero until a checkpoint says that a broadcast's listing is replicated.
+type acceptanceTimer struct {
+	// checkAt is the next time at which isDue can change.
+	startedAt, checkAt clock.Local
+	isDue              bool
+	// isLate: this node has missed that checkpoint, or its moment.
+	isLate bool
+}
+
+// isAcceptanceDue reports whether the listing of pending is replicated, and that has taken effect. For an anonymous
+// broadcast, the result changes only at the moment that all nodes compute, or a multiple of EffectDelay later.
 func (outbox *Outbox) isAcceptanceDue(now clock.Instant, pending *entry) bool {
 	if pending.Search.Result != SearchListed || !outbox.hasCurrentEpoch() {
 		return false
 	}
 	acceptance, isReplicated := outbox.Inbox.Chain.FindAcceptance(pending.Search.Position)
-	if isReplicated && pending.acceptAt == 0 {
+	if !isReplicated {
+		return false
+	}
+	timer, remaining := &pending.acceptance, acceptance.At.Sub(now.Network)
+	if timer.startedAt == 0 {
 		if !outbox.confirmListing(pending) {
 			return false
 		}
 		// A checkpoint's time can be far ahead after network time has stepped back.
-		delay := min(acceptance.At.Sub(now.Network), follower.EffectDelay)
+		delay := min(remaining, follower.EffectDelay)
 		if outbox.isAnonymous(pending) {
 			delay = outbox.concealArrival(pending, acceptance, delay)
 		}
-		pending.acceptAt = now.Local.Add(delay)
+		*timer = acceptanceTimer{startedAt: now.Local, checkAt: now.Local.Add(delay), isLate: acceptance.Margin == 0 || remaining < -follower.StaleTimeout}
 	}
-	// A node that was away needs a current floor, which says whether the network still has the message.
-	pending.isAcceptanceLate = acceptance.Margin == 0 || now.Network.Sub(acceptance.At) > follower.StaleTimeout
-	if pending.isAcceptanceLate && now.Network.Sub(outbox.Inbox.Chain.Head().Time) > follower.StaleTimeout {
-		return false
+	overdue := now.Local.Sub(timer.checkAt)
+	// Network time may have been corrected since the timer started.
+	if overdue < 0 || remaining > 0 && min(remaining, now.Local.Sub(timer.startedAt)) < follower.EffectDelay {
+		return timer.isDue
 	}
-	// Network time may have been corrected since acceptAt was set.
-	return isReplicated && now.Local >= pending.acceptAt && (now.Network >= acceptance.At || now.Local >= pending.acceptAt.Add(follower.EffectDelay))
+	// Only a current floor says whether the network still has the message.
+	timer.isDue = outbox.Inbox.Chain.IsCurrent(now, outbox.conditions.IsCutOff)
+	isMissed := !timer.isDue || overdue >= follower.EffectDelay
+	if timer.checkAt = now.Local; outbox.isAnonymous(pending) {
+		timer.isDue, timer.checkAt = !isMissed, now.Local.Add(follower.EffectDelay-overdue%follower.EffectDelay)
+		if isMissed && !timer.isLate {
+			outbox.concealArrival(pending, follower.Acceptance{At: acceptance.At}, -overdue)
+		}
+	}
+	timer.isLate = timer.isLate || isMissed
+	return timer.isDue
 }
 
 // acceptBroadcast fails a broadcast below the floor instead. Acceptance promises it to every online desk, and one that was away cannot fetch it any more.
-func (outbox *Outbox) acceptBroadcast(accepted *entry) {
-	if accepted.isAcceptanceLate && accepted.Search.Position < outbox.Inbox.Chain.Head().Floor {
-		outbox.endChannel(accepted.Receipt.Tag, endFailure)
-		outbox.finishBroadcast(accepted, StateFailed)
+func (outbox *Outbox) acceptBroadcast(now clock.Network, accepted *entry) {
+	if accepted.acceptance.isLate && !outbox.Inbox.Chain.WasRecentlyKept(now, accepted.Search.Position) {
+		outbox.failInGap(accepted)
 		return
 	}
 	outbox.updateRemaining(&accepted.Receipt)
@@ -70,6 +92,11 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 		outbox.failChannel(pending.Receipt.Tag, pending.Receipt.Sequence)
 	}
 	return pending.isFinal()
+}
+
+// mayBeListedBelowFloor reports whether Renewal.IsUnsent may be wrong. Only a verdict then keeps nodes that have dropped the key from a second delivery.
+func (e *entry) mayBeListedBelowFloor() bool {
+	return e.Search.Result == SearchGapBeforeSending && !e.IsCancellable
 }
 
 // failInGap fails a broadcast that is probably listed, so its successors go on.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/chain"
@@ -354,7 +355,8 @@ func TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain(t *testing.T) {
 	sent := f.submit("")
 	f.signCheckpoint(sent) // The desk has crashed between its cell and the next write.
 	outages["restart"](f, 1000*roundsPerHour)
-	f.skipHistory()
+	f.runUntil(f.round + retryRounds)
+	f.skipHistory() // The directories run at the next decision.
 	repeated := f.runUntilSent(sent)[0]
 	f.receive(repeated) // This log stands for any that has dropped the key.
 	f.rejectMessage(repeated, chain.ReasonListed)
@@ -462,4 +464,116 @@ func TestSenderThatReturnsAfterTheFloorHasPassedItsBroadcastDoesNotAcceptIt(t *t
 	f.skipHistory()
 	f.runUntil(f.round + 5)
 	f.assertState(sent, outbox.StateFailed)
+}
+
+func TestSenderWithAnErasedLogDoesNotAcceptBelowTheFloor(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.publishCheckpoint(sent)
+	f.runUntil(20)
+	f.restore(f.stored)
+	f.skipHistory()
+	f.runUntil(30)
+	f.assertState(sent, outbox.StateFailed)
+}
+
+func TestSenderWhoseHeadsAllArriveLateAccepts(t *testing.T) {
+	for _, batchSize := range []int{1, 9} {
+		for lagRounds, expected := range map[int]outbox.State{10: outbox.StateAccepted, 20: outbox.StateAccepted, 40: outbox.StatePending} {
+			f := newFixture(t)
+			sent := f.submitAndReturn("")
+			f.publishCheckpoint(sent)
+			var queued []*chain.Checkpoint
+			for range lagRounds + 20 {
+				if queued = append(queued, f.signReplication()); len(queued) == lagRounds+batchSize {
+					f.fetchCheckpoints(queued[:batchSize]...)
+					queued = queued[batchSize:]
+				}
+				f.runUntil(f.round + 1)
+			}
+			f.assertState(sent, expected)
+		}
+	}
+}
+
+func TestNeighborsCannotTimeTheAcceptanceAfterAPause(t *testing.T) {
+	for delayRounds := range 4 {
+		f := newAnonymousFixture(t)
+		sent := f.submitAndReturn("a")
+		f.confirmSpread()
+		commonRound := f.round + effectRounds
+		f.runUntil(f.round + 1)
+		f.round += 7
+		f.runUntil(f.round + 1 + delayRounds)
+		f.publishCheckpoint()
+		f.runUntil(f.round + effectRounds)
+		f.assertState(sent, outbox.StateAccepted)
+		if lateRounds, bits := f.finalRounds[sent.ID()]-commonRound, f.stored.Channels[0].OutageBits; lateRounds%effectRounds != 0 || bits == 0 {
+			t.Errorf("the acceptance is %d s late and costs %v bits; expected a multiple of %d s, and a charge", lateRounds, bits, effectRounds)
+		}
+	}
+}
+
+func TestOldHeadDoesNotCountAsCurrentWhileTheChainsTimeIsAhead(t *testing.T) {
+	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateFailed} {
+		f := newFixture(t)
+		f.directory.header.Time = f.getTime().Network.Add(time.Hour)
+		sent := f.submitAndReturn("")
+		f.confirmSpread()
+		f.runUntil(f.round + 1)
+		buffered := f.signCheckpoint()
+		f.round += 100 // The process is paused, and its socket keeps a reply.
+		f.fetchCheckpoints(buffered)
+		f.runUntil(f.round + 40)
+		if f.assertState(sent, outbox.StatePending); expected == outbox.StateFailed {
+			f.skipHistory()
+		}
+		for range 3 * effectRounds {
+			f.publishCheckpoint()
+			f.runUntil(f.round + 1)
+		}
+		f.assertState(sent, expected)
+	}
+}
+
+func TestBroadcastThatSeemsNotToHaveLeftBeforeAGapAwaitsTheDirectories(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.signCheckpoint(sent) // The desk has crashed between its cell and the next write.
+	outages["restart"](f, 1000*roundsPerHour)
+	f.skipHistory()
+	f.runUntil(f.round + 600)
+	f.assertAttempts(sent)
+	for range 2 * retryRounds {
+		f.publishCheckpoint()
+		f.runUntil(f.round + 1)
+	}
+	if len(f.attemptRounds[sent.ID()]) == 0 {
+		t.Error("the broadcast is not sent although the directories run")
+	}
+}
+
+func TestGapThatEndsBeforeASubmissionDoesNotFailIt(t *testing.T) {
+	f := newFixture(t)
+	missed := f.signCheckpoint(f.signForeignMessage())
+	f.runUntil(5)
+	sent := f.submit("")
+	f.runUntil(f.round + burstSize)
+	f.directory.header.Floor, f.directory.header.FloorTime = missed.Listed.End, missed.Time
+	f.fetchCheckpoints(f.signReplication())
+	f.runUntil(f.round + 100)
+	f.assertAcceptedOnReturn(sent)
+}
+
+func TestBroadcastIsAcceptedAfterAnOutageOfTheDirectoriesThatOutlastsTheHistory(t *testing.T) {
+	f := newAnonymousFixture(t)
+	sent := f.submitAndReturn("")
+	f.publishCheckpoint(sent)
+	unpublished := f.signReplication()
+	f.runUntil(f.round + 100)
+	f.directory.header.Floor = unpublished.Listed.End
+	f.fetchCheckpoints(unpublished, f.signCheckpoint())
+	f.runUntil(f.round + 2*effectRounds)
+	f.assertState(sent, outbox.StateAccepted)
 }

@@ -108,7 +108,7 @@ func (outbox *Outbox) voidPositions(validEnd chain.Position) {
 	s.scanned.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})
 	s.channelsScannedEnd = min(s.channelsScannedEnd, validEnd)
 	for _, pending := range outbox.entries {
-		pending.acceptAt, pending.rejection = 0, rejection{}
+		pending.acceptance, pending.rejection = acceptanceTimer{}, rejection{}
 		if search := &pending.Search; search.Position >= validEnd {
 			if search.Position = validEnd; search.Result == SearchListed {
 				search.Result = SearchOpen
@@ -164,11 +164,13 @@ func (outbox *Outbox) scanStoredCheckpoints() {
 
 // recordGap gives up the search of positions whose checkpoints this node cannot read.
 func (outbox *Outbox) recordGap(gap chain.Range) {
+	head := outbox.Inbox.Chain.Head()
 	outbox.scanner.scanned.Add(gap)
 	outbox.check.hasGap = outbox.check.hasGap || outbox.scanner.channelsScannedEnd < gap.End
 	for _, pending := range outbox.entries {
 		switch search := &pending.Search; {
 		case pending.isFinal() || search.Result == SearchListed || search.Position >= gap.End:
+		case gap.End <= head.Floor && head.FloorTime < pending.SubmittedAt:
 		case pending.Renewal.IsUnsent:
 			search.Result = SearchGapBeforeSending
 		default:
