@@ -16,6 +16,6 @@ The test is `TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited`. A message 
 
 **A consequence.** A crash between a cell and the next sync, or a cut of the downlink alone, hides that the tip has left. The chain shows that, unless the listing has passed the floor. The desk then renews the tip.
 The directories list no ID twice, but at first gave the repeat no verdict. So nodes that had dropped its key, after about 57 hours, delivered it again after 10 s.
-Storing "may have left" before each first cell was rejected: it delays every tip by a write, and does not cover the downlink. The verdict "listed below the floor" now drops the repeat, and its sender fails it as unconfirmed. While the directories are down, it is a case of [one ID delivered twice](sender-repeats-own-id.md).
+Storing "may have left" before each first cell was rejected: it delays every tip by a write, and does not cover the downlink. The verdict "listed below the floor" now drops the repeat, and its sender fails it as unconfirmed. While the directories are down, the desk [withholds such a repeat](sender-repeats-own-id.md).
 
 The test is `TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain`.

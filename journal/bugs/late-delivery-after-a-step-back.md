@@ -1,8 +1,8 @@
-# Accepted tips arrive late after all clocks have stepped back
+# Accepted tips arrived late after all clocks had stepped back
 
-Found by the random fault schedule 21002458.
+Found by the random fault schedule 21002458. The running peers' clocks step back by 120 s, and the network of 9 restarts under heavy churn. Nine tips then missed the deadline of P1, the first by 42 s.
 
-**Open.** All clocks of 9 peers step back by 120 s, and the network restarts with torn disks, under heavy churn. Eight tips then miss the deadline of P1, the first by 40 s. None is lost.
-The cause is not known. The schedule passes without the step, and with seeds 1 to 8. 67a7658 passes all nine seeds.
+**Cause.** Two peers were down at the step, and kept the true time. With two more offline, only 5 of 9 relays had the network's time, which is too few for a step. A node without network time made no links, and so received nothing.
 
-Expected failure: `TestOpenSchedulesKeepThePromises`.
+**Fixed.** A node that has had a majority but no network time for 5 s links anyway. Its inbox takes the time of the newest checkpoint, so [its own clock dates no entry](fast-clock-dates-log-in-future.md). It still neither sends nor relays cells.
+The schedule `late-delivery-after-all-clocks-step-back` failed on 2 of 9 seeds, and now fails on none. It has run only in the simulator.

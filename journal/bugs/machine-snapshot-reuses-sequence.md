@@ -25,8 +25,12 @@ So a design either ends every channel at every restart and suspension, or can re
 | Readers drop a sequence that they have | Not built. It loses the accepted tip, and any member could split the network with a fork |
 | Skip sequences at every start | Not built. Two restorations of one snapshot skip alike, and readers would get a gap at each restart |
 
-`TestSequenceThatWasSignedTwiceIsDeliveredOnceWhileTheDirectoriesAreDown` and `test/repro/core/machine_snapshot_reuses_sequence.py` show the bug. Overwriting the nonce file after
+`TestSequenceIsDeliveredOnceIfTheChainListsTheOtherBranch` shows the bug. Overwriting the nonce file after
 such a restoration avoids it.
 
 **What the outbox does with the chain.** It takes the third choice, but explicitly: the chain lists one of W and N, and the sender reports the other as failed. An unknown successor in a checkpoint or in the pool proves the
-restoration, and ends all stored channels. Both tips are delivered only if neither has a verdict for 10 s. Making stored channels wait for a fresh checkpoint would narrow that, and was rejected, because any restart during an outage of the directories would stop a feed.
+restoration, and ends all stored channels. Making stored channels wait for a fresh checkpoint would narrow that, and was rejected, because any restart during an outage of the directories would stop a feed.
+
+**What the inbox does.** Without verdicts, it delivers only the first of two pooled successors of one message. The test is `TestSequenceThatWasSignedTwiceIsDeliveredOnceWhileTheDirectoriesAreDown`.
+A reader still gets both if the chain then lists the other, because P1 covers that one. So does one that has restarted between the two, or that gets the unlisted one in a later outage, because the log has no index by predecessor.
+Only delivery by position alone would close the bug, and it would let the directories stop every channel.

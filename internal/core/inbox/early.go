@@ -16,9 +16,6 @@ const verdictTimeout = 10 * time.Second
 // maxUnpooledKeyCount bounds the early keys of dropped entries. The log's own keys still cover any beyond it.
 const maxUnpooledKeyCount = MaxEarlyKeyCount - maxPooledCount
 
-// renewedCapacity covers 23 hours at 200 messages a second, of which one in 256 looks renewed.
-const renewedCapacity = 1 << 16
-
 // earlyKeySet has the early keys of the messages that are no longer pooled. A repeat or a renewal of one can still be listed.
 type earlyKeySet struct {
 	byShort map[message.ShortID]EarlyKey
@@ -81,6 +78,8 @@ func (inbox *Inbox) isAboveBar(candidate *message.Message) bool {
 	barHour := inbox.getBarHour()
 	if candidate.Form() == message.FormRenewed {
 		barHour += inbox.GetRenewalSpan()
+	} else if inbox.Log.IsMarkedRenewed(inbox.getShortID(candidate.ID())) {
+		return false // That version may have any earlier hour.
 	}
 	lifetime := message.Hour(inbox.Roster.Parameters.MessageLifetimeHours)
 	return candidate.Hour() >= barHour && candidate.Hour()+lifetime >= message.GetHour(inbox.now.Network)
@@ -102,8 +101,10 @@ func (inbox *Inbox) deliverOverdue() {
 		switch found, err := inbox.FindLogged(entry.Fingerprint, message.FormRenewed); { // A successor's ID bounds none of its hours.
 		case found.IsLogged:
 			inbox.dropPooled(entry)
-		case err == nil && inbox.isAboveBar(entry.body) && inbox.followPredecessor(entry.body):
-			inbox.deliver(entry)
+		case err == nil && inbox.isAboveBar(entry.body) && inbox.pool.deliveredSuccessors[entry.predecessor] == nil && inbox.followPredecessor(entry.body):
+			if inbox.deliver(entry); entry.predecessor != 0 {
+				inbox.pool.deliveredSuccessors[entry.predecessor] = entry
+			}
 			inbox.pool.bufferedCount--
 		default:
 			inbox.pool.stalledCount++

@@ -22,7 +22,7 @@ func (inbox *Inbox) HandleEpoch(now clock.Instant, next *chain.Epoch) {
 	if next.Number() <= max(current, inbox.epochChange.next.Number()) {
 		return
 	}
-	inbox.now = now
+	inbox.now = inbox.selectTime(now)
 	inbox.epochChange = epochChange{next, chain.Range{First: max(next.GetValidEnd(current), head.Floor), End: head.Listed.End}}
 	if inbox.restoreTail() {
 		inbox.finishEpochChange()

@@ -16,7 +16,6 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/follower"
-	"treecast/internal/core/recent"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -59,6 +58,8 @@ type Inbox struct {
 	// Chain changes only through HandleCheckpoint and HandleEpoch.
 	Chain  *follower.Follower
 	Budget Budget
+	// UsesChainTime: the node has no network time, so the head's takes its place.
+	UsesChainTime bool
 
 	salt message.Salt
 	// now is the time of the latest event. isTimeProven says that a majority has its network time.
@@ -68,9 +69,7 @@ type Inbox struct {
 
 	pool      pool
 	earlyKeys earlyKeySet
-	// renewed has the latest renewed messages that this process has delivered. A dishonest sender can date one before its original.
-	renewed recent.Map[message.ShortID, struct{}]
-	slots   slotTable
+	slots     slotTable
 	// done, gaps, completeUntil, barHour, openGaps and migrated are as in Progress.
 	done, gaps    chain.RangeSet
 	completeUntil clock.Network
@@ -95,7 +94,7 @@ func New(config Config) *Inbox {
 	stored := config.Log.StoredProgress()
 	inbox := &Inbox{
 		Config: config, salt: config.Log.Salt(), pool: newPool(), earlyKeys: newEarlyKeySet(), slots: newSlotTable(),
-		renewed: recent.Map[message.ShortID, struct{}]{Capacity: renewedCapacity}, declined: newDeclinedOffers(),
+		declined: newDeclinedOffers(),
 	}
 	inbox.Chain = follower.New(config.Roster.NetworkID(), config.Log, stored.Epoch, stored.Head, stored.Unverified, inbox.undoAbandoned)
 	inbox.restoreProgress(stored)
@@ -120,7 +119,7 @@ func (inbox *Inbox) GetRenewalSpan() message.Hour {
 
 // Tick repeats the work that awaited the log, and applies the passing of time. Call it several times a second.
 func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
-	inbox.now, inbox.isTimeProven = now, isTimeProven
+	inbox.now, inbox.isTimeProven = inbox.selectTime(now), isTimeProven
 	if !inbox.restoreTail() || !inbox.finishEpochChange() {
 		return
 	}
@@ -142,7 +141,7 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 
 // Add takes a message from a neighbor or a relay tree. Its signature and token must have been verified.
 func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
-	if inbox.now = now; inbox.IsRestoring() {
+	if inbox.now = inbox.selectTime(now); inbox.IsRestoring() {
 		return ResultRefused
 	}
 	key := inbox.GetKey(added.Fingerprint())
@@ -162,7 +161,7 @@ func (inbox *Inbox) AddListed(now clock.Instant, added *message.Message) Result 
 
 // HandleCheckpoint verifies a checkpoint of any height, and applies its verdicts.
 func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkpoint) error {
-	if inbox.now = now; inbox.IsRestoring() || inbox.epochChange.next != nil {
+	if inbox.now = inbox.selectTime(now); inbox.IsRestoring() || inbox.epochChange.next != nil {
 		return nil
 	}
 	previousEnd := inbox.Chain.Head().Listed.End
@@ -197,16 +196,22 @@ func (inbox *Inbox) FindLogged(fingerprint message.Fingerprint, form message.For
 
 func (inbox *Inbox) findVersion(fingerprint message.Fingerprint, form message.Form) (LoggedVersion, error) {
 	key := inbox.GetKey(fingerprint)
-	_, wasRenewed := inbox.renewed.Get(key.Short)
 	switch position, isLogged, err := inbox.Log.Find(key); {
 	case isLogged:
 		return LoggedVersion{IsLogged: true, Hour: key.Hour, Position: position}, nil
 	case err != nil || form == message.FormFixed:
 		return LoggedVersion{}, err
-	case form == message.FormOriginal && !wasRenewed:
+	case form == message.FormOriginal && !inbox.Log.IsMarkedRenewed(key.Short):
 		return inbox.Log.FindVersion(key.Short, key.Hour+1)
 	}
 	return inbox.Log.FindVersion(key.Short, 0)
+}
+
+func (inbox *Inbox) selectTime(now clock.Instant) clock.Instant {
+	if inbox.UsesChainTime {
+		now.Network = inbox.Chain.Head().Time
+	}
+	return now
 }
 
 // getAppendTime returns the time with which to date an entry. No later entry can have an
@@ -223,7 +228,7 @@ func (inbox *Inbox) deliver(entry *Entry) {
 	entry.position, entry.isDelivered = inbox.Log.End(), true
 	inbox.Log.AppendMessage(entry.body, inbox.getAppendTime())
 	if entry.body.Form() == message.FormRenewed {
-		inbox.renewed.Set(inbox.GetKey(entry.Fingerprint).Short, struct{}{})
+		inbox.Log.MarkRenewed(inbox.GetKey(entry.Fingerprint).Short)
 	}
 	entry.body = nil
 	inbox.Counters.Increment(counter.MessageDelivered)

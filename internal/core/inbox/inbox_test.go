@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/rostertest"
@@ -327,5 +328,17 @@ func TestNewTokenKeyDropsTheEntriesThatNoDirectoryWouldTake(t *testing.T) {
 	d.add(later.WithToken(message.Token{Key: [32]byte{2}}))
 	if d.tick(); d.IsPooled(earlier.ID()) || !d.IsPooled(later.ID()) {
 		t.Error("the pool does not have exactly the message with a token of the new key")
+	}
+}
+
+func TestChainTimeReplacesAWrongClock(t *testing.T) {
+	d := newDesk(t)
+	d.list()
+	headTime, current := d.now.Network, d.newChannel().Sign(hour, "current")
+	d.UsesChainTime, d.now = true, clock.Instant{Local: clock.Local((hour + 1000).Start()), Network: (hour + 1000).Start()}
+	d.add(current, d.newChannel().Sign(hour+1000, "future"))
+	d.assertLog(current)
+	if appendTime, _ := d.log.ReadAppendTime(0); appendTime != headTime {
+		t.Errorf("the append time is %d; expected %d", appendTime, headTime)
 	}
 }

@@ -142,6 +142,11 @@ type Log interface {
 	// ForgetHoursBefore raises FirstIndexedHour, and lets the log drop the keys of earlier hours once that is durable.
 	ForgetHoursBefore(hour message.Hour)
 
+	// MarkRenewed records that a message has a renewed version. A dishonest sender can date the original any time after that one, so
+	// the record is not kept by hour, but in a RenewedSet. It becomes durable with the next Progress, unless the disk is full.
+	MarkRenewed(short message.ShortID)
+	IsMarkedRenewed(short message.ShortID) bool
+
 	// SetProgress stores progress within 30 s, at once if isUrgent, and at a clean stop. It
 	// becomes durable only after the entries before its LogEnd and all earlier checkpoints.
 	SetProgress(progress *Progress, isUrgent bool)

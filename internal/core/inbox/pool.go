@@ -44,6 +44,8 @@ type pool struct {
 	byShort           map[message.ShortID]*Entry
 	byToken           map[chain.TokenPrefix]*Entry
 	bufferedCount     int
+	// deliveredSuccessors is indexed by the predecessor. A second successor of one awaits its verdict.
+	deliveredSuccessors map[message.ShortID]*Entry
 	// stalledCount of the buffered entries were overdue at the last sweep, and could not be delivered.
 	stalledCount int
 	// headCount is the number of heads that this process has applied.
@@ -56,7 +58,7 @@ type pool struct {
 
 func newPool() pool {
 	return pool{
-		byShort: map[message.ShortID]*Entry{}, byToken: map[chain.TokenPrefix]*Entry{},
+		byShort: map[message.ShortID]*Entry{}, byToken: map[chain.TokenPrefix]*Entry{}, deliveredSuccessors: map[message.ShortID]*Entry{},
 		refusedAt: recent.Map[message.Key, clock.Local]{Capacity: refusalCapacity},
 	}
 }
@@ -227,6 +229,9 @@ func (inbox *Inbox) removePooled(entry *Entry, next entryState) {
 	delete(p.byShort, inbox.GetKey(entry.Fingerprint).Short)
 	if entry.Token != 0 {
 		delete(p.byToken, entry.Token)
+	}
+	if p.deliveredSuccessors[entry.predecessor] == entry {
+		delete(p.deliveredSuccessors, entry.predecessor)
 	}
 	if entry.body != nil {
 		p.bufferedCount--

@@ -72,6 +72,9 @@ func (inbox *Inbox) openPositions(checkpoint *chain.Checkpoint, span chain.Range
 	for position := span.First; position < span.End; position++ {
 		listing := checkpoint.GetListing(position)
 		short := inbox.getShortID(listing.ID)
+		if listing.Form == message.FormRenewed {
+			inbox.Log.MarkRenewed(short) // A crash may have lost the mark of its delivery.
+		}
 		entry := inbox.pool.byShort[short]
 		if entry != nil {
 			inbox.removePooled(entry, entryListed)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/knownbug"
 )
@@ -38,15 +40,34 @@ func TestSuccessorIsDeliveredAsAnOriginalOfOneHourOnly(t *testing.T) {
 	d.assertLog(first, second)
 }
 
-func TestDishonestSenderCannotHaveAnIDDeliveredTwice(t *testing.T) {
-	d := newDesk(t)
-	originals, backdated := d.newChannel().SignVersions(hour, hour-1, 1)
+// addOriginalAfter delivers a renewed version, restarts the desk after delay hours, and then adds an original of that hour.
+func (d *desk) addOriginalAfter(delay message.Hour, otherRenewedCount int) (renewed *message.Message) {
+	originals, backdated := d.newChannel().SignVersions(hour+delay, hour, 1)
 	d.list(backdated...)
 	d.add(backdated...)
+	for short := range message.ShortID(otherRenewedCount) {
+		d.log.MarkRenewed(short)
+	}
+	d.now = clock.Instant{Local: clock.Local((hour + delay).Start()), Network: (hour + delay).Start()}
+	d.log.ForgetHoursBefore(hour + delay - 2*d.GetRenewalSpan())
 	d.run(time.Minute)
 	d.crash()
+	d.add(originals...)
+	d.run(time.Minute)
+	return backdated[0]
+}
+
+func TestOriginalIsNotDeliveredAfterARestartOrTheRemovalOfItsRenewedVersionsKey(t *testing.T) {
+	for _, delay := range []message.Hour{1, 1000} {
+		d := newDesk(t)
+		d.assertLog(d.addOriginalAfter(delay, inbox.MaxRenewedCount-1))
+	}
+}
+
+func TestDishonestSenderCannotHaveAnIDDeliveredTwice(t *testing.T) {
+	d := newDesk(t)
 	var violation error
-	if d.add(originals...); d.log.End() != 1 {
+	if d.addOriginalAfter(1, inbox.MaxRenewedCount); d.log.End() != 1 {
 		violation = fmt.Errorf("the log has %d entries with one ID", d.log.End())
 	}
 	knownbug.ExpectFailure(t, "sender-repeats-own-id", violation)

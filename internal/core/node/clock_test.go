@@ -26,6 +26,8 @@ type probingNode struct {
 	log          *memorylog.Log
 	now          clock.Local
 	needsRestart bool
+	// peerOffset is the difference between the clocks of consecutive members.
+	peerOffset time.Duration
 }
 
 func newProbingNode(t *testing.T) *probingNode {
@@ -46,7 +48,8 @@ func (core *probingNode) runProbes(duration, offset time.Duration) {
 		core.needsRestart = core.needsRestart || actions.NeedsRestart
 		for _, sent := range actions.Packets {
 			if probe := sent.Packet.Probe; probe != nil {
-				reported := clock.Instant{Local: core.now.Add(offset), Network: clock.Network(core.now.Add(offset))}
+				remoteNow := core.now.Add(offset + time.Duration(sent.To)*core.peerOffset)
+				reported := clock.Instant{Local: remoteNow, Network: clock.Network(remoteNow)}
 				core.HandlePacket(core.now, sent.To, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: probe.Nonce, Time: reported}})
 			}
 		}
@@ -114,5 +117,16 @@ func TestFrameAfterALossOfSynchronizationClosesItsLink(t *testing.T) {
 	core.HandleFrame(core.now, 1, &wire.Frame{Hello: &wire.Hello{}})
 	if closes := core.TakeActions().Closes; len(closes) != 1 {
 		t.Errorf("the closed links are %v; expected that of the frame", closes)
+	}
+}
+
+func TestNodeLinksAlthoughTheRelaysDisagreeOnTheTime(t *testing.T) {
+	core := newProbingNode(t)
+	core.peerOffset = time.Hour
+	core.runProbes(8*time.Second, 0)
+	core.HandleLinkUp(core.now, 1, 1, false)
+	core.HandleFrame(core.now, 1, &wire.Frame{Hello: &wire.Hello{}})
+	if closes, status := core.TakeActions().Closes, core.GetStatus(core.now); len(closes) > 0 || status.Warnings[0].Code != "clock_unsynchronized" {
+		t.Errorf("the node has closed the links %v, and warns %v; expected a link, and clock_unsynchronized", closes, status.Warnings)
 	}
 }

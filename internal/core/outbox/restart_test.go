@@ -61,6 +61,19 @@ func TestSequenceThatWasSignedTwiceIsDeliveredOnceWhileTheDirectoriesAreDown(t *
 	logEnd := f.log.End()
 	f.receive(second)
 	f.receive(withheld)
+	if f.runUntil(f.round + 30); f.log.End() != logEnd+1 || f.log.GetMessage(logEnd) != second {
+		t.Errorf("%d messages with sequence %d are delivered; expected only the first to arrive", f.log.End()-logEnd, second.Sequence())
+	}
+}
+
+func TestSequenceIsDeliveredOnceIfTheChainListsTheOtherBranch(t *testing.T) {
+	f := newFixture(t)
+	withheld, second := f.signSequenceTwice()
+	logEnd := f.log.End()
+	f.receive(withheld)
+	f.runUntil(f.round + 30)
+	f.receive(second)
+	f.publishCheckpoint(second)
 	var violation error
 	if f.runUntil(f.round + 30); f.log.End() > logEnd+1 {
 		violation = fmt.Errorf("sequence %d is delivered twice", second.Sequence())

@@ -129,6 +129,17 @@ func (prober *Prober) GetTimeConfirmedAt() clock.Local { return prober.timeConfi
 // HandleWallClockStep discards all evidence but the majority score, and surveys as fast as at a start.
 func (prober *Prober) HandleWallClockStep(now clock.Local, step time.Duration) {
 	prober.Clock.RecordWallClockStep(step)
+	prober.restartSurvey(now)
+}
+
+// RaiseTime moves network time forward to earliest, and discards the same evidence.
+func (prober *Prober) RaiseTime(now clock.Local, earliest clock.Network) {
+	prober.Clock.DiscardSamples()
+	prober.Clock.RaiseInitialTime(now, earliest)
+	prober.restartSurvey(now)
+}
+
+func (prober *Prober) restartSurvey(now clock.Local) {
 	prober.startedAt, prober.nextBatchAt, prober.batches, prober.proof = now, now, nil, majorityProof{}
 }
 

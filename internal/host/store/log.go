@@ -22,6 +22,7 @@ import (
 type diskLog struct {
 	hidden    hiddenTable
 	history   historyTable
+	renewed   renewedTable
 	files     *retryingFileSystem
 	directory string
 	options   Options

@@ -118,6 +118,7 @@ func (log *diskLog) stageProgress() error {
 	if err != nil {
 		return err
 	}
+	log.saveRenewed()
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.root.progress, log.root.checkpointRanges = version.value, ranges

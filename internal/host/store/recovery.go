@@ -31,6 +31,7 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		return nil, err
 	}
 	log.loadHistory()
+	log.loadRenewed()
 	log.startReadCaches()
 	log.goroutines.Go(log.runCommits)
 	log.goroutines.Go(log.runMaintenance)

@@ -11,9 +11,7 @@ import (
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
-		"time-steps-back-before-all-rosters.toml":       "time-steps-back-before-rosters",
-		"late-delivery-after-all-clocks-step-back.toml": "late-delivery-after-a-step-back",
-		"split-bitmaps-fail-queued-tips.toml":           "split-bitmaps-fail-queued-tips",
+		"split-bitmaps-fail-queued-tips.toml": "split-bitmaps-fail-queued-tips",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()

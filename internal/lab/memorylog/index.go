@@ -118,3 +118,9 @@ func (log *Log) LoseRemovedKeys() {
 	}
 	log.current.keyLoss, log.synced.keyLoss = loss, loss
 }
+
+// MarkRenewed implements inbox.Log.
+func (log *Log) MarkRenewed(short message.ShortID) { log.renewed.Add(short) }
+
+// IsMarkedRenewed implements inbox.Log.
+func (log *Log) IsMarkedRenewed(short message.ShortID) bool { return log.renewed.Contains(short) }

@@ -25,6 +25,7 @@ type Log struct {
 	catalog *Catalog
 	salt    message.Salt
 	index   keyIndex
+	renewed inbox.RenewedSet
 	// numbers holds each entry's number in catalog.
 	numbers []uint32
 	// appendTimes are distinct and ascending. Each applies from the position at
