@@ -27,7 +27,7 @@ Closing the bug also needs the renewed keys on disk, and the rejection of every 
 The shares are from a Monte Carlo run outside the simulator, with 20,000 outages each, among 1,000 members of which a tenth are down for 8 hours on average.
 
 **With checkpoints,** the directories list no ID twice, so a renewed version or a successor is repeated only if they are down and the reader has dropped the key. An honest desk that
-[cannot know that its tip has left](deferred-tip-expires-unsent.md) therefore sends it after a gap only while checkpoints arrive, which leaves an outage that begins within those seconds. An original first message is still delivered before any verdict, because waiting for one would add about a second to every tip.
+[cannot know that its tip has left](deferred-tip-expires-unsent.md) therefore renews it after such a gap only while checkpoints arrive, which leaves an outage that begins between that and the release. An original first message is still delivered before any verdict, because waiting for one would add about a second to every tip.
 
 **Why the rest stays.** A tip that has never left is renewed under its ID however long it has waited. So a reader without directories must remember every ID for good, or refuse renewed tips, or risk a repeat.
 We risk the repeat, which gives a dishonest sender nothing that a second ID would not.

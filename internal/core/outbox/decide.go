@@ -93,7 +93,7 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 	case now.Local < pending.deferredUntil || !outbox.canSend(pending):
 		pending.suspendBursts()
 	case outbox.conditions.IsBacklogged: // The message may be among those that the node has yet to download.
-	case outbox.awaitsImport(pending), pending.mayBeListedBelowFloor() && !outbox.Inbox.Chain.IsFresh(now.Local):
+	case outbox.awaitsImport(pending), outbox.mayBeForgotten(pending) && !outbox.Inbox.Chain.IsFresh(now.Local):
 	case pending.phase != phaseDropped:
 		pending.phase = phaseDue
 	case outbox.isRepeatDue(now, pending, predecessor):

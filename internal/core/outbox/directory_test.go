@@ -22,6 +22,8 @@ type directory struct {
 	rejections  []chain.Rejection
 	checkpoints []*chain.Checkpoint
 	positions   map[message.ID]chain.Position
+	// isRunning: runUntilSent keeps the head fresh.
+	isRunning bool
 	// pool has the messages that have returned to the node.
 	pool []*message.Message
 }

@@ -94,9 +94,10 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	return pending.isFinal()
 }
 
-// mayBeListedBelowFloor reports whether Renewal.IsUnsent may be wrong. Only a verdict then keeps nodes that have dropped the key from a second delivery.
-func (e *entry) mayBeListedBelowFloor() bool {
-	return e.Search.Result == SearchGapBeforeSending && !e.IsCancellable
+// mayBeForgotten reports whether Renewal.IsUnsent may be wrong, and nodes have dropped the key since. Only a verdict then prevents a second delivery.
+func (outbox *Outbox) mayBeForgotten(pending *entry) bool {
+	return pending.Search.Result == SearchGapBeforeSending && !pending.IsCancellable &&
+		pending.Message.Hour()+outbox.Inbox.GetRenewalSpan() < outbox.Inbox.Chain.Head().FirstOpenHour
 }
 
 // failInGap fails a broadcast that is probably listed, so its successors go on.

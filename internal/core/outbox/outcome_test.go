@@ -355,8 +355,7 @@ func TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain(t *testing.T) {
 	sent := f.submit("")
 	f.signCheckpoint(sent) // The desk has crashed between its cell and the next write.
 	outages["restart"](f, 1000*roundsPerHour)
-	f.runUntil(f.round + retryRounds)
-	f.skipHistory() // The directories run at the next decision.
+	f.skipHistory()
 	repeated := f.runUntilSent(sent)[0]
 	f.receive(repeated) // This log stands for any that has dropped the key.
 	f.rejectMessage(repeated, chain.ReasonListed)
@@ -542,6 +541,7 @@ func TestBroadcastThatSeemsNotToHaveLeftBeforeAGapAwaitsTheDirectories(t *testin
 	sent := f.submit("")
 	f.signCheckpoint(sent) // The desk has crashed between its cell and the next write.
 	outages["restart"](f, 1000*roundsPerHour)
+	f.directory.header.FirstOpenHour = startHour + 900
 	f.skipHistory()
 	f.runUntil(f.round + 600)
 	f.assertAttempts(sent)

@@ -30,6 +30,9 @@ func newSizedRenewingFixture(t *testing.T, memberCount int) *fixture {
 func (f *fixture) runUntilSent(waiting ...*message.Message) (sent []*message.Message) {
 	f.sentVersions = map[message.ID]*message.Message{}
 	for end := f.round + maxDeferralRounds; len(f.sentVersions) < len(waiting) && f.round < end; {
+		if f.directory.isRunning && !f.Inbox.Chain.IsFresh(f.getTime().Local.Add(time.Second)) {
+			f.publishCheckpoint()
+		}
 		f.runUntil(f.round + 1)
 	}
 	for _, version := range waiting {
@@ -294,7 +297,7 @@ func TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited(t *testing.T) {
 		outages["restart"](f, 8*roundsPerHour)
 		f.runUntil(f.round + 2)
 		outages["restart"](f, 1000*roundsPerHour)
-		f.directory.header.FirstOpenHour = startHour + 990
+		f.directory.header.FirstOpenHour, f.directory.isRunning = startHour+990, true
 		f.skipHistory()
 		sent := f.runUntilSent(waiting...)
 		f.assertRenewed(sent...)
