@@ -37,6 +37,7 @@ func (monitor *Monitor) inheritFindings(now clock.Instant) {
 // inheritExclusion takes a relay that is online. A bitmap does not say which of its absent relays were offline.
 func (monitor *Monitor) inheritExclusion(now clock.Local, relay roster.Index) {
 	if record := &monitor.standings[relay]; !record.isExcluded && monitor.inherited.Absence().Contains(relay) && monitor.inherited.ExcludedCount() > 0 {
-		record.isExcluded, record.isListed, record.changedAt, record.score = true, true, now, exclusionScore/2
+		record.isExcluded, record.isListed, record.excludedAt = true, true, now
+		record.cause, record.owedPassCount = evidence{class: anyClass}, probationPassCount-1
 	}
 }

@@ -46,6 +46,10 @@ func (monitor *Monitor) isOffline(now clock.Local, relay roster.Index) bool {
 	return isSilent && relay != monitor.Availability.Self
 }
 
+func (monitor *Monitor) isInPools(now clock.Local, relay roster.Index) bool {
+	return !monitor.standings[relay].isOutOfPools() && !monitor.isOffline(now, relay)
+}
+
 // checkOverdueRelays counts intervals and not time, so a stall of this node takes no relay offline.
 func (monitor *Monitor) checkOverdueRelays(now clock.Instant) {
 	if now.Local.Sub(monitor.checkedAt) < checkInterval {

@@ -3,8 +3,9 @@
 //
 // A path probe is a root copy of cover that a random member emits on the monitor's
 // order (orders.go). Every relay reports a digest of each cell that it mixes, so the monitor
-// sees how far the probe came (probes.go) and scores the relays on its path
-// (standing.go). It can match a digest only if it chose the cell's keys, so it
+// sees how far the probe came (probes.go) and charges the parties of each loss (dispute.go).
+// It excludes those that lose more than the others (exclusion.go) for a term (standing.go).
+// It can match a digest only if it chose the cell's keys, so it
 // learns nothing about any other cell.
 package monitor
 
@@ -12,6 +13,7 @@ import (
 	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"treecast/internal/core/availability"
@@ -24,7 +26,9 @@ import (
 )
 
 const (
-	issueInterval = 2 * time.Second
+	// A bitmap is due after issueInterval, or after urgentIssueInterval while hops fail.
+	issueInterval       = 2 * time.Second
+	urgentIssueInterval = time.Second
 	// tickInterval spreads the orders over time. A gap above maxTickInterval is an outage.
 	tickInterval    = 50 * time.Millisecond
 	maxTickInterval = 2 * time.Second
@@ -55,15 +59,15 @@ type Monitor struct {
 	// awaited holds the last hop of each duty that has a probe and no report yet.
 	awaited map[duty]*hop
 	// classHops is indexed by hop.getClass.
-	classHops   [classCount]hopAverage
-	checkedAt   clock.Local
-	checkNonce  uint64
-	hops        hopEstimator
-	signed      signedSeconds
-	credential  availability.Credential
-	tickedAt    clock.Local
-	hasIssued   bool
-	isConnected bool
+	classHops           [classCount]hopAverage
+	checkedAt           clock.Local
+	checkNonce          uint64
+	hops                hopEstimator
+	signed              signedSeconds
+	credential          availability.Credential
+	tickedAt, orderedAt clock.Local
+	hasIssued           bool
+	isConnected         bool
 	// inherited is the bitmap from which the next one continues, unless this Monitor has signed that.
 	inherited *availability.Bitmap
 	// No bitmap is issued before collectingUntil.
@@ -71,17 +75,28 @@ type Monitor struct {
 	// poll is the open one, or nil. At pollDueAt it is started, repeated or has failed.
 	poll      *poll
 	pollDueAt clock.Local
+	// isPollOptional: only an alert starts a poll at pollDueAt.
+	isPollOptional bool
 	// polledHops is hops as of the last successful poll.
 	polledHops hopEstimator
 	// busyAt is the last time at which the broadcast rate was high or unknown.
 	busyAt clock.Local
-	// exclusionResetAt is when resetIneffectiveExclusions acts, unless the hops recover.
-	exclusionResetAt clock.Local
+	// A credible relay's debt is at most debtMargin above medianDebt.
+	medianDebt, debtMargin float64
+	// usualLossScore is the score of one loss at the usual loss share.
+	usualLossScore     float64
+	baselinesUpdatedAt clock.Local
+	alertUntil         clock.Local
+	// recentExclusionCount counts the relays that their own losses have excluded within reviewDuration.
+	recentExclusionCount int
 }
 
 // New returns a Monitor that collects heartbeats before it issues its first bitmap.
 func New(config Config, now clock.Local) *Monitor {
-	monitor := &Monitor{Config: config, random: rand.New(config.Random), tickedAt: now, busyAt: now, pollDueAt: now.Add(offlineTimeout)}
+	monitor := &Monitor{
+		Config: config, random: rand.New(config.Random), tickedAt: now, orderedAt: now, busyAt: now,
+		debtMargin: debtSlack, usualLossScore: -math.Log(minUsualLoss), baselinesUpdatedAt: now, pollDueAt: now.Add(offlineTimeout),
+	}
 	monitor.checkNonce = monitor.random.Uint64()
 	monitor.SetRoster(config.Roster)
 	return monitor
@@ -98,28 +113,34 @@ func (monitor *Monitor) SetRoster(members *roster.Roster) {
 // Tick judges the probes, polls and issues a bitmap when those are due. Call it several
 // times a second, and at NextTick. isConnected says that this node has network time and a majority.
 func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
-	elapsed := now.Local.Sub(monitor.tickedAt)
-	if elapsed > maxTickInterval {
-		elapsed = 0
+	if now.Local.Sub(monitor.tickedAt) > maxTickInterval {
+		monitor.orderedAt = now.Local
 		monitor.recordOutage(now.Local) // this node was paused, or its clock has stepped
 	}
 	if monitor.tickedAt, monitor.isConnected = now.Local, isConnected; !isConnected {
+		monitor.orderedAt = now.Local
 		monitor.discardMeasurements()
 		return
 	}
 	monitor.inheritFindings(now)
 	monitor.checkOverdueRelays(now)
 	monitor.judgeCohorts(now)
-	monitor.orderProbes(now, elapsed)
+	if elapsed := now.Local.Sub(monitor.orderedAt); elapsed >= tickInterval {
+		monitor.orderedAt = now.Local
+		monitor.orderProbes(now, elapsed)
+	}
 	switch {
 	case monitor.poll.hasMajority():
 		// Activation counts from the start of the second, so a poll then leaves the most time to spread.
-		monitor.poll, monitor.pollDueAt = nil, now.Local.Add(issueInterval-time.Duration(now.Network)%time.Second)
+		monitor.poll, monitor.pollDueAt = nil, now.Local.Add(urgentIssueInterval-time.Duration(now.Network)%time.Second)
+		monitor.isPollOptional = true
 		monitor.polledHops = monitor.hops
 		if issuedAt := now.Network.Add(time.Second - maxIssueDelay); now.Local >= monitor.collectingUntil && monitor.updateCredential(now.Network) && monitor.signed.add(issuedAt) {
 			monitor.issueBitmap(now, issuedAt)
 		}
 	case now.Local < monitor.pollDueAt:
+	case monitor.poll == nil && monitor.isPollOptional && !monitor.isAlert():
+		monitor.isPollOptional, monitor.pollDueAt = false, monitor.pollDueAt.Add(issueInterval-urgentIssueInterval)
 	case monitor.poll == nil:
 		monitor.startPoll(now.Local)
 	case !monitor.poll.isRepeated:
@@ -138,7 +159,7 @@ func (monitor *Monitor) NextTick() clock.Local {
 	case monitor.poll.hasMajority():
 		return monitor.tickedAt
 	}
-	return min(monitor.pollDueAt, monitor.tickedAt.Add(tickInterval))
+	return min(monitor.pollDueAt, monitor.orderedAt.Add(tickInterval))
 }
 
 // recordOutage delays the next bitmap, because this node has missed heartbeats and reports.
@@ -155,31 +176,26 @@ func (monitor *Monitor) discardMeasurements() {
 }
 
 // issueBitmap leaves out the offline relays, and as many excluded ones as fit
-// within the fault bound, beginning with those that failed their latest probes.
+// within the fault bound, beginning with those that owe the most passes.
 func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 	members := monitor.Roster
-	var absent, failing, recovering []roster.Index
+	monitor.updateExclusions(now.Local)
+	var absent, excluded []roster.Index
 	for rank := range members.RelayCount() {
 		relay := members.Relay(rank)
-		record := &monitor.standings[relay]
 		if monitor.isOffline(now.Local, relay) {
-			record.excuseOutage()
 			absent = append(absent, relay)
-			continue
-		}
-		monitor.inheritExclusion(now.Local, relay)
-		if record.readmitIfDue(now.Local); record.isExcluded && record.isFailing() {
-			failing = append(failing, relay)
-		} else if record.isExcluded {
-			recovering = append(recovering, relay)
+		} else if monitor.inheritExclusion(now.Local, relay); monitor.standings[relay].isExcluded {
+			excluded = append(excluded, relay)
 		}
 	}
-	excluded := append(failing, recovering...)
-	limit := max(int(members.Parameters.FaultBound*float64(members.RelayCount()))-len(absent), 0)
+	slices.SortStableFunc(excluded, func(a, b roster.Index) int {
+		return monitor.standings[b].owedPassCount - monitor.standings[a].owedPassCount
+	})
+	limit := max(int(schedule.ComputeAbsenceLimit(members)*float64(members.RelayCount()))-len(absent), 0)
 	for index, relay := range excluded {
 		monitor.standings[relay].isListed = index < limit
 	}
-	monitor.resetIneffectiveExclusions(now.Local, excluded, limit) // for the next bitmap
 	excluded = excluded[:min(len(excluded), limit)]
 	monitor.hasIssued, monitor.inherited = true, nil
 	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{

@@ -160,8 +160,13 @@ func dropAtColluders(from, _ roster.Index) bool { return isColluder(from) }
 func TestDroppersLeaveAndHonestRelaysStay(t *testing.T) {
 	f := newFixture(t)
 	f.isLost = dropAtColluders
-	if f.run(8); f.getBitmap().HopSuccess() >= 245 {
-		t.Errorf("hop success is %d of 255 while a fifth of the relays drop", f.getBitmap().HopSuccess())
+	lowestHopSuccess := uint8(255)
+	for range 8 {
+		f.run(1)
+		lowestHopSuccess = min(lowestHopSuccess, f.getBitmap().HopSuccess())
+	}
+	if lowestHopSuccess >= 245 {
+		t.Errorf("hop success is %d of 255 while a fifth of the relays drop", lowestHopSuccess)
 	}
 	for _, secondCount := range []int{20, 600} {
 		if f.run(secondCount); f.countLeftOut(80, 99) != 20 || f.countLeftOut(0, 79) != 0 || f.getBitmap().ExcludedCount() != 20 || f.getBitmap().HopSuccess() < 250 {
@@ -209,19 +214,61 @@ func TestRelayThatRecoversReturnsAndLaterEachTime(t *testing.T) {
 	}
 }
 
-func TestColludersCannotKeepHonestRelaysOut(t *testing.T) {
-	f := newFixture(t)
-	isVictim := func(member roster.Index) bool { return member < 20 }
-	f.isLost = func(from, to roster.Index) bool {
-		return isColluder(from) && isVictim(to) || isVictim(from) && isColluder(to)
+// getColluderShare returns the colluders' share of the pools.
+func (f *fixture) getColluderShare() float64 {
+	return float64(20-f.countLeftOut(80, 99)) / float64(memberCount-f.countLeftOut(0, 99))
+}
+
+func TestFramingHardlyRaisesTheColludersShare(t *testing.T) {
+	const maxShare = 20.0 / (memberCount - 6)
+	for _, attack := range []struct{ victimCount, secondsPerVictimSet int }{{20, 1000}, {5, 1000}, {2, 30}, {5, 60}, {10, 120}} {
+		f := newFixture(t)
+		isVictim := func(member roster.Index) bool {
+			return !isColluder(member) && (int(member)+f.second/attack.secondsPerVictimSet*attack.victimCount)%80 < attack.victimCount
+		}
+		f.isLost = func(from, to roster.Index) bool {
+			return isColluder(from) && isVictim(to) || isVictim(from) && isColluder(to)
+		}
+		shareSum := 0.0
+		for range 60 {
+			f.run(10)
+			shareSum += f.getColluderShare()
+		}
+		if mean := shareSum / 60; mean > maxShare {
+			t.Errorf("%+v: the colluders are %.3f of the pools on average; expected at most %.3f", attack, mean, maxShare)
+		}
 	}
-	leftOutCount := 0
-	for range 60 {
-		f.run(10)
-		leftOutCount += f.countLeftOut(0, 79)
+}
+
+func TestPartialDroppersLeave(t *testing.T) {
+	for name, dropsAsSender := range map[string]bool{"senders": true, "receivers": false} {
+		f := newFixture(t)
+		f.isLost = func(from, to roster.Index) bool {
+			return (dropsAsSender && isColluder(from) || !dropsAsSender && isColluder(to)) && f.random.Float64() < 0.4
+		}
+		if f.run(90); f.countLeftOut(80, 99) < 14 || f.countLeftOut(0, 79) > 3 {
+			t.Errorf("%s: %d droppers and %d honest relays are left out; expected at least 14 and at most 3", name, f.countLeftOut(80, 99), f.countLeftOut(0, 79))
+		}
 	}
-	if mean := float64(leftOutCount) / 60; mean > 6 {
-		t.Errorf("%.1f of 20 victims are left out on average; expected at most 6", mean)
+}
+
+func TestLossAtAllRelaysExcludesFew(t *testing.T) {
+	for name, losesWholeBatches := range map[string]bool{"single cells": false, "whole batches": true} {
+		f := newFixture(t)
+		f.isLost = func(from, _ roster.Index) bool {
+			if losesWholeBatches {
+				return rand.New(rand.NewPCG(uint64(from), uint64(f.second))).Float64() < 0.1
+			}
+			return f.random.Float64() < 0.1
+		}
+		leftOutCount := 0
+		for range 60 {
+			f.run(10)
+			leftOutCount += f.countLeftOut(0, 99)
+		}
+		if mean := float64(leftOutCount) / 60; mean > 5 {
+			t.Errorf("%s: %.1f relays are left out on average; expected at most 5", name, mean)
+		}
 	}
 }
 

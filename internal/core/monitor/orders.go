@@ -6,20 +6,24 @@ import (
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
 )
 
 const (
-	// Each relay is a candidate emitter once per candidateInterval on average, at random
-	// times, so a first hop cannot tell from its parent and the round whether a cell is a probe.
-	candidateInterval = 2 * time.Second
-	// A candidate gets the order for a probe to the leaves with calmOrderProbability. Below
-	// alertHopSuccess, or alertClassSuccess in one class of hops, every other one gets an order too:
-	// the cells that are being dropped leave the bandwidth free. Those probes end where cover does,
-	// because the last pools are small.
-	calmOrderProbability = 0.1
-	alertHopSuccess      = 0.96
-	alertClassSuccess    = 0.88
+	// A relay emits calmProbeRate probes to the leaves per second, at random times, so a
+	// first hop cannot tell from its parent and the round whether a cell is a probe.
+	calmProbeRate = 0.05
+	// An alert lasts while under alertHopSuccess of all hops succeed, or under alertClassSuccess of one class. After
+	// exclusions of over alertExclusionShare of the relays it lasts for alertExtension, to find the remaining droppers.
+	// It adds alertProbeRate, or twice that below severeHopSuccess: the cells that are being dropped leave
+	// the bandwidth free. Those probes end where cover does, because the last pools are small.
+	alertExtension      = 10 * time.Second
+	alertProbeRate      = 0.45
+	alertHopSuccess     = 0.96
+	alertClassSuccess   = 0.92
+	severeHopSuccess    = 0.88
+	alertExclusionShare = 0.005
 	// alertDrawCount keeps the rate of those probes up while many relays are left out.
 	alertDrawCount = 4
 	// probationProbability is how often a drawn relay that has served its term stays on the path.
@@ -34,29 +38,37 @@ func (monitor *Monitor) orderProbes(now clock.Instant, elapsed time.Duration) {
 	if !monitor.hasIssued && monitor.inherited == nil || !monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(round), round) {
 		return
 	}
-	relayCount, isAlert := monitor.Roster.RelayCount(), monitor.isAlert()
-	for range int(float64(relayCount)*float64(elapsed)/float64(candidateInterval) + monitor.random.Float64()) {
-		switch {
-		case monitor.random.Float64() < calmOrderProbability:
-			monitor.orderProbe(now, round, monitor.Roster.Parameters.Fanout.LayerCount(), 1)
-		case isAlert:
-			monitor.orderProbe(now, round, monitor.schedule.SampleCoverDepth(monitor.random), alertDrawCount)
-		}
+	drawProbeCount := func(rate float64) int {
+		return int(rate*float64(monitor.Roster.RelayCount())*elapsed.Seconds() + monitor.random.Float64())
 	}
+	for range drawProbeCount(calmProbeRate) {
+		monitor.orderProbe(now, round, monitor.Roster.Parameters.Fanout.LayerCount(), 1)
+	}
+	for range drawProbeCount(monitor.getAlertProbeRate()) {
+		monitor.orderProbe(now, round, monitor.schedule.SampleCoverDepth(monitor.random), alertDrawCount)
+	}
+}
+
+func (monitor *Monitor) getAlertProbeRate() float64 {
+	switch {
+	case monitor.hops.getSuccess() < severeHopSuccess:
+		return 2 * alertProbeRate
+	case monitor.isAlert():
+		return alertProbeRate
+	}
+	return 0
 }
 
 func (monitor *Monitor) isAlert() bool {
 	isFailing := func(hops hopAverage) bool { return hops.getSuccess() < alertClassSuccess }
-	return monitor.hops.getSuccess() < alertHopSuccess || slices.ContainsFunc(monitor.classHops[:], isFailing)
+	return monitor.hops.getSuccess() < alertHopSuccess || slices.ContainsFunc(monitor.classHops[:], isFailing) || monitor.tickedAt < monitor.alertUntil
 }
 
-// sampleEmitter draws at most drawCount relays until one can take an order. It holds one at a time.
-func (monitor *Monitor) sampleEmitter(now clock.Local, drawCount int) (emitter roster.Index, exists bool) {
+// sampleEmitter draws at most drawCount relays until one can take an order. It takes one for each round.
+func (monitor *Monitor) sampleEmitter(now clock.Local, round uint64, drawCount int) (emitter roster.Index, exists bool) {
 	for range drawCount {
 		emitter = monitor.Roster.Relay(monitor.random.IntN(monitor.Roster.RelayCount()))
-		record := &monitor.standings[emitter]
-		isAvailable := !record.isOutOfPools() && !monitor.isOffline(now, emitter)
-		if isAvailable && now >= record.nextOrderAt && emitter != monitor.Availability.Self {
+		if monitor.isInPools(now, emitter) && monitor.isCredible(emitter) && monitor.standings[emitter].orderedRound != round && emitter != monitor.Availability.Self {
 			return emitter, true
 		}
 	}
@@ -64,7 +76,7 @@ func (monitor *Monitor) sampleEmitter(now clock.Local, drawCount int) (emitter r
 }
 
 func (monitor *Monitor) orderProbe(now clock.Instant, round uint64, depth, drawCount int) {
-	emitter, exists := monitor.sampleEmitter(now.Local, drawCount)
+	emitter, exists := monitor.sampleEmitter(now.Local, round, drawCount)
 	if !exists {
 		return
 	}
@@ -72,16 +84,22 @@ func (monitor *Monitor) orderProbe(now clock.Instant, round uint64, depth, drawC
 	if !monitor.samplePath(now.Local, order, emitter, depth) {
 		return
 	}
-	monitor.standings[emitter].nextOrderAt = now.ToLocal(monitor.schedule.GetRoundStart(round)).Add(transitTimeout)
+	monitor.standings[emitter].orderedRound = round
 	_, _ = monitor.Random.Read(order.Seed[:]) // Source.Read never fails
 	monitor.addProbe(emitter, order)
 	monitor.Output.SendPacket(emitter, wire.Packet{PathOrder: order})
 }
 
-// sampleDelay draws the delay that a tree of cover has in round.
+// areOnlyDelayedHopsFailing reports whether the losses are in a class that few of the cover's cells have.
+func (monitor *Monitor) areOnlyDelayedHopsFailing() bool {
+	isFailing := func(hops hopAverage) bool { return hops.getSuccess() < alertHopSuccess }
+	return monitor.hops.getSuccess() >= alertHopSuccess && monitor.isAlert() && slices.ContainsFunc(monitor.classHops[shape.MaxLayerCount:], isFailing)
+}
+
+// sampleDelay draws the delay that a tree of cover has in round, or a window's if only those fail.
 func (monitor *Monitor) sampleDelay(round uint64, depth int) uint8 {
 	parameters := monitor.Roster.Parameters
-	if depth <= parameters.GetDelayLayer() || monitor.random.Float64() >= parameters.GetMergedShare() {
+	if depth <= parameters.GetDelayLayer() || monitor.random.Float64() >= parameters.GetMergedShare() && !monitor.areOnlyDelayedHopsFailing() {
 		return 0
 	}
 	delay := monitor.random.IntN(int(parameters.MergeWindow))

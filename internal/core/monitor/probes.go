@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,27 +30,28 @@ type hop struct {
 	duty
 	// previousInDuty is another probe's hop in the same duty, or nil.
 	previousInDuty *hop
-	digest         wire.KeyDigest
+	// parent and child are nil at the ends of the path.
+	parent, child *hop
+	emitter       roster.Index
+	digest        wire.KeyDigest
 	// isOnProbation: the relay was out of the pools, so it and its neighbors could tell the probe.
 	isOnProbation bool
 	// seesDelay: the relay delays the probe, or gets it with a delay.
 	seesDelay bool
 	// hasReport: the relay reported its duty. isConfirmed: the report has digest.
 	hasReport, isConfirmed bool
+	isJudged               bool
 }
 
 // getClass numbers the kinds of cell that a relay can tell apart by their layer and delay.
-func (step hop) getClass() int {
+func (step *hop) getClass() int {
 	if step.seesDelay {
 		return shape.MaxLayerCount + int(step.layer) - 1
 	}
 	return int(step.layer) - 1
 }
 
-type probe struct {
-	emitter roster.Index
-	path    []hop
-}
+type probe struct{ path []hop }
 
 // cohort holds the probes with one round and one delay, which pass each layer together.
 type cohort struct {
@@ -72,14 +74,17 @@ func (monitor *Monitor) addProbe(emitter roster.Index, order *wire.PathOrder) {
 		round, delay := order.GetRound(layer, delayLayer)
 		key := duty{round, relay, uint32(layer)}
 		path[index] = hop{
-			duty: key, previousInDuty: monitor.awaited[key], digest: onion.ComputePathDigest(order, layer),
+			duty: key, emitter: emitter, previousInDuty: monitor.awaited[key], digest: onion.ComputePathDigest(order, layer),
 			isOnProbation: monitor.standings[relay].isOutOfPools(),
 			seesDelay:     delay > 0 || order.Delay > 0 && layer == delayLayer,
 		}
 		monitor.awaited[key] = &path[index]
+		if index > 0 {
+			path[index].parent, path[index-1].child = &path[index-1], &path[index]
+		}
 	}
 	joined := monitor.getOrAddCohort(order)
-	joined.probes = append(joined.probes, probe{emitter, path})
+	joined.probes = append(joined.probes, probe{path})
 }
 
 func (monitor *Monitor) getOrAddCohort(order *wire.PathOrder) *cohort {
@@ -101,6 +106,9 @@ func (monitor *Monitor) HandleReport(now clock.Instant, from roster.Index, repor
 	for reported := monitor.awaited[key]; reported != nil; reported = reported.previousInDuty {
 		reported.hasReport = true
 		_, reported.isConfirmed = slices.BinarySearch(report.Digests, reported.digest)
+		if reported.parent == nil || reported.parent.isConfirmed {
+			monitor.judgeEdge(now.Local, reported)
+		}
 	}
 	delete(monitor.awaited, key)
 }
@@ -121,47 +129,48 @@ func (monitor *Monitor) judgeCohorts(now clock.Instant) {
 	})
 }
 
-// judgeLayers judges each layer once the next one has had time to report. Leaves are
-// not judged: they can tell a probe from a broadcast, which is why trees end in a branch.
+// judgeLayers judges the edges into each layer once the next layer has had time to report.
 func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete bool) {
 	parameters := monitor.Roster.Parameters
-	for ; open.judgedLayerCount < parameters.Fanout.LayerCount()-1; open.judgedLayerCount++ {
-		childLayer := open.judgedLayerCount + 2
-		round, _ := open.timing.GetRound(childLayer, parameters.GetDelayLayer())
-		if now.Network < monitor.schedule.GetSlot(round, childLayer).End.Add(transitTimeout) {
+	for ; open.judgedLayerCount < parameters.Fanout.LayerCount(); open.judgedLayerCount++ {
+		lastLayer := min(open.judgedLayerCount+2, parameters.Fanout.LayerCount())
+		round, _ := open.timing.GetRound(lastLayer, parameters.GetDelayLayer())
+		if now.Network < monitor.schedule.GetSlot(round, lastLayer).End.Add(transitTimeout) {
 			return false
 		}
 		for _, judged := range open.probes {
-			if childLayer <= len(judged.path) {
-				monitor.judgeHop(now.Local, judged.emitter, judged.path, open.judgedLayerCount)
+			if open.judgedLayerCount < len(judged.path) {
+				monitor.judgeEdge(now.Local, &judged.path[open.judgedLayerCount])
 			}
 		}
 	}
 	return true
 }
 
-// judgeHop scores a relay if the probe reached it. A missing report alone is never a
-// failure, so nothing is concluded from the monitor's own outage.
-func (monitor *Monitor) judgeHop(now clock.Local, emitter roster.Index, path []hop, index int) {
-	parent, judged, child := hop{duty: duty{relay: emitter}, isConfirmed: true}, path[index], path[index+1]
-	if index > 0 {
-		parent = path[index-1]
-	}
-	if parent.isOnProbation || child.isOnProbation || !parent.isConfirmed && !judged.isConfirmed {
+// judgeEdge records, once, whether the probe has reached receiver, if it had reached the sender. A missing
+// report alone is never a loss, so nothing is concluded from the monitor's own outage.
+func (monitor *Monitor) judgeEdge(now clock.Local, receiver *hop) {
+	sender, next := cmp.Or(receiver.parent, &hop{duty: duty{relay: receiver.emitter}, isConfirmed: true}), cmp.Or(receiver.child, receiver)
+	hasArrived := receiver.isConfirmed || next.isConfirmed
+	if receiver.isJudged || !hasArrived && (!sender.isConfirmed || !receiver.hasReport && !next.hasReport) {
 		return
 	}
-	if !judged.isOnProbation && (judged.hasReport || child.hasReport) {
-		monitor.hops.record(now, judged.isConfirmed || child.isConfirmed)
-		monitor.classHops[judged.getClass()].record(now, judged.isConfirmed || child.isConfirmed, minRecentHopCount)
+	receiver.isJudged = true
+	class := receiver.getClass()
+	if monitor.isInPools(now, sender.relay) && monitor.isInPools(now, receiver.relay) {
+		monitor.hops.record(now, hasArrived)
+		monitor.classHops[class].record(now, hasArrived, minRecentHopCount)
 	}
-	record, other := &monitor.standings[judged.relay], &monitor.standings[parent.relay]
-	if judged.isConfirmed {
-		other = &monitor.standings[child.relay]
+	if !hasArrived {
+		if !sender.isOnProbation && !receiver.isOnProbation {
+			monitor.recordDispute(now, receiver.emitter, [roleCount]roster.Index{sender.relay, receiver.relay}, class)
+		}
+		return
 	}
-	switch {
-	case child.isConfirmed:
-		record.recordPass(judged.getClass())
-	case !other.isExcluded && (child.hasReport || judged.hasReport && !judged.isConfirmed):
-		record.recordFailure(now, judged.getClass(), max(other.failureRate, monitor.standings[emitter].failureRate))
+	if receiver.parent != nil && !receiver.isOnProbation {
+		monitor.standings[sender.relay].recordPass(now, roleSender, class)
+	}
+	if !sender.isOnProbation {
+		monitor.standings[receiver.relay].recordPass(now, roleReceiver, class)
 	}
 }

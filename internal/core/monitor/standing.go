@@ -1,54 +1,41 @@
 package monitor
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"treecast/internal/format/clock"
 )
 
-// The score is a cumulative-sum test of "8 in 10 probes fail here" against "3 in 10
-// do". It rises only while over 56% fail. A failure may be the fault of the parent,
-// the child or the member that emitted the probe, so colluders can make up to half
-// of an honest relay's probes fail, and a stricter test would let them remove it.
-const (
-	failureScore   = 4
-	passScore      = -5
-	exclusionScore = 5 * failureScore
-)
-
-// A relay that drops only one class of hops passes most probes. So exclusionRunLength failures
-// in a row within one class exclude it too, and it returns only after a pass in that class.
-const exclusionRunLength = 6
-
-// Colluders that frame many relays fail often themselves. So a failure counts in full
-// only if the relay's failure rate is fullBlameRatio times that of each other party.
-const (
-	fullBlameRatio = 2.5
-	// failureRateGain is the weight of the latest probe in the failure rate.
-	failureRateGain = 0.1
-)
-
 // An excluded relay receives nothing but probes, and could pass them all and drop
-// again. So it stays out for a term that doubles with each exclusion, and halves for
-// each termHalfLife in the pools.
+// again. So it stays out for a term, which starts at minTerm and halves for each termHalfLife in the pools. Each
+// exclusion multiplies it by termFactor for each of up to maxIncidentCount incidents, except the first.
+// The relay must then forward probationPassCount probes.
 const (
-	firstTerm    = 10 * time.Second
-	maxTerm      = 64 * firstTerm
-	termHalfLife = 5 * time.Minute
+	minTerm            = 4 * time.Second
+	termFactor         = 5
+	maxTerm            = 11 * time.Minute
+	termHalfLife       = 5 * time.Minute
+	probationPassCount = 3
+	maxIncidentCount   = 3
 )
 
 // standing is what the monitor knows of one member.
 type standing struct {
 	liveness
-	nextOrderAt clock.Local
-	// changedAt is the time of the last exclusion or readmission.
-	changedAt          clock.Local
-	term               time.Duration
-	score, failureRate float32
-	// failureRuns holds the blame since the last pass in each class of hops.
-	failureRuns [classCount]float32
-	isExcluded  bool
+	// orderedRound is the round of its latest order.
+	orderedRound uint64
+	// debt counts the lost probes to which it was a party.
+	debt      float64
+	histories [roleCount]history
+
+	excludedAt, readmittedAt clock.Local
+	term, previousTerm       time.Duration
+	// cause has a score of 0 unless the relay's own losses have excluded it. Its class
+	// becomes anyClass once the relay has passed a probe of that class.
+	cause         evidence
+	owedPassCount int
+	isExcluded    bool
 	// isListed: the last bitmap had room for this exclusion.
 	isListed bool
 }
@@ -57,55 +44,56 @@ type standing struct {
 // probes even if they are excluded, or no path would remain on which any could return.
 func (record *standing) isOutOfPools() bool { return record.isExcluded && record.isListed }
 
-func (record *standing) recordPass(class int) {
-	record.failureRuns[class] = 0
-	record.failureRate -= failureRateGain * record.failureRate
-	record.score = max(record.score+passScore, 0)
-}
-
-// recordFailure takes the highest failure rate among the others that may have caused it.
-func (record *standing) recordFailure(now clock.Local, class int, otherFailureRate float32) {
-	record.failureRate += failureRateGain * (1 - record.failureRate)
-	blame := min(record.failureRate/(fullBlameRatio*otherFailureRate), 1)
-	if record.score = min(record.score+blame*failureScore, exclusionScore); record.isExcluded {
+func (record *standing) recordPass(now clock.Local, own role, class int) {
+	record.histories[own].passCounts[class]++
+	record.histories[own].passCounts[anyClass]++
+	if !record.isExcluded || !record.hasServedTerm(now) {
 		return
 	}
-	record.failureRuns[class] += blame
-	if record.score == exclusionScore || record.failureRuns[class] >= exclusionRunLength {
-		record.exclude(now, class)
+	if own == roleSender {
+		record.owedPassCount = max(record.owedPassCount-1, 0)
+	}
+	if own == record.cause.role && class == record.cause.class {
+		record.cause.class = anyClass
 	}
 }
 
-// exclude keeps the failures of class if they were the main cause, and clears the others.
-func (record *standing) exclude(now clock.Local, class int) {
-	isMainCause := record.failureRuns[class] > exclusionRunLength/2
-	record.failureRuns = [classCount]float32{}
-	if isMainCause {
-		record.failureRuns[class] = exclusionRunLength
+func (record *standing) hasLossAfter(start clock.Local) bool {
+	for own := range roleCount {
+		if disputes := record.histories[own].disputes; len(disputes) > 0 && disputes[len(disputes)-1].lostAt > start {
+			return true
+		}
 	}
-	term := min(max(2*record.term>>(now.Sub(record.changedAt)/termHalfLife), firstTerm), maxTerm)
-	record.isExcluded, record.changedAt, record.term = true, now, term
+	return false
 }
 
-// isFailing reports whether the relay has passed no probe that would count against its exclusion.
-func (record *standing) isFailing() bool {
-	return record.score == exclusionScore || slices.Max(record.failureRuns[:]) >= exclusionRunLength
+func (record *standing) exclude(now clock.Local, cause evidence) {
+	record.previousTerm = record.term
+	record.isExcluded, record.excludedAt, record.cause, record.owedPassCount = true, now, cause, probationPassCount
+	record.setTerm(1)
 }
 
-// excuseOutage keeps the term short if the relay, which is offline, was excluded after
-// its last heartbeat. It must still pass probes to return.
-func (record *standing) excuseOutage() {
-	if record.isExcluded && record.changedAt > record.heardAt {
-		record.term, record.failureRuns = 0, [classCount]float32{}
-	}
+func (record *standing) undoExclusion() {
+	record.isExcluded, record.isListed, record.term = false, false, record.previousTerm
+}
+
+func (record *standing) setTerm(incidentCount int) {
+	decayed := max(record.previousTerm>>(record.excludedAt.Sub(record.readmittedAt).Abs()/termHalfLife), minTerm)
+	record.term = time.Duration(min(float64(decayed)*math.Pow(termFactor, float64(min(incidentCount, maxIncidentCount)-1)), float64(maxTerm)))
 }
 
 func (record *standing) hasServedTerm(now clock.Local) bool {
-	return now.Sub(record.changedAt) >= record.term
+	return now.Sub(record.excludedAt) >= record.term
 }
 
+// readmitIfDue settles the disputes for which the relay was excluded. Its debt remains.
 func (record *standing) readmitIfDue(now clock.Local) {
-	if record.isExcluded && record.score == 0 && !record.isFailing() && record.hasServedTerm(now) {
-		record.isExcluded, record.isListed, record.changedAt = false, false, now
+	if record.owedPassCount > 0 || record.cause.class != anyClass || !record.hasServedTerm(now) {
+		return
 	}
+	past := &record.histories[record.cause.role]
+	for _, lost := range past.disputes {
+		lost.ends[record.cause.role.getOpposite()].isCleared = true
+	}
+	record.isExcluded, record.isListed, record.readmittedAt, past.disputes = false, false, now, nil
 }

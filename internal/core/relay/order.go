@@ -11,8 +11,14 @@ import (
 	"treecast/internal/format/wire"
 )
 
+// heldOrder was checked against generation.
+type heldOrder struct {
+	*wire.PathOrder
+	generation *generation
+}
+
 // HandlePathOrder keeps the monitor's order for a round that is about to begin.
-// A node holds one order at a time, which bounds what a corrupt directory can make it send.
+// A node holds one order for each round, which bounds what a corrupt directory can make it send.
 func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order *wire.PathOrder) {
 	generation, present := relay.findGeneration(order.Round), relay.Schedule.GetRound(now)
 	if generation == nil || order.Round <= present || order.Round > present+availability.MaxOrderLeadRounds ||
@@ -35,28 +41,30 @@ func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order 
 		}
 		parent = member
 	}
-	relay.order, relay.orderGeneration = order, generation
+	relay.orders[order.Round%uint64(len(relay.orders))] = heldOrder{order, generation}
 }
 
 // buildPathProbe returns the probe that is ordered for round. It comes on top of the
 // node's trees, so it says nothing about whether those carry a message.
 func (relay *Relay) buildPathProbe(generation *generation, round uint64, sampler *schedule.Sampler) []wire.AddressedPacket {
-	if relay.order == nil || relay.order.Round != round || relay.orderGeneration != generation {
+	order := relay.orders[round%uint64(len(relay.orders))]
+	relay.orders[round%uint64(len(relay.orders))] = heldOrder{}
+	if order.generation != generation || order.Round != round {
 		return nil
 	}
 	relay.Counters.Increment(counter.PathProbeEmitted)
-	sampler.AvoidFirstHop(relay.order.Path[0])
-	if delay := relay.order.Delay; delay > 0 {
+	sampler.AvoidFirstHop(order.Path[0])
+	if delay := order.Delay; delay > 0 {
 		later, delayLayer := sampler.NewLaterSampler(round+uint64(delay)), generation.Parameters.GetDelayLayer()
-		cell := generation.codec.BuildDelayedProbe(relay.Random, relay.order, delayLayer, later.SampleChildren)
+		cell := generation.codec.BuildDelayedProbe(relay.Random, order.PathOrder, delayLayer, later.SampleChildren)
 		return []wire.AddressedPacket{cell}
 	}
-	return []wire.AddressedPacket{generation.codec.BuildPathProbe(relay.Random, relay.order, sampler.SampleChildren)}
+	return []wire.AddressedPacket{generation.codec.BuildPathProbe(relay.Random, order.PathOrder, sampler.SampleChildren)}
 }
 
 // reportDuty tells the monitor which cells a batch has mixed.
 func (relay *Relay) reportDuty(closed *batch) {
-	if monitor, exists := relay.Availability.GetMonitor(); exists && monitor != relay.Self {
+	if monitor, exists := relay.Availability.GetMonitor(); exists && monitor != relay.Self && relay.IsMixing() {
 		digests := make([]wire.KeyDigest, min(len(closed.cells), wire.MaxKeyDigestCount))
 		for index := range digests {
 			digests[index] = closed.cells[index].digest

@@ -70,9 +70,8 @@ type Relay struct {
 	// fill measures the layers that all trees pass, and leafFill the leaves.
 	fill, leafFill fillEstimator
 	replays        replayHistory
-	// order was checked against orderGeneration.
-	order           *wire.PathOrder
-	orderGeneration *generation
+	// orders is indexed by the round, modulo its length.
+	orders [availability.MaxOrderLeadRounds + 1]heldOrder
 }
 
 // New returns a Relay that starts its duties at its first Tick.
@@ -110,6 +109,9 @@ func (relay *Relay) Tick(now clock.Instant, isMeasuring bool) []Release {
 	}
 	return releases
 }
+
+// IsMixing reports whether the relay accepts cells. Until then, it lets the monitor count it as offline.
+func (relay *Relay) IsMixing() bool { return relay.wasTimeProven }
 
 // NextTick returns when Tick is next due.
 func (relay *Relay) NextTick(now clock.Instant) clock.Local {

@@ -11,6 +11,27 @@ import (
 // relays may lie above the fault bound by chance.
 const absentShareDeviations = 2.5
 
+const (
+	// colludingFaultShare of fault_bound are colluders, which is a fifth of the members by default.
+	colludingFaultShare = 4.0 / 7
+	// A monitor excludes relays up to maxAbsentShare. Senders in a large network ignore a list above ignoredAbsentShare,
+	// with which a corrupt one could leave only colluders in every pool. The difference allows for a change of the roster.
+	maxAbsentShare     = 0.5
+	ignoredAbsentShare = 0.52
+)
+
+// ComputeAbsenceLimit returns the share of the relays that a bitmap may leave out. It is fault_bound if every
+// member relays. Colluders all relay, so they are a larger share of the relays if honest members do not.
+func ComputeAbsenceLimit(members *roster.Roster) float64 {
+	bound := members.Parameters.FaultBound
+	if !members.IsLarge() {
+		return bound
+	}
+	colluderShare := colludingFaultShare * bound
+	addedShare := colluderShare * (float64(members.ActiveCount())/float64(members.RelayCount()) - 1)
+	return min(bound+addedShare*(1-bound)/(1-colluderShare), maxAbsentShare)
+}
+
 // Absence has one bit per member, lowest bit first, set for a relay that senders
 // leave out. It is immutable, and may be shorter than the roster, or nil.
 type Absence []byte
@@ -33,6 +54,8 @@ type ringAbsence struct {
 	epoch  uint64
 	source Absence
 	words  []uint64
+	// absentCount counts the set bits of words.
+	absentCount int
 }
 
 // GetEligibleShare returns the share of a part of a pool that senders sample. It is 1
@@ -55,7 +78,10 @@ func (schedule *Schedule) prepareRing(round uint64, absence Absence) *ringAbsenc
 
 // countSkipped returns the absent relays of part, or 0 if they are implausibly many.
 func (schedule *Schedule) countSkipped(ring *ringAbsence, round uint64, layer int, part Group) int {
-	absentCount, size, bound := schedule.countAbsent(ring, round, layer, part), float64(part.Size), schedule.members.Parameters.FaultBound
+	if schedule.members.IsLarge() && float64(ring.absentCount) > ignoredAbsentShare*float64(schedule.members.RelayCount()) {
+		return 0
+	}
+	absentCount, size, bound := schedule.countAbsent(ring, round, layer, part), float64(part.Size), ComputeAbsenceLimit(schedule.members)
 	if float64(absentCount)/size > bound+absentShareDeviations*math.Sqrt(bound*(1-bound)/size) || absentCount == part.Size {
 		return 0
 	}
@@ -79,6 +105,7 @@ func (schedule *Schedule) updateRingAbsence(ring *ringAbsence, epoch uint64, abs
 			if rank, isRelay := schedule.members.RelayRank(roster.Index(8*index + bits.TrailingZeros8(changed))); isRelay {
 				ringIndex := schedule.order.apply(epoch, rank)
 				ring.words[ringIndex/64] ^= 1 << (ringIndex % 64)
+				ring.absentCount += 2*ring.count(ringIndex, ringIndex+1) - 1
 			}
 		}
 	}

@@ -139,6 +139,19 @@ func TestAbsentRelaysAreAvoidedUnlessImplausiblyMany(t *testing.T) {
 	}
 }
 
+func TestAbsenceLimitFollowsTheShareOfRelays(t *testing.T) {
+	for _, test := range []struct {
+		relayCount, absentCount int
+		isAvoided               bool
+	}{{2000, 700, true}, {2000, 1000, false}, {1000, 500, true}, {1000, 530, false}} {
+		duties := newSchedule(t, 2000, test.relayCount, 1, 2)
+		absence := newAbsence(2000, func(member roster.Index) bool { return int(member) < test.absentCount })
+		if share := duties.GetEligibleShare(firstRound, 1, schedule.Group{Size: duties.GetPoolSize(1)}, absence); share < 1 != test.isAvoided {
+			t.Errorf("%+v: the eligible share is %.2f", test, share)
+		}
+	}
+}
+
 func newAbsence(memberCount roster.Index, isAbsent func(roster.Index) bool) schedule.Absence {
 	absence := make(schedule.Absence, (memberCount+7)/8)
 	for member := range memberCount {

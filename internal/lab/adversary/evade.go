@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -94,7 +95,8 @@ func (behavior layerDropper) AdmitPacket(_ clock.Local, _ roster.Index, packet w
 
 // framer tries to get adversary.probability of the honest relays excluded, which
 // would raise the colluders' share of the pools. It drops every cell from or to those
-// victims, and breaks each probe that it emits right after the first victim.
+// victims, and breaks each probe that it emits right after the first victim. If adversary.count
+// is set, it turns to the next such share of them after that many rounds.
 type framer struct {
 	Honest
 	colluder *Colluder
@@ -110,16 +112,20 @@ func (adversary *Adversary) isVictim(member roster.Index, share float64) bool {
 	return !adversary.IsColluder[member] && hashToShare(member, 0) < share
 }
 
-func (behavior *framer) isVictim(member roster.Index) bool {
-	adversary := behavior.colluder.Adversary
-	return adversary.isVictim(member, adversary.Settings.Probability)
+func (behavior *framer) isVictim(member roster.Index, round uint64) bool {
+	adversary, offset := behavior.colluder.Adversary, 0.0
+	if roundCount := uint64(adversary.Settings.Count); roundCount > 0 {
+		offset = float64(round/roundCount) * adversary.Settings.Probability
+	}
+	return !adversary.IsColluder[member] && math.Mod(hashToShare(member, 0)+offset, 1) < adversary.Settings.Probability
 }
 
 func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet wire.Packet) bool {
 	if order := packet.PathOrder; order != nil {
 		broken := *order
 		broken.Path = slices.Clone(order.Path)
-		if layer := slices.IndexFunc(order.Path, behavior.isVictim) + 2; layer > 1 && layer <= len(order.Path) {
+		isVictim := func(member roster.Index) bool { return behavior.isVictim(member, order.Round) }
+		if layer := slices.IndexFunc(order.Path, isVictim) + 2; layer > 1 && layer <= len(order.Path) {
 			for ; layer <= len(order.Path); layer++ {
 				broken.Path[layer-1] = behavior.sampleHop(order, layer, broken.Path[layer-2])
 			}
@@ -128,7 +134,7 @@ func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet w
 		return false
 	}
 	cell := packet.Cell
-	return cell == nil || cell.Layer == 1 || !behavior.isVictim(from)
+	return cell == nil || cell.Layer == 1 || !behavior.isVictim(from, cell.Round)
 }
 
 // sampleHop returns a relay to which parent may send the probe of order.
@@ -144,7 +150,7 @@ func (behavior *framer) sampleHop(order *wire.PathOrder, layer int, parent roste
 
 func (behavior *framer) RewriteActions(_ clock.Local, actions *node.Actions) {
 	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
-		return outgoing.Packet.Cell != nil && behavior.isVictim(outgoing.To)
+		return outgoing.Packet.Cell != nil && behavior.isVictim(outgoing.To, outgoing.Packet.Cell.Round)
 	})
 }
 
