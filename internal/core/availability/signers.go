@@ -15,15 +15,15 @@ func (tracker *Tracker) SetRoster(members *roster.Roster) {
 	tracker.discardUnverifiable()
 }
 
-// FollowChain takes the newest epoch, and the header that is in effect. Call it before each Tick.
-func (tracker *Tracker) FollowChain(now clock.Instant, epoch *chain.Epoch, effective *chain.Header) {
+// FollowChain takes the newest epoch, and header. Call it before each Tick.
+func (tracker *Tracker) FollowChain(now clock.Instant, epoch *chain.Epoch, head *chain.Header) {
 	if epoch != tracker.Epoch {
 		tracker.Epoch = epoch
 		tracker.discardUnverifiable()
 	}
 	tracker.discardExpired(now.Network)
 	previous, _ := tracker.GetMonitor()
-	tracker.effective = effective
+	tracker.head = head
 	if monitor, _ := tracker.GetMonitor(); monitor != previous || tracker.isUnready || tracker.wasPaused(now.Network) {
 		tracker.monitorExcusedAt = now.Local
 	}
@@ -33,8 +33,8 @@ func (tracker *Tracker) FollowChain(now clock.Instant, epoch *chain.Epoch, effec
 // Before the first checkpoint, that is the roster's directory. A roster without one has no monitor.
 func (tracker *Tracker) GetMonitor() (monitor roster.Index, exists bool) {
 	monitor, exists = tracker.Roster.Directory()
-	if exists && tracker.effective != nil && tracker.effective.Epoch > 0 {
-		monitor = tracker.effective.Monitor
+	if exists && tracker.head != nil && tracker.head.Epoch > 0 {
+		monitor = tracker.head.Monitor
 		_, exists = tracker.Roster.RelayRank(monitor)
 	}
 	return monitor, exists

@@ -54,8 +54,8 @@ type Tracker struct {
 	held []heldBitmap
 	// conflicts has at most one element per directory, in the order of arrival.
 	conflicts []conflict
-	// effective is nil before FollowChain.
-	effective *chain.Header
+	// head is nil before FollowChain.
+	head *chain.Header
 	// monitorExcusedAt is the latest time at which this node could not expect a bitmap of the present monitor.
 	monitorExcusedAt clock.Local
 	// keyChangeCount counts the changes of Roster and Epoch.

@@ -31,6 +31,21 @@ func (monitor *Monitor) inheritFindings(now clock.Instant) {
 		average := hopAverage{updatedAt: now.Local, hopCount: minRecentHopCount, lossCount: lossShare * minRecentHopCount}
 		monitor.hops = hopEstimator{average, average}
 		monitor.polledHops = monitor.hops
+		if previous.Signer() != monitor.Availability.Self && monitor.inheritingUntil == 0 {
+			monitor.takeOver(now.Local)
+		}
+	}
+}
+
+// takeOver starts with an alert, because nobody has probed for a while. It does not wait for
+// all heartbeats: the relays that the predecessor had in the pools count as online until they are overdue.
+func (monitor *Monitor) takeOver(now clock.Local) {
+	monitor.inheritingUntil, monitor.alertUntil = now.Add(offlineTimeout), now.Add(reviewDuration)
+	monitor.pollDueAt = min(monitor.pollDueAt, now.Add(issueInterval))
+	for rank := range monitor.Roster.RelayCount() {
+		if relay := monitor.Roster.Relay(rank); !monitor.inherited.Absence().Contains(relay) && relay != monitor.inherited.Signer() {
+			monitor.recordPacket(now, relay)
+		}
 	}
 }
 

@@ -31,3 +31,23 @@ func TestMonitorContinuesFromAnotherDirectorysBitmap(t *testing.T) {
 		}
 	}
 }
+
+func TestSuccessorSignsBeforeItHasHeardEveryRelay(t *testing.T) {
+	const predecessor, dropper = 1, 80
+	f := newFixture(t)
+	f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 2, Monitor: predecessor}, nil, nil)
+	f.Availability.Add(f.getTime().Network, availability.SignBitmap(f.Roster, f.Identity, availability.Findings{
+		Credential: availability.NewCredential(f.head), IssuedAt: f.getTime().Network, Absent: []roster.Index{dropper}, ExcludedCount: 1, HopSuccess: 255,
+	}))
+	f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 3}, nil, nil)
+	f.restart()
+	f.isLost = func(from, _ roster.Index) bool { return from == dropper }
+	f.isOffline = func(member roster.Index) bool { return member == predecessor || member == dropper }
+	if f.run(3); f.getBitmap().Signer() != 0 || f.countLeftOut(0, 99) != 2 {
+		t.Fatalf("after 3 s, the bitmap of member %d leaves out %d relays; expected the successor's with 2", f.getBitmap().Signer(), f.countLeftOut(0, 99))
+	}
+	f.isOffline = func(member roster.Index) bool { return member == predecessor }
+	if f.run(4); f.countLeftOut(dropper, dropper) != 1 || f.getBitmap().ExcludedCount() != 1 {
+		t.Error("an excluded relay that was first heard after the successor's first bitmap has returned")
+	}
+}

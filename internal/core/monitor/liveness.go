@@ -33,11 +33,14 @@ type liveness struct {
 // HandleHeartbeat records that a relay is online.
 func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index) {
 	if _, isRelay := monitor.Roster.RelayRank(from); isRelay {
-		// A node sends its heartbeat at its first tick after the interval.
-		dueAt := now.Local.Add(availability.HeartbeatInterval + checkInterval)
-		monitor.standings[from].liveness = liveness{heardAt: now.Local, dueAt: dueAt}
-		monitor.inheritExclusion(now.Local, from)
+		monitor.recordPacket(now.Local, from)
 	}
+}
+
+func (monitor *Monitor) recordPacket(now clock.Local, relay roster.Index) {
+	// A node sends its heartbeat at its first tick after the interval.
+	monitor.standings[relay].liveness = liveness{heardAt: now, dueAt: now.Add(availability.HeartbeatInterval + checkInterval)}
+	monitor.inheritExclusion(now, relay)
 }
 
 func (monitor *Monitor) isOffline(now clock.Local, relay roster.Index) bool {

@@ -69,7 +69,9 @@ type Monitor struct {
 	hasIssued           bool
 	isConnected         bool
 	// inherited is the bitmap from which the next one continues, unless this Monitor has signed that.
-	inherited *availability.Bitmap
+	// It is kept until inheritingUntil, when its excluded relays have been heard.
+	inherited       *availability.Bitmap
+	inheritingUntil clock.Local
 	// No bitmap is issued before collectingUntil.
 	collectingUntil clock.Local
 	// poll is the open one, or nil. At pollDueAt it is started, repeated or has failed.
@@ -197,7 +199,9 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 		monitor.standings[relay].isListed = index < limit
 	}
 	excluded = excluded[:min(len(excluded), limit)]
-	monitor.hasIssued, monitor.inherited = true, nil
+	if monitor.hasIssued = true; now.Local >= monitor.inheritingUntil {
+		monitor.inherited = nil
+	}
 	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
 		Credential: monitor.credential, IssuedAt: issuedAt, Absent: append(absent, excluded...), ExcludedCount: len(excluded), IsQuiet: monitor.isQuiet(now.Local),
 		HopSuccess: uint8(max(math.Round(monitor.hops.getSuccess()*math.MaxUint8), 1)),

@@ -90,7 +90,7 @@ func (node *Node) activateRoster() {
 
 // updateMonitor follows the chain's choice of the monitor, and runs it if that is this node.
 func (node *Node) updateMonitor() {
-	node.availability.FollowChain(node.now, node.inbox.Chain.Epoch(), node.inbox.Chain.GetEffective(node.now))
+	node.availability.FollowChain(node.now, node.inbox.Chain.Epoch(), node.inbox.Chain.Head())
 	switch member, exists := node.availability.GetMonitor(); {
 	case !exists || member != node.self:
 		node.monitor = nil
