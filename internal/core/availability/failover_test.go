@@ -138,3 +138,23 @@ func TestExpiryOfAHigherRankLeavesAllNodesWithOneBitmap(t *testing.T) {
 		t.Error("the round at the expiry is not charged")
 	}
 }
+
+func TestOnlyTheLastMonitorWithLateBitmapsIsFaulty(t *testing.T) {
+	network := newNetwork(t)
+	tracker, second := newTracker(network), 10
+	for height, step := range []struct {
+		monitor, expectedFaulty roster.Index
+		delaySeconds            int
+	}{{0, 0, 3}, {1, 0, 0}, {1, 1, 3}} {
+		for range 6 {
+			second += 2
+			installBitmap(t, at(second+step.delaySeconds), signAsMonitor(network, step.monitor, chain.Height(height+1), second), tracker)
+		}
+		second += step.delaySeconds
+		for member := range roster.Index(3) {
+			if isFaulty := tracker.IsFaultyMonitor(clock.Instant{Network: at(second)}, member); isFaulty != (member == step.expectedFaulty) {
+				t.Errorf("after %+v, IsFaultyMonitor is %t for member %d", step, isFaulty, member)
+			}
+		}
+	}
+}

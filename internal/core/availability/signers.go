@@ -40,10 +40,11 @@ func (tracker *Tracker) GetMonitor() (monitor roster.Index, exists bool) {
 	return monitor, exists
 }
 
-// IsFaultyMonitor reports whether a directory cannot sign a usable bitmap, or is the monitor and has let the last one become outdated.
+// IsFaultyMonitor reports whether a directory cannot sign a usable bitmap, is the last one whose
+// bitmaps were often late, or is the monitor and has let the last one become outdated.
 func (tracker *Tracker) IsFaultyMonitor(now clock.Instant, member roster.Index) bool {
 	monitor, exists := tracker.GetMonitor()
-	return !tracker.isDirectory(member) || tracker.hasConflictOf(member) ||
+	return !tracker.isDirectory(member) || tracker.hasConflictOf(member) || tracker.lateMonitor != nil && *tracker.lateMonitor == member ||
 		exists && member == monitor && now.Local.Sub(tracker.monitorExcusedAt) > currentSeconds*time.Second &&
 			!tracker.GetNewest(now.Network).IsCurrent(now.Network)
 }

@@ -73,8 +73,19 @@ func (tracker *Tracker) wasPaused(now clock.Network) bool {
 }
 
 func (tracker *Tracker) recordArrival(added heldBitmap) {
+	// A former monitor's bitmaps must not count against its successor.
+	signer := tracker.held[len(tracker.held)-1].Signer()
+	if added.Signer() != signer {
+		return
+	}
+	if signer != tracker.arrivalSigner {
+		tracker.arrivalSigner, tracker.lateArrivals = signer, 0
+	}
 	if tracker.lateArrivals <<= 1; added.getSplitProbability(added.GetActivation()) > 0 {
 		tracker.lateArrivals |= 1
+	}
+	if tracker.IsOftenLate() {
+		tracker.lateMonitor = &signer
 	}
 }
 

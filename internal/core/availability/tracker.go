@@ -62,8 +62,11 @@ type Tracker struct {
 	keyChangeCount uint64
 	// addedCount numbers the bitmaps and conflicts in the order of their arrival.
 	addedCount uint64
-	// lateArrivals has one bit for each of the latest bitmaps.
-	lateArrivals uint16
+	// lateArrivals has one bit for each of the latest bitmaps of arrivalSigner.
+	lateArrivals  uint16
+	arrivalSigner roster.Index
+	// lateMonitor is the last one that was often late, or nil. There is only one, so a successor always remains.
+	lateMonitor *roster.Index
 	// incompleteUntil is the end of the latest overflow or conflict, which discard bitmaps.
 	incompleteUntil clock.Network
 	// runningAt is the last call of SetReady, and resumedAt the end of the last pause.
