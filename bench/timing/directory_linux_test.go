@@ -105,9 +105,9 @@ func (mock *mockMembers) sendUntilClosed(timetable schedule.Timetable) {
 		for elapsed := time.Since(start).Seconds(); heartbeatCount < int(elapsed*heartbeatRate); heartbeatCount++ {
 			// A prime stride visits the members out of order.
 			from := roster.Index(1 + heartbeatCount*7919%(largeMemberCount-1))
-			err := mock.sendPacket(from, wire.Packet{IsHeartbeat: true})
+			err := mock.sendPacket(from, wire.Packet{Heartbeat: &wire.Heartbeat{}})
 			if reportCount < heartbeatCount*reportRate/heartbeatRate {
-				err, reportCount = mock.sendPacket(1+(from+largeMemberCount/2)%(largeMemberCount-1), wire.Packet{DutyReport: report}), reportCount+1
+				err, reportCount = mock.sendPacket(1+(from+largeMemberCount/2)%(largeMemberCount-1), wire.Packet{Heartbeat: &wire.Heartbeat{Reports: []wire.DutyReport{*report}}}), reportCount+1
 			}
 			if errors.Is(err, net.ErrClosed) {
 				return

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// HeartbeatInterval is the longest time between a relay's packets to the monitor. At the full
-	// pace, its duty reports are nearly always closer together.
-	HeartbeatInterval = 3 * time.Second
 	// MaxOrderLeadRounds is how far ahead the monitor may order a path probe.
 	MaxOrderLeadRounds = 8
 
@@ -73,8 +70,9 @@ type Tracker struct {
 	runningAt, resumedAt clock.Network
 	isUnready            bool
 	lastDelta            delta
-	nextHeartbeatAt      clock.Local
-	tickedAt             clock.Local
+	// heartbeat is sent at nextHeartbeatAt.
+	heartbeat       wire.Heartbeat
+	nextHeartbeatAt clock.Local
 }
 
 type heldBitmap struct {
@@ -104,21 +102,6 @@ func (tracker *Tracker) SetReady(now clock.Network, isReady bool) {
 	for index := range tracker.held {
 		tracker.held[index].arrivedAt = min(tracker.held[index].arrivedAt, now)
 	}
-}
-
-// Tick sends a heartbeat if one is due. Call it several times a second.
-func (tracker *Tracker) Tick(now clock.Local) {
-	tracker.tickedAt = now
-	monitor, exists := tracker.GetMonitor()
-	if _, isRelay := tracker.Roster.RelayRank(tracker.Self); exists && isRelay && monitor != tracker.Self && now >= tracker.nextHeartbeatAt {
-		tracker.nextHeartbeatAt = max(tracker.nextHeartbeatAt.Add(HeartbeatInterval), now.Add(HeartbeatInterval/2))
-		tracker.Output.SendPacket(monitor, wire.Packet{IsHeartbeat: true})
-	}
-}
-
-// PostponeHeartbeat records that a duty report, which replaces a heartbeat, is sent in this tick.
-func (tracker *Tracker) PostponeHeartbeat() {
-	tracker.nextHeartbeatAt = tracker.tickedAt.Add(HeartbeatInterval)
 }
 
 // GetActive returns the bitmap by which senders sample at now, or nil.

@@ -34,7 +34,9 @@ func (monitor *Monitor) updateExclusions(now clock.Local) {
 		switch record := &monitor.standings[relay]; {
 		case monitor.isOffline(now, relay):
 			monitor.excuseOutage(relay)
-		case record.isExcluded && record.cause.score > 0 && now.Sub(record.excludedAt) <= reviewDuration:
+		case record.isPortClosed:
+			record.excludeWithoutTerm(0)
+		case record.isExcluded && record.cause.score > 0 && now.Sub(record.excludedAt) <= reviewDuration+monitor.reportDelay:
 			monitor.reviewExclusion(now, record)
 		case record.isExcluded:
 			record.readmitIfDue(now)
@@ -58,7 +60,7 @@ func (monitor *Monitor) updateExclusions(now clock.Local) {
 		monitor.excludePair(now, candidate.relay)
 	}
 	if float64(monitor.recentExclusionCount) > alertExclusionShare*float64(monitor.Roster.RelayCount()) {
-		monitor.alertUntil = now.Add(alertExtension)
+		monitor.alertUntil = now.Add(alertExtension + monitor.reportDelay)
 	}
 }
 

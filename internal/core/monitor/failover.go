@@ -40,7 +40,7 @@ func (monitor *Monitor) inheritFindings(now clock.Instant) {
 // takeOver starts with an alert, because nobody has probed for a while. It does not wait for
 // all heartbeats: the relays that the predecessor had in the pools count as online until they are overdue.
 func (monitor *Monitor) takeOver(now clock.Local) {
-	monitor.inheritingUntil, monitor.alertUntil = now.Add(offlineTimeout), now.Add(reviewDuration)
+	monitor.inheritingUntil, monitor.alertUntil = now.Add(monitor.getOfflineTimeout()), now.Add(reviewDuration)
 	monitor.pollDueAt = min(monitor.pollDueAt, now.Add(issueInterval))
 	for rank := range monitor.Roster.RelayCount() {
 		if relay := monitor.Roster.Relay(rank); !monitor.inherited.Absence().Contains(relay) && relay != monitor.inherited.Signer() {
@@ -50,9 +50,8 @@ func (monitor *Monitor) takeOver(now clock.Local) {
 }
 
 // inheritExclusion takes a relay that is online. A bitmap does not say which of its absent relays were offline.
-func (monitor *Monitor) inheritExclusion(now clock.Local, relay roster.Index) {
-	if record := &monitor.standings[relay]; !record.isExcluded && monitor.inherited.Absence().Contains(relay) && monitor.inherited.ExcludedCount() > 0 {
-		record.isExcluded, record.isListed, record.excludedAt = true, true, now
-		record.cause, record.owedPassCount = evidence{class: anyClass}, probationPassCount-1
+func (monitor *Monitor) inheritExclusion(relay roster.Index) {
+	if monitor.inherited.Absence().Contains(relay) && monitor.inherited.ExcludedCount() > 0 {
+		monitor.standings[relay].excludeWithoutTerm(probationPassCount - 1)
 	}
 }

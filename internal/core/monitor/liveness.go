@@ -27,25 +27,36 @@ type liveness struct {
 	// dueAt is when the relay sends its next packet, or 0 before its first.
 	dueAt clock.Local
 	// checkCount is the check intervals for which that packet has been overdue.
-	checkCount uint8
+	checkCount   uint8
+	isPortClosed bool
 }
 
-// HandleHeartbeat records that a relay is online.
-func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index) {
-	if _, isRelay := monitor.Roster.RelayRank(from); isRelay {
-		monitor.recordPacket(now.Local, from)
+// HandleHeartbeat records that a relay is online, and the probes that it has mixed.
+func (monitor *Monitor) HandleHeartbeat(now clock.Instant, from roster.Index, heartbeat *wire.Heartbeat) {
+	if _, isRelay := monitor.Roster.RelayRank(from); !isRelay {
+		return
+	}
+	monitor.recordPacket(now.Local, from)
+	monitor.standings[from].isPortClosed = heartbeat.IsPortClosed
+	for _, report := range heartbeat.Reports {
+		monitor.recordReport(now.Local, from, report)
 	}
 }
 
 func (monitor *Monitor) recordPacket(now clock.Local, relay roster.Index) {
 	// A node sends its heartbeat at its first tick after the interval.
-	monitor.standings[relay].liveness = liveness{heardAt: now, dueAt: now.Add(availability.HeartbeatInterval + checkInterval)}
-	monitor.inheritExclusion(now, relay)
+	record := &monitor.standings[relay]
+	record.heardAt, record.dueAt, record.checkCount = now, now.Add(availability.HeartbeatInterval+monitor.reportDelay+checkInterval), 0
+	monitor.inheritExclusion(relay)
+}
+
+func (monitor *Monitor) getOfflineTimeout() time.Duration {
+	return offlineTimeout + monitor.reportDelay
 }
 
 func (monitor *Monitor) isOffline(now clock.Local, relay roster.Index) bool {
 	record := &monitor.standings[relay]
-	isSilent := record.checkCount > maxCheckCount || now.Sub(record.heardAt) > offlineTimeout
+	isSilent := record.checkCount > maxCheckCount || now.Sub(record.heardAt) > monitor.getOfflineTimeout()
 	return isSilent && relay != monitor.Availability.Self
 }
 
@@ -76,7 +87,7 @@ func (monitor *Monitor) checkOverdueRelays(now clock.Instant) {
 
 // expectReports advances dueAt for the duties whose reports became overdue within elapsed.
 func (monitor *Monitor) expectReports(now clock.Instant, elapsed time.Duration) {
-	duties, until := monitor.schedule, now.Network.Add(-transitTimeout)
+	duties, until := monitor.schedule, now.Network.Add(-transitTimeout-monitor.reportDelay)
 	since := until.Add(-elapsed)
 	for round := duties.GetRound(since.Add(-duties.TreeDuration())); round <= duties.GetRound(until); round++ {
 		if !monitor.Availability.HasTrees(duties.GetRoundStart(round), round) {
@@ -94,7 +105,7 @@ func (monitor *Monitor) expectPool(round uint64, layer int, endedAt clock.Local)
 	for offset := range monitor.schedule.GetPoolSize(layer) {
 		record := &monitor.standings[monitor.schedule.GetPoolMember(round, layer, offset)]
 		if endedAt.Sub(record.heardAt) > transitTimeout {
-			record.dueAt = min(record.dueAt, endedAt)
+			record.dueAt = min(record.dueAt, endedAt.Add(monitor.reportDelay))
 		}
 	}
 }

@@ -52,10 +52,11 @@ type Config struct {
 // Monitor measures the relays and issues bitmaps.
 type Monitor struct {
 	Config
-	schedule  *schedule.Schedule
-	random    *rand.Rand
-	standings []standing // by member
-	cohorts   []*cohort
+	schedule    *schedule.Schedule
+	reportDelay time.Duration
+	random      *rand.Rand
+	standings   []standing // by member
+	cohorts     []*cohort
 	// awaited holds the last hop of each duty that has a probe and no report yet.
 	awaited map[duty]*hop
 	// classHops is indexed by hop.getClass.
@@ -97,16 +98,18 @@ type Monitor struct {
 func New(config Config, now clock.Local) *Monitor {
 	monitor := &Monitor{
 		Config: config, random: rand.New(config.Random), tickedAt: now, orderedAt: now, busyAt: now,
-		debtMargin: debtSlack, usualLossScore: -math.Log(minUsualLoss), baselinesUpdatedAt: now, pollDueAt: now.Add(offlineTimeout),
+		debtMargin: debtSlack, usualLossScore: -math.Log(minUsualLoss), baselinesUpdatedAt: now,
 	}
 	monitor.checkNonce = monitor.random.Uint64()
 	monitor.SetRoster(config.Roster)
+	monitor.pollDueAt = now.Add(monitor.getOfflineTimeout())
 	return monitor
 }
 
 // SetRoster keeps the standings, and abandons the probes under way.
 func (monitor *Monitor) SetRoster(members *roster.Roster) {
 	monitor.Roster, monitor.schedule = members, schedule.New(members)
+	monitor.reportDelay = availability.GetReportDelay(members)
 	monitor.discardProbes()
 	monitor.schedule.EnableCache()
 	monitor.standings = append(monitor.standings, make([]standing, members.MemberCount()-len(monitor.standings))...)
@@ -166,7 +169,7 @@ func (monitor *Monitor) NextTick() clock.Local {
 
 // recordOutage delays the next bitmap, because this node has missed heartbeats and reports.
 func (monitor *Monitor) recordOutage(now clock.Local) {
-	monitor.collectingUntil = now.Add(offlineTimeout)
+	monitor.collectingUntil = now.Add(monitor.getOfflineTimeout())
 	monitor.discardMeasurements()
 }
 
@@ -187,7 +190,7 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 		relay := members.Relay(rank)
 		if monitor.isOffline(now.Local, relay) {
 			absent = append(absent, relay)
-		} else if monitor.inheritExclusion(now.Local, relay); monitor.standings[relay].isExcluded {
+		} else if monitor.inheritExclusion(relay); monitor.standings[relay].isExcluded {
 			excluded = append(excluded, relay)
 		}
 	}

@@ -1,6 +1,8 @@
 package monitor_test
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -37,6 +39,8 @@ type fixture struct {
 	isLost       func(from, to roster.Index) bool
 	isOffline    func(member roster.Index) bool
 	losesReports bool
+	// closedRelay reports a closed port.
+	closedRelay roster.Index
 	// reportLossProbability applies to each report of a duty.
 	reportLossProbability float64
 	// lossLayer, if not 0, is the only layer whose relays isLost applies to as senders.
@@ -62,7 +66,8 @@ func newFixtureWithRelays(t *testing.T, relayCount int, edits ...func(*roster.Pa
 	})
 	f := &fixture{
 		random: rand.New(rand.NewPCG(1, 1)), isLost: func(_, _ roster.Index) bool { return false }, isOffline: func(roster.Index) bool { return false },
-		Config: monitor.Config{Roster: network.Roster, Identity: network.Keys[0].Identity, Random: rand.NewChaCha8([32]byte{}), Output: &wire.Output{}},
+		closedRelay: memberCount,
+		Config:      monitor.Config{Roster: network.Roster, Identity: network.Keys[0].Identity, Random: rand.NewChaCha8([32]byte{}), Output: &wire.Output{}},
 	}
 	f.Availability = availability.NewTracker(availability.Config{Roster: network.Roster, Output: f.Output}, f.random, f.getTime().Local)
 	f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 1}, nil, nil)
@@ -84,7 +89,7 @@ func (f *fixture) run(secondCount int) {
 		f.second++
 		for member := roster.Index(1); member < memberCount; member++ {
 			if int(member)%2 == f.second%2 && !f.isOffline(member) {
-				f.monitor.HandleHeartbeat(f.getTime(), member)
+				f.monitor.HandleHeartbeat(f.getTime(), member, &wire.Heartbeat{IsPortClosed: member == f.closedRelay})
 			}
 		}
 		f.monitor.Tick(f.getTime(), true)
@@ -128,12 +133,16 @@ func (f *fixture) reportProbes(orders []wire.AddressedPacket) {
 			digestsByDuty[key], parent = digests, relay
 		}
 	}
-	for key, digests := range digestsByDuty {
+	for _, key := range slices.SortedFunc(maps.Keys(digestsByDuty), func(a, b duty) int {
+		return cmp.Or(cmp.Compare(a.layer, b.layer), cmp.Compare(a.round, b.round), cmp.Compare(a.relay, b.relay))
+	}) {
+		digests := digestsByDuty[key]
 		if f.reportLossProbability > 0 && f.random.Float64() < f.reportLossProbability {
 			continue
 		}
 		if slices.Sort(digests); !f.isOffline(key.relay) {
-			f.monitor.HandleReport(f.getTime(), key.relay, &wire.DutyReport{Round: key.round, Layer: key.layer, Digests: digests})
+			reports := []wire.DutyReport{{Round: key.round, Layer: key.layer, Digests: digests}}
+			f.monitor.HandleHeartbeat(f.getTime(), key.relay, &wire.Heartbeat{IsPortClosed: key.relay == f.closedRelay, Reports: reports})
 		}
 	}
 }
@@ -189,6 +198,15 @@ func TestOfflineRelayReturnsWithItsFirstHeartbeat(t *testing.T) {
 	f.isOffline = func(roster.Index) bool { return false }
 	if f.run(4); f.countLeftOut(0, 99) != 0 {
 		t.Errorf("%d relays are still left out", f.countLeftOut(0, 99))
+	}
+}
+
+func TestRelayIsLeftOutWhileItsPortIsClosed(t *testing.T) {
+	f := newFixture(t)
+	for _, f.closedRelay = range []roster.Index{50, 60} {
+		if f.run(4); f.countLeftOut(0, 99) != 1 || !f.getBitmap().Absence().Contains(f.closedRelay) {
+			t.Errorf("%d relays are left out; expected only relay %d", f.countLeftOut(0, 99), f.closedRelay)
+		}
 	}
 }
 

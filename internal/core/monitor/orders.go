@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
@@ -38,8 +39,11 @@ func (monitor *Monitor) orderProbes(now clock.Instant, elapsed time.Duration) {
 	if !monitor.hasIssued && monitor.inherited == nil || !monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(round), round) {
 		return
 	}
-	drawProbeCount := func(rate float64) int {
-		return int(rate*float64(monitor.Roster.RelayCount())*elapsed.Seconds() + monitor.random.Float64())
+	relayCount, remainingRate := float64(monitor.Roster.RelayCount()), float64(availability.MaxMonitorPacketRate)
+	drawProbeCount := func(ratePerRelay float64) int {
+		rate := min(ratePerRelay*relayCount, remainingRate)
+		remainingRate -= rate
+		return int(rate*elapsed.Seconds() + monitor.random.Float64())
 	}
 	for range drawProbeCount(calmProbeRate) {
 		monitor.orderProbe(now, round, monitor.Roster.Parameters.Fanout.LayerCount(), 1)

@@ -52,8 +52,8 @@ func (monitor *Monitor) sendPoll(now clock.Local) {
 
 // HandleProbeReply records a reply to the open poll or to the check of an overdue relay.
 func (monitor *Monitor) HandleProbeReply(now clock.Instant, from roster.Index, reply *wire.ProbeReply) {
-	if reply.Nonce == monitor.checkNonce {
-		monitor.HandleHeartbeat(now, from)
+	if _, isRelay := monitor.Roster.RelayRank(from); isRelay && reply.Nonce == monitor.checkNonce {
+		monitor.recordPacket(now.Local, from)
 	}
 	if monitor.poll != nil && reply.Nonce == monitor.poll.nonce {
 		monitor.poll.recordReply(from)

@@ -43,7 +43,7 @@ func TestPollCountsEachRelayOnceAndSurvivesLoss(t *testing.T) {
 	waitForPoll := func() (sent []wire.AddressedPacket) {
 		for len(sent) == 0 {
 			for member := range roster.Index(memberCount) {
-				f.monitor.HandleHeartbeat(now, member) // so that no relay is overdue
+				f.monitor.HandleHeartbeat(now, member, &wire.Heartbeat{}) // so that no relay is overdue
 			}
 			sent = tickAt(f.monitor.NextTick())
 		}

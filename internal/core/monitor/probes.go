@@ -98,16 +98,15 @@ func (monitor *Monitor) getOrAddCohort(order *wire.PathOrder) *cohort {
 	return added
 }
 
-// HandleReport marks the probes that a relay has mixed. Only its first report of a duty counts.
-// Every report is also a heartbeat.
-func (monitor *Monitor) HandleReport(now clock.Instant, from roster.Index, report *wire.DutyReport) {
-	monitor.HandleHeartbeat(now, from)
+// recordReport marks the probes that a relay has mixed. Only its first report of a duty counts.
+// Delayed reports are not judged at once, because they are out of order.
+func (monitor *Monitor) recordReport(now clock.Local, from roster.Index, report wire.DutyReport) {
 	key := duty{report.Round, from, uint32(report.Layer)}
 	for reported := monitor.awaited[key]; reported != nil; reported = reported.previousInDuty {
 		reported.hasReport = true
 		_, reported.isConfirmed = slices.BinarySearch(report.Digests, reported.digest)
-		if reported.parent == nil || reported.parent.isConfirmed {
-			monitor.judgeEdge(now.Local, reported)
+		if monitor.reportDelay == 0 && (reported.parent == nil || reported.parent.isConfirmed) {
+			monitor.judgeEdge(now, reported)
 		}
 	}
 	delete(monitor.awaited, key)
@@ -135,7 +134,7 @@ func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete
 	for ; open.judgedLayerCount < parameters.Fanout.LayerCount(); open.judgedLayerCount++ {
 		lastLayer := min(open.judgedLayerCount+2, parameters.Fanout.LayerCount())
 		round, _ := open.timing.GetRound(lastLayer, parameters.GetDelayLayer())
-		if now.Network < monitor.schedule.GetSlot(round, lastLayer).End.Add(transitTimeout) {
+		if now.Network < monitor.schedule.GetSlot(round, lastLayer).End.Add(transitTimeout+monitor.reportDelay) {
 			return false
 		}
 		for _, judged := range open.probes {

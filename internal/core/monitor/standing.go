@@ -33,9 +33,9 @@ type standing struct {
 	term, previousTerm       time.Duration
 	// cause has a score of 0 unless the relay's own losses have excluded it. Its class
 	// becomes anyClass once the relay has passed a probe of that class.
-	cause         evidence
-	owedPassCount int
-	isExcluded    bool
+	cause               evidence
+	owedPassCount       int
+	isExcluded, hasTerm bool
 	// isListed: the last bitmap had room for this exclusion.
 	isListed bool
 }
@@ -68,9 +68,17 @@ func (record *standing) hasLossAfter(start clock.Local) bool {
 }
 
 func (record *standing) exclude(now clock.Local, cause evidence) {
-	record.previousTerm = record.term
+	record.previousTerm, record.hasTerm = record.term, true
 	record.isExcluded, record.excludedAt, record.cause, record.owedPassCount = true, now, cause, probationPassCount
 	record.setTerm(1)
+}
+
+// excludeWithoutTerm leaves an existing exclusion as it is.
+func (record *standing) excludeWithoutTerm(owedPassCount int) {
+	if !record.isExcluded {
+		record.isExcluded, record.isListed, record.hasTerm = true, true, false
+		record.cause, record.owedPassCount = evidence{class: anyClass}, owedPassCount
+	}
 }
 
 func (record *standing) undoExclusion() {
@@ -83,7 +91,7 @@ func (record *standing) setTerm(incidentCount int) {
 }
 
 func (record *standing) hasServedTerm(now clock.Local) bool {
-	return now.Sub(record.excludedAt) >= record.term
+	return !record.hasTerm || now.Sub(record.excludedAt) >= record.term
 }
 
 // readmitIfDue settles the disputes for which the relay was excluded. Its debt remains.

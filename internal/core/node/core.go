@@ -74,6 +74,8 @@ type Core interface {
 	// relays use the roster with serialInForce. The node counts as revoked until it has that roster or a later one,
 	// or until a call with 0.
 	HandleKeyRefusal(now clock.Local, serialInForce uint64)
+	// HandlePortTest reports the latest test of this relay's port. The monitor leaves it out while isUDPClosed.
+	HandlePortTest(isUDPClosed bool)
 
 	// HandleEpoch adds a verified epoch of this network, and ignores one that is not the highest. Gossip spreads it.
 	HandleEpoch(now clock.Local, epoch *chain.Epoch)

@@ -172,7 +172,7 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 		relay.shuffleCells(closed.cells)
 		hasTrees := relay.Availability.HasTrees(duties.GetRoundStart(closed.round), closed.round)
 		if hasTrees || len(closed.cells) > 0 { // cells that were delayed before the pace slowed
-			relay.reportDuty(closed)
+			relay.reportDuty(now.Local, closed)
 		}
 		if hasTrees && isMeasuring {
 			relay.recordFill(now, closed)

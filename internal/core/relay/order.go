@@ -63,14 +63,14 @@ func (relay *Relay) buildPathProbe(generation *generation, round uint64, sampler
 }
 
 // reportDuty tells the monitor which cells a batch has mixed.
-func (relay *Relay) reportDuty(closed *batch) {
-	if monitor, exists := relay.Availability.GetMonitor(); exists && monitor != relay.Self && relay.IsMixing() {
-		digests := make([]wire.KeyDigest, min(len(closed.cells), wire.MaxKeyDigestCount))
-		for index := range digests {
-			digests[index] = closed.cells[index].digest
-		}
-		slices.Sort(digests)
-		relay.Availability.PostponeHeartbeat()
-		relay.Output.SendPacket(monitor, wire.Packet{DutyReport: &wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests}})
+func (relay *Relay) reportDuty(now clock.Local, closed *batch) {
+	if !relay.IsMixing() {
+		return
 	}
+	digests := make([]wire.KeyDigest, min(len(closed.cells), wire.MaxKeyDigestCount))
+	for index := range digests {
+		digests[index] = closed.cells[index].digest
+	}
+	slices.Sort(digests)
+	relay.Availability.AddReport(now, wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests})
 }

@@ -12,14 +12,23 @@ import (
 const MaxKeyDigestCount = 4096
 
 const (
-	// A kind, a round and one byte precede the items of both packets.
-	monitorPrefixSize = 1 + 8 + 1
-	pathSeedSize      = 16
+	heartbeatPrefixSize = 1 + 1
+	reportPrefixSize    = 8 + 1 + 2
+	orderPrefixSize     = 1 + 8 + 1 + pathSeedSize + 1
+	pathSeedSize        = 16
 )
 
 // KeyDigest shows that a relay has opened a cell. Only the cell's builder and that
 // relay can compute it, and it does not link the cell to any other.
 type KeyDigest uint16
+
+// Heartbeat tells the monitor that a relay is online.
+type Heartbeat struct {
+	// IsPortClosed: port tests have shown that new peers cannot send cells to the relay.
+	IsPortClosed bool
+	// Reports are those of the duties since its last Heartbeat.
+	Reports []DutyReport
+}
 
 // DutyReport tells the monitor which cells a relay mixed in one duty.
 type DutyReport struct {
@@ -52,16 +61,26 @@ func (order *PathOrder) GetRound(layer, delayLayer int) (round uint64, delay uin
 	return order.Round + uint64(order.Delay), delay
 }
 
-func (report *DutyReport) getSize() int { return monitorPrefixSize + 2*len(report.Digests) }
-
-func (order *PathOrder) getSize() int {
-	return monitorPrefixSize + pathSeedSize + 1 + 4*len(order.Path)
+func (heartbeat *Heartbeat) getSize() int {
+	size := heartbeatPrefixSize
+	for _, report := range heartbeat.Reports {
+		size += reportPrefixSize + 2*len(report.Digests)
+	}
+	return size
 }
 
-func appendDutyReport(encoded []byte, report *DutyReport) []byte {
-	encoded = append(binary.BigEndian.AppendUint64(append(encoded, kindDutyReport), report.Round), report.Layer)
-	for _, digest := range report.Digests {
-		encoded = binary.BigEndian.AppendUint16(encoded, uint16(digest))
+func (order *PathOrder) getSize() int { return orderPrefixSize + 4*len(order.Path) }
+
+func appendHeartbeat(encoded []byte, heartbeat *Heartbeat) []byte {
+	if encoded = append(encoded, kindHeartbeat, 0); heartbeat.IsPortClosed {
+		encoded[len(encoded)-1] = 1
+	}
+	for _, report := range heartbeat.Reports {
+		encoded = append(binary.BigEndian.AppendUint64(encoded, report.Round), report.Layer)
+		encoded = binary.BigEndian.AppendUint16(encoded, uint16(len(report.Digests)))
+		for _, digest := range report.Digests {
+			encoded = binary.BigEndian.AppendUint16(encoded, uint16(digest))
+		}
 	}
 	return encoded
 }
@@ -75,26 +94,40 @@ func appendPathOrder(encoded []byte, order *PathOrder) []byte {
 	return encoded
 }
 
-// parseMonitorPacket returns false unless encoded is a DutyReport or a PathOrder.
-func parseMonitorPacket(encoded []byte) (Packet, bool) {
-	if len(encoded) < monitorPrefixSize {
-		return Packet{}, false
-	}
-	round, layer, items := binary.BigEndian.Uint64(encoded[1:]), encoded[monitorPrefixSize-1], encoded[monitorPrefixSize:]
-	switch {
-	case layer > shape.MaxLayerCount:
-	case encoded[0] == kindDutyReport && len(items)%2 == 0 && len(items) <= 2*MaxKeyDigestCount:
-		report := &DutyReport{Round: round, Layer: layer, Digests: make([]KeyDigest, 0, len(items)/2)}
-		for item := range slices.Chunk(items, 2) {
+// parseHeartbeat returns nil if encoded is malformed.
+func parseHeartbeat(encoded []byte) *Heartbeat {
+	heartbeat, remaining := &Heartbeat{IsPortClosed: encoded[1] == 1}, encoded[heartbeatPrefixSize:]
+	for len(remaining) >= reportPrefixSize {
+		digestCount := int(binary.BigEndian.Uint16(remaining[reportPrefixSize-2:]))
+		end := reportPrefixSize + 2*digestCount
+		if digestCount > MaxKeyDigestCount || len(remaining) < end {
+			return nil
+		}
+		report := DutyReport{Round: binary.BigEndian.Uint64(remaining), Layer: remaining[8], Digests: make([]KeyDigest, 0, digestCount)}
+		for item := range slices.Chunk(remaining[reportPrefixSize:end], 2) {
 			report.Digests = append(report.Digests, KeyDigest(binary.BigEndian.Uint16(item)))
 		}
-		return Packet{DutyReport: report}, slices.IsSorted(report.Digests)
-	case encoded[0] == kindPathOrder && len(items) == pathSeedSize+1+4*int(layer):
-		order := &PathOrder{Round: round, Delay: items[pathSeedSize], Seed: [pathSeedSize]byte(items)}
-		for item := range slices.Chunk(items[pathSeedSize+1:], 4) {
-			order.Path = append(order.Path, roster.Index(binary.BigEndian.Uint32(item)))
+		if !slices.IsSorted(report.Digests) {
+			return nil
 		}
-		return Packet{PathOrder: order}, true
+		heartbeat.Reports, remaining = append(heartbeat.Reports, report), remaining[end:]
 	}
-	return Packet{}, false
+	if encoded[1] > 1 || len(remaining) > 0 {
+		return nil
+	}
+	return heartbeat
+}
+
+// parsePathOrder returns nil unless encoded is a PathOrder.
+func parsePathOrder(encoded []byte) *PathOrder {
+	const layerCountOffset = 1 + 8
+	if len(encoded) < orderPrefixSize || encoded[0] != kindPathOrder || encoded[layerCountOffset] > shape.MaxLayerCount ||
+		len(encoded) != orderPrefixSize+4*int(encoded[layerCountOffset]) {
+		return nil
+	}
+	order := &PathOrder{Round: binary.BigEndian.Uint64(encoded[1:]), Delay: encoded[orderPrefixSize-1], Seed: [pathSeedSize]byte(encoded[layerCountOffset+1:])}
+	for item := range slices.Chunk(encoded[orderPrefixSize:], 4) {
+		order.Path = append(order.Path, roster.Index(binary.BigEndian.Uint32(item)))
+	}
+	return order
 }

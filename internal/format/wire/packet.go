@@ -22,11 +22,9 @@ type Packet struct {
 	Cell       *Cell
 	Probe      *Probe
 	ProbeReply *ProbeReply
-	// IsHeartbeat tells the directory that the packet's sender is online.
-	IsHeartbeat bool
-	DutyReport  *DutyReport
-	PathOrder   *PathOrder
-	TokenBatch  *TokenBatch
+	Heartbeat  *Heartbeat
+	PathOrder  *PathOrder
+	TokenBatch *TokenBatch
 }
 
 // Cell is one hop of a relay tree.
@@ -59,7 +57,7 @@ const (
 	kindProbe
 	kindProbeReply
 	kindHeartbeat
-	kindDutyReport
+	_
 	kindPathOrder
 	kindTokenRequest
 	kindTokenReply
@@ -74,10 +72,8 @@ func (packet Packet) Size() int {
 	switch {
 	case packet.Cell != nil:
 		return cellPrefixSize + len(packet.Cell.Header) + len(packet.Cell.Body)
-	case packet.IsHeartbeat:
-		return 1
-	case packet.DutyReport != nil:
-		return packet.DutyReport.getSize()
+	case packet.Heartbeat != nil:
+		return packet.Heartbeat.getSize()
 	case packet.PathOrder != nil:
 		return packet.PathOrder.getSize()
 	case packet.TokenBatch != nil:
@@ -92,10 +88,8 @@ func AppendPacket(encoded []byte, packet Packet) []byte {
 	case packet.Cell != nil:
 		encoded = binary.BigEndian.AppendUint64(append(encoded, kindCell), packet.Cell.Round)
 		return append(append(append(encoded, packet.Cell.Layer, packet.Cell.Delay), packet.Cell.Header...), packet.Cell.Body...)
-	case packet.IsHeartbeat:
-		return append(encoded, kindHeartbeat)
-	case packet.DutyReport != nil:
-		return appendDutyReport(encoded, packet.DutyReport)
+	case packet.Heartbeat != nil:
+		return appendHeartbeat(encoded, packet.Heartbeat)
 	case packet.PathOrder != nil:
 		return appendPathOrder(encoded, packet.PathOrder)
 	case packet.TokenBatch != nil:
@@ -127,8 +121,10 @@ func ParsePacket(encoded []byte) (Packet, error) {
 			Header: encoded[cellPrefixSize : size-CellBodySize],
 			Body:   encoded[size-CellBodySize:],
 		}}, nil
-	case size == 1 && encoded[0] == kindHeartbeat:
-		return Packet{IsHeartbeat: true}, nil
+	case size >= heartbeatPrefixSize && size <= MaxPacketSize && encoded[0] == kindHeartbeat:
+		if heartbeat := parseHeartbeat(encoded); heartbeat != nil {
+			return Packet{Heartbeat: heartbeat}, nil
+		}
 	case size == tokenBatchPacketSize && (encoded[0] == kindTokenRequest || encoded[0] == kindTokenReply):
 		return Packet{TokenBatch: parseTokenBatch(encoded)}, nil
 	case size == probeSize:
@@ -144,8 +140,8 @@ func ParsePacket(encoded []byte) (Packet, error) {
 			return Packet{Probe: &Probe{Nonce: fields.Nonce}}, nil
 		}
 	}
-	if packet, isValid := parseMonitorPacket(encoded); isValid {
-		return packet, nil
+	if order := parsePathOrder(encoded); order != nil {
+		return Packet{PathOrder: order}, nil
 	}
 	return Packet{}, fmt.Errorf("packet of %d bytes is malformed or of an unknown kind", len(encoded))
 }

@@ -61,6 +61,8 @@ type Config struct {
 	GetState func() (*roster.Roster, node.Status)
 	// IsKeyRefused, if not nil, reports whether the operator's service refuses the node's key.
 	IsKeyRefused func(context.Context) bool
+	// RecordPortTest, if not nil, gets the result of each test of this relay's own port.
+	RecordPortTest func(isUDPClosed bool)
 	// RecordPortSurvey, if not nil, makes the node test the ports of the other relays, and gets each result.
 	RecordPortSurvey func(PortSurvey)
 	Logger           *slog.Logger

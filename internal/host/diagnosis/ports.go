@@ -45,18 +45,22 @@ func (diagnoser *Diagnoser) repeatWhileRelaying(ctx context.Context, test func(m
 func (diagnoser *Diagnoser) monitorOwnPort(ctx context.Context) {
 	diagnoser.repeatWhileRelaying(ctx, func(members *roster.Roster, isWorking bool) {
 		var warning *node.Warning
+		var isUDPClosed bool
 		if isWorking {
-			warning = diagnoser.testOwnPort(ctx, members)
+			warning, isUDPClosed = diagnoser.testOwnPort(ctx, members)
 		}
 		diagnoser.closedPort.Store(warning)
+		if diagnoser.RecordPortTest != nil {
+			diagnoser.RecordPortTest(isUDPClosed)
+		}
 	})
 }
 
 // testOwnPort returns nil unless the testers agree that the port is closed. It asks more of them only while they say so.
-func (diagnoser *Diagnoser) testOwnPort(ctx context.Context, members *roster.Roster) *node.Warning {
+func (diagnoser *Diagnoser) testOwnPort(ctx context.Context, members *roster.Roster) (warning *node.Warning, isUDPClosed bool) {
 	testers := diagnoser.sampleRelays(members)
 	if diagnoser.closedPort.Load() == nil && !diagnoser.isPortSuspected(ctx, testers) {
-		return nil
+		return nil, false
 	}
 	results, isAnswered := make([]transport.PortTestResult, len(testers)), make([]bool, len(testers))
 	var requests sync.WaitGroup
@@ -80,12 +84,12 @@ func (diagnoser *Diagnoser) testOwnPort(ctx context.Context, members *roster.Ros
 		return !hasAgreement(closedCounts[protocol], answerCount, len(testers))
 	})
 	if len(protocols) == 0 {
-		return nil
+		return nil, false
 	}
 	return newWarning(client.WarningPortClosed, fmt.Sprintf(
 		"other members cannot reach this relay at %s by %s, so their tips are delayed; restore the port forwarding "+
 			"or firewall rule, or ask for a new invitation and join with --relay no",
-		members.Member(diagnoser.Self).Address, strings.Join(protocols, " or ")))
+		members.Member(diagnoser.Self).Address, strings.Join(protocols, " or "))), slices.Contains(protocols, "UDP")
 }
 
 // isPortSuspected asks random testers in turn, until one finds the port open or minWitnessCount find it closed.

@@ -46,11 +46,13 @@ func TestPortWarningFollowsThePortDespiteLiars(t *testing.T) {
 			var testers portTesters
 			diagnoser := newRelayDiagnoser(members, &testers)
 			testers.liars = diagnoser.sampleRelays(members)[:liarCount]
+			var isReportedClosed atomic.Bool
+			diagnoser.RecordPortTest = isReportedClosed.Store
 			go diagnoser.monitorOwnPort(t.Context())
 			for step, isClosed := range []bool{false, true, false} {
 				testers.isClosed.Store(isClosed)
 				time.Sleep(testCount*workingInterval + time.Second)
-				if warning := diagnoser.closedPort.Load(); (warning != nil) != isClosed {
+				if warning := diagnoser.closedPort.Load(); (warning != nil) != isClosed || isReportedClosed.Load() != isClosed {
 					t.Errorf("with %d liars and isClosed %t, the warning is %v", liarCount, isClosed, warning)
 				}
 				if count := testers.requestCount.Load(); step == 0 && liarCount == 0 && count != testCount {

@@ -163,10 +163,10 @@ type corruptDirectory struct {
 
 func (directory corruptDirectory) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
 	adversary := directory.adversary
-	if packet.DutyReport != nil {
-		packet = wire.Packet{IsHeartbeat: true}
+	if packet.Heartbeat != nil {
+		packet = wire.Packet{Heartbeat: &wire.Heartbeat{}}
 	}
-	if !packet.IsHeartbeat || !adversary.isVictim(from, adversary.Settings.DirectoryVictimShare) {
+	if packet.Heartbeat == nil || !adversary.isVictim(from, adversary.Settings.DirectoryVictimShare) {
 		directory.Core.HandlePacket(now, from, packet)
 	}
 }

@@ -68,9 +68,9 @@ type directoryCounter struct {
 }
 
 func (core directoryCounter) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
-	if packet.IsHeartbeat {
+	if packet.Heartbeat != nil && len(packet.Heartbeat.Reports) == 0 {
 		core.heartbeatCount.Add(1)
-	} else if packet.DutyReport != nil {
+	} else if packet.Heartbeat != nil {
 		core.reportCount.Add(1)
 	}
 	core.Core.HandlePacket(now, from, packet)
