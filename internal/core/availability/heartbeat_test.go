@@ -1,6 +1,7 @@
 package availability_test
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,7 +15,13 @@ import (
 
 func TestReportsShareHeartbeatsInALargeNetwork(t *testing.T) {
 	const relayCount, secondCount, tickInterval = 200_000, 200, 100 * time.Millisecond
-	members := rostertest.NewNetwork(t, relayCount, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true }).Roster
+	network := newNetwork(t)
+	members := rostertest.SignUpdate(t, network.Operator, network.Roster, func(_ *roster.Header, members []roster.Member) []roster.Member {
+		for added := members[1]; len(members) < relayCount; members = append(members, added) {
+			binary.BigEndian.PutUint32(added.Keys.Identity[:], uint32(len(members)))
+		}
+		return members
+	})
 	tracker := availability.NewTracker(availability.Config{Roster: members, Self: 1, Output: &wire.Output{}}, rand.New(rand.NewPCG(1, 1)), 0)
 	heartbeatCount, nextSecond := 0, uint64(0)
 	for now := time.Duration(0); now < secondCount*time.Second; now += tickInterval {

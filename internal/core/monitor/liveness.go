@@ -77,7 +77,9 @@ func (monitor *Monitor) checkOverdueRelays(now clock.Instant) {
 		if record.dueAt == 0 || now.Local.Sub(record.dueAt) < transitTimeout || monitor.isOffline(now.Local, relay) {
 			continue
 		}
-		record.checkCount++
+		if record.checkCount++; record.checkCount > maxCheckCount {
+			monitor.newlyOfflineCount++
+		}
 		if _, isRelay := monitor.Roster.RelayRank(relay); isRelay && record.checkCount <= maxCheckCount {
 			monitor.Output.SendPacket(relay, wire.Packet{Probe: &wire.Probe{Nonce: monitor.checkNonce}})
 			sentCount++

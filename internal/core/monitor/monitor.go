@@ -78,8 +78,10 @@ type Monitor struct {
 	// poll is the open one, or nil. At pollDueAt it is started, repeated or has failed.
 	poll      *poll
 	pollDueAt clock.Local
-	// isPollOptional: only an alert starts a poll at pollDueAt.
+	// isPollOptional: only isBitmapUrgent starts a poll at pollDueAt.
 	isPollOptional bool
+	// newlyOfflineCount counts the relays that have failed their checks since the last bitmap.
+	newlyOfflineCount int
 	// polledHops is hops as of the last successful poll.
 	polledHops hopEstimator
 	// busyAt is the last time at which the broadcast rate was high or unknown.
@@ -144,7 +146,7 @@ func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
 			monitor.issueBitmap(now, issuedAt)
 		}
 	case now.Local < monitor.pollDueAt:
-	case monitor.poll == nil && monitor.isPollOptional && !monitor.isAlert():
+	case monitor.poll == nil && monitor.isPollOptional && !monitor.isBitmapUrgent():
 		monitor.isPollOptional, monitor.pollDueAt = false, monitor.pollDueAt.Add(issueInterval-urgentIssueInterval)
 	case monitor.poll == nil:
 		monitor.startPoll(now.Local)
@@ -154,6 +156,10 @@ func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
 	default:
 		monitor.recordOutage(now.Local)
 	}
+}
+
+func (monitor *Monitor) isBitmapUrgent() bool {
+	return monitor.isAlert() || float64(monitor.newlyOfflineCount) > alertExclusionShare*float64(monitor.Roster.RelayCount())
 }
 
 // NextTick returns when Tick is next due.
@@ -185,6 +191,7 @@ func (monitor *Monitor) discardMeasurements() {
 func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 	members := monitor.Roster
 	monitor.updateExclusions(now.Local)
+	monitor.newlyOfflineCount = 0
 	var absent, excluded []roster.Index
 	for rank := range members.RelayCount() {
 		relay := members.Relay(rank)
