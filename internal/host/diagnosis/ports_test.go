@@ -24,7 +24,8 @@ type portTesters struct {
 
 func (testers *portTesters) RequestPortTest(_ context.Context, tester roster.Index) (transport.PortTestResult, bool) {
 	testers.requestCount.Add(1)
-	return transport.PortTestResult{IsTCPClosed: testers.isClosed.Load() != slices.Contains(testers.liars, tester)}, true
+	isClosed := testers.isClosed.Load() != slices.Contains(testers.liars, tester)
+	return transport.PortTestResult{IsTCPClosed: isClosed, IsUDPClosed: isClosed}, true
 }
 
 // TestPort finds relay 1 closed, and relay 2 offline.

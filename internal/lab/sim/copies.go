@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"treecast/internal/core/availability"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -9,11 +10,11 @@ import (
 // emission counts the first-layer cells that one process sends per round, less one
 // if the directory has ordered a path probe for that round.
 type emission struct {
-	// The next order can arrive before the last cell of a round has left.
-	orderedRound, previousOrderedRound uint64
-	round                              uint64
-	startCount                         int32
-	cellCount, maxCellCount            int
+	// orderedRounds is indexed by the round, modulo its length.
+	orderedRounds           [2 * availability.MaxOrderLeadRounds]uint64
+	round                   uint64
+	startCount              int32
+	cellCount, maxCellCount int
 }
 
 func (peer *peer) countRootCell(cell *wire.Cell) {
@@ -21,7 +22,7 @@ func (peer *peer) countRootCell(cell *wire.Cell) {
 	if emitted.round != cell.Round || emitted.startCount != peer.startCount {
 		emitted.round, emitted.startCount, emitted.cellCount = cell.Round, peer.startCount, 0
 		peer.observeReceipts(cell.Round)
-		if emitted.orderedRound == emitted.round || emitted.previousOrderedRound == emitted.round {
+		if emitted.orderedRounds[cell.Round%uint64(len(emitted.orderedRounds))] == cell.Round {
 			emitted.cellCount--
 		}
 	}

@@ -108,8 +108,8 @@ func (peer *peer) receivePacket(arrival *event) {
 		peer.countMergedCopy(arrival.from, arrival.packet.Cell)
 		peer.observeLeafCell(arrival.packet.Cell)
 	}
-	if order := arrival.packet.PathOrder; order != nil && order.Round != peer.emission.orderedRound {
-		peer.emission.orderedRound, peer.emission.previousOrderedRound = order.Round, peer.emission.orderedRound
+	if order := arrival.packet.PathOrder; order != nil {
+		peer.emission.orderedRounds[order.Round%uint64(len(peer.emission.orderedRounds))] = order.Round
 	}
 	peer.core.HandlePacket(peer.getLocalTime(), arrival.from, arrival.packet)
 	peer.applyActions()
