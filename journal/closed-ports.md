@@ -18,7 +18,7 @@ most of 25. No test depends on the outbox.
 
 **Result.** 90 s after the loss, all five warned `port_closed`, and the operator had `relay_ports_closed`, `fault_bound_near` and 49% faults. The control had none of them, and 0%.
 
-**Not done.** The bitmap does not leave these relays out. They still forward between relays, so only a first hop from a desk that is no relay fails. With five of nine,
-leaving them out would exceed the fault bound, and the desk would still lack a majority.
+**The bitmap.** Such a relay now says so in its heartbeats, and the monitor excludes it. A liar can exclude only itself. These relays still forward between relays, so only a first hop from a desk that is no relay fails. With five of nine,
+leaving all out would exceed the fault bound, and the desk would still lack a majority.
 
 **Tests.** `TestLostPortForwardingIsReported`, `TestPortWarningFollowsThePortDespiteLiars`, `TestSurveyDoesNotCountOfflineRelays`.

@@ -41,7 +41,7 @@ func TestEndOfAGapAllowsOnlyForThePlannedClockErrors(t *testing.T) {
 func TestProbeOfAnOvertakenOrderIsNoCopy(t *testing.T) {
 	for round, expectedCount := range map[uint64]int{7: 1, 8: 2, 9: 1} {
 		sender := &peer{}
-		sender.emission = emission{previousOrderedRound: 7, orderedRound: 9}
+		sender.emission.orderedRounds[7], sender.emission.orderedRounds[9] = 7, 9
 		sender.countRootCell(&wire.Cell{Round: round})
 		if sender.countRootCell(&wire.Cell{Round: round}); sender.emission.maxCellCount != expectedCount {
 			t.Errorf("two cells of round %d count as %d copies; expected %d", round, sender.emission.maxCellCount, expectedCount)

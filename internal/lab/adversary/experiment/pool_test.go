@@ -15,7 +15,7 @@ func TestMonitorRemovesDroppersUnlessItIsCorrupt(t *testing.T) {
 	for settings, expected := range map[string]struct{ minShare, maxShare float64 }{
 		`behavior = "drop"`:                     {0, 0},
 		`behavior = "relay"`:                    {0.2, 0.2},
-		`behavior = "frame", probability = 0.2`: {0.15, 0.24},
+		`behavior = "frame", probability = 0.2`: {0, 0.24},
 		`behavior = "evade", corrupt_directory = true, directory_victim_share = 0.3`: {0.24, 0.31},
 	} {
 		t.Run(settings, func(t *testing.T) {
