@@ -126,6 +126,12 @@ func TestLostPortForwardingIsReported(t *testing.T) {
 		address := fmt.Sprintf("%s:7400", router.primaryIP)
 		router.desk.waitForOutput(fmt.Sprintf("cannot reach this relay at %s by %s,", address, loss), "status")
 		service.waitForOutput(address, "operator", "status")
+		waitUntil(segment.ctx, t, "senders avoid the relay", func() bool {
+			time.Sleep(500 * time.Millisecond)
+			var status client.Status
+			checkNoError(t, json.Unmarshal([]byte(router.desk.run("treecast", "status", "--json")), &status))
+			return status.IsLeftOut
+		})
 	}
 	waitUntil(segment.ctx, t, "the fault share includes the closed ports", func() bool {
 		time.Sleep(500 * time.Millisecond)

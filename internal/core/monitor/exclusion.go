@@ -37,7 +37,7 @@ func (monitor *Monitor) updateExclusions(now clock.Local) {
 		case record.isPortClosed:
 			record.excludeWithoutTerm(0)
 		case record.isExcluded && record.cause.score > 0 && now.Sub(record.excludedAt) <= reviewDuration+monitor.reportDelay:
-			monitor.reviewExclusion(now, record)
+			monitor.reviewExclusion(record)
 		case record.isExcluded:
 			record.readmitIfDue(now)
 		case record.hasLossAfter(now.Add(-reviewDuration)):
@@ -93,7 +93,7 @@ func (monitor *Monitor) excludePair(now clock.Local, sender roster.Index) {
 
 // reviewExclusion sets the term of a recent exclusion, or undoes it if its losses have another explanation:
 // later exclusions, or a single incident, after which the relay has passed a probe. The losses remain evidence.
-func (monitor *Monitor) reviewExclusion(now clock.Local, record *standing) {
+func (monitor *Monitor) reviewExclusion(record *standing) {
 	var unexplained []*dispute
 	own, explainedCount := record.cause.role, 0
 	past := &record.histories[own]
