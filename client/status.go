@@ -34,6 +34,8 @@ type Status struct {
 	// because it was offline. It still sends and receives.
 	ExcludedShare float64 `json:"excluded_share"`
 	IsLeftOut     bool    `json:"is_left_out"`
+	// TreeRate is the factor by which the operator has multiplied this desk's trees per round.
+	TreeRate int `json:"tree_rate"`
 	// HopSuccess is the estimated share of cells that survive one hop, and
 	// BurstSize the number of attempts per burst that follows from it.
 	HopSuccess float64 `json:"hop_success"`

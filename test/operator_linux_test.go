@@ -21,6 +21,7 @@ func TestOperatorCommands(t *testing.T) {
 	subtests.Go(func() { t.Run("RollingRestartLosesNoTip", checkRollingRestartLosesNoTip) })
 	subtests.Go(func() { t.Run("ServiceCertifiesNames", checkServiceCertifiesNames) })
 	subtests.Go(func() { t.Run("ListShowsTheRelays", checkListShowsTheRelays) })
+	subtests.Go(func() { t.Run("TreeRateMultipliesTheTrees", checkTreeRateMultipliesTheTrees) })
 	subtests.Wait()
 }
 
@@ -115,4 +116,19 @@ func checkRollingRestartLosesNoTip(t *testing.T) {
 	expected := finishLoad()
 	expected.checkDeliveries(network.ctx, t, listNodes(append(desks, network.operator)))
 	t.Logf("%d tips were accepted and delivered at every node", len(expected))
+}
+
+func checkTreeRateMultipliesTheTrees(t *testing.T) {
+	network, relays := startNetworkOfRelays(t, 4)
+	admin, raised, other := network.operator, relays[0], relays[1]
+	admin.run("operator", "tree-rate", raised.name, "4")
+	admin.waitForOutput(`"tree_rate":4`, "operator", "list", "--json")
+	raised.waitForOutput("tree rate 4", "status")
+	countTrees := func(desk *user) uint64 { return getStatus(network.ctx, t, desk.Node).Counters["trees_emitted"] }
+	raisedStart, otherStart := countTrees(raised), countTrees(other)
+	payloadSet{}.broadcastTips(network.ctx, t, raised.Node, newTip("", "at a raised rate"))
+	waitUntil(network.ctx, t, "the other desk has emitted 60 trees", func() bool { return countTrees(other) >= otherStart+60 })
+	if ratio := float64(countTrees(raised)-raisedStart) / float64(countTrees(other)-otherStart); ratio < 3 || ratio > 5 {
+		t.Errorf("the desk emits %.1f times as many trees as another; expected about 4", ratio)
+	}
 }

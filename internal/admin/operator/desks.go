@@ -32,6 +32,8 @@ type Desk struct {
 	// Domain names a failure domain. If it is empty, the relay's subnet is one.
 	Domain        string `json:"domain,omitempty"`
 	IsRelayBarred bool   `json:"relay_barred,omitempty"`
+	// ExtraTreeRate is that of its roster.Member.
+	ExtraTreeRate uint8 `json:"extra_tree_rate,omitempty"`
 	// AdoptedDomain, if not nil, applies in place of Domain. It is from a roster, which has no names.
 	AdoptedDomain *roster.Domain `json:"adopted_domain,omitempty"`
 

@@ -45,7 +45,7 @@ func (registry *registry) listMembers() ([]roster.Member, error) {
 }
 
 func (registry *registry) convertDesks(desks []*Desk) []roster.Member {
-	members := make([]roster.Member, registry.MemberCount)
+	members, raisedCount := make([]roster.Member, registry.MemberCount), 0
 	for _, desk := range desks {
 		if desk.Entry == nil {
 			continue
@@ -53,6 +53,11 @@ func (registry *registry) convertDesks(desks []*Desk) []roster.Member {
 		member := roster.Member{Keys: keys.MemberPublic(desk.Entry.Keys), IsRevoked: desk.IsRevoked, IsDirectory: desk.isDirectory()}
 		if desk.IsRelay() {
 			member.IsRelay, member.Address, member.Domain = true, desk.Entry.Address, desk.getDomain()
+		}
+		// A recovery can merge more rates than a roster holds, which must not block a revocation.
+		if desk.ExtraTreeRate > 0 && !desk.IsRevoked && raisedCount < roster.MaxRaisedMemberCount {
+			member.ExtraTreeRate = desk.ExtraTreeRate
+			raisedCount++
 		}
 		members[desk.Index] = member
 	}

@@ -347,6 +347,7 @@ func (registry *registry) adoptEntry(desk *Desk, member roster.Member) error {
 	if member.IsRelay && member.Domain != desk.getDomain() {
 		desk.AdoptedDomain = &member.Domain
 	}
+	desk.ExtraTreeRate = member.ExtraTreeRate
 	return registry.claimEntry(desk, listed)
 }
 

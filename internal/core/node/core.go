@@ -151,6 +151,8 @@ type Status struct {
 	TimeConfirmedAt clock.Local
 	// ReachableShare is the share of recent probes that were answered.
 	ReachableShare float64
+	// TreeRate is this member's in the roster in force.
+	TreeRate int
 	// HasBitmap: the node has a fresh availability bitmap from a monitor.
 	HasBitmap bool
 	// BitmapSigner has signed the bitmap in use, if there is one.

@@ -53,7 +53,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,
 	}
 	status.IsActivationUnconfirmed = node.isActivationUnconfirmed
-	status.KnownRosterSerial = node.rosters.GetKnownSerial()
+	status.KnownRosterSerial, status.TreeRate = node.rosters.GetKnownSerial(), node.roster.GetTreeRate(status.Self)
 	status.NeighborRosterSerial = node.gossip.GetNeighborRosterSerial()
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
 	if bitmap := node.availability.GetActive(node.now.Network); bitmap != nil {

@@ -570,6 +570,7 @@ components:
         has_availability_bitmap: {type: boolean}
         excluded_share: {type: number}
         is_left_out: {type: boolean}
+        tree_rate: {type: integer}
         hop_success: {type: number}
         burst_size: {type: integer}
         broadcast_rate: {type: number}

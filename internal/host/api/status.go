@@ -49,6 +49,7 @@ func convertStatus(status Status) client.Status {
 		ReachableShare:       status.ReachableShare,
 		HasBitmap:            status.HasBitmap,
 		ExcludedShare:        status.ExcludedShare,
+		TreeRate:             status.TreeRate,
 		IsLeftOut:            status.Absence.Contains(status.Self),
 		HopSuccess:           status.HopSuccess,
 		BurstSize:            status.BurstSize,

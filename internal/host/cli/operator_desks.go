@@ -166,6 +166,19 @@ func (command *revokeCommand) Run(state *operator.Operator) error {
 	return nil
 }
 
+type treeRateCommand struct {
+	Name string `arg:"" help:"The desk's name."`
+	Rate int    `arg:"" help:"The factor for its trees per round, from 1 to 8."`
+}
+
+func (command *treeRateCommand) Run(state *operator.Operator) error {
+	if err := state.SetTreeRate(command.Name, command.Rate); err != nil {
+		return err
+	}
+	fmt.Println("Stored the tree rate.", publicationNote)
+	return nil
+}
+
 type rotateCommand struct {
 	LifetimeFlag
 	Relay bool   `help:"Let the desk relay, although it was invited with --no-relay or relay=no."`

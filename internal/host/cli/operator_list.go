@@ -39,13 +39,14 @@ type listCommand struct {
 
 // listedDesk is one desk in the output.
 type listedDesk struct {
-	Name    string         `json:"name"`
-	State   operator.State `json:"state"`
-	Index   *roster.Index  `json:"index,omitempty"`
-	IsRelay bool           `json:"relay"`
-	Address string         `json:"address,omitempty"`
-	Domain  string         `json:"domain,omitempty"`
-	Email   string         `json:"email,omitempty"`
+	Name     string         `json:"name"`
+	State    operator.State `json:"state"`
+	Index    *roster.Index  `json:"index,omitempty"`
+	IsRelay  bool           `json:"relay"`
+	Address  string         `json:"address,omitempty"`
+	Domain   string         `json:"domain,omitempty"`
+	Email    string         `json:"email,omitempty"`
+	TreeRate int            `json:"tree_rate"`
 	operator.RelayReport
 	record *operator.Desk
 }
@@ -108,7 +109,8 @@ func (command *listCommand) selectDesks(desks []*operator.Desk, survey operator.
 	list, now := deskList{[]listedDesk{}, survey.HasBitmap, newRelayCounts(), map[string]relayCounts{}, map[string]relayCounts{}}, time.Now()
 	for _, record := range desks {
 		desk := listedDesk{
-			Name: record.Name, State: record.GetState(now), IsRelay: record.IsRelay(), Domain: record.DescribeDomain(), Email: record.Email, record: record,
+			Name: record.Name, State: record.GetState(now), IsRelay: record.IsRelay(), Domain: record.DescribeDomain(), Email: record.Email,
+			TreeRate: 1 + int(record.ExtraTreeRate), record: record,
 		}
 		if record.Entry != nil {
 			desk.Index = &record.Index
@@ -173,9 +175,9 @@ func (desk listedDesk) listRegistryCells() []string {
 func (list deskList) formatTables() string {
 	var output strings.Builder
 	table := tabwriter.NewWriter(&output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s\tstatus\tversion\n", strings.Join(registryColumns, "\t"))
+	fmt.Fprintf(table, "%s\ttree_rate\tstatus\tversion\n", strings.Join(registryColumns, "\t"))
 	for _, desk := range list.Desks {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", strings.Join(desk.listRegistryCells(), "\t"), desk.Status, desk.Version)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", strings.Join(desk.listRegistryCells(), "\t"), desk.TreeRate, desk.Status, desk.Version)
 	}
 	if list.Counts.getTotal() > 0 {
 		writeCounts(table, "version", list.CountsByVersion)

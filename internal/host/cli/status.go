@@ -86,7 +86,7 @@ func printStatus(status client.Status) {
 	fmt.Printf("Role:     %s, one of %d members in roster %d\n", role, status.MemberCount, status.RosterSerial)
 	fmt.Printf("Peers:    %d outbound and %d inbound links; %.0f%% of probes answered\n",
 		status.OutboundLinkCount, status.InboundLinkCount, 100*status.ReachableShare)
-	fmt.Printf("Relaying: %.0f%% of cells survive a hop; burst size %d\n", 100*status.HopSuccess, status.BurstSize)
+	fmt.Printf("Relaying: %.0f%% of cells survive a hop; burst size %d; tree rate %d\n", 100*status.HopSuccess, status.BurstSize, status.TreeRate)
 	if status.IsLeftOut {
 		fmt.Println("          Senders avoid this relay, because it was offline or dropped cells. " +
 			"If that lasts, check that its port is open.")

@@ -1,0 +1,46 @@
+package operator
+
+import (
+	"fmt"
+	"testing"
+
+	"treecast/internal/format/roster"
+)
+
+func TestTreeRateSurvivesARecoveryAndEndsWithARevocation(t *testing.T) {
+	f := newFixture(t)
+	standby := f.restoreBackup()
+	f.admit("North")
+	checkNoError(t, f.SetTreeRate("North", 5))
+	f.publishRoster()
+	checkError(t, standby.SetTreeRate("0", 2), "recover")
+	standby.recoverFrom(f)
+	north, err := standby.Identify(5, "North")
+	checkNoError(t, err)
+	if rate := standby.publishRoster().GetTreeRate(north.Index); rate != 5 {
+		t.Errorf("the recovered tree rate is %d; expected 5", rate)
+	}
+	checkNoError(t, standby.Revoke([]string{"North"}))
+	revoking := standby.publishRoster()
+	checkNoError(t, standby.view(func(registry *registry) error {
+		members, err := registry.listMembers()
+		if !hasContent(revoking, revoking.Parameters, members) {
+			t.Error("the registry differs from its roster, so the service would keep publishing")
+		}
+		return err
+	}))
+}
+
+func TestTreeRateBeyondALimitIsRefused(t *testing.T) {
+	f := newFixture(t)
+	checkError(t, f.SetTreeRate("0", 0), "expected 1 to 8")
+	checkError(t, f.SetTreeRate("0", roster.MaxTreeRate+1), "expected 1 to 8")
+	checkNoError(t, f.update(func(registry *registry) (err error) {
+		for index := 1; index < roster.MaxRaisedMemberCount && err == nil; index++ {
+			err = registry.putDesk(&Desk{Name: fmt.Sprint("busy ", index), ExtraTreeRate: 1})
+		}
+		return err
+	}))
+	checkNoError(t, f.SetTreeRate("0", 2))
+	checkError(t, f.SetTreeRate("1", 2), "at most 160 desks")
+}
