@@ -31,7 +31,9 @@ type commands struct {
 	Fuzz   fuzzCommand   `cmd:"" help:"Simulate seeded random fault schedules."`
 	Run    runCommand    `cmd:"" help:"Run a scenario on real node processes: on loopback, or one host's share of them."`
 	Check  checkCommand  `cmd:"" help:"Merge and check the records of a run across hosts."`
+	Cost   costCommand   `cmd:"" help:"Measure a node's CPU time and memory under the load and cover of 50,000 members."`
 
+	Node     costNodeCommand `cmd:"" hidden:"" help:"Run one node that injects load. The cost command starts it."`
 	Colluder colluderCommand `cmd:"" hidden:"" help:"Run one colluding node. The run command starts it."`
 }
 

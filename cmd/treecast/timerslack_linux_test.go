@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"treecast/internal/host/tuning"
 )
 
 // init reports the main thread's settings when this binary runs as "node".
@@ -17,7 +19,7 @@ func init() {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
 		var signal int32
 		_, _, _ = syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0)
-		fmt.Print(readTimerSlack() >= nodeTimerSlack, syscall.Signal(signal), os.Args[2:])
+		fmt.Print(tuning.ReadTimerSlack() >= tuning.NodeTimerSlack, syscall.Signal(signal), os.Args[2:])
 		os.Exit(0)
 	}
 }

@@ -134,7 +134,7 @@ func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 	retryCount := int((treeDuration + roster.ToDuration(parameters.RetryDelayMs)) / updateInterval)
 	return &Meter{
 		pathCount: int((treeDuration + spreadDuration/2 + updateInterval/2) / updateInterval), lagCount: lagCount, retryCount: retryCount, submissionFactor: 1,
-		leafCoverShare: parameters.GetCoverShare(parameters.Fanout.LayerCount(), members.ActiveCount()),
+		leafCoverShare: parameters.GetCoverShare(parameters.Fanout.LayerCount(), members.GetThinningMemberCount()),
 		capacity:       float64(parameters.MaxBroadcastRate),
 		treesPerSecond: float64(members.CountTreesPerRound()) / roster.ToDuration(parameters.RoundMs).Seconds(),
 		probabilities:  slices.Repeat([]float64{1}, max(retryCount, int(math.Ceil(queueDelayPerLag*maxQueueLag.Seconds())))+lagCount),

@@ -66,7 +66,7 @@ func (estimator *fillEstimator) predictCellCount(hopSuccess float64) float64 {
 // the first layers as much as a heavy loss in every hop would. Only the leaves show that most trees
 // still arrive, and a sender must know that, because each arrival is evidence against it.
 func (relay *Relay) recordFill(now clock.Instant, closed *batch) {
-	parameters, memberCount := closed.generation.Parameters, closed.generation.ActiveCount()
+	parameters, memberCount := closed.generation.Parameters, closed.generation.GetThinningMemberCount()
 	switch size := relay.getExpectedBatchSize(now.Network, closed); {
 	case closed.layer <= parameters.GetFullLayerCount():
 		relay.fill.record(now.Local, closed.layer, len(closed.cells), size)

@@ -95,6 +95,6 @@ func (schedule *Schedule) getPoolStart(round uint64, layer int) int {
 
 // getMeanCellCount returns the cells that the whole network sends to layer per round.
 func (schedule *Schedule) getMeanCellCount(layer int) float64 {
-	parameters, memberCount := schedule.members.Parameters, schedule.members.ActiveCount()
+	parameters, memberCount := schedule.members.Parameters, schedule.members.GetThinningMemberCount()
 	return float64(schedule.members.CountTreesPerRound()) * parameters.GetMeanWidth(layer, memberCount)
 }

@@ -53,7 +53,7 @@ func (schedule *Schedule) SampleCoverDepth(random *rand.Rand) int {
 		return depth
 	}
 	draw := random.Float64()
-	for draw >= members.Parameters.GetCoverShare(depth, members.ActiveCount()) {
+	for draw >= members.Parameters.GetCoverShare(depth, members.GetThinningMemberCount()) {
 		depth--
 	}
 	return depth

@@ -76,6 +76,7 @@ type Roster struct {
 	extraTreeRates       map[Index]uint8
 	totalTreeRate        int
 	simulatedMemberCount int
+	isThinningSimulated  bool
 	singleTipLimits      SingleTipLimits
 }
 

@@ -27,3 +27,18 @@ func (roster *Roster) GetAnonymitySetSize() int {
 	}
 	return roster.ActiveCount()
 }
+
+// SimulateThinning is SimulateAsLarge, and also thins the cover as among memberCount members.
+func (roster *Roster) SimulateThinning(memberCount int) *Roster {
+	copied := roster.SimulateAsLarge(memberCount)
+	copied.isThinningSimulated = true
+	return copied
+}
+
+// GetThinningMemberCount returns the memberCount argument of Parameters.GetCoverShare.
+func (roster *Roster) GetThinningMemberCount() int {
+	if roster.isThinningSimulated {
+		return roster.simulatedMemberCount
+	}
+	return roster.ActiveCount()
+}
