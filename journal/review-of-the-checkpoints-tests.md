@@ -26,6 +26,13 @@ A fault test may be replaced only by one as strict. This review compares the tes
 | Stamps that expect 410 | Kept. Nothing is stored in either case, and a case without a restart still expects 409 |
 | A closed channel's key stays while its tip is pending | Kept. That already held from 1,000 members on, and is new for smaller networks. The test demands the erasure at the acceptance |
 | Lost key files | Kept. The mirror is gone, and the new tests demand one delivery without any key, which was an expected failure |
+| I3 only from `IndexStart` on | Tightened. No directory can know a listing below a rebuilt index, and P2 and P3 still check the desks. But the checker believed each checkpoint's own `IndexStart`; it now derives that from the epoch |
+| The directory's random faults, with fast disks for the last signatures | Kept, although weaker in one respect: a slow directory need not contribute a signature, which no promise asks for. Every tip must still be replicated within 20 s while the disks are slow |
+| An erased desk gets its checkpoints before it accepts | Kept. It still gets no body, which is the test's subject. Acceptance without the checkpoints is now a bug, and has its own test |
+| A budgeted desk is late only if present since the chain's decision | Kept, although weaker than P1's wording. The threat model exempts such desks, and the budget's limits name this case. The tip must still be delivered or skipped by the end |
+| Budgeted desks leave P1's count | Kept. The skip check covers every such desk instead of 99%, and no channel gap excuses a tip. It would pass a desk that skips everything, which is also all that is promised |
+| Budgeted desks leave the gap check of `require_recovery` | Tightened. A time gap excuses a tip in the skip check, and `require_recovery` no longer forbade one. It does again; only their channel gaps are exempt |
+| The outbox's bursts and windows for single tips | Kept. They pin a changed policy with exact values, and no case exceeds the limit of 10 trees. "All arrive" allows 9 trees for 4, which that limit's model assumes anyway. No removed case for a higher limit has a mechanism left |
 
 The deleted tests of gossip, the inbox, the outbox and admission were not compared one by one with their replacements.
 

@@ -157,6 +157,14 @@ type epochPosition struct {
 	position chain.Position
 }
 
+// getIndexStart uses only what the operator has signed. A checkpoint's own IndexStart would excuse directories that drop their index.
+func (epoch signedEpoch) getIndexStart() chain.Position {
+	if epoch.IndexSource == chain.IndexFromFloor {
+		return epoch.Base.Floor
+	}
+	return epoch.Base.IndexStart
+}
+
 // checkListings checks invariant 3.
 func (checker *Checker) checkListings(report *Report) listingIndex {
 	index := listingIndex{slices.Repeat([]placement{{listedAt: forever, replicatedAt: forever}}, len(checker.broadcasts)), map[chain.Position]message.ID{}}
@@ -164,6 +172,7 @@ func (checker *Checker) checkListings(report *Report) listingIndex {
 	positions, successors := map[message.ID]epochPosition{}, map[chain.Position]chain.Position{}
 	var repeated, misplaced finding
 	for _, checkpoint := range checker.chain.checkpoints {
+		epoch := checker.chain.epochs[checkpoint.Epoch-1]
 		for position := checkpoint.Listed.First; position < checkpoint.Listed.End; position++ {
 			listing, isValid := checkpoint.GetListing(position), lastEpoch.Contains(&checkpoint.Header)
 			number, isHonest := checker.numbers[listing.ID]
@@ -172,8 +181,8 @@ func (checker *Checker) checkListings(report *Report) listingIndex {
 				placed.listedAt, placed.isListed, placed.position = min(placed.listedAt, checkpoint.at), placed.isListed || isValid, position
 			}
 			// An epoch that voids both listings later excuses neither. An index that was lost does, and P2 and P3 then check the desks.
-			if other, exists := positions[listing.ID]; exists && other.position != position && other.position >= checkpoint.IndexStart &&
-				other.position < checker.chain.epochs[checkpoint.Epoch-1].GetValidEnd(other.epoch) {
+			if other, exists := positions[listing.ID]; exists && other.position != position && other.position >= epoch.getIndexStart() &&
+				other.position < epoch.GetValidEnd(other.epoch) {
 				repeated.add(1, "positions %d and %d have one ID", other.position, position)
 			}
 			if positions[listing.ID] = (epochPosition{checkpoint.Epoch, position}); !isValid {

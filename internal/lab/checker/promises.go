@@ -213,7 +213,7 @@ func (checker *Checker) checkRecovery(report *Report) {
 		}
 	}
 	for peer := range checker.recorders {
-		if recorder := &checker.recorders[peer]; recorder.isHonest && !recorder.hasBudget && maxAge == 0 {
+		if recorder := &checker.recorders[peer]; recorder.isHonest && maxAge == 0 {
 			gaps.add(recorder.gapCount, "peer %d", peer)
 		}
 	}

@@ -217,7 +217,9 @@ func (recorder *Recorder) RecordRetentionGap(at time.Duration) {
 // sequence will not be delivered.
 func (recorder *Recorder) RecordChannelGap(tag message.Tag, sequence uint32) {
 	recorder.channelGaps = append(recorder.channelGaps, channelGap{tag, sequence})
-	recorder.gapCount++
+	if !recorder.hasBudget { // There it follows a skip, and excuses no missing delivery.
+		recorder.gapCount++
+	}
 }
 
 // RecordBlockedGap records an entry which says that a channel is blocked. It excuses no missing delivery.
