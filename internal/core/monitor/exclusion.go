@@ -21,7 +21,7 @@ const (
 	// reviewDuration is the time in which an alert probes every relay. A loss or an exclusion is reviewed for that long.
 	reviewDuration = 6 * time.Second
 	// Both ends of a dispute are excluded if both debts exceed the median by pairMarginFactor times the margin of a credible one.
-	pairMarginFactor = 2
+	pairMarginFactor = 1.5
 )
 
 // updateExclusions excludes the relays with the strongest evidence first, because each explains its partners' losses.
