@@ -122,7 +122,7 @@ func (tracker *Tracker) GetActive(now clock.Network) *Bitmap {
 func (tracker *Tracker) DrawAbsence(start clock.Network, random *rand.Rand) schedule.Absence {
 	bitmap := tracker.GetActive(start)
 	if bitmap == nil || tracker.Roster.IsLarge() {
-		return bitmap.Absence()
+		return tracker.GetUsableAbsence(bitmap)
 	}
 	isWithinBound := float64(bitmap.HopSuccess())/math.MaxUint8 >= 1-tracker.Roster.Parameters.FaultBound
 	switch {

@@ -204,7 +204,7 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 	slices.SortStableFunc(excluded, func(a, b roster.Index) int {
 		return monitor.standings[b].owedPassCount - monitor.standings[a].owedPassCount
 	})
-	limit := max(int(schedule.ComputeAbsenceLimit(members)*float64(members.RelayCount()))-len(absent), 0)
+	limit := max(int(availability.GetAbsenceLimit(members, monitor.Availability.Self)*float64(members.RelayCount()))-len(absent), 0)
 	for index, relay := range excluded {
 		monitor.standings[relay].isListed = index < limit
 	}

@@ -88,7 +88,7 @@ func (node *Node) measureSplits(tree relay.Tree) (expectedCount float64) {
 			// A directory could let the bitmaps differ only in the pools of a window's last round.
 			overlap := 1.0
 			for _, round := range slices.Compact([]uint64{tree.Round, tree.ReleaseRound}) {
-				overlap *= 1 - tree.Schedule.MeasureDifference(round, node.self, split.Common.Absence(), split.Bitmap.Absence())
+				overlap *= 1 - tree.Schedule.MeasureDifference(round, node.self, node.availability.GetUsableAbsence(split.Common), node.availability.GetUsableAbsence(split.Bitmap))
 			}
 			difference = 1 - overlap
 		}

@@ -15,9 +15,11 @@ const (
 	// colludingFaultShare of fault_bound are colluders, which is a fifth of the members by default.
 	colludingFaultShare = 4.0 / 7
 	// A monitor excludes relays up to maxAbsentShare. Senders in a large network ignore a list above ignoredAbsentShare,
-	// with which a corrupt one could leave only colluders in every pool. The difference allows for a change of the roster.
+	// with which a corrupt one could leave only colluders in every pool.
 	maxAbsentShare     = 0.5
-	ignoredAbsentShare = 0.52
+	ignoredAbsentShare = maxAbsentShare + AbsenceSlack
+	// AbsenceSlack keeps a full list in use after a change of the roster.
+	AbsenceSlack = 0.02
 )
 
 // ComputeAbsenceLimit returns the share of the relays that a bitmap may leave out. It is fault_bound if every
