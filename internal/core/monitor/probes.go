@@ -123,6 +123,7 @@ func (monitor *Monitor) judgeCohorts(now clock.Instant) {
 			for _, step := range ended.path {
 				delete(monitor.awaited, step.duty)
 			}
+			clear(ended.path) // or previousInDuty would keep all earlier probes in memory
 		}
 		return true
 	})
