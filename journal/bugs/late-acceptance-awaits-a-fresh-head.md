@@ -19,9 +19,10 @@ No head over 30 s old counts, so colluders cannot replay an old chain to a desk 
 | Decide whenever the node is ready | Readiness rests on the neighbors' claims, outlasts a pause through buffered frames, and ends for a desk that is 32 heights behind |
 | Prove from `history_s` and `history_mib` that the floor cannot have passed | It needs the listing's time and a bound on the byte rate, and a second rule for older tips |
 
-**Two needless failures** showed in random schedules afterwards, and are fixed.
+**Three more bugs** showed in random schedules afterwards, and are fixed.
 
 | Seed | Cause | Test |
 |---|---|---|
 | 32100459 | After an outage that outlasted the history, the directories published an old checkpoint, and the floor passed its tips a second later. A floor of the last 6 s now fails nothing, because P1 counts only desks that have been online for 10 s | `TestBroadcastIsAcceptedAfterAnOutageOfTheDirectoriesThatOutlastsTheHistory` |
 | 32100439 | A tip failed for a gap that had ended before its submission | `TestGapThatEndsBeforeASubmissionDoesNotFailIt` |
+| 32400260 | A tip whose listing lay in its sender's gap left the pools after a minute, each time before the timeout for its verdict, and stayed pending after its last repeat. It now fails then | `TestBroadcastThatKeepsLeavingThePoolAfterAGapFails` |

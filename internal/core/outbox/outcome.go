@@ -83,8 +83,9 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	// The chain lacks a predecessor that is final here, even after a repeat, and has discarded the orphan.
 	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && (pending.wasPredecessorFinal || pending.repeatCount >= maxRepeatCount) &&
 		head.Height > rejected.height+chain.OrphanLifetime
+	isExhausted := pending.phase == phaseDropped && pending.repeatCount >= maxRepeatCount && predecessor == nil && rejected.reason == 0
 	switch {
-	case result == SearchGapAfterSending, result == SearchGapBeforeSending && pending.recoveredSeriesCount >= gapSeriesCount:
+	case result == SearchGapAfterSending, result == SearchGapBeforeSending && (pending.recoveredSeriesCount >= gapSeriesCount || isExhausted):
 		outbox.failInGap(pending)
 	case rejected.reason == chain.ReasonSequenceTaken:
 		outbox.handleFork(pending.Receipt.Tag, pending.Receipt.Sequence)

@@ -577,3 +577,19 @@ func TestBroadcastIsAcceptedAfterAnOutageOfTheDirectoriesThatOutlastsTheHistory(
 	f.runUntil(f.round + 2*effectRounds)
 	f.assertState(sent, outbox.StateAccepted)
 }
+
+// Nodes with the same gap pool the message below their bar, and drop it after a minute.
+func TestBroadcastThatKeepsLeavingThePoolAfterAGapFails(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.restart()
+	f.directory.header.BarHour = startHour + 2
+	f.skipHistory()
+	for seenCount := 0; f.round < 400; f.runUntil(f.round + 1) {
+		if f.publishCheckpoint(); len(f.attemptRounds[sent.ID()]) > seenCount {
+			seenCount = len(f.attemptRounds[sent.ID()])
+			f.receive(sent)
+		}
+	}
+	f.assertState(sent, outbox.StateFailed)
+}
