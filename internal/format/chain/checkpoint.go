@@ -67,6 +67,20 @@ func (listing *Listing) Fingerprint() message.Fingerprint {
 	return message.NewFingerprint(listing.Hour, listing.ID)
 }
 
+// readListings is codec.ReadList without reflection, because every node decodes one listing per delivery.
+func readListings(reader *codec.Reader) []Listing {
+	const listingSize = 32 + 4 + 1 + 8 + 8 + 1 + 1
+	encoded := reader.ReadItems(listingSize)
+	listings := slices.Grow([]Listing(nil), len(encoded)/listingSize)
+	for item := range slices.Chunk(encoded, listingSize) {
+		listings = append(listings, Listing{
+			message.ID(item), message.Hour(binary.BigEndian.Uint32(item[32:])), message.Form(item[36]),
+			Position(binary.BigEndian.Uint64(item[37:])), TokenPrefix(binary.BigEndian.Uint64(item[45:])), item[53], item[54] != 0,
+		})
+	}
+	return listings
+}
+
 // ExtendIndexHash returns Header.IndexHash after one more listing.
 func ExtendIndexHash(previous Hash, id message.ID, predecessorDistance Position) Hash {
 	input := append(append(make([]byte, 0, 72), previous[:]...), id[:]...)
@@ -150,7 +164,7 @@ func ParseCheckpoint(encoded []byte) (*Checkpoint, error) {
 	checkpoint := &Checkpoint{}
 	reader := codec.NewReader(encoded, &checkpoint.Header)
 	verdicts := reader.Remaining
-	checkpoint.Listings = codec.ReadList[Listing](reader)
+	checkpoint.Listings = readListings(reader)
 	checkpoint.Rejections = codec.ReadList[Rejection](reader)
 	verdicts = verdicts[:len(verdicts)-len(reader.Remaining)]
 	checkpoint.Signatures = codec.ReadList[Signature](reader)

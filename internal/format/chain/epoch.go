@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/signature"
 )
 
 // Limits on an Epoch.
@@ -196,10 +197,15 @@ func (epoch *Epoch) VerifyCheckpoint(network keys.NetworkID, checkpoint *Checkpo
 	if len(checkpoint.Signatures) != term.GetQuorum() {
 		return fmt.Errorf("checkpoint %d has %d signatures; expected %d", checkpoint.Height, len(checkpoint.Signatures), term.GetQuorum())
 	}
-	for index, signature := range checkpoint.Signatures {
-		if index > 0 && signature.Signer <= checkpoint.Signatures[index-1].Signer || !term.VerifySignature(network, checkpoint.hash, signature) {
-			return fmt.Errorf("checkpoint %d has an invalid or repeated signature of directory %d", checkpoint.Height, signature.Signer)
+	claims, input := make([]signature.Claim, len(checkpoint.Signatures)), getSignatureInput(network, checkpoint.hash)
+	for index, signed := range checkpoint.Signatures {
+		if index > 0 && signed.Signer <= checkpoint.Signatures[index-1].Signer || int(signed.Signer) >= len(term.Directories) {
+			return fmt.Errorf("checkpoint %d has the unknown or repeated signer %d", checkpoint.Height, signed.Signer)
 		}
+		claims[index] = term.Directories[signed.Signer].Key.newClaim(input, signed.Value)
+	}
+	if !verifyClaims(claims...) {
+		return fmt.Errorf("checkpoint %d has an invalid signature", checkpoint.Height)
 	}
 	if err := checkpoint.Validate(); err != nil {
 		return err

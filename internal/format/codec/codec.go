@@ -62,8 +62,11 @@ func (reader *Reader) readCount(itemSize int) int {
 }
 
 // ReadBytes returns a list of bytes as a part of the input.
-func (reader *Reader) ReadBytes() []byte {
-	size := reader.readCount(1)
+func (reader *Reader) ReadBytes() []byte { return reader.ReadItems(1) }
+
+// ReadItems returns a list of encoded items of itemSize bytes as a part of the input.
+func (reader *Reader) ReadItems(itemSize int) []byte {
+	size := itemSize * reader.readCount(itemSize)
 	value := reader.Remaining[:size:size]
 	reader.Remaining = reader.Remaining[size:]
 	return value

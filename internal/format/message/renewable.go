@@ -63,7 +63,8 @@ func deriveNonce(key ChannelKey) [nonceSize]byte {
 }
 
 func commitToHour(nonce [nonceSize]byte, hour Hour) [nonceSize]byte {
-	digest := sha256.Sum256(binary.BigEndian.AppendUint32(append([]byte("treecast hour"), nonce[:]...), uint32(hour)))
+	input := append(append(make([]byte, 0, 64), "treecast hour"...), nonce[:]...)
+	digest := sha256.Sum256(binary.BigEndian.AppendUint32(input, uint32(hour)))
 	return [nonceSize]byte(digest[:])
 }
 
