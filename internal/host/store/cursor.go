@@ -42,7 +42,7 @@ type cursor struct {
 func (encoded cursor) encode() string {
 	data := append(make([]byte, 0, cursorSize), cursorVersion)
 	data = byteOrder.AppendUint64(byteOrder.AppendUint64(data, encoded.epochID), uint64(encoded.position))
-	return base64.RawURLEncoding.EncodeToString(appendChecksum(data, 0, 0))
+	return string(base64.RawURLEncoding.AppendEncode(make([]byte, 0, 2*cursorSize), appendChecksum(data, 0, 0)))
 }
 
 func decodeCursor(text string) (cursor, error) {

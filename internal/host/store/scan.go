@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
@@ -30,6 +32,14 @@ func (store *Store) ScanMessages(
 ) (end inbox.Position, err error) {
 	if end = store.log.SyncedEnd(); end <= first {
 		return first, nil
+	}
+	if located := store.log.locateSpan(first, int(min(end-first, math.MaxInt32))); located.tail != nil {
+		for index, entry := range slices.Backward(located.tail) {
+			if position := first + inbox.Position(index); entry.message != nil && isSelected(entry.getTag(), entry.message.Payload()) {
+				visit(position, store.log.convertEntry(position, entry))
+			}
+		}
+		return end, nil
 	}
 	_, _, err = store.SearchEntries(ctx, Search{
 		Until: store.log.formatCursor(end), MaxEntryCount: uint64(end - first), MayMatch: isSelected,
