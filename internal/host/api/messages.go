@@ -22,8 +22,9 @@ const (
 	maxPageLimit     = 10_000
 	// batchEntryCount bounds a response's memory, at about 10 KiB per entry.
 	batchEntryCount = 64
-	// writeChunkSize is the most bytes that are written within one transferTimeout.
-	writeChunkSize = 32 << 10
+	// writeChunkSize is the most bytes that are written within one transferTimeout. With
+	// the overhead of TLS, they fit into one segment on loopback.
+	writeChunkSize = 63 << 10
 	// keepAliveInterval is the longest silence on a stream.
 	keepAliveInterval = 15 * time.Second
 

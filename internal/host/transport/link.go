@@ -19,8 +19,8 @@ const (
 	lengthPrefixSize = 4
 	// maxBacklogSize is the most that a link may hold beyond the kernel's buffer.
 	maxBacklogSize = 1 << 20
-	// linkReadSize is the most that one call of Receive reads from one link.
-	linkReadSize = 128 << 10
+	// linkReadSize is the most that one call of Receive reads from one link. It holds a full frame of bodies.
+	linkReadSize = 256 << 10
 	// maxRecordSize is the plaintext of the largest TLS record.
 	maxRecordSize = 16 << 10
 	// maxArrivalCount frames, or maxArrivalBodyCount bodies, are verified and delivered
