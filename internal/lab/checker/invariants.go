@@ -138,7 +138,9 @@ func (checker *Checker) mayFailListed(number int, placed placement) bool {
 		return true
 	}
 	hasNewEpoch := slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool { return pending.from < signed.at && signed.at < pending.until })
-	return (hasNewEpoch || !sender.isPresentThroughout(pending)) && checker.hasFloorReached(floorClaim{at: pending.until, floor: placed.position + 1})
+	// After an even split, the side that counts as cut off can have the majority.
+	wasInMinority := !checker.isMinorityCutOff(interval{placed.replicatedAt, placed.replicatedAt})
+	return (hasNewEpoch || wasInMinority || !sender.isPresentThroughout(pending)) && checker.hasFloorReached(floorClaim{at: pending.until, floor: placed.position + 1})
 }
 
 // checkProgress checks invariant 7.
