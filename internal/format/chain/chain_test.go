@@ -170,3 +170,16 @@ func FuzzParseEpoch(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryFieldOfAListingSurvivesItsEncoding(t *testing.T) {
+	listings := []chain.Listing{rapid.Make[chain.Listing]().Example(1), {
+		ID: [32]byte{1, 31: 2}, Hour: 3<<24 | 4, Form: 2, PredecessorDistance: 5<<56 | 6, Token: 7<<56 | 8, SizeClass: 9, ClaimsAmendment: true,
+	}}
+	parsed, err := chain.ParseCheckpoint(chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 1}, listings, nil).Bytes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(parsed.Listings, listings) {
+		t.Errorf("the listings are %+v; expected %+v", parsed.Listings, listings)
+	}
+}

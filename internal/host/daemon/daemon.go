@@ -95,6 +95,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
 		OutboxNonceFile: config.KeyFile + ".nonce",
+		MaxMessageRate:  int(member.roster.Parameters.MaxBroadcastRate),
 		HiddenPayloads:  getHiddenPayloads(config),
 	})
 	if err != nil {

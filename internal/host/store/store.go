@@ -18,6 +18,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
 )
 
 // Errors that the errors of this package wrap.
@@ -60,6 +61,8 @@ type Options struct {
 	// CommitInterval is the least time between two syncs of the log at a normal
 	// load. A longer one saves syncs and delays delivery. The default is 250 ms.
 	CommitInterval time.Duration
+	// MaxMessageRate is the network's capacity in messages per second. The log keeps tailDuration of that in memory.
+	MaxMessageRate int
 	// OutboxNonceFile, unless it is empty, is a file outside the directory by which the outbox
 	// notices that it was erased or restored from an older copy; see outbox.Snapshot.IsRestored.
 	OutboxNonceFile string
@@ -80,6 +83,12 @@ type Options struct {
 	minIndexedSize int64
 }
 
+const (
+	// Neighbors and streams read a message within tailDuration. From the disk it would have to be hashed again.
+	tailDuration = 1500 * time.Millisecond
+	minTailSize  = 3 << 20
+)
+
 func (options *Options) applyDefaults() {
 	options.CommitInterval = cmp.Or(options.CommitInterval, 250*time.Millisecond)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -88,7 +97,7 @@ func (options *Options) applyDefaults() {
 	if options.RetentionSize > 0 {
 		options.segmentSize = min(options.segmentSize, options.RetentionSize/retentionGranularity)
 	}
-	options.tailSize = cmp.Or(options.tailSize, 3<<20)
+	options.tailSize = cmp.Or(options.tailSize, max(minTailSize, int(tailDuration.Seconds()*float64(options.MaxMessageRate*message.MaxPayloadSize))))
 	// With the 1/8 that stays in memory after a flush, this fits a map of 32,768 slots.
 	options.keyFlushCount = cmp.Or(options.keyFlushCount, 22_000)
 	options.minIndexedSize = cmp.Or(options.minIndexedSize, defaultMinIndexedSize)
